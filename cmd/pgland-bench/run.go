@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -22,7 +23,7 @@ listed), PGLAND_URL, PGLAND_TOKEN and PGLAND_DEV_EFFECTS instead, and it leaves 
 tables in that database.
 
 It fails on a broken promise or a wrong verdict. A valid proposal that is refused is
-reported as a miss.
+reported as a miss. An interrupt prints what was measured until then.
 
 Scenarios:
 `
@@ -34,6 +35,7 @@ type runFlags struct {
 	usesShadow   bool
 	listsKinds   bool
 	executable   string
+	outputPath   string
 	settings     map[string]string
 }
 
@@ -55,6 +57,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&run.options.Calibrates, "calibrate", false, "use 70% of the sustainable rate if --rate is not sustainable")
 	flags.StringVar(&run.options.WorkDirectory, "work-dir", os.TempDir(), "parent of the cluster's and the checker's files")
 	flags.BoolVar(&run.listsKinds, "kinds-table", false, "print a row for each kind of proposal")
+	flags.StringVar(&run.outputPath, "output", "", "file that receives the JSON report, before and after the checker's validation")
 	flags.BoolVar(&run.usesExisting, "existing", false, "use the cluster that the environment names")
 	flags.BoolVar(&run.keepsCluster, "keep", false, "keep the stopped cluster's data and logs")
 	flags.StringVar(&run.executable, "pgland", "", "pgland executable (default the one beside this program)")
@@ -73,15 +76,34 @@ func newRunCommand() *cobra.Command {
 			return err
 		}
 		run.options.Logger = newLogger(command)
+		// The final save reports an error.
+		run.options.OnMeasured = func(report *bench.Report) { _ = run.saveReport(report) }
+		if err := run.saveReport(&bench.Report{Scenario: scenario}); err != nil {
+			return err
+		}
 		return run.useTarget(command.Context(), func(target bench.Target) error {
 			report, err := bench.Run(command.Context(), target, scenario, run.options)
-			if err != nil {
+			if report == nil {
 				return err
 			}
-			return errors.Join(printResult(command, report, report.FormatText(run.listsKinds)), report.Err())
+			return errors.Join(err, run.saveReport(report), printResult(command, report, report.FormatText(run.listsKinds)), report.Err())
 		})
 	}
 	return command
+}
+
+func (f *runFlags) saveReport(report *bench.Report) error {
+	if f.outputPath == "" {
+		return nil
+	}
+	content, err := json.Marshal(report)
+	if err == nil {
+		err = os.WriteFile(f.outputPath, content, 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("write --output: %w", err)
+	}
+	return nil
 }
 
 // addScenarioFlags returns a function that applies the flags which the user set.
@@ -98,19 +120,27 @@ func addScenarioFlags(command *cobra.Command) func(*bench.Scenario) error {
 	flags.DurationVar(&values.ReviewDuration, "review", 0, "pause between a rehearsal and its landing")
 	flags.DurationVar(&values.QuietDuration, "quiet", 0, "time to measure customers without proposals")
 	flags.DurationVar(&values.ProposalTimeout, "timeout", 0, "longest wait for one verdict")
+	flags.DurationVar(&values.Duration, "duration", 0, "spread the submissions evenly over this time")
+	flags.DurationVar(&values.Deadline, "deadline", 0, "cancel the proposals after this time, and report what was measured")
+	flags.DurationVar(&values.ServerKillDelay, "kill-server", 0, "kill the leading server this long after the first submission")
+	flags.DurationVar(&values.FailoverDelay, "failover", 0, "kill the primary and promote a standby this long after the first submission")
 
 	return func(scenario *bench.Scenario) (err error) {
 		for name, apply := range map[string]func(){
-			"size":       func() { scenario.AccountCount, err = parseAccountCount(*size) },
-			"rate":       func() { scenario.Rate = values.Rate },
-			"seed":       func() { scenario.Seed = values.Seed },
-			"proposals":  func() { scenario.ProposalCount = values.ProposalCount },
-			"submitters": func() { scenario.SubmitterCount = values.SubmitterCount },
-			"bursts":     func() { scenario.BurstCount = values.BurstCount },
-			"kinds":      func() { scenario.Kinds = values.Kinds },
-			"review":     func() { scenario.ReviewDuration = values.ReviewDuration },
-			"quiet":      func() { scenario.QuietDuration = values.QuietDuration },
-			"timeout":    func() { scenario.ProposalTimeout = values.ProposalTimeout },
+			"size":        func() { scenario.AccountCount, err = parseAccountCount(*size) },
+			"rate":        func() { scenario.Rate = values.Rate },
+			"seed":        func() { scenario.Seed = values.Seed },
+			"proposals":   func() { scenario.ProposalCount = values.ProposalCount },
+			"submitters":  func() { scenario.SubmitterCount = values.SubmitterCount },
+			"bursts":      func() { scenario.BurstCount = values.BurstCount },
+			"kinds":       func() { scenario.Kinds = values.Kinds },
+			"review":      func() { scenario.ReviewDuration = values.ReviewDuration },
+			"quiet":       func() { scenario.QuietDuration = values.QuietDuration },
+			"timeout":     func() { scenario.ProposalTimeout = values.ProposalTimeout },
+			"duration":    func() { scenario.Duration = values.Duration },
+			"deadline":    func() { scenario.Deadline = values.Deadline },
+			"kill-server": func() { scenario.ServerKillDelay = values.ServerKillDelay },
+			"failover":    func() { scenario.FailoverDelay = values.FailoverDelay },
 		} {
 			if flags.Changed(name) {
 				apply()

@@ -29,8 +29,10 @@ func (r *Report) FormatText(listsKinds bool) string {
 		scenario.Name, scenario.Seed, humanize.Comma(scenario.AccountCount), scenario.Rate, r.CPUCount, r.PostgresVersion)
 	if r.Overhead != nil {
 		r.Overhead.writeText(out)
-	} else {
+	} else if r.Busy != nil {
 		r.writeProposals(out, listsKinds)
+		r.writeStages(out)
+		r.writeSlowest(out)
 		r.writeBaselines(out)
 		r.writeCustomers(out)
 		r.writeMisses(out)
@@ -40,6 +42,7 @@ func (r *Report) FormatText(listsKinds bool) string {
 			fmt.Fprintf(out, "\n%s", r.Checker)
 		}
 	}
+	r.writeTargets(out)
 	_ = out.Flush() // A strings.Builder cannot fail.
 	return text.String()
 }
@@ -63,6 +66,23 @@ func (r *Report) writeProposals(out io.Writer, listsKinds bool) {
 		fmt.Fprintf(out, "bursts of %d\tended in %.1f s\n", BurstSize, r.BurstSeconds)
 	}
 	fmt.Fprintf(out, "all proposals\tended in %.1f s\n", r.Busy.Load.DurationSeconds)
+	if r.UnfinishedCount > 0 {
+		fmt.Fprintf(out, "unfinished\t%d, which no share includes\n", r.UnfinishedCount)
+	}
+	for _, event := range r.Events {
+		fmt.Fprintf(out, "%s\tafter %.1f s\n", event.Name, event.Seconds)
+	}
+}
+
+func (r *Report) writeSlowest(out io.Writer) {
+	fmt.Fprint(out, "\nSlowest\tkind\tsubmit to verdict in s\tland to verdict in s\tverdict\tattempts\n")
+	for _, summary := range r.Slowest {
+		attemptCounts := map[string]int{}
+		for _, attempt := range summary.Attempts {
+			attemptCounts[fmt.Sprint(attempt.Stage, " ", attempt.Outcome)]++
+		}
+		fmt.Fprintf(out, "%s\t%s\t%.1f\t%.1f\t%.60q\t%s\n", summary.ID, summary.Kind, summary.Seconds, summary.LandSeconds, summary.Verdict, formatCounts(attemptCounts))
+	}
 }
 
 func (f *Figures) writeRow(out io.Writer, name string) {
@@ -98,6 +118,13 @@ func (r *Report) writeCustomers(out io.Writer) {
 	writeRow("skipped as overdue", func(p *Phase) string { return humanize.Comma(p.Load.SkippedCount) })
 	writeRow("replica lag in ms", func(p *Phase) string { return fmt.Sprintf("%.0f", p.Database.ReplicaLagMilliseconds) })
 	writeRow("change feed lag", func(p *Phase) string { return humanize.Bytes(uint64(p.Database.FeedLagBytes)) })
+	writeRow("WAL written (retained for pgland)", func(p *Phase) string {
+		return fmt.Sprintf("%.1f MB/s (%s)", float64(p.Database.WALBytes)/1e6/p.Load.DurationSeconds, humanize.Bytes(uint64(p.Database.RetainedWALBytes)))
+	})
+	writeRow("most sampled wait events", func(p *Phase) string { return formatLargest(p.Database.WaitCounts, 3) })
+	for _, name := range slices.Sorted(maps.Keys(r.Busy.CPUCores)) {
+		writeRow("cores used by "+name, func(p *Phase) string { return fmt.Sprintf("%.1f", p.CPUCores[name]) })
+	}
 	writeRow("oldest snapshot in ms (pgland's)", func(p *Phase) string {
 		return fmt.Sprintf("%.0f (%.0f)", p.Database.OldestSnapshotMilliseconds, p.Database.OldestPglandSnapshotMilliseconds)
 	})
@@ -149,8 +176,14 @@ func formatLatency(histogram workload.Histogram) string {
 }
 
 func formatCounts[K ~string, V int | int64](counts map[K]V) string {
+	return formatLargest(counts, len(counts))
+}
+
+// formatLargest lists the limit largest counts in descending order.
+func formatLargest[K ~string, V int | int64](counts map[K]V, limit int) string {
+	keys := slices.SortedFunc(maps.Keys(counts), func(a, b K) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
 	var parts []string
-	for _, key := range slices.Sorted(maps.Keys(counts)) {
+	for _, key := range keys[:min(len(keys), limit)] {
 		parts = append(parts, fmt.Sprintf("%s: %d", key, counts[key]))
 	}
 	return cmp.Or(strings.Join(parts, ", "), "none")

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -21,6 +22,10 @@ const figuresSQL = `
 			WHERE replay_lsn IS NOT NULL AND NOT starts_with(application_name, 'pgland_')),
 		(SELECT coalesce(max(pg_current_wal_lsn() - confirmed_flush_lsn), 0) FROM pg_replication_slots
 			WHERE starts_with(slot_name, 'pgland')),
+		(SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0) FROM pg_replication_slots
+			WHERE starts_with(slot_name, 'pgland')),
+		(pg_current_wal_lsn() - '0/0')::bigint,
+		array(SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity WHERE application_name = '` + workload.ApplicationName + `' AND state = 'active'),
 		coalesce(1000 * extract(epoch FROM clock_timestamp() - min(xact_start)), 0),
 		coalesce(1000 * extract(epoch FROM clock_timestamp() - min(xact_start) FILTER (WHERE starts_with(application_name, 'pgland_'))), 0),
 		coalesce((array_agg(concat_ws(', ', application_name, state, wait_event, left(query, 200)) ORDER BY xact_start)
@@ -35,6 +40,12 @@ type DatabaseFigures struct {
 	ReplicaLagMilliseconds float64 `json:"replica_lag_ms"`
 	// FeedLagBytes is the WAL that the change feed has not yet confirmed.
 	FeedLagBytes int64 `json:"feed_lag_bytes"`
+	// RetainedWALBytes is the WAL that pgland's slots keep on the primary.
+	RetainedWALBytes int64 `json:"retained_wal_bytes"`
+	// WALBytes is the WAL that the primary wrote.
+	WALBytes int64 `json:"wal_bytes"`
+	// WaitCounts counts the samples of active customers' sessions by their wait event.
+	WaitCounts map[string]int `json:"customer_wait_counts,omitempty"`
 	// The age of the oldest transaction with a snapshot or a transaction ID, among
 	// all sessions and among pgland's.
 	OldestSnapshotMilliseconds       float64 `json:"oldest_snapshot_ms"`
@@ -47,6 +58,26 @@ type DatabaseFigures struct {
 	LastError string `json:"last_error,omitempty"`
 }
 
+func (f *DatabaseFigures) merge(other DatabaseFigures) {
+	f.SampleCount += other.SampleCount
+	f.VacuumCount += other.VacuumCount
+	f.WALBytes += other.WALBytes
+	f.ReplicaLagMilliseconds = max(f.ReplicaLagMilliseconds, other.ReplicaLagMilliseconds)
+	f.FeedLagBytes = max(f.FeedLagBytes, other.FeedLagBytes)
+	f.RetainedWALBytes = max(f.RetainedWALBytes, other.RetainedWALBytes)
+	f.OldestSnapshotMilliseconds = max(f.OldestSnapshotMilliseconds, other.OldestSnapshotMilliseconds)
+	if other.OldestPglandSnapshotMilliseconds > f.OldestPglandSnapshotMilliseconds {
+		f.OldestPglandSnapshotMilliseconds, f.OldestPglandSession = other.OldestPglandSnapshotMilliseconds, other.OldestPglandSession
+	}
+	if f.WaitCounts == nil {
+		f.WaitCounts = map[string]int{}
+	}
+	for event, count := range other.WaitCounts {
+		f.WaitCounts[event] += count
+	}
+	f.LastError = cmp.Or(other.LastError, f.LastError)
+}
+
 // monitor samples the primary, and runs the scenario's vacuums.
 type monitor struct {
 	adminURL string
@@ -54,6 +85,8 @@ type monitor struct {
 	workers  sync.WaitGroup
 	mutex    sync.Mutex
 	figures  DatabaseFigures
+	// walPosition is that of the previous sample.
+	walPosition int64
 }
 
 func startMonitor(ctx context.Context, adminURL string, runsVacuum bool) *monitor {
@@ -104,22 +137,20 @@ func (m *monitor) repeatStep(ctx context.Context, step func(context.Context, *pg
 }
 
 func (m *monitor) takeSample(ctx context.Context, conn *pgx.Conn) error {
-	var sample DatabaseFigures
+	sample := DatabaseFigures{SampleCount: 1, WaitCounts: map[string]int{}}
+	var walPosition int64
+	var waitEvents []string
 	err := conn.QueryRow(ctx, figuresSQL).Scan(
-		&sample.ReplicaLagMilliseconds, &sample.FeedLagBytes, &sample.OldestSnapshotMilliseconds,
-		&sample.OldestPglandSnapshotMilliseconds, &sample.OldestPglandSession)
+		&sample.ReplicaLagMilliseconds, &sample.FeedLagBytes, &sample.RetainedWALBytes, &walPosition, &waitEvents,
+		&sample.OldestSnapshotMilliseconds, &sample.OldestPglandSnapshotMilliseconds, &sample.OldestPglandSession)
 	if err != nil {
 		return err
 	}
-	m.updateFigures(func(figures *DatabaseFigures) {
-		figures.SampleCount++
-		figures.ReplicaLagMilliseconds = max(figures.ReplicaLagMilliseconds, sample.ReplicaLagMilliseconds)
-		figures.FeedLagBytes = max(figures.FeedLagBytes, sample.FeedLagBytes)
-		figures.OldestSnapshotMilliseconds = max(figures.OldestSnapshotMilliseconds, sample.OldestSnapshotMilliseconds)
-		if sample.OldestPglandSnapshotMilliseconds > figures.OldestPglandSnapshotMilliseconds {
-			figures.OldestPglandSnapshotMilliseconds, figures.OldestPglandSession = sample.OldestPglandSnapshotMilliseconds, sample.OldestPglandSession
-		}
-	})
+	sample.WALBytes, m.walPosition = max(walPosition-cmp.Or(m.walPosition, walPosition), 0), walPosition
+	for _, event := range waitEvents {
+		sample.WaitCounts[event]++
+	}
+	m.updateFigures(func(figures *DatabaseFigures) { figures.merge(sample) })
 	return workload.Sleep(ctx, sampleInterval)
 }
 

@@ -13,11 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/workload"
 )
 
-const (
-	overheadRoundCount = 3
-	// clockTicksPerSecond is USER_HZ, the unit of /proc/PID/stat.
-	clockTicksPerSecond = 100
-)
+const overheadRoundCount = 3
 
 // OverheadReport compares the primary's CPU time under the same load in two
 // databases of one cluster, of which only one has pgland installed. The two run
@@ -175,7 +171,7 @@ func readCPUTimes(ctx context.Context, admin *pgx.Conn) (map[int]processTime, er
 	for pid, stat := range stats {
 		if pid == backend.PPID || stat.PPID == backend.PPID {
 			times[pid] = processTime{
-				seconds:  stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/clockTicksPerSecond,
+				seconds:  getTreeCPUSeconds(stat),
 				isPgland: slices.Contains(pglandPIDs, pid), isDecoding: slices.Contains(decodingPIDs, pid),
 			}
 		}

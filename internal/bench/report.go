@@ -19,7 +19,7 @@ import (
 const (
 	effectTimeout      = 30 * time.Second
 	effectPollInterval = 100 * time.Millisecond
-	slowestCount       = 5
+	slowestCount       = 10
 )
 
 // Report is the result of a scenario.
@@ -36,6 +36,12 @@ type Report struct {
 	Misses []ProposalSummary `json:"misses"`
 	// Slowest lists the proposals with the longest time from submission to verdict.
 	Slowest []ProposalSummary `json:"slowest"`
+
+	// Stages has the attempts of all proposals, by stage and outcome.
+	Stages map[string]*StageFigures `json:"stages,omitempty"`
+	// UnfinishedCount counts the proposals that were open, or not yet submitted,
+	// at an interrupt or the deadline. No share includes them.
+	UnfinishedCount int `json:"unfinished_count"`
 
 	InvalidCount int `json:"invalid_count"`
 	// ExpectedRefusalCount counts the invalid proposals refused for their expected reason.
@@ -57,6 +63,9 @@ type Report struct {
 	Quiet    *Phase          `json:"customers_without_proposals,omitempty"`
 	Busy     *Phase          `json:"customers_with_proposals,omitempty"`
 	Overhead *OverheadReport `json:"overhead,omitempty"`
+	Timeline []Sample        `json:"timeline,omitempty"`
+	Events   []Event         `json:"events,omitempty"`
+	Targets  []TargetResult  `json:"targets"`
 
 	// Checker is nil if the promises were not checked.
 	Checker *verify.Report `json:"checker"`
@@ -68,6 +77,8 @@ type Report struct {
 type Phase struct {
 	Load     workload.LoadResult `json:"load"`
 	Database DatabaseFigures     `json:"database"`
+	// CPUCores is the mean number of busy cores, for each local process with its children.
+	CPUCores map[string]float64 `json:"cpu_cores"`
 }
 
 // Figures summarizes a set of valid proposals. Latencies cover those that landed.
@@ -93,6 +104,8 @@ type ProposalSummary struct {
 	ID      string  `json:"id"`
 	Kind    string  `json:"kind"`
 	Seconds float64 `json:"submit_to_verdict_s"`
+	// LandSeconds is the part of Seconds that followed the landing request.
+	LandSeconds float64 `json:"land_to_verdict_s"`
 	// Verdict is the last state seen, or the reason and message of the refusal.
 	Verdict  string          `json:"verdict"`
 	Attempts []model.Attempt `json:"attempts"`
@@ -104,6 +117,9 @@ func (r *Report) Err() error {
 	var problems []error
 	for _, failure := range r.Failures {
 		problems = append(problems, errors.New(failure))
+	}
+	if r.UnfinishedCount > 0 {
+		problems = append(problems, fmt.Errorf("the run was stopped with %d unfinished proposals", r.UnfinishedCount))
 	}
 	if r.Checker != nil {
 		problems = append(problems, r.Checker.Err())
@@ -138,12 +154,17 @@ func (r *Report) addOutcomes(outcomes []outcome) {
 		if outcome.burstDuration > 0 {
 			r.BurstSeconds = append(r.BurstSeconds, outcome.burstDuration.Seconds())
 		}
-		if outcome.err != nil {
-			r.Failures = append(r.Failures, describeMissingVerdict(outcome))
-		}
 		if outcome.response != nil {
 			r.addBranchLatency(outcome.response)
+			r.addStages(outcome)
 			r.Slowest = append(r.Slowest, summarizeOutcome(outcome))
+		}
+		if errors.Is(outcome.err, errStopped) {
+			r.UnfinishedCount++
+			continue
+		}
+		if outcome.err != nil {
+			r.Failures = append(r.Failures, describeMissingVerdict(outcome))
 		}
 		switch outcome.proposal.Expected {
 		case workload.ExpectLanded:
@@ -212,7 +233,7 @@ func (r *Report) addGroup(name string, members []outcome) {
 		r.ExactlyOneCount++
 	case landedCount > 1:
 		r.Failures = append(r.Failures, fmt.Sprintf("%d proposals of the exclusive group %s landed", landedCount, name))
-	case members[0].err == nil:
+	case len(members) > 1 && members[0].err == nil:
 		r.Misses = append(r.Misses, summarizeOutcome(members[0]))
 	}
 }
@@ -270,7 +291,10 @@ func describeMissingVerdict(outcome outcome) string {
 func summarizeOutcome(outcome outcome) ProposalSummary {
 	summary := ProposalSummary{
 		ID: outcome.response.ID, Kind: outcome.proposal.Kind, Seconds: (outcome.rehearseDuration + outcome.landDuration).Seconds(),
-		Verdict: string(outcome.response.State), Attempts: outcome.response.Attempts,
+		LandSeconds: outcome.landDuration.Seconds(), Verdict: string(outcome.response.State), Attempts: outcome.response.Attempts,
+	}
+	if outcome.response.Progress != "" {
+		summary.Verdict += ": " + outcome.response.Progress
 	}
 	if outcome.response.State == model.StateRefused {
 		summary.Verdict = outcome.response.Verdict.Refusal.Error()

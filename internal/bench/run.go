@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,13 +36,16 @@ type Target struct {
 	Client client.Config
 	// EffectsPath is the log of the receivers. Without it, effects are not timed.
 	EffectsPath string
+	// Cluster is nil unless the target is a development cluster. Faults and the
+	// figures of single processes need it.
+	Cluster *devcluster.Cluster
 }
 
 // NewTarget returns the target for a development cluster.
 func NewTarget(cluster *devcluster.Cluster) Target {
 	return Target{
 		AdminURL: cluster.GetDatabaseURL(), AppURL: cluster.GetAppURL(), EffectsPath: cluster.GetEffectsPath(),
-		Client: client.Config{URL: cluster.GetAPIURL(), Token: cluster.GetToken()},
+		Client: client.Config{URL: cluster.GetAPIURL(), Token: cluster.GetToken()}, Cluster: cluster,
 	}
 }
 
@@ -53,6 +58,9 @@ type Options struct {
 	Calibrates bool
 	// WorkDirectory holds the checker's files. Empty means the system's default.
 	WorkDirectory string
+	// OnMeasured, unless it is nil, receives the report before the checker's
+	// validation, which can take longer than the run.
+	OnMeasured func(*Report)
 	// Logger receives progress. Nil discards it.
 	Logger *slog.Logger
 }
@@ -67,13 +75,17 @@ type runner struct {
 }
 
 // Run creates the dataset unless the database has one, and runs the scenario.
-// An error means that it could not finish. Wrong results are in Report.Err.
+// An error means that it could not finish; the report, unless it is nil, then has
+// what was measured until then. Wrong results are in Report.Err.
 func Run(ctx context.Context, target Target, scenario Scenario, options Options) (*Report, error) {
 	if err := scenario.Validate(); err != nil {
 		return nil, err
 	}
 	if !options.SkipsChecker && !scenario.MeasuresOverhead && target.EffectsPath == "" {
 		return nil, errors.New("the checker needs the receivers' log: set PGLAND_DEV_EFFECTS or pass --no-checker")
+	}
+	if scenario.ServerKillDelay+scenario.FailoverDelay > 0 && target.Cluster == nil {
+		return nil, errors.New("--kill-server and --failover need a cluster that the benchmark starts")
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &runner{Options: options, target: target, scenario: scenario, runID: strconv.FormatInt(time.Now().UnixMilli(), 36)}
@@ -95,10 +107,8 @@ func Run(ctx context.Context, target Target, scenario Scenario, options Options)
 	} else {
 		err = r.runPhases(ctx, report)
 	}
-	if err = cmp.Or(ctx.Err(), err); err != nil {
-		return nil, err
-	}
-	return report, nil
+	report.evaluateTargets()
+	return report, cmp.Or(ctx.Err(), err)
 }
 
 func (r *runner) prepareDatabase(ctx context.Context) (err error) {
@@ -173,22 +183,29 @@ func (r *runner) runPhases(ctx context.Context, report *Report) error {
 		}
 		defer checker.Close()
 	}
-	outcomes, err := r.measureProposals(ctx, report, loadOptions, func() []outcome { return submitter.submitBatches(ctx, batches) })
+	outcomes, err := r.measureProposals(ctx, report, loadOptions, submitter, batches)
 	if err != nil {
 		return err
 	}
+	report.UnfinishedCount = len(slices.Concat(batches...)) - len(outcomes)
 	report.addOutcomes(outcomes)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if r.target.EffectsPath != "" {
+		if err := report.addEffectLatencies(ctx, r.target.EffectsPath, outcomes); err != nil {
+			return err
+		}
+	}
+	if report.evaluateTargets(); r.OnMeasured != nil {
+		r.OnMeasured(report)
+	}
 
 	if checker != nil {
 		r.Logger.InfoContext(ctx, "checking the promises")
 		// The measurements are worth reporting even if the checker cannot finish.
 		if report.Checker, err = checker.Finish(ctx); err != nil {
 			report.Failures = append(report.Failures, "the checker could not finish: "+err.Error())
-		}
-	}
-	if r.target.EffectsPath != "" {
-		if err := report.addEffectLatencies(ctx, r.target.EffectsPath, outcomes); err != nil {
-			return err
 		}
 	}
 	return r.checkInvariants(ctx, report)
@@ -200,6 +217,9 @@ func (r *runner) startChecker(ctx context.Context, loadOptions *workload.LoadOpt
 		AdminURL: r.target.AdminURL, ServerURLs: strings.Split(r.target.Client.URL, ","), Token: r.target.Client.Token,
 		EffectsPath: r.target.EffectsPath, WorkDirectory: r.WorkDirectory,
 		MinCustomerWriteRate: minLoadShare * r.scenario.Rate, TagColumn: "tag",
+	}
+	if r.scenario.FailoverDelay > 0 {
+		config.ExpectedErrorCodes = failoverErrorCodes
 	}
 	for _, invariant := range workload.Invariants {
 		if invariant.IsCheap {
@@ -222,27 +242,47 @@ func (r *runner) startChecker(ctx context.Context, loadOptions *workload.LoadOpt
 	return checker, nil
 }
 
-// measureProposals runs the quiet phase, and then submit, under one load.
-func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptions workload.LoadOptions, submit func() []outcome) ([]outcome, error) {
-	load, err := workload.StartLoad(ctx, loadOptions)
+// measureProposals runs the quiet phase, and then the proposals, under one load.
+func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptions workload.LoadOptions, submitter *submitter, batches [][]workload.Proposal) ([]outcome, error) {
+	// An interrupt ends the proposals first, so that the last sample is a loaded one.
+	load, err := workload.StartLoad(context.WithoutCancel(ctx), loadOptions)
 	if err != nil {
 		return nil, err
 	}
 	defer load.Stop()
 	monitor := startMonitor(ctx, r.target.AdminURL, r.scenario.RunsVacuum)
 	defer monitor.stop()
-	takePhase := func() *Phase { return &Phase{Load: load.TakeResult(), Database: monitor.takeFigures()} }
 
 	r.Logger.InfoContext(ctx, "measuring customers without proposals", "rate", r.scenario.Rate)
 	_ = workload.Sleep(ctx, r.scenario.getWarmupDuration())
-	takePhase()
-	_ = workload.Sleep(ctx, r.scenario.QuietDuration)
-	report.Quiet = takePhase()
+	load.TakeResult()
+	monitor.takeFigures()
+	recorder := &timeline{
+		load: load, monitor: monitor, submitter: submitter, logger: r.Logger, origin: time.Now().Add(r.scenario.QuietDuration),
+		machine: newMachineSampler(r.target.Cluster, cmp.Or(r.WorkDirectory, os.TempDir())),
+	}
+	interval := max(minTimelineInterval, r.scenario.Duration/maxTimelineLength)
+	quietContext, cancel := context.WithDeadline(ctx, recorder.origin)
+	defer cancel()
+	report.Quiet = recorder.recordUntil(ctx, quietContext.Done(), interval)
 
 	r.Logger.InfoContext(ctx, "submitting proposals", "submitter_count", r.scenario.SubmitterCount)
-	outcomes := submit()
-	report.Busy = takePhase()
-	return outcomes, ctx.Err()
+	busyContext, endPhase := context.WithCancel(ctx)
+	defer endPhase()
+	if r.scenario.Deadline > 0 {
+		defer time.AfterFunc(r.scenario.Deadline, endPhase).Stop()
+	}
+	var outcomes []outcome
+	var group sync.WaitGroup
+	group.Go(func() { r.injectFaults(busyContext, report) })
+	group.Go(func() {
+		defer endPhase()
+		outcomes = submitter.submitBatches(busyContext, batches)
+	})
+	busy := recorder.recordUntil(ctx, busyContext.Done(), interval)
+	group.Wait()
+	report.Busy, report.Timeline = busy, recorder.samples
+	return outcomes, nil
 }
 
 func (r *runner) checkInvariants(ctx context.Context, report *Report) error {

@@ -47,6 +47,17 @@ type Scenario struct {
 	// ProposalTimeout limits the wait for one verdict.
 	ProposalTimeout time.Duration `json:"-"`
 
+	// Duration spreads the submissions evenly over this time. With 0, each follows
+	// as soon as a submitter is free.
+	Duration time.Duration `json:"duration_ns"`
+	// Deadline, unless it is 0, limits the phase with proposals. Those that are
+	// then open are cancelled, and the run fails with the figures that it has.
+	Deadline time.Duration `json:"-"`
+	// ServerKillDelay and FailoverDelay, unless they are 0, are the times after the
+	// first submission at which the leading server and then the primary are killed.
+	ServerKillDelay time.Duration `json:"server_kill_ns"`
+	FailoverDelay   time.Duration `json:"failover_ns"`
+
 	// RunsVacuum keeps a vacuum running on accounts and on ledger.
 	RunsVacuum bool `json:"vacuum"`
 	// ComparesRetries adds the seal-and-retry and SERIALIZABLE baselines.
@@ -54,6 +65,12 @@ type Scenario struct {
 	// MeasuresOverhead replaces the three phases: see OverheadReport.
 	MeasuresOverhead bool `json:"-"`
 }
+
+// The scenarios that have targets of their own.
+const (
+	hotRowScenario = "hot-row"
+	dayScenario    = "day"
+)
 
 // BurstSize is the number of proposals that a burst submits at once.
 const BurstSize = 50
@@ -70,7 +87,7 @@ func ListScenarios() []Scenario {
 			ProposalCount: 1_000, SubmitterCount: 8,
 		},
 		{
-			Name: "hot-row", Description: "proposals that read or write the hot row, beside two retry baselines",
+			Name: hotRowScenario, Description: "proposals that read or write the hot row, beside two retry baselines",
 			ProposalCount: 1_000, SubmitterCount: 8, ComparesRetries: true,
 			Kinds: workload.SelectKinds(func(kind workload.Kind) bool {
 				return kind.UsesHotRow && kind.Class == workload.ClassSmall && kind.Expected == workload.ExpectLanded
@@ -85,7 +102,7 @@ func ListScenarios() []Scenario {
 			ProposalCount: 1_000, SubmitterCount: 8, RunsVacuum: true,
 		},
 		{
-			Name: "day", Description: "a day's 3,000 proposals from 200 submitters, with bursts",
+			Name: dayScenario, Description: "a day's 3,000 proposals from 200 submitters, with bursts",
 			ProposalCount: 2_700, BurstCount: 6, SubmitterCount: 200,
 		},
 		{
@@ -131,6 +148,10 @@ func (s *Scenario) Validate() error {
 		return nil
 	case s.ProposalCount < 0 || s.BurstCount < 0 || s.ProposalCount+s.BurstCount == 0:
 		return fmt.Errorf("the proposal count %d and the burst count %d must not be negative, and one must be positive", s.ProposalCount, s.BurstCount)
+	case min(s.Duration, s.Deadline, s.ServerKillDelay, s.FailoverDelay) < 0:
+		return fmt.Errorf("the duration %s, the deadline %s and the delays of faults %s and %s must not be negative", s.Duration, s.Deadline, s.ServerKillDelay, s.FailoverDelay)
+	case s.FailoverDelay > 0 && s.FailoverDelay < s.ServerKillDelay:
+		return fmt.Errorf("the failover at %s must not precede the server's kill at %s", s.FailoverDelay, s.ServerKillDelay)
 	case s.SubmitterCount < 1:
 		return fmt.Errorf("the submitter count %d must be positive", s.SubmitterCount)
 	}

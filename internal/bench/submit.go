@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +15,21 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const progressInterval = 100
+const cancelTimeout = 10 * time.Second
+
+// errStopped is the error of a proposal that was open at an interrupt or the deadline.
+var errStopped = errors.New("the run was stopped")
+
+// ProposalProgress is the clients' view of the proposals during one interval.
+type ProposalProgress struct {
+	// The counts are those at the end of the interval.
+	EndedCount      int `json:"ended_count"`
+	RehearsingCount int `json:"rehearsing_count"`
+	LandingCount    int `json:"landing_count"`
+	// The longest waits, for a report and for a verdict, that ended in the interval.
+	MaxRehearseMilliseconds float64 `json:"max_submit_to_report_ms"`
+	MaxLandMilliseconds     float64 `json:"max_land_to_verdict_ms"`
+}
 
 // outcome is what the client saw of one proposal.
 type outcome struct {
@@ -27,6 +40,8 @@ type outcome struct {
 	// rehearseDuration runs from the submission to the report, and landDuration
 	// from the landing request to the verdict.
 	rehearseDuration, landDuration time.Duration
+	// reportedAttemptCount is the number of attempts that preceded the report.
+	reportedAttemptCount int
 	// burstDuration is set for the first proposal of a burst: the time until the
 	// last one had its verdict.
 	burstDuration time.Duration
@@ -39,7 +54,24 @@ type submitter struct {
 	scenario   Scenario
 	logger     *slog.Logger
 	onResponse func(source string, response *model.Proposal)
-	endedCount atomic.Int64
+
+	mutex    sync.Mutex
+	progress ProposalProgress
+}
+
+func (s *submitter) updateProgress(update func(*ProposalProgress)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.progress)
+}
+
+// takeProgress starts a new interval.
+func (s *submitter) takeProgress() (progress ProposalProgress) {
+	s.updateProgress(func(current *ProposalProgress) {
+		progress = *current
+		current.MaxRehearseMilliseconds, current.MaxLandMilliseconds = 0, 0
+	})
+	return progress
 }
 
 // waitForFirstBranch returns once a rehearsal has seen the complete dataset, so
@@ -65,13 +97,18 @@ func (s *submitter) waitForFirstBranch(ctx context.Context) error {
 	return nil
 }
 
-// submitBatches returns when every proposal has a verdict or has timed out.
+// submitBatches returns when every proposal has a verdict or has timed out. Once
+// ctx has ended, it submits no more.
 func (s *submitter) submitBatches(ctx context.Context, batches [][]workload.Proposal) []outcome {
 	var mutex sync.Mutex
 	var outcomes []outcome
 	var submitters errgroup.Group
 	submitters.SetLimit(s.scenario.SubmitterCount)
-	for _, batch := range batches {
+	startTime := time.Now()
+	for index, batch := range batches {
+		if workload.Sleep(ctx, s.scenario.Duration/time.Duration(len(batches))*time.Duration(index)-time.Since(startTime)) != nil {
+			break
+		}
 		submitters.Go(func() error {
 			batchOutcomes := s.submitBatch(ctx, batch)
 			mutex.Lock()
@@ -91,9 +128,7 @@ func (s *submitter) submitBatch(ctx context.Context, batch []workload.Proposal) 
 	for index, proposal := range batch {
 		members.Go(func() {
 			outcomes[index] = s.submitProposal(ctx, proposal)
-			if count := s.endedCount.Add(1); count%progressInterval == 0 && ctx.Err() == nil {
-				s.logger.InfoContext(ctx, "proposals ended", "count", count)
-			}
+			s.updateProgress(func(progress *ProposalProgress) { progress.EndedCount++ })
 		})
 	}
 	members.Wait()
@@ -103,8 +138,8 @@ func (s *submitter) submitBatch(ctx context.Context, batch []workload.Proposal) 
 	return outcomes
 }
 
-func (s *submitter) submitProposal(ctx context.Context, proposal workload.Proposal) outcome {
-	ctx, cancel := context.WithTimeout(ctx, s.scenario.ProposalTimeout+s.scenario.ReviewDuration)
+func (s *submitter) submitProposal(runContext context.Context, proposal workload.Proposal) outcome {
+	ctx, cancel := context.WithTimeout(runContext, s.scenario.ProposalTimeout+s.scenario.ReviewDuration)
 	defer cancel()
 	result, source := outcome{proposal: proposal}, proposal.FormatSource()
 	recordResponse := func(response *model.Proposal) {
@@ -117,17 +152,36 @@ func (s *submitter) submitProposal(ctx context.Context, proposal workload.Propos
 		}
 	}
 
+	s.updateProgress(func(progress *ProposalProgress) { progress.RehearsingCount++ })
 	startTime := time.Now()
 	response, err := s.api.Rehearse(ctx, client.Submission{Source: source, IdempotencyKey: proposal.Name}, recordResponse)
 	result.rehearseDuration = time.Since(startTime)
 	recordResponse(response)
+	s.updateProgress(func(progress *ProposalProgress) {
+		progress.RehearsingCount--
+		progress.MaxRehearseMilliseconds = max(progress.MaxRehearseMilliseconds, model.ToMilliseconds(result.rehearseDuration))
+	})
 	if err == nil && !response.State.IsFinal() {
+		result.reportedAttemptCount = len(response.Attempts)
 		_ = workload.Sleep(ctx, s.scenario.ReviewDuration)
+		s.updateProgress(func(progress *ProposalProgress) { progress.LandingCount++ })
 		startTime = time.Now()
 		response, err = s.api.Land(ctx, response.ID, recordResponse)
 		result.landDuration = time.Since(startTime)
 		recordResponse(response)
+		s.updateProgress(func(progress *ProposalProgress) {
+			progress.LandingCount--
+			progress.MaxLandMilliseconds = max(progress.MaxLandMilliseconds, model.ToMilliseconds(result.landDuration))
+		})
 	}
-	result.err = err
+	if result.err = err; err != nil && result.response != nil {
+		// The checker would wait for a proposal that stays open.
+		cancelContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
+		defer cancel()
+		_, _ = s.api.Cancel(cancelContext, result.response.ID)
+	}
+	if err != nil && runContext.Err() != nil {
+		result.err = errStopped
+	}
 	return result
 }

@@ -93,21 +93,31 @@ func (r *LoadResult) GetHotRowRate() float64 {
 func MergeLoadResults(results ...LoadResult) LoadResult {
 	merged := newLoadResult(0)
 	for _, result := range results {
-		merged.DurationSeconds = max(merged.DurationSeconds, result.DurationSeconds)
-		merged.TargetRate += result.TargetRate
-		merged.RowWriteCount += result.RowWriteCount
-		merged.HotRowWriteCount += result.HotRowWriteCount
-		merged.AcknowledgedCount += result.AcknowledgedCount
-		merged.FailedCount += result.FailedCount
-		merged.UnknownCount += result.UnknownCount
-		merged.SkippedCount += result.SkippedCount
-		for code, count := range result.ErrorCounts {
-			merged.ErrorCounts[code] += count
-		}
-		merged.Latency.Merge(result.Latency)
-		merged.HotRowLatency.Merge(result.HotRowLatency)
+		targetRate, durationSeconds := merged.TargetRate+result.TargetRate, max(merged.DurationSeconds, result.DurationSeconds)
+		merged.Append(result)
+		merged.TargetRate, merged.DurationSeconds = targetRate, durationSeconds
 	}
 	return merged
+}
+
+// Append adds the next interval of the same load. The receiver may be the zero value.
+func (r *LoadResult) Append(next LoadResult) {
+	if r.ErrorCounts == nil {
+		r.ErrorCounts = map[string]int64{}
+	}
+	r.TargetRate = next.TargetRate
+	r.DurationSeconds += next.DurationSeconds
+	r.RowWriteCount += next.RowWriteCount
+	r.HotRowWriteCount += next.HotRowWriteCount
+	r.AcknowledgedCount += next.AcknowledgedCount
+	r.FailedCount += next.FailedCount
+	r.UnknownCount += next.UnknownCount
+	r.SkippedCount += next.SkippedCount
+	for code, count := range next.ErrorCounts {
+		r.ErrorCounts[code] += count
+	}
+	r.Latency.Merge(next.Latency)
+	r.HotRowLatency.Merge(next.HotRowLatency)
 }
 
 func (r *LoadResult) addTransaction(transaction *Transaction) {

@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pgland/pgland/internal/workload"
+)
+
+// failoverErrorCodes are the customers' errors that a killed primary explains.
+var failoverErrorCodes = []string{workload.ErrorCodeConnection, "57P01", "57P02", "57P03", "01000"}
+
+// Event is a fault that the run injected.
+type Event struct {
+	Name string `json:"name"`
+	// Seconds counts from the first submission.
+	Seconds float64 `json:"time_s"`
+}
+
+// injectFaults returns when it has injected the scenario's faults, or ctx ends.
+// A fault that has begun is always completed.
+func (r *runner) injectFaults(ctx context.Context, report *Report) {
+	startTime := time.Now()
+	for _, fault := range []struct {
+		name   string
+		delay  time.Duration
+		inject func(context.Context) error
+	}{
+		{"leader killed", r.scenario.ServerKillDelay, r.restartLeader},
+		{"primary killed", r.scenario.FailoverDelay, r.failOver},
+	} {
+		if fault.delay == 0 {
+			continue
+		}
+		if workload.Sleep(ctx, fault.delay-time.Since(startTime)) != nil {
+			report.Failures = append(report.Failures, fmt.Sprintf("the proposals ended before the fault %q at %s", fault.name, fault.delay))
+			return
+		}
+		r.Logger.InfoContext(ctx, "injecting a fault", "name", fault.name)
+		report.Events = append(report.Events, Event{fault.name, time.Since(startTime).Seconds()})
+		faultContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.scenario.ProposalTimeout)
+		if err := fault.inject(faultContext); err != nil {
+			report.Failures = append(report.Failures, fmt.Sprintf("the cluster did not recover from the fault %q: %v", fault.name, err))
+		}
+		cancel()
+	}
+}
+
+// restartLeader starts the killed server only after another has taken over.
+func (r *runner) restartLeader(ctx context.Context) error {
+	cluster := r.target.Cluster
+	leader, err := cluster.WaitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	if err := leader.Kill(ctx); err != nil {
+		return err
+	}
+	_, err = cluster.WaitForLeader(ctx)
+	return errors.Join(err, leader.Restart(ctx))
+}
+
+func (r *runner) failOver(ctx context.Context) error {
+	cluster := r.target.Cluster
+	primary, err := cluster.FindPrimary(ctx)
+	if err != nil {
+		return err
+	}
+	if err := primary.Kill(ctx); err != nil {
+		return err
+	}
+	if _, err := cluster.Failover(ctx); err != nil {
+		return err
+	}
+	return cluster.Rejoin(ctx, primary)
+}
