@@ -10,13 +10,18 @@ CREATE PUBLICATION pgland_keyless WITH (publish = 'insert, truncate');
 CREATE FUNCTION pgland.is_user_schema(schema_name name) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN NOT (pg_catalog.starts_with(schema_name, 'pg_') OR schema_name IN ('information_schema', 'pgland', 'pgland_shadow'));
 
+-- An index with a generated column does not count. The change feed omits that
+-- column, and PostgreSQL 18 then rejects UPDATE and DELETE on a published table.
 CREATE FUNCTION pgland.find_identity_index(target oid) RETURNS oid
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (
     SELECT i.indexrelid FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indrelid
     WHERE c.oid = target AND i.indisvalid AND i.indimmediate
-      AND CASE c.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END);
+      AND CASE c.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END
+      AND NOT EXISTS (
+        SELECT FROM pg_catalog.pg_attribute
+        WHERE attrelid = target AND attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) AND attgenerated <> ''));
 END $$;
 
 -- One row for each leaf table: what it has, and the coverage that it should have.

@@ -1,0 +1,37 @@
+package install_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+)
+
+func TestReplicaIdentityWithAGeneratedColumnKeepsWritesWorking(t *testing.T) {
+	t.Parallel()
+	const table = `CREATE TABLE users (id int NOT NULL, email text, login text NOT NULL GENERATED ALWAYS AS (lower(email)) STORED);
+		INSERT INTO users VALUES (1, 'Ann');`
+	for name, test := range map[string]struct {
+		identitySQL string
+		expected    catalog.Coverage
+	}{
+		"primary key":     {`ALTER TABLE users ADD PRIMARY KEY (login)`, catalog.CoverageKeyless},
+		"part of the key": {`ALTER TABLE users ADD PRIMARY KEY (id, login)`, catalog.CoverageKeyless},
+		"identity index":  {`CREATE UNIQUE INDEX by_login ON users (login); ALTER TABLE users REPLICA IDENTITY USING INDEX by_login`, catalog.CoverageKeyless},
+		"included column": {`ALTER TABLE users ADD PRIMARY KEY (id) INCLUDE (login)`, catalog.CoverageKeyed},
+	} {
+		for timing, scripts := range map[string][2]string{"before": {test.identitySQL, ""}, "after": {"", test.identitySQL}} {
+			t.Run(name+" "+timing+" the installation", func(t *testing.T) {
+				t.Parallel()
+				database := installtest.NewDatabase(t, table+scripts[0])
+				customer := pgtest.Connect(t, database.AppURL)
+				execute(t, customer, scripts[1])
+				execute(t, customer, `UPDATE users SET email = 'Bob'; DELETE FROM users`)
+				assert.Equal(t, test.expected, loadCatalog(t, database.RunnerURL).FindTable("public", "users").Coverage)
+			})
+		}
+	}
+}
