@@ -91,6 +91,7 @@ func logTransactions(path string, options *workload.LoadOptions, run func() erro
 	var mutex sync.Mutex
 	buffer := bufio.NewWriterSize(file, 1<<20)
 	encoder := json.NewEncoder(buffer)
+	options.SelectsTransactionIDs = true
 	options.OnTransaction = func(transaction workload.Transaction) {
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -35,6 +35,7 @@ type runFlags struct {
 	usesShadow   bool
 	listsKinds   bool
 	executable   string
+	walMegabytes int64
 	outputPath   string
 	settings     map[string]string
 }
@@ -62,6 +63,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&run.keepsCluster, "keep", false, "keep the stopped cluster's data and logs")
 	flags.StringVar(&run.executable, "pgland", "", "pgland executable (default the one beside this program)")
 	flags.StringToStringVar(&run.settings, "setting", nil, "PostgreSQL setting NAME=VALUE for every node")
+	flags.Int64Var(&run.walMegabytes, "wal-mb", 0, "WAL to preallocate on each node (default 1 MB for each 15 writes/s of --rate)")
 	flags.BoolVar(&run.usesShadow, "shadow", false, "turn on the shadow strategy")
 	for _, name := range []string{"keep", "pgland", "setting", "shadow"} {
 		command.MarkFlagsMutuallyExclusive("existing", name)
@@ -74,6 +76,9 @@ func newRunCommand() *cobra.Command {
 		}
 		if err := applyOverrides(&scenario); err != nil {
 			return err
+		}
+		if !flags.Changed("wal-mb") {
+			run.walMegabytes = int64(scenario.Rate / 15)
 		}
 		run.options.Logger = newLogger(command)
 		// The final save reports an error.
@@ -168,6 +173,7 @@ func (f *runFlags) useTarget(ctx context.Context, use func(bench.Target) error) 
 	}
 	options := devcluster.DefaultOptions(cmp.Or(f.executable, filepath.Join(filepath.Dir(self), "pgland")))
 	options.Logger, options.Settings = f.options.Logger, f.settings
+	options.PreallocatedWALBytes = f.walMegabytes << 20
 	if f.usesShadow {
 		options.ServerTOML = "scheduler.shadow.enabled = true\n"
 	}

@@ -189,7 +189,7 @@ func (p *Process) startPlainNode(ctx context.Context) error {
 		settings["synchronous_standby_names"] = postgres.FormatQuorum(getNames(p.cluster.Nodes), p.Name)
 	}
 	instance := p.GetInstance()
-	if err := errors.Join(instance.Kill(ctx), instance.Configure(settings)); err != nil {
+	if err := errors.Join(instance.Kill(ctx), instance.Configure(settings), instance.PreallocateWAL(p.cluster.state.Options.PreallocatedWALBytes)); err != nil {
 		return err
 	}
 	return instance.Start(ctx)

@@ -37,6 +37,9 @@ type Options struct {
 
 	// Settings replace default PostgreSQL settings on every node.
 	Settings postgres.Settings `json:"settings"`
+	// PreallocatedWALBytes is the WAL space that each node without Patroni gets
+	// before it starts. See [postgres.Instance.PreallocateWAL].
+	PreallocatedWALBytes int64 `json:"preallocated_wal_bytes"`
 	// ServerTOML and BranchHostTOML are merged over the generated configuration.
 	ServerTOML     string `json:"server_toml"`
 	BranchHostTOML string `json:"branch_host_toml"`

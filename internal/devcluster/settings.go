@@ -27,6 +27,7 @@ func (c *Cluster) getNodeSettings() postgres.Settings {
 		"max_replication_slots":  "64",
 		"shared_buffers":         formatMegabytes(min(memoryMegabytes/32, 128*coreCount), 128, 4096),
 		"max_wal_size":           formatMegabytes(128*coreCount, 1024, 4096),
+		"min_wal_size":           formatMegabytes(int(c.state.Options.PreallocatedWALBytes>>20), 80, 1<<20),
 		"wal_keep_size":          "1GB",
 		"max_slot_wal_keep_size": "8GB",
 		// Zero-filling a new segment stalls every commit for about 140 ms.

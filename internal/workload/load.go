@@ -65,9 +65,11 @@ type LoadOptions struct {
 	// MaxBacklog is how late a transaction can be before it is skipped. It bounds
 	// the burst that follows an outage.
 	MaxBacklog time.Duration
-	// OnTransaction is called after each transaction, from many goroutines. If it
-	// is set, each transaction also selects its transaction ID.
+	// OnTransaction is called after each transaction, from many goroutines.
 	OnTransaction func(Transaction)
+	// SelectsTransactionIDs sets Transaction.TransactionID for synchronous
+	// transactions. It costs one more packet from the server for each.
+	SelectsTransactionIDs bool
 }
 
 // Load is running customer traffic.

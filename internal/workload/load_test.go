@@ -30,6 +30,7 @@ type transactionLog struct {
 func startLoad(t *testing.T, options workload.LoadOptions) (*workload.Load, *transactionLog) {
 	log := &transactionLog{}
 	options.ConnectionCount, options.Timeout = 4, waitTimeout
+	options.SelectsTransactionIDs = true
 	options.OnTransaction = func(transaction workload.Transaction) {
 		log.mutex.Lock()
 		defer log.mutex.Unlock()

@@ -152,7 +152,7 @@ func (s *session) queueStatement(sql string, arguments ...int64) {
 
 // commit sends the queued statements and COMMIT.
 func (s *session) commit() error {
-	if s.load.options.OnTransaction != nil {
+	if s.load.options.SelectsTransactionIDs {
 		s.queueStatement(selectTransactionIDSQL)
 	}
 	s.queueStatement(commitSQL)

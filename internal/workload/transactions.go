@@ -147,11 +147,13 @@ func runSettlement(s *session) error {
 }
 
 // runHotRowUpdate always raises the balance, so it never returns to a value that
-// a rehearsal saw.
+// a rehearsal saw. Its one statement commits implicitly, which holds the row's
+// lock for the shortest time.
 func runHotRowUpdate(s *session) error {
-	s.queueStatement(beginSQL)
 	s.queueStatement(addToBalanceSQL, HotAccountID, 1+s.random.Int64N(9))
-	return s.commit()
+	s.isCommitSent = true
+	_, err := s.sendQueue()
+	return err
 }
 
 func runSlowPayment(s *session) error {
