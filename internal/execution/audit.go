@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/model"
@@ -56,6 +57,15 @@ func (t *Transaction) QueueOwnWrites(batch *pgx.Batch) {
 			return err
 		}
 		return t.checkSchemaVersion(schemaVersion)
+	})
+}
+
+// QueueCountedWrites queues a query that writes rowCount rows of the schema
+// pgland. Unlike QueueOwnWrites, it leaves any other write for the audit to find.
+func (t *Transaction) QueueCountedWrites(batch *pgx.Batch, rowCount int, sql string, arguments ...any) {
+	batch.Queue(sql, arguments...).Exec(func(pgconn.CommandTag) error {
+		t.audit.protectedWriteCount += int64(rowCount)
+		return nil
 	})
 }
 

@@ -135,27 +135,3 @@ func (t *Transaction) recordBeforeImages(statementIndex int, leaf, root *catalog
 		}
 	}
 }
-
-// queueWriteGuard refuses the proposal if a row was written since the last
-// count, which means by a function in a check or an effect query.
-func (t *Transaction) queueWriteGuard(batch *pgx.Batch) {
-	batch.Queue(`SELECT leaf, last_number FROM pgland.count_captured_rows($1, $2)`, t.Secret, t.capture.lastNumber).Query(func(rows pgx.Rows) error {
-		var leafOID uint32
-		var lastNumber int64
-		_, err := pgx.ForEachRow(rows, []any{&leafOID, &lastNumber}, func() error {
-			if lastNumber <= t.capture.lastNumber {
-				return nil
-			}
-			root := t.program.Catalog.GetRoot(leafOID)
-			if root == nil {
-				return ErrSchemaChanged
-			}
-			return &model.Refusal{
-				Reason: model.ReasonUnsupported, Table: root.QualifiedName,
-				Message: fmt.Sprintf("a check or an effect query wrote to %s", root.QualifiedName),
-				Hint:    "Move the write into the change section.",
-			}
-		})
-		return err
-	})
-}

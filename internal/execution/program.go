@@ -42,6 +42,8 @@ type Program struct {
 	BlindWrites []BlindWrite
 
 	steps map[Step]boundStep
+	// smallImageTables is the argument of UseSmallImages.
+	smallImageTables []string
 	// blindLeaves caches getBlindLeaves by table name.
 	blindLeaves map[string]map[uint32]bool
 }
@@ -66,15 +68,18 @@ func NewProgram(file *proposal.File, tables *catalog.Catalog, blindWrites []Blin
 	for index, effect := range file.Effects {
 		program.steps[Step{StepEffect, index}] = boundStep{line: effect.Line, description: "effect " + effect.Destination}
 	}
-	for _, step := range program.ListSteps()[len(file.Statements):] {
-		bound := program.steps[step]
-		var err error
-		if bound.sql, err = program.BindQuery(step, 0); err != nil {
-			return nil, err
+	return program, program.bindQueries()
+}
+
+func (p *Program) bindQueries() (err error) {
+	for _, step := range p.ListSteps()[len(p.File.Statements):] {
+		bound := p.steps[step]
+		if bound.sql, err = p.BindQuery(step, 0); err != nil {
+			return err
 		}
-		program.steps[step] = bound
+		p.steps[step] = bound
 	}
-	return program, nil
+	return nil
 }
 
 // GetQuery returns a check or an effect query as the file has it.
@@ -98,7 +103,7 @@ func (p *Program) BindQuery(step Step, afterNumber int64) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		return FormatImage(table, reference.IsOld, afterNumber), nil
+		return p.FormatImage(table, reference.IsOld, afterNumber), nil
 	})
 	if err != nil {
 		return "", &model.Refusal{Reason: model.ReasonSQLError, Message: fmt.Sprintf("%s: %v", p.steps[step].description, err), Line: query.Line}
@@ -107,12 +112,6 @@ func (p *Program) BindQuery(step Step, afterNumber int64) (string, error) {
 		return WrapCheck(rewritten), nil
 	}
 	return fmt.Sprintf("SELECT effect.idempotency_key::pg_catalog.text, effect.payload::pg_catalog.jsonb FROM (%s\n) effect LIMIT %d", rewritten, MaxEffects+1), nil
-}
-
-// FormatImage returns the FROM item for a table's old or new rows.
-func FormatImage(table *catalog.Table, isOld bool, afterNumber int64) string {
-	return fmt.Sprintf("(SELECT * FROM pgland.read_rows(NULL::%s, %t, %[3]d) LIMIT pgland.count_row_writes(%[4]d, %[3]d))",
-		table.QualifiedName, isOld, afterNumber, table.OID)
 }
 
 // ListSteps returns every step in the order of execution.

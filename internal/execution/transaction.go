@@ -1,8 +1,10 @@
 package execution
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"math"
 	mathrand "math/rand/v2"
 	"strconv"
 	"time"
@@ -23,8 +25,15 @@ type Options struct {
 	RecordsKeys bool
 	// KeepsSnapshot selects REPEATABLE READ instead of READ COMMITTED.
 	KeepsSnapshot bool
+	// WatchKey, unless it is 0, is an advisory lock to hold until the transaction ends.
+	WatchKey int64
 	// ValidateEffect returns an error for an effect that cannot be delivered.
 	ValidateEffect func(model.Effect) error
+}
+
+// NewWatchKey returns a value for Options.WatchKey.
+func NewWatchKey() int64 {
+	return 1 + mathrand.Int64N(math.MaxInt64) //nolint:gosec // The key only has to be unique.
 }
 
 // Transaction is one execution of a Program.
@@ -33,8 +42,6 @@ type Transaction struct {
 	Secret string
 	// StartedAt is the value of now().
 	StartedAt time.Time
-	// WatchKey is an advisory lock that is held until the transaction ends.
-	WatchKey int64
 
 	session *Session
 	program *Program
@@ -46,17 +53,17 @@ type Transaction struct {
 	checks       map[int]model.CheckResult
 	durations    map[Step]time.Duration
 	replacements map[Step]boundStep
-	// markTime is the database's clock at the most recent mark.
-	markTime time.Time
+	// markTime and markWriteCount are the database's clock and the number of
+	// captured writes at the most recent mark.
+	markTime       time.Time
+	markWriteCount int64
 }
 
 // Begin starts a transaction. It returns ErrSchemaChanged if
 // program's catalog is outdated. The caller ends the transaction in any case.
 func (s *Session) Begin(ctx context.Context, program *Program, options Options) (*Transaction, error) {
 	transaction := &Transaction{
-		Secret:   rand.Text(),
-		WatchKey: mathrand.Int64(), //nolint:gosec // The key only has to be unique.
-		session:  s, program: program, options: options,
+		Secret: rand.Text(), session: s, program: program, options: options,
 		checks: map[int]model.CheckResult{}, durations: map[Step]time.Duration{}, replacements: map[Step]boundStep{},
 	}
 	batch := &pgx.Batch{}
@@ -65,7 +72,7 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 	} else {
 		batch.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
 	}
-	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.now()`, transaction.Secret, transaction.WatchKey).
+	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.now()`, transaction.Secret, cmp.Or(options.WatchKey, NewWatchKey())).
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &transaction.StartedAt) })
 	transaction.queueAuditBaseline(batch)
 	return transaction, transaction.Send(ctx, batch)
@@ -106,7 +113,6 @@ func (t *Transaction) QueueSteps(batch *pgx.Batch, steps []Step) {
 			}
 			t.queueMark(batch, func() Step { return step }, -1)
 		}
-		t.queueWriteGuard(batch)
 	}
 	t.queueAudit(batch)
 }
@@ -159,20 +165,31 @@ func (t *Transaction) findSlowestStatement() Step {
 	return slowest
 }
 
+// markQuery's counter, unlike the label, is out of the proposal's reach.
+const markQuery = `SELECT pg_catalog.date_part('epoch', pg_catalog.clock_timestamp()),
+	pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass), pg_catalog.set_config('pgland.statement_index', $1, true)`
+
 // queueMark adds the time since the last mark to the step that getFinished
-// returns, unless that is nil, and labels the rows that are written next.
+// returns, unless that is nil, and labels the rows that are written next. It
+// refuses the proposal if that step is a query and has written a row.
 func (t *Transaction) queueMark(batch *pgx.Batch, getFinished func() Step, nextStatementIndex int) {
-	batch.Queue(`SELECT pg_catalog.date_part('epoch', pg_catalog.clock_timestamp()), pg_catalog.set_config('pgland.statement_index', $1, true)`,
-		strconv.Itoa(nextStatementIndex)).QueryRow(func(row pgx.Row) error {
+	batch.Queue(markQuery, strconv.Itoa(nextStatementIndex)).QueryRow(func(row pgx.Row) error {
 		var seconds float64
-		if err := row.Scan(&seconds, nil); err != nil {
+		previousTime, previousWriteCount := t.markTime, t.markWriteCount
+		if err := row.Scan(&seconds, &t.markWriteCount, nil); err != nil {
 			return err
 		}
-		now := time.UnixMicro(int64(seconds * 1e6))
-		if getFinished != nil {
-			t.durations[getFinished()] += now.Sub(t.markTime)
+		if t.markTime = time.UnixMicro(int64(seconds * 1e6)); getFinished == nil {
+			return nil
 		}
-		t.markTime = now
+		step := getFinished()
+		t.durations[step] += t.markTime.Sub(previousTime)
+		if description, line := t.program.Describe(step); step.Kind != StepStatement && t.markWriteCount != previousWriteCount {
+			return &model.Refusal{
+				Reason: model.ReasonUnsupported, Line: line,
+				Message: description + " called a function that wrote to a table", Hint: "Move the write into the change section.",
+			}
+		}
 		return nil
 	})
 }

@@ -19,9 +19,10 @@ const rollbackTimeout = 2 * time.Second
 // attempt is one landing transaction, and the dry run that may precede it.
 type attempt struct {
 	*Landing
-	session   *guardedSession
-	startedAt time.Time
-	plan      plan
+	session         *guardedSession
+	startedAt       time.Time
+	plan            plan
+	unsavedAttempts []model.Attempt
 
 	transaction *execution.Transaction
 	// early is set once the early steps have run.
@@ -120,18 +121,19 @@ func (a *attempt) learnDurations(steps []execution.Step) {
 // runGuarded calls body inside a transaction that the watchdog guards, and
 // rolls back unless body has committed.
 func (a *attempt) runGuarded(ctx context.Context, options execution.Options, body func(context.Context) error) (err error) {
-	options.ValidateEffect = a.lander.ValidateEffect
+	options.ValidateEffect, options.WatchKey = a.lander.ValidateEffect, execution.NewWatchKey()
 	a.activity = "beginning the transaction"
-	if a.transaction, err = a.session.Begin(ctx, a.plan.program, options); err != nil {
-		a.rollback(ctx)
-		return err
-	}
 	guardedContext, abort := context.WithCancel(ctx)
 	defer abort()
-	reports, err := a.session.watchdog.start(ctx, a.session.GetConnection().PgConn().PID(), a.transaction.WatchKey,
+	reports := a.session.watchdog.start(guardedContext, a.session.GetConnection().PgConn().PID(), options.WatchKey,
 		a.lander.Limits.getWatchdogLimits(a.plan.getStrategy() != model.StrategyDirect), abort)
+	if a.transaction, err = a.session.Begin(ctx, a.plan.program, options); err == nil {
+		err = a.session.watchdog.waitUntilStarted(reports)
+	}
 	if err != nil {
+		abort()
 		a.session.Close()
+		<-reports
 		return err
 	}
 	err = body(guardedContext)

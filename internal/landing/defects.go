@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 )
 
@@ -28,6 +29,6 @@ func (a *attempt) queueSplitCommitDefect(batch *pgx.Batch) {
 	a.plan.fenced = a.plan.fenced[1:]
 	batch.Queue(`COMMIT`)
 	batch.Queue(`BEGIN`)
-	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_sleep(0.05)`, a.transaction.Secret, a.transaction.WatchKey+1)
+	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_sleep(0.05)`, a.transaction.Secret, execution.NewWatchKey())
 	a.transaction.QueueOwnWrites(batch)
 }

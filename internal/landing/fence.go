@@ -2,14 +2,12 @@ package landing
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 )
 
@@ -30,6 +28,9 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	var startedAt time.Time
 	batch := &pgx.Batch{}
 	a.queueSplitCommitDefect(batch)
+	if err := a.queueVerdictPreparation(batch); err != nil {
+		return err
+	}
 	batch.Queue(`SELECT pgland.start_fence($1)`, applyDeadlineDefect(a.getFenceTimeout()).Milliseconds()).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&startedAt) })
 	if !failpoint.IsEnabled("defect_no_fence") {
@@ -91,6 +92,9 @@ func (a *attempt) validateReads(ctx context.Context) error {
 func (a *attempt) commit(ctx context.Context, fenceStartedAt time.Time) error {
 	a.activity = "committing"
 	batch := &pgx.Batch{}
+	// A cursor WITH HOLD would run the proposal's code during COMMIT.
+	batch.Queue(`CLOSE ALL`)
+	batch.Queue(`SET LOCAL synchronous_commit = off`)
 	if err := a.queueVerdict(batch, fenceStartedAt); err != nil {
 		return err
 	}
@@ -99,31 +103,4 @@ func (a *attempt) commit(ctx context.Context, fenceStartedAt time.Time) error {
 	}
 	batch.Queue(`COMMIT`)
 	return a.transaction.Send(ctx, batch)
-}
-
-func (a *attempt) queueVerdict(batch *pgx.Batch, fenceStartedAt time.Time) error {
-	result, effects := *a.result, a.transaction.GetOutcome().Effects
-	if a.early != nil {
-		effects = effects[a.early.insertedEffectCount:]
-		for index, summary := range result.Effects {
-			result.Effects[index].ReusedCount = a.early.reusedCounts[summary.Destination]
-		}
-	}
-	resultJSON, err := json.Marshal(result)
-	if err != nil {
-		return err
-	}
-	attemptJSON, err := json.Marshal(a.describe(nil))
-	if err != nil {
-		return err
-	}
-	columns := execution.SplitEffects(effects)
-
-	// A cursor WITH HOLD would run the proposal's code during COMMIT.
-	batch.Queue(`CLOSE ALL`)
-	batch.Queue(`SET LOCAL synchronous_commit = off`)
-	batch.Queue(`SELECT pgland.insert_landed_verdict($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)`,
-		a.transaction.Secret, a.request.Lease.ProposalID, a.request.Lease.Token, string(a.plan.getStrategy()),
-		string(resultJSON), string(attemptJSON), fenceStartedAt, columns.Destinations, columns.Keys, columns.Payloads)
-	return nil
 }

@@ -70,6 +70,7 @@ const (
 	// After maxStrictOverruns, a fence may last relaxedFenceFactor times as long.
 	maxStrictOverruns  = 2
 	relaxedFenceFactor = 20
+	maxSmallImageRows  = 100
 )
 
 // NewLanding prepares the landing of request.
@@ -112,12 +113,13 @@ type Outcome struct {
 	Blocker *Blocker
 }
 
-// Attempt tries once to land the proposal. The error is nil if the transaction
+// Attempt tries once to land the proposal, and to store unsavedAttempts with its
+// verdict. The error is nil if the transaction
 // committed, a *model.Refusal if the proposal must be refused, a *ContentionError
 // if other sessions got in the way, or store.ErrLeaseLost. After any other error
 // the transaction may have committed. Another attempt is always safe, because
 // only one can pass the lease check.
-func (l *Landing) Attempt(ctx context.Context) (Outcome, error) {
+func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt) (Outcome, error) {
 	if err := l.lander.fences.waitForBudget(ctx); err != nil {
 		return Outcome{}, err
 	}
@@ -127,7 +129,7 @@ func (l *Landing) Attempt(ctx context.Context) (Outcome, error) {
 	}
 	defer l.lander.sessions.release(session)
 
-	current := &attempt{Landing: l, session: session, startedAt: time.Now()}
+	current := &attempt{Landing: l, session: session, startedAt: time.Now(), unsavedAttempts: unsavedAttempts}
 	err = l.reviewRewrites(current.run(ctx), current.plan)
 	if errors.Is(err, execution.ErrSchemaChanged) {
 		l.outdatedCatalog, l.program = l.program.Catalog, nil
@@ -196,8 +198,14 @@ func (l *Landing) bindProgram(ctx context.Context, session *guardedSession) erro
 	if tables.SchemaVersion != evidence.SchemaVersion {
 		l.rowLocks, l.updatedKeys, l.needsGate, l.needsDryRun = nil, nil, true, true
 	}
-	l.program, err = execution.NewProgram(l.request.File, tables, l.request.AuthorEvidence.BlindWrites)
-	return err
+	program, err := execution.NewProgram(l.request.File, tables, l.request.AuthorEvidence.BlindWrites)
+	if err != nil {
+		return err
+	}
+	l.program = program
+	return program.UseSmallImages(slices.DeleteFunc(slices.Clone(evidence.ReadableTables), func(name string) bool {
+		return countWrites(l.request.AuthorResult.Tables, name) > maxSmallImageRows
+	}))
 }
 
 // getFenceTimeout returns the next fence's deadline. A machine can be too slow

@@ -111,7 +111,7 @@ func (a *attempt) executeEarlySteps(ctx context.Context) error {
 		if early.writtenKeys[table.OID] == nil {
 			keys := keySet{}
 			early.writtenKeys[table.OID] = keys
-			queueWrittenKeys(batch, keySource{table, table.Key}, 0, func(key []string) error {
+			queueWrittenKeys(batch, a.program, keySource{table, table.Key}, 0, func(key []string) error {
 				keys.add(key)
 				return nil
 			})
@@ -211,7 +211,7 @@ func (a *attempt) queueFencedStepsWithKeys(batch *pgx.Batch) {
 	a.transaction.QueueSteps(batch, a.plan.fenced[:statementCount])
 	for oid, earlyKeys := range a.early.writtenKeys {
 		table := a.program.Catalog.GetTable(oid)
-		queueWrittenKeys(batch, keySource{table, table.Key}, a.early.captureNumber, func(key []string) error {
+		queueWrittenKeys(batch, a.program, keySource{table, table.Key}, a.early.captureNumber, func(key []string) error {
 			// An appended query would see this row's two writes as two rows.
 			if earlyKeys[joinKey(key)] != nil {
 				return errRewriteFailed

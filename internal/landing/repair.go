@@ -121,9 +121,10 @@ func (s keySet) listColumns(count int) []any {
 
 // changeTracker collects the keys of one unit that have to be evaluated again.
 type changeTracker struct {
-	schema *decompose.Schema
-	unit   *decompose.Unit
-	log    *keylog.Log
+	program *execution.Program
+	schema  *decompose.Schema
+	unit    *decompose.Unit
+	log     *keylog.Log
 	// pending has the keys that changed since they were last evaluated.
 	pending keySet
 }
@@ -137,7 +138,7 @@ func (a *attempt) newChangeTracker(unit *decompose.Unit) *changeTracker {
 		}
 		sources = append(sources, logged)
 	}
-	return &changeTracker{schema: a.schema, unit: unit, log: a.lander.Keys.Open(sources), pending: keySet{}}
+	return &changeTracker{program: a.program, schema: a.schema, unit: unit, log: a.lander.Keys.Open(sources), pending: keySet{}}
 }
 
 // selectWithKeys returns the unit's SQL with decompose.SourceColumn added: for
@@ -185,7 +186,7 @@ func (t *changeTracker) drain(snapshot *seal.Snapshot) error {
 // capture number afterNumber.
 func (t *changeTracker) queueOwnWrites(batch *pgx.Batch, afterNumber int64) {
 	for _, source := range listKeySources(t.unit) {
-		queueWrittenKeys(batch, source, afterNumber, func(key []string) error {
+		queueWrittenKeys(batch, t.program, source, afterNumber, func(key []string) error {
 			if len(source.columns) == 0 {
 				return errRewriteFailed
 			}
@@ -197,10 +198,10 @@ func (t *changeTracker) queueOwnWrites(batch *pgx.Batch, afterNumber int64) {
 
 // queueWrittenKeys visits the key of each old and new row of source, unless it
 // has a NULL.
-func queueWrittenKeys(batch *pgx.Batch, source keySource, afterNumber int64, visit func(key []string) error) {
+func queueWrittenKeys(batch *pgx.Batch, program *execution.Program, source keySource, afterNumber int64, visit func(key []string) error) {
 	columns := decompose.JoinColumns("", source.columns)
 	batch.Queue(fmt.Sprintf(`SELECT %[1]s FROM %[2]s old_rows UNION ALL SELECT %[1]s FROM %[3]s new_rows`, columns,
-		execution.FormatImage(source.table, true, afterNumber), execution.FormatImage(source.table, false, afterNumber),
+		program.FormatImage(source.table, true, afterNumber), program.FormatImage(source.table, false, afterNumber),
 	)).Query(func(rows pgx.Rows) error {
 		for rows.Next() {
 			if slices.ContainsFunc(rows.RawValues(), func(value []byte) bool { return value == nil }) {

@@ -61,7 +61,7 @@ func (a *attempt) warmSession(ctx context.Context) error {
 	defer func() { a.result = nil }()
 	batch := &pgx.Batch{}
 	batch.Queue(`SAVEPOINT warm`)
-	if err := a.queueVerdict(batch, time.Now()); err != nil {
+	if err := errors.Join(a.queueVerdictPreparation(batch), a.queueVerdict(batch, time.Now())); err != nil {
 		return err
 	}
 	batch.Queue(`ROLLBACK TO warm`)

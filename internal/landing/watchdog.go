@@ -58,10 +58,10 @@ func connectWatchdog(ctx context.Context, pool *primary.Pool) (*watchdog, error)
 	return &watchdog{connection: connection, started: started}, nil
 }
 
-// start returns once the watchdog is running inside the database. Its report
-// arrives when the transaction that holds watchKey ends. If the watchdog's own
-// session fails, abort is called.
-func (w *watchdog) start(ctx context.Context, landingPID uint32, watchKey int64, limits watchdogLimits, abort func()) (<-chan watchdogReport, error) {
+// start calls the watchdog for the transaction that holds watchKey or is about to.
+// Its report arrives when that ends. If the watchdog's own session fails, abort
+// is called.
+func (w *watchdog) start(ctx context.Context, landingPID uint32, watchKey int64, limits watchdogLimits, abort func()) <-chan watchdogReport {
 	finished := make(chan watchdogReport, 1)
 	go func() {
 		var report watchdogReport
@@ -71,12 +71,18 @@ func (w *watchdog) start(ctx context.Context, landingPID uint32, watchKey int64,
 			abort()
 		}
 		finished <- report
+		close(finished)
 	}()
+	return finished
+}
+
+// waitUntilStarted returns nil once the watchdog is running inside the database.
+func (w *watchdog) waitUntilStarted(reports <-chan watchdogReport) error {
 	select {
 	case <-w.started:
-		return finished, nil
-	case report := <-finished:
-		return nil, errors.Join(errors.New("the watchdog ended before the landing started"), report.err)
+		return nil
+	case report := <-reports:
+		return errors.Join(errors.New("the watchdog ended before the landing started"), report.err)
 	}
 }
 

@@ -125,7 +125,7 @@ func TestRefusals(t *testing.T) {
 		{"INSERT INTO cards VALUES (9, 9)", model.ReasonSQLError, "a deferred constraint", 0},
 		{"DELETE FROM secrets", model.ReasonSQLError, "permission denied", 1},
 		{"SELECT 1;\n-- pgland:check c\nSELECT FROM pgland_new.missing", model.ReasonSQLError, `table "missing" does not exist`, 3},
-		{"SELECT 1;\n-- pgland:check c\nSELECT WHERE run('DELETE FROM rates') = 0", model.ReasonUnsupported, "wrote to public.rates", 0},
+		{"SELECT 1;\n-- pgland:check c\nSELECT WHERE run('DELETE FROM rates') = 0", model.ReasonUnsupported, "check c called a function that wrote", 3},
 		{effect + "SELECT NULL AS idempotency_key, '1' AS payload", model.ReasonSQLError, "must not be NULL", 3},
 		{effect + "SELECT 'undeliverable' AS idempotency_key, '1' AS payload", model.ReasonSQLError, "cannot be delivered", 3},
 		{effect + "SELECT 'k' AS idempotency_key, to_jsonb(id) AS payload FROM accounts", model.ReasonEffectConflict, "another payload", 0},

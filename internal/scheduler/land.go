@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/store"
@@ -29,13 +30,15 @@ type landingJob struct {
 	store.Job
 	requestedAt   time.Time
 	first, newest *watchedRehearsal
+	// unsavedAttempts are not yet in the proposal's history.
+	unsavedAttempts []model.Attempt
 }
 
 func (t *term) land(ctx context.Context, job store.Job) (err error) {
 	current := &landingJob{term: t, Job: job, requestedAt: time.Now().Add(-job.Age)}
 	err = current.run(ctx)
 	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
-		return t.saveOutcome(ctx, job.Lease, store.Update{Refusal: refusal})
+		return current.saveProgress(ctx, store.Update{Refusal: refusal})
 	}
 	// If an attempt with an unknown outcome has committed, the lease is lost and
 	// the verdict is confirmed as an abandoned one.
@@ -69,16 +72,28 @@ func (j *landingJob) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	update := store.Update{State: model.StateLanding, Attempts: []model.Attempt{decision.attempt}}
+	j.unsavedAttempts = []model.Attempt{decision.attempt}
 	if decision.rehearsesAgain {
-		update.State = model.StateQueued
+		return j.saveProgress(ctx, store.Update{State: model.StateQueued})
 	}
-	if err := j.Store.Update(ctx, j.Lease, update); err != nil || decision.rehearsesAgain {
-		return err
+	// A fast proposal saves a round trip: its seal is stored with its verdict.
+	if execution.SumDurations(j.newest.evidence.Durations) > j.Config.FenceTimeout.Duration() {
+		if err := j.saveProgress(ctx, store.Update{State: model.StateLanding}); err != nil {
+			return err
+		}
 	}
 	current := &strategySwitch{job: j, request: request, inPlace: j.lander.NewLanding(request)}
 	defer current.close(ctx)
 	return j.attemptUntilVerdict(ctx, current)
+}
+
+// saveProgress applies update, and stores the unsaved attempts before its own.
+func (j *landingJob) saveProgress(ctx context.Context, update store.Update) error {
+	update.Attempts, j.unsavedAttempts = append(j.unsavedAttempts, update.Attempts...), nil
+	if update.Refusal != nil {
+		return j.saveOutcome(ctx, j.Lease, update)
+	}
+	return j.Store.Update(ctx, j.Lease, update)
 }
 
 func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategySwitch) error {
@@ -88,7 +103,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := current.prepare(ctx, attemptCount-1, contendedFor)
 		if refusal, ok := errors.AsType[*model.Refusal](err); ok {
-			return j.saveOutcome(ctx, j.Lease, store.Update{Refusal: refusal, Result: result})
+			return j.saveProgress(ctx, store.Update{Refusal: refusal, Result: result})
 		} else if err != nil {
 			return err
 		}
@@ -119,13 +134,13 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		update := store.Update{Strategy: outcome.Strategy, Attempts: []model.Attempt{outcome.Attempt}}
 		if update.Refusal = j.findRefusal(err, outcome.Attempt, attemptCount, contendedFor); update.Refusal != nil {
 			update.Result = outcome.Result
-			return j.saveOutcome(ctx, j.Lease, update)
+			return j.saveProgress(ctx, update)
 		}
 		if attemptCount > alwaysRecordedAttempts && attemptCount%recordedAttemptPeriod != 0 {
 			update.Attempts = nil
 		}
-		update.Progress = fmt.Sprintf("trying again after attempt %d: %v", attemptCount, err)
-		if err := j.Store.Update(ctx, j.Lease, update); err != nil {
+		update.State, update.Progress = model.StateLanding, fmt.Sprintf("trying again after attempt %d: %v", attemptCount, err)
+		if err := j.saveProgress(ctx, update); err != nil {
 			return err
 		}
 		j.waitBeforeRetry(ctx, outcome, attemptCount)

@@ -100,7 +100,7 @@ func (s *strategySwitch) attempt(ctx context.Context) (landing.Outcome, error) {
 	if s.staged != nil {
 		return s.staged.Attempt(ctx)
 	}
-	return s.inPlace.Attempt(ctx)
+	return s.inPlace.Attempt(ctx, s.job.unsavedAttempts...)
 }
 
 func (s *strategySwitch) close(ctx context.Context) {

@@ -3,6 +3,9 @@
 -- The proposal's own code runs in the same session, so each privileged function
 -- takes the secret that the transaction's first statement registered.
 --
+-- Most of these functions run inside the fence, where each query costs customers
+-- time. They force generic plans, because planning takes longer than executing.
+--
 -- SQLSTATEs: PL001 the lease is lost; PL002 the proposal did something that is
 -- not supported; PL003 an idempotency key has another payload.
 
@@ -30,17 +33,19 @@ CREATE INDEX ON pgland.captured_rows (transaction_id, leaf_oid, capture_number);
 
 -- watch_key is an advisory lock that tells the watchdog when the transaction ends.
 CREATE FUNCTION pgland.begin_execution(secret text, watch_key bigint) RETURNS xid8
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
-  proposal_role name := (SELECT role_name FROM pgland.roles WHERE runner_name = session_user);
-  problem text := pgland.find_role_problem(proposal_role);
+  proposal_role name;
+  problem text;
 BEGIN
+  PERFORM pg_advisory_xact_lock(watch_key);
+  proposal_role := (SELECT role_name FROM pgland.roles WHERE runner_name = session_user);
+  problem := pgland.find_role_problem(proposal_role);
   IF problem IS NOT NULL THEN
     RAISE 'proposals cannot run as role "%": %', coalesce(proposal_role, session_user), problem USING ERRCODE = 'PL002';
   ELSIF NOT current_setting('track_counts')::boolean THEN
     RAISE 'track_counts must be on to execute a proposal' USING ERRCODE = 'PL002';
   END IF;
-  PERFORM pg_advisory_xact_lock(watch_key);
   INSERT INTO pgland.executions VALUES (pg_current_xact_id(), sha256(textsend(secret)), proposal_role);
   RETURN pg_current_xact_id();
 END $$;
@@ -65,7 +70,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION pgland.require_secret(secret text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pgland.executions
                  WHERE transaction_id = pg_current_xact_id() AND secret_hash = sha256(textsend(secret))) THEN
@@ -95,7 +100,7 @@ REVOKE ALL ON FUNCTION pgland.capture_row FROM PUBLIC;
 
 -- True if the current proposal's role may see every row and column of a table.
 CREATE FUNCTION pgland.can_read_table(target oid) RETURNS boolean
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   RETURN EXISTS (
     SELECT FROM pgland.executions e JOIN pg_roles r ON r.rolname = e.role_name, pg_class c
@@ -115,7 +120,7 @@ END;
 -- inside the fence does not depend on what was written before it.
 CREATE FUNCTION pgland.count_captured_rows(secret text, after_number bigint)
 RETURNS TABLE (leaf oid, inserted bigint, updated bigint, deleted bigint, last_number bigint, is_readable boolean)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
   RETURN QUERY
@@ -170,9 +175,33 @@ BEGIN
           WHERE transaction_id = pg_current_xact_id() AND leaf_oid = ANY (tree) AND capture_number > after_number);
 END $$;
 
--- Returns, for each leaf of target, the row versions that existed before the
--- change (is_old) or exist after it. A version that the change both created and
--- replaced is in neither. images is NULL unless the role can read all of target.
+-- Returns the row versions that existed before the change (is_old) or exist after
+-- it. A version that the change both created and replaced is in neither. The
+-- planner inlines this function into its callers.
+CREATE FUNCTION pgland.list_net_versions(is_old boolean, after_number bigint) RETURNS TABLE (leaf oid, tid tid, image text)
+LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT c.leaf_oid, v.tid, min(v.image COLLATE "C") COLLATE "default"
+  FROM pgland.captured_rows c, LATERAL (VALUES (c.old_tid, c.old_row, true), (c.new_tid, c.new_row, false)) v (tid, image, was_replaced)
+  WHERE c.transaction_id = pg_current_xact_id() AND c.capture_number > after_number AND v.tid IS NOT NULL
+  GROUP BY c.leaf_oid, v.tid
+  HAVING count(*) = 1 AND bool_and(v.was_replaced) = is_old;
+END;
+
+-- A cheaper read_rows for a small change. The caller casts each value to the
+-- row type of root, so all partitions must have its order of columns.
+CREATE FUNCTION pgland.read_images(root oid, is_old boolean, after_number bigint) RETURNS SETOF text
+LANGUAGE plpgsql STABLE ROWS 10 SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  IF NOT pgland.can_read_table(root) THEN
+    RAISE 'the proposal''s role cannot read every row of %', root::regclass USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  RETURN QUERY SELECT image FROM pgland.list_net_versions(is_old, after_number) WHERE coalesce(pg_partition_root(leaf)::oid, leaf) = root;
+END $$;
+
+-- Returns the versions of each leaf of target. images is NULL unless the role can
+-- read all of target.
 CREATE FUNCTION pgland.list_row_versions(target oid, is_old boolean, after_number bigint)
 RETURNS TABLE (leaf oid, tids tid[], images text[])
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
@@ -181,16 +210,10 @@ DECLARE
   tree oid[] := pgland.list_descendants(target);
 BEGIN
   RETURN QUERY
-    SELECT leaf_oid, array_agg(tid), array_agg(image) FILTER (WHERE is_readable)
-    FROM (SELECT c.leaf_oid, v.tid, min(v.image COLLATE "C") COLLATE "default" AS image, row_number() OVER () / 10000 AS chunk
-          FROM pgland.captured_rows c,
-               LATERAL (VALUES (c.old_tid, c.old_row, true), (c.new_tid, c.new_row, false)) v (tid, image, was_replaced)
-          WHERE c.transaction_id = pg_current_xact_id() AND c.leaf_oid = ANY (tree) AND c.capture_number > after_number
-            AND v.tid IS NOT NULL
-          GROUP BY c.leaf_oid, v.tid
-          HAVING count(*) = 1 AND bool_and(v.was_replaced) = is_old) versions
+    SELECT v.leaf, array_agg(v.tid), array_agg(v.image) FILTER (WHERE is_readable)
+    FROM (SELECT *, row_number() OVER () / 10000 AS chunk FROM pgland.list_net_versions(is_old, after_number) n WHERE n.leaf = ANY (tree)) v
     -- An array is limited to 1 GB.
-    GROUP BY leaf_oid, chunk;
+    GROUP BY v.leaf, v.chunk;
 END $$;
 
 -- pgland_old.T and pgland_new.T are rewritten to read_rows(NULL::T, is_old).
@@ -237,20 +260,22 @@ BEGIN
     ORDER BY array_position(column_numbers, attnum), attnum);
 END $$;
 
--- Counts this session's writes to the tables that no trigger guards: pgland's
--- own, and the catalogs of objects that fire no event trigger. The caller
--- compares the counts from before and after the proposal's code.
+-- The tables that no trigger guards: pgland's own, and the catalogs of objects
+-- that fire no event trigger. It is IMMUTABLE so that a session evaluates it once.
+CREATE FUNCTION pgland.list_protected_tables() RETURNS oid[] LANGUAGE sql IMMUTABLE
+RETURN ARRAY(SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgland') AND relkind = 'r' AND relname <> 'captured_rows')
+  || '{pg_authid, pg_auth_members, pg_db_role_setting, pg_database, pg_parameter_acl, pg_tablespace,
+       pg_shdescription, pg_largeobject, pg_largeobject_metadata}'::regclass[]::oid[];
+
+-- Counts this session's writes to those tables. The caller compares the counts
+-- from before and after the proposal's code.
 CREATE FUNCTION pgland.count_protected_writes() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
-    SELECT sum(pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)
-               + CASE WHEN oid = 'pgland.captured_rows'::regclass THEN 0 ELSE pg_stat_get_xact_tuples_inserted(oid) END)
-    FROM (SELECT objid AS oid FROM pg_depend
-          WHERE refclassid = 'pg_namespace'::regclass AND refobjid = 'pgland'::regnamespace AND classid = 'pg_class'::regclass
-          UNION ALL
-          SELECT unnest('{pg_authid, pg_auth_members, pg_db_role_setting, pg_database, pg_parameter_acl, pg_tablespace,
-                          pg_shdescription, pg_largeobject, pg_largeobject_metadata}'::regclass[])) protected);
+    SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid))
+      + pg_stat_get_xact_tuples_updated('pgland.captured_rows'::regclass) + pg_stat_get_xact_tuples_deleted('pgland.captured_rows'::regclass)
+    FROM unnest(pgland.list_protected_tables()) oid);
 END $$;
 
 -- Returns a number for each table in candidates that grows when this session

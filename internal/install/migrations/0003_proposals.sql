@@ -71,6 +71,8 @@ CREATE TABLE pgland.verdicts (
   executed_at timestamptz,
   transaction_id xid8,
   fence_milliseconds double precision,
+  -- The attempt that committed. It is here to save the fence an insert.
+  attempt jsonb,
   -- True only after the row was proven to be on a majority of nodes.
   confirmed boolean NOT NULL DEFAULT false
 );
@@ -81,9 +83,9 @@ CREATE INDEX ON pgland.verdicts (proposal_id) WHERE NOT confirmed;
 CREATE FUNCTION pgland.start_fence(timeout_milliseconds integer) RETURNS timestamptz
 LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM pg_catalog.set_config('transaction_timeout', '0', true);
-  PERFORM pg_catalog.set_config('transaction_timeout', timeout_milliseconds::pg_catalog.text, true);
-  RETURN pg_catalog.clock_timestamp();
+  SET LOCAL transaction_timeout = 0;
+  RETURN CASE WHEN pg_catalog.set_config('transaction_timeout', timeout_milliseconds::pg_catalog.text, true) IS NOT NULL
+              THEN pg_catalog.clock_timestamp() END;
 END $$;
 
 -- The two locking functions give up early, and detect a deadlock before a
@@ -101,7 +103,7 @@ END $$;
 -- belong to tables that only a SECURITY DEFINER trigger may write.
 CREATE FUNCTION pgland.lock_rows(secret text, target regclass, key_columns name[], key_values text[], lock_mode text)
 RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-SET lock_timeout = '15ms' SET deadlock_timeout = '2ms' AS $$
+SET lock_timeout = '15ms' SET deadlock_timeout = '2ms' SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   condition text;
   row_count bigint;
@@ -128,39 +130,43 @@ BEGIN
   RETURN row_count;
 END $$;
 
--- Checks the lease, and inserts the effects that are not yet in the outbox and
--- the verdict. The three effect arrays have one element per effect.
-CREATE FUNCTION pgland.insert_landed_verdict(
-  secret text, proposal text, token bigint, used_strategy text, landed_result jsonb, last_attempt jsonb,
-  fence_started_at timestamptz, destinations text[], keys text[], payloads jsonb[])
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
-DECLARE
-  batch record;
-  path text[];
+-- Does the part of the verdict's work that can precede the fence. It checks the
+-- lease, and writes one row plus one for each of earlier_attempts.
+CREATE FUNCTION pgland.prepare_landed_verdict(secret text, proposal text, token bigint, used_strategy text, earlier_attempts jsonb)
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
-  FOR batch IN
-    SELECT destination, array_agg(key) AS keys, array_agg(payload) AS payloads
-    FROM unnest(destinations, keys, payloads) AS effect (destination, key, payload) GROUP BY destination
-  LOOP
-    SELECT ARRAY['effects', (position - 1)::text, 'reused_count'] INTO STRICT path
-      FROM jsonb_array_elements(landed_result -> 'effects') WITH ORDINALITY AS summary (value, position)
-      WHERE value ->> 'destination' = batch.destination;
-    landed_result := jsonb_set(landed_result, path, to_jsonb(coalesce((landed_result #> path)::bigint, 0)
-      + pgland.insert_effects(secret, proposal, batch.destination, batch.keys, batch.payloads)));
-  END LOOP;
-  -- A landing that did not close the gate passes it like any other writer.
-  LOCK TABLE pgland.gate IN ROW SHARE MODE;
   UPDATE pgland.proposals
     SET state = 'landed', strategy = used_strategy, progress = '', lease_owner = NULL, version = version + 1
-    WHERE id = proposal AND lease_token = token AND state = 'landing';
+    WHERE id = proposal AND lease_token = token AND state IN ('sealing', 'landing');
   IF NOT FOUND THEN
     RAISE 'lease % on proposal % is no longer held', token, proposal USING ERRCODE = 'PL001';
   END IF;
-  INSERT INTO pgland.attempts (proposal_id, attempt) VALUES (proposal, last_attempt);
-  INSERT INTO pgland.verdicts (proposal_id, state, result, executed_at, transaction_id, fence_milliseconds)
+  INSERT INTO pgland.attempts (proposal_id, attempt) SELECT proposal, jsonb_array_elements(earlier_attempts);
+END $$;
+
+-- Follows prepare_landed_verdict in the same transaction. reused_counts has an
+-- increment for each element of the result's effects.
+CREATE FUNCTION pgland.insert_landed_verdict(
+  secret text, proposal text, landed_result jsonb, last_attempt jsonb, fence_started_at timestamptz, reused_counts bigint[])
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  path text[];
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  IF 0 < ANY (reused_counts) THEN
+    FOR position IN 1 .. cardinality(reused_counts) LOOP
+      path := ARRAY['effects', (position - 1)::text, 'reused_count'];
+      landed_result := jsonb_set(landed_result, path, to_jsonb(coalesce((landed_result #> path)::bigint, 0) + reused_counts[position]));
+    END LOOP;
+  END IF;
+  -- A landing that did not close the gate passes it like any other writer.
+  LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
+  INSERT INTO pgland.verdicts (proposal_id, state, result, executed_at, transaction_id, fence_milliseconds, attempt)
     VALUES (proposal, 'landed', landed_result, now(), pg_current_xact_id(),
-            extract(epoch FROM clock_timestamp() - fence_started_at) * 1000);
+            date_part('epoch', clock_timestamp() - fence_started_at) * 1000, last_attempt);
 END $$;
 
 -- The watchdog. It runs in a service session beside a landing, until the
@@ -183,6 +189,13 @@ DECLARE
   waiter_pid integer;
   waiting_since timestamptz;
 BEGIN
+  -- The landing's transaction begins at the same time as this call.
+  WHILE pg_try_advisory_lock_shared(watch_key) LOOP
+    PERFORM pg_advisory_unlock_shared(watch_key), pg_sleep(0.001);
+    IF clock_timestamp() - started_at > interval '5s' THEN
+      RETURN;
+    END IF;
+  END LOOP;
   RAISE INFO 'watching';
   WHILE cause IS NULL LOOP
     BEGIN

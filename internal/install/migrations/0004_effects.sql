@@ -30,7 +30,7 @@ CREATE INDEX ON pgland.effects (state, sequence_number) WHERE state IN ('submitt
 -- Adds a proposal's effects for one destination, whose keys are distinct, and
 -- returns how many of them an earlier proposal released with the same payload.
 CREATE FUNCTION pgland.insert_effects(secret text, proposal text, effect_destination text, keys text[], payloads jsonb[])
-RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   inserted_count bigint;
   conflicting_key text;

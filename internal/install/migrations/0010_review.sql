@@ -152,7 +152,7 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- The condition is false inside a fence, where the old state is landing.
+-- The condition is false inside a fence, where the old state is sealing or landing.
 CREATE TRIGGER require_approval AFTER UPDATE OF state ON pgland.proposals FOR EACH ROW
   WHEN (OLD.state NOT IN ('sealing', 'landing') AND NEW.state IN ('sealing', 'landing', 'landed'))
   EXECUTE FUNCTION pgland.require_approval();

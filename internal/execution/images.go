@@ -1,0 +1,35 @@
+package execution
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pgland/pgland/internal/catalog"
+)
+
+// UseSmallImages selects cheaper SQL for the old and new rows of the named
+// tables. The role must be able to read all of each, and the planner will
+// assume that the change writes few of its rows.
+func (p *Program) UseSmallImages(qualifiedNames []string) error {
+	p.smallImageTables = qualifiedNames
+	return p.bindQueries()
+}
+
+// FormatImage returns the FROM item for a table's old or new rows, as of the
+// writes after capture number afterNumber.
+func (p *Program) FormatImage(table *catalog.Table, isOld bool, afterNumber int64) string {
+	if slices.Contains(p.smallImageTables, table.QualifiedName) && p.hasUniformImages(table) {
+		return fmt.Sprintf("(SELECT (image).* FROM (SELECT pgland.read_images(%d, %t, %d)::%s AS image) images)", table.OID, isOld, afterNumber, table.QualifiedName)
+	}
+	return fmt.Sprintf("(SELECT * FROM pgland.read_rows(NULL::%s, %t, %[3]d) LIMIT pgland.count_row_writes(%[4]d, %[3]d))",
+		table.QualifiedName, isOld, afterNumber, table.OID)
+}
+
+// hasUniformImages reports whether every captured row of table is a complete
+// value of its row type.
+func (p *Program) hasUniformImages(table *catalog.Table) bool {
+	return !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsGenerated }) &&
+		!slices.ContainsFunc(p.Catalog.ListLeaves(table.OID), func(leaf *catalog.Table) bool {
+			return leaf.RootOID != table.OID || !slices.Equal(leaf.ListColumnNames(), table.ListColumnNames())
+		})
+}

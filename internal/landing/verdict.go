@@ -1,0 +1,55 @@
+package landing
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/model"
+)
+
+// queueVerdictPreparation checks the lease. It locks the proposal's row, so a
+// cancellation waits for the fence that follows.
+func (a *attempt) queueVerdictPreparation(batch *pgx.Batch) error {
+	attempts := append([]model.Attempt{}, a.unsavedAttempts...)
+	attemptsJSON, err := json.Marshal(attempts)
+	a.transaction.QueueCountedWrites(batch, 1+len(attempts), `SELECT pgland.prepare_landed_verdict($1, $2, $3, $4, $5)`,
+		a.transaction.Secret, a.request.Lease.ProposalID, a.request.Lease.Token, string(a.plan.getStrategy()), string(attemptsJSON))
+	return err
+}
+
+// queueVerdict inserts the effects that are not yet in the outbox, and the verdict.
+func (a *attempt) queueVerdict(batch *pgx.Batch, fenceStartedAt time.Time) error {
+	result, effects := *a.result, a.transaction.GetOutcome().Effects
+	if a.early != nil {
+		effects = effects[a.early.insertedEffectCount:]
+		for index, summary := range result.Effects {
+			result.Effects[index].ReusedCount = a.early.reusedCounts[summary.Destination]
+		}
+	}
+	resultJSON, err := json.Marshal(result)
+	if err != nil {
+		return err
+	}
+	attemptJSON, err := json.Marshal(a.describe(nil))
+	if err != nil {
+		return err
+	}
+	arguments := []any{a.transaction.Secret, a.request.Lease.ProposalID, string(resultJSON), string(attemptJSON), fenceStartedAt}
+	var reusedCounts []string
+	for _, summary := range result.Effects {
+		columns := execution.SplitEffects(slices.DeleteFunc(slices.Clone(effects), func(effect model.Effect) bool {
+			return effect.Destination != summary.Destination
+		}))
+		count := len(arguments)
+		reusedCounts = append(reusedCounts, fmt.Sprintf("coalesce(pgland.insert_effects($1, $2, $%d, $%d, $%d), 0)", count+1, count+2, count+3))
+		arguments = append(arguments, summary.Destination, columns.Keys, columns.Payloads)
+	}
+	batch.Queue(`SELECT pgland.insert_landed_verdict($1, $2, $3, $4, $5, ARRAY[`+strings.Join(reusedCounts, ", ")+`]::pg_catalog.int8[])`, arguments...)
+	return nil
+}
