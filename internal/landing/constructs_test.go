@@ -76,7 +76,7 @@ func TestValidProposalLands(t *testing.T) {
 		"generated and identity": {`CREATE TABLE g (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, a int, gone int, s int GENERATED ALWAYS AS (a * 2) STORED, v int GENERATED ALWAYS AS (a * 3) STORED, j jsonb, r int[]);
 			ALTER TABLE g DROP gone; INSERT INTO g (a) VALUES (1);`, "INSERT INTO g (a, j, r) VALUES (2, '{\"a\": \"(,\\\\\"}', '{1}'); UPDATE g SET a = a + 1;\n-- pgland:check c\nSELECT * FROM pgland_new.g WHERE s + v <> a * 5", "", []int{0, 2}},
 		"materialized view":           {`CREATE MATERIALIZED VIEW m AS SELECT 1 AS id;`, `UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT id FROM m)`, "", []int{0}},
-		"unlogged table":              {`CREATE UNLOGGED TABLE m AS SELECT 1 AS id;`, `UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT id FROM m)`, "", []int{0}},
+		"unlogged table":              {`CREATE UNLOGGED TABLE m (id int);`, `INSERT INTO m VALUES (1)`, "", []int{0}},
 		"enum key":                    {`CREATE TYPE kind AS ENUM ('a'); CREATE TABLE k (id kind PRIMARY KEY, n int); INSERT INTO k VALUES ('a', 1);`, `UPDATE k SET n = n + 1 WHERE id = 'a'`, "", nil},
 		"array key":                   {`CREATE TABLE k (id int[] PRIMARY KEY, n int); INSERT INTO k VALUES ('{1}', 1);`, `UPDATE k SET n = n + 1 WHERE id = '{1}'`, "", nil},
 		"ltree key":                   {`CREATE EXTENSION ltree; CREATE TABLE k (id ltree PRIMARY KEY, n int); INSERT INTO k VALUES ('a.b', 1);`, `UPDATE k SET n = n + 1 WHERE id = 'a.b'`, "", nil},

@@ -103,6 +103,9 @@ func Run(
 		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),
 		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, AccessedTables: outcome.AccessedTables,
 	}}
+	if err := rehearsal.refuseUnloggedReads(ctx, connection); err != nil {
+		return nil, err
+	}
 	rehearsal.FailedCheck, _ = errors.AsType[*model.Refusal](transaction.VerifyChecks())
 	if err := rehearsal.listTables(ctx, connection); err != nil {
 		return nil, err
@@ -136,6 +139,28 @@ func executeSteps(ctx context.Context, transaction *execution.Transaction, progr
 	transaction.QueueSteps(batch, program.ListSteps())
 	err := transaction.Send(ctx, batch)
 	return transaction.GetOutcome(), err
+}
+
+// refuseUnloggedReads returns a refusal if the result depends on an unlogged
+// table, which is empty on a branch. Plain inserts depend on none of its rows.
+func (r *Rehearsal) refuseUnloggedReads(ctx context.Context, connection *pgx.Conn) error {
+	uncoveredOIDs := slices.DeleteFunc(slices.Clone(r.Evidence.AccessedTables), func(oid uint32) bool {
+		return r.Program.Catalog.GetTable(oid).Coverage != catalog.CoverageNone || !r.Evidence.Footprint.ReadsTable(r.Program.Catalog.GetRoot(oid).OID)
+	})
+	if len(uncoveredOIDs) == 0 {
+		return nil
+	}
+	var oid *uint32
+	err := connection.QueryRow(ctx, `SELECT min(oid) FROM pg_catalog.pg_class WHERE oid = ANY ($1) AND relpersistence = 'u'`, uncoveredOIDs).Scan(&oid)
+	if err != nil || oid == nil {
+		return err
+	}
+	name := r.Program.Catalog.GetTable(*oid).QualifiedName
+	return &model.Refusal{
+		Reason: model.ReasonUnsupported, Table: name,
+		Message: fmt.Sprintf("table %s is unlogged, so a branch has none of its rows and cannot rehearse a proposal that reads, updates or deletes them", name),
+		Hint:    "Run ALTER TABLE ... SET LOGGED and `pgland init`, or put the rows in a temporary table of the proposal.",
+	}
 }
 
 func (r *Rehearsal) listTables(ctx context.Context, connection *pgx.Conn) error {

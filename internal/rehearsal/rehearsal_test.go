@@ -25,6 +25,7 @@ const schemaSQL = `
 	CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED);
 	CREATE TABLE rates (rate int);
 	CREATE TABLE unused (id int);
+	CREATE UNLOGGED TABLE cache (id int);
 	CREATE SCHEMA audit;
 	CREATE TABLE audit.changes (account_id int);
 	CREATE VIEW current_rate AS SELECT max(rate) AS rate FROM rates;
@@ -130,6 +131,10 @@ func TestRefusals(t *testing.T) {
 		{effect + "SELECT 'undeliverable' AS idempotency_key, '1' AS payload", model.ReasonSQLError, "cannot be delivered", 3},
 		{effect + "SELECT 'k' AS idempotency_key, to_jsonb(id) AS payload FROM accounts", model.ReasonEffectConflict, "another payload", 0},
 		{"SELECT restart_numbers()", model.ReasonSQLError, "can call setval", 0},
+		{"DELETE FROM cards WHERE id NOT IN (SELECT id FROM cache)", model.ReasonUnsupported, "public.cache is unlogged", 0},
+		{"UPDATE cache SET id = id + 1", model.ReasonUnsupported, "public.cache is unlogged", 0},
+		{"SELECT run('DELETE FROM cache')", model.ReasonUnsupported, "public.cache is unlogged", 0},
+		{"SELECT 1;\n-- pgland:check c\nSELECT FROM cache", model.ReasonUnsupported, "public.cache is unlogged", 0},
 		{"SELECT count(*) FROM unenrolled", model.ReasonUnsupported, "not enrolled", 0},
 		{"SELECT run('TRUNCATE rates')", model.ReasonUnsupported, "cannot truncate", 1},
 		{"SELECT run('CREATE TABLE permanent (id int)')", model.ReasonUnsupported, "cannot change the schema", 1},
