@@ -2,11 +2,14 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/internal/branch/branchbench"
+	"github.com/pgland/pgland/internal/proposal"
 )
 
 func newBranchesCommand() *cobra.Command {
@@ -27,11 +30,22 @@ The database URL must log in as the role pgland. Run "load" beside it for traffi
 	flags.DurationVar(&options.HoldDuration, "hold", 0, "keep all branches open until this long after the last one opened")
 	flags.StringVar(&options.Role, "role", "app", "proposal role that runs --query")
 	flags.StringVar(&options.Query, "query", "SELECT balance FROM accounts WHERE id = 2", "first query")
+	proposalPath := flags.String("rehearse", "", "proposal file to rehearse on each branch, after --query")
+	flags.BoolVar(&options.IsExclusive, "exclusive", false, "ask for unused servers, as a recorded branch does")
 	flags.StringVar(&options.Fleet.TLSCAFile, "tls-ca-file", "", "certificate authority of the branch hosts")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.Count < 1 || options.Concurrency < 1 || options.Interval < 0 {
 			return errors.New("--count and --concurrency must be positive, and --interval must not be negative")
+		}
+		if *proposalPath != "" {
+			source, err := os.ReadFile(*proposalPath)
+			if err == nil {
+				options.Proposal, err = proposal.Parse(source)
+			}
+			if err != nil {
+				return fmt.Errorf("--rehearse: %w", err)
+			}
 		}
 		options.DatabaseURL, options.Logger = getDatabaseURL(), newLogger(command)
 		result, err := branchbench.Run(command.Context(), options)

@@ -1,7 +1,7 @@
 // Package branch opens branches on the fleet of branch hosts.
 //
 // A branch is a private, writable copy of the database as of one WAL position,
-// with its own PostgreSQL server. [Fleet.Open] chooses a host from the registry
+// alone on its PostgreSQL server. [Fleet.Open] chooses a host from the registry
 // on the primary, and waits while none can serve. The returned [Branch] renews
 // its lease until it is closed, so a host drops the branches of a dead server.
 //
@@ -63,6 +63,10 @@ type Request struct {
 	// If a failover has discarded it, the branch includes the new primary's
 	// current position. With 0, the branch is at most 30 seconds old.
 	MinLSN pglogrepl.LSN
+	// RollsBack says that the caller will commit nothing and needs no setval. The
+	// branch can then reuse the server of an earlier one that did the same, whose
+	// only trace is that sequences have advanced. Hosts verify the rollbacks.
+	RollsBack bool
 	// OnWait, if set, is called on the goroutine of Open whenever the reason
 	// for waiting changes.
 	OnWait func(status string)
@@ -140,7 +144,7 @@ func (f *Fleet) Open(ctx context.Context, request Request) (*Branch, error) {
 func (f *Fleet) tryHosts(ctx context.Context, request Request, reportWait func(string)) (*Branch, error) {
 	queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	message := hostapi.OpenRequest{Principal: request.Principal, LoginRole: request.LoginRole}
+	message := hostapi.OpenRequest{Principal: request.Principal, LoginRole: request.LoginRole, RollsBack: request.RollsBack}
 	err := f.database.QueryRow(queryContext, `SELECT pg_current_wal_flush_lsn(), `+hostapi.TimelineSQL).Scan(&message.MinLSN, &message.Timeline)
 	if err != nil {
 		return nil, fmt.Errorf("read the primary's position: %w", err)

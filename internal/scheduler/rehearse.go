@@ -151,7 +151,7 @@ func (s *Scheduler) openBranch(ctx context.Context, job store.Job) (*branch.Bran
 	// A failed update of the progress text is harmless: the heartbeat detects a lost lease.
 	setProgress := func(progress string) { _ = s.Store.Update(ctx, job.Lease, store.Update{Progress: progress}) }
 	opened, err := s.Fleet.Open(ctx, branch.Request{
-		Principal: job.Submitter, LoginRole: install.RunnerPrefix + job.Role, MinLSN: minLSN,
+		Principal: job.Submitter, LoginRole: install.RunnerPrefix + job.Role, MinLSN: minLSN, RollsBack: true,
 		OnWait: func(status string) {
 			hasWaited = true
 			setProgress(status)

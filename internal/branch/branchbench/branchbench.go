@@ -13,12 +13,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/branch"
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/model"
 )
 
 // Options describes a run.
@@ -36,6 +39,10 @@ type Options struct {
 	HoldDuration time.Duration
 	// Query is executed on each branch as Role.
 	Role, Query string
+	// Proposal, if set, is rehearsed after Query.
+	Proposal *proposal.File
+	// IsExclusive asks for unused servers, as a recorded branch does.
+	IsExclusive bool
 	Logger      *slog.Logger
 }
 
@@ -64,14 +71,16 @@ type Result struct {
 	Count             int     `json:"count"`
 	BranchesPerSecond float64 `json:"branches_per_second"`
 	// Latency is the time from the request to the first query's result, and DataAge is measured then.
-	Latency    Distribution   `json:"latency"`
-	DataAge    Distribution   `json:"data_age"`
+	Latency Distribution `json:"latency"`
+	DataAge Distribution `json:"data_age"`
+	// Total is the time from the request to the end of the work on the branch.
+	Total      Distribution   `json:"total"`
 	HostCounts map[string]int `json:"host_counts"`
 }
 
 func (r Result) String() string {
-	return fmt.Sprintf("%d branches, %.1f a second, by host %v\nRequest to first query: %s\nData age: %s\n",
-		r.Count, r.BranchesPerSecond, r.HostCounts, r.Latency, r.DataAge)
+	return fmt.Sprintf("%d branches, %.1f a second, by host %v\nRequest to first query: %s\nRequest to end: %s\nData age: %s\n",
+		r.Count, r.BranchesPerSecond, r.HostCounts, r.Latency, r.Total, r.DataAge)
 }
 
 // run is the state of one call of Run.
@@ -80,10 +89,10 @@ type run struct {
 	pool  *primary.Pool
 	fleet *branch.Fleet
 
-	mutex           sync.Mutex
-	latencies, ages []time.Duration
-	hostCounts      map[string]int
-	held            []*branch.Branch
+	mutex                   sync.Mutex
+	latencies, ages, totals []time.Duration
+	hostCounts              map[string]int
+	held                    []*branch.Branch
 }
 
 // Run opens the branches. It fails if one lacks a commit that preceded its request.
@@ -122,7 +131,7 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 	}
 	result := Result{
 		Count: options.Count, BranchesPerSecond: float64(options.Count) / time.Since(startedAt).Seconds(),
-		Latency: summarizeDurations(r.latencies), DataAge: summarizeDurations(r.ages), HostCounts: r.hostCounts,
+		Latency: summarizeDurations(r.latencies), DataAge: summarizeDurations(r.ages), Total: summarizeDurations(r.totals), HostCounts: r.hostCounts,
 	}
 	if options.HoldDuration > 0 {
 		options.Logger.Info("holding all branches open", "count", len(r.held), "duration", options.HoldDuration)
@@ -140,12 +149,12 @@ func sleepUntil(ctx context.Context, due time.Time) error {
 }
 
 func (r *run) measureBranch(ctx context.Context, index int64) (err error) {
-	var markerID uint64
-	if err := r.pool.QueryRow(ctx, `SELECT pg_current_xact_id() FROM pg_logical_emit_message(true, 'pgland.bench', '')`).Scan(&markerID); err != nil {
+	var markerID string
+	if err := r.pool.QueryRow(ctx, `SELECT pg_current_xact_id()::text FROM pg_logical_emit_message(true, 'pgland.bench', '')`).Scan(&markerID); err != nil {
 		return err
 	}
 	startedAt := time.Now()
-	request := branch.Request{Principal: fmt.Sprintf("bench-%d", index), LoginRole: install.RunnerPrefix + r.Role}
+	request := branch.Request{Principal: fmt.Sprintf("bench-%d", index), LoginRole: install.RunnerPrefix + r.Role, RollsBack: !r.IsExclusive}
 	request.OnWait = func(status string) { r.Logger.Info("waiting", "status", status) }
 	if !r.AllowOldData {
 		if err := r.pool.QueryRow(ctx, `SELECT pg_current_wal_flush_lsn()`).Scan(&request.MinLSN); err != nil {
@@ -161,24 +170,35 @@ func (r *run) measureBranch(ctx context.Context, index int64) (err error) {
 			err = errors.Join(err, opened.Close(ctx))
 		}
 	}()
-	connection, err := pgx.ConnectConfig(ctx, opened.ConnConfig)
+	session, err := execution.Connect(ctx, opened.ConnConfig, r.Role, "pgland_bench")
 	if err != nil {
 		return err
 	}
-	defer connection.Close(ctx)
-	if _, err := connection.Exec(ctx, "SET ROLE "+pgx.Identifier{r.Role}.Sanitize()+"; "+r.Query); err != nil {
+	defer session.Close()
+	connection := session.GetConnection()
+	if _, err := connection.Exec(ctx, r.Query); err != nil {
 		return fmt.Errorf("first query: %w", err)
 	}
 	latency, age := time.Since(startedAt), time.Since(opened.Point.Time)
 
 	if !r.AllowOldData {
 		var status string
-		if err := connection.QueryRow(ctx, `SELECT pg_xact_status($1)`, markerID).Scan(&status); err != nil || status != "committed" {
-			return errors.Join(fmt.Errorf("the branch at %s lacks transaction %d, which committed before its request", opened.Point.LSN, markerID), err)
+		if err := connection.QueryRow(ctx, `SELECT pg_xact_status($1::text::xid8)`, markerID).Scan(&status); err != nil || status != "committed" {
+			return errors.Join(fmt.Errorf("the branch at %s lacks transaction %s, which committed before its request", opened.Point.LSN, markerID), err)
+		}
+	}
+	if r.Proposal != nil {
+		rehearsed, err := rehearsal.Run(ctx, session, r.Proposal, func(model.Effect) error { return nil })
+		if err == nil && rehearsed.FailedCheck != nil {
+			err = rehearsed.FailedCheck
+		}
+		if err != nil {
+			return fmt.Errorf("rehearse the proposal: %w", err)
 		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.totals = append(r.totals, time.Since(startedAt))
 	r.latencies, r.ages = append(r.latencies, latency), append(r.ages, age)
 	r.hostCounts[opened.Host]++
 	if r.HoldDuration > 0 {

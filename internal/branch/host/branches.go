@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/branch/hostapi"
-	"github.com/pgland/pgland/internal/branch/replica"
+	"github.com/pgland/pgland/internal/branch/wal"
 )
 
 // The causes of a drop, which label pgland_branch_drops_total.
@@ -29,9 +29,12 @@ const (
 // branch is an open branch.
 type branch struct {
 	id, principal string
-	clone         *replica.Clone
-	// initialBytes is the apparent size of the data directory when the branch was opened.
-	initialBytes int64
+	server        *server
+	point         wal.Point
+	rollsBack     bool
+	// lifetime ends when the branch is dropped, which closes its tunnels.
+	lifetime context.Context
+	end      context.CancelFunc
 
 	// The remaining fields are guarded by branchSet.mutex.
 	openedAt, renewedAt time.Time
@@ -43,6 +46,7 @@ type branch struct {
 // branchSet holds the branches of a host, and counts those being opened.
 type branchSet struct {
 	config  Config
+	servers *serverPool
 	metrics *metrics
 	logger  *slog.Logger
 
@@ -55,9 +59,9 @@ type branchSet struct {
 	isClosed        bool
 }
 
-func newBranchSet(config Config, metrics *metrics, logger *slog.Logger) *branchSet {
+func newBranchSet(config Config, servers *serverPool, metrics *metrics, logger *slog.Logger) *branchSet {
 	return &branchSet{
-		config: config, metrics: metrics, logger: logger,
+		config: config, servers: servers, metrics: metrics, logger: logger,
 		branches: map[string]*branch{}, dropReasons: map[string]string{}, principalCounts: map[string]int{},
 	}
 }
@@ -97,6 +101,7 @@ func (s *branchSet) cancelReservation(principal string) {
 func (s *branchSet) add(added *branch) {
 	s.mutex.Lock()
 	now := time.Now()
+	added.lifetime, added.end = context.WithCancel(context.Background())
 	added.openedAt, added.renewedAt, added.idleSince = now, now, now
 	s.branches[added.id] = added
 	isClosed := s.isClosed
@@ -147,12 +152,14 @@ func (s *branchSet) connect(ctx context.Context, id string) (_ net.Conn, release
 	if err != nil {
 		return nil, nil, err
 	}
-	connection, err := found.clone.Dial(ctx)
+	connection, err := found.server.Dial(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	found.connectionCount++
+	stopWatching := context.AfterFunc(found.lifetime, func() { _ = connection.Close() })
 	return connection, func() {
+		stopWatching()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		found.connectionCount--
@@ -160,7 +167,7 @@ func (s *branchSet) connect(ctx context.Context, id string) (_ net.Conn, release
 	}, nil
 }
 
-// drop destroys a branch, if it exists.
+// drop ends a branch, if it exists.
 func (s *branchSet) drop(id, cause, reason string) {
 	s.mutex.Lock()
 	dropped := s.branches[id]
@@ -175,11 +182,17 @@ func (s *branchSet) drop(id, cause, reason string) {
 		})
 	}
 	s.mutex.Unlock()
-	if dropped != nil {
-		dropped.clone.Destroy()
-		s.cancelReservation(dropped.principal)
-		s.metrics.drops.WithLabelValues(cause).Inc()
+	if dropped == nil {
+		return
 	}
+	dropped.end()
+	if cause == causeClosed && dropped.rollsBack {
+		s.servers.recycle(context.Background(), dropped.server)
+	} else {
+		s.servers.discard(dropped.server)
+	}
+	s.cancelReservation(dropped.principal)
+	s.metrics.drops.WithLabelValues(cause).Inc()
 }
 
 func (s *branchSet) waitUntilEmpty(ctx context.Context) {

@@ -47,6 +47,7 @@ type host struct {
 	pool     *primary.Pool
 	client   *hostapi.Client
 	replica  *replica.Replica
+	servers  *serverPool
 	branches *branchSet
 	metrics  *metrics
 
@@ -102,18 +103,20 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		"temp_file_limit": fmt.Sprintf("%dMB", config.MaxBranchDiskMegabytes),
 	}
 	maps.Copy(settings, config.PostgresSettings)
+	h.servers = newServerPool(h.startServer, h.storage.GetKind() != storage.Copy)
 	h.replica, err = replica.New(ctx, replica.Options{
 		Directory: h.config.DataDirectory, Storage: h.storage, Binaries: binaries,
 		Pool: h.pool, DatabaseURL: config.DatabaseURL, ApplicationName: "pgland_branch_" + config.Name, GetPeer: h.peer.Load,
 		SpareCount: config.SpareCount, SnapshotInterval: config.SnapshotInterval.Duration(), Settings: settings,
 		MaxMemoryBytes: config.MaxBranchMemoryMegabytes << 20, ReplayBufferBytes: config.ReplayBuffersMegabytes << 20,
-		Logger: logger, Registerer: registry,
+		OnSupply: h.servers.notify, Logger: logger, Registerer: registry,
 	})
 	if err != nil {
 		return fmt.Errorf("open data_directory: %w", err)
 	}
+	h.servers.replica = h.replica
 	h.metrics = newMetrics(registry, h)
-	h.branches = newBranchSet(config, h.metrics, logger)
+	h.branches = newBranchSet(config, h.servers, h.metrics, logger)
 	logger.Info("branch host started", "name", config.Name, "url", h.url, "storage", h.storage.GetKind())
 	return h.serve(ctx, listener, registry)
 }
@@ -129,6 +132,7 @@ func (h *host) serve(ctx context.Context, listener *httpserver.Listener, registr
 		stop()
 	})
 	goroutines.Go(func() { h.replica.Run(lifetime) })
+	goroutines.Go(func() { h.servers.run(lifetime) })
 	goroutines.Go(func() { h.enforceLimits(lifetime) })
 	goroutines.Go(func() { h.sendHeartbeats(lifetime) })
 	select {

@@ -54,15 +54,12 @@ func (h *host) enforceLimits(ctx context.Context) {
 }
 
 func (h *host) findDropCause(current branch) (cause, reason string) {
-	select {
-	case <-current.clone.Exited():
-		h.logger.Error("a branch's server crashed", "error", current.clone.DescribeExit())
-		return causeCrash, "its PostgreSQL server crashed"
-	default:
-	}
 	switch config := h.config; {
-	case h.replica.IsAbandoned(current.clone.Point):
-		return causeAbandoned, fmt.Sprintf("a failover abandoned its branch point %s on timeline %d", current.clone.Point.LSN, current.clone.Point.Timeline.ID)
+	case current.server.hasExited():
+		h.logger.Error("a branch's server crashed", "error", current.server.DescribeExit())
+		return causeCrash, "its PostgreSQL server crashed"
+	case h.replica.IsAbandoned(current.point):
+		return causeAbandoned, fmt.Sprintf("a failover abandoned its branch point %s on timeline %d", current.point.LSN, current.point.Timeline.ID)
 	case time.Since(current.renewedAt) > config.LeaseDuration.Duration():
 		return causeLease, fmt.Sprintf("its lease was not renewed within lease_duration (%s)", config.LeaseDuration)
 	case time.Since(current.openedAt) > config.MaxBranchLifetime.Duration():
@@ -79,7 +76,7 @@ func (h *host) enforceDiskLimits() {
 	var largestID string
 	var largestGrowth int64
 	for _, current := range h.branches.list() {
-		growth := measureDirectory(current.clone.DataDirectory) - current.initialBytes
+		growth := measureDirectory(current.server.DataDirectory) - current.server.initialBytes
 		if growth > h.config.MaxBranchDiskMegabytes<<20 {
 			h.branches.drop(current.id, causeDisk, fmt.Sprintf("it grew by more than max_branch_disk_mb (%d)", h.config.MaxBranchDiskMegabytes))
 		} else if largestID == "" || growth > largestGrowth {

@@ -34,8 +34,8 @@ func newMetrics(registry *prometheus.Registry, h *host) *metrics {
 		})
 	return &metrics{
 		openSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "pgland_branch_open_seconds", Help: "Time to open a branch, by method: spare, snapshot or top_up.",
-			Buckets: prometheus.ExponentialBuckets(0.0625, 2, 12),
+			Name: "pgland_branch_open_seconds", Help: "Time to open a branch, by method: spare, snapshot, top_up or reuse.",
+			Buckets: prometheus.ExponentialBuckets(1.0/128, 2, 15),
 		}, []string{"method"}),
 		drops: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "pgland_branch_drops_total", Help: "Branches that were dropped, by cause.",

@@ -42,6 +42,8 @@ type OpenRequest struct {
 	// MinLSN is a position on Timeline that the branch must include.
 	MinLSN   pglogrepl.LSN `json:"min_lsn"`
 	Timeline uint32        `json:"timeline"`
+	// RollsBack permits a server that other such branches have used.
+	RollsBack bool `json:"rolls_back"`
 }
 
 // OpenResponse describes a new branch.

@@ -53,12 +53,10 @@ type follower struct {
 
 	spareMutex sync.Mutex
 	spares     []*spare
-	// supplied is closed and replaced when a snapshot or a spare is added.
-	supplied chan struct{}
 }
 
 func newFollower(replica *Replica, source *source) *follower {
-	follower := &follower{Replica: replica, source: source, snapshotRequests: make(chan struct{}, 1), supplied: make(chan struct{})}
+	follower := &follower{Replica: replica, source: source, snapshotRequests: make(chan struct{}, 1)}
 	follower.upstream.Store(new(string))
 	return follower
 }
@@ -169,7 +167,7 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		options.limit, f.replayFailedAt = wal.Position{}, time.Time{}
 		minInterval, maxInterval = cloneTimeFactor*cloneDuration, f.options.SnapshotInterval
 		onCurrent()
-		f.notifySupply()
+		f.options.OnSupply()
 	}
 }
 

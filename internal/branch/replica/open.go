@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	// maxDataAge is the greatest age of a snapshot that serves a request
-	// unchanged. It leaves time to start the server within 30 s.
+	// maxDataAge is the greatest age of the data with which a request is served.
+	// It leaves time to start a server within 30 s.
 	maxDataAge = 25 * time.Second
 	// walWaitTimeout is how long a request waits for its minimum LSN to arrive.
 	walWaitTimeout = 5 * time.Second
-	// maxTopUpBytes is the most WAL that a clone replays for one request. Past
-	// it, requests share a new snapshot. A plain copy makes that expensive.
+	// maxTopUpBytes is the most WAL that a clone replays for a request. Past
+	// it, requests wait for a new snapshot. A plain copy makes that expensive.
 	maxTopUpBytes     = 4 << 20
 	maxCopyTopUpBytes = 64 << 20
 )
@@ -27,15 +27,26 @@ const (
 // ErrNotReady means that the copy cannot serve a request at present.
 var ErrNotReady = errors.New("the host is not ready")
 
-// Clone is a writable server whose data is that of the primary at Point.
+// Clone is a writable server with the data of the primary at one position.
 type Clone struct {
 	*Server
-	Point wal.Point
-	// Time is a moment at which the data was current.
-	Time time.Time
-	// Method is "spare", "snapshot" or "top_up".
-	Method string
+	// Position is the end of the WAL that the server was given. Its Time is a
+	// moment at which the data was current.
+	Position wal.Position
+
+	follower  *follower
+	replayEnd wal.LSN
 }
+
+// GetPoint returns the earliest point, from minLSN on, whose data the Clone
+// has. minLSN must not exceed Position, before which no further record ends.
+func (c *Clone) GetPoint(minLSN wal.LSN) wal.Point {
+	return c.follower.log.History.GetPoint(max(c.replayEnd, minLSN))
+}
+
+// IsObsolete reports whether replication has restarted. The same positions may
+// then hold other WAL, so the Clone meets no later Requirement.
+func (c *Clone) IsObsolete() bool { return c.follower.lifetime.Err() != nil }
 
 // joinFollower returns the current follower, and a child of ctx that ends with it.
 func (r *Replica) joinFollower(ctx context.Context) (*follower, context.Context, func(), error) {
@@ -58,36 +69,139 @@ func (r *Replica) ServeWAL(ctx context.Context, connection net.Conn) error {
 	return wal.NewSender(follower.log, 0).Serve(ctx, connection)
 }
 
-// Open returns a new server whose Point is at least minLSN, on the timeline
-// timelineID or a later one. The caller destroys it.
-func (r *Replica) Open(ctx context.Context, timelineID uint32, minLSN wal.LSN) (*Clone, error) {
+// Requirement says which data can serve a request.
+type Requirement struct {
+	minLSN wal.LSN
+	// end is the end of the Log at the time of the request. It is at least minLSN.
+	end      wal.Position
+	follower *follower
+}
+
+// AwaitWAL returns the Requirement for data that includes minLSN, on the
+// timeline timelineID or a later one, once the host has received that WAL.
+func (r *Replica) AwaitWAL(ctx context.Context, timelineID uint32, minLSN wal.LSN) (Requirement, error) {
 	follower, ctx, cancel, err := r.joinFollower(ctx)
 	if err != nil {
-		return nil, err
+		return Requirement{}, err
 	}
 	defer cancel()
 	if currentID := follower.log.History.GetCurrent().ID; currentID < timelineID {
-		return nil, fmt.Errorf("%w: it is on timeline %d, and the primary on %d", ErrNotReady, currentID, timelineID)
+		return Requirement{}, fmt.Errorf("%w: it is on timeline %d, and the primary on %d", ErrNotReady, currentID, timelineID)
 	}
-	waitContext, cancelWait := context.WithTimeoutCause(ctx, walWaitTimeout, fmt.Errorf("%w: the WAL at %s has not arrived", ErrNotReady, minLSN))
+	ctx, cancelWait := context.WithTimeoutCause(ctx, walWaitTimeout, fmt.Errorf("%w: the WAL at %s has not arrived", ErrNotReady, minLSN))
 	defer cancelWait()
-	end, err := follower.log.WaitFor(waitContext, minLSN)
-	if err != nil {
-		return nil, err
-	}
+	end, err := follower.log.WaitFor(ctx, minLSN)
+	return Requirement{minLSN: minLSN, end: end, follower: follower}, err
+}
 
-	candidate, method, err := follower.acquireStandby(ctx, minLSN, end)
+// Expired is closed when replication restarts. No Reservation is possible then.
+func (q Requirement) Expired() <-chan struct{} { return q.follower.lifetime.Done() }
+
+// IsMetAt reports whether the data at position, on the current history, is recent enough.
+func (q Requirement) IsMetAt(position wal.Position) bool {
+	return position.LSN >= q.end.LSN || (position.LSN >= q.minLSN && q.end.Time.Sub(position.Time) < maxDataAge)
+}
+
+// IsMetBy reports whether clone can serve the request.
+func (q Requirement) IsMetBy(clone *Clone) bool {
+	return clone.follower == q.follower && q.IsMetAt(clone.Position)
+}
+
+// GetTime returns the latest known moment at which the data of clone was current.
+func (q Requirement) GetTime(clone *Clone) time.Time {
+	if clone.Position.LSN >= q.end.LSN && q.end.Time.After(clone.Position.Time) {
+		return q.end.Time
+	}
+	return clone.Position.Time
+}
+
+// AcceptsOldData reports whether the newest snapshot meets the Requirement
+// although it lacks WAL that preceded the request.
+func (q Requirement) AcceptsOldData() bool {
+	newest := q.follower.snapshots.getNewest()
+	return newest != nil && newest.CompleteLSN < q.end.LSN && q.IsMetAt(newest.getPosition())
+}
+
+// Reservation is a decision on how to start a Clone. Its holder must call Start.
+type Reservation struct {
+	// Method is "spare", "snapshot" or "top_up".
+	Method string
+	// Position is a lower bound of the Clone's.
+	Position wal.Position
+
+	follower *follower
+	spare    *spare
+}
+
+// Reserve returns the fastest way to a Clone that meets the Requirement. If
+// there is none yet, it returns nil, and asks for a snapshot, after which
+// Options.OnSupply is called. It does not block.
+func (q Requirement) Reserve() *Reservation {
+	f := q.follower
+	newest := f.snapshots.getNewest()
+	if newest == nil || f.lifetime.Err() != nil {
+		return nil
+	}
+	end, _ := f.log.GetEnd()
+	if taken := f.takeSpare(); taken != nil {
+		return &Reservation{Method: "spare", Position: end, follower: f, spare: taken}
+	}
+	if q.IsMetAt(newest.getPosition()) {
+		return &Reservation{Method: "snapshot", Position: newest.getPosition(), follower: f}
+	}
+	backlog := end.LSN - newest.CompleteLSN
+	if backlog > f.getTopUpLimit()/2 {
+		f.requestSnapshot()
+	}
+	if backlog > f.getTopUpLimit() {
+		return nil
+	}
+	return &Reservation{Method: "top_up", Position: end, follower: f}
+}
+
+// ReserveSnapshot returns a Reservation of the newest snapshot, or nil if the
+// host is not ready. Start need not be called on it.
+func (r *Replica) ReserveSnapshot() *Reservation {
+	follower, newest := r.follower.Load(), r.snapshots.getNewest()
+	if follower == nil || newest == nil {
+		return nil
+	}
+	return &Reservation{Method: "snapshot", Position: newest.getPosition(), follower: follower}
+}
+
+// Start returns the Clone, which the caller destroys. It fails when replication stops.
+func (v *Reservation) Start() (_ *Clone, err error) {
+	ctx := v.follower.lifetime
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = fmt.Errorf("%w: replication is restarting", ErrNotReady)
+		}
+	}()
+	candidate, err := v.getStandby(ctx)
 	if err != nil {
 		return nil, err
 	}
 	replayEnd, err := candidate.promote(ctx)
 	if err != nil {
 		candidate.destroy()
-		return nil, fmt.Errorf("promote a standby (%s): %w", method, err)
+		return nil, fmt.Errorf("promote a standby (%s): %w", v.Method, err)
 	}
-	// No record ends between replayEnd and the standby's limit, which is at least minLSN.
-	point := follower.log.History.GetPoint(max(replayEnd, minLSN))
-	return &Clone{Server: candidate.Server, Point: point, Time: candidate.limit.Time, Method: method}, nil
+	return &Clone{Server: candidate.Server, Position: candidate.limit, follower: v.follower, replayEnd: replayEnd}, nil
+}
+
+func (v *Reservation) getStandby(ctx context.Context) (*standby, error) {
+	if v.spare != nil {
+		return v.spare.standby, nil
+	}
+	directory, origin, err := v.follower.cloneSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	limit := v.Position
+	if origin.CompleteLSN >= limit.LSN {
+		limit = origin.getPosition()
+	}
+	return v.follower.startStandby(ctx, standbyOptions{directory: directory, origin: origin, limit: limit})
 }
 
 func (f *follower) getTopUpLimit() wal.LSN {
@@ -95,46 +209,4 @@ func (f *follower) getTopUpLimit() wal.LSN {
 		return maxCopyTopUpBytes
 	}
 	return maxTopUpBytes
-}
-
-// acquireStandby returns the standby that can be promoted at minLSN or later
-// soonest. end is a position of the Log that is at least minLSN.
-func (f *follower) acquireStandby(ctx context.Context, minLSN wal.LSN, end wal.Position) (_ *standby, method string, err error) {
-	topUpLimit := f.getTopUpLimit()
-	isSufficient := func(origin *snapshot) bool {
-		return origin.CompleteLSN >= end.LSN || (origin.CompleteLSN >= minLSN && end.Time.Sub(origin.Time) < maxDataAge)
-	}
-	for {
-		taken, supplied := f.takeSpare()
-		if taken != nil {
-			return taken.standby, "spare", nil
-		}
-		newest := f.snapshots.getNewest()
-		if newest == nil || isSufficient(newest) {
-			break
-		}
-		backlog := end.LSN - newest.CompleteLSN
-		if backlog > topUpLimit/2 {
-			f.requestSnapshot()
-		}
-		if backlog <= topUpLimit {
-			break
-		}
-		select {
-		case <-supplied:
-		case <-ctx.Done():
-			return nil, "", context.Cause(ctx)
-		}
-	}
-
-	options := standbyOptions{limit: end}
-	if options.directory, options.origin, err = f.cloneSnapshot(ctx); err != nil {
-		return nil, "", err
-	}
-	method = "top_up"
-	if isSufficient(options.origin) {
-		method, options.limit = "snapshot", wal.Position{LSN: options.origin.CompleteLSN, Time: options.origin.Time}
-	}
-	started, err := f.startStandby(ctx, options)
-	return started, method, err
 }

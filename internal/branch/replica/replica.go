@@ -78,7 +78,9 @@ type Options struct {
 	// ReplayBufferBytes is shared_buffers of the working copy.
 	ReplayBufferBytes int64
 	// Settings override the parameters that are inherited from the primary.
-	Settings   postgres.Settings
+	Settings postgres.Settings
+	// OnSupply is called after a snapshot or a spare is added. It must not block.
+	OnSupply   func()
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -138,7 +140,7 @@ func New(ctx context.Context, options Options) (*Replica, error) {
 	}, nil
 }
 
-// Run follows the primary until ctx ends. Servers from Open outlive it.
+// Run follows the primary until ctx ends. Clones outlive it.
 func (r *Replica) Run(ctx context.Context) {
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		startedAt := time.Now()
@@ -243,7 +245,7 @@ func (r *Replica) setStatus(state model.BranchHostState, detail string) {
 	r.status = Status{State: state, Detail: detail}
 }
 
-// GetStatus reports whether Open can serve requests.
+// GetStatus reports whether the Replica can serve requests.
 func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()
 	status := r.status

@@ -63,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 		Directory: directory, Storage: driver, Binaries: f.cluster.Primary.Instance.Binaries,
 		Pool: pool, DatabaseURL: database.ServiceURL, ApplicationName: "pgland_branch_test", GetPeer: func() *replica.Peer { return nil },
 		SnapshotInterval: time.Millisecond, MaxMemoryBytes: 1 << 30, ReplayBufferBytes: 16 << 20, Settings: postgres.Settings{"shared_buffers": "16MB"},
-		Logger: slog.New(slog.NewTextHandler(f, &slog.HandlerOptions{Level: slog.LevelWarn})), Registerer: prometheus.NewRegistry(),
+		OnSupply: func() {}, Logger: slog.New(slog.NewTextHandler(f, &slog.HandlerOptions{Level: slog.LevelWarn})), Registerer: prometheus.NewRegistry(),
 	})
 	require.NoError(t, err)
 	var runner sync.WaitGroup
@@ -113,10 +113,17 @@ func (f *fixture) waitForSnapshot(minLSN wal.LSN) {
 }
 
 func (f *fixture) countItems(minLSN wal.LSN) (count int) {
-	clone, err := f.replica.Open(f.ctx, 1, minLSN)
+	requirement, err := f.replica.AwaitWAL(f.ctx, 1, minLSN)
+	require.NoError(f.t, err)
+	reservation := requirement.Reserve()
+	for ; reservation == nil; reservation = requirement.Reserve() {
+		require.NoError(f.t, f.ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	clone, err := reservation.Start()
 	require.NoError(f.t, err)
 	defer clone.Destroy()
-	assert.GreaterOrEqual(f.t, clone.Point.LSN, minLSN)
+	assert.GreaterOrEqual(f.t, clone.Position.LSN, minLSN)
 	config, err := hostapi.NewTunnelConfig("clone", clone.Dial)
 	require.NoError(f.t, err)
 	config.User, config.Database = clone.Superuser, "postgres"

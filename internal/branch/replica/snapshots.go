@@ -45,6 +45,8 @@ type snapshot struct {
 	referenceCount int
 }
 
+func (s *snapshot) getPosition() wal.Position { return wal.Position{LSN: s.CompleteLSN, Time: s.Time} }
+
 // snapshotSet holds the snapshots of a Replica.
 type snapshotSet struct {
 	directory string

@@ -76,7 +76,7 @@ func (f *follower) startSpare(ctx context.Context) (*spare, error) {
 	f.spareMutex.Lock()
 	f.spares = append(f.spares, result)
 	f.spareMutex.Unlock()
-	f.notifySupply()
+	f.options.OnSupply()
 	return result, nil
 }
 
@@ -134,9 +134,8 @@ func (f *follower) waitForSpareEnd(current *spare) {
 	}
 }
 
-// takeSpare removes and returns the spare with the least lag, or nil if none is
-// current. supplied is closed when another spare or a snapshot is added.
-func (f *follower) takeSpare() (taken *spare, supplied <-chan struct{}) {
+// takeSpare removes and returns the spare with the least lag, or nil if none is current.
+func (f *follower) takeSpare() (taken *spare) {
 	f.spareMutex.Lock()
 	defer f.spareMutex.Unlock()
 	current := slices.DeleteFunc(slices.Clone(f.spares), func(candidate *spare) bool {
@@ -146,7 +145,7 @@ func (f *follower) takeSpare() (taken *spare, supplied <-chan struct{}) {
 		taken = slices.MaxFunc(current, func(a, b *spare) int { return cmp.Compare(a.getReplayLSN(), b.getReplayLSN()) })
 		f.removeSpare(taken)
 	}
-	return taken, f.supplied
+	return taken
 }
 
 // removeSpare reports whether target was available. It requires spareMutex.
@@ -167,11 +166,4 @@ func (f *follower) dropSpare(target *spare) {
 	if wasAvailable {
 		target.destroy()
 	}
-}
-
-func (f *follower) notifySupply() {
-	f.spareMutex.Lock()
-	defer f.spareMutex.Unlock()
-	close(f.supplied)
-	f.supplied = make(chan struct{})
 }

@@ -1,0 +1,300 @@
+package host
+
+// Starting a server costs several times more than a small rehearsal, and under
+// load a host can reach the present moment only a few times a second. Requests
+// therefore queue for servers, which serve them one after another.
+//
+// Invariants:
+//
+//  1. A server has at most one branch, so rehearsals never see or block each other.
+//  2. A server is reused only after server.isReusable, and only for a request
+//     that rolls back.
+//  3. A request waits for a server in use only while that server's branch is
+//     younger than expectedBranchDuration. Otherwise another server is started.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pgland/pgland/internal/branch/replica"
+	"github.com/pgland/pgland/internal/branch/wal"
+)
+
+const (
+	// queueLength is the number of requests that may wait for one server.
+	queueLength            = 4
+	expectedBranchDuration = 100 * time.Millisecond
+	// dispatchInterval is the time between dispatches while a request waits.
+	dispatchInterval = 20 * time.Millisecond
+	// At most maxIdleCount servers are kept, each for idleServerTimeout.
+	maxIdleCount      = 4
+	idleServerTimeout = 30 * time.Second
+	// For prestartDuration after a request that accepts old data, prestartCount
+	// unused servers are kept within prestartMaxAge of the newest snapshot.
+	prestartDuration = 10 * time.Minute
+	prestartCount    = 2
+	prestartMaxAge   = 3 * time.Second
+)
+
+// waiter is a request in the queue.
+type waiter struct {
+	requirement replica.Requirement
+	rollsBack   bool
+	// result receives one value when the waiter is removed from the queue.
+	result chan assignment
+}
+
+type assignment struct {
+	server *server
+	err    error
+}
+
+// serverPool assigns servers to requests.
+type serverPool struct {
+	replica     *replica.Replica
+	startServer func(context.Context, *replica.Reservation) (*server, error)
+	// canPrestart is false if an unused server would cost a full copy.
+	canPrestart bool
+	wakeUp      chan struct{}
+
+	mutex    sync.Mutex
+	waiters  []*waiter
+	starting map[*replica.Reservation]bool
+	// idleSince has the servers without a branch, and busySince those whose branch rolls back.
+	idleSince, busySince map[*server]time.Time
+	prestartUntil        time.Time
+	isClosed             bool
+}
+
+func newServerPool(startServer func(context.Context, *replica.Reservation) (*server, error), canPrestart bool) *serverPool {
+	return &serverPool{
+		startServer: startServer, canPrestart: canPrestart, wakeUp: make(chan struct{}, 1),
+		starting: map[*replica.Reservation]bool{}, idleSince: map[*server]time.Time{}, busySince: map[*server]time.Time{},
+	}
+}
+
+// notify causes a dispatch.
+func (p *serverPool) notify() {
+	select {
+	case p.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+// acquire returns a server that meets requirement. The caller passes it to recycle or discard.
+func (p *serverPool) acquire(ctx context.Context, requirement replica.Requirement, rollsBack bool) (*server, error) {
+	queued := &waiter{requirement: requirement, rollsBack: rollsBack, result: make(chan assignment, 1)}
+	p.mutex.Lock()
+	p.waiters = append(p.waiters, queued)
+	if p.canPrestart && requirement.AcceptsOldData() {
+		p.prestartUntil = time.Now().Add(prestartDuration)
+	}
+	p.mutex.Unlock()
+	p.notify()
+
+	var cause error
+	select {
+	case result := <-queued.result:
+		return result.server, result.err
+	case <-ctx.Done():
+		cause = context.Cause(ctx)
+	case <-requirement.Expired():
+		cause = fmt.Errorf("%w: replication is restarting", replica.ErrNotReady)
+	}
+	p.mutex.Lock()
+	p.finishWaiter(queued, assignment{err: cause})
+	p.mutex.Unlock()
+	result := <-queued.result
+	return result.server, result.err
+}
+
+// finishWaiter requires the mutex. It does nothing if finished has its result.
+func (p *serverPool) finishWaiter(finished *waiter, result assignment) {
+	if index := slices.Index(p.waiters, finished); index >= 0 {
+		p.waiters = slices.Delete(p.waiters, index, index+1)
+		finished.result <- result
+	}
+}
+
+// recycle takes back the server of a closed branch.
+func (p *serverPool) recycle(ctx context.Context, returned *server) {
+	if !returned.isReusable(ctx) {
+		p.discard(returned)
+		return
+	}
+	returned.method = "reuse"
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.busySince, returned)
+	p.addIdle(returned)
+}
+
+func (p *serverPool) discard(discarded *server) {
+	p.mutex.Lock()
+	delete(p.busySince, discarded)
+	p.mutex.Unlock()
+	discarded.destroy()
+	p.notify()
+}
+
+// addIdle requires the mutex.
+func (p *serverPool) addIdle(added *server) {
+	if p.isClosed {
+		added.destroy()
+		return
+	}
+	p.idleSince[added] = time.Now()
+	p.notify()
+}
+
+// run dispatches until ctx ends. It then destroys the idle servers.
+func (p *serverPool) run(ctx context.Context) {
+	var starters sync.WaitGroup
+	for ctx.Err() == nil {
+		p.mutex.Lock()
+		p.assignIdleServers()
+		p.removeIdleServers()
+		p.reserveServers(func(reservation *replica.Reservation) {
+			p.starting[reservation] = true
+			starters.Go(func() { p.start(ctx, reservation) })
+		})
+		interval := time.Second
+		if len(p.waiters) > 0 {
+			interval = dispatchInterval
+		}
+		p.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-p.wakeUp:
+		case <-time.After(interval):
+		}
+	}
+	starters.Wait()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	for idle := range p.idleSince {
+		idle.destroy()
+	}
+}
+
+func (p *serverPool) start(ctx context.Context, reservation *replica.Reservation) {
+	started, err := p.startServer(ctx, reservation)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.starting, reservation)
+	if err == nil {
+		p.addIdle(started)
+		return
+	}
+	// One request reports each failure, so that it can go to another host.
+	p.prestartUntil = time.Time{}
+	if len(p.waiters) > 0 {
+		p.finishWaiter(p.waiters[0], assignment{err: err})
+	}
+	p.notify()
+}
+
+// listIdleServers returns the newest first and, among equals, the used ones, whose caches are warm.
+func (p *serverPool) listIdleServers() []*server {
+	return slices.SortedFunc(maps.Keys(p.idleSince), func(a, b *server) int {
+		return cmp.Or(cmp.Compare(b.Position.LSN, a.Position.LSN), cmp.Compare(b.maxReuseLSN, a.maxReuseLSN))
+	})
+}
+
+func (p *serverPool) assignIdleServers() {
+	for _, idle := range p.listIdleServers() {
+		index := slices.IndexFunc(p.waiters, func(queued *waiter) bool {
+			return queued.requirement.IsMetBy(idle.Clone) && (queued.rollsBack || !idle.isUsed())
+		})
+		if index < 0 || idle.hasExited() {
+			continue
+		}
+		delete(p.idleSince, idle)
+		if p.waiters[index].rollsBack {
+			p.busySince[idle] = time.Now()
+		}
+		p.finishWaiter(p.waiters[index], assignment{server: idle})
+	}
+}
+
+func (p *serverPool) removeIdleServers() {
+	idleServers := p.listIdleServers()
+	// Used servers go first, so that they never displace a prestarted one.
+	slices.SortStableFunc(idleServers, func(a, b *server) int { return cmp.Compare(min(a.maxReuseLSN, 1), min(b.maxReuseLSN, 1)) })
+	for index, idle := range idleServers {
+		if index >= maxIdleCount || time.Since(p.idleSince[idle]) > idleServerTimeout || idle.hasExited() || idle.IsObsolete() {
+			delete(p.idleSince, idle)
+			idle.destroy()
+		}
+	}
+}
+
+// capacity is a server that will be available soon.
+type capacity struct {
+	position  wal.Position
+	freeSlots int
+	isUnused  bool
+}
+
+// reserveServers calls start for each further server that the queue needs.
+func (p *serverPool) reserveServers(start func(*replica.Reservation)) {
+	var capacities []*capacity
+	for busy, since := range p.busySince {
+		if time.Since(since) < expectedBranchDuration {
+			capacities = append(capacities, &capacity{position: busy.Position, freeSlots: queueLength - 1})
+		}
+	}
+	for reservation := range p.starting {
+		capacities = append(capacities, &capacity{position: reservation.Position, freeSlots: queueLength, isUnused: true})
+	}
+	// The oldest data that meets a requirement is the least useful to later ones.
+	slices.SortFunc(capacities, func(a, b *capacity) int { return cmp.Compare(a.position.LSN, b.position.LSN) })
+	maxStartingCount := max(2, runtime.GOMAXPROCS(0)/2)
+	for _, queued := range p.waiters {
+		index := slices.IndexFunc(capacities, func(candidate *capacity) bool {
+			return candidate.freeSlots > 0 && queued.requirement.IsMetAt(candidate.position) && (queued.rollsBack || candidate.isUnused)
+		})
+		if index < 0 {
+			if len(p.starting) >= maxStartingCount {
+				return
+			}
+			reservation := queued.requirement.Reserve()
+			if reservation == nil {
+				continue
+			}
+			start(reservation)
+			index, capacities = len(capacities), append(capacities, &capacity{position: reservation.Position, freeSlots: queueLength})
+		}
+		chosen := capacities[index]
+		if chosen.freeSlots, chosen.isUnused = chosen.freeSlots-1, false; !queued.rollsBack {
+			chosen.freeSlots = 0
+		}
+	}
+	if len(p.waiters) == 0 && time.Now().Before(p.prestartUntil) {
+		p.prestartServer(start)
+	}
+}
+
+// prestartServer calls start if too few unused servers have recent data.
+func (p *serverPool) prestartServer(start func(*replica.Reservation)) {
+	reservation := p.replica.ReserveSnapshot()
+	if reservation == nil {
+		return
+	}
+	count := len(p.starting)
+	for idle := range p.idleSince {
+		if !idle.isUsed() && reservation.Position.Time.Sub(idle.Position.Time) < prestartMaxAge {
+			count++
+		}
+	}
+	if count < prestartCount {
+		start(reservation)
+	}
+}
