@@ -23,10 +23,19 @@ const (
 	catalogSlotName     = "checker_catalog"
 	catalogPollInterval = 500 * time.Millisecond
 	catalogTimeout      = 5 * time.Second
+
+	currentLSNSQL = `CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END`
 )
 
-// holdCatalog keeps the catalog rows that transactionID can see until stop is called.
-func holdCatalog(ctx context.Context, list []nodes.Node, transactionID uint64) (stop func()) {
+// holdCatalog keeps the catalog rows that transactionID can see until stop is
+// called. The hold is in place on primary when it returns.
+func holdCatalog(ctx context.Context, list []nodes.Node, primary nodes.Node, transactionID uint64) (stop func(), err error) {
+	// A killed checker leaves a slot with an older horizon, which is harmless.
+	if err := primary.WithConnection(ctx, func(connection *pgx.Conn) error {
+		return maintainCatalogSlot(ctx, primary, connection, transactionID)
+	}); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
 	for _, node := range list {
@@ -36,40 +45,63 @@ func holdCatalog(ctx context.Context, list []nodes.Node, transactionID uint64) (
 			}, func() {})
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catalogTimeout)
 			defer cancel()
-			if connection, err := node.Connect(ctx); err == nil {
-				_, _ = connection.Exec(ctx, `SELECT pg_drop_replication_slot($1)`, catalogSlotName) // The slot may not exist.
-				_ = connection.Close(ctx)
-			}
+			// The node may be down, or lack the slot.
+			_ = node.WithConnection(ctx, func(connection *pgx.Conn) error {
+				_, err := connection.Exec(ctx, `SELECT pg_drop_replication_slot($1)`, catalogSlotName)
+				return err
+			})
 		})
 	}
-	return func() { cancel(); group.Wait() }
+	return func() { cancel(); group.Wait() }, nil
 }
 
+// maintainCatalogSlot releases the WAL that the slot holds, or creates the slot.
 func maintainCatalogSlot(ctx context.Context, node nodes.Node, connection *pgx.Conn, transactionID uint64) error {
-	const currentLSN = `CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END`
-	if _, err := connection.Exec(ctx, `SELECT pg_create_physical_replication_slot($1, true)
-		WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)`, catalogSlotName); err != nil {
+	tag, err := connection.Exec(ctx, `
+		SELECT pg_replication_slot_advance(slot_name, greatest(restart_lsn, `+currentLSNSQL+`))
+		FROM pg_replication_slots WHERE slot_name = $1 AND catalog_xmin IS NOT NULL AND invalidation_reason IS NULL`, catalogSlotName)
+	if err != nil || tag.RowsAffected() > 0 {
 		return err
 	}
-	var isHolding bool
-	var lsn pglogrepl.LSN
-	if err := connection.QueryRow(ctx, `SELECT catalog_xmin IS NOT NULL, (pg_replication_slot_advance(slot_name, `+currentLSN+`)).end_lsn::text
-		FROM pg_replication_slots WHERE slot_name = $1`, catalogSlotName).Scan(&isHolding, &lsn); err != nil || isHolding {
-		return err
+	if err := createCatalogSlot(ctx, node, connection, transactionID); err != nil {
+		return fmt.Errorf("create the slot %s on %s: %w", catalogSlotName, node.Address, err)
 	}
-	// Only a standby's feedback message can set catalog_xmin without xmin.
+	return nil
+}
+
+// createCatalogSlot copies a temporary slot, because a copy is written to disk at
+// once. The effect of a feedback message is written only at the next checkpoint,
+// so a crash would undo it.
+func createCatalogSlot(ctx context.Context, node nodes.Node, connection *pgx.Conn, transactionID uint64) error {
 	sender, err := pgconn.Connect(ctx, node.URL+"&replication=true")
 	if err != nil {
 		return err
 	}
 	defer sender.Close(ctx)
-	if err := pglogrepl.StartReplication(ctx, sender, catalogSlotName, lsn, pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication}); err != nil {
-		return fmt.Errorf("stream from slot %s: %w", catalogSlotName, err)
+	temporaryName := fmt.Sprintf("%s_%d", catalogSlotName, sender.PID())
+	if err := sender.Exec(ctx, "CREATE_REPLICATION_SLOT "+temporaryName+" TEMPORARY PHYSICAL RESERVE_WAL").Close(); err != nil {
+		return err
 	}
-	// After the type come the time, xmin and its epoch, and catalog_xmin and its epoch.
+	var lsn pglogrepl.LSN
+	if err := connection.QueryRow(ctx, "SELECT ("+currentLSNSQL+")::text").Scan(&lsn); err != nil {
+		return err
+	}
+	if err := pglogrepl.StartReplication(ctx, sender, temporaryName, lsn, pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication}); err != nil {
+		return err
+	}
+	// Only a standby's feedback message can set catalog_xmin without xmin. After the
+	// type come the time, xmin and its epoch, and catalog_xmin and its epoch.
 	feedback := append([]byte{'h'}, make([]byte, 16)...)
 	feedback = binary.BigEndian.AppendUint64(feedback, bits.RotateLeft64(transactionID, 32))
 	sender.Frontend().Send(&pgproto3.CopyData{Data: feedback})
-	_, err = pglogrepl.SendStandbyCopyDone(ctx, sender)
+	// SendStandbyCopyDone takes no deadline from ctx.
+	defer context.AfterFunc(ctx, func() { _ = sender.Conn().Close() })()
+	if _, err := pglogrepl.SendStandbyCopyDone(ctx, sender); err != nil {
+		return err
+	}
+	if _, err := connection.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, catalogSlotName); err != nil {
+		return err
+	}
+	_, err = connection.Exec(ctx, `SELECT pg_copy_physical_replication_slot($1, $2, false)`, temporaryName, catalogSlotName)
 	return err
 }

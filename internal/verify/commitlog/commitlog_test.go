@@ -50,6 +50,23 @@ func TestLogFollowsTheSurvivingTimeline(t *testing.T) {
 	require.Equal(t, []string{"first segment", "before the failover", "after the failover"}, texts)
 }
 
+func TestCatalogSlotSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 1, nil)
+	list, err := nodes.Split(cluster.URL)
+	require.NoError(t, err)
+	const transactionID = 700
+	for index, node := range []*pgtest.Node{cluster.Primary, cluster.Standbys[0]} {
+		require.NoError(t, maintainCatalogSlot(t.Context(), list[index], node.Connect(t), transactionID))
+		node.Kill(t)
+		node.Start(t)
+		var horizon string
+		require.NoError(t, node.Connect(t).QueryRow(t.Context(),
+			"SELECT concat(xmin, '/', catalog_xmin) FROM pg_replication_slots WHERE slot_name = $1", catalogSlotName).Scan(&horizon))
+		require.Equal(t, "/700", horizon, node.NodeName)
+	}
+}
+
 func TestMissingSegmentIsAnError(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 0, postgres.Settings{"wal_keep_size": "0"})

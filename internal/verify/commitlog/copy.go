@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -48,7 +50,7 @@ func (c *Copy) start(ctx context.Context, settings postgres.Settings) (pglogrepl
 		c.instance.WriteFile("postgresql.auto.conf", ""),
 		c.instance.WriteFile("pg_hba.conf", "host all all 127.0.0.1/32 scram-sha-256\n"),
 		c.instance.Configure(postgres.Settings{"fsync": "off", "full_page_writes": "off", "synchronous_commit": "off", "jit": "off",
-			"shared_buffers": "512MB", "work_mem": "64MB", "max_wal_size": "512MB", "wal_init_zero": "off", "event_triggers": "off"}),
+			"shared_buffers": c.formatBufferSize(), "work_mem": "64MB", "max_wal_size": "512MB", "wal_init_zero": "off", "event_triggers": "off"}),
 		c.instance.Configure(settings),
 	); err != nil {
 		return 0, err
@@ -66,6 +68,22 @@ func (c *Copy) start(ctx context.Context, settings postgres.Settings) (pglogrepl
 		return 0, fmt.Errorf("read the end of recovery: %w", err)
 	}
 	return endLSN, nil
+}
+
+// formatBufferSize gives the copy room for its data, up to an eighth of the memory.
+func (c *Copy) formatBufferSize() string {
+	const minMegabytes = 256
+	var dataBytes int64
+	_ = filepath.Walk(filepath.Join(c.instance.DataDirectory, "base"), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			dataBytes += info.Size()
+		}
+		return err
+	})
+	var system syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&system)
+	memoryBytes := int64(uint64(system.Unit) * system.Totalram) //nolint:gosec // A memory size fits.
+	return fmt.Sprintf("%dMB", max(min(2*dataBytes, memoryBytes/8)>>20, minMegabytes))
 }
 
 func (c *Copy) stop(ctx context.Context) error {

@@ -79,7 +79,9 @@ func (r *Recorder) saveSlot(ctx context.Context, primary nodes.Node) error {
 	if err := connection.QueryRow(ctx, `SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint`).Scan(&oldestID); err != nil {
 		return err
 	}
-	r.releaseCatalog = holdCatalog(ctx, r.nodes, oldestID)
+	if r.releaseCatalog, err = holdCatalog(ctx, r.nodes, primary, oldestID); err != nil {
+		return err
+	}
 	err = connection.QueryRow(ctx, `
 		SELECT pg_read_binary_file('pg_replslot/' || slot_name || '/state'), current_setting('TimeZone'), pg_drop_replication_slot(slot_name)
 		FROM pg_create_logical_replication_slot($1, 'test_decoding')`, r.slotName).Scan(&r.slotState, &r.timeZone, nil)

@@ -50,6 +50,16 @@ func (n Node) Connect(ctx context.Context) (*pgx.Conn, error) {
 	return pgx.Connect(ctx, n.URL)
 }
 
+// WithConnection calls use on a new session, and closes it.
+func (n Node) WithConnection(ctx context.Context, use func(*pgx.Conn) error) error {
+	connection, err := n.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	return use(connection)
+}
+
 // Poll calls sample on one session to the node, every interval, until ctx ends.
 // After an error, or a call that takes longer than timeout, it calls onFailure
 // and reconnects.
@@ -85,11 +95,9 @@ func FindPrimary(ctx context.Context, list []Node) (Node, error) {
 			ctx, cancel := context.WithTimeout(ctx, 2*connectTimeout)
 			defer cancel()
 			result := answer{node: node}
-			var connection *pgx.Conn
-			if connection, result.err = node.Connect(ctx); result.err == nil {
-				result.err = connection.QueryRow(ctx, "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)").Scan(&result.timeline)
-				_ = connection.Close(ctx)
-			}
+			result.err = node.WithConnection(ctx, func(connection *pgx.Conn) error {
+				return connection.QueryRow(ctx, "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)").Scan(&result.timeline)
+			})
 			answers <- result
 		}()
 	}
