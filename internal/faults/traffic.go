@@ -135,7 +135,7 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 	}
 	if t.load, err = workload.StartLoad(ctx, workload.LoadOptions{
 		DatabaseURL: options.DatabaseURL, Rate: options.WriteRate, ConnectionCount: customerConnectionCount, Seed: options.Seed,
-		MaxBacklog: time.Second, OnTransaction: t.recordTransaction,
+		MaxBacklog: time.Second, OnTransaction: NewTransactionRecorder(t.checker),
 	}); err != nil {
 		return nil, errors.Join(err, t.checker.Close())
 	}
@@ -165,11 +165,16 @@ func (t *Traffic) newClient() (*client.Client, error) {
 	return client.New(client.Config{URL: strings.Join(urls, ","), Token: t.options.Checker.Token, RetryTimeout: client.DefaultRetryTimeout})
 }
 
-func (t *Traffic) recordTransaction(transaction workload.Transaction) {
-	if transaction.Outcome != workload.OutcomeAcknowledged {
-		t.checker.RecordCustomerError(transaction.ErrorCode)
-	} else if transaction.IsSynchronous {
-		t.checker.RecordCustomerCommit(transaction.Tag)
+// NewTransactionRecorder returns the workload.LoadOptions.OnTransaction that
+// passes the customers' transactions to checker.
+func NewTransactionRecorder(checker *verify.Checker) func(workload.Transaction) {
+	return func(transaction workload.Transaction) {
+		checker.RecordCustomerLatency(transaction.BackendPID, transaction.StartedAt, transaction.EndedAt)
+		if transaction.Outcome != workload.OutcomeAcknowledged {
+			checker.RecordCustomerError(transaction.ErrorCode)
+		} else if transaction.IsSynchronous {
+			checker.RecordCustomerCommit(transaction.Tag)
+		}
 	}
 }
 
@@ -268,6 +273,9 @@ func (t *Traffic) Finish(ctx context.Context) (*TrafficResult, error) {
 	var err error
 	if t.result.Report, err = t.checker.Finish(ctx); err != nil {
 		return nil, err
+	}
+	for _, address := range t.result.Report.UncheckedNodes {
+		t.result.Problems = append(t.result.Problems, "the node "+address+" did not follow the primary at the end")
 	}
 	return &t.result, nil
 }

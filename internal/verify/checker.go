@@ -11,7 +11,8 @@
 //	err = report.Err()
 //
 // During the run the checker only records. Finish then compares the record with
-// the commit log (package commitlog) and with a model (package replay).
+// the commit log (package commitlog) and with a model (package replay), and
+// looks for physical damage on each node (package storage).
 //
 // An unknown outcome is modelled both ways: a request without a response may or
 // may not have taken effect, and a node that did not answer may or may not have
@@ -31,6 +32,7 @@ import (
 	"github.com/pgland/pgland/internal/verify/commitlog"
 	"github.com/pgland/pgland/internal/verify/nodes"
 	"github.com/pgland/pgland/internal/verify/replay"
+	"github.com/pgland/pgland/internal/verify/storage"
 )
 
 // Defaults for the zero values in Config.
@@ -100,6 +102,7 @@ type Checker struct {
 	earlierProposals map[string]bool
 
 	history    history
+	latencies  latencyLog
 	violations violationList
 	positions  []*positionLog
 	waits      []*waitSampler
@@ -187,35 +190,50 @@ func (c *Checker) Finish(ctx context.Context) (_ *Report, err error) {
 	if err := c.waitForOpenProposals(ctx); err != nil {
 		return nil, err
 	}
+	var storageResult storage.Result
+	var storageErr error
+	var group sync.WaitGroup
+	group.Go(func() { storageResult, storageErr = storage.Check(ctx, c.nodes, c.config.SettleTimeout) })
+	err = c.checkPromises(ctx, report)
+	group.Wait()
+	report.Corruptions, report.UncheckedNodes = storageResult.Corruptions, storageResult.UncheckedNodes
+	if err = errors.Join(err, storageErr); err != nil {
+		// Corruption also breaks the replay, and then is the cause to report.
+		return nil, errors.Join(err, report.Err())
+	}
+	report.ValidationSeconds = time.Since(finishedAt).Seconds()
+	return report, nil
+}
+
+func (c *Checker) checkPromises(ctx context.Context, report *Report) (err error) {
 	log, err := c.recorder.Finish(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, log.Close(ctx)) }()
 	model, err := replay.Open(ctx, log.Initial.GetURL(), log.Final.GetURL())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer model.Close(ctx)
 	facts, err := c.replayLog(ctx, log, model, report)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	deliveries, err := c.waitForEffects(ctx, facts, report)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c.stopSamplers()
 	if err := c.checkVerdicts(ctx, facts); err != nil {
-		return nil, err
+		return err
 	}
 	c.checkDeliveries(facts, deliveries, report)
 	c.checkWaits(report)
 	report.PrimaryReadCount, report.StandbyReadCount = c.readCounts.primary.Load(), c.readCounts.standby.Load()
 	report.Violations, report.ViolationCounts = c.violations.getAll()
 	report.Shortfalls = c.listShortfalls(report)
-	report.ValidationSeconds = time.Since(finishedAt).Seconds()
-	return report, nil
+	return nil
 }
 
 func (c *Checker) listShortfalls(report *Report) []string {

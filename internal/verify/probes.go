@@ -13,6 +13,7 @@ import (
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/verify/nodes"
+	"github.com/pgland/pgland/internal/verify/storage"
 	"github.com/pgland/pgland/model"
 )
 
@@ -51,7 +52,7 @@ func formatProbePartQuery(source string) string {
 
 type readCounts struct{ primary, standby atomic.Int64 }
 
-// CreateProbeTables creates the checker's three tables. Call it before
+// CreateProbeTables creates the checker's three tables and the extension amcheck. Call it before
 // `pgland init`, which must enrol them.
 func CreateProbeTables(ctx context.Context, adminURL string) error {
 	connection, err := pgx.Connect(ctx, adminURL)
@@ -59,7 +60,7 @@ func CreateProbeTables(ctx context.Context, adminURL string) error {
 		return err
 	}
 	defer connection.Close(ctx)
-	_, err = connection.Exec(ctx, probeSchemaSQL)
+	_, err = connection.Exec(ctx, probeSchemaSQL+";"+storage.SetupSQL)
 	return err
 }
 

@@ -35,6 +35,10 @@ type Report struct {
 	// Violations lists the first few for each promise. ViolationCounts counts all.
 	Violations      []Violation     `json:"violations"`
 	ViolationCounts map[Promise]int `json:"violation_counts"`
+	// Corruptions lists physical damage on the nodes, and rows that differ between them.
+	Corruptions []string `json:"corruptions"`
+	// UncheckedNodes lists the nodes that were down or not streaming at the end.
+	UncheckedNodes []string `json:"unchecked_nodes"`
 	// Shortfalls says why the run was too weak to prove the promises.
 	Shortfalls []string `json:"shortfalls"`
 
@@ -71,8 +75,10 @@ type WaitReport struct {
 	LowerBoundMilliseconds float64 `json:"longest_lower_bound_ms"`
 	UpperBoundMilliseconds float64 `json:"longest_upper_bound_ms"`
 	// UndecidedCount counts the waits whose bounds lie on both sides of the limit.
-	UndecidedCount int   `json:"undecided_count"`
-	SampleCount    int64 `json:"sample_count"`
+	UndecidedCount int `json:"undecided_count"`
+	// UndecidedPeriods describes the first few periods in which those waits lie.
+	UndecidedPeriods []string `json:"undecided_periods"`
+	SampleCount      int64    `json:"sample_count"`
 	// MaxSampleGapMilliseconds bounds the waits that no sample showed, while the
 	// primary answered.
 	MaxSampleGapMilliseconds float64 `json:"max_sample_gap_ms"`
@@ -83,6 +89,9 @@ func (r *Report) Err() error {
 	var problems []error
 	for _, violation := range r.Violations {
 		problems = append(problems, fmt.Errorf("%s is violated: %s", violation.Promise, violation.Message))
+	}
+	for _, corruption := range r.Corruptions {
+		problems = append(problems, errors.New("the database is corrupt: "+corruption))
 	}
 	for _, shortfall := range r.Shortfalls {
 		problems = append(problems, errors.New("the run proves too little: "+shortfall))
@@ -105,6 +114,7 @@ func (r *Report) String() string {
 	for _, promise := range slices.Sorted(maps.Keys(evidence)) {
 		fmt.Fprintf(&text, "%s  %d violations  %s\n", promise, r.ViolationCounts[promise], evidence[promise])
 	}
+	fmt.Fprintf(&text, "storage  %d corruptions  %d nodes unchecked\n", len(r.Corruptions), len(r.UncheckedNodes))
 	return text.String()
 }
 

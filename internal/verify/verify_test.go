@@ -62,26 +62,37 @@ func TestWaitBehindRequestedLockIsAttributed(t *testing.T) {
 
 func TestWaitBounds(t *testing.T) {
 	t.Parallel()
-	blocked := []session{{PID: 1, ApplicationName: landingApplicationName}, {PID: 2, Blockers: []int32{1}}}
 	for name, test := range map[string]struct {
 		// Each sample takes 1 ms. All but the first and the last show the wait.
 		sentMilliseconds             []int
 		expectedLower, expectedUpper float64
 		expectedViolationCount       int
+		// The customer's transaction has one statement. Without an end, it is not recorded.
+		statementStart, transactionEnd int
 	}{
-		"one sample":  {[]int{0, 5, 10}, 0, 11, 0},
-		"over limit":  {[]int{0, 10, 25, 40, 55, 70, 75}, 59, 76, 1},
-		"paused node": {[]int{0, 5, 10, 900, 905}, 25, 906, 0},
+		"one sample":           {[]int{0, 5, 10}, 0, 11, 0, -100, 0},
+		"over limit":           {[]int{0, 10, 25, 40, 55, 70, 75}, 59, 76, 1, -100, 80},
+		"paused node":          {[]int{0, 5, 10, 900, 905}, 25, 906, 0, -100, 0},
+		"gap before the wait":  {[]int{0, 100, 105}, 0, 16, 0, 90, 0},
+		"gap after a wait":     {[]int{0, 5, 100}, 0, 40, 0, -100, 40},
+		"gap after a fast one": {[]int{0, 5, 100}, 0, 10, 0, 1, 8},
 	} {
 		sampler, start := newWaitSampler(nodes.Node{}, DefaultSampleInterval), time.Now()
+		getTime := func(milliseconds int) time.Time { return start.Add(time.Duration(milliseconds) * time.Millisecond) }
+		// The node's clock differs from the checker's.
+		getNodeTime := func(milliseconds int) time.Time { return time.UnixMilli(1e12 + int64(milliseconds)) }
 		for index, milliseconds := range test.sentMilliseconds {
-			sentAt, sessions := start.Add(time.Duration(milliseconds)*time.Millisecond), blocked
+			sentAt, sessions := getTime(milliseconds), []session{{PID: 1, ApplicationName: landingApplicationName},
+				{PID: 2, Blockers: []int32{1}, StatementStart: getNodeTime(test.statementStart), SampledAt: getNodeTime(milliseconds)}}
 			if index == 0 || index == len(test.sentMilliseconds)-1 {
 				sessions = nil
 			}
 			sampler.addSample(sessions, sentAt, sentAt.Add(time.Millisecond))
 		}
 		checker, report := &Checker{config: Config{MaxCustomerWait: DefaultMaxCustomerWait}, waits: []*waitSampler{sampler}}, &Report{}
+		if test.transactionEnd > 0 {
+			checker.RecordCustomerLatency(2, getTime(test.statementStart), getTime(test.transactionEnd))
+		}
 		checker.checkWaits(report)
 		require.Equal(t, []float64{test.expectedLower, test.expectedUpper}, []float64{report.Waits.LowerBoundMilliseconds, report.Waits.UpperBoundMilliseconds}, name)
 		require.Len(t, checker.violations.violations, test.expectedViolationCount, name)

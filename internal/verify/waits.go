@@ -26,7 +26,7 @@ const sessionsSQL = `
 	WITH sessions AS MATERIALIZED (
 		SELECT pid, application_name, xact_start, query_start, wait_event_type, wait_event
 		FROM pg_stat_get_activity(NULL) WHERE xact_start IS NOT NULL AND backend_type = 'client backend')
-	SELECT pid, application_name, xact_start, coalesce(query_start, xact_start), coalesce(wait_event, ''),
+	SELECT pid, application_name, xact_start, coalesce(query_start, xact_start), clock_timestamp(), coalesce(wait_event, ''),
 	       CASE WHEN application_name <> $1 THEN pg_blocking_pids(pid) END
 	FROM sessions
 	WHERE (wait_event_type = 'Lock' OR application_name = $1) AND EXISTS (SELECT FROM sessions WHERE application_name = $1)`
@@ -36,8 +36,10 @@ type session struct {
 	PID                              int32
 	ApplicationName                  string
 	TransactionStart, StatementStart time.Time
-	WaitEvent                        string
-	Blockers                         []int32
+	// SampledAt, like the two starts, is on the node's clock.
+	SampledAt time.Time
+	WaitEvent string
+	Blockers  []int32
 }
 
 // waitKey identifies one customer statement and one landing transaction.
@@ -50,15 +52,15 @@ type waitKey struct {
 type wait struct {
 	waitKey
 	waitEvent string
-	// notBefore is when the last sample without the wait was sent.
-	notBefore time.Time
+	// The wait lies between notBefore and notAfter.
+	notBefore, notAfter time.Time
 	// The wait had begun by firstReceivedAt. It was certainly going on at countedUntil.
 	firstReceivedAt, countedUntil time.Time
-	lowerBound, upperBound        time.Duration
+	lowerBound                    time.Duration
 }
 
-// waitSampler attributes the lock waits on one node to landings. It uses only
-// the checker's monotonic clock.
+// waitSampler attributes the lock waits on one node to landings. Its times are
+// on the checker's monotonic clock.
 type waitSampler struct {
 	node       nodes.Node
 	interval   time.Duration
@@ -102,21 +104,24 @@ func (s *waitSampler) addSample(sessions []session, sentAt, receivedAt time.Time
 	s.maxGap = max(s.maxGap, receivedAt.Sub(s.lastSentAt))
 	current := attributeWaits(sessions)
 	s.finishWaits(current, receivedAt)
-	for key, waitEvent := range current {
+	for key, waiter := range current {
 		if ongoing := s.open[key]; ongoing != nil {
 			ongoing.lowerBound += min(sentAt.Sub(ongoing.countedUntil), maxCountedIntervals*s.interval)
 			ongoing.countedUntil = sentAt
 		} else {
-			s.open[key] = &wait{waitKey: key, waitEvent: waitEvent, notBefore: s.lastSentAt, firstReceivedAt: receivedAt, countedUntil: receivedAt}
+			// The wait began after the previous sample, the statement and the landing.
+			maxAge := waiter.SampledAt.Sub(time.UnixMicro(max(key.statementStart, key.landingStart)))
+			notBefore := getLater(s.lastSentAt, sentAt.Add(-max(maxAge, 0)))
+			s.open[key] = &wait{waitKey: key, waitEvent: waiter.WaitEvent, notBefore: notBefore, firstReceivedAt: receivedAt, countedUntil: receivedAt}
 		}
 	}
 	s.lastSentAt = sentAt
 }
 
-func (s *waitSampler) finishWaits(current map[waitKey]string, endedBy time.Time) {
+func (s *waitSampler) finishWaits(current map[waitKey]session, endedBy time.Time) {
 	for key, ongoing := range s.open {
 		if _, continues := current[key]; !continues {
-			ongoing.upperBound = endedBy.Sub(ongoing.notBefore)
+			ongoing.notAfter = endedBy
 			s.finished = append(s.finished, ongoing)
 			delete(s.open, key)
 		}
@@ -124,15 +129,15 @@ func (s *waitSampler) finishWaits(current map[waitKey]string, endedBy time.Time)
 }
 
 // attributeWaits maps each customer that a landing blocks, directly or through
-// other waiting sessions, to the kind of lock that it waits for.
-func attributeWaits(sessions []session) map[waitKey]string {
+// other waiting sessions, to its session.
+func attributeWaits(sessions []session) map[waitKey]session {
 	blockedBy := map[int32][]session{}
 	for _, waiter := range sessions {
 		for _, blocker := range waiter.Blockers {
 			blockedBy[blocker] = append(blockedBy[blocker], waiter)
 		}
 	}
-	waits := map[waitKey]string{}
+	waits := map[waitKey]session{}
 	for _, landing := range sessions {
 		if landing.ApplicationName != landingApplicationName {
 			continue
@@ -145,32 +150,10 @@ func attributeWaits(sessions []session) map[waitKey]string {
 				}
 				isVisited[waiter.PID], queue = true, append(queue, waiter.PID)
 				if !strings.HasPrefix(waiter.ApplicationName, productPrefix) {
-					waits[waitKey{waiter.PID, landing.PID, waiter.StatementStart.UnixMicro(), landing.TransactionStart.UnixMicro()}] = waiter.WaitEvent
+					waits[waitKey{waiter.PID, landing.PID, waiter.StatementStart.UnixMicro(), landing.TransactionStart.UnixMicro()}] = waiter
 				}
 			}
 		}
 	}
 	return waits
 }
-
-func (c *Checker) checkWaits(report *Report) {
-	summary := &report.Waits
-	for _, sampler := range c.waits {
-		summary.SampleCount += sampler.sampleCount
-		summary.MaxSampleGapMilliseconds = max(summary.MaxSampleGapMilliseconds, toMilliseconds(sampler.maxGap))
-		for _, finished := range sampler.finished {
-			summary.ObservedCount++
-			summary.LowerBoundMilliseconds = max(summary.LowerBoundMilliseconds, toMilliseconds(finished.lowerBound))
-			summary.UpperBoundMilliseconds = max(summary.UpperBoundMilliseconds, toMilliseconds(finished.upperBound))
-			if finished.lowerBound > c.config.MaxCustomerWait {
-				c.violations.addf(PromiseCustomerWait, "at %s on %s, landing process %d blocked customer process %d for %.1f to %.1f ms (lock type %s)",
-					formatTime(finished.firstReceivedAt), sampler.node.Address, finished.landingPID, finished.customerPID,
-					toMilliseconds(finished.lowerBound), toMilliseconds(finished.upperBound), finished.waitEvent)
-			} else if finished.upperBound > c.config.MaxCustomerWait {
-				summary.UndecidedCount++
-			}
-		}
-	}
-}
-
-func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }

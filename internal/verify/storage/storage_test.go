@@ -1,0 +1,57 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/verify/nodes"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+func TestStaleFileOnAStandbyIsFound(t *testing.T) {
+	t.Parallel()
+	for relation, expected := range map[string]string{"notes_pkey": "lacks matching index tuple", "notes": "public.notes differs between the nodes"} {
+		t.Run(relation, func(t *testing.T) {
+			t.Parallel()
+			cluster := pgtest.NewCluster(t, 2, nil)
+			primary, standby := cluster.Primary, cluster.Standbys[0]
+			list, err := nodes.Split(cluster.URL)
+			require.NoError(t, err)
+			primary.Exec(t, SetupSQL+"; CREATE TABLE notes (id integer PRIMARY KEY)")
+			var path string
+			require.NoError(t, primary.Connect(t).QueryRow(t.Context(), "SELECT pg_relation_filepath($1::text)", relation).Scan(&path))
+			path = filepath.Join(standby.Instance.DataDirectory, path)
+			// Recovery then starts after the insert.
+			insertAndStop := func(id string) {
+				primary.Exec(t, "INSERT INTO notes VALUES ("+id+")")
+				primary.Exec(t, "CHECKPOINT")
+				primary.WaitForStandby(t, standby)
+				standby.Stop(t)
+			}
+			insertAndStop("1")
+			stale, err := os.ReadFile(path)
+			require.NoError(t, err)
+			result, err := Check(t.Context(), list, time.Minute)
+			require.NoError(t, err)
+			require.Equal(t, Result{UncheckedNodes: []string{list[1].Address}}, result)
+
+			standby.Start(t)
+			insertAndStop("2")
+			require.NoError(t, os.WriteFile(path, stale, 0o600))
+			standby.Start(t)
+			primary.Exec(t, "CHECKPOINT")
+			primary.WaitForStandby(t, standby)
+			result, err = Check(t.Context(), list, time.Minute)
+			require.NoError(t, err)
+			require.Contains(t, strings.Join(result.Corruptions, "\n"), expected)
+			require.Contains(t, result.Corruptions[0], list[1].Address)
+		})
+	}
+}
