@@ -3,6 +3,7 @@ package decompose
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/catalog"
@@ -56,7 +57,25 @@ func (a *analysis) listLinks(other *reference) []Link {
 			add(query.TargetList[0].GetResTarget().GetVal(), test.Testexpr, a.anchor.scope)
 		}
 	}
-	return links
+	return slices.DeleteFunc(links, func(link Link) bool {
+		anchor := a.anchor.table
+		return !hasAnchorEquality(other.table.Columns[other.table.FindColumn(link.Column)], anchor.Columns[anchor.FindColumn(link.AnchorColumn)])
+	})
+}
+
+// equalityFamilies lists the types between which a value's text keeps its meaning.
+var equalityFamilies = [][]uint32{
+	{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID},
+	{pgtype.TextOID, pgtype.VarcharOID},
+}
+
+// hasAnchorEquality reports whether the text of a value of column, compared with
+// anchorColumn, finds every row that the two columns' equality joins it to.
+func hasAnchorEquality(column, anchorColumn catalog.Column) bool {
+	isSameFamily := column.TypeOID == anchorColumn.TypeOID || slices.ContainsFunc(equalityFamilies, func(family []uint32) bool {
+		return slices.Contains(family, column.TypeOID) && slices.Contains(family, anchorColumn.TypeOID)
+	})
+	return isSameFamily && (column.IsDeterministic || !anchorColumn.IsDeterministic)
 }
 
 func isEquality(operator []*pg.Node) bool {
