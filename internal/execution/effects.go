@@ -18,6 +18,7 @@ const (
 	// MaxEffectBytes limits their keys and payloads together.
 	MaxEffectBytes   = 256 << 20
 	maxSampleEffects = 5
+	maxChunkBytes    = 128 << 10
 )
 
 type effectKey struct{ destination, idempotencyKey string }
@@ -112,6 +113,36 @@ func (s *effectSet) summarize() []model.EffectResult {
 		results = append(results, *s.summaries[destination])
 	}
 	return results
+}
+
+// ChunkEffects divides effects into runs of one destination. PostgreSQL cannot
+// interrupt the parsing of a parameter, so a run has at most about 128 KiB.
+func ChunkEffects(effects []model.Effect) (chunks [][]model.Effect) {
+	for len(effects) > 0 {
+		count := 0
+		for byteCount := 0; count < len(effects) && effects[count].Destination == effects[0].Destination && byteCount < maxChunkBytes; count++ {
+			byteCount += len(effects[count].IdempotencyKey) + len(effects[count].Payload)
+		}
+		chunks, effects = append(chunks, effects[:count]), effects[count:]
+	}
+	return chunks
+}
+
+// QueueEffects inserts effects into the outbox, and adds to reusedCounts, by
+// destination, the number that earlier proposals have released.
+func (t *Transaction) QueueEffects(batch *pgx.Batch, proposalID string, effects []model.Effect, reusedCounts map[string]int64) {
+	for _, chunk := range ChunkEffects(effects) {
+		columns, destination := SplitEffects(chunk), chunk[0].Destination
+		batch.Queue(`SELECT pgland.insert_effects($1, $2, $3, $4, $5, $6)`,
+			t.Secret, proposalID, destination, columns.Keys, columns.Payloads, t.queuedEffectCounts[destination],
+		).QueryRow(func(row pgx.Row) error {
+			var reusedCount int64
+			err := row.Scan(&reusedCount)
+			reusedCounts[destination] += reusedCount
+			return err
+		})
+		t.queuedEffectCounts[destination] += len(chunk)
+	}
 }
 
 // EffectColumns holds effects as parallel arrays, for a query's parameters.

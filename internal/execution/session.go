@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -82,12 +84,13 @@ func (s *Session) Rollback(ctx context.Context) {
 	}
 }
 
-// Reset removes all state that a proposal can leave in a session, but keeps
-// the caches. After an error the session must be closed.
+// Reset removes the state that a proposal can leave in a session, except the
+// names of custom settings, and keeps the caches. After an error the session must be closed.
 func (s *Session) Reset(ctx context.Context) error {
 	s.Rollback(ctx)
+	seed := strconv.FormatFloat(rand.Float64(), 'f', -1, 64) //nolint:gosec // PostgreSQL's random() is not secure either.
 	_, err := s.connection.Exec(ctx, `RESET ROLE; RESET ALL; CLOSE ALL; DEALLOCATE ALL; UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES;
-		SELECT pg_catalog.pg_advisory_unlock_all(); `+applyRoleSettings)
+		SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed(`+seed+`); `+applyRoleSettings)
 	return err
 }
 

@@ -53,6 +53,8 @@ type Transaction struct {
 	checks       map[int]model.CheckResult
 	durations    map[Step]time.Duration
 	replacements map[Step]boundStep
+	// queuedEffectCounts is by destination.
+	queuedEffectCounts map[string]int
 	// markTime and markWriteCount are the database's clock and the number of
 	// captured writes at the most recent mark.
 	markTime       time.Time
@@ -63,7 +65,7 @@ type Transaction struct {
 // program's catalog is outdated. The caller ends the transaction in any case.
 func (s *Session) Begin(ctx context.Context, program *Program, options Options) (*Transaction, error) {
 	transaction := &Transaction{
-		Secret: rand.Text(), session: s, program: program, options: options,
+		Secret: rand.Text(), session: s, program: program, options: options, queuedEffectCounts: map[string]int{},
 		checks: map[int]model.CheckResult{}, durations: map[Step]time.Duration{}, replacements: map[Step]boundStep{},
 	}
 	batch := &pgx.Batch{}
@@ -117,6 +119,14 @@ func (t *Transaction) QueueSteps(batch *pgx.Batch, steps []Step) {
 	t.queueAudit(batch)
 }
 
+// QueueWarmUp loads the caches that steps on these tables will need, and runs
+// none of the proposal's code.
+func (t *Transaction) QueueWarmUp(batch *pgx.Batch, tableOIDs []uint32) {
+	batch.Queue(`SELECT pg_catalog.pg_total_relation_size(oid), pg_catalog.pg_relation_is_updatable(oid, true) FROM pg_catalog.unnest($1::pg_catalog.oid[]) oid`, tableOIDs)
+	t.queueCapture(batch)
+	t.queueAudit(batch)
+}
+
 // ReplaceQuery makes later calls of QueueSteps execute sql for a check or an
 // effect query.
 func (t *Transaction) ReplaceQuery(step Step, sql string, arguments ...any) {
@@ -149,7 +159,7 @@ func (t *Transaction) queueStep(batch *pgx.Batch, step Step, readRows func(pgx.R
 // queueDeferredTriggers runs now what COMMIT would run, so that the checks see
 // its writes and nothing of the proposal's is left to run after them.
 func (t *Transaction) queueDeferredTriggers(batch *pgx.Batch) {
-	batch.Queue(`SET CONSTRAINTS ALL IMMEDIATE`).Query(func(rows pgx.Rows) error {
+	batch.Queue(`SELECT pgland.run_deferred_triggers()`).Query(func(rows pgx.Rows) error {
 		rows.Close()
 		return translateStepError(rows.Err(), boundStep{description: "a deferred constraint or trigger"})
 	})

@@ -54,6 +54,7 @@ type Analysis struct {
 	changesSettings     bool
 	hasFunctionSettings bool
 	usesSessionState    bool
+	definesSettings     bool
 	readsSystemTables   bool
 	hasUpsert           bool
 
@@ -251,6 +252,7 @@ var interpretationSettings = []string{
 // recordSetting notes a change of the named setting, or of an unknown one if name is empty.
 func (a *analyzer) recordSetting(name string) {
 	a.usesSessionState = true
+	a.definesSettings = a.definesSettings || name == "" || strings.Contains(name, ".")
 	a.changesSettings = a.changesSettings || name == "" || slices.Contains(interpretationSettings, strings.ToLower(name))
 }
 

@@ -44,6 +44,7 @@ func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenR
 		Analysis: a, written: written, writtenValues: map[string][]string{}, remainingBytes: maxFilterBytes,
 		result: &Footprint{
 			Tables: map[uint32]Table{}, IsTimeDependent: a.isTimeDependent || len(a.opaqueOrigins) > 0,
+			DefinesSettings:  a.definesSettings || len(a.opaqueOrigins) > 0,
 			UsesSessionState: a.usesSessionState || len(a.opaqueOrigins) > 0,
 		},
 	}

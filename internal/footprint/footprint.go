@@ -53,6 +53,9 @@ type Footprint struct {
 	// UsesSessionState is true if one part of the file may affect a later one other
 	// than through tables: by a setting, a temporary table or a sequence's last value.
 	UsesSessionState bool `json:"uses_session_state,omitempty"`
+	// DefinesSettings is true if the file may set a custom setting. That stays
+	// defined in the session, as an empty string, even after a rollback.
+	DefinesSettings bool `json:"defines_settings,omitempty"`
 	// KeyedRows is meaningful only if IsKeyed. See [Footprint.GetKeyedReads].
 	KeyedRows []KeyedRows `json:"keyed_rows,omitempty"`
 	IsKeyed   bool        `json:"is_keyed,omitempty"`

@@ -7,6 +7,7 @@ SELECT coalesce(json_agg(json_build_object(
   'extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
     WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'),
   'is_trigger', p.prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),
+  'defines_settings', EXISTS (SELECT FROM pg_catalog.unnest(p.proconfig) setting WHERE pg_catalog.split_part(setting, '=', 1) LIKE '%.%'),
   'changes_settings', p.prosecdef OR p.proconfig IS NOT NULL,
   'definition', CASE WHEN p.oid >= 16384 AND p.prokind <> 'a' AND l.lanname IN ('sql', 'plpgsql')
     THEN pg_get_functiondef(p.oid) END,

@@ -40,6 +40,7 @@ func (a *analyzer) analyzeCall(name string, arguments []*pg.Node, env environmen
 	}
 	for _, function := range a.schema.listFunctions(name) {
 		a.hasFunctionSettings = a.hasFunctionSettings || function.ChangesSettings && !function.IsBuiltin
+		a.definesSettings = a.definesSettings || function.DefinesSettings
 		isCompiled := function.Language == "c" || function.Language == "internal"
 		switch {
 		case function.IsTrigger:

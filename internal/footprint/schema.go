@@ -134,6 +134,7 @@ type functionDefinition struct {
 	Extension         string `json:"extension"`
 	IsTrigger         bool   `json:"is_trigger"`
 	ChangesSettings   bool   `json:"changes_settings"`
+	DefinesSettings   bool   `json:"defines_settings"`
 	Definition        string `json:"definition"`
 	IsCustomAggregate bool   `json:"is_custom_aggregate"`
 

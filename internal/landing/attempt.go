@@ -30,6 +30,9 @@ type attempt struct {
 	repairs []*activeRepair
 	// snapshotSession keeps the snapshot of the totals that repairs maintain.
 	snapshotSession *guardedSession
+	// The first insertedEffectCount effects are in the outbox.
+	insertedEffectCount int
+	reusedCounts        map[string]int64
 	// isFenced is true once the fence has been entered.
 	isFenced bool
 	// activity says what the transaction is doing, for an error message.
@@ -161,6 +164,11 @@ func (a *attempt) rollback(ctx context.Context) {
 func (a *attempt) executeDryRun(ctx context.Context) error {
 	a.activity = "preparing with a dry run"
 	batch := &pgx.Batch{}
+	if a.request.Evidence.Footprint.DefinesSettings {
+		// The steps would leave a trace that the real execution can see.
+		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
+		return a.transaction.Send(ctx, batch)
+	}
 	a.transaction.QueueSteps(batch, a.plan.fenced)
 	if err := a.transaction.Send(ctx, batch); err != nil {
 		return err

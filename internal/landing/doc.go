@@ -24,5 +24,5 @@
 //  4. The commit does not wait for standbys. The caller proves the verdict
 //     durable afterwards, with no lock held.
 //  5. A refusal comes only from an execution that satisfied invariant 1 as far
-//     as it got, or from an error that the proposal's SQL raised.
+//     as it got, or from an error that the proposal's SQL raised in several attempts.
 package landing

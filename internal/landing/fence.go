@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 )
 
@@ -91,6 +92,11 @@ func (a *attempt) validateReads(ctx context.Context) error {
 
 func (a *attempt) commit(ctx context.Context, fenceStartedAt time.Time) error {
 	a.activity = "committing"
+	if len(execution.ChunkEffects(a.listPendingEffects())) > len(a.result.Effects) {
+		if err := a.insertEffects(ctx); err != nil {
+			return err
+		}
+	}
 	batch := &pgx.Batch{}
 	// A cursor WITH HOLD would run the proposal's code during COMMIT.
 	batch.Queue(`CLOSE ALL`)

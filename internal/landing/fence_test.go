@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -176,4 +177,18 @@ func TestOfTwoProposalsWithWriteSkewOneLands(t *testing.T) {
 	landings.Wait()
 	requireRefusal(t, errors.Join(errs[:]...), model.ReasonCheckFailed)
 	assert.Equal(t, "50", f.queryText(`SELECT sum(balance) FROM accounts WHERE id IN (1, 2)`))
+}
+
+func TestWatchdogProtectsACustomerWithAShortLockTimeout(t *testing.T) {
+	f := newFixture(t, pauseSQL)
+	request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id = 1; SELECT pause()`, 0, 1)
+	finished := f.startPausedAttempt(request, f.Connect(t))
+	f.write(`SET lock_timeout = '20ms'`)
+	for {
+		if _, err := f.customer.Exec(t.Context(), `UPDATE accounts SET balance = 0 WHERE id = 1`); err == nil {
+			break
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	assert.Contains(t, requireContention(t, <-finished, landing.ContentionTimeout).Detail, "was waiting")
 }

@@ -58,6 +58,8 @@ type Landing struct {
 	// unprovenRefusal is an error of a rewritten step. It stands if the plain
 	// attempts after it all fail.
 	unprovenRefusal error
+	// unfencedErrorCount counts the SQL errors of attempts with early steps.
+	unfencedErrorCount int
 }
 
 // budgetFactors scale the time for fenced steps. A fence that runs out of time
@@ -67,6 +69,7 @@ var budgetFactors = []float64{0.125, 0.25, 0.5, 0.75, 1, 1.5, 2}
 const (
 	initialBudgetLevel = 4
 	maxPlainAttempts   = 3
+	maxUnfencedErrors  = 3
 	// After maxStrictOverruns, a fence may last relaxedFenceFactor times as long.
 	maxStrictOverruns  = 2
 	relaxedFenceFactor = 20
@@ -127,10 +130,10 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	if err != nil {
 		return Outcome{}, err
 	}
-	defer l.lander.sessions.release(session)
+	defer l.releaseSession(session)
 
-	current := &attempt{Landing: l, session: session, startedAt: time.Now(), unsavedAttempts: unsavedAttempts}
-	err = l.reviewRewrites(current.run(ctx), current.plan)
+	current := &attempt{Landing: l, session: session, startedAt: time.Now(), unsavedAttempts: unsavedAttempts, reusedCounts: map[string]int64{}}
+	err = l.reviewError(current.run(ctx), current.plan)
 	if errors.Is(err, execution.ErrSchemaChanged) {
 		l.outdatedCatalog, l.program = l.program.Catalog, nil
 	}
@@ -144,15 +147,25 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	return outcome, err
 }
 
-// reviewRewrites keeps an error that rewritten steps may have caused from
-// refusing the proposal, until attempts without rewrites have had their turn.
-func (l *Landing) reviewRewrites(err error, used plan) error {
+func (l *Landing) releaseSession(session *guardedSession) {
+	if l.request.Evidence.Footprint.DefinesSettings {
+		session.Close()
+	}
+	l.lander.sessions.release(session)
+}
+
+// reviewError keeps an error from refusing the proposal while its cause may be a
+// rewritten step, or a commit during the early steps.
+func (l *Landing) reviewError(err error, used plan) error {
 	refusal, _ := errors.AsType[*model.Refusal](err)
 	_, isContention := errors.AsType[*ContentionError](err)
 	switch {
 	case used.isRewritten && refusal != nil && refusal.Reason == model.ReasonSQLError:
 		l.plainAttemptCount, l.unprovenRefusal = maxPlainAttempts, err
 		return &ContentionError{Kind: ContentionPlan, Detail: refusal.Message}
+	case used.getStrategy() == model.StrategyOptimistic && refusal != nil && refusal.Reason == model.ReasonSQLError && l.unfencedErrorCount < maxUnfencedErrors:
+		l.unfencedErrorCount++
+		return &ContentionError{Kind: ContentionConflict, Detail: refusal.Message + ", perhaps because of a concurrent commit"}
 	case errors.Is(err, errRewriteFailed) && used.isRewritten:
 		l.plainAttemptCount = maxPlainAttempts
 		return &ContentionError{Kind: ContentionPlan, Detail: err.Error()}

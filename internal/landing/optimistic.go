@@ -35,9 +35,6 @@ type earlyExecution struct {
 	writtenKeys map[uint32]keySet
 	// overwrite is the overwrite rule's verdict on the early steps.
 	overwrite error
-	// The first insertedEffectCount effects are in the outbox.
-	insertedEffectCount int
-	reusedCounts        map[string]int64
 }
 
 func (a *attempt) executeOptimistically(ctx context.Context) error {
@@ -76,7 +73,7 @@ func (a *attempt) withSnapshotSession(ctx context.Context, body func(context.Con
 	if a.snapshotSession, err = a.lander.sessions.acquire(ctx, a.request.Role); err != nil {
 		return err
 	}
-	defer a.lander.sessions.release(a.snapshotSession)
+	defer a.releaseSession(a.snapshotSession)
 	reader := &attempt{Landing: a.Landing, session: a.snapshotSession, plan: a.plan}
 	var bodyError error
 	err = reader.runGuarded(ctx, execution.Options{KeepsSnapshot: true}, func(ctx context.Context) error {
@@ -132,37 +129,12 @@ func (a *attempt) executeEarlySteps(ctx context.Context) error {
 		}
 		a.transaction.ReplaceQuery(step, sql)
 	}
-	return a.insertEarlyEffects(ctx, outcome.Effects)
+	return a.insertEffects(ctx)
 }
 
 // selectEarlyReads returns the reads that no lock protects.
 func (a *attempt) selectEarlyReads() *footprint.Footprint {
 	return selectSteps(a.early.footprint, a.plan.early).WithoutLockedReads()
-}
-
-func (a *attempt) insertEarlyEffects(ctx context.Context, effects []model.Effect) error {
-	if len(effects) == 0 {
-		return nil
-	}
-	a.early.insertedEffectCount, a.early.reusedCounts = len(effects), map[string]int64{}
-	groups := map[string][]model.Effect{}
-	for _, effect := range effects {
-		groups[effect.Destination] = append(groups[effect.Destination], effect)
-	}
-	batch := &pgx.Batch{}
-	for destination, group := range groups {
-		columns := execution.SplitEffects(group)
-		batch.Queue(`SELECT pgland.insert_effects($1, $2, $3, $4, $5)`,
-			a.transaction.Secret, a.request.Lease.ProposalID, destination, columns.Keys, columns.Payloads,
-		).QueryRow(func(row pgx.Row) error {
-			var reusedCount int64
-			err := row.Scan(&reusedCount)
-			a.early.reusedCounts[destination] = reusedCount
-			return err
-		})
-	}
-	a.transaction.QueueOwnWrites(batch)
-	return a.transaction.Send(ctx, batch)
 }
 
 // catchUp repeats what the fence will do until that is fast, so that the fence

@@ -153,3 +153,32 @@ func TestRowWrittenBeforeAndInsideTheFenceIsOneRowToAQuery(t *testing.T) {
 		SELECT id FROM pgland_old.accounts o JOIN pgland_new.accounts n USING (id) WHERE n.balance <> o.balance`, 0, 2))
 	assert.True(t, landed.Verdict.Result.Checks[0].Passed)
 }
+
+func TestErrorThatAConcurrentCommitCausedIsNoRefusal(t *testing.T) {
+	for name, test := range map[string]struct{ source, write string }{
+		"unique":      {`INSERT INTO profiles SELECT id FROM accounts a, pause() WHERE NOT EXISTS (SELECT FROM profiles p WHERE p.id = a.id)`, `INSERT INTO profiles VALUES (50)`},
+		"foreign key": {`INSERT INTO profiles SELECT id FROM pause(), accounts`, `DELETE FROM accounts WHERE id = 50`},
+		"row count guard": {`DO $$ DECLARE n int; m int; BEGIN SELECT count(*) INTO n FROM accounts WHERE status = 'open'; PERFORM pause();
+			UPDATE accounts SET balance = balance + 1 WHERE status = 'open'; GET DIAGNOSTICS m = ROW_COUNT; IF m <> n THEN RAISE 'expected %, got %', n, m; END IF; END $$`,
+			`UPDATE accounts SET status = 'closed' WHERE id = 50`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, pauseSQL+`CREATE TABLE profiles (id int PRIMARY KEY REFERENCES accounts);`)
+			request := f.prepare(test.source, 0)
+			pauser := f.Connect(t)
+			finished := f.startPausedAttempt(request, pauser)
+			f.write(test.write)
+			require.NoError(t, pauser.Close(t.Context()))
+			var contention *landing.ContentionError
+			assert.ErrorAs(t, <-finished, &contention)
+			f.requireLanded(request)
+		})
+	}
+}
+
+func TestErrorThatRepeatsInEarlyStepsIsARefusal(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.prepare(`INSERT INTO accounts VALUES (101, 0)`, 0)
+	f.write(`INSERT INTO accounts VALUES (101, 1)`)
+	f.requireRefused(request, model.ReasonSQLError)
+}

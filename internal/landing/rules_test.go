@@ -1,6 +1,7 @@
 package landing_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -145,4 +146,31 @@ func TestSessionStateDoesNotReachTheNextProposal(t *testing.T) {
 			SELECT set_config('app.mark', 'leaked', false), set_config('search_path', 'nowhere', false)`))
 	}
 	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM notes WHERE note = 'leaked'`))
+}
+
+func TestTriggerDeferredAgainRunsBeforeTheChecks(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE orders (id int PRIMARY KEY, amount int); CREATE TABLE postings (amount int);
+		CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO postings VALUES (NEW.amount); RETURN NULL; END $$;
+		CREATE FUNCTION debit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE accounts SET balance = balance - NEW.amount WHERE id = 1; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER post AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post();
+		CREATE CONSTRAINT TRIGGER debit AFTER INSERT ON postings INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION debit();`)
+	f.write(`UPDATE accounts SET balance = 600 WHERE id = 1`)
+	request := f.prepare("INSERT INTO orders VALUES (1, 500);\n-- pgland:check c\nSELECT id FROM accounts WHERE balance < 0")
+	f.write(`UPDATE accounts SET balance = 100 WHERE id = 1`)
+	f.requireRefused(request, model.ReasonCheckFailed)
+}
+
+func TestManyEffectsAreInsertedInOrder(t *testing.T) {
+	const source = `SELECT 1;
+		-- pgland:effect webhook
+		SELECT 'k' || n AS idempotency_key, to_jsonb(repeat('x', 1000)) AS payload FROM generate_series(%d, 1000) n`
+	for strategy, slowIndexes := range map[string][]int{"direct": nil, "optimistic": {1}} {
+		t.Run(strategy, func(t *testing.T) {
+			f := newFixture(t, "")
+			f.requireLanded(f.prepare(fmt.Sprintf(source, 991), slowIndexes...))
+			landed := f.requireLanded(f.prepare(fmt.Sprintf(source, 1), slowIndexes...))
+			assert.EqualValues(t, 10, landed.Verdict.Result.Effects[0].ReusedCount)
+			assert.Equal(t, "990", f.queryText(`SELECT count(*) FROM pgland.effects WHERE idempotency_key = 'k' || ordinal`))
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package landing
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -23,14 +24,29 @@ func (a *attempt) queueVerdictPreparation(batch *pgx.Batch) error {
 	return err
 }
 
-// queueVerdict inserts the effects that are not yet in the outbox, and the verdict.
+// listPendingEffects returns the effects that are not yet in the outbox.
+func (a *attempt) listPendingEffects() []model.Effect {
+	return a.transaction.GetOutcome().Effects[a.insertedEffectCount:]
+}
+
+// insertEffects inserts the pending effects, in a round trip of their own.
+func (a *attempt) insertEffects(ctx context.Context) error {
+	effects := a.listPendingEffects()
+	if len(effects) == 0 {
+		return nil
+	}
+	a.insertedEffectCount += len(effects)
+	batch := &pgx.Batch{}
+	a.transaction.QueueEffects(batch, a.request.Lease.ProposalID, effects, a.reusedCounts)
+	a.transaction.QueueOwnWrites(batch)
+	return a.transaction.Send(ctx, batch)
+}
+
+// queueVerdict inserts the pending effects and the verdict, in one statement.
 func (a *attempt) queueVerdict(batch *pgx.Batch, fenceStartedAt time.Time) error {
-	result, effects := *a.result, a.transaction.GetOutcome().Effects
-	if a.early != nil {
-		effects = effects[a.early.insertedEffectCount:]
-		for index, summary := range result.Effects {
-			result.Effects[index].ReusedCount = a.early.reusedCounts[summary.Destination]
-		}
+	result, effects := *a.result, a.listPendingEffects()
+	for index, summary := range result.Effects {
+		result.Effects[index].ReusedCount += a.reusedCounts[summary.Destination]
 	}
 	resultJSON, err := json.Marshal(result)
 	if err != nil {

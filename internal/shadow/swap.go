@@ -20,7 +20,6 @@ const (
 		SELECT sum(pg_stat_get_xact_tuples_inserted(o) + pg_stat_get_xact_tuples_updated(o) + pg_stat_get_xact_tuples_deleted(o)) FROM unnest($1::oid[]) o) + (
 		SELECT sum(pg_stat_get_xact_numscans(o) + pg_stat_get_xact_blocks_fetched(o))
 		FROM (SELECT unnest($2::oid[]) UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = ANY ($2::oid[])) accessed (o))`
-	effectChunkSize = 10_000
 )
 
 // swap is the landing.Staged of one job.
@@ -104,23 +103,11 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 		}
 		batch.Queue(`SELECT pgland_shadow.delete_effects($1, $2, $3, $4)`, s.id, s.secret, destinations, idempotencyKeys)
 	}
-	for remaining := effects; len(remaining) > 0; {
-		destination, count := remaining[0].Destination, 1
-		for count < min(len(remaining), effectChunkSize) && remaining[count].Destination == destination {
-			count++
-		}
-		columns := execution.SplitEffects(remaining[:count])
-		remaining = remaining[count:]
-		batch.Queue(`SELECT pgland.insert_effects($1, $2, $3, $4, $5)`, transaction.Secret, s.request.Lease.ProposalID, destination, columns.Keys, columns.Payloads).
-			QueryRow(func(row pgx.Row) error {
-				var reusedCount int64
-				err := row.Scan(&reusedCount)
-				if isFirst {
-					s.reusedCounts[destination] += reusedCount
-				}
-				return err
-			})
+	reusedCounts := s.reusedCounts
+	if !isFirst {
+		reusedCounts = map[string]int64{}
 	}
+	transaction.QueueEffects(batch, s.request.Lease.ProposalID, effects, reusedCounts)
 	return len(effects)
 }
 

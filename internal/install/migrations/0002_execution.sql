@@ -79,7 +79,9 @@ BEGIN
 END $$;
 
 -- record_out calls no user-defined cast, which would run as this function's owner.
-CREATE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+-- Its text, with these settings, means the same value under any others.
+CREATE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS $$
 BEGIN
   IF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
     RAISE 'a proposal cannot truncate table %', TG_RELID::pg_catalog.regclass
@@ -211,8 +213,9 @@ DECLARE
 BEGIN
   RETURN QUERY
     SELECT v.leaf, array_agg(v.tid), array_agg(v.image) FILTER (WHERE is_readable)
-    FROM (SELECT *, row_number() OVER () / 10000 AS chunk FROM pgland.list_net_versions(is_old, after_number) n WHERE n.leaf = ANY (tree)) v
-    -- An array is limited to 1 GB.
+    FROM (SELECT *, sum(octet_length(n.image) + 32) OVER (ROWS UNBOUNDED PRECEDING) / 500000 AS chunk
+          FROM pgland.list_net_versions(is_old, after_number) n WHERE n.leaf = ANY (tree)) v
+    -- The watchdog cannot interrupt an operation on one array.
     GROUP BY v.leaf, v.chunk;
 END $$;
 
@@ -235,7 +238,7 @@ BEGIN
   FOR versions IN SELECT * FROM pgland.list_row_versions(target, is_old, after_number) LOOP
     IF versions.images IS NOT NULL THEN
       -- A partition can order its columns differently from its parent.
-      RETURN QUERY EXECUTE format('SELECT %s FROM unnest($1::%s[])', select_list,
+      RETURN QUERY EXECUTE format('SELECT %s FROM (SELECT (image).* FROM (SELECT unnest($1)::%s AS image) images) captured', select_list,
         CASE WHEN versions.leaf = target THEN target
              WHEN pgland.list_column_names(versions.leaf, NULL) = pgland.list_column_names(target, NULL) THEN target
              ELSE versions.leaf::regclass END) USING versions.images;
@@ -292,6 +295,19 @@ BEGIN
              candidate IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation') AS has_lock
       FROM unnest(candidates) candidate OFFSET 0) accesses
     WHERE total > 0 OR has_lock;
+END $$;
+
+-- Runs the triggers that COMMIT would run. One of them can defer others again,
+-- but only by writing a row. There is no SET clause, because they would inherit it.
+CREATE FUNCTION pgland.run_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  write_count bigint;
+BEGIN
+  LOOP
+    write_count := pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass);
+    SET CONSTRAINTS ALL IMMEDIATE;
+    EXIT WHEN write_count OPERATOR(pg_catalog.=) pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass);
+  END LOOP;
 END $$;
 
 -- Checks the deferred foreign keys of the rows written so far, so that the fence

@@ -188,6 +188,9 @@ DECLARE
   polled_at timestamptz;
   waiter_pid integer;
   waiting_since timestamptz;
+  -- A session that gives up before wait_limit would fail for as long as the
+  -- landing keeps its row, so that wait is taken to continue.
+  row_waiter_pid integer;
 BEGIN
   -- The landing's transaction begins at the same time as this call.
   WHILE pg_try_advisory_lock_shared(watch_key) LOOP
@@ -205,17 +208,21 @@ BEGIN
       polled_at := clock_timestamp();
     END;
     WITH locks AS MATERIALIZED (
-      SELECT pid, granted, waitstart, (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag
+      SELECT pid, granted, waitstart, locktype, (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag
       FROM pg_locks
-      WHERE locktype <> 'virtualxid' AND pid <> pg_backend_pid() AND (pid = landing_pid OR NOT granted))
+      WHERE locktype <> 'virtualxid' AND pid <> pg_backend_pid() AND (pid = landing_pid OR NOT granted)),
+    waiters AS MATERIALIZED (
+      SELECT * FROM (SELECT * FROM locks WHERE pid <> landing_pid AND tag IN (SELECT tag FROM locks WHERE pid = landing_pid)
+                     ORDER BY locktype <> 'transactionid' OFFSET 0) candidates
+      WHERE landing_pid = ANY (pg_blocking_pids(pid))
+        -- The creation of a logical replication slot waits for every open transaction.
+        AND NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pid) LIMIT 1)
     SELECT
-      (SELECT pid FROM (SELECT pid FROM locks WHERE pid <> landing_pid AND tag IN (SELECT tag FROM locks WHERE pid = landing_pid) OFFSET 0) candidates
-       WHERE landing_pid = ANY (pg_blocking_pids(pid))
-         -- The creation of a logical replication slot waits for every open transaction.
-         AND NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pid) LIMIT 1),
+      coalesce((SELECT pid FROM waiters), row_waiter_pid),
+      coalesce(row_waiter_pid, (SELECT pid FROM waiters WHERE locktype = 'transactionid')),
       (SELECT waitstart FROM locks WHERE pid = landing_pid AND NOT granted),
       coalesce((SELECT (pg_blocking_pids(pid))[1] FROM locks WHERE pid = landing_pid AND NOT granted), blocker_pid)
-    INTO waiter_pid, waiting_since, blocker_pid;
+    INTO waiter_pid, row_waiter_pid, waiting_since, blocker_pid;
     IF waiter_pid IS NULL THEN
       unblocked_at := polled_at;
       blocked_poll_count := 0;

@@ -29,7 +29,8 @@ CREATE INDEX ON pgland.effects (state, sequence_number) WHERE state IN ('submitt
 
 -- Adds a proposal's effects for one destination, whose keys are distinct, and
 -- returns how many of them an earlier proposal released with the same payload.
-CREATE FUNCTION pgland.insert_effects(secret text, proposal text, effect_destination text, keys text[], payloads jsonb[])
+CREATE FUNCTION pgland.insert_effects(
+  secret text, proposal text, effect_destination text, keys text[], payloads jsonb[], ordinal_offset integer DEFAULT 0)
 RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   inserted_count bigint;
@@ -37,7 +38,7 @@ DECLARE
 BEGIN
   PERFORM pgland.require_secret(secret);
   INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal)
-    SELECT effect_destination, key, payload, proposal, ordinal
+    SELECT effect_destination, key, payload, proposal, ordinal_offset + ordinal
     FROM unnest(keys, payloads) WITH ORDINALITY AS new (key, payload, ordinal)
     ON CONFLICT DO NOTHING;
   GET DIAGNOSTICS inserted_count = ROW_COUNT;

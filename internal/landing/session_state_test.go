@@ -1,0 +1,55 @@
+package landing_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// landInOrder lands each source after the last one's session is back in the pool.
+func (f *fixture) landInOrder(sources ...string) {
+	f.t.Helper()
+	for _, source := range sources {
+		f.requireLanded(f.prepare(source))
+		f.lander.WaitForSessionResets()
+	}
+}
+
+func TestCustomSettingIsUndefinedUntilTheProposalSetsIt(t *testing.T) {
+	const read = `INSERT INTO notes VALUES (8, coalesce(current_setting('app.actor', true), 'system'));`
+	for name, sources := range map[string][]string{
+		"earlier proposal": {`SET LOCAL app.actor = 'ann'; INSERT INTO notes VALUES (7, '')`, read},
+		"dynamic SQL":      {`DO $$ BEGIN EXECUTE 'SET LOCAL app.' || 'actor = ann'; END $$; INSERT INTO notes VALUES (7, '')`, read},
+		"own dry run":      {read + `SELECT set_config('app.actor', 'ann', true)`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			f.landInOrder(sources...)
+			assert.Equal(t, "system", f.queryText(`SELECT note FROM notes WHERE account_id = 8`))
+		})
+	}
+}
+
+func TestRandomSeedDoesNotOutliveItsProposal(t *testing.T) {
+	f := newFixture(t, "")
+	for range 2 {
+		f.landInOrder(`SELECT setseed(0.5); INSERT INTO notes VALUES (7, '')`, `INSERT INTO notes VALUES (8, random())`)
+	}
+	assert.Equal(t, "2", f.queryText(`SELECT count(DISTINCT note) FROM notes WHERE account_id = 8`))
+}
+
+func TestRowImagesIgnoreOutputSettings(t *testing.T) {
+	const schema = `CREATE TABLE invoices (id int PRIMARY KEY, due date, rate float8, grace interval); INSERT INTO invoices VALUES (1, '2027-01-01', 1, '0');
+		CREATE FUNCTION set_due(due text) RETURNS void LANGUAGE sql SET DateStyle = 'SQL, DMY' AS 'UPDATE invoices SET due = $1::date WHERE id = 1';`
+	for name, test := range map[string]struct{ change, column string }{
+		"function DateStyle": {`SELECT set_due('04/03/2027')`, "due"},
+		"float digits":       {`SET LOCAL extra_float_digits = 0; UPDATE invoices SET rate = 0.1::float8 + 0.2::float8; RESET extra_float_digits`, "rate"},
+		"interval style":     {`SET LOCAL IntervalStyle = sql_standard; UPDATE invoices SET grace = interval '-1 day -2 hours'; RESET IntervalStyle`, "grace"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, schema)
+			f.requireLanded(f.prepare(test.change + ";\n-- pgland:effect webhook\nSELECT 'k' AS idempotency_key, to_jsonb(" + test.column + ") AS payload FROM pgland_new.invoices"))
+			assert.Equal(t, f.queryText(`SELECT to_jsonb(`+test.column+`) FROM invoices`), f.queryText(`SELECT payload FROM pgland.effects`))
+		})
+	}
+}
