@@ -15,15 +15,23 @@ import (
 
 const (
 	savedDiskName = "saved-disk"
-	loopFileName  = "storage.btrfs"
+	loopFileName  = "storage.img"
 	// minLoopFileBytes is an apparent size. On a small btrfs (16 GB), WAL replay
 	// spends most of its time waiting for metadata reservations.
 	minLoopFileBytes = 256 << 30
 )
 
 // GetDataDirectory returns the directory in which the process keeps its data.
-// A branch host's is a mount point if it has a loop file.
 func (p *Process) GetDataDirectory() string {
+	if p.hasNodeLoopFile() {
+		return filepath.Join(p.GetMountPoint(), "data")
+	}
+	return p.GetMountPoint()
+}
+
+// GetMountPoint returns the directory at which the process's loop file is mounted,
+// if it has one. A node's data directory is inside, so that it can be removed.
+func (p *Process) GetMountPoint() string {
 	if p.Kind == KindNode && !p.isPlainNode() {
 		return filepath.Join(p.getPatroniDirectory(), "data")
 	}
@@ -108,7 +116,7 @@ func (p *Process) prepareStorage(ctx context.Context) (string, error) {
 
 func (p *Process) mountLoopFile(ctx context.Context) error {
 	switch {
-	case p.isMounted():
+	case p.IsMounted():
 		return nil
 	case p.cluster.state.Options.NoLoopFile:
 		return errors.New("it is turned off")
@@ -147,24 +155,25 @@ func (p *Process) createLoopFile(ctx context.Context) error {
 	return runTool(ctx, "mkfs.btrfs", "--quiet", "--nodiscard", "--metadata", "single", path)
 }
 
-func (p *Process) isMounted() bool {
+// IsMounted reports whether the process keeps its data on a file system of its own.
+func (p *Process) IsMounted() bool {
 	var parent, child syscall.Stat_t
 	return exists(p.getLoopFilePath()) && syscall.Stat(p.Directory, &parent) == nil &&
-		syscall.Lstat(p.GetDataDirectory(), &child) == nil && parent.Dev != child.Dev
+		syscall.Lstat(p.GetMountPoint(), &child) == nil && parent.Dev != child.Dev
 }
 
 // unmount also frees the loop device, which mount created with autoclear.
 func (p *Process) unmount() error {
-	if !p.isMounted() {
+	if !p.IsMounted() {
 		return nil
 	}
-	err := syscall.Unmount(p.GetDataDirectory(), 0)
+	err := syscall.Unmount(p.GetMountPoint(), 0)
 	if errors.Is(err, syscall.EBUSY) {
 		// A process that is not ours, such as a shell, is inside.
-		err = syscall.Unmount(p.GetDataDirectory(), syscall.MNT_DETACH)
+		err = syscall.Unmount(p.GetMountPoint(), syscall.MNT_DETACH)
 	}
 	if err != nil {
-		return fmt.Errorf("unmount %s: %w", p.GetDataDirectory(), err)
+		return fmt.Errorf("unmount %s: %w", p.GetMountPoint(), err)
 	}
 	return nil
 }

@@ -52,6 +52,9 @@ type Options struct {
 	// LoopFileBytes is the size of each sparse loop file. If it is 0, it is the
 	// free space of the directory's file system, and at least 256 GB.
 	LoopFileBytes int64 `json:"loop_file_bytes"`
+	// NodeLoopFileBytes, unless it is 0, puts each node on an ext4 loop file of
+	// that size, which can fill up or lose power. It needs root.
+	NodeLoopFileBytes int64 `json:"node_loop_file_bytes"`
 
 	// Logger receives progress messages. It may be nil.
 	Logger *slog.Logger `json:"-"`

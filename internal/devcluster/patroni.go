@@ -107,6 +107,7 @@ func (p *Process) getPatroniConfig(root string) table {
 	}
 	settings := c.getNodeSettings()
 	settings["unix_socket_directories"] = ""
+	dataPath := strings.TrimPrefix(p.GetDataDirectory(), p.getPatroniDirectory())
 	superuser := table{"username": postgres.Superuser, "password": c.state.SuperuserPassword, "sslmode": "disable"}
 	return table{
 		"scope": "pgland",
@@ -137,7 +138,7 @@ func (p *Process) getPatroniConfig(root string) table {
 			"listen":          p.getAddress(mainPort),
 			"connect_address": c.network.getSharedAddress(c.Nodes, p, mainPort),
 			"bin_dir":         c.state.Binaries.Directory,
-			"data_dir":        filepath.Join(root, "data"),
+			"data_dir":        filepath.Join(root, dataPath),
 			"pgpass":          filepath.Join(root, "pgpass"),
 			"authentication":  table{"superuser": superuser, "replication": superuser},
 			"pg_hba":          []string{"host all all 127.0.0.1/32 scram-sha-256", "host replication all 127.0.0.1/32 scram-sha-256"},

@@ -196,10 +196,10 @@ func (p *Process) Start(ctx context.Context, environment ...string) error {
 	if p.IsRunning() {
 		return fmt.Errorf("%s is already running", p.Name)
 	}
-	if err := os.MkdirAll(p.Directory, 0o700); err != nil {
+	err := errors.Join(os.MkdirAll(p.Directory, 0o700), p.mountNodeLoopFile(ctx))
+	if err != nil {
 		return err
 	}
-	var err error
 	switch {
 	case p.isPlainNode():
 		err = p.startPlainNode(ctx)

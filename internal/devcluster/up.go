@@ -217,11 +217,14 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if c.state.Options.Patroni {
 		start = c.startPatroniNodes
 	}
+	if err := forEach(c.Nodes, func(node *Process) error { return node.mountNodeLoopFile(ctx) }); err != nil {
+		return err
+	}
 	if err := start(ctx); err != nil {
 		return err
 	}
 	_, err := c.WaitForReplication(ctx)
-	return err
+	return errors.Join(err, forEach(c.Nodes, (*Process).syncNodeLoopFile))
 }
 
 func (c *Cluster) startPatroniNodes(ctx context.Context) error {

@@ -33,29 +33,46 @@ func restoreOldDisk(ctx context.Context, s *suite, target *devcluster.Process) e
 	return target.Start(ctx)
 }
 
-// hasLoopFile reports whether the process keeps its data on a file system of its own.
-func hasLoopFile(target *devcluster.Process) bool {
-	var data, parent unix.Stat_t
-	return unix.Stat(target.GetDataDirectory(), &data) == nil && unix.Stat(target.Directory, &parent) == nil && data.Dev != parent.Dev
-}
-
 // fillDisk reserves blocks without writing them, so the loop file stays sparse.
 func fillDisk(ctx context.Context, s *suite, target *devcluster.Process) error {
 	const blockBytes = 4096
-	if !hasLoopFile(target) {
+	if !target.IsMounted() {
 		return fmt.Errorf("%s has no loop file, and a shared file system must not be filled", target.Name)
 	}
-	file, err := os.Create(filepath.Join(target.GetDataDirectory(), "filler"))
+	file, err := os.Create(filepath.Join(target.GetMountPoint(), "filler"))
 	if err != nil {
 		return err
 	}
 	var offset int64
-	for size := int64(loopFileBytes); size >= blockBytes; {
+	for size := int64(nodeLoopFileBytes); size >= blockBytes; {
 		if unix.Fallocate(int(file.Fd()), 0, offset, size) == nil { //nolint:gosec // A descriptor fits.
 			offset += size
 		} else {
 			size /= 2
 		}
 	}
+	if target.Kind == devcluster.KindNode && s.random.IntN(2) == 0 {
+		// At a low write rate, the WAL would otherwise rarely need space in time.
+		primary, err := s.cluster.FindPrimary(ctx)
+		if err == nil {
+			_ = execute(ctx, primary, "SELECT pg_switch_wal()") // The full disk may fail it.
+		}
+	}
 	return errors.Join(s.keepFault(ctx), file.Close(), os.Remove(file.Name()))
+}
+
+func cutPower(ctx context.Context, _ *suite, target *devcluster.Process) error {
+	return target.CutPower(ctx)
+}
+
+// cutPowerOfAllNodes first stops all of them, so that none sees another fail.
+func cutPowerOfAllNodes(ctx context.Context, s *suite) error {
+	var err error
+	for _, node := range s.cluster.Nodes {
+		err = errors.Join(err, node.Pause())
+	}
+	for _, node := range s.cluster.Nodes {
+		err = errors.Join(err, node.CutPower(ctx))
+	}
+	return errors.Join(err, s.keepFault(ctx))
 }

@@ -16,15 +16,14 @@ var Failpoints = []string{
 	"landing_after_confirm", "outbox_after_claim", "outbox_before_send", "outbox_before_final_dot", "outbox_after_send",
 }
 
-// fullDiskKind needs a loop file, which only root can mount.
-const fullDiskKind = "full_disk_branch_host"
-
 // kind is one kind of fault. After inject returns, the suite heals partitions,
 // resumes paused processes and starts dead ones. inject undoes anything else.
 type kind struct {
 	inject func(context.Context, *suite) error
 	// affectsCustomers is true if the fault itself can fail customers' transactions.
 	affectsCustomers bool
+	// needsLoopFile is true if only root can inject the fault.
+	needsLoopFile bool
 }
 
 // action takes a process out of service.
@@ -40,24 +39,34 @@ func ListKinds() []string { return slices.Sorted(maps.Keys(kinds)) }
 
 func buildKinds() map[string]kind {
 	all := map[string]kind{
-		"old_primary_running": {keepOldPrimaryRunning, true},
-		"lost_quorum":         {loseQuorum, true},
+		"old_primary_running": {inject: keepOldPrimaryRunning, affectsCustomers: true},
+		"lost_quorum":         {inject: loseQuorum, affectsCustomers: true},
 		"lost_slot":           {inject: dropSlots},
 		"clock_skew":          {inject: shiftStoredTimes},
 		"kill_receiver":       {inject: newFault((*suite).getReceiver, killProcess)},
 
-		"empty_disk_standby":     {newFault((*suite).drawStandby, wipeDisk), true},
-		"old_disk_standby":       {newFault((*suite).drawStandby, restoreOldDisk), true},
+		"empty_disk_standby":     {inject: newFault((*suite).drawStandby, wipeDisk), affectsCustomers: true},
+		"old_disk_standby":       {inject: newFault((*suite).drawStandby, restoreOldDisk), affectsCustomers: true},
 		"empty_disk_branch_host": {inject: newFault((*suite).drawBranchHost, wipeDisk)},
 		"old_disk_branch_host":   {inject: newFault((*suite).drawBranchHost, restoreOldDisk)},
-		fullDiskKind:             {inject: newFault((*suite).drawBranchHost, fillDisk)},
+		"full_disk_branch_host":  {inject: newFault((*suite).drawBranchHost, fillDisk), needsLoopFile: true},
+	}
+	for name, inject := range map[string]func(context.Context, *suite) error{
+		"full_disk_primary":         newFault((*suite).findPrimary, fillDisk),
+		"full_disk_standby":         newFault((*suite).drawStandby, fillDisk),
+		"power_loss_primary":        newFault((*suite).findPrimary, cutPower),
+		"power_loss_standby":        newFault((*suite).drawStandby, cutPower),
+		"power_loss_all_nodes":      cutPowerOfAllNodes,
+		"failover_after_power_loss": newFailover(cutPower),
+	} {
+		all[name] = kind{inject: inject, affectsCustomers: true, needsLoopFile: true}
 	}
 	for name, act := range map[string]action{"kill": killProcess, "pause": pauseProcess, "partition": isolateProcess} {
 		all[name+"_server"] = kind{inject: newLeaderLoss(act)}
 		all[name+"_branch_host"] = kind{inject: newFault((*suite).drawBranchHost, act)}
-		all[name+"_standby"] = kind{newFault((*suite).drawStandby, act), true}
-		all[name+"_primary"] = kind{newFault((*suite).findPrimary, act), true}
-		all["failover_after_"+name] = kind{newFailover(act), true}
+		all[name+"_standby"] = kind{inject: newFault((*suite).drawStandby, act), affectsCustomers: true}
+		all[name+"_primary"] = kind{inject: newFault((*suite).findPrimary, act), affectsCustomers: true}
+		all["failover_after_"+name] = kind{inject: newFailover(act), affectsCustomers: true}
 	}
 	for _, mode := range []receiver.Mode{receiver.ModeSlow, receiver.ModeFailing, receiver.ModeAmbiguous} {
 		all[string(mode)+"_receiver"] = kind{inject: newReceiverFault(mode)}

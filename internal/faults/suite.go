@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -38,8 +39,9 @@ const (
 	// faultTimeout limits one fault together with the recovery from it.
 	faultTimeout = 4 * time.Minute
 	pollInterval = 10 * time.Millisecond
-	// loopFileBytes keeps the file system that the full-disk fault fills small.
-	loopFileBytes = 4 << 30
+	// The loop files are sparse. A node's holds its WAL, a rewound copy of that, and the data.
+	loopFileBytes     = 4 << 30
+	nodeLoopFileBytes = 16 << 30
 )
 
 // Options configures Run.
@@ -105,6 +107,9 @@ func (r *Result) String() string {
 // PrepareOptions changes the options of a cluster to those that Run needs.
 func PrepareOptions(options devcluster.Options) devcluster.Options {
 	options.Partitionable, options.LoopFileBytes = true, loopFileBytes
+	if os.Geteuid() == 0 {
+		options.NodeLoopFileBytes = nodeLoopFileBytes
+	}
 	return options
 }
 
@@ -144,7 +149,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (_ *
 	if len(cluster.Servers) < 2 || len(cluster.Nodes) < 3 || len(cluster.BranchHosts) < 1 {
 		return nil, errors.New("the fault suite needs at least 2 servers, 3 database nodes and 1 branch host")
 	}
-	if err := options.applyDefaults(hasLoopFile(cluster.BranchHosts[0])); err != nil {
+	if err := options.applyDefaults(cluster.BranchHosts[0].IsMounted() && cluster.Nodes[0].IsMounted()); err != nil {
 		return nil, err
 	}
 	SetAddresses(&options.Traffic.Checker, cluster)
@@ -178,14 +183,18 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (_ *
 	return result, nil
 }
 
-func (o *Options) applyDefaults(canFillDisk bool) error {
+func (o *Options) applyDefaults(hasLoopFiles bool) error {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if len(o.Kinds) == 0 {
 		o.Kinds = ListKinds()
 	}
-	if !canFillDisk && len(o.Kinds) > 1 && slices.Contains(o.Kinds, fullDiskKind) {
-		o.Logger.Warn("leaving out a fault that needs a loop file, which only root can mount", "kind", fullDiskKind)
-		o.Kinds = slices.DeleteFunc(slices.Clone(o.Kinds), func(name string) bool { return name == fullDiskKind })
+	if !hasLoopFiles && len(o.Kinds) > 1 {
+		o.Kinds = slices.DeleteFunc(slices.Clone(o.Kinds), func(name string) bool {
+			if kinds[name].needsLoopFile {
+				o.Logger.Warn("leaving out a fault that needs a loop file, which only root can mount", "kind", name)
+			}
+			return kinds[name].needsLoopFile
+		})
 	}
 	for _, name := range o.Kinds {
 		if kinds[name].inject == nil {
