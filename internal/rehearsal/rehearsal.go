@@ -72,11 +72,19 @@ type Rehearsal struct {
 func Run(
 	ctx context.Context, session *execution.Session, file *proposal.File, validateEffect func(model.Effect) error, inspectors ...func(*Rehearsal) error,
 ) (*Rehearsal, error) {
-	connection := session.GetConnection()
-	tables, err := catalog.Load(ctx, connection)
+	tables, err := catalog.Load(ctx, session.GetConnection())
 	if err != nil {
 		return nil, err
 	}
+	return RunWithCatalog(ctx, session, tables, file, validateEffect, inspectors...)
+}
+
+// RunWithCatalog is Run for a caller that has the session's current catalog.
+func RunWithCatalog(
+	ctx context.Context, session *execution.Session, tables *catalog.Catalog, file *proposal.File,
+	validateEffect func(model.Effect) error, inspectors ...func(*Rehearsal) error,
+) (*Rehearsal, error) {
+	connection := session.GetConnection()
 	program, err := execution.NewProgram(file, tables, nil)
 	if err != nil {
 		return nil, err

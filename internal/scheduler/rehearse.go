@@ -92,7 +92,11 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job) (store.Upda
 		return store.Update{}, err
 	}
 	defer session.Close()
-	rehearsed, err := rehearsal.Run(ctx, session, file, s.Effects.ValidateEffect, func(rehearsed *rehearsal.Rehearsal) error {
+	tables, err := s.catalogs.Load(ctx, session.GetConnection(), job.Role, opened.Point.Timeline)
+	if err != nil {
+		return store.Update{}, errors.Join(err, opened.Err(ctx))
+	}
+	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, s.Effects.ValidateEffect, func(rehearsed *rehearsal.Rehearsal) error {
 		return s.assessShadow(ctx, opened, job.Role, session, rehearsed)
 	})
 	if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {

@@ -27,6 +27,7 @@ import (
 	"github.com/pgland/pgland/internal/keylog"
 	"github.com/pgland/pgland/internal/outbox"
 	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/seal"
 	"github.com/pgland/pgland/internal/store"
 )
@@ -60,6 +61,7 @@ type Scheduler struct {
 	feed       *changefeed.Feed
 	index      *seal.Index
 	keys       *keylog.Recorder
+	catalogs   rehearsal.CatalogCache
 	rehearsals workerSet
 	landings   workerSet
 }
