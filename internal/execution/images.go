@@ -5,14 +5,27 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/model"
 )
 
-// UseSmallImages selects cheaper SQL for the old and new rows of the named
-// tables. The role must be able to read all of each, and the planner will
-// assume that the change writes few of its rows.
-func (p *Program) UseSmallImages(qualifiedNames []string) error {
-	p.smallImageTables = qualifiedNames
+const maxSmallImageRows = 100
+
+// UseSmallImages selects cheaper SQL for the old and new rows of each table
+// that the role can read in full, if expected has few writes to it.
+func (p *Program) UseSmallImages(readableTables []string, expected model.Result) error {
+	p.smallImageTables = slices.DeleteFunc(slices.Clone(readableTables), func(name string) bool {
+		return CountWrites(expected.Tables, name) > maxSmallImageRows
+	})
 	return p.bindQueries()
+}
+
+// CountWrites returns the number of writes to the table with this qualified name.
+func CountWrites(tables []model.TableResult, name string) int64 {
+	index := slices.IndexFunc(tables, func(table model.TableResult) bool { return table.Table == name })
+	if index < 0 {
+		return 0
+	}
+	return tables[index].Inserted + tables[index].Updated + tables[index].Deleted
 }
 
 // FormatImage returns the FROM item for a table's old or new rows, as of the

@@ -42,7 +42,7 @@ type Program struct {
 	BlindWrites []BlindWrite
 
 	steps map[Step]boundStep
-	// smallImageTables is the argument of UseSmallImages.
+	// smallImageTables is set by UseSmallImages.
 	smallImageTables []string
 	// blindLeaves caches getBlindLeaves by table name.
 	blindLeaves map[string]map[uint32]bool

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/execution"
@@ -33,6 +32,8 @@ type attempt struct {
 	// The first insertedEffectCount effects are in the outbox.
 	insertedEffectCount int
 	reusedCounts        map[string]int64
+	// isUncontended means that the fence locks only rows that are rarely written.
+	isUncontended bool
 	// isFenced is true once the fence has been entered.
 	isFenced bool
 	// activity says what the transaction is doing, for an error message.
@@ -59,66 +60,6 @@ func (a *attempt) run(ctx context.Context) error {
 		a.learnDurations(slices.DeleteFunc(slices.Clone(a.plan.early), func(step execution.Step) bool { return a.plan.appended[step] != nil }))
 	}
 	return err
-}
-
-// choosePlanWithDryRuns sets a.plan. A dry run loads the backend's caches and the
-// rows' pages, finds the rows that the steps lock now, and times the steps on
-// the primary, where they are often much faster than on a new branch.
-func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
-	accessedTables := a.request.Evidence.AccessedTables
-	for {
-		isCold := !a.session.isWarm(accessedTables)
-		couldBeDirect := execution.SumDurations(a.durations) <= 2*a.lander.Limits.FenceTimeout
-		a.plan = a.newPlanner(nil).buildPlan()
-		needsTiming := a.plan.getStrategy() != model.StrategyDirect && couldBeDirect && !a.wasTimed
-		if needsTiming {
-			a.plan = plan{program: a.program, fenced: a.program.ListSteps()}
-		} else if a.plan.getStrategy() != model.StrategyDirect {
-			if err := a.planWithRewrites(ctx); err != nil {
-				return err
-			}
-		}
-		if (!isCold && !needsTiming && !a.needsDryRun) || a.plan.hasEarlyStatement() {
-			a.session.markWarm(accessedTables)
-			return nil
-		}
-		a.needsDryRun, a.wasTimed = false, a.wasTimed || (needsTiming && !isCold)
-		body := a.executeDryRun
-		if isCold {
-			body = a.warmSession
-		}
-		// A refusal counts only inside the fence.
-		err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, body)
-		if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {
-			return err
-		}
-		a.session.markWarm(accessedTables)
-	}
-}
-
-func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
-	if a.plainAttemptCount > 0 || a.mustKeepOrder() {
-		return nil
-	}
-	if a.schema, err = a.lander.getSchema(ctx, a.session.GetConnection(), a.request.Role, a.program.Catalog); err != nil {
-		return err
-	}
-	evidence := a.request.Evidence
-	a.plan = a.newPlanner(&rewriter{
-		schema: a.schema, program: a.program, writtenTables: evidence.Footprint.ListWrittenTables(),
-		readableTables: evidence.ReadableTables, updatedKeys: a.updatedKeys, getWriteRate: a.lander.Index.GetKeyWriteRate,
-	}).buildPlan()
-	return nil
-}
-
-// learnDurations lowers the estimates of steps to their time in this transaction.
-func (a *attempt) learnDurations(steps []execution.Step) {
-	measured := a.transaction.GetOutcome().Durations
-	for index, step := range a.program.ListSteps() {
-		if duration, hasRun := measured[step]; hasRun && slices.Contains(steps, step) {
-			a.durations[index] = min(a.durations[index], duration)
-		}
-	}
 }
 
 // runGuarded calls body inside a transaction that the watchdog guards, and
@@ -158,26 +99,6 @@ func (a *attempt) rollback(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackTimeout)
 	defer cancel()
 	a.session.Rollback(ctx)
-}
-
-// executeDryRun runs the fenced steps with no fence.
-func (a *attempt) executeDryRun(ctx context.Context) error {
-	a.activity = "preparing with a dry run"
-	batch := &pgx.Batch{}
-	if a.request.Evidence.Footprint.DefinesSettings {
-		// The steps would leave a trace that the real execution can see.
-		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
-		return a.transaction.Send(ctx, batch)
-	}
-	a.transaction.QueueSteps(batch, a.plan.fenced)
-	if err := a.transaction.Send(ctx, batch); err != nil {
-		return err
-	}
-	if a.plan.program == a.program {
-		a.rowLocks = a.transaction.GetOutcome().RowLocks
-		a.learnDurations(a.plan.fenced)
-	}
-	return nil
 }
 
 // verifyOutcome applies the rules that can refuse a proposal whose steps all ran.

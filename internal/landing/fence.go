@@ -3,7 +3,6 @@ package landing
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -16,7 +15,7 @@ import (
 func (a *attempt) executeFence(ctx context.Context) error {
 	locks, closesGate := a.planLocks()
 	isExclusive := closesGate || a.plan.isStaged
-	leave, err := a.lander.fences.enter(ctx, isExclusive, isExclusive || slices.ContainsFunc(locks, func(lock rowLock) bool { return lock.writeRate > 0 }))
+	leave, err := a.lander.fences.enter(ctx, isExclusive, isCharged(locks, isExclusive))
 	if err != nil {
 		return err
 	}
@@ -60,6 +59,16 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		return err
 	}
 	return a.commit(ctx, startedAt)
+}
+
+// getFenceTimeout returns the fence's deadline. The normal one is not needed for
+// quiet rows, and a machine can be too slow for it. The watchdog still ends a
+// fence for which anyone waits.
+func (a *attempt) getFenceTimeout() time.Duration {
+	if a.isUncontended || a.overrunCount >= maxStrictOverruns {
+		return relaxedFenceFactor * a.lander.Limits.FenceTimeout
+	}
+	return a.lander.Limits.FenceTimeout
 }
 
 // queueActivity queues a query of pgland's own, and names it for error messages.

@@ -73,7 +73,6 @@ const (
 	// After maxStrictOverruns, a fence may last relaxedFenceFactor times as long.
 	maxStrictOverruns  = 2
 	relaxedFenceFactor = 20
-	maxSmallImageRows  = 100
 )
 
 // NewLanding prepares the landing of request.
@@ -216,18 +215,7 @@ func (l *Landing) bindProgram(ctx context.Context, session *guardedSession) erro
 		return err
 	}
 	l.program = program
-	return program.UseSmallImages(slices.DeleteFunc(slices.Clone(evidence.ReadableTables), func(name string) bool {
-		return countWrites(l.request.AuthorResult.Tables, name) > maxSmallImageRows
-	}))
-}
-
-// getFenceTimeout returns the next fence's deadline. A machine can be too slow
-// for the normal one. The watchdog still ends a fence for which anyone waits.
-func (l *Landing) getFenceTimeout() time.Duration {
-	if l.overrunCount >= maxStrictOverruns {
-		return relaxedFenceFactor * l.lander.Limits.FenceTimeout
-	}
-	return l.lander.Limits.FenceTimeout
+	return program.UseSmallImages(evidence.ReadableTables, l.request.AuthorResult)
 }
 
 // mustKeepOrder is true if steps may depend on each other in ways that no

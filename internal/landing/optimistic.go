@@ -206,7 +206,7 @@ func (a *attempt) validateEarlySteps(ctx context.Context) error {
 	outcome := a.transaction.GetOutcome()
 	var written []uint32
 	for oid := range outcome.Writes {
-		if name := a.program.Catalog.GetTable(oid).QualifiedName; countWrites(outcome.Result.Tables, name) != countWrites(a.early.tables, name) {
+		if name := a.program.Catalog.GetTable(oid).QualifiedName; execution.CountWrites(outcome.Result.Tables, name) != execution.CountWrites(a.early.tables, name) {
 			written = append(written, oid)
 		}
 	}
@@ -216,12 +216,4 @@ func (a *attempt) validateEarlySteps(ctx context.Context) error {
 		}
 	}
 	return a.early.seal(ctx)
-}
-
-func countWrites(tables []model.TableResult, name string) int64 {
-	index := slices.IndexFunc(tables, func(table model.TableResult) bool { return table.Table == name })
-	if index < 0 {
-		return 0
-	}
-	return tables[index].Inserted + tables[index].Updated + tables[index].Deleted
 }

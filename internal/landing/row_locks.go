@@ -62,6 +62,11 @@ func (a *attempt) planLocks() (locks []rowLock, closesGate bool) {
 	return locks, closesGate
 }
 
+// isCharged reports whether customers are likely to wait for a fence.
+func isCharged(locks []rowLock, closesGate bool) bool {
+	return closesGate || slices.ContainsFunc(locks, func(lock rowLock) bool { return lock.writeRate > 0 })
+}
+
 // compareLockGroups returns 0 for locks that one query can take.
 func compareLockGroups(a, b rowLock) int {
 	return cmp.Or(cmp.Compare(a.TableOID, b.TableOID), slices.Compare(a.Columns, b.Columns), cmp.Compare(a.Mode, b.Mode),

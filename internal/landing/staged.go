@@ -2,8 +2,6 @@ package landing
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -38,8 +36,10 @@ func (a *attempt) runStaged(ctx context.Context) error {
 	a.plan = plan{program: a.program, fenced: staged.ListFencedSteps(), isStaged: true}
 	// The pool does not expect the prepared statements that the session gets.
 	defer a.session.Close()
-	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, a.warmSession)
-	if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {
+	if err := a.warmSession(ctx); err != nil {
+		return err
+	}
+	if err := a.runDryRun(ctx); err != nil {
 		return err
 	}
 	a.plan.rowLocks = selectRowLocks(a.rowLocks, a.plan.fenced)
@@ -53,23 +53,6 @@ func (a *attempt) runStaged(ctx context.Context) error {
 		}
 		return a.executeFence(ctx)
 	})
-}
-
-// warmSession is a dry run that also plans the insertion of the verdict.
-func (a *attempt) warmSession(ctx context.Context) error {
-	a.result = &model.Result{}
-	defer func() { a.result = nil }()
-	batch := &pgx.Batch{}
-	batch.Queue(`SAVEPOINT warm`)
-	if err := errors.Join(a.queueVerdictPreparation(batch), a.queueVerdict(batch, time.Now())); err != nil {
-		return err
-	}
-	batch.Queue(`ROLLBACK TO warm`)
-	a.transaction.QueueOwnWrites(batch)
-	if err := a.transaction.Send(ctx, batch); err != nil {
-		return err
-	}
-	return a.executeDryRun(ctx)
 }
 
 func (a *attempt) queueTableLocks(batch *pgx.Batch) {

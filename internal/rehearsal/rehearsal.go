@@ -195,6 +195,9 @@ func (r *Rehearsal) retimeSteps(ctx context.Context, session *execution.Session,
 	if total := execution.SumDurations(r.Evidence.Durations); total < minRetimedDuration || total > maxRetimedDuration {
 		return nil
 	}
+	if err := r.Program.UseSmallImages(r.Evidence.ReadableTables, r.Result); err != nil {
+		return err
+	}
 	transaction, err := session.Begin(ctx, r.Program, execution.Options{ValidateEffect: validateEffect})
 	if err != nil {
 		return err

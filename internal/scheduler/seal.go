@@ -35,13 +35,12 @@ type sealDecision struct {
 // to a landing that relies on its own checks and the drift limit.
 func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, rehearsalCount int) (sealDecision, error) {
 	startedAt := time.Now()
-	sealContext, cancel := context.WithTimeout(ctx, sealTimeout)
-	defer cancel()
-	result, err := newest.watch.Seal(sealContext)
-	if ctx.Err() != nil {
-		return sealDecision{}, ctx.Err()
-	} else if err != nil {
-		result = seal.Result{IsGap: true, Conflicts: []model.Conflict{{Cause: "the change feed is not current: " + err.Error()}}}
+	// One conflict gives no measured rate, but it is one in the rehearsal's age.
+	minRate := 1 / time.Since(newest.report.BranchPoint.Time).Seconds()
+	result := newest.watch.GetDeliveredResult()
+	// Only a seal that can lead to another rehearsal is worth a wait for the feed.
+	if couldPassAgain(newest, result, minRate) {
+		result = waitForSeal(ctx, newest.watch)
 	}
 	decision := sealDecision{attempt: model.Attempt{Stage: model.StageSeal, StartedAt: startedAt, Outcome: "passed"}}
 	if len(result.Conflicts) > 0 {
@@ -49,11 +48,8 @@ func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, rehe
 		if err != nil {
 			return sealDecision{}, err
 		}
-		// One conflict gives no measured rate, but it is one in the rehearsal's age.
-		rate := max(result.ConflictRate, 1/time.Since(newest.report.BranchPoint.Time).Seconds())
-		couldPass := !result.IsGap && rate*newest.evidence.Elapsed.Seconds() < maxExpectedConflicts
 		decision.rehearsesAgain = rehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.BlindWrites) &&
-			(couldPass || schemaVersion != newest.evidence.SchemaVersion)
+			(couldPassAgain(newest, result, minRate) || schemaVersion != newest.evidence.SchemaVersion)
 		decision.attempt.Outcome, decision.attempt.Conflicts = "conflict", hideUnreadableKeys(result.Conflicts, &newest.evidence)
 		decision.attempt.Detail = "landing under the checks and the drift limit"
 		if decision.rehearsesAgain {
@@ -63,6 +59,22 @@ func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, rehe
 	decision.attempt.DurationMilliseconds = model.ToMilliseconds(time.Since(startedAt))
 	t.metrics.seals.WithLabelValues(decision.attempt.Outcome).Inc()
 	return decision, nil
+}
+
+// couldPassAgain reports whether the seal of another rehearsal would probably
+// pass, at the measured number of conflicts per second or at minRate.
+func couldPassAgain(newest *watchedRehearsal, result seal.Result, minRate float64) bool {
+	return !result.IsGap && max(result.ConflictRate, minRate)*newest.evidence.Elapsed.Seconds() < maxExpectedConflicts
+}
+
+func waitForSeal(ctx context.Context, watch *seal.Watch) seal.Result {
+	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	result, err := watch.Seal(ctx)
+	if err != nil {
+		return seal.Result{IsGap: true, Conflicts: []model.Conflict{{Cause: "the change feed is not current: " + err.Error()}}}
+	}
+	return result
 }
 
 // isLikelyOverwrite reports whether a conflict is on a column that the change

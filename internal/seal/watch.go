@@ -175,6 +175,14 @@ func (w *Watch) Seal(ctx context.Context) (Result, error) {
 	return w.buildResult(cmp.Or(w.gapCause, gapCause), now), nil
 }
 
+// GetDeliveredResult is Seal for the commits that the feed has delivered so far.
+func (w *Watch) GetDeliveredResult() Result {
+	now := w.index.getTime()
+	w.index.mutex.Lock()
+	defer w.index.mutex.Unlock()
+	return w.buildResult(w.gapCause, now)
+}
+
 func (w *Watch) buildResult(gapCause string, now time.Time) Result {
 	result := Result{IsGap: gapCause != "", IsTimeDependent: w.isTimeDependent}
 	if result.IsGap {

@@ -1,0 +1,117 @@
+package landing
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/model"
+)
+
+// choosePlanWithDryRuns sets a.plan. A dry run loads the backend's caches and the
+// rows' pages, finds the rows that the steps lock now, and times the steps on
+// the primary, where they are often much faster than on a new branch.
+func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
+	accessedTables := a.request.Evidence.AccessedTables
+	wholePlan := plan{program: a.program, fenced: a.program.ListSteps(), rowLocks: a.rowLocks}
+	couldBeDirect := execution.SumDurations(a.durations) <= 2*a.lander.Limits.FenceTimeout
+	if a.plan = wholePlan; couldBeDirect && a.overrunCount == 0 && !isCharged(a.planLocks()) {
+		a.isUncontended = true
+		return nil
+	}
+	if err := a.warmSession(ctx); err != nil {
+		return err
+	}
+	for {
+		isCold := !a.session.isWarm(accessedTables)
+		a.session.markWarm(accessedTables)
+		a.plan = a.newPlanner(nil).buildPlan()
+		needsTiming := a.plan.getStrategy() != model.StrategyDirect && couldBeDirect && !a.wasTimed
+		if needsTiming {
+			a.plan = wholePlan
+		} else if a.plan.getStrategy() != model.StrategyDirect {
+			if err := a.planWithRewrites(ctx); err != nil {
+				return err
+			}
+		}
+		if (!isCold && !needsTiming && !a.needsDryRun) || a.plan.hasEarlyStatement() {
+			return nil
+		}
+		a.needsDryRun, a.wasTimed = false, a.wasTimed || (needsTiming && !isCold)
+		if err := a.runDryRun(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
+	if a.plainAttemptCount > 0 || a.mustKeepOrder() {
+		return nil
+	}
+	if a.schema, err = a.lander.getSchema(ctx, a.session.GetConnection(), a.request.Role, a.program.Catalog); err != nil {
+		return err
+	}
+	evidence := a.request.Evidence
+	a.plan = a.newPlanner(&rewriter{
+		schema: a.schema, program: a.program, writtenTables: evidence.Footprint.ListWrittenTables(),
+		readableTables: evidence.ReadableTables, updatedKeys: a.updatedKeys, getWriteRate: a.lander.Index.GetKeyWriteRate,
+	}).buildPlan()
+	return nil
+}
+
+// learnDurations lowers the estimates of steps to their time in this transaction.
+func (a *attempt) learnDurations(steps []execution.Step) {
+	measured := a.transaction.GetOutcome().Durations
+	for index, step := range a.program.ListSteps() {
+		if duration, hasRun := measured[step]; hasRun && slices.Contains(steps, step) {
+			a.durations[index] = min(a.durations[index], duration)
+		}
+	}
+}
+
+// warmSession makes a new session compile and plan the fence's own functions.
+func (a *attempt) warmSession(ctx context.Context) error {
+	if a.session.warmTables != nil {
+		return nil
+	}
+	a.session.markWarm(nil)
+	a.result = &model.Result{}
+	defer func() { a.result = nil }()
+	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
+		a.activity = "preparing a new session"
+		batch := &pgx.Batch{}
+		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
+		batch.Queue(`SELECT pgland.lock_rows($1, 'pgland.proposals', '{id}', '{}', 'KEY SHARE'), pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
+		if err := errors.Join(a.queueVerdictPreparation(batch), a.queueVerdict(batch, time.Now())); err != nil {
+			return err
+		}
+		return a.transaction.Send(ctx, batch)
+	})
+}
+
+// runDryRun runs the fenced steps with no fence, and rolls them back. A refusal
+// counts only inside the fence.
+func (a *attempt) runDryRun(ctx context.Context) error {
+	if a.request.Evidence.Footprint.DefinesSettings {
+		return nil // The real execution could see that the settings exist.
+	}
+	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
+		a.activity = "preparing with a dry run"
+		batch := &pgx.Batch{}
+		a.transaction.QueueSteps(batch, a.plan.fenced)
+		err := a.transaction.Send(ctx, batch)
+		if err == nil && a.plan.program == a.program {
+			a.rowLocks = a.transaction.GetOutcome().RowLocks
+			a.learnDurations(a.plan.fenced)
+		}
+		return err
+	})
+	if _, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
+		return nil
+	}
+	return err
+}
