@@ -77,7 +77,3 @@ A model that had not written the code read it and reproduced each of these with 
 | Starvation of a check whose join is not on the key | The repair failed on every write, though plain validation passes. | Fall back on plain validation. |
 | `citext` and `ltree` keys | `=` was looked up in `pg_catalog` only. | The type's own operator. |
 | `setval` in a stored function survived a refusal | Only the file's text was checked. | The footprint analysis refuses it. |
-
-Two remain, and are in the manual: one `MERGE` or `DO` block that sets a column to a constant in some rows
-and computes it in others is held to the overwrite rule for all, and the rule does not see through an
-`INSTEAD OF` trigger.

@@ -1,11 +1,10 @@
 package execution
 
 import (
-	"fmt"
-
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/model"
 )
 
@@ -15,8 +14,6 @@ const (
 	maxRecordedRows = 2000
 	// maxRecordedKeys, per leaf table, covers a change of medium size.
 	maxRecordedKeys = 100_000
-	// maxBlindUpdates limits the before-images that are stored with a rehearsal.
-	maxBlindUpdates = 2_000_000
 )
 
 // capture accumulates what the triggers of the enrolled tables recorded.
@@ -24,21 +21,19 @@ type capture struct {
 	// lastNumber is the capture_number of the last row that was counted.
 	lastNumber int64
 	// tables and isReadable are by the OID of the root table.
-	tables           map[uint32]*model.TableResult
-	isReadable       map[uint32]bool
-	rowChanges       map[uint32][]model.RowChange
-	updatedKeys      map[uint32][][]string
-	rowCounts        map[uint32]int
-	rowLocks         []RowLock
-	blindUpdateCount int
-	beforeImages     BeforeImages
+	tables      map[uint32]*model.TableResult
+	isReadable  map[uint32]bool
+	rowChanges  map[uint32][]model.RowChange
+	updatedKeys map[uint32][][]string
+	rowCounts   map[uint32]int
+	rowLocks    []RowLock
 }
 
 func (t *Transaction) queueCapture(batch *pgx.Batch) {
 	if t.capture.tables == nil {
 		t.capture = capture{
 			tables: map[uint32]*model.TableResult{}, isReadable: map[uint32]bool{},
-			rowChanges: map[uint32][]model.RowChange{}, beforeImages: BeforeImages{},
+			rowChanges:  map[uint32][]model.RowChange{},
 			updatedKeys: map[uint32][][]string{}, rowCounts: map[uint32]int{},
 		}
 	}
@@ -49,8 +44,8 @@ func (t *Transaction) queueCapture(batch *pgx.Batch) {
 		rowLimit = maxRecordedRows
 	}
 	batch.Queue(`SELECT * FROM pgland.count_captured_rows($1, $2)`, t.Secret, t.capture.lastNumber).Query(t.readCounts)
-	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, $4)`,
-		t.Secret, t.capture.lastNumber, rowLimit, t.program.listBlindStatements()).Query(t.readCapturedRows)
+	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, $4, $5, $6, $7)`,
+		append([]any{t.Secret, t.capture.lastNumber, rowLimit}, t.images.listCaptureFilter()...)...).Query(t.readCapturedRows)
 }
 
 func (t *Transaction) readCounts(rows pgx.Rows) error {
@@ -78,34 +73,29 @@ func (t *Transaction) readCounts(rows pgx.Rows) error {
 }
 
 func (t *Transaction) readCapturedRows(rows pgx.Rows) error {
+	var write RowWrite
 	var statementIndex int
 	var leafOID uint32
-	var oldImage, newImage *string
-	var isBlindUpdate, isWithinLimit bool
-	_, err := pgx.ForEachRow(rows, []any{&statementIndex, &leafOID, &oldImage, &newImage, &isBlindUpdate, &isWithinLimit}, func() error {
-		leaf, root := t.program.Catalog.GetTable(leafOID), t.program.Catalog.GetRoot(leafOID)
-		before, err := parseRecord(leaf, oldImage)
-		if err != nil {
-			return err
+	var isFromTrigger, isBlind, isWithinLimit bool
+	destinations := []any{&statementIndex, &isFromTrigger, &leafOID, &write.Before, &write.After, &write.IsOriginal, &isBlind, &isWithinLimit}
+	_, err := pgx.ForEachRow(rows, destinations, func() error {
+		root := t.program.Catalog.GetRoot(leafOID)
+		if write.Table, write.StatementIndex = t.program.Catalog.GetTable(leafOID), statementIndex; isFromTrigger {
+			write.StatementIndex = footprint.InTrigger
 		}
-		after, err := parseRecord(leaf, newImage)
-		if err != nil {
-			return err
-		}
-		if isBlindUpdate {
-			if t.capture.blindUpdateCount++; t.capture.blindUpdateCount > maxBlindUpdates {
-				return &model.Refusal{
-					Reason: model.ReasonUnsupported, Table: root.QualifiedName,
-					Message: fmt.Sprintf("the change sets more than %d rows to constants, too many to guard against overwrites", maxBlindUpdates),
-					Hint:    "Test the old value in the WHERE clause, or allow the column with `-- pgland:overwrite`.",
-				}
+		if isBlind {
+			if err := t.images.Record(write, t.capture.isReadable[root.OID]); err != nil {
+				return err
 			}
-			t.recordBeforeImages(statementIndex, leaf, root, before)
 		}
-		if isWithinLimit {
-			t.recordChange(statementIndex, leaf, root, model.RowChange{Before: before, After: after})
+		if !isWithinLimit {
+			return nil
 		}
-		return nil
+		before, after, err := write.parseRows()
+		if err == nil {
+			t.recordChange(statementIndex, write.Table, root, model.RowChange{Before: before, After: after})
+		}
+		return err
 	})
 	return err
 }
@@ -125,13 +115,5 @@ func (t *Transaction) recordSample(root *catalog.Table, change model.RowChange) 
 	if result := t.capture.tables[root.OID]; t.capture.isReadable[root.OID] && len(result.Samples) < maxSampleRows {
 		result.Columns = root.ListColumnNames()
 		result.Samples = append(result.Samples, model.RowChange{Before: truncateValues(change.Before), After: truncateValues(change.After)})
-	}
-}
-
-func (t *Transaction) recordBeforeImages(statementIndex int, leaf, root *catalog.Table, before model.Row) {
-	for index, write := range t.program.BlindWrites {
-		if write.StatementIndex == statementIndex && t.program.getBlindLeaves(index)[leaf.OID] {
-			t.capture.beforeImages.add(root, write.Columns, before, t.capture.isReadable[root.OID])
-		}
 	}
 }

@@ -51,7 +51,7 @@ func (t *Transaction) GetOutcome() Outcome {
 		result.DurationMilliseconds += model.ToMilliseconds(duration)
 	}
 	return Outcome{
-		Result: result, Effects: t.effects.effects, BeforeImages: t.capture.beforeImages, Durations: t.durations,
+		Result: result, Effects: t.effects.effects, BeforeImages: t.images.Images, Durations: t.durations,
 		AccessedTables: t.audit.accessedTables, RowLocks: t.capture.rowLocks, UpdatedKeys: t.capture.updatedKeys, Writes: writes,
 	}
 }

@@ -2,7 +2,6 @@ package execution
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal"
@@ -26,15 +25,6 @@ type Step struct {
 	Index int `json:"index"`
 }
 
-// BlindWrite names columns that a statement sets to constants without reading
-// them. The overwrite rule applies to them.
-type BlindWrite struct {
-	StatementIndex int `json:"statement_index"`
-	// Table is the qualified name of a root table.
-	Table   string   `json:"table"`
-	Columns []string `json:"columns"`
-}
-
 // Program is a proposal file that is bound to one version of the schema.
 type Program struct {
 	File        *proposal.File
@@ -44,8 +34,6 @@ type Program struct {
 	steps map[Step]boundStep
 	// smallImageTables is set by UseSmallImages.
 	smallImageTables []string
-	// blindLeaves caches getBlindLeaves by table name.
-	blindLeaves map[string]map[uint32]bool
 }
 
 // boundStep is a step's SQL, and what is needed to locate an error in the file.
@@ -58,7 +46,7 @@ type boundStep struct {
 
 // NewProgram binds file to tables. Every error is a *model.Refusal.
 func NewProgram(file *proposal.File, tables *catalog.Catalog, blindWrites []BlindWrite) (*Program, error) {
-	program := &Program{File: file, Catalog: tables, BlindWrites: blindWrites, steps: map[Step]boundStep{}, blindLeaves: map[string]map[uint32]bool{}}
+	program := &Program{File: file, Catalog: tables, BlindWrites: blindWrites, steps: map[Step]boundStep{}}
 	for index, statement := range file.Statements {
 		program.steps[Step{StepStatement, index}] = boundStep{sql: statement.SQL, line: statement.Line, description: "the change"}
 	}
@@ -128,27 +116,4 @@ func (p *Program) ListSteps() []Step {
 // Describe returns a step's name and line, for a message.
 func (p *Program) Describe(step Step) (description string, line int) {
 	return p.steps[step].description, p.steps[step].line
-}
-
-// getBlindLeaves returns the partitions and inheritance children that
-// BlindWrites[index] can reach, with the table itself.
-func (p *Program) getBlindLeaves(index int) map[uint32]bool {
-	name := p.BlindWrites[index].Table
-	if p.blindLeaves[name] == nil {
-		p.blindLeaves[name] = map[uint32]bool{}
-		if tableIndex := slices.IndexFunc(p.Catalog.Tables, func(table *catalog.Table) bool { return table.QualifiedName == name }); tableIndex >= 0 {
-			for _, leaf := range p.Catalog.ListLeaves(p.Catalog.Tables[tableIndex].OID) {
-				p.blindLeaves[name][leaf.OID] = true
-			}
-		}
-	}
-	return p.blindLeaves[name]
-}
-
-func (p *Program) listBlindStatements() []int32 {
-	indexes := []int32{}
-	for _, write := range p.BlindWrites {
-		indexes = append(indexes, int32(write.StatementIndex)) //nolint:gosec // At most proposal.MaxStatements.
-	}
-	return indexes
 }

@@ -49,6 +49,7 @@ type Transaction struct {
 
 	audit        audit
 	capture      capture
+	images       *ImageRecorder
 	effects      effectSet
 	checks       map[int]model.CheckResult
 	durations    map[Step]time.Duration
@@ -65,7 +66,7 @@ type Transaction struct {
 // program's catalog is outdated. The caller ends the transaction in any case.
 func (s *Session) Begin(ctx context.Context, program *Program, options Options) (*Transaction, error) {
 	transaction := &Transaction{
-		Secret: rand.Text(), session: s, program: program, options: options, queuedEffectCounts: map[string]int{},
+		Secret: rand.Text(), session: s, program: program, options: options, images: NewImageRecorder(program), queuedEffectCounts: map[string]int{},
 		checks: map[int]model.CheckResult{}, durations: map[Step]time.Duration{}, replacements: map[Step]boundStep{},
 	}
 	batch := &pgx.Batch{}

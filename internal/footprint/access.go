@@ -19,6 +19,28 @@ type site struct {
 	isDeferred bool
 	// opaqueReason is set if the site can read or write what the analysis does not see.
 	opaqueReason string
+	// hidesWrites is true if that can be a write.
+	hidesWrites bool
+	// isReadOnly is true for a function that is not volatile.
+	isReadOnly bool
+	isTrigger  bool
+	// runsInTrigger and runsInStatement say at which trigger depth its writes are captured.
+	runsInTrigger, runsInStatement bool
+}
+
+// markDepth sets runsInTrigger or runsInStatement for s and every site that s can invoke.
+func (s *site) markDepth(isInTrigger bool) {
+	isMarked := &s.runsInStatement
+	if isInTrigger = isInTrigger || s.isTrigger; isInTrigger {
+		isMarked = &s.runsInTrigger
+	}
+	if *isMarked {
+		return
+	}
+	*isMarked = true
+	for _, callee := range s.callees {
+		callee.markDepth(isInTrigger)
+	}
 }
 
 // addOrigin adds origin to s and to every site that s can invoke.
@@ -41,6 +63,10 @@ func (s *site) markDeferred() {
 		callee.markDeferred()
 	}
 }
+
+func (s *site) isHidingWrites() bool { return s.hidesWrites }
+
+func (s *site) getLastOrder() int { return s.origins[len(s.origins)-1].getOrder() }
 
 // getOrder returns the position of origin in the execution.
 func (o Origin) getOrder() int {
@@ -80,13 +106,19 @@ type access struct {
 	// columns lists the columns whose values matter. A column that only an exact
 	// conjunct tests is not listed: the set of matching rows accounts for it.
 	columns []string
-	// provenColumns lists the columns that the file's own text references.
+	// readsVersion is true if any update of a row matters, as it does for ctid and xmin.
+	readsVersion bool
+	// provenColumns lists the columns that the statement certainly reads in each row.
 	provenColumns []string
+	// provenReads is that of the analyzer.
+	provenReads map[tableColumn][]*access
+	// branch is that of the environment.
+	branch string
 	// isSoleTable is true if no join or LIMIT restricts the rows further.
 	isSoleTable bool
 	// hasInexactCondition is true if the conjuncts are a proper superset of the WHERE clause.
 	hasInexactCondition bool
-	// conditionText is the normalized WHERE clause of a sole table in the file's text.
+	// conditionText is the normalized WHERE clause of a sole table.
 	conditionText string
 	// lockMode is the row lock that the access needs. "" stands for SHARE.
 	lockMode string
@@ -107,13 +139,6 @@ type access struct {
 	probe           *probe
 }
 
-func (a *access) markColumn(name string, isProven bool) {
-	a.columns = addNames(a.columns, name)
-	if isProven {
-		a.provenColumns = addNames(a.provenColumns, name)
-	}
-}
-
 // operation is a bit set with the values of pg_trigger.tgtype.
 type operation int32
 
@@ -130,8 +155,12 @@ type write struct {
 	target *access
 	// columns lists the columns that an update can change.
 	columns []string
-	// constantColumns lists the columns that the file's own text sets to a constant.
-	constantColumns []string
+	// blindColumns lists the columns whose new value is not proven to follow from
+	// a read of the old one, or from current data. constantColumns lists those of
+	// them that get a constant. For a delete, blindColumns lists the unread columns.
+	blindColumns, constantColumns []string
+	// computedColumns lists the other assigned columns, except relative updates.
+	computedColumns []string
 	// replacedColumns lists the columns whose previous value is discarded. That
 	// excludes relative updates and timestamps.
 	replacedColumns []string
@@ -144,7 +173,7 @@ type write struct {
 // precedes reports whether reader can see the rows that w writes.
 func (w *write) precedes(reader *access) bool {
 	writeOrder := w.target.site.origins[0].getOrder()
-	readOrder := reader.site.origins[len(reader.site.origins)-1].getOrder()
+	readOrder := reader.site.getLastOrder()
 	return reader.site.isDeferred || writeOrder < readOrder || writeOrder == readOrder && (w.target.isNested || reader.isNested)
 }
 
@@ -156,6 +185,7 @@ type writeSet struct {
 	// if any write of a list precedes a reader, then the first one does.
 	inserts         []*write
 	updates         []*write
+	deletes         []*write
 	updatesByColumn map[string][]*write
 }
 

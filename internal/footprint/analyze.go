@@ -71,11 +71,18 @@ type analyzer struct {
 	// that describes everything on which their analysis depends.
 	sharedSites map[string]*sharedSite
 	// ambiguousSites use a table name that depends on the search path.
-	ambiguousSites []*site
-	// temporaryTables says for each temporary table whether it holds only constants.
-	temporaryTables map[string]bool
-	boundCallCount  int
-	columnCount     int
+	ambiguousSites  []*site
+	temporaryTables map[string]temporaryTable
+	// provenReads holds, in the order of execution, the accesses that certainly read a column.
+	provenReads map[tableColumn][]*access
+	// blindColumns holds the columns that can have a value from the proposal so far.
+	blindColumns    map[tableColumn]bool
+	hasHiddenWrites bool
+	// subLinkOutputs holds the result of each subquery's latest analysis.
+	subLinkOutputs map[*pg.SubLink]*relation
+	boundCallCount int
+	blockCount     int
+	columnCount    int
 	// irreversibleFunction is one that stored code calls and that no proposal may.
 	irreversibleFunction string
 }
@@ -94,14 +101,26 @@ type environment struct {
 	depth int
 	// isNested has the meaning of access.isNested.
 	isNested bool
-	// isFileText is true for SQL that the proposal file itself contains, and for
-	// the body of a function that it calls with a literal argument.
-	isFileText bool
+	// provesReads is true where a column reference is certain to be evaluated for
+	// each row, and is not part of a view, a policy or a default.
+	provesReads bool
+	// branch names the conditional code around the node. An earlier access has
+	// certainly run if its branch is a prefix of this one.
+	branch string
+	// isSessionCurrent makes the session's user and settings count as current data.
+	isSessionCurrent bool
 	// isOutput is true where the current time can only become a stored value.
 	isOutput bool
 }
 
+// markOpaque records that the site can read and write what the analysis does not see.
 func (e environment) markOpaque(format string, arguments ...any) {
+	e.markUnknownReads(format, arguments...)
+	e.site.hidesWrites = !e.site.isReadOnly
+}
+
+// markUnknownReads is markOpaque for code whose writes are all visible.
+func (e environment) markUnknownReads(format string, arguments ...any) {
 	if e.site.opaqueReason == "" {
 		e.site.opaqueReason = fmt.Sprintf(format, arguments...)
 	}
@@ -109,7 +128,7 @@ func (e environment) markOpaque(format string, arguments ...any) {
 
 // enterDefinition returns the environment for SQL that is stored in the catalog.
 func (e environment) enterDefinition() environment {
-	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested}
+	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, branch: e.branch}
 }
 
 // Analyze determines what file can read and write. querier must be the session
@@ -120,23 +139,17 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 	if err != nil {
 		return nil, err
 	}
-	a := &analyzer{
-		Analysis: &Analysis{
-			Limits: DefaultLimits(), catalog: tables,
-			writeSets: map[uint32]*writeSet{}, expectedTables: map[uint32]bool{},
-		},
-		schema: &schema{
-			ctx: ctx, querier: querier, catalog: tables, relations: map[string][]relationDefinition{},
-			tables: map[uint32]*tableDefinition{}, functions: map[string][]*functionDefinition{},
-		},
-		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]bool{},
-	}
+	a := newAnalyzer(ctx, querier, tables)
+	implicit := a.analyzeImplicitFunctions()
 	var origins []Origin
 	var roots []*site
 	analyzePart := func(origin Origin, sql string) {
-		root := a.newSite()
-		origins, roots = append(origins, origin), append(roots, root)
-		a.analyzeFileText(origin.Part, sql, environment{site: root, scope: &scope{}, isFileText: true})
+		siteCount := len(a.sites)
+		env := environment{site: a.newSite(), scope: &scope{}, provesReads: true, branch: "file/"}
+		*env.site = implicit
+		origins, roots = append(origins, origin), append(roots, env.site)
+		a.analyzeFileText(origin.Part, sql, env)
+		a.hasHiddenWrites = a.hasHiddenWrites || slices.ContainsFunc(a.sites[siteCount:], (*site).isHidingWrites)
 	}
 	for index, statement := range file.Statements {
 		analyzePart(Origin{PartChange, index}, statement.SQL)
@@ -147,8 +160,6 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 	for index, effect := range file.Effects {
 		analyzePart(Origin{PartEffect, index}, effect.SQL)
 	}
-	var implicitFunction string
-	a.schema.load(&implicitFunction, implicitFunctionsQuery)
 	if a.schema.err != nil {
 		return nil, a.schema.err
 	}
@@ -157,16 +168,31 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 			"a function or trigger that the proposal invokes can call %s, whose effect a refusal could not undo", a.irreversibleFunction)}
 	}
 	for index, root := range roots {
-		if implicitFunction != "" {
-			environment{site: root}.markOpaque("an operator, cast or domain calls the function %s", implicitFunction)
-		}
 		root.addOrigin(origins[index])
+		if origins[index].Part == PartChange {
+			root.markDepth(false)
+		}
 	}
 	a.propagateSiteProperties(origins)
 	a.indexWrites()
-	a.findBlindWrites(allowedColumns)
+	a.BlindWrites = a.listBlindWrites(allowedColumns)
 	a.addWrittenRowReads()
 	return a.Analysis, nil
+}
+
+func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.Catalog) *analyzer {
+	return &analyzer{
+		Analysis: &Analysis{
+			Limits: DefaultLimits(), catalog: tables,
+			writeSets: map[uint32]*writeSet{}, expectedTables: map[uint32]bool{},
+		},
+		schema: &schema{
+			ctx: ctx, querier: querier, catalog: tables, relations: map[string][]relationDefinition{},
+			tables: map[uint32]*tableDefinition{}, functions: map[string][]*functionDefinition{},
+		},
+		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]temporaryTable{},
+		provenReads: map[tableColumn][]*access{}, blindColumns: map[tableColumn]bool{}, subLinkOutputs: map[*pg.SubLink]*relation{},
+	}
 }
 
 func (a *analyzer) analyzeFileText(part Part, sql string, env environment) {
@@ -197,7 +223,7 @@ func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relati
 	case *pg.SelectStmt:
 		output := a.analyzeSelect(node, env)
 		if node.IntoClause != nil {
-			a.declareTemporaryTable(node.IntoClause.Rel, output.isConstant(), env)
+			a.declareTemporaryTable(node.IntoClause, output, env)
 		}
 		return output
 	case *pg.InsertStmt:
@@ -225,11 +251,14 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.CreateTableAsStmt:
 		output := a.analyzeStatement(node.Query, env)
 		output.markAll(env)
-		a.declareTemporaryTable(node.Into.Rel, output.isConstant(), env)
+		a.declareTemporaryTable(node.Into, output, env)
 	case *pg.CreateStmt:
-		a.declareTemporaryTable(node.Relation, true, env)
+		a.declareTemporaryTable(&pg.IntoClause{Rel: node.Relation}, &relation{}, env)
 		a.checkTemporaryDefinition(node, env)
-	case *pg.AlterTableStmt, *pg.IndexStmt:
+	case *pg.AlterTableStmt:
+		a.forgetTemporaryValues(node.Relation.Relname, false)
+		a.checkTemporaryDefinition(node, env)
+	case *pg.IndexStmt:
 		a.checkTemporaryDefinition(node, env)
 	case *pg.VariableSetStmt:
 		a.recordSetting(node.Name)
@@ -256,24 +285,6 @@ func (a *analyzer) recordSetting(name string) {
 	a.changesSettings = a.changesSettings || name == "" || slices.Contains(interpretationSettings, strings.ToLower(name))
 }
 
-func (a *analyzer) declareTemporaryTable(table *pg.RangeVar, isConstant bool, env environment) {
-	a.temporaryTables[table.Relname], a.usesSessionState = isConstant, true
-	if len(a.schema.listRelations(table.Relname)) > 0 {
-		env.markOpaque("the temporary table %s hides a permanent one", table.Relname)
-	}
-}
-
-// checkTemporaryDefinition looks for defaults and constraints that could run the user's code later.
-func (a *analyzer) checkTemporaryDefinition(statement any, env environment) {
-	syntax.Walk(statement, func(node any) bool {
-		like, isLike := node.(*pg.TableLikeClause)
-		if call, isCall := node.(*pg.FuncCall); isCall && !a.isBuiltinCall(call) || isLike && like.Options != 0 {
-			env.markOpaque("a temporary table has defaults or constraints that are not analyzed")
-		}
-		return true
-	})
-}
-
 func (a *analyzer) newSite() *site {
 	a.sites = append(a.sites, &site{})
 	return a.sites[len(a.sites)-1]
@@ -290,12 +301,12 @@ func (a *analyzer) enterSharedSite(key string, env environment) (shared *sharedS
 		env.site.callees = append(env.site.callees, shared.site)
 	}
 	inner = env.enterDefinition()
-	inner.site, inner.isNested = shared.site, true
+	inner.site, inner.isNested, inner.branch = shared.site, true, key+"/"
 	return shared, inner, isNew
 }
 
 func (a *analyzer) newAccess(kind accessKind, table *tableDefinition, env environment) *access {
-	created := &access{kind: kind, table: table, site: env.site, isNested: env.isNested}
+	created := &access{kind: kind, table: table, site: env.site, isNested: env.isNested, branch: env.branch, provenReads: a.provenReads}
 	a.accesses = append(a.accesses, created)
 	a.expectTable(table.OID)
 	return created
@@ -373,6 +384,8 @@ func (a *analyzer) indexWrites() {
 		set.targets = append(set.targets, current.target)
 		if current.operation == operationUpdate {
 			set.updates = append(set.updates, current)
+		} else {
+			set.deletes = append(set.deletes, current)
 		}
 		for _, column := range current.columns {
 			set.updatesByColumn[column] = append(set.updatesByColumn[column], current)

@@ -46,21 +46,11 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 		}
 		isAccountedFor = true
 		a.isTimeDependent = a.isTimeDependent || containsTime(condition)
-		if env.isFileText {
-			t.target.provenColumns = addNames(t.target.provenColumns, columns...)
-		}
 	}
-	if !isAccountedFor {
+	if isAccountedFor {
+		proveCertainColumns(condition, env)
+	} else {
 		a.readExpression(condition, env)
-	}
-}
-
-// recordSoleTable notes that condition alone decides which rows of sole are read.
-func (a *analyzer) recordSoleTable(sole *access, condition *pg.Node, env environment) {
-	if sole != nil && env.isFileText {
-		if sole.isSoleTable = true; condition != nil && (sole.hasInexactCondition || sole.hasQueries()) {
-			sole.conditionText = syntax.FormatExpression(condition)
-		}
 	}
 }
 

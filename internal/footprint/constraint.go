@@ -23,10 +23,11 @@ func (a *analyzer) addWrite(current *write, env environment) {
 		return
 	}
 	table := current.target.table
-	if table.HasRules || table.Kind == catalog.KindForeign {
-		env.markOpaque("%s is a foreign table or has rules", table.QualifiedName)
+	if table.HasRules || table.Kind == catalog.KindForeign || table.hasInheritanceChildren() {
+		env.markOpaque("%s is a foreign table, or has rules or inheritance children", table.QualifiedName)
 	}
 	a.writes = append(a.writes, current)
+	a.recordBlindColumns(current, env)
 	if current.operation == operationUpdate {
 		current.columns = addNames(current.columns, a.listTriggerColumns(table, operationUpdate)...)
 		for _, candidate := range table.Columns {

@@ -24,6 +24,15 @@ func (a *analyzer) readExpression(root any, env environment) {
 		case *pg.ColumnRef:
 			a.resolveColumn(node, env).mark(env)
 			return false
+		case *pg.CaseExpr, *pg.CoalesceExpr, *pg.BoolExpr:
+			if !env.provesReads || isConjunction(node) {
+				break
+			}
+			proveCertainColumns(node, env)
+			conditional := env
+			conditional.provesReads = false
+			a.readExpression(node, conditional)
+			return false
 		case *pg.SubLink:
 			a.readExpression(node.Testexpr, env)
 			a.analyzeSubLink(node, env)
@@ -40,7 +49,7 @@ func (a *analyzer) readExpression(root any, env environment) {
 				a.analyzeCall(name, nil, env)
 			}
 		case *pg.CurrentOfExpr:
-			env.markOpaque("WHERE CURRENT OF is not analyzed")
+			env.markUnknownReads("WHERE CURRENT OF is not analyzed")
 		}
 		return true
 	})
@@ -62,6 +71,7 @@ func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation,
 		return newOpenRelation(), env
 	}
 	output, inner := a.analyzeSelectLevel(link.Subselect.GetSelectStmt(), env)
+	a.subLinkOutputs[link] = output
 	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
 		output.markAll(env)
 	}
@@ -77,7 +87,7 @@ func (a *analyzer) analyzeValue(node *pg.Node, env environment) *column {
 	// Only an effect's payload may combine the time with columns and still be an output.
 	env.isOutput = env.isOutput && !containsCondition(node)
 	a.readExpression(node, env)
-	value := &column{isConstant: a.isConstant(node, env), isGenerated: isGeneratorCall(node)}
+	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node)}
 	if isLiteral(node) {
 		value.literals = []*pg.Node{node}
 	}
@@ -130,45 +140,13 @@ func containsTime(root *pg.Node) (isFound bool) {
 	return isFound
 }
 
-// isConstant reports whether the values of the expressions in root depend only
-// on the file's text. A CASE that selects among constants is constant.
-func (a *analyzer) isConstant(root any, env environment) bool {
-	isConstant := true
-	syntax.Walk(root, func(node any) bool {
-		switch node := node.(type) {
-		case *pg.ColumnRef:
-			isConstant = isConstant && env.scope.resolve(node).isConstant
-			return false
-		case *pg.CaseExpr:
-			for _, branch := range node.Args {
-				isConstant = isConstant && a.isConstant(branch.GetCaseWhen().GetResult(), env)
-			}
-			isConstant = isConstant && a.isConstant(node.Defresult, env)
-			return false
-		case *pg.FuncCall:
-			isConstant = isConstant && !node.AggStar && node.Over == nil && a.isBuiltinCall(node) && !a.isVolatileCall(node)
-		case *pg.SelectStmt:
-			isConstant = isConstant && len(node.FromClause) == 0
-		case *pg.ParamRef:
-			isConstant = false
-		case *pg.A_Const: // 'now' is more often text than a timestamp, unless it is cast.
-			return false
-		case *pg.TypeCast:
-			isConstant = isConstant && !isTimeNode(syntax.Unwrap(node.Arg))
-		}
-		isConstant = isConstant && !isTimeNode(node)
-		return isConstant
-	})
-	return isConstant
-}
-
 // isBuiltinCall reports whether every function that call can invoke is built in.
 func (a *analyzer) isBuiltinCall(call *pg.FuncCall) bool {
-	_, name := syntax.SplitName(call.Funcname)
-	return !slices.ContainsFunc(a.schema.listFunctions(name), func(function *functionDefinition) bool { return !function.IsBuiltin })
+	return !a.canCall(call, func(function *functionDefinition) bool { return !function.IsBuiltin })
 }
 
-func (a *analyzer) isVolatileCall(call *pg.FuncCall) bool {
+// canCall reports whether call can invoke a function for which isSelected is true.
+func (a *analyzer) canCall(call *pg.FuncCall, isSelected func(*functionDefinition) bool) bool {
 	_, name := syntax.SplitName(call.Funcname)
-	return slices.ContainsFunc(a.schema.listFunctions(name), func(function *functionDefinition) bool { return function.Volatility == "v" })
+	return slices.ContainsFunc(a.schema.listFunctions(name), isSelected)
 }

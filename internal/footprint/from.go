@@ -168,16 +168,18 @@ func (a *analyzer) openImage(reference proposal.ImageReference, env environment)
 	opened := newTableRelation(image)
 	a.readPolicies(opened, env)
 	if image.table.hasInheritanceChildren() {
-		env.markOpaque("%s has inheritance children", found.QualifiedName)
+		env.markUnknownReads("%s has inheritance children", found.QualifiedName)
 	}
 	return opened
 }
 
 // openStoredRelation resolves a table, a view or a temporary table.
 func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env environment) *relation {
-	isConstant, isTemporary := a.temporaryTables[name.Relname]
-	if name.Schemaname == "pg_temp" || isTemporary && name.Schemaname == "" {
-		return &relation{hasUnknownWidth: true, areUnknownConstant: isConstant, temporaryName: name.Relname}
+	if _, isTemporary := a.temporaryTables[name.Relname]; name.Schemaname == "pg_temp" || isTemporary && name.Schemaname == "" {
+		if !isTemporary && isTarget {
+			env.markOpaque("the temporary relation %s is unknown", name.Relname)
+		}
+		return a.openTemporaryTable(name.Relname)
 	}
 	candidates := a.schema.listRelations(name.Relname)
 	index := slices.IndexFunc(candidates, func(candidate relationDefinition) bool {
@@ -204,10 +206,14 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 
 func (a *analyzer) openTable(table *tableDefinition, env environment) *relation {
 	opened := newTableRelation(a.newAccess(accessScan, table, env))
+	for _, current := range opened.columns {
+		// Shared code is analyzed once, but can run again after further writes.
+		current.isCurrent = !env.site.isShared && a.holdsCurrentData(table, current.name)
+	}
 	a.readPolicies(opened, env)
 	if table.hasInheritanceChildren() {
 		// The analysis tracks writes per partition tree, not per inheritance hierarchy.
-		env.markOpaque("%s has inheritance children", table.QualifiedName)
+		env.markUnknownReads("%s has inheritance children", table.QualifiedName)
 	}
 	return opened
 }

@@ -11,7 +11,7 @@ SELECT coalesce(json_agg(json_build_object(
   'changes_settings', p.prosecdef OR p.proconfig IS NOT NULL,
   'definition', CASE WHEN p.oid >= 16384 AND p.prokind <> 'a' AND l.lanname IN ('sql', 'plpgsql')
     THEN pg_get_functiondef(p.oid) END,
-  'is_custom_aggregate', p.oid >= 16384 AND p.prokind = 'a') ORDER BY p.oid), '[]')
+  'is_aggregate', p.prokind = 'a') ORDER BY p.oid), '[]')
 FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
 WHERE p.proname = $1::name
   -- These stand in for the built-in functions of the same name.

@@ -1,6 +1,6 @@
--- The name of one user-defined function that can read tables and that SQL text
--- can invoke without naming it: through an operator, a cast or a domain.
-SELECT coalesce(min(p.proname::text), '')
+-- The names of the user-defined functions that can read tables and that SQL text
+-- can invoke without naming them: through an operator, a cast or a domain.
+SELECT coalesce(array_agg(DISTINCT p.proname::text), '{}')
 FROM (SELECT oprcode::oid AS oid FROM pg_operator WHERE oid >= 16384
       UNION SELECT castfunc FROM pg_cast WHERE oid >= 16384
       UNION SELECT d.refobjid

@@ -1,26 +1,49 @@
 package footprint
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal"
 )
 
-// maxReadCandidates limits the earlier reads that are examined for one write.
-const maxReadCandidates = 256
+// InTrigger is the [BlindWrite.StatementIndex] of the statements inside triggers.
+const InTrigger = -1
 
-// BlindWrite says that a statement sets Columns to constants, and that the
-// file's text does not prove a read of them in the same rows. Columns that an
-// overwrite directive allows are omitted.
+// BlindKind says how the overwrite rule treats a column. If several apply to
+// one write, the greatest counts.
+type BlindKind int
+
+// The kinds of [BlindWrite].
+const (
+	// BlindPreceding is a write that is not blind but hides the original value from a later one.
+	BlindPreceding BlindKind = iota + 1
+	// BlindConstant means that every update by the statement sets the column to a constant.
+	BlindConstant
+	// BlindUntraced means that some write may do so. Only the written values can tell.
+	BlindUntraced
+	// BlindExempt excludes the column in all statements and triggers.
+	BlindExempt
+)
+
+// BlindWrite names columns that a statement may write without reading them.
 type BlindWrite struct {
-	// StatementIndex is an index into proposal.File.Statements.
-	StatementIndex int
-	// Table is the OID of the root of the partition tree.
-	Table   uint32
-	Columns []string
+	// StatementIndex is an index into proposal.File.Statements, or InTrigger. A
+	// statement's writes include those of its functions and cascades.
+	StatementIndex int `json:"statement_index"`
+	// Table is the qualified name of a root table. If it is empty, the write can
+	// be to any column of any table.
+	Table   string    `json:"table,omitempty"`
+	Columns []string  `json:"columns,omitempty"`
+	Kind    BlindKind `json:"kind"`
+}
+
+// CanReach reports whether the write can be to the table root.
+func (w BlindWrite) CanReach(root *catalog.Table) bool {
+	return w.Table == "" || w.Table == root.QualifiedName
 }
 
 // tableColumn is a column of the root of a partition tree.
@@ -49,74 +72,159 @@ func resolveOverwrites(overwrites []proposal.Overwrite, tables *catalog.Catalog)
 	return allowed, nil
 }
 
-func (a *analyzer) findBlindWrites(allowed map[tableColumn]bool) {
-	readers := map[tableColumn][]*access{} // in file order
-	for _, reader := range a.accesses {
-		for _, name := range reader.provenColumns {
-			if key := (tableColumn{reader.table.RootOID, name}); reader.kind == accessScan {
-				readers[key] = append(readers[key], reader)
-			}
+// recordBlindColumns completes the blind columns of a write that is about to
+// run: it removes those that were read, and adds those that BEFORE triggers set.
+func (a *analyzer) recordBlindColumns(current *write, env environment) {
+	table := current.target.table
+	if current.operation == operationDelete {
+		current.blindColumns = table.ListColumnNames()
+	}
+	if current.operation != operationInsert {
+		current.blindColumns = slices.DeleteFunc(current.blindColumns, func(name string) bool { return a.isReadProven(current.target, name) })
+		current.constantColumns = intersectNames(current.constantColumns, current.blindColumns)
+	}
+	if current.operation == operationDelete {
+		return
+	}
+	for _, name := range current.blindColumns {
+		a.blindColumns[tableColumn{table.RootOID, name}] = true
+	}
+	if current.operation == operationUpdate {
+		assigned := a.classifyTriggerAssignments(table, env)
+		current.constantColumns = subtractNames(current.constantColumns, slices.Concat(assigned.blind, assigned.computed))
+		current.blindColumns = addNames(current.blindColumns, assigned.blind...)
+		current.computedColumns = addNames(current.computedColumns, assigned.computed...)
+	}
+}
+
+// blindWriteSet merges the blind writes of one statement, table and kind.
+type blindWriteSet map[blindWriteKey][]string
+
+type blindWriteKey struct {
+	statementIndex int
+	rootOID        uint32
+	kind           BlindKind
+}
+
+func (s blindWriteSet) add(writer *site, rootOID uint32, kind BlindKind, columns []string) {
+	for _, statementIndex := range writer.listStatementIndexes() {
+		key := blindWriteKey{statementIndex, rootOID, kind}
+		s[key] = addNames(s[key], columns...)
+	}
+}
+
+// listStatementIndexes returns the values of BlindWrite.StatementIndex for the site's writes.
+func (s *site) listStatementIndexes() (indexes []int) {
+	if s.runsInTrigger {
+		indexes = append(indexes, InTrigger)
+	}
+	for _, origin := range s.origins {
+		if s.runsInStatement && origin.Part == PartChange {
+			indexes = append(indexes, origin.Index)
+		}
+	}
+	return indexes
+}
+
+func (a *analyzer) listBlindWrites(allowed map[tableColumn]bool) []BlindWrite {
+	set := blindWriteSet{}
+	for _, current := range a.sites {
+		if current.hidesWrites && (current.runsInStatement || current.runsInTrigger) {
+			set.add(current, 0, BlindUntraced, nil)
+			set[blindWriteKey{InTrigger, 0, BlindUntraced}] = nil // A hidden write can fire any trigger.
 		}
 	}
 	for _, current := range a.writes {
-		rootOID, statementIndex := current.target.table.RootOID, current.target.site.origins[0].Index
-		current.replacedColumns = slices.DeleteFunc(current.replacedColumns, func(name string) bool { return allowed[tableColumn{rootOID, name}] })
-		var columns []string
-		for _, name := range current.constantColumns {
-			if key := (tableColumn{rootOID, name}); !allowed[key] && !isReadProven(current.target, name, readers[key]) {
-				columns = append(columns, name)
+		rootOID := current.target.table.RootOID
+		isAllowed := func(name string) bool { return allowed[tableColumn{rootOID, name}] }
+		current.replacedColumns = slices.DeleteFunc(current.replacedColumns, isAllowed)
+		current.blindColumns = slices.DeleteFunc(current.blindColumns, isAllowed)
+	}
+	for rootOID, writes := range a.writeSets {
+		set.addUpdates(rootOID, writes.updates)
+		set.addReplacements(rootOID, writes)
+	}
+	set.addPrecedingUpdates(a.writes)
+	if _, hasHiddenWrites := set[blindWriteKey{InTrigger, 0, BlindUntraced}]; hasHiddenWrites {
+		for column := range allowed {
+			key := blindWriteKey{InTrigger, column.rootOID, BlindExempt}
+			set[key] = addNames(set[key], column.name)
+		}
+	}
+	return set.list(a.catalog)
+}
+
+// addUpdates adds the updates of one table. Captured rows do not say which of a
+// statement's updates wrote them, so a column is constant only if it is so in all.
+func (s blindWriteSet) addUpdates(rootOID uint32, updates []*write) {
+	constantColumns := map[int][]string{}
+	for _, update := range updates {
+		s.add(update.target.site, rootOID, BlindUntraced, update.blindColumns)
+		for _, statementIndex := range update.target.site.listStatementIndexes() {
+			columns, isListed := constantColumns[statementIndex]
+			if !isListed {
+				columns = update.blindColumns
 			}
+			constantColumns[statementIndex] = intersectNames(columns, update.constantColumns)
 		}
-		if len(columns) == 0 {
-			continue
-		}
-		index := slices.IndexFunc(a.BlindWrites, func(blind BlindWrite) bool { return blind.StatementIndex == statementIndex && blind.Table == rootOID })
-		if index < 0 {
-			index, a.BlindWrites = len(a.BlindWrites), append(a.BlindWrites, BlindWrite{StatementIndex: statementIndex, Table: rootOID})
-		}
-		a.BlindWrites[index].Columns = addNames(a.BlindWrites[index].Columns, columns...)
+	}
+	delete(constantColumns, InTrigger)
+	for statementIndex, columns := range constantColumns {
+		untraced := blindWriteKey{statementIndex, rootOID, BlindUntraced}
+		s[untraced] = subtractNames(s[untraced], columns)
+		s[blindWriteKey{statementIndex, rootOID, BlindConstant}] = columns
 	}
 }
 
-// isReadProven reports whether one of readers reads the column name in every
-// row that target writes, in the same statement or an earlier one.
-func isReadProven(target *access, name string, readers []*access) bool {
-	if slices.Contains(target.provenColumns, name) {
-		return true
+// addReplacements adds the deletes and inserts that can replace a row by one with the same key.
+func (s blindWriteSet) addReplacements(rootOID uint32, writes *writeSet) {
+	var insertedColumns []string
+	for _, insert := range writes.inserts {
+		key := insert.target.table.Key
+		if len(writes.deletes) > 0 && len(key) > 0 && !containsAny(key, insert.generatedColumns) &&
+			writes.deletes[0].target.site.origins[0].getOrder() <= insert.target.site.getLastOrder() {
+			columns := subtractNames(insert.blindColumns, key)
+			s.add(insert.target.site, rootOID, BlindUntraced, columns)
+			insertedColumns = addNames(insertedColumns, columns...)
+		}
 	}
-	end, _ := slices.BinarySearchFunc(readers, target.site.origins[0].Index+1, func(reader *access, order int) int {
-		return reader.site.origins[0].getOrder() - order
-	})
-	writtenRows := target.getLiteralFilter()
-	return slices.ContainsFunc(readers[max(0, end-maxReadCandidates):end], func(reader *access) bool {
-		if isJoinedByKey(target, reader) || isJoinedByKey(reader, target) {
-			return true
-		}
-		if !reader.isSoleTable || reader.table != target.table && reader.table.OID != reader.table.RootOID {
-			return false
-		}
-		if reader.hasInexactCondition || reader.hasQueries() {
-			return reader.conditionText != "" && reader.conditionText == target.conditionText
-		}
-		// A test of the column itself is the read, so it does not narrow the rows that are read.
-		return writtenRows.Implies(reader.getLiteralFilter().Project(func(tested string) bool { return tested != name }))
-	})
+	for _, deletion := range writes.deletes {
+		s.add(deletion.target.site, rootOID, BlindUntraced, intersectNames(deletion.blindColumns, insertedColumns))
+	}
 }
 
-// isJoinedByKey reports whether each row of left is also a row of right.
-func isJoinedByKey(left, right *access) bool {
-	var joined []string
-	var collect func(conjunct *term)
-	collect = func(conjunct *term) {
-		if source := conjunct.source; source != nil && source.access == right && source.attribute.Name == conjunct.attribute.Name {
-			joined = append(joined, conjunct.attribute.Name)
+// addPrecedingUpdates adds the updates after which a blind write can find
+// another value although no customer changed it.
+func (s blindWriteSet) addPrecedingUpdates(writes []*write) {
+	lastIndexes := map[tableColumn]int{} // An empty key stands for hidden writes.
+	for key, columns := range s {
+		if key.rootOID == 0 {
+			columns = []string{""}
 		}
-		for _, operand := range conjunct.operands {
-			if conjunct.operator == filter.OperatorAnd {
-				collect(operand)
+		for _, name := range columns {
+			if column := (tableColumn{key.rootOID, name}); key.statementIndex != InTrigger {
+				lastIndexes[column] = max(lastIndexes[column], key.statementIndex)
 			}
 		}
 	}
-	collect(combineTerms(filter.OperatorAnd, left.conjuncts...))
-	return len(left.table.Key) > 0 && containsAll(joined, left.table.Key)
+	for _, update := range writes {
+		writer, rootOID := update.target.site, update.target.table.RootOID
+		columns := slices.DeleteFunc(slices.Clone(update.computedColumns), func(name string) bool {
+			return writer.origins[0].getOrder() >= max(lastIndexes[tableColumn{rootOID, name}], lastIndexes[tableColumn{}])
+		})
+		s.add(writer, rootOID, BlindPreceding, columns)
+	}
+}
+
+func (s blindWriteSet) list(tables *catalog.Catalog) (writes []BlindWrite) {
+	for _, key := range slices.SortedFunc(maps.Keys(s), func(left, right blindWriteKey) int {
+		return cmp.Or(left.statementIndex-right.statementIndex, cmp.Compare(left.rootOID, right.rootOID), int(left.kind-right.kind))
+	}) {
+		if key.rootOID == 0 {
+			writes = append(writes, BlindWrite{StatementIndex: key.statementIndex, Kind: key.kind})
+		} else if len(s[key]) > 0 {
+			writes = append(writes, BlindWrite{key.statementIndex, tables.GetTable(key.rootOID).QualifiedName, s[key], key.kind})
+		}
+	}
+	return writes
 }

@@ -30,7 +30,8 @@ func (a *Analysis) planReads() {
 			continue
 		}
 		pendingTerms := a.listPendingTerms(current)
-		signature := fmt.Sprintf("%d %d %t %q", current.table.OID, current.kind, len(pendingTerms) > 0, slices.Sorted(slices.Values(current.columns)))
+		signature := fmt.Sprintf("%d %d %t %t %q",
+			current.table.OID, current.kind, len(pendingTerms) > 0, current.readsVersion, slices.Sorted(slices.Values(current.columns)))
 		if current.probe != nil || len(pendingTerms) > 0 && current.kind != accessImage {
 			signature = fmt.Sprintf("%p", current)
 		} else if len(a.accesses) <= maxSeparateAccesses || current.site.origins[0].Part != PartChange {
@@ -68,7 +69,7 @@ func (r *plannedRead) mergeParts() {
 		r.Columns = addNames(r.Columns, table.Key...)
 	}
 	// The feed omits generated columns, so any change of the row may change one.
-	if slices.ContainsFunc(r.Columns, func(name string) bool { return table.Attributes[name].IsGenerated }) ||
+	if r.first.readsVersion || slices.ContainsFunc(r.Columns, func(name string) bool { return table.Attributes[name].IsGenerated }) ||
 		len(r.listValueColumns()) > 0 && containsAll(addNames(r.Columns, table.description.Identity...), table.ListColumnNames()) && len(table.Columns) > maxComparedColumns {
 		r.Columns, r.HasAllColumns = nil, true
 	}
@@ -87,7 +88,7 @@ func compactOrigins(origins []Origin) []Origin {
 
 // listValueColumns returns the read columns outside the replica identity.
 func (r *plannedRead) listValueColumns() []string {
-	return slices.DeleteFunc(slices.Clone(r.Columns), func(name string) bool { return slices.Contains(r.first.table.description.Identity, name) })
+	return subtractNames(r.Columns, r.first.table.description.Identity)
 }
 
 // needsBaseline reports whether recording the rows would make the seal more precise.

@@ -57,7 +57,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		sole := getSoleRelation(env.scope, query.FromClause)
 		a.applyCondition(query.WhereClause, env.scope.listColumns(), env)
 		if !isLimited {
-			a.recordSoleTable(sole, query.WhereClause, env)
+			recordSoleTable(sole, query.WhereClause, env)
 		}
 		output = a.analyzeTargets(query.TargetList, outputEnv)
 		output.base = sole
@@ -101,8 +101,9 @@ func (a *analyzer) analyzeSetOperation(query *pg.SelectStmt, env environment) *r
 	right.markAll(env)
 	isConstant := left.isConstant() && right.isConstant()
 	output := &relation{hasUnknownWidth: left.hasUnknownWidth, areUnknownConstant: isConstant}
-	for _, current := range left.columns {
-		output.columns = append(output.columns, &column{name: current.name, isConstant: isConstant})
+	for index, current := range left.columns {
+		isCurrent := current.isCurrent && !left.hasUnknownWidth && !right.hasUnknownWidth && index < len(right.columns) && right.columns[index].isCurrent
+		output.columns = append(output.columns, &column{name: current.name, isConstant: isConstant, isCurrent: isCurrent})
 	}
 	return output
 }
@@ -115,10 +116,11 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 			value.mark(env)
 			output.hasUnknownWidth = output.hasUnknownWidth || isStar(cell)
 			if index == len(output.columns) {
-				output.columns = append(output.columns, &column{isConstant: true, isGenerated: true, isDefault: true})
+				output.columns = append(output.columns, &column{isConstant: true, isCurrent: true, isGenerated: true, isDefault: true})
 			}
 			result := output.columns[index]
 			result.isConstant = result.isConstant && value.isConstant
+			result.isCurrent = result.isCurrent && value.isCurrent
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
 			if value.literals == nil || result.literals == nil && rowIndex > 0 || len(result.literals) > maxLiterals {

@@ -47,11 +47,32 @@ func (a *analyzer) analyzeCall(name string, arguments []*pg.Node, env environmen
 		case function.body != nil:
 			a.analyzeFunction(function, arguments, env)
 		case function.IsBuiltin && !slices.Contains(dynamicFunctions, name):
-		case function.IsBuiltin || function.IsCustomAggregate || !isCompiled ||
-			function.Volatility != "i" && !slices.Contains(tableFreeExtensions, function.Extension):
+		case isCompiled && !function.IsBuiltin && !function.IsAggregate &&
+			(function.Volatility == "i" || slices.Contains(tableFreeExtensions, function.Extension)):
+		case function.Volatility == "v":
 			env.markOpaque("the function %s is not analyzed", name)
+		default:
+			env.markUnknownReads("the function %s is not analyzed", name)
 		}
 	}
+}
+
+// analyzeImplicitFunctions returns what any statement can do by invoking a function
+// without naming it: through an operator, a cast or a domain.
+func (a *analyzer) analyzeImplicitFunctions() (result site) {
+	var names []string
+	a.schema.load(&names, implicitFunctionsQuery)
+	for _, name := range names {
+		inner := newAnalyzer(a.schema.ctx, a.schema.querier, a.catalog)
+		inner.schema = a.schema
+		inner.analyzeCall(name, nil, environment{site: inner.newSite(), scope: &scope{}})
+		isOpaque := slices.ContainsFunc(inner.sites, func(current *site) bool { return current.opaqueReason != "" })
+		if isOpaque || len(inner.accesses) > 0 || inner.readsSystemTables || inner.usesSessionState || inner.definesSettings || inner.isTimeDependent {
+			environment{site: &result}.markUnknownReads("an operator, cast or domain calls the function %s", name)
+		}
+		result.hidesWrites = result.hidesWrites || len(inner.writes) > 0 || slices.ContainsFunc(inner.sites, (*site).isHidingWrites)
+	}
+	return result
 }
 
 func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg.Node, env environment) {
@@ -62,6 +83,7 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 		key += fmt.Sprint(" call ", a.boundCallCount)
 	}
 	if _, inner, isNew := a.enterSharedSite(key, env); isNew {
+		inner.site.isReadOnly = function.Volatility != "v"
 		if inner.depth > maxCallDepth {
 			inner.markOpaque("function calls nest more than %d levels", maxCallDepth)
 			return
@@ -69,8 +91,10 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 		for _, parameter := range function.parameters {
 			a.readExpression(parameter.GetFunctionParameter().Defexpr, inner)
 		}
-		// SELECT set_balance(4, 105) states a constant just as the UPDATE in its body would.
-		inner.isFileText = env.isFileText && isBound
+		if isBound { // This analysis has one caller, whose reads precede it.
+			inner.branch = env.branch + inner.branch
+		}
+		inner.provesReads = true
 		a.analyzeProcedure(function.body, parameters, inner)
 	}
 }
@@ -122,64 +146,21 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	}
 	if body.HasExceptionHandler {
 		// Any constraint, on any value, can then select a branch, and the failed write is not recorded.
-		env.markOpaque("an EXCEPTION clause makes the result depend on errors")
+		env.markUnknownReads("an EXCEPTION clause makes the result depend on errors")
 	}
 	a.declareVariables(body, parameters, env)
+	a.blockCount++
+	outerBranch, blockNumber := env.branch, a.blockCount
 	for _, fragment := range body.Fragments {
 		if getReturnedName(fragment) != "" {
 			continue // A trigger that returns its row does not read it.
 		}
+		if env.branch = outerBranch; fragment.Branch != "" {
+			env.branch += fmt.Sprint(blockNumber, ":", fragment.Branch)
+		}
 		env.isOutput = strings.HasPrefix(fragment.Target, "new.")
-		a.analyzeStatement(fragment.Node, env).markAll(env)
-	}
-}
-
-// declareVariables finds the variables that hold only constants, and those that hold only literals.
-func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
-	variables, types := map[string]*column{}, map[string]string{}
-	env.scope.variables = variables
-	for _, variable := range body.Variables {
-		if env.scope.findRelation([]string{variable.Name}) != nil {
-			continue
-		}
-		argument, isParameter := parameters[variable.Name]
-		// PL/pgSQL itself assigns "found" and the variables of CASE, whose names start with "__".
-		isKnown := variables[variable.Name] == nil && !body.HasHiddenAssignments && variable.Name != "found" && !strings.HasPrefix(variable.Name, "__")
-		declared := &column{name: variable.Name, isConstant: isKnown && (!isParameter || argument != nil)}
-		if isKnown && argument != nil {
-			declared.literals = []*pg.Node{argument}
-		} else if isKnown && !isParameter && variable.Type != "" {
-			declared.literals = []*pg.Node{}
-		}
-		variables[variable.Name], types[variable.Name] = declared, variable.Type
-	}
-	forgetValues := func(target string) {
-		for part := range strings.SplitSeq(target, ".") {
-			if variable := variables[part]; variable != nil {
-				variable.literals, variable.isConstant = nil, false
-			}
-		}
-	}
-	for _, target := range body.IndirectTargets {
-		forgetValues(target)
-	}
-	for _, fragment := range body.Fragments {
-		variable, targets := variables[fragment.Target], fragment.Node.GetSelectStmt().GetTargetList()
-		if variable == nil || len(targets) != 1 {
-			forgetValues(fragment.Target)
-			continue
-		}
-		variable.isConstant = variable.isConstant && a.isConstant(fragment.Node, env)
-		typeName := parseExpression("NULL::" + types[fragment.Target]).GetTypeCast().GetTypeName()
-		if value := targets[0].GetResTarget().GetVal(); variable.literals != nil && isLiteral(value) && typeName != nil {
-			variable.literals = append(variable.literals, newCast(value, typeName))
-		} else {
-			variable.literals = nil
-		}
-	}
-	for _, variable := range variables {
-		if len(variable.literals) == 0 { // PL/pgSQL assigns some variables itself.
-			variable.literals = nil
-		}
+		output := a.analyzeStatement(fragment.Node, env)
+		output.markAll(env)
+		env.scope.assignVariables(fragment, output)
 	}
 }

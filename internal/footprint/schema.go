@@ -127,16 +127,16 @@ type uniqueIndex struct {
 }
 
 type functionDefinition struct {
-	OID               uint32 `json:"oid"`
-	IsBuiltin         bool   `json:"is_builtin"`
-	Language          string `json:"language"`
-	Volatility        string `json:"volatility"`
-	Extension         string `json:"extension"`
-	IsTrigger         bool   `json:"is_trigger"`
-	ChangesSettings   bool   `json:"changes_settings"`
-	DefinesSettings   bool   `json:"defines_settings"`
-	Definition        string `json:"definition"`
-	IsCustomAggregate bool   `json:"is_custom_aggregate"`
+	OID             uint32 `json:"oid"`
+	IsBuiltin       bool   `json:"is_builtin"`
+	Language        string `json:"language"`
+	Volatility      string `json:"volatility"`
+	Extension       string `json:"extension"`
+	IsTrigger       bool   `json:"is_trigger"`
+	ChangesSettings bool   `json:"changes_settings"`
+	DefinesSettings bool   `json:"defines_settings"`
+	Definition      string `json:"definition"`
+	IsAggregate     bool   `json:"is_aggregate"`
 
 	// body is nil unless the function is in SQL or PL/pgSQL and could be parsed.
 	body       *syntax.Procedure

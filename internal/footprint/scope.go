@@ -26,28 +26,48 @@ type column struct {
 	inputs []*column
 	// isConstant is true if the values depend only on the file's text.
 	isConstant bool
+	// isCurrent is true if each value follows from the database's current data, the
+	// clock or a volatile function. If neither is true, the source is unknown.
+	isCurrent bool
 	// isGenerated is true for a fresh unique value, such as nextval's.
 	isGenerated bool
 	// isDefault is true for the keyword DEFAULT in every row of an INSERT.
 	isDefault bool
-	// isReturned is true for the output of RETURNING, which is no proof that the
-	// change read the previous value.
-	isReturned bool
-	// isMarked and isProven stop mark from visiting shared inputs again.
-	isMarked, isProven bool
+	// readsVersion is true if the value changes with any update of the rows of inputs.
+	readsVersion bool
+	// For a variable: the number of assignments so far, and in its whole body.
+	version, assignmentCount int
+	// These stop mark, markVersion and prove from visiting shared inputs again.
+	isMarked, isVersionMarked, isProven bool
 }
 
+// mark records that the column's value matters.
 func (c *column) mark(env environment) {
-	env.isFileText = env.isFileText && !c.isReturned
-	if c.isProven || c.isMarked && !env.isFileText {
+	if env.provesReads {
+		c.prove()
+	}
+	if c.isMarked {
 		return
 	}
-	c.isMarked, c.isProven = true, env.isFileText || c.isReturned
-	if c.access != nil {
-		c.access.markColumn(c.attribute.Name, env.isFileText)
+	if c.isMarked = true; c.access != nil {
+		c.access.columns = addNames(c.access.columns, c.attribute.Name)
 	}
 	for _, input := range c.inputs {
-		input.mark(env)
+		if input.mark(environment{}); c.readsVersion {
+			input.markVersion()
+		}
+	}
+}
+
+func (c *column) markVersion() {
+	if c.isVersionMarked {
+		return
+	}
+	if c.isVersionMarked = true; c.access != nil {
+		c.access.readsVersion = true
+	}
+	for _, input := range c.inputs {
+		input.markVersion()
 	}
 }
 
@@ -81,6 +101,10 @@ func (r *relation) isConstant() bool {
 		!slices.ContainsFunc(r.columns, func(current *column) bool { return !current.isConstant })
 }
 
+func (r *relation) isCurrent() bool {
+	return len(r.columns) > 0 && !slices.ContainsFunc(r.columns, func(current *column) bool { return !current.isCurrent })
+}
+
 func (r *relation) markAll(env environment) { deriveColumn("", r.columns...).mark(env) }
 
 // findColumn returns nil if no known column has this name.
@@ -106,7 +130,7 @@ func (r *relation) getColumn(name string) *column {
 	if found := r.findColumn(name); found != nil {
 		return found
 	}
-	return &column{name: name, inputs: r.columns, isConstant: r.isOpen() && r.isConstant()}
+	return &column{name: name, inputs: r.columns, readsVersion: slices.Contains(versionColumns, name), isConstant: r.isOpen() && r.isConstant()}
 }
 
 // copyRelation returns a copy with its own columns, so that each FROM item can
@@ -219,7 +243,8 @@ func (s *scope) findRelation(qualifier []string) *relation {
 	return nil
 }
 
-var systemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}
+// versionColumns are the system columns that change in an update that keeps every value.
+var versionColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax"}
 
 // resolve returns the column that reference denotes. Where that is in doubt, it
 // returns a derived column that reads all candidates.
@@ -243,7 +268,7 @@ func (s *scope) resolve(reference *pg.ColumnRef) *column {
 	case variable != nil && len(qualifier) == 0:
 		return variable
 	case variable != nil:
-		found = &column{name: name, isConstant: variable.isConstant}
+		found = &column{name: name, isConstant: variable.isConstant, isCurrent: variable.isCurrent}
 	}
 	for level := s; level != nil; level = level.parent {
 		isRowVersion := names[0] == "old" || names[0] == "new"
@@ -262,8 +287,8 @@ func getOrUnknown(found *column) *column {
 }
 
 func (s *scope) resolveUnqualified(name string) *column {
-	if name == "*" || slices.Contains(systemColumns, name) {
-		found := deriveColumn(name)
+	if name == "*" || name == "tableoid" || slices.Contains(versionColumns, name) {
+		found := &column{name: name, readsVersion: slices.Contains(versionColumns, name)}
 		for level := s; level != nil && (name != "*" || level == s); level = level.parent {
 			found.inputs = append(found.inputs, level.output.columns...)
 		}

@@ -37,7 +37,7 @@ func (a *analyzer) openFilteredTarget(name *pg.RangeVar, from []*pg.Node, condit
 	a.addFromItems(from, env)
 	a.applyCondition(condition, env.scope.listColumns(), env)
 	if len(from) == 0 {
-		a.recordSoleTable(target.base, condition, env)
+		recordSoleTable(target.base, condition, env)
 	}
 	return target
 }
@@ -46,12 +46,13 @@ func (a *analyzer) openFilteredTarget(name *pg.RangeVar, from []*pg.Node, condit
 func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, env environment) []string {
 	update := &write{operation: operationUpdate, target: target.base}
 	env.isOutput = true
+	conditionColumns := target.listProvenColumns()
 	for _, node := range assignments {
 		assignment := node.GetResTarget()
 		assigned, value := target.getColumn(assignment.Name), getAssignedValue(assignment.Val)
 		if assigned.access == nil {
 			a.readExpression(node, env)
-			a.markTemporaryTableVariable(target)
+			a.forgetTemporaryValues(target.temporaryName, false)
 			continue
 		}
 		name := assigned.attribute.Name
@@ -65,7 +66,8 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			a.readExpression(operands, env)
 			continue
 		}
-		if value.GetSetToDefault() != nil {
+		isDefault := value.GetSetToDefault() != nil
+		if isDefault {
 			value = assigned.attribute.defaultExpression
 		}
 		source := a.analyzeValue(value, env)
@@ -73,11 +75,18 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		if !containsTime(value) {
 			update.replacedColumns = addNames(update.replacedColumns, name)
 		}
-		if source.isConstant && env.isFileText && !assigned.attribute.IsIdentity && !assigned.attribute.IsGenerated {
+		if source.isCurrent || assigned.attribute.IsIdentity && isDefault || assigned.attribute.IsGenerated {
+			update.computedColumns = addNames(update.computedColumns, name)
+			continue
+		}
+		if update.blindColumns = addNames(update.blindColumns, name); source.isConstant {
 			update.constantColumns = addNames(update.constantColumns, name)
 		}
 	}
+	assignedColumns := update.columns
 	a.addWrite(update, env)
+	// A value that only flows back into its column is lost if a later write replaces it.
+	target.resetProvenColumns(addNames(conditionColumns, subtractNames(target.listProvenColumns(), assignedColumns)...))
 	return update.columns
 }
 
@@ -113,12 +122,6 @@ func splitRelativeUpdate(value *pg.Node, assigned *column, level *scope) (operan
 	return nil, false
 }
 
-func (a *analyzer) markTemporaryTableVariable(target *relation) {
-	if target.temporaryName != "" {
-		a.temporaryTables[target.temporaryName] = false
-	}
-}
-
 // analyzeReturning analyzes a RETURNING list. isUnchanged says whether a column
 // of target still has a value that the statement found in the table.
 func (a *analyzer) analyzeReturning(targets []*pg.Node, target *relation, isUnchanged func(string) bool, env environment) *relation {
@@ -128,7 +131,7 @@ func (a *analyzer) analyzeReturning(targets []*pg.Node, target *relation, isUnch
 	for _, current := range target.columns {
 		if current.access != nil && !isUnchanged(current.attribute.Name) {
 			previous := *current
-			*current = column{name: previous.name, inputs: []*column{&previous}, isReturned: true}
+			*current = column{name: previous.name, inputs: []*column{&previous}}
 		}
 	}
 	env.scope.returningTarget, env.isOutput = target, true
@@ -166,9 +169,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 // are certain to reach each column of the table.
 func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, source *relation, env environment) map[string]*column {
 	a.readExpression(names, env)
-	if !source.isConstant() {
-		a.markTemporaryTableVariable(target)
-	}
+	a.forgetTemporaryValues(target.temporaryName, source.isConstant())
 	if target.base == nil {
 		return nil
 	}
@@ -197,6 +198,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 			values[name] = &column{
 				isGenerated: current.IsIdentity || isGeneratorCall(current.defaultExpression),
 				isConstant:  !current.IsIdentity && a.isConstant(current.defaultExpression, env.enterDefinition()),
+				isCurrent:   current.IsIdentity || a.isCurrent(current.defaultExpression, env.enterDefinition()),
 			}
 		}
 		if slices.Contains(triggerColumns, name) {
@@ -204,6 +206,9 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		}
 		if values[name].isGenerated {
 			insert.generatedColumns = append(insert.generatedColumns, name)
+		}
+		if !values[name].isCurrent {
+			insert.blindColumns = append(insert.blindColumns, name)
 		}
 		insert.insertedRows = append(insert.insertedRows, newInsertedTerm(current, values[name]))
 	}
@@ -225,7 +230,8 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	excluded := &relation{name: "excluded", hasUnknownWidth: target.hasUnknownWidth}
 	for _, current := range target.columns {
 		if current.access != nil && values != nil {
-			excluded.columns = append(excluded.columns, &column{name: current.name, isConstant: values[current.attribute.Name].isConstant})
+			value := values[current.attribute.Name]
+			excluded.columns = append(excluded.columns, &column{name: current.name, isConstant: value.isConstant, isCurrent: value.isCurrent})
 		}
 	}
 	if arbiter := target.base; arbiter != nil {
@@ -278,6 +284,8 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 		}
 	}
 	a.applyCondition(statement.JoinCondition, restricted, env)
+	joinColumns := target.listProvenColumns()
+	var previousKind pg.MergeMatchKind
 	for _, node := range statement.MergeWhenClauses {
 		clause, clauseEnv := node.GetMergeWhenClause(), env
 		if clause.MatchKind != pg.MergeMatchKind_MERGE_WHEN_MATCHED { // Only one side is visible.
@@ -288,7 +296,12 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 				clauseEnv.scope.addItems(source)
 			}
 		}
+		// A clause reads only its own rows, and tests those that earlier clauses leave.
+		if clause.MatchKind != previousKind {
+			target.resetProvenColumns(joinColumns)
+		}
 		a.readExpression(clause.Condition, clauseEnv)
+		conditionColumns := target.listProvenColumns()
 		switch clause.CommandType {
 		case pg.CmdType_CMD_UPDATE:
 			a.analyzeAssignments(target, clause.TargetList, clauseEnv)
@@ -299,6 +312,8 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 			a.analyzeInsertedValues(target, clause.TargetList, a.analyzeValues([]*pg.Node{pg.MakeListNode(clause.Values)}, clauseEnv), clauseEnv)
 		default:
 		}
+		target.resetProvenColumns(conditionColumns)
+		previousKind = clause.MatchKind
 	}
 	return a.analyzeReturning(statement.ReturningList, target, isNeverUnchanged, env)
 }

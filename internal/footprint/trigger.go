@@ -124,7 +124,7 @@ func (a *analyzer) addTriggers(cause *write, env environment) {
 		if cause.operation != operationInsert {
 			shared.targets = append(shared.targets, cause.target)
 		}
-		if isNew {
+		if shared.isTrigger = true; isNew {
 			a.analyzeTrigger(trigger, table, cause.operation, shared, inner)
 		}
 	}
@@ -133,6 +133,7 @@ func (a *analyzer) addTriggers(cause *write, env environment) {
 func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefinition, event operation, shared *sharedSite, env environment) {
 	body := a.getTriggerBody(trigger)
 	if body == nil {
+		shared.isReadOnly = slices.Contains(derivingTriggerFunctions, trigger.FunctionName)
 		env.markOpaque("the trigger function %s is not analyzed", trigger.FunctionName)
 		return
 	}
@@ -148,6 +149,7 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		rows := newTableRelation(image)
 		rows.name, rows.base = name, nil
 		for index, current := range rows.columns {
+			current.isCurrent = event == operationInsert && (current.attribute.IsIdentity || isGeneratorCall(current.attribute.defaultExpression))
 			if slices.Contains(assignedFields, current.name) {
 				rows.columns[index] = deriveColumn(current.name, current)
 			}
@@ -164,5 +166,6 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		env.scope.commonTables[transition.Name] = openRows(transition.Name, !transition.IsNew)
 	}
 	a.readExpression(trigger.statement.WhenClause, env)
+	env.provesReads = true
 	a.analyzeProcedure(body, map[string]*pg.Node{}, env)
 }

@@ -110,21 +110,13 @@ func (a *attempt) verifyOutcome() error {
 			return err
 		}
 	}
-	if err := a.verifyOverwrites(outcome); err != nil {
+	if err := outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages); err != nil {
 		return err
 	}
 	if err := a.transaction.VerifyChecks(); err != nil {
 		return err
 	}
 	return execution.CheckDrift(a.request.AuthorResult, outcome.Result, a.request.File.Drift)
-}
-
-// verifyOverwrites compares the before-images that it has not compared yet.
-func (a *attempt) verifyOverwrites(outcome execution.Outcome) error {
-	if a.early != nil && !a.plan.hasFencedBlindWrite() {
-		return a.early.overwrite
-	}
-	return outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)
 }
 
 // describe returns the record of the attempt, which ended with err.

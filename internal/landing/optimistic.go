@@ -33,8 +33,6 @@ type earlyExecution struct {
 	// writtenKeys has the keys that the early steps wrote, by the root table of
 	// each appended query.
 	writtenKeys map[uint32]keySet
-	// overwrite is the overwrite rule's verdict on the early steps.
-	overwrite error
 }
 
 func (a *attempt) executeOptimistically(ctx context.Context) error {
@@ -121,7 +119,8 @@ func (a *attempt) executeEarlySteps(ctx context.Context) error {
 	outcome := a.transaction.GetOutcome()
 	early.footprint = analysis.Complete(outcome.AccessedTables, outcome.Writes)
 	early.tables, early.captureNumber = outcome.Result.Tables, a.transaction.GetCaptureNumber()
-	early.overwrite = outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)
+	// The verdict comes inside the fence, which then compares only its own rows.
+	_ = outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)
 	for step := range a.plan.appended {
 		sql, err := a.plan.program.BindQuery(step, early.captureNumber)
 		if err != nil {

@@ -47,12 +47,6 @@ func (p plan) hasEarlyStatement() bool {
 	return len(p.early) > 0 && p.early[0].Kind == execution.StepStatement
 }
 
-func (p plan) hasFencedBlindWrite() bool {
-	return slices.ContainsFunc(p.program.BlindWrites, func(write execution.BlindWrite) bool {
-		return slices.Contains(p.fenced, execution.Step{Kind: execution.StepStatement, Index: write.StatementIndex})
-	})
-}
-
 // planner has what is known about a proposal before an attempt.
 type planner struct {
 	program *execution.Program

@@ -98,12 +98,12 @@ func RunWithCatalog(
 	if err != nil {
 		return nil, err
 	}
-	for _, write := range analysis.BlindWrites {
-		program.BlindWrites = append(program.BlindWrites,
-			execution.BlindWrite{StatementIndex: write.StatementIndex, Table: tables.GetTable(write.Table).QualifiedName, Columns: write.Columns})
-	}
+	program.BlindWrites = analysis.BlindWrites
 	outcome, err := executeSteps(ctx, transaction, program)
 	if err != nil {
+		return nil, err
+	}
+	if err := exemptDerivedColumns(ctx, connection, program, outcome); err != nil {
 		return nil, err
 	}
 	rehearsal := &Rehearsal{Program: program, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{
@@ -140,6 +140,26 @@ func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Progr
 		return nil, fmt.Errorf("record the footprint's baseline: %w", err)
 	}
 	return analysis, nil
+}
+
+// exemptDerivedColumns completes program.BlindWrites for the tables that hidden
+// writes reached, which are known only after the execution.
+func exemptDerivedColumns(ctx context.Context, connection *pgx.Conn, program *execution.Program, outcome execution.Outcome) error {
+	if !slices.ContainsFunc(program.BlindWrites, func(write execution.BlindWrite) bool { return write.Table == "" }) {
+		return nil
+	}
+	for oid := range outcome.Writes {
+		columns, err := footprint.ListDerivedColumns(ctx, connection, program.Catalog, oid)
+		if err != nil {
+			return fmt.Errorf("analyse the triggers: %w", err)
+		}
+		if len(columns) > 0 {
+			program.BlindWrites = append(program.BlindWrites, execution.BlindWrite{
+				StatementIndex: footprint.InTrigger, Table: program.Catalog.GetTable(oid).QualifiedName, Columns: columns, Kind: footprint.BlindExempt,
+			})
+		}
+	}
+	return nil
 }
 
 func executeSteps(ctx context.Context, transaction *execution.Transaction, program *execution.Program) (execution.Outcome, error) {

@@ -36,6 +36,12 @@ var conflictCases = map[string]struct {
 		"UPDATE accounts SET status = 'closed', updated_at = now() WHERE id = 1",
 		"UPDATE accounts SET balance = 1", "UPDATE accounts SET status = 'x' WHERE id = 1",
 	},
+	"tuple ID": {
+		"DELETE FROM members WHERE ctid IN (SELECT ctid FROM members LIMIT 9)", "UPDATE accounts SET balance = 1", "UPDATE members SET name = name",
+	},
+	"qualified transaction ID through a subquery": {
+		"INSERT INTO history SELECT length(xmin::text) FROM (SELECT m.xmin FROM members m) versions", "UPDATE accounts SET balance = 1", "UPDATE members SET name = name",
+	},
 	"allowed overwrite": {
 		"-- pgland:overwrite accounts.status\nUPDATE accounts SET status = 'closed' WHERE id = 1",
 		"UPDATE accounts SET status = 'x'", "UPDATE accounts SET id = 31 WHERE id = 1",

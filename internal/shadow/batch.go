@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/model"
@@ -122,8 +121,8 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 	result := &batchResult{source: s.table, writes: map[counterName][]int64{}, effects: map[string][]model.Effect{}}
 	b.results = append(b.results, result)
 	b.queueStatements(s)
-	for _, write := range b.job.listBlindWrites(s.table) {
-		b.queueOverwriteRule(s, write)
+	if b.job.hasBlindWrites(s.table) {
+		b.queueOverwriteRule(s)
 	}
 	for _, step := range s.steps {
 		switch {
@@ -225,31 +224,21 @@ func (b *stagingBatch) readEffects(step boundStep, rows pgx.Rows, result *batchR
 	return nil
 }
 
-// queueOverwriteRule compares what write replaced with what the author saw. As in
-// one transaction, only the first blind write of a column of a row counts.
-func (b *stagingBatch) queueOverwriteRule(s *script, write execution.BlindWrite) {
-	for _, column := range write.Columns {
-		var statements []int
-		for _, other := range b.job.listBlindWrites(s.table) {
-			if slices.Contains(other.Columns, column) {
-				statements = append(statements, other.StatementIndex)
-			}
+// queueOverwriteRule compares the updates of the batch with those that the author saw.
+// A row's version after a statement is the one that the next statement replaced.
+func (b *stagingBatch) queueOverwriteRule(s *script) {
+	b.Queue(s.expand(`SELECT pgland_statement, old_row, new_row, is_original FROM (
+		SELECT s.pgland_statement, s.pgland_is_deleted, ROW(%[1]s)::text AS old_row, row_number() OVER versions = 1 AS is_original,
+		       coalesce(lead(ROW(%[1]s)::text) OVER versions, ROW(%[2]s)::text) AS new_row
+		FROM {replaced} s LEFT JOIN {work} t USING ({key})
+		WINDOW versions AS (PARTITION BY {s.key} ORDER BY s.pgland_statement)) updates
+		WHERE NOT pgland_is_deleted ORDER BY pgland_statement`,
+		decompose.JoinColumns("s", s.ListColumnNames()), decompose.JoinColumns("t", s.ListColumnNames()))).Query(func(rows pgx.Rows) error {
+		recorder, write := execution.NewImageRecorder(b.job.program), execution.RowWrite{Table: s.Table}
+		_, err := pgx.ForEachRow(rows, []any{&write.StatementIndex, &write.Before, &write.After, &write.IsOriginal}, func() error { return recorder.Record(write, true) })
+		if err != nil {
+			return err
 		}
-		if slices.Min(statements) != write.StatementIndex {
-			continue
-		}
-		layout := &catalog.Table{QualifiedName: s.QualifiedName, Key: s.Key}
-		for _, name := range append(slices.Clone(s.Key), column) {
-			layout.Columns = append(layout.Columns, catalog.Column{Name: name})
-		}
-		b.Queue(s.expand(`SELECT ROW(%s)::text FROM {replaced} WHERE NOT pgland_is_deleted AND pgland_statement = ANY ($1::integer[]) ORDER BY pgland_statement`,
-			decompose.JoinColumns("", layout.ListColumnNames())), statements).Query(func(rows pgx.Rows) error {
-			images := execution.BeforeImages{}
-			var record string
-			if _, err := pgx.ForEachRow(rows, []any{&record}, func() error { return images.AddRecord(layout, []string{column}, record) }); err != nil {
-				return err
-			}
-			return images.CheckOverwrites(b.job.request.AuthorEvidence.BeforeImages)
-		})
-	}
+		return recorder.Images.CheckOverwrites(b.job.request.AuthorEvidence.BeforeImages)
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -91,11 +92,14 @@ func (p *plan) createWorkspace(ctx context.Context, connection *pgx.Conn, onComm
 
 // needsOldRows reports whether replaced must hold more than keys.
 func (p *plan) needsOldRows(t *table) bool {
-	return len(p.listBlindWrites(t)) > 0 || slices.ContainsFunc(t.steps, func(step stagedStep) bool { return slices.Contains(step.Images, decompose.ImageOld) })
+	return p.hasBlindWrites(t) || slices.ContainsFunc(t.steps, func(step stagedStep) bool { return slices.Contains(step.Images, decompose.ImageOld) })
 }
 
-func (p *plan) listBlindWrites(t *table) []execution.BlindWrite {
-	return slices.DeleteFunc(slices.Clone(p.program.BlindWrites), func(write execution.BlindWrite) bool { return write.Table != t.QualifiedName })
+// hasBlindWrites reports whether the overwrite rule applies to a statement on t.
+func (p *plan) hasBlindWrites(t *table) bool {
+	return t.source == nil && slices.ContainsFunc(p.program.BlindWrites, func(write execution.BlindWrite) bool {
+		return write.StatementIndex != footprint.InTrigger && write.CanReach(t.Table)
+	})
 }
 
 func (p *plan) listSourceDefinitions(t *table, onCommit string) ([]string, error) {

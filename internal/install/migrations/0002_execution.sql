@@ -136,26 +136,40 @@ BEGIN
     GROUP BY leaf_oid;
 END $$;
 
--- Returns the first row_limit writes of each leaf table, and the old row of
--- every further update by the statements in blind_statements, unless the
--- proposal inserted that row. An update that moves a row to another partition
--- is captured as a delete and an insert.
-CREATE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_limit bigint, blind_statements integer[])
-RETURNS TABLE (statement integer, leaf oid, old_image text, new_image text, is_blind_update boolean, is_within_limit boolean)
+-- Returns the first row_limit writes of each leaf table, and as is_blind those
+-- that the overwrite rule needs:
+--
+--   - the writes of blind_statements, and those of triggers to trigger_leaves. An
+--     insert counts only if it can stand for an update, because its table also has
+--     such an update or delete, or with lists_inserts;
+--   - the first updates of preceding_statements.
+--
+-- A write of a row that the proposal inserted is never blind. An update that moves
+-- a row to another partition is captured as a delete and an insert.
+CREATE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_limit bigint,
+  blind_statements integer[], preceding_statements integer[], trigger_leaves oid[], lists_inserts boolean)
+RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_image text, new_image text,
+  is_original boolean, is_blind boolean, is_within_limit boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
   RETURN QUERY
     WITH captured AS NOT MATERIALIZED (
-      SELECT * FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number)
-    SELECT c.statement_index, c.leaf_oid, c.old_row, CASE WHEN c.is_first THEN c.new_row END, c.is_blind, c.is_first
-    FROM (SELECT *, row_number() OVER (PARTITION BY leaf_oid ORDER BY capture_number) <= row_limit AS is_first,
-                 statement_index = ANY (blind_statements) AND old_tid IS NOT NULL AND NOT is_from_trigger
-                 AND (leaf_oid, old_tid) NOT IN (SELECT leaf_oid, new_tid FROM captured WHERE old_tid IS NULL AND new_tid IS NOT NULL)
-                 AND (new_tid IS NOT NULL OR (pg_partition_root(leaf_oid), statement_index) IN (
-                   SELECT pg_partition_root(leaf_oid), statement_index FROM captured WHERE old_tid IS NULL) IS TRUE) AS is_blind
-          FROM captured) c
-    WHERE c.is_first OR c.is_blind ORDER BY c.leaf_oid, c.capture_number;
+      SELECT *, CASE WHEN is_from_trigger THEN leaf_oid = ANY (trigger_leaves) ELSE statement_index = ANY (blind_statements) END AS is_guarded
+      FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number)
+    SELECT c.statement_index, c.is_from_trigger, c.leaf_oid, c.old_row, c.new_row,
+           c.is_needed AND c.old_tid IS NOT NULL
+             AND (c.leaf_oid, c.old_tid) NOT IN (SELECT leaf_oid, new_tid FROM captured WHERE new_tid IS NOT NULL),
+           c.is_needed, c.position <= row_limit
+    FROM (SELECT *,
+                 CASE WHEN old_tid IS NULL
+                      THEN is_guarded AND (lists_inserts OR coalesce(pg_partition_root(leaf_oid), leaf_oid) IN (
+                        SELECT coalesce(pg_partition_root(leaf_oid), leaf_oid) FROM captured WHERE is_guarded AND old_tid IS NOT NULL))
+                      ELSE (is_guarded OR statement_index = ANY (preceding_statements) AND position <= 10000 AND NOT is_from_trigger)
+                        AND (leaf_oid, old_tid) NOT IN (SELECT leaf_oid, new_tid FROM captured WHERE old_tid IS NULL AND NOT is_guarded)
+                 END AS is_needed
+          FROM (SELECT *, row_number() OVER (PARTITION BY leaf_oid ORDER BY capture_number) AS position FROM captured) numbered) c
+    WHERE c.position <= row_limit OR c.is_needed ORDER BY c.capture_number;
 END $$;
 
 CREATE FUNCTION pgland.list_descendants(target oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$

@@ -1,11 +1,13 @@
 package syntax
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -15,6 +17,7 @@ import (
 type Procedure struct {
 	// Variables lists the declarations, including parameters. A name can repeat.
 	Variables []Variable
+	// Fragments has the initial values of all variables, then the statements in source order.
 	Fragments []Fragment
 	// IndirectTargets lists what INTO clauses and loops assign, as "name" or "name.field".
 	IndirectTargets []string
@@ -26,6 +29,8 @@ type Procedure struct {
 	HasExceptionHandler bool
 	// TransactionControlLine is the line of a COMMIT or ROLLBACK, or 0.
 	TransactionControlLine int
+
+	branchCount int
 }
 
 // Variable is a declared variable.
@@ -42,8 +47,23 @@ type Fragment struct {
 	Line int
 	// Target is "name" or "name.field" if the fragment's value is assigned.
 	Target string
+	// IntoTargets lists what the fragment's INTO clause or FOR loop assigns.
+	IntoTargets []string
 	// IsReturn is true for the expression of a RETURN statement.
 	IsReturn bool
+	// IsCondition is true for an expression that selects a branch.
+	IsCondition bool
+	// Branch names the conditional statement lists around the fragment. An earlier
+	// fragment has certainly run if its Branch is a prefix of this one.
+	Branch string
+}
+
+// ListTargets returns everything that the fragment assigns.
+func (f Fragment) ListTargets() []string {
+	if f.Target != "" {
+		return []string{f.Target}
+	}
+	return f.IntoTargets
 }
 
 // GetDoBlock returns the body and the language of a DO statement.
@@ -153,10 +173,8 @@ func (p *Procedure) collect(key string, value any, line int) error {
 	}
 	p.recordNode(key, object, line)
 	fragmentCount := len(p.Fragments)
-	for _, childKey := range slices.Sorted(maps.Keys(object)) {
-		if childKey == "var" || childKey == "target" { // These repeat a declaration.
-			p.recordTarget(object[childKey])
-		} else if err := p.collect(childKey, object[childKey], line); err != nil {
+	for _, childKey := range slices.SortedFunc(maps.Keys(object), compareChildKeys) {
+		if err := p.collectChild(key, childKey, object, line); err != nil {
 			return err
 		}
 	}
@@ -166,6 +184,40 @@ func (p *Procedure) collect(key string, value any, line int) error {
 			p.Fragments[index].IsReturn = true
 		case "PLpgSQL_var":
 			p.Fragments[index].Target = getField[string](object, "refname")
+		case "PLpgSQL_stmt_execsql", "PLpgSQL_stmt_fors":
+			if index == fragmentCount {
+				p.Fragments[index].IntoTargets = slices.Concat(listTargetNames(object["target"]), listTargetNames(object["var"]))
+			}
+		}
+	}
+	return nil
+}
+
+// statementListKeys are the children of a node that hold statements, in source order.
+var statementListKeys = []string{"action", "body", "stmts", "then_body", "elsif_list", "case_when_list", "else_body", "else_stmts", "exceptions"}
+
+// compareChildKeys puts a node's expressions before its statements.
+func compareChildKeys(left, right string) int {
+	return cmp.Or(slices.Index(statementListKeys, left)-slices.Index(statementListKeys, right), cmp.Compare(left, right))
+}
+
+func (p *Procedure) collectChild(key, childKey string, object map[string]any, line int) error {
+	if childKey == "var" || childKey == "target" { // These repeat a declaration.
+		p.recordTarget(object[childKey])
+		return nil
+	}
+	fragmentCount := len(p.Fragments)
+	if err := p.collect(childKey, object[childKey], line); err != nil {
+		return err
+	}
+	isCertain := key == "PLpgSQL_function" || key == "PLpgSQL_stmt_block" && object["exceptions"] == nil
+	isBranch := !isCertain && slices.Contains(statementListKeys, childKey)
+	p.branchCount++
+	for index := fragmentCount; index < len(p.Fragments); index++ {
+		if isBranch {
+			p.Fragments[index].Branch = strconv.Itoa(p.branchCount) + "/" + p.Fragments[index].Branch
+		} else if childKey == "cond" || childKey == "t_expr" || key == "PLpgSQL_case_when" {
+			p.Fragments[index].IsCondition = true
 		}
 	}
 	return nil
@@ -194,12 +246,17 @@ func (p *Procedure) recordNode(key string, object map[string]any, line int) {
 }
 
 func (p *Procedure) recordTarget(target any) {
+	p.IndirectTargets = append(p.IndirectTargets, listTargetNames(target)...)
+}
+
+func listTargetNames(target any) (names []string) {
 	for _, datum := range getField[map[string]any](target) {
-		p.IndirectTargets = append(p.IndirectTargets, getField[string](datum, "refname"))
+		names = append(names, getField[string](datum, "refname"))
 		for _, field := range getField[[]any](datum, "fields") {
-			p.IndirectTargets = append(p.IndirectTargets, getField[string](field, "name"))
+			names = append(names, getField[string](field, "name"))
 		}
 	}
+	return names
 }
 
 // Values of PostgreSQL's RawParseMode.

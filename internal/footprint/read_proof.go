@@ -1,0 +1,158 @@
+package footprint
+
+// This file proves that the change reads a column in every row that it then
+// writes. A footprint may over-approximate reads. This must under-approximate them.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/footprint/filter"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// maxReadCandidates limits the earlier reads that are examined for one write.
+const maxReadCandidates = 256
+
+// prove records that the column is read in every row.
+func (c *column) prove() {
+	if c.isProven || c.readsVersion {
+		return
+	}
+	if c.isProven = true; c.access != nil && c.access.kind == accessScan && !slices.Contains(c.access.provenColumns, c.attribute.Name) {
+		key := tableColumn{c.access.table.RootOID, c.attribute.Name}
+		c.access.provenColumns = addNames(c.access.provenColumns, key.name)
+		c.access.provenReads[key] = append(c.access.provenReads[key], c.access)
+	}
+	for _, input := range c.inputs {
+		input.prove()
+	}
+}
+
+func (r *relation) listProvenColumns() []string {
+	if r.base == nil {
+		return nil
+	}
+	return r.base.provenColumns
+}
+
+// resetProvenColumns forgets the reads of a statement's target, except those of names.
+func (r *relation) resetProvenColumns(names []string) {
+	if r.base != nil {
+		r.base.provenColumns = names
+	}
+	for _, current := range r.columns {
+		current.isProven = false
+	}
+}
+
+func isConjunction(node any) bool {
+	expression, isBoolean := node.(*pg.BoolExpr)
+	return isBoolean && expression.Boolop != pg.BoolExprType_OR_EXPR
+}
+
+func proveCertainColumns(root any, env environment) {
+	if env.provesReads {
+		deriveColumn("", listCertainColumns(root, env.scope)...).prove()
+	}
+}
+
+// listCertainColumns returns the columns that the expressions in root evaluate
+// for every row, outside subqueries.
+func listCertainColumns(root any, level *scope) (columns []*column) {
+	addCommonColumns := func(alternatives []*pg.Node) {
+		common := listCertainColumns(alternatives[0], level)
+		for _, alternative := range alternatives[1:] {
+			others := listCertainColumns(alternative, level)
+			common = slices.DeleteFunc(common, func(current *column) bool { return !slices.Contains(others, current) })
+		}
+		columns = append(columns, common...)
+	}
+	syntax.Walk(root, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.ColumnRef:
+			columns = append(columns, level.resolve(node))
+		case *pg.BoolExpr:
+			if isConjunction(node) {
+				return true
+			}
+			addCommonColumns(node.Args)
+		case *pg.CaseExpr:
+			columns = append(columns, listCertainColumns([]*pg.Node{node.Arg, node.Args[0].GetCaseWhen().GetExpr()}, level)...)
+			addCommonColumns(append(slices.Clone(node.Args), node.Defresult))
+		case *pg.CoalesceExpr:
+			addCommonColumns(node.Args[:1])
+		case *pg.SelectStmt:
+		default:
+			return true
+		}
+		return false
+	})
+	return columns
+}
+
+// recordSoleTable notes that condition alone decides which rows of sole are read.
+func recordSoleTable(sole *access, condition *pg.Node, env environment) {
+	if sole == nil || !env.provesReads {
+		return
+	}
+	if sole.isSoleTable = true; condition == nil || !sole.hasInexactCondition && !sole.hasQueries() {
+		return
+	}
+	if sole.conditionText = syntax.FormatExpression(condition); sole.conditionText == "" {
+		return
+	}
+	syntax.Walk(condition, func(node any) bool {
+		if reference, isReference := node.(*pg.ColumnRef); isReference {
+			if variable := env.scope.findVariable(syntax.GetNames(reference.Fields)[0]); variable != nil {
+				sole.conditionText += fmt.Sprintf(" %p %d", variable, variable.version)
+			}
+		}
+		return true
+	})
+}
+
+// isReadProven reports whether the code so far has certainly read the column
+// name in every row that target writes.
+func (a *analyzer) isReadProven(target *access, name string) bool {
+	if slices.Contains(target.provenColumns, name) {
+		return true
+	}
+	readers := a.provenReads[tableColumn{target.table.RootOID, name}]
+	writtenRows := target.getLiteralFilter()
+	return slices.ContainsFunc(readers[max(0, len(readers)-maxReadCandidates):], func(reader *access) bool {
+		switch {
+		case reader == target || !slices.Contains(reader.provenColumns, name) || !strings.HasPrefix(target.branch, reader.branch):
+			return false
+		case isJoinedByKey(target, reader) || isJoinedByKey(reader, target):
+			return true
+		case !reader.isSoleTable || reader.table != target.table && reader.table.OID != reader.table.RootOID:
+			return false
+		case reader.hasInexactCondition || reader.hasQueries():
+			return reader.conditionText != "" && reader.conditionText == target.conditionText
+		}
+		// A test of the column itself is the read, so it does not narrow the rows that are read.
+		return writtenRows.Implies(reader.getLiteralFilter().Project(func(tested string) bool { return tested != name }))
+	})
+}
+
+// isJoinedByKey reports whether each row of left is also a row of right.
+func isJoinedByKey(left, right *access) bool {
+	var joined []string
+	var collect func(conjunct *term)
+	collect = func(conjunct *term) {
+		if source := conjunct.source; source != nil && source.access == right && source.attribute.Name == conjunct.attribute.Name {
+			joined = append(joined, conjunct.attribute.Name)
+		}
+		for _, operand := range conjunct.operands {
+			if conjunct.operator == filter.OperatorAnd {
+				collect(operand)
+			}
+		}
+	}
+	collect(combineTerms(filter.OperatorAnd, left.conjuncts...))
+	return len(left.table.Key) > 0 && containsAll(joined, left.table.Key)
+}

@@ -1,0 +1,96 @@
+package footprint
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// derivingTriggerFunctions are the C functions of PostgreSQL and its extensions
+// that write no table, and set columns only from the row, the clock or the session.
+var derivingTriggerFunctions = []string{
+	"suppress_redundant_updates_trigger", "tsvector_update_trigger", "tsvector_update_trigger_column", "moddatetime", "insert_username", "autoinc",
+}
+
+// triggerAssignments classifies the columns that BEFORE UPDATE triggers set.
+type triggerAssignments struct {
+	// blind lists those that can get a constant, and computed the others.
+	blind, computed []string
+	// derived lists the computed columns that are set in every update.
+	derived []string
+}
+
+// ListDerivedColumns returns the columns of a table that a BEFORE trigger
+// computes in every update, so that no statement's constant can reach them.
+func ListDerivedColumns(ctx context.Context, querier catalog.Querier, tables *catalog.Catalog, oid uint32) ([]string, error) {
+	a := newAnalyzer(ctx, querier, tables)
+	table := a.schema.getTable(oid)
+	if table == nil {
+		return nil, a.schema.err
+	}
+	// Any statement may have stored a constant in any column.
+	a.hasHiddenWrites = true
+	assigned := a.classifyTriggerAssignments(table, environment{site: a.newSite()})
+	return subtractNames(assigned.derived, assigned.blind), a.schema.err
+}
+
+func (a *analyzer) classifyTriggerAssignments(table *tableDefinition, env environment) (result triggerAssignments) {
+	for _, trigger := range table.Triggers {
+		if !trigger.firesOn(operationUpdate) || !trigger.isBeforeRow() || slices.Contains(derivingTriggerFunctions, trigger.FunctionName) {
+			continue
+		}
+		body := a.getTriggerBody(trigger)
+		if body == nil || !returnsOnly(body, "new", "old", "null") {
+			return triggerAssignments{blind: table.ListColumnNames()}
+		}
+		// These are the fields that INTO clauses and aliases set.
+		result.blind = addNames(result.blind, listAssignedFields(&syntax.Procedure{
+			Variables: body.Variables, IndirectTargets: body.IndirectTargets, HasHiddenAssignments: body.HasHiddenAssignments,
+		}, table)...)
+		env = env.enterDefinition()
+		env.scope.relations, env.isSessionCurrent = a.openTriggerRows(table), true
+		isSelective := len(trigger.statement.Columns) > 0 || referencesField(trigger.statement.WhenClause)
+		hasFieldCondition := slices.ContainsFunc(body.Fragments, func(fragment syntax.Fragment) bool {
+			return fragment.IsCondition && referencesField(fragment.Node)
+		})
+		for _, fragment := range body.Fragments {
+			fields := listAssignedFields(&syntax.Procedure{Variables: body.Variables, Fragments: []syntax.Fragment{fragment}}, table)
+			switch {
+			case len(fields) == 0:
+			case len(fields) > 1 || !a.isCurrent(fragment.Node.GetSelectStmt().GetTargetList(), env):
+				result.blind = addNames(result.blind, fields...)
+			case isSelective || hasFieldCondition:
+				result.computed = addNames(result.computed, fields...)
+			default:
+				result.computed, result.derived = addNames(result.computed, fields...), addNames(result.derived, fields...)
+			}
+		}
+	}
+	return result
+}
+
+// openTriggerRows returns OLD and NEW with only the sources of their values.
+func (a *analyzer) openTriggerRows(table *tableDefinition) []*relation {
+	oldRow, newRow := &relation{name: "old"}, &relation{name: "new"}
+	for _, name := range table.ListColumnNames() {
+		oldRow.columns = append(oldRow.columns, &column{name: name, isCurrent: true})
+		newRow.columns = append(newRow.columns, &column{name: name, isCurrent: a.holdsCurrentData(table, name)})
+	}
+	return []*relation{oldRow, newRow}
+}
+
+// referencesField reports whether an expression has a reference such as NEW.status.
+func referencesField(root *pg.Node) (isFound bool) {
+	syntax.Walk(root, func(node any) bool {
+		if reference, isReference := node.(*pg.ColumnRef); isReference && len(reference.Fields) > 1 {
+			isFound = isFound || !strings.HasSuffix(strings.Join(syntax.GetNames(reference.Fields), "."), "*")
+		}
+		return !isFound
+	})
+	return isFound
+}
