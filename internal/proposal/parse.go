@@ -2,7 +2,6 @@ package proposal
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -85,17 +84,6 @@ func (p *fileParser) getLine(offset int) int {
 	return index + 1
 }
 
-func (p *fileParser) convertError(err error, start int) error {
-	if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
-		start += syntaxError.Offset
-	}
-	line := p.getLine(start)
-	if strings.ContainsAny(strings.Split(p.text, "\n")[line-1], "\u00a0\u200b\ufeff") {
-		return newError(line, "%v; the line has a no-break or zero-width space, which SQL treats as a letter", err)
-	}
-	return newError(line, "%v", err)
-}
-
 // splitSections applies the directives that set an option, and splits the text
 // at the others. Text before the first of those belongs to the change.
 func (p *fileParser) splitSections() ([]section, error) {
@@ -103,12 +91,12 @@ func (p *fileParser) splitSections() ([]section, error) {
 	if err != nil {
 		return nil, p.convertError(err, 0)
 	}
+	if err := p.checkTokens(tokens); err != nil {
+		return nil, err
+	}
 	sections := []section{{directive: directive{name: directiveChange}}}
 	for _, token := range tokens {
 		line := p.getLine(int(token.Start))
-		if p.text[token.Start] == '\\' {
-			return nil, newError(line, "psql meta-commands are not allowed: a proposal is plain SQL")
-		}
 		if !syntax.IsComment(token) {
 			continue
 		}

@@ -112,6 +112,22 @@ func TestNearMissOfDirectiveIsError(t *testing.T) {
 	requireError(t, "SELECT 1;\n/* a\n-- pgland:check a\n*/", 3, "resembles a directive")
 }
 
+func TestFileThatLostItsLineBreaksIsRejected(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{
+		"DELETE FROM t -- one row\nWHERE id = 1;\n",
+		"DELETE FROM t WHERE id = 1;\n-- and its copy\nDELETE FROM u WHERE id = 1;\n",
+		"-- pgland:title Erase\nDELETE FROM t WHERE id = 1;\n",
+	} {
+		_, err := proposal.Parse([]byte(text))
+		require.NoError(t, err)
+		requireError(t, strings.ReplaceAll(text, "\n", ""), 1, "restore the line breaks")
+		requireError(t, strings.ReplaceAll(text, "\n", " ")+"\n", 1, "restore the line breaks")
+	}
+	_, err := proposal.Parse([]byte("UPDATE t SET a = '--' /* one row */ WHERE id = 1"))
+	require.NoError(t, err)
+}
+
 func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 	t.Parallel()
 	for text, message := range map[string]string{
@@ -137,6 +153,13 @@ func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 		"SELECT 1\x00; DROP TABLE t":                           "NUL",
 		"\\set x 1":                                            "psql meta-commands",
 		"DELETE\u00a0FROM t":                                   "no-break",
+		"COPY t FROM stdin; \\.":                               "use INSERT",
+		"\\copy t from 'rows.csv'":                             "use INSERT",
+		"DELETE FROM t WHERE id = :id":                         "psql variables",
+		"UPDATE t SET a = ‘b c’":                               "typographic quotes",
+		"UPDATE `t` SET a = 1":                                 "backtick",
+		"CREATE TEMP VIEW v AS SELECT 1":                       "use a CTE",
+		"REFRESH MATERIALIZED VIEW v":                          "after the landing",
 		"BEGIN":                                                "transaction control",
 		"SAVEPOINT a":                                          "transaction control",
 		"SET TRANSACTION READ ONLY":                            "transaction control",

@@ -17,7 +17,8 @@ const (
 	maxBlockDepth = 8
 
 	schemaChangeMessage = "schema changes are not allowed, except on temporary tables that the file creates"
-	transactionMessage  = "transaction control is not allowed: pgland runs the whole proposal in one transaction"
+	copyMessage         = "COPY is not allowed; use INSERT ... VALUES or INSERT ... SELECT"
+	transactionMessage  = "transaction control is not allowed: pgland runs the whole proposal in one transaction, so delete this statement"
 )
 
 // assertionFunctions are the only objects of the schema pgland that a file may name.
@@ -120,7 +121,7 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 	case *pg.TransactionStmt:
 		return transactionMessage
 	case *pg.CopyStmt:
-		return "COPY is not allowed; use INSERT ... VALUES or INSERT ... SELECT"
+		return copyMessage
 	case *pg.LockStmt:
 		return "LOCK is not allowed: it would block customers, and pgland takes the locks that a landing needs"
 	case *pg.ListenStmt, *pg.UnlistenStmt, *pg.NotifyStmt:
@@ -129,8 +130,9 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 		return "PREPARE, EXECUTE and DEALLOCATE are not allowed: prepared statements outlive the transaction"
 	case *pg.CreateRoleStmt, *pg.AlterRoleStmt, *pg.AlterRoleSetStmt, *pg.DropRoleStmt, *pg.GrantStmt, *pg.GrantRoleStmt:
 		return "changes to roles and privileges are not allowed"
-	case *pg.ExplainStmt, *pg.DiscardStmt, *pg.CheckPointStmt, *pg.LoadStmt, *pg.AlterSystemStmt,
-		*pg.ClusterStmt, *pg.ReindexStmt, *pg.RefreshMatViewStmt:
+	case *pg.RefreshMatViewStmt:
+		return "REFRESH MATERIALIZED VIEW is not allowed; run it after the landing"
+	case *pg.ExplainStmt, *pg.DiscardStmt, *pg.CheckPointStmt, *pg.LoadStmt, *pg.AlterSystemStmt, *pg.ClusterStmt, *pg.ReindexStmt:
 		return "maintenance and session commands are not allowed: a proposal changes rows"
 	default:
 		return v.checkDefinition(node, line)
@@ -144,6 +146,8 @@ func (v *validator) checkDefinition(statement any, line int) string {
 		return rejectIf(len(node.InhRelations) > 0 || !v.declareTable(node.Relation), schemaChangeMessage)
 	case *pg.CreateTableAsStmt:
 		return rejectIf(node.Objtype != pg.ObjectType_OBJECT_TABLE || node.Query.GetSelectStmt() == nil, schemaChangeMessage)
+	case *pg.ViewStmt, *pg.CreateFunctionStmt:
+		return "schema changes are not allowed, which includes temporary views and functions; use a CTE, a temporary table or a DO block"
 	case *pg.IndexStmt:
 		v.declareName(node.Idxname)
 		return rejectIf(node.Concurrent || !v.isTemporaryRelation(node.Relation), schemaChangeMessage)
@@ -163,7 +167,7 @@ func (v *validator) checkDefinition(statement any, line int) string {
 		for _, relation := range node.Rels {
 			isAllowed = isAllowed && v.isTemporaryRelation(relation.GetVacuumRelation().GetRelation())
 		}
-		return rejectIf(!isAllowed, "VACUUM is not allowed, and ANALYZE only of temporary tables that the file creates")
+		return rejectIf(!isAllowed, "VACUUM is not allowed, and ANALYZE only of temporary tables that the file creates; run it after the landing")
 	}
 	return schemaChangeMessage
 }
@@ -274,7 +278,7 @@ func checkSetting(name string) string {
 	if name == "role" || name == "session_authorization" {
 		return "role changes are not allowed: a proposal runs as its submitter's role"
 	}
-	return rejectIf(isForbiddenSetting(name), fmt.Sprintf("changing the setting %.80q is not allowed: pgland controls it", name))
+	return rejectIf(isForbiddenSetting(name), fmt.Sprintf("changing the setting %.80q is not allowed: pgland controls it, so delete this statement", name))
 }
 
 func rejectIf(condition bool, message string) string {

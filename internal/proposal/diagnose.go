@@ -1,0 +1,54 @@
+package proposal
+
+import (
+	"errors"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// syntaxHints explain a syntax error by characters in its line that editors,
+// chat programs and other SQL dialects introduce.
+var syntaxHints = []struct{ characters, hint string }{
+	{"\u00a0\u200b\ufeff", "the line has a no-break or zero-width space, which SQL treats as a letter"},
+	{"‘’“”", "the line has typographic quotes, which SQL treats as letters"},
+	{"`", "the line has a backtick; delete Markdown fences, and quote names with \""},
+}
+
+// convertError locates and explains a syntax error in the text that begins at start.
+func (p *fileParser) convertError(err error, start int) error {
+	if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
+		start += syntaxError.Offset
+	}
+	line := p.getLine(start)
+	if strings.HasPrefix(p.text[start:], ":") {
+		return newError(line, "%v; psql variables are not supported, so write the value itself", err)
+	}
+	for _, candidate := range syntaxHints {
+		if strings.ContainsAny(strings.Split(p.text, "\n")[line-1], candidate.characters) {
+			return newError(line, "%v; %s", err, candidate.hint)
+		}
+	}
+	return newError(line, "%v", err)
+}
+
+// checkTokens rejects psql's own syntax, and a file that may have lost its line
+// breaks. In such a file the first comment hides all that follows, including a
+// WHERE clause, and the rest can still be valid SQL.
+func (p *fileParser) checkTokens(tokens []*pg.ScanToken) error {
+	isSingleLine := !strings.Contains(strings.TrimSpace(p.text), "\n")
+	for _, token := range tokens {
+		switch text, line := p.text[token.Start:], p.getLine(int(token.Start)); {
+		case isSingleLine && token.Token == pg.Token_SQL_COMMENT:
+			return newError(line, "the file is a single line with a -- comment, which hides the rest of that line; "+
+				"delete the comment, or restore the line breaks that `curl -d` or an unquoted shell variable removed")
+		case strings.HasPrefix(text, `\.`), strings.HasPrefix(text, `\copy`):
+			return newError(line, copyMessage)
+		case text[0] == '\\':
+			return newError(line, "psql meta-commands are not allowed: a proposal is plain SQL, so delete this one")
+		}
+	}
+	return nil
+}
