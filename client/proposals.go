@@ -68,11 +68,20 @@ func (c *Client) Cancel(ctx context.Context, id string) (*model.Proposal, error)
 // callProposal sends a request whose path is relative to the proposal's.
 func (c *Client) callProposal(ctx context.Context, id string, request request) (*model.Proposal, error) {
 	if strings.Trim(id, ".") == "" { // Such a path would address the collection.
-		return nil, &Error{Problem: model.Problem{Code: model.ErrorNotFound, Detail: "proposal " + strconv.Quote(id) + " does not exist"}}
+		return nil, &Error{Problem: model.Problem{Code: model.ErrorNotFound, Detail: describeMissingProposal(id)}}
 	}
 	request.path = proposalsPath + "/" + url.PathEscape(id) + request.path
 	proposal, err := call[model.Proposal](ctx, c, request)
-	return proposal, updateError(err, func(failure *Error) { failure.ProposalID = id })
+	return proposal, updateError(err, func(failure *Error) {
+		failure.ProposalID = id
+		if failure.Code == model.ErrorNotFound {
+			failure.Detail = describeMissingProposal(id)
+		}
+	})
+}
+
+func describeMissingProposal(id string) string {
+	return "no proposal has the ID " + strconv.Quote(id)
 }
 
 // ListOptions selects a page of proposals.

@@ -34,8 +34,3 @@ func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) (*mo
 	query.Set("before_id", strconv.FormatInt(options.BeforeID, 10))
 	return call[model.AuditPage](ctx, c, request{method: http.MethodGet, path: "v1/audit-events", query: query})
 }
-
-// GetIdentity returns the principal and the scopes of the client's token.
-func (c *Client) GetIdentity(ctx context.Context) (*model.Identity, error) {
-	return call[model.Identity](ctx, c, request{method: http.MethodGet, path: "v1/identity"})
-}

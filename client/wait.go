@@ -48,15 +48,14 @@ func (c *Client) Land(ctx context.Context, id string, onProgress ProgressFunc) (
 	return c.waitForLanding(ctx, proposal, onProgress)
 }
 
-// WaitForRehearsal waits until a proposal has a rehearsal report or a verdict.
-func (c *Client) WaitForRehearsal(ctx context.Context, id string, onProgress ProgressFunc) (*model.Proposal, error) {
-	return c.getAndWaitUntil(ctx, id, isRehearsed, onProgress)
-}
-
 // WaitForVerdict waits until a proposal has landed or is refused. It does not
 // request the landing.
 func (c *Client) WaitForVerdict(ctx context.Context, id string, onProgress ProgressFunc) (*model.Proposal, error) {
-	return c.getAndWaitUntil(ctx, id, hasVerdict, onProgress)
+	proposal, err := c.GetProposal(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return c.waitUntil(ctx, proposal, hasVerdict, onProgress)
 }
 
 func hasVerdict(proposal *model.Proposal) bool { return proposal.State.IsFinal() }
@@ -78,14 +77,6 @@ func (c *Client) waitForLanding(ctx context.Context, proposal *model.Proposal, o
 			return nil, markOutcomeUnknown(err)
 		}
 	}
-}
-
-func (c *Client) getAndWaitUntil(ctx context.Context, id string, isDone func(*model.Proposal) bool, onProgress ProgressFunc) (*model.Proposal, error) {
-	proposal, err := c.GetProposal(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	return c.waitUntil(ctx, proposal, isDone, onProgress)
 }
 
 func (c *Client) waitUntil(ctx context.Context, proposal *model.Proposal, isDone func(*model.Proposal) bool, onProgress ProgressFunc) (*model.Proposal, error) {

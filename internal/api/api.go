@@ -145,7 +145,14 @@ func New(options Options) *API {
 	api.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	api.mux.HandleFunc("GET /readyz", api.serveReadiness)
 	api.mux.Handle("GET /metrics", promhttp.HandlerFor(options.Registry, promhttp.HandlerOpts{}))
+	api.mux.HandleFunc("/", serveUnknownOperation)
 	return api
+}
+
+func serveUnknownOperation(writer http.ResponseWriter, request *http.Request) {
+	problem := newProblem(model.ErrorInvalidRequest, "the API has no operation %s %.200q", request.Method, request.URL.Path)
+	problem.Status = http.StatusNotFound
+	writeProblem(writer, problem.setHint("/openapi.json lists the operations. PGLAND_URL ends with the port, not with /v1."))
 }
 
 // SetBackend makes the API answer from backend.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -71,9 +72,13 @@ func init() {
 
 // newValidationProblem builds the errors that huma raises by itself.
 func newValidationProblem(status int, message string, causes ...error) huma.StatusError {
-	if err := errors.Join(causes...); err != nil {
-		message += ": " + strings.ReplaceAll(err.Error(), "\n", "; ")
+	var descriptions []string
+	for _, cause := range causes {
+		if cause != nil {
+			descriptions = append(descriptions, describeCause(cause))
+		}
 	}
+	message = cmp.Or(strings.Join(descriptions, "; "), message)
 	if status >= http.StatusInternalServerError {
 		return newProblem(model.ErrorInternal, "%s", message)
 	}
@@ -82,6 +87,20 @@ func newValidationProblem(status int, message string, causes ...error) huma.Stat
 		problem.Status = status
 	}
 	return problem
+}
+
+// describeCause returns the parameter that huma rejected, its value and the reason.
+func describeCause(cause error) string {
+	detail, ok := errors.AsType[*huma.ErrorDetail](cause)
+	if !ok {
+		return cause.Error()
+	}
+	_, name, _ := strings.Cut(detail.Location, ".") // Such as "query.state[0]".
+	name, _, _ = strings.Cut(name, "[")
+	if detail.Value == nil || detail.Value == "" {
+		return name + ": " + detail.Message
+	}
+	return fmt.Sprintf("%s is %.80q: %s", name, fmt.Sprint(detail.Value), detail.Message)
 }
 
 // convertError returns the response for err. Callers may be unauthenticated, so

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -52,7 +53,9 @@ func TestMalformedRequestsAreClientErrors(t *testing.T) {
 	}{
 		"POST /v1/proposals":                                            {http.StatusBadRequest, "Idempotency-Key"},
 		"POST /v1/proposals?lnad=true":                                  {http.StatusBadRequest, "lnad"},
-		"GET /v1/proposals?state=done":                                  {http.StatusBadRequest, "rehearsed"},
+		"GET /v1/proposals?state=done":                                  {http.StatusBadRequest, `"state is \"done\": expected value to be one of`},
+		"GET /v1/v1/proposals":                                          {http.StatusNotFound, `"invalid_request","detail":"the API has no operation GET`},
+		"DELETE /v1/proposals/aaaaaaaaaaaa":                             {http.StatusNotFound, `"invalid_request","detail":"the API has no operation DELETE`},
 		"GET /v1/proposals?limit=1001":                                  {http.StatusBadRequest, "limit"},
 		"GET /v1/proposals?cursor=x":                                    {http.StatusBadRequest, "cursor"},
 		"GET /v1/proposals/x?wait_ms=30001":                             {http.StatusBadRequest, "wait_ms"},
@@ -69,6 +72,22 @@ func TestMalformedRequestsAreClientErrors(t *testing.T) {
 		assert.Contains(t, body, expected.text, request)
 	}
 	assert.Zero(t, f.countProposals(t))
+}
+
+func TestFileInAJSONOrMultipartBodyIsRejectedByItsMediaType(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for contentType, expectedStatus := range map[string]int{
+		"application/json; charset=utf-8":   http.StatusUnsupportedMediaType,
+		"multipart/form-data; boundary=x":   http.StatusUnsupportedMediaType,
+		"application/x-www-form-urlencoded": http.StatusOK, // The default of curl --data-binary.
+	} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/proposals", strings.NewReader(validSource))
+		request.Header = http.Header{"Authorization": {"Bearer " + f.token}, "Idempotency-Key": {"key"}, "Content-Type": {contentType}}
+		response := httptest.NewRecorder()
+		f.api.ServeHTTP(response, request)
+		assert.Equal(t, expectedStatus, response.Code, contentType)
+	}
 }
 
 func TestOneIdempotencyKeyMakesOneProposalOnAnyServer(t *testing.T) {

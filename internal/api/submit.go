@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"mime"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ type submitInput struct {
 	IdempotencyKey string `header:"Idempotency-Key" required:"true" maxLength:"200" pattern:"^[ -~]+$" patternDescription:"printable ASCII" doc:"Unique per principal. Repeating a submission with the same key returns the same proposal."`
 	Land           bool   `query:"land" doc:"Land the proposal as soon as its rehearsal passes."`
 
+	mediaType string
 	content   []byte
 	readError error
 }
@@ -33,6 +35,7 @@ type submitInput struct {
 // Resolve implements [huma.Resolver]. It reads the body before the database
 // timeout starts, so a slow upload does not use that timeout up.
 func (i *submitInput) Resolve(ctx huma.Context) []error {
+	i.mediaType, _, _ = mime.ParseMediaType(ctx.Header("Content-Type")) // Without a valid header, the body is parsed as SQL.
 	i.content, i.readError = io.ReadAll(io.LimitReader(ctx.BodyReader(), proposal.MaxFileBytes+1))
 	_, _ = io.CopyN(io.Discard, ctx.BodyReader(), maxDiscardedBytes) // Anything left is already over the limit.
 	return nil
@@ -58,6 +61,10 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 		problem := newProblem(model.ErrorInvalidRequest, "the request body is incomplete: %v", input.readError)
 		problem.Status = http.StatusRequestTimeout
 		return nil, problem
+	case input.mediaType == "application/json" || input.mediaType == "multipart/form-data":
+		problem := newProblem(model.ErrorInvalidRequest, "Content-Type is %s, expected application/sql", input.mediaType)
+		problem.Status = http.StatusUnsupportedMediaType
+		return nil, problem.setHint("The body is the proposal file itself, as with curl --data-binary @FILE.")
 	case len(input.content) > limits.MaxFileBytes:
 		return nil, newProblem(model.ErrorFileTooLarge, "the file is too large: the limit is %d bytes", limits.MaxFileBytes).
 			setHint("Select the rows with a query instead of listing them, or split the file into several proposals.")
