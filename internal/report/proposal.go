@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/pgland/pgland/model"
 )
 
-// maxAttemptCount is the number of attempts shown. The earliest are omitted.
-const maxAttemptCount = 12
+const (
+	// maxAttemptCount is the number of attempts shown. The earliest are omitted.
+	maxAttemptCount = 12
+	// maxKeyCount is the number of keys shown for a conflict.
+	maxKeyCount = 3
+)
 
 // WriteProposal writes the full report of a proposal. The outcome comes last,
 // where it stays visible in a terminal.
@@ -86,6 +91,9 @@ func writeAttempts(output io.Writer, attempts []model.Attempt) {
 	const indent = "    "
 	for index, line := range formatTable(rows) {
 		fmt.Fprintln(output, "  "+line)
+		if index+1 < len(attempts) && hasSameCause(attempts[index], attempts[index+1]) {
+			continue
+		}
 		if detail := attempts[index].Detail; detail != "" {
 			fmt.Fprintln(output, indent+EscapeLines(detail, indent))
 		}
@@ -93,6 +101,22 @@ func writeAttempts(output io.Writer, attempts []model.Attempt) {
 			fmt.Fprintln(output, indent+Escape(formatConflict(conflict)))
 		}
 	}
+}
+
+// hasSameCause reports whether two attempts differ only in their times, keys and
+// counts. The report explains only the last of such a series.
+func hasSameCause(first, second model.Attempt) bool {
+	return first.Stage == second.Stage && first.Outcome == second.Outcome && first.Detail == second.Detail &&
+		slices.EqualFunc(first.Conflicts, second.Conflicts, func(a, b model.Conflict) bool {
+			return a.Table == b.Table && a.Cause == b.Cause && slices.Equal(a.Columns, b.Columns)
+		})
+}
+
+func formatKeys(keys []string) string {
+	if len(keys) > maxKeyCount {
+		keys = append(slices.Clone(keys[:maxKeyCount]), ellipsis)
+	}
+	return strings.Join(keys, "; ")
 }
 
 func formatConflict(conflict model.Conflict) string {
@@ -107,7 +131,7 @@ func formatConflict(conflict model.Conflict) string {
 		text += ", " + formatQuantity(conflict.ChangeCount, "row change")
 	}
 	if len(conflict.Keys) > 0 {
-		text += ", keys: " + strings.Join(conflict.Keys, "; ")
+		text += ", keys: " + formatKeys(conflict.Keys)
 	}
 	return text
 }

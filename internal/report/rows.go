@@ -16,6 +16,11 @@ const (
 	// contextLength is the number of equal characters shown before the first
 	// difference between two long values.
 	contextLength = 12
+	// identifyingColumnCount is the number of leading columns that are shown even
+	// if they are unchanged, because they usually identify the row.
+	identifyingColumnCount = 2
+	// maxUnchangedWidth is the width at which the unchanged values of an update are truncated.
+	maxUnchangedWidth = 40
 )
 
 // displayRow is one formatted row.
@@ -50,42 +55,71 @@ func writeFailingRows(output io.Writer, indent string, check model.CheckResult) 
 	writeRows(output, indent, check.Columns, rows)
 }
 
-// writeRows writes a table, or one line per column if a table would be too wide.
+// writeRows writes the first layout that fits the line width: a table, a table
+// without the columns that no row changed, or one line per column.
 func writeRows(output io.Writer, indent string, columns []string, rows []displayRow) {
 	if len(rows) == 0 {
 		return
 	}
-	table := [][]string{append([]string{""}, columns...)}
-	for _, row := range rows {
-		table = append(table, append([]string{row.label}, row.cells...))
+	for _, indexes := range [][]int{listAllColumns(columns), listRelevantColumns(columns, rows...)} {
+		table := [][]string{selectCells("", columns, indexes)}
+		for _, row := range rows {
+			table = append(table, selectCells(row.label, row.cells, indexes))
+		}
+		if fitsLineWidth(indent, table) {
+			WriteTable(output, indent, table)
+			if omittedCount := len(columns) - len(indexes); omittedCount > 0 {
+				fmt.Fprintln(output, indent+formatOmittedColumns(omittedCount))
+			}
+			return
+		}
 	}
-	if fitsLineWidth(indent, table) {
-		WriteTable(output, indent, table)
-		return
-	}
-	table = nil
+	var table [][]string
 	for _, row := range rows {
 		table = append(table, expandRow(columns, row)...)
 	}
 	WriteTable(output, indent, table)
 }
 
-// expandRow returns one table row per column. The unchanged columns of an update
-// are omitted, except for the first two, which usually identify the row.
+func listAllColumns(columns []string) []int {
+	indexes := make([]int, len(columns))
+	for index := range columns {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// listRelevantColumns returns the indexes of the identifying columns, and of those that any row changed.
+func listRelevantColumns(columns []string, rows ...displayRow) []int {
+	return slices.DeleteFunc(listAllColumns(columns), func(index int) bool {
+		return index >= identifyingColumnCount && !slices.ContainsFunc(rows, func(row displayRow) bool { return !row.isUnchanged[index] })
+	})
+}
+
+func selectCells(label string, cells []string, indexes []int) []string {
+	selected := []string{label}
+	for _, index := range indexes {
+		selected = append(selected, cells[index])
+	}
+	return selected
+}
+
+// expandRow returns one table row for each relevant column.
 func expandRow(columns []string, row displayRow) [][]string {
-	const identifyingColumnCount = 2
 	var table [][]string
 	label := row.label
-	for index, column := range columns {
-		if index < identifyingColumnCount || !row.isUnchanged[index] {
-			table = append(table, []string{label, column, row.cells[index]})
-			label = ""
-		}
+	for _, index := range listRelevantColumns(columns, row) {
+		table = append(table, []string{label, columns[index], row.cells[index]})
+		label = ""
 	}
 	if omittedCount := len(columns) - len(table); omittedCount > 0 {
-		table = append(table, []string{"", ellipsis, fmt.Sprintf("(%s)", formatQuantity(int64(omittedCount), "more unchanged column"))})
+		table = append(table, []string{"", ellipsis, formatOmittedColumns(omittedCount)})
 	}
 	return table
+}
+
+func formatOmittedColumns(count int) string {
+	return "(" + formatQuantity(int64(count), "more unchanged column") + ")"
 }
 
 func formatRow(label string, columns []string, row model.Row) displayRow {
@@ -100,8 +134,9 @@ func formatUpdate(columns []string, change model.RowChange) displayRow {
 	formatted := formatRow("update", columns, change.After)
 	for index, column := range columns {
 		before, after := formatValue(change.Before[column]), formatValue(change.After[column])
-		formatted.isUnchanged[index] = before == after
-		if before != after {
+		if formatted.isUnchanged[index] = before == after; before == after {
+			formatted.cells[index] = truncateText(after, maxUnchangedWidth)
+		} else {
 			formatted.cells[index] = formatDifference(before, after)
 		}
 	}

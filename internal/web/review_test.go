@@ -171,6 +171,7 @@ func (f *reviewFixture) approveRequestedLanding(id string) {
 	f.openPage("/proposals/" + id)
 	f.waitForText("Waiting for your approval", "4 rows in 2 tables", "18250", "18500", "no_negative_balance", "mara@example.com", "(predicted)")
 	f.saveScreenshot("proposal")
+	assert.Equal(f.t, ",id,balance,holder,email", f.evaluate(`[...document.querySelector(".values thead tr").cells].map((cell) => cell.textContent)`), "changed columns come first")
 	require.Equal(f.t, 18250, f.getBalance(1), "nothing lands before the approval")
 
 	// A customer's write during the review becomes a seal conflict.

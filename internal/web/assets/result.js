@@ -51,7 +51,11 @@ function createValueTable(headings, rows) {
   return element("div.scroll", element("table.values", element("thead", element("tr", headings.map((name) => element("th", name)))), element("tbody", rows)));
 }
 
-function createSampleTable({ columns, samples }) {
+// Changed columns follow the first one, which usually identifies the row, so that
+// they are visible without scrolling in a wide table.
+function createSampleTable({ columns: [firstColumn, ...otherColumns], samples }) {
+  const isChanged = (column) => samples.some(({ before, after }) => before && after && before[column] !== after[column]);
+  const columns = [firstColumn, ...otherColumns.filter(isChanged), ...otherColumns.filter((column) => !isChanged(column))];
   return createValueTable(["", ...columns], samples.map(({ before, after }) => [
     before && element("tr.before", element("th", after ? "before" : "deleted"), createCells(columns, before, after)),
     after && element("tr.after", element("th", before ? "after" : "inserted"), createCells(columns, after, before)),
