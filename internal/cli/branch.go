@@ -38,7 +38,7 @@ func newBranchCommand() *cobra.Command {
 
 func newBranchCreateCommand() *cobra.Command {
 	return setClientFunc(&cobra.Command{
-		Use: "create [NAME]", Short: "Open a recorded branch and print its connection string", Long: branchCreateDescription, Args: cobra.MaximumNArgs(1),
+		Use: "create [NAME]", Short: "Open a recorded branch and print its connection string", Long: branchCreateDescription,
 	}, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		branch, err := api.CreateBranch(command.Context(), strings.Join(arguments, ""), func(status string) { command.PrintErrln(report.Escape(status)) })
 		if err != nil {
@@ -53,7 +53,7 @@ func newBranchCreateCommand() *cobra.Command {
 
 func newBranchListCommand() *cobra.Command {
 	return setClientFunc(&cobra.Command{
-		Use: "list", Short: "List your recorded branches, newest first", Args: cobra.NoArgs,
+		Use: "list", Short: "List your recorded branches, newest first",
 	}, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, _ []string) error {
 		list, err := api.ListBranches(command.Context())
 		if err != nil {
@@ -70,7 +70,7 @@ func newBranchListCommand() *cobra.Command {
 }
 
 func newBranchProposeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "propose [NAME]", Short: "Write a branch's record as a proposal file", Long: branchProposeDescription, Args: cobra.MaximumNArgs(1)}
+	command := &cobra.Command{Use: "propose [NAME]", Short: "Write a branch's record as a proposal file", Long: branchProposeDescription}
 	var options model.DraftOptions
 	path := command.Flags().StringP("output", "o", "-", "the file to create; - is standard output")
 	command.Flags().StringVar(&options.Title, "title", "", "the proposal's title")
@@ -132,7 +132,7 @@ func describeRecordProblems(problems []model.RecordProblem) error {
 
 func newBranchDropCommand() *cobra.Command {
 	return setClientFunc(&cobra.Command{
-		Use: "drop NAME", Short: "Delete a branch and its record", Args: cobra.ExactArgs(1),
+		Use: "drop NAME", Short: "Delete a branch and its record",
 	}, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		dropped, err := api.DropBranch(command.Context(), arguments[0])
 		if err != nil {

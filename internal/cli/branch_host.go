@@ -20,7 +20,6 @@ func newBranchHostCommand() *cobra.Command {
 		Use:   "branch-host --config FILE",
 		Short: "Run a branch host: a copy of the database, and the branches of it",
 		Long:  "Run a branch host until SIGINT or SIGTERM. It logs JSON lines to standard error.",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if path == "" {
 				return newUsageError("--config is required")
@@ -56,7 +55,6 @@ func newDrainCommand(verb, description string, isDraining bool) *cobra.Command {
 	return &cobra.Command{
 		Use:   verb + " NAME",
 		Short: description,
-		Args:  cobra.ExactArgs(1),
 		RunE: connectAndRun(func(command *cobra.Command, connection *pgx.Conn, arguments []string) error {
 			if err := hostapi.SetDraining(command.Context(), connection, arguments[0], isDraining); err != nil {
 				return err

@@ -115,7 +115,6 @@ func newDevEnvCommand(directory *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "env",
 		Short: "Print the shell variables with which to use the cluster",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := devcluster.Open(*directory)
 			if err != nil {
@@ -140,7 +139,6 @@ func newDevDownCommand(directory *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "down",
 		Short: "Stop and unmount everything that `dev up` started, and keep the data",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := devcluster.Open(*directory)
 			if errors.Is(err, devcluster.ErrNoCluster) {
@@ -168,7 +166,6 @@ func newDevReceiverCommand() *cobra.Command {
 		Use:    "receiver",
 		Short:  "Receive webhooks and email, and log each delivery",
 		Hidden: true,
-		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var config receiver.Config
 			if err := tomlfile.Load(configPath, &config); err != nil {

@@ -16,7 +16,6 @@ func newDoctorCommand() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check the settings of DATABASE_URL, and say how to correct them",
 		Long:  "Check the settings of DATABASE_URL, and say how to correct them.\nIt changes nothing, and exits with 1 if a finding is an error.",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			url, err := getDatabaseURL()
 			if err != nil {

@@ -23,7 +23,7 @@ func newEffectsCommand() *cobra.Command {
 }
 
 func newEffectsListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the effects of landed proposals, oldest first", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the effects of landed proposals, oldest first"}
 	var options client.DeliveryOptions
 	command.Flags().StringVar(&options.ProposalID, "proposal", "", "list only the effects of the proposal with this ID")
 	command.Flags().StringVar((*string)(&options.State), "state", "", "list only this state: pending, delivered, in_doubt or failed")
@@ -48,7 +48,6 @@ func newEffectsResolveCommand() *cobra.Command {
 		Use:   "resolve ID delivered|resend",
 		Short: "Decide about an effect that is in_doubt or failed",
 		Long:  resolveDescription,
-		Args:  cobra.ExactArgs(2),
 	}, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		id, err := strconv.ParseInt(arguments[0], 10, 64)
 		if err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 func newShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show ID", Short: "Print the report of a proposal", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "show ID", Short: "Print the report of a proposal"}
 	showSource := command.Flags().Bool("source", false, "print the proposal file before the report")
 	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		proposal, err := api.GetProposal(command.Context(), arguments[0])
@@ -30,7 +30,7 @@ func newShowCommand() *cobra.Command {
 }
 
 func newListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List proposals, newest first", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List proposals, newest first"}
 	var options client.ListOptions
 	states := command.Flags().StringSlice("state", nil, "list only these states: queued, rehearsing, rehearsed, sealing, landing, landed, refused")
 	command.Flags().IntVar(&options.Limit, "limit", 0, "page size, at most 1000 (default 50)")
@@ -56,7 +56,6 @@ func newStatusCommand() *cobra.Command {
 	return setClientFunc(&cobra.Command{
 		Use:   "status",
 		Short: "Print the state of the database nodes, servers, branch hosts and queues",
-		Args:  cobra.NoArgs,
 	}, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, _ []string) error {
 		status, err := api.GetStatus(command.Context())
 		if err != nil {
@@ -70,7 +69,6 @@ func newCancelCommand() *cobra.Command {
 	return setClientFunc(&cobra.Command{
 		Use:   "cancel ID",
 		Short: "Refuse an open proposal, so that it never lands",
-		Args:  cobra.ExactArgs(1),
 	}, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		proposal, err := api.Cancel(command.Context(), arguments[0])
 		if err != nil {

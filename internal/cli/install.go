@@ -30,7 +30,6 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Install pgland into DATABASE_URL and enrol its tables",
 		Long:  initDescription,
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			url, err := getDatabaseURL()
 			if err != nil {
@@ -85,7 +84,6 @@ func newUninstallCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "uninstall",
 		Short: "Remove every pgland object from DATABASE_URL, including the history of proposals",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			url, err := getDatabaseURL()
 			if err != nil {

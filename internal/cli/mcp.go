@@ -15,7 +15,6 @@ func newMCPCommand() *cobra.Command {
 		Use:   "mcp",
 		Short: "Serve the Model Context Protocol on standard input and output",
 		Long:  "Serve the Model Context Protocol on standard input and output, with the rights of PGLAND_TOKEN.\nAn agent's client starts this command.",
-		Args:  cobra.NoArgs,
 	}, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, _ []string) error {
 		transport := &sdk.IOTransport{Reader: io.NopCloser(command.InOrStdin()), Writer: nopWriteCloser{command.OutOrStdout()}}
 		err := mcp.Run(command.Context(), transport, api, client.GetEnvironmentConfig().CAFile)

@@ -21,7 +21,6 @@ func newResumeCommand() *cobra.Command {
 }
 
 func newPauseStateCommand(base *cobra.Command, setState func(*client.Client, context.Context, string) (*model.Proposal, error), description string) *cobra.Command {
-	base.Args = cobra.ExactArgs(1)
 	return setClientFunc(base, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		proposal, err := setState(api, command.Context(), arguments[0])
 		if err != nil {

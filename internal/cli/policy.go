@@ -29,14 +29,14 @@ The file of --rules replaces all rules. It has one section per rule, and "*" mat
 func newPolicyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "policy", Short: "Show and change the approval policy, through DATABASE_URL"}
 	command.AddCommand(newPolicySetCommand(), &cobra.Command{
-		Use: "show", Short: "Print the approval policy", Args: cobra.NoArgs, RunE: connectAndRun(printPolicy),
+		Use: "show", Short: "Print the approval policy", RunE: connectAndRun(printPolicy),
 	})
 	return command
 }
 
 func newPolicySetCommand() *cobra.Command {
 	var change approval.Change
-	command := &cobra.Command{Use: "set", Short: "Change the approval policy", Long: policySetDescription, Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "set", Short: "Change the approval policy", Long: policySetDescription}
 	mode := command.Flags().String("approval", "", "required or off")
 	rulesPath := command.Flags().String("rules", "", "TOML file of the rules that approve automatically")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {

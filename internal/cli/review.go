@@ -18,7 +18,7 @@ The approval applies to the file and to the counts of its rehearsal, within the 
 drift limit. If the landing has been requested, it starts now. To reject a proposal, cancel it.`
 
 func newApproveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "approve ID", Short: "Approve another principal's rehearsed proposal", Long: approveDescription, Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "approve ID", Short: "Approve another principal's rehearsed proposal", Long: approveDescription}
 	reviewHash := command.Flags().String("review-hash", "", "approve only if the proposal has this review hash (default: its current one)")
 	return setClientFunc(command, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		proposal, err := api.GetProposal(command.Context(), arguments[0])
@@ -42,7 +42,7 @@ func newApproveCommand() *cobra.Command {
 }
 
 func newAuditCommand() *cobra.Command {
-	command := &cobra.Command{Use: "audit", Short: "List the audit trail, newest first", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "audit", Short: "List the audit trail, newest first"}
 	var options client.AuditOptions
 	command.Flags().StringVar(&options.ProposalID, "proposal", "", "list only the events of the proposal with this ID")
 	command.Flags().StringVar(&options.Actor, "actor", "", "list only the actions of this principal")

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -94,6 +95,7 @@ func newRootCommand() *cobra.Command {
 // or unknown subcommand an error; cobra would print the help and succeed.
 func prepareCommands(command *cobra.Command, hasStarted *bool) {
 	if run := command.RunE; run != nil {
+		command.Args = checkArgumentCount
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*hasStarted = true
 			return run(command, arguments)
@@ -104,6 +106,20 @@ func prepareCommands(command *cobra.Command, hasStarted *bool) {
 	for _, child := range command.Commands() {
 		prepareCommands(child, hasStarted)
 	}
+}
+
+// checkArgumentCount compares arguments with the parameters in the command's Use
+// line, in which brackets mark an optional one and flags come last.
+func checkArgumentCount(command *cobra.Command, arguments []string) error {
+	use, _, _ := strings.Cut(command.Use, " --")
+	parameters := strings.Fields(use)[1:]
+	if len(arguments) > len(parameters) {
+		return fmt.Errorf("unexpected argument %.80q: expected `%s`", arguments[len(parameters)], command.UseLine())
+	}
+	if missing := parameters[len(arguments):]; len(missing) > 0 && !strings.HasPrefix(missing[0], "[") {
+		return fmt.Errorf("the argument %s is missing: expected `%s`", missing[0], command.UseLine())
+	}
+	return nil
 }
 
 func rejectMissingSubcommand(command *cobra.Command, arguments []string) error {

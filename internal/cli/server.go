@@ -18,7 +18,6 @@ func newServerCommand() *cobra.Command {
 		Use:   "server --config FILE",
 		Short: "Run a server: the API, rehearsals, landings and effect delivery",
 		Long:  "Run a server until SIGINT or SIGTERM. It logs JSON lines to standard error.",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if path == "" {
 				return newUsageError("--config is required")

@@ -38,7 +38,6 @@ func newRunCommand() *cobra.Command {
 }
 
 func setSubmitFunc(command *cobra.Command, submit submitFunc) *cobra.Command {
-	command.Args = cobra.ExactArgs(1)
 	idempotencyKey := command.Flags().String("idempotency-key", "", "repeating the command with the same key and file returns the same proposal (default: a new key)")
 	return setClientFunc(command, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		path := arguments[0]
@@ -60,7 +59,6 @@ func newLandCommand() *cobra.Command {
 		Use:   "land ID",
 		Short: "Seal and land a proposal, and wait for its verdict",
 		Long:  "Seal and land a proposal, and wait for its verdict.\nIf the proposal already has a verdict, land reports it, so repeating the command is safe.",
-		Args:  cobra.ExactArgs(1),
 	}, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		proposal, err := api.Land(command.Context(), arguments[0], newProgressPrinter(command.ErrOrStderr()))
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/internal/auth"
+	"github.com/pgland/pgland/internal/config/duration"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/report"
 )
@@ -26,10 +27,10 @@ func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create PRINCIPAL",
 		Short: "Create a token and print it, once",
-		Args: cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, arguments []string) error {
+		PreRunE: func(_ *cobra.Command, arguments []string) error {
 			request.Principal = arguments[0]
 			return request.Validate()
-		}),
+		},
 		RunE: connectAndRun(func(command *cobra.Command, connection *pgx.Conn, _ []string) error {
 			token, err := auth.CreateToken(command.Context(), connection, request)
 			if err != nil {
@@ -45,7 +46,7 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().StringVar((*string)(&request.Kind), "kind", string(auth.KindPerson), "person or agent")
 	command.Flags().StringSliceVar(&request.Scopes, "scope", nil, "read, submit, land, cancel, approve, resolve (default: all for a person, the first four for an agent)")
 	command.Flags().BoolVar(&request.AllowsOIDC, "oidc", false, "also let PRINCIPAL, an email address, sign in to the web page through OIDC")
-	command.Flags().DurationVar(&request.Lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default: no expiry)")
+	command.Flags().Var((*duration.Duration)(&request.Lifetime), "expires-in", "lifetime of the token, such as 30d (default: no expiry)")
 	return command
 }
 
@@ -53,7 +54,6 @@ func newTokenListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List the tokens, without their secrets",
-		Args:  cobra.NoArgs,
 		RunE: connectAndRun(func(command *cobra.Command, connection *pgx.Conn, _ []string) error {
 			tokens, err := auth.ListTokens(command.Context(), connection)
 			if err != nil {
@@ -68,7 +68,6 @@ func newTokenRevokeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke ID",
 		Short: "Revoke a token on all servers",
-		Args:  cobra.ExactArgs(1),
 		RunE: connectAndRun(func(command *cobra.Command, connection *pgx.Conn, arguments []string) error {
 			token, err := auth.RevokeToken(command.Context(), connection, arguments[0])
 			if err != nil {

@@ -14,7 +14,6 @@ func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the version of this binary",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			result := map[string]string{"version": version.GetVersion(), "go_version": runtime.Version()}
 			return printResult(command, result, func(output io.Writer) {

@@ -37,10 +37,34 @@ func Load(path string, target any) error {
 	}
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := decodeError.Position()
-		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(err.Error(), "toml: "))
+		return fmt.Errorf("%s:%d: %s", path, line, describeDecodeError(decodeError))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// describeDecodeError names the key of a value with the wrong type. The decoder's
+// own message names the Go field instead.
+func describeDecodeError(err *toml.DecodeError) string {
+	message := strings.TrimPrefix(err.Error(), "toml: ")
+	cause, goField, isTypeError := strings.Cut(message, " into struct field ")
+	if !isTypeError {
+		return message
+	}
+	expected := "a table"
+	switch _, goType, _ := strings.Cut(goField, " of type "); {
+	case strings.HasPrefix(goType, "[]"):
+		expected = "an array"
+	case strings.HasPrefix(goType, "int"), strings.HasPrefix(goType, "uint"):
+		expected = "an integer without quotes"
+	case goType == "float64":
+		expected = "a number without quotes"
+	case goType == "bool":
+		expected = "true or false without quotes"
+	case goType == "string":
+		expected = "a string in quotes"
+	}
+	return fmt.Sprintf("%s for the key %q: expected %s", cause, strings.Join(err.Key(), "."), expected)
 }

@@ -37,12 +37,21 @@ func TestLoadKeepsDefaultsAndAcceptsWindowsFiles(t *testing.T) {
 	assert.Equal(t, []any{"é", 7, 90 * time.Second}, []any{loaded.Name, loaded.Count, loaded.Section.Timeout.Duration()})
 }
 
+func TestDurationCanBeInDays(t *testing.T) {
+	t.Parallel()
+	loaded, err := loadContent(t, "[section]\ntimeout = '7d'")
+	require.NoError(t, err)
+	assert.Equal(t, 168*time.Hour, loaded.Section.Timeout.Duration())
+}
+
 func TestLoadNamesTheLineOfEveryError(t *testing.T) {
 	t.Parallel()
 	for content, expected := range map[string]string{
 		"name = 'a'\n[section]\ntimeuot = '1s'": `settings.toml:3: unknown key "section.timeuot"`,
 		"[sectoin]\ntimeout = '1s'":             `settings.toml:1: unknown key "sectoin"`,
-		"\ncount = 'many'":                      "settings.toml:2:",
+		"\ncount = 'many'":                      `settings.toml:2: cannot decode TOML string for the key "count": expected an integer without quotes`,
+		"name = 5":                              `settings.toml:1: cannot decode TOML integer for the key "name": expected a string in quotes`,
+		"[section]\ntimeout = '999999d'":        `settings.toml:2: invalid duration "999999d"`,
 		"name = 'a'\nname = 'b'":                "settings.toml:2:",
 		"[section]\ntimeout = '-1s'":            `settings.toml:2: invalid duration "-1s"`,
 		"[section]\ntimeout = '30'":             `settings.toml:2: invalid duration "30"`,
