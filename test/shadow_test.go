@@ -16,8 +16,7 @@ import (
 
 const (
 	// alwaysShadow makes a change of a small table land by shadow tables.
-	enableShadow    = "\nscheduler.shadow.enabled = true"
-	alwaysShadow    = "\nscheduler.shadow.min_duration = '0s'\nscheduler.shadow.max_snapshot_age = '10s'"
+	alwaysShadow    = "\nscheduler.shadow.min_duration = '0s'"
 	walletCount     = 12_000
 	walletsSQL      = `CREATE TABLE wallets (id integer PRIMARY KEY, balance bigint NOT NULL, points bigint NOT NULL); INSERT INTO wallets SELECT generate_series(1, 12000), 0, 0`
 	addPointsFormat = `UPDATE wallets SET points = points + 1; INSERT INTO totals VALUES (%[1]d);
@@ -27,12 +26,12 @@ SELECT 'points-%[1]d-' || id AS idempotency_key, to_jsonb(points) AS payload FRO
 
 // shadowPhases are the failpoints of a shadow landing, in order.
 var shadowPhases = []string{
-	"shadow_after_setup", "shadow_after_batch", "shadow_after_staging", "landing_before_fence", "shadow_before_swap", "landing_after_commit", "shadow_during_cleanup",
+	"shadow_after_setup", "shadow_after_batch", "shadow_after_staging", "shadow_after_mirror_start", "landing_before_fence", "shadow_before_swap", "landing_after_commit", "shadow_during_cleanup",
 }
 
 // newShadowHarness adds the table wallets, the checker and a customer.
 func newShadowHarness(t *testing.T, extraTOML string) (h *harness, stopCustomer func()) {
-	h = newConfiguredHarness(t, enableShadow+extraTOML)
+	h = newConfiguredHarness(t, extraTOML)
 	h.execute(walletsSQL)
 	require.NoError(t, h.Install(h.ctx))
 	h.startChecker(singleProbe)
@@ -143,7 +142,7 @@ func TestPausedShadowLandingLetsSmallProposalsLand(t *testing.T) {
 // The customer soon writes one of the rows that a single transaction has locked.
 func TestBusyRowsFallBackToShadowTables(t *testing.T) {
 	t.Parallel()
-	h, stopCustomer := newShadowHarness(t, "\nscheduler.shadow.min_duration = '1h'\nscheduler.shadow.max_snapshot_age = '10s'")
+	h, stopCustomer := newShadowHarness(t, "\nscheduler.shadow.min_duration = '1h'")
 	const source = "UPDATE wallets SET points = points + length(repeat('x', 50000 + id))"
 	landing := h.startLanding(source, h.rehearse(source))
 	landing.requireOutcome(t, "")
@@ -155,7 +154,7 @@ func TestBusyRowsFallBackToShadowTables(t *testing.T) {
 
 func TestRehearsalSaysWhyNoStrategyFits(t *testing.T) {
 	t.Parallel()
-	h := newConfiguredHarness(t, enableShadow+"\nscheduler.transaction_timeout = '50ms'")
+	h := newConfiguredHarness(t, "\nscheduler.transaction_timeout = '50ms'")
 	const source = "\nUPDATE accounts a SET balance = (SELECT avg(balance + n) FROM accounts b, generate_series(1, 300000) n)"
 	proposal, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
 	require.NoError(t, err)

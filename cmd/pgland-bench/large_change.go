@@ -26,7 +26,7 @@ Steps:
 func newLargeChangeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "large-change", Short: "Compare ways to change millions of rows under load", Long: largeChangeDescription, Args: cobra.NoArgs}
 	var change bench.LargeChange
-	run := runFlags{usesShadow: true}
+	var run runFlags
 	flags := command.Flags()
 	flags.Int64Var(&change.RowCount, "rows", 1_000_000, "number of rows that each step changes")
 	flags.Float64Var(&change.Rate, "rate", workload.ReferenceRate, "customers' row writes per second")

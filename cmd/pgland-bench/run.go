@@ -32,7 +32,6 @@ type runFlags struct {
 	options      bench.Options
 	usesExisting bool
 	keepsCluster bool
-	usesShadow   bool
 	listsKinds   bool
 	executable   string
 	walMegabytes int64
@@ -64,8 +63,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&run.executable, "pgland", "", "pgland executable (default the one beside this program)")
 	flags.StringToStringVar(&run.settings, "setting", nil, "PostgreSQL setting NAME=VALUE for every node")
 	flags.Int64Var(&run.walMegabytes, "wal-mb", 0, "WAL to preallocate on each node (default 1 MB for each 15 writes/s of --rate)")
-	flags.BoolVar(&run.usesShadow, "shadow", false, "turn on the shadow strategy")
-	for _, name := range []string{"keep", "pgland", "setting", "shadow"} {
+	for _, name := range []string{"keep", "pgland", "setting"} {
 		command.MarkFlagsMutuallyExclusive("existing", name)
 	}
 
@@ -174,9 +172,6 @@ func (f *runFlags) useTarget(ctx context.Context, use func(bench.Target) error) 
 	options := devcluster.DefaultOptions(cmp.Or(f.executable, filepath.Join(filepath.Dir(self), "pgland")))
 	options.Logger, options.Settings = f.options.Logger, f.settings
 	options.PreallocatedWALBytes = f.walMegabytes << 20
-	if f.usesShadow {
-		options.ServerTOML = "scheduler.shadow.enabled = true\n"
-	}
 	directory, err := os.MkdirTemp(f.options.WorkDirectory, "pgland-bench-")
 	if err != nil {
 		return fmt.Errorf("create a directory in --work-dir: %w", err)

@@ -32,11 +32,14 @@ type Traits struct {
 	UsesTime bool
 	// GeneratesValues is true for random values, sequences and clock readings.
 	GeneratesValues bool
+	// UsesSequences is true for nextval, which also changes the session's state.
+	UsesSequences bool
 }
 
 // Add makes t include other.
 func (t *Traits) Add(other Traits) {
 	t.UsesTime, t.GeneratesValues = t.UsesTime || other.UsesTime, t.GeneratesValues || other.GeneratesValues
+	t.UsesSequences = t.UsesSequences || other.UsesSequences
 }
 
 // purityChecker proves that expressions access no table that they do not name.
@@ -128,7 +131,7 @@ func (c *purityChecker) checkFunctionName(name string) (traits Traits, err error
 		isCompiled := candidate.IsBuiltIn || candidate.Language == "c" || (candidate.Language == "internal" && !candidate.IsAggregate)
 		switch {
 		case isCompiled && slices.Contains(valueGenerators, name):
-			traits.GeneratesValues = true
+			traits.Add(Traits{GeneratesValues: true, UsesSequences: name == "nextval"})
 		case isCompiled && candidate.Volatility == "i":
 		case candidate.IsBuiltIn && candidate.Volatility == "s" && !readsDatabaseState(name):
 		case candidate.Definition == "":

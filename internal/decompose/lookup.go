@@ -25,6 +25,9 @@ type Link struct{ Column, AnchorColumn string }
 
 // listLinks returns the equalities that tie the rows of other to the anchor's row.
 func (a *analysis) listLinks(other *reference) []Link {
+	if a.anchor == nil {
+		return nil
+	}
 	var links []Link
 	add := func(otherExpression, anchorExpression *pg.Node, anchorScope any) {
 		link := Link{other.findColumn(otherExpression, other.scope), a.anchor.findColumn(anchorExpression, anchorScope)}

@@ -38,9 +38,16 @@ func (u *Unit) Restrict(keys KeySet) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if err := a.restrict(keys); err != nil {
+		return "", err
+	}
+	return deparse(a.root)
+}
+
+func (a *analysis) restrict(keys KeySet) error {
 	condition, err := parseExpression(keys.buildCondition(a.anchor))
 	if err != nil {
-		return "", err
+		return err
 	}
 	restrict := func(existing **pg.Node) {
 		*existing = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, append(listConjuncts(*existing), condition), 0)
@@ -63,7 +70,7 @@ func (u *Unit) Restrict(keys KeySet) (string, error) {
 			}
 		}
 	}
-	return deparse(a.root)
+	return nil
 }
 
 func (k KeySet) buildCondition(anchor *reference) string {
@@ -122,6 +129,12 @@ type Binding struct {
 	Now time.Time
 	// AddsSource appends SourceColumn to the rows that are returned or inserted.
 	AddsSource bool
+	// Schema is that of the relations from GetRelation. The default is pg_temp.
+	Schema string
+	// Keys, if set, has the effect of Restrict.
+	Keys *KeySet
+	// DropsReturning removes the RETURNING clause of the outermost statement.
+	DropsReturning bool
 }
 
 // Retarget returns the unit's SQL for other relations and another time.
@@ -135,9 +148,17 @@ func (u *Unit) Retarget(binding Binding) (string, error) {
 			return "", err
 		}
 	}
+	if binding.Keys != nil {
+		if err := a.restrict(*binding.Keys); err != nil {
+			return "", err
+		}
+	}
+	if statement, ok := syntax.Unwrap(a.root).(proto.Message); ok && binding.DropsReturning {
+		statement.ProtoReflect().Clear(statement.ProtoReflect().Descriptor().Fields().ByName("returning_list"))
+	}
 	for _, moved := range a.references {
-		if binding.GetRelation != nil && (moved.table == a.unit.Table || moved.scope == any(a.insert)) {
-			moved.node.Catalogname, moved.node.Schemaname = "", "pg_temp"
+		if binding.GetRelation != nil && moved.table != nil && (moved.table == a.unit.Table || moved.scope == any(a.insert)) {
+			moved.node.Catalogname, moved.node.Schemaname = "", cmp.Or(binding.Schema, "pg_temp")
 			moved.node.Relname, moved.node.Alias = binding.GetRelation(moved.table, moved.image), &pg.Alias{Aliasname: moved.alias}
 		}
 	}

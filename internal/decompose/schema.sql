@@ -11,7 +11,7 @@ SELECT json_build_object(
           'definition', CASE WHEN p.oid >= 16384 AND p.prokind = 'f' AND l.lanname IN ('sql', 'plpgsql') AND n.nspname <> 'pgland'
                              THEN pg_get_functiondef(p.oid) END)) AS overloads
       FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang JOIN pg_namespace n ON n.oid = p.pronamespace
-      WHERE n.nspname NOT IN ('pgland_shadow', 'pgland_clock')
+      WHERE n.nspname <> 'pgland_clock' AND NOT starts_with(n.nspname, 'pgland_shadow')
       GROUP BY p.proname) named),
   'operators', (
     SELECT json_object_agg(oprname, names) FROM (

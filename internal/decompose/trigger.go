@@ -105,9 +105,9 @@ func (s *Schema) analyzeTrigger(record triggerRecord, statement *pg.CreateTrigSt
 	return trigger, checkDeparsing(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
 }
 
-// BuildDefinition returns CREATE TRIGGER for a copy on a temporary table.
-func (t Trigger) BuildDefinition(triggerName, relationName string) (string, error) {
+// BuildDefinition returns CREATE TRIGGER for a copy on another table.
+func (t Trigger) BuildDefinition(triggerName, schemaName, relationName string) (string, error) {
 	statement := proto.CloneOf(t.statement)
-	statement.Trigname, statement.Relation.Schemaname, statement.Relation.Relname = triggerName, "pg_temp", relationName
+	statement.Trigname, statement.Relation.Schemaname, statement.Relation.Relname = triggerName, schemaName, relationName
 	return deparse(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
 }

@@ -1,6 +1,7 @@
 package decompose
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -11,7 +12,8 @@ import (
 
 // Unit is a statement or a query that decomposes by the key of Table.
 type Unit struct {
-	// Table is the anchor: a root table that has a key.
+	// Table is the anchor: a root table that has a key. It is nil for an INSERT of
+	// constant rows, which is executed once.
 	Table *catalog.Table
 	// Updates and Deletes say what the unit may do to the anchor's rows.
 	Updates, Deletes bool
@@ -19,14 +21,17 @@ type Unit struct {
 	AssignedColumns []string
 	// InsertTarget is the table of an INSERT ... SELECT, or nil.
 	InsertTarget *catalog.Table
+	// InsertColumns is its column list, which can be empty.
+	InsertColumns []string
 	// Images lists the states of the anchor that the unit reads.
 	Images  []Image
 	Lookups []Lookup
 	Traits
 
-	schema    *Schema
-	sql       string
-	isWritten func(*catalog.Table) bool
+	schema          *Schema
+	sql             string
+	isWritten       func(*catalog.Table) bool
+	allowsConstants bool
 }
 
 // analysis is a Unit with the parse tree in which it was proven.
@@ -47,7 +52,16 @@ type analysis struct {
 // of them is preferred as a query's anchor, and none can be a lookup. Every error
 // is an *Obstacle.
 func (s *Schema) Analyze(sql string, isWritten func(*catalog.Table) bool) (*Unit, error) {
-	a, err := (&Unit{schema: s, sql: sql, isWritten: isWritten}).analyze()
+	return (&Unit{schema: s, sql: sql, isWritten: isWritten}).prove()
+}
+
+// AnalyzeWithConstants is like Analyze, but also accepts an INSERT without FROM.
+func (s *Schema) AnalyzeWithConstants(sql string, isWritten func(*catalog.Table) bool) (*Unit, error) {
+	return (&Unit{schema: s, sql: sql, isWritten: isWritten, allowsConstants: true}).prove()
+}
+
+func (u *Unit) prove() (*Unit, error) {
+	a, err := u.analyze()
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +74,7 @@ func (u *Unit) analyze() (*analysis, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &analysis{tree: parsed, unit: &Unit{schema: u.schema, sql: u.sql, isWritten: u.isWritten}}
+	a := &analysis{tree: parsed, unit: &Unit{schema: u.schema, sql: u.sql, isWritten: u.isWritten, allowsConstants: u.allowsConstants}}
 	for _, step := range []func() error{a.findAnchor, a.checkAnchor, a.checkExpressions, a.classifyReferences} {
 		if err := step(); err != nil {
 			return nil, err
@@ -72,14 +86,17 @@ func (u *Unit) analyze() (*analysis, error) {
 func (a *analysis) findAnchor() error {
 	a.insert, a.query = a.root.GetInsertStmt(), a.root.GetSelectStmt()
 	if a.insert != nil {
-		if a.query = a.insert.SelectStmt.GetSelectStmt(); a.insert.OnConflictClause != nil || len(a.query.GetFromClause()) == 0 {
+		if a.query = a.insert.SelectStmt.GetSelectStmt(); a.insert.OnConflictClause != nil || (len(a.query.GetFromClause()) == 0 && !a.unit.allowsConstants) {
 			return NewObstacle("Use INSERT ... SELECT from a table with a key, without ON CONFLICT.", "it inserts with ON CONFLICT, or from no table")
 		}
 		if a.unit.InsertTarget = a.listScope(a.insert)[0].table; a.unit.InsertTarget == nil {
 			return NewObstacle(rewriteAliases, "its target has the name of a WITH query")
 		}
+		for _, column := range a.insert.Cols {
+			a.unit.InsertColumns = append(a.unit.InsertColumns, column.GetResTarget().GetName())
+		}
 	}
-	if err := a.findWritingCTE(); err != nil {
+	if err := a.findWritingCTE(); err != nil || (a.insert != nil && len(a.query.GetFromClause()) == 0) {
 		return err
 	}
 	if a.query == nil {
@@ -172,6 +189,9 @@ func (a *analysis) anchorAtTarget(statement *pg.Node) error {
 }
 
 func (a *analysis) checkAnchor() error {
+	if a.anchor == nil {
+		return nil
+	}
 	table := a.anchor.table
 	switch {
 	case table == nil || a.aliasCounts[a.anchor.alias] > 1:
@@ -247,6 +267,9 @@ func (a *analysis) checkExpressions() (err error) {
 	if a.unit.Traits, err = checker.checkTree(a.root); err != nil {
 		return err
 	}
+	if a.anchor == nil {
+		return nil
+	}
 	// A subquery can be evaluated once for all rows, and would be once per part.
 	return walkUntilError(a.root, func(node any) error {
 		query, isQuery := node.(*pg.SelectStmt)
@@ -272,7 +295,7 @@ func (a *analysis) classifyReferences() error {
 			a.unit.Images = append(a.unit.Images, other.image)
 		case other.image != ImageCurrent || other.table == a.unit.InsertTarget || a.unit.isWritten(other.table):
 			return NewObstacle("Change the two tables in separate proposals, or check each on its own.",
-				"it combines %s with %s, which the proposal also changes", table.QualifiedName, other.table.QualifiedName)
+				"it combines %s with %s, which the proposal also changes", cmp.Or(table, a.unit.InsertTarget).QualifiedName, other.table.QualifiedName)
 		default:
 			a.unit.Lookups = append(a.unit.Lookups, Lookup{Table: other.table, Columns: a.listReadColumns(other), Links: a.listLinks(other)})
 		}

@@ -43,7 +43,11 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err != nil {
 		return err
 	}
-	if err := executeWithLockRetry(ctx, connection, `DROP SCHEMA pgland_shadow, pgland_clock, pgland CASCADE`); err != nil {
+	var schemas string
+	if err := connection.QueryRow(ctx, `SELECT string_agg(quote_ident(nspname), ', ') FROM pg_namespace WHERE nspname ~ '^pgland(_clock|_shadow(_[0-9]+)?)?$'`).Scan(&schemas); err != nil {
+		return err
+	}
+	if err := executeWithLockRetry(ctx, connection, `DROP SCHEMA `+schemas+` CASCADE`); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
 	return dropLogins(ctx, connection)

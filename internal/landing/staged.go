@@ -2,6 +2,7 @@ package landing
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,13 +13,16 @@ import (
 // Staged is the part of a proposal that was executed ahead of the landing's
 // transaction, on shadow tables. An attempt calls the methods in this order.
 type Staged interface {
-	// ListFencedSteps returns the steps that remain to be executed.
+	// ListFencedSteps returns the queries that remain to be executed.
 	ListFencedSteps() []execution.Step
 	// NeedsGate is true if the proposal reads a table that QueueLocks does not lock.
 	NeedsGate() bool
 	// PrepareSession is called outside a transaction. No code of the proposal
 	// runs in session between this call and QueueRepair.
 	PrepareSession(ctx context.Context, session *execution.Session) error
+	// PrepareTransaction is called outside a transaction, and may run fences of its own.
+	// If the locks of any fence are not granted, the attempt continues from here.
+	PrepareTransaction(ctx context.Context, session *execution.Session, runFence FenceRunner) error
 	// PrepareFence does the transaction's work that blocks no customer.
 	PrepareFence(ctx context.Context, transaction *execution.Transaction) error
 	// QueueLocks locks the tables that will be swapped.
@@ -31,6 +35,21 @@ type Staged interface {
 	QueueSwap(batch *pgx.Batch, transaction *execution.Transaction)
 }
 
+// EarlyFence is a transaction before the landing's that blocks customers, with the
+// same guards. It commits without a verdict, and must change nothing that they see.
+type EarlyFence struct {
+	// Prepare does the transaction's work that blocks no customer.
+	Prepare               func(context.Context) error
+	QueueLocks, QueueWork func(*pgx.Batch)
+}
+
+// FenceRunner runs an EarlyFence in the attempt's session.
+type FenceRunner func(context.Context, EarlyFence) error
+
+// maxStagedTries is the number of fences that may fail on their locks in one attempt.
+// Preparing another session would take longer than the gaps between long transactions.
+const maxStagedTries = 8
+
 func (a *attempt) runStaged(ctx context.Context) error {
 	staged := a.request.Staged
 	a.plan = plan{program: a.program, fenced: staged.ListFencedSteps(), isStaged: true}
@@ -42,16 +61,53 @@ func (a *attempt) runStaged(ctx context.Context) error {
 	if err := a.runDryRun(ctx); err != nil {
 		return err
 	}
-	a.plan.rowLocks = selectRowLocks(a.rowLocks, a.plan.fenced)
 	if err := staged.PrepareSession(ctx, a.session.Session); err != nil {
 		return err
 	}
-	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
-		a.activity = "repairing before the fence"
-		if err := staged.PrepareFence(ctx, a.transaction); err != nil {
+	for tryCount := 1; ; tryCount++ {
+		err := staged.PrepareTransaction(ctx, a.session.Session, a.runEarlyFence)
+		if err == nil {
+			err = a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
+				a.activity = "repairing before the fence"
+				if err := staged.PrepareFence(ctx, a.transaction); err != nil {
+					return err
+				}
+				return a.executeFence(ctx)
+			})
+		}
+		contention, _ := errors.AsType[*ContentionError](err)
+		if contention == nil || contention.Kind != ContentionLock || tryCount == maxStagedTries || a.session.GetConnection().IsClosed() {
 			return err
 		}
-		return a.executeFence(ctx)
+		if err := a.lander.fences.waitForBudget(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *attempt) runEarlyFence(ctx context.Context, fence EarlyFence) error {
+	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
+		if err := fence.Prepare(ctx); err != nil {
+			return err
+		}
+		leave, err := a.lander.fences.enter(ctx, true, true)
+		if err != nil {
+			return err
+		}
+		defer leave()
+		defer a.lander.ObserveFence()()
+		defer a.rollback(ctx)
+		a.isFenced = true
+		batch := &pgx.Batch{}
+		a.queueActivity(batch, "locking the tables to mirror", `SELECT pgland.start_fence($1)`, a.getFenceTimeout().Milliseconds())
+		fence.QueueLocks(batch)
+		if a.request.Staged.NeedsGate() {
+			a.queueActivity(batch, "closing the gate", `SELECT pgland.close_gate($1)`, a.transaction.Secret)
+		}
+		a.queueActivity(batch, "starting the mirror", `SELECT`)
+		fence.QueueWork(batch)
+		batch.Queue(`COMMIT`)
+		return a.transaction.Send(ctx, batch)
 	})
 }
 

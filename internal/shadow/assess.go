@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -15,7 +14,6 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/model"
 )
@@ -83,7 +81,7 @@ func (p *plan) crossCheck(ctx context.Context, whole *pgx.Conn, split *execution
 		return err
 	}
 	for _, s := range trial.scripts {
-		if s.source != nil {
+		if s.source != nil || s.isConstant() {
 			continue
 		}
 		keys, err := listSampleKeys(ctx, split.GetConnection(), s.table, written)
@@ -132,11 +130,7 @@ func listSampleKeys(ctx context.Context, connection *pgx.Conn, t *table, written
 
 // selectSampleKeys is a FROM item for the keys in $1, which needs no workspace.
 func (t *table) selectSampleKeys() string {
-	var definitions []string
-	for _, name := range t.Key {
-		definitions = append(definitions, syntax.QuoteIdentifier(name)+" "+t.Columns[t.FindColumn(name)].TypeName)
-	}
-	return `unnest($1::text[]) sample (key), jsonb_to_record(sample.key::jsonb) k (` + strings.Join(definitions, ", ") + `)`
+	return `unnest($1::text[]) sample (key), jsonb_to_record(sample.key::jsonb) k (` + t.formatKeyDefinitions() + `)`
 }
 
 func queueSampleRows(batch *pgx.Batch, t *table, relation string, keys []string, rowsByKey map[string]model.Row) {

@@ -26,12 +26,34 @@ const (
 	allowScansSQL   = `SELECT set_config('enable_seqscan', $1, true), set_config('enable_bitmapscan', $1, true)`
 	labelRowsSQL    = `SELECT set_config('pgland.staged_statement', $1, true)`
 	beginStagingSQL = `BEGIN ISOLATION LEVEL REPEATABLE READ`
+	// futureSnapshot sees every transaction.
+	futureSnapshot = "9000000000000000000:9000000000000000000:"
 )
+
+// repairMode says what a repair does with the rows that the mirror maintains.
+type repairMode int
+
+const (
+	// modeStage replaces them. The mirror is off.
+	modeStage repairMode = iota
+	// modeCompare leaves them to the running mirror, and notes the keys that differ.
+	modeCompare
+	// modeFinal overwrites them, inside the landing's fence.
+	modeFinal
+)
+
+func (j *job) getMode() repairMode {
+	if j.mirror.isRunning() {
+		return modeCompare
+	}
+	return modeStage
+}
 
 // stagingBatch queues the statements of one transaction for one round trip.
 type stagingBatch struct {
 	*pgx.Batch
-	job *job
+	job  *job
+	mode repairMode
 	// results are complete once the batch has been sent.
 	results []*batchResult
 	// loadedKeyCount is the number of keys that were read from the logs.
@@ -43,7 +65,8 @@ type stagingBatch struct {
 func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn) error {
 	statements := []string{enterSQL, leaveSQL, allowScansSQL, labelRowsSQL}
 	for _, s := range j.scripts {
-		statements = slices.Concat(statements, s.findNextKey[:], s.fillRange[:], s.remove, s.store, []string{s.loadLoggedKeys, s.loadKeys, s.listKeys, s.fillKeys, s.listWrites})
+		statements = slices.Concat(statements, s.findNextKey[:], s.fillRange[:], s.removeOwn, s.removeDerived, s.removeTerms, s.storeOwn, s.overwriteOwn, s.storeAdded,
+			[]string{s.loadLoggedKeys, s.loadKeys, s.listKeys, s.fillKeys, s.listWrites, s.compare})
 		for _, step := range s.steps {
 			if !step.isCheck() {
 				statements = append(statements, step.sql)
@@ -61,7 +84,7 @@ func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn) error
 // beginBatch starts a transaction with one snapshot, so that a refusal from it is
 // true of a state that existed.
 func (j *job) beginBatch() *stagingBatch {
-	batch := &stagingBatch{Batch: &pgx.Batch{}, job: j}
+	batch := &stagingBatch{Batch: &pgx.Batch{}, job: j, mode: j.getMode()}
 	batch.Queue(beginStagingSQL)
 	batch.queueEntry()
 	return batch
@@ -73,16 +96,28 @@ func (b *stagingBatch) queueEntry() {
 	b.Queue(allowScansSQL, "off")
 }
 
+// listScripts returns the scripts whose keys b repairs. The mirror copies a target's
+// own rows unchanged, so nothing about them can differ.
+func (b *stagingBatch) listScripts() []*script {
+	return slices.DeleteFunc(slices.Clone(b.job.scripts), func(s *script) bool { return s.isConstant() || (s.source != nil && b.mode != modeStage) })
+}
+
 // queueLoggedKeys loads the keys whose changes snapshot does not see.
 func (b *stagingBatch) queueLoggedKeys(snapshot string) {
-	for _, s := range b.job.scripts {
-		b.Queue(s.loadLoggedKeys, snapshot).Query(func(rows pgx.Rows) error {
+	for _, s := range b.listScripts() {
+		var differingKeys []string
+		if b.mode == modeFinal {
+			differingKeys = b.job.mirror.listDifferingKeys(s.OID)
+		}
+		b.Queue(s.loadLoggedKeys, snapshot, differingKeys).Query(func(rows pgx.Rows) error {
 			rows.Close()
 			if b.loadedKeyCount += rows.CommandTag().RowsAffected(); b.loadedKeyCount > maxLoggedKeys {
 				return &restartError{fmt.Sprintf("more than %d staged rows changed at once", maxLoggedKeys)}
 			}
 			return rows.Err()
 		})
+	}
+	for _, s := range b.job.scripts {
 		for lookup, sql := range s.findUnlinkedChanges {
 			b.Queue(sql, snapshot).QueryRow(func(row pgx.Row) error {
 				var hasChanged bool
@@ -95,10 +130,29 @@ func (b *stagingBatch) queueLoggedKeys(snapshot string) {
 	}
 }
 
+func (b *stagingBatch) queueAll(statements []string) {
+	for _, sql := range statements {
+		b.Queue(sql)
+	}
+}
+
+// queueRepair stages the loaded keys again.
+func (b *stagingBatch) queueRepair() {
+	b.Queue(allowScansSQL, "off")
+	b.queueRemoval(b.listScripts()...)
+	b.queueKeys(b.listScripts()...)
+}
+
+// compares is true if the mirror has written the results of s.
+func (b *stagingBatch) compares(s *script) bool { return b.mode == modeCompare && s.isSwapped() }
+
 func (b *stagingBatch) queueRemoval(scripts ...*script) {
 	for _, s := range scripts {
-		for _, sql := range s.remove {
-			b.Queue(sql)
+		if b.queueAll(s.removeTerms); b.mode == modeStage {
+			b.queueAll(s.removeOwn)
+		}
+		if !b.compares(s) {
+			b.queueAll(s.removeDerived)
 		}
 	}
 }
@@ -124,6 +178,14 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 	if b.job.hasBlindWrites(s.table) {
 		b.queueOverwriteRule(s)
 	}
+	if b.compares(s) {
+		b.Queue(allowScansSQL, "off")
+		b.Queue(s.compare).QueryRow(func(row pgx.Row) error {
+			var keys []string
+			return errors.Join(row.Scan(&keys), b.job.mirror.addDifferingKeys(s.OID, keys))
+		})
+		b.Queue(allowScansSQL, "on")
+	}
 	for _, step := range s.steps {
 		switch {
 		case step.term > 0:
@@ -145,8 +207,15 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 			return err
 		})
 	}
-	for _, sql := range s.store {
-		b.Queue(sql)
+	if b.mode == modeStage {
+		b.queueAll(s.storeOwn)
+	} else if b.mode == modeFinal {
+		b.Queue(allowScansSQL, "off")
+		b.queueAll(s.overwriteOwn)
+		b.Queue(allowScansSQL, "on")
+	}
+	if !b.compares(s) {
+		b.queueAll(s.storeAdded)
 	}
 	return result
 }

@@ -15,7 +15,6 @@ const (
 	DefaultMaxCopyGigabytes         = 50
 	DefaultMaxWALMegabytesPerSecond = 400
 	DefaultMaxCommitDelay           = 5 * time.Millisecond
-	DefaultMaxSnapshotAge           = 100 * time.Millisecond
 	DefaultSnapshotTimeout          = 10 * time.Minute
 
 	maxWorkerCount = 64
@@ -23,10 +22,7 @@ const (
 
 // Config holds the limits of the shadow strategy.
 type Config struct {
-	// IsEnabled allows the strategy, which lands large changes to rows that
-	// customers keep writing. It is off by default, because two kinds of reader can
-	// see part of a landing at the swap, and because staging can fill the disk.
-	// Turn it on only where neither can happen: see journal/shadow-swap.md.
+	// IsEnabled allows the strategy, which lands large changes to rows that customers keep writing.
 	IsEnabled bool `toml:"enabled"`
 	// WorkerCount is the number of sessions that stage rows at once.
 	WorkerCount int `toml:"workers"`
@@ -38,8 +34,6 @@ type Config struct {
 	MaxWALMegabytesPerSecond float64 `toml:"max_wal_megabytes_per_second"`
 	// MaxCommitDelay is the rise in commit latency above which staging slows down.
 	MaxCommitDelay duration.Duration `toml:"max_commit_delay"`
-	// MaxSnapshotAge is the age of the oldest snapshot, on any node, beside which a swap commits.
-	MaxSnapshotAge duration.Duration `toml:"max_snapshot_age"`
 	// SnapshotTimeout is how long a landing waits for old snapshots and lock holders.
 	SnapshotTimeout duration.Duration `toml:"snapshot_timeout"`
 }
@@ -47,12 +41,12 @@ type Config struct {
 // DefaultConfig returns the default Config.
 func DefaultConfig() Config {
 	return Config{
+		IsEnabled:                true,
 		WorkerCount:              DefaultWorkerCount,
 		MinDuration:              duration.Duration(DefaultMinDuration),
 		MaxCopyGigabytes:         DefaultMaxCopyGigabytes,
 		MaxWALMegabytesPerSecond: DefaultMaxWALMegabytesPerSecond,
 		MaxCommitDelay:           duration.Duration(DefaultMaxCommitDelay),
-		MaxSnapshotAge:           duration.Duration(DefaultMaxSnapshotAge),
 		SnapshotTimeout:          duration.Duration(DefaultSnapshotTimeout),
 	}
 }
@@ -70,7 +64,6 @@ func (c Config) Validate() error {
 	require(c.MaxCopyGigabytes > 0, "max_copy_gigabytes", c.MaxCopyGigabytes, "positive")
 	require(c.MaxWALMegabytesPerSecond > 0, "max_wal_megabytes_per_second", c.MaxWALMegabytesPerSecond, "positive")
 	require(c.MaxCommitDelay > 0, "max_commit_delay", c.MaxCommitDelay, "positive")
-	require(c.MaxSnapshotAge > 0, "max_snapshot_age", c.MaxSnapshotAge, "positive")
 	require(c.SnapshotTimeout > 0, "snapshot_timeout", c.SnapshotTimeout, "positive")
 	return errors.Join(problems...)
 }

@@ -28,11 +28,13 @@ type tableFacts struct {
 	// ConstrainedColumns are under a unique index, an exclusion constraint or a foreign key.
 	ConstrainedColumns []string `json:"constrained_columns"`
 	// IndexedColumns are the first columns of indexes.
-	IndexedColumns   []string          `json:"indexed_columns"`
-	VirtualColumns   []string          `json:"virtual_columns"`
-	HasExclusion     bool              `json:"has_exclusion"`
-	CanInsert        bool              `json:"can_insert"`
-	Defaults         map[string]string `json:"defaults"`
+	IndexedColumns []string          `json:"indexed_columns"`
+	VirtualColumns []string          `json:"virtual_columns"`
+	HasExclusion   bool              `json:"has_exclusion"`
+	CanInsert      bool              `json:"can_insert"`
+	Defaults       map[string]string `json:"defaults"`
+	// Sequences has the sequence of each column whose default is just a call of nextval.
+	Sequences        map[string]uint32 `json:"sequences"`
 	UnusableSequence string            `json:"unusable_sequence"`
 	Obstacle         string            `json:"obstacle"`
 }
@@ -55,6 +57,9 @@ func (t *table) sumLeaves(getValue func(leafFacts) int64) (total int64) {
 
 // inspectTable completes t, and returns a *decompose.Obstacle if it cannot be staged.
 func (p *plan) inspectTable(ctx context.Context, connection *pgx.Conn, t *table) error {
+	if t.isConstant() {
+		return nil
+	}
 	if err := connection.QueryRow(ctx, factsQuery, t.OID).Scan(&t.facts); err != nil {
 		return fmt.Errorf("inspect table %s: %w", t.QualifiedName, err)
 	}
@@ -81,7 +86,13 @@ func (p *plan) inspectTable(ctx context.Context, connection *pgx.Conn, t *table)
 			return err
 		}
 		t.facts.Defaults[column] = bound
-		p.Add(traits)
+		_, isSerial := t.facts.Sequences[column]
+		p.addTraits(traits, t.source.isSwapped() && !isSerial)
+		if traits.GeneratesValues && !slices.ContainsFunc(t.source.steps, func(step stagedStep) bool {
+			return step.InsertTarget == t.Table && (len(step.InsertColumns) == 0 || slices.Contains(step.InsertColumns, column))
+		}) {
+			t.generatedDefaults = append(t.generatedDefaults, column)
+		}
 	}
 	return nil
 }
@@ -168,7 +179,7 @@ func (p *plan) addTriggers(t *table) error {
 		}
 		var definitions []string
 		for _, trigger := range triggers {
-			definition, err := trigger.BuildDefinition("trigger", "table")
+			definition, err := trigger.BuildDefinition("trigger", "schema", "table")
 			if err != nil {
 				return err
 			}
@@ -180,7 +191,7 @@ func (p *plan) addTriggers(t *table) error {
 		expected, t.triggers = definitions, triggers
 	}
 	for _, trigger := range t.triggers {
-		p.Add(trigger.Traits)
+		p.addTraits(trigger.Traits, true)
 		for _, root := range trigger.InsertTargets {
 			if known := p.findTable(root.OID); known != nil && known.source == nil && known.leaves != nil {
 				return decompose.NewObstacle(rewriteSeparate, "a trigger inserts into %s, which is also staged", root.QualifiedName)

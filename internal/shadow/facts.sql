@@ -26,6 +26,13 @@ SELECT json_build_object(
                                          ELSE format('nextval(%L::regclass)', pg_get_serial_sequence(attrelid::regclass::text, attname)) END)
     FROM columns LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
     WHERE attrelid = $1::oid AND attgenerated = '' AND (attidentity <> '' OR atthasdef)),
+  'sequences', (
+    SELECT json_object_agg(attname, s.oid::bigint)
+    FROM columns LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum, LATERAL (
+      SELECT refobjid AS oid FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid
+        AND pg_get_expr(adbin, adrelid) = format('nextval(%L::regclass)', refobjid::regclass)
+      UNION SELECT pg_get_serial_sequence(attrelid::regclass::text, attname)::regclass WHERE attidentity <> '') s
+    WHERE attrelid = $1::oid),
   'unusable_sequence', (
     SELECT sequence_name FROM columns, pg_get_serial_sequence(attrelid::regclass::text, attname) sequence_name
     WHERE attrelid = $1::oid AND attidentity <> '' AND NOT has_sequence_privilege(sequence_name, 'USAGE, UPDATE') LIMIT 1),

@@ -155,8 +155,10 @@ func TestOnlyTheJobCanWriteItsTables(t *testing.T) {
 		f.ServiceURL: {`SELECT FROM ` + copyName, `SELECT FROM ` + logName, `DELETE FROM ` + copyName, `UPDATE pgland_shadow.relations SET live_oid = 1`},
 		f.AppURL: {
 			`DELETE FROM ` + copyName, `UPDATE ` + copyName + ` SET points = 9`, `DELETE FROM ` + logName, `SELECT pgland_shadow.drop_job(1)`,
-			`SELECT pgland_shadow.detach_job(1, 'accounts')`, `SELECT pgland_shadow.start_log(1, 'accounts')`, `SELECT pgland_shadow.lock_for_swap(1, '', false)`,
-			`SELECT pgland_shadow.swap_tables(1, '', NULL, '1s', false)`,
+			`SELECT pgland_shadow.detach_job(1, 'accounts')`, `SELECT pgland_shadow.start_log(1, 'accounts')`, `SELECT pgland_shadow.lock_tables(1, '', 'ACCESS EXCLUSIVE')`,
+			`SELECT pgland_shadow.swap_tables(1, '', NULL, false)`, `SELECT pgland_shadow.start_mirror(1, '', '1s', NULL, false)`,
+			`SELECT pgland_shadow.create_mirror(1, '', '{}', '{}')`, `SELECT pgland_shadow.stop_mirror(1, '')`, `SELECT pgland_shadow.take_number(1)`,
+			`SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT secret FROM pgland_shadow.mirrors`, `SELECT setval('pgland_shadow.state_1', 1)`,
 		},
 	} {
 		connection := pgtest.Connect(t, url)
@@ -167,11 +169,11 @@ func TestOnlyTheJobCanWriteItsTables(t *testing.T) {
 	}
 }
 
-// The statement is replaced after the rehearsal, as if its code had taken another branch.
+// The check is replaced after the rehearsal, as if its code had taken another branch.
 func TestFencedStepMustNotReadAStagedTable(t *testing.T) {
 	f := newFixture(t, "")
-	request := f.submit(addPoint + `INSERT INTO markers VALUES ('total')`)
-	request.File.Statements[1].SQL = `INSERT INTO markers SELECT points FROM accounts WHERE id = 1`
+	request := f.submit(addPoint + "-- pgland:check empty\nSELECT name FROM markers")
+	request.File.Checks[0].SQL = `SELECT FROM accounts WHERE id = 1 AND points = 1`
 	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonUnsupported)
 	assert.Contains(t, refusal.Message, "accessed a staged table")
 }

@@ -78,6 +78,9 @@ type fixture struct {
 	progress atomic.Value
 	// onFence, if set, is called inside each fence, after the last repair.
 	onFence func()
+	// afterMirrorStart and beforeSwap, if set, are called once while the mirror runs:
+	// right after its start, and between the last round and the landing's fence.
+	afterMirrorStart, beforeSwap func()
 	// beforeAttempt, if set, is called once, between Prepare and Attempt.
 	beforeAttempt func()
 }
@@ -97,12 +100,12 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	pool, err := primary.Connect(t.Context(), serviceURL, logger)
 	require.NoError(t, err)
+	f := &fixture{Database: database, t: t, config: shadow.DefaultConfig(), store: store.New(pool, logger)}
 	lander := landing.NewLander(landing.Options{
 		Limits: landing.Limits{FenceTimeout: 20 * time.Second, FenceShare: 1, TransactionTimeout: time.Minute},
-		Pool:   pool, Index: seal.NewIndex(seal.Options{}), ValidateEffect: acceptEffect, ObserveFence: func() func() { return func() {} },
+		Pool:   pool, Index: seal.NewIndex(seal.Options{}), ValidateEffect: acceptEffect, ObserveFence: f.observeFence,
 	})
-	f := &fixture{Database: database, t: t, config: shadow.DefaultConfig(), store: store.New(pool, logger)}
-	f.config.MaxSnapshotAge, f.config.MaxCommitDelay = duration.Duration(time.Minute), duration.Duration(time.Minute)
+	f.config.MaxCommitDelay = duration.Duration(time.Minute)
 	ctx, cancel := context.WithCancel(t.Context())
 	f.stager = shadow.Start(ctx, shadow.Options{Config: f.config, Pool: pool, Lander: lander, ValidateEffect: acceptEffect, Logger: logger})
 	f.stop = func() { cancel(); f.stager.Wait() }
@@ -112,6 +115,19 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 		pool.Close()
 	})
 	return f
+}
+
+const isMirrorRunningSQL = `EXISTS (SELECT FROM pgland_shadow.mirrors WHERE start_id = pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job_id)))`
+
+func (f *fixture) observeFence() (observeEnd func()) {
+	callOnce := func(hook *func()) {
+		if call := *hook; call != nil && f.queryText(isMirrorRunningSQL) == "true" {
+			*hook = nil
+			call()
+		}
+	}
+	callOnce(&f.beforeSwap)
+	return func() { callOnce(&f.afterMirrorStart) }
 }
 
 func (f *fixture) connectRunner() *execution.Session {
@@ -257,6 +273,7 @@ func (f *fixture) waitForCleanup() {
 	require.Empty(f.t, f.queryText(`concat(
 		(SELECT string_agg(relname, ' ') FROM pg_class WHERE relname ~ '^pgland_guard' OR (relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d')),
 		(SELECT string_agg(proname, ' ') FROM pg_proc WHERE pronamespace = 'pgland_shadow'::regnamespace AND proname ~ '\d'),
+		(SELECT string_agg(nspname, ' ') FROM pg_namespace WHERE nspname ~ '^pgland_shadow_'),
 		(SELECT string_agg(tgname, ' ') FROM pg_trigger WHERE tgname ~ '^pgland_shadow'))`))
 }
 

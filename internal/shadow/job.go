@@ -62,7 +62,11 @@ type job struct {
 	tally     *tally
 	// repairedSnapshot sees only transactions whose changes are in the shadow tables.
 	repairedSnapshot string
-	nodes            *nodeSet
+	mirror           mirror
+	// hasPassedBarrier is true if every snapshot sees the barrier's last row.
+	hasPassedBarrier bool
+	// snapshotWait is how long waitForSnapshots last took.
+	snapshotWait time.Duration
 }
 
 // stage creates the job's objects and stages every row. The caller closes j in any case.
@@ -89,7 +93,10 @@ func (j *job) stage(ctx context.Context) error {
 		return err
 	}
 	failpoint.Inject("shadow_after_staging")
-	return j.vacuumCopies(ctx)
+	if err := j.vacuumCopies(ctx); err != nil {
+		return err
+	}
+	return j.timeMirror(ctx)
 }
 
 // connect opens the sessions, and makes the plan for the primary's schema.
@@ -216,6 +223,9 @@ func (j *job) createObjects(ctx context.Context) error {
 	if err := j.control.SendBatch(ctx, batch).Close(); err != nil {
 		return fmt.Errorf("create the shadow tables: %w", err)
 	}
+	if err := j.createMirror(ctx); err != nil {
+		return err
+	}
 	for _, oid := range slices.Sorted(maps.Keys(logs)) {
 		if err := j.waitForBlockers(ctx, lockRetryDelay, func() (string, error) {
 			return j.stager.tryLocking(ctx, &j.control, `SELECT pgland_shadow.start_log($1, $2::oid)`, j.id, oid)
@@ -325,7 +335,6 @@ func (j *job) close(ctx context.Context) {
 	if j.control != nil {
 		_ = j.control.Close(ctx) // The socket is closed even if this fails.
 	}
-	j.nodes.close()
 	if j.id != 0 {
 		// If this fails, the end of the lease has the same effect.
 		_, _ = j.stager.Pool.Exec(ctx, `SELECT pgland_shadow.abandon_job($1), set_config('synchronous_commit', 'off', true)`, j.id)

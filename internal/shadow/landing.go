@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/model"
 )
@@ -114,26 +113,20 @@ func getFailedResult(err error) *model.Result {
 	return nil
 }
 
-// buildFenceRequest returns the request for the landing's transaction. Deferred
-// triggers run after a file's last statement, so a staged one becomes a no-op.
+// buildFenceRequest returns the request for the landing's transaction.
 func (j *job) buildFenceRequest() landing.Request {
-	request, file, evidence := j.request, *j.request.File, *j.request.Evidence
-	isStaged := func(index int) bool {
-		return !slices.Contains(j.fenced, execution.Step{Kind: execution.StepStatement, Index: index})
-	}
-	evidence.RowLocks = slices.DeleteFunc(slices.Clone(evidence.RowLocks), func(lock execution.RowLock) bool { return isStaged(lock.StatementIndex) })
-	if last := len(file.Statements) - 1; isStaged(last) && len(j.fenced) > 0 && j.fenced[0].Kind == execution.StepStatement {
-		file.Statements = slices.Clone(file.Statements)
-		file.Statements[last].SQL = "SELECT"
-		j.fenced = append(j.fenced, execution.Step{Kind: execution.StepStatement, Index: last})
-	}
-	request.File, request.Evidence, request.Staged = &file, &evidence, &swap{job: j}
+	request := j.request
+	request.Staged = &swap{job: j}
 	return request
 }
 
 // Attempt follows Prepare, and is like [landing.Landing.Attempt].
 func (l *Landing) Attempt(ctx context.Context) (landing.Outcome, error) {
 	outcome, err := l.fence.Attempt(ctx)
+	if err != nil {
+		// Customers need not pay for the mirror until the next attempt. If this fails, it expires.
+		_ = l.job.stopMirror(ctx)
+	}
 	if result := getFailedResult(err); result != nil {
 		outcome.Result = result
 	}

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,13 +28,15 @@ const (
 	rewriteSeparate = "Change the two tables in separate proposals."
 )
 
-// plan divides a proposal into staged steps, grouped by table, and fenced steps.
+// plan divides a proposal into staged steps, grouped by table, and fenced queries.
 type plan struct {
 	program *execution.Program
 	schema  *decompose.Schema
 	// now is the value of now() in every staged step.
 	now time.Time
 	decompose.Traits
+	// callsNextval is true if the mirror would have to.
+	callsNextval bool
 
 	fenced       []execution.Step
 	tables       []*table
@@ -58,6 +61,21 @@ type table struct {
 	targets []*table
 	// isNamedByTrigger means that a trigger inserts into this target by name.
 	isNamedByTrigger bool
+	// generatedDefaults are a target's columns that differ in each execution.
+	generatedDefaults []string
+	// workspaceSchema is empty for a session's temporary tables.
+	workspaceSchema string
+}
+
+// constantSource is the source of the rows of INSERT ... VALUES. It is staged once.
+var constantSource = &catalog.Table{QualifiedName: "VALUES"}
+
+func (t *table) isConstant() bool { return t.Table == constantSource }
+
+// addTraits takes those of code that runs when a key is staged.
+func (p *plan) addTraits(traits decompose.Traits, isMirrored bool) {
+	p.Add(traits)
+	p.callsNextval = p.callsNextval || (isMirrored && traits.UsesSequences)
 }
 
 func (t *table) isSwapped() bool { return t.writes.Inserts || t.writes.Updates || t.writes.Deletes }
@@ -105,7 +123,7 @@ func newPlan(ctx context.Context, connection *pgx.Conn, program *execution.Progr
 	}
 	// Staged steps run in other sessions, and before the fenced ones.
 	if len(p.fenced) > 0 && evidence.Footprint.UsesSessionState {
-		return nil, p.explain(decompose.NewObstacle("Move those statements into a separate proposal.",
+		return nil, p.explain(decompose.NewObstacle("Move those queries into a separate proposal.",
 			"it uses SET, a temporary table, currval or code that is not visible"), nil)
 	}
 	for index := 0; index < len(p.tables); index++ { //nolint:intrange // The tables that triggers insert into are appended meanwhile.
@@ -143,62 +161,37 @@ func (p *plan) getSQL(step execution.Step) string {
 	}
 }
 
-// selectStagedSteps returns the steps that are too slow for the fence, and those
-// whose order relative to a staged step matters. The others go into p.fenced.
+// selectStagedSteps returns every statement, because a snapshot from before the swap
+// sees only what was staged. It adds the queries that read a written table or are
+// too slow for the fence. The others go into p.fenced.
 func (p *plan) selectStagedSteps(evidence *rehearsal.Evidence) (staged []execution.Step) {
 	steps := p.program.ListSteps()
-	reads, writes := make([][]uint32, len(steps)), make([][]uint32, len(steps))
+	writtenOIDs := evidence.Footprint.ListWrittenTables()
+	var candidates []int
+	var total time.Duration
 	for index, step := range steps {
-		part := map[execution.StepKind]footprint.Part{
-			execution.StepStatement: footprint.PartChange, execution.StepCheck: footprint.PartCheck, execution.StepEffect: footprint.PartEffect,
-		}[step.Kind]
+		part := map[execution.StepKind]footprint.Part{execution.StepCheck: footprint.PartCheck, execution.StepEffect: footprint.PartEffect}[step.Kind]
 		own := evidence.Footprint.Select(func(origin footprint.Origin) bool { return origin.Part == part && origin.Index == step.Index })
-		reads[index], writes[index] = own.ListReadTables(), own.ListWrittenTables()
+		if step.Kind != execution.StepStatement && !slices.ContainsFunc(own.ListReadTables(), func(oid uint32) bool { return slices.Contains(writtenOIDs, oid) }) {
+			candidates, total = append(candidates, index), total+evidence.Durations[index]
+		}
 	}
-	isStaged := make([]bool, len(steps))
-	stagedReads, stagedWrites := map[uint32]bool{}, map[uint32]bool{}
-	intersects := func(oids []uint32, set map[uint32]bool) bool {
-		return slices.ContainsFunc(oids, func(oid uint32) bool { return set[oid] })
-	}
-	for {
-		next, slowest, total := -1, -1, time.Duration(0)
-		for index := range steps {
-			if isStaged[index] {
-				continue
-			}
-			if intersects(reads[index], stagedWrites) || intersects(writes[index], stagedWrites) || intersects(writes[index], stagedReads) {
-				next = index
-			}
-			if total += evidence.Durations[index]; slowest < 0 || evidence.Durations[index] > evidence.Durations[slowest] {
-				slowest = index
-			}
-		}
-		if next < 0 && (total > maxFencedDuration || len(stagedReads) == 0) {
-			next = slowest
-		}
-		if next < 0 {
-			break
-		}
-		isStaged[next] = true
-		for _, oid := range reads[next] {
-			stagedReads[oid] = true
-		}
-		for _, oid := range writes[next] {
-			stagedReads[oid], stagedWrites[oid] = true, true
-		}
+	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(evidence.Durations[b], evidence.Durations[a]) })
+	for ; total > maxFencedDuration; candidates = candidates[1:] {
+		total -= evidence.Durations[candidates[0]]
 	}
 	for index, step := range steps {
-		if isStaged[index] {
-			staged = append(staged, step)
-		} else {
+		if slices.Contains(candidates, index) {
 			p.fenced = append(p.fenced, step)
+		} else {
+			staged = append(staged, step)
 		}
 	}
 	return staged
 }
 
 func (p *plan) addStep(step execution.Step, isWritten func(*catalog.Table) bool) error {
-	unit, err := p.schema.Analyze(p.getSQL(step), isWritten)
+	unit, err := p.schema.AnalyzeWithConstants(p.getSQL(step), isWritten)
 	if err == nil {
 		return p.addUnit(stagedStep{Step: step, Unit: unit})
 	} else if step.Kind != execution.StepCheck {
@@ -223,11 +216,11 @@ func (p *plan) addUnit(step stagedStep) error {
 	if step.Kind == execution.StepStatement && !step.Updates && !step.Deletes && step.InsertTarget == nil {
 		return decompose.NewObstacle("Remove it, or make it a check.", "it is a query")
 	}
-	anchor := p.getTable(step.Table)
+	anchor := p.getTable(cmp.Or(step.Table, constantSource))
 	anchor.steps = append(anchor.steps, step)
 	anchor.writes.Updates, anchor.writes.Deletes = anchor.writes.Updates || step.Updates, anchor.writes.Deletes || step.Deletes
 	anchor.writes.AssignedColumns = append(anchor.writes.AssignedColumns, step.AssignedColumns...)
-	p.Add(step.Traits)
+	p.addTraits(step.Traits, step.isStatement() && !anchor.isConstant())
 	if step.InsertTarget != nil {
 		return p.addTarget(anchor, step.InsertTarget)
 	}
@@ -283,7 +276,7 @@ func (p *plan) checkWhole(config Config) error {
 	}
 	for _, step := range p.fenced {
 		if p.UsesTime && decompose.HasTimeKeyword(p.getSQL(step)) {
-			return decompose.NewObstacle("Use now().", "a statement that is not staged uses CURRENT_TIMESTAMP or a similar keyword, which would be another time")
+			return decompose.NewObstacle("Use now().", "a query that is not staged uses CURRENT_TIMESTAMP or a similar keyword, which would be another time")
 		}
 	}
 	switch gigabytes := float64(byteCount) / 1e9; {

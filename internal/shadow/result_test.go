@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,13 +27,17 @@ var changes = map[string]string{
 	"update, insert": `WITH credited AS (UPDATE accounts SET balance = balance + 5 RETURNING id, balance) INSERT INTO ledger (account_id, amount) SELECT id, balance FROM credited`,
 	"merge": `MERGE INTO ledger l USING customers c ON c.id = l.id WHEN MATCHED AND c.risk = 0 THEN DELETE
 		WHEN MATCHED THEN UPDATE SET amount = amount + risk WHEN NOT MATCHED BY SOURCE THEN UPDATE SET amount = -amount`,
+	"values": `UPDATE accounts SET points = points + 1; INSERT INTO markers VALUES ('first'), ('second'); INSERT INTO markers SELECT 'risk ' || (SELECT id FROM customers WHERE id = 1)`,
 	"several statements and tables": `INSERT INTO markers VALUES ('first'); UPDATE accounts SET balance = balance + 1; UPDATE ledger SET amount = amount * 3;
 		UPDATE accounts SET points = balance * 2 WHERE id % 2 = 0`,
 }
 
 // buildHistory returns customers' writes of every kind that a repair must follow.
 func buildHistory(random *rand.Rand, phase, writeCount int) string {
-	var statements []string
+	return strings.Join(listWrites(random, phase, writeCount), ";\n")
+}
+
+func listWrites(random *rand.Rand, phase, writeCount int) (statements []string) {
 	for index := range writeCount {
 		first, second := 1+random.IntN(accountCount), 1+random.IntN(accountCount)
 		newID := accountCount + 1 + phase*1000 + index
@@ -50,7 +55,7 @@ func buildHistory(random *rand.Rand, phase, writeCount int) string {
 			fmt.Sprintf(`UPDATE accounts SET status = 'held' WHERE id = %d`, first),
 		}[random.IntN(11)])
 	}
-	return strings.Join(statements, ";\n")
+	return statements
 }
 
 func formatCounts(result *model.Result) (counts string) {
@@ -63,8 +68,8 @@ func formatCounts(result *model.Result) (counts string) {
 	return counts
 }
 
-// One history has writes before staging, after it, in bulk, and between the last
-// round and the fence. A second database gets the same history and plain SQL.
+// One history has writes before staging, after it, in bulk, and before and after
+// each fence's last round. A second database gets the same history and plain SQL.
 func TestLandingEqualsSerialExecution(t *testing.T) {
 	t.Parallel()
 	for name, change := range changes {
@@ -84,7 +89,13 @@ func TestLandingEqualsSerialExecution(t *testing.T) {
 			last := buildHistory(random, 2, 100)
 			f.commitDuringLockWait(last)
 			serial.write(last)
+			for phase, hook := range []*func(){&f.afterMirrorStart, &f.beforeSwap} {
+				// The merge has no index for its join, so each such change makes it start again.
+				writes := slices.DeleteFunc(listWrites(random, 3+phase, 60), func(sql string) bool { return name == "merge" && strings.Contains(sql, "customers") })
+				*hook = func() { writeMirrored(writes, f, serial) }
+			}
 			result := f.requireLanded(current)
+			require.True(t, f.afterMirrorStart == nil && f.beforeSwap == nil)
 
 			serial.config = f.config
 			assert.Equal(t, formatCounts(&serial.rehearse(source).Result), formatCounts(result))
@@ -93,6 +104,22 @@ func TestLandingEqualsSerialExecution(t *testing.T) {
 			f.waitForCleanup()
 			f.requireValidIndexes()
 		})
+	}
+}
+
+// writeMirrored executes, in each database, the writes that do not change a key.
+func writeMirrored(writes []string, databases ...*fixture) {
+	for _, f := range databases {
+		connection := pgtest.Connect(f.t, f.AppURL)
+		for _, sql := range writes {
+			if !strings.Contains(sql, "SET id") {
+				for statement := range strings.SplitSeq(sql, ";") {
+					_, err := connection.Exec(f.t.Context(), statement)
+					require.NoError(f.t, err)
+				}
+			}
+		}
+		require.NoError(f.t, connection.Close(f.t.Context()))
 	}
 }
 
@@ -232,7 +259,12 @@ func TestObstaclesAreReportedByTheRehearsal(t *testing.T) {
 		`UPDATE accounts SET handle = -handle`:                                            "sets public.accounts.handle, which is part of a unique",
 		`UPDATE accounts SET customer_id = 1`:                                             "sets public.accounts.customer_id",
 		`DELETE FROM ledger WHERE id < 0; DELETE FROM accounts WHERE id < 0`:              "the foreign key of public.ledger cannot be checked",
-		`SELECT set_config('TimeZone', 'Asia/Tokyo', true) AS markers; UPDATE accounts SET status = updated_at::text WHERE updated_at IS NOT NULL`: "it uses SET",
+		`SELECT set_config('TimeZone', 'Asia/Tokyo', true) AS markers; UPDATE accounts SET status = updated_at::text WHERE updated_at IS NOT NULL`: "reads no table",
+		`SET LOCAL TimeZone = 'Asia/Tokyo';` + addPoint:                                                                                                         "a utility statement",
+		`UPDATE accounts SET status = set_config('TimeZone', 'Asia/Tokyo', true)`:                                                                               "function set_config",
+		`INSERT INTO markers VALUES (nextval('ledger_id_seq')); UPDATE accounts SET points = currval('ledger_id_seq')`:                                          "function currval",
+		`INSERT INTO markers VALUES (nextval('ledger_id_seq'));` + addPoint + "-- pgland:check markers\nSELECT 1 AS markers WHERE currval('ledger_id_seq') = 0": "it uses SET, a temporary table, currval",
+		`CREATE TEMP TABLE markers_2 AS SELECT 1 AS id; UPDATE accounts SET points = points + 1 WHERE id IN (TABLE markers_2)`:                                  "a utility statement",
 		`DELETE FROM parents`:                                                                                                     "a cascade cannot be staged",
 		`UPDATE published SET value = value + 1`:                                                                                  "subscribers of publication warehouse",
 		`UPDATE slugs SET title = title || 'b'`:                                                                                   "a trigger changes a column of public.slugs",

@@ -19,11 +19,15 @@ type script struct {
 	// findLastKey, findNextKey and the fillRange variants read the live table.
 	findLastKey            string
 	findNextKey, fillRange [2]string
-	// loadLoggedKeys and findUnlinkedChanges take a snapshot, and loadKeys an array.
+	// findUnlinkedChanges takes a snapshot, loadKeys an array, and loadLoggedKeys both.
 	loadLoggedKeys, loadKeys, listKeys, fillKeys string
 	findUnlinkedChanges                          map[*catalog.Table]string
-	// remove undoes the staging of the loaded keys, and store stages the workspace.
-	remove, store []string
+	// The removals undo the staging of the loaded keys: of the table's own rows, of
+	// those in its targets, and of the addends of sums.
+	removeOwn, removeDerived, removeTerms []string
+	// The stores stage the workspace. overwriteOwn needs no removeOwn before it.
+	storeOwn, overwriteOwn, storeAdded []string
+	compare                            string
 	// steps has the SQL of table.steps, followed by that of the targets' steps.
 	steps []boundStep
 	// listWrites returns the table, operation and key hashes of all row writes.
@@ -50,15 +54,20 @@ func getObjectName(kind string, jobID int64, oid uint32) string {
 
 func (p *plan) newScript(t *table, jobID int64) (*script, error) {
 	s := &script{table: t}
-	s.buildReads(p.program.Catalog, jobID)
-	s.buildRemoval(jobID)
-	if t.isSwapped() {
-		s.store = t.listStores(relationWork, jobID)
-	}
+	s.buildLookups(p.program.Catalog, jobID)
 	var writes []string
-	if t.source == nil {
+	if !t.isConstant() {
+		s.buildReads()
+		s.buildRemoval(jobID)
+	}
+	if t.isSwapped() {
+		s.buildStores(jobID)
+	}
+	if t.source == nil && !t.isConstant() {
 		writes = append(writes, t.expand(`SELECT %d::oid, CASE WHEN pgland_is_deleted THEN %d ELSE %d END, array_agg(%s) FROM {replaced} GROUP BY pgland_is_deleted`,
 			t.OID, operationDelete, operationUpdate, fmt.Sprintf(hashTemplate, t.expand(`ROW({key})::text`))))
+	}
+	if t.source == nil {
 		for _, anchor := range slices.Concat([]*table{t}, t.targets) {
 			for _, step := range anchor.steps {
 				sql, err := p.bindStep(anchor, step, jobID)
@@ -71,8 +80,7 @@ func (p *plan) newScript(t *table, jobID int64) (*script, error) {
 	}
 	for _, target := range t.targets {
 		writes = append(writes, target.expand(`SELECT %d::oid, %d, array_agg(%s) FROM {added}`, target.OID, operationInsert, fmt.Sprintf(hashTemplate, decompose.SourceColumn)))
-		s.store = append(append(s.store, target.listStores(relationAdded, jobID)...),
-			target.expand(`INSERT INTO %s SELECT %s, ROW({key})::text FROM {added}`, getObjectName("origins", jobID, target.OID), decompose.SourceColumn))
+		s.storeAdded = append(s.storeAdded, target.listAddedStores(target.expand(`{added} t`), decompose.SourceColumn, jobID)...)
 	}
 	s.listWrites = strings.Join(writes, " UNION ALL ")
 	return s, nil
@@ -87,11 +95,16 @@ func (t *table) formatKeyParameter(number int) string {
 	return strings.Join(fields, ", ")
 }
 
-func (s *script) buildReads(tables *catalog.Catalog, jobID int64) {
-	inLeaves := "true"
-	if len(s.leaves) < len(s.facts.Leaves) {
-		inLeaves = "(" + s.getLeafCondition() + ")"
+// getScopeCondition selects the live rows that are staged.
+func (t *table) getScopeCondition() string {
+	if len(t.leaves) < len(t.facts.Leaves) {
+		return "(" + t.getLeafCondition() + ")"
 	}
+	return "true"
+}
+
+func (s *script) buildReads() {
+	inLeaves := s.getScopeCondition()
 	var descending []string
 	for _, column := range s.Key {
 		descending = append(descending, syntax.QuoteIdentifier(column)+" DESC")
@@ -106,8 +119,10 @@ func (s *script) buildReads(tables *catalog.Catalog, jobID int64) {
 	s.loadKeys = s.expand(`INSERT INTO {keys} SELECT * FROM unnest($1::text[]::{keys}[])`)
 	s.listKeys = s.expand(`SELECT array_agg(key), array_agg(%s) FROM (SELECT ROW({key})::text AS key FROM {keys}) listed`, fmt.Sprintf(hashTemplate, "key"))
 	s.fillKeys = s.expand(`INSERT INTO {work} ({stored}) SELECT t.* FROM {keys} k, LATERAL (SELECT {stored} FROM {table} t WHERE ({t.key}) = ({k.key}) OFFSET 0) t`)
+}
 
-	logged := []string{selectLogged(s.leaves, s.Key, jobID)}
+func (s *script) buildLookups(tables *catalog.Catalog, jobID int64) {
+	logged := []string{selectLogged(s.leaves, s.Key, jobID), s.expand(`SELECT * FROM unnest($2::text[]::{keys}[])`)}
 	s.findUnlinkedChanges = map[*catalog.Table]string{}
 	for _, lookup := range s.lookups {
 		var columns, conditions []string
@@ -122,10 +137,12 @@ func (s *script) buildReads(tables *catalog.Catalog, jobID int64) {
 			s.findUnlinkedChanges[lookup.Table] = `SELECT EXISTS (` + changes + `)`
 		} else if changes != "" {
 			logged = append(logged, s.expand(`SELECT t.* FROM (SELECT DISTINCT * FROM (%s) l) l, LATERAL (SELECT {key} FROM {table} t WHERE %s AND %s OFFSET 0) t`,
-				changes, strings.Join(conditions, " AND "), inLeaves))
+				changes, strings.Join(conditions, " AND "), s.getScopeCondition()))
 		}
 	}
-	s.loadLoggedKeys = s.expand(`INSERT INTO {keys} SELECT DISTINCT * FROM (%s) logged LIMIT %d`, strings.Join(logged, " UNION ALL "), maxLoggedKeys+1)
+	if !s.isConstant() {
+		s.loadLoggedKeys = s.expand(`INSERT INTO {keys} SELECT DISTINCT * FROM (%s) logged LIMIT %d`, strings.Join(logged, " UNION ALL "), maxLoggedKeys+1)
+	}
 }
 
 // selectLogged returns the log entries of transactions that snapshot $1 does not see.
@@ -145,15 +162,20 @@ func buildDeletion(relation, keys, condition string) string {
 	return fmt.Sprintf(`DELETE FROM %s WHERE ctid = ANY (ARRAY(SELECT s.ctid FROM %s k, LATERAL (SELECT ctid FROM %[1]s s WHERE %[3]s OFFSET 0) s))`, relation, keys, condition)
 }
 
+// getOriginCondition is true if row s of the terms or the origins comes from key k.
+func (t *table) getOriginCondition() string {
+	return t.expand(`s.source = ROW({k.key})::text COLLATE "C"`)
+}
+
 func (s *script) buildRemoval(jobID int64) {
-	keys, isOwnKey, isFromKey := s.expand(`{keys}`), s.expand(`({s.key}) = ({k.key})`), s.expand(`s.source = ROW({k.key})::text COLLATE "C"`)
+	keys, isOwnKey := s.expand(`{keys}`), s.expand(`({s.key}) = ({k.key})`)
 	if s.source != nil {
 		// If a customer has taken the key of an added row, storing must fail.
 		isOwnKey += s.expand(` AND NOT EXISTS (SELECT FROM %s WHERE added_key = ROW({k.key})::text COLLATE "C" OFFSET 0)`, getObjectName("origins", jobID, s.OID))
 	}
 	for _, leaf := range s.leaves {
 		if s.isSwapped() {
-			s.remove = append(s.remove, buildDeletion(getObjectName("copy", jobID, leaf.OID), s.selectKeysOfLeaf(keys, leaf), isOwnKey))
+			s.removeOwn = append(s.removeOwn, buildDeletion(getObjectName("copy", jobID, leaf.OID), s.selectKeysOfLeaf(keys, leaf), isOwnKey))
 		}
 	}
 	var terms []string
@@ -165,46 +187,77 @@ func (s *script) buildRemoval(jobID int64) {
 		}
 	}
 	if len(terms) > 0 {
-		s.remove = append(s.remove, fmt.Sprintf(`WITH removed AS (%s RETURNING term, value)
+		s.removeTerms = append(s.removeTerms, fmt.Sprintf(`WITH removed AS (%s RETURNING term, value)
 			INSERT INTO pgland_shadow.totals_%d SELECT term, -sum(value), -count(*) FROM removed GROUP BY term`,
-			buildDeletion(fmt.Sprintf("pgland_shadow.terms_%d", jobID), keys, isFromKey+` AND term IN (`+strings.Join(terms, ", ")+`)`), jobID))
+			buildDeletion(fmt.Sprintf("pgland_shadow.terms_%d", jobID), keys, s.getOriginCondition()+` AND term IN (`+strings.Join(terms, ", ")+`)`), jobID))
 	}
 	for _, target := range s.targets {
-		parts := []string{target.expand(`origins AS (%s RETURNING added_key), removed AS MATERIALIZED (SELECT (added_key::{keys}).* FROM origins)`,
-			buildDeletion(getObjectName("origins", jobID, target.OID), keys, isFromKey))}
-		for index, leaf := range target.leaves {
-			parts = append(parts, fmt.Sprintf(`leaf_%d AS (%s)`, index,
-				buildDeletion(getObjectName("copy", jobID, leaf.OID), target.selectKeysOfLeaf("removed", leaf), target.expand(`({s.key}) = ({k.key})`))))
-		}
-		s.remove = append(s.remove, `WITH `+strings.Join(parts, ", ")+` SELECT`)
+		s.removeDerived = append(s.removeDerived, s.buildAddedRemoval(target, keys, jobID))
 	}
+}
+
+// buildAddedRemoval returns a query that removes what the keys of t added to target.
+func (t *table) buildAddedRemoval(target *table, keys string, jobID int64) string {
+	parts := []string{target.expand(`origins AS (%s RETURNING added_key), removed AS MATERIALIZED (SELECT (added_key::{keys}).* FROM origins)`,
+		buildDeletion(getObjectName("origins", jobID, target.OID), keys, t.getOriginCondition()))}
+	for index, leaf := range target.leaves {
+		parts = append(parts, fmt.Sprintf(`leaf_%d AS (%s)`, index,
+			buildDeletion(getObjectName("copy", jobID, leaf.OID), target.selectKeysOfLeaf("removed", leaf), target.expand(`({s.key}) = ({k.key})`))))
+	}
+	return `WITH ` + strings.Join(parts, ", ") + ` SELECT 0`
 }
 
 // selectKeysOfLeaf relies on the key containing the partition key.
 func (t *table) selectKeysOfLeaf(keys string, leaf *catalog.Table) string {
-	return fmt.Sprintf(`(SELECT * FROM %s WHERE %s)`, keys, t.facts.Leaves[leaf.OID].Condition)
+	return fmt.Sprintf(`(SELECT * FROM %s listed WHERE %s)`, keys, t.facts.Leaves[leaf.OID].Condition)
 }
 
-// listStores returns the statements that copy a temporary table into t's shadow tables.
-func (t *table) listStores(relation string, jobID int64) (statements []string) {
-	columns := decompose.JoinColumns("", slices.DeleteFunc(t.ListColumnNames(), func(name string) bool { return slices.Contains(t.facts.VirtualColumns, name) }))
-	for _, leaf := range t.leaves {
-		statements = append(statements, t.expand(`INSERT INTO %s (%s) SELECT %[2]s FROM {`+relation+`} WHERE %s`,
-			getObjectName("copy", jobID, leaf.OID), columns, t.facts.Leaves[leaf.OID].Condition))
+// formatCopiedColumns returns the columns that a copy stores, qualified by alias unless it is empty.
+func (t *table) formatCopiedColumns(alias string) string {
+	return decompose.JoinColumns(alias, slices.DeleteFunc(t.ListColumnNames(), func(name string) bool { return slices.Contains(t.facts.VirtualColumns, name) }))
+}
+
+// buildStore inserts into the copy of leaf its share of rows, a FROM item.
+func (t *table) buildStore(rows string, jobID int64, leaf *catalog.Table) string {
+	return fmt.Sprintf(`INSERT INTO %s (%s) SELECT %[2]s FROM %s WHERE %s`,
+		getObjectName("copy", jobID, leaf.OID), t.formatCopiedColumns(""), rows, t.facts.Leaves[leaf.OID].Condition)
+}
+
+func (s *script) buildStores(jobID int64) {
+	deletedKeys := s.expand(`(SELECT * FROM {keys} WHERE (({key}) IN (SELECT {key} FROM {work})) IS NOT TRUE)`)
+	for _, leaf := range s.leaves {
+		store := s.buildStore(s.expand(`{work}`), jobID, leaf)
+		if s.storeOwn = append(s.storeOwn, store); s.source == nil {
+			s.overwriteOwn = append(s.overwriteOwn, store+s.buildConflictClause(),
+				buildDeletion(getObjectName("copy", jobID, leaf.OID), s.selectKeysOfLeaf(deletedKeys, leaf), s.expand(`({s.key}) = ({k.key})`)))
+		}
 	}
-	return statements
+	if s.source == nil {
+		s.compare = s.buildComparison(jobID)
+	}
+}
+
+// listAddedStores stages rows, a FROM item, as caused by the key in the expression source.
+func (t *table) listAddedStores(rows, source string, jobID int64) (statements []string) {
+	for _, leaf := range t.leaves {
+		statements = append(statements, t.buildStore(rows, jobID, leaf))
+	}
+	return append(statements, t.expand(`INSERT INTO %s SELECT %s, ROW({key})::text FROM %s`, getObjectName("origins", jobID, t.OID), source, rows))
+}
+
+func (p *plan) newBinding(anchor *table) decompose.Binding {
+	return decompose.Binding{Now: p.now, GetRelation: func(root *catalog.Table, image decompose.Image) string {
+		if root.OID != anchor.OID {
+			return p.findTable(root.OID).getName(relationAdded)
+		}
+		return anchor.getName([]string{decompose.ImageCurrent: relationWork, decompose.ImageOld: relationOld, decompose.ImageNew: relationNew}[image])
+	}}
 }
 
 func (p *plan) retargetStep(anchor *table, step stagedStep) (string, error) {
-	return step.Retarget(decompose.Binding{
-		Now: p.now, AddsSource: !step.isCheck(),
-		GetRelation: func(root *catalog.Table, image decompose.Image) string {
-			if root.OID != anchor.OID {
-				return p.findTable(root.OID).getName(relationAdded)
-			}
-			return anchor.getName([]string{decompose.ImageCurrent: relationWork, decompose.ImageOld: relationOld, decompose.ImageNew: relationNew}[image])
-		},
-	})
+	binding := p.newBinding(anchor)
+	binding.AddsSource = !step.isCheck() && !anchor.isConstant()
+	return step.Retarget(binding)
 }
 
 // bindStep returns a step's SQL for the workspace.

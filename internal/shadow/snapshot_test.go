@@ -2,10 +2,13 @@ package shadow_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/config/duration"
-	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
@@ -49,14 +51,6 @@ func (f *fixture) dump(url string, arguments ...string) string {
 	return output
 }
 
-func beginSnapshot(t *testing.T, url, isolation string) *pgx.Conn {
-	t.Helper()
-	connection := pgtest.Connect(t, url)
-	_, err := connection.Exec(t.Context(), `BEGIN ISOLATION LEVEL `+isolation+`; SELECT count(*) FROM markers`)
-	require.NoError(t, err)
-	return connection
-}
-
 // landBeside calls open inside each fence, which is the last moment for an older snapshot.
 func (f *fixture) landBeside(source string, open func()) {
 	f.onFence = open
@@ -78,12 +72,12 @@ func TestOlderSnapshotsGetASerializationFailure(t *testing.T) {
 	}
 	f.landBeside(markedChange, func() {
 		for index, session := range sessions {
-			_, err := session.Exec(t.Context(), `ROLLBACK; BEGIN ISOLATION LEVEL `+[]string{"REPEATABLE READ", "SERIALIZABLE"}[index%2]+`; SELECT count(*) FROM markers`)
+			_, err := session.Exec(t.Context(), `ROLLBACK; BEGIN ISOLATION LEVEL `+[]string{"REPEATABLE READ", "SERIALIZABLE"}[index%2]+`; SELECT count(*) FROM customers`)
 			require.NoError(t, err)
 		}
 	})
 	for index, session := range sessions {
-		assert.Equal(t, "1", f.queryText(`SELECT count(*) FROM pg_class WHERE relname ~ '^pgland_guard'`), "the guard outlasts every older snapshot")
+		assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM pg_class WHERE relname ~ '^pgland_guard'`), "the guard outlasts every older snapshot")
 		_, err := session.Exec(t.Context(), statements[index/2])
 		assert.Equal(t, codeSerialization, getCode(err), "%s: %v", statements[index/2], err)
 		_, err = session.Exec(t.Context(), `ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; `+statements[index/2]+`; ROLLBACK`)
@@ -92,138 +86,225 @@ func TestOlderSnapshotsGetASerializationFailure(t *testing.T) {
 	f.waitForCleanup()
 }
 
-// Each statement starts inside the fence and waits for the table's lock.
+// Each statement takes its snapshot inside the fence and waits for a table's lock.
 func TestReadCommittedStatementsInFlight(t *testing.T) {
 	f := newFixture(t, `
 		CREATE FUNCTION read_stable() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT points FROM accounts WHERE id = 1); END';
+		CREATE FUNCTION count_stable() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT count(*) FROM markers); END';
 		CREATE FUNCTION read_in_sql() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT points FROM accounts WHERE id = 1';
-		CREATE FUNCTION read_volatile() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT points + (SELECT count(*) FROM markers) FROM accounts WHERE id = 1); END'`)
-	// "2" means both halves of the landing.
-	expected := map[string]string{
-		`SELECT points + (SELECT count(*) FROM markers) FROM accounts WHERE id = 1`:                      "2",
-		`UPDATE accounts SET balance = 1 WHERE id = 2 RETURNING points + (SELECT count(*) FROM markers)`: "2",
-		`INSERT INTO ledger (account_id, amount) VALUES (3, 2) RETURNING amount`:                         "2",
-		`SELECT read_volatile()`:                                "2",
-		`SELECT read_stable() + (SELECT count(*) FROM markers)`: codeSerialization,
-		`SELECT read_in_sql() + (SELECT count(*) FROM markers)`: codeSerialization,
+		CREATE FUNCTION read_volatile() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT points FROM accounts WHERE id = 1); END'`)
+	// Each result is 2 if it sees both halves of the landing.
+	statements := []string{
+		`SELECT points + (SELECT count(*) FROM markers) FROM accounts WHERE id = 1`,
+		`UPDATE accounts SET balance = 1 WHERE id = 2 RETURNING points + (SELECT count(*) FROM markers)`,
+		`INSERT INTO ledger (account_id, amount) VALUES (3, 2) RETURNING amount`,
+		`SELECT read_volatile() + count_stable()`, `SELECT read_stable() + count_stable()`, `SELECT read_in_sql() + (SELECT count(*) FROM markers)`,
+		`SELECT read_volatile() * read_stable() + count_stable()`, `EXECUTE cached`,
 	}
-	results := make(chan [2]string, 2*len(expected))
-	hasStarted := false
-	f.landBeside(markedChange, func() {
-		require.False(t, hasStarted, "the first fence failed")
-		hasStarted = true
-		for sql := range expected {
-			for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeSimpleProtocol, pgx.QueryExecModeExec} {
-				connection := pgtest.Connect(t, f.AppURL+"&application_name=customer")
-				go func() {
-					var value string
-					err := connection.QueryRow(t.Context(), sql, mode).Scan(&value)
-					results <- [2]string{sql, value + getCode(err)}
-				}()
-			}
+	results := make(chan [2]string, 2*len(statements))
+	var readers []func()
+	for _, sql := range statements {
+		for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeSimpleProtocol, pgx.QueryExecModeExec} {
+			connection := pgtest.Connect(t, f.AppURL+"&application_name=customer")
+			_, err := connection.Exec(t.Context(), `PREPARE cached AS `+statements[0]+`; EXECUTE cached`)
+			require.NoError(t, err)
+			readers = append(readers, func() {
+				var value string
+				err := connection.QueryRow(t.Context(), sql, mode).Scan(&value)
+				results <- [2]string{sql, value + getCode(err)}
+			})
 		}
-		// A lock on the catalog of the table shows that the statement has begun.
-		f.waitUntil(`SELECT count(*) >= 10 FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'customer' AND wait_event_type = 'Lock'`)
-	})
+	}
+	f.landBeside(markedChange, func() { f.startBlocked(readers...) })
 	for range cap(results) {
 		result := <-results
-		assert.Contains(t, []string{expected[result[0]], "2"}, result[1], result[0])
+		assert.Equal(t, "2", result[1], result[0])
 	}
 }
 
-func TestSwapWaitsForOlderSnapshotsAndCopies(t *testing.T) {
-	f := newFixture(t, "")
-	request := f.submit(markedChange)
-	reader := beginSnapshot(t, f.AppURL, "REPEATABLE READ")
-	var copied strings.Builder
-	copyResult := make(chan error, 1)
-	var fenceCount atomic.Int32
-	f.onFence = func() {
-		if fenceCount.Add(1) == 1 {
-			copier := pgtest.Connect(t, f.AppURL)
-			go func() {
-				_, err := copier.PgConn().CopyTo(t.Context(), &copied, `COPY accounts (points) TO STDOUT`)
-				copyResult <- err
-			}()
-			f.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND query LIKE 'COPY%' AND wait_event_type = 'Lock')`)
-		}
+// startBlocked starts each statement in the background, and returns when all wait for a lock.
+func (f *fixture) startBlocked(statements ...func()) {
+	const countSQL = `SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'customer' AND wait_event_type = 'Lock'`
+	require.Equal(f.t, "0", f.queryText(countSQL), "the first fence failed")
+	for _, run := range statements {
+		go run()
 	}
-	readerDone := make(chan struct{})
-	go func() {
-		defer close(readerDone)
-		for progress := ""; !strings.Contains(progress, "old snapshot") && t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-			progress, _ = f.progress.Load().(string)
-		}
-		var points int
-		assert.NoError(t, reader.QueryRow(t.Context(), `SELECT sum(points) FROM accounts`).Scan(&points))
-		assert.Zero(t, points)
-		_, err := reader.Exec(t.Context(), `COMMIT`)
-		assert.NoError(t, err)
-	}()
-	f.requireLanded(f.newLanding(request))
-	<-readerDone
+	f.waitUntil(fmt.Sprintf(`(%s) = %d`, countSQL, len(statements)))
+}
 
-	require.NoError(t, <-copyResult)
-	assert.Equal(t, strings.Repeat("0\n", accountCount), copied.String())
-	assert.Greater(t, fenceCount.Load(), int32(1))
+// These statements keep the snapshot from before their wait. The fence rewrites
+// their rows, which they must follow.
+func TestWritersWithAnOlderSnapshotLoseNoWrite(t *testing.T) {
+	f := newFixture(t, "")
+	var writers []func()
+	var finished sync.WaitGroup
+	for index, format := range []string{`EXPLAIN ANALYZE %s`, `/* comment */ COPY (%s) TO STDOUT`, `CREATE TEMP TABLE written AS WITH w AS (%s) TABLE w`} {
+		connection := pgtest.Connect(t, f.AppURL+"&application_name=customer")
+		finished.Add(1)
+		writers = append(writers, func() {
+			defer finished.Done()
+			_, err := connection.Exec(t.Context(), fmt.Sprintf(format, fmt.Sprintf(`UPDATE accounts SET balance = balance + 1 WHERE id = %d RETURNING id`, index+1)))
+			assert.NoError(t, err)
+		})
+	}
+	f.beforeSwap = func() { f.write(`UPDATE accounts SET balance = 1000 WHERE id <= 3`) }
+	f.landBeside(`UPDATE accounts SET points = points + 1 + (random() * 1e9)::bigint`, func() { f.startBlocked(writers...) })
+	finished.Wait()
+	assert.Equal(t, "3", f.queryText(`SELECT count(*) FROM accounts WHERE balance = 1001 AND points > 0`))
+}
+
+// copyTables returns what COPY shows of the tables, without generated values.
+func copyTables(t *testing.T, connection *pgx.Conn) (lines []string) {
+	t.Helper()
+	for _, table := range []string{
+		"markers", "accounts (id, customer_id, balance, points, status, handle, document, added_later)", "audit_log (account_id, balance)",
+		"ledger_1 (account_id, amount, kind, day)", "ledger_2 (account_id, amount, kind, day)",
+	} {
+		var output strings.Builder
+		_, err := connection.PgConn().CopyTo(t.Context(), &output, `COPY `+table+` TO STDOUT`)
+		require.NoError(t, err)
+		lines = slices.AppendSeq(append(lines, table), strings.Lines(output.String()))
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+// beginBareSnapshot reads no table, and so holds no lock for which the swap would wait.
+func beginBareSnapshot(t *testing.T, url string) *pgx.Conn {
+	t.Helper()
+	connection := pgtest.Connect(t, url)
+	_, err := connection.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+	require.NoError(t, err)
+	return connection
+}
+
+// COPY cannot be made to fail. With a snapshot from before the swap it must show
+// the whole change, applied to the customers' writes up to that snapshot.
+func TestCopyWithAnOlderSnapshotSeesTheWholeLanding(t *testing.T) {
+	t.Parallel()
+	for name, change := range changes {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			serial := &fixture{Database: installtest.NewDatabase(t, schemaSQL), t: t}
+			random := rand.New(rand.NewPCG(9, uint64(len(name))))
+			// A table that the change only reads counts as of an earlier repair.
+			writes := slices.DeleteFunc(listWrites(random, 0, 150), func(sql string) bool {
+				return strings.Contains(sql, "UPDATE customers") || (name == "insert select" && strings.Contains(sql, " accounts ") && !strings.Contains(sql, "INTO ledger"))
+			})
+			current := f.stage(f.submit("-- pgland:drift 100%\n" + change))
+			parts := slices.Collect(slices.Chunk(writes, len(writes)/4+1))
+			writeMirrored(parts[0], f, serial)
+			f.afterMirrorStart = func() { writeMirrored(parts[1], f, serial) }
+			expected := map[*pgx.Conn][]string{}
+			f.beforeSwap = func() {
+				for _, part := range parts[2:] {
+					oracle := beginBareSnapshot(t, serial.AppURL)
+					_, err := oracle.Exec(t.Context(), change)
+					require.NoError(t, err)
+					expected[beginBareSnapshot(t, f.AdminURL)] = copyTables(t, oracle)
+					_, err = oracle.Exec(t.Context(), `ROLLBACK`)
+					require.NoError(t, err)
+					writeMirrored(part, f, serial)
+				}
+				require.Equal(t, "true", f.queryText(isMirrorRunningSQL), f.queryText(`SELECT min(cause) FROM pgland_shadow.mirror_failures`))
+			}
+			f.requireLanded(current)
+			f.stop()
+			require.Len(t, expected, 2)
+			for reader, lines := range expected {
+				assert.True(t, slices.Equal(lines, copyTables(t, reader)))
+			}
+		})
+	}
+}
+
+// The reader has seen the table without the landing, so the swap must wait for it.
+func TestSwapWaitsForAReaderOfAnyWrittenTable(t *testing.T) {
+	f := newFixture(t, "")
+	finished := make(chan struct{})
+	f.beforeSwap = func() {
+		reader := beginBareSnapshot(t, f.AppURL)
+		_, err := reader.Exec(t.Context(), `TABLE markers`)
+		require.NoError(t, err)
+		go func() {
+			defer close(finished)
+			for progress := ""; !strings.Contains(progress, "waiting: process") && t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+				progress, _ = f.progress.Load().(string)
+			}
+			var points strings.Builder
+			_, err := reader.PgConn().CopyTo(t.Context(), &points, `COPY accounts (points) TO STDOUT`)
+			assert.NoError(t, errors.Join(err, reader.Close(t.Context())))
+			assert.Equal(t, strings.Repeat("0\n", accountCount), points.String())
+		}()
+	}
+	f.requireLanded(f.newLanding(f.submit(markedChange)))
+	<-finished
 }
 
 func TestLongSnapshotLeadsToARefusalThatNamesIt(t *testing.T) {
 	f := newFixture(t, "")
-	f.stager.Config.SnapshotTimeout, f.stager.Config.MaxSnapshotAge = duration.Duration(3*time.Second), duration.Duration(time.Millisecond)
+	f.stager.Config.SnapshotTimeout = duration.Duration(3 * time.Second)
 	request := f.submit(addPoint)
-	beginSnapshot(t, f.AppURL+"&application_name=report", "REPEATABLE READ")
+	beginBareSnapshot(t, f.AppURL+"&application_name=report")
 	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonContention)
 	assert.Contains(t, refusal.Message, `application "report"`)
 }
 
-func TestOlderSnapshotsOnAStandby(t *testing.T) {
+// The leader knows no standby, and stops right after the swap.
+func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 2)
-	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL+`UPDATE accounts SET document = repeat(md5(id::text), 200)`)
-	f := startLeader(t, database, cluster.GetRoleURL(install.ServiceRole, installtest.Password))
-	standby := cluster.Standbys[0]
-	var reader, copier, exporter *pgx.Conn
-	f.landBeside(markedChange, func() {
-		for _, session := range []**pgx.Conn{&reader, &copier, &exporter} {
-			if *session != nil {
-				require.NoError(t, (*session).Close(t.Context()))
-			}
-			*session = beginSnapshot(t, standby.URL, "REPEATABLE READ")
+	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL)
+	f := startLeader(t, database, database.ServiceURL)
+	onStandby := &fixture{Database: &installtest.Database{Database: cluster.Standbys[0].Database}, t: t}
+	current := f.stage(f.submit(markedChange))
+
+	// This snapshot is older than the mirror, and only its standby knows of it.
+	onStandby.waitUntil(`SELECT count(*) = 1 FROM pgland_shadow.jobs`)
+	early := beginBareSnapshot(t, cluster.Standbys[1].URL)
+	before := copyTables(t, pgtest.Connect(t, f.AdminURL))
+	f.write(`UPDATE accounts SET balance = 8 WHERE id = 8`)
+
+	readers := map[string][]*pgx.Conn{}
+	f.beforeSwap = func() {
+		f.write(`UPDATE accounts SET balance = 7 WHERE id = 7; UPDATE customers SET visits = 7 WHERE id = 7`)
+		onStandby.waitUntil(`SELECT visits = 7 FROM customers WHERE id = 7`)
+		for _, url := range []string{f.AdminURL, cluster.Standbys[0].URL} {
+			readers[url] = []*pgx.Conn{beginBareSnapshot(t, url), beginBareSnapshot(t, url)}
 		}
-	})
-	onStandby := &fixture{Database: &installtest.Database{Database: standby.Database}, t: t}
-	onStandby.waitUntil(`SELECT count(*) = 1 FROM markers`)
-
-	_, err := reader.Exec(t.Context(), `SELECT sum(points) FROM accounts`)
-	assert.Equal(t, codeSerialization, getCode(err), err)
-
-	var snapshotName string
-	require.NoError(t, exporter.QueryRow(t.Context(), `SELECT pg_export_snapshot()`).Scan(&snapshotName))
-	output, err := f.runDump(standby.URL, "--snapshot="+snapshotName)
-	require.Error(t, err)
-	assert.Contains(t, output, "does not exist")
-
-	_, err = copier.PgConn().CopyTo(t.Context(), slowWriter{}, `COPY accounts TO STDOUT`)
-	assert.Contains(t, []string{"57014", codeSerialization}, getCode(err), err)
-
-	// The standby keeps the guard for as long as it has an older snapshot.
-	f.waitForCleanup()
-	_, err = exporter.Exec(t.Context(), `SELECT sum(points) FROM accounts`)
-	assert.Equal(t, codeSerialization, getCode(err), err)
-	for _, session := range []*pgx.Conn{reader, copier, exporter} {
-		require.NoError(t, session.Close(t.Context()))
+		f.write(`UPDATE accounts SET balance = 9 WHERE id = 7`)
 	}
+	f.requireLanded(current)
+	f.stop()
+	onStandby.waitUntil(`SELECT count(*) = 1 FROM markers`)
+	assert.True(t, slices.Equal(before, copyTables(t, early)), "replay waits for the early snapshot")
+	require.NoError(t, early.Close(t.Context()))
+
+	for url, sessions := range readers {
+		_, err := sessions[0].Exec(t.Context(), `SELECT sum(points) FROM accounts`)
+		assert.Equal(t, codeSerialization, getCode(err), err)
+
+		var snapshotName string
+		require.NoError(t, sessions[1].QueryRow(t.Context(), `SELECT pg_export_snapshot()`).Scan(&snapshotName))
+		output, err := f.runDump(url, "--snapshot="+snapshotName)
+		require.Error(t, err, "a whole dump would lack the verdict")
+		assert.Contains(t, output, "does not exist")
+		output = f.dump(url, "--snapshot="+snapshotName, "--data-only", "--table=accounts", "--table=markers")
+		assert.Contains(t, output, "\nlanded\n")
+		assert.Contains(t, output, "\n7\t8\t7\t1\topen\t")
+		assert.Contains(t, output, "\n8\t9\t8\t1\topen\t")
+		assert.NotContains(t, output, "\t0\topen\t")
+
+		var rows strings.Builder
+		_, err = sessions[1].PgConn().CopyTo(t.Context(), &rows, `COPY accounts TO STDOUT`)
+		require.NoError(t, err)
+		assert.Equal(t, accountCount, strings.Count(rows.String(), "\t1\topen\t"))
+		assert.Contains(t, rows.String(), "\n7\t8\t7\t1\topen\t")
+		require.NoError(t, errors.Join(sessions[0].Close(t.Context()), sessions[1].Close(t.Context())))
+	}
+	startLeader(t, database, database.ServiceURL).waitForCleanup()
 	onStandby.waitForCleanup()
 	assert.Equal(t, f.queryText(dumpRowsSQL), onStandby.queryText(dumpRowsSQL))
-}
-
-// slowWriter makes a small table's COPY last as long as a large one's.
-type slowWriter struct{}
-
-func (slowWriter) Write(row []byte) (int, error) {
-	time.Sleep(time.Millisecond)
-	return len(row), nil
 }
 
 func TestNoWriteIsLostAndNoReaderSeesHalfUnderLoad(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/model"
 )
 
 const (
@@ -75,6 +76,15 @@ func (j *job) stageRanges(ctx context.Context) error {
 	limiter := j.startThrottle(ctx)
 	defer limiter.stop()
 	for _, s := range j.scripts {
+		if s.isConstant() {
+			if err := j.commitBatch(ctx, j.workers[0], j.repairedSnapshot, func(batch *stagingBatch) {
+				batch.Queue(allowScansSQL, "on")
+				batch.queueWorkspace(s)
+			}); err != nil {
+				return err
+			}
+			continue
+		}
 		cursor, batch := &rangeCursor{}, &pgx.Batch{}
 		batch.Queue(allowScansSQL, "off")
 		batch.Queue(s.findLastKey).Query(scanOptional(&cursor.last))
@@ -131,18 +141,22 @@ func (j *job) commitBatch(ctx context.Context, worker *execution.Session, snapsh
 		queue(batch)
 		err := batch.commit(ctx, worker)
 		code := getCode(err)
-		if failureCount == maxBatchFailures || !slices.Contains([]string{codeUniqueViolation, codeSerialization, codeDeadlock, codeLockNotAvailable}, code) {
+		if failureCount == maxBatchFailures || j.mirror.isRunning() || !isConflict(err) {
 			return err
 		}
 		if code == codeUniqueViolation {
 			eviction := j.beginBatch()
 			eviction.queueLoggedKeys(snapshot)
-			eviction.queueRemoval(j.scripts...)
+			eviction.queueRemoval(eviction.listScripts()...)
 			if err := eviction.commit(ctx, worker); err != nil && getCode(err) != codeSerialization && getCode(err) != codeLockNotAvailable {
 				return err
 			}
 		}
 	}
+}
+
+func isConflict(err error) bool {
+	return slices.Contains([]string{codeUniqueViolation, codeSerialization, codeDeadlock, codeLockNotAvailable}, getCode(err))
 }
 
 func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) error {
@@ -156,13 +170,30 @@ func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) er
 
 // catchUp repairs until more rounds would not leave less for the fence.
 func (j *job) catchUp(ctx context.Context) error {
+	if err := j.checkMirror(ctx); err != nil {
+		return err
+	}
+	err := j.repairUntilFewKeys(ctx)
+	if _, isRefusal := errors.AsType[*model.Refusal](err); err == nil || isRefusal || !j.mirror.isRunning() {
+		return err
+	}
+	// Ordinary repairs meet the same error, if it is the job's.
+	return errors.Join(newMirrorError(err.Error()), j.stopMirror(ctx))
+}
+
+func (j *job) repairUntilFewKeys(ctx context.Context) error {
 	for previousCount, stalledCount := int64(maxLoggedKeys), 0; ; {
 		keyCount, err := j.repairRound(ctx)
+		// Customers can still be inside a mirror that was just stopped.
+		if isConflict(err) && !j.mirror.isRunning() && stalledCount < maxBatchFailures {
+			stalledCount++
+			continue
+		}
 		if err != nil || keyCount < fewKeys {
 			return err
 		}
 		if keyCount >= previousCount {
-			if stalledCount++; keyCount <= maxRoundKeys || stalledCount == maxBatchFailures {
+			if stalledCount++; keyCount <= maxRoundKeys || stalledCount >= maxBatchFailures {
 				return nil
 			}
 		}
@@ -177,12 +208,13 @@ func (j *job) repairRound(ctx context.Context) (int64, error) {
 	loading.Queue(`SELECT pg_current_snapshot()::text`).QueryRow(func(row pgx.Row) error { return row.Scan(&snapshot) })
 	loading.queueLoggedKeys(j.repairedSnapshot)
 	err := worker.GetConnection().SendBatch(ctx, loading.Batch).Close()
-	if rest := (&stagingBatch{Batch: &pgx.Batch{}, job: j}); err == nil && loading.loadedKeyCount <= maxRoundKeys {
-		rest.queueRemoval(j.scripts...)
-		rest.queueKeys(j.scripts...)
+	if rest := (&stagingBatch{Batch: &pgx.Batch{}, job: j, mode: loading.mode}); err == nil && loading.loadedKeyCount <= maxRoundKeys {
+		rest.queueRepair()
 		err = rest.commit(ctx, worker)
 	} else if err == nil {
 		err = j.repairInChunks(ctx, rest, snapshot)
+	} else {
+		worker.Rollback(ctx)
 	}
 	if err == nil {
 		j.repairedSnapshot = snapshot
@@ -199,7 +231,7 @@ func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch, snapsho
 		keys   []string
 	}
 	var chunks []chunk
-	for _, s := range j.scripts {
+	for _, s := range listing.listScripts() {
 		listing.Queue(s.expand(`SELECT ROW({key})::text FROM {keys} ORDER BY {key}`)).Query(func(rows pgx.Rows) error {
 			keys, err := pgx.CollectRows(rows, pgx.RowTo[string])
 			for part := range slices.Chunk(keys, min(max(len(keys)/len(j.workers), minBatchRows), maxRoundKeys)) {
@@ -211,7 +243,12 @@ func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch, snapsho
 	if err := listing.commit(ctx, j.workers[0]); err != nil {
 		return err
 	}
-	for _, queue := range []func(*stagingBatch, ...*script){(*stagingBatch).queueRemoval, (*stagingBatch).queueKeys} {
+	passes := []func(*stagingBatch, ...*script){(*stagingBatch).queueRemoval, (*stagingBatch).queueKeys}
+	if j.mirror.isRunning() {
+		// No snapshot may see a key between the two.
+		passes = []func(*stagingBatch, ...*script){func(b *stagingBatch, s ...*script) { b.queueRemoval(s...); b.queueKeys(s...) }}
+	}
+	for _, queue := range passes {
 		pending := make(chan chunk, len(chunks))
 		for _, next := range chunks {
 			pending <- next

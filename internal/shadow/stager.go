@@ -37,17 +37,14 @@ type Options struct {
 // objects of every job that has ended, whichever server started it.
 type Stager struct {
 	Options
-	// lifetime ends the background tasks.
-	lifetime    context.Context //nolint:containedctx // Tasks outlive the landing that starts them.
-	tasks       sync.WaitGroup
-	turn        *semaphore.Weighted
-	wake        chan struct{}
-	watchedJobs sync.Map
+	tasks sync.WaitGroup
+	turn  *semaphore.Weighted
+	wake  chan struct{}
 }
 
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.
 func Start(ctx context.Context, options Options) *Stager {
-	s := &Stager{Options: options, lifetime: ctx, turn: semaphore.NewWeighted(1), wake: make(chan struct{}, 1)}
+	s := &Stager{Options: options, turn: semaphore.NewWeighted(1), wake: make(chan struct{}, 1)}
 	s.tasks.Go(func() {
 		for lastMessage := ""; ctx.Err() == nil; {
 			if err := s.cleanUp(ctx); err != nil && ctx.Err() == nil && err.Error() != lastMessage {
@@ -138,7 +135,6 @@ func (s *Stager) removeJob(ctx context.Context, control **pgx.Conn, jobID int64)
 	}
 	if !isAbandoned {
 		// The swap has added a row to the barrier.
-		s.watchCopies(jobID)
 		if isPassed, err := isBarrierPassed(ctx, *control, jobID); err != nil || !isPassed {
 			return err
 		}

@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,17 +10,21 @@ import (
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/model"
 )
 
 const (
-	lockSQL = `SELECT pgland_shadow.lock_for_swap($1, $2, $3)`
-	swapSQL = `SELECT pgland_shadow.swap_tables($1, $2, $3, $4, $5)`
-	// countAccessesSQL grows when this session writes a table in $1, or reads one in $2.
-	countAccessesSQL = `SELECT (
-		SELECT sum(pg_stat_get_xact_tuples_inserted(o) + pg_stat_get_xact_tuples_updated(o) + pg_stat_get_xact_tuples_deleted(o)) FROM unnest($1::oid[]) o) + (
-		SELECT sum(pg_stat_get_xact_numscans(o) + pg_stat_get_xact_blocks_fetched(o))
-		FROM (SELECT unnest($2::oid[]) UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = ANY ($2::oid[])) accessed (o))`
+	reserveSQL     = `SELECT pgland_shadow.reserve_tables($1, $2)`
+	lockSQL        = `SELECT pgland_shadow.lock_tables($1, $2, $3)`
+	startMirrorSQL = `SELECT pgland_shadow.start_mirror($1, $2, $3, nullif($4, ''), $5)`
+	swapSQL        = `SELECT pgland_shadow.swap_tables($1, $2, $3, $4)`
+	// countReadsSQL grows when this session reads a table in $1.
+	countReadsSQL = `SELECT sum(pg_stat_get_xact_numscans(o) + pg_stat_get_xact_blocks_fetched(o))
+		FROM (SELECT unnest($1::oid[]) UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = ANY ($1::oid[])) accessed (o)`
+	// An attempt waits for snapshots and lock holders for twice as long as the wait
+	// before it took, within these bounds. Overlapping proposals wait meanwhile.
+	minAttemptWait, maxAttemptWait = 2 * time.Second, mirrorLifetime / 3
 )
 
 // swap is the landing.Staged of one job.
@@ -29,48 +34,128 @@ type swap struct {
 	repair *stagingBatch
 	// reusedCounts is by destination.
 	reusedCounts map[string]int64
-	// hiddenOIDs are the temporary tables that hide a real one by name.
+	// hiddenOIDs are the temporary tables, some of which hide a real one by name.
 	hiddenOIDs []uint32
+	// clearSQL empties them.
+	clearSQL string
 }
 
 func (s *swap) ListFencedSteps() []execution.Step { return s.fenced }
 
 func (s *swap) NeedsGate() bool {
-	return len(s.fenced) > 0 || slices.ContainsFunc(s.tables, func(t *table) bool { return !t.isSwapped() || len(t.lookups) > 0 })
+	return len(s.fenced) > 0 || slices.ContainsFunc(s.tables, func(t *table) bool { return (!t.isSwapped() && !t.isConstant()) || len(t.lookups) > 0 })
 }
 
-// PrepareSession creates a workspace, and rehearses the fence without its locks so
-// that every plan and cache is ready. Emptying a temporary table at commit would
-// truncate a file while customers wait, so the workspace is used only once.
+// PrepareSession creates a workspace. Emptying a temporary table at commit would
+// truncate a file while customers wait, so it is emptied before each fence instead.
 func (s *swap) PrepareSession(ctx context.Context, session *execution.Session) error {
 	connection := session.GetConnection()
 	if err := s.createWorkspace(ctx, connection, "PRESERVE ROWS"); err != nil {
 		return err
 	}
+	if err := connection.QueryRow(ctx, `SELECT array_agg(oid), 'TRUNCATE ' || string_agg(oid::regclass::text, ', ')
+		FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'`).Scan(&s.hiddenOIDs, &s.clearSQL); err != nil {
+		return err
+	}
 	if err := s.prepareStatements(ctx, connection); err != nil {
 		return err
 	}
-	if err := s.catchUp(ctx); err != nil {
-		return err
-	}
-	defer session.Rollback(ctx)
-	batch := s.beginBatch()
-	batch.Queue(`SELECT ARRAY(SELECT oid FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r')`).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&s.hiddenOIDs) })
-	batch.Queue(lockSQL, s.id, s.secret, true)
-	batch.queueRepair()
-	batch.Queue(swapSQL, s.id, s.secret, nil, s.stager.Config.MaxSnapshotAge.Duration(), true)
-	return connection.SendBatch(ctx, batch.Batch).Close()
+	// Real keys also compile the triggers.
+	return s.warmFence(ctx, session, true)
 }
 
-func (b *stagingBatch) queueRepair() {
-	b.queueLoggedKeys(b.job.repairedSnapshot)
-	b.queueRemoval(b.job.scripts...)
-	b.queueKeys(b.job.scripts...)
-	for _, check := range b.job.sumChecks {
-		b.queueCheck(check)
+// warmFence runs both fences without their locks and rolls back, so that every
+// plan and cache is ready.
+func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsKeys bool) error {
+	defer session.Rollback(ctx)
+	if _, err := session.GetConnection().Exec(ctx, s.clearSQL); err != nil {
+		return err
 	}
-	b.Queue(leaveSQL)
+	batch := s.beginBatch()
+	batch.Queue(lockSQL, s.id, s.secret, "ACCESS SHARE")
+	batch.mode = modeFinal
+	batch.queueRepair()
+	if batch.mode = s.getMode(); loadsKeys {
+		batch.queueLoggedKeys(s.repairedSnapshot)
+	} else {
+		batch.queueLoggedKeys(futureSnapshot)
+	}
+	batch.queueRepair()
+	for _, check := range s.sumChecks {
+		batch.queueStep(check, nil)
+	}
+	batch.Queue(leaveSQL)
+	batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, "", true)
+	batch.Queue(swapSQL, s.id, s.secret, nil, true)
+	return session.GetConnection().SendBatch(ctx, batch.Batch).Close()
+}
+
+// PrepareTransaction starts the mirror, unless it is running, and waits until every
+// snapshot is younger than that start.
+func (s *swap) PrepareTransaction(ctx context.Context, session *execution.Session, runFence landing.FenceRunner) error {
+	if err := s.checkMirror(ctx); err != nil {
+		return err
+	}
+	if !s.mirror.isRunning() {
+		if err := s.startMirror(ctx, session, runFence); err != nil {
+			return err
+		}
+		failpoint.Inject("shadow_after_mirror_start")
+	}
+	if err := s.warmFence(ctx, session, false); err != nil {
+		return err
+	}
+	return s.waitWithinAttempt(ctx)
+}
+
+func (s *swap) waitWithinAttempt(ctx context.Context) error {
+	for deadline := time.Now().Add(min(max(2*s.snapshotWait, minAttemptWait), maxAttemptWait)); ; {
+		blocker, err := s.findSwapBlocker(ctx)
+		if err != nil || blocker == "" {
+			return err
+		} else if time.Now().After(deadline) {
+			return errors.Join(&landing.ContentionError{Kind: landing.ContentionTimeout, Detail: blocker}, s.stopMirror(ctx))
+		}
+		if err := sleep(ctx, snapshotPollGap); err != nil {
+			return err
+		}
+	}
+}
+
+// startMirror blocks the tables' writers while it repairs the last keys. Those stay
+// in the log, so the tally need not record them.
+func (s *swap) startMirror(ctx context.Context, session *execution.Session, runFence landing.FenceRunner) error {
+	for _, step := range []func(context.Context) error{
+		s.reserveValues, func(ctx context.Context) error { return s.warmFence(ctx, session, false) }, s.waitWithinAttempt,
+	} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	err := runFence(ctx, landing.EarlyFence{
+		Prepare: func(ctx context.Context) error {
+			if _, err := session.GetConnection().Exec(ctx, reserveSQL, s.id, s.secret); err != nil {
+				return err
+			}
+			return s.catchUp(ctx)
+		},
+		QueueLocks: func(batch *pgx.Batch) { batch.Queue(lockSQL, s.id, s.secret, "SHARE ROW EXCLUSIVE") },
+		QueueWork: func(batch *pgx.Batch) {
+			repair := &stagingBatch{Batch: batch, job: s.job}
+			repair.queueEntry()
+			repair.queueLoggedKeys(s.repairedSnapshot)
+			repair.queueRepair()
+			batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, s.mirror.obstacle, false)
+		},
+	})
+	s.mirror.startSnapshot, s.mirror.differingKeys = s.repairedSnapshot, map[uint32]map[string]bool{}
+	if err != nil {
+		// The fence may have committed all the same.
+		return errors.Join(err, s.stopMirror(ctx))
+	}
+	s.mirror.startCount++
+	s.hasPassedBarrier = false
+	return nil
 }
 
 // PrepareFence inserts the effects. Those that change afterwards are replaced,
@@ -78,7 +163,7 @@ func (b *stagingBatch) queueRepair() {
 func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transaction) error {
 	s.reusedCounts = map[string]int64{}
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT pgland_shadow.reserve_tables($1, $2)`, s.id, s.secret)
+	batch.Queue(reserveSQL, s.id, s.secret)
 	for round := range 2 {
 		isLarge := s.queueEffects(batch, transaction, round == 0) > maxRoundKeys
 		transaction.QueueOwnWrites(batch)
@@ -111,27 +196,30 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 	return len(effects)
 }
 
-func (s *swap) QueueLocks(batch *pgx.Batch) { batch.Queue(lockSQL, s.id, s.secret, false) }
+func (s *swap) QueueLocks(batch *pgx.Batch) {
+	batch.Queue(lockSQL, s.id, s.secret, "ACCESS EXCLUSIVE")
+	batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
+}
 
 // QueueRepair runs the fenced steps after the repair, when the secret is gone.
 // The plan expects from the rehearsal that they leave the staged tables alone.
 // Only this execution can prove it.
 func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
-	s.repair = &stagingBatch{Batch: batch, job: s.job}
+	s.repair = &stagingBatch{Batch: batch, job: s.job, mode: modeFinal}
 	s.repair.queueEntry()
+	s.repair.queueLoggedKeys(s.repairedSnapshot)
 	s.repair.queueRepair()
-	if len(s.fenced) == 0 {
+	for _, check := range s.sumChecks {
+		s.repair.queueCheck(check)
+	}
+	if batch.Queue(leaveSQL); len(s.fenced) == 0 {
 		return
 	}
-	var loggedOIDs []uint32
-	for oid := range s.listLogs() {
-		loggedOIDs = append(loggedOIDs, oid)
-	}
-	arguments := []any{append(loggedOIDs, s.hiddenOIDs...), append(s.listSwappedOIDs(), s.hiddenOIDs...)}
+	stagedOIDs := append(s.listSwappedOIDs(), s.hiddenOIDs...)
 	var before, after int64
-	batch.Queue(countAccessesSQL, arguments...).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
+	batch.Queue(countReadsSQL, stagedOIDs).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
 	queueFencedSteps()
-	batch.Queue(countAccessesSQL, arguments...).QueryRow(func(row pgx.Row) error {
+	batch.Queue(countReadsSQL, stagedOIDs).QueryRow(func(row pgx.Row) error {
 		if err := row.Scan(&after); err != nil || after == before {
 			return err
 		}
@@ -165,5 +253,5 @@ func (s *swap) QueueSwap(batch *pgx.Batch, transaction *execution.Transaction) {
 	if s.UsesTime {
 		stagedAt = &s.now
 	}
-	batch.Queue(swapSQL, s.id, s.secret, stagedAt, s.stager.Config.MaxSnapshotAge.Duration(), false)
+	batch.Queue(swapSQL, s.id, s.secret, stagedAt, false)
 }

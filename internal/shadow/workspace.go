@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -46,7 +47,7 @@ func (t *table) getName(relation string) string {
 func (t *table) expand(template string, arguments ...any) string {
 	replacements := []string{"{table}", t.QualifiedName, "{key}", decompose.JoinColumns("", t.Key), "{stored}", decompose.JoinColumns("", t.listStoredColumns())}
 	for _, relation := range []string{relationKeys, relationWork, relationReplaced, relationAdded, relationOld, relationNew} {
-		replacements = append(replacements, "{"+relation+"}", "pg_temp."+syntax.QuoteIdentifier(t.getName(relation)))
+		replacements = append(replacements, "{"+relation+"}", cmp.Or(t.workspaceSchema, "pg_temp")+"."+syntax.QuoteIdentifier(t.getName(relation)))
 	}
 	for _, alias := range []string{"k", "s", "t"} {
 		replacements = append(replacements, "{"+alias+".key}", decompose.JoinColumns(alias, t.Key))
@@ -68,6 +69,9 @@ func (p *plan) createWorkspace(ctx context.Context, connection *pgx.Conn, onComm
 	p.queueClock(batch)
 	var statements, dependents []string
 	for _, t := range p.tables {
+		if t.isConstant() {
+			continue
+		}
 		statements = append(statements,
 			t.expand(`CREATE TEMP TABLE {keys} ON COMMIT %s AS SELECT {key} FROM {table} WITH NO DATA`, onCommit),
 			t.expand(`CREATE TEMP TABLE {work} (LIKE {table} INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE INCLUDING COMPRESSION) ON COMMIT %s`, onCommit))
@@ -131,15 +135,30 @@ func (p *plan) listSourceDefinitions(t *table, onCommit string) ([]string, error
 			definitions = append(definitions, t.expand(`CREATE TRIGGER source_%s %[1]s UPDATE OR DELETE ON {work} FOR EACH ROW EXECUTE FUNCTION pgland_shadow.record_source_row()`, timing))
 		}
 	}
-	// Triggers fire in the order of their names.
+	triggers, err := t.listTriggerDefinitions()
+	return append(definitions, triggers...), err
+}
+
+// getTriggerName keeps the order, because triggers fire in that of their names.
+func getTriggerName(index int) string { return fmt.Sprintf("user_%06d", index) }
+
+func (t *table) listTriggerDefinitions() (definitions []string, err error) {
 	for index, trigger := range t.triggers {
-		definition, err := trigger.BuildDefinition(fmt.Sprintf("user_%06d", index), t.getName(relationWork))
+		definition, err := trigger.BuildDefinition(getTriggerName(index), cmp.Or(t.workspaceSchema, "pg_temp"), t.getName(relationWork))
 		if err != nil {
 			return nil, err
 		}
 		definitions = append(definitions, definition)
 	}
 	return definitions, nil
+}
+
+func (t *table) formatKeyDefinitions() string {
+	var definitions []string
+	for _, name := range t.Key {
+		definitions = append(definitions, syntax.QuoteIdentifier(name)+" "+t.Columns[t.FindColumn(name)].TypeName)
+	}
+	return strings.Join(definitions, ", ")
 }
 
 func (t *table) listTargetDefinitions(onCommit string) []string {

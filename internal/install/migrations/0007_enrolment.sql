@@ -8,7 +8,7 @@ CREATE PUBLICATION pgland_keyed;
 CREATE PUBLICATION pgland_keyless WITH (publish = 'insert, truncate');
 
 CREATE FUNCTION pgland.is_user_schema(schema_name name) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN NOT (pg_catalog.starts_with(schema_name, 'pg_') OR schema_name IN ('information_schema', 'pgland', 'pgland_shadow'));
+RETURN NOT (pg_catalog.starts_with(schema_name, 'pg_') OR pg_catalog.starts_with(schema_name, 'pgland_shadow') OR schema_name IN ('information_schema', 'pgland'));
 
 -- An index with a generated column does not count. The change feed omits that
 -- column, and PostgreSQL 18 then rejects UPDATE and DELETE on a published table.

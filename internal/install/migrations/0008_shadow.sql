@@ -9,6 +9,8 @@
 --   terms_J      the addends of the checks' sums, and totals_J their changes
 --   barrier_J    a table whose all-visible flag proves that old snapshots ended
 --
+-- The migration "mirror" describes the others.
+--
 -- The service role creates and drops them through these functions, but cannot
 -- read or write them. The proposal's role can write them only with the job's secret.
 --
@@ -17,7 +19,7 @@
 CREATE SCHEMA pgland_shadow;
 GRANT USAGE ON SCHEMA pgland_shadow TO PUBLIC;
 
--- Unlike a sequence, this tells a standby which jobs it has replayed.
+-- Unlike a sequence, this survives a failover without a gap.
 CREATE TABLE pgland_shadow.counter AS SELECT 0::bigint AS last_job_id;
 ALTER TABLE pgland_shadow.counter ADD PRIMARY KEY (last_job_id);
 
@@ -89,8 +91,8 @@ END $$;
 
 CREATE FUNCTION pgland_shadow.allow_staging(job bigint, target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM pgland_shadow.set_privileges(target, 'SELECT, INSERT, DELETE', role_name) FROM pgland_shadow.jobs WHERE id = job;
-  EXECUTE format('CREATE TRIGGER authorize_write BEFORE INSERT OR DELETE ON %s EXECUTE FUNCTION pgland_shadow.authorize_write(%s)', target, job);
+  PERFORM pgland_shadow.set_privileges(target, 'SELECT, INSERT, UPDATE, DELETE', role_name) FROM pgland_shadow.jobs WHERE id = job;
+  EXECUTE format('CREATE TRIGGER authorize_write BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION pgland_shadow.authorize_write(%s)', target, job);
 END $$;
 
 -- Returns why the leaf table target cannot be swapped, or NULL. Rules that depend
@@ -149,7 +151,8 @@ BEGIN
     CREATE UNLOGGED TABLE pgland_shadow.totals_%1$s (term integer, value numeric, row_count bigint) WITH (autovacuum_enabled = off)$sql$, job);
   PERFORM pgland_shadow.set_privileges(format('pgland_shadow.barrier_%s', job), 'INSERT, MAINTAIN', 'pgland'),
           pgland_shadow.allow_staging(job, format('pgland_shadow.terms_%s', job)),
-          pgland_shadow.allow_staging(job, format('pgland_shadow.totals_%s', job));
+          pgland_shadow.allow_staging(job, format('pgland_shadow.totals_%s', job)),
+          pgland_shadow.create_mirror_state(job);
   RETURN job;
 END $$;
 
@@ -231,6 +234,8 @@ BEGIN
   -- An index on a key column disables no HOT update.
   index_name := format('pgland_guard_%s_%s', job, target::oid);
   EXECUTE format('CREATE INDEX %s ON %s (%I) WHERE pgland_shadow.reject_old_snapshot(%s)', index_name, copy_name, key_columns[1], job);
+  -- Nothing evaluates it before the swap.
+  UPDATE pg_index SET (indislive, indisready, indisvalid) = (false, false, false) WHERE indexrelid = ('pgland_shadow.' || index_name)::regclass;
   INSERT INTO pgland_shadow.relations VALUES (job, 'guard', target, ('pgland_shadow.' || index_name)::regclass, live.relfilenode);
 END $$;
 
@@ -248,7 +253,8 @@ END $$;
 
 -- Creates the log of a leaf table, and the function that start_log attaches. It
 -- records the old and new values of logged_columns. Unless watched_columns is
--- NULL, it skips an update that changes none of them.
+-- NULL, it skips an update that changes none of them. If target has a copy,
+-- logged_columns is its key, and the function also calls the mirror.
 CREATE FUNCTION pgland_shadow.create_log(job bigint, target regclass, logged_columns name[], watched_columns name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -261,8 +267,9 @@ DECLARE
 BEGIN
   -- A base type runs no domain constraint as this function's owner.
   SELECT string_agg(format(', %I %s%s', attname, format_type(pg_basetype(atttypid), -1), pgland_shadow.format_collation(attcollation)), '') AS definitions,
-         string_agg(format('OLD.%I', attname), ', ') AS old_list, string_agg(format('NEW.%I', attname), ', ') AS new_list
-    INTO logged FROM pg_attribute WHERE attrelid = target AND attname = ANY (logged_columns);
+         string_agg(format('OLD.%I', attname), ', ') AS old_list, string_agg(format('NEW.%I', attname), ', ') AS new_list,
+         string_agg(format('coalesce(NEW.%1$I, OLD.%1$I)', attname), ', ') AS any_list
+    INTO logged FROM (SELECT * FROM pg_attribute WHERE attrelid = target AND attname = ANY (logged_columns) ORDER BY array_position(logged_columns, attname)) a;
   SELECT string_agg(format('OLD.%I', attname), ', ') AS old_list, string_agg(format('NEW.%I', attname), ', ') AS new_list
     INTO watched FROM pg_attribute WHERE attrelid = target AND attname = ANY (watched_columns);
   -- A crash or a failover empties the log. The row for transaction 0 shows that none did.
@@ -280,11 +287,14 @@ BEGIN
       ELSIF TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %3$s;
       ELSE %2$s;
       END IF;
+      %5$s
       RETURN NULL;
     END$body$,
     CASE WHEN watched_columns IS NOT NULL THEN format('IF %s THEN RETURN NULL; END IF;', format(is_equal, watched.old_list, watched.new_list)) END,
     format(add_row, log_name, ', ' || logged.old_list), format(add_row, log_name, ', ' || logged.new_list),
-    format(is_equal, logged.old_list, logged.new_list)));
+    format(is_equal, logged.old_list, logged.new_list),
+    (SELECT pgland_shadow.format_mirror_call(job, target, logged.any_list, format(is_equal, logged.old_list, logged.new_list))
+     FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table' AND live_oid = target)));
   EXECUTE format('REVOKE ALL ON FUNCTION %s() FROM PUBLIC', log_name);
   INSERT INTO pgland_shadow.relations VALUES (job, 'log', target, log_name::regclass, pg_relation_filenode(target));
 END $$;
@@ -323,6 +333,7 @@ CREATE FUNCTION pgland_shadow.abandon_job(job bigint) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
+  PERFORM setval(to_regclass(format('pgland_shadow.state_%s', job)), 0);
   UPDATE pgland_shadow.jobs SET secret_hash = '' WHERE id = job AND transaction_id IS NULL;
   RETURN FOUND;
 END $$;
@@ -352,8 +363,10 @@ BEGIN
     SELECT format('DROP FUNCTION %s', oid::regprocedure) FROM pg_proc
     WHERE pronamespace = 'pgland_shadow'::regnamespace AND split_part(proname, '_', 2) = job::text
     UNION ALL
-    SELECT format('DROP TABLE %s', oid::regclass) FROM pg_class
-    WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind = 'r' AND split_part(relname, '_', 2) = job::text
+    SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname = 'pgland_shadow_' || job
+    UNION ALL
+    SELECT format('DROP %s %s', CASE relkind WHEN 'r' THEN 'TABLE' ELSE 'SEQUENCE' END, oid::regclass) FROM pg_class
+    WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind IN ('r', 'S') AND split_part(relname, '_', 2) = job::text
   LOOP
     EXECUTE statement;
   END LOOP;
@@ -365,5 +378,7 @@ BEGIN
         WHERE r.job_id = job AND r.kind = 'table') renamed
   WHERE c.oid = renamed.oid AND c.relname <> renamed.new_name
     AND NOT EXISTS (SELECT FROM pg_class WHERE relname = renamed.new_name::name AND relnamespace = c.relnamespace);
+  DELETE FROM pgland_shadow.mirrors WHERE job_id = job;
+  DELETE FROM pgland_shadow.mirror_failures WHERE job_id = job;
   DELETE FROM pgland_shadow.jobs WHERE id = job;
 END $$;

@@ -39,59 +39,18 @@ END $$;
 -- The condition of a guard index. It is always false, so the index stays empty.
 -- A backend evaluates it when it first plans or writes the table after the swap,
 -- and again after each error. Being IMMUTABLE, it reads with the caller's snapshot.
+--
+-- The mirror makes the rows right for an older snapshot. But such a transaction
+-- would not see the verdict, and its predicate locks are on the old files.
 CREATE FUNCTION pgland_shadow.reject_old_snapshot(job bigint) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  call_stack text;
 BEGIN
-  IF NOT EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND transaction_id IS NULL) THEN
+  IF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted')
+     OR NOT EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND transaction_id IS NULL) THEN
     RETURN false;
-  ELSIF session_user = 'pgland' OR pgland.is_runner() THEN
-    RETURN false;
-  ELSIF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted')
-        AND split_part(upper(ltrim(translate(coalesce(current_query(), ''), E'(\n\t', '   '))), ' ', 1)
-            NOT IN ('COPY', 'CREATE', 'DECLARE', 'EXPLAIN', 'REFRESH') THEN
-    -- Such a statement is planned with an old snapshot but executed with a new
-    -- one, unless it is inside a function that is not volatile.
-    GET DIAGNOSTICS call_stack = PG_CONTEXT;
-    IF strpos(call_stack, E'\n') = 0 THEN
-      RETURN false;
-    ELSIF NOT EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND provolatile <> 'v' AND proname NOT IN ('reject_old_snapshot', 'now')
-                      AND (strpos(call_stack, quote_ident(proname) || '(') > 0 OR strpos(call_stack, '"' || proname || '"') > 0)) THEN
-      RETURN false;
-    END IF;
   END IF;
   RAISE 'could not serialize access due to a concurrent pgland landing' USING ERRCODE = 'serialization_failure',
     DETAIL = 'The table was replaced after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
-END $$;
-
--- Returns a session, on this node, whose snapshot a swap must wait for: one that
--- is old, or that may run COPY TO, which evaluates no guard.
-CREATE FUNCTION pgland_shadow.find_old_snapshot(max_age interval) RETURNS text
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM pg_stat_clear_snapshot();
-  RETURN (
-    SELECT format('process %s (user %s, application "%s") has a snapshot from %s', pid, usesysid::regrole, application_name, date_trunc('second', xact_start))
-    FROM pg_stat_get_activity(NULL)
-    WHERE backend_xmin IS NOT NULL AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')
-      AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())
-      AND (xact_start < clock_timestamp() - max_age OR application_name = 'pg_dump' OR upper(left(ltrim(left(query, 64)), 4)) = 'COPY')
-    ORDER BY xact_start LIMIT 1);
-END $$;
-
--- Cancels, on this node, each COPY TO of a swapped table whose snapshot may be
--- older than the swap. It returns true once this node has dropped the job.
-CREATE FUNCTION pgland_shadow.cancel_old_copies(job bigint) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  landing_id xid := (SELECT xid(transaction_id) FROM pgland_shadow.jobs WHERE id = job);
-BEGIN
-  PERFORM pgland_shadow.require_service();
-  PERFORM pg_cancel_backend(c.pid) FROM pg_stat_progress_copy c, pg_stat_get_activity(c.pid) a
-  WHERE c.command = 'COPY TO' AND c.datname = current_database() AND age(a.backend_xmin) >= age(landing_id)
-    AND c.relid IN (SELECT live_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table');
-  RETURN NOT EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job) AND job <= (SELECT last_job_id FROM pgland_shadow.counter);
 END $$;
 
 -- Takes the locks that block no customer, and keeps vacuum, DDL and cleanup away.
@@ -111,25 +70,28 @@ BEGIN
   END LOOP;
 END $$;
 
--- A statement on a partitioned table locks the root first, so with the root's
--- lock those of the leaves are free.
-CREATE FUNCTION pgland_shadow.lock_for_swap(job bigint, secret text, is_dry_run boolean) RETURNS void
+-- Locks the tables that will be swapped, and their copies. A statement on a
+-- partitioned table locks the root first, so with the root's lock those of the
+-- leaves are free. The mirror locks a copy last.
+CREATE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '15ms' SET deadlock_timeout = '2ms' AS $$
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
+  IF lock_mode NOT IN ('ACCESS SHARE', 'SHARE ROW EXCLUSIVE', 'ACCESS EXCLUSIVE') THEN
+    RAISE 'invalid lock_mode "%"', lock_mode;
+  END IF;
   EXECUTE (
-    SELECT format('LOCK TABLE %s IN ACCESS %s MODE', string_agg('ONLY ' || oid::regclass::text, ', ' ORDER BY rank, oid),
-                  CASE WHEN is_dry_run THEN 'SHARE' ELSE 'EXCLUSIVE' END)
+    SELECT format('LOCK TABLE %s IN %s MODE', string_agg('ONLY ' || oid::regclass::text, ', ' ORDER BY rank, oid), lock_mode)
     FROM (SELECT DISTINCT locked.* FROM pgland_shadow.relations,
-            LATERAL (VALUES (0, own_oid), (1, pg_partition_root(live_oid)::oid), (2, live_oid)) locked (rank, oid)
+            LATERAL (VALUES (0, pg_partition_root(live_oid)::oid), (1, live_oid), (2, own_oid)) locked (rank, oid)
           WHERE job_id = job AND kind = 'table' AND locked.oid IS NOT NULL) tables);
 END $$;
 
 -- Exchanges the files of each live table and index with those of its copy. Every
 -- object keeps its OID, so whatever refers to it is unaffected. The caller has
--- called lock_for_swap, repaired the copies and inserted the verdict. A dry run
+-- called lock_tables, repaired the copies and inserted the verdict. A dry run
 -- executes the same statements for no row, which plans them.
-CREATE FUNCTION pgland_shadow.swap_tables(job bigint, secret text, staged_at timestamptz, max_snapshot_age interval, is_dry_run boolean)
+CREATE FUNCTION pgland_shadow.swap_tables(job bigint, secret text, staged_at timestamptz, is_dry_run boolean)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET lock_timeout = '5ms' AS $$
 DECLARE
@@ -172,7 +134,7 @@ BEGIN
 
   -- CREATE INDEX would scan the table, so the guard is moved to it instead.
   WITH guards AS (SELECT live_oid, own_oid FROM pgland_shadow.relations WHERE job_id = swapped_job AND kind = 'guard'),
-    moved_index AS (UPDATE pg_index SET indrelid = live_oid FROM guards WHERE indexrelid = own_oid),
+    moved_index AS (UPDATE pg_index SET (indrelid, indislive, indisready, indisvalid) = (live_oid, true, true, true) FROM guards WHERE indexrelid = own_oid),
     moved_dependency AS (
       UPDATE pg_depend SET refobjid = live_oid FROM guards WHERE classid = 'pg_class'::regclass AND objid = own_oid AND refclassid = classid)
   UPDATE pg_class c SET relnamespace = live.relnamespace FROM guards, pg_class live WHERE c.oid = own_oid AND live.oid = live_oid;
@@ -183,10 +145,8 @@ BEGIN
   WITH swapped AS (UPDATE pgland_shadow.jobs SET transaction_id = pg_current_xact_id() WHERE id = swapped_job RETURNING proposal_id)
   UPDATE pgland.verdicts v SET executed_at = coalesce(staged_at, executed_at) FROM swapped WHERE v.proposal_id = swapped.proposal_id;
   EXECUTE format('INSERT INTO pgland_shadow.barrier_%s SELECT WHERE $1', job) USING NOT is_dry_run;
-
-  problem := pgland_shadow.find_old_snapshot(max_snapshot_age);
-  IF problem IS NOT NULL AND NOT is_dry_run THEN
-    RAISE '%', problem USING ERRCODE = 'lock_not_available';
+  IF NOT is_dry_run THEN
+    PERFORM pgland_shadow.require_mirror(job), setval(format('pgland_shadow.state_%s', job), 0);
   END IF;
 END $$;
 

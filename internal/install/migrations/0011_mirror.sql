@@ -1,0 +1,176 @@
+-- The mirror keeps a job's copies current in customers' own transactions, for the
+-- moment before the swap. A snapshot from that time reads the new files after the
+-- swap, and must find every customer's transaction in them whole.
+--
+--   state_J            a sequence: the ID of the transaction that started the
+--                      mirror, or 0 if it is off. No rollback undoes a stop.
+--   reserved_J         sequence values for the rows that the mirror inserts, and
+--   taken_J            the number of the next one
+--   pgland_shadow_J    a schema with the proposal's code, owned by its role
+--
+-- The mirror never fails or delays a customer for its own sake. It stops instead,
+-- and a job whose mirror has stopped cannot swap until it starts another.
+
+CREATE UNLOGGED TABLE pgland_shadow.mirrors (
+  job_id bigint PRIMARY KEY,
+  start_id bigint NOT NULL,
+  secret text NOT NULL,
+  -- A leader that dies cannot stop its mirror.
+  expires_at timestamptz NOT NULL,
+  -- If set, this is why no write can be mirrored.
+  obstacle text
+);
+CREATE UNLOGGED TABLE pgland_shadow.mirror_failures (job_id bigint NOT NULL, start_id bigint NOT NULL, cause text NOT NULL);
+SELECT pgland_shadow.set_privileges(own, 'SELECT', 'pgland') FROM unnest('{pgland_shadow.mirrors, pgland_shadow.mirror_failures}'::regclass[]) own;
+
+CREATE FUNCTION pgland_shadow.create_mirror_state(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format($sql$
+    CREATE UNLOGGED SEQUENCE pgland_shadow.state_%1$s MINVALUE 0;
+    CREATE UNLOGGED SEQUENCE pgland_shadow.taken_%1$s MINVALUE 0;
+    CREATE UNLOGGED TABLE pgland_shadow.reserved_%1$s (
+      sequence_oid oid, number bigint, value bigint NOT NULL, PRIMARY KEY (sequence_oid, number)) WITH (autovacuum_enabled = off)$sql$, job);
+  PERFORM pgland_shadow.allow_staging(job, format('pgland_shadow.reserved_%s', job));
+  PERFORM pgland_shadow.set_privileges(format('pgland_shadow.%s_%s', kind, job), 'SELECT', role_name), setval(format('pgland_shadow.%s_%s', kind, job), 0)
+    FROM pgland_shadow.jobs, unnest('{state, taken}'::text[]) kind WHERE id = job;
+END $$;
+
+-- Executes definitions as the job's role, in the job's own schema. Each function
+-- mirror_T gets the calling session's settings, and schema_names as its path.
+CREATE FUNCTION pgland_shadow.create_mirror(job bigint, secret text, definitions text[], schema_names name[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET event_triggers = off SET check_function_bodies = off AS $$
+DECLARE
+  proposal_role name := (SELECT role_name FROM pgland_shadow.jobs WHERE id = job);
+  own_schema text := 'pgland_shadow_' || job;
+  path text := (SELECT string_agg(quote_ident(name), ', ') FROM unnest(schema_names) name);
+  created regprocedure;
+BEGIN
+  PERFORM pgland_shadow.require_secret(job, secret);
+  EXECUTE format($sql$
+    CREATE SCHEMA %1$s; GRANT ALL ON SCHEMA %1$s TO %2$I;
+    CREATE FUNCTION %1$s.execute_all(text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = %3$s, pg_temp
+      AS 'DECLARE statement text; BEGIN FOREACH statement IN ARRAY $1 LOOP EXECUTE statement; END LOOP; END';
+    ALTER FUNCTION %1$s.execute_all OWNER TO %2$I$sql$, own_schema, proposal_role, path);
+  EXECUTE format('SELECT %s.execute_all($1)', own_schema) USING definitions;
+  EXECUTE format('DROP FUNCTION %1$s.execute_all; REVOKE CREATE ON SCHEMA %1$s FROM %2$I', own_schema, proposal_role);
+  FOR created IN SELECT oid FROM pg_proc WHERE pronamespace = own_schema::regnamespace AND starts_with(proname, 'mirror_') LOOP
+    EXECUTE format($sql$
+      REVOKE ALL ON FUNCTION %1$s FROM PUBLIC;
+      ALTER FUNCTION %1$s SECURITY DEFINER SET search_path = %2$s, %3$s, pg_temp SET pgland.shadow_secret = '' SET pgland.now = %4$L
+        SET lock_timeout = '2ms' SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET max_parallel_workers_per_gather = 0
+        SET plan_cache_mode = force_generic_plan SET client_min_messages = error SET standard_conforming_strings = on
+        SET TimeZone FROM CURRENT SET DateStyle FROM CURRENT SET IntervalStyle FROM CURRENT SET extra_float_digits FROM CURRENT
+        SET bytea_output FROM CURRENT$sql$, created, own_schema, path, coalesce(current_setting('pgland.now', true), ''));
+  END LOOP;
+END $$;
+
+-- The caller blocks the tables' writers, and has repaired the copies. Once the
+-- barrier has passed, every snapshot sees that repair.
+CREATE FUNCTION pgland_shadow.start_mirror(job bigint, job_secret text, lifetime interval, mirror_obstacle text, is_dry_run boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  own_id bigint := pg_current_xact_id()::text;
+BEGIN
+  PERFORM pgland_shadow.require_secret(job, job_secret);
+  DELETE FROM pgland_shadow.mirrors WHERE job_id = job AND NOT is_dry_run;
+  INSERT INTO pgland_shadow.mirrors SELECT job, own_id, job_secret, clock_timestamp() + lifetime, mirror_obstacle WHERE NOT is_dry_run;
+  EXECUTE format('INSERT INTO pgland_shadow.barrier_%s SELECT WHERE $1', job) USING NOT is_dry_run;
+  PERFORM setval(format('pgland_shadow.state_%s', job), own_id) WHERE NOT is_dry_run;
+END $$;
+
+CREATE FUNCTION pgland_shadow.record_mirror_failure(job bigint, failure_cause text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM setval(format('pgland_shadow.state_%s', job), 0);
+  INSERT INTO pgland_shadow.mirror_failures SELECT job, start_id, failure_cause FROM pgland_shadow.mirrors WHERE job_id = job;
+END $$;
+
+CREATE FUNCTION pgland_shadow.stop_mirror(job bigint, secret text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland_shadow.require_secret(job, secret);
+  PERFORM setval(format('pgland_shadow.state_%s', job), 0);
+END $$;
+
+-- Raises an error with the cause unless the mirror has run since its last start.
+CREATE FUNCTION pgland_shadow.require_mirror(job bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pgland_shadow.mirrors WHERE job_id = job AND start_id = pg_sequence_last_value(format('pgland_shadow.state_%s', job))) THEN
+    RAISE 'the mirror stopped, because %', coalesce(
+      (SELECT cause FROM pgland_shadow.mirror_failures JOIN pgland_shadow.mirrors USING (job_id, start_id) WHERE job_id = job LIMIT 1),
+      'of a transaction that has not committed') USING ERRCODE = 'lock_not_available';
+  END IF;
+END $$;
+
+-- Returns the secret with which the caller mirrors one write, or NULL if it must not.
+CREATE FUNCTION pgland_shadow.admit_write(job bigint, current_start_id bigint, changes_key boolean) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  mirror pgland_shadow.mirrors;
+  cause text;
+BEGIN
+  SELECT * INTO mirror FROM pgland_shadow.mirrors WHERE job_id = job AND start_id = current_start_id;
+  IF NOT FOUND AND pg_xact_status(current_start_id::text::xid8) = 'committed' THEN
+    RAISE 'could not serialize access due to a concurrent pgland landing' USING ERRCODE = 'serialization_failure',
+      DETAIL = 'The replacement of the table began after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
+  END IF;
+  cause := CASE
+    WHEN NOT FOUND THEN 'its start was rolled back'
+    WHEN mirror.obstacle IS NOT NULL THEN mirror.obstacle
+    WHEN pgland.is_runner() THEN 'another proposal wrote the table'
+    WHEN changes_key THEN 'a transaction changed a key'
+    WHEN clock_timestamp() > mirror.expires_at THEN 'it expired'
+    WHEN nullif(current_setting('pgland.mirror_time', true), '')::float8 > 0.02 THEN 'a transaction wrote more rows than it can follow in 20 ms' END;
+  IF cause IS NULL THEN
+    RETURN mirror.secret;
+  END IF;
+  PERFORM pgland_shadow.record_mirror_failure(job, cause);
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION pgland_shadow.add_mirror_time(started_at timestamptz) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN set_config('pgland.mirror_time',
+    (coalesce(nullif(current_setting('pgland.mirror_time', true), '')::float8, 0) + date_part('epoch', clock_timestamp() - started_at))::text, true);
+END $$;
+
+-- Returns the part of a log's trigger function that calls the mirror. An error's
+-- message can contain the customer's values, so only its SQLSTATE is recorded.
+CREATE FUNCTION pgland_shadow.format_mirror_call(job bigint, target oid, key_list text, is_same_key text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN pg_catalog.format($body$
+  IF pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s') OPERATOR(pg_catalog.>) 0 THEN
+    DECLARE
+      started_at pg_catalog.timestamptz := pg_catalog.clock_timestamp();
+      secret pg_catalog.text := pgland_shadow.admit_write(
+        %1$s, pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s'), TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND NOT %4$s);
+    BEGIN
+      IF secret IS NOT NULL AND pgland_shadow_%1$s.mirror_%2$s(secret, TG_OP OPERATOR(pg_catalog.=) 'INSERT', %3$s) THEN
+        secret := pgland_shadow.add_mirror_time(started_at);
+      END IF;
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      PERFORM pgland_shadow.record_mirror_failure(%1$s, pg_catalog.concat('a write met the error SQLSTATE ', SQLSTATE));
+    END;
+  END IF;$body$, job, target, key_list, is_same_key);
+
+-- Replaces nextval in the mirror, where that would change what currval and lastval
+-- return to the customer. Whoever locks a number while it is the next one takes it.
+CREATE FUNCTION pgland_shadow.take_number(job bigint) RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  counter regclass := format('pgland_shadow.taken_%s', job);
+  number bigint;
+BEGIN
+  PERFORM pgland_shadow.require_secret(job, current_setting('pgland.shadow_secret', true));
+  LOOP
+    number := pg_sequence_last_value(counter);
+    PERFORM pg_advisory_xact_lock(counter::oid::integer, number::integer);
+    IF pg_sequence_last_value(counter) = number THEN
+      RETURN setval(counter, number + 1) - 1;
+    END IF;
+  END LOOP;
+END $$;
+
+GRANT EXECUTE ON FUNCTION pgland_shadow.create_mirror, pgland_shadow.start_mirror, pgland_shadow.stop_mirror, pgland_shadow.require_mirror,
+  pgland_shadow.take_number TO PUBLIC;

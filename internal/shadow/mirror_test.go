@@ -1,0 +1,141 @@
+package shadow_test
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/model"
+)
+
+const creditChange = `WITH credited AS (UPDATE accounts SET balance = balance + 5 RETURNING id, balance)
+	INSERT INTO ledger (account_id, amount, kind) SELECT id, balance, 'credit' FROM credited;`
+
+// The write succeeds, and the landing starts another mirror.
+func TestWriteThatCannotBeMirroredStopsOnlyTheMirror(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ write, undo, cause string }{
+		"error":      {`UPDATE accounts SET balance = 0 WHERE id = 1`, `UPDATE accounts SET balance = 50 WHERE id = 1`, "SQLSTATE 22012"},
+		"key change": {`DELETE FROM ledger WHERE account_id = 1; UPDATE accounts SET id = -1, balance = 50 WHERE id = 1`, `SELECT`, "changed a key"},
+		"many rows":  {`UPDATE accounts SET balance = CASE id WHEN 1 THEN 50 ELSE balance END`, `SELECT`, "more rows than it can follow"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			f.beforeSwap = func() {
+				f.write(test.write)
+				assert.Equal(t, "false", f.queryText(isMirrorRunningSQL))
+				assert.Contains(t, f.queryText(`SELECT min(cause) FROM pgland_shadow.mirror_failures`), test.cause)
+				f.write(test.undo)
+			}
+			f.requireLanded(f.newLanding(f.submit(`UPDATE accounts SET points = points + 100 / balance`)))
+			assert.Equal(t, "5001", f.queryText(`SELECT sum(points) FROM accounts`))
+			f.waitForCleanup()
+		})
+	}
+}
+
+func TestMirrorLeavesTheCustomersSessionAlone(t *testing.T) {
+	f := newFixture(t, "")
+	const stateSQL = `SELECT concat_ws(' ', lastval(), currval('ledger_id_seq'), current_user, current_setting('search_path'), current_setting('TimeZone'),
+		current_setting('lock_timeout'), nullif(current_setting('pgland.shadow_secret', true), ''))`
+	f.afterMirrorStart = func() {
+		customer := pgtest.Connect(t, f.AppURL)
+		var before, after string
+		_, err := customer.Exec(t.Context(), `BEGIN; SET LOCAL TimeZone = 'Asia/Tokyo'; SELECT nextval('ledger_id_seq'); CREATE TEMP TABLE ledger (id int) ON COMMIT DROP`)
+		require.NoError(t, err)
+		require.NoError(t, customer.QueryRow(t.Context(), stateSQL).Scan(&before))
+		_, err = customer.Exec(t.Context(), `UPDATE accounts SET balance = 7 WHERE id = 1`)
+		require.NoError(t, err)
+		require.NoError(t, customer.QueryRow(t.Context(), stateSQL).Scan(&after))
+		_, err = customer.Exec(t.Context(), `COMMIT`)
+		require.NoError(t, err)
+		assert.Equal(t, before, after)
+		assert.Equal(t, "true", f.queryText(isMirrorRunningSQL), f.queryText(`SELECT min(cause) FROM pgland_shadow.mirror_failures`))
+	}
+	f.requireLanded(f.newLanding(f.submit(creditChange + `
+		-- pgland:effect email
+		SELECT 'entry-' || id AS idempotency_key, to_jsonb(amount) AS payload FROM pgland_new.ledger WHERE account_id <= 2`)))
+	assert.Equal(t, "{12,105}", f.queryText(`SELECT array_agg(amount ORDER BY amount) FROM ledger JOIN pgland.effects ON idempotency_key = 'entry-' || id AND payload = to_jsonb(amount)`))
+	assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM pgland.effects`))
+}
+
+// Its snapshot does not see the repair that preceded the mirror.
+func TestWriterWithASnapshotFromBeforeTheMirrorGetsASerializationFailure(t *testing.T) {
+	f := newFixture(t, "")
+	var writer *pgx.Conn
+	f.beforeAttempt = func() { writer = beginBareSnapshot(t, f.AppURL) }
+	f.afterMirrorStart = func() {
+		_, err := writer.Exec(t.Context(), `UPDATE accounts SET balance = 7 WHERE id = 1`)
+		assert.Equal(t, codeSerialization, getCode(err), err)
+		require.NoError(t, writer.Close(t.Context()))
+	}
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	require.Nil(t, f.afterMirrorStart)
+}
+
+func TestChangeThatCannotBeMirroredLandsOnlyOnAnIdleTable(t *testing.T) {
+	t.Parallel()
+	for change, cause := range map[string]string{
+		`UPDATE accounts SET points = points + nextval('ledger_id_seq')`:                                    "it calls nextval",
+		`UPDATE accounts SET points = points + length(md5(repeat('x', 20000000 + id))) WHERE id % 5000 = 1`: "for one row of public.accounts",
+	} {
+		t.Run(cause, func(t *testing.T) {
+			f := newFixture(t, "")
+			f.requireLanded(f.newLanding(f.submit(change)))
+			current := f.stage(f.submit(change))
+			var writeAgain func()
+			writeAgain = func() { f.write(`UPDATE accounts SET handle = handle WHERE id = 2`); f.afterMirrorStart = writeAgain }
+			f.afterMirrorStart = writeAgain
+			refusal, _ := f.requireRefused(current, model.ReasonUnsupported)
+			assert.Contains(t, refusal.Message, cause)
+		})
+	}
+}
+
+// Each reader's snapshot is a few milliseconds older than its first COPY.
+func TestCopyNeverSeesHalfUnderLoad(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.submit(creditChange + `INSERT INTO markers VALUES ('landed')`)
+	deposit := func(connection *pgx.Conn, random *rand.Rand) error {
+		_, err := connection.Exec(t.Context(), `WITH credited AS (UPDATE accounts SET balance = balance + 1 WHERE id = $1) UPDATE customers SET visits = visits + 1 WHERE id = 1`, 1+random.IntN(3))
+		return err
+	}
+	read := func(connection *pgx.Conn, random *rand.Rand) error {
+		var visits int64
+		return pgx.BeginTxFunc(t.Context(), connection, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) error {
+			if err := transaction.QueryRow(t.Context(), `SELECT visits FROM customers, pg_sleep($1) WHERE id = 1`, random.Float64()/5).Scan(&visits); err != nil {
+				return err
+			}
+			landed := int64(len(copyColumn(t, connection, "markers (name)")))
+			assert.Equal(t, accountCount*(100+5*landed)+visits, sumIntegers(t, copyColumn(t, connection, "accounts (balance)")))
+			assert.Len(t, copyColumn(t, connection, "ledger_1 (amount)"), int(accountCount/2+landed*accountCount))
+			return nil
+		})
+	}
+	stop := f.startCustomers(deposit, read, read)
+	f.requireLanded(f.newLanding(request))
+	f.waitForCleanup()
+	stop()
+}
+
+func copyColumn(t *testing.T, connection *pgx.Conn, column string) []string {
+	var output strings.Builder
+	_, err := connection.PgConn().CopyTo(t.Context(), &output, `COPY `+column+` TO STDOUT`)
+	assert.NoError(t, err)
+	return strings.Fields(output.String())
+}
+
+func sumIntegers(t *testing.T, values []string) (total int64) {
+	for _, value := range values {
+		number, err := strconv.ParseInt(value, 10, 64)
+		assert.NoError(t, err)
+		total += number
+	}
+	return total
+}
