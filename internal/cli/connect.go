@@ -5,9 +5,11 @@ import (
 	"os"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/report"
 )
 
@@ -58,4 +60,31 @@ func getDatabaseURL() (string, error) {
 		return "", newUsageError("DATABASE_URL is not set: expected an administrator's connection string, such as postgres://postgres@localhost/payments")
 	}
 	return url, nil
+}
+
+// connectAndRun returns a RunE that calls run with a connection to DATABASE_URL,
+// in which this version of pgland must be installed.
+func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		url, err := getDatabaseURL()
+		if err != nil {
+			return err
+		}
+		config, err := pgx.ParseConfig(url)
+		if err != nil {
+			return newUsageError("DATABASE_URL is invalid: %v", err)
+		}
+		config.RuntimeParams["application_name"] = "pgland_token"
+		// A revocation must survive a failover.
+		config.RuntimeParams["synchronous_commit"] = "on"
+		connection, err := pgx.ConnectConfig(command.Context(), config)
+		if err != nil {
+			return fmt.Errorf("connect to DATABASE_URL: %w", err)
+		}
+		defer connection.Close(command.Context())
+		if err := install.CheckVersion(command.Context(), connection); err != nil {
+			return err
+		}
+		return run(command, connection, arguments)
+	}
 }

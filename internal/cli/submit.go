@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/report"
 	"github.com/pgland/pgland/model"
 )
@@ -102,6 +103,9 @@ func addFileLocation(command *cobra.Command, err error, path, source string) err
 		path = fmt.Sprintf("%s:%d", path, failure.Line)
 	}
 	failure.Detail = path + ": " + failure.Detail
+	if decoded, err := proposal.Decode([]byte(source)); err == nil { // The file may be UTF-16.
+		source = decoded
+	}
 	if line := report.GetSourceLine(source, failure.Line); line != "" && !isJSONOutput(command) {
 		failure.Detail += fmt.Sprintf("\n%d | %s", failure.Line, line)
 	}

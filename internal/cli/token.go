@@ -12,7 +12,6 @@ import (
 
 	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/internal/config/duration"
-	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/report"
 )
 
@@ -93,31 +92,4 @@ func writeTokens(output io.Writer, tokens ...auth.Token) {
 		})
 	}
 	report.WriteTable(output, "", rows)
-}
-
-// connectAndRun returns a RunE that calls run with a connection to DATABASE_URL,
-// in which this version of pgland must be installed.
-func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
-		url, err := getDatabaseURL()
-		if err != nil {
-			return err
-		}
-		config, err := pgx.ParseConfig(url)
-		if err != nil {
-			return newUsageError("DATABASE_URL is invalid: %v", err)
-		}
-		config.RuntimeParams["application_name"] = "pgland_token"
-		// A revocation must survive a failover.
-		config.RuntimeParams["synchronous_commit"] = "on"
-		connection, err := pgx.ConnectConfig(command.Context(), config)
-		if err != nil {
-			return fmt.Errorf("connect to DATABASE_URL: %w", err)
-		}
-		defer connection.Close(command.Context())
-		if err := install.CheckVersion(command.Context(), connection); err != nil {
-			return err
-		}
-		return run(command, connection, arguments)
-	}
 }

@@ -12,11 +12,6 @@ import (
 
 const deliveriesPath = "v1/deliveries"
 
-// GetStatus returns the state of the installation.
-func (c *Client) GetStatus(ctx context.Context) (*model.Status, error) {
-	return call[model.Status](ctx, c, request{method: http.MethodGet, path: "v1/status"})
-}
-
 // DeliveryOptions selects a page of deliveries.
 type DeliveryOptions struct {
 	// ProposalID restricts the list to the effects of one proposal.
