@@ -86,8 +86,9 @@ func (r Result) String() string {
 // run is the state of one call of Run.
 type run struct {
 	Options
-	pool  *primary.Pool
-	fleet *branch.Fleet
+	pool     *primary.Pool
+	fleet    *branch.Fleet
+	catalogs rehearsal.CatalogCache
 
 	mutex                   sync.Mutex
 	latencies, ages, totals []time.Duration
@@ -117,9 +118,15 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 	var nextIndex atomic.Int64
 	for range options.Concurrency {
 		group.Go(func() error {
+			if err := sleepUntil(groupContext, time.Now().Add(rand.N(options.Interval+1))); err != nil {
+				return err
+			}
 			for index := nextIndex.Add(1); index <= int64(options.Count); index = nextIndex.Add(1) {
 				due := time.Now().Add(options.Interval/2 + rand.N(options.Interval+1))
-				if err := errors.Join(r.measureBranch(groupContext, index), sleepUntil(groupContext, due)); err != nil {
+				if err := r.measureBranch(groupContext, index); err != nil || nextIndex.Load() >= int64(options.Count) {
+					return err
+				}
+				if err := sleepUntil(groupContext, due); err != nil {
 					return err
 				}
 			}
@@ -188,7 +195,11 @@ func (r *run) measureBranch(ctx context.Context, index int64) (err error) {
 		}
 	}
 	if r.Proposal != nil {
-		rehearsed, err := rehearsal.Run(ctx, session, r.Proposal, func(model.Effect) error { return nil })
+		tables, err := r.catalogs.Load(ctx, connection, r.Role, opened.Point.Timeline)
+		if err != nil {
+			return err
+		}
+		rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, r.Proposal, func(model.Effect) error { return nil })
 		if err == nil && rehearsed.FailedCheck != nil {
 			err = rehearsed.FailedCheck
 		}

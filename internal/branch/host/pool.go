@@ -201,15 +201,20 @@ func (p *serverPool) start(ctx context.Context, reservation *replica.Reservation
 	p.notify()
 }
 
-// listIdleServers returns the newest first and, among equals, the used ones, whose caches are warm.
-func (p *serverPool) listIdleServers() []*server {
-	return slices.SortedFunc(maps.Keys(p.idleSince), func(a, b *server) int {
-		return cmp.Or(cmp.Compare(b.Position.LSN, a.Position.LSN), cmp.Compare(b.maxReuseLSN, a.maxReuseLSN))
-	})
+// listIdleServers returns the servers with the newest data first. A used server,
+// whose caches are warm, counts as usedBonus newer than it is.
+func (p *serverPool) listIdleServers(usedBonus time.Duration) []*server {
+	getRank := func(idle *server) time.Time {
+		if idle.isUsed() {
+			return idle.Position.Time.Add(usedBonus)
+		}
+		return idle.Position.Time
+	}
+	return slices.SortedFunc(maps.Keys(p.idleSince), func(a, b *server) int { return getRank(b).Compare(getRank(a)) })
 }
 
 func (p *serverPool) assignIdleServers() {
-	for _, idle := range p.listIdleServers() {
+	for _, idle := range p.listIdleServers(prestartMaxAge) {
 		index := slices.IndexFunc(p.waiters, func(queued *waiter) bool {
 			return queued.requirement.IsMetBy(idle.Clone) && (queued.rollsBack || !idle.isUsed())
 		})
@@ -225,10 +230,8 @@ func (p *serverPool) assignIdleServers() {
 }
 
 func (p *serverPool) removeIdleServers() {
-	idleServers := p.listIdleServers()
-	// Used servers go first, so that they never displace a prestarted one.
-	slices.SortStableFunc(idleServers, func(a, b *server) int { return cmp.Compare(min(a.maxReuseLSN, 1), min(b.maxReuseLSN, 1)) })
-	for index, idle := range idleServers {
+	// A used server never displaces a prestarted one, which would be started again.
+	for index, idle := range p.listIdleServers(-prestartMaxAge) {
 		if index >= maxIdleCount || time.Since(p.idleSince[idle]) > idleServerTimeout || idle.hasExited() || idle.IsObsolete() {
 			delete(p.idleSince, idle)
 			idle.destroy()

@@ -51,8 +51,11 @@ type follower struct {
 	// snapshotRequests asks for a snapshot of the Log's current end.
 	snapshotRequests chan struct{}
 
-	spareMutex sync.Mutex
-	spares     []*spare
+	spareMutex   sync.Mutex
+	spares       []*spare
+	spareTakenAt time.Time
+	// meanSpareDuration is a moving average of the time to replace a spare.
+	meanSpareDuration time.Duration
 }
 
 func newFollower(replica *Replica, source *source) *follower {

@@ -142,6 +142,7 @@ func New(ctx context.Context, options Options) (*Replica, error) {
 
 // Run follows the primary until ctx ends. Clones outlive it.
 func (r *Replica) Run(ctx context.Context) {
+	defer r.closeLog()
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		startedAt := time.Now()
 		err := r.followPrimary(ctx)
@@ -185,6 +186,10 @@ func (r *Replica) isCopyUnusable(err error) bool {
 func (r *Replica) discardCopy() {
 	r.snapshots.retain(func(*snapshot) bool { return false })
 	r.replayFailedAt = time.Time{}
+	r.closeLog()
+}
+
+func (r *Replica) closeLog() {
 	if r.log != nil {
 		r.log.Close()
 		r.log = nil

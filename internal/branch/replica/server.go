@@ -37,6 +37,7 @@ var defaultSettings = postgres.Settings{
 	"autovacuum":                          "off",
 	"autovacuum_freeze_max_age":           "2000000000",
 	"autovacuum_multixact_freeze_max_age": "2000000000",
+	"bgwriter_lru_maxpages":               "0",
 	"checkpoint_timeout":                  "1d",
 	"max_wal_size":                        "1TB",
 	"wal_buffers":                         "1MB",

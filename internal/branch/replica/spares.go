@@ -14,6 +14,10 @@ const (
 	// maxSpareLagBytes is the replay lag up to which promoting a spare is
 	// expected to be faster than waiting for a snapshot.
 	maxSpareLagBytes = 8 << 20
+	// caughtUpLagBytes is the lag at which a new spare becomes available.
+	caughtUpLagBytes = 2 << 20
+	// maxTakeInterval bounds the pacing in takeSpare.
+	maxTakeInterval = 500 * time.Millisecond
 	// A spare is replaced at either limit, because it keeps all WAL that it
 	// has replayed, and its own version of every page that has changed.
 	maxSpareAge          = 10 * time.Minute
@@ -62,7 +66,7 @@ func (f *follower) startSpare(ctx context.Context) (*spare, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = started.waitForProgress(ctx, func(wal.Progress) bool { return started.getLag() <= maxSpareLagBytes || f.isOvertaken(started) })
+	err = started.waitForProgress(ctx, func(wal.Progress) bool { return started.getLag() <= caughtUpLagBytes || f.isOvertaken(started) })
 	if err == nil && f.isOvertaken(started) {
 		err = errSpareOvertaken
 	}
@@ -75,6 +79,7 @@ func (f *follower) startSpare(ctx context.Context) (*spare, error) {
 	result := &spare{standby: started, taken: make(chan struct{})}
 	f.spareMutex.Lock()
 	f.spares = append(f.spares, result)
+	f.meanSpareDuration += (time.Since(startedAt) - f.meanSpareDuration) / 4
 	f.spareMutex.Unlock()
 	f.options.OnSupply()
 	return result, nil
@@ -134,16 +139,22 @@ func (f *follower) waitForSpareEnd(current *spare) {
 	}
 }
 
-// takeSpare removes and returns the spare with the least lag, or nil if none is current.
+// takeSpare removes and returns the spare with the least lag, or nil if none is
+// current. It spaces the spares evenly over the time that a replacement takes, so
+// that requests share a promotion instead of using all spares and then waiting.
 func (f *follower) takeSpare() (taken *spare) {
 	f.spareMutex.Lock()
 	defer f.spareMutex.Unlock()
+	if len(f.spares) == 0 || time.Since(f.spareTakenAt) < min(f.meanSpareDuration/time.Duration(f.options.SpareCount), maxTakeInterval) {
+		return nil
+	}
 	current := slices.DeleteFunc(slices.Clone(f.spares), func(candidate *spare) bool {
 		return candidate.streamContext.Err() != nil || candidate.getLag() > maxSpareLagBytes
 	})
 	if len(current) > 0 {
 		taken = slices.MaxFunc(current, func(a, b *spare) int { return cmp.Compare(a.getReplayLSN(), b.getReplayLSN()) })
 		f.removeSpare(taken)
+		f.spareTakenAt = time.Now()
 	}
 	return taken
 }

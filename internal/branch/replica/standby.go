@@ -67,6 +67,9 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 		// even against wraparound. Either could set hint bits after the promotion.
 		arguments = []string{"-b"}
 		settings["checkpoint_completion_target"] = "0"
+	}
+	if isStreaming || options.isWorkingCopy {
+		// Writing an evicted page to a copy-on-write file costs more than its redo.
 		settings["shared_buffers"] = fmt.Sprintf("%dB", f.options.ReplayBufferBytes)
 	}
 	if isStreaming {

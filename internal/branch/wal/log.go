@@ -33,6 +33,9 @@ type Log struct {
 	// the bytes that a successor writes.
 	fileMutex sync.RWMutex
 	isClosed  bool
+	// tail is the open file of the segment at tailStart. It belongs to the appending goroutine.
+	tail      *os.File
+	tailStart LSN
 
 	mutex sync.Mutex
 	start LSN
@@ -72,6 +75,7 @@ func (l *Log) Close() {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
 	l.isClosed = true
+	_ = l.tail.Close() // It may be nil, and nothing reads it again.
 }
 
 // GetEnd returns the end of the Log, and a channel that is closed when it changes.
@@ -106,8 +110,7 @@ func (l *Log) WaitFor(ctx context.Context, lsn LSN) (Position, error) {
 // append adds data at the end. currentAt is zero unless the Log is then complete.
 func (l *Log) append(data []byte, currentAt time.Time) error {
 	end, _ := l.GetEnd()
-	err := l.accessFiles(data, end.LSN, os.O_WRONLY|os.O_CREATE, (*os.File).WriteAt)
-	if err != nil {
+	if err := l.visitSegments(data, end.LSN, l.writeTail); err != nil {
 		return fmt.Errorf("store WAL at %s: %w", end.LSN, err)
 	}
 	l.mutex.Lock()
@@ -129,24 +132,40 @@ func (l *Log) read(buffer []byte, lsn LSN) error {
 	if lsn < start || lsn+LSN(len(buffer)) > end {
 		return fmt.Errorf("%d bytes at %s are outside the stored WAL from %s to %s", len(buffer), lsn, start, end)
 	}
-	return l.accessFiles(buffer, lsn, os.O_RDONLY, (*os.File).ReadAt)
+	return l.visitSegments(buffer, lsn, func(part []byte, lsn LSN) error {
+		file, err := os.Open(l.getSegmentPath(lsn))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = file.ReadAt(part, int64(lsn%LSN(l.Layout)))
+		return err
+	})
 }
 
-func (l *Log) accessFiles(buffer []byte, lsn LSN, flags int, access func(*os.File, []byte, int64) (int, error)) error {
+func (l *Log) writeTail(part []byte, lsn LSN) error {
+	if start := l.Layout.GetSegmentStart(lsn); l.tail == nil || l.tailStart != start {
+		file, err := os.OpenFile(l.getSegmentPath(lsn), os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		_ = l.tail.Close() // It may be nil, and every write to it has succeeded.
+		l.tail, l.tailStart = file, start
+	}
+	_, err := l.tail.WriteAt(part, int64(lsn%LSN(l.Layout)))
+	return err
+}
+
+// visitSegments calls visit for each part of buffer that lies in one segment.
+func (l *Log) visitSegments(buffer []byte, lsn LSN, visit func(part []byte, lsn LSN) error) error {
 	l.fileMutex.RLock()
 	defer l.fileMutex.RUnlock()
 	if l.isClosed {
 		return ErrClosed
 	}
 	for len(buffer) > 0 {
-		offset := lsn % LSN(l.Layout)
-		length := min(LSN(len(buffer)), LSN(l.Layout)-offset)
-		file, err := os.OpenFile(l.getSegmentPath(lsn), flags, 0o600)
-		if err != nil {
-			return err
-		}
-		_, err = access(file, buffer[:length], int64(offset))
-		if err = errors.Join(err, file.Close()); err != nil {
+		length := min(LSN(len(buffer)), LSN(l.Layout)-lsn%LSN(l.Layout))
+		if err := visit(buffer[:length], lsn); err != nil {
 			return err
 		}
 		buffer, lsn = buffer[length:], lsn+length

@@ -87,7 +87,7 @@ func Receive(ctx context.Context, config *pgconn.Config, log *Log) error {
 
 // receiveTimeline returns nil when log has reached the end of a past timeline.
 func receiveTimeline(ctx context.Context, config *pgconn.Config, log *Log) error {
-	connection, err := Connect(ctx, config)
+	connection, err := Connect(ctx, withBatchedReads(config))
 	if err != nil {
 		return err
 	}

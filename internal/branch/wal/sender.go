@@ -16,9 +16,6 @@ import (
 )
 
 const (
-	// batchDelay is the least time between two messages of new WAL. It saves a
-	// wake-up of the standby for every commit on the primary.
-	batchDelay = 2 * time.Millisecond
 	// maxClientMessageBytes bounds a command or status update.
 	maxClientMessageBytes = 4096
 	statusUpdateSize      = 34
@@ -186,7 +183,10 @@ func (s *Sender) stream(ctx context.Context, connection net.Conn, position LSN) 
 				continue
 			}
 		}
-		time.Sleep(batchDelay)
+		select {
+		case <-time.After(batchDelay):
+		case <-frozen:
+		}
 		select {
 		case <-changed:
 		case <-frozen:
