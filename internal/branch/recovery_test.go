@@ -79,6 +79,7 @@ func TestHostFollowsFailoverAndDropsAbandonedBranches(t *testing.T) {
 
 	f.startTraffic()
 	f.waitForSnapshot(config.Name)
+	execute(t, f.Connect(t), "ALTER TABLE transfers ADD COLUMN serial_number bigserial UNIQUE")
 	f.waitForSnapshot(config.Name)
 	last := f.openBranch(postgres.Superuser)
 	f.verifyContents(last, startLSN)

@@ -36,7 +36,7 @@ func (s *Scheduler) runRehearsals(ctx context.Context) {
 func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 	for failureCount := 1; ; failureCount++ {
 		startedAt := time.Now()
-		update, err := s.rehearseOnce(ctx, job)
+		update, err := s.rehearseOnEarliestBranch(ctx, job)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -73,8 +73,27 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 	}
 }
 
-// rehearseOnce returns the update that records a rehearsal on a new branch.
-func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job) (store.Update, error) {
+// rehearseOnEarliestBranch tries old data first, if that is allowed. Only a
+// branch that includes the submission can refuse a proposal.
+func (s *Scheduler) rehearseOnEarliestBranch(ctx context.Context, job store.Job) (store.Update, error) {
+	if s.Config.AllowsOldData && job.RehearsalCount == 0 {
+		lsn, schemaVersion, err := s.Store.GetAuthorPosition(ctx, job.Submitter)
+		if err != nil {
+			return store.Update{}, err
+		}
+		relaxed := job
+		relaxed.MinLSN = lsn
+		update, err := s.rehearseOnce(ctx, relaxed, schemaVersion)
+		if _, isRefusal := errors.AsType[*model.Refusal](err); !isRefusal && update.Refusal == nil && !errors.Is(err, execution.ErrSchemaChanged) {
+			return update, err
+		}
+	}
+	return s.rehearseOnce(ctx, job, 0)
+}
+
+// rehearseOnce returns the update that records a rehearsal on a new branch, or
+// execution.ErrSchemaChanged if that branch precedes minSchemaVersion.
+func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVersion int64) (store.Update, error) {
 	startedAt := time.Now()
 	file, err := parseSource(job.Source)
 	if err != nil {
@@ -95,6 +114,9 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job) (store.Upda
 	tables, err := s.catalogs.Load(ctx, session.GetConnection(), job.Role, opened.Point.Timeline)
 	if err != nil {
 		return store.Update{}, errors.Join(err, opened.Err(ctx))
+	}
+	if tables.SchemaVersion < minSchemaVersion {
+		return store.Update{}, execution.ErrSchemaChanged
 	}
 	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, s.Effects.ValidateEffect, func(rehearsed *rehearsal.Rehearsal) error {
 		return s.assessShadow(ctx, opened, job.Role, session, rehearsed)

@@ -65,7 +65,8 @@ func (s *Store) confirmRecords(ctx context.Context, verdictCondition, rehearsalC
 	batch := newWrite()
 	batch.Queue(`UPDATE pgland.proposals SET version = version + 1
 		WHERE id = ANY (ARRAY(SELECT id FROM pgland.proposals WHERE id = ANY ($1) ORDER BY id FOR NO KEY UPDATE))`, ids)
-	batch.Queue(`UPDATE pgland.verdicts SET confirmed = true WHERE proposal_id = ANY ($1) AND NOT confirmed`, verdictIDs)
+	batch.Queue(`UPDATE pgland.verdicts SET confirmed = true, confirmed_lsn = pg_current_wal_insert_lsn()
+		WHERE proposal_id = ANY ($1) AND NOT confirmed`, verdictIDs)
 	if len(rehearsalIDs) > 0 {
 		batch.Queue(`UPDATE pgland.rehearsals SET confirmed = true
 			WHERE NOT confirmed AND (proposal_id, number) IN (SELECT * FROM unnest($1::text[], $2::int[]))`, rehearsalIDs, rehearsalNumbers)

@@ -49,6 +49,16 @@ func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs 
 		serverID, activeIDs, limit, timeout, serverTimeout)
 }
 
+// GetAuthorPosition returns a position of the log that includes every reported
+// landing of submitter, and the current schema version.
+func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn string, schemaVersion int64, err error) {
+	err = s.pool.QueryRow(ctx, `
+		SELECT coalesce(max(v.confirmed_lsn), '0/0')::text, pgland.get_schema_version()
+		FROM pgland.proposals p JOIN pgland.verdicts v ON v.proposal_id = p.id
+		WHERE p.submitter = $1 AND v.state = 'landed'`, submitter).Scan(&lsn, &schemaVersion)
+	return lsn, schemaVersion, err
+}
+
 // ClaimLandings leases to the leader up to limit proposals that are to be
 // landed, oldest request first, whoever holds them.
 func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []string, limit int) ([]Job, error) {

@@ -74,7 +74,9 @@ CREATE TABLE pgland.verdicts (
   -- The attempt that committed. It is here to save the fence an insert.
   attempt jsonb,
   -- True only after the row was proven to be on a majority of nodes.
-  confirmed boolean NOT NULL DEFAULT false
+  confirmed boolean NOT NULL DEFAULT false,
+  -- A position of the log after the verdict's commit. It is set with confirmed.
+  confirmed_lsn pg_lsn
 );
 CREATE INDEX ON pgland.verdicts (proposal_id) WHERE NOT confirmed;
 
