@@ -93,7 +93,7 @@ func TestBranchIsIsolated(t *testing.T) {
 		for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
 			assert.NoError(t, client.Call(f.ctx, registration, http.MethodGet, path, nil, nil), path)
 		}
-		_, err = pgtest.Connect(t, f.database.RunnerURL).Exec(f.ctx, "SELECT token FROM pgland.branch_hosts")
+		_, err = pgtest.Connect(t, f.database.RunnerURL).Exec(f.ctx, "SELECT pgland.derive_secret(token_seed) FROM pgland.branch_hosts")
 		assert.ErrorContains(t, err, "permission denied")
 	})
 	t.Run("an unknown role is not retried", func(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 const initDescription = `Install or upgrade pgland in DATABASE_URL, and enrol its tables.
 
-init is idempotent: run it again after adding tables. It then keeps the roles, the
+New tables are enrolled automatically. init is idempotent, and keeps the roles, the
 cluster size and the password unless they are given.
 
 The password of pgland's logins is read from PGLAND_DATABASE_PASSWORD. Without it,
@@ -51,6 +51,7 @@ func newInitCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&options.Roles, "role", nil, "existing database role as which proposals may run (repeatable)")
 	command.Flags().IntVar(&options.ClusterSize, "cluster-size", 0, "number of database nodes, which defines the majority (default: the primary and its connected standbys)")
 	command.Flags().BoolVar(&options.AllowsAllTablesPublication, "allow-all-tables-publication", false, "install although a publication FOR ALL TABLES will include pgland's tables")
+	command.Flags().BoolVar(&options.IsRestored, "restored", false, "treat the database as restored: cancel open proposals and mark pending effects in_doubt")
 	return command
 }
 
@@ -64,8 +65,8 @@ func writeInstallSummary(output io.Writer, summary install.Summary) {
 	})
 	writeGeneratedPassword(output, summary)
 	if adoption := summary.Adoption; adoption != nil {
-		fmt.Fprintf(output, "The database was restored, upgraded or copied. Open proposals cancelled: %d. Undelivered effects now in_doubt: %d.\n",
-			adoption.CancelledProposalCount, adoption.InDoubtEffectCount)
+		fmt.Fprintf(output, "The database is not the original: %s.\nOpen proposals cancelled: %d. Undelivered effects now in_doubt: %d.\n"+
+			"Revoke again any token that was revoked after the backup.\n", adoption.Cause, adoption.CancelledProposalCount, adoption.InDoubtEffectCount)
 	}
 	if len(summary.Roles) == 0 {
 		fmt.Fprintln(output, "No proposal can run until you add a role with `pgland init --role ROLE`.")

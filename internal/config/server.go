@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/pgland/pgland/internal/api"
@@ -34,6 +35,9 @@ type Server struct {
 	Name string `toml:"name"`
 	// DatabaseURL logs in as the role pgland, and lists every database node.
 	DatabaseURL string `toml:"database_url"`
+	// StateDirectory holds what the server has confirmed, by which it recognizes a
+	// restored database after a restart. LoadServer replaces an empty value.
+	StateDirectory string `toml:"state_directory"`
 	// LogLevel is "debug", "info", "warn" or "error".
 	LogLevel slog.Level `toml:"log_level"`
 	// Config is the listener of the API.
@@ -68,10 +72,17 @@ func LoadServer(path string) (Server, error) {
 		return Server{}, err
 	}
 	server.applyEnvironment()
+	server.StateDirectory = cmp.Or(server.StateDirectory, findStateDirectory())
 	if err := server.Validate(); err != nil {
 		return Server{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return server, nil
+}
+
+// findStateDirectory returns the directory that systemd provides, or else the user's.
+func findStateDirectory() string {
+	home, _ := os.UserHomeDir() // Without one, the path is relative.
+	return cmp.Or(os.Getenv("STATE_DIRECTORY"), filepath.Join(cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(home, ".local", "state")), "pgland"))
 }
 
 // applyEnvironment replaces each secret for which a variable is set.

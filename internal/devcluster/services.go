@@ -59,9 +59,10 @@ func (p *Process) startService(ctx context.Context, environment []string) error 
 func (p *Process) getServerConfig() table {
 	c := p.cluster
 	return table{
-		"name":         p.Name,
-		"listen":       p.getAddress(mainPort),
-		"database_url": c.formatDatabaseURL(p, install.ServiceRole, c.state.ServicePassword),
+		"name":            p.Name,
+		"listen":          p.getAddress(mainPort),
+		"database_url":    c.formatDatabaseURL(p, install.ServiceRole, c.state.ServicePassword),
+		"state_directory": filepath.Join(p.Directory, "state"),
 		"effects": table{"destinations": table{
 			receiver.DestinationWebhook: table{
 				"type":   "webhook",

@@ -42,7 +42,8 @@ func TestClusterBeforeAndAfterInstallation(t *testing.T) {
 	database := installtest.InstallInto(t, cluster.Primary.Database, itemsSchema)
 	assert.Empty(t, findProblems(t, cluster.URL))
 	assert.Empty(t, findProblems(t, database.ServiceURL))
-	assert.Contains(t, findProblems(t, database.AppURL)["schema"], "error: not checked: permission denied")
+	database.Exec(t, `CREATE ROLE visitor LOGIN PASSWORD 'visitor'`)
+	assert.Contains(t, findProblems(t, database.GetRoleURL("visitor", "visitor"))["schema"], "error: not checked: permission denied")
 
 	database.Exec(t, `ALTER ROLE pgland NOREPLICATION; ALTER ROLE pgland_run_app NOLOGIN; ALTER ROLE app SUPERUSER`)
 	problems := findProblems(t, cluster.URL)
@@ -77,12 +78,12 @@ func TestDamagedInstallation(t *testing.T) {
 		check, sql, expected string
 		isFixedByInit        bool
 	}{
-		{"enrolment", `CREATE TABLE "New Table" (id int PRIMARY KEY)`, `public."New Table"`, true},
+		{"enrolment", `SET event_triggers = off; CREATE TABLE "New Table" (id int PRIMARY KEY)`, `public."New Table"`, true},
 		{"table_triggers", `ALTER TABLE items DISABLE TRIGGER ALL`, "public.items", true},
 		{"feed_coverage", `CREATE UNLOGGED TABLE cache (id int PRIMARY KEY)`, "public.cache", false},
 		{"table_keys", `CREATE TABLE history (note text)`, "public.history", false},
-		{"schema_triggers", `ALTER EVENT TRIGGER pgland_drop DISABLE`, "pgland_drop", false},
-		{"commit_gate", `ALTER TABLE pgland.commit_tickets DISABLE TRIGGER ALL`, "pgland_pass_gate", false},
+		{"schema_triggers", `ALTER EVENT TRIGGER pgland_drop DISABLE`, "pgland_drop", true},
+		{"commit_gate", `ALTER TABLE pgland.commit_tickets DISABLE TRIGGER ALL`, "pgland_pass_gate", true},
 		{"publications", `ALTER PUBLICATION pgland_keyed SET (publish = 'insert')`, "pgland_keyed", false},
 		{"schema", `INSERT INTO pgland.migrations VALUES (1000)`, "has version 1000", false},
 		{"proposal_roles", `DELETE FROM pgland.roles`, "none is registered", true},

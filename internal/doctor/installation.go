@@ -49,7 +49,7 @@ func (i *inspection) checkSchema(ctx context.Context) error {
 	case errors.Is(err, install.ErrNotInstalled):
 		i.addFinding("schema", LevelError, "pgland is not installed in this database", "Run pgland init --role ROLE.")
 	case errors.Is(err, install.ErrRestored):
-		i.addFinding("schema", LevelError, "the database was restored from a dump, upgraded or copied",
+		i.addFinding("schema", LevelError, err.Error(),
 			"Run pgland init. It cancels the open proposals and marks the undelivered effects in_doubt.")
 	case isVersionError:
 		fix := "Run pgland init."
@@ -69,9 +69,9 @@ func (i *inspection) checkEventTriggers(ctx context.Context) error {
 		check: "schema_triggers", level: LevelError,
 		query: `SELECT unnest('{pgland_ddl_start, pgland_ddl_end, pgland_drop}'::text[])
 		        EXCEPT SELECT evtname FROM pg_event_trigger WHERE evtenabled = 'A' ORDER BY 1`,
-		problem: "schema changes can go unnoticed, because event triggers are missing or not enabled always",
+		problem: "no proposal can run, because event triggers are missing or not enabled always",
 		success: "pgland's event triggers are enabled",
-		fix:     "Run ALTER EVENT TRIGGER name ENABLE ALWAYS for each. If one is missing: " + reinstallFix,
+		fix:     "Run `pgland init`. If one is missing: " + reinstallFix,
 	}, objectRule{
 		check: "commit_gate", level: LevelError,
 		query: `SELECT 'pgland_pass_gate' WHERE NOT EXISTS (
@@ -126,7 +126,7 @@ func (i *inspection) checkTables(ctx context.Context) error {
 		query:   `SELECT table_name FROM pgland.enrolment WHERE expected_coverage = 'keyless' ORDER BY 1`,
 		problem: "every UPDATE or DELETE conflicts with every proposal that reads the same table, for tables without a replica identity",
 		success: "every logged table has a replica identity",
-		fix:     "Add a primary key to each of them that customers update or delete from.",
+		fix:     "Add a primary key without generated columns to each of them that customers update or delete from.",
 	})
 }
 

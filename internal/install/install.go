@@ -45,6 +45,8 @@ type Options struct {
 	// AllowsAllTablesPublication permits a first installation although a
 	// publication FOR ALL TABLES will include pgland's tables.
 	AllowsAllTablesPublication bool
+	// IsRestored adopts the database although nothing shows that it was restored.
+	IsRestored bool
 }
 
 // Summary is the state after Install.
@@ -75,45 +77,54 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	defer func() { _ = connection.Close(ctx) }()
 
 	summary := Summary{SchemaVersion: getLatestVersion()}
-	err = pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error {
-		if !options.AllowsAllTablesPublication {
-			if err := checkAllTablesPublications(ctx, transaction); err != nil {
-				return err
-			}
-		}
-		if summary.GeneratedPassword, err = createServiceRole(ctx, transaction, options.Password); err != nil {
-			return err
-		}
-		if summary.AppliedMigrations, err = applyMigrations(ctx, transaction); err != nil {
-			return err
-		}
-		if summary.Adoption, err = adoptRestoredDatabase(ctx, transaction); err != nil {
-			return err
-		}
-		if summary.AppliedMigrations > 0 || summary.Adoption != nil {
-			if _, err := transaction.Exec(ctx, resetPrivileges); err != nil {
-				return fmt.Errorf("set the privileges on the schema pgland: %w", err)
-			}
-		}
-		if _, err := transaction.Exec(ctx, `SELECT pgland.defer_gate_trigger()`); err != nil {
-			return fmt.Errorf("defer the trigger pgland_pass_gate: %w", err)
-		}
-		if summary.Roles, err = createRunners(ctx, transaction, options.Roles); err != nil {
-			return err
-		}
-		if options.DisablesApproval {
-			if _, err := transaction.Exec(ctx, `INSERT INTO pgland.approval_policy (is_required) VALUES (false) ON CONFLICT DO NOTHING`); err != nil {
-				return fmt.Errorf("disable approval: %w", err)
-			}
-		}
-		summary.ClusterSize, err = saveClusterSize(ctx, transaction, options.ClusterSize)
-		return err
-	})
+	err = pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error { return installSchema(ctx, transaction, options, &summary) })
 	if err != nil {
 		return Summary{}, err
 	}
 	summary.TableCount, summary.NewTableCount, err = enrolTables(ctx, connection)
 	return summary, err
+}
+
+// installSchema does everything but the enrolment of tables.
+func installSchema(ctx context.Context, transaction pgx.Tx, options Options, summary *Summary) (err error) {
+	if !options.AllowsAllTablesPublication {
+		if err := checkAllTablesPublications(ctx, transaction); err != nil {
+			return err
+		}
+	}
+	if summary.GeneratedPassword, err = createServiceRole(ctx, transaction, options.Password); err != nil {
+		return err
+	}
+	if err := enableEventTriggers(ctx, transaction); err != nil {
+		return err
+	}
+	if summary.AppliedMigrations, err = applyMigrations(ctx, transaction); err != nil {
+		return err
+	}
+	if summary.Adoption, err = adoptRestoredDatabase(ctx, transaction, options.IsRestored); err != nil {
+		return err
+	}
+	if summary.AppliedMigrations > 0 || summary.Adoption != nil {
+		if _, err := transaction.Exec(ctx, resetPrivileges); err != nil {
+			return fmt.Errorf("set the privileges on the schema pgland: %w", err)
+		}
+	}
+	if _, err := transaction.Exec(ctx, `SELECT pgland.defer_gate_trigger()`); err != nil {
+		return fmt.Errorf("defer the trigger pgland_pass_gate: %w", err)
+	}
+	if summary.Roles, err = createRunners(ctx, transaction, options.Roles); err != nil {
+		return err
+	}
+	if _, err := transaction.Exec(ctx, `SELECT pgland.update_dump_members()`); err != nil {
+		return fmt.Errorf("let the roles that can dump the database read pgland's tables: %w", err)
+	}
+	if options.DisablesApproval {
+		if _, err := transaction.Exec(ctx, `INSERT INTO pgland.approval_policy (is_required) VALUES (false) ON CONFLICT DO NOTHING`); err != nil {
+			return fmt.Errorf("disable approval: %w", err)
+		}
+	}
+	summary.ClusterSize, err = saveClusterSize(ctx, transaction, options.ClusterSize)
+	return err
 }
 
 func connectAdmin(ctx context.Context, adminURL string) (*pgx.Conn, error) {
@@ -155,6 +166,14 @@ func prepareAdminSession(ctx context.Context, connection *pgx.Conn) error {
 	}
 	_, err = connection.Exec(ctx, `SELECT pg_advisory_lock($1)`, installLockKey)
 	return err
+}
+
+// enableEventTriggers repairs disabled event triggers, and counts the schema
+// changes that they may have missed.
+func enableEventTriggers(ctx context.Context, transaction pgx.Tx) error {
+	return executeGenerated(ctx, transaction, `
+		SELECT format('ALTER EVENT TRIGGER %I ENABLE ALWAYS; SELECT pgland.record_schema_change()', evtname)
+		FROM pg_event_trigger WHERE evtfoid = to_regproc('pgland.handle_ddl_event') AND evtenabled <> 'A'`)
 }
 
 func saveClusterSize(ctx context.Context, transaction pgx.Tx, requestedSize int) (size int, err error) {

@@ -142,7 +142,7 @@ func TestInstallYieldsToCustomersBehindALongTransaction(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, "")
 	longWriter, customer := pgtest.Connect(t, database.AppURL), pgtest.Connect(t, database.AppURL)
-	execute(t, longWriter, `CREATE TABLE orders (id int)`)
+	database.Exec(t, `SET event_triggers = off; SET ROLE app; CREATE TABLE orders (id int)`)
 	execute(t, longWriter, `BEGIN; INSERT INTO orders VALUES (1)`)
 
 	finished := make(chan error, 1)
@@ -182,7 +182,8 @@ func TestDefaultPrivilegesDoNotReachPglandTables(t *testing.T) {
 	t.Parallel()
 	plain := pgtest.NewDatabase(t)
 	plain.Exec(t, `ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO PUBLIC; ALTER DEFAULT PRIVILEGES REVOKE ALL ON FUNCTIONS FROM PUBLIC`)
-	customer := pgtest.Connect(t, installtest.InstallInto(t, plain, schemaSQL).AppURL)
+	database := installtest.InstallInto(t, plain, schemaSQL)
+	customer := connectNewRole(t, database, `GRANT SELECT, UPDATE ON accounts TO %s`)
 	execute(t, customer, `UPDATE accounts SET balance = 0`)
 	_, err := customer.Exec(t.Context(), `SELECT FROM pgland.proposals`)
 	require.ErrorContains(t, err, "permission denied")
@@ -211,11 +212,4 @@ func TestUninstallRemovesEveryObject(t *testing.T) {
 	require.ErrorIs(t, install.CheckVersion(t.Context(), admin), install.ErrNotInstalled)
 	require.NoError(t, install.Uninstall(t.Context(), node.URL, false))
 	execute(t, admin, `UPDATE accounts SET balance = 0`)
-}
-
-func TestTableCanBecomeUnloggedAsDocumented(t *testing.T) {
-	t.Parallel()
-	admin := installtest.NewDatabase(t, `CREATE TABLE sessions (id int PRIMARY KEY)`).Connect(t)
-	execute(t, admin, `BEGIN; SET LOCAL pgland.is_enrolling = on; ALTER PUBLICATION pgland_keyed DROP TABLE sessions; ALTER TABLE sessions SET UNLOGGED; COMMIT`)
-	assert.True(t, queryValue[bool](t, admin, `SELECT is_enrolled AND coverage = expected_coverage FROM pgland.enrolment`))
 }

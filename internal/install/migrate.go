@@ -89,10 +89,14 @@ func applyMigrations(ctx context.Context, transaction pgx.Tx) (appliedCount int,
 }
 
 func createSchema(ctx context.Context, transaction pgx.Tx) error {
-	var hasSchema, hasMigrations bool
-	err := transaction.QueryRow(ctx, `SELECT to_regnamespace('pgland') IS NOT NULL, to_regclass('pgland.migrations') IS NOT NULL`).
-		Scan(&hasSchema, &hasMigrations)
+	var hasSchema, hasMigrations, hasOrdinaryOwner bool
+	err := transaction.QueryRow(ctx, `
+		SELECT to_regnamespace('pgland') IS NOT NULL, to_regclass('pgland.migrations') IS NOT NULL,
+		       EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'pgland' AND NOT rolsuper)`).
+		Scan(&hasSchema, &hasMigrations, &hasOrdinaryOwner)
 	switch {
+	case hasMigrations && hasOrdinaryOwner:
+		return errors.New("the schema pgland was restored by a role that is not a superuser, and is incomplete: run `pgland uninstall --force` first")
 	case err != nil || hasMigrations:
 		return err
 	case hasSchema:
@@ -113,10 +117,13 @@ DO $$
 DECLARE
   statement text;
 BEGIN
+  IF to_regrole(pgland.get_dump_role()) IS NULL THEN
+    EXECUTE format('CREATE ROLE %I', pgland.get_dump_role());
+  END IF;
   FOR statement IN
     SELECT DISTINCT format('REVOKE ALL ON %s FROM %s', c.oid::regclass, coalesce(nullif(a.grantee, 0)::regrole::text, 'PUBLIC'))
     FROM pg_class c, aclexplode(c.relacl) a
-    WHERE c.relnamespace = 'pgland'::regnamespace AND c.relkind IN ('r', 'S') AND a.grantee <> c.relowner
+    WHERE c.relnamespace = 'pgland'::regnamespace AND c.relkind IN ('r', 'S', 'm') AND a.grantee <> c.relowner
     UNION
     SELECT format('REVOKE ALL ON SCHEMA pgland FROM %s', a.grantee::regrole)
     FROM pg_namespace n, aclexplode(n.nspacl) a WHERE n.nspname = 'pgland' AND a.grantee NOT IN (0, n.nspowner)
@@ -137,6 +144,14 @@ BEGIN
   LOOP
     EXECUTE statement;
   END LOOP;
+  FOR statement IN
+    SELECT format('GRANT SELECT ON %s TO %I', oid::regclass, pgland.get_dump_role()) FROM pg_class
+    WHERE relnamespace IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace) AND relkind IN ('r', 'S')
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+  -- The dump of a table includes its triggers.
+  EXECUTE format('GRANT EXECUTE ON FUNCTION pgland.capture_row TO %I', pgland.get_dump_role());
 END $$;
 REVOKE CREATE ON SCHEMA pgland FROM PUBLIC;
 GRANT USAGE ON SCHEMA pgland, pgland_shadow, pgland_clock TO PUBLIC;

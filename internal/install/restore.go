@@ -10,14 +10,17 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// ErrRestored means that the schema pgland was copied from another database. The
-// LSNs and OIDs that its open proposals hold have no meaning in this one.
-var ErrRestored = errors.New("this database was restored from a dump, upgraded or copied: run `pgland init`")
+// ErrRestored means that the database is a copy or an earlier state of the one in
+// which pgland ran. Its open proposals may have landed there, and its pending effects
+// may have been sent.
+var ErrRestored = errors.New("this database was restored, upgraded or copied, or has lost commits: run `pgland init`")
 
 // Adoption counts what Install changed in a restored database.
 type Adoption struct {
-	CancelledProposalCount int64 `json:"cancelled_proposal_count"`
-	InDoubtEffectCount     int64 `json:"in_doubt_effect_count"`
+	// Cause is the evidence of the restore.
+	Cause                  string `json:"cause"`
+	CancelledProposalCount int64  `json:"cancelled_proposal_count"`
+	InDoubtEffectCount     int64  `json:"in_doubt_effect_count"`
 }
 
 // CheckReady is CheckVersion, and also returns ErrRestored. A server must not
@@ -26,19 +29,27 @@ func CheckReady(ctx context.Context, querier RowQuerier) error {
 	if err := CheckVersion(ctx, querier); err != nil {
 		return err
 	}
-	var isOriginal bool
-	err := querier.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.origin WHERE database_identity = pgland.get_database_identity())`).Scan(&isOriginal)
-	if err == nil && !isOriginal {
-		return ErrRestored
+	cause, err := findRestoreCause(ctx, querier)
+	if cause != "" {
+		return fmt.Errorf("%w (%s)", ErrRestored, cause)
 	}
 	return err
 }
 
+func findRestoreCause(ctx context.Context, querier RowQuerier) (cause string, err error) {
+	err = querier.QueryRow(ctx, `SELECT coalesce(pgland.find_restore_cause(), '')`).Scan(&cause)
+	return cause, err
+}
+
 // adoptRestoredDatabase makes a restored database usable. It returns nil for any
 // other database. The original may have landed the open proposals and sent the
-// pending effects after the dump, so neither continues without an operator.
-func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx) (*Adoption, error) {
-	if err := CheckReady(ctx, transaction); !errors.Is(err, ErrRestored) {
+// pending effects after the backup, so neither continues without an operator.
+func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared bool) (*Adoption, error) {
+	cause, err := findRestoreCause(ctx, transaction)
+	if cause == "" && isDeclared {
+		cause = "the operator declared it restored"
+	}
+	if err != nil || cause == "" {
 		return nil, err
 	}
 	refusal := model.Refusal{
@@ -46,8 +57,8 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx) (*Adoption, 
 		Message: "the database was restored, upgraded or copied while the proposal was open",
 		Hint:    "Submit it again. The original database may have landed it and sent its effects.",
 	}
-	var adoption Adoption
-	err := transaction.QueryRow(ctx, `
+	adoption := Adoption{Cause: cause}
+	err = transaction.QueryRow(ctx, `
 		WITH proposals AS (
 		  UPDATE pgland.proposals SET state = 'refused', progress = '', lease_owner = NULL, version = version + 1
 		  WHERE state NOT IN ('landed', 'refused') RETURNING id),
@@ -55,13 +66,10 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx) (*Adoption, 
 		effects AS (
 		  UPDATE pgland.effects SET state = 'in_doubt', claim_token = NULL, last_error = 'the database was restored, and the original may have sent this effect'
 		  WHERE state IN ('pending', 'submitting') RETURNING 1),
-		origin AS (
-		  INSERT INTO pgland.origin (database_identity) VALUES (pgland.get_database_identity())
-		  ON CONFLICT (is_singleton) DO UPDATE SET database_identity = excluded.database_identity),
 		leader AS (DELETE FROM pgland.leader),
 		servers AS (DELETE FROM pgland.servers),
 		branch_hosts AS (DELETE FROM pgland.branch_hosts)
-		SELECT (SELECT count(*) FROM proposals), (SELECT count(*) FROM effects)`, refusal,
+		SELECT (SELECT count(*) FROM proposals), (SELECT count(*) FROM effects) FROM pgland.reset_origin()`, refusal,
 	).Scan(&adoption.CancelledProposalCount, &adoption.InDoubtEffectCount)
 	if err != nil {
 		return nil, fmt.Errorf("adopt the restored database: %w", err)

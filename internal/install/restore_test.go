@@ -22,7 +22,7 @@ const (
 		SELECT 'email', state, '{}', 'earlier', 1, state FROM unnest('{pending, submitting, delivered}'::text[]) state`
 
 	listPrivilegesSQL = `
-		SELECT array_agg(concat_ws(' ', name, grantee::regrole, privilege_type) ORDER BY name, grantee::regrole::text, privilege_type)
+		SELECT array_agg(concat_ws(' ', name, rtrim(grantee::regrole::text, '0123456789'), privilege_type) ORDER BY name, grantee::regrole::text, privilege_type)
 		FROM (SELECT oid::regclass::text, relnamespace, relowner, relacl FROM pg_class
 		      UNION ALL SELECT oid::regprocedure::text, pronamespace, proowner, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc
 		      UNION ALL SELECT nspname, oid, nspowner, nspacl FROM pg_namespace) AS objects (name, namespace, owner, acl), aclexplode(acl)
@@ -52,7 +52,7 @@ func TestInstallAdoptsADumpRestoredWithoutRolesOrPrivileges(t *testing.T) {
 
 	summary, err := install.Install(t.Context(), restored.URL, install.Options{})
 	require.NoError(t, err)
-	assert.Equal(t, &install.Adoption{CancelledProposalCount: 1, InDoubtEffectCount: 2}, summary.Adoption)
+	assert.Equal(t, &install.Adoption{Cause: "it was loaded from a dump, upgraded or copied", CancelledProposalCount: 1, InDoubtEffectCount: 2}, summary.Adoption)
 	assert.Zero(t, summary.NewTableCount)
 	requireGateOnlyAtCommit(t, admin, restored.Connect(t), `UPDATE accounts SET balance = 0`)
 	assert.Equal(t, "cancelled", queryValue[string](t, admin, `SELECT refusal ->> 'reason' FROM pgland.verdicts WHERE proposal_id = 'open'`))

@@ -73,7 +73,8 @@ func checkUnused(ctx context.Context, connection *pgx.Conn) error {
 // no other database refers to.
 func dropLogins(ctx context.Context, connection *pgx.Conn) error {
 	rows, _ := connection.Query(ctx,
-		`SELECT quote_ident(rolname) FROM pg_roles WHERE rolname = $1 OR starts_with(rolname, $2) ORDER BY rolname DESC`, ServiceRole, RunnerPrefix)
+		`SELECT quote_ident(rolname) FROM pg_roles WHERE rolname = $1 OR starts_with(rolname, $2) OR starts_with(rolname, 'pgland_dump_')
+		 ORDER BY rolname DESC`, ServiceRole, RunnerPrefix)
 	logins, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return err

@@ -79,7 +79,8 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn) error {
 
 	// A connection of an earlier primary is closed, so it cannot succeed below.
 	node, _ := p.GetNode()
-	markerLSN, quorum, err := commitMarker(ctx, conn)
+	mark := historyMark{timeline: node.Timeline}
+	markerLSN, quorum, err := p.commitMarker(ctx, conn, &mark.number)
 	for interval := minFlushPollInterval; err == nil && !quorum.hasFlushed(markerLSN); interval = min(2*interval, maxFlushPollInterval) {
 		if err = quorum.checkStandbys(); err == nil {
 			time.Sleep(interval)
@@ -87,6 +88,9 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn) error {
 		}
 	}
 	if err == nil {
+		if p.history != nil {
+			p.history.raiseMark(mark)
+		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.confirmedTimeline = max(p.confirmedTimeline, node.Timeline)
@@ -99,8 +103,8 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // commitMarker commits a marker synchronously and reads the flush positions
-// after it, in one round trip.
-func commitMarker(ctx context.Context, conn *pgx.Conn) (markerLSN LSN, quorum Quorum, err error) {
+// after it, in one round trip. It sets number if the Pool has a history.
+func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, number *int64) (markerLSN LSN, quorum Quorum, err error) {
 	recorder, isInstalled := conn.PgConn().CustomData()[warningRecorderKey].(*warningRecorder)
 	if !isInstalled {
 		return 0, Quorum{}, errors.New("conn does not come from a primary.Pool")
@@ -113,6 +117,9 @@ func commitMarker(ctx context.Context, conn *pgx.Conn) (markerLSN LSN, quorum Qu
 	var settingBeforeCommit string
 	var batch pgx.Batch
 	batch.Queue("BEGIN")
+	if p.history != nil {
+		batch.Queue(numberQuery).QueryRow(func(row pgx.Row) error { return row.Scan(number) })
+	}
 	batch.Queue(markerQuery).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&markerLSN, &settingBeforeCommit, nil, nil)
 	})

@@ -44,6 +44,7 @@ type Pool struct {
 	logger     *slog.Logger
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	history    *history // nil without WithHistory
 
 	mutex   sync.Mutex
 	hosts   []*host
@@ -60,13 +61,20 @@ type Pool struct {
 // Connect starts following the cluster at url, a libpq connection string with
 // one or more hosts. It returns when every host has been probed once. An error
 // wraps [ErrNoPrimary] if a later call could succeed with the same url.
-func Connect(ctx context.Context, url string, logger *slog.Logger) (*Pool, error) {
+func Connect(ctx context.Context, url string, logger *slog.Logger, options ...Option) (*Pool, error) {
 	hosts, err := parseHosts(url)
 	if err != nil {
 		return nil, err
 	}
 	probeCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	pool := &Pool{logger: logger, cancel: cancel, hosts: hosts, probed: make(chan struct{})}
+	for _, option := range options {
+		option(pool)
+	}
+	if pool.history != nil {
+		pool.goroutines.Go(func() { pool.saveHistory(probeCtx) })
+		pool.goroutines.Go(func() { pool.confirmPeriodically(probeCtx) })
+	}
 	for _, host := range hosts {
 		pool.goroutines.Go(func() { pool.runProbes(probeCtx, host) })
 	}

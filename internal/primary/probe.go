@@ -11,6 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/install"
 )
 
 const (
@@ -41,16 +43,19 @@ type hostState struct {
 	timeline              uint32
 	startedAt             time.Time
 	hasSynchronousStandby bool
+	// restoreCause is empty unless the node must be adopted before its use.
+	restoreCause string
 }
 
 // prober keeps one connection to a host.
 type prober struct {
-	config *pgx.ConnConfig
-	conn   *pgx.Conn
+	config  *pgx.ConnConfig
+	conn    *pgx.Conn
+	history *history
 }
 
 func (p *Pool) runProbes(ctx context.Context, host *host) {
-	prober := prober{config: host.config.ConnConfig.Copy()}
+	prober := prober{config: host.config.ConnConfig.Copy(), history: p.history}
 	maps.Copy(prober.config.RuntimeParams, serviceSettings)
 	prober.config.RuntimeParams["application_name"] = applicationNamePrefix + "probe"
 	prober.config.DialFunc = bindDialer(ctx, prober.config.DialFunc)
@@ -80,6 +85,9 @@ func (p *prober) probeHost(ctx context.Context) (state hostState, err error) {
 	err = p.conn.QueryRow(ctx, probeQuery).Scan(&state.timeline, &state.startedAt, &state.hasSynchronousStandby, &backendPID)
 	if err == nil && backendPID != p.conn.PgConn().PID() {
 		err = ErrPooler // A pooler sends a process ID of its own at startup.
+	}
+	if err == nil && state.timeline != 0 && p.history != nil {
+		state.restoreCause, err = p.history.findRestoreCause(ctx, p.conn)
 	}
 	if err != nil {
 		_ = p.conn.Close(ctx)
@@ -139,7 +147,7 @@ func (p *Pool) selectPrimary() *host {
 	var selectedRank uint64
 	for _, host := range p.hosts {
 		state := host.state
-		if state.timeline == 0 || state.timeline < p.confirmedTimeline || (state.timeline < p.highestTimeline && !state.hasSynchronousStandby) {
+		if state.timeline == 0 || state.restoreCause != "" || state.timeline < p.confirmedTimeline || p.isAbandoned(state) {
 			continue
 		}
 		rank := uint64(state.timeline) << 2
@@ -154,6 +162,10 @@ func (p *Pool) selectPrimary() *host {
 		}
 	}
 	return selected
+}
+
+func (p *Pool) isAbandoned(state hostState) bool {
+	return state.timeline < p.highestTimeline && !state.hasSynchronousStandby
 }
 
 func (p *Pool) endEpoch(cause error) {
@@ -176,8 +188,10 @@ func (p *Pool) describeMissingPrimary() error {
 			states[index] = fmt.Sprintf("%s: %s", host.address, strings.Join(strings.Fields(host.err.Error()), " "))
 		case host.state.timeline == 0:
 			states[index] = host.address + " is a standby"
+		case host.state.restoreCause != "" && (len(p.hosts) == 1 || !p.isAbandoned(host.state)):
+			return fmt.Errorf("%w: %s: %w (%s)", ErrNoPrimary, host.address, install.ErrRestored, host.state.restoreCause)
 		case host.state.timeline < p.confirmedTimeline:
-			states[index] = fmt.Sprintf("%s is on timeline %d, and lacks the commits that were confirmed on timeline %d; if they are lost for good, restart this server",
+			states[index] = fmt.Sprintf("%s is on timeline %d, and lacks the commits that were confirmed on timeline %d; if they are lost for good, run `pgland init` and restart this process",
 				host.address, host.state.timeline, p.confirmedTimeline)
 		default:
 			states[index] = fmt.Sprintf("%s is on timeline %d, but timeline %d exists",

@@ -186,13 +186,17 @@ func (s *Service) serveBranch(ctx context.Context, id string, owner Owner, minLS
 	if err != nil {
 		return err
 	}
-	password, sslMode := rand.Text(), "disable"
+	password, err := s.store.derivePassword(ctx, id)
+	if err != nil {
+		return err
+	}
+	sslMode := "disable"
 	if s.options.Listener.tlsConfig != nil {
 		sslMode = "verify-full"
 	}
 	s.proxy.Register(password, recorder)
 	location := url.URL{
-		Scheme: "postgresql", User: url.UserPassword(owner.Role, password), Host: s.options.Listener.address,
+		Scheme: "postgresql", User: url.User(owner.Role), Host: s.options.Listener.address,
 		Path: "/" + config.Database, RawQuery: "sslmode=" + sslMode,
 	}
 	err = retry(ctx, func(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -129,11 +130,29 @@ func (s store) appendEntries(ctx context.Context, id string, entries []*record.E
 func (s store) list(ctx context.Context, owner Owner, name string) ([]model.RecordedBranch, error) {
 	rows, _ := s.pool.Query(ctx, `
 		SELECT name, CASE WHEN is_lost THEN 'closed' ELSE state END, CASE WHEN is_lost THEN 'its server does not answer' ELSE detail END,
-		       role_name::text, CASE WHEN is_lost THEN '' ELSE url END, server_name, branch_point, statement_count, created_at
+		       role_name::text, CASE WHEN is_lost THEN '' ELSE url END, server_name, branch_point, statement_count, created_at, pgland.derive_secret(id)
 		FROM pgland.recorded_branches, LATERAL (SELECT state <> 'closed' AND heartbeat_at < now() - $4::interval AS is_lost) liveness
 		WHERE principal = $1 AND role_name = $2 AND $3 IN ('', name) ORDER BY created_at DESC LIMIT 1000`,
 		owner.Principal, owner.Role, name, heartbeatTimeout)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[model.RecordedBranch])
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (model.RecordedBranch, error) {
+		found, err := pgx.RowToStructByPos[struct {
+			model.RecordedBranch
+			Password string
+		}](row)
+		if location, parseError := url.Parse(found.URL); parseError == nil && found.URL != "" {
+			location.User = url.UserPassword(found.Role, found.Password)
+			found.URL = location.String()
+		}
+		return found.RecordedBranch, err
+	})
+}
+
+// derivePassword returns a branch's password. It is not stored, because a dump would contain it.
+func (s store) derivePassword(ctx context.Context, id string) (password string, err error) {
+	err = retry(ctx, func(ctx context.Context) error {
+		return s.pool.QueryRow(ctx, `SELECT pgland.derive_secret($1)`, id).Scan(&password)
+	})
+	return password, err
 }
 
 func (s store) readEntries(ctx context.Context, owner Owner, name string) (entries []*record.Entry, err error) {

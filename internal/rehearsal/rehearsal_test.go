@@ -113,7 +113,7 @@ func TestFailedCheckReportsItsRows(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, schemaSQL)
-	database.Exec(t, `SET ROLE app; CREATE TABLE unenrolled (id int)`)
+	database.Exec(t, `SET event_triggers = off; SET ROLE app; CREATE TABLE unenrolled (id int)`)
 	const effect = "SELECT 1;\n-- pgland:effect webhook\n"
 	for _, test := range []struct {
 		source   string

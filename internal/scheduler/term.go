@@ -18,6 +18,7 @@ const (
 	// at once. Later requests stay in the database, in order.
 	maxLandingJobs      = 256
 	maintenanceInterval = time.Second
+	dumpMembersInterval = 10 * time.Second
 	quorumPollInterval  = 100 * time.Millisecond
 )
 
@@ -57,6 +58,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	t.tasks.Go(func() { s.repeat(ctx, "check the quorum", quorumPollInterval, nil, t.checkQuorum) })
 	t.tasks.Go(func() { s.repeat(ctx, "watch open rehearsals", pollInterval, nil, t.watches.refresh) })
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
+	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {
 		s.runQueue(ctx, jobQueue{
 			name: "landing", signal: store.SignalLandingWork, workers: &s.landings, maxWorkers: maxLandingJobs,

@@ -42,7 +42,7 @@ func (s *Server) waitForDatabase(ctx context.Context) *primary.Pool {
 }
 
 func (s *Server) connectToDatabase(ctx context.Context) (*primary.Pool, error) {
-	pool, err := primary.Connect(ctx, s.config.DatabaseURL, s.logger)
+	pool, err := primary.Connect(ctx, s.config.DatabaseURL, s.logger, primary.WithHistory(s.config.StateDirectory))
 	if err != nil && !errors.Is(err, primary.ErrNoPrimary) && !errors.Is(err, primary.ErrPooler) {
 		err = fmt.Errorf("%w: %w", api.ErrLoginRejected, err)
 	}

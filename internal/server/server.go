@@ -49,6 +49,11 @@ func Listen(ctx context.Context, settings config.Server, logger *slog.Logger) (*
 	if err := settings.Validate(); err != nil {
 		return nil, err
 	}
+	if settings.StateDirectory != "" {
+		if err := os.MkdirAll(settings.StateDirectory, 0o700); err != nil {
+			return nil, fmt.Errorf("create state_directory: %w", err)
+		}
+	}
 	listener, err := httpserver.Listen(ctx, settings.Config)
 	if err != nil {
 		return nil, err

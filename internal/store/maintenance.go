@@ -32,3 +32,10 @@ func (s *Store) DeleteGarbage(ctx context.Context) error {
 		INSERT INTO pgland.schema_changes SELECT sum(change_count) FROM merged HAVING count(*) > 0`)
 	return s.sendWrite(ctx, s.pool, batch)
 }
+
+// UpdateDumpMembers lets exactly those roles read pgland's tables that can dump every other table.
+func (s *Store) UpdateDumpMembers(ctx context.Context) error {
+	batch := newWrite()
+	batch.Queue(`SELECT pgland.update_dump_members()`)
+	return s.sendWrite(ctx, s.pool, batch)
+}

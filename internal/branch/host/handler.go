@@ -49,7 +49,7 @@ func (h *host) newHandler(lifetime context.Context, registry *prometheus.Registr
 			defer cancel()
 			defer context.AfterFunc(lifetime, cancel)()
 			err := hostapi.NewError(http.StatusUnauthorized, "the bearer token is not this host's")
-			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+h.token)) == 1 {
+			if token := h.token.Load(); token != nil && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+*token)) == 1 {
 				err = handle(writer, request.WithContext(ctx))
 			}
 			if err != nil {

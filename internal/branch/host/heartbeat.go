@@ -43,7 +43,7 @@ func (h *host) sendHeartbeats(ctx context.Context) {
 	var lastFailure string
 	for ctx.Err() == nil {
 		if status := h.getStatus(); status.State != sent.State || time.Since(sentAt) >= hostapi.HeartbeatInterval {
-			sent, sentAt = hostapi.Registration{BranchHost: status, Token: h.token}, time.Now()
+			sent, sentAt = hostapi.Registration{BranchHost: status, TokenSeed: h.tokenSeed}, time.Now()
 			err := h.sendHeartbeat(ctx, sent)
 			h.isRegistered.Store(err == nil && status.State == model.BranchHostReady)
 			if err == nil {
@@ -68,6 +68,11 @@ func (h *host) sendHeartbeats(ctx context.Context) {
 func (h *host) sendHeartbeat(ctx context.Context, registration hostapi.Registration) error {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
+	token, err := hostapi.DeriveToken(ctx, h.pool, h.tokenSeed)
+	if err != nil {
+		return err
+	}
+	h.token.Store(&token)
 	if err := hostapi.Register(ctx, h.pool, registration); err != nil {
 		return err
 	}

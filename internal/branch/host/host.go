@@ -39,17 +39,18 @@ const (
 
 // host is the state of one call of Run.
 type host struct {
-	config   Config
-	logger   *slog.Logger
-	url      string
-	token    string
-	storage  storage.Driver
-	pool     *primary.Pool
-	client   *hostapi.Client
-	replica  *replica.Replica
-	servers  *serverPool
-	branches *branchSet
-	metrics  *metrics
+	config    Config
+	logger    *slog.Logger
+	url       string
+	tokenSeed string
+	token     atomic.Pointer[string] // nil before the first heartbeat
+	storage   storage.Driver
+	pool      *primary.Pool
+	client    *hostapi.Client
+	replica   *replica.Replica
+	servers   *serverPool
+	branches  *branchSet
+	metrics   *metrics
 
 	// The results of the last heartbeat.
 	isRegistered, isDraining atomic.Bool
@@ -67,7 +68,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	h := &host{config: config, logger: logger, token: rand.Text()}
+	h := &host{config: config, logger: logger, tokenSeed: rand.Text()}
 	if h.client, err = hostapi.NewClient(config.TLSCAFile); err != nil {
 		return err
 	}

@@ -30,15 +30,22 @@ type Database interface {
 // Registration is a row of pgland.branch_hosts.
 type Registration struct {
 	model.BranchHost
-	Token string
+	// Token is derived from TokenSeed, and only the seed is stored, because a dump contains the row.
+	Token, TokenSeed string
 	// IsDraining is the operator's request, which the host may not have read yet.
 	IsDraining bool
+}
+
+// DeriveToken returns the token that servers will send to a host that registers seed.
+func DeriveToken(ctx context.Context, database Database, seed string) (token string, err error) {
+	err = database.QueryRow(ctx, `SELECT pgland.derive_secret($1)`, seed).Scan(&token)
+	return token, err
 }
 
 // ListRegistrations returns every host, ordered by name.
 func ListRegistrations(ctx context.Context, database Database) ([]Registration, error) {
 	rows, err := database.Query(ctx, `
-		SELECT status, token, is_draining, heartbeat_at, clock_timestamp() - heartbeat_at > $1
+		SELECT status, pgland.derive_secret(token_seed), is_draining, heartbeat_at, clock_timestamp() - heartbeat_at > $1
 		FROM pgland.branch_hosts ORDER BY name`, HeartbeatTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("list branch hosts: %w", err)
@@ -67,10 +74,10 @@ func Register(ctx context.Context, database Database, host Registration) error {
 		WITH expired AS (
 		  DELETE FROM pgland.branch_hosts WHERE name IN (
 		    SELECT name FROM pgland.branch_hosts WHERE name <> $1 AND clock_timestamp() - heartbeat_at > $5 FOR UPDATE SKIP LOCKED))
-		INSERT INTO pgland.branch_hosts AS host (name, token, status) SELECT $1, $2, $3 FROM `+asynchronousCommit+`
-		ON CONFLICT (name) DO UPDATE SET token = excluded.token, status = excluded.status, heartbeat_at = excluded.heartbeat_at
+		INSERT INTO pgland.branch_hosts AS host (name, token_seed, status) SELECT $1, $2, $3 FROM `+asynchronousCommit+`
+		ON CONFLICT (name) DO UPDATE SET token_seed = excluded.token_seed, status = excluded.status, heartbeat_at = excluded.heartbeat_at
 		WHERE host.status->'url' = excluded.status->'url' OR clock_timestamp() - host.heartbeat_at > $4`,
-		host.Name, host.Token, host.BranchHost, HeartbeatTimeout, registrationRetention)
+		host.Name, host.TokenSeed, host.BranchHost, HeartbeatTimeout, registrationRetention)
 	if err != nil {
 		return fmt.Errorf("register branch host %q: %w", host.Name, err)
 	}
@@ -83,8 +90,8 @@ func Register(ctx context.Context, database Database, host Registration) error {
 // Unregister deletes the row of host, unless it records a request to drain.
 func Unregister(ctx context.Context, database Database, host Registration) error {
 	_, err := database.Exec(ctx, `
-		DELETE FROM pgland.branch_hosts USING `+asynchronousCommit+` WHERE name = $1 AND token = $2 AND NOT is_draining`,
-		host.Name, host.Token)
+		DELETE FROM pgland.branch_hosts USING `+asynchronousCommit+` WHERE name = $1 AND token_seed = $2 AND NOT is_draining`,
+		host.Name, host.TokenSeed)
 	return err
 }
 

@@ -29,7 +29,6 @@ CREATE VIEW pgland.enrolment AS
 SELECT
   c.oid AS table_oid,
   format('%I.%I', n.nspname, c.relname) AS table_name,
-  c.relispartition AS is_partition,
   triggers.enabled_count = 2 AS is_enrolled,
   triggers.total_count > 0 AS has_triggers,
   triggers.has_disabled_trigger,
@@ -102,9 +101,17 @@ END $$;
 -- The leader merges rows and keeps their sum.
 CREATE TABLE pgland.schema_changes (change_count bigint NOT NULL);
 
-CREATE FUNCTION pgland.get_schema_version() RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+-- Every execution calls this, so none runs without pgland's own triggers. No event
+-- reports that an event trigger was disabled.
+CREATE FUNCTION pgland.get_schema_version() RETURNS bigint
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN (SELECT coalesce(pg_catalog.sum(change_count), 0) FROM pgland.schema_changes);
+  IF (SELECT count(*) FROM pg_event_trigger WHERE evtfoid = 'pgland.handle_ddl_event'::regproc AND evtenabled = 'A') < 3
+    OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pgland.commit_tickets'::regclass AND tgenabled = 'A')
+  THEN
+    RAISE 'a trigger that detects schema changes or fences commits is disabled or missing: run `pgland doctor`' USING ERRCODE = 'PL002';
+  END IF;
+  RETURN (SELECT coalesce(sum(change_count), 0) FROM pgland.schema_changes);
 END $$;
 
 CREATE FUNCTION pgland.record_schema_change() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -113,17 +120,69 @@ BEGIN
   PERFORM pg_logical_emit_message(true, 'pgland.schema', ''), pgland.register_write();
 END $$;
 
+-- PostgreSQL refuses SET UNLOGGED on a published table, and tells an event trigger
+-- nothing about a command that has not run. So the tables whose name precedes those
+-- two words in the lower-case command_text leave the publication. A wrong guess is harmless,
+-- because the end of the same command publishes each logged table again.
+CREATE FUNCTION pgland.unpublish_before_set_unlogged(command_text text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on AS $$
+DECLARE
+  words text[] := array_remove(string_to_array(translate(command_text, E'\t\r\n;,."', '       '), ' '), '');
+  statement text;
+BEGIN
+  FOR statement IN
+    SELECT format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication_name, table_name)
+    FROM pg_class c, LATERAL (SELECT * FROM pgland.enrolment WHERE table_oid = c.oid OFFSET 0) e
+    WHERE lower(relname) IN (SELECT words[position - 2] FROM unnest(array_positions(words, 'unlogged')) position WHERE words[position - 1] = 'set')
+      AND publication_name IS NOT NULL AND has_triggers AND pg_has_role(session_user, relowner, 'MEMBER')
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+END $$;
+
+-- Enrols new tables and follows changed replica identities, among candidates or, if
+-- that is NULL, all tables. It touches only those that the transaction has locked, so
+-- it waits for nobody.
+CREATE FUNCTION pgland.enrol_locked_tables(candidates oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- pg_dump's scripts set both, and create pgland's triggers themselves.
+  is_restoring boolean := NOT (current_setting('row_security')::boolean OR current_setting('check_function_bodies')::boolean);
+BEGIN
+  PERFORM pgland.enrol_table(l.relation, l.blocks_writers AND NOT e.has_disabled_trigger AND NOT is_restoring)
+  FROM (SELECT relation, bool_or(mode <> 'ShareUpdateExclusiveLock') AS blocks_writers, bool_or(mode = 'AccessExclusiveLock') AS is_exclusive
+        FROM pg_locks
+        WHERE pid = pg_backend_pid() AND locktype = 'relation' AND (candidates IS NULL OR relation = ANY (candidates))
+          AND mode IN ('ShareUpdateExclusiveLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')
+        GROUP BY relation) l,
+       LATERAL (SELECT * FROM pgland.enrolment WHERE table_oid = l.relation OFFSET 0) e
+  WHERE NOT (e.is_enrolled AND e.coverage = e.expected_coverage)
+    AND (e.publication_name IS NOT NULL OR e.has_triggers
+         -- The triggers of an extension's tables would become members of it.
+         OR l.is_exclusive AND NOT is_restoring AND NOT EXISTS (
+           SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = l.relation AND deptype = 'e'));
+END $$;
+
 CREATE FUNCTION pgland.handle_ddl_event() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   is_permanent boolean;
+  command_text text;
+  mentions_unlogged boolean := false;
+  candidates oid[];
 BEGIN
+  IF TG_TAG = 'ALTER TABLE' AND NOT pgland.is_runner() THEN
+    GET DIAGNOSTICS command_text = PG_CONTEXT;
+    command_text := lower(concat(current_query(), ' ', command_text));
+    mentions_unlogged := strpos(command_text, 'unlogged') > 0;
+  END IF;
   IF session_user = 'pgland' THEN
     RETURN; -- The service role's only DDL is for shadow tables, which affect no proposal.
   ELSIF TG_EVENT = 'ddl_command_start' THEN
     IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
       -- The view's query may write, in a security-restricted operation that cannot take a ticket.
       PERFORM pgland.register_write();
+    ELSIF mentions_unlogged THEN
+      PERFORM pgland.unpublish_before_set_unlogged(command_text);
     END IF;
     is_permanent := pgland.is_runner() AND TG_TAG NOT IN (
       'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'DROP TABLE',
@@ -131,7 +190,7 @@ BEGIN
   ELSIF TG_EVENT = 'sql_drop' THEN
     is_permanent := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary);
   ELSE
-    is_permanent := EXISTS (
+    is_permanent := mentions_unlogged OR EXISTS (
       SELECT FROM pg_event_trigger_ddl_commands()
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND NOT (classid = 'pg_trigger'::regclass AND EXISTS (
         SELECT FROM pg_trigger t JOIN pg_class c ON c.oid = t.tgrelid WHERE t.oid = objid AND c.relpersistence = 't')));
@@ -142,17 +201,18 @@ BEGIN
     RAISE 'a proposal cannot change the schema (%)', TG_TAG USING ERRCODE = 'PL002';
   END IF;
   PERFORM pgland.record_schema_change();
-  IF current_setting('pgland.is_enrolling', true) IS DISTINCT FROM 'on' THEN
-    -- Follow a changed replica identity and enrol new partitions. Only tables
-    -- that the command has locked are touched, so this waits for nobody.
-    PERFORM pgland.enrol_table(l.relation, l.blocks_writers AND NOT e.has_disabled_trigger)
-    FROM (SELECT relation, bool_or(mode <> 'ShareUpdateExclusiveLock') AS blocks_writers, bool_or(mode = 'AccessExclusiveLock') AS is_exclusive
-          FROM pg_locks
-          WHERE pid = pg_backend_pid() AND locktype = 'relation'
-            AND mode IN ('ShareUpdateExclusiveLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')
-          GROUP BY relation) l,
-         LATERAL (SELECT * FROM pgland.enrolment WHERE table_oid = l.relation OFFSET 0) e
-    WHERE e.publication_name IS NOT NULL OR e.has_triggers OR (e.is_partition AND l.is_exclusive);
+  IF current_setting('pgland.is_enrolling', true) = 'on' THEN
+    RETURN;
+  ELSIF TG_EVENT = 'sql_drop' OR TG_TAG = 'ALTER PUBLICATION' OR mentions_unlogged THEN
+    PERFORM pgland.enrol_locked_tables(NULL);
+  ELSE
+    -- Examining every locked table would make a long migration take quadratic time.
+    candidates := ARRAY(
+      SELECT unnest(pgland.list_descendants(coalesce(
+        (SELECT tgrelid FROM pg_trigger WHERE oid = objid AND classid = 'pg_trigger'::regclass),
+        (SELECT indrelid FROM pg_index WHERE indexrelid = objid), objid)))
+      FROM pg_event_trigger_ddl_commands() WHERE classid IN ('pg_class'::regclass, 'pg_trigger'::regclass) AND TG_TAG <> 'COMMENT');
+    PERFORM pgland.enrol_locked_tables(candidates) WHERE candidates <> '{}';
   END IF;
 END $$;
 REVOKE ALL ON FUNCTION pgland.handle_ddl_event FROM PUBLIC;

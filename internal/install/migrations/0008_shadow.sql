@@ -65,6 +65,10 @@ BEGIN
     EXECUTE format('REVOKE ALL ON %s FROM %s', target, holder);
   END LOOP;
   EXECUTE format('GRANT %s ON %s TO %I', privileges, target, grantee_name);
+  -- pg_dump fails on a table that it cannot read. The role is created after the migrations.
+  IF to_regproc('pgland.get_dump_role') IS NOT NULL THEN
+    EXECUTE format('GRANT SELECT ON %s TO %I', target, pgland.get_dump_role());
+  END IF;
 END $$;
 SELECT pgland_shadow.set_privileges(own, 'SELECT', 'pgland')
 FROM unnest('{pgland_shadow.counter, pgland_shadow.jobs, pgland_shadow.relations}'::regclass[]) own;

@@ -10,7 +10,7 @@ CREATE TABLE pgland.recorded_branches (
   state text NOT NULL DEFAULT 'opening' CHECK (state IN ('opening', 'open', 'closed')),
   detail text NOT NULL DEFAULT '',
   server_name text NOT NULL,
-  -- It contains the password, and is erased when the branch closes.
+  -- It lacks the password, which is derive_secret of the ID, and is erased when the branch closes.
   url text NOT NULL DEFAULT '',
   branch_point jsonb,
   statement_count integer NOT NULL DEFAULT 0,

@@ -1,16 +1,95 @@
--- Tells the database that pgland was installed in from a copy of it. A dump and
--- restore, pg_upgrade and CREATE DATABASE ... TEMPLATE each change one of the
--- three parts. A standby, a branch and a physical backup keep them all.
+-- Detection of a restored database, which may have forgotten landings and sent
+-- effects. Servers do not use one until `pgland init` has adopted it.
+--
+-- There are four kinds of evidence:
+--
+-- 1. The identity has changed: a dump, pg_upgrade or CREATE DATABASE ... TEMPLATE.
+-- 2. The timeline history has a recovery that stopped at a target.
+-- 3. A server has confirmed a higher number or timeline than the database has.
+--    That covers every physical backup, and a failover that lost commits.
+-- 4. A server that has never confirmed anything here finds open work, and no server
+--    has seen the database since 10 minutes ago or since its last start.
 
 CREATE FUNCTION pgland.get_database_identity() RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN (SELECT concat_ws('/', system_identifier, d.oid, 'pgland.proposals'::regclass::oid)
+  RETURN (SELECT concat_ws('-', system_identifier, d.oid, 'pgland.proposals'::regclass::oid)
           FROM pg_control_system(), pg_database d WHERE d.datname = current_database());
 END $$;
 
+CREATE FUNCTION pgland.get_timeline() RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END;
+
+-- Numbers the confirmations of all servers. Unlike the WAL position, it does not
+-- advance while only customers use the database.
+CREATE SEQUENCE pgland.confirmations;
+
 CREATE TABLE pgland.origin (
   is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
-  database_identity text NOT NULL
+  -- The state at the installation or the last adoption.
+  database_identity text NOT NULL,
+  timeline bigint NOT NULL,
+  first_confirmation bigint NOT NULL,
+  checked_at timestamptz NOT NULL DEFAULT now(),
+  -- A server's evidence of a restore.
+  restore_cause text
 );
-INSERT INTO pgland.origin (database_identity) VALUES (pgland.get_database_identity());
+
+-- Declares the present state the original. The numbers restart at the clock's
+-- microseconds, and so above those of every history that a restore has discarded.
+CREATE FUNCTION pgland.reset_origin() RETURNS void LANGUAGE sql
+BEGIN ATOMIC
+  DELETE FROM pgland.origin;
+  INSERT INTO pgland.origin VALUES (true, pgland.get_database_identity(), pgland.get_timeline(),
+    setval('pgland.confirmations', greatest(nextval('pgland.confirmations'), (extract(epoch FROM now()) * 1e6)::bigint)));
+END;
+SELECT pgland.reset_origin();
+
+-- Returns the stored or database-internal evidence of a restore, or NULL.
+CREATE FUNCTION pgland.find_restore_cause() RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  origin pgland.origin := (SELECT o FROM pgland.origin o);
+BEGIN
+  IF origin.database_identity IS DISTINCT FROM pgland.get_database_identity() THEN
+    RETURN 'it was loaded from a dump, upgraded or copied';
+  END IF;
+  -- A line of a history file has a parent timeline, an LSN, and why recovery ended there.
+  RETURN coalesce(origin.restore_cause, (
+    SELECT format('a point-in-time recovery ended timeline %s at %s (%s)', fields[1], fields[2], fields[3])
+    FROM string_to_table(pg_read_file('pg_wal/' || upper(lpad(to_hex(pgland.get_timeline()), 8, '0')) || '.history', true), E'\n') line,
+         string_to_array(line, E'\t') fields
+    WHERE CASE WHEN pg_input_is_valid(fields[1], 'bigint') THEN fields[1]::bigint >= origin.timeline END
+      AND fields[3] <> 'no recovery target specified' LIMIT 1));
+END $$;
+
+-- Compares the database with the highest timeline and number that the calling
+-- server has confirmed, which are 0 if it knows none. It stores evidence of a
+-- restore for the other servers, and returns find_restore_cause.
+CREATE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  origin pgland.origin := (SELECT o FROM pgland.origin o);
+  cause text := pgland.find_restore_cause();
+BEGIN
+  IF session_user <> 'pgland' THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  ELSIF cause IS NOT NULL THEN
+    RETURN cause;
+  ELSIF confirmed_number >= origin.first_confirmation THEN
+    IF confirmed_timeline > pgland.get_timeline() OR confirmed_number > pg_sequence_last_value('pgland.confirmations') THEN
+      cause := format('it lacks commits that a server confirmed on timeline %s', confirmed_timeline);
+    END IF;
+  ELSIF origin.checked_at < least(now() - interval '10 minutes', pg_postmaster_start_time())
+    AND (EXISTS (SELECT FROM pgland.proposals WHERE state IN ('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing'))
+         OR EXISTS (SELECT FROM pgland.effects WHERE state = 'pending'))
+  THEN
+    cause := format('no server has seen it since %s, it has open proposals or pending effects, '
+                    'and a server without a history in its state_directory cannot rule out a restore', origin.checked_at);
+  END IF;
+  IF cause IS NOT NULL OR origin.checked_at NOT BETWEEN now() - interval '1 minute' AND now() THEN
+    PERFORM set_config('synchronous_commit', 'off', true);
+    UPDATE pgland.origin SET checked_at = now(), restore_cause = coalesce(restore_cause, cause);
+  END IF;
+  RETURN cause;
+END $$;

@@ -1,0 +1,95 @@
+package install_test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+)
+
+// connectNewRole creates a login, and executes grantFormat with its name.
+func connectNewRole(t *testing.T, database *installtest.Database, grantFormat string) *pgx.Conn {
+	t.Helper()
+	role := pgtest.NewName("login")
+	database.Exec(t, fmt.Sprintf(`CREATE ROLE %s LOGIN PASSWORD '%s'; `, role, installtest.Password)+fmt.Sprintf(grantFormat, role))
+	return pgtest.Connect(t, database.GetRoleURL(role, installtest.Password))
+}
+
+func runAs(t *testing.T, database *pgtest.Database, role, program string, arguments ...string) (string, error) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), database.Instance.Binaries.GetPath(program),
+		append([]string{"--dbname", database.GetRoleURL(role, installtest.Password)}, arguments...)...).CombinedOutput()
+	return string(output), err
+}
+
+func TestRolesThatCouldDumpStillCan(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL)
+	backup := connectNewRole(t, database, `GRANT SELECT ON ALL TABLES IN SCHEMA public TO %s`)
+	member := connectNewRole(t, database, `GRANT app TO %s`)
+	service := pgtest.Connect(t, database.ServiceURL)
+	execute(t, service, `SELECT pgland.update_dump_members()`)
+	database.Exec(t, `INSERT INTO pgland.branch_hosts (name, token_seed, status) VALUES ('host', 'seed', '{}')`)
+	key := queryValue[string](t, service, `SELECT encode(key, 'hex') FROM pgland.secret_key`)
+	for _, role := range []string{installtest.AppRole, backup.Config().User, member.Config().User} {
+		dump, err := runAs(t, database.Database, role, "pg_dump")
+		require.NoError(t, err, "%.500s", dump)
+		assert.Contains(t, dump, "host\tseed")
+		assert.NotContains(t, dump, key)
+	}
+	_, err := backup.Exec(t.Context(), `SELECT pgland.derive_secret('seed')`)
+	require.ErrorContains(t, err, "permission denied")
+	database.Exec(t, `DROP ROLE `+member.Config().User)
+
+	// A role that can no longer read every row must not see sample rows.
+	for _, script := range []string{`CREATE TABLE salaries ()`, `DROP TABLE salaries; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY`} {
+		database.Exec(t, script)
+		execute(t, service, `SELECT pgland.update_dump_members()`)
+		_, err = backup.Exec(t.Context(), `SELECT FROM pgland.rehearsals`)
+		require.ErrorContains(t, err, "permission denied", script)
+	}
+}
+
+func TestOwnerRestoresItsDump(t *testing.T) {
+	t.Parallel()
+	original := installtest.NewDatabase(t, schemaSQL)
+	dumpPath := filepath.Join(t.TempDir(), "dump")
+	output, err := runAs(t, original.Database, installtest.AppRole, "pg_dump", "--format=custom", "--file", dumpPath)
+	require.NoError(t, err, output)
+
+	restored := pgtest.NewCluster(t, 0).Primary.Database
+	restored.Exec(t, `CREATE ROLE app LOGIN PASSWORD '`+installtest.Password+`'; ALTER DATABASE `+restored.Name+` OWNER TO app`)
+	output, _ = runAs(t, restored, installtest.AppRole, "pg_restore", "--no-owner", "--no-privileges", dumpPath)
+	for _, failure := range strings.Split(output, "Command was: ")[1:] {
+		command, _, _ := strings.Cut(failure, "\n")
+		assert.Contains(t, command, " pgland", "only pgland's own objects need a superuser")
+	}
+	customer := pgtest.Connect(t, restored.GetRoleURL(installtest.AppRole, installtest.Password))
+	execute(t, customer, `UPDATE accounts SET balance = balance + 1; UPDATE history SET note = ''`)
+	assert.Equal(t, 202, queryValue[int](t, customer, `SELECT sum(balance) FROM accounts`))
+
+	_, err = install.Install(t.Context(), restored.URL, install.Options{})
+	require.ErrorContains(t, err, "run `pgland uninstall --force` first")
+	require.NoError(t, install.Uninstall(t.Context(), restored.URL, true))
+	execute(t, customer, `UPDATE accounts SET balance = 0`)
+}
+
+func TestTablesAreRestoredBesidePgland(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL)
+	dumpPath := filepath.Join(t.TempDir(), "dump")
+	runProgram(t, database.Database, "pg_dump", "--format=custom", "--table=history", "--table=ledger*", "--file", dumpPath)
+	database.Exec(t, `DROP TABLE history, ledger`)
+	output, err := runAs(t, database.Database, installtest.AppRole, "pg_restore", "--exit-on-error", dumpPath)
+	require.NoError(t, err, output)
+	assert.Zero(t, queryValue[int](t, database.Connect(t), countUnenrolledSQL))
+}

@@ -1,0 +1,87 @@
+package install_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+)
+
+const countUnenrolledSQL = `SELECT count(*) FROM pgland.enrolment WHERE NOT is_enrolled OR coverage <> expected_coverage`
+
+func TestNewTablesAreEnrolledByTheirCreation(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, "")
+	customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
+	for table, script := range map[string]string{
+		"keyed":     `CREATE TABLE keyed (id int PRIMARY KEY)`,
+		"late_key":  `CREATE TABLE late_key (id int); INSERT INTO late_key VALUES (1); UPDATE late_key SET id = 2; ALTER TABLE late_key ADD PRIMARY KEY (id)`,
+		"copied":    `CREATE TABLE copied AS SELECT 1 AS id`,
+		"selected":  `SELECT 1 AS id INTO selected`,
+		"volatile":  `CREATE UNLOGGED TABLE volatile (id int)`,
+		"dynamic":   `DO $$ BEGIN EXECUTE 'CREATE TABLE dynamic (id int)'; END $$`,
+		"own.inner": `CREATE SCHEMA own CREATE TABLE "inner" (id int)`,
+	} {
+		execute(t, customer, script)
+		assert.Zero(t, queryValue[int](t, customer, countUnenrolledSQL), script)
+		requireGateOnlyAtCommit(t, customer, landing, `INSERT INTO `+table+` VALUES (7)`)
+	}
+}
+
+func TestTableCanBecomeUnlogged(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE sessions (id int PRIMARY KEY); CREATE TABLE "Log" (id int); CREATE TABLE kept (id int PRIMARY KEY)`)
+	customer := pgtest.Connect(t, database.AppURL)
+	for _, test := range []struct{ script, expectedUnpublished string }{
+		{`ALTER TABLE sessions SET UNLOGGED`, "public.sessions"},
+		{`ALTER TABLE sessions SET LOGGED; alter table if exists only public."Log"` + "\n\tset unlogged;", `public."Log"`},
+		{`ALTER TABLE "Log" SET LOGGED; DO $$ BEGIN EXECUTE format('ALTER TABLE %I SET UNLOGGED', 'sessions'); END $$`, "public.sessions"},
+		{`ALTER TABLE sessions SET LOGGED -- not kept SET UNLOGGED`, ""},
+		{`ALTER TABLE IF EXISTS missing.kept SET UNLOGGED`, ""},
+	} {
+		execute(t, customer, test.script)
+		assert.Zero(t, queryValue[int](t, customer, countUnenrolledSQL), test.script)
+		assert.Equal(t, test.expectedUnpublished,
+			queryValue[string](t, customer, `SELECT coalesce(string_agg(table_name, ' '), '') FROM pgland.enrolment WHERE coverage = 'none'`))
+	}
+}
+
+func TestNoCatalogLoadsWhileOwnTriggersAreOff(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, gateSchemaSQL)
+	for _, script := range []string{
+		`ALTER EVENT TRIGGER pgland_ddl_end DISABLE; ALTER TABLE notes DISABLE TRIGGER ALL`,
+		`ALTER EVENT TRIGGER pgland_drop ENABLE`,
+		`ALTER TABLE pgland.commit_tickets DISABLE TRIGGER ALL`,
+		`ALTER TABLE pgland.commit_tickets ENABLE TRIGGER ALL`,
+	} {
+		version := loadCatalog(t, database.RunnerURL).SchemaVersion
+		database.Exec(t, script)
+		_, err := catalog.Load(t.Context(), pgtest.Connect(t, database.RunnerURL))
+		require.ErrorContains(t, err, "is disabled or missing", script)
+
+		database.Install(t)
+		assert.Greater(t, loadCatalog(t, database.RunnerURL).SchemaVersion, version, script)
+		requireGateOnlyAtCommit(t, database.Connect(t), database.Connect(t), `SET LOCAL session_replication_role = replica; SELECT add_note()`)
+	}
+}
+
+func TestWritesWithDisabledTriggersStillPassTheGate(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, gateSchemaSQL)
+	customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
+	requireGateOnlyAtCommit(t, customer, landing, `ALTER TABLE notes DISABLE TRIGGER ALL; SELECT add_note(); ALTER TABLE notes ENABLE TRIGGER ALL`)
+
+	// Across transactions, proposals cannot use the table meanwhile.
+	before := loadCatalog(t, database.RunnerURL)
+	execute(t, customer, `ALTER TABLE notes DISABLE TRIGGER ALL`)
+	disabled := loadCatalog(t, database.RunnerURL)
+	assert.Greater(t, disabled.SchemaVersion, before.SchemaVersion)
+	assert.False(t, disabled.FindTable("", "notes").IsEnrolled)
+	execute(t, customer, `ALTER TABLE notes ENABLE TRIGGER ALL`)
+	assert.True(t, loadCatalog(t, database.RunnerURL).FindTable("", "notes").IsEnrolled)
+}

@@ -1,0 +1,51 @@
+-- Keeps pg_dump working for roles that are not superusers.
+--
+-- pg_dump fails on a table that it cannot read. A login that can read every user
+-- table, and so could dump the database before pgland was installed, therefore
+-- becomes a member of a role that can read pgland's tables. Their sample rows show
+-- it nothing new, and they hold no credential in a usable form.
+
+-- Roles are shared by the databases of a cluster, so each database has its own.
+-- A membership, unlike a privilege, does not keep its holder from being dropped.
+CREATE FUNCTION pgland.get_dump_role() RETURNS name LANGUAGE sql STABLE
+RETURN (SELECT 'pgland_dump_' || oid FROM pg_database WHERE datname = current_database());
+
+CREATE FUNCTION pgland.update_dump_members() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+DECLARE
+  dump_role regrole := pgland.get_dump_role()::text::regrole;
+  statement text;
+BEGIN
+  FOR statement IN
+    WITH tables AS MATERIALIZED (
+      SELECT c.oid, relowner, relrowsecurity, relforcerowsecurity FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind = 'r' AND pgland.is_user_schema(nspname)
+        -- pg_dump omits the tables of extensions.
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+    ), owners AS MATERIALIZED (
+      SELECT relowner FROM tables UNION SELECT datdba FROM pg_database WHERE datname = current_database()
+    ), readers AS (
+      SELECT r.oid FROM pg_roles r
+      WHERE NOT starts_with(rolname, 'pgland') AND NOT pg_has_role(r.oid, 'pg_read_all_data', 'USAGE')
+        AND (r.oid IN (TABLE owners) OR rolcanlogin AND EXISTS (TABLE tables))
+        AND NOT EXISTS (
+          SELECT FROM tables t WHERE has_table_privilege(r.oid, t.oid, 'SELECT') IS FALSE
+            OR relrowsecurity AND NOT rolbypassrls AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE'))))
+    SELECT CASE WHEN member IS NULL THEN format('GRANT %s TO %s WITH INHERIT TRUE, SET FALSE', dump_role, readers.oid::regrole)
+                ELSE format('REVOKE %s FROM %s', dump_role, member::regrole) END
+    FROM readers FULL JOIN (SELECT member FROM pg_auth_members WHERE roleid = dump_role) members ON member = readers.oid
+    WHERE member IS NULL OR readers.oid IS NULL
+  LOOP
+    IF session_user <> 'pgland' AND NOT current_setting('is_superuser')::boolean THEN
+      RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+    END IF;
+    EXECUTE statement;
+  END LOOP;
+END $$;
+
+-- pg_dump does not read a materialized view, and a restore computes it again.
+CREATE MATERIALIZED VIEW pgland.secret_key AS SELECT uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()) AS key;
+
+-- The credential for which a table stores seed. The caller must be able to read the key.
+CREATE FUNCTION pgland.derive_secret(seed text) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT encode(sha256(key || sha256(convert_to(seed, 'UTF8'))), 'hex') FROM pgland.secret_key);

@@ -1,0 +1,179 @@
+package primary
+
+// How a restored database is kept out of use:
+//
+//  1. Each Confirm draws a number from a sequence before its marker commits. Every
+//     later primary that has the confirmed commits has at least that number.
+//  2. The highest confirmed number and timeline are kept in memory and in a file.
+//     A confirmation at least once a second keeps them current on an idle server.
+//  3. Each probe compares them with the node, and a node that fails is never
+//     selected. So no statement reaches it, not even a heartbeat.
+//  4. The verdict is stored on that node, where it stops the other servers too,
+//     until `pgland init` adopts the database.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	historyInterval = time.Second
+	// numberQuery draws more than the 32 values that PostgreSQL logs in advance, so
+	// a backup from before any confirmation has a lower number.
+	numberQuery = `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`
+	// markFormat has a fixed width, so one write replaces the file's content.
+	markFormat = "%10d %20d\n"
+
+	codeUndefinedSchema   = "3F000"
+	codeUndefinedFunction = "42883"
+)
+
+// historyMark is the highest timeline and number that were confirmed.
+type historyMark struct {
+	timeline uint32
+	number   int64
+}
+
+// history remembers what this server has confirmed in one database.
+type history struct {
+	// directory is empty if nothing is remembered across restarts.
+	directory string
+	// raised has a capacity of 1.
+	raised chan struct{}
+
+	mutex    sync.Mutex
+	identity string
+	mark     historyMark
+	file     *os.File
+}
+
+// Option configures [Connect].
+type Option func(*Pool)
+
+// WithHistory makes the Pool refuse a database that was restored or has lost
+// confirmed commits, with an error that wraps install.ErrRestored. It keeps one small
+// file per database in directory, unless that is empty. The URL must log in as the service role.
+func WithHistory(directory string) Option {
+	return func(p *Pool) { p.history = &history{directory: directory, raised: make(chan struct{}, 1)} }
+}
+
+// findRestoreCause returns "" if the writable node at conn may be used. That
+// includes a database without this version of pgland, which the caller reports.
+func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn) (cause string, err error) {
+	var identity string
+	var mark historyMark
+	if err = conn.QueryRow(ctx, `SELECT pgland.get_database_identity()`).Scan(&identity); err == nil {
+		mark, err = h.getMark(identity)
+	}
+	if err == nil { // The mark is older than the node's answer, so a sound node is never below it.
+		err = conn.QueryRow(ctx, `SELECT coalesce(pgland.check_history($1, $2), '')`, mark.timeline, mark.number).Scan(&cause)
+	}
+	if pgError, ok := errors.AsType[*pgconn.PgError](err); ok {
+		switch pgError.Code {
+		case codeUndefinedSchema, codeUndefinedFunction, codeInsufficientPrivilege:
+			return "", nil
+		}
+	}
+	return cause, err
+}
+
+func (h *history) getMark(identity string) (historyMark, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if identity == h.identity {
+		return h.mark, nil
+	}
+	var mark historyMark
+	if h.directory != "" {
+		file, err := os.OpenFile(filepath.Join(h.directory, "history-"+identity), os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return historyMark{}, fmt.Errorf("open the history in state_directory: %w", err)
+		}
+		// A file that a power loss has damaged counts as empty.
+		if _, err := fmt.Fscan(file, &mark.timeline, &mark.number); err != nil {
+			mark = historyMark{}
+		}
+		_ = h.file.Close() // It can be nil.
+		h.file = file
+	}
+	h.identity, h.mark = identity, mark
+	return mark, nil
+}
+
+func (h *history) raiseMark(mark historyMark) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if mark.number > h.mark.number {
+		h.mark = mark
+	}
+	select {
+	case h.raised <- struct{}{}:
+	default:
+	}
+}
+
+// saveMark does not hold the mutex during the write, so a slow disk delays no Confirm.
+func (h *history) saveMark(isSynced bool) error {
+	h.mutex.Lock()
+	file, mark := h.file, h.mark
+	h.mutex.Unlock()
+	if file == nil {
+		return nil
+	}
+	_, err := fmt.Fprintf(io.NewOffsetWriter(file, 0), markFormat, mark.timeline, mark.number)
+	if err == nil && isSynced {
+		err = file.Sync()
+	}
+	return err
+}
+
+// saveHistory writes each new mark until ctx ends, and syncs once per historyInterval.
+func (p *Pool) saveHistory(ctx context.Context) {
+	var syncedAt time.Time
+	var wasFailing bool
+	for ctx.Err() == nil {
+		select {
+		case <-p.history.raised:
+		case <-ctx.Done():
+		}
+		isSynced := ctx.Err() != nil || time.Since(syncedAt) >= historyInterval
+		if isSynced {
+			syncedAt = time.Now()
+		}
+		err := p.history.saveMark(isSynced)
+		if err != nil && !wasFailing {
+			p.logger.Warn("cannot save the history in state_directory", "error", err)
+		}
+		wasFailing = err != nil
+	}
+	p.history.mutex.Lock()
+	defer p.history.mutex.Unlock()
+	_ = p.history.file.Close() // It can be nil.
+}
+
+// confirmPeriodically runs until ctx ends. A failure only leaves the mark older.
+func (p *Pool) confirmPeriodically(ctx context.Context) {
+	for ticks := time.Tick(historyInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if _, err := p.CheckQuorum(ctx); err != nil {
+			continue
+		}
+		if conn, err := p.Acquire(ctx); err == nil {
+			_ = p.Confirm(ctx, conn.Conn())
+			conn.Release()
+		}
+	}
+}

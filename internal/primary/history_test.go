@@ -1,0 +1,171 @@
+package primary_test
+
+import (
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/primary"
+)
+
+const pendingEffectSQL = `INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal) VALUES ('email', 'key', '{}', 'p', 1)`
+
+// historyFixture is a cluster, and the state directory of one server.
+type historyFixture struct {
+	*pgtest.Cluster
+	t              *testing.T
+	stateDirectory string
+}
+
+func newHistoryFixture(t *testing.T, standbyCount int) *historyFixture {
+	t.Helper()
+	cluster, _ := startCluster(t, standbyCount)
+	cluster.Primary.Exec(t, pendingEffectSQL)
+	return &historyFixture{Cluster: cluster, t: t, stateDirectory: t.TempDir()}
+}
+
+func (f *historyFixture) connect(stateDirectory string) (*primary.Pool, error) {
+	pool, err := primary.Connect(f.t.Context(), f.GetRoleURL(install.ServiceRole, installtest.Password), slog.New(slog.DiscardHandler), primary.WithHistory(stateDirectory))
+	if err == nil {
+		f.t.Cleanup(pool.Close)
+	}
+	return pool, err
+}
+
+// startServer returns a pool that has confirmed a commit.
+func (f *historyFixture) startServer() *primary.Pool {
+	f.t.Helper()
+	pool, err := f.connect(f.stateDirectory)
+	require.NoError(f.t, err)
+	require.NoError(f.t, confirmOnce(f.t.Context(), pool))
+	return pool
+}
+
+// takeDiskSnapshot returns a function that reverts the primary to its present files.
+// That starts no new timeline and leaves no trace in them.
+func (f *historyFixture) takeDiskSnapshot() (revert func()) {
+	dataDirectory := f.Primary.Instance.DataDirectory
+	f.Primary.Stop(f.t)
+	require.NoError(f.t, exec.CommandContext(f.t.Context(), "cp", "-a", dataDirectory, dataDirectory+".snapshot").Run())
+	f.Primary.Start(f.t)
+	return func() {
+		f.Primary.Kill(f.t)
+		require.NoError(f.t, os.RemoveAll(dataDirectory))
+		require.NoError(f.t, exec.CommandContext(f.t.Context(), "cp", "-a", dataDirectory+".snapshot", dataDirectory).Run())
+		f.Primary.Start(f.t)
+	}
+}
+
+// requireAdoption requires that no server can use the database until Install has run.
+func (f *historyFixture) requireAdoption(expectedCause string) {
+	f.t.Helper()
+	for _, stateDirectory := range []string{f.stateDirectory, f.t.TempDir()} {
+		_, err := f.connect(stateDirectory)
+		require.ErrorIs(f.t, err, install.ErrRestored)
+		require.ErrorContains(f.t, err, expectedCause)
+	}
+	summary, err := install.Install(f.t.Context(), f.URL, install.Options{})
+	require.NoError(f.t, err)
+	assert.EqualValues(f.t, 1, summary.Adoption.InDoubtEffectCount)
+	_, err = f.connect(f.stateDirectory)
+	require.NoError(f.t, err)
+}
+
+func TestRunningServerNeverSelectsARevertedDisk(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.stateDirectory = ""
+	revert := f.takeDiskSnapshot()
+	pool := f.startServer()
+	revert()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, err := pool.Exec(t.Context(), `SELECT`)
+		require.Error(t, err)
+		assert.ErrorIs(c, err, install.ErrRestored)
+	}, waitTimeout, pollInterval)
+	f.requireAdoption("lacks commits")
+}
+
+func TestRestartedServerDetectsARevertedDisk(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.startServer().Close()
+	revert := f.takeDiskSnapshot()
+	for range 2 { // The second restore goes back to before the first adoption.
+		f.startServer().Close()
+		revert()
+		f.Primary.Exec(t, `CREATE TABLE traffic AS SELECT generate_series(1, 100000)`)
+		f.requireAdoption("lacks commits")
+	}
+}
+
+func TestCrashAndFailoverAreNoRestore(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 1)
+	f.startServer().Close()
+	f.Primary.Kill(t)
+	f.Primary.Start(t)
+	f.Primary.WaitForStandby(t, f.Standbys[0])
+	f.startServer().Close()
+	f.Primary.Kill(t)
+	f.Standbys[0].Promote(t)
+	_, err := f.connect(f.stateDirectory)
+	require.NoError(t, err)
+}
+
+func TestRestartedServerRefusesAFormerPrimary(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 1)
+	f.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 1`)
+	f.Primary.Stop(t)
+	for _, node := range f.Nodes {
+		require.NoError(t, node.Instance.Configure(postgres.Settings{"synchronous_standby_names": ""}))
+	}
+	require.NoError(t, f.Standbys[0].Instance.Reload())
+	f.Standbys[0].Promote(t)
+	f.startServer().Close()
+	f.Standbys[0].Kill(t)
+	f.Primary.Start(t)
+	// Failed confirmations on the former primary draw numbers too.
+	f.Primary.Exec(t, `SELECT count(nextval('pgland.confirmations')) FROM generate_series(1, 100000)`)
+	f.requireAdoption("confirmed on timeline 2")
+}
+
+func TestPointInTimeRecoveryIsDetectedWithoutAHistory(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 1)
+	recovered := f.Standbys[0]
+	recovered.Stop(t)
+	require.NoError(t, recovered.Instance.Configure(postgres.Settings{
+		"recovery_target_name": "before_accident", "recovery_target_action": "promote", "synchronous_standby_names": "",
+	}))
+	f.Primary.Exec(t, `SET synchronous_commit = local; SELECT pg_create_restore_point('before_accident'), pg_switch_wal()`)
+	recovered.Start(t)
+	waitForCondition(t, recovered, `SELECT NOT pg_is_in_recovery()`)
+	f.Primary.Kill(t)
+	f.requireAdoption(`at restore point "before_accident"`)
+}
+
+func TestNewServerDistrustsAnUnattendedDatabase(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	const age = `UPDATE pgland.origin SET checked_at = now() - interval '1 hour'`
+	f.startServer().Close()
+	f.Primary.Exec(t, age)
+	f.startServer().Close()
+
+	f.Primary.Exec(t, age)
+	paths, _ := filepath.Glob(filepath.Join(f.stateDirectory, "*"))
+	require.Len(t, paths, 1)
+	require.NoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
+	f.requireAdoption("cannot rule out a restore")
+}
