@@ -2,19 +2,16 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/bench"
-	"github.com/pgland/pgland/internal/devcluster"
+	"github.com/pgland/pgland/internal/workload"
 )
 
 const runDescription = `Run a scenario and print its figures. It starts a development cluster and removes
@@ -29,14 +26,10 @@ Scenarios:
 `
 
 type runFlags struct {
-	options      bench.Options
-	usesExisting bool
-	keepsCluster bool
-	listsKinds   bool
-	executable   string
-	walMegabytes int64
-	outputPath   string
-	settings     map[string]string
+	clusterFlags
+	options    bench.Options
+	listsKinds bool
+	outputPath string
 }
 
 func newRunCommand() *cobra.Command {
@@ -58,14 +51,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&run.options.WorkDirectory, "work-dir", os.TempDir(), "parent of the cluster's and the checker's files")
 	flags.BoolVar(&run.listsKinds, "kinds-table", false, "print a row for each kind of proposal")
 	flags.StringVar(&run.outputPath, "output", "", "file that receives the JSON report, before and after the checker's validation")
-	flags.BoolVar(&run.usesExisting, "existing", false, "use the cluster that the environment names")
-	flags.BoolVar(&run.keepsCluster, "keep", false, "keep the stopped cluster's data and logs")
-	flags.StringVar(&run.executable, "pgland", "", "pgland executable (default the one beside this program)")
-	flags.StringToStringVar(&run.settings, "setting", nil, "PostgreSQL setting NAME=VALUE for every node")
-	flags.Int64Var(&run.walMegabytes, "wal-mb", 0, "WAL to preallocate on each node (default 1 MB for each 15 writes/s of --rate)")
-	for _, name := range []string{"keep", "pgland", "setting"} {
-		command.MarkFlagsMutuallyExclusive("existing", name)
-	}
+	run.addClusterFlags(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		scenario, err := bench.GetScenario(arguments[0])
@@ -76,9 +62,10 @@ func newRunCommand() *cobra.Command {
 			return err
 		}
 		if !flags.Changed("wal-mb") {
-			run.walMegabytes = int64(scenario.Rate / 15)
+			run.walMegabytes = int64(scenario.Rate / 30)
 		}
 		run.options.Logger = newLogger(command)
+		run.dataset = &workload.DatasetOptions{AccountCount: scenario.AccountCount, Seed: int64(scenario.Seed), Logger: run.options.Logger}
 		// The final save reports an error.
 		run.options.OnMeasured = func(report *bench.Report) { _ = run.saveReport(report) }
 		if err := run.saveReport(&bench.Report{Scenario: scenario}); err != nil {
@@ -115,11 +102,14 @@ func addScenarioFlags(command *cobra.Command) func(*bench.Scenario) error {
 	flags := command.Flags()
 	size := flags.String("size", "", "dataset size, such as 50GB")
 	flags.Float64Var(&values.Rate, "rate", 0, "customers' row writes per second")
+	flags.IntVar(&values.ConnectionCount, "connections", 0, "number of ordinary customer sessions (default 8 to 96, by --rate)")
+	flags.IntVar(&values.HotRowConnectionCount, "hot-row-connections", 0, "number of sessions that write the hot row (default 1 to 6, by --rate)")
 	flags.Uint64Var(&values.Seed, "seed", 1, "seed of the dataset, the load and the proposals")
 	flags.IntVar(&values.ProposalCount, "proposals", 0, "number of proposals outside bursts")
 	flags.IntVar(&values.SubmitterCount, "submitters", 0, "number of clients that submit at once")
 	flags.IntVar(&values.BurstCount, "bursts", 0, "number of bursts of overlapping proposals")
 	flags.StringSliceVar(&values.Kinds, "kinds", nil, "kinds of proposal")
+	flags.StringSliceVar(&values.SkippedKinds, "skip-kinds", nil, "kinds of proposal to leave out")
 	flags.DurationVar(&values.ReviewDuration, "review", 0, "pause between a rehearsal and its landing")
 	flags.DurationVar(&values.QuietDuration, "quiet", 0, "time to measure customers without proposals")
 	flags.DurationVar(&values.ProposalTimeout, "timeout", 0, "longest wait for one verdict")
@@ -130,20 +120,23 @@ func addScenarioFlags(command *cobra.Command) func(*bench.Scenario) error {
 
 	return func(scenario *bench.Scenario) (err error) {
 		for name, apply := range map[string]func(){
-			"size":        func() { scenario.AccountCount, err = parseAccountCount(*size) },
-			"rate":        func() { scenario.Rate = values.Rate },
-			"seed":        func() { scenario.Seed = values.Seed },
-			"proposals":   func() { scenario.ProposalCount = values.ProposalCount },
-			"submitters":  func() { scenario.SubmitterCount = values.SubmitterCount },
-			"bursts":      func() { scenario.BurstCount = values.BurstCount },
-			"kinds":       func() { scenario.Kinds = values.Kinds },
-			"review":      func() { scenario.ReviewDuration = values.ReviewDuration },
-			"quiet":       func() { scenario.QuietDuration = values.QuietDuration },
-			"timeout":     func() { scenario.ProposalTimeout = values.ProposalTimeout },
-			"duration":    func() { scenario.Duration = values.Duration },
-			"deadline":    func() { scenario.Deadline = values.Deadline },
-			"kill-server": func() { scenario.ServerKillDelay = values.ServerKillDelay },
-			"failover":    func() { scenario.FailoverDelay = values.FailoverDelay },
+			"size":                func() { scenario.AccountCount, err = parseAccountCount(*size) },
+			"rate":                func() { scenario.Rate = values.Rate },
+			"connections":         func() { scenario.ConnectionCount = values.ConnectionCount },
+			"hot-row-connections": func() { scenario.HotRowConnectionCount = values.HotRowConnectionCount },
+			"skip-kinds":          func() { scenario.SkippedKinds = values.SkippedKinds },
+			"seed":                func() { scenario.Seed = values.Seed },
+			"proposals":           func() { scenario.ProposalCount = values.ProposalCount },
+			"submitters":          func() { scenario.SubmitterCount = values.SubmitterCount },
+			"bursts":              func() { scenario.BurstCount = values.BurstCount },
+			"kinds":               func() { scenario.Kinds = values.Kinds },
+			"review":              func() { scenario.ReviewDuration = values.ReviewDuration },
+			"quiet":               func() { scenario.QuietDuration = values.QuietDuration },
+			"timeout":             func() { scenario.ProposalTimeout = values.ProposalTimeout },
+			"duration":            func() { scenario.Duration = values.Duration },
+			"deadline":            func() { scenario.Deadline = values.Deadline },
+			"kill-server":         func() { scenario.ServerKillDelay = values.ServerKillDelay },
+			"failover":            func() { scenario.FailoverDelay = values.FailoverDelay },
 		} {
 			if flags.Changed(name) {
 				apply()
@@ -151,45 +144,4 @@ func addScenarioFlags(command *cobra.Command) func(*bench.Scenario) error {
 		}
 		return cmp.Or(err, scenario.Validate())
 	}
-}
-
-// useTarget calls use with the existing cluster, or with one that lives as long
-// as the call.
-func (f *runFlags) useTarget(ctx context.Context, use func(bench.Target) error) error {
-	if f.usesExisting {
-		databaseURL := os.Getenv("DATABASE_URL")
-		config := client.GetEnvironmentConfig()
-		if databaseURL == "" || config.URL == "" {
-			return errors.New("--existing needs DATABASE_URL and PGLAND_URL: see `pgland dev env`")
-		}
-		return use(bench.Target{AdminURL: databaseURL, AppURL: databaseURL, Client: config, EffectsPath: os.Getenv("PGLAND_DEV_EFFECTS")})
-	}
-
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	options := devcluster.DefaultOptions(cmp.Or(f.executable, filepath.Join(filepath.Dir(self), "pgland")))
-	options.Logger, options.Settings = f.options.Logger, f.settings
-	options.PreallocatedWALBytes = f.walMegabytes << 20
-	directory, err := os.MkdirTemp(f.options.WorkDirectory, "pgland-bench-")
-	if err != nil {
-		return fmt.Errorf("create a directory in --work-dir: %w", err)
-	}
-	cluster, err := devcluster.Up(ctx, directory, options)
-	if err != nil {
-		_ = os.Remove(directory) // Up has emptied it.
-		return err
-	}
-	err = use(bench.NewTarget(cluster))
-
-	ctx = context.WithoutCancel(ctx)
-	if f.keepsCluster {
-		f.options.Logger.InfoContext(ctx, "keeping the stopped cluster", "directory", directory)
-		return errors.Join(err, cluster.Down(ctx))
-	}
-	if destroyError := cluster.Destroy(ctx); destroyError != nil {
-		return errors.Join(err, destroyError)
-	}
-	return errors.Join(err, os.RemoveAll(directory))
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/devcluster"
+	"github.com/pgland/pgland/internal/faults"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/verify"
 	"github.com/pgland/pgland/internal/workload"
@@ -138,7 +139,10 @@ func (r *runner) createDataset(ctx context.Context, databaseURL string) (workloa
 }
 
 func (r *runner) getLoadOptions() workload.LoadOptions {
-	return workload.LoadOptions{DatabaseURL: r.target.AppURL, Rate: r.scenario.Rate, Seed: r.scenario.Seed}
+	return workload.LoadOptions{
+		DatabaseURL: r.target.AppURL, Rate: r.scenario.Rate, Seed: r.scenario.Seed,
+		ConnectionCount: r.scenario.ConnectionCount, HotRowConnectionCount: r.scenario.HotRowConnectionCount,
+	}
 }
 
 func (r *runner) calibrateRate(ctx context.Context) error {
@@ -232,13 +236,7 @@ func (r *runner) startChecker(ctx context.Context, loadOptions *workload.LoadOpt
 		return nil, err
 	}
 	submitter.onResponse = checker.RecordProposal
-	loadOptions.OnTransaction = func(transaction workload.Transaction) {
-		if transaction.Outcome != workload.OutcomeAcknowledged {
-			checker.RecordCustomerError(transaction.ErrorCode)
-		} else if transaction.IsSynchronous {
-			checker.RecordCustomerCommit(transaction.Tag)
-		}
-	}
+	loadOptions.OnTransaction = faults.NewTransactionRecorder(checker)
 	return checker, nil
 }
 

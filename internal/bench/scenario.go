@@ -28,13 +28,17 @@ type Scenario struct {
 	AccountCount int64 `json:"account_count"`
 	// Rate is the customers' rate in row writes per second.
 	Rate float64 `json:"rate"`
+	// The customers' session counts: see workload.LoadOptions.
+	ConnectionCount       int `json:"connection_count,omitempty"`
+	HotRowConnectionCount int `json:"hot_row_connection_count,omitempty"`
 	// Seed determines the dataset, the load and the proposals.
 	Seed uint64 `json:"seed"`
 	// QuietDuration is the time for which the load is measured without proposals.
 	QuietDuration time.Duration `json:"-"`
 
 	// Kinds restricts the generator. Empty means every small and medium kind.
-	Kinds []string `json:"kinds,omitempty"`
+	Kinds        []string `json:"kinds,omitempty"`
+	SkippedKinds []string `json:"skipped_kinds,omitempty"`
 	// ProposalCount is the number of proposals outside bursts.
 	ProposalCount int `json:"proposal_count"`
 	// SubmitterCount is the number of clients. Each rehearses a proposal, waits
@@ -161,7 +165,7 @@ func (s *Scenario) Validate() error {
 // generateBatches returns groups of proposals that are submitted at one moment.
 // With another runID they are the same proposals under other names.
 func (s *Scenario) generateBatches(layout workload.Layout, runID string) ([][]workload.Proposal, error) {
-	generator, err := workload.NewGenerator(layout, workload.GeneratorOptions{Seed: s.Seed, RunID: runID, Kinds: s.Kinds})
+	generator, err := workload.NewGenerator(layout, workload.GeneratorOptions{Seed: s.Seed, RunID: runID, Kinds: s.Kinds, SkippedKinds: s.SkippedKinds})
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,11 @@ func (c *Cluster) stop(ctx context.Context) error {
 
 // removeFiles removes what Up created, and nothing else in the directory.
 func (c *Cluster) removeFiles() error {
+	for _, host := range c.BranchHosts {
+		if err := os.RemoveAll(host.Directory); err != nil {
+			return err
+		}
+	}
 	// Ports also names the processes of earlier runs with larger counts.
 	for _, name := range append(slices.Collect(maps.Keys(c.state.Ports)), effectsFileName, stateFileName) {
 		if err := os.RemoveAll(filepath.Join(c.Directory, name)); err != nil {

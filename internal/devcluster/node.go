@@ -189,7 +189,12 @@ func (p *Process) startPlainNode(ctx context.Context) error {
 		settings["synchronous_standby_names"] = postgres.FormatQuorum(getNames(p.cluster.Nodes), p.Name)
 	}
 	instance := p.GetInstance()
-	if err := errors.Join(instance.Kill(ctx), instance.Configure(settings), instance.PreallocateWAL(p.cluster.state.Options.PreallocatedWALBytes)); err != nil {
+	options := p.cluster.state.Options
+	err := errors.Join(instance.Kill(ctx), instance.Configure(settings))
+	if err == nil && options.WALDirectory != "" {
+		err = instance.MoveWAL(ctx, filepath.Join(options.WALDirectory, p.Name))
+	}
+	if err = errors.Join(err, instance.PreallocateWAL(options.PreallocatedWALBytes)); err != nil {
 		return err
 	}
 	return instance.Start(ctx)

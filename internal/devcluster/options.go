@@ -40,6 +40,16 @@ type Options struct {
 	// PreallocatedWALBytes is the WAL space that each node without Patroni gets
 	// before it starts. See [postgres.Instance.PreallocateWAL].
 	PreallocatedWALBytes int64 `json:"preallocated_wal_bytes"`
+	// WALDirectory, unless it is empty, holds the WAL of the nodes without Patroni.
+	// The PostgreSQL account must be able to reach it by this absolute path.
+	WALDirectory string `json:"wal_directory"`
+	// BranchHostDirectory, unless it is empty, replaces the cluster's directory as
+	// the parent of the branch hosts'. It is absolute, without symbolic links.
+	BranchHostDirectory string `json:"branch_host_directory"`
+	// BranchHostCPUs, unless it is empty, confines the branch hosts to a list of
+	// cores such as "24-31". A nice value would have no effect on a kernel with
+	// autogroups, because each PostgreSQL process starts its own session.
+	BranchHostCPUs string `json:"branch_host_cpus"`
 	// ServerTOML and BranchHostTOML are merged over the generated configuration.
 	ServerTOML     string `json:"server_toml"`
 	BranchHostTOML string `json:"branch_host_toml"`

@@ -59,6 +59,9 @@ type Process struct {
 
 func (c *Cluster) newProcess(kind Kind, name string) *Process {
 	directory := filepath.Join(c.Directory, name)
+	if parent := c.state.Options.BranchHostDirectory; kind == KindBranchHost && parent != "" {
+		directory = filepath.Join(parent, name)
+	}
 	return &Process{Name: name, Kind: kind, Directory: directory, LogPath: filepath.Join(directory, "output.log"), cluster: c}
 }
 

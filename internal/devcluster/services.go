@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -52,7 +53,11 @@ func (p *Process) startService(ctx context.Context, environment []string) error 
 	if err := os.WriteFile(p.GetConfigPath(), content, 0o600); err != nil {
 		return err
 	}
-	command := p.newCommand(c.state.Options.Executable, append(arguments, "--config", p.GetConfigPath())...)
+	arguments = slices.Concat([]string{c.state.Options.Executable}, arguments, []string{"--config", p.GetConfigPath()})
+	if cpus := c.state.Options.BranchHostCPUs; p.Kind == KindBranchHost && cpus != "" {
+		arguments = slices.Concat([]string{"taskset", "--cpu-list", cpus}, arguments)
+	}
+	command := p.newCommand(arguments[0], arguments[1:]...)
 	return p.launch(mainRecordName, command, append([]string{postgres.BinariesVariable + "=" + c.state.Binaries.Directory}, environment...))
 }
 

@@ -21,7 +21,10 @@ func (c *Cluster) getNodeSettings() postgres.Settings {
 	}
 
 	settings := postgres.Settings{
-		"wal_level":              "logical",
+		"wal_level": "logical",
+		// These two undo the Settings of an earlier start.
+		"fsync":                  "on",
+		"full_page_writes":       "on",
 		"max_connections":        "400",
 		"max_wal_senders":        "64",
 		"max_replication_slots":  "64",

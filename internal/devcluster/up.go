@@ -123,7 +123,8 @@ func prepareCluster(ctx context.Context, directory string, options Options, bina
 }
 
 func (s *state) checkCompatibility(options Options, binaries postgres.Binaries) error {
-	if s.Options.Patroni != options.Patroni || s.Options.NodeCount != options.NodeCount {
+	gainsStandbys := !options.Patroni && s.Options.NodeCount == 1
+	if s.Options.Patroni != options.Patroni || s.Options.NodeCount != options.NodeCount && !gainsStandbys {
 		return fmt.Errorf("the cluster was created with --patroni=%t --nodes=%d, which cannot change: use those or another directory",
 			s.Options.Patroni, s.Options.NodeCount)
 	}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -104,11 +105,17 @@ func (i *Instance) Init(ctx context.Context) error {
 }
 
 // BaseBackup creates the data directory as a copy of the server at sourceURL.
+// The copy of a local primary shares its blocks, if the file system allows that.
 // Call [Instance.Follow] next to make it a standby.
 func (i *Instance) BaseBackup(ctx context.Context, sourceURL string) error {
 	source, err := url.Parse(sourceURL)
 	if err != nil {
 		return fmt.Errorf("sourceURL is not a URL: %w", err)
+	}
+	if err := i.cloneServer(ctx, sourceURL); err == nil {
+		return nil
+	} else if !errors.Is(err, errCannotClone) {
+		return fmt.Errorf("clone the server into %s: %w", i.DataDirectory, err)
 	}
 	// Arguments are visible to every user of the machine; the environment is not.
 	password, _ := source.User.Password()

@@ -1,9 +1,11 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 )
 
@@ -54,4 +56,21 @@ func writeZeroSegment(path string) error {
 		_, err = file.Write(page)
 	}
 	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// MoveWAL moves the WAL of the stopped server to directory, which it replaces,
+// unless the WAL is already outside the data directory. The PostgreSQL account
+// must be able to reach directory by its path.
+func (i *Instance) MoveWAL(ctx context.Context, directory string) error {
+	link := filepath.Join(i.DataDirectory, "pg_wal")
+	if _, err := os.Readlink(link); err == nil {
+		return nil
+	}
+	if err := os.RemoveAll(directory); err != nil {
+		return err
+	}
+	if output, err := exec.CommandContext(ctx, "mv", "--no-target-directory", link, directory).CombinedOutput(); err != nil {
+		return fmt.Errorf("move the WAL to %s: %w: %s", directory, err, output)
+	}
+	return os.Symlink(directory, link)
 }

@@ -119,18 +119,25 @@ func CreateDataset(ctx context.Context, databaseURL string, options DatasetOptio
 	if err := createTables(ctx, pool, options.Replace); err != nil {
 		return Layout{}, err
 	}
-	var vacuumStatements []string
+	// Freezing precedes the indexes, whose builds would otherwise write every page
+	// once more to set its hint bits.
+	freezeStatements := []string{"VACUUM (FREEZE) ledger_0", "VACUUM (FREEZE) ledger_1", "VACUUM (FREEZE) ledger_2", "VACUUM (FREEZE) ledger_3"}
+	var analyzeStatements []string
 	for _, table := range Tables {
-		vacuumStatements = append(vacuumStatements, "VACUUM (FREEZE, ANALYZE) "+table)
+		analyzeStatements = append(analyzeStatements, "ANALYZE "+table)
+		if table != "ledger" {
+			freezeStatements = append(freezeStatements, "VACUUM (FREEZE) "+table)
+		}
 	}
 	steps := []struct {
 		name string
 		jobs []job
 	}{
 		{"insert rows", listInsertJobs(layout)},
+		{"freeze", listJobs(freezeStatements...)},
 		{"build indexes", listJobs(indexStatements...)},
 		{"add foreign keys and triggers", listJobs(attachIndexesSQL + ";\n" + triggersSQL)},
-		{"vacuum", listJobs(vacuumStatements...)},
+		{"analyze", listJobs(analyzeStatements...)},
 		// This commit is synchronous, so the standbys have the whole dataset.
 		{"wait for replication", listJobs(fmt.Sprintf(
 			"SET LOCAL synchronous_commit = on; INSERT INTO dataset_info VALUES (%d, %d)", layout.AccountCount, layout.Seed))},

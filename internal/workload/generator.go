@@ -44,6 +44,8 @@ type GeneratorOptions struct {
 	// Kinds restricts the generator to these kinds: see SelectKinds. The default
 	// is every small and medium kind.
 	Kinds []string
+	// SkippedKinds are removed from Kinds.
+	SkippedKinds []string
 	// Markers makes each change write proposal_markers first and last.
 	Markers bool
 	// MaxMediumRowCount limits the accounts or entries that one statement of a
@@ -118,10 +120,13 @@ func NewGenerator(layout Layout, options GeneratorOptions) (*Generator, error) {
 
 	random := rand.New(rand.NewPCG(options.Seed, 1))
 	generator := &Generator{layout: layout, options: options, random: random, zipf: newAccountZipf(random, layout)}
-	for _, name := range options.Kinds {
+	for _, name := range slices.Concat(options.Kinds, options.SkippedKinds) {
 		index := slices.IndexFunc(allKinds, func(kind Kind) bool { return kind.Name == name })
 		if index < 0 {
 			return nil, fmt.Errorf("unknown proposal kind %q: the kinds are %s", name, strings.Join(SelectKinds(func(Kind) bool { return true }), ", "))
+		}
+		if slices.Contains(options.SkippedKinds, name) {
+			continue
 		}
 		kind := allKinds[index]
 		if kind.Class == ClassLargeLive && layout.AccountCount < options.LargeRowCount+firstLiveAccountID ||
@@ -129,6 +134,9 @@ func NewGenerator(layout Layout, options GeneratorOptions) (*Generator, error) {
 			return nil, fmt.Errorf("the dataset's %d accounts are too few for the kind %s with %d rows", layout.AccountCount, name, options.LargeRowCount)
 		}
 		generator.kinds = append(generator.kinds, kind)
+	}
+	if len(generator.kinds) == 0 {
+		return nil, fmt.Errorf("the skipped kinds %v leave no kind to generate", options.SkippedKinds)
 	}
 	return generator, nil
 }

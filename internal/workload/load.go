@@ -51,9 +51,12 @@ type LoadOptions struct {
 	// negative value leaves the hot row alone.
 	HotRowRate float64
 	// ConnectionCount is the number of sessions for the ordinary transactions.
-	// The default grows with Rate from 8 to 96. The hot row has up to six more,
-	// and the one-second transactions have one.
+	// The default grows with Rate from 8 to 96. The one-second transactions
+	// have one more.
 	ConnectionCount int
+	// HotRowConnectionCount is the number of further sessions that write the hot
+	// row. The default grows with HotRowRate from 1 to 6.
+	HotRowConnectionCount int
 	// Seed determines the kind, keys and amounts of every transaction. Give each
 	// process of a distributed load its own.
 	Seed uint64
@@ -138,6 +141,7 @@ func StartLoad(ctx context.Context, options LoadOptions) (*Load, error) {
 func (o *LoadOptions) applyDefaults() error {
 	o.HotRowRate = max(cmp.Or(o.HotRowRate, o.Rate*ReferenceHotRowRate/ReferenceRate), 0)
 	o.ConnectionCount = cmp.Or(o.ConnectionCount, max(scaleCount(maxConnectionCount, o.Rate/ReferenceRate), minConnectionCount))
+	o.HotRowConnectionCount = cmp.Or(o.HotRowConnectionCount, scaleCount(maxHotRowConnectionCount, o.HotRowRate/ReferenceHotRowRate))
 	o.SlowInterval = cmp.Or(o.SlowInterval, DefaultSlowInterval)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
 	o.MaxBacklog = cmp.Or(o.MaxBacklog, DefaultMaxBacklog)
@@ -146,8 +150,8 @@ func (o *LoadOptions) applyDefaults() error {
 		return fmt.Errorf("the rate %v must be above 0 and at most %d row writes/s", o.Rate, maxRate)
 	case !(o.HotRowRate <= o.Rate):
 		return fmt.Errorf("the hot row rate %v exceeds the rate %v, which includes it", o.HotRowRate, o.Rate)
-	case o.ConnectionCount < 0 || o.Timeout < 0 || o.MaxBacklog < 0:
-		return fmt.Errorf("the connection count %d, timeout %s and maximum backlog %s must not be negative", o.ConnectionCount, o.Timeout, o.MaxBacklog)
+	case min(o.ConnectionCount, o.HotRowConnectionCount) < 0 || o.Timeout < 0 || o.MaxBacklog < 0:
+		return fmt.Errorf("the connection count %d, timeout %s and maximum backlog %s must not be negative", min(o.ConnectionCount, o.HotRowConnectionCount), o.Timeout, o.MaxBacklog)
 	}
 	return nil
 }
@@ -161,7 +165,7 @@ func (o *LoadOptions) listStreams() []*stream {
 		{rate: (o.Rate - o.HotRowRate) / getMeanRowWriteCount(ordinaryKinds), kinds: ordinaryKinds, connectionCount: o.ConnectionCount, isSynchronous: true},
 		// One row cannot take 5,000 synchronous commits a second: each holds the
 		// row lock during a flush and a round trip to a standby.
-		{rate: o.HotRowRate, kinds: []transactionKind{hotRowKind}, connectionCount: scaleCount(maxHotRowConnectionCount, o.HotRowRate/ReferenceHotRowRate)},
+		{rate: o.HotRowRate, kinds: []transactionKind{hotRowKind}, connectionCount: o.HotRowConnectionCount},
 		{rate: 1 / o.SlowInterval.Seconds(), kinds: []transactionKind{slowKind}, connectionCount: 1, isSynchronous: true},
 	}
 }
