@@ -65,6 +65,9 @@ func (a *attempt) run(ctx context.Context) error {
 // runGuarded calls body inside a transaction that the watchdog guards, and
 // rolls back unless body has committed.
 func (a *attempt) runGuarded(ctx context.Context, options execution.Options, body func(context.Context) error) (err error) {
+	if a.session.GetConnection().IsClosed() {
+		return &ContentionError{Kind: ContentionTimeout, Detail: "the watchdog ended the session after " + a.activity}
+	}
 	options.ValidateEffect, options.WatchKey = a.lander.ValidateEffect, execution.NewWatchKey()
 	a.activity = "beginning the transaction"
 	guardedContext, abort := context.WithCancel(ctx)

@@ -15,6 +15,7 @@ import (
 const (
 	codeLeaseLost          = "PL001"
 	codeLockNotAvailable   = "55P03"
+	codeQueryCanceled      = "57014"
 	codeDeadlockDetected   = "40P01"
 	codeSerialization      = "40001"
 	codeTransactionTimeout = "25P04"
@@ -45,6 +46,15 @@ type ContentionError struct {
 	Kind      ContentionKind
 	Detail    string
 	Conflicts []model.Conflict
+	// SlowStep is nil unless a step had to run before the fence.
+	SlowStep *SlowStep
+}
+
+// SlowStep is the slowest step of a proposal.
+type SlowStep struct {
+	Description string
+	Line        int
+	Duration    time.Duration
 }
 
 func (e *ContentionError) Error() string { return fmt.Sprintf("%s: %s", e.Kind, e.Detail) }
@@ -72,7 +82,7 @@ func classifyError(err error, report watchdogReport, activity string) error {
 	switch databaseError.Code {
 	case codeLeaseLost:
 		return store.ErrLeaseLost
-	case codeLockNotAvailable, codeDeadlockDetected, codeSerialization:
+	case codeLockNotAvailable, codeQueryCanceled, codeDeadlockDetected, codeSerialization:
 		return &ContentionError{Kind: ContentionLock, Detail: fmt.Sprintf("%s while %s", databaseError.Message, activity)}
 	case codeTransactionTimeout:
 		return &ContentionError{Kind: ContentionTimeout, Detail: "the fence's deadline passed while " + activity}

@@ -36,11 +36,12 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	if !failpoint.IsEnabled("defect_no_fence") {
 		// Rows come first: their holders may be about to commit, and could not
 		// once the gate is closed.
-		a.queueRowLocks(batch, locks)
-		a.queueTableLocks(batch)
-		if closesGate {
-			a.queueActivity(batch, "closing the gate", `SELECT pgland.close_gate($1)`, a.transaction.Secret)
+		if a.plan.isStaged {
+			a.queueLocks(batch, locks, false)
+			a.queueTableLocks(batch)
+			locks = nil
 		}
+		a.queueLocks(batch, locks, closesGate)
 	}
 	a.queueActivity(batch, "executing inside the fence", `SELECT`)
 	a.queueFencedSteps(batch)
@@ -93,7 +94,6 @@ func (a *attempt) validateReads(ctx context.Context) error {
 		err = a.request.VerifyInFence(ctx)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		a.overrunCount++
 		return &ContentionError{Kind: ContentionLock, Detail: "the change feed did not catch up inside the fence"}
 	}
 	return err

@@ -88,21 +88,21 @@ func (l *Lander) NewLanding(request Request) *Landing {
 // or the refusal if no strategy fits.
 func PredictStrategy(program *execution.Program, evidence *rehearsal.Evidence, limits Limits) (model.Strategy, *model.Refusal) {
 	if total := execution.SumDurations(evidence.Durations); total > limits.TransactionTimeout {
-		slowest := 0
-		for index, duration := range evidence.Durations {
-			if duration > evidence.Durations[slowest] {
-				slowest = index
-			}
-		}
-		description, line := program.Describe(program.ListSteps()[slowest])
+		slowest := findSlowestStep(program, evidence.Durations)
 		return "", &model.Refusal{
-			Reason: model.ReasonUnsupported, Line: line,
+			Reason: model.ReasonUnsupported, Line: slowest.Line,
 			Message: fmt.Sprintf("the proposal ran for %s, and a landing's transaction is limited to %s; its slowest part is in %s",
-				total.Round(time.Second), limits.TransactionTimeout, description),
+				total.Round(time.Second), limits.TransactionTimeout, slowest.Description),
 			Hint: "Add an index for that statement, or split the change into several proposals.",
 		}
 	}
 	return planner{program: program, durations: evidence.Durations, footprint: evidence.Footprint, budget: limits.getStepBudget()}.buildPlan().getStrategy(), nil
+}
+
+func findSlowestStep(program *execution.Program, durations []time.Duration) *SlowStep {
+	duration := slices.Max(durations)
+	description, line := program.Describe(program.ListSteps()[slices.Index(durations, duration)])
+	return &SlowStep{Description: description, Line: line, Duration: duration}
 }
 
 // Outcome is the record of one attempt.
@@ -141,6 +141,9 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 		outcome.Blocker = l.lander.findBlocker(ctx, current.blockerPID)
 		contention.addBlocker(outcome.Blocker)
 		l.adaptToContention(contention, current)
+		if outcome.Strategy == model.StrategyOptimistic {
+			contention.SlowStep = findSlowestStep(l.program, l.durations)
+		}
 	}
 	outcome.Attempt = current.describe(err)
 	return outcome, err
@@ -184,6 +187,8 @@ func (l *Landing) adaptToContention(contention *ContentionError, failed *attempt
 	switch {
 	case contention.Kind == ContentionMissingRows:
 		l.needsGate = true
+	case contention.Kind == ContentionLock && failed.isFenced && failed.blockerPID == 0:
+		l.overrunCount++ // Time ran out although nobody was in the way.
 	case contention.Kind == ContentionConflict, contention.Kind == ContentionTimeout && !failed.isFenced && !isLongBlocked:
 		// Only the fence protects a step from rows that keep changing.
 		l.budgetLevel = min(l.budgetLevel+1, len(budgetFactors)-1)

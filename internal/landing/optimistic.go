@@ -15,8 +15,12 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// maxCatchUpRounds bounds the wait for a moment in which the feed is current.
-const maxCatchUpRounds = 20
+const (
+	// maxCatchUpRounds bounds the wait for a moment in which the feed is current.
+	maxCatchUpRounds = 20
+	// minFeedTimeoutFactor is the least timeout of one round, in fence timeouts.
+	minFeedTimeoutFactor = 8
+)
 
 // errRewriteFailed means that this execution breaks an assumption of its plan.
 var errRewriteFailed = errors.New("the steps could not be executed key by key")
@@ -140,9 +144,15 @@ func (a *attempt) selectEarlyReads() *footprint.Footprint {
 // has only the last milliseconds of the feed to process.
 func (a *attempt) catchUp(ctx context.Context) error {
 	a.activity = "waiting for the change feed"
+	// The open transaction slows busy rows, so it waits no longer than it has worked.
+	timeout := max(minFeedTimeoutFactor*a.lander.Limits.FenceTimeout, time.Since(a.startedAt))
 	for range maxCatchUpRounds {
 		startedAt := time.Now()
-		if err := a.early.seal(ctx); err != nil {
+		sealContext, cancel := context.WithTimeout(ctx, timeout)
+		err := a.early.seal(sealContext)
+		if cancel(); errors.Is(err, context.DeadlineExceeded) {
+			return &ContentionError{Kind: ContentionLock, Detail: "the change feed lags by more than " + timeout.Round(time.Millisecond).String()}
+		} else if err != nil {
 			return err
 		}
 		if err := a.catchUpRepairs(ctx); err != nil {

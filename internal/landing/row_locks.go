@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -79,28 +80,61 @@ func compareNumerically(a, b string) int {
 	return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
 }
 
-func (a *attempt) queueRowLocks(batch *pgx.Batch, locks []rowLock) {
-	for len(locks) > 0 {
-		first := locks[0]
-		count := slices.IndexFunc(locks, func(lock rowLock) bool { return compareLockGroups(first, lock) != 0 })
-		if count < 0 {
-			count = len(locks)
-		}
+// getLockTimeout returns the time for all of the fence's lock waits. After a
+// longer wait the steps would meet the deadline, which costs the session.
+func (a *attempt) getLockTimeout() time.Duration {
+	timeout := applyDeadlineDefect(a.getFenceTimeout())
+	return timeout*4/5 - min(execution.SumDurations(a.durations), a.lander.Limits.getStepBudget()/2)
+}
+
+// queueLocks takes locks in order, and then closes the gate if closesGate. It is
+// one statement, so that one timeout covers every wait.
+func (a *attempt) queueLocks(batch *pgx.Batch, locks []rowLock, closesGate bool) {
+	groups := groupLocks(locks)
+	var calls, subjects []string
+	arguments := []any{a.transaction.Secret}
+	for _, group := range groups {
 		var values []string
-		for _, lock := range locks[:count] {
+		for _, lock := range group {
 			values = append(values, lock.Values...)
 		}
-		locks = locks[count:]
-
-		table := a.program.Catalog.GetTable(first.TableOID).QualifiedName
-		batch.Queue(`SELECT pgland.lock_rows($1, $2::pg_catalog.oid, $3, $4, $5)`, a.transaction.Secret, first.TableOID, first.Columns, values, string(first.Mode)).
-			QueryRow(func(row pgx.Row) error {
-				a.activity = "locking rows of " + table
-				var lockedCount int
-				if err := row.Scan(&lockedCount); err != nil || !first.isRequired || lockedCount == count {
-					return err
-				}
-				return &ContentionError{Kind: ContentionMissingRows, Detail: fmt.Sprintf("a row of %s does not exist, so it cannot be locked", table)}
-			})
+		count := len(arguments)
+		calls = append(calls, fmt.Sprintf("pgland.lock_rows($1, $%d::pg_catalog.oid, $%d, $%d, $%d)", count+1, count+2, count+3, count+4))
+		arguments = append(arguments, group[0].TableOID, group[0].Columns, values, string(group[0].Mode))
+		subjects = append(subjects, "rows of "+a.program.Catalog.GetTable(group[0].TableOID).QualifiedName)
 	}
+	if closesGate {
+		calls, subjects = append(calls, "pg_catalog.num_nulls(pgland.close_gate($1))"), append(subjects, "the gate")
+	} else if len(groups) == 0 {
+		return
+	}
+	// PostgreSQL evaluates an array's elements in order.
+	sql := "SELECT ARRAY[" + strings.Join(calls, ", ") + "]::pg_catalog.int8[]"
+	a.queueActivity(batch, "locking "+strings.Join(slices.Compact(slices.Clone(subjects)), " and "),
+		fmt.Sprintf("SET LOCAL statement_timeout = %d", a.getLockTimeout().Milliseconds()))
+	batch.Queue(sql, arguments...).QueryRow(func(row pgx.Row) error {
+		var lockedCounts []int
+		if err := row.Scan(&lockedCounts); err != nil {
+			return err
+		}
+		for index, group := range groups {
+			if group[0].isRequired && lockedCounts[index] != len(group) {
+				return &ContentionError{Kind: ContentionMissingRows, Detail: "one of the " + subjects[index] + " does not exist, so it cannot be locked"}
+			}
+		}
+		return nil
+	})
+	batch.Queue(`SET LOCAL statement_timeout = 0`)
+}
+
+// groupLocks divides locks into the runs that one call of lock_rows can take.
+func groupLocks(locks []rowLock) (groups [][]rowLock) {
+	for _, lock := range locks {
+		if last := len(groups) - 1; last >= 0 && compareLockGroups(groups[last][0], lock) == 0 {
+			groups[last] = append(groups[last], lock)
+		} else {
+			groups = append(groups, []rowLock{lock})
+		}
+	}
+	return groups
 }

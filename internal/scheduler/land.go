@@ -20,6 +20,7 @@ const (
 	// After seniorAttempts failures, a proposal queues behind those that waited
 	// through its last attempt. Otherwise a few that always fail would starve the rest.
 	seniorAttempts = 3
+	maxFeedLag     = 200 * time.Millisecond
 	// maxBlockerWait is the longest wait for one transaction before a new attempt.
 	maxBlockerWait = 10 * time.Second
 )
@@ -30,6 +31,8 @@ type landingJob struct {
 	store.Job
 	requestedAt   time.Time
 	first, newest *watchedRehearsal
+	// isSlow is true if the next attempt will probably have steps before its fence.
+	isSlow bool
 	// unsavedAttempts are not yet in the proposal's history.
 	unsavedAttempts []model.Attempt
 }
@@ -77,7 +80,8 @@ func (j *landingJob) run(ctx context.Context) error {
 		return j.saveProgress(ctx, store.Update{State: model.StateQueued})
 	}
 	// A fast proposal saves a round trip: its seal is stored with its verdict.
-	if execution.SumDurations(j.newest.evidence.Durations) > j.Config.FenceTimeout.Duration() {
+	j.isSlow = execution.SumDurations(j.newest.evidence.Durations) > j.Config.FenceTimeout.Duration()
+	if j.isSlow {
 		if err := j.saveProgress(ctx, store.Update{State: model.StateLanding}); err != nil {
 			return err
 		}
@@ -110,6 +114,9 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		if err := j.waitForQuorum(ctx, j.Lease); err != nil {
 			return err
 		}
+		if err := j.waitForFeed(ctx); err != nil {
+			return err
+		}
 		leave, err := j.admission.enter(ctx, queuedAt, j.newest.evidence.Footprint)
 		if err != nil {
 			return err
@@ -117,6 +124,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		startedAt := time.Now()
 		outcome, err := current.attempt(ctx)
 		leave()
+		j.isSlow = outcome.Strategy == model.StrategyOptimistic
 		if attemptCount >= seniorAttempts {
 			queuedAt = time.Now()
 		}
@@ -148,6 +156,24 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 	}
 }
 
+// waitForFeed lets a lagging change feed catch up before an attempt that needs
+// it, while the proposal has no transaction and delays no other.
+func (j *landingJob) waitForFeed(ctx context.Context) error {
+	if !j.isSlow {
+		return nil
+	}
+	for {
+		syncContext, cancel := context.WithTimeout(ctx, maxFeedLag)
+		_, err := j.feed.Sync(syncContext)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return nil // The attempt reports any other problem of the feed.
+		}
+		if err := j.saveProgress(ctx, store.Update{Progress: "waiting for the change feed to catch up"}); err != nil {
+			return err
+		}
+	}
+}
+
 // findRefusal returns the refusal that a failed attempt leads to, or nil for a retry.
 func (j *landingJob) findRefusal(err error, attempt model.Attempt, attemptCount int, contendedFor time.Duration) *model.Refusal {
 	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
@@ -158,12 +184,19 @@ func (j *landingJob) findRefusal(err error, attempt model.Attempt, attemptCount 
 	}
 	refusal := &model.Refusal{
 		Reason:  model.ReasonContention,
-		Message: fmt.Sprintf("%d attempts in %s failed, the last with: %v", attemptCount, contendedFor.Round(time.Second), err),
-		Hint:    "Submit it again when the rows are less busy, or move the busy rows into a last, fast statement.",
+		Message: fmt.Sprintf("%d attempts in %s failed. The last one: %s", attemptCount, contendedFor.Round(time.Second), attempt.Detail),
+		Hint:    "Submit it again when the rows are less busy, or split it into proposals with fewer rows.",
 	}
 	if len(attempt.Conflicts) > 0 {
-		refusal.Message += ": " + describeConflict(attempt.Conflicts[0])
+		refusal.Message += ": " + attempt.Conflicts[0].Cause
 		refusal.Table, refusal.Keys = attempt.Conflicts[0].Table, attempt.Conflicts[0].Keys
+		refusal.Hint = "Add an index so that it fits in the fence, or a condition that excludes the rows that customers write."
+	}
+	if contention, ok := errors.AsType[*landing.ContentionError](err); ok && contention.SlowStep != nil {
+		slow := contention.SlowStep
+		refusal.Line = slow.Line
+		refusal.Message += fmt.Sprintf(". The slowest part, in %s, takes %s, and a fence lasts at most %s",
+			slow.Description, slow.Duration.Round(time.Millisecond), j.Config.FenceTimeout)
 	}
 	addShadowObstacle(refusal, &j.newest.evidence)
 	return refusal
