@@ -1,25 +1,47 @@
 package devcluster
 
 import (
+	_ "embed"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/process"
 )
 
 const (
-	etcdMemberCount  = 3
-	anchorRecordName = "anchor.json"
+	etcdMemberCount   = 3
+	anchorRecordName  = "anchor.json"
+	replicaScriptName = "create_replica.sh"
 
 	// Patroni requires loop_wait + 2 * retry_timeout <= ttl. All are in seconds.
 	patroniTTL          = 8
 	patroniLoopWait     = 1
 	patroniRetryTimeout = 3
 )
+
+//go:embed create_replica.sh
+var replicaScript []byte
+
+// getEtcdSection names the section of Patroni's configuration that selects etcd's
+// API. With API version 3, a former leader that runs Patroni 3.0.2 or earlier can
+// overwrite the new leader's key.
+var getEtcdSection = sync.OnceValue(func() string {
+	program, _ := findTool("patroni")
+	output, _ := exec.Command(program, "--version").Output()
+	version := make([]int, 3)
+	_, err := fmt.Sscanf(string(output), "patroni %d.%d.%d", &version[0], &version[1], &version[2])
+	if err == nil && slices.Compare(version, []int{3, 0, 2}) <= 0 {
+		return "etcd"
+	}
+	return "etcd3"
+})
 
 // CheckPatroni returns an error that says what to install, unless Patroni and
 // etcd are available.
@@ -45,7 +67,7 @@ func (p *Process) startEtcd(environment []string) error {
 	return p.launch(mainRecordName, p.newCommand(program, "--name", p.Name, "--data-dir", "data",
 		"--listen-client-urls", p.GetURL(), "--advertise-client-urls", p.GetURL(),
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
-		"--initial-cluster", strings.Join(peers, ",")), environment)
+		"--initial-cluster", strings.Join(peers, ",")), append([]string{"ETCD_ENABLE_V2=true"}, environment...))
 }
 
 // getPatroniDirectory returns the part of a node's directory that the
@@ -90,13 +112,15 @@ func (p *Process) startPatroni(environment []string) error {
 	// JSON is valid YAML.
 	const configName = "patroni.yaml"
 	configPath := filepath.Join(p.getPatroniDirectory(), configName)
-	if err := errors.Join(writeJSON(configPath, p.getPatroniConfig(root)), postgres.GetAccount().TakeOwnership(configPath)); err != nil {
+	scriptPath := filepath.Join(p.getPatroniDirectory(), replicaScriptName)
+	if err := errors.Join(writeJSON(configPath, p.getPatroniConfig(root)), postgres.GetAccount().TakeOwnership(configPath),
+		os.WriteFile(scriptPath, replicaScript, 0o600), postgres.GetAccount().TakeOwnership(scriptPath)); err != nil {
 		return err
 	}
 	command := p.newCommand(program, filepath.Join(root, configName))
 	command.Dir = "/"
 	command.SysProcAttr.Credential = postgres.GetAccount().Credential
-	return p.launch(mainRecordName, command, append([]string{"HOME=" + root, "LC_ALL=C"}, environment...))
+	return p.launch(mainRecordName, command, append([]string{"HOME=" + root, "LC_ALL=C", "PATH=" + p.cluster.state.Binaries.Directory + ":" + os.Getenv("PATH")}, environment...))
 }
 
 func (p *Process) getPatroniConfig(root string) table {
@@ -113,7 +137,7 @@ func (p *Process) getPatroniConfig(root string) table {
 		"scope": "pgland",
 		"name":  p.Name,
 		// With use_proxies, Patroni keeps these addresses and does not discover others.
-		"etcd3": table{"hosts": etcdAddresses, "use_proxies": true},
+		getEtcdSection(): table{"hosts": etcdAddresses, "use_proxies": true},
 		"restapi": table{
 			"listen":          p.getAddress(secondPort),
 			"connect_address": c.network.getSharedAddress(c.Nodes, p, secondPort),
@@ -131,7 +155,7 @@ func (p *Process) getPatroniConfig(root string) table {
 				"synchronous_node_count":  len(c.Nodes) / 2,
 				// Patroni drops every slot that it does not know, pgland's included.
 				"ignore_slots": []table{{"type": "logical"}, {"name": "checker_catalog"}},
-				"postgresql":   table{"use_pg_rewind": true, "parameters": settings},
+				"postgresql":   table{"use_pg_rewind": false, "parameters": settings},
 			},
 		},
 		"postgresql": table{
@@ -142,9 +166,12 @@ func (p *Process) getPatroniConfig(root string) table {
 			"pgpass":          filepath.Join(root, "pgpass"),
 			"authentication":  table{"superuser": superuser, "replication": superuser},
 			"pg_hba":          []string{"host all all 127.0.0.1/32 scram-sha-256", "host replication all 127.0.0.1/32 scram-sha-256"},
-			"basebackup":      []any{"no-sync", table{"checkpoint": "fast"}},
 
-			"remove_data_directory_on_rewind_failure": true,
+			// An interrupted pg_rewind can leave a data directory that starts, but is corrupt.
+			"remove_data_directory_on_diverged_timelines": true,
+
+			"create_replica_methods": []string{"script"},
+			"script":                 table{"command": "sh " + filepath.Join(root, replicaScriptName)},
 		},
 	}
 }

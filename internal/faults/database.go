@@ -63,15 +63,13 @@ func (s *suite) runFailover(ctx context.Context, oldPrimary *devcluster.Process,
 		return err
 	}
 	if s.cluster.GetOptions().Patroni {
-		// A paused Patroni is restarted, not resumed. Version 3.0.2 then overwrites
-		// the new leader's lock and rewinds confirmed commits: see journal/fault-runs.md.
-		return oldPrimary.Kill(ctx)
+		return nil
 	}
 	return s.cluster.Rejoin(ctx, oldPrimary)
 }
 
 // restoreReplication waits for every standby, and rebuilds one that does not
-// stream in time. Patroni 3.0 sometimes fails to rewind a former primary.
+// stream in time. Patroni does not notice every diverged timeline.
 func (s *suite) restoreReplication(ctx context.Context) error {
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, rejoinTimeout)

@@ -1,0 +1,23 @@
+#!/bin/sh
+# A method for Patroni's create_replica_methods. The data directory appears only
+# when it is complete, synced, and shut down as a standby.
+#
+# Before 4.0.9 and 4.1.3, Patroni takes a base backup that was never started for a
+# crashed primary. Its crash recovery then writes WAL of its own, and the node can
+# rejoin without some of the primary's commits.
+set -eu
+for argument; do
+	case $argument in
+	--datadir=*) data_directory=${argument#*=} ;;
+	--connstring=*) source=${argument#*=} ;;
+	esac
+done
+partial=$data_directory.partial
+rm -rf "$partial"
+pg_basebackup --dbname "$source" --pgdata "$partial" --checkpoint fast
+touch "$partial/standby.signal"
+# The copied configuration names the primary's addresses and files.
+pg_ctl start --pgdata "$partial" --timeout 86400 --options "-c listen_addresses= -c unix_socket_directories=@partial$$ \
+	-c primary_conninfo= -c hba_file='$partial/pg_hba.conf' -c ident_file='$partial/pg_ident.conf'"
+pg_ctl stop --pgdata "$partial" --timeout 86400
+mv --no-target-directory "$partial" "$data_directory"
