@@ -33,6 +33,7 @@ import (
 	"github.com/pgland/pgland/internal/verify/nodes"
 	"github.com/pgland/pgland/internal/verify/replay"
 	"github.com/pgland/pgland/internal/verify/storage"
+	"github.com/pgland/pgland/model"
 )
 
 // Defaults for the zero values in Config.
@@ -66,6 +67,10 @@ type Config struct {
 	// customer write always fails.
 	MinCustomerWriteRate float64
 
+	// SkipsStorageCheck saves reading the whole database several times on each
+	// node. The report then lists every node as unchecked.
+	SkipsStorageCheck bool
+
 	// MaxCustomerWait is the limit of P5. Default: DefaultMaxCustomerWait.
 	MaxCustomerWait time.Duration
 	// TagColumn names the column, of any table, into which the tags given to
@@ -76,6 +81,9 @@ type Config struct {
 	// Invariants are cheap queries that return no rows in any snapshot. The P3
 	// readers run them besides their own.
 	Invariants []string
+	// LargeProbeStatement, if set, is a bulk change for a second series of probes,
+	// which take the slower strategies. It also adds readers that use COPY.
+	LargeProbeStatement string
 	// ProbeInterval is the pause between the checker's own proposals, which the
 	// P3 readers watch. Default: DefaultProbeInterval.
 	ProbeInterval time.Duration
@@ -142,6 +150,12 @@ func Start(ctx context.Context, config Config) (*Checker, error) {
 	c.startedAt = time.Now()
 
 	traffic := []func(context.Context){c.runProbes}
+	if config.LargeProbeStatement != "" {
+		traffic = append(traffic, c.runLargeProbes)
+		for _, node := range c.nodes {
+			traffic = append(traffic, func(ctx context.Context) { c.runCopyReader(ctx, node) })
+		}
+	}
 	var samplers []func(context.Context)
 	for _, node := range c.nodes {
 		positions, waits := &positionLog{node: node, interval: positionPeriod * config.SampleInterval}, newWaitSampler(node, config.SampleInterval)
@@ -185,7 +199,7 @@ func (c *Checker) Close() error {
 func (c *Checker) Finish(ctx context.Context) (_ *Report, err error) {
 	defer func() { err = errors.Join(err, c.Close()) }()
 	finishedAt := time.Now()
-	report := &Report{DurationSeconds: finishedAt.Sub(c.startedAt).Seconds()}
+	report := &Report{DurationSeconds: finishedAt.Sub(c.startedAt).Seconds(), StrategyCounts: map[model.Strategy]int{}}
 	c.stopTraffic()
 	if err := c.waitForOpenProposals(ctx); err != nil {
 		return nil, err
@@ -193,7 +207,13 @@ func (c *Checker) Finish(ctx context.Context) (_ *Report, err error) {
 	var storageResult storage.Result
 	var storageErr error
 	var group sync.WaitGroup
-	group.Go(func() { storageResult, storageErr = storage.Check(ctx, c.nodes, c.config.SettleTimeout) })
+	if c.config.SkipsStorageCheck {
+		for _, node := range c.nodes {
+			storageResult.UncheckedNodes = append(storageResult.UncheckedNodes, node.Address)
+		}
+	} else {
+		group.Go(func() { storageResult, storageErr = storage.Check(ctx, c.nodes, c.config.SettleTimeout) })
+	}
 	err = c.checkPromises(ctx, report)
 	group.Wait()
 	report.Corruptions, report.UncheckedNodes = storageResult.Corruptions, storageResult.UncheckedNodes
@@ -211,12 +231,12 @@ func (c *Checker) checkPromises(ctx context.Context, report *Report) (err error)
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close(ctx)) }()
-	model, err := replay.Open(ctx, log.Initial.GetURL(), log.Final.GetURL())
+	database, err := replay.Open(ctx, log.Initial.GetURL(), log.Final.GetURL())
 	if err != nil {
 		return err
 	}
-	defer model.Close(ctx)
-	facts, err := c.replayLog(ctx, log, model, report)
+	defer database.Close(ctx)
+	facts, err := c.replayLog(ctx, log, database, report)
 	if err != nil {
 		return err
 	}
@@ -225,12 +245,13 @@ func (c *Checker) checkPromises(ctx context.Context, report *Report) (err error)
 		return err
 	}
 	c.stopSamplers()
-	if err := c.checkVerdicts(ctx, facts); err != nil {
+	if err := c.checkVerdicts(ctx, facts, report); err != nil {
 		return err
 	}
 	c.checkDeliveries(facts, deliveries, report)
 	c.checkWaits(report)
 	report.PrimaryReadCount, report.StandbyReadCount = c.readCounts.primary.Load(), c.readCounts.standby.Load()
+	report.CopyReadCount = c.readCounts.copy.Load()
 	report.Violations, report.ViolationCounts = c.violations.getAll()
 	report.Shortfalls = c.listShortfalls(report)
 	return nil

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/pgland/pgland/model"
 )
 
 // maxViolationCount limits the violations that a report lists for each promise.
@@ -48,6 +50,8 @@ type Report struct {
 	LandedCount      int `json:"landed_count"`
 	RefusedCount     int `json:"refused_count"`
 	ProbeLandedCount int `json:"probe_landed_count"`
+	// StrategyCounts counts all landings, by the strategy that the last server lists.
+	StrategyCounts map[model.Strategy]int `json:"strategy_counts"`
 	// GeneratedValueCount counts the landings that were compared without some
 	// columns, because those differ from one execution to the next.
 	GeneratedValueCount int   `json:"generated_value_landing_count"`
@@ -57,6 +61,7 @@ type Report struct {
 
 	PrimaryReadCount int64 `json:"primary_read_count"`
 	StandbyReadCount int64 `json:"standby_read_count"`
+	CopyReadCount    int64 `json:"copy_read_count"`
 
 	EffectCount int `json:"effect_count"`
 	// RepeatedWebhookCount counts further deliveries with the same key and payload.
@@ -102,10 +107,10 @@ func (r *Report) Err() error {
 // String summarizes the evidence for each promise.
 func (r *Report) String() string {
 	evidence := map[Promise]string{
-		PromiseOneVerdict: fmt.Sprintf("%d landed, %d refused, %d probes landed", r.LandedCount, r.RefusedCount, r.ProbeLandedCount),
+		PromiseOneVerdict: fmt.Sprintf("%d landed, %d refused, %d probes landed; strategies %v", r.LandedCount, r.RefusedCount, r.ProbeLandedCount, r.StrategyCounts),
 		PromiseSerialResult: fmt.Sprintf("%d landings re-executed among %d customer writes; %d acknowledged commits looked up",
 			r.LandedCount+r.ProbeLandedCount, r.CustomerWriteCount, r.AcknowledgedCommitCount),
-		PromiseAtomicity: fmt.Sprintf("%d reads on the primary, %d on standbys", r.PrimaryReadCount, r.StandbyReadCount),
+		PromiseAtomicity: fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY", r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount),
 		PromiseEffects:   fmt.Sprintf("%d effects, %d repeated webhooks, %d emails in doubt", r.EffectCount, r.RepeatedWebhookCount, r.InDoubtCount),
 		PromiseCustomerWait: fmt.Sprintf("%d waits observed, the longest between %.1f and %.1f ms; %d undecided; longest gap between samples %.1f ms",
 			r.Waits.ObservedCount, r.Waits.LowerBoundMilliseconds, r.Waits.UpperBoundMilliseconds, r.Waits.UndecidedCount, r.Waits.MaxSampleGapMilliseconds),
@@ -113,6 +118,9 @@ func (r *Report) String() string {
 	var text strings.Builder
 	for _, promise := range slices.Sorted(maps.Keys(evidence)) {
 		fmt.Fprintf(&text, "%s  %d violations  %s\n", promise, r.ViolationCounts[promise], evidence[promise])
+	}
+	for _, period := range r.Waits.UndecidedPeriods {
+		fmt.Fprintf(&text, "    undecided: %s\n", period)
 	}
 	fmt.Fprintf(&text, "storage  %d corruptions  %d nodes unchecked\n", len(r.Corruptions), len(r.UncheckedNodes))
 	return text.String()

@@ -56,7 +56,7 @@ func (c *Checker) waitForOpenProposals(ctx context.Context) error {
 
 // checkVerdicts compares the log's verdicts with what clients received and with
 // what each server answers now.
-func (c *Checker) checkVerdicts(ctx context.Context, facts *logFacts) error {
+func (c *Checker) checkVerdicts(ctx context.Context, facts *logFacts, report *Report) error {
 	c.history.mutex.Lock()
 	records := maps.Clone(c.history.proposals)
 	c.history.mutex.Unlock()
@@ -85,7 +85,11 @@ func (c *Checker) checkVerdicts(ctx context.Context, facts *logFacts) error {
 				c.violations.addf(PromiseOneVerdict, "server %s does not know proposal %s, whose submission was acknowledged", serverURL, id)
 			}
 		}
+		clear(report.StrategyCounts)
 		for id, logged := range facts.verdicts {
+			if logged.state == model.StateLanded {
+				report.StrategyCounts[listed[id].Strategy]++
+			}
 			if proposal := listed[id]; proposal.State != logged.state || proposal.Reason != logged.reason {
 				c.violations.addf(PromiseOneVerdict, "server %s has proposal %s as %q %s, but the commit log has it %s", serverURL, id, proposal.State, proposal.Reason, logged.verdict)
 			}
