@@ -36,10 +36,10 @@ const (
 	drainTimeout = 5 * time.Minute
 )
 
-// faultErrorCodes are the errors that customers get from faults of the database:
+// DatabaseErrorCodes are the errors that customers get from faults of the database:
 // a lost connection, a shutdown, a crash, a demoted primary, a full disk, and
 // the warning from a synchronous commit that was interrupted.
-var faultErrorCodes = []string{workload.ErrorCodeConnection, "57P01", "57P02", "57P03", "25006", "53100", "01000"}
+var DatabaseErrorCodes = []string{workload.ErrorCodeConnection, "57P01", "57P02", "57P03", "25006", "53100", "01000"}
 
 // TrafficOptions configures the clients of a run.
 type TrafficOptions struct {
@@ -110,7 +110,7 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 	options.WriteRate = cmp.Or(options.WriteRate, DefaultWriteRate)
 	options.Checker.TagColumn = "tag"
 	if options.HasDatabaseFaults {
-		options.Checker.ExpectedErrorCodes = faultErrorCodes
+		options.Checker.ExpectedErrorCodes = DatabaseErrorCodes
 	}
 	for _, invariant := range workload.Invariants {
 		if invariant.IsCheap {
