@@ -62,6 +62,9 @@ type Analysis struct {
 	reads     []*plannedRead
 }
 
+// IsOpaque reports whether the proposal can run code that the analysis does not see.
+func (a *Analysis) IsOpaque() bool { return len(a.opaqueOrigins) > 0 }
+
 // analyzer holds what is needed only during Analyze.
 type analyzer struct {
 	*Analysis
@@ -165,7 +168,7 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 	}
 	if a.irreversibleFunction != "" {
 		return nil, &proposal.Error{Message: fmt.Sprintf(
-			"a function or trigger that the proposal invokes can call %s, whose effect a refusal could not undo", a.irreversibleFunction)}
+			"a function, a trigger or dynamic SQL that the proposal invokes can call %s, whose effect a refusal could not undo", a.irreversibleFunction)}
 	}
 	for index, root := range roots {
 		root.addOrigin(origins[index])

@@ -43,9 +43,9 @@ func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenR
 	c := &completion{
 		Analysis: a, written: written, writtenValues: map[string][]string{}, remainingBytes: maxFilterBytes,
 		result: &Footprint{
-			Tables: map[uint32]Table{}, IsTimeDependent: a.isTimeDependent || len(a.opaqueOrigins) > 0,
-			DefinesSettings:  a.definesSettings || len(a.opaqueOrigins) > 0,
-			UsesSessionState: a.usesSessionState || len(a.opaqueOrigins) > 0,
+			Tables: map[uint32]Table{}, IsTimeDependent: a.isTimeDependent || a.IsOpaque(),
+			DefinesSettings:  a.definesSettings || a.IsOpaque(),
+			UsesSessionState: a.usesSessionState || a.IsOpaque(),
 		},
 	}
 	for _, planned := range a.reads {
@@ -200,7 +200,7 @@ func (c *completion) addTableWideReads(observedTables []uint32) bool {
 		isAncestor := slices.ContainsFunc(c.catalog.ListLeaves(oid), func(leaf *catalog.Table) bool { return c.expectedTables[leaf.OID] })
 		isUnexpected[rootOID] = isUnexpected[rootOID] || !c.expectedTables[oid] && !isAncestor
 	}
-	hasFallback := len(c.opaqueOrigins) > 0
+	hasFallback := c.IsOpaque()
 	for _, rootOID := range slices.Sorted(maps.Keys(isUnexpected)) {
 		origins := c.opaqueOrigins
 		if len(origins) == 0 && !isUnexpected[rootOID] {

@@ -1,7 +1,9 @@
 package footprint
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -138,11 +140,26 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 	a.analyzeProcedure(body, nil, env)
 }
 
+// findCallsInText looks for irreversible calls in the strings from which dynamic
+// SQL can be built. The rehearsal finds the others, but only if it reaches them.
+func (a *analyzer) findCallsInText(root any) {
+	syntax.Walk(root, func(node any) bool {
+		if literal, isLiteral := node.(*pg.A_Const); isLiteral {
+			a.irreversibleFunction = cmp.Or(a.irreversibleFunction, proposal.FindIrreversibleCall(literal.GetSval().GetSval()))
+		}
+		return true
+	})
+}
+
 // analyzeProcedure analyzes every statement of body, whether it runs or not.
 // env.scope must be a new top level.
 func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
 	if body.HasDynamicSQL {
 		env.markOpaque("EXECUTE runs SQL that is computed at run time")
+		for _, fragment := range body.Fragments {
+			a.findCallsInText(fragment.Node)
+		}
+		a.findCallsInText(slices.Collect(maps.Values(parameters)))
 	}
 	if body.HasExceptionHandler {
 		// Any constraint, on any value, can then select a branch, and the failed write is not recorded.

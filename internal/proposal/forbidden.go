@@ -3,6 +3,8 @@ package proposal
 import (
 	"path"
 	"slices"
+	"strings"
+	"unicode"
 )
 
 // forbiddenSettings holds patterns, in the syntax of path.Match, for the
@@ -35,13 +37,38 @@ var forbiddenFunctions = []string{
 // irreversibleFunctions are forbidden too. No rollback undoes their effect, and
 // they can harm customers or reach other systems.
 var irreversibleFunctions = []string{
-	"setval", "pg_terminate_backend", "pg_cancel_backend", "dblink", "dblink_*", "pg_background_*",
+	"setval", "pg_terminate_backend", "pg_cancel_backend", "dblink", "dblink_*", "pg_background_*", "pg_logical_emit_message",
 	"http", "http_get", "http_post", "http_put", "http_patch", "http_delete", "http_head",
 }
 
 // IsIrreversibleFunction reports whether a proposal must not call the function
 // even through a stored function or a trigger.
 func IsIrreversibleFunction(name string) bool { return matchesAny(irreversibleFunctions, name) }
+
+// ListIrreversiblePatterns returns LIKE patterns for the names of those functions.
+func ListIrreversiblePatterns() []string {
+	patterns := make([]string, len(irreversibleFunctions))
+	for index, pattern := range irreversibleFunctions {
+		patterns[index] = strings.NewReplacer("_", `\_`, "*", "%").Replace(pattern)
+	}
+	return patterns
+}
+
+// FindIrreversibleCall returns the first such function whose name precedes a
+// parenthesis in text, or "". text is a part of dynamic SQL, so it cannot be parsed.
+func FindIrreversibleCall(text string) string {
+	parts := strings.Split(text, "(")
+	for _, part := range parts[:len(parts)-1] {
+		part = strings.TrimRight(part, "\" \t\n")
+		start := strings.LastIndexFunc(part, func(character rune) bool {
+			return character != '_' && !unicode.IsLetter(character) && !unicode.IsDigit(character)
+		})
+		if name := strings.ToLower(part[start+1:]); IsIrreversibleFunction(name) {
+			return name
+		}
+	}
+	return ""
+}
 
 func isForbiddenSetting(name string) bool { return matchesAny(forbiddenSettings, name) }
 

@@ -44,6 +44,8 @@ type Evidence struct {
 	ReadableTables []string `json:"readable_tables"`
 	// Elapsed is the time from the request for a branch to the end of the rehearsal.
 	Elapsed time.Duration `json:"elapsed"`
+	// RunID names the preliminary footprint that the leader may have watched.
+	RunID string `json:"run_id,omitempty"`
 	// Shadow is nil if the shadow strategy was not assessed.
 	Shadow *ShadowAssessment `json:"shadow,omitempty"`
 }
@@ -76,26 +78,35 @@ func Run(
 	if err != nil {
 		return nil, err
 	}
-	return RunWithCatalog(ctx, session, tables, file, validateEffect, inspectors...)
+	return RunWithCatalog(ctx, session, tables, file, Hooks{ValidateEffect: validateEffect, Inspectors: inspectors})
+}
+
+// Hooks are the caller's parts of a rehearsal. Each is optional.
+type Hooks struct {
+	ValidateEffect func(model.Effect) error
+	// ObserveStart receives, before the first statement, a footprint whose reads
+	// include the final footprint's reads at the same positions.
+	ObserveStart func(preliminary *footprint.Footprint)
+	Inspectors   []func(*Rehearsal) error
 }
 
 // RunWithCatalog is Run for a caller that has the session's current catalog.
-func RunWithCatalog(
-	ctx context.Context, session *execution.Session, tables *catalog.Catalog, file *proposal.File,
-	validateEffect func(model.Effect) error, inspectors ...func(*Rehearsal) error,
-) (*Rehearsal, error) {
+func RunWithCatalog(ctx context.Context, session *execution.Session, tables *catalog.Catalog, file *proposal.File, hooks Hooks) (*Rehearsal, error) {
 	connection := session.GetConnection()
 	program, err := execution.NewProgram(file, tables, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer session.Rollback(ctx)
-	transaction, err := session.Begin(ctx, program, execution.Options{RecordsAccesses: true, RecordsRows: true, RecordsKeys: true, ValidateEffect: validateEffect})
+	transaction, err := session.Begin(ctx, program, execution.Options{RecordsAccesses: true, RecordsRows: true, RecordsKeys: true, ValidateEffect: hooks.ValidateEffect})
 	if err != nil {
 		return nil, err
 	}
 	analysis, err := Analyze(ctx, connection, program)
 	if err != nil {
+		return nil, err
+	}
+	if err := prepareSteps(ctx, transaction, analysis, hooks); err != nil {
 		return nil, err
 	}
 	program.BlindWrites = analysis.BlindWrites
@@ -118,13 +129,13 @@ func RunWithCatalog(
 	if err := rehearsal.listTables(ctx, connection); err != nil {
 		return nil, err
 	}
-	for _, inspect := range inspectors {
+	for _, inspect := range hooks.Inspectors {
 		if err := inspect(rehearsal); err != nil {
 			return nil, err
 		}
 	}
 	session.Rollback(ctx)
-	return rehearsal, rehearsal.retimeSteps(ctx, session, validateEffect)
+	return rehearsal, rehearsal.retimeSteps(ctx, session, hooks.ValidateEffect)
 }
 
 // Analyze analyses program and records the baseline of its footprint. The
@@ -140,6 +151,18 @@ func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Progr
 		return nil, fmt.Errorf("record the footprint's baseline: %w", err)
 	}
 	return analysis, nil
+}
+
+func prepareSteps(ctx context.Context, transaction *execution.Transaction, analysis *footprint.Analysis, hooks Hooks) error {
+	if hooks.ObserveStart != nil {
+		hooks.ObserveStart(analysis.Complete(nil, nil))
+	}
+	if !analysis.IsOpaque() {
+		return nil
+	}
+	batch := &pgx.Batch{}
+	batch.Queue(`SELECT pgland.disable_functions($1, $2)`, transaction.Secret, proposal.ListIrreversiblePatterns())
+	return transaction.Send(ctx, batch)
 }
 
 // exemptDerivedColumns completes program.BlindWrites for the tables that hidden

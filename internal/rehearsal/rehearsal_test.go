@@ -160,6 +160,40 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+// The rehearsal runs on the test's own database, so a call that got through would show.
+func TestIrreversibleCallInDynamicSQLIsRefused(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL+`CREATE EXTENSION dblink;
+		CREATE FUNCTION run_as_owner(command text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; END $$`)
+	for source, name := range map[string]string{
+		`SELECT run('SELECT setval(''numbers'', 50)') WHERE false`:                                                   "setval",
+		`DO $$ BEGIN IF false THEN EXECUTE format('SELECT pg_catalog."setval" (%L, 50)', 'numbers'); END IF; END $$`: "setval",
+		`SELECT run('SELECT set' || 'val(''numbers'', 50)')`:                                                         "setval",
+		`SELECT run_as_owner('SELECT pg_catalog.set' || 'val(''numbers'', 50, true)')`:                               "setval",
+		`DO $$ BEGIN EXECUTE 'SELECT set' || 'val(''numbers'', 50)'; EXCEPTION WHEN OTHERS THEN NULL; END $$`:        "setval",
+		`SELECT query_to_xml('SELECT set' || 'val(''numbers'', 50)', true, true, '')`:                                "setval",
+		`SELECT run('SELECT pg_cancel' || '_backend(pg_backend_pid())')`:                                             "pg_cancel_backend",
+		`SELECT run('SELECT * FROM db' || 'link(''unopened'', ''SELECT 1'', false) t (n int)')`:                      "dblink",
+		`SELECT run('SELECT pg_logical_emit' || '_message(false, ''prefix'', ''text'')')`:                            "pg_logical_emit_message",
+		"SELECT 1;\n-- pgland:check c\nSELECT WHERE run('SELECT set' || 'val(''numbers'', 50)') = 0":                 "setval",
+	} {
+		_, err := rehearse(t, database, source)
+		var refusal *model.Refusal
+		if assert.ErrorAs(t, err, &refusal, source) {
+			assert.Contains(t, refusal.Message, "call "+name+", whose effect a refusal could not undo", source)
+		}
+	}
+	_, err := rehearse(t, database, `SELECT run('UPDATE accounts SET note = ''see http://example.com (setval)'' WHERE true')`)
+	require.NoError(t, err)
+	var isUnchanged bool
+	require.NoError(t, database.Connect(t).QueryRow(t.Context(), `SELECT nextval('numbers') = 1 AND setval('numbers', 7) = 7`).Scan(&isUnchanged))
+	assert.True(t, isUnchanged)
+
+	_, err = pgtest.Connect(t, database.RunnerURL).Exec(t.Context(),
+		`BEGIN; SELECT pgland.begin_execution('secret', 1); SELECT pgland.disable_functions('secret', '{setval}'); COMMIT`)
+	require.ErrorContains(t, err, "must roll back", "a transaction with disabled functions must not commit")
+}
+
 func TestReportShowsOnlyRowsThatTheRoleCanRead(t *testing.T) {
 	t.Parallel()
 	rehearsed, err := rehearse(t, installtest.NewDatabase(t, schemaSQL), "SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT name FROM pgland_new.tenants")

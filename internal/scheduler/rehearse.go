@@ -12,6 +12,7 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
@@ -118,8 +119,16 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	if tables.SchemaVersion < minSchemaVersion {
 		return store.Update{}, execution.ErrSchemaChanged
 	}
-	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, s.Effects.ValidateEffect, func(rehearsed *rehearsal.Rehearsal) error {
-		return s.assessShadow(ctx, opened, job.Role, session, rehearsed)
+	var announcer rehearsalAnnouncer
+	defer announcer.stop()
+	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{
+		ValidateEffect: s.Effects.ValidateEffect,
+		ObserveStart:   func(preliminary *footprint.Footprint) { announcer.start(ctx, s, job.Lease, opened.Point, preliminary) },
+		Inspectors: []func(*rehearsal.Rehearsal) error{
+			func(rehearsed *rehearsal.Rehearsal) error {
+				return s.assessShadow(ctx, opened, job.Role, session, rehearsed)
+			},
+		},
 	})
 	if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {
 		err = errors.Join(err, opened.Err(ctx))
@@ -127,7 +136,7 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	if err != nil {
 		return store.Update{}, err
 	}
-	rehearsed.Evidence.Elapsed = time.Since(startedAt)
+	rehearsed.Evidence.Elapsed, rehearsed.Evidence.RunID = time.Since(startedAt), announcer.runID
 	return s.buildRehearsalUpdate(ctx, job, rehearsed, opened)
 }
 

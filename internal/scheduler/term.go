@@ -56,7 +56,11 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	s.metrics.isLeader.Set(1)
 	t.tasks.Go(func() { _ = s.feed.Run(ctx) }) // It returns nil.
 	t.tasks.Go(func() { s.repeat(ctx, "check the quorum", quorumPollInterval, nil, t.checkQuorum) })
-	t.tasks.Go(func() { s.repeat(ctx, "watch open rehearsals", pollInterval, nil, t.watches.refresh) })
+	t.tasks.Go(func() {
+		rehearsed, unsubscribe := s.Store.Subscribe(store.SignalLandingWork)
+		defer unsubscribe()
+		s.repeat(ctx, "watch open rehearsals", pollInterval, rehearsed, t.watches.refresh)
+	})
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {

@@ -2,17 +2,30 @@ package scheduler
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/seal"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
+)
+
+const (
+	// announcementDelay is the time after which a running rehearsal is watched. It
+	// is far below the time that the index's history covers at full load.
+	announcementDelay = 2 * time.Second
+	// maxCachedEvidenceBytes limits, by their JSON size, the decoded rehearsals
+	// that stay in memory. The others are read again when they land.
+	maxCachedEvidenceBytes = 48 << 20
 )
 
 // watchRegistry keeps a watch on each open rehearsal's footprint, so that its
@@ -22,10 +35,23 @@ type watchRegistry struct {
 	index *seal.Index
 
 	mutex   sync.Mutex
-	watches map[store.RehearsalID]*seal.Watch
+	entries map[store.RehearsalID]*watchEntry
+	// preliminaryWatches are those of running rehearsals, by run ID.
+	preliminaryWatches map[string]*seal.Watch
+	cachedBytes        int
 }
 
-// watchedRehearsal is a stored rehearsal and its watch.
+type watchEntry struct {
+	// mutex is held while the rehearsal is read, and guards the other fields.
+	mutex sync.Mutex
+	watch *seal.Watch
+	// cached is nil if the rehearsal did not fit in maxCachedEvidenceBytes.
+	cached      *watchedRehearsal
+	cachedBytes int
+	isClosed    bool
+}
+
+// watchedRehearsal is a stored rehearsal and its watch. It is immutable.
 type watchedRehearsal struct {
 	report   model.Rehearsal
 	evidence rehearsal.Evidence
@@ -33,66 +59,168 @@ type watchedRehearsal struct {
 }
 
 func newWatchRegistry(proposals *store.Store, index *seal.Index) *watchRegistry {
-	return &watchRegistry{store: proposals, index: index, watches: map[store.RehearsalID]*seal.Watch{}}
+	return &watchRegistry{store: proposals, index: index, entries: map[store.RehearsalID]*watchEntry{}, preliminaryWatches: map[string]*seal.Watch{}}
 }
 
-// load reads a rehearsal, and starts its watch if there is none.
+// load returns a rehearsal, and starts its watch if there is none.
 func (r *watchRegistry) load(ctx context.Context, id store.RehearsalID) (*watchedRehearsal, error) {
+	r.mutex.Lock()
+	entry := r.entries[id]
+	if entry == nil {
+		entry = &watchEntry{}
+		r.entries[id] = entry
+	}
+	r.mutex.Unlock()
+	entry.mutex.Lock()
+	defer entry.mutex.Unlock()
+	if entry.isClosed {
+		return nil, fmt.Errorf("proposal %s has ended: %w", id.ProposalID, store.ErrLeaseLost)
+	} else if entry.cached != nil {
+		return entry.cached, nil
+	}
 	stored, err := r.store.GetRehearsal(ctx, id.ProposalID, id.Number)
 	if err != nil {
 		return nil, fmt.Errorf("read rehearsal %d of proposal %s: %w", id.Number, id.ProposalID, err)
 	}
 	loaded := &watchedRehearsal{report: stored.Report}
-	if err := json.Unmarshal(stored.Evidence, &loaded.evidence); err != nil {
+	since, err := convertBranchPoint(stored.Report.BranchPoint)
+	if err := errors.Join(err, json.Unmarshal(stored.Evidence, &loaded.evidence)); err != nil {
 		return nil, fmt.Errorf("decode rehearsal %d of proposal %s: %w", id.Number, id.ProposalID, err)
 	}
-	point := stored.Report.BranchPoint
-	lsn, err := pglogrepl.ParseLSN(point.LSN)
-	if err != nil {
-		return nil, err
-	}
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.watches[id] == nil {
-		r.watches[id] = r.index.Watch(loaded.evidence.Footprint, seal.Since{LSN: lsn, Timeline: point.Timeline, Time: point.Time})
+	preliminary := r.preliminaryWatches[loaded.evidence.RunID]
+	if r.cachedBytes+len(stored.Evidence) <= maxCachedEvidenceBytes {
+		entry.cached, entry.cachedBytes = loaded, len(stored.Evidence)
+		r.cachedBytes += entry.cachedBytes
 	}
-	loaded.watch = r.watches[id]
+	r.mutex.Unlock()
+	if entry.watch == nil {
+		entry.watch = r.index.ContinueWatch(preliminary, loaded.evidence.Footprint, since)
+	}
+	loaded.watch = entry.watch
 	return loaded, nil
+}
+
+func convertBranchPoint(point model.BranchPoint) (seal.Since, error) {
+	lsn, err := pglogrepl.ParseLSN(point.LSN)
+	return seal.Since{LSN: lsn, Timeline: point.Timeline, Time: point.Time}, err
 }
 
 // refresh starts the watches of new rehearsals and closes those of ended proposals.
 func (r *watchRegistry) refresh(ctx context.Context) error {
+	// In this order, a rehearsal that no longer runs has its final watch before its preliminary one ends.
+	runIDs, err := r.store.ListRunningRehearsals(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.refreshStoredRehearsals(ctx); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	unlisted := maps.Clone(r.preliminaryWatches)
+	r.mutex.Unlock()
+	for _, runID := range runIDs {
+		if unlisted[runID] == nil {
+			err = errors.Join(err, r.watchRunningRehearsal(ctx, runID))
+		}
+		delete(unlisted, runID)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for runID, watch := range unlisted {
+		watch.Close()
+		delete(r.preliminaryWatches, runID)
+	}
+	return err
+}
+
+func (r *watchRegistry) refreshStoredRehearsals(ctx context.Context) error {
 	// A watch that starts after this copy is not judged by a list that may predate it.
 	r.mutex.Lock()
-	unlisted := maps.Clone(r.watches)
+	unlisted := maps.Clone(r.entries)
 	r.mutex.Unlock()
 	ids, err := r.store.ListOpenRehearsals(ctx)
 	if err != nil {
 		return err
 	}
-	var newIDs []store.RehearsalID
 	for _, id := range ids {
-		if unlisted[id] == nil {
-			newIDs = append(newIDs, id)
+		if entry := unlisted[id]; entry == nil || !entry.isStarted() {
+			_, loadError := r.load(ctx, id)
+			err = errors.Join(err, loadError)
 		}
 		delete(unlisted, id)
 	}
+	for id, entry := range unlisted {
+		r.closeEntry(id, entry)
+	}
+	return err
+}
+
+func (e *watchEntry) isStarted() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.watch != nil
+}
+
+func (r *watchRegistry) closeEntry(id store.RehearsalID, entry *watchEntry) {
+	entry.mutex.Lock()
+	defer entry.mutex.Unlock()
+	if entry.isClosed = true; entry.watch != nil {
+		entry.watch.Close()
+	}
 	r.mutex.Lock()
-	for id, watch := range unlisted {
-		watch.Close()
-		delete(r.watches, id)
+	defer r.mutex.Unlock()
+	r.cachedBytes -= entry.cachedBytes
+	delete(r.entries, id)
+}
+
+func (r *watchRegistry) watchRunningRehearsal(ctx context.Context, runID string) error {
+	running, err := r.store.GetRunningRehearsal(ctx, runID)
+	if err != nil {
+		return fmt.Errorf("read the running rehearsal %s: %w", runID, err)
 	}
-	r.mutex.Unlock()
-	for _, id := range newIDs {
-		if _, err := r.load(ctx, id); err != nil {
-			return err
-		}
+	var preliminary footprint.Footprint
+	since, err := convertBranchPoint(running.BranchPoint)
+	if err := errors.Join(err, json.Unmarshal(running.Footprint, &preliminary)); err != nil {
+		return fmt.Errorf("decode the running rehearsal %s: %w", runID, err)
 	}
+	watch := r.index.Watch(&preliminary, since)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.preliminaryWatches[runID] = watch
 	return nil
 }
 
 func (r *watchRegistry) close() {
-	for _, watch := range r.watches {
+	for id, entry := range r.entries {
+		r.closeEntry(id, entry)
+	}
+	for _, watch := range r.preliminaryWatches {
 		watch.Close()
+	}
+}
+
+// rehearsalAnnouncer tells the leader about a rehearsal that runs for longer than announcementDelay.
+type rehearsalAnnouncer struct {
+	runID string
+	timer *time.Timer
+}
+
+func (a *rehearsalAnnouncer) start(ctx context.Context, s *Scheduler, lease store.Lease, point model.BranchPoint, preliminary *footprint.Footprint) {
+	runID := rand.Text()
+	a.runID, a.timer = runID, time.AfterFunc(announcementDelay, func() {
+		encoded, err := json.Marshal(preliminary)
+		if err == nil {
+			err = s.Store.AnnounceRehearsal(ctx, lease, runID, store.RunningRehearsal{BranchPoint: point, Footprint: encoded})
+		}
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("a long rehearsal will be sealed coarsely", "proposal", lease.ProposalID, "error", err)
+		}
+	})
+}
+
+func (a *rehearsalAnnouncer) stop() {
+	if a.timer != nil {
+		a.timer.Stop()
 	}
 }

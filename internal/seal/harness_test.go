@@ -66,6 +66,8 @@ type fixture struct {
 	customer            *pgx.Conn
 	session             *execution.Session
 	tables              *catalog.Catalog
+	// preliminary is the footprint from the start of the latest rehearsal.
+	preliminary *footprint.Footprint
 }
 
 func newFixture(t testing.TB, schemaSQL string) *fixture {
@@ -144,6 +146,7 @@ func (f *fixture) rehearse(t require.TestingT, source string, maxProbeRows int) 
 		require.NoError(t, err, source)
 		analysis.Limits = footprint.Limits{MaxProbeRows: maxProbeRows, ProbeTimeout: time.Hour, TotalTimeout: time.Hour}
 		require.NoError(t, analysis.RecordBaseline(f.t.Context(), f.session.GetConnection()), source)
+		f.preliminary = analysis.Complete(nil, nil)
 	})
 	if err != nil {
 		return nil, outcome, err
@@ -169,6 +172,14 @@ func (f *fixture) seal(t require.TestingT, watch *seal.Watch) seal.Result {
 func (f *fixture) sealOnce(t require.TestingT, index *seal.Index, target *footprint.Footprint, since seal.Since) seal.Result {
 	f.getBranchPoint(t)
 	watch := index.Watch(target, since)
+	defer watch.Close()
+	return f.seal(t, watch)
+}
+
+// sealAfter is sealOnce, with the summary, for a rehearsal whose preliminary footprint was watched.
+func (f *fixture) sealAfter(t require.TestingT, preliminary *seal.Watch, target *footprint.Footprint, since seal.Since) seal.Result {
+	f.getBranchPoint(t)
+	watch := f.summaryIndex.ContinueWatch(preliminary, target, since)
 	defer watch.Close()
 	return f.seal(t, watch)
 }

@@ -5,8 +5,8 @@
 // arrives (precision locking). [Watch.Seal] therefore only has to wait for the
 // feed and read the tallies, however old the watch is.
 //
-// A footprint is known only when its execution ends, so a new watch must also be
-// tested against the past. The index keeps recent changes in full and older ones
+// A watch starts after its state was current, so it must also be tested against
+// the past. The index keeps recent changes in full and older ones
 // as a summary of fixed size. The summary can report a conflict that is none,
 // but it misses none.
 package seal

@@ -122,8 +122,9 @@ func (r *trial) runRehearsal(t require.TestingT) {
 		return
 	}
 	expected := r.describeOutcome(outcome, nil)
-	watch := r.index.Watch(target, since)
+	watch, preliminary := r.index.Watch(target, since), r.summaryIndex.Watch(r.preliminary, since)
 	defer watch.Close()
+	defer preliminary.Close()
 	var history []string
 	for r.remainingWrites > 0 {
 		r.remainingWrites--
@@ -141,6 +142,7 @@ func (r *trial) runRehearsal(t require.TestingT) {
 			require.NotEmpty(t, r.sealOnce(t, r.index, target, since).Conflicts, "missed by the history:\n%s", report)
 			r.commit(t, "UPDATE seed SET id = id WHERE id = 1") // This moves the last change into the summary.
 			require.NotEmpty(t, r.sealOnce(t, r.summaryIndex, target, since).Conflicts, "missed by the summary:\n%s", report)
+			require.NotEmpty(t, r.sealAfter(t, preliminary, target, since).Conflicts, "missed after a preliminary watch:\n%s", report)
 			return
 		}
 		if r.counts.independent++; len(conflicts) > 0 {

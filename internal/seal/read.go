@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/bits"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -76,6 +77,12 @@ func (r *watchedRead) findRecordedRow(keyHash uint64) footprint.BaselineRow {
 
 func (r *watchedRead) copyDefinition() *watchedRead {
 	return &watchedRead{Read: r.Read, table: r.table, since: r.since, routeSet: r.routeSet, keyBits: r.keyBits}
+}
+
+// hasSameRows reports whether the same changes conflict with both reads, given
+// that r includes other.
+func (r *watchedRead) hasSameRows(other *watchedRead) bool {
+	return (r.Baseline == nil) == (other.Baseline == nil) && reflect.DeepEqual(r.Filter, other.Filter)
 }
 
 func (r *watchedRead) getByteCount() int {

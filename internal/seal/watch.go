@@ -45,20 +45,27 @@ type Watch struct {
 	byteCount       int
 	gapCause        string
 	hasSchemaChange bool
+	// isReplayed is true once the tallies include the history.
+	isReplayed bool
 }
 
 // Watch starts to test target against the commits after since, beginning with
 // those that were already delivered. Its time grows with their number, but it
 // does not delay the feed meanwhile. The caller must close the watch.
 func (x *Index) Watch(target *footprint.Footprint, since Since) *Watch {
+	return x.ContinueWatch(nil, target, since)
+}
+
+// ContinueWatch is [Index.Watch] for an execution whose preliminary footprint has
+// been watched since the same state. Each read of that footprint must include the
+// read of target at the same position. What that watch has seen replaces the
+// summary. preliminary may be nil or closed, and stays open.
+func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, since Since) *Watch {
 	watch := &Watch{index: x, since: since, isTimeDependent: target.IsTimeDependent}
 	for _, read := range target.Reads {
 		watch.reads = append(watch.reads, newWatchedRead(read, target.Tables[read.Table], &watch.since))
 	}
-	chunks, replayed := x.register(watch, target)
-	if len(chunks) == 0 {
-		return watch
-	}
+	chunks, replayed := x.register(watch, target, preliminary)
 	// The replay counts into copies, which need no lock.
 	replayRouter, hasSchemaChange := newRouter(), false
 	for _, read := range replayed {
@@ -76,7 +83,7 @@ func (x *Index) Watch(target *footprint.Footprint, since Since) *Watch {
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	watch.hasSchemaChange = watch.hasSchemaChange || hasSchemaChange
+	watch.hasSchemaChange, watch.isReplayed = watch.hasSchemaChange || hasSchemaChange, true
 	for index, read := range watch.reads {
 		read.tally.merge(&replayed[index].tally)
 		if read.tally.isSaturated() {
@@ -88,7 +95,7 @@ func (x *Index) Watch(target *footprint.Footprint, since Since) *Watch {
 
 // register starts the live tests. It returns the chunks that remain to be
 // replayed, and a copy of each read.
-func (x *Index) register(watch *Watch, target *footprint.Footprint) (chunks []chunk, copies []*watchedRead) {
+func (x *Index) register(watch *Watch, target *footprint.Footprint, preliminary *Watch) (chunks []chunk, copies []*watchedRead) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.watches[watch] = true
@@ -103,15 +110,29 @@ func (x *Index) register(watch *Watch, target *footprint.Footprint) (chunks []ch
 	past := &x.coverage.history
 	startLSN, needsSummary := past.summary.findStart(&watch.since)
 	watch.hasSchemaChange = needsSummary && past.summary.hasSchemaChange(startLSN)
-	for _, read := range watch.reads {
-		if needsSummary && past.summary.mayConflict(read, startLSN) {
+	for index, read := range watch.reads {
+		earlier := preliminary.getLiveRead(index)
+		isSettled := earlier != nil && (earlier.tally.causes == 0 || earlier.hasSameRows(read))
+		if isSettled {
+			read.tally.merge(&earlier.tally)
+		} else if needsSummary && past.summary.mayConflict(read, startLSN) {
 			read.tally.causes |= causeSummary
 		}
 		x.chargeRead(watch, read)
-		copies = append(copies, read.copyDefinition())
 		x.router.addRead(read)
+		if copies = append(copies, read.copyDefinition()); isSettled {
+			copies[index].Filter = filter.None()
+		}
 	}
 	return past.listChunks(&watch.since), copies
+}
+
+// getLiveRead returns the read at index if every commit so far was tested against it.
+func (w *Watch) getLiveRead(index int) *watchedRead {
+	if w == nil || w.gapCause != "" || !w.isReplayed || index >= len(w.reads) {
+		return nil
+	}
+	return w.reads[index]
 }
 
 func (x *Index) findGap(since Since) string {

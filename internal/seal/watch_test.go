@@ -134,6 +134,25 @@ func TestSummaryRulesOutOtherKeysAndRanges(t *testing.T) {
 	assert.Empty(t, f.sealOnce(t, f.summaryIndex, target, since).Conflicts)
 }
 
+func TestPreliminaryWatchReplacesTheSummary(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, paymentsSchema)
+	since := f.getBranchPoint(t)
+	target := f.requireFootprint(doubleBalance + "; DELETE FROM cards WHERE number = 'c11'; INSERT INTO ledger (account_id, amount) VALUES (3, 1)")
+	preliminary := f.summaryIndex.Watch(f.preliminary, since)
+	defer preliminary.Close()
+	f.commit(t, "UPDATE accounts SET status = 'x'; UPDATE cards SET account_id = 1 WHERE number = 'c12'; DELETE FROM accounts WHERE id = 20; DELETE FROM members")
+	assert.NotEmpty(t, f.sealOnce(t, f.summaryIndex, target, since).Conflicts)
+	assert.Empty(t, f.sealAfter(t, preliminary, target, since).Conflicts)
+
+	f.commit(t, "UPDATE accounts SET balance = 1 WHERE id = 2; INSERT INTO members VALUES ('b')")
+	assert.Equal(t, []model.Conflict{{
+		Table: "public.accounts", Columns: []string{"balance"}, Keys: []string{"id=2"}, ChangeCount: 1, Cause: "a value that the proposal uses changed",
+	}}, f.sealAfter(t, preliminary, target, since).Conflicts)
+	preliminary.Close()
+	assert.NotEmpty(t, f.sealAfter(t, preliminary, target, since).Conflicts)
+}
+
 func TestSelectedPartsAreSealedSeparately(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, paymentsSchema)

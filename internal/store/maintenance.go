@@ -26,6 +26,7 @@ func (s *Store) DeleteGarbage(ctx context.Context) error {
 	batch := newWrite()
 	batch.Queue(`DELETE FROM pgland.captured_rows WHERE transaction_id = ANY (ARRAY(SELECT transaction_id FROM pgland.executions))`)
 	batch.Queue(`DELETE FROM pgland.executions e WHERE NOT EXISTS (SELECT FROM pgland.captured_rows c WHERE c.transaction_id = e.transaction_id)`)
+	batch.Queue(`DELETE FROM pgland.running_rehearsals r WHERE NOT ` + hasLease)
 	batch.Queue(`DELETE FROM pgland.servers WHERE NOT `+isRecent("$1"), serverRetention)
 	batch.Queue(`
 		WITH merged AS (DELETE FROM pgland.schema_changes WHERE (SELECT count(*) FROM pgland.schema_changes) > 1 RETURNING change_count)

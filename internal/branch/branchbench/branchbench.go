@@ -199,7 +199,7 @@ func (r *run) measureBranch(ctx context.Context, index int64) (err error) {
 		if err != nil {
 			return err
 		}
-		rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, r.Proposal, func(model.Effect) error { return nil })
+		rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, r.Proposal, rehearsal.Hooks{ValidateEffect: func(model.Effect) error { return nil }})
 		if err == nil && rehearsed.FailedCheck != nil {
 			err = rehearsed.FailedCheck
 		}
