@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
 	"github.com/pgland/pgland/model"
 )
@@ -169,6 +170,10 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		}
 		options.limit, f.replayFailedAt = wal.Position{}, time.Time{}
 		minInterval, maxInterval = cloneTimeFactor*cloneDuration, f.options.SnapshotInterval
+		if f.options.Storage.GetKind() != storage.Copy {
+			// The time is that of writing the changed pages, which waiting would not save.
+			minInterval = min(minInterval, maxInterval/2)
+		}
 		onCurrent()
 		f.options.OnSupply()
 	}

@@ -37,7 +37,6 @@ var defaultSettings = postgres.Settings{
 	"autovacuum":                          "off",
 	"autovacuum_freeze_max_age":           "2000000000",
 	"autovacuum_multixact_freeze_max_age": "2000000000",
-	"bgwriter_lru_maxpages":               "0",
 	"checkpoint_timeout":                  "1d",
 	"max_wal_size":                        "1TB",
 	"wal_buffers":                         "1MB",
@@ -46,6 +45,9 @@ var defaultSettings = postgres.Settings{
 	"log_checkpoints":                     "off",
 	"log_min_error_statement":             "panic",
 	"lc_messages":                         "C",
+	// Once the buffers are full, the background writer takes the writes off redo.
+	"bgwriter_delay":        "10ms",
+	"bgwriter_lru_maxpages": "10000",
 }
 
 // requiredSettings override all others.

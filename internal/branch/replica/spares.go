@@ -20,9 +20,12 @@ const (
 	maxTakeInterval = 500 * time.Millisecond
 	// A spare is replaced at either limit, because it keeps all WAL that it
 	// has replayed, and its own version of every page that has changed.
-	maxSpareAge          = 10 * time.Minute
-	maxSpareReplayBytes  = 2 << 30
-	spareFailureDelay    = 2 * time.Second
+	maxSpareAge         = 10 * time.Minute
+	maxSpareReplayBytes = 2 << 30
+	// A spare that cannot catch up only takes CPU time and disk bandwidth from
+	// the working copy, so attempts become rare.
+	minSpareFailureDelay = 2 * time.Second
+	maxSpareFailureDelay = time.Minute
 	spareCheckInterval   = time.Second
 	snapshotWaitInterval = 10 * time.Millisecond
 )
@@ -40,14 +43,16 @@ type spare struct {
 func (f *follower) maintainSpare(ctx context.Context) {
 	var previous *spare
 	defer func() { f.dropSpare(previous) }()
-	for ctx.Err() == nil {
+	for delay := minSpareFailureDelay; ctx.Err() == nil; {
 		current, err := f.startSpare(ctx)
 		f.dropSpare(previous)
 		if previous = current; err == nil {
+			delay = minSpareFailureDelay
 			f.waitForSpareEnd(current)
 		} else if ctx.Err() == nil {
 			f.options.Logger.Warn("cannot start a spare", "error", err)
-			sleep(ctx, spareFailureDelay)
+			sleep(ctx, delay)
+			delay = min(2*delay, maxSpareFailureDelay)
 		}
 	}
 }
