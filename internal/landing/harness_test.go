@@ -52,6 +52,19 @@ type fixture struct {
 	customer *pgx.Conn
 	// beforeFence is called before each fence.
 	beforeFence func()
+	// feedPause stops the change feed at its next transaction while it is locked.
+	feedPause sync.Locker
+}
+
+type pausableConsumer struct {
+	changefeed.Consumer
+	pause sync.Mutex
+}
+
+func (c *pausableConsumer) BeginTransaction(transaction changefeed.Transaction) {
+	c.pause.Lock()
+	defer c.pause.Unlock()
+	c.Consumer.BeginTransaction(transaction)
 }
 
 func acceptEffect(model.Effect) error { return nil }
@@ -67,13 +80,14 @@ func newFixture(t testing.TB, extraSchemaSQL string) *fixture {
 	require.NoError(t, err)
 	index := seal.NewIndex(seal.Options{})
 	keys := keylog.NewRecorder(index)
-	feed := changefeed.New(pool, keys, changefeed.Config{}, logger, nil)
+	consumer := &pausableConsumer{Consumer: keys}
+	feed := changefeed.New(pool, consumer, changefeed.Config{}, logger, nil)
 	index.SetFeed(feed)
 	var feedTask sync.WaitGroup
 	feedTask.Go(func() { _ = feed.Run(t.Context()) })
 	_, err = feed.WaitForCoverage(t.Context())
 	require.NoError(t, err)
-	f := &fixture{Database: database, t: t, store: store.New(pool, logger), customer: pgtest.Connect(t, database.AppURL), beforeFence: func() {}}
+	f := &fixture{Database: database, t: t, store: store.New(pool, logger), customer: pgtest.Connect(t, database.AppURL), beforeFence: func() {}, feedPause: &consumer.pause}
 	f.lander = landing.NewLander(landing.Options{
 		Limits: generousLimits, Pool: pool, Index: index, Keys: keys, ValidateEffect: acceptEffect,
 		ObserveFence: func() func() {
@@ -204,7 +218,8 @@ func (f *fixture) startPausedAttempt(request landing.Request, pauser *pgx.Conn) 
 			require.FailNow(f.t, "the attempt ended before the pause", "%v", <-finished)
 		}
 		require.NoError(f.t, pauser.QueryRow(f.t.Context(), `
-			SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = $1 AND wait_event = 'advisory')`,
+			SELECT EXISTS (SELECT FROM pg_stat_activity JOIN pg_locks USING (pid)
+			  WHERE datname = current_database() AND application_name = $1 AND locktype = 'advisory' AND (classid, objid) = (0, 1) AND NOT granted)`,
 			landing.ApplicationName).Scan(&isWaiting))
 	}
 	return finished

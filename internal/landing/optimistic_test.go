@@ -182,3 +182,14 @@ func TestErrorThatRepeatsInEarlyStepsIsARefusal(t *testing.T) {
 	f.write(`INSERT INTO accounts VALUES (101, 1)`)
 	f.requireRefused(request, model.ReasonSQLError)
 }
+
+func TestAttemptEndsWhenTheFeedLags(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE balance > 0`, 0)
+	f.feedPause.Lock()
+	f.write(`INSERT INTO notes VALUES (3, 'third')`)
+	_, err := f.lander.NewLanding(request).Attempt(t.Context())
+	f.feedPause.Unlock()
+	assert.Contains(t, requireContention(t, err, landing.ContentionLock).Detail, "feed lags")
+	f.requireLanded(request)
+}

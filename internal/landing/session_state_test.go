@@ -53,3 +53,9 @@ func TestRowImagesIgnoreOutputSettings(t *testing.T) {
 		})
 	}
 }
+
+func TestLastvalIsThatOfTheProposalsOwnSequence(t *testing.T) {
+	f := newFixture(t, "")
+	f.landInOrder(`INSERT INTO ledger (account_id, amount) VALUES (9, 1); INSERT INTO notes VALUES (9, lastval())`)
+	assert.Equal(t, f.queryText(`SELECT id FROM ledger WHERE account_id = 9`), f.queryText(`SELECT note FROM notes WHERE account_id = 9`))
+}

@@ -18,16 +18,17 @@ CREATE UNLOGGED TABLE pgland.executions (
 ) WITH (vacuum_truncate = off);
 
 CREATE UNLOGGED TABLE pgland.captured_rows (
-  transaction_id xid8 NOT NULL,
-  statement_index integer NOT NULL,
-  is_from_trigger boolean NOT NULL,
-  leaf_oid oid NOT NULL,
+  transaction_id xid8,
+  statement_index integer,
+  is_from_trigger boolean,
+  leaf_oid oid,
   -- A tuple ID identifies a row version for the rest of the transaction.
   old_tid tid,
   new_tid tid,
   old_row text,
   new_row text,
-  capture_number bigint GENERATED ALWAYS AS IDENTITY
+  -- Grows within a transaction. A sequence is slower, and would change lastval().
+  capture_number bigint
 ) WITH (vacuum_truncate = off);
 CREATE INDEX ON pgland.captured_rows (transaction_id, leaf_oid, capture_number);
 
@@ -95,7 +96,8 @@ BEGIN
     CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN OLD.ctid END,
     CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN NEW.ctid END,
     pg_catalog.textin(pg_catalog.record_out(OLD)),
-    pg_catalog.textin(pg_catalog.record_out(NEW)));
+    pg_catalog.textin(pg_catalog.record_out(NEW)),
+    pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass) OPERATOR(pg_catalog.+) 1);
   RETURN NULL;
 END $$;
 REVOKE ALL ON FUNCTION pgland.capture_row FROM PUBLIC;
@@ -150,7 +152,9 @@ CREATE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_
   blind_statements integer[], preceding_statements integer[], trigger_leaves oid[], lists_inserts boolean)
 RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_image text, new_image text,
   is_original boolean, is_blind boolean, is_within_limit boolean)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan
+-- NOT IN takes quadratic time unless the planner expects its hash table to fit.
+SET work_mem = '256MB' AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
   RETURN QUERY
