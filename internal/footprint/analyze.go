@@ -54,6 +54,7 @@ type Analysis struct {
 	changesSettings     bool
 	hasFunctionSettings bool
 	usesSessionState    bool
+	callsLastval        bool
 	definesSettings     bool
 	readsSystemTables   bool
 	hasUpsert           bool

@@ -56,6 +56,8 @@ type Footprint struct {
 	// DefinesSettings is true if the file may set a custom setting. That stays
 	// defined in the session, as an empty string, even after a rollback.
 	DefinesSettings bool `json:"defines_settings,omitempty"`
+	// CallsLastval is true if the file may call lastval().
+	CallsLastval bool `json:"calls_lastval,omitempty"`
 	// KeyedRows is meaningful only if IsKeyed. See [Footprint.GetKeyedReads].
 	KeyedRows []KeyedRows `json:"keyed_rows,omitempty"`
 	IsKeyed   bool        `json:"is_keyed,omitempty"`

@@ -32,6 +32,7 @@ func (a *analyzer) analyzeCall(name string, arguments []*pg.Node, env environmen
 	if name == "" || name == "*" {
 		return
 	}
+	a.callsLastval = a.callsLastval || name == "lastval"
 	a.usesSessionState = a.usesSessionState || name == "currval" || name == "lastval"
 	if proposal.IsIrreversibleFunction(name) {
 		a.irreversibleFunction = name

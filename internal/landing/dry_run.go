@@ -86,7 +86,8 @@ func (a *attempt) warmSession(ctx context.Context) error {
 		batch := &pgx.Batch{}
 		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
 		batch.Queue(`SELECT pgland.lock_rows($1, 'pgland.proposals', '{id}', '{}', 'KEY SHARE'), pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
-		if err := errors.Join(a.queueVerdictPreparation(batch), a.queueVerdict(batch, time.Now())); err != nil {
+		a.queueVerdictPreparation(batch)
+		if err := a.queueVerdict(batch, time.Now()); err != nil {
 			return err
 		}
 		return a.transaction.Send(ctx, batch)

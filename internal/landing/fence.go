@@ -28,9 +28,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	var startedAt time.Time
 	batch := &pgx.Batch{}
 	a.queueSplitCommitDefect(batch)
-	if err := a.queueVerdictPreparation(batch); err != nil {
-		return err
-	}
+	a.queueVerdictPreparation(batch)
 	batch.Queue(`SELECT pgland.start_fence($1)`, applyDeadlineDefect(a.getFenceTimeout()).Milliseconds()).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&startedAt) })
 	if !failpoint.IsEnabled("defect_no_fence") {

@@ -132,6 +132,9 @@ func (a *attempt) executeEarlySteps(ctx context.Context) error {
 		}
 		a.transaction.ReplaceQuery(step, sql)
 	}
+	if early.footprint.CallsLastval {
+		return nil // The outbox's own sequence would change its result.
+	}
 	return a.insertEffects(ctx)
 }
 

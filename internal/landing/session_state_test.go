@@ -55,7 +55,16 @@ func TestRowImagesIgnoreOutputSettings(t *testing.T) {
 }
 
 func TestLastvalIsThatOfTheProposalsOwnSequence(t *testing.T) {
-	f := newFixture(t, "")
-	f.landInOrder(`INSERT INTO ledger (account_id, amount) VALUES (9, 1); INSERT INTO notes VALUES (9, lastval())`)
-	assert.Equal(t, f.queryText(`SELECT id FROM ledger WHERE account_id = 9`), f.queryText(`SELECT note FROM notes WHERE account_id = 9`))
+	for strategy, slowIndexes := range map[string][]int{"direct": nil, "slow statement": {0}, "slow effect": {2}} {
+		t.Run(strategy, func(t *testing.T) {
+			f := newFixture(t, "")
+			f.requireLanded(f.prepare(`INSERT INTO ledger (account_id, amount) VALUES (9, 1); INSERT INTO notes VALUES (9, lastval());
+				-- pgland:effect webhook
+				SELECT 'first' AS idempotency_key, to_jsonb(lastval()) AS payload;
+				-- pgland:effect webhook
+				SELECT 'second' AS idempotency_key, to_jsonb(lastval()) AS payload`, slowIndexes...))
+			assert.Equal(t, f.queryText(`SELECT id FROM ledger WHERE account_id = 9`), f.queryText(`SELECT string_agg(value, ' ') FROM (
+				SELECT note FROM notes WHERE account_id = 9 UNION SELECT payload::text FROM pgland.effects) landed (value)`))
+		})
+	}
 }

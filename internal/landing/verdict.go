@@ -16,12 +16,9 @@ import (
 
 // queueVerdictPreparation checks the lease. It locks the proposal's row, so a
 // cancellation waits for the fence that follows.
-func (a *attempt) queueVerdictPreparation(batch *pgx.Batch) error {
-	attempts := append([]model.Attempt{}, a.unsavedAttempts...)
-	attemptsJSON, err := json.Marshal(attempts)
-	a.transaction.QueueCountedWrites(batch, 1+len(attempts), `SELECT pgland.prepare_landed_verdict($1, $2, $3, $4, $5)`,
-		a.transaction.Secret, a.request.Lease.ProposalID, a.request.Lease.Token, string(a.plan.getStrategy()), string(attemptsJSON))
-	return err
+func (a *attempt) queueVerdictPreparation(batch *pgx.Batch) {
+	a.transaction.QueueCountedWrites(batch, 1, `SELECT pgland.prepare_landed_verdict($1, $2, $3, $4)`,
+		a.transaction.Secret, a.request.Lease.ProposalID, a.request.Lease.Token, string(a.plan.getStrategy()))
 }
 
 // listPendingEffects returns the effects that are not yet in the outbox.
@@ -52,11 +49,11 @@ func (a *attempt) queueVerdict(batch *pgx.Batch, fenceStartedAt time.Time) error
 	if err != nil {
 		return err
 	}
-	attemptJSON, err := json.Marshal(a.describe(nil))
+	attemptsJSON, err := json.Marshal(append(slices.Clip(a.unsavedAttempts), a.describe(nil)))
 	if err != nil {
 		return err
 	}
-	arguments := []any{a.transaction.Secret, a.request.Lease.ProposalID, string(resultJSON), string(attemptJSON), fenceStartedAt}
+	arguments := []any{a.transaction.Secret, a.request.Lease.ProposalID, string(resultJSON), string(attemptsJSON), fenceStartedAt}
 	var reusedCounts []string
 	for _, summary := range result.Effects {
 		columns := execution.SplitEffects(slices.DeleteFunc(slices.Clone(effects), func(effect model.Effect) bool {

@@ -110,9 +110,8 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 	err = row.scanProposal(s.pool.QueryRow(ctx, `
 		SELECT `+summaryColumns+`, p.source, p.drift_percent, r.report,
 		  coalesce(CASE p.state WHEN 'rehearsed' THEN pgland.get_review_hash(p.id) END, ''),
-		  (SELECT jsonb_agg(attempt ORDER BY sequence_number) FROM (
-		    SELECT attempt, sequence_number FROM pgland.attempts WHERE proposal_id = p.id
-		    UNION ALL SELECT v.attempt, NULL WHERE v.confirmed AND v.attempt IS NOT NULL) attempts),
+		  coalesce((SELECT jsonb_agg(attempt ORDER BY sequence_number) FROM pgland.attempts WHERE proposal_id = p.id), '[]')
+		    || coalesce(CASE WHEN v.confirmed THEN v.attempts END, '[]'),
 		  CASE WHEN v.confirmed THEN jsonb_build_object(
 		    'refusal', v.refusal, 'result', v.result, 'decided_at', v.decided_at, 'executed_at', v.executed_at,
 		    'transaction_id', v.transaction_id::text::numeric, 'fence_ms', v.fence_milliseconds) END

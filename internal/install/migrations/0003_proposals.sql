@@ -71,8 +71,9 @@ CREATE TABLE pgland.verdicts (
   executed_at timestamptz,
   transaction_id xid8,
   fence_milliseconds double precision,
-  -- The attempt that committed. It is here to save the fence an insert.
-  attempt jsonb,
+  -- The attempts that follow those in pgland.attempts. They are here to save the
+  -- fence an insert.
+  attempts jsonb,
   -- True only after the row was proven to be on a majority of nodes.
   confirmed boolean NOT NULL DEFAULT false,
   -- A position of the log after the verdict's commit. It is set with confirmed.
@@ -133,8 +134,8 @@ BEGIN
 END $$;
 
 -- Does the part of the verdict's work that can precede the fence. It checks the
--- lease, and writes one row plus one for each of earlier_attempts.
-CREATE FUNCTION pgland.prepare_landed_verdict(secret text, proposal text, token bigint, used_strategy text, earlier_attempts jsonb)
+-- lease, and writes one row.
+CREATE FUNCTION pgland.prepare_landed_verdict(secret text, proposal text, token bigint, used_strategy text)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
@@ -145,13 +146,12 @@ BEGIN
   IF NOT FOUND THEN
     RAISE 'lease % on proposal % is no longer held', token, proposal USING ERRCODE = 'PL001';
   END IF;
-  INSERT INTO pgland.attempts (proposal_id, attempt) SELECT proposal, jsonb_array_elements(earlier_attempts);
 END $$;
 
 -- Follows prepare_landed_verdict in the same transaction. reused_counts has an
 -- increment for each element of the result's effects.
 CREATE FUNCTION pgland.insert_landed_verdict(
-  secret text, proposal text, landed_result jsonb, last_attempt jsonb, fence_started_at timestamptz, reused_counts bigint[])
+  secret text, proposal text, landed_result jsonb, last_attempts jsonb, fence_started_at timestamptz, reused_counts bigint[])
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
@@ -166,9 +166,9 @@ BEGIN
   END IF;
   -- A landing that did not close the gate passes it like any other writer.
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
-  INSERT INTO pgland.verdicts (proposal_id, state, result, executed_at, transaction_id, fence_milliseconds, attempt)
+  INSERT INTO pgland.verdicts (proposal_id, state, result, executed_at, transaction_id, fence_milliseconds, attempts)
     VALUES (proposal, 'landed', landed_result, now(), pg_current_xact_id(),
-            date_part('epoch', clock_timestamp() - fence_started_at) * 1000, last_attempt);
+            date_part('epoch', clock_timestamp() - fence_started_at) * 1000, last_attempts);
 END $$;
 
 -- The watchdog. It runs in a service session beside a landing, until the
