@@ -39,6 +39,8 @@ const (
 	// faultTimeout limits one fault together with the recovery from it.
 	faultTimeout = 4 * time.Minute
 	pollInterval = 10 * time.Millisecond
+	// shadowTOML lets the large probes take the shadow strategy on a small dataset.
+	shadowTOML = "\nscheduler.shadow.enabled = true\nscheduler.shadow.min_duration = '100ms'\n"
 	// The loop files are sparse. A node's holds its WAL, a rewound copy of that, and the data.
 	loopFileBytes     = 4 << 30
 	nodeLoopFileBytes = 16 << 30
@@ -107,6 +109,7 @@ func (r *Result) String() string {
 // PrepareOptions changes the options of a cluster to those that Run needs.
 func PrepareOptions(options devcluster.Options) devcluster.Options {
 	options.Partitionable, options.LoopFileBytes = true, loopFileBytes
+	options.ServerTOML += shadowTOML
 	if os.Geteuid() == 0 {
 		options.NodeLoopFileBytes = nodeLoopFileBytes
 	}

@@ -26,12 +26,17 @@ const (
 const (
 	customerConnectionCount = 12
 	maxMediumRowCount       = 500
+	// maxLargeProbeRowCount limits the time that the checker needs for a re-execution.
+	maxLargeProbeRowCount = 10_000
 	// cancelPercent of the proposals are cancelled while they run, which races
 	// a refusal against the landing.
 	cancelPercent  = 5
 	maxCancelDelay = time.Second
 	// maxAuthorWait keeps a few slow proposals from stopping the flow of new ones.
 	maxAuthorWait = 15 * time.Second
+	// driftingSourceFormat writes a number of rows that customers keep changing.
+	driftingSourceFormat = "UPDATE accounts SET points = points + 1 WHERE id IN (%d, %d, %d) AND balance %% 2 = 0"
+	driftInterval        = 2 * time.Second
 	// drainTimeout limits the wait for the verdicts of the last proposals.
 	drainTimeout = 5 * time.Minute
 )
@@ -108,7 +113,7 @@ type Traffic struct {
 // StartTraffic starts the checker and then the clients. The caller must call Close.
 func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err error) {
 	options.WriteRate = cmp.Or(options.WriteRate, DefaultWriteRate)
-	options.Checker.TagColumn = "tag"
+	options.Checker.TagColumn, options.Checker.ChecksDrift = "tag", true
 	if options.HasDatabaseFaults {
 		options.Checker.ExpectedErrorCodes = DatabaseErrorCodes
 	}
@@ -127,6 +132,8 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 	}); err != nil {
 		return nil, err
 	}
+	options.Checker.LargeProbeStatement = fmt.Sprintf("UPDATE accounts SET points = points + 1 WHERE id BETWEEN %d AND %d",
+		layout.GetLiveAccountID(0), min(layout.GetFirstColdAccountID()-1, maxLargeProbeRowCount))
 	if t.api, err = t.newClient(); err != nil {
 		return nil, err
 	}
@@ -149,6 +156,12 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 			}
 		})
 	}
+	t.authors.Go(func() {
+		for workload.Sleep(authorsCtx, driftInterval) == nil {
+			// The checker judges the outcome.
+			_, _ = t.runProposal(ctx, fmt.Sprintf(driftingSourceFormat, layout.GetLiveAccountID(0), layout.GetLiveAccountID(1), layout.GetLiveAccountID(2)), 0)
+		}
+	})
 	return t, nil
 }
 
@@ -274,6 +287,7 @@ func (t *Traffic) Finish(ctx context.Context) (*TrafficResult, error) {
 	if t.result.Report, err = t.checker.Finish(ctx); err != nil {
 		return nil, err
 	}
+	t.result.Problems = append(t.result.Problems, t.listLeftovers(ctx)...)
 	for _, address := range t.result.Report.UncheckedNodes {
 		t.result.Problems = append(t.result.Problems, "the node "+address+" did not follow the primary at the end")
 	}

@@ -81,6 +81,9 @@ type Config struct {
 	// Invariants are cheap queries that return no rows in any snapshot. The P3
 	// readers run them besides their own.
 	Invariants []string
+	// ChecksDrift holds each landing's logged writes to the drift limit. No proposal
+	// may then move a row between partitions, or write a row twice in a shadow table.
+	ChecksDrift bool
 	// LargeProbeStatement, if set, is a bulk change for a second series of probes,
 	// which take the slower strategies. It also adds readers that use COPY.
 	LargeProbeStatement string

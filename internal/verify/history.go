@@ -22,6 +22,8 @@ type history struct {
 type proposalRecord struct {
 	source string
 	role   string
+	// rehearsed is nil until a client has seen the rehearsal.
+	rehearsed *rehearsedCounts
 	// verdict is the first that a client received, at reportedAt.
 	verdict    verdict
 	reportedAt time.Time
@@ -73,6 +75,9 @@ func (c *Checker) RecordProposal(source string, response *model.Proposal) {
 	defer c.history.mutex.Unlock()
 	record := c.history.proposals[response.ID]
 	record.source, record.role = source, response.Role
+	if c.config.ChecksDrift && record.rehearsed == nil && response.Rehearsal != nil && response.State != model.StateRefused {
+		record.rehearsed = newRehearsedCounts(response)
+	}
 	if received := getVerdict(response); response.State.IsFinal() && record.reportedAt.IsZero() {
 		record.verdict, record.reportedAt = received, receivedAt
 	} else if response.State.IsFinal() && received != record.verdict {

@@ -156,6 +156,12 @@ func (r *logReplayer) checkLanding(ctx context.Context, verdictRow commitlog.Row
 	if outcome.Mismatch != "" {
 		r.violations.addf(PromiseSerialResult, "proposal %s, committed at %s: %s\n%.1000s", id, commit, outcome.Mismatch, record.source)
 	}
+	if record.rehearsed != nil {
+		r.report.DriftCheckedCount++
+		if drift := record.rehearsed.describeDrift(countLanded(changes, outcome.Effects, r.model.GetRoot)); drift != "" {
+			r.violations.addf(PromiseSerialResult, "proposal %s landed beyond its drift limit: %s", id, drift)
+		}
+	}
 	if strings.HasPrefix(record.source, probeTitle) {
 		r.report.ProbeLandedCount++
 	} else {

@@ -34,6 +34,10 @@ INSERT INTO public.checker_first_rows VALUES ('%[1]s');
 %[2]s
 INSERT INTO public.checker_second_rows VALUES ('%[1]s');
 `
+	// freshnessCheckFormat fails on a branch that lacks a landing which was reported
+	// before the submission.
+	freshnessCheckFormat = `-- pgland:check sees_previous_probe
+SELECT 1 WHERE NOT EXISTS (SELECT FROM public.checker_first_rows WHERE token = '%s')`
 	recentProbesSQL = `((SELECT * FROM public.checker_probes WHERE NOT is_large ORDER BY number DESC LIMIT 3)
 		UNION ALL (SELECT * FROM public.checker_probes WHERE is_large ORDER BY number DESC LIMIT 1)) p`
 	// largeProbePeriod is the number of probe intervals between two large probes.
@@ -66,34 +70,42 @@ func CreateProbeTables(ctx context.Context, adminURL string) error {
 
 // runProbes ignores errors, because faults cause them. Finish requires landed probes.
 func (c *Checker) runProbes(ctx context.Context) {
+	var check string
 	for isLive := true; isLive; isLive = nodes.Sleep(ctx, c.config.ProbeInterval) {
-		_ = c.landProbe(ctx, "")
+		token := rand.Text()
+		proposal, err := c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, "")+check, token, false)
+		switch {
+		case err != nil:
+		case proposal.State == model.StateLanded:
+			check = fmt.Sprintf(freshnessCheckFormat, token)
+		case proposal.Reason == model.ReasonCheckFailed:
+			c.violations.addf(PromiseOneVerdict, "probe %s did not see the landing that was reported before its submission", proposal.ID)
+		}
 	}
 }
 
 func (c *Checker) runLargeProbes(ctx context.Context) {
 	for isLive := true; isLive; isLive = nodes.Sleep(ctx, largeProbePeriod*c.config.ProbeInterval) {
-		_ = c.landProbe(ctx, c.config.LargeProbeStatement+";")
+		token := rand.Text()
+		_, _ = c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, c.config.LargeProbeStatement+";"), token, true)
 	}
 }
 
-func (c *Checker) landProbe(ctx context.Context, statement string) error {
-	token := rand.Text()
-	source := fmt.Sprintf(probeSourceFormat, token, statement)
+func (c *Checker) landProbe(ctx context.Context, source, token string, isLarge bool) (*model.Proposal, error) {
 	record := func(response *model.Proposal) { c.RecordProposal(source, response) }
 	proposal, err := c.api.Submit(ctx, client.Submission{Source: source})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	record(proposal)
-	if err := c.executeOnPrimary(ctx, "INSERT INTO "+probeListTable+" (token, proposal_id, is_large) VALUES ($1, $2, $3)", token, proposal.ID, statement != ""); err != nil {
+	if err := c.executeOnPrimary(ctx, "INSERT INTO "+probeListTable+" (token, proposal_id, is_large) VALUES ($1, $2, $3)", token, proposal.ID, isLarge); err != nil {
 		proposal, cancelErr := c.api.Cancel(ctx, proposal.ID)
 		record(proposal)
-		return errors.Join(err, cancelErr)
+		return nil, errors.Join(err, cancelErr)
 	}
 	proposal, err = c.api.Land(ctx, proposal.ID, record)
 	record(proposal)
-	return err
+	return proposal, err
 }
 
 // executeOnPrimary commits asynchronously: the write precedes the landing in the

@@ -52,6 +52,8 @@ type Report struct {
 	ProbeLandedCount int `json:"probe_landed_count"`
 	// StrategyCounts counts all landings, by the strategy that the last server lists.
 	StrategyCounts map[model.Strategy]int `json:"strategy_counts"`
+	// DriftCheckedCount counts the landings that were held to their drift limit.
+	DriftCheckedCount int `json:"drift_checked_count"`
 	// GeneratedValueCount counts the landings that were compared without some
 	// columns, because those differ from one execution to the next.
 	GeneratedValueCount int   `json:"generated_value_landing_count"`
@@ -108,8 +110,8 @@ func (r *Report) Err() error {
 func (r *Report) String() string {
 	evidence := map[Promise]string{
 		PromiseOneVerdict: fmt.Sprintf("%d landed, %d refused, %d probes landed; strategies %v", r.LandedCount, r.RefusedCount, r.ProbeLandedCount, r.StrategyCounts),
-		PromiseSerialResult: fmt.Sprintf("%d landings re-executed among %d customer writes; %d acknowledged commits looked up",
-			r.LandedCount+r.ProbeLandedCount, r.CustomerWriteCount, r.AcknowledgedCommitCount),
+		PromiseSerialResult: fmt.Sprintf("%d landings re-executed among %d customer writes; %d held to the drift limit; %d acknowledged commits looked up",
+			r.LandedCount+r.ProbeLandedCount, r.CustomerWriteCount, r.DriftCheckedCount, r.AcknowledgedCommitCount),
 		PromiseAtomicity: fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY", r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount),
 		PromiseEffects:   fmt.Sprintf("%d effects, %d repeated webhooks, %d emails in doubt", r.EffectCount, r.RepeatedWebhookCount, r.InDoubtCount),
 		PromiseCustomerWait: fmt.Sprintf("%d waits observed, the longest between %.1f and %.1f ms; %d undecided; longest gap between samples %.1f ms",

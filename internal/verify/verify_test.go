@@ -2,6 +2,7 @@ package verify
 
 import (
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/receiver"
+	"github.com/pgland/pgland/internal/verify/commitlog"
 	"github.com/pgland/pgland/internal/verify/nodes"
+	"github.com/pgland/pgland/internal/verify/replay"
 	"github.com/pgland/pgland/model"
 )
 
@@ -138,6 +141,23 @@ func TestChangedVerdictAndCustomerErrorsAreViolations(t *testing.T) {
 		checker.RecordCustomerError(code)
 	}
 	require.Equal(t, map[Promise]int{PromiseOneVerdict: 1, PromiseCustomerWait: 2}, checker.violations.counts)
+}
+
+func TestDriftIsCountedByRootTableAndDestination(t *testing.T) {
+	t.Parallel()
+	rehearsed := newRehearsedCounts(&model.Proposal{DriftPercent: 10, Rehearsal: &model.Rehearsal{Result: model.Result{
+		Tables: []model.TableResult{{Table: "root", Updated: 19}}, Effects: []model.EffectResult{{Destination: "webhook", Count: 1}},
+	}}})
+	describe := func(updateCount, deleteCount, effectCount int) string {
+		changes := slices.Concat(slices.Repeat([]commitlog.Change{{Table: "leaf", Operation: commitlog.Update}}, updateCount),
+			slices.Repeat([]commitlog.Change{{Table: "leaf", Operation: commitlog.Delete}}, deleteCount))
+		effects := slices.Repeat([]replay.Effect{{Destination: "webhook"}}, effectCount)
+		return rehearsed.describeDrift(countLanded(changes, effects, func(string) string { return "root" }))
+	}
+	require.Empty(t, describe(20, 0, 2))
+	require.Equal(t, "UPDATE root: 17 landed, 19 rehearsed", describe(17, 0, 1))
+	require.Equal(t, "DELETE root: 1 landed, 0 rehearsed", describe(19, 1, 1))
+	require.Equal(t, "effect webhook: 0 landed, 1 rehearsed", describe(19, 0, 0))
 }
 
 func TestWeakRunFails(t *testing.T) {

@@ -107,6 +107,9 @@ func (d *Database) Apply(ctx context.Context, changes []commitlog.Change) error 
 	return nil
 }
 
+// GetRoot returns the root of the partition tree of a table that Apply accepts.
+func (d *Database) GetRoot(leaf string) string { return d.tables[leaf].Root }
+
 func (d *Database) addChange(target *batch, change commitlog.Change) error {
 	definition := d.tables[change.Table]
 	if definition == nil {
@@ -160,7 +163,8 @@ func (d *Database) ListDifferingTables(ctx context.Context) ([]string, error) {
 
 // table describes a leaf table. Names are quoted where SQL requires it.
 type table struct {
-	Name string
+	// Root is the root of the table's partition tree, or else Name.
+	Name, Root string
 	// Columns omits generated columns. Types is parallel to it.
 	Columns, Types []string
 	// KeyColumns is empty if the table has neither a replica identity index nor a primary key.
@@ -170,7 +174,7 @@ type table struct {
 
 func loadTables(ctx context.Context, session *pgx.Conn) (map[string]*table, error) {
 	rows, _ := session.Query(ctx, `
-		SELECT t.name,
+		SELECT t.name, t.root,
 		       array_agg(quote_ident(attname) ORDER BY attnum) FILTER (WHERE attgenerated = ''),
 		       array_agg(format_type(atttypid, atttypmod) ORDER BY attnum) FILTER (WHERE attgenerated = ''),
 		       array_agg(quote_ident(attname) ORDER BY attnum) FILTER (WHERE attnum = ANY (k.numbers)),
@@ -180,7 +184,7 @@ func loadTables(ctx context.Context, session *pgx.Conn) (map[string]*table, erro
 		JOIN pg_attribute ON attrelid = t.oid AND attnum > 0 AND NOT attisdropped
 		LEFT JOIN LATERAL (SELECT (indkey::smallint[])[:indnkeyatts - 1] AS numbers FROM pg_index
 		                   WHERE indrelid = t.oid AND (indisreplident OR indisprimary) ORDER BY indisreplident DESC LIMIT 1) k ON true
-		WHERE t.relkind = 'r' GROUP BY t.oid, t.name`)
+		WHERE t.relkind = 'r' GROUP BY t.oid, t.name, t.root`)
 	list, err := pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[table])
 	tables := map[string]*table{}
 	for _, definition := range list {

@@ -1,0 +1,58 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/workload"
+)
+
+const cleanupTimeout = time.Minute
+
+// leftoversSQL describes what must not exist once all proposals have ended. The
+// generator's markers make each of its files unique, so a second proposal with
+// the same file is a retried submission.
+const leftoversSQL = `
+	SELECT 'one submission became the proposals ' || string_agg(id, ', ') FROM pgland.proposals
+	WHERE source LIKE '%proposal_markers%' GROUP BY source HAVING count(*) > 1
+	UNION ALL
+	SELECT 'the shadow job ' || id || ' remains' FROM pgland_shadow.jobs
+	UNION ALL
+	SELECT 'the relation ' || relname || ' remains' FROM pg_class
+	WHERE relname ~ '^pgland_guard' OR (relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d')
+	UNION ALL
+	SELECT 'the unused replication slot ' || slot_name || ' remains' FROM pg_replication_slots WHERE starts_with(slot_name, 'pgland') AND NOT active`
+
+// listLeftovers waits until pgland has cleaned up and reports no problem, or
+// returns what remains after cleanupTimeout.
+func (t *Traffic) listLeftovers(ctx context.Context) (leftovers []string) {
+	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+	defer cancel()
+	_ = waitUntil(ctx, func() bool {
+		found, err := t.queryLeftovers(ctx)
+		if err == nil {
+			leftovers = found
+		} else if ctx.Err() == nil || leftovers == nil {
+			leftovers = []string{fmt.Sprintf("look for leftovers: %v", err)}
+		}
+		return len(leftovers) == 0
+	})
+	return leftovers
+}
+
+func (t *Traffic) queryLeftovers(ctx context.Context) ([]string, error) {
+	status, err := t.api.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := workload.Connect(ctx, t.options.Checker.AdminURL)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close(ctx)
+	rows, _ := connection.Query(ctx, leftoversSQL)
+	return pgx.AppendRows(status.Problems, rows, pgx.RowTo[string])
+}
