@@ -83,6 +83,8 @@ func Run(
 
 // Hooks are the caller's parts of a rehearsal. Each is optional.
 type Hooks struct {
+	// Sample, if set, limits the execution. An inspector must add what the other rows do.
+	Sample *Sample
 	ValidateEffect func(model.Effect) error
 	// ObserveStart receives, before the first statement, a footprint whose reads
 	// include the final footprint's reads at the same positions.
@@ -110,7 +112,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		return nil, err
 	}
 	program.BlindWrites = analysis.BlindWrites
-	outcome, err := executeSteps(ctx, transaction, program)
+	outcome, err := hooks.Sample.execute(ctx, transaction, program)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +136,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 			return nil, err
 		}
 	}
-	session.Rollback(ctx)
+	if session.Rollback(ctx); hooks.Sample != nil {
+		return rehearsal, nil
+	}
 	return rehearsal, rehearsal.retimeSteps(ctx, session, hooks.ValidateEffect)
 }
 
@@ -185,9 +189,9 @@ func exemptDerivedColumns(ctx context.Context, connection *pgx.Conn, program *ex
 	return nil
 }
 
-func executeSteps(ctx context.Context, transaction *execution.Transaction, program *execution.Program) (execution.Outcome, error) {
+func executeSteps(ctx context.Context, transaction *execution.Transaction, steps []execution.Step) (execution.Outcome, error) {
 	batch := &pgx.Batch{}
-	transaction.QueueSteps(batch, program.ListSteps())
+	transaction.QueueSteps(batch, steps)
 	err := transaction.Send(ctx, batch)
 	return transaction.GetOutcome(), err
 }
@@ -245,7 +249,7 @@ func (r *Rehearsal) retimeSteps(ctx context.Context, session *execution.Session,
 	if err != nil {
 		return err
 	}
-	outcome, err := executeSteps(ctx, transaction, r.Program)
+	outcome, err := executeSteps(ctx, transaction, r.Program.ListSteps())
 	if _, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
 		return nil // The proposal is not deterministic. Its first execution counts.
 	} else if err != nil {

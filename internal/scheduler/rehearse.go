@@ -121,14 +121,9 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	}
 	var announcer rehearsalAnnouncer
 	defer announcer.stop()
-	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{
+	rehearsed, err := s.rehearseWholeOrInParts(ctx, opened, job.Role, session, tables, file, rehearsal.Hooks{
 		ValidateEffect: s.Effects.ValidateEffect,
 		ObserveStart:   func(preliminary *footprint.Footprint) { announcer.start(ctx, s, job.Lease, opened.Point, preliminary) },
-		Inspectors: []func(*rehearsal.Rehearsal) error{
-			func(rehearsed *rehearsal.Rehearsal) error {
-				return s.assessShadow(ctx, opened, job.Role, session, rehearsed)
-			},
-		},
 	})
 	if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {
 		err = errors.Join(err, opened.Err(ctx))

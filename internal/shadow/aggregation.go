@@ -45,16 +45,16 @@ func (p *plan) findTermTypes(ctx context.Context, connection *pgx.Conn) (map[int
 	return types, nil
 }
 
-// bindAggregations returns each check that reads the job's totals instead of tables.
-func (p *plan) bindAggregations(jobID int64, termTypes map[int]string) (checks []boundStep, err error) {
-	for _, sums := range p.aggregations {
-		sql, err := sums.Combine(p.now, func(index int) string {
+// bindAggregations returns each check that reads totals, a FROM item, instead of tables.
+func (j *job) bindAggregations(totals string) (checks []boundStep, err error) {
+	for _, sums := range j.aggregations {
+		sql, err := sums.Combine(j.now, func(index int) string {
 			total := `CASE WHEN sum(row_count) > 0 THEN sum(value) END`
 			if sums.Terms[index].Function == "count" {
 				total = `coalesce(sum(row_count), 0)`
 			}
-			return fmt.Sprintf(`(SELECT %s FROM pgland_shadow.totals_%d WHERE term = %d)::pg_catalog.%s`, total, jobID, sums.firstTerm+index,
-				map[string]string{"bigint": "int8", "numeric": "numeric"}[termTypes[sums.firstTerm+index]])
+			return fmt.Sprintf(`(SELECT %s FROM %s WHERE term = %d)::pg_catalog.%s`, total, totals, sums.firstTerm+index,
+				map[string]string{"bigint": "int8", "numeric": "numeric"}[j.termTypes[sums.firstTerm+index]])
 		})
 		if err != nil {
 			return nil, err

@@ -90,7 +90,7 @@ func (p *plan) crossCheck(ctx context.Context, whole *pgx.Conn, split *execution
 		}
 		var runs [2]map[string]model.Row
 		for index := range runs {
-			if runs[index], err = trial.executeSample(ctx, split, s, keys, 2+index); err != nil {
+			if runs[index], err = trial.executeKeys(ctx, split, s, keys, 2+index); err != nil {
 				return err
 			}
 		}
@@ -146,8 +146,8 @@ func queueSampleRows(batch *pgx.Batch, t *table, relation string, keys []string,
 	})
 }
 
-// executeSample runs the statements on keys, in partCount transactions.
-func (j *job) executeSample(ctx context.Context, session *execution.Session, s *script, keys []string, partCount int) (map[string]model.Row, error) {
+// executeKeys runs the statements on keys, in partCount transactions.
+func (j *job) executeKeys(ctx context.Context, session *execution.Session, s *script, keys []string, partCount int) (map[string]model.Row, error) {
 	defer session.Rollback(ctx)
 	rowsByKey := map[string]model.Row{}
 	batch := &stagingBatch{Batch: &pgx.Batch{}, job: j}

@@ -17,7 +17,7 @@ import (
 
 const (
 	// Setting statement_index to text makes the capture trigger of any live table fail.
-	enterSQL = `SELECT pgland_shadow.verify_job($1, $2), set_config('pgland.shadow_secret', $2, true), set_config('pgland.statement_index', 'staging', true),
+	enterSQL = `SELECT CASE WHEN $1::bigint > 0 THEN pgland_shadow.verify_job($1, $2) END, set_config('pgland.shadow_secret', $2, true), set_config('pgland.statement_index', 'staging', true),
 		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('random_page_cost', '0.25', true),
 		set_config('max_parallel_workers_per_gather', '0', true), set_config('work_mem', '64MB', true)`
 	leaveSQL = `SELECT set_config(name, NULL, true)
@@ -40,11 +40,15 @@ const (
 	modeCompare
 	// modeFinal overwrites them, inside the landing's fence.
 	modeFinal
+	// modeRehearse stores nothing.
+	modeRehearse
 )
 
 func (j *job) getMode() repairMode {
 	if j.mirror.isRunning() {
 		return modeCompare
+	} else if j.findings != nil {
+		return modeRehearse
 	}
 	return modeStage
 }
@@ -188,6 +192,8 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 	}
 	for _, step := range s.steps {
 		switch {
+		case step.term > 0 && b.mode == modeRehearse:
+			b.queueStep(step, b.job.findings.readTotal)
 		case step.term > 0:
 			b.queueStep(step, nil)
 		case step.isCheck():
@@ -207,12 +213,17 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 			return err
 		})
 	}
-	if b.mode == modeStage {
+	switch b.mode {
+	case modeStage:
 		b.queueAll(s.storeOwn)
-	} else if b.mode == modeFinal {
+	case modeFinal:
 		b.Queue(allowScansSQL, "off")
 		b.queueAll(s.overwriteOwn)
 		b.Queue(allowScansSQL, "on")
+	case modeRehearse:
+		b.job.findings.queueWrittenKeys(b.Batch, s.table)
+		return result
+	case modeCompare:
 	}
 	if !b.compares(s) {
 		b.queueAll(s.storeAdded)
@@ -262,7 +273,9 @@ func (b *stagingBatch) queueCheck(step boundStep) {
 			return findViolation(step, rows)
 		}
 		check := b.job.program.File.Checks[step.Index]
-		if result := execution.ReadCheck(check, rows); !result.Passed {
+		if result := execution.ReadCheck(check, rows); b.mode == modeRehearse {
+			b.job.findings.addFailedCheck(step.Index, result)
+		} else if !result.Passed {
 			return &failedCheckError{execution.NewCheckRefusal(check, result), result}
 		}
 		return nil

@@ -27,6 +27,8 @@ type tableFacts struct {
 	Leaves map[uint32]leafFacts `json:"leaves"`
 	// ConstrainedColumns are under a unique index, an exclusion constraint or a foreign key.
 	ConstrainedColumns []string `json:"constrained_columns"`
+	// UniqueColumns has the plain columns of each unique index.
+	UniqueColumns [][]string `json:"unique_columns"`
 	// IndexedColumns are the first columns of indexes.
 	IndexedColumns []string          `json:"indexed_columns"`
 	VirtualColumns []string          `json:"virtual_columns"`
@@ -139,6 +141,9 @@ func (p *plan) selectLeaves(ctx context.Context, connection *pgx.Conn, t *table)
 			explained, err := pgx.CollectOneRow(rows, pgx.RowTo[[]struct{ Plan planNode }])
 			if err == nil {
 				explained[0].Plan.collectScans(scanned)
+				for _, source := range explained[0].Plan.Children {
+					p.estimatedWriteCount += int64(source.RowCount)
+				}
 			}
 			return p.program.TranslateError(step.Step, err)
 		})
@@ -159,6 +164,7 @@ func (p *plan) selectLeaves(ctx context.Context, connection *pgx.Conn, t *table)
 type planNode struct {
 	Schema   string     `json:"Schema"`
 	Relation string     `json:"Relation Name"`
+	RowCount float64    `json:"Plan Rows"`
 	Children []planNode `json:"Plans"`
 }
 

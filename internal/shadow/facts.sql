@@ -16,6 +16,9 @@ SELECT json_build_object(
             a.attnum = ANY (indkey[0:indnkeyatts - 1]) OR (indisexclusion AND (indexprs IS NOT NULL OR indpred IS NOT NULL)) OR
             (indexprs IS NOT NULL OR indpred IS NOT NULL) AND EXISTS (
               SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = i.indexrelid AND refobjid = a.attrelid AND refobjsubid = a.attnum)))),
+  'unique_columns', (
+    SELECT json_agg(ARRAY(SELECT attname FROM columns WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])))
+    FROM pg_index JOIN tree ON tree.oid = indrelid WHERE indisunique),
   'indexed_columns', ARRAY(
     SELECT attname FROM columns JOIN pg_index ON indrelid = attrelid AND indkey[0] = attnum WHERE attrelid = $1::oid AND indisvalid AND indpred IS NULL),
   'virtual_columns', ARRAY(SELECT attname FROM columns WHERE attrelid = $1::oid AND attgenerated = 'v'),

@@ -4,6 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -182,4 +186,32 @@ func TestDiskLimitIsCheckedFirst(t *testing.T) {
 	f := newFixture(t, "")
 	f.config.MaxCopyGigabytes = 0.0001
 	assert.Contains(t, f.rehearse(addPoint).Evidence.Shadow.Obstacle.Message, "the limit is 0.0001 GB")
+}
+
+func TestStagingLeavesFreeSpaceOnEveryNode(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 1)
+	f := startLeader(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL), cluster.GetRoleURL(install.ServiceRole, installtest.Password))
+	primaryPort, standbyPort := f.queryText(`inet_server_port()`), strconv.Itoa(int(cluster.Standbys[0].Connect(t).Config().Port))
+	standby := pgtest.Connect(t, strings.Replace(f.ServiceURL, primaryPort, standbyPort, 1))
+	(&fixture{Database: &installtest.Database{Database: cluster.Standbys[0].Database}, t: t}).waitUntil(`to_regproc('pgland_shadow.list_volumes') IS NOT NULL`)
+	var availableBytes int64
+	require.NoError(t, standby.QueryRow(t.Context(), `SELECT available_bytes FROM pgland_shadow.list_volumes('{1259}') WHERE holds_data AND pg_is_in_recovery()`).Scan(&availableBytes))
+	require.Positive(t, availableBytes)
+
+	f.stager.Config.MinFreeGigabytes = 1e6
+	refusal, _ := f.requireRefused(f.newLanding(f.submit(addPoint)), model.ReasonUnsupported)
+	assert.Contains(t, refusal.Message, "the shadow tables and their WAL need")
+	assert.Equal(t, "0", f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`))
+
+	// A scratch file that cannot be written is how a full disk shows.
+	f.stager.Config.MinFreeGigabytes = 0.001
+	current := f.stage(f.submit(addPoint))
+	f.Exec(t, `INSERT INTO pgland.paused_proposals SELECT id, 'test' FROM pgland.proposals`)
+	var directory string
+	require.NoError(t, cluster.Standbys[0].Connect(t).QueryRow(t.Context(), `SHOW data_directory`).Scan(&directory))
+	require.NoError(t, os.Chmod(filepath.Join(directory, "pg_stat_tmp"), 0o500))
+	defer func() { assert.NoError(t, os.Chmod(filepath.Join(directory, "pg_stat_tmp"), 0o700)) }()
+	refusal, _ = f.requireRefused(current, model.ReasonUnsupported)
+	assert.Contains(t, refusal.Message, "staging was stopped, because 127.0.0.1:"+standbyPort+" has 0 GB free")
 }

@@ -57,12 +57,15 @@ type job struct {
 	control *pgx.Conn
 	workers []*execution.Session
 	scripts []*script
+	// termTypes has the type of each term of the sums, by number.
+	termTypes map[int]string
 	// sumChecks are evaluated only inside the fence.
 	sumChecks []boundStep
 	tally     *tally
 	// repairedSnapshot sees only transactions whose changes are in the shadow tables.
 	repairedSnapshot string
 	mirror           mirror
+	space            *spaceMonitor
 	// hasPassedBarrier is true if every snapshot sees the barrier's last row.
 	hasPassedBarrier bool
 	// snapshotWait is how long waitForSnapshots last took.
@@ -73,6 +76,9 @@ type job struct {
 func (j *job) stage(ctx context.Context) error {
 	j.reportProgress("preparing shadow tables")
 	if err := j.connect(ctx); err != nil {
+		return err
+	}
+	if err := j.startSpaceMonitor(ctx); err != nil {
 		return err
 	}
 	if err := j.createObjects(ctx); err != nil {
@@ -89,7 +95,9 @@ func (j *job) stage(ctx context.Context) error {
 	if err := j.control.QueryRow(ctx, `SELECT pg_current_snapshot()::text`).Scan(&j.repairedSnapshot); err != nil {
 		return err
 	}
-	if err := j.stageRanges(ctx); err != nil {
+	limiter := j.startThrottle(ctx)
+	err := j.stageRanges(ctx, limiter)
+	if limiter.stop(); err != nil {
 		return err
 	}
 	failpoint.Inject("shadow_after_staging")
@@ -109,20 +117,28 @@ func (j *job) connect(ctx context.Context) (err error) {
 		return err
 	}
 	config.User = install.RunnerPrefix + j.request.Role
+	connect := func(ctx context.Context) (*execution.Session, error) {
+		return execution.Connect(ctx, config, j.request.Role, ApplicationName)
+	}
 	j.workers = make([]*execution.Session, j.stager.Config.WorkerCount)
-	if j.workers[0], err = execution.Connect(ctx, config, j.request.Role, ApplicationName); err != nil {
+	if j.workers[0], err = connect(ctx); err != nil {
 		return err
 	}
 	if err := j.makePlan(ctx, j.workers[0].GetConnection()); err != nil {
 		return err
 	}
+	return j.openWorkers(ctx, connect)
+}
+
+// openWorkers connects the workers that are still nil, and creates every workspace.
+func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*execution.Session, error)) error {
 	// A small table is not worth more sessions.
 	j.workers = j.workers[:min(int64(len(j.workers)), 1+j.countCopiedRows()/rowsPerWorker)]
 	var group errgroup.Group
 	for index := range j.workers {
 		group.Go(func() (err error) {
-			if index > 0 {
-				if j.workers[index], err = execution.Connect(ctx, config, j.request.Role, ApplicationName); err != nil {
+			if j.workers[index] == nil {
+				if j.workers[index], err = connect(ctx); err != nil {
 					return err
 				}
 			}
@@ -154,7 +170,7 @@ func (j *job) makePlan(ctx context.Context, connection *pgx.Conn) error {
 }
 
 // bindScripts builds the job's SQL. connection has a workspace.
-func (j *job) bindScripts(ctx context.Context, connection *pgx.Conn) error {
+func (j *job) bindScripts(ctx context.Context, connection *pgx.Conn) (err error) {
 	for _, t := range j.tables {
 		s, err := j.newScript(t, j.id)
 		if err != nil {
@@ -162,11 +178,10 @@ func (j *job) bindScripts(ctx context.Context, connection *pgx.Conn) error {
 		}
 		j.scripts = append(j.scripts, s)
 	}
-	termTypes, err := j.findTermTypes(ctx, connection)
-	if err != nil {
+	if j.termTypes, err = j.findTermTypes(ctx, connection); err != nil {
 		return err
 	}
-	j.sumChecks, err = j.bindAggregations(j.id, termTypes)
+	j.sumChecks, err = j.bindAggregations(fmt.Sprintf("pgland_shadow.totals_%d", j.id))
 	return err
 }
 
@@ -327,10 +342,8 @@ func getCode(err error) string {
 func (j *job) close(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
-	for _, worker := range j.workers {
-		if worker != nil {
-			worker.Close()
-		}
+	if j.closeWorkers(); j.space != nil {
+		j.space.stop()
 	}
 	if j.control != nil {
 		_ = j.control.Close(ctx) // The socket is closed even if this fails.
@@ -339,6 +352,14 @@ func (j *job) close(ctx context.Context) {
 		// If this fails, the end of the lease has the same effect.
 		_, _ = j.stager.Pool.Exec(ctx, `SELECT pgland_shadow.abandon_job($1), set_config('synchronous_commit', 'off', true)`, j.id)
 		j.stager.wakeCleanup()
+	}
+}
+
+func (j *job) closeWorkers() {
+	for _, worker := range j.workers {
+		if worker != nil {
+			worker.Close()
+		}
 	}
 }
 

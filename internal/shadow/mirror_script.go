@@ -55,13 +55,13 @@ func (p *plan) listMirrorDefinitions(jobID int64) (definitions []string, err err
 			}
 			definitions = append(definitions, workspace...)
 		}
-		parameters := "text, boolean"
+		parameters := []string{"text", "boolean"}
 		for _, column := range t.Key {
-			parameters += ", " + t.Columns[t.FindColumn(column)].TypeName
+			parameters = append(parameters, t.Columns[t.FindColumn(column)].TypeName)
 		}
 		for _, leaf := range t.leaves {
 			definitions = append(definitions, fmt.Sprintf(`CREATE FUNCTION %s(%s) RETURNS boolean LANGUAGE plpgsql AS %s`,
-				getMirrorName(jobID, leaf.OID), parameters, syntax.QuoteLiteral(t.buildMirrorBody(jobID, leaf, execution))))
+				getMirrorName(jobID, leaf.OID), strings.Join(parameters, ", "), syntax.QuoteLiteral(t.buildMirrorBody(jobID, leaf, execution))))
 		}
 	}
 	return definitions, nil

@@ -42,6 +42,10 @@ type plan struct {
 	tables       []*table
 	aggregations []*aggregation
 	termCount    int
+	// estimatedWriteCount is the planner's.
+	estimatedWriteCount int64
+	// findings is nil unless the plan is for a SplitRehearsal.
+	findings *findings
 }
 
 // table is a root table whose keys are tracked.

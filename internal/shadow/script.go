@@ -275,6 +275,9 @@ func (p *plan) bindStep(anchor *table, step stagedStep, jobID int64) (string, er
 		if p.getTerm(step.term).Function == "count" {
 			addend = "1"
 		}
+		if p.findings != nil {
+			return fmt.Sprintf(`SELECT format('(%d, %%L, %%s)', sum(%s::numeric), count(*)) FROM %s WHERE num_nonnulls(%s) = 1`, step.term, addend, rows, value), err
+		}
 		sql = fmt.Sprintf(`WITH stored AS (INSERT INTO pgland_shadow.terms_%d SELECT %s, %d, %s FROM %s WHERE num_nonnulls(%s) = 1 RETURNING value)
 			INSERT INTO pgland_shadow.totals_%[1]d SELECT %[3]d, sum(value), count(*) FROM stored HAVING count(*) > 0`, jobID, source, step.term, addend, rows, value)
 	case step.isCheck():

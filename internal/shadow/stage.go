@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -71,10 +72,14 @@ func scanOptional(value **string) func(pgx.Rows) error {
 	}
 }
 
-// stageRanges stages every row once, in parallel and under the throttle.
-func (j *job) stageRanges(ctx context.Context) error {
-	limiter := j.startThrottle(ctx)
-	defer limiter.stop()
+// pacer spaces the batches of the workers.
+type pacer interface {
+	// wait returns when a worker whose last batch had rowCount rows and took elapsed may start the next.
+	wait(ctx context.Context, rowCount int, elapsed time.Duration) error
+}
+
+// stageRanges stages every row once, in parallel.
+func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
 	for _, s := range j.scripts {
 		if s.isConstant() {
 			if err := j.commitBatch(ctx, j.workers[0], j.repairedSnapshot, func(batch *stagingBatch) {
@@ -108,9 +113,9 @@ func (j *job) stageRanges(ctx context.Context) error {
 	return nil
 }
 
-func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *script, cursor *rangeCursor, limiter *throttle) error {
-	for rowCount, elapsed := 2000, time.Duration(0); ; {
-		if err := limiter.wait(ctx, elapsed); err != nil {
+func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *script, cursor *rangeCursor, limiter pacer) error {
+	for rowCount, stagedCount, elapsed := 2000, 0, time.Duration(0); ; {
+		if err := limiter.wait(ctx, stagedCount, elapsed); err != nil {
 			return err
 		}
 		after, through, err := cursor.takeRange(ctx, worker.GetConnection(), s, rowCount)
@@ -126,8 +131,7 @@ func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *scrip
 			return err
 		}
 		failpoint.Inject("shadow_after_batch")
-		limiter.stagedRowCount.Add(int64(rowCount))
-		elapsed = time.Since(startedAt)
+		stagedCount, elapsed = rowCount, time.Since(startedAt)
 		rowCount = min(max((rowCount+int(float64(rowCount)*float64(batchDuration)/float64(elapsed)))/2, minBatchRows), maxBatchRows)
 	}
 }
@@ -170,7 +174,7 @@ func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) er
 
 // catchUp repairs until more rounds would not leave less for the fence.
 func (j *job) catchUp(ctx context.Context) error {
-	if err := j.checkMirror(ctx); err != nil {
+	if err := cmp.Or(j.space.getRefusal(), j.checkMirror(ctx)); err != nil {
 		return err
 	}
 	err := j.repairUntilFewKeys(ctx)

@@ -235,15 +235,23 @@ func (s *swap) CompleteResult(result *model.Result) error {
 		return err
 	}
 	// A staged check that fails ends the attempt before this.
-	var checks []model.CheckResult
-	for _, check := range s.program.File.Checks {
-		checks = append(checks, model.CheckResult{Name: check.Name, Passed: true})
-		if index := slices.IndexFunc(result.Checks, func(fenced model.CheckResult) bool { return fenced.Name == check.Name }); index >= 0 {
-			checks[len(checks)-1] = result.Checks[index]
-		}
-	}
-	result.Checks = append(result.Checks[:0], checks...)
+	s.addStagedChecks(result, nil)
 	return s.tally.addTo(result, s.plan, s.reusedCounts)
+}
+
+// addStagedChecks completes the results of the fenced checks. failed is by the check's index.
+func (p *plan) addStagedChecks(result *model.Result, failed map[int]model.CheckResult) {
+	checks := []model.CheckResult{}
+	for index, check := range p.program.File.Checks {
+		outcome, hasFailed := failed[index]
+		if fenced := slices.IndexFunc(result.Checks, func(candidate model.CheckResult) bool { return candidate.Name == check.Name }); fenced >= 0 {
+			outcome = result.Checks[fenced]
+		} else if !hasFailed {
+			outcome = model.CheckResult{Name: check.Name, Passed: true}
+		}
+		checks = append(checks, outcome)
+	}
+	result.Checks = checks
 }
 
 func (s *swap) QueueSwap(batch *pgx.Batch, transaction *execution.Transaction) {

@@ -55,9 +55,11 @@ func (j *job) startThrottle(ctx context.Context) *throttle {
 	return t
 }
 
-// wait returns when a worker whose last batch took elapsed may start the next.
-func (t *throttle) wait(ctx context.Context, elapsed time.Duration) error {
-	for {
+func (t *throttle) wait(ctx context.Context, rowCount int, elapsed time.Duration) error {
+	for t.stagedRowCount.Add(int64(rowCount)); ; {
+		if err := t.job.space.getRefusal(); err != nil {
+			return err
+		}
 		if duty := math.Float64frombits(t.duty.Load()); duty > 0 {
 			return sleep(ctx, time.Duration(float64(elapsed)*(1/duty-1)))
 		}
