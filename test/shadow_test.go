@@ -16,10 +16,11 @@ import (
 
 const (
 	// alwaysShadow makes a change of a small table land by shadow tables.
-	alwaysShadow    = "\nscheduler.shadow.min_duration = '0s'"
-	walletCount     = 12_000
-	walletsSQL      = `CREATE TABLE wallets (id integer PRIMARY KEY, balance bigint NOT NULL, points bigint NOT NULL); INSERT INTO wallets SELECT generate_series(1, 12000), 0, 0`
-	addPointsFormat = `UPDATE wallets SET points = points + 1; INSERT INTO totals VALUES (%[1]d);
+	alwaysShadow = "\nscheduler.shadow.min_duration = '0s'"
+	walletCount  = 12_000
+	walletsSQL   = `CREATE TABLE campaigns (id integer PRIMARY KEY);
+		CREATE TABLE wallets (id integer PRIMARY KEY, balance bigint NOT NULL, points bigint NOT NULL); INSERT INTO wallets SELECT generate_series(1, 12000), 0, 0`
+	addPointsFormat = `UPDATE wallets SET points = points + 1; INSERT INTO campaigns VALUES (%[1]d);
 -- pgland:effect webhook
 SELECT 'points-%[1]d-' || id AS idempotency_key, to_jsonb(points) AS payload FROM pgland_new.wallets WHERE id <= 2`
 )

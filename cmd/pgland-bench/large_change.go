@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,7 @@ const largeChangeDescription = `Change every row of a large table under the cust
 Steps:
   live      land an update of every account, including those that customers write
   cold      land an update of the ledger's old entries
-  backfill  update every account without pgland, in batches of 1,000 rows in 8 sessions
+  backfill  update every account without pgland, in batches that pause while customers fall behind
   plain     update every account without pgland, in one statement
   delete    land the deletion of the ledger's old entries`
 
@@ -31,13 +32,21 @@ func newLargeChangeCommand() *cobra.Command {
 	flags.Int64Var(&change.RowCount, "rows", 1_000_000, "number of rows that each step changes")
 	flags.Float64Var(&change.Rate, "rate", workload.ReferenceRate, "customers' row writes per second")
 	flags.StringSliceVar(&change.Steps, "steps", bench.LargeChangeSteps, "steps to run")
+	flags.IntVar(&change.BackfillSessionCount, "backfill-sessions", 8, "number of the backfill's sessions")
+	flags.Int64Var(&change.BackfillBatchRows, "backfill-rows", 1000, "number of rows in each of its transactions")
+	flags.DurationVar(&change.BackfillMaxLatency, "backfill-latency", 100*time.Millisecond, "customers' latency above which it pauses")
 	flags.BoolVar(&run.options.SkipsChecker, "no-checker", false, "check only lock waits and the final rows")
 	flags.StringVar(&run.options.WorkDirectory, "work-dir", os.TempDir(), "parent of the cluster's and the checker's files")
-	flags.BoolVar(&run.keepsCluster, "keep", false, "keep the stopped cluster's data and logs")
-	flags.StringToStringVar(&run.settings, "setting", nil, "PostgreSQL setting NAME=VALUE for every node")
+	run.addClusterFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if change.RowCount%rowCountUnit != 0 || !(change.Rate > 0) {
 			return fmt.Errorf("--rows %d must be a multiple of %d, and --rate %v must be positive", change.RowCount, rowCountUnit, change.Rate)
+		}
+		if change.BackfillSessionCount < 1 || change.BackfillBatchRows < 1 || change.BackfillMaxLatency <= 0 {
+			return errors.New("--backfill-sessions, --backfill-rows and --backfill-latency must be positive")
+		}
+		if !flags.Changed("wal-mb") {
+			run.walMegabytes = int64(change.Rate / 30)
 		}
 		run.options.Logger = newLogger(command)
 		return run.useTarget(command.Context(), func(target bench.Target) error {

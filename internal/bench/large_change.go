@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,8 +24,8 @@ import (
 const (
 	addPointSQL          = "UPDATE accounts SET points = points + 1"
 	ledgerRowsPerAccount = 8
-	backfillBatchRows    = 1000
-	backfillSessionCount = 8
+	datasetSessionCount  = 8
+	timelineInterval     = time.Second
 	largeQuietDuration   = 8 * time.Second
 	// plainTimeout ends a plain UPDATE, during which customers stand still.
 	plainTimeout = 4 * time.Minute
@@ -40,6 +40,11 @@ type LargeChange struct {
 	RowCount int64    `json:"row_count"`
 	Rate     float64  `json:"rate"`
 	Steps    []string `json:"steps"`
+
+	BackfillSessionCount int   `json:"backfill_session_count"`
+	BackfillBatchRows    int64 `json:"backfill_batch_rows"`
+	// BackfillMaxLatency pauses the backfill while customers' transactions start later than this.
+	BackfillMaxLatency time.Duration `json:"backfill_max_latency_ns"`
 }
 
 // LargeStep is the measurement of one step.
@@ -68,6 +73,8 @@ type largeRunner struct {
 	LargeChange
 	api  *client.Client
 	load *workload.Load
+	// customerDelay is how late, in nanoseconds, the last ordinary transaction started.
+	customerDelay atomic.Int64
 	// pointCount is the number of times that every account was given a point.
 	pointCount int
 	// rehearsals has those that were made in advance, by step.
@@ -97,19 +104,15 @@ func (r *largeRunner) rehearse(ctx context.Context, step string) largeRehearsal 
 	return largeRehearsal{id: response.ID, duration: time.Since(startedAt)}
 }
 
-// rehearseUpdates rehearses them at once and before the load starts, which keeps
-// the run short and the ledger at its size.
+// rehearseUpdates rehearses them before the load starts, which keeps the ledger at its size.
 func (r *largeRunner) rehearseUpdates(ctx context.Context) {
-	r.Logger.InfoContext(ctx, "rehearsing")
 	r.rehearsals = map[string]*largeRehearsal{}
-	var group sync.WaitGroup
 	for _, step := range []string{"live", "cold"} {
-		if result := new(largeRehearsal); slices.Contains(r.Steps, step) {
-			r.rehearsals[step] = result
-			group.Go(func() { *result = r.rehearse(ctx, step) })
+		if slices.Contains(r.Steps, step) {
+			r.Logger.InfoContext(ctx, "rehearsing", "step", step)
+			r.rehearsals[step] = new(r.rehearse(ctx, step))
 		}
 	}
-	group.Wait()
 }
 
 // RunLargeChange needs a database without a dataset. With Options.SkipsChecker it
@@ -141,6 +144,15 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 		return nil, err
 	}
 	r.rehearseUpdates(ctx)
+	record := loadOptions.OnTransaction
+	loadOptions.OnTransaction = func(transaction workload.Transaction) {
+		if transaction.IsSynchronous {
+			r.customerDelay.Store(int64(transaction.StartedAt.Sub(transaction.ScheduledAt)))
+		}
+		if record != nil {
+			record(transaction)
+		}
+	}
 	report := &LargeChangeReport{LargeChange: change}
 	if r.load, err = workload.StartLoad(ctx, loadOptions); err == nil {
 		err = r.runSteps(ctx, report)
@@ -159,7 +171,8 @@ func (r *largeRunner) createAccounts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := executeRanges(ctx, r.target.AdminURL+"&session_replication_role=replica&synchronous_commit=off", layout.AccountCount+1, r.RowCount, 100_000,
+	filling := rangeJob{firstID: layout.AccountCount + 1, lastID: r.RowCount, batchRows: 100_000, sessionCount: datasetSessionCount}
+	if err := filling.execute(ctx, r.target.AdminURL+"&session_replication_role=replica&synchronous_commit=off",
 		`INSERT INTO accounts (id, customer_id, balance) SELECT a, (a + 15) / 16, 0 FROM generate_series($1::bigint, $2::bigint) a`); err != nil {
 		return err
 	}
@@ -175,24 +188,34 @@ func (r *largeRunner) createAccounts(ctx context.Context) error {
 	return err
 }
 
-// executeRanges runs sql, whose parameters are the first and last ID of a batch, in parallel.
-func executeRanges(ctx context.Context, databaseURL string, firstID, lastID, batchRows int64, sql string) error {
+// rangeJob divides a range of IDs into batches.
+type rangeJob struct {
+	firstID, lastID, batchRows int64
+	sessionCount               int
+	// isPaused may be nil.
+	isPaused func() bool
+}
+
+// execute runs sql, whose parameters are the first and last ID of a batch, in parallel.
+func (j rangeJob) execute(ctx context.Context, databaseURL, sql string) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range int64(backfillSessionCount) {
+	for index := range int64(j.sessionCount) {
 		group.Go(func() error {
 			conn, err := workload.Connect(ctx, databaseURL)
 			if err != nil {
 				return err
 			}
 			defer conn.Close(ctx)
-			for id := firstID + index*batchRows; id <= lastID; {
-				if _, err := conn.Exec(ctx, sql, id, min(id+batchRows-1, lastID)); err == nil {
-					id += backfillSessionCount * batchRows
+			for id := j.firstID + index*j.batchRows; id <= j.lastID && ctx.Err() == nil; {
+				if j.isPaused != nil && j.isPaused() {
+					_ = workload.Sleep(ctx, 10*time.Millisecond)
+				} else if _, err := conn.Exec(ctx, sql, id, min(id+j.batchRows-1, j.lastID)); err == nil {
+					id += int64(j.sessionCount) * j.batchRows
 				} else if !isRetryable(err) {
 					return err
 				}
 			}
-			return nil
+			return ctx.Err()
 		})
 	}
 	return group.Wait()
@@ -214,7 +237,7 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 		step := LargeStep{Name: name}
 		switch name {
 		case "quiet":
-			err = r.measure(&step, func() error { return workload.Sleep(ctx, largeQuietDuration) })
+			err = r.measure(ctx, &step, func() error { return workload.Sleep(ctx, largeQuietDuration) })
 		case "live":
 			if err = r.land(ctx, &step); err == nil {
 				r.pointCount++
@@ -227,11 +250,13 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 			}
 		case "backfill":
 			r.pointCount++
-			err = r.measure(&step, func() error {
-				return executeRanges(ctx, r.target.AppURL, 1, r.RowCount, backfillBatchRows, addPointSQL+" WHERE id BETWEEN $1 AND $2")
+			err = r.measure(ctx, &step, func() error {
+				return rangeJob{1, r.RowCount, r.BackfillBatchRows, r.BackfillSessionCount, func() bool {
+					return time.Duration(r.customerDelay.Load()) > r.BackfillMaxLatency
+				}}.execute(ctx, r.target.AppURL+"&synchronous_commit=off", addPointSQL+" WHERE id BETWEEN $1 AND $2")
 			})
 		case "plain":
-			err = r.measure(&step, func() error { return r.executePlain(ctx, &step, addPointSQL) })
+			err = r.measure(ctx, &step, func() error { return r.executePlain(ctx, &step, addPointSQL) })
 		}
 		report.Steps = append(report.Steps, step)
 		if r.Logger.InfoContext(ctx, step.format()); err != nil {
@@ -241,12 +266,30 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 	return nil
 }
 
-func (r *largeRunner) measure(step *LargeStep, run func() error) error {
+// measure first lets customers catch up with the previous step, and logs a timeline.
+func (r *largeRunner) measure(ctx context.Context, step *LargeStep, run func() error) error {
+	for deadline := time.Now().Add(time.Minute); time.Duration(r.customerDelay.Load()) > 10*time.Millisecond && time.Now().Before(deadline); {
+		if err := workload.Sleep(ctx, timelineInterval); err != nil {
+			return err
+		}
+	}
 	r.load.TakeResult()
-	startedAt := time.Now()
-	err := run()
-	step.Seconds, step.Load = time.Since(startedAt).Seconds(), r.load.TakeResult()
-	return err
+	step.Load = r.load.TakeResult()
+	startedAt, finished := time.Now(), make(chan error)
+	go func() { finished <- run() }()
+	for ticks := time.Tick(timelineInterval); ; {
+		select {
+		case err := <-finished:
+			step.Seconds = time.Since(startedAt).Seconds()
+			step.Load.Append(r.load.TakeResult())
+			return err
+		case <-ticks:
+			interval := r.load.TakeResult()
+			step.Load.Append(interval)
+			r.Logger.InfoContext(ctx, "customers", "rate", int(interval.GetRate()), "hot_row_rate", int(interval.GetHotRowRate()),
+				"median_ms", int(interval.Latency.GetMilliseconds(50)), "max_ms", int(interval.Latency.GetMilliseconds(100)))
+		}
+	}
 }
 
 // executePlain takes the table's lock first, because it would lose a deadlock otherwise.
@@ -277,7 +320,7 @@ func (r *largeRunner) land(ctx context.Context, step *LargeStep) error {
 	}
 	step.RehearsalSeconds = rehearsed.duration.Seconds()
 	var response *model.Proposal
-	if err := r.measure(step, func() (err error) {
+	if err := r.measure(ctx, step, func() (err error) {
 		startedAt, reported := time.Now(), ""
 		response, err = r.api.Land(ctx, rehearsed.id, func(current *model.Proposal) {
 			if current.Progress != reported {
@@ -292,6 +335,7 @@ func (r *largeRunner) land(ctx context.Context, step *LargeStep) error {
 	for _, attempt := range response.Attempts {
 		if attempt.Stage == model.StageLanding {
 			step.Attempts = append(step.Attempts, attempt.Outcome)
+			r.Logger.InfoContext(ctx, "attempt", "outcome", attempt.Outcome, "detail", attempt.Detail)
 		}
 	}
 	if step.Outcome, step.FenceMilliseconds = string(response.Strategy), response.Verdict.FenceMilliseconds; response.Verdict.Refusal != nil {

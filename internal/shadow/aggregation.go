@@ -53,7 +53,7 @@ func (j *job) bindAggregations(totals string) (checks []boundStep, err error) {
 			if sums.Terms[index].Function == "count" {
 				total = `coalesce(sum(row_count), 0)`
 			}
-			return fmt.Sprintf(`(SELECT %s FROM %s WHERE term = %d)::pg_catalog.%s`, total, totals, sums.firstTerm+index,
+			return fmt.Sprintf(`(SELECT %s AS %s FROM %s WHERE term = %d)::pg_catalog.%s`, total, sums.Terms[index].Function, totals, sums.firstTerm+index,
 				map[string]string{"bigint": "int8", "numeric": "numeric"}[j.termTypes[sums.firstTerm+index]])
 		})
 		if err != nil {

@@ -162,7 +162,7 @@ func TestOnlyTheJobCanWriteItsTables(t *testing.T) {
 			`SELECT pgland_shadow.detach_job(1, 'accounts')`, `SELECT pgland_shadow.start_log(1, 'accounts')`, `SELECT pgland_shadow.lock_tables(1, '', 'ACCESS EXCLUSIVE')`,
 			`SELECT pgland_shadow.swap_tables(1, '', NULL, false)`, `SELECT pgland_shadow.start_mirror(1, '', '1s', NULL, false)`,
 			`SELECT pgland_shadow.create_mirror(1, '', '{}', '{}')`, `SELECT pgland_shadow.stop_mirror(1, '')`, `SELECT pgland_shadow.take_number(1)`,
-			`SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT secret FROM pgland_shadow.mirrors`, `SELECT setval('pgland_shadow.state_1', 1)`,
+			`SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT setval('pgland_shadow.state_1', 1)`,
 		},
 	} {
 		connection := pgtest.Connect(t, url)
@@ -208,8 +208,7 @@ func TestStagingLeavesFreeSpaceOnEveryNode(t *testing.T) {
 	f.stager.Config.MinFreeGigabytes = 0.001
 	current := f.stage(f.submit(addPoint))
 	f.Exec(t, `INSERT INTO pgland.paused_proposals SELECT id, 'test' FROM pgland.proposals`)
-	var directory string
-	require.NoError(t, cluster.Standbys[0].Connect(t).QueryRow(t.Context(), `SHOW data_directory`).Scan(&directory))
+	directory := cluster.Standbys[0].Instance.DataDirectory
 	require.NoError(t, os.Chmod(filepath.Join(directory, "pg_stat_tmp"), 0o500))
 	defer func() { assert.NoError(t, os.Chmod(filepath.Join(directory, "pg_stat_tmp"), 0o700)) }()
 	refusal, _ = f.requireRefused(current, model.ReasonUnsupported)

@@ -2,7 +2,6 @@ package shadow
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -213,9 +212,9 @@ func (p *plan) listLogs() map[uint32]changeLog {
 }
 
 func (j *job) createObjects(ctx context.Context) error {
-	j.secret, j.tally = rand.Text(), newTally(j.plan)
-	if err := j.control.QueryRow(ctx, `SELECT pgland_shadow.create_job($1, $2, $3, $4)`,
-		j.request.Lease.ProposalID, j.request.Lease.Token, j.secret, j.program.Catalog.SchemaVersion).Scan(&j.id); err != nil {
+	j.tally = newTally(j.plan)
+	if err := j.control.QueryRow(ctx, `SELECT * FROM pgland_shadow.create_job($1, $2, $3)`,
+		j.request.Lease.ProposalID, j.request.Lease.Token, j.program.Catalog.SchemaVersion).Scan(&j.id, &j.secret); err != nil {
 		return err
 	}
 	if err := j.bindScripts(ctx, j.workers[0].GetConnection()); err != nil {

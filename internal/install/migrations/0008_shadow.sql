@@ -170,13 +170,15 @@ BEGIN
     WHERE fields IS NOT NULL GROUP BY 1;
 END $$;
 
-CREATE FUNCTION pgland_shadow.create_job(proposal text, token bigint, secret text, planned_version bigint) RETURNS bigint
+CREATE FUNCTION pgland_shadow.format_secret_seed(job bigint, proposal text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN pg_catalog.format('shadow job %s of %s', job, proposal);
+
+CREATE FUNCTION pgland_shadow.create_job(proposal text, token bigint, planned_version bigint, OUT job bigint, OUT secret text)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  job bigint;
 BEGIN
   PERFORM pgland_shadow.require_service();
   UPDATE pgland_shadow.counter SET last_job_id = last_job_id + 1 RETURNING last_job_id INTO job;
+  secret := pgland.derive_secret(pgland_shadow.format_secret_seed(job, proposal));
   INSERT INTO pgland_shadow.jobs
     SELECT job, id, token, role_name, sha256(textsend(secret)), planned_version FROM pgland.proposals
     WHERE id = proposal AND lease_token = token AND state = 'landing';
@@ -193,7 +195,6 @@ BEGIN
           pgland_shadow.allow_staging(job, format('pgland_shadow.terms_%s', job)),
           pgland_shadow.allow_staging(job, format('pgland_shadow.totals_%s', job)),
           pgland_shadow.create_mirror_state(job);
-  RETURN job;
 END $$;
 
 -- Returns the role of a job, which must be able to read every row of target.

@@ -14,7 +14,7 @@
 CREATE UNLOGGED TABLE pgland_shadow.mirrors (
   job_id bigint PRIMARY KEY,
   start_id bigint NOT NULL,
-  secret text NOT NULL,
+  secret_seed text NOT NULL,
   -- A leader that dies cannot stop its mirror.
   expires_at timestamptz NOT NULL,
   -- If set, this is why no write can be mirrored.
@@ -47,12 +47,13 @@ DECLARE
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
   EXECUTE format($sql$
-    CREATE SCHEMA %1$s; GRANT ALL ON SCHEMA %1$s TO %2$I;
+    CREATE SCHEMA %1$s; GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT CREATE ON SCHEMA %1$s TO %2$I;
     CREATE FUNCTION %1$s.execute_all(text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = %3$s, pg_temp
       AS 'DECLARE statement text; BEGIN FOREACH statement IN ARRAY $1 LOOP EXECUTE statement; END LOOP; END';
     ALTER FUNCTION %1$s.execute_all OWNER TO %2$I$sql$, own_schema, proposal_role, path);
   EXECUTE format('SELECT %s.execute_all($1)', own_schema) USING definitions;
   EXECUTE format('DROP FUNCTION %1$s.execute_all; REVOKE CREATE ON SCHEMA %1$s FROM %2$I', own_schema, proposal_role);
+  PERFORM pgland_shadow.set_privileges(oid, 'SELECT', proposal_role) FROM pg_class WHERE relnamespace = own_schema::regnamespace AND relkind = 'r';
   FOR created IN SELECT oid FROM pg_proc WHERE pronamespace = own_schema::regnamespace AND starts_with(proname, 'mirror_') LOOP
     EXECUTE format($sql$
       REVOKE ALL ON FUNCTION %1$s FROM PUBLIC;
@@ -66,14 +67,15 @@ END $$;
 
 -- The caller blocks the tables' writers, and has repaired the copies. Once the
 -- barrier has passed, every snapshot sees that repair.
-CREATE FUNCTION pgland_shadow.start_mirror(job bigint, job_secret text, lifetime interval, mirror_obstacle text, is_dry_run boolean) RETURNS void
+CREATE FUNCTION pgland_shadow.start_mirror(job bigint, secret text, lifetime interval, mirror_obstacle text, is_dry_run boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   own_id bigint := pg_current_xact_id()::text;
 BEGIN
-  PERFORM pgland_shadow.require_secret(job, job_secret);
+  PERFORM pgland_shadow.require_secret(job, secret);
   DELETE FROM pgland_shadow.mirrors WHERE job_id = job AND NOT is_dry_run;
-  INSERT INTO pgland_shadow.mirrors SELECT job, own_id, job_secret, clock_timestamp() + lifetime, mirror_obstacle WHERE NOT is_dry_run;
+  INSERT INTO pgland_shadow.mirrors SELECT job, own_id, pgland_shadow.format_secret_seed(job, proposal_id), clock_timestamp() + lifetime, mirror_obstacle
+    FROM pgland_shadow.jobs WHERE id = job AND NOT is_dry_run;
   EXECUTE format('INSERT INTO pgland_shadow.barrier_%s SELECT WHERE $1', job) USING NOT is_dry_run;
   PERFORM setval(format('pgland_shadow.state_%s', job), own_id) WHERE NOT is_dry_run;
 END $$;
@@ -123,7 +125,7 @@ BEGIN
     WHEN clock_timestamp() > mirror.expires_at THEN 'it expired'
     WHEN nullif(current_setting('pgland.mirror_time', true), '')::float8 > 0.02 THEN 'a transaction wrote more rows than it can follow in 20 ms' END;
   IF cause IS NULL THEN
-    RETURN mirror.secret;
+    RETURN pgland.derive_secret(mirror.secret_seed);
   END IF;
   PERFORM pgland_shadow.record_mirror_failure(job, cause);
   RETURN NULL;
@@ -174,3 +176,4 @@ END $$;
 
 GRANT EXECUTE ON FUNCTION pgland_shadow.create_mirror, pgland_shadow.start_mirror, pgland_shadow.stop_mirror, pgland_shadow.require_mirror,
   pgland_shadow.take_number TO PUBLIC;
+REVOKE ALL ON FUNCTION pgland_shadow.admit_write, pgland_shadow.record_mirror_failure FROM PUBLIC;
