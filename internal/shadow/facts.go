@@ -43,9 +43,10 @@ type tableFacts struct {
 
 type leafFacts struct {
 	// Condition is true for the rows that belong in the leaf.
-	Condition string `json:"condition"`
-	ByteCount int64  `json:"byte_count"`
-	RowCount  int64  `json:"row_count"`
+	Condition string       `json:"condition"`
+	ByteCount int64        `json:"byte_count"`
+	RowCount  int64        `json:"row_count"`
+	Indexes   []indexFacts `json:"indexes"`
 	// Obstacle says why the leaf cannot be swapped.
 	Obstacle string `json:"obstacle"`
 }

@@ -7,6 +7,8 @@ SELECT json_build_object(
         'byte_count', pg_total_relation_size(c.oid),
         -- A table that was never analysed is assumed to have 60 rows on a page.
         'row_count', (pg_relation_size(c.oid) / 8192 * CASE WHEN c.relpages > 0 AND c.reltuples > 0 THEN c.reltuples / c.relpages ELSE 60 END)::bigint,
+        'indexes', (SELECT json_agg(json_build_object('oid', indexrelid::bigint, 'is_unique', indisunique)) FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+                    WHERE indrelid = c.oid AND NOT starts_with(i.relname, 'pgland_guard_')),
         'obstacle', pgland_shadow.find_obstacle(c.oid, current_user)))
     FROM tree JOIN pg_class c USING (oid) WHERE isleaf),
   'constrained_columns', ARRAY(

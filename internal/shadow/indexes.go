@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	createIndexSQL = `SELECT pgland_shadow.create_index($1, $2::oid, $3)`
+	createIndexSQL     = `SELECT pgland_shadow.create_index($1, $2::oid, $3)`
+	replicaIdentitySQL = `SELECT pgland_shadow.set_replica_identity($1, $2::oid, $3)`
 	// maxBuiltRows is the size of a leaf up to which its indexes are built from the
 	// staged rows. That is much cheaper than filling them row by row, but holds a
 	// snapshot for a few seconds at this size, which slows a hot row.
@@ -71,7 +72,7 @@ func (j *job) buildIndexes(ctx context.Context, limiter pacer) error {
 			if !t.isSwapped() {
 				continue
 			}
-			if _, err := j.control.Exec(ctx, `SELECT pgland_shadow.set_replica_identity($1, $2::oid, $3)`, j.id, leaf.OID, t.Key); err != nil {
+			if _, err := j.control.Exec(ctx, replicaIdentitySQL, j.id, leaf.OID, t.Key); err != nil {
 				return err
 			}
 		}

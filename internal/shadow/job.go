@@ -94,16 +94,35 @@ func (j *job) stage(ctx context.Context) error {
 	if err := j.control.QueryRow(ctx, `SELECT pg_current_snapshot()::text`).Scan(&j.repairedSnapshot); err != nil {
 		return err
 	}
-	limiter := j.startThrottle(ctx)
-	err := j.stageRanges(ctx, limiter)
-	if limiter.stop(); err != nil {
+	if err := j.fillCopies(ctx); err != nil {
 		return err
 	}
 	failpoint.Inject("shadow_after_staging")
-	if err := j.vacuumCopies(ctx); err != nil {
+	j.reportProgress("repairing the rows that changed meanwhile")
+	if err := j.catchUp(ctx); err != nil {
 		return err
 	}
 	return j.timeMirror(ctx)
+}
+
+func (j *job) fillCopies(ctx context.Context) error {
+	limiter, isStaged := j.startThrottle(ctx), make(chan struct{})
+	defer limiter.stop()
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return j.vacuumUntil(groupContext, isStaged) })
+	group.Go(func() error {
+		if err := j.stageRanges(groupContext, limiter); err != nil {
+			return err
+		}
+		close(isStaged)
+		j.tally.sortCounters()
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	limiter.isBuilding.Store(true)
+	return j.buildIndexes(ctx, limiter)
 }
 
 // connect opens the sessions, and makes the plan for the primary's schema.
@@ -225,6 +244,11 @@ func (j *job) createObjects(ctx context.Context) error {
 		for _, leaf := range t.leaves {
 			if t.isSwapped() {
 				batch.Queue(`SELECT pgland_shadow.create_copy($1, $2::oid, $3)`, j.id, leaf.OID, t.Key)
+				filled, _ := t.listIndexes(leaf)
+				for _, oid := range filled {
+					batch.Queue(createIndexSQL, j.id, oid, 0)
+				}
+				batch.Queue(replicaIdentitySQL, j.id, leaf.OID, t.Key)
 			}
 		}
 		if t.source != nil {
@@ -248,23 +272,6 @@ func (j *job) createObjects(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// vacuumCopies sets hint bits, the visibility map and BRIN summaries, which customers would
-// otherwise pay for after the swap. Vacuum holds back no snapshot.
-func (j *job) vacuumCopies(ctx context.Context) error {
-	j.reportProgress("vacuuming the shadow tables")
-	var group errgroup.Group
-	group.Go(func() error {
-		for _, oid := range j.listSwappedOIDs() {
-			if _, err := j.control.Exec(ctx, `VACUUM (PARALLEL 0, TRUNCATE off, SKIP_DATABASE_STATS) `+getObjectName("copy", j.id, oid)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	j.tally.sortCounters()
-	return errors.Join(j.catchUp(ctx), group.Wait())
 }
 
 func (p *plan) listSwappedOIDs() (oids []uint32) {

@@ -34,6 +34,8 @@ type throttle struct {
 	job            *job
 	stop           func()
 	stagedRowCount atomic.Int64
+	// isBuilding is true once only the indexes remain.
+	isBuilding atomic.Bool
 	// duty holds the bits of a float64. 0 stops the workers.
 	duty atomic.Uint64
 
@@ -95,6 +97,9 @@ func (t *throttle) run(ctx context.Context, baseline time.Duration) {
 func (t *throttle) describeProgress(activeTime time.Duration, stopCause, slowCause string) string {
 	share := min(float64(t.stagedRowCount.Load())/float64(max(t.job.countCopiedRows(), 1)), 0.99)
 	progress := fmt.Sprintf("staged %.0f%% of about %d rows", 100*share, t.job.countCopiedRows())
+	if t.isBuilding.Load() {
+		progress, share, slowCause = "building the indexes", 0, ""
+	}
 	if stopCause != "" {
 		return progress + "; " + stopCause
 	} else if share > 0 {

@@ -214,9 +214,8 @@ END $$;
 CREATE FUNCTION pgland_shadow.format_collation(collation_oid oid) RETURNS text LANGUAGE sql STABLE
 RETURN CASE WHEN collation_oid = 0 THEN '' ELSE ' COLLATE ' || collation_oid::regcollation::text END;
 
--- Creates the empty shadow table of a leaf, with the same tuple layout, storage
--- parameters and indexes. It has no constraint that could affect another table.
--- Filling the indexes row by row needs no long transaction.
+-- Creates the empty shadow table of a leaf, with the same tuple layout and storage
+-- parameters. It has no constraint that could affect another table.
 CREATE FUNCTION pgland_shadow.create_copy(job bigint, target regclass, key_columns name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET default_table_access_method = heap AS $$
 DECLARE
@@ -251,33 +250,51 @@ BEGIN
     WHERE oid = (SELECT reltoastrelid FROM pg_class WHERE oid = copy_name::regclass);
   INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, copy_name::regclass, live.relfilenode);
 
-  FOR item IN
-    SELECT c.oid, c.relfilenode, t.spcname, i.indisunique, pg_get_indexdef(c.oid) AS definition,
-           format('CREATE %sINDEX %I ON %s', CASE WHEN i.indisunique THEN 'UNIQUE ' END, c.relname, target) AS prefix,
-           i.indisunique AND i.indpred IS NULL AND i.indexprs IS NULL
-             AND pgland.list_column_names(target, i.indkey[0:i.indnkeyatts - 1]) = key_columns AS is_key
-    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid LEFT JOIN pg_tablespace t ON t.oid = c.reltablespace
-    WHERE i.indrelid = target AND NOT starts_with(c.relname, 'pgland_guard_')
-  LOOP
-    IF NOT starts_with(item.definition, item.prefix || ' USING ') THEN
-      RAISE 'the definition of index % has an unknown form', item.oid::regclass USING ERRCODE = 'PL002';
-    END IF;
-    index_name := format('index_%s_%s', job, item.oid);
-    PERFORM set_config('default_tablespace', coalesce(item.spcname, ''), true);
-    EXECUTE format('CREATE %sINDEX %s ON %s%s', CASE WHEN item.indisunique THEN 'UNIQUE ' END, index_name, copy_name,
-                   substr(item.definition, length(item.prefix) + 1));
-    INSERT INTO pgland_shadow.relations VALUES (job, 'index', item.oid, ('pgland_shadow.' || index_name)::regclass, item.relfilenode);
-    IF item.is_key THEN
-      EXECUTE format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %s', copy_name, index_name);
-    END IF;
-  END LOOP;
-
   -- An index on a key column disables no HOT update.
   index_name := format('pgland_guard_%s_%s', job, target::oid);
   EXECUTE format('CREATE INDEX %s ON %s (%I) WHERE pgland_shadow.reject_old_snapshot(%s)', index_name, copy_name, key_columns[1], job);
   -- Nothing evaluates it before the swap.
   UPDATE pg_index SET (indislive, indisready, indisvalid) = (false, false, false) WHERE indexrelid = ('pgland_shadow.' || index_name)::regclass;
   INSERT INTO pgland_shadow.relations VALUES (job, 'guard', target, ('pgland_shadow.' || index_name)::regclass, live.relfilenode);
+END $$;
+
+-- Creates the counterpart of live_index on its table's copy.
+CREATE FUNCTION pgland_shadow.create_index(job bigint, live_index regclass, worker_count integer) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET maintenance_work_mem = '256MB'
+SET max_parallel_maintenance_workers = 0 SET wal_compression = off AS $$
+DECLARE
+  item record;
+  index_name text := format('index_%s_%s', job, live_index::oid);
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  SELECT c.relfilenode, t.spcname, i.indisunique, i.indrelid, r.own_oid, pg_get_indexdef(c.oid) AS definition,
+         format('CREATE %sINDEX %I ON %s', CASE WHEN i.indisunique THEN 'UNIQUE ' END, c.relname, i.indrelid::regclass) AS prefix
+    INTO STRICT item
+    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid LEFT JOIN pg_tablespace t ON t.oid = c.reltablespace, pgland_shadow.relations r
+    WHERE i.indexrelid = live_index AND r.job_id = job AND r.kind = 'table' AND r.live_oid = i.indrelid;
+  IF NOT starts_with(item.definition, item.prefix || ' USING ')
+     OR pgland_shadow.find_obstacle(item.indrelid, pgland_shadow.get_reading_role(job, item.indrelid)) IS NOT NULL THEN
+    RAISE 'index % cannot be copied', live_index USING ERRCODE = 'PL002';
+  END IF;
+  -- A build logs whole pages, which compress well.
+  PERFORM set_config('default_tablespace', coalesce(item.spcname, ''), true), set_config('max_parallel_maintenance_workers', worker_count::text, true),
+          set_config('wal_compression', CASE WHEN 'lz4' = ANY (enumvals) THEN 'lz4' ELSE reset_val END, true)
+    FROM pg_settings WHERE name = 'wal_compression';
+  EXECUTE format('CREATE %sINDEX %s ON %s%s', CASE WHEN item.indisunique THEN 'UNIQUE ' END, index_name, item.own_oid::regclass,
+                 substr(item.definition, length(item.prefix) + 1));
+  INSERT INTO pgland_shadow.relations VALUES (job, 'index', live_index, ('pgland_shadow.' || index_name)::regclass, item.relfilenode);
+END $$;
+
+-- Makes the log say which rows of target's copy are updated and deleted, once its key has an index.
+CREATE FUNCTION pgland_shadow.set_replica_identity(job bigint, target regclass, key_columns name[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  EXECUTE coalesce((
+    SELECT format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', i.indrelid::regclass, c.relname)
+    FROM pgland_shadow.relations r JOIN pg_index i ON i.indrelid = r.own_oid JOIN pg_class c ON c.oid = i.indexrelid
+    WHERE r.job_id = job AND r.kind = 'table' AND r.live_oid = target AND i.indisunique AND i.indpred IS NULL AND i.indexprs IS NULL
+      AND pgland.list_column_names(i.indrelid, i.indkey[0:i.indnkeyatts - 1]) = key_columns LIMIT 1), '');
 END $$;
 
 CREATE FUNCTION pgland_shadow.create_origins(job bigint, target regclass) RETURNS void

@@ -2,10 +2,11 @@
 -- what protects transactions whose snapshot is older than the swap.
 
 -- Staging puts this schema first in the search path, so that triggers see one
--- time in all of its transactions.
+-- time in all of its transactions. A session's cached plans serve one job only, so
+-- now() can be IMMUTABLE, which saves parsing the setting for each row.
 CREATE SCHEMA pgland_clock;
 GRANT USAGE ON SCHEMA pgland_clock TO PUBLIC;
-CREATE FUNCTION pgland_clock.now() RETURNS timestamptz LANGUAGE sql STABLE RETURN current_setting('pgland.now')::timestamptz;
+CREATE FUNCTION pgland_clock.now() RETURNS timestamptz LANGUAGE sql IMMUTABLE RETURN current_setting('pgland.now')::timestamptz;
 CREATE FUNCTION pgland_clock.transaction_timestamp() RETURNS timestamptz LANGUAGE sql STABLE RETURN pgland_clock.now();
 
 -- The next three functions are a workspace's own triggers. They run as the caller.
