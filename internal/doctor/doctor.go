@@ -78,6 +78,7 @@ func Run(ctx context.Context, url string) ([]Finding, error) {
 	}{
 		{"settings", i.checkSettings, false},
 		{"replication_capacity", i.checkReplicationCapacity, false},
+		{"patroni", i.checkPatroni, false},
 		{"schema", i.checkSchema, false},
 		{"quorum", i.checkQuorum, false},
 		{"event_triggers", i.checkEventTriggers, true},

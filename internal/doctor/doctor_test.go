@@ -45,6 +45,12 @@ func TestClusterBeforeAndAfterInstallation(t *testing.T) {
 	database.Exec(t, `CREATE ROLE visitor LOGIN PASSWORD 'visitor'`)
 	assert.Contains(t, findProblems(t, database.GetRoleURL("visitor", "visitor"))["schema"], "error: not checked: permission denied")
 
+	_, err := cluster.Connect(t).Exec(t.Context(), `SET application_name = 'Patroni heartbeat'`)
+	require.NoError(t, err)
+	assert.Contains(t, findProblems(t, cluster.URL)["patroni"], "warning: a power loss")
+	database.Exec(t, `ALTER SYSTEM SET wal_level = logical`)
+	assert.Empty(t, findProblems(t, cluster.URL))
+
 	database.Exec(t, `ALTER ROLE pgland NOREPLICATION; ALTER ROLE pgland_run_app NOLOGIN; ALTER ROLE app SUPERUSER`)
 	problems := findProblems(t, cluster.URL)
 	assert.Equal(t, "error: the role pgland lacks: REPLICATION", problems["service_role"])

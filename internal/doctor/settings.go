@@ -54,6 +54,24 @@ func (i *inspection) checkSettings(ctx context.Context) error {
 	return nil
 }
 
+// checkPatroni applies only under Patroni, and to a role that can read the configuration files.
+func (i *inspection) checkPatroni(ctx context.Context) error {
+	var isApplicable bool
+	err := i.pool.QueryRow(ctx, `SELECT has_table_privilege('pg_file_settings', 'SELECT')
+		AND EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(application_name, 'Patroni'))`).Scan(&isApplicable)
+	if err != nil || !isApplicable {
+		return err
+	}
+	return i.applyRules(ctx, objectRule{
+		check: "patroni", level: LevelWarning,
+		query: `SELECT 'wal_level' EXCEPT SELECT name FROM pg_file_settings
+		        WHERE setting = 'logical' AND sourcefile LIKE '%/postgresql.auto.conf'`,
+		problem: "a power loss can empty the postgresql.conf that Patroni writes, and ALTER SYSTEM has not set",
+		success: "wal_level does not depend on the postgresql.conf that Patroni writes",
+		fix:     "On every node run ALTER SYSTEM SET wal_level = logical. compatibility.md lists the Patroni versions that can lose commits.",
+	})
+}
+
 // checkReplicationCapacity counts what pgland already uses as available to it.
 func (i *inspection) checkReplicationCapacity(ctx context.Context) error {
 	for _, resource := range []struct{ setting, usageQuery string }{
