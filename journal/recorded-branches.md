@@ -35,9 +35,17 @@ Reads are stored at once, not at commit. The first sketch stored them with their
 | Insert the branch's keys | Collides with customers' rows. |
 | Assert that the landing generates the same keys | Correct, and refuses every insert on a busy table. |
 | Replace every equal literal | Turns an amount of 7001 into a key. |
-| Replace a literal whose column leads to the key through foreign keys, and reject the undecidable rest | Chosen. |
+| Replace a literal whose column leads to the key through foreign keys, and reject the undecidable rest | The first version. A hash of a key is not equal to it, so it landed as on the branch, beside another key. |
+| The same, and reject every other literal after a generated value | Correct, but the name of an order's item cannot be proven independent of the order's key. Every ORM flow would need a flag. |
+| Reserve the keys on the primary, and insert the values that the client saw | Chosen. Keys in strings, arrays and `DO` blocks now land too, and no literal is rewritten. |
 
-The first version knew only the keys from `RETURNING`. It accepted a guessed key after a plain `INSERT`, and asserted the new key in a following `SELECT *`, so looking at one's own row meant a refusal. Now the positions of the sequences are read after each writing transaction. A key in a range that the branch drew is left out of assertions, and is an error as a literal.
+The price is that keys and times are as old as the work on the branch, as in a long transaction.
+
+A multi-row insert needs consecutive keys, because `setval` is the only way to give them to the branch. `setval` on the primary races with customers, `ALTER SEQUENCE` blocks them, and repeated `nextval` interleaves with them. `nextval` takes a whole cache at once, so `reserve_keys` raises `seqcache` in a subtransaction, calls it, and rolls back. In the test, 200 blocks of 10 beside 50,000 inserts neither overlap them nor leave a gap.
+
+The positions of the sequences are read after each writing transaction. A key in a range that the branch drew without a reservation is an error as a literal, and in a result before a later write.
+
+An error is a result too: a client that sees a violated constraint writes "declined". Replaying the statement in a subtransaction would need the rolled-back work before it, so it is reported instead.
 
 ## Wrong guesses
 

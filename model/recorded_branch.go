@@ -40,7 +40,7 @@ type DraftOptions struct {
 	Title string `json:"title,omitempty"`
 	// Omit lists the statements to leave out.
 	Omit []int `json:"omit,omitempty"`
-	// Literal lists the statements in which a value that equals a generated one is a coincidence.
+	// Literal lists the statements on whose generated values, shown or apparently used, no write depends.
 	Literal []int `json:"literal,omitempty"`
 }
 

@@ -21,7 +21,7 @@ type draftInput struct {
 	BranchInput
 	Title   string `query:"title" maxLength:"200"`
 	Omit    []int  `query:"omit,explode" doc:"Repeatable. The number of a statement to leave out."`
-	Literal []int  `query:"literal,explode" doc:"Repeatable. The number of a statement in which a value that equals a generated one is a coincidence."`
+	Literal []int  `query:"literal,explode" doc:"Repeatable. The number of a statement on whose generated values no write depends."`
 }
 
 func (a *API) addBranchOperations() {

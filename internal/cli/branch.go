@@ -75,7 +75,7 @@ func newBranchProposeCommand() *cobra.Command {
 	path := command.Flags().StringP("output", "o", "-", "the file to create; - is standard output")
 	command.Flags().StringVar(&options.Title, "title", "", "the proposal's title")
 	command.Flags().IntSliceVar(&options.Omit, "omit", nil, "leave out the statements with these numbers")
-	command.Flags().IntSliceVar(&options.Literal, "literal", nil, "in these statements, a value that equals a generated one is a coincidence")
+	command.Flags().IntSliceVar(&options.Literal, "literal", nil, "no write depends on the generated values that these statements showed or seem to use")
 	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		if len(arguments) == 0 {
 			list, err := api.ListBranches(command.Context())

@@ -21,7 +21,7 @@ type branchInput struct {
 type draftInput struct {
 	Title   string `json:"title,omitempty" jsonschema:"The proposal's title. Everyone can read it."`
 	Omit    []int  `json:"omit,omitempty" jsonschema:"Numbers of recorded statements to leave out. Omit a read only if no written value depends on it."`
-	Literal []int  `json:"literal,omitempty" jsonschema:"Numbers of recorded statements in which a value equals a generated key by coincidence."`
+	Literal []int  `json:"literal,omitempty" jsonschema:"Numbers of recorded statements on whose generated values no write depends. Use it only where a problem asks for it and that is true."`
 }
 
 type proposeInput struct {

@@ -2,6 +2,7 @@ package recording_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -85,14 +86,17 @@ func TestRecordsLand(t *testing.T) {
 		assert.Contains(t, output, "101|rolled back")
 		assert.Contains(t, output, "app|app")
 		assert.Equal(t, "100", f.queryText(t, `SELECT balance FROM accounts WHERE id = 1`))
-		source := b.land()
+		problems := b.getDraft(model.DraftOptions{}).Problems
+		require.Len(t, problems, 1)
+		assert.Contains(t, problems[0].Cause, "violates foreign key constraint")
+		source := b.land(model.DraftOptions{Omit: []int{problems[0].Statement}})
 		assert.NotContains(t, source, "rolled back")
 		assert.NotContains(t, source, "pg_catalog")
 		assert.Equal(t, "(1,105,) (2,100,) (3,102,) (4,100,) (5,99,) (6,101,)",
 			f.queryText(t, `SELECT string_agg(a::text, ' ' ORDER BY id) FROM accounts a WHERE id <= 7`))
 	})
 
-	f.run("an ORM's references follow the keys of the landing", func(t *testing.T, b *testBranch) {
+	f.run("an ORM's rows land with the keys that it saw", func(t *testing.T, b *testBranch) {
 		orm := openORM(t, b)
 		require.True(t, orm.Migrator().HasTable("orders"))
 		_, err := orm.Migrator().ColumnTypes(&item{})
@@ -114,7 +118,7 @@ func TestRecordsLand(t *testing.T) {
 		require.NoError(t, orm.Save(&loaded).Error)
 		require.NoError(t, orm.Delete(&orders[0].Items[1]).Error)
 
-		// Customers take the keys that the branch has generated.
+		// Customers would take the keys that the branch has generated, had they not been reserved.
 		f.Exec(t, `INSERT INTO orders (account_id, label) SELECT 11, 'customer' FROM generate_series(1, 3);
 			INSERT INTO items (order_id, name) SELECT id, 'x' FROM orders`)
 		b.land(model.DraftOptions{Omit: []int{1}}) // ColumnTypes reads an arbitrary row.
@@ -122,6 +126,7 @@ func TestRecordsLand(t *testing.T) {
 			f.queryText(t, `SELECT string_agg(label || ':' || name, ' ' ORDER BY label, name) FROM items JOIN orders ON orders.id = order_id`))
 		assert.Equal(t, "70", f.queryText(t, `SELECT balance FROM accounts WHERE id = 10`))
 		assert.Equal(t, "1", f.queryText(t, `SELECT count(DISTINCT created_at) FROM orders WHERE account_id = 10`))
+		assert.Equal(t, orders[1].Token, f.queryText(t, fmt.Sprint(`SELECT token FROM orders WHERE id = `, orders[1].ID)))
 	})
 
 	f.run("parameters and results keep their values in every format", func(t *testing.T, b *testBranch) {
@@ -285,11 +290,15 @@ func TestUnreplayableStatementsAreNamed(t *testing.T) {
 		{"a volatile read", `SELECT id FROM accounts ORDER BY random() LIMIT 1;` + write, 1, "volatile function random"},
 		{"a result above the limit", `SELECT repeat('x', 200000) FROM accounts \g /dev/null` + write, 1, "too large"},
 		{"a returned value that was rolled back", `BEGIN; UPDATE accounts SET balance = balance * 2 WHERE id = 1 RETURNING balance; ROLLBACK;` + write, 1, "was rolled back"},
-		{"a key inside text", insert + `UPDATE accounts SET note = 'order ' || :id WHERE id = 50;`, 2, "contains 7001, which statement 1 returned for orders.id"},
-		{"a key in a DO block", insert + `DO $$ BEGIN DELETE FROM orders WHERE id = 7001; END $$;`, 2, "contains 7001"},
 		{"a guessed key", `INSERT INTO orders (account_id) VALUES (1); INSERT INTO items (order_id, name) VALUES (7001, 'x');`, 2, "uses the key 7001"},
-		{"a key from a later read", `INSERT INTO orders (account_id) VALUES (1); SELECT id FROM orders; DELETE FROM orders WHERE id = 7001;`, 3, "cannot be identified"},
-		{"a key that was rolled back", "BEGIN;" + insert + `ROLLBACK; INSERT INTO orders (id, account_id) VALUES (:id, 1);`, 2, "rolled back"},
+		{"a key from a later read", `INSERT INTO orders (account_id) VALUES (1); SELECT id FROM orders;` + write, 2, "showed the generated value 7001"},
+		{"keys from a query", `INSERT INTO orders (account_id) SELECT generate_series(1, 2) RETURNING id;` + write, 1, "showed the generated value"},
+		{"a time from an update", `UPDATE accounts SET note = now() WHERE id = 1 RETURNING note;` + write, 1, "showed the generated value"},
+		{"a time that a trigger replaces", `INSERT INTO receipts (body) VALUES ('') RETURNING touched_at;` + write, 1, "showed the generated value"},
+		{"a default with side effects", `INSERT INTO receipts (body) VALUES ('') RETURNING code;` + write, 1, "showed the generated value R1"},
+		{"currval of a returned key", insert + `INSERT INTO items (order_id, name) VALUES (currval('orders_id_seq'), 'x');`, 2, "use the returned key"},
+		{"a violated constraint", `INSERT INTO accounts VALUES (1, 0);` + write, 1, "duplicate key"},
+		{"a violated deferred constraint", `SET CONSTRAINTS ALL DEFERRED \; INSERT INTO items (order_id, name) VALUES (1, 'x');` + write, 1, "foreign key"},
 	} {
 		f.run(test.name, func(t *testing.T, b *testBranch) {
 			b.runPsql(test.script)
@@ -304,11 +313,12 @@ func TestUnreplayableStatementsAreNamed(t *testing.T) {
 	}
 
 	f.run("the author's decisions", func(t *testing.T, b *testBranch) {
-		output := b.runPsql(insert + `COPY items TO stdout; UPDATE accounts SET balance = 7001, note = :'token' WHERE id = 60;`)
+		output := b.runPsql(`INSERT INTO orders (account_id) VALUES (60); SELECT id, account_id FROM orders; COPY items TO stdout;
+			SELECT misspelt FROM accounts; UPDATE accounts SET balance = 7001 WHERE id = 60;`)
 		assert.Contains(t, output, "WARNING:  pgland cannot replay this statement")
 		require.Len(t, b.getDraft(model.DraftOptions{}).Problems, 2)
-		b.land(model.DraftOptions{Omit: []int{2}, Literal: []int{3}})
-		assert.Equal(t, "7001", f.queryText(t, `SELECT balance FROM accounts JOIN orders ON token::text = note`))
+		b.land(model.DraftOptions{Omit: []int{3}, Literal: []int{2}})
+		assert.Equal(t, "7001", f.queryText(t, `SELECT balance FROM accounts JOIN orders ON account_id = accounts.id`))
 	})
 
 	f.run("a write from an old snapshot", func(t *testing.T, b *testBranch) {

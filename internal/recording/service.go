@@ -180,9 +180,7 @@ func (s *Service) serveBranch(ctx context.Context, id string, owner Owner, minLS
 	ctx, closeRecorder := context.WithCancelCause(ctx)
 	defer func() { closeRecorder(err) }()
 	config := &opened.ConnConfig.Config
-	recorder, err := proxy.NewRecorder(ctx, config, s.options.Config.MaxRecordBytes, func(ctx context.Context, entries []*record.Entry) error {
-		return s.store.appendEntries(ctx, id, entries)
-	})
+	recorder, err := proxy.NewRecorder(ctx, config, s.options.Config.MaxRecordBytes, branchStore{store: s.store, id: id})
 	if err != nil {
 		return err
 	}

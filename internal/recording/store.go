@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/recording/proxy"
 	"github.com/pgland/pgland/internal/recording/record"
 	"github.com/pgland/pgland/model"
 )
@@ -108,8 +109,25 @@ func (s store) renew(ctx context.Context, ids []string) (liveIDs []string, err e
 	return liveIDs, err
 }
 
-// appendEntries retries, and each attempt is idempotent.
-func (s store) appendEntries(ctx context.Context, id string, entries []*record.Entry) error {
+// branchStore is the [proxy.Primary] of one branch.
+type branchStore struct {
+	store
+	id string
+}
+
+// ReserveKeys retries. An attempt that fails can leave a gap in the sequence.
+func (s branchStore) ReserveKeys(ctx context.Context, request proxy.KeyRequest) (keys *record.KeyRange, err error) {
+	err = retry(ctx, func(ctx context.Context) error {
+		return s.writeDurably(ctx, &keys, `SELECT pgland.reserve_keys($1, $2, $3)`, request.SequenceOID, request.Position, request.Count)
+	})
+	if keys != nil {
+		keys.Column = request.Column
+	}
+	return keys, err
+}
+
+// AppendEntries retries, and each attempt is idempotent.
+func (s branchStore) AppendEntries(ctx context.Context, entries []*record.Entry) error {
 	return retry(ctx, func(ctx context.Context) error {
 		var exists bool
 		err := s.writeDurably(ctx, &exists, `
@@ -118,7 +136,7 @@ func (s store) appendEntries(ctx context.Context, id string, entries []*record.E
 			), inserted AS (
 			  INSERT INTO pgland.recorded_statements
 			  SELECT id, (entry ->> 'number')::integer, entry FROM branch, jsonb_array_elements($2) entry ON CONFLICT DO NOTHING)
-			SELECT EXISTS (TABLE branch)`, id, entries, entries[len(entries)-1].Number)
+			SELECT EXISTS (TABLE branch)`, s.id, entries, entries[len(entries)-1].Number)
 		if err == nil && !exists {
 			return errDropped
 		}

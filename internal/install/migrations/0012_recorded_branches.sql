@@ -60,21 +60,80 @@ BEGIN
                  FROM jsonb_array_elements_text(request->'settings') name));
 END $$;
 
--- The last value of each ascending sequence that fills a column which the caller may use.
+-- Each ascending sequence that fills a column, and its last value.
+CREATE FUNCTION pgland.list_column_sequences() RETURNS TABLE (sequence_oid oid, table_oid oid, number integer, last bigint)
+LANGUAGE sql
+BEGIN ATOMIC
+  SELECT seqrelid, table_oid, number, coalesce(pg_sequence_last_value(seqrelid), greatest(seqstart, -9223372036854775807) - 1)
+  FROM (SELECT objid, refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'i' AND refobjsubid > 0
+        UNION
+        SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef ON pg_attrdef.oid = objid
+        WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass) uses (sequence_oid, table_oid, number)
+  JOIN pg_sequence ON seqrelid = sequence_oid
+  JOIN pg_class ON pg_class.oid = seqrelid
+  WHERE seqincrement > 0 AND relpersistence <> 't';
+END;
+
 CREATE FUNCTION pgland.list_sequence_positions() RETURNS jsonb
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
-    SELECT coalesce(jsonb_agg(jsonb_build_object(
-      'table_oid', table_oid::bigint, 'number', number,
-      'last', coalesce(pg_sequence_last_value(seqrelid), greatest(seqstart, -9223372036854775807) - 1))), '[]')
-    FROM (SELECT objid, refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'i' AND refobjsubid > 0
-          UNION
-          SELECT refobjid, adrelid, adnum FROM pg_depend JOIN pg_attrdef ON pg_attrdef.oid = objid
-          WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass) uses (sequence_oid, table_oid, number)
-    JOIN pg_sequence ON seqrelid = sequence_oid
-    JOIN pg_class ON pg_class.oid = seqrelid
-    WHERE seqincrement > 0 AND relpersistence <> 't' AND has_any_column_privilege(session_user, table_oid, 'SELECT, INSERT'));
+    SELECT coalesce(jsonb_agg(jsonb_build_object('table_oid', table_oid::bigint, 'number', number, 'last', last)), '[]')
+    FROM pgland.list_column_sequences() WHERE has_any_column_privilege(session_user, table_oid, 'SELECT, INSERT'));
+END $$;
+
+-- The sequences of the columns that an insert returns and does not supply.
+CREATE FUNCTION pgland.list_returned_sequences(request jsonb) RETURNS jsonb
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT coalesce(jsonb_agg(returned || jsonb_build_object('sequence_oid', sequence_oid::bigint, 'position', last)), '[]')
+    FROM pgland.list_column_sequences() JOIN pg_attribute ON attrelid = table_oid AND attnum = number,
+         jsonb_build_object('table_oid', table_oid::bigint, 'number', number) returned
+    WHERE request -> 'returned' @> jsonb_build_array(returned) AND NOT request -> 'supplied' ? attname
+      AND has_column_privilege(session_user, table_oid, attnum, 'INSERT'));
+END $$;
+
+-- Runs on the primary. Takes key_count consecutive values above branch_position out of
+-- a sequence, and returns the first and the last. It returns NULL rather than use up
+-- a noticeable part of the sequence.
+CREATE FUNCTION pgland.reserve_keys(target oid, branch_position bigint, key_count integer) RETURNS jsonb
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  definition pg_sequence := (SELECT s FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE seqrelid = target AND relpersistence = 'p');
+  last_key numeric;
+  drawn_count numeric;
+BEGIN
+  IF session_user <> 'pgland' THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  last_key := coalesce(pg_sequence_last_value(definition.seqrelid), definition.seqstart::numeric - 1);
+  drawn_count := key_count + ceil(greatest(branch_position - last_key, 0) / definition.seqincrement);
+  IF (drawn_count <= least(1000000, (definition.seqmax - last_key) / definition.seqincrement / 100) AND NOT definition.seqcycle) IS NOT TRUE THEN
+    RETURN NULL;
+  END IF;
+  -- One nextval takes the whole block into this session's cache. ALTER SEQUENCE would
+  -- block customers, so the cache size is changed in a subtransaction that rolls back.
+  BEGIN
+    DISCARD SEQUENCES;
+    UPDATE pg_sequence SET seqcache = drawn_count WHERE seqrelid = target AND seqincrement = definition.seqincrement;
+    last_key := CASE WHEN FOUND THEN nextval(target) + (drawn_count - 1) * definition.seqincrement END;
+    RAISE SQLSTATE 'PL011';
+  EXCEPTION WHEN SQLSTATE 'PL011' THEN
+    DISCARD SEQUENCES;
+  END;
+  RETURN CASE WHEN last_key <= pg_sequence_last_value(target)
+    THEN jsonb_build_object('first', (last_key - (key_count - 1) * definition.seqincrement)::bigint, 'last', last_key::bigint) END;
+END $$;
+
+-- Only a branch has no WAL senders.
+CREATE FUNCTION pgland.advance_branch_sequence(target oid, next_key bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('max_wal_senders') <> '0' OR pgland.is_runner() THEN
+    RAISE 'only a recorded branch can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  PERFORM setval(target, next_key, false);
 END $$;
 
 -- The remaining functions run in proposals. A row is given in the text format of a record.

@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +23,9 @@ var recordedSettings = []string{
 
 // harmlessFunctions are volatile, but return the same value every time.
 var harmlessFunctions = []string{"pg_sleep", "set_config", "pg_advisory_xact_lock"}
+
+// dataErrorClasses are the SQLSTATE classes of cardinality, data, constraint, view and PL/pgSQL errors.
+var dataErrorClasses = []string{"21", "22", "23", "44", "P0"}
 
 // inspection is the result of pgland.inspect_statement.
 type inspection struct {
@@ -144,6 +148,19 @@ func (s *session) findProblem(bound *portal, isWrite bool) string {
 	return ""
 }
 
+// describeFailure returns an entry if err tells the client something about the data,
+// as a violated constraint does and a misspelt name does not.
+func (s *session) describeFailure(sql string, err error) []*record.Entry {
+	failure, ok := errors.AsType[*statementError](err)
+	if !ok || !slices.Contains(dataErrorClasses, failure.Code[:2]) {
+		return nil
+	}
+	return []*record.Entry{{
+		Connection: s.number, SQL: fmt.Sprintf("%.1000s", sql),
+		Problem: fmt.Sprintf("it failed because of the data (%.300s), and that cannot be asserted; if no later write depends on the failure, omit it", failure.Message),
+	}}
+}
+
 // fillEntry sets the settings, the SQL and the result of entry.
 func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 	if entry.Settings, err = s.recorder.selectChangedSettings(bound.inspection.Settings); err != nil {
@@ -174,10 +191,7 @@ func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 		return fmt.Errorf("a binary value cannot be converted to text: %w", err)
 	}
 	if bound.description != nil {
-		entry.Result = &record.Result{IsOrdered: bound.IsOrdered}
-		for _, field := range bound.description.Fields {
-			entry.Result.Columns = append(entry.Result.Columns, record.Column{TableOID: field.TableOID, Number: int(field.TableAttributeNumber)})
-		}
+		entry.Result, entry.ReservedKeys = &record.Result{Columns: bound.listColumns(), IsOrdered: bound.IsOrdered}, bound.reservedKeys
 		entry.SetRows(rows)
 	}
 	sql, err := record.InlineParameters(bound.SQL, parameters)

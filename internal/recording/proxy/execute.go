@@ -26,8 +26,9 @@ type portal struct {
 	parameters []*string
 	formats    []int16
 	// description is nil if the statement returns no rows.
-	description *pgproto3.RowDescription
-	inspection  inspection
+	description  *pgproto3.RowDescription
+	inspection   inspection
+	reservedKeys []record.KeyRange
 
 	// The remaining fields are the outcome. completion is nil before the execution.
 	completion pgproto3.BackendMessage
@@ -73,11 +74,20 @@ func (s *session) execute(name string, maxRowCount int) error {
 }
 
 func (s *session) runAndRecord(name string, bound *portal, canStream bool) error {
+	if err := s.reserveKeys(bound); err != nil {
+		return err
+	}
 	err := s.runPortal(name, bound, canStream)
 	if failure, ok := errors.AsType[*statementError](err); ok && bound.MayCommit && failure.Where != "" && s.server.TxStatus == 'I' {
 		entry := &record.Entry{Connection: s.number, SQL: bound.SQL, IsWrite: true, Problem: "it failed outside a transaction block, and may have committed a part of its work"}
 		if err := s.storeNow(entry); err != nil {
 			return err
+		}
+	} else if found := bound.inspection; bound.Class == record.ClassWrite || found.ReadsData {
+		for _, entry := range s.describeFailure(bound.SQL, err) {
+			if err := s.storeNow(entry); err != nil {
+				return err
+			}
 		}
 	}
 	if err != nil {

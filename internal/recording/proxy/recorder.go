@@ -21,13 +21,10 @@ import (
 // conversionBatchSize is below PostgreSQL's limit on the length of a select list.
 const conversionBatchSize = 1000
 
-// AppendFunc stores entries durably, and returns nil only if it has.
-type AppendFunc func(ctx context.Context, entries []*record.Entry) error
-
 // Recorder holds what the sessions of one branch share.
 type Recorder struct {
 	config         *pgconn.Config
-	appendEntries  AppendFunc
+	primary        Primary
 	maxRecordBytes int64
 
 	// lifetime ends when the branch closes, which closes every session.
@@ -58,9 +55,9 @@ type Recorder struct {
 
 // NewRecorder returns the recorder of the branch to which config connects.
 // It lasts until ctx ends or an entry cannot be stored.
-func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int64, appendEntries AppendFunc) (*Recorder, error) {
+func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int64, primary Primary) (*Recorder, error) {
 	r := &Recorder{
-		config: config, appendEntries: appendEntries, maxRecordBytes: maxRecordBytes,
+		config: config, primary: primary, maxRecordBytes: maxRecordBytes,
 		lastKeys: map[record.Column]int64{}, typeNames: map[uint32]string{}, defaultSettings: map[string]string{},
 	}
 	r.idleSince.Store(new(time.Now()))
@@ -134,7 +131,7 @@ func (r *Recorder) store(entries []*record.Entry) error {
 		r.recordBytes.Add(measureEntry(entry))
 	}
 	if err == nil {
-		err = r.appendEntries(r.lifetime, entries)
+		err = r.primary.AppendEntries(r.lifetime, entries)
 	}
 	if err != nil {
 		r.end(fmt.Errorf("a transaction could not be recorded: %w", err))

@@ -218,8 +218,7 @@ func (s *session) synchronize() error {
 	_, failure := s.server.runToReady(&pgproto3.Sync{})
 	err := failure
 	if failure == nil || isStatementError(failure) {
-		err = nil
-		if s.server.TxStatus == 'I' {
+		if err = s.storeCommitFailure(failure); err == nil && s.server.TxStatus == 'I' {
 			err = s.endTransaction(failure == nil && !s.hasFailed)
 		}
 	} else {

@@ -16,6 +16,7 @@ package proxy
 //     the outcome of a commit is unknown, the branch closes.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -79,7 +80,7 @@ func (s *session) controlTransaction(portalName string, bound *portal) error {
 		if !isStatementError(err) && kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT {
 			s.abandonCommit(err)
 		}
-		return err
+		return cmp.Or(s.storeCommitFailure(err), err)
 	}
 	switch kind {
 	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
@@ -106,6 +107,14 @@ func (s *session) endTransaction(isCommitted bool) error {
 		s.recorder.commitCount.Add(1)
 	}
 	return s.recorder.store(s.transaction.entries)
+}
+
+// storeCommitFailure records a violated deferred constraint. It requires the result of lockOrderIfWriting.
+func (s *session) storeCommitFailure(failure error) error {
+	if len(s.transaction.entries) == 0 {
+		return nil
+	}
+	return s.recorder.store(s.describeFailure("COMMIT", failure))
 }
 
 // abandonCommit handles the loss of the connection to the branch during what may have been a commit.

@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -18,8 +19,8 @@ const (
 	maxAssertedRowCount = 1
 )
 
-// wrapInAssertion returns sql, which is entry's statement with its references
-// replaced, inside an assertion of what the client saw.
+// wrapInAssertion returns sql, which is entry's statement with its values
+// pinned, inside an assertion of what the client saw.
 func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (string, error) {
 	label := fmt.Sprintf("'statement %d'", entry.Number)
 	countAssertion := fmt.Sprintf("pgland.assert_row_count(%s, count(*), %d)", label, entry.RowCount)
@@ -33,39 +34,30 @@ func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (stri
 		return "", errors.New("the rows that it returned cannot be asserted; only those of SELECT and RETURNING can")
 	}
 
-	insert := root.GetInsertStmt()
-	generatedColumns := b.generated.findColumns(entry, insert)
-	names, stableNames, saves := make([]string, len(generatedColumns)), []string{}, []string{}
+	names, stableNames := make([]string, len(entry.Result.Columns)), []string{}
 	stable := &Result{Rows: make([][]*string, len(entry.Result.Rows)), Digest: entry.Result.Digest, IsOrdered: entry.Result.IsOrdered}
-	for index, column := range generatedColumns {
-		if names[index] = fmt.Sprintf("column_%d", index+1); column != nil {
-			saves = append(saves, fmt.Sprintf("set_config('%s', array_agg(%s)::text, true)", getSettingName(entry.Number, index), names[index]))
-			stable.IsOrdered = len(insert.SelectStmt.GetSelectStmt().GetValuesLists()) > 0
-			continue
+	for index := range names {
+		names[index] = fmt.Sprintf("column_%d", index+1)
+		if value := b.generated.findUnstableValue(entry, root.GetInsertStmt(), index); value == "" {
+			stableNames = append(stableNames, names[index])
+			for rowIndex, row := range entry.Result.Rows {
+				stable.Rows[rowIndex] = append(stable.Rows[rowIndex], row[index])
+			}
+		} else if entry.Number < b.lastWriteNumber && !slices.Contains(b.options.Literal, entry.Number) {
+			return "", fmt.Errorf("it showed the generated value %.100s in column %d, which will differ at landing; get it with INSERT ... VALUES ... RETURNING, "+
+				"or declare statement %d as literal if no later write depends on it", value, index+1, entry.Number)
 		}
-		stableNames, stable.Columns = append(stableNames, names[index]), append(stable.Columns, entry.Result.Columns[index])
-		for rowIndex, row := range entry.Result.Rows {
-			stable.Rows[rowIndex] = append(stable.Rows[rowIndex], row[index])
-		}
 	}
-	stable, expressions := b.generated.maskUntiedKeys(entry.Number, stable, stableNames)
-	switch {
-	case len(saves) == 0 && expressions == nil:
-		return wrapInQuery(sql, "", b.formatRowAssertion(label, resultName, entry.RowCount, stable)), nil
-	case stable.Digest != "":
-		return "", fmt.Errorf("it returned generated values in more than %d rows or %d bytes; insert fewer rows at a time", maxWriteRows, maxWriteBytes)
-	case expressions == nil:
-		expressions = stableNames
+	switch len(stableNames) {
+	case len(names):
+		return wrapInQuery(sql, "", formatRowAssertion(label, resultName, entry.RowCount, stable)), nil
+	case 0:
+		return wrapInQuery(sql, "", countAssertion), nil
 	}
-	assertion := countAssertion
-	if len(expressions) > 0 {
-		assertion = b.formatRowAssertion(label, "ROW("+strings.Join(expressions, ", ")+")", entry.RowCount, stable)
-	}
-	b.generated.addValues(entry, insert, generatedColumns)
-	return wrapInQuery(sql, " ("+strings.Join(names, ", ")+")", strings.Join(append([]string{assertion}, saves...), ",\n       ")), nil
+	return wrapInQuery(sql, " ("+strings.Join(names, ", ")+")", formatRowAssertion(label, "ROW("+strings.Join(stableNames, ", ")+")", entry.RowCount, stable)), nil
 }
 
-func (b *builder) formatRowAssertion(label, rowExpression string, rowCount int64, result *Result) string {
+func formatRowAssertion(label, rowExpression string, rowCount int64, result *Result) string {
 	option := ""
 	if result.IsOrdered && rowCount > 1 {
 		option = ", is_ordered => true"
@@ -77,7 +69,7 @@ func (b *builder) formatRowAssertion(label, rowExpression string, rowCount int64
 	if len(result.Rows) > 0 {
 		rows := make([]string, len(result.Rows))
 		for index, row := range result.Rows {
-			rows[index] = b.generated.formatExpectedRow(row, result.Columns)
+			rows[index] = QuoteText(formatRow(row))
 		}
 		expected = "ARRAY[\n  " + strings.Join(rows, ",\n  ") + "]"
 	}
@@ -97,7 +89,7 @@ func wrapInQuery(sql, columnList, targets string) string {
 
 func hasVariableRowCount(root *pg.Node) bool {
 	if insert := root.GetInsertStmt(); insert != nil {
-		return insert.OnConflictClause != nil || insert.SelectStmt != nil && len(insert.SelectStmt.GetSelectStmt().GetValuesLists()) == 0
+		return insert.OnConflictClause != nil || insert.SelectStmt != nil && listValuesRows(insert) == nil
 	}
 	return root.GetUpdateStmt() != nil || root.GetDeleteStmt() != nil || root.GetMergeStmt() != nil
 }

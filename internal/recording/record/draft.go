@@ -29,10 +29,11 @@ const (
 
 // builder writes the proposal file of one record.
 type builder struct {
-	options   model.DraftOptions
-	generated *generatedValues
-	text      strings.Builder
-	lineCount int
+	options         model.DraftOptions
+	generated       *generatedValues
+	lastWriteNumber int
+	text            strings.Builder
+	lineCount       int
 	// lastLines holds the last line of the text of each of writtenEntries.
 	lastLines      []int
 	writtenEntries []*Entry
@@ -48,27 +49,26 @@ type builder struct {
 func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) model.Draft {
 	b := &builder{
 		options: options, assertedReads: map[string]bool{}, tableConnections: map[string]int64{},
-		generated: &generatedValues{schema: schema, byText: map[string][]generatedValue{}, drawnKeys: map[Column][]KeyRange{}, times: map[string]string{}},
+		generated: &generatedValues{schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}},
 	}
 	for _, number := range slices.Concat(options.Omit, options.Literal) {
 		if number < 1 || number > len(entries) {
 			b.addProblem(nil, fmt.Sprintf("the record has no statement %d: it has %d statements", number, len(entries)))
 		}
 	}
-	lastWriteNumber := 0
 	for _, entry := range entries {
 		if entry.isCommittedWrite() && !slices.Contains(options.Omit, entry.Number) {
-			lastWriteNumber = entry.Number
+			b.lastWriteNumber = entry.Number
 		}
 	}
-	if lastWriteNumber == 0 {
+	if b.lastWriteNumber == 0 {
 		b.addProblem(nil, "the record has no committed write")
 	}
 	b.write(nil, "-- pgland:title "+strings.Join(strings.Fields(options.Title), " ")+"\n"+header)
 	for _, entry := range entries {
 		switch err := b.addEntry(entry); {
 		case err == nil:
-		case entry.Number > lastWriteNumber: // No written value can depend on it.
+		case entry.Number > b.lastWriteNumber: // No written value can depend on it.
 			b.write(entry, fmt.Sprintf("\n-- Statement %d follows the last write and cannot be asserted.\n", entry.Number))
 		default:
 			b.addProblem(entry, err.Error())
@@ -87,9 +87,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 }
 
 func (b *builder) addEntry(entry *Entry) error {
-	for _, keys := range entry.DrawnKeys {
-		b.generated.drawnKeys[keys.Column] = append(b.generated.drawnKeys[keys.Column], keys)
-	}
+	b.generated.addEntry(entry)
 	parsed, err := syntax.Parse(entry.SQL)
 	var root *pg.Node
 	if len(parsed) == 1 {
@@ -97,10 +95,8 @@ func (b *builder) addEntry(entry *Entry) error {
 	}
 	isOmitted := slices.Contains(b.options.Omit, entry.Number)
 	if insert := root.GetInsertStmt(); insert != nil && entry.Result != nil && (isOmitted || entry.IsRolledBack) {
-		absent := *entry
-		absent.IsRolledBack = true
-		b.generated.addValues(&absent, insert, b.generated.findColumns(entry, insert))
-		if !isOmitted && insert.OnConflictClause == nil && len(insert.SelectStmt.GetSelectStmt().GetValuesLists()) > 0 {
+		b.generated.releaseKeys(entry)
+		if !isOmitted && insert.OnConflictClause == nil && listValuesRows(insert) != nil {
 			return nil // It returned only what the client sent and what was generated.
 		}
 	}
@@ -122,10 +118,10 @@ func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
 	if err := b.checkTemporaryTables(entry, root); err != nil {
 		return err
 	}
-	if entry.Now != "" {
-		b.generated.times[entry.Now], b.generated.times[entry.LocalNow] = "now()", "localtimestamp"
+	if err := b.generated.checkKeyUses(entry, root); err != nil && !slices.Contains(b.options.Literal, entry.Number) {
+		return fmt.Errorf("%w; or declare statement %d as literal if it is right as it is", err, entry.Number)
 	}
-	sql, err := b.generated.replaceReferences(entry, root, slices.Contains(b.options.Literal, entry.Number))
+	sql, err := b.generated.pinValues(entry, root)
 	if err == nil {
 		sql, err = b.wrapInAssertion(entry, root, sql)
 	}

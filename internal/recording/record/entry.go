@@ -6,9 +6,9 @@
 // a client saw in an assertion, which refuses the proposal unless the result is
 // the same at that point of the landing.
 //
-// Generated keys and now() are different in every execution. The file saves the
-// values that the landing generates, and uses them wherever the client used
-// those of the branch.
+// Generated keys, random values and now() are different in every execution. The
+// file inserts the very values that the client saw, so whatever the client
+// computed from them stays right.
 package record
 
 import (
@@ -53,6 +53,8 @@ type Entry struct {
 	// DrawnKeys is set on the first entry of a transaction. It holds the values
 	// that sequences have produced since the last entry that had it.
 	DrawnKeys []KeyRange `json:"drawn_keys,omitempty"`
+	// ReservedKeys holds the values that the primary's sequences set aside for this statement.
+	ReservedKeys []KeyRange `json:"reserved_keys,omitempty"`
 }
 
 // KeyRange holds the values from First to Last, inclusive, of a column's sequence.

@@ -1,221 +1,113 @@
 package record
 
-// A literal that equals a key which the branch generated is one of three things:
+// A client can compute anything from a value that it was shown, and no analysis of
+// its later statements can tell that it did not. So before the last write, a
+// generated value that the client saw is either pinned or a problem:
 //
-//  1. A reference, if its column is the key's column or has a foreign key to it.
-//     No other row can have that key on the branch. A long value that is not an
-//     integer, such as a UUID, is a reference in any column. References are
-//     replaced by the value that the landing generates.
-//  2. A coincidence, if its column holds the generated keys of another table.
-//  3. Otherwise unknown. The author must declare it a coincidence.
-//
-// Only INSERT ... RETURNING ties a key to a row of the landing. Any other key that
-// a sequence produced on the branch is left out of assertions, and must not be used.
+//  1. INSERT ... RETURNING pins the keys that were reserved on the primary, and
+//     random and clock values. The landing inserts those very values.
+//  2. Any other key from a sequence, clock reading or volatile default is unstable.
+//     The author must declare that no later write depends on it.
+//  3. What is not recognized as either is asserted, so it lands only if it is equal.
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
-	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-// minUniqueLength is the length from which two random values are not equal by chance.
-const minUniqueLength = 16
-
-// generatedValue is a value that a client received from INSERT ... RETURNING.
-type generatedValue struct {
-	origin    *columnDefinition
-	statement int
-	// expression is the value at landing. It is empty if the row cannot be identified there.
-	expression string
+// columnValue is a value of the column to which foreign keys lead.
+type columnValue struct {
+	origin *columnDefinition
+	text   string
 }
 
 // generatedValues holds the values that the statements so far have generated.
 type generatedValues struct {
 	schema *Schema
-	byText map[string][]generatedValue
-	// uniqueTexts are the keys of byText for which isUniqueText is true.
-	uniqueTexts []string
 	// drawnKeys holds what sequences have produced, whether or not a client saw it.
-	drawnKeys map[Column][]KeyRange
-	// times maps each value of now() on the branch to the expression for it.
-	times map[string]string
+	drawnKeys []KeyRange
+	// times holds each value of now() and localtimestamp in a write.
+	times map[string]bool
+	// stableValues holds the values that are pinned, and the reserved keys that were rolled back.
+	stableValues map[columnValue]bool
+	hasPinnedKey bool
+	// hasUnpinnedInsert is true after a write that may have drawn a key in the landing too.
+	hasUnpinnedInsert bool
 }
 
-func isUniqueText(text string) bool {
-	return len(text) >= minUniqueLength && strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsDigit(r) })
-}
-
-func getSettingName(statement, columnIndex int) string {
-	return fmt.Sprintf("recorded.statement_%d_column_%d", statement, columnIndex+1)
-}
-
-// findColumns returns, for each column of entry's result, its definition if
-// the database generated its values, and nil otherwise.
-func (g *generatedValues) findColumns(entry *Entry, insert *pg.InsertStmt) []*columnDefinition {
-	columns := make([]*columnDefinition, len(entry.Result.Columns))
-	for index, column := range entry.Result.Columns {
-		if definition := g.schema.columns[column]; insert != nil && definition != nil && g.schema.isGenerated(insert, definition) {
-			columns[index] = definition
-		}
-	}
-	return columns
-}
-
-// addValues registers the generated values of entry, whose columns are the result of findColumns.
-func (g *generatedValues) addValues(entry *Entry, insert *pg.InsertStmt, columns []*columnDefinition) {
-	// Only a VALUES list returns its rows in a known order.
-	valueCount := len(insert.GetSelectStmt().GetSelectStmt().GetValuesLists())
-	isIdentifiable := !entry.IsRolledBack && (valueCount == len(entry.Result.Rows) || valueCount == 0 && len(entry.Result.Rows) == 1)
-	for rowIndex, row := range entry.Result.Rows {
-		for index, column := range columns {
-			if column == nil || row[index] == nil {
-				continue
-			}
-			text, value := *row[index], generatedValue{origin: g.schema.getOrigin(column), statement: entry.Number}
-			if isIdentifiable {
-				value.expression = fmt.Sprintf("(current_setting('%s')::%s[])[%d]", getSettingName(entry.Number, index), column.typeName, rowIndex+1)
-			}
-			if g.byText[text] = append(g.byText[text], value); isUniqueText(text) {
-				g.uniqueTexts = append(g.uniqueTexts, text)
-			}
-		}
+func (g *generatedValues) addEntry(entry *Entry) {
+	g.drawnKeys = append(g.drawnKeys, entry.DrawnKeys...)
+	if entry.Now != "" && entry.isCommittedWrite() {
+		g.times[entry.Now], g.times[entry.LocalNow] = true, true
 	}
 }
 
-// findReference returns the generated value that text in column certainly is. column may be nil.
-func (g *generatedValues) findReference(text string, column *columnDefinition) (generatedValue, bool) {
-	for _, value := range g.byText[text] {
-		if value.origin == g.schema.getOrigin(column) || isUniqueText(text) {
-			return value, true
-		}
-	}
-	return generatedValue{}, false
-}
-
-// isUntiedKey reports whether text in column is a key from a sequence of the
-// branch that has no expression. column may be nil.
-func (g *generatedValues) isUntiedKey(text string, column *columnDefinition) bool {
+func containsKey(ranges []KeyRange, column Column, text string) bool {
 	key, err := strconv.ParseInt(text, 10, 64)
-	if reference, _ := g.findReference(text, column); err != nil || column == nil || reference.expression != "" {
-		return false
-	}
-	return slices.ContainsFunc(g.drawnKeys[g.schema.getOrigin(column).Column], func(keys KeyRange) bool { return keys.First <= key && key <= keys.Last })
+	return err == nil && slices.ContainsFunc(ranges, func(keys KeyRange) bool { return keys.Column == column && keys.First <= key && key <= keys.Last })
 }
 
-// maskUntiedKeys returns result with NULL for each untied key, and for each
-// column an expression that does the same to the column names[index] at landing.
-// expressions is nil if result has no such key.
-func (g *generatedValues) maskUntiedKeys(statement int, result *Result, names []string) (masked *Result, expressions []string) {
-	masked = &Result{Columns: result.Columns, IsOrdered: result.IsOrdered, Digest: result.Digest}
-	for _, row := range result.Rows {
-		masked.Rows = append(masked.Rows, slices.Clone(row))
-	}
-	for index, column := range result.Columns {
-		definition, hasKey, keptValues := g.schema.columns[column], false, []string{"NULL"}
-		for _, row := range masked.Rows {
-			switch value := row[index]; {
-			case value == nil:
-			case g.isUntiedKey(*value, definition):
-				// The client has now seen the key, and can put it anywhere.
-				g.byText[*value] = append(g.byText[*value], generatedValue{origin: g.schema.getOrigin(definition), statement: statement})
-				hasKey, row[index] = true, nil
-			default:
-				reference, _ := g.findReference(*value, definition)
-				keptValues = append(keptValues, cmp.Or(reference.expression, QuoteText(*value)))
-			}
-		}
-		if hasKey {
-			if expressions == nil {
-				expressions = slices.Clone(names)
-			}
-			expressions[index] = fmt.Sprintf("CASE WHEN %s IN (%s) THEN %[1]s END", names[index], strings.Join(keptValues, ", "))
-		}
-	}
-	return masked, expressions
-}
-
-// findSuspect returns a generated value that occurs in found, and its text.
-func (g *generatedValues) findSuspect(found literal) (generatedValue, string) {
-	if origin := g.schema.getOrigin(found.column); origin != nil && (origin.isTime || g.schema.hasGeneratedDefault(origin)) {
-		return generatedValue{}, ""
-	}
-	words := strings.FieldsFunc(found.text, func(r rune) bool { return !unicode.IsDigit(r) })
-	if len(found.text) >= minUniqueLength {
-		for _, text := range g.uniqueTexts {
-			if strings.Contains(found.text, text) {
-				return g.byText[text][0], text
+// releaseKeys lets the client use the reserved keys of an insert that does not land.
+func (g *generatedValues) releaseKeys(entry *Entry) {
+	for _, row := range entry.Result.Rows {
+		for index, column := range entry.Result.Columns {
+			if row[index] != nil && containsKey(entry.ReservedKeys, column, *row[index]) {
+				g.stableValues[columnValue{g.schema.getOrigin(g.schema.columns[column]), *row[index]}] = true
 			}
 		}
 	}
-	for _, word := range append(words, found.text) {
-		if values := g.byText[word]; len(values) > 0 {
-			return values[0], word
-		}
-	}
-	return generatedValue{}, ""
 }
 
-// replaceReferences returns entry's SQL with each reference replaced.
-// allowsCoincidences accepts the literals whose meaning is unknown.
-func (g *generatedValues) replaceReferences(entry *Entry, root *pg.Node, allowsCoincidences bool) (string, error) {
-	replacements := map[int32]string{}
-	for _, found := range g.schema.listLiterals(root, !entry.IsWrite) {
-		if expression := g.times[found.text]; expression != "" && found.column != nil && found.column.isTime {
-			replacements[found.location] = expression
-		} else if value, isReference := g.findReference(found.text, found.column); isReference && value.expression != "" {
-			replacements[found.location] = value.expression
-			if found.column != nil && !found.isAssigned && found.column.typeName != value.origin.typeName {
-				replacements[found.location] += "::" + found.column.typeName
-			}
-		} else if isReference {
-			return "", fmt.Errorf("it uses the generated value %s from statement %d, whose row was rolled back or cannot be identified at landing; "+
-				"get it with INSERT ... VALUES ... RETURNING", found.text, value.statement)
-		} else if err := g.checkCoincidence(found); err != nil && !allowsCoincidences {
-			return "", fmt.Errorf("%w; if that is a coincidence, declare statement %d as literal", err, entry.Number)
-		}
-	}
-	tokens, err := syntax.Scan(entry.SQL)
-	return replaceTokens(entry.SQL, tokens, replacements), err
+// isUnstableKey reports whether text in column is a key that the branch drew and
+// that another row can have at landing. column may be nil.
+func (g *generatedValues) isUnstableKey(text string, column *columnDefinition) bool {
+	origin := g.schema.getOrigin(column)
+	return origin != nil && containsKey(g.drawnKeys, origin.Column, text) && !g.stableValues[columnValue{origin, text}]
 }
 
-func (g *generatedValues) checkCoincidence(found literal) error {
-	if g.isUntiedKey(found.text, found.column) {
-		origin := g.schema.getOrigin(found.column)
-		return fmt.Errorf("it uses the key %s, which the branch generated for %s.%s and which will differ at landing; get it with INSERT ... RETURNING",
-			found.text, origin.table, origin.name)
-	}
-	if value, text := g.findSuspect(found); text != "" {
-		return fmt.Errorf("it contains %s, which statement %d returned for %s.%s and which will differ at landing, but no foreign key shows that it refers to that row",
-			text, value.statement, value.origin.table, value.origin.name)
-	}
-	return nil
-}
-
-// formatExpectedRow returns an expression for the text that row will have at landing.
-func (g *generatedValues) formatExpectedRow(row []*string, columns []Column) string {
-	fields := make([]string, len(row))
-	hasExpression := false
-	for index, value := range row {
-		if fields[index] = quoteValue(value); value == nil {
+// findUnstableValue returns a value of a result's column that will differ at landing, or "".
+func (g *generatedValues) findUnstableValue(entry *Entry, insert *pg.InsertStmt, index int) string {
+	column := g.schema.columns[entry.Result.Columns[index]]
+	for rowIndex, row := range entry.Result.Rows {
+		if row[index] == nil || g.stableValues[columnValue{g.schema.getOrigin(column), *row[index]}] {
 			continue
 		}
-		expression := g.times[*value]
-		if reference, isReference := g.findReference(*value, g.schema.columns[columns[index]]); isReference {
-			expression = reference.expression
-		}
-		if expression != "" {
-			fields[index], hasExpression = expression, true
+		// A key that was not drawn is that of an existing row, after ON CONFLICT.
+		isVolatile := insert != nil && column != nil && !column.hasSequence &&
+			g.schema.classifyExpression(g.schema.findSource(insert, column, rowIndex)) != expressionDeterministic
+		if text := *row[index]; isVolatile || g.times[text] || g.isUnstableKey(text, column) {
+			return text
 		}
 	}
-	if !hasExpression {
-		return QuoteText(formatRow(row))
+	return ""
+}
+
+// checkKeyUses rejects the ways in which a statement can refer to the wrong row at landing.
+func (g *generatedValues) checkKeyUses(entry *Entry, root *pg.Node) (err error) {
+	for _, found := range g.schema.listLiterals(root) {
+		if g.isUnstableKey(found.text, found.column) {
+			origin := g.schema.getOrigin(found.column)
+			return fmt.Errorf("it uses the key %s, which the branch generated for %s.%s and which will differ at landing; get it with INSERT ... VALUES ... RETURNING",
+				found.text, origin.table, origin.name)
+		}
 	}
-	return "ROW(" + strings.Join(fields, ", ") + ")::text"
+	// Without an earlier key in the session, such a function fails instead.
+	if (g.hasPinnedKey || entry.ReservedKeys != nil) && entry.IsWrite && g.hasUnpinnedInsert && g.schema.usesCurrentValue {
+		return errors.New("a function in the database calls currval or lastval, which at landing would not return the key that an INSERT ... RETURNING returned")
+	}
+	syntax.Walk(root, func(node any) bool {
+		if call, ok := node.(*pg.FuncCall); ok && g.hasPinnedKey {
+			if _, name := syntax.SplitName(call.Funcname); name == "currval" || name == "lastval" {
+				err = fmt.Errorf("%s will not return a key that an earlier INSERT ... RETURNING returned; use the returned key", name)
+			}
+		}
+		return true
+	})
+	return err
 }

@@ -8,29 +8,21 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-// literal is a constant in a statement.
+// literal is a constant that is assigned to or compared with a known column.
 type literal struct {
-	text string
-	// location is the offset of its token, or -1 for the body of a DO block.
-	location int32
-	// column is the one that it is assigned to or compared with, if that is certain.
-	column     *columnDefinition
-	isAssigned bool
+	text   string
+	column *columnDefinition
 }
 
 // literalFinder lists the constants of one statement.
 type literalFinder struct {
 	schema    *Schema
-	isRead    bool
 	relations []*pg.RangeVar
-	// contexts is filled by a node's visit, before the visit of its constants.
-	contexts  map[*pg.A_Const]literal
-	isIgnored map[*pg.A_Const]bool
 	literals  []literal
 }
 
-func (s *Schema) listLiterals(root *pg.Node, isRead bool) []literal {
-	finder := &literalFinder{schema: s, isRead: isRead, contexts: map[*pg.A_Const]literal{}, isIgnored: map[*pg.A_Const]bool{}}
+func (s *Schema) listLiterals(root *pg.Node) []literal {
+	finder := &literalFinder{schema: s}
 	syntax.Walk(root, func(node any) bool {
 		if relation, ok := node.(*pg.RangeVar); ok {
 			finder.relations = append(finder.relations, relation)
@@ -43,22 +35,12 @@ func (s *Schema) listLiterals(root *pg.Node, isRead bool) []literal {
 
 func (f *literalFinder) visitNode(node any) bool {
 	switch node := node.(type) {
-	case *pg.TypeName, *pg.SortBy:
-		return false
-	case *pg.DoStmt:
-		body, _ := syntax.GetDoBlock(node)
-		f.literals = append(f.literals, literal{text: body, location: -1})
-	case *pg.SelectStmt:
-		f.isIgnored[getConstant(node.LimitCount)], f.isIgnored[getConstant(node.LimitOffset)] = true, true
-		for _, target := range node.TargetList {
-			f.isIgnored[getConstant(target.GetResTarget().GetVal())] = f.isRead
-		}
 	case *pg.InsertStmt:
 		columns := f.schema.listInsertedColumns(node)
-		for _, row := range node.SelectStmt.GetSelectStmt().GetValuesLists() {
+		for _, row := range listValuesRows(node) {
 			values := row.GetList().GetItems()
 			for index := range min(len(values), len(columns)) {
-				f.contexts[getConstant(values[index])] = literal{column: columns[index], isAssigned: true}
+				f.addLiteral(values[index], columns[index])
 			}
 		}
 		f.visitAssignments(node.Relation, node.OnConflictClause.GetTargetList())
@@ -66,23 +48,25 @@ func (f *literalFinder) visitNode(node any) bool {
 		f.visitAssignments(node.Relation, node.TargetList)
 	case *pg.A_Expr:
 		f.visitComparison(node)
-	case *pg.A_Const:
-		found := f.contexts[node]
-		found.location, found.text = node.Location, node.GetSval().GetSval()+node.GetFval().GetFval()
-		if integer := node.GetIval(); integer != nil {
-			found.text = strconv.Itoa(int(integer.Ival))
-		}
-		if found.text != "" && !f.isIgnored[node] {
-			f.literals = append(f.literals, found)
-		}
 	}
 	return true
+}
+
+func (f *literalFinder) addLiteral(value *pg.Node, column *columnDefinition) {
+	constant := getConstant(value)
+	text := constant.GetSval().GetSval() + constant.GetFval().GetFval()
+	if integer := constant.GetIval(); integer != nil {
+		text = strconv.Itoa(int(integer.Ival))
+	}
+	if text != "" && column != nil {
+		f.literals = append(f.literals, literal{text: text, column: column})
+	}
 }
 
 func (f *literalFinder) visitAssignments(relation *pg.RangeVar, assignments []*pg.Node) {
 	for _, node := range assignments {
 		if assignment := node.GetResTarget(); len(assignment.GetIndirection()) == 0 {
-			f.contexts[getConstant(assignment.GetVal())] = literal{column: f.schema.findTable(relation).findColumn(assignment.GetName()), isAssigned: true}
+			f.addLiteral(assignment.GetVal(), f.schema.findTable(relation).findColumn(assignment.GetName()))
 		}
 	}
 }
@@ -98,7 +82,7 @@ func (f *literalFinder) visitComparison(comparison *pg.A_Expr) {
 	}
 	if column := f.resolveColumn(reference.GetColumnRef()); column != nil {
 		for _, item := range append([]*pg.Node{value}, value.GetList().GetItems()...) {
-			f.contexts[getConstant(item)] = literal{column: column}
+			f.addLiteral(item, column)
 		}
 	}
 }

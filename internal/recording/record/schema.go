@@ -3,12 +3,9 @@ package record
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // maxForeignKeyDepth ends the search for a column's origin in a cycle of foreign keys.
@@ -21,9 +18,12 @@ type Querier interface {
 
 // Schema holds what [BuildDraft] must know about the user's tables.
 type Schema struct {
-	columns           map[Column]*columnDefinition
-	tables            map[string][]*tableDefinition // by unqualified name
-	volatileFunctions []string
+	columns map[Column]*columnDefinition
+	tables  map[string][]*tableDefinition // by unqualified name
+	// opaqueFunctions maps the names of volatile functions to true, and those of users' stable ones to false.
+	opaqueFunctions map[string]bool
+	// usesCurrentValue is true if the source of a user's function mentions currval or lastval.
+	usesCurrentValue bool
 }
 
 type tableDefinition struct {
@@ -33,10 +33,11 @@ type tableDefinition struct {
 
 type columnDefinition struct {
 	Column
-	table, name, typeName string
-	isTime                bool
-	isIdentity            bool
-	defaultSQL            string
+	table, name, typeName   string
+	isIdentity, hasSequence bool
+	// isNamedByTrigger is true if the code of a BEFORE INSERT trigger contains the column's name.
+	isNamedByTrigger bool
+	defaultSQL       string
 	// references is the column that a foreign key refers to, or the zero value.
 	references Column
 }
@@ -45,8 +46,14 @@ type columnDefinition struct {
 func LoadSchema(ctx context.Context, database Querier) (*Schema, error) {
 	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}}
 	rows, _ := database.Query(ctx, `
-		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), t.typcategory IN ('D', 'T'),
-		       a.attidentity <> '', coalesce(pg_get_expr(d.adbin, d.adrelid), ''), coalesce(f.confrelid, 0), coalesce(f.target, 0)
+		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), a.attidentity <> '',
+		       a.attidentity <> '' OR t.typcategory = 'N' AND EXISTS (
+		         SELECT FROM pg_depend JOIN pg_sequence ON seqrelid = refobjid WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid),
+		       EXISTS (
+		         SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+		         WHERE tgrelid = c.oid AND tgtype & 7 = 7 AND strpos(lower(prosrc || encode(tgargs, 'escape')), lower(a.attname)) > 0),
+		       coalesce(CASE WHEN a.attgenerated = '' THEN pg_get_expr(d.adbin, d.adrelid) END, t.typdefault, ''),
+		       coalesce(f.confrelid, 0), coalesce(f.target, 0)
 		FROM pg_class c
 		JOIN pg_namespace n ON n.oid = c.relnamespace
 		JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
@@ -61,8 +68,8 @@ func LoadSchema(ctx context.Context, database Querier) (*Schema, error) {
 	var row columnDefinition
 	var table *tableDefinition
 	_, err := pgx.ForEachRow(rows, []any{
-		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.isTime,
-		&row.isIdentity, &row.defaultSQL, &row.references.TableOID, &row.references.Number,
+		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.isIdentity,
+		&row.hasSequence, &row.isNamedByTrigger, &row.defaultSQL, &row.references.TableOID, &row.references.Number,
 	}, func() error {
 		column := row
 		if table == nil || table.columns[0].TableOID != column.TableOID {
@@ -75,8 +82,10 @@ func LoadSchema(ctx context.Context, database Querier) (*Schema, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the columns of tables: %w", err)
 	}
-	rows, _ = database.Query(ctx, `SELECT DISTINCT proname::text FROM pg_proc WHERE provolatile = 'v'`)
-	if schema.volatileFunctions, err = pgx.CollectRows(rows, pgx.RowTo[string]); err != nil {
+	rows, _ = database.Query(ctx, `
+		SELECT json_object_agg(proname, provolatile = 'v' ORDER BY provolatile), bool_or(pgland.is_user_schema(nspname) AND lower(prosrc) LIKE ANY ('{%currval%, %lastval%}'))
+		FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE provolatile = 'v' OR provolatile = 's' AND p.oid >= 16384`)
+	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue}, func() error { return nil }); err != nil {
 		return nil, fmt.Errorf("read the volatile functions: %w", err)
 	}
 	return schema, nil
@@ -115,25 +124,6 @@ func (s *Schema) getOrigin(column *columnDefinition) *columnDefinition {
 	return column
 }
 
-func (s *Schema) hasGeneratedDefault(column *columnDefinition) bool {
-	if column.defaultSQL == "" {
-		return column.isIdentity
-	}
-	parsed, err := syntax.Parse("SELECT " + column.defaultSQL)
-	return err == nil && s.callsVolatileFunction(parsed[0].Node)
-}
-
-func (s *Schema) callsVolatileFunction(expression *pg.Node) (isVolatile bool) {
-	syntax.Walk(expression, func(node any) bool {
-		if call, ok := node.(*pg.FuncCall); ok {
-			_, name := syntax.SplitName(call.Funcname)
-			isVolatile = isVolatile || slices.Contains(s.volatileFunctions, name)
-		}
-		return !isVolatile
-	})
-	return isVolatile
-}
-
 // listInsertedColumns returns the target of each position of an INSERT's rows.
 // An unknown column is nil.
 func (s *Schema) listInsertedColumns(insert *pg.InsertStmt) []*columnDefinition {
@@ -146,20 +136,4 @@ func (s *Schema) listInsertedColumns(insert *pg.InsertStmt) []*columnDefinition 
 		columns[index] = table.findColumn(target.GetResTarget().GetName())
 	}
 	return columns
-}
-
-// isGenerated reports whether the database chooses the value of column in insert.
-func (s *Schema) isGenerated(insert *pg.InsertStmt, column *columnDefinition) bool {
-	position := slices.Index(s.listInsertedColumns(insert), column)
-	if position < 0 || insert.SelectStmt == nil {
-		return s.hasGeneratedDefault(column)
-	}
-	return slices.ContainsFunc(insert.SelectStmt.GetSelectStmt().GetValuesLists(), func(row *pg.Node) bool {
-		values := row.GetList().GetItems()
-		if position >= len(values) || values[position].GetSetToDefault() != nil {
-			return s.hasGeneratedDefault(column)
-		}
-		call := values[position]
-		return call.GetFuncCall() != nil && len(call.GetFuncCall().Args) <= 1 && s.callsVolatileFunction(call)
-	})
 }

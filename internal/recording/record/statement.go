@@ -34,6 +34,8 @@ type Statement struct {
 	Problem string
 	// Transaction is set for ClassTransaction.
 	Transaction *pg.TransactionStmt
+	// Insert is set if the statement itself is an INSERT.
+	Insert *pg.InsertStmt
 	// Relations and Functions are unqualified names.
 	Relations, Functions []string
 	// SettingNames are the settings that the statement sets by a literal name.
@@ -72,6 +74,8 @@ func (s *Statement) classify(root *pg.Node) {
 	switch node := syntax.Unwrap(root).(type) {
 	case *pg.TransactionStmt:
 		s.Class, s.Transaction = ClassTransaction, node
+	case *pg.InsertStmt:
+		s.Insert = node
 	case *pg.VariableSetStmt:
 		s.Class, s.SettingNames = ClassIgnored, []string{node.Name}
 	case *pg.PrepareStmt:
@@ -87,7 +91,7 @@ func (s *Statement) classify(root *pg.Node) {
 		s.Class = ClassIgnored
 		if slices.ContainsFunc(node.Options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "analyze" }) {
 			s.classify(node.Query)
-			s.IsExplain, s.Problem = true, "EXPLAIN ANALYZE executes its statement, and a proposal cannot contain it"
+			s.IsExplain, s.Insert, s.Problem = true, nil, "EXPLAIN ANALYZE executes its statement, and a proposal cannot contain it"
 			return
 		}
 	case *pg.CopyStmt:

@@ -96,9 +96,11 @@ func quoteValue(value *string) string {
 	return QuoteText(*value)
 }
 
+func needsEscape(character rune) bool { return character == '\\' || !unicode.IsGraphic(character) }
+
 // QuoteText returns a string literal that is one line of printable characters.
 func QuoteText(value string) string {
-	if !strings.ContainsFunc(value, func(r rune) bool { return r == '\\' || !unicode.IsGraphic(r) }) {
+	if !strings.ContainsFunc(value, needsEscape) {
 		return "'" + strings.ReplaceAll(value, "'", "''") + "'"
 	}
 	var result strings.Builder

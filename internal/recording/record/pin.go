@@ -1,0 +1,188 @@
+package record
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// pinValues returns entry's SQL, changed so that it inserts the generated values
+// that it returned on the branch. It modifies root.
+func (g *generatedValues) pinValues(entry *Entry, root *pg.Node) (string, error) {
+	insert := root.GetInsertStmt()
+	if !g.canPin(entry, insert) {
+		g.hasUnpinnedInsert = g.hasUnpinnedInsert || entry.IsWrite && root.GetUpdateStmt() == nil && root.GetDeleteStmt() == nil
+		return entry.SQL, nil
+	}
+	var pinned []*columnDefinition
+	for index, returned := range entry.Result.Columns {
+		column := g.schema.columns[returned]
+		if column == nil || slices.Contains(pinned, column) || g.schema.findTable(insert.Relation).findColumn(column.name) != column {
+			continue
+		}
+		values := g.selectPinnedValues(entry, insert, column, index)
+		if !slices.ContainsFunc(values, func(value *string) bool { return value != nil }) {
+			continue
+		}
+		if column.isIdentity {
+			insert.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
+		}
+		if err := g.schema.assignColumn(insert, column, values); err != nil {
+			return "", err
+		}
+		for _, value := range values {
+			if value != nil {
+				g.stableValues[columnValue{g.schema.getOrigin(column), *value}] = true
+			}
+		}
+		pinned, g.hasPinnedKey = append(pinned, column), g.hasPinnedKey || column.hasSequence
+	}
+	if len(pinned) == 0 {
+		return entry.SQL, nil
+	}
+	return formatStatement(root)
+}
+
+// canPin reports whether each returned row can be matched with a row of the insert's source.
+func (g *generatedValues) canPin(entry *Entry, insert *pg.InsertStmt) bool {
+	if insert == nil || entry.Result == nil || len(entry.Result.Rows) == 0 || insert.Override == pg.OverridingKind_OVERRIDING_USER_VALUE {
+		return false
+	}
+	if rows := listValuesRows(insert); rows != nil || insert.SelectStmt == nil {
+		return max(len(rows), 1) == len(entry.Result.Rows)
+	}
+	return len(insert.Cols) > 0 && (insert.OnConflictClause == nil || len(entry.Result.Rows) == 1 && CountInsertedRows(insert) == 1)
+}
+
+// selectPinnedValues returns, for each row, the value of the result's column if it can be pinned, or nil.
+func (g *generatedValues) selectPinnedValues(entry *Entry, insert *pg.InsertStmt, column *columnDefinition, index int) []*string {
+	values := make([]*string, len(entry.Result.Rows))
+	for rowIndex, row := range entry.Result.Rows {
+		kind := g.schema.classifyExpression(g.schema.findSource(insert, column, rowIndex))
+		if row[index] != nil && (kind == expressionVolatile && containsKey(entry.ReservedKeys, column.Column, *row[index]) ||
+			kind == expressionArbitrary && !column.isNamedByTrigger && !isUsedOnConflict(insert, column)) {
+			values[rowIndex] = row[index]
+		}
+	}
+	if insert.SelectStmt != nil && listValuesRows(insert) == nil && slices.Contains(values, nil) {
+		return nil // A query has no DEFAULT for the other rows.
+	}
+	return values
+}
+
+// isUsedOnConflict reports whether ON CONFLICT can use the proposed value of column
+// for anything but that column. RETURNING need not show the proposed value.
+func isUsedOnConflict(insert *pg.InsertStmt, column *columnDefinition) (isUsed bool) {
+	syntax.Walk(insert.OnConflictClause, func(node any) bool {
+		if reference, ok := node.(*pg.ColumnRef); ok {
+			names := syntax.GetNames(reference.Fields)
+			isUsed = isUsed || names[0] == "excluded" && (len(names) == 1 || reference.Fields[1].GetAStar() != nil || names[1] == column.name)
+		}
+		assignment, isAssignment := node.(*pg.ResTarget)
+		return !isAssignment || assignment.Name != column.name
+	})
+	return isUsed
+}
+
+// assignColumn makes insert give column one of values in each row. nil keeps the row's expression.
+func (s *Schema) assignColumn(insert *pg.InsertStmt, column *columnDefinition, values []*string) error {
+	if insert.SelectStmt == nil {
+		insert.SelectStmt = &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{ValuesLists: []*pg.Node{pg.MakeListNode(nil)}}}}
+	}
+	rows := listValuesRows(insert)
+	if len(insert.Cols) == 0 {
+		for _, implicit := range s.listInsertedColumns(insert)[:len(rows[0].GetList().Items)] {
+			insert.Cols = append(insert.Cols, pg.MakeResTargetNodeWithName(implicit.name, -1))
+		}
+	}
+	position := slices.IndexFunc(insert.Cols, func(target *pg.Node) bool { return target.GetResTarget().Name == column.name })
+	if position < 0 {
+		position, insert.Cols = len(insert.Cols), append(insert.Cols, pg.MakeResTargetNodeWithName(column.name, -1))
+	}
+	if rows == nil {
+		return appendToQuery(insert, column, values)
+	}
+	for index, row := range rows {
+		list := row.GetList()
+		if position == len(list.Items) {
+			list.Items = append(list.Items, &pg.Node{Node: &pg.Node_SetToDefault{SetToDefault: &pg.SetToDefault{}}})
+		}
+		if values[index] != nil {
+			list.Items[position] = pg.MakeAConstStrNode(*values[index], -1)
+		}
+	}
+	return nil
+}
+
+// appendToQuery adds a column with values to the query of insert.
+func appendToQuery(insert *pg.InsertStmt, column *columnDefinition, values []*string) error {
+	if query := insert.SelectStmt.GetSelectStmt(); len(values) == 1 && len(query.TargetList) > 0 {
+		// A subquery would give the query's untyped literals the type text.
+		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(pg.MakeAConstStrNode(*values[0], -1), -1))
+		return nil
+	}
+	literals := make([]string, len(values))
+	for index, value := range values {
+		literals[index] = quoteValue(value)
+	}
+	wrapper, err := syntax.Parse(fmt.Sprintf("SELECT *, (ARRAY[%s])[row_number() OVER ()]::%s FROM (SELECT) source", strings.Join(literals, ", "), column.typeName))
+	if err == nil {
+		wrapper[0].Node.GetSelectStmt().FromClause[0].GetRangeSubselect().Subquery, insert.SelectStmt = insert.SelectStmt, wrapper[0].Node
+	}
+	return err
+}
+
+// formatStatement returns root as SQL whose literals have no line breaks, as in the record.
+func formatStatement(root *pg.Node) (string, error) {
+	tree, _ := pg.Parse("SELECT") // It is valid.
+	tree.Stmts[0].Stmt = root
+	sql, err := pg.Deparse(tree)
+	if err != nil {
+		return "", err
+	}
+	tokens, err := syntax.Scan(sql)
+	replacements := map[int32]string{}
+	for _, token := range tokens {
+		if text := sql[token.Start:max(token.Start, token.End)]; token.Token == pg.Token_SCONST && strings.ContainsFunc(text, needsEscape) {
+			value, _ := syntax.GetStringConstant(parseExpression(text))
+			replacements[token.Start] = QuoteText(value)
+		}
+	}
+	return replaceTokens(sql, tokens, replacements), err
+}
+
+// listValuesRows returns the rows of INSERT ... VALUES, and nil for any other insert.
+func listValuesRows(insert *pg.InsertStmt) []*pg.Node {
+	return insert.GetSelectStmt().GetSelectStmt().GetValuesLists()
+}
+
+// CountInsertedRows estimates the rows of an insert by its longest VALUES list, which
+// an ORM can also put in a subquery.
+func CountInsertedRows(insert *pg.InsertStmt) int {
+	rowCount := 1
+	syntax.Walk(insert.SelectStmt, func(node any) bool {
+		if query, ok := node.(*pg.SelectStmt); ok {
+			rowCount = max(rowCount, len(query.ValuesLists))
+		}
+		return true
+	})
+	return rowCount
+}
+
+// ListSuppliedColumns returns the columns to which an insert gives no row's default.
+func ListSuppliedColumns(insert *pg.InsertStmt) []string {
+	names := []string{}
+	for position, target := range insert.Cols {
+		if !slices.ContainsFunc(listValuesRows(insert), func(row *pg.Node) bool {
+			items := row.GetList().GetItems()
+			return position < len(items) && (items[position].GetSetToDefault() != nil || items[position].GetFuncCall() != nil)
+		}) {
+			names = append(names, target.GetResTarget().GetName())
+		}
+	}
+	return names
+}

@@ -1,0 +1,79 @@
+package record
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// expressionKind says how the value of an expression varies between executions.
+type expressionKind int
+
+const (
+	// expressionDeterministic depends only on data and settings, so it can be asserted.
+	expressionDeterministic expressionKind = iota
+	// expressionArbitrary depends only on the clock or on chance, so an earlier value is as good as a new one.
+	expressionArbitrary
+	// expressionVolatile varies and may have side effects, as nextval does.
+	expressionVolatile
+)
+
+var arbitraryFunctions = []string{
+	"now", "transaction_timestamp", "statement_timestamp", "clock_timestamp", "random", "random_normal", "gen_random_bytes", "gen_salt",
+	"gen_random_uuid", "uuidv4", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc", "uuid_generate_v4",
+}
+
+// findSource returns the expression from which insert takes column's value in a
+// row, or nil if there is none or it is part of a query.
+func (s *Schema) findSource(insert *pg.InsertStmt, column *columnDefinition, rowIndex int) *pg.Node {
+	rows := listValuesRows(insert)
+	if position := slices.Index(s.listInsertedColumns(insert), column); position >= 0 && insert.SelectStmt != nil {
+		if len(rows) == 0 {
+			return nil
+		}
+		if items := rows[min(rowIndex, len(rows)-1)].GetList().GetItems(); position < len(items) && items[position].GetSetToDefault() == nil {
+			return items[position]
+		}
+	}
+	if column.isIdentity {
+		return parseExpression("nextval()")
+	}
+	return parseExpression(column.defaultSQL)
+}
+
+func (s *Schema) classifyExpression(expression *pg.Node) expressionKind {
+	var isArbitrary, isOpaque, readsData bool
+	syntax.Walk(expression, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.FuncCall:
+			if _, name := syntax.SplitName(node.Funcname); slices.Contains(arbitraryFunctions, name) {
+				isArbitrary = true
+			} else if isVolatile, isListed := s.opaqueFunctions[name]; isListed {
+				isOpaque, readsData = isOpaque || isVolatile, true
+			}
+		case *pg.SQLValueFunction:
+			isArbitrary = isArbitrary || node.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+		case *pg.SubLink:
+			readsData = true
+		}
+		return true
+	})
+	switch {
+	case isOpaque || isArbitrary && readsData:
+		return expressionVolatile
+	case isArbitrary:
+		return expressionArbitrary
+	}
+	return expressionDeterministic
+}
+
+// parseExpression returns nil if sql is not an expression.
+func parseExpression(sql string) *pg.Node {
+	parsed, err := syntax.Parse("SELECT WHERE " + sql)
+	if err != nil {
+		return nil
+	}
+	return parsed[0].Node.GetSelectStmt().WhereClause
+}
