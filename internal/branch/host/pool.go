@@ -33,12 +33,12 @@ const (
 	// dispatchInterval is the time between dispatches while a request waits.
 	dispatchInterval = 20 * time.Millisecond
 	// At most maxIdleCount servers are kept, each for idleServerTimeout.
-	maxIdleCount      = 4
+	maxIdleCount      = 6
 	idleServerTimeout = 30 * time.Second
 	// For prestartDuration after a request that accepts old data, prestartCount
 	// unused servers are kept within prestartMaxAge of the newest snapshot.
 	prestartDuration = 10 * time.Minute
-	prestartCount    = 2
+	prestartCount    = 3
 	prestartMaxAge   = 3 * time.Second
 )
 
