@@ -84,7 +84,7 @@ func Run(
 // Hooks are the caller's parts of a rehearsal. Each is optional.
 type Hooks struct {
 	// Sample, if set, limits the execution. An inspector must add what the other rows do.
-	Sample *Sample
+	Sample         *Sample
 	ValidateEffect func(model.Effect) error
 	// ObserveStart receives, before the first statement, a footprint whose reads
 	// include the final footprint's reads at the same positions.
