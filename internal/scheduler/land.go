@@ -114,7 +114,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		if err := j.waitForQuorum(ctx, j.Lease); err != nil {
 			return err
 		}
-		if err := j.waitForFeed(ctx); err != nil {
+		if err := j.waitForFeed(ctx, current); err != nil {
 			return err
 		}
 		leave, err := j.admission.enter(ctx, queuedAt, j.newest.evidence.Footprint)
@@ -158,8 +158,8 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 
 // waitForFeed lets a lagging change feed catch up before an attempt that needs
 // it, while the proposal has no transaction and delays no other.
-func (j *landingJob) waitForFeed(ctx context.Context) error {
-	if !j.isSlow {
+func (j *landingJob) waitForFeed(ctx context.Context, current *strategySwitch) error {
+	if !j.isSlow || (current.staged != nil && current.request.VerifyInFence == nil) {
 		return nil
 	}
 	for {

@@ -65,6 +65,7 @@ type job struct {
 	repairedSnapshot string
 	mirror           mirror
 	space            *spaceMonitor
+	lockQueue        lockQueue
 	// hasPassedBarrier is true if every snapshot sees the barrier's last row.
 	hasPassedBarrier bool
 	// snapshotWait is how long waitForSnapshots last took.
@@ -351,7 +352,7 @@ func (j *job) close(ctx context.Context) {
 	if j.closeWorkers(); j.space != nil {
 		j.space.stop()
 	}
-	if j.control != nil {
+	if j.lockQueue.close(ctx); j.control != nil {
 		_ = j.control.Close(ctx) // The socket is closed even if this fails.
 	}
 	if j.id != 0 {

@@ -1,7 +1,9 @@
 package shadow_test
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -138,4 +140,28 @@ func sumIntegers(t *testing.T, values []string) (total int64) {
 		total += number
 	}
 	return total
+}
+
+// At any moment some transaction holds one of the tables and is about to write the other.
+func TestTwoBusyTablesAreLockedDespiteOppositeOrders(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.submit("-- pgland:drift 100%\nUPDATE accounts SET points = points + 1; UPDATE customers SET risk = risk + 1")
+	var transactions []func(*pgx.Conn, *rand.Rand) error
+	for index := range 8 {
+		statements := []string{
+			fmt.Sprintf(`UPDATE accounts SET balance = balance + 1 WHERE id = %d`, index+1), `SELECT pg_sleep(0.002)`,
+			fmt.Sprintf(`UPDATE customers SET visits = visits + 1 WHERE id = %d`, index+1),
+		}
+		if index%2 == 1 {
+			slices.Reverse(statements)
+		}
+		transactions = append(transactions, func(connection *pgx.Conn, _ *rand.Rand) error {
+			_, err := connection.Exec(t.Context(), strings.Join(statements, ";"))
+			return err
+		})
+	}
+	stop := f.startCustomers(transactions...)
+	f.requireLanded(f.newLanding(request))
+	stop()
+	assert.Equal(t, "true", f.queryText(`(SELECT sum(balance - 100) FROM accounts WHERE points = 1) = (SELECT sum(visits) FROM customers)`))
 }

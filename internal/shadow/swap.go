@@ -57,7 +57,7 @@ func (s *swap) PrepareSession(ctx context.Context, session *execution.Session) e
 		FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'`).Scan(&s.hiddenOIDs, &s.clearSQL); err != nil {
 		return err
 	}
-	if err := s.prepareStatements(ctx, connection); err != nil {
+	if err := errors.Join(s.prepareStatements(ctx, connection), s.openLockQueue(ctx)); err != nil {
 		return err
 	}
 	// Real keys also compile the triggers.
@@ -139,7 +139,7 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 			}
 			return s.catchUp(ctx)
 		},
-		QueueLocks: func(batch *pgx.Batch) { batch.Queue(lockSQL, s.id, s.secret, "SHARE ROW EXCLUSIVE") },
+		QueueLocks: func(batch *pgx.Batch) { s.queueTableLocks(batch, "SHARE ROW EXCLUSIVE") },
 		QueueWork: func(batch *pgx.Batch) {
 			repair := &stagingBatch{Batch: batch, job: s.job}
 			repair.queueEntry()
@@ -197,7 +197,7 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 }
 
 func (s *swap) QueueLocks(batch *pgx.Batch) {
-	batch.Queue(lockSQL, s.id, s.secret, "ACCESS EXCLUSIVE")
+	s.queueTableLocks(batch, "ACCESS EXCLUSIVE")
 	batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
 }
 

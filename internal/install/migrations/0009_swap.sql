@@ -63,7 +63,8 @@ BEGIN
   PERFORM FROM pgland_shadow.jobs WHERE id = job FOR NO KEY UPDATE;
   PERFORM pgland_shadow.verify_job(job, secret);
   FOR statement IN
-    SELECT CASE kind WHEN 'table' THEN format('LOCK TABLE ONLY %s, %s IN SHARE UPDATE EXCLUSIVE MODE', live_oid::regclass, own_oid::regclass)
+    SELECT CASE kind WHEN 'table' THEN format('LOCK TABLE ONLY %s, ONLY %s, %s IN SHARE UPDATE EXCLUSIVE MODE',
+                                              coalesce(pg_partition_root(live_oid), live_oid::regclass), live_oid::regclass, own_oid::regclass)
                      ELSE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', live_oid::regclass) END
     FROM pgland_shadow.relations WHERE job_id = job AND kind IN ('table', 'log')
   LOOP
@@ -71,21 +72,58 @@ BEGIN
   END LOOP;
 END $$;
 
+CREATE FUNCTION pgland_shadow.list_roots(job bigint, lock_mode text) RETURNS regclass[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF lock_mode NOT IN ('ACCESS SHARE', 'SHARE ROW EXCLUSIVE', 'ACCESS EXCLUSIVE') THEN
+    RAISE 'invalid lock_mode "%"', lock_mode;
+  END IF;
+  RETURN ARRAY(SELECT DISTINCT coalesce(pg_partition_root(live_oid), live_oid::regclass) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table');
+END $$;
+
+-- Makes new transactions wait for a swapped root table, for at most 15 ms. See lock_queue.go.
+CREATE FUNCTION pgland_shadow.request_lock(job bigint, target regclass, lock_mode text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '15ms' AS $$
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  IF target = ANY (pgland_shadow.list_roots(job, lock_mode)) THEN
+    EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', target, lock_mode);
+    RAISE lock_not_available; -- This releases the lock.
+  END IF;
+EXCEPTION WHEN lock_not_available THEN
+  NULL;
+END $$;
+
 -- Locks the tables that will be swapped, and their copies. A statement on a
 -- partitioned table locks the root first, so with the root's lock those of the
 -- leaves are free. The mirror locks a copy last.
 CREATE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '15ms' SET deadlock_timeout = '2ms' AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '15ms' SET deadlock_timeout = '1ms' AS $$
+DECLARE
+  roots regclass[] := pgland_shadow.list_roots(job, lock_mode);
+  root regclass;
+  deadline timestamptz := clock_timestamp() + interval '12 ms';
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
-  IF lock_mode NOT IN ('ACCESS SHARE', 'SHARE ROW EXCLUSIVE', 'ACCESS EXCLUSIVE') THEN
-    RAISE 'invalid lock_mode "%"', lock_mode;
+  IF cardinality(roots) > 1 THEN
+    PERFORM set_config('lock_timeout', '2ms', true);
   END IF;
-  EXECUTE (
-    SELECT format('LOCK TABLE %s IN %s MODE', string_agg('ONLY ' || oid::regclass::text, ', ' ORDER BY rank, oid), lock_mode)
-    FROM (SELECT DISTINCT locked.* FROM pgland_shadow.relations,
-            LATERAL (VALUES (0, pg_partition_root(live_oid)::oid), (1, live_oid), (2, own_oid)) locked (rank, oid)
-          WHERE job_id = job AND kind = 'table' AND locked.oid IS NOT NULL) tables);
+  -- Each new request repeats the deadlock check, and a failure releases the other roots.
+  LOOP
+    BEGIN
+      FOREACH root IN ARRAY roots LOOP
+        EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', root, lock_mode);
+      END LOOP;
+      EXIT;
+    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+      IF clock_timestamp() > deadline THEN
+        RAISE;
+      END IF;
+      roots := root || array_remove(roots, root);
+    END;
+  END LOOP;
+  EXECUTE (SELECT format('LOCK TABLE %s, %s IN %s MODE', string_agg(live_oid::regclass::text, ', '), string_agg(own_oid::regclass::text, ', '), lock_mode)
+           FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table');
 END $$;
 
 -- Exchanges the files of each live table and index with those of its copy. Every
