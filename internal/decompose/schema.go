@@ -22,6 +22,8 @@ type Schema struct {
 	CastFunctions []string `json:"cast_functions"`
 	// Triggers has the enabled triggers that users created.
 	Triggers []triggerRecord `json:"triggers"`
+	// Views has the views with aggregates that the session may read.
+	Views []view `json:"views"`
 	// RuleTableOIDs lists the tables that have rules.
 	RuleTableOIDs []uint32 `json:"rule_table_oids"`
 }

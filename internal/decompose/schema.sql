@@ -24,5 +24,10 @@ SELECT json_build_object(
         'definition', pg_get_triggerdef(t.oid)) ORDER BY t.tgname)
     FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid JOIN pg_namespace n ON n.oid = p.pronamespace
     WHERE NOT t.tgisinternal AND t.tgenabled IN ('O', 'A') AND n.nspname NOT IN ('pgland', 'pgland_shadow')),
+  'views', (
+    SELECT json_agg(json_build_object(
+        'schema', n.nspname, 'name', c.relname, 'is_visible', pg_table_is_visible(c.oid), 'definition', pg_get_viewdef(c.oid)))
+    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_rewrite r ON r.ev_class = c.oid AND r.ev_type = '1'
+    WHERE c.relkind = 'v' AND c.oid >= 16384 AND strpos(r.ev_action, ':hasAggs true') > 0 AND has_table_privilege(c.oid, 'SELECT')),
   'rule_table_oids', ARRAY(SELECT DISTINCT ev_class::bigint FROM pg_rewrite WHERE ev_type <> '1')
 )

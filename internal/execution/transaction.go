@@ -23,8 +23,6 @@ type Options struct {
 	RecordsRows bool
 	// RecordsKeys fills Outcome.UpdatedKeys.
 	RecordsKeys bool
-	// KeepsSnapshot selects REPEATABLE READ instead of READ COMMITTED.
-	KeepsSnapshot bool
 	// WatchKey, unless it is 0, is an advisory lock to hold until the transaction ends.
 	WatchKey int64
 	// ValidateEffect returns an error for an effect that cannot be delivered.
@@ -70,11 +68,7 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 		checks: map[int]model.CheckResult{}, durations: map[Step]time.Duration{}, replacements: map[Step]boundStep{},
 	}
 	batch := &pgx.Batch{}
-	if options.KeepsSnapshot {
-		batch.Queue(`BEGIN ISOLATION LEVEL REPEATABLE READ`)
-	} else {
-		batch.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
-	}
+	batch.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
 	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.now()`, transaction.Secret, cmp.Or(options.WatchKey, NewWatchKey())).
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &transaction.StartedAt) })
 	transaction.queueAuditBaseline(batch)

@@ -27,8 +27,6 @@ type attempt struct {
 	// early is set once the early steps have run.
 	early   *earlyExecution
 	repairs []*activeRepair
-	// snapshotSession keeps the snapshot of the totals that repairs maintain.
-	snapshotSession *guardedSession
 	// The first insertedEffectCount effects are in the outbox.
 	insertedEffectCount int
 	reusedCounts        map[string]int64

@@ -49,6 +49,7 @@ type Landing struct {
 	updatedKeys map[uint32][][]string
 
 	needsGate, needsDryRun, wasTimed bool
+	groupRepair                      groupRepairPolicy
 	// budgetLevel indexes budgetFactors.
 	budgetLevel int
 	// overrunCount counts the fences that their deadline or the watchdog ended.
@@ -129,7 +130,10 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	if err != nil {
 		return Outcome{}, err
 	}
-	defer l.releaseSession(session)
+	defer l.lander.sessions.release(session)
+	if l.request.Evidence.Footprint.DefinesSettings {
+		defer session.Close()
+	}
 
 	current := &attempt{Landing: l, session: session, startedAt: time.Now(), unsavedAttempts: unsavedAttempts, reusedCounts: map[string]int64{}}
 	err = l.reviewError(current.run(ctx), current.plan)
@@ -149,13 +153,6 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	return outcome, err
 }
 
-func (l *Landing) releaseSession(session *guardedSession) {
-	if l.request.Evidence.Footprint.DefinesSettings {
-		session.Close()
-	}
-	l.lander.sessions.release(session)
-}
-
 // reviewError keeps an error from refusing the proposal while its cause may be a
 // rewritten step, or a commit during the early steps.
 func (l *Landing) reviewError(err error, used plan) error {
@@ -169,7 +166,7 @@ func (l *Landing) reviewError(err error, used plan) error {
 		l.unfencedErrorCount++
 		return &ContentionError{Kind: ContentionConflict, Detail: refusal.Message + ", perhaps because of a concurrent commit"}
 	case errors.Is(err, errRewriteFailed) && used.isRewritten:
-		l.plainAttemptCount = maxPlainAttempts
+		l.plainAttemptCount, l.groupRepair = maxPlainAttempts, groupRepairPolicy{isAllowed: true, isPreferred: !l.groupRepair.isPreferred}
 		return &ContentionError{Kind: ContentionPlan, Detail: err.Error()}
 	case errors.Is(err, errRewriteFailed):
 		l.budgetLevel = max(l.budgetLevel-1, 0)
@@ -184,6 +181,7 @@ func (l *Landing) reviewError(err error, used plan) error {
 
 func (l *Landing) adaptToContention(contention *ContentionError, failed *attempt) {
 	isLongBlocked := failed.blockerPID != 0 && contention.Kind == ContentionTimeout
+	l.groupRepair.isAllowed = l.groupRepair.isAllowed || contention.Kind == ContentionConflict
 	switch {
 	case contention.Kind == ContentionMissingRows:
 		l.needsGate = true

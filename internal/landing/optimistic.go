@@ -45,50 +45,24 @@ func (a *attempt) executeOptimistically(ctx context.Context) error {
 	if err := a.openRepairs(ctx); err != nil {
 		return err
 	}
-	return a.withSnapshotSession(ctx, func(ctx context.Context) error {
-		since, err := a.lander.Index.GetPresent(ctx, a.session.GetConnection())
-		if err != nil {
-			return err
-		}
-		if err := a.executeEarlySteps(ctx); err != nil {
-			return err
-		}
-		a.early.watch = a.lander.Index.Watch(a.selectEarlyReads(), since)
-		defer a.early.watch.Close()
-		for _, repair := range a.repairs {
-			if err := repair.scan(ctx); err != nil {
-				return a.program.TranslateError(repair.step, err)
-			}
-		}
-		if err := a.catchUp(ctx); err != nil {
-			return err
-		}
-		return a.executeFence(ctx)
-	})
-}
-
-// withSnapshotSession calls body with a.snapshotSession, if a repair needs it.
-func (a *attempt) withSnapshotSession(ctx context.Context, body func(context.Context) error) (err error) {
-	if !slices.ContainsFunc(a.plan.repaired, func(repair *repairPlan) bool { return repair.aggregation != nil }) {
-		return body(ctx)
-	}
-	if a.snapshotSession, err = a.lander.sessions.acquire(ctx, a.request.Role); err != nil {
+	since, err := a.lander.Index.GetPresent(ctx, a.session.GetConnection())
+	if err != nil {
 		return err
 	}
-	defer a.releaseSession(a.snapshotSession)
-	reader := &attempt{Landing: a.Landing, session: a.snapshotSession, plan: a.plan}
-	var bodyError error
-	err = reader.runGuarded(ctx, execution.Options{KeepsSnapshot: true}, func(ctx context.Context) error {
-		// Each session is idle while the other works. The watchdogs still limit both.
-		const keepIdle = `SET LOCAL idle_in_transaction_session_timeout = 0`
-		_, readerError := a.snapshotSession.GetConnection().Exec(ctx, keepIdle)
-		_, writerError := a.session.GetConnection().Exec(ctx, keepIdle)
-		if bodyError = errors.Join(readerError, writerError); bodyError == nil {
-			bodyError = body(ctx)
+	if err := a.executeEarlySteps(ctx); err != nil {
+		return err
+	}
+	a.early.watch = a.lander.Index.Watch(a.selectEarlyReads(), since)
+	defer a.early.watch.Close()
+	for _, repair := range a.repairs {
+		if err := repair.scan(ctx); err != nil {
+			return a.program.TranslateError(repair.step, err)
 		}
-		return nil
-	})
-	return errors.Join(err, bodyError)
+	}
+	if err := a.catchUp(ctx); err != nil {
+		return err
+	}
+	return a.executeFence(ctx)
 }
 
 func (a *attempt) executeEarlySteps(ctx context.Context) error {
@@ -147,15 +121,9 @@ func (a *attempt) selectEarlyReads() *footprint.Footprint {
 // has only the last milliseconds of the feed to process.
 func (a *attempt) catchUp(ctx context.Context) error {
 	a.activity = "waiting for the change feed"
-	// The open transaction slows busy rows, so it waits no longer than it has worked.
-	timeout := max(minFeedTimeoutFactor*a.lander.Limits.FenceTimeout, time.Since(a.startedAt))
 	for range maxCatchUpRounds {
 		startedAt := time.Now()
-		sealContext, cancel := context.WithTimeout(ctx, timeout)
-		err := a.early.seal(sealContext)
-		if cancel(); errors.Is(err, context.DeadlineExceeded) {
-			return &ContentionError{Kind: ContentionLock, Detail: "the change feed lags by more than " + timeout.Round(time.Millisecond).String()}
-		} else if err != nil {
+		if err := a.waitForFeed(ctx); err != nil {
 			return err
 		}
 		if err := a.catchUpRepairs(ctx); err != nil {
@@ -166,6 +134,19 @@ func (a *attempt) catchUp(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForFeed seals the early steps before the fence. The open transaction slows
+// busy rows, so it waits no longer than it has worked.
+func (a *attempt) waitForFeed(ctx context.Context) error {
+	timeout := max(minFeedTimeoutFactor*a.lander.Limits.FenceTimeout, time.Since(a.startedAt))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := a.early.seal(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return &ContentionError{Kind: ContentionLock, Detail: "the change feed lags by more than " + timeout.Round(time.Millisecond).String()}
+	}
+	return err
 }
 
 // seal waits for the feed, and returns a *ContentionError unless the early

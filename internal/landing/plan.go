@@ -167,6 +167,7 @@ type rewriter struct {
 	program *execution.Program
 	// writtenTables are the root tables that the change may write.
 	writtenTables []uint32
+	groupRepair   groupRepairPolicy
 	// readableTables names the tables whose old and new rows the role may read.
 	readableTables []string
 	// updatedKeys and getWriteRate are by root table.

@@ -1,6 +1,7 @@
 package landing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,20 +23,35 @@ import (
 // so it passes on tables that never stop changing.
 type repairPlan struct {
 	step execution.Step
-	// units is the check itself, or the terms of aggregation.
+	// units is the check itself, the terms of aggregation, or the tables of grouping.
 	units       []*decompose.Unit
 	aggregation *decompose.Aggregation
+	grouping    *decompose.Grouping
 }
 
 // isNeverWritten is for checks whose repair treats the change's own writes like
 // customers' writes.
 func isNeverWritten(*catalog.Table) bool { return false }
 
+// groupRepairPolicy says when a check is repaired by group. That can be slower
+// than validating a check whose tables are quiet, so it follows a failed attempt.
+type groupRepairPolicy struct {
+	isAllowed bool
+	// isPreferred alternates while repairs fail.
+	isPreferred bool
+}
+
 // planRepair returns nil unless step is a check that can be repaired.
 func (r *rewriter) planRepair(step execution.Step) *repairPlan {
 	if r == nil || step.Kind != execution.StepCheck {
 		return nil
+	} else if r.groupRepair.isPreferred {
+		return cmp.Or(r.planGroupRepair(step), r.planKeyRepair(step))
 	}
+	return cmp.Or(r.planKeyRepair(step), r.planGroupRepair(step))
+}
+
+func (r *rewriter) planKeyRepair(step execution.Step) *repairPlan {
 	result, sql := &repairPlan{step: step}, r.program.GetQuery(step).SQL
 	if unit, err := r.schema.Analyze(sql, isNeverWritten); err == nil {
 		result.units = append(result.units, unit)
@@ -48,6 +64,25 @@ func (r *rewriter) planRepair(step execution.Step) *repairPlan {
 		return !r.canRepair(unit) || (result.aggregation != nil && !hasComparableKeys(unit))
 	}) {
 		return nil
+	}
+	return result
+}
+
+func (r *rewriter) planGroupRepair(step execution.Step) *repairPlan {
+	if !r.groupRepair.isAllowed {
+		return nil
+	}
+	grouping, err := r.schema.AnalyzeGrouping(r.program.GetQuery(step).SQL)
+	if err != nil {
+		return nil
+	}
+	result := &repairPlan{step: step, grouping: grouping}
+	for _, table := range grouping.Tables {
+		unit, err := r.schema.Analyze("SELECT FROM "+table.QualifiedName, isNeverWritten)
+		if err != nil || !r.canRepair(unit) {
+			return nil
+		}
+		result.units = append(result.units, unit)
 	}
 	return result
 }
@@ -104,19 +139,15 @@ func (s keySet) add(keys ...[]string) {
 
 func joinKey(key []string) string { return strings.Join(key, "\x00") }
 
-// listColumns returns one array for each of count key columns, as arguments.
-func (s keySet) listColumns(count int) []any {
-	columns := make([][]string, count)
+// listColumns returns the keys, which have count columns.
+func (s keySet) listColumns(count int) columns {
+	result := make(columns, count)
 	for _, key := range s {
-		for index := range columns {
-			columns[index] = append(columns[index], key[index])
+		for index := range result {
+			result[index] = append(result[index], &key[index])
 		}
 	}
-	arguments := make([]any, count)
-	for index, column := range columns {
-		arguments[index] = column
-	}
-	return arguments
+	return result
 }
 
 // changeTracker collects the keys of one unit that have to be evaluated again.
@@ -142,14 +173,14 @@ func (a *attempt) newChangeTracker(unit *decompose.Unit) *changeTracker {
 }
 
 // selectWithKeys returns the unit's SQL with decompose.SourceColumn added: for
-// all keys, and for those in its parameters.
+// all keys, and for those in its parameter.
 func (t *changeTracker) selectWithKeys(now time.Time) (wholeSQL, restrictedSQL string, err error) {
 	if wholeSQL, err = t.unit.Retarget(decompose.Binding{Now: now, AddsSource: true}); err != nil {
 		return "", "", errors.Join(errRewriteFailed, err)
 	}
 	unit, err := t.schema.Analyze(wholeSQL, isNeverWritten)
 	if err == nil {
-		restrictedSQL, err = restrictToParameters(unit, 1)
+		restrictedSQL, err = restrictToArgument(unit, 0)
 	}
 	if err != nil {
 		return "", "", errors.Join(errRewriteFailed, err)
@@ -157,13 +188,13 @@ func (t *changeTracker) selectWithKeys(now time.Time) (wholeSQL, restrictedSQL s
 	return wholeSQL, restrictedSQL, nil
 }
 
-// restrictToParameters returns unit's SQL for the keys in one array parameter per
-// key column, from parameter number first.
-func restrictToParameters(unit *decompose.Unit, first int) (string, error) {
+// restrictToArgument returns unit's SQL for the keys in its parameter, a columns,
+// from the column at index first.
+func restrictToArgument(unit *decompose.Unit, first int) (string, error) {
 	table := unit.Table
 	var arrays, values, names []string
 	for index, column := range table.Key {
-		arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::pg_catalog.text[])", first+index))
+		arrays = append(arrays, decompose.FormatArgumentRows(first+index))
 		names = append(names, fmt.Sprintf("key_%d", index))
 		values = append(values, fmt.Sprintf("pgland_keys.key_%d::%s", index, table.Columns[table.FindColumn(column)].TypeName))
 	}
@@ -227,7 +258,7 @@ type checkRepair interface {
 	evaluatePending(ctx context.Context) error
 	// finish returns the query whose rows are those of the check now. It is
 	// called inside the fence, when pending has every key that changed.
-	finish(ctx context.Context) (sql string, arguments []any, err error)
+	finish(ctx context.Context) (sql string, argument columns, err error)
 }
 
 // activeRepair is a repairPlan in one attempt.
@@ -244,10 +275,13 @@ func (a *attempt) openRepairs(ctx context.Context) error {
 		for _, unit := range planned.units {
 			repair.trackers = append(repair.trackers, a.newChangeTracker(unit))
 		}
-		if planned.aggregation == nil {
-			repair.checkRepair = &rowRepair{attempt: a, step: planned.step, tracker: repair.trackers[0]}
-		} else {
+		switch {
+		case planned.grouping != nil:
+			repair.checkRepair = &groupRepair{attempt: a, grouping: planned.grouping, trackers: repair.trackers}
+		case planned.aggregation != nil:
 			repair.checkRepair = &totalRepair{attempt: a, repairPlan: planned, trackers: repair.trackers}
+		default:
+			repair.checkRepair = &rowRepair{attempt: a, step: planned.step, tracker: repair.trackers[0]}
 		}
 		a.repairs = append(a.repairs, repair)
 	}
@@ -302,11 +336,11 @@ func (a *attempt) finishRepairs(ctx context.Context) error {
 				return err
 			}
 		}
-		sql, arguments, err := repair.finish(ctx)
+		sql, argument, err := repair.finish(ctx)
 		if err != nil {
 			return a.program.TranslateError(repair.step, err)
 		}
-		a.transaction.ReplaceQuery(repair.step, execution.WrapCheck(sql), arguments...)
+		a.transaction.ReplaceQuery(repair.step, execution.WrapCheck(sql), argument.formatJSON())
 		steps = append(steps, repair.step)
 	}
 	batch := &pgx.Batch{}

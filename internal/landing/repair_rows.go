@@ -21,15 +21,15 @@ type rowRepair struct {
 	*attempt
 	step    execution.Step
 	tracker *changeTracker
-	// restrictedSQL is the check for the keys in its parameters.
+	// restrictedSQL is the check for the keys in its parameter.
 	restrictedSQL string
-	// failingKeysSQL lists the keys among its parameters that fail.
+	// failingKeysSQL lists the keys among its parameter that fail.
 	failingKeysSQL string
 	failing        keySet
 }
 
 func (r *rowRepair) scan(ctx context.Context) (err error) {
-	if r.restrictedSQL, err = restrictToParameters(r.tracker.unit, 1); err != nil {
+	if r.restrictedSQL, err = restrictToArgument(r.tracker.unit, 0); err != nil {
 		return err
 	}
 	var wholeSQL string
@@ -54,12 +54,12 @@ func (r *rowRepair) addFailingKeys(ctx context.Context, sql string, arguments ..
 }
 
 func (r *rowRepair) evaluatePending(ctx context.Context) error {
-	arguments := r.tracker.pending.listColumns(len(r.tracker.unit.Table.Key))
+	argument := r.tracker.pending.listColumns(len(r.tracker.unit.Table.Key))
 	clear(r.tracker.pending)
-	return r.addFailingKeys(ctx, r.failingKeysSQL, arguments...)
+	return r.addFailingKeys(ctx, r.failingKeysSQL, argument.formatJSON())
 }
 
-func (r *rowRepair) finish(context.Context) (string, []any, error) {
+func (r *rowRepair) finish(context.Context) (string, columns, error) {
 	maps.Copy(r.tracker.pending, r.failing)
 	return r.restrictedSQL, r.tracker.pending.listColumns(len(r.tracker.unit.Table.Key)), nil
 }

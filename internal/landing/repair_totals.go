@@ -2,12 +2,12 @@ package landing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
@@ -16,8 +16,8 @@ import (
 
 // totalRepair maintains a check on sums and counts.
 //
-// The change feed has no old values. So a second session keeps the snapshot in
-// which it computed each total, and is asked what a key contributed to it when
+// The change feed has no old values. So a cursor keeps the snapshot in
+// which each total was computed, and is asked what a key contributed to it when
 // the key first changes:
 //
 //	total now = total then - changed keys then + changed keys now
@@ -26,6 +26,7 @@ type totalRepair struct {
 	*repairPlan
 	trackers []*changeTracker
 	terms    []*termState
+	cursor   *snapshotCursor
 	// finalSQL takes, for each term, its sum and count without the pending keys,
 	// and then the pending keys.
 	finalSQL string
@@ -46,78 +47,73 @@ func (s *subtotal) add(other *subtotal, sign int64) {
 
 type termState struct {
 	tracker *changeTracker
-	// byKeySQL returns the subtotal of each key in its parameters.
-	byKeySQL string
-	total    subtotal
+	// byKey returns each key in its parameter, with its sum and count.
+	byKey columnQuery
+	total subtotal
 	// current has what each changed key contributes to total, by canonical name.
 	current map[string]*subtotal
 }
 
-func (r *totalRepair) scan(ctx context.Context) error {
+func (r *totalRepair) scan(ctx context.Context) (err error) {
+	if r.cursor, err = openSnapshotCursor(ctx, r.session.GetConnection()); err != nil {
+		return err
+	}
 	var expressions []string
-	parameterCount := 0
+	columnCount := 0
 	for index, term := range r.aggregation.Terms {
 		state := &termState{tracker: r.trackers[index], current: map[string]*subtotal{}}
 		resultType, err := r.scanTerm(ctx, term, state)
 		if err != nil {
 			return err
 		}
-		pendingSQL, err := restrictToParameters(term.Unit, parameterCount+3)
+		pendingSQL, err := restrictToArgument(term.Unit, columnCount+2)
 		if err != nil {
 			return err
 		}
-		expression := fmt.Sprintf("$%d::pg_catalog.int8 + pg_catalog.count(%s) + 0 * $%d::pg_catalog.numeric", parameterCount+2, decompose.TermColumn, parameterCount+1)
+		expression := fmt.Sprintf("(SELECT %s)::pg_catalog.int8 + pg_catalog.count(%s)", decompose.FormatArgumentRows(columnCount+1), decompose.TermColumn)
 		if term.Function == "sum" {
-			expression = fmt.Sprintf("CASE WHEN %s > 0 THEN $%d::pg_catalog.numeric + coalesce(pg_catalog.sum(%s), 0) END", expression, parameterCount+1, decompose.TermColumn)
+			expression = fmt.Sprintf("CASE WHEN %s > 0 THEN (SELECT %s)::pg_catalog.numeric + coalesce(pg_catalog.sum(%s), 0) END",
+				expression, decompose.FormatArgumentRows(columnCount), decompose.TermColumn)
 		}
 		expressions = append(expressions, fmt.Sprintf("(SELECT (%s)::%s FROM (%s) pending)", expression, resultType, pendingSQL))
-		parameterCount += 2 + len(term.Table.Key)
+		columnCount += 2 + len(term.Table.Key)
 		r.terms = append(r.terms, state)
 	}
-	var err error
 	r.finalSQL, err = r.aggregation.Combine(r.transaction.StartedAt, func(index int) string { return expressions[index] })
-	if err != nil {
-		return err
-	}
-	// The other session does not see the early steps' writes.
-	batch := &pgx.Batch{}
-	for _, tracker := range r.trackers {
-		tracker.queueOwnWrites(batch, 0)
-	}
-	return r.transaction.Send(ctx, batch)
+	return err
 }
 
 // scanTerm computes a term's total in the kept snapshot, and returns its SQL type.
 func (r *totalRepair) scanTerm(ctx context.Context, term decompose.Term, state *termState) (resultType string, err error) {
-	aggregates := fmt.Sprintf("coalesce(pg_catalog.sum(%[1]s), '0')::pg_catalog.text, pg_catalog.count(%[1]s)", decompose.TermColumn)
+	aggregates := fmt.Sprintf("coalesce(pg_catalog.sum(%[1]s), '0'), pg_catalog.count(%[1]s)", decompose.TermColumn)
 	if term.Function == "count" {
-		aggregates = fmt.Sprintf("'0', pg_catalog.count(%s)", decompose.TermColumn)
+		aggregates = fmt.Sprintf("0, pg_catalog.count(%s)", decompose.TermColumn)
 	}
 	wholeSQL, restrictedSQL, err := state.tracker.selectWithKeys(r.transaction.StartedAt)
 	if err != nil {
 		return "", err
 	}
-	state.byKeySQL = fmt.Sprintf("SELECT %[1]s, %[2]s FROM (%[3]s) term GROUP BY %[1]s", decompose.SourceColumn, aggregates, restrictedSQL)
-	var sum string
-	err = r.snapshotSession.GetConnection().QueryRow(ctx, fmt.Sprintf("SELECT %s, pg_catalog.pg_typeof(pg_catalog.%s(%s))::pg_catalog.text FROM (%s) term",
-		aggregates, term.Function, decompose.TermColumn, wholeSQL)).Scan(&sum, &state.total.count, &resultType)
+	state.byKey = newColumnQuery(fmt.Sprintf("SELECT %[1]s, %[2]s FROM (%[3]s) term GROUP BY %[1]s", decompose.SourceColumn, aggregates, restrictedSQL), 3)
+	total, err := r.cursor.evaluate(ctx, r.session.GetConnection(), newColumnQuery(fmt.Sprintf("SELECT pg_catalog.pg_typeof(pg_catalog.%s(%s)), %s FROM (%s) term",
+		term.Function, decompose.TermColumn, aggregates, wholeSQL), 3), nil)
 	if err != nil {
 		return "", err
 	}
 	// Other sums are not exact, so subtracting a value does not undo adding it.
-	if !slices.Contains([]string{"bigint", "numeric"}, resultType) {
+	if resultType = *total[0][0]; !slices.Contains([]string{"bigint", "numeric"}, resultType) {
 		return "", errRewriteFailed
 	}
-	return resultType, state.total.setSum(sum)
+	return resultType, state.total.set(*total[1][0], *total[2][0])
 }
 
-func (s *subtotal) setSum(text string) error {
-	if _, ok := s.sum.SetString(text); !ok {
+func (s *subtotal) set(sum, count string) (err error) {
+	if _, ok := s.sum.SetString(sum); !ok {
 		return errRewriteFailed // NaN or infinity
 	}
-	_, decimals, _ := strings.Cut(text, ".")
+	_, decimals, _ := strings.Cut(sum, ".")
 	s.scale = len(decimals)
-	return nil
+	s.count, err = strconv.ParseInt(count, 10, 64)
+	return err
 }
 
 // hasComparableKeys reports whether equal keys of unit can be recognised by their
@@ -149,24 +145,18 @@ func (s *termState) getCanonicalName(key []string) (string, error) {
 	return joinKey(values), nil
 }
 
-// querySubtotals returns the subtotal of each of keys that has rows in connection.
-func (s *termState) querySubtotals(ctx context.Context, connection *pgx.Conn, keys keySet) (map[string]*subtotal, error) {
+// querySubtotals returns the subtotal of each of keys that has rows in cursor.
+func (r *totalRepair) querySubtotals(ctx context.Context, state *termState, cursor *snapshotCursor, keys keySet) (map[string]*subtotal, error) {
 	subtotals := map[string]*subtotal{}
 	if len(keys) == 0 {
 		return subtotals, nil
 	}
-	rows, _ := connection.Query(ctx, s.byKeySQL, keys.listColumns(len(s.tracker.unit.Table.Key))...)
-	var source, sum string
-	var count int64
-	_, err := pgx.ForEachRow(rows, []any{&source, &sum, &count}, func() error {
-		name, err := s.getCanonicalName(execution.ParseKey(source))
-		if err != nil {
-			return err
-		}
-		result := &subtotal{count: count}
-		subtotals[name] = result
-		return result.setSum(sum)
-	})
+	rows, err := cursor.evaluate(ctx, r.session.GetConnection(), state.byKey, keys.listColumns(len(state.tracker.unit.Table.Key)))
+	for index := 0; index < rows.countRows() && err == nil; index++ {
+		name, nameError := state.getCanonicalName(execution.ParseKey(*rows[0][index]))
+		subtotals[name] = &subtotal{}
+		err = errors.Join(nameError, subtotals[name].set(*rows[1][index], *rows[2][index]))
+	}
 	return subtotals, err
 }
 
@@ -185,7 +175,7 @@ func (r *totalRepair) removePending(ctx context.Context, state *termState) error
 		}
 		state.current[name] = &subtotal{}
 	}
-	original, err := state.querySubtotals(ctx, r.snapshotSession.GetConnection(), firstChanged)
+	original, err := r.querySubtotals(ctx, state, r.cursor, firstChanged)
 	for _, contribution := range original {
 		state.total.add(contribution, -1)
 	}
@@ -197,7 +187,7 @@ func (r *totalRepair) evaluatePending(ctx context.Context) error {
 		if err := r.removePending(ctx, state); err != nil {
 			return err
 		}
-		subtotals, err := state.querySubtotals(ctx, r.session.GetConnection(), state.tracker.pending)
+		subtotals, err := r.querySubtotals(ctx, state, nil, state.tracker.pending)
 		if err != nil {
 			return err
 		}
@@ -210,13 +200,13 @@ func (r *totalRepair) evaluatePending(ctx context.Context) error {
 	return nil
 }
 
-func (r *totalRepair) finish(ctx context.Context) (sql string, arguments []any, err error) {
+func (r *totalRepair) finish(ctx context.Context) (sql string, argument columns, err error) {
 	for _, state := range r.terms {
 		if err := r.removePending(ctx, state); err != nil {
 			return "", nil, err
 		}
-		arguments = append(arguments, state.total.sum.FloatString(state.total.scale), state.total.count)
-		arguments = append(arguments, state.tracker.pending.listColumns(len(state.tracker.unit.Table.Key))...)
+		argument = append(argument, []*string{new(state.total.sum.FloatString(state.total.scale))}, []*string{new(strconv.FormatInt(state.total.count, 10))})
+		argument = append(argument, state.tracker.pending.listColumns(len(state.tracker.unit.Table.Key))...)
 	}
-	return r.finalSQL, arguments, nil
+	return r.finalSQL, argument, nil
 }

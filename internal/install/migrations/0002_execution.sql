@@ -315,6 +315,13 @@ BEGIN
     WHERE total > 0 OR has_lock;
 END $$;
 
+-- Returns the value of the query in the setting pgland.query. It is STABLE, so in
+-- a cursor it uses the cursor's snapshot, however much later the row is fetched.
+CREATE FUNCTION pgland.evaluate_stored_query(OUT result jsonb) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  EXECUTE pg_catalog.current_setting('pgland.query') INTO STRICT result USING pg_catalog.current_setting('pgland.query_argument')::pg_catalog.jsonb;
+END $$;
+
 -- Runs the triggers that COMMIT would run. One of them can defer others again,
 -- but only by writing a row. There is no SET clause, because they would inherit it.
 CREATE FUNCTION pgland.run_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
