@@ -26,7 +26,7 @@ if [ ! -d "$primary_directory" ]; then
 	install --directory --owner nobody "$primary_directory"
 	run_as_nobody initdb --pgdata "$primary_directory" --username postgres --auth trust
 	printf '%s\n' port=5499 "unix_socket_directories=''" wal_level=logical max_connections=200 shared_buffers=8GB \
-		max_wal_size=12GB wal_keep_size=2GB >>"$primary_directory/postgresql.conf"
+		max_wal_size=12GB wal_keep_size=8GB >>"$primary_directory/postgresql.conf"
 fi
 run_as_nobody pg_ctl --pgdata "$primary_directory" --log "$primary_directory/log" start
 trap stop_processes EXIT
