@@ -35,7 +35,7 @@ type effectSet struct {
 func NewEffectConflict(destination, idempotencyKey string) *model.Refusal {
 	return &model.Refusal{
 		Reason: model.ReasonEffectConflict, Keys: []string{idempotencyKey},
-		Message: fmt.Sprintf("idempotency key %q of destination %s is already used with another payload", idempotencyKey, destination),
+		Message: fmt.Sprintf("idempotency key %q of destination %s is also used with another payload, in this proposal or an earlier one", idempotencyKey, destination),
 		Hint:    "Give each distinct message its own key.",
 	}
 }
@@ -86,7 +86,10 @@ func ParseEffect(query proposal.Effect, key, payload []byte, validate func(model
 		}
 		problem = err.Error()
 	}
-	return effect, &model.Refusal{Reason: model.ReasonSQLError, Line: query.Line, Message: fmt.Sprintf("effect %s: %s", query.Destination, problem)}
+	return effect, &model.Refusal{
+		Reason: model.ReasonSQLError, Line: query.Line, Message: fmt.Sprintf("effect %s: %s", query.Destination, problem),
+		Hint: "Correct the effect query, or exclude such rows with a WHERE clause.",
+	}
 }
 
 func (s *effectSet) add(effect model.Effect) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/model"
 )
 
@@ -17,6 +18,42 @@ func (p *Program) UseSmallImages(readableTables []string, expected model.Result)
 		return CountWrites(expected.Tables, name) > maxSmallImageRows
 	})
 	return p.bindQueries()
+}
+
+// VerifyImageNames returns a *model.Refusal if a check or an effect names the
+// images of a table that result does not write, by a name that also fits a table
+// that it does write. Such a check would pass without seeing any row.
+func (p *Program) VerifyImageNames(result model.Result) error {
+	for _, step := range p.ListSteps()[len(p.File.Statements):] {
+		_, err := p.GetQuery(step).Rewrite(func(reference proposal.ImageReference) (string, error) {
+			return reference.Table, p.checkImageName(reference, result)
+		})
+		if err != nil {
+			return p.newImageRefusal(step, err)
+		}
+	}
+	return nil
+}
+
+func (p *Program) checkImageName(reference proposal.ImageReference, result model.Result) error {
+	resolved := p.Catalog.FindTable("", reference.Table)
+	if reference.Schema != "" || resolved == nil || CountWrites(result.Tables, resolved.QualifiedName) > 0 {
+		return nil
+	}
+	for _, table := range p.Catalog.Tables {
+		if table.Name == reference.Table && CountWrites(result.Tables, table.QualifiedName) > 0 {
+			return fmt.Errorf("the row image %q is that of %s, but the change writes %s", reference.Table, resolved.QualifiedName, table.QualifiedName)
+		}
+	}
+	return nil
+}
+
+func (p *Program) newImageRefusal(step Step, cause error) *model.Refusal {
+	description, line := p.Describe(step)
+	return &model.Refusal{
+		Reason: model.ReasonSQLError, Message: fmt.Sprintf("%s: %v", description, cause), Line: line,
+		Hint: "Name a table that the change writes, as pgland_new.TABLE or pgland_new.SCHEMA.TABLE.",
+	}
 }
 
 // CountWrites returns the number of writes to the table with this qualified name.

@@ -119,7 +119,7 @@ func NewCheckRefusal(check proposal.Check, result model.CheckResult) *model.Refu
 	return &model.Refusal{
 		Reason: model.ReasonCheckFailed, Line: check.Line,
 		Message: fmt.Sprintf("check %s returned %s", check.Name, count),
-		Hint:    "Correct the change or the check, and submit it again.",
+		Hint:    "A check passes only if it returns no row. Correct the change or the check, and submit it again.",
 	}
 }
 

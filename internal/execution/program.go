@@ -5,7 +5,6 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal"
-	"github.com/pgland/pgland/model"
 )
 
 // StepKind says which part of a proposal file a Step is.
@@ -94,7 +93,7 @@ func (p *Program) BindQuery(step Step, afterNumber int64) (string, error) {
 		return p.FormatImage(table, reference.IsOld, afterNumber), nil
 	})
 	if err != nil {
-		return "", &model.Refusal{Reason: model.ReasonSQLError, Message: fmt.Sprintf("%s: %v", p.steps[step].description, err), Line: query.Line}
+		return "", p.newImageRefusal(step, err)
 	}
 	if step.Kind == StepCheck {
 		return WrapCheck(rewritten), nil

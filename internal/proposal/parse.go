@@ -185,18 +185,39 @@ func (p *fileParser) addQuery(found directive, query Query, tree *pg.SelectStmt)
 }
 
 // checkEffectColumns rejects an effect query whose output columns all have
-// explicit names that lack a required one. The database decides the other cases.
+// known names that lack a required one. The database decides the other cases.
 func checkEffectColumns(tree *pg.SelectStmt, line int) error {
 	var names []string
 	for _, target := range tree.TargetList {
-		if names = append(names, target.GetResTarget().GetName()); names[len(names)-1] == "" {
+		name, isKnown := getColumnName(target.GetResTarget())
+		if !isKnown {
 			return nil
 		}
+		names = append(names, name)
 	}
 	for _, required := range []string{"idempotency_key", "payload"} {
 		if len(names) > 0 && !slices.Contains(names, required) {
-			return newError(line, "the effect query returns no column named %s", required)
+			return newError(line, "the effect query returns no column named %s; it needs AS idempotency_key and AS payload", required)
 		}
 	}
 	return nil
+}
+
+// getColumnName returns the name of an output column, as far as it can be one that
+// an effect requires.
+func getColumnName(target *pg.ResTarget) (name string, isKnown bool) {
+	if target.Name != "" {
+		return target.Name, true
+	}
+	switch node := syntax.Unwrap(target.Val).(type) {
+	case *pg.ColumnRef:
+		last := node.Fields[len(node.Fields)-1].GetString_()
+		return last.GetSval(), last != nil
+	case *pg.FuncCall:
+		_, name = syntax.SplitName(node.Funcname)
+		return name, true
+	case *pg.A_Expr, *pg.A_Const:
+		return "", true
+	}
+	return "", false
 }

@@ -112,6 +112,17 @@ func TestNearMissOfDirectiveIsError(t *testing.T) {
 	requireError(t, "SELECT 1;\n/* a\n-- pgland:check a\n*/", 3, "resembles a directive")
 }
 
+func TestEffectWithoutItsColumnsIsRejected(t *testing.T) {
+	t.Parallel()
+	const prefix = "SELECT 1;\n-- pgland:effect webhook\nSELECT "
+	requireError(t, prefix+"'key-' || id, to_jsonb(t) FROM t", 3, "no column named idempotency_key")
+	requireError(t, prefix+"t.idempotency_key, body FROM t", 3, "no column named payload")
+	for _, columns := range []string{"t.*", "idempotency_key, t.payload", "idempotency_key::text, payload(t)"} {
+		_, err := proposal.Parse([]byte(prefix + columns + " FROM t"))
+		require.NoError(t, err, columns)
+	}
+}
+
 func TestFileThatLostItsLineBreaksIsRejected(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{

@@ -116,6 +116,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
+	if err := program.VerifyImageNames(outcome.Result); err != nil {
+		return nil, err
+	}
 	if err := exemptDerivedColumns(ctx, connection, program, outcome); err != nil {
 		return nil, err
 	}

@@ -28,6 +28,7 @@ const schemaSQL = `
 	CREATE UNLOGGED TABLE cache (id int);
 	CREATE SCHEMA audit;
 	CREATE TABLE audit.changes (account_id int);
+	CREATE TABLE audit.rates (rate int);
 	CREATE VIEW current_rate AS SELECT max(rate) AS rate FROM rates;
 	CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit.changes VALUES (OLD.id); RETURN NULL; END $$;
 	CREATE CONSTRAINT TRIGGER log AFTER DELETE ON accounts DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION log_change();
@@ -110,6 +111,20 @@ func TestFailedCheckReportsItsRows(t *testing.T) {
 	assert.Equal(t, []model.Row{{"id": new("1"), "balance": new("-50"), "balance_2": new("100")}}, rehearsed.Result.Checks[0].FailingRows)
 }
 
+func TestImageNameThatSeveralSchemasShare(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL)
+	for source, shouldPass := range map[string]bool{
+		"INSERT INTO audit.rates VALUES (1);\n-- pgland:check c\nSELECT FROM pgland_new.audit.rates":              false,
+		"INSERT INTO audit.rates VALUES (1);\n-- pgland:check c\nSELECT FROM pgland_new.public.rates":             true,
+		"INSERT INTO audit.rates VALUES (1); DELETE FROM rates;\n-- pgland:check c\nSELECT FROM pgland_old.rates": false,
+	} {
+		rehearsed, err := rehearse(t, database, source)
+		require.NoError(t, err, source)
+		assert.Equal(t, shouldPass, rehearsed.FailedCheck == nil, source)
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, schemaSQL)
@@ -126,6 +141,9 @@ func TestRefusals(t *testing.T) {
 		{"INSERT INTO cards VALUES (9, 9)", model.ReasonSQLError, "a deferred constraint", 0},
 		{"DELETE FROM secrets", model.ReasonSQLError, "permission denied", 1},
 		{"SELECT 1;\n-- pgland:check c\nSELECT FROM pgland_new.missing", model.ReasonSQLError, `table "missing" does not exist`, 3},
+		{"INSERT INTO audit.rates VALUES (1);\n-- pgland:check c\nSELECT FROM pgland_new.rates", model.ReasonSQLError, "public.rates, but the change writes audit.rates", 3},
+		{"SET search_path = audit; INSERT INTO rates VALUES (1);\n-- pgland:effect webhook\nSELECT 'k' AS idempotency_key, to_jsonb(rate) AS payload FROM pgland_new.rates",
+			model.ReasonSQLError, "the change writes audit.rates", 3},
 		{"SELECT 1;\n-- pgland:check c\nSELECT WHERE run('DELETE FROM rates') = 0", model.ReasonUnsupported, "check c called a function that wrote", 3},
 		{effect + "SELECT NULL AS idempotency_key, '1' AS payload", model.ReasonSQLError, "must not be NULL", 3},
 		{effect + "SELECT 'undeliverable' AS idempotency_key, '1' AS payload", model.ReasonSQLError, "cannot be delivered", 3},
