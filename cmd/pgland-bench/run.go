@@ -47,6 +47,7 @@ func newRunCommand() *cobra.Command {
 	var run runFlags
 	flags := command.Flags()
 	flags.BoolVar(&run.options.SkipsChecker, "no-checker", false, "do not check the promises")
+	flags.BoolVar(&run.options.SkipsStorageCheck, "no-storage-check", false, "skip the checker's scan of every node's tables and indexes")
 	flags.BoolVar(&run.options.Calibrates, "calibrate", false, "use 70% of the sustainable rate if --rate is not sustainable")
 	flags.StringVar(&run.options.WorkDirectory, "work-dir", os.TempDir(), "parent of the cluster's and the checker's files")
 	flags.BoolVar(&run.listsKinds, "kinds-table", false, "print a row for each kind of proposal")
@@ -102,6 +103,7 @@ func addScenarioFlags(command *cobra.Command) func(*bench.Scenario) error {
 	flags := command.Flags()
 	size := flags.String("size", "", "dataset size, such as 50GB")
 	flags.Float64Var(&values.Rate, "rate", 0, "customers' row writes per second")
+	flags.Float64Var(&values.HotRowRate, "hot-row-rate", 0, "writes per second to account 1 (default a twelfth of --rate)")
 	flags.IntVar(&values.ConnectionCount, "connections", 0, "number of ordinary customer sessions (default 8 to 96, by --rate)")
 	flags.IntVar(&values.HotRowConnectionCount, "hot-row-connections", 0, "number of sessions that write the hot row (default 1 to 6, by --rate)")
 	flags.Uint64Var(&values.Seed, "seed", 1, "seed of the dataset, the load and the proposals")
@@ -122,6 +124,7 @@ func addScenarioFlags(command *cobra.Command) func(*bench.Scenario) error {
 		for name, apply := range map[string]func(){
 			"size":                func() { scenario.AccountCount, err = parseAccountCount(*size) },
 			"rate":                func() { scenario.Rate = values.Rate },
+			"hot-row-rate":        func() { scenario.HotRowRate = values.HotRowRate },
 			"connections":         func() { scenario.ConnectionCount = values.ConnectionCount },
 			"hot-row-connections": func() { scenario.HotRowConnectionCount = values.HotRowConnectionCount },
 			"skip-kinds":          func() { scenario.SkippedKinds = values.SkippedKinds },

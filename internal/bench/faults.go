@@ -9,9 +9,6 @@ import (
 	"github.com/pgland/pgland/internal/workload"
 )
 
-// failoverErrorCodes are the customers' errors that a killed primary explains.
-var failoverErrorCodes = []string{workload.ErrorCodeConnection, "57P01", "57P02", "57P03", "01000"}
-
 // Event is a fault that the run injected.
 type Event struct {
 	Name string `json:"name"`

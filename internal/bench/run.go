@@ -55,6 +55,8 @@ type Options struct {
 	// SkipsChecker runs without package verify, which needs every database node,
 	// the receivers' log and disk space for two copies of the database.
 	SkipsChecker bool
+	// SkipsStorageCheck is verify.Config.SkipsStorageCheck.
+	SkipsStorageCheck bool
 	// Calibrates lowers the rate first, if the database cannot sustain it.
 	Calibrates bool
 	// WorkDirectory holds the checker's files. Empty means the system's default.
@@ -140,7 +142,7 @@ func (r *runner) createDataset(ctx context.Context, databaseURL string) (workloa
 
 func (r *runner) getLoadOptions() workload.LoadOptions {
 	return workload.LoadOptions{
-		DatabaseURL: r.target.AppURL, Rate: r.scenario.Rate, Seed: r.scenario.Seed,
+		DatabaseURL: r.target.AppURL, Rate: r.scenario.Rate, HotRowRate: r.scenario.HotRowRate, Seed: r.scenario.Seed,
 		ConnectionCount: r.scenario.ConnectionCount, HotRowConnectionCount: r.scenario.HotRowConnectionCount,
 	}
 }
@@ -220,10 +222,10 @@ func (r *runner) startChecker(ctx context.Context, loadOptions *workload.LoadOpt
 	config := verify.Config{
 		AdminURL: r.target.AdminURL, ServerURLs: strings.Split(r.target.Client.URL, ","), Token: r.target.Client.Token,
 		EffectsPath: r.target.EffectsPath, WorkDirectory: r.WorkDirectory,
-		MinCustomerWriteRate: minLoadShare * r.scenario.Rate, TagColumn: "tag",
+		MinCustomerWriteRate: minLoadShare * r.scenario.Rate, TagColumn: "tag", SkipsStorageCheck: r.SkipsStorageCheck,
 	}
 	if r.scenario.FailoverDelay > 0 {
-		config.ExpectedErrorCodes = failoverErrorCodes
+		config.ExpectedErrorCodes = faults.DatabaseErrorCodes
 	}
 	for _, invariant := range workload.Invariants {
 		if invariant.IsCheap {

@@ -28,6 +28,8 @@ type Scenario struct {
 	AccountCount int64 `json:"account_count"`
 	// Rate is the customers' rate in row writes per second.
 	Rate float64 `json:"rate"`
+	// HotRowRate is the hot row's part of Rate. With 0, it is a twelfth.
+	HotRowRate float64 `json:"hot_row_rate,omitempty"`
 	// The customers' session counts: see workload.LoadOptions.
 	ConnectionCount       int `json:"connection_count,omitempty"`
 	HotRowConnectionCount int `json:"hot_row_connection_count,omitempty"`

@@ -16,7 +16,7 @@ import (
 )
 
 // upTimeout allows for crash recovery and for copying a large database.
-const upTimeout = 10 * time.Minute
+const upTimeout = 30 * time.Minute
 
 // Up starts the cluster in directory and waits until all of it is ready. If the
 // directory holds a stopped cluster, its data and secrets are kept.

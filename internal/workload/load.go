@@ -96,9 +96,14 @@ type stream struct {
 	rate            float64
 	kinds           []transactionKind
 	connectionCount int
-	isSynchronous   bool
-	startTime       time.Time
-	lastNumber      atomic.Uint64
+	// isSynchronous is false only for the hot row's stream, which has no kinds.
+	isSynchronous bool
+	startTime     time.Time
+	lastNumber    atomic.Uint64
+}
+
+func (s *stream) getDueTime(number uint64) time.Time {
+	return s.startTime.Add(time.Duration(float64(number) / s.rate * float64(time.Second)))
 }
 
 // StartLoad connects every session and starts the traffic. It runs until ctx
@@ -165,7 +170,7 @@ func (o *LoadOptions) listStreams() []*stream {
 		{rate: (o.Rate - o.HotRowRate) / getMeanRowWriteCount(ordinaryKinds), kinds: ordinaryKinds, connectionCount: o.ConnectionCount, isSynchronous: true},
 		// One row cannot take 5,000 synchronous commits a second: each holds the
 		// row lock during a flush and a round trip to a standby.
-		{rate: o.HotRowRate, kinds: []transactionKind{hotRowKind}, connectionCount: o.HotRowConnectionCount},
+		{rate: o.HotRowRate, connectionCount: o.HotRowConnectionCount},
 		{rate: 1 / o.SlowInterval.Seconds(), kinds: []transactionKind{slowKind}, connectionCount: 1, isSynchronous: true},
 	}
 }

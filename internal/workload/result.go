@@ -134,7 +134,7 @@ func (r *LoadResult) addTransaction(transaction *Transaction) {
 		r.RowWriteCount += transaction.RowWriteCount
 		latency := transaction.EndedAt.Sub(transaction.ScheduledAt)
 		switch transaction.Kind {
-		case hotRowKind.name:
+		case hotRowKindName:
 			r.HotRowWriteCount++
 			r.HotRowLatency.Record(latency)
 		case slowKind.name:

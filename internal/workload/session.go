@@ -86,7 +86,7 @@ func (s *session) runTransactions(ctx context.Context) {
 			continue
 		}
 		number := s.stream.lastNumber.Add(1)
-		scheduledAt := s.stream.startTime.Add(time.Duration(float64(number) / s.stream.rate * float64(time.Second)))
+		scheduledAt := s.stream.getDueTime(number)
 		delay := time.Until(scheduledAt)
 		if -delay > s.load.options.MaxBacklog {
 			s.load.recordSkip()
@@ -97,24 +97,36 @@ func (s *session) runTransactions(ctx context.Context) {
 		}
 		// The multiplier decorrelates the generators of consecutive numbers.
 		s.source.Seed(s.load.options.Seed, number*0x9E3779B97F4A7C15)
-		s.runTransaction(chooseKind(s.random, s.stream.kinds), scheduledAt)
+		if s.stream.isSynchronous {
+			s.runTransaction(chooseKind(s.random, s.stream.kinds), scheduledAt)
+		} else {
+			s.runHotRowBatch(scheduledAt)
+		}
 	}
 }
 
-func (s *session) runTransaction(kind *transactionKind, scheduledAt time.Time) {
-	s.transaction = Transaction{
-		Kind: kind.name, IsSynchronous: s.stream.isSynchronous, Tag: s.load.lastTag.Add(1),
+func (s *session) newTransaction(kindName string, scheduledAt time.Time) Transaction {
+	return Transaction{
+		Kind: kindName, IsSynchronous: s.stream.isSynchronous, Tag: s.load.lastTag.Add(1),
 		Server: s.serverAddress, BackendPID: s.conn.PID(), ScheduledAt: scheduledAt, StartedAt: time.Now(),
 	}
+}
+
+func (s *session) endTransaction(transaction *Transaction, err error) {
+	transaction.EndedAt = time.Now()
+	transaction.Outcome, transaction.ErrorCode = classifyOutcome(err, s.isCommitSent, s.warningCode)
+	s.load.recordTransaction(transaction)
+}
+
+func (s *session) runTransaction(kind *transactionKind, scheduledAt time.Time) {
+	s.transaction = s.newTransaction(kind.name, scheduledAt)
 	s.isCommitSent, s.warningCode = false, ""
 	// A socket deadline costs less than a context for each transaction.
 	err := s.conn.Conn().SetDeadline(s.transaction.StartedAt.Add(s.load.options.Timeout))
 	if err == nil {
 		err = kind.run(s)
 	}
-	s.transaction.EndedAt = time.Now()
-	s.transaction.Outcome, s.transaction.ErrorCode = classifyOutcome(err, s.isCommitSent, s.warningCode)
-	s.load.recordTransaction(&s.transaction)
+	s.endTransaction(&s.transaction, err)
 
 	if err != nil && (!isStatementError(err) || s.conn.Exec(context.Background(), "ROLLBACK").Close() != nil) {
 		s.disconnect()
@@ -160,18 +172,24 @@ func (s *session) commit() error {
 	return err
 }
 
+func (s *session) prepareStatement(sql string) (err error) {
+	if s.prepared[sql] == nil {
+		s.prepared[sql], err = s.conn.Prepare(context.Background(), "s"+strconv.Itoa(len(s.prepared)), sql, nil)
+	}
+	if err != nil {
+		delete(s.prepared, sql)
+	}
+	return err
+}
+
 // sendQueue executes the queued statements in one round trip, and returns the
 // last integer that any of them selected.
 func (s *session) sendQueue() (int64, error) {
 	queue := s.queue
 	s.queue = s.queue[:0]
 	for _, statement := range queue {
-		if s.prepared[statement.sql] == nil {
-			description, err := s.conn.Prepare(context.Background(), "s"+strconv.Itoa(len(s.prepared)), statement.sql, nil)
-			if err != nil {
-				return 0, err
-			}
-			s.prepared[statement.sql] = description
+		if err := s.prepareStatement(statement.sql); err != nil {
+			return 0, err
 		}
 	}
 

@@ -44,8 +44,7 @@ var (
 		{"repeatable_read", 4, 2, runRepeatableReadDeposit},
 		{"settlement", 1, 4, runSettlement},
 	}
-	hotRowKind = transactionKind{"hot_row", 100, 1, runHotRowUpdate}
-	slowKind   = transactionKind{"slow", 100, 2, runSlowPayment}
+	slowKind = transactionKind{"slow", 100, 2, runSlowPayment}
 )
 
 func chooseKind(random *rand.Rand, kinds []transactionKind) *transactionKind {
@@ -144,16 +143,6 @@ func runSettlement(s *session) error {
 	s.queueStatement(addToReserveSQL, min(first, second), amount)
 	s.queueStatement(addToReserveSQL, max(first, second), -amount)
 	return s.commit()
-}
-
-// runHotRowUpdate always raises the balance, so it never returns to a value that
-// a rehearsal saw. Its one statement commits implicitly, which holds the row's
-// lock for the shortest time.
-func runHotRowUpdate(s *session) error {
-	s.queueStatement(addToBalanceSQL, HotAccountID, 1+s.random.Int64N(9))
-	s.isCommitSent = true
-	_, err := s.sendQueue()
-	return err
 }
 
 func runSlowPayment(s *session) error {
