@@ -25,48 +25,54 @@ Neither helps with snapshots, and rename needs every dependent rebuilt under the
 - Logical decoding sees no row change. pgland's own feed gets a message that any row may differ. Other subscribers would diverge, so their presence is an obstacle.
 - Standbys need nothing: the commit carries the invalidations. Tests compare the standby's rows and run `amcheck` on the primary.
 
-## Mirror or guard
+## A guard alone was not enough
 
-A synchronous mirror keeps the copy exactly current, so an old snapshot sees the whole change in that table. The "reader from after staging" above had a perfectly current copy, and still saw the new value without the marker. A mirror is right only if every written table is swapped. It also runs the proposal's code inside customers' transactions, where its errors and its time are theirs.
+The first design kept the copy current only by repairs, and made old snapshots fail. The guard is an empty partial index whose condition is an IMMUTABLE function. Each backend evaluates it at its first use of the table after the swap, and the function reads the job's row with the caller's snapshot. `CREATE INDEX` would scan the table, so the guard is created on the empty copy and moved in the catalog.
 
-| Single-row UPDATE in a loop, best of 5, busy machine | µs |
-| --- | --- |
-| No trigger | 9.2 |
-| Key log, unlogged, one index (chosen) | 17.0 |
-| Mirror | 20.9 |
-| Mirror that catches errors | 24.4 |
+It had holes. `COPY table TO` opens no index. A backend evaluates the condition once, so a volatile function that passes lets a later stable one through. And a READ COMMITTED statement that waited for the lock must pass unless it keeps its old snapshot, which the guard guessed from the call stack and the first word of the query. It missed `EXECUTE`, and any leading comment. A poll that cancelled old `COPY` commands every 2 ms narrowed the first hole and could not close it, so the strategy was off by default.
 
-The guard is an empty partial index whose condition is an IMMUTABLE function. Each backend evaluates it at its first use of the table after the swap. The function reads the job's row with the caller's snapshot: if the job has not swapped there, the snapshot is too old. `CREATE INDEX` would scan the table, so the guard is created on the empty copy and moved in the catalog.
-
-The obvious version, "raise for every old snapshot", is wrong. A READ COMMITTED statement that waited for the swap's lock is planned with the snapshot from before the wait and executed with a new one. It must pass, and so must a foreign key check. Only a caller that is not volatile keeps the old snapshot, and the guard finds one in its call stack.
-
-## Knowing that no old snapshot is left, on any node
-
-Polling `pg_stat_activity` misses unknown standbys, and a standby would replay the guard's removal while its old snapshot lives. Instead a row is inserted into a small table, which is vacuumed until its page is all-visible. That proves that the primary has no older snapshot. The WAL record of it conflicts with older snapshots on every standby, so replay does not pass it while one exists. This barrier runs before each swap attempt and before the cleanup.
-
-## COPY: not closed completely
-
-`COPY table TO` opens no index and, for a superuser, applies no policy. Designs considered, none of them built:
+No way was found to make `COPY` fail:
 
 | Idea | Why not |
 | --- | --- |
 | Row security during the transition | Superusers bypass it, and `COPY FROM` fails. |
-| A view in the table's place | Breaks `COPY FROM`, `ctid` and row types. |
+| A view or a partitioned table in the table's place | `COPY TO` then fails for every snapshot, with an error that is not retryable. |
 | A row with a dangling TOAST pointer that only old snapshots see | Deliberate corruption, and a column list avoids it. |
-| A table access method whose handler tests the snapshot | Runs PL/pgSQL inside the relation cache, also in logical decoding, where an error is permanent. |
-| Commit the last repair first, then swap | The repairing session cannot read a table that the swapping one has locked, and a weaker lock deadlocks on the upgrade. |
-| Force a recovery conflict inside the fence | The blocked customers' own snapshots keep the horizon from advancing. |
+| A table access method whose handler tests the snapshot | Runs SQL inside the relation cache, also in logical decoding and autovacuum, which have no snapshot. |
+| Block writers, repair, and wait for old snapshots under the lock | The blocked customers' own snapshots keep the horizon from advancing. |
+| Store both versions of each row, and flip them with one transaction ID | That ID is open for the whole staging, which is what slows a hot row. |
 
-What exists: the barrier; a look at every node's sessions before the fence and at the primary's just before the commit; a rename of the copy in the swap, which makes a whole-database `pg_dump` with an older snapshot fail to lock it; and a poll that cancels an old `COPY`. Small repair rounds are single REPEATABLE READ transactions, so a `COPY` that escapes all this sees the change applied to one consistent state of the table. docs/large-changes.md states the remaining gap.
+## The mirror
+
+So the rows are made right instead. An old snapshot sees the whole landing if every written table is swapped, and customers' transactions whole if they write the copy themselves. The price of the first is that no statement runs inside the fence any more; `INSERT ... VALUES` is staged once, and a side table is copied.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| How does it start from an exact copy? | Repair the backlog beside the mirror, with row locks and retries; or one more fence | The fence. A repair and a mirror never write the same row. |
+| How does it evaluate a key? | Rewrite the statement as an expression; or a shared unlogged workspace with the table's triggers | The workspace, in a subtransaction that is rolled back, so a hot key leaves no versions to skip. |
+| Do its rows land? | Trust them; rewrite all in the fence; or compare | Rounds recompute each logged key and compare. Only differing keys go to the fence, so the mirror can run for seconds. |
+| Serial IDs of added rows | `nextval`; a pool in a table; reserved values with a counter | The last. `nextval` would change the customer's `currval` and `lastval`, and a pool's deletions fail under REPEATABLE READ. |
+| How is a failure recorded? | A row; a sequence | A sequence, which no rollback undoes and no snapshot hides. |
+
+The fence updates a differing row instead of deleting and inserting it. `EXPLAIN ANALYZE UPDATE` and `COPY (UPDATE ...)` keep the snapshot from before their lock wait, and can follow only an update.
+
+The guard remains for REPEATABLE READ and SERIALIZABLE, with no guessing: such a transaction would not see the verdict, and its predicate locks are on the old files.
+
+Two mistakes that the tests found:
+
+- The subtransaction was rolled back with SQLSTATE `PL000`. A code that ends in `000` is a class, so the handler also swallowed a real error, and old snapshots lost rows. The comparison kept the landed rows right.
+- The guard index was live on the copy, so every REPEATABLE READ writer stopped the mirror.
+
+What an old snapshot sees is the change applied to its own state, which is a state that no later snapshot has. Joined tables count as of each row's last staging, and a check that a customer's write broke for a moment is not enforced on it. One case is open by PostgreSQL's own rules: a transaction that reads the table, releases that lock with `ROLLBACK TO SAVEPOINT`, and then uses `COPY`, sees the table first without and then with the landing. A `SELECT` gets the guard's error.
+
+## Locking several busy tables
+
+With two swapped tables and customers that write them in both orders, a transaction that starts between the two lock requests takes the second table and waits for the first. In a test with eight such sessions, two landings had 28 failed attempts of eight fences each. Now one more session for each table requests its lock at once. It can never get it, but newcomers queue behind it with nothing held, and the fence's deadlock check moves existing holders ahead of it. Three runs of the same test had no failed attempt.
+
+## Knowing that no old snapshot is left, on any node
+
+Polling `pg_stat_activity` misses unknown standbys, and a standby would replay the guard's removal while its old snapshot lives. Instead a row is inserted into a small table, which is vacuumed until its page is all-visible. That proves that the primary has no older snapshot. The WAL record of it conflicts with older snapshots on every standby, so replay does not pass it while one exists. This barrier runs before the mirror starts, so that customers do not pay for a long wait, between its start and the swap, and before the cleanup.
 
 ## The checker
 
 The independent checker decodes the log at the end of a run. A swap's row writes are not in it, and the catalog rows of replaced files are pruned by then. The checker now follows the copy's own changes, takes the difference between copy and table as what landed, and holds old catalog rows with a physical slot whose `catalog_xmin` is set by one feedback message.
-
-## Why the strategy is off by default
-
-Two readers can still see a swapped table beside other tables without the landing: a `COPY table TO`
-whose snapshot is from the last 100 ms and that ends between two polls, and a statement in flight that
-reads the table through a volatile and then a stable function. That breaks the third promise, however
-rarely. A cold update of 10 million rows also filled a 79 GB disk, and customers got errors. The strategy
-can be the default once both readers get an error instead, and free space is checked.

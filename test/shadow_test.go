@@ -27,7 +27,8 @@ SELECT 'points-%[1]d-' || id AS idempotency_key, to_jsonb(points) AS payload FRO
 
 // shadowPhases are the failpoints of a shadow landing, in order.
 var shadowPhases = []string{
-	"shadow_after_setup", "shadow_after_batch", "shadow_after_staging", "shadow_after_mirror_start", "landing_before_fence", "shadow_before_swap", "landing_after_commit", "shadow_during_cleanup",
+	"shadow_after_setup", "shadow_after_batch", "shadow_before_index_build", "shadow_after_staging", "shadow_after_mirror_start",
+	"landing_before_fence", "shadow_before_swap", "landing_after_commit", "shadow_during_cleanup",
 }
 
 // newShadowHarness adds the table wallets, the checker and a customer.

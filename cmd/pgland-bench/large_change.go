@@ -30,6 +30,7 @@ func newLargeChangeCommand() *cobra.Command {
 	var run runFlags
 	flags := command.Flags()
 	flags.Int64Var(&change.RowCount, "rows", 1_000_000, "number of rows that each step changes")
+	flags.Int64Var(&change.ColdRowCount, "cold-rows", 0, "number of rows that the step cold changes (default --rows)")
 	flags.Float64Var(&change.Rate, "rate", workload.ReferenceRate, "customers' row writes per second")
 	flags.StringSliceVar(&change.Steps, "steps", bench.LargeChangeSteps, "steps to run")
 	flags.IntVar(&change.BackfillSessionCount, "backfill-sessions", 8, "number of the backfill's sessions")

@@ -37,9 +37,11 @@ var LargeChangeSteps = []string{"live", "cold", "backfill", "plain", "delete"}
 // LargeChange describes a comparison of ways to change RowCount rows under load.
 type LargeChange struct {
 	// RowCount is the number of accounts, and of ledger entries.
-	RowCount int64    `json:"row_count"`
-	Rate     float64  `json:"rate"`
-	Steps    []string `json:"steps"`
+	RowCount int64 `json:"row_count"`
+	// ColdRowCount is the number of ledger entries that the step "cold" updates.
+	ColdRowCount int64    `json:"cold_row_count"`
+	Rate         float64  `json:"rate"`
+	Steps        []string `json:"steps"`
 
 	BackfillSessionCount int   `json:"backfill_session_count"`
 	BackfillBatchRows    int64 `json:"backfill_batch_rows"`
@@ -90,7 +92,7 @@ type largeRehearsal struct {
 func (r *largeRunner) getSource(step string) string {
 	return map[string]string{
 		"live":   addPointSQL + ";\n-- pgland:check has_points\nSELECT id FROM pgland_new.accounts WHERE points <= 0",
-		"cold":   fmt.Sprintf("UPDATE ledger SET reference = concat(reference, 'x') WHERE id <= %d", r.RowCount),
+		"cold":   fmt.Sprintf("UPDATE ledger SET reference = concat(reference, 'x') WHERE id <= %d", cmp.Or(r.ColdRowCount, r.RowCount)),
 		"delete": fmt.Sprintf("DELETE FROM ledger WHERE id <= %d", r.RowCount),
 	}[step]
 }
@@ -158,6 +160,7 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 		err = r.runSteps(ctx, report)
 		r.load.Stop()
 	}
+	r.Logger.InfoContext(ctx, "checking the promises")
 	var checkError error
 	if report.Checker, checkError = finishChecking(); report.Checker != nil && len(report.Checker.Violations) > 0 {
 		checkError = fmt.Errorf("promises were broken: %v", report.Checker.Violations)
@@ -184,8 +187,16 @@ func (r *largeRunner) createAccounts(ctx context.Context) error {
 	if err := verify.CreateProbeTables(ctx, r.target.AdminURL); err != nil {
 		return err
 	}
-	_, err = install.Install(ctx, r.target.AdminURL, install.Options{})
-	return err
+	if _, err := install.Install(ctx, r.target.AdminURL, install.Options{}); err != nil {
+		return err
+	}
+	// The change feed would decode the dataset during the measurements. A new one starts here.
+	for _, sql := range []string{`SELECT pg_terminate_backend(active_pid)::text FROM pg_replication_slots WHERE starts_with(slot_name, 'pgland_feed')`, `CHECKPOINT`} {
+		if _, err := queryText(ctx, r.target.AdminURL, sql); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rangeJob divides a range of IDs into batches.

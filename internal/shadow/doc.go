@@ -5,9 +5,10 @@
 // that customers write. Rows are staged in short transactions: a batch of live
 // rows is copied into a session's temporary workspace, the proposal's statements,
 // triggers and checks run there, and the result goes into the shadow table.
-// Logged keys are repaired in the same way until few remain. Then package landing
-// runs the fence, in which the last keys are repaired and the files of the live
-// and the shadow tables are exchanged.
+// Logged keys are repaired in the same way until few remain. A first fence repairs
+// the rest and starts the mirror, which stages each further write in the customer's
+// own transaction. Then package landing runs the landing's fence, in which the files
+// of the live and the shadow tables are exchanged.
 //
 // Invariants:
 //
@@ -22,9 +23,12 @@
 //     leaves its keys in the log, so the next one overwrites what it recorded.
 //  4. Only the swap changes what customers see, and it commits with the verdict.
 //     Any failure before it merely abandons the job.
-//  5. No snapshot from before the job exists when the swap starts. A guard index
-//     gives the few that are older than the swap a serialization failure, and it
-//     stays until no node can have one.
-//  6. The proposal's SQL runs only in runner sessions, and fails if it writes a
-//     live table there.
+//  5. The catalog ignores snapshots, so one from before the swap reads the new
+//     files. It finds the whole landing there, because every written table is
+//     swapped. It finds customers' transactions whole, because the mirror has run
+//     since before every such snapshot, which the barrier proves for all nodes. A
+//     transaction that has read an old file holds a lock for which the swap waits.
+//  6. The proposal's SQL runs only as its role: in runner sessions, where it fails
+//     if it writes a live table, and in the mirror. A mirrored row lands only if a
+//     runner session has computed the same.
 package shadow

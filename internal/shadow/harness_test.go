@@ -72,6 +72,8 @@ type fixture struct {
 	t      *testing.T
 	config shadow.Config
 	store  *store.Store
+	pool   *primary.Pool
+	logger *slog.Logger
 	stager *shadow.Stager
 	// stop ends the leader's background tasks.
 	stop     func()
@@ -101,6 +103,7 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 	pool, err := primary.Connect(t.Context(), serviceURL, logger)
 	require.NoError(t, err)
 	f := &fixture{Database: database, t: t, config: shadow.DefaultConfig(), store: store.New(pool, logger)}
+	f.pool, f.logger = pool, logger
 	lander := landing.NewLander(landing.Options{
 		Limits: landing.Limits{FenceTimeout: 20 * time.Second, FenceShare: 1, TransactionTimeout: time.Minute},
 		Pool:   pool, Index: seal.NewIndex(seal.Options{}), ValidateEffect: acceptEffect, ObserveFence: f.observeFence,

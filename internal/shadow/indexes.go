@@ -27,14 +27,26 @@ type indexFacts struct {
 	IsUnique bool   `json:"is_unique"`
 }
 
+// canConflict reports whether staging a row can violate a unique index. Only the key
+// of a table that gets no new rows is unique by construction.
+func (p *plan) canConflict() bool {
+	for _, t := range p.tables {
+		for _, leaf := range t.leaves {
+			indexes := slices.DeleteFunc(slices.Clone(t.facts.Leaves[leaf.OID].Indexes), func(index indexFacts) bool { return !index.IsUnique })
+			if t.source != nil || (t.isSwapped() && len(indexes) > 1) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // listIndexes returns the indexes of leaf that staging fills, and those that are built
-// afterwards. Only the key of a table that gets no new rows is unique by construction.
-// A conflict in another unique index is resolved by key.
-func (t *table) listIndexes(leaf *catalog.Table) (filled, built []uint32) {
+// afterwards. A conflict is resolved by key, so it needs every unique index.
+func (p *plan) listIndexes(t *table, leaf *catalog.Table) (filled, built []uint32) {
 	facts := t.facts.Leaves[leaf.OID]
-	uniqueIndexes := slices.DeleteFunc(slices.Clone(facts.Indexes), func(index indexFacts) bool { return !index.IsUnique })
 	for _, index := range facts.Indexes {
-		if facts.RowCount > maxBuiltRows || (index.IsUnique && (t.source != nil || len(uniqueIndexes) > 1)) {
+		if facts.RowCount > maxBuiltRows || (index.IsUnique && p.canConflict()) {
 			filled = append(filled, index.OID)
 		} else {
 			built = append(built, index.OID)
@@ -48,7 +60,7 @@ func (j *job) buildIndexes(ctx context.Context, limiter pacer) error {
 	var indexOIDs []uint32
 	for _, t := range j.tables {
 		for _, leaf := range t.leaves {
-			if _, built := t.listIndexes(leaf); t.isSwapped() {
+			if _, built := j.listIndexes(t, leaf); t.isSwapped() {
 				indexOIDs = append(indexOIDs, built...)
 			}
 		}

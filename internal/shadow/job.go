@@ -123,6 +123,7 @@ func (j *job) fillCopies(ctx context.Context) error {
 		return err
 	}
 	limiter.isBuilding.Store(true)
+	failpoint.Inject("shadow_before_index_build")
 	return j.buildIndexes(ctx, limiter)
 }
 
@@ -245,7 +246,7 @@ func (j *job) createObjects(ctx context.Context) error {
 		for _, leaf := range t.leaves {
 			if t.isSwapped() {
 				batch.Queue(`SELECT pgland_shadow.create_copy($1, $2::oid, $3)`, j.id, leaf.OID, t.Key)
-				filled, _ := t.listIndexes(leaf)
+				filled, _ := j.listIndexes(t, leaf)
 				for _, oid := range filled {
 					batch.Queue(createIndexSQL, j.id, oid, 0)
 				}

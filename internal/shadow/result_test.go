@@ -217,6 +217,14 @@ func TestRulesRefuseAfterCustomersWrites(t *testing.T) {
 	}
 }
 
+func TestFullReplicaIdentityIsNoKey(t *testing.T) {
+	f := newFixture(t, `ALTER TABLE accounts REPLICA IDENTITY FULL;`)
+	current := f.stage(f.submit(addPoint))
+	f.write(`UPDATE accounts SET points = 5 WHERE id = 500`)
+	f.requireLanded(current)
+	assert.Equal(t, "5005 f", f.queryText(`SELECT sum(points) || ' ' || (SELECT relreplident::text FROM pg_class WHERE relname = 'accounts') FROM accounts`))
+}
+
 func TestDeletionRespectsForeignKeys(t *testing.T) {
 	f := newFixture(t, `DELETE FROM ledger WHERE account_id > 100; CREATE INDEX ON ledger (account_id);`)
 	const source = `DELETE FROM accounts WHERE id > 100`

@@ -265,17 +265,27 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	before := copyTables(t, pgtest.Connect(t, f.AdminURL))
 	f.write(`UPDATE accounts SET balance = 8 WHERE id = 8`)
 
-	readers := map[string][]*pgx.Conn{}
+	readers, holder := map[string][]*pgx.Conn{}, pgtest.Connect(t, cluster.Standbys[0].URL)
 	f.beforeSwap = func() {
 		f.write(`UPDATE accounts SET balance = 7 WHERE id = 7; UPDATE customers SET visits = 7 WHERE id = 7`)
 		onStandby.waitUntil(`SELECT visits = 7 FROM customers WHERE id = 7`)
 		for _, url := range []string{f.AdminURL, cluster.Standbys[0].URL} {
 			readers[url] = []*pgx.Conn{beginBareSnapshot(t, url), beginBareSnapshot(t, url)}
 		}
+		_, err := holder.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE markers`)
+		require.NoError(t, err)
 		f.write(`UPDATE accounts SET balance = 9 WHERE id = 7`)
 	}
 	f.requireLanded(current)
 	f.stop()
+	// It has seen one table without the landing, so replay waits for it or ends it.
+	onStandby.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup' AND wait_event_type = 'Lock')`)
+	var points strings.Builder
+	if _, err := holder.PgConn().CopyTo(t.Context(), &points, `COPY accounts (points) TO STDOUT`); err != nil {
+		assert.ErrorContains(t, err, "conflict with recovery")
+	}
+	assert.NotContains(t, points.String(), "1")
+	require.NoError(t, holder.Close(t.Context()))
 	onStandby.waitUntil(`SELECT count(*) = 1 FROM markers`)
 	assert.True(t, slices.Equal(before, copyTables(t, early)), "replay waits for the early snapshot")
 	require.NoError(t, early.Close(t.Context()))
