@@ -58,6 +58,8 @@ type Config struct {
 	// WorkDirectory is where the checker creates its temporary directory. That
 	// needs space for two copies of the database and for the run's WAL.
 	WorkDirectory string
+	// KeepsFailedRun keeps that directory if Finish fails or finds a violation.
+	KeepsFailedRun bool
 
 	// MinLandingCount fails a run with fewer landings, not counting the
 	// checker's probes. It is at least 1.
@@ -109,6 +111,7 @@ type Checker struct {
 	api       *client.Client
 	recorder  *commitlog.Recorder
 	startedAt time.Time
+	hasFailed bool
 	// earlierProposals holds the IDs of those that had a verdict before Start.
 	earlierProposals map[string]bool
 
@@ -193,6 +196,9 @@ func (c *Checker) Close() error {
 	c.stopSamplers()
 	c.recorder.Stop()
 	c.api.Close()
+	if c.hasFailed && c.config.KeepsFailedRun {
+		return nil
+	}
 	return os.RemoveAll(c.directory)
 }
 
@@ -220,7 +226,8 @@ func (c *Checker) Finish(ctx context.Context) (_ *Report, err error) {
 	err = c.checkPromises(ctx, report)
 	group.Wait()
 	report.Corruptions, report.UncheckedNodes = storageResult.Corruptions, storageResult.UncheckedNodes
-	if err = errors.Join(err, storageErr); err != nil {
+	err = errors.Join(err, storageErr)
+	if c.hasFailed = err != nil || len(report.Violations) > 0; err != nil {
 		// Corruption also breaks the replay, and then is the cause to report.
 		return nil, errors.Join(err, report.Err())
 	}
