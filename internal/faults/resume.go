@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -74,10 +75,30 @@ func (s *suite) measureResume(ctx context.Context, limit time.Duration, interrup
 	resumeTime := max(landedAt.Sub(startedAt), time.Millisecond)
 	s.current.ResumeSeconds = resumeTime.Seconds()
 	if resumeTime > limit {
-		s.problems = append(s.problems, fmt.Sprintf("landings resumed %s after %s at %s (proposal %s), over the limit of %s",
-			resumeTime.Round(time.Millisecond), s.current.Kind, startedAt.UTC().Format(time.TimeOnly), id, limit))
+		s.problems = append(s.problems, fmt.Sprintf("landings resumed %s after %s at %s (proposal %s), over the limit of %s%s",
+			resumeTime.Round(time.Millisecond), s.current.Kind, startedAt.UTC().Format(time.TimeOnly), id, limit, s.traffic.describeResume(ctx, id, startedAt, landedAt)))
 	}
 	return nil
+}
+
+// describeResume lists what happened to the proposal, and the other landings that
+// authors saw, in seconds since startedAt.
+func (t *Traffic) describeResume(ctx context.Context, id string, startedAt, landedAt time.Time) string {
+	var text strings.Builder
+	text.WriteString("\n  other landings at")
+	t.mutex.Lock()
+	for _, moment := range t.landingTimes {
+		if moment.After(startedAt) && moment.Before(landedAt) {
+			fmt.Fprintf(&text, " %.2f", moment.Sub(startedAt).Seconds())
+		}
+	}
+	t.mutex.Unlock()
+	if proposal, err := t.api.GetProposal(ctx, id); err == nil {
+		for _, attempt := range proposal.Attempts {
+			fmt.Fprintf(&text, "\n  %.2f %s, %.0f ms: %s %s", attempt.StartedAt.Sub(startedAt).Seconds(), attempt.Stage, attempt.DurationMilliseconds, attempt.Outcome, attempt.Detail)
+		}
+	}
+	return text.String()
 }
 
 // watchNewPrimary keeps committing on every node but oldPrimary until ctx ends,
