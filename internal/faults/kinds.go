@@ -16,6 +16,11 @@ var Failpoints = []string{
 	"landing_after_confirm", "outbox_after_claim", "outbox_before_send", "outbox_before_final_dot", "outbox_after_send",
 }
 
+// shadowFailpoints are reached by the checker's large probes.
+var shadowFailpoints = []string{
+	"shadow_after_setup", "shadow_after_batch", "shadow_after_staging", "shadow_after_mirror_start", "shadow_before_swap", "shadow_during_cleanup",
+}
+
 // kind is one kind of fault. After inject returns, the suite heals partitions,
 // resumes paused processes and starts dead ones. inject undoes anything else.
 type kind struct {
@@ -71,7 +76,7 @@ func buildKinds() map[string]kind {
 	for _, mode := range []receiver.Mode{receiver.ModeSlow, receiver.ModeFailing, receiver.ModeAmbiguous} {
 		all[string(mode)+"_receiver"] = kind{inject: newReceiverFault(mode)}
 	}
-	for _, name := range Failpoints {
+	for _, name := range slices.Concat(Failpoints, shadowFailpoints) {
 		all["kill_at_"+name] = kind{inject: newFailpointFault(name, "kill")}
 		all["stop_at_"+name] = kind{inject: newFailpointFault(name, "stop")}
 	}
