@@ -9,6 +9,7 @@ import (
 	_ "embed"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -32,6 +33,8 @@ type Catalog struct {
 
 	tablesByOID  map[uint32]*Table
 	tablesByName map[string][]*Table
+	// details holds the results of LoadOnce.
+	details sync.Map
 }
 
 // Load reads the catalog in one snapshot.
@@ -46,6 +49,20 @@ func Load(ctx context.Context, querier Querier) (*Catalog, error) {
 		loaded.tablesByName[table.Name] = append(loaded.tablesByName[table.Name], table)
 	}
 	return loaded, nil
+}
+
+// LoadOnce returns what load returned for key, and calls it unless it has
+// succeeded before. The result must be immutable, and depend only on the schema.
+func LoadOnce[K comparable, V any](c *Catalog, key K, load func() (V, error)) (V, error) {
+	cached, isCached := c.details.Load(key)
+	if value, isValid := cached.(V); isCached && isValid {
+		return value, nil
+	}
+	value, err := load()
+	if err == nil {
+		c.details.Store(key, value)
+	}
+	return value, err
 }
 
 // GetTable returns the table with this OID, or nil.

@@ -118,6 +118,17 @@ type access struct {
 	isSoleTable bool
 	// hasInexactCondition is true if the conjuncts are a proper superset of the WHERE clause.
 	hasInexactCondition bool
+	// residuals lists the inexact conditions that depend on the row alone.
+	// hasOtherCondition is true if there is a further one, and callsFunctions if
+	// that can run the user's code.
+	residuals                         []rowCondition
+	hasOtherCondition, callsFunctions bool
+	// isPlainTarget is true for the target of an UPDATE or a DELETE.
+	isPlainTarget bool
+	// firstRows is set if only the first rows in some order are read.
+	firstRows *rowLimit
+	// tupleSource is an access whose tuple IDs select the rows.
+	tupleSource *access
 	// conditionText is the normalized WHERE clause of a sole table.
 	conditionText string
 	// lockMode is the row lock that the access needs. "" stands for SHARE.
@@ -136,7 +147,12 @@ type access struct {
 	// stableConjuncts lists the conjuncts that no earlier write affects.
 	stableConjuncts []*term
 	rows            filter.Filter
-	probe           *probe
+	// isWidened is true if rows and residual are a proper superset of the conditions.
+	isWidened bool
+	residual  *Residual
+	probe     *probe
+	// probeFailure says why a probe as the source of a join failed.
+	probeFailure string
 }
 
 // operation is a bit set with the values of pg_trigger.tgtype.
@@ -168,6 +184,8 @@ type write struct {
 	generatedColumns []string
 	// insertedRows restricts the rows of an insert. It may be nil.
 	insertedRows []*term
+	// insertedValues has the values of an insert by column. It may be nil.
+	insertedValues map[string]*column
 }
 
 // precedes reports whether reader can see the rows that w writes.
@@ -198,6 +216,12 @@ func (s *writeSet) changesAnyColumnBefore(columns []string, reader *access) bool
 	return slices.ContainsFunc(columns, func(column string) bool { return s.changesColumnBefore(column, reader) })
 }
 
-func (s *writeSet) insertsBefore(reader *access) bool {
-	return len(s.inserts) > 0 && s.inserts[0].precedes(reader)
+// insertsBefore reports whether reader can see a row from an insert other than ignored.
+func (s *writeSet) insertsBefore(reader *access, ignored []*write) bool {
+	index := slices.IndexFunc(s.inserts, func(insert *write) bool { return !slices.Contains(ignored, insert) })
+	return index >= 0 && s.inserts[index].precedes(reader)
+}
+
+func (s *writeSet) writesBefore(reader *access) bool {
+	return slices.ContainsFunc([][]*write{s.inserts, s.updates, s.deletes}, func(writes []*write) bool { return len(writes) > 0 && writes[0].precedes(reader) })
 }

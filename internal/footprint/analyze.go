@@ -36,6 +36,10 @@ type Analysis struct {
 	BlindWrites []BlindWrite
 	// Limits bounds RecordBaseline. Analyze sets it to [DefaultLimits].
 	Limits Limits
+	// IsLivePart is set, before RecordBaseline, for an execution that will itself
+	// commit. It selects the parts that are to be sealed. Their footprint then
+	// relies on the execution's row locks, and can have a [Residual].
+	IsLivePart func(Origin) bool
 
 	catalog   *catalog.Catalog
 	accesses  []*access
@@ -76,7 +80,9 @@ type analyzer struct {
 	sharedSites map[string]*sharedSite
 	// ambiguousSites use a table name that depends on the search path.
 	ambiguousSites  []*site
-	temporaryTables map[string]temporaryTable
+	temporaryTables map[string]*temporaryTable
+	// inserts holds the inserts so far by root OID.
+	inserts map[uint32][]*write
 	// provenReads holds, in the order of execution, the accesses that certainly read a column.
 	provenReads map[tableColumn][]*access
 	// blindColumns holds the columns that can have a value from the proposal so far.
@@ -190,11 +196,8 @@ func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.C
 			Limits: DefaultLimits(), catalog: tables,
 			writeSets: map[uint32]*writeSet{}, expectedTables: map[uint32]bool{},
 		},
-		schema: &schema{
-			ctx: ctx, querier: querier, catalog: tables, relations: map[string][]relationDefinition{},
-			tables: map[uint32]*tableDefinition{}, functions: map[string][]*functionDefinition{},
-		},
-		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]temporaryTable{},
+		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}},
+		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]*temporaryTable{}, inserts: map[uint32][]*write{},
 		provenReads: map[tableColumn][]*access{}, blindColumns: map[tableColumn]bool{}, subLinkOutputs: map[*pg.SubLink]*relation{},
 	}
 }
@@ -257,10 +260,10 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		output.markAll(env)
 		a.declareTemporaryTable(node.Into, output, env)
 	case *pg.CreateStmt:
-		a.declareTemporaryTable(&pg.IntoClause{Rel: node.Relation}, &relation{}, env)
+		a.declareEmptyTable(node, env)
 		a.checkTemporaryDefinition(node, env)
 	case *pg.AlterTableStmt:
-		a.forgetTemporaryValues(node.Relation.Relname, false)
+		a.forgetTemporaryValues(node.Relation.Relname, env)
 		a.checkTemporaryDefinition(node, env)
 	case *pg.IndexStmt:
 		a.checkTemporaryDefinition(node, env)

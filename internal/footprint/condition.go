@@ -23,7 +23,8 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 		return
 	}
 	t := translator{analyzer: a, env: env, restricted: restricted}
-	if link := condition.GetSubLink(); link != nil {
+	if link := getMembershipTest(condition); link != nil {
+		condition = &pg.Node{Node: &pg.Node_SubLink{SubLink: link}}
 		a.readExpression(link.Testexpr, env)
 		t.subquery, t.subqueryEnv = a.analyzeSubLink(link, env)
 	}
@@ -41,7 +42,7 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 			t.target.conjuncts = append(t.target.conjuncts, conjunct)
 		}
 		if len(columns) == 0 || !conjunct.isFullyExact() {
-			t.target.hasInexactCondition = true
+			t.recordInexactCondition(condition)
 			continue
 		}
 		isAccountedFor = true
@@ -52,6 +53,24 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 	} else {
 		a.readExpression(condition, env)
 	}
+}
+
+// getMembershipTest returns condition if it is a subquery. For "x = (SELECT ...)"
+// and "x = ANY (ARRAY(SELECT ...))", it returns "x IN (SELECT ...)".
+func getMembershipTest(condition *pg.Node) *pg.SubLink {
+	comparison := condition.GetAExpr()
+	if comparison == nil || comparison.Lexpr == nil || !slices.Equal(syntax.GetNames(comparison.Name), []string{"="}) {
+		return condition.GetSubLink()
+	}
+	tested, link := comparison.Lexpr, comparison.Rexpr.GetSubLink()
+	if link == nil && comparison.Kind == pg.A_Expr_Kind_AEXPR_OP {
+		tested, link = comparison.Rexpr, comparison.Lexpr.GetSubLink()
+	}
+	if comparison.Kind == pg.A_Expr_Kind_AEXPR_OP && link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK ||
+		comparison.Kind == pg.A_Expr_Kind_AEXPR_OP_ANY && link.GetSubLinkType() == pg.SubLinkType_ARRAY_SUBLINK {
+		return &pg.SubLink{SubLinkType: pg.SubLinkType_ANY_SUBLINK, Testexpr: tested, Subselect: link.Subselect}
+	}
+	return nil
 }
 
 // translator converts a condition to a term that is true for at least those
@@ -113,8 +132,16 @@ func (t translator) getAttribute(node *pg.Node) *attribute {
 	if reference == nil {
 		return nil
 	}
+	if found := t.resolveAttribute(reference); found != nil && found.class != "" {
+		return found
+	}
+	return nil
+}
+
+// resolveAttribute is getAttribute for a column of any type.
+func (t translator) resolveAttribute(reference *pg.ColumnRef) *attribute {
 	resolved := t.env.scope.resolve(reference)
-	if resolved.access != t.target || !resolved.isPushable || resolved.attribute.class == "" || !slices.Contains(t.restricted, resolved) {
+	if resolved.access != t.target || !resolved.isPushable || !slices.Contains(t.restricted, resolved) {
 		return nil
 	}
 	return resolved.attribute
@@ -229,7 +256,7 @@ func (t translator) translateEquality(target *attribute, value *pg.Node) *term {
 		return newAssignedTerm(target, &column{literals: source.literals})
 	}
 	if reference != nil {
-		return newJoinTerm(target, t.env.scope.resolve(reference))
+		return t.newFollowingTerm(target, t.env.scope.resolve(reference))
 	}
 	return t.newComparison(target, filter.OperatorIn, value)
 }
@@ -313,7 +340,9 @@ func (t translator) translateSubquery(link *pg.SubLink) *term {
 		}
 		for index, node := range tested {
 			if target := t.getAttribute(node); target != nil {
-				result.operands = append(result.operands, newJoinTerm(target, t.subquery.columns[index]))
+				result.operands = append(result.operands, t.newFollowingTerm(target, t.subquery.columns[index]))
+			} else if reference := node.GetColumnRef(); reference != nil && t.env.scope.resolve(reference).getTupleAccess() == t.target {
+				t.target.tupleSource = t.subquery.columns[index].getTupleAccess()
 			}
 		}
 	case pg.SubLinkType_EXISTS_SUBLINK:

@@ -27,6 +27,9 @@ func (a *analyzer) addWrite(current *write, env environment) {
 		env.markOpaque("%s is a foreign table, or has rules or inheritance children", table.QualifiedName)
 	}
 	a.writes = append(a.writes, current)
+	if current.operation == operationInsert {
+		a.inserts[table.RootOID] = append(a.inserts[table.RootOID], current)
+	}
 	a.recordBlindColumns(current, env)
 	if current.operation == operationUpdate {
 		current.columns = addNames(current.columns, a.listTriggerColumns(table, operationUpdate)...)

@@ -88,6 +88,11 @@ func (a *analyzer) analyzeValue(node *pg.Node, env environment) *column {
 	env.isOutput = env.isOutput && !containsCondition(node)
 	a.readExpression(node, env)
 	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node)}
+	if link := node.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+		if output := a.subLinkOutputs[link]; output != nil && len(output.columns) == 1 && !output.hasUnknownWidth {
+			return output.columns[0].copyValues("")
+		}
+	}
 	if isLiteral(node) {
 		value.literals = []*pg.Node{node}
 	}

@@ -78,6 +78,8 @@ type Table struct {
 // Read says that the execution may depend on which rows of Table match Filter,
 // and on the values of Columns in those rows.
 type Read struct {
+	// Number is the same, unless it is 0, in all footprints from one [Analysis].
+	Number int `json:"number,omitempty"`
 	// Origins is empty if any part of the file may have caused the read.
 	Origins       []Origin      `json:"origins,omitempty"`
 	Table         uint32        `json:"table"`
@@ -90,6 +92,8 @@ type Read struct {
 	IsLocked bool `json:"is_locked,omitempty"`
 	// IgnoresInserts is true for a foreign key check, which only needs its rows to remain.
 	IgnoresInserts bool `json:"ignores_inserts,omitempty"`
+	// Residual, in a live execution, narrows Filter further. Baseline has only its rows.
+	Residual *Residual `json:"-"`
 	// Baseline is nil if the rows were not recorded.
 	Baseline *Baseline `json:"baseline,omitempty"`
 	// FallbackReason says why the read is wider than the SQL, if that is known.

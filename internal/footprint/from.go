@@ -179,7 +179,7 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 		if !isTemporary && isTarget {
 			env.markOpaque("the temporary relation %s is unknown", name.Relname)
 		}
-		return a.openTemporaryTable(name.Relname)
+		return a.openTemporaryTable(name.Relname, isTarget, env)
 	}
 	candidates := a.schema.listRelations(name.Relname)
 	index := slices.IndexFunc(candidates, func(candidate relationDefinition) bool {
@@ -206,6 +206,7 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 
 func (a *analyzer) openTable(table *tableDefinition, env environment) *relation {
 	opened := newTableRelation(a.newAccess(accessScan, table, env))
+	opened.isTable = true
 	for _, current := range opened.columns {
 		// Shared code is analyzed once, but can run again after further writes.
 		current.isCurrent = !env.site.isShared && a.holdsCurrentData(table, current.name)
@@ -255,12 +256,11 @@ func (a *analyzer) openView(name string, definition relationDefinition, isTarget
 	env = env.enterDefinition()
 	// CHECK OPTION evaluates the view's condition on the new row.
 	env.isNested = env.isNested || isTarget
-	query := parseStatement(definition.ViewDefinition)
-	if query == nil {
+	if definition.viewQuery == nil {
 		env.markOpaque("the view %s cannot be parsed", name)
 		return newOpenRelation()
 	}
-	opened := a.analyzeStatement(query, env)
+	opened := a.analyzeStatement(definition.viewQuery, env)
 	if definition.InterceptsWrites {
 		opened.base = nil
 	}

@@ -20,6 +20,8 @@ type plannedRead struct {
 	parts []filter.Filter
 	// pendingTerms narrow the filter once the written rows are known.
 	pendingTerms []*term
+	// isLockedOnMatch is true if a live execution writes the rows that it depends on.
+	isLockedOnMatch bool
 }
 
 // planReads merges similar accesses into reads.
@@ -32,19 +34,23 @@ func (a *Analysis) planReads() {
 		pendingTerms := a.listPendingTerms(current)
 		signature := fmt.Sprintf("%d %d %t %t %q",
 			current.table.OID, current.kind, len(pendingTerms) > 0, current.readsVersion, slices.Sorted(slices.Values(current.columns)))
-		if current.probe != nil || len(pendingTerms) > 0 && current.kind != accessImage {
+		if current.probe != nil || current.probeFailure != "" || a.IsLivePart != nil && current.residual != nil || len(pendingTerms) > 0 && current.kind != accessImage {
 			signature = fmt.Sprintf("%p", current)
 		} else if len(a.accesses) <= maxSeparateAccesses || current.site.origins[0].Part != PartChange {
 			signature += fmt.Sprint(current.site.origins)
 		}
 		read := readsBySignature[signature]
 		if read == nil {
-			read = &plannedRead{first: current, pendingTerms: pendingTerms, Read: Read{
-				Table: current.table.OID, Columns: current.columns,
+			read = &plannedRead{first: current, pendingTerms: pendingTerms, isLockedOnMatch: a.IsLivePart != nil, Read: Read{
+				Number: len(a.reads) + 1, Table: current.table.OID, Columns: current.columns,
 				IsLocked: current.kind != accessScan, IgnoresInserts: current.kind == accessPresence,
 			}}
 			readsBySignature[signature], a.reads = read, append(a.reads, read)
 		}
+		if a.IsLivePart != nil {
+			read.Residual = current.residual
+		}
+		read.isLockedOnMatch = read.isLockedOnMatch && current.isPlainTarget && !current.callsFunctions
 		read.Origins, read.parts = append(read.Origins, current.site.origins...), append(read.parts, current.rows)
 	}
 	for _, read := range a.reads {
@@ -95,7 +101,7 @@ func (r *plannedRead) listValueColumns() []string {
 func (r *plannedRead) needsBaseline() bool {
 	identity := r.first.table.description.Identity
 	return (r.first.isScanned() || r.first.kind == accessImage) && len(identity) > 0 && !r.Filter.IsNone() &&
-		(len(r.listValueColumns()) > 0 || !containsAll(identity, r.Filter.ListColumns()))
+		(len(r.listValueColumns()) > 0 || r.Residual != nil || !containsAll(identity, r.Filter.ListColumns()))
 }
 
 // hasWrittenValues reports whether the rows of an image are exactly written rows.

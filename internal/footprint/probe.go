@@ -13,9 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/changefeed"
 	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -47,7 +45,8 @@ func DefaultLimits() Limits {
 
 // probe is the result of one query for the rows of a filter.
 type probe struct {
-	columns []string
+	rowCount int
+	columns  []string
 	// hashes holds, for each row, the hash of the key and of each of columns.
 	hashes []uint64
 	// sourceValues holds the distinct canonical values of the joined columns.
@@ -59,48 +58,30 @@ type queryResult struct {
 	values []string
 }
 
-// prober runs queries that may fail without aborting the caller's transaction.
-type prober struct {
-	ctx      context.Context //nolint:containedctx // It lives only for one call of RecordBaseline.
-	querier  catalog.Querier
-	limits   Limits
-	deadline time.Time
-	// err is the first error that a savepoint could not undo.
-	err            error
-	queryResults   map[string]queryResult
-	remainingBytes int
-}
-
 // RecordBaseline evaluates the constants of the predicates, follows joins, and
 // records the rows that each read matches. Call it at most once, inside the
 // transaction that executes the proposal and before its first statement. It
 // leaves the transaction's settings unchanged.
 //
 // It is optional: without it, [Analysis.Complete] returns a coarser footprint.
-func (a *Analysis) RecordBaseline(ctx context.Context, querier catalog.Querier) error {
+func (a *Analysis) RecordBaseline(ctx context.Context, querier Session) error {
 	if a.isPlanned {
 		return errors.New("RecordBaseline was called twice or after Complete")
 	}
 	p := &prober{
 		ctx: ctx, querier: querier, limits: a.Limits, deadline: time.Now().Add(a.Limits.TotalTimeout),
-		queryResults: map[string]queryResult{}, remainingBytes: maxBaselineBytes,
+		queryResults: map[string]queryResult{}, remainingBytes: maxBaselineBytes, isLivePart: a.IsLivePart,
 	}
-	p.execute("SAVEPOINT pgland_baseline")
-	p.applySettings(map[string]string{"statement_timeout": strconv.FormatInt(max(1, a.Limits.ProbeTimeout.Milliseconds()), 10), "jit": "off"})
+	p.start()
 	for _, current := range a.accesses {
 		if a.hasSessionSettings(current) {
 			p.evaluateQueries(current)
 		}
 	}
-	// With row_security off, a probe fails instead of omitting the rows that a policy hides.
-	settings := changefeed.GetOutputSettings()
-	settings["row_security"] = "off"
-	p.applySettings(settings)
+	p.queueSettings(changefeed.GetOutputSettings())
 	a.plan(p)
 	p.recordBaselines(a.reads)
-	p.execute("ROLLBACK TO SAVEPOINT pgland_baseline")
-	p.execute("RELEASE SAVEPOINT pgland_baseline")
-	if p.err != nil {
+	if p.finish(); p.err != nil {
 		return fmt.Errorf("record the baseline: %w", p.err)
 	}
 	return nil
@@ -117,49 +98,6 @@ func (a *Analysis) plan(p *prober) {
 		resolver{Analysis: a, prober: p}.resolveAccesses()
 		a.planReads()
 	}
-}
-
-// query calls visit with the text values of each row until it returns false.
-func (p *prober) query(sql string, visit func(rows pgx.Rows) bool) error {
-	rows, err := p.querier.Query(p.ctx, sql, pgx.QueryExecModeExec)
-	if err != nil {
-		return err
-	}
-	for rows.Next() && visit(rows) { //nolint:revive // visit is the body.
-	}
-	rows.Close()
-	return rows.Err()
-}
-
-func (p *prober) execute(sql string) {
-	if p.err == nil {
-		p.err = p.query(sql, func(pgx.Rows) bool { return true })
-	}
-}
-
-func (p *prober) applySettings(settings map[string]string) {
-	var calls []string
-	for name, value := range settings {
-		calls = append(calls, "pg_catalog.set_config("+syntax.QuoteLiteral(name)+", "+syntax.QuoteLiteral(value)+", true)")
-	}
-	p.execute("SELECT " + strings.Join(calls, ", "))
-	p.execute("SAVEPOINT pgland_probe")
-}
-
-// tryQuery returns why the query gave no complete result, or "".
-func (p *prober) tryQuery(sql string, visit func(rows pgx.Rows) bool) (failure string) {
-	if p.err != nil || time.Now().After(p.deadline) {
-		return "the time for probes ran out"
-	}
-	err := p.query(sql, visit)
-	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		p.execute("ROLLBACK TO SAVEPOINT pgland_probe")
-		return "the probe failed with SQLSTATE " + serverError.Code
-	}
-	if p.err = err; err != nil {
-		return "the probe failed"
-	}
-	return ""
 }
 
 // evaluateQueries runs under the session's own settings, which give a literal
@@ -191,27 +129,26 @@ func (p *prober) getQueryValues(comparison *term) ([]string, bool) {
 	return result.values, result.class == comparison.attribute.class
 }
 
-// probeSource probes an access from which dependents take values. It returns nil on failure.
-func (p *prober) probeSource(source *access, dependents []*access) *probe {
-	var joined []string
-	for _, dependent := range dependents {
-		dependent.getCondition().visit(func(comparison *term) {
-			if comparison.source != nil && comparison.source.access == source {
-				joined = addNames(joined, comparison.source.attribute.Name)
-			}
-		})
-	}
+// probeSource sets the probe of an access from whose columns joined others take values.
+func (p *prober) probeSource(source *access, joined []string) {
 	source.columns = addNames(source.columns, joined...)
-	result, _ := p.probeRows(source.table, source.rows, source.columns, joined)
-	return result
+	source.probe, source.probeFailure = p.probeRows(source.table, source.rows, source.residual, source.columns, joined)
 }
 
-func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, columns, joined []string) (*probe, string) {
+// probeRows probes the rows of a filter. Only those that satisfy residual, which
+// may be nil, give values. In a live execution the others are left out altogether.
+func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual *Residual, columns, joined []string) (*probe, string) {
 	identity := table.description.Identity
 	rowLimit := min(p.limits.MaxProbeRows, p.remainingBytes/hashBytes)
 	tooManyRows := fmt.Sprintf("it matches more than %d rows", rowLimit)
-	if rows.IsAll() && table.EstimatedRowCount > float64(rowLimit) {
+	condition, isSource, query := rows.FormatSQL(), "true", p.tryQuery
+	switch {
+	case residual != nil && p.isLivePart != nil:
+		condition, query = condition+" AND "+residual.condition, p.tryOutputQuery
+	case rows.IsAll() && table.EstimatedRowCount > float64(rowLimit):
 		return nil, tooManyRows
+	case residual != nil && len(joined) > 0:
+		isSource, query = residual.condition, p.tryOutputQuery
 	}
 	selected := []string{"tableoid"}
 	for _, name := range slices.Concat(identity, columns) {
@@ -221,16 +158,17 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, columns, 
 	for index := range keyIndexes {
 		keyIndexes[index] = index + 1
 	}
-	result, tuple, rowCount := &probe{columns: columns}, make(changefeed.Tuple, len(selected)), 0
+	result, tuple := &probe{columns: columns}, make(changefeed.Tuple, len(selected))
 	collectors := make([]valueCollector, len(joined))
 	for index, name := range joined {
 		collectors[index] = valueCollector{
 			index: 1 + len(identity) + slices.Index(columns, name), class: table.Attributes[name].class, values: map[string]bool{},
 		}
 	}
-	sql := fmt.Sprintf("SELECT %s FROM %s WHERE %s LIMIT %d", strings.Join(selected, ", "), table.QualifiedName, rows.FormatSQL(), rowLimit+1)
-	failure := p.tryQuery(sql, func(current pgx.Rows) bool {
-		for index, text := range current.RawValues() {
+	sql := fmt.Sprintf("SELECT %s, %s FROM %s WHERE %s LIMIT %d", strings.Join(selected, ", "), isSource, table.QualifiedName, condition, rowLimit+1)
+	failure := query(sql, func(current pgx.Rows) bool {
+		values := current.RawValues()
+		for index, text := range values[:len(tuple)] {
 			if tuple[index] = (changefeed.Value{Kind: changefeed.ValueText, Text: text}); text == nil {
 				tuple[index].Kind = changefeed.ValueNull
 			}
@@ -240,15 +178,15 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, columns, 
 		for _, value := range tuple[1+len(identity):] {
 			result.hashes = append(result.hashes, HashValue(value))
 		}
-		for index := range collectors {
+		for index := 0; index < len(collectors) && string(values[len(tuple)]) == "t"; index++ {
 			collectors[index].addValue(tuple)
 		}
-		rowCount++
+		result.rowCount++
 		return true
 	})
 	if failure != "" {
 		return nil, failure
-	} else if rowCount > rowLimit {
+	} else if result.rowCount > rowLimit {
 		return nil, tooManyRows
 	}
 	result.sourceValues = map[string][]string{}
@@ -287,14 +225,16 @@ func (c *valueCollector) addValue(tuple changefeed.Tuple) {
 func (p *prober) recordBaselines(reads []*plannedRead) {
 	groups, keys := map[string][]*plannedRead{}, make([][]string, 2)
 	for _, read := range reads {
-		if !read.needsBaseline() {
+		if !read.needsBaseline() || p.isLivePart != nil && (read.IsLocked || !slices.ContainsFunc(read.Origins, p.isLivePart)) {
 			continue
 		}
-		if read.first.probe != nil {
-			p.attachBaseline(read, read.first.probe)
+		// A slow scan for a few rows would take as long again as a probe.
+		isScan := read.isLockedOnMatch && read.Residual != nil && !read.first.hasOtherCondition && !read.first.isWidened
+		if read.first.probe != nil || read.first.probeFailure != "" || isScan {
+			p.attachBaseline(read, read.first.probe, read.first.probeFailure)
 			continue
 		}
-		key, rank := fmt.Sprint(read.Table, " ", read.Filter.FormatSQL()), 1
+		key, rank := fmt.Sprintf("%d %p %s", read.Table, read.Residual, read.Filter.FormatSQL()), 1
 		if isBoundedByKey(read.Filter, read.first.table) {
 			rank = 0
 		}
@@ -308,21 +248,29 @@ func (p *prober) recordBaselines(reads []*plannedRead) {
 		for _, read := range groups[key] {
 			columns = addNames(columns, read.listValueColumns()...)
 		}
-		result, failure := p.probeRows(groups[key][0].first.table, groups[key][0].Filter, columns, nil)
+		first := groups[key][0]
+		result, failure := p.probeRows(first.first.table, first.Filter, first.Residual, columns, nil)
 		for _, read := range groups[key] {
-			if read.FallbackReason = failure; result != nil {
-				p.attachBaseline(read, result)
-			}
+			p.attachBaseline(read, result, failure)
 		}
 	}
 }
 
-func (p *prober) attachBaseline(read *plannedRead, result *probe) {
+// attachBaseline gives read the baseline from result, which is nil after a failure.
+func (p *prober) attachBaseline(read *plannedRead, result *probe, failure string) {
+	if read.FallbackReason = failure; result == nil && read.isLockedOnMatch {
+		// A row that matched is locked, and one that was not written has had no effect.
+		// So only a version that matches can conflict, as if no row had been recorded.
+		read.Baseline = &Baseline{}
+	}
+	if result == nil {
+		return
+	}
 	baseline := &Baseline{Columns: read.listValueColumns()}
 	stride := len(result.columns) + 1
 	size := len(result.hashes) / stride * baseline.getRowBytes()
 	if size > p.remainingBytes {
-		read.FallbackReason = "the proposal reads too many rows to record them all"
+		p.attachBaseline(read, nil, "the proposal reads too many rows to record them all")
 		return
 	}
 	p.remainingBytes -= size

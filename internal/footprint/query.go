@@ -61,6 +61,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		}
 		output = a.analyzeTargets(query.TargetList, outputEnv)
 		output.base = sole
+		recordRowLimit(query, output, env.scope)
 	}
 	isReduced := isLimited || len(query.DistinctClause) > 0 || len(query.GroupClause) > 0 || query.HavingClause != nil ||
 		containsWindowCall(query)

@@ -19,7 +19,7 @@ const maxReadCandidates = 256
 
 // prove records that the column is read in every row.
 func (c *column) prove() {
-	if c.isProven || c.readsVersion {
+	if c.isProven || c.versionName != "" {
 		return
 	}
 	if c.isProven = true; c.access != nil && c.access.kind == accessScan && !slices.Contains(c.access.provenColumns, c.attribute.Name) {

@@ -76,56 +76,99 @@ type resolver struct {
 	prober *prober
 }
 
-// resolveAccesses starts from the most selective accesses and follows the joins.
+// resolveAccesses starts from the accesses that take no values from others, then
+// from the most selective ones, and follows the joins.
 func (r resolver) resolveAccesses() {
 	dependents := map[*access][]*access{}
+	var independent []*access
+	for _, current := range r.accesses {
+		sources := r.listSources(current)
+		for _, source := range sources {
+			dependents[source] = append(dependents[source], current)
+		}
+		if len(sources) == 0 && current.kind != accessImage {
+			independent = append(independent, current)
+		}
+	}
+	for _, current := range independent {
+		r.resolveSource(current, dependents[current])
+	}
 	ranked := make([][]*access, 3)
 	for _, current := range r.accesses {
-		if current.kind == accessImage {
-			continue
+		if !current.isResolved && current.kind != accessImage {
+			rank := r.getRank(current)
+			ranked[rank] = append(ranked[rank], current)
 		}
-		current.getCondition().visit(func(comparison *term) {
-			if comparison.source != nil && r.isStableSource(comparison.source, current) {
-				dependents[comparison.source.access] = append(dependents[comparison.source.access], current)
-			}
-		})
-		rank := 2
-		if rows := current.getLiteralFilter(); isBoundedByKey(rows, current.table) {
-			rank = 0
-		} else if !rows.IsAll() || current.hasQueries() {
-			rank = 1
-		}
-		ranked[rank] = append(ranked[rank], current)
 	}
 	for _, seed := range slices.Concat(ranked...) {
 		for queue := []*access{seed}; len(queue) > 0; queue = queue[1:] {
-			current := queue[0]
-			if current.isResolved {
-				continue
-			}
-			r.resolveRows(current)
-			waiting := slices.DeleteFunc(dependents[current], func(dependent *access) bool {
-				return dependent.isResolved || isBoundedByKey(dependent.getLiteralFilter(), dependent.table)
-			})
-			if len(waiting) > 0 && r.prober != nil {
-				if current.probe = r.prober.probeSource(current, waiting); current.probe != nil {
-					queue = append(queue, waiting...)
-				}
+			if current := queue[0]; !current.isResolved && r.resolveSource(current, dependents[current]) {
+				queue = append(queue, dependents[current]...)
 			}
 		}
 	}
 	r.resolveImages()
 }
 
-// isStableSource reports whether the values that reader can get from source
-// were all in the table before the change.
-func (r resolver) isStableSource(source *column, reader *access) bool {
-	if source.access.kind != accessScan && source.access.kind != accessCascade {
+// listSources returns the accesses from which current can take values or rows.
+func (r resolver) listSources(current *access) (sources []*access) {
+	current.getCondition().visit(func(comparison *term) {
+		if comparison.source != nil && r.isStableSource(comparison, current) {
+			sources = append(sources, comparison.source.access)
+		}
+	})
+	if current.tupleSource != nil {
+		sources = append(sources, current.tupleSource)
+	}
+	return sources
+}
+
+// getRank is lower for an access that is expected to have fewer rows.
+func (r resolver) getRank(current *access) int {
+	rows := current.getLiteralFilter()
+	switch {
+	case isBoundedByKey(rows, current.table) || !slices.ContainsFunc(r.listSources(current), func(source *access) bool { return !source.isResolved }):
+		return 0
+	case !rows.IsAll() || current.hasQueries() || len(current.residuals) > 0:
+		return 1
+	}
+	return 2
+}
+
+// resolveSource resolves current, and probes it if dependents need its values.
+// It reports whether there is a probe.
+func (r resolver) resolveSource(current *access, dependents []*access) bool {
+	r.resolveRows(current)
+	if r.prober == nil {
 		return false
 	}
+	var joined []string
+	for _, dependent := range dependents {
+		if dependent.isResolved || isBoundedByKey(dependent.getLiteralFilter(), dependent.table) {
+			continue
+		}
+		dependent.getCondition().visit(func(comparison *term) {
+			if comparison.source != nil && comparison.source.access == current {
+				joined = addNames(joined, comparison.source.attribute.Name)
+			}
+		})
+	}
+	if current.firstRows != nil && !current.isWidened && !current.hasInexactCondition && !r.getWriteSet(current.table).writesBefore(current) {
+		r.prober.probeFirstRows(current, joined)
+	}
+	if len(joined) > 0 && current.probe == nil && current.probeFailure == "" {
+		r.prober.probeSource(current, joined)
+	}
+	return current.probe != nil
+}
+
+// isStableSource reports whether the values that reader can get from the source of
+// comparison were all in the table before the change.
+func (r resolver) isStableSource(comparison *term, reader *access) bool {
+	source := comparison.source
 	writes := r.getWriteSet(source.access.table)
-	return !slices.ContainsFunc([]*access{source.access, reader}, func(current *access) bool {
-		return writes.insertsBefore(current) || writes.changesColumnBefore(source.attribute.Name, current)
+	return source.access.isScanned() && !slices.ContainsFunc([]*access{source.access, reader}, func(current *access) bool {
+		return writes.insertsBefore(current, comparison.followedInserts) || writes.changesColumnBefore(source.attribute.Name, current)
 	})
 }
 
@@ -137,7 +180,7 @@ func (r resolver) newValueResolver(reader *access, hasFailed *bool) valueResolve
 		case comparison.query != "":
 			values, ok = r.prober.getQueryValues(comparison)
 			ok = ok && r.hasSessionSettings(reader)
-		case source != nil && source.access.probe != nil && r.isStableSource(source, reader):
+		case source != nil && source.access.probe != nil && r.isStableSource(comparison, reader):
 			values, ok = source.access.probe.sourceValues[source.attribute.Name]
 		}
 		*hasFailed = *hasFailed || !ok
@@ -159,18 +202,47 @@ func (r resolver) resolveRows(current *access) {
 			current.stableConjuncts = append(current.stableConjuncts, conjunct)
 		}
 		if isWidened {
-			current.columns = addNames(current.columns, columns...)
+			current.columns, current.isWidened = addNames(current.columns, columns...), true
 		}
 	}
-	current.rows = filter.And(stable...)
+	if current.rows = filter.And(stable...); !isBoundedByKey(current.rows, current.table) {
+		current.rows = filter.And(current.rows, r.getSourceRows(current))
+	}
 	if len(affected) > 0 && !isBoundedByKey(current.rows, current.table) {
 		current.rows = filter.And(current.rows, filter.Or(filter.And(affected...), r.getUpdatedRows(writes, current)))
 	}
 	var isSimplified bool
 	if current.rows, isSimplified = limitComplexity(current.rows); isSimplified {
-		current.columns = addNames(current.columns, current.getCondition().listColumns()...)
+		current.columns, current.isWidened = addNames(current.columns, current.getCondition().listColumns()...), true
 	}
+	r.resolveResidual(current)
 	current.isResolved = true
+}
+
+// getSourceRows returns the rows of an access to the same table from whose keys or
+// tuple IDs current selects its own. They are known even if there are too many to probe.
+func (r resolver) getSourceRows(current *access) filter.Filter {
+	for _, source := range r.listSources(current) {
+		isSameRows := source == current.tupleSource || isJoinedByKey(current, source)
+		if isSameRows && source.isResolved && source.isScanned() && source.table == current.table && !r.getWriteSet(current.table).writesBefore(current) {
+			return source.rows
+		}
+	}
+	return filter.All()
+}
+
+func (r resolver) resolveResidual(current *access) {
+	if r.prober == nil || len(current.residuals) == 0 {
+		return
+	}
+	conditions := slices.DeleteFunc(slices.Clone(current.residuals), func(condition rowCondition) bool {
+		return r.getWriteSet(current.table).changesAnyColumnBefore(condition.columns, current)
+	})
+	current.isWidened = current.isWidened || len(conditions) < len(current.residuals)
+	if len(conditions) > 0 && r.hasSessionSettings(current) && !isBoundedByKey(current.rows, current.table) && r.prober.residualCount < maxResiduals {
+		current.residual = newResidual(current.table, conditions)
+		r.prober.residualCount++
+	}
 }
 
 func (a *access) isScanned() bool { return a.kind == accessScan || a.kind == accessCascade }

@@ -63,9 +63,7 @@ func (a *analyzer) analyzeCall(name string, arguments []*pg.Node, env environmen
 // analyzeImplicitFunctions returns what any statement can do by invoking a function
 // without naming it: through an operator, a cast or a domain.
 func (a *analyzer) analyzeImplicitFunctions() (result site) {
-	var names []string
-	a.schema.load(&names, implicitFunctionsQuery)
-	for _, name := range names {
+	for _, name := range a.schema.listImplicitFunctions() {
 		inner := newAnalyzer(a.schema.ctx, a.schema.querier, a.catalog)
 		inner.schema = a.schema
 		inner.analyzeCall(name, nil, environment{site: inner.newSite(), scope: &scope{}})

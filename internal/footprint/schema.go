@@ -26,19 +26,41 @@ var (
 	implicitFunctionsQuery string
 )
 
-// schema loads, on demand and once, the definitions that the catalog lacks.
-// After a failed query it returns empty results, and err is set.
+// schema loads, on demand, the definitions that the catalog lacks, and caches
+// them with it. After a failed query it returns empty results, and err is set.
 type schema struct {
 	ctx     context.Context //nolint:containedctx // It lives only for one call of Analyze.
 	querier catalog.Querier
 	catalog *catalog.Catalog
 	err     error
+	// tables makes each definition unique within one analysis.
+	tables map[uint32]*tableDefinition
+}
 
-	relations map[string][]relationDefinition
-	tables    map[uint32]*tableDefinition
-	functions map[string][]*functionDefinition
-	// foreignKeys holds, by root OID, the foreign keys from and to each table.
-	foreignKeys map[uint32][]foreignKey
+// definitionKey identifies the result of one query.
+type definitionKey struct {
+	query    *string
+	argument any
+}
+
+// loadDefinition returns the single value of query, after complete has derived its other fields.
+func loadDefinition[T any](s *schema, query *string, argument any, complete func(T) error) T {
+	var empty T
+	if s.err != nil {
+		return empty
+	}
+	definition, err := catalog.LoadOnce(s.catalog, definitionKey{query, argument}, func() (loaded T, err error) {
+		arguments := slices.DeleteFunc([]any{argument}, func(value any) bool { return value == nil })
+		if err = s.querier.QueryRow(s.ctx, *query, arguments...).Scan(&loaded); err == nil && complete != nil {
+			err = complete(loaded)
+		}
+		return loaded, err
+	})
+	if err != nil {
+		s.err = fmt.Errorf("load the definitions of %v: %w", argument, err)
+		return empty
+	}
+	return definition
 }
 
 // foreignKey is a foreign key between the roots of two partition trees.
@@ -49,28 +71,32 @@ type foreignKey struct {
 	key string
 }
 
+// listForeignKeys returns the foreign keys from and to a root table.
 func (s *schema) listForeignKeys(rootOID uint32) []foreignKey {
-	if s.foreignKeys == nil {
-		s.foreignKeys = map[uint32][]foreignKey{}
-		isListed := map[string]bool{}
-		for _, table := range s.catalog.Tables {
-			for _, constraint := range table.ForeignKeys {
-				parent := s.catalog.GetRoot(constraint.ReferencedOID)
-				if parent == nil {
-					continue
-				}
-				constraint.ReferencedOID = parent.OID
-				current := foreignKey{ForeignKey: constraint, childOID: table.RootOID, key: fmt.Sprintf("%d %#v", table.RootOID, constraint)}
-				for _, oid := range slices.Compact([]uint32{table.RootOID, parent.OID}) {
-					if !isListed[current.key] {
-						s.foreignKeys[oid] = append(s.foreignKeys[oid], current)
-					}
-				}
-				isListed[current.key] = true
+	byTable, _ := catalog.LoadOnce(s.catalog, definitionKey{}, func() (map[uint32][]foreignKey, error) { return indexForeignKeys(s.catalog), nil })
+	return byTable[rootOID]
+}
+
+func indexForeignKeys(tables *catalog.Catalog) map[uint32][]foreignKey {
+	byTable, isListed := map[uint32][]foreignKey{}, map[string]bool{}
+	for _, table := range tables.Tables {
+		for _, constraint := range table.ForeignKeys {
+			parent := tables.GetRoot(constraint.ReferencedOID)
+			if parent == nil {
+				continue
+			}
+			constraint.ReferencedOID = parent.OID
+			current := foreignKey{ForeignKey: constraint, childOID: table.RootOID, key: fmt.Sprintf("%d %#v", table.RootOID, constraint)}
+			if isListed[current.key] {
+				continue
+			}
+			isListed[current.key] = true
+			for _, oid := range slices.Compact([]uint32{table.RootOID, parent.OID}) {
+				byTable[oid] = append(byTable[oid], current)
 			}
 		}
 	}
-	return s.foreignKeys[rootOID]
+	return byTable
 }
 
 type relationDefinition struct {
@@ -81,6 +107,9 @@ type relationDefinition struct {
 	ViewDefinition string `json:"view_definition"`
 	// InterceptsWrites is true for a view with triggers, rules or defaults.
 	InterceptsWrites bool `json:"intercepts_writes"`
+
+	// viewQuery is nil if the definition cannot be parsed.
+	viewQuery *pg.Node
 }
 
 type tableDefinition struct {
@@ -104,6 +133,8 @@ type attribute struct {
 	IsEnum         bool   `json:"is_enum"`
 	IsIdentity     bool   `json:"is_identity"`
 	Default        string `json:"default"`
+	// Collation is a qualified name, or empty.
+	Collation string `json:"collation"`
 
 	class             filter.Class
 	defaultExpression *pg.Node
@@ -143,34 +174,28 @@ type functionDefinition struct {
 	parameters []*pg.Node
 }
 
-func (s *schema) load(destination any, query string, arguments ...any) {
-	if s.err != nil {
-		return
-	}
-	if err := s.querier.QueryRow(s.ctx, query, arguments...).Scan(destination); err != nil {
-		s.err = fmt.Errorf("load the definitions of %v: %w", arguments, err)
-	}
-}
-
 func (s *schema) listRelations(name string) []relationDefinition {
-	relations, isLoaded := s.relations[name]
-	if !isLoaded {
-		s.load(&relations, relationsQuery, name)
-		s.relations[name] = relations
-	}
-	return relations
+	return loadDefinition(s, &relationsQuery, name, func(relations []relationDefinition) error {
+		for index, relation := range relations {
+			if relation.ViewDefinition != "" {
+				relations[index].viewQuery = parseStatement(relation.ViewDefinition)
+			}
+		}
+		return nil
+	})
 }
 
 func (s *schema) listFunctions(name string) []*functionDefinition {
-	functions, isLoaded := s.functions[name]
-	if !isLoaded {
-		s.load(&functions, functionsQuery, name)
+	return loadDefinition(s, &functionsQuery, name, func(functions []*functionDefinition) error {
 		for _, function := range functions {
 			function.parseBody()
 		}
-		s.functions[name] = functions
-	}
-	return functions
+		return nil
+	})
+}
+
+func (s *schema) listImplicitFunctions() []string {
+	return loadDefinition[[]string](s, &implicitFunctionsQuery, nil, nil)
 }
 
 func (f *functionDefinition) parseBody() {
@@ -186,19 +211,18 @@ func (f *functionDefinition) parseBody() {
 
 // getTable returns nil if the catalog has no table with this OID.
 func (s *schema) getTable(oid uint32) *tableDefinition {
-	if table := s.tables[oid]; table != nil || s.catalog.GetTable(oid) == nil {
-		return table
+	if s.tables[oid] == nil && s.catalog.GetTable(oid) != nil {
+		s.tables[oid] = loadDefinition(s, &tableQuery, oid, func(table *tableDefinition) error { return table.complete(s.catalog, oid) })
 	}
-	table := &tableDefinition{}
-	s.load(table, tableQuery, oid)
-	table.Table, table.description = s.catalog.GetTable(oid), describeTable(s.catalog, oid)
-	for _, column := range table.Columns {
-		current := table.Attributes[column.Name]
+	return s.tables[oid]
+}
+
+func (t *tableDefinition) complete(tables *catalog.Catalog, oid uint32) error {
+	t.Table, t.description = tables.GetTable(oid), describeTable(tables, oid)
+	for _, column := range t.Columns {
+		current := t.Attributes[column.Name]
 		if current == nil {
-			if s.err == nil {
-				s.err = fmt.Errorf("column %q of %s was dropped during the analysis", column.Name, table.QualifiedName)
-			}
-			return nil
+			return fmt.Errorf("column %q of %s was dropped during the analysis", column.Name, t.QualifiedName)
 		}
 		current.Column, current.defaultExpression = column, parseExpression(current.Default)
 		if column.IsDeterministic && !column.IsGenerated { // The feed omits generated columns.
@@ -207,11 +231,10 @@ func (s *schema) getTable(oid uint32) *tableDefinition {
 			}
 		}
 	}
-	for _, trigger := range table.Triggers {
+	for _, trigger := range t.Triggers {
 		trigger.statement = parseStatement(trigger.Definition).GetCreateTrigStmt()
 	}
-	s.tables[oid] = table
-	return table
+	return nil
 }
 
 func describeTable(tables *catalog.Catalog, oid uint32) Table {

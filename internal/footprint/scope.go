@@ -33,10 +33,14 @@ type column struct {
 	isGenerated bool
 	// isDefault is true for the keyword DEFAULT in every row of an INSERT.
 	isDefault bool
-	// readsVersion is true if the value changes with any update of the rows of inputs.
-	readsVersion bool
+	// versionName is set for one of versionColumns of the rows of inputs.
+	versionName string
+	// fields has the columns of a record variable, if they are known.
+	fields *relation
 	// For a variable: the number of assignments so far, and in its whole body.
 	version, assignmentCount int
+	// typeText is the declared type of a variable.
+	typeText string
 	// These stop mark, markVersion and prove from visiting shared inputs again.
 	isMarked, isVersionMarked, isProven bool
 }
@@ -53,7 +57,7 @@ func (c *column) mark(env environment) {
 		c.access.columns = addNames(c.access.columns, c.attribute.Name)
 	}
 	for _, input := range c.inputs {
-		if input.mark(environment{}); c.readsVersion {
+		if input.mark(environment{}); c.versionName != "" {
 			input.markVersion()
 		}
 	}
@@ -85,6 +89,8 @@ type relation struct {
 	areUnknownConstant bool
 	// base is the table that a write to this relation writes, if there is one.
 	base *access
+	// isTable is true for a table itself, as opposed to a view or a subquery.
+	isTable bool
 	// temporaryName is set for a temporary table.
 	temporaryName string
 }
@@ -130,7 +136,7 @@ func (r *relation) getColumn(name string) *column {
 	if found := r.findColumn(name); found != nil {
 		return found
 	}
-	return &column{name: name, inputs: r.columns, readsVersion: slices.Contains(versionColumns, name), isConstant: r.isOpen() && r.isConstant()}
+	return &column{name: name, inputs: r.columns, versionName: getVersionName(name), isConstant: r.isOpen() && r.isConstant()}
 }
 
 // copyRelation returns a copy with its own columns, so that each FROM item can
@@ -246,6 +252,25 @@ func (s *scope) findRelation(qualifier []string) *relation {
 // versionColumns are the system columns that change in an update that keeps every value.
 var versionColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax"}
 
+func getVersionName(name string) string {
+	if slices.Contains(versionColumns, name) {
+		return name
+	}
+	return ""
+}
+
+// getTupleAccess returns the access whose ctid the column is, or nil.
+func (c *column) getTupleAccess() *access {
+	if c.versionName != "ctid" || len(c.inputs) == 0 {
+		return nil
+	}
+	source := c.inputs[0].access
+	if source == nil || len(source.table.ChildOIDs) > 0 || slices.ContainsFunc(c.inputs, func(input *column) bool { return input.access != source }) {
+		return nil
+	}
+	return source
+}
+
 // resolve returns the column that reference denotes. Where that is in doubt, it
 // returns a derived column that reads all candidates.
 func (s *scope) resolve(reference *pg.ColumnRef) *column {
@@ -267,6 +292,8 @@ func (s *scope) resolve(reference *pg.ColumnRef) *column {
 		found = deriveColumn(name, found)
 	case variable != nil && len(qualifier) == 0:
 		return variable
+	case variable != nil && variable.fields != nil && len(qualifier) == 1:
+		found = variable.fields.getColumn(name)
 	case variable != nil:
 		found = &column{name: name, isConstant: variable.isConstant, isCurrent: variable.isCurrent}
 	}
@@ -288,8 +315,11 @@ func getOrUnknown(found *column) *column {
 
 func (s *scope) resolveUnqualified(name string) *column {
 	if name == "*" || name == "tableoid" || slices.Contains(versionColumns, name) {
-		found := &column{name: name, readsVersion: slices.Contains(versionColumns, name)}
+		found := &column{name: name, versionName: getVersionName(name)}
 		for level := s; level != nil && (name != "*" || level == s); level = level.parent {
+			if name != "*" && len(found.inputs) == 0 && len(level.relations) == 1 && level.relations[0].isTable {
+				return level.relations[0].getColumn(name)
+			}
 			found.inputs = append(found.inputs, level.output.columns...)
 		}
 		return found

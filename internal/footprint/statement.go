@@ -17,6 +17,9 @@ func (a *analyzer) openTarget(name *pg.RangeVar, env environment) *relation {
 	return target.applyAlias(name.Alias, env)
 }
 
+// isWritable reports whether a write to a column of r is one to the same column of r.base.
+func (r *relation) isWritable(current *column) bool { return r.base != nil && current.access == r.base }
+
 func (a *analyzer) analyzeUpdate(statement *pg.UpdateStmt, env environment) *relation {
 	env = a.enterLevel(statement.WithClause, env)
 	target := a.openFilteredTarget(statement.Relation, statement.FromClause, statement.WhereClause, env)
@@ -36,6 +39,9 @@ func (a *analyzer) openFilteredTarget(name *pg.RangeVar, from []*pg.Node, condit
 	env.scope.addItems(newItemScope(target))
 	a.addFromItems(from, env)
 	a.applyCondition(condition, env.scope.listColumns(), env)
+	if target.base != nil {
+		target.base.isPlainTarget = true
+	}
 	if len(from) == 0 {
 		recordSoleTable(target.base, condition, env)
 	}
@@ -50,9 +56,9 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 	for _, node := range assignments {
 		assignment := node.GetResTarget()
 		assigned, value := target.getColumn(assignment.Name), getAssignedValue(assignment.Val)
-		if assigned.access == nil {
+		if !target.isWritable(assigned) {
 			a.readExpression(node, env)
-			a.forgetTemporaryValues(target.temporaryName, false)
+			a.forgetTemporaryValues(target.temporaryName, env)
 			continue
 		}
 		name := assigned.attribute.Name
@@ -169,7 +175,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 // are certain to reach each column of the table.
 func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, source *relation, env environment) map[string]*column {
 	a.readExpression(names, env)
-	a.forgetTemporaryValues(target.temporaryName, source.isConstant())
+	a.recordTemporaryInsert(target.temporaryName, names, source, env)
 	if target.base == nil {
 		return nil
 	}
@@ -183,14 +189,14 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 	}
 	for index, current := range listed {
 		switch {
-		case current.access == nil:
+		case !target.isWritable(current):
 		case source.hasUnknownWidth || len(names) > 0 && len(names[index].GetResTarget().Indirection) > 0:
 			values[current.attribute.Name] = &column{isConstant: source.isConstant()}
 		case index < len(source.columns):
 			values[current.attribute.Name] = source.columns[index]
 		}
 	}
-	insert := &write{operation: operationInsert, target: target.base}
+	insert := &write{operation: operationInsert, target: target.base, insertedValues: values}
 	triggerColumns := a.listTriggerColumns(table, operationInsert)
 	for _, name := range table.ListColumnNames() {
 		current := table.Attributes[name]
@@ -229,7 +235,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	a.hasUpsert = true
 	excluded := &relation{name: "excluded", hasUnknownWidth: target.hasUnknownWidth}
 	for _, current := range target.columns {
-		if current.access != nil && values != nil {
+		if target.isWritable(current) {
 			value := values[current.attribute.Name]
 			excluded.columns = append(excluded.columns, &column{name: current.name, isConstant: value.isConstant, isCurrent: value.isCurrent})
 		}
@@ -249,7 +255,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 func findCollidingRows(arbiter *access, infer *pg.InferClause, target *relation, values map[string]*column) *term {
 	var inferred []string
 	for _, element := range infer.GetIndexElems() {
-		if current := target.findColumn(element.GetIndexElem().GetName()); current != nil && current.access != nil {
+		if current := target.findColumn(element.GetIndexElem().GetName()); current != nil && target.isWritable(current) {
 			inferred = append(inferred, current.attribute.Name)
 		}
 	}

@@ -18,6 +18,7 @@ SELECT json_build_object(
       'base_type_name', format_type(t.oid, -1),
       'is_enum', t.typtype = 'e' AND t.oid = a.atttypid,
       'is_identity', a.attidentity <> '',
+      'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation),
       'default', pg_get_expr(d.adbin, d.adrelid)))
     FROM pg_attribute a
     JOIN pg_type t ON t.oid = pg_basetype(a.atttypid)

@@ -1,51 +1,125 @@
 package footprint
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // temporaryTable is what is known about the values in a temporary table.
 type temporaryTable struct {
-	isConstant bool
-	// currentColumns lists the columns whose values all follow from current data.
-	currentColumns []string
+	// contents is nil if the table's columns or their sources are unknown.
+	contents *relation
+	// types is set for a table that was created empty, and is parallel to its columns.
+	types   []*pg.TypeName
+	isEmpty bool
+	// isUntracked is true once nested code writes the name. That can run again at any time.
+	isUntracked bool
 }
 
 // declareTemporaryTable records the creation of a table that holds the rows of source.
-func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, env environment) {
-	declared := temporaryTable{isConstant: source.isConstant()}
-	source = source.copyRelation()
-	source.renameColumns(into.ColNames, env)
-	for _, current := range source.columns {
-		if current.isCurrent && current.name != "" {
-			declared.currentColumns = append(declared.currentColumns, current.name)
-		}
-	}
+func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, env environment) *temporaryTable {
 	name := into.Rel.Relname
+	declared := &temporaryTable{isUntracked: env.isNested || a.temporaryTables[name] != nil && a.temporaryTables[name].isUntracked}
+	declared.contents = &relation{hasUnknownWidth: source.hasUnknownWidth, areUnknownConstant: source.areUnknownConstant}
+	for _, current := range source.columns {
+		declared.contents.columns = append(declared.contents.columns, current.copyValues(current.name))
+	}
+	declared.contents.renameColumns(into.ColNames, env)
 	a.temporaryTables[name], a.usesSessionState = declared, true
 	if len(a.schema.listRelations(name)) > 0 {
 		env.markOpaque("the temporary table %s hides a permanent one", name)
 	}
+	return declared
 }
 
-// forgetTemporaryValues records a write to the named table, if it is temporary.
-func (a *analyzer) forgetTemporaryValues(name string, isConstant bool) {
-	if table, isDeclared := a.temporaryTables[name]; isDeclared {
-		a.temporaryTables[name] = temporaryTable{isConstant: table.isConstant && isConstant}
-	}
-}
-
-func (a *analyzer) openTemporaryTable(name string) *relation {
-	opened := &relation{hasUnknownWidth: true, temporaryName: name}
-	if table := a.temporaryTables[name]; !a.hasHiddenWrites {
-		opened.areUnknownConstant = table.isConstant
-		for _, columnName := range table.currentColumns {
-			opened.columns = append(opened.columns, &column{name: columnName, isCurrent: true})
+func (a *analyzer) declareEmptyTable(statement *pg.CreateStmt, env environment) {
+	declared := a.declareTemporaryTable(&pg.IntoClause{Rel: statement.Relation}, &relation{}, env)
+	declared.isEmpty = true
+	for _, element := range statement.TableElts {
+		if definition := element.GetColumnDef(); definition != nil {
+			declared.contents.columns = append(declared.contents.columns, &column{name: definition.Colname})
+			declared.types = append(declared.types, definition.TypeName)
 		}
 	}
+	if statement.OfTypename != nil || slices.ContainsFunc(statement.TableElts, func(element *pg.Node) bool { return element.GetTableLikeClause() != nil }) {
+		declared.contents = nil
+	}
+}
+
+// forgetTemporaryValues records an arbitrary write to the named table, if it is temporary.
+func (a *analyzer) forgetTemporaryValues(name string, env environment) {
+	if table := a.temporaryTables[name]; table != nil {
+		table.contents, table.isUntracked = nil, table.isUntracked || env.isNested
+	}
+}
+
+// recordTemporaryInsert records an insert of source into the columns names of a temporary table.
+func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *relation, env environment) {
+	table := a.temporaryTables[name]
+	hasIndirection := slices.ContainsFunc(names, func(node *pg.Node) bool { return len(node.GetResTarget().Indirection) > 0 })
+	if table == nil || table.contents == nil || table.types == nil || source.hasUnknownWidth || hasIndirection || env.isNested {
+		a.forgetTemporaryValues(name, env)
+		return
+	}
+	for position, previous := range table.contents.columns {
+		inserted, sourceIndex := &column{name: previous.name}, position
+		if len(names) > 0 {
+			sourceIndex = slices.IndexFunc(names, func(node *pg.Node) bool { return node.GetResTarget().Name == previous.name })
+		}
+		if sourceIndex >= 0 && sourceIndex < len(source.columns) {
+			inserted = source.columns[sourceIndex].castValues(previous.name, table.types[position])
+		}
+		if !table.isEmpty {
+			inserted = uniteValues(previous, inserted)
+		}
+		table.contents.columns[position] = inserted
+	}
+	table.isEmpty = false
+}
+
+// openTemporaryTable knows the values only outside loops and functions, where no
+// write that comes later in the text can precede the read.
+func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environment) *relation {
+	opened := newOpenRelation()
+	if table := a.temporaryTables[name]; table != nil && table.contents != nil && !table.isUntracked && !isTarget && !env.isNested && !a.hasHiddenWrites {
+		opened = table.contents.copyRelation()
+	}
+	opened.temporaryName = name
 	return opened
+}
+
+// copyValues returns a column that holds values of c, and whose use reads nothing more.
+func (c *column) copyValues(name string) *column {
+	return &column{
+		name: name, access: c.access, attribute: c.attribute, literals: c.literals, isConstant: c.isConstant, isCurrent: c.isCurrent,
+		isMarked: true, isProven: true,
+	}
+}
+
+// castValues is copyValues for an assignment to a column or a variable of the type typeName.
+func (c *column) castValues(name string, typeName *pg.TypeName) *column {
+	result := c.copyValues(name)
+	if c.access != nil && (!isPlainCast(typeName, c.attribute) || c.attribute.class == filter.ClassNumber && !c.attribute.isInteger()) {
+		result.access, result.attribute = nil, nil
+	}
+	if result.literals = nil; typeName != nil {
+		for _, literal := range c.literals {
+			result.literals = append(result.literals, newCast(literal, typeName))
+		}
+	}
+	return result
+}
+
+func uniteValues(left, right *column) *column {
+	united := &column{name: left.name, isConstant: left.isConstant && right.isConstant, isCurrent: left.isCurrent && right.isCurrent}
+	if left.literals != nil && right.literals != nil && len(left.literals) < maxLiterals {
+		united.literals = append(left.literals, right.literals...) //nolint:gocritic // left is replaced, and its readers see only its length.
+	}
+	return united
 }
 
 // checkTemporaryDefinition looks for defaults and constraints that could run the user's code later.

@@ -30,6 +30,8 @@ type term struct {
 	query string
 	// source is a column of another access.
 	source *column
+	// followedInserts lists the inserts into the table of source whose values other terms cover.
+	followedInserts []*write
 	// written is a column of the rows that the execution wrote.
 	written *writtenColumn
 }
@@ -94,13 +96,40 @@ func newJoinTerm(target *attribute, source *column) *term {
 	return &term{}
 }
 
+// maxFollowedInserts limits the inserts whose values a join with their table follows.
+const maxFollowedInserts = 8
+
+// newFollowingTerm is newJoinTerm for a source into whose table the proposal may
+// have inserted. It adds the values of those inserts.
+func (a *analyzer) newFollowingTerm(target *attribute, source *column) *term {
+	stored := newJoinTerm(target, source)
+	if stored.source == nil || source.access.kind != accessScan {
+		return stored
+	}
+	inserts := a.inserts[source.access.table.RootOID]
+	if len(inserts) == 0 || len(inserts) > maxFollowedInserts {
+		return stored
+	}
+	stored.followedInserts = inserts
+	result := combineTerms(filter.OperatorOr, stored)
+	for _, insert := range inserts {
+		inserted := newAssignedTerm(source.attribute, getOrUnknown(insert.insertedValues[source.attribute.Name]))
+		if inserted.attribute != nil {
+			inserted.attribute = target
+		}
+		result.operands = append(result.operands, inserted)
+	}
+	return result
+}
+
+func (a *attribute) isInteger() bool {
+	return a.class == filter.ClassNumber && a.BaseTypeOID != pgtype.NumericOID
+}
+
 // newAssignedTerm returns a superset of the rows in which target was assigned source.
 func newAssignedTerm(target *attribute, source *column) *term {
-	isInteger := func(current *attribute) bool {
-		return current.class == filter.ClassNumber && current.BaseTypeOID != pgtype.NumericOID
-	}
 	isRounded := target.BaseTypeOID == pgtype.NumericOID && strings.Contains(target.TypeName, ",-")
-	if isRounded || source.access != nil && source.attribute.TypeName != target.TypeName && !isInteger(source.attribute) {
+	if isRounded || source.access != nil && source.attribute.TypeName != target.TypeName && !source.attribute.isInteger() {
 		return &term{}
 	}
 	return newJoinTerm(target, source)

@@ -1,6 +1,7 @@
 package footprint
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -8,15 +9,45 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-// assignVariables records that fragment stores output in its targets.
+// assignVariables records that fragment stores output in its targets. Only a
+// variable with one assignment is known to hold nothing but those values and NULL.
 func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
-	isCurrent := !output.hasUnknownWidth && output.isCurrent()
-	for _, target := range fragment.ListTargets() {
+	targets := fragment.ListTargets()
+	for position, target := range targets {
 		for _, variable := range s.listAssignedVariables(target) {
 			variable.version++
-			variable.isCurrent = isCurrent && variable.assignmentCount == 1
+		}
+		variable := s.variables[target]
+		switch {
+		case variable == nil || variable.assignmentCount != 1 || output.hasUnknownWidth:
+		case isRecordType(variable.typeText) && len(fragment.IntoTargets) == 1:
+			variable.fields = &relation{}
+			for _, field := range output.columns {
+				variable.fields.columns = append(variable.fields.columns, field.copyValues(field.name))
+			}
+		case len(targets) == len(output.columns):
+			variable.assignValues(output.columns[position])
+		default:
+			variable.isCurrent = output.isCurrent()
 		}
 	}
+}
+
+func isRecordType(typeText string) bool {
+	return typeText == "" || strings.EqualFold(strings.TrimSpace(typeText), "record")
+}
+
+func (c *column) assignValues(source *column) {
+	values := source.castValues(c.name, c.parseType())
+	if source.access != nil && strings.EqualFold(strings.TrimSpace(c.typeText), source.access.table.Name+"."+source.attribute.Name+"%type") {
+		values = source
+	}
+	c.access, c.attribute, c.isCurrent, c.isMarked, c.isProven = values.access, values.attribute, values.isCurrent, true, true
+}
+
+// parseType returns nil unless the variable's type is a type name.
+func (c *column) parseType() *pg.TypeName {
+	return parseExpression("NULL::" + c.typeText).GetTypeCast().GetTypeName()
 }
 
 // listAssignedVariables returns the variables that "name", "name.field" or "label.name" can denote.
@@ -31,7 +62,7 @@ func (s *scope) listAssignedVariables(target string) (variables []*column) {
 
 // declareVariables finds the variables that hold only constants, and those that hold only literals.
 func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
-	variables, types := map[string]*column{}, map[string]string{}
+	variables := map[string]*column{}
 	env.scope.variables = variables
 	for _, variable := range body.Variables {
 		if env.scope.findRelation([]string{variable.Name}) != nil {
@@ -40,8 +71,8 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 		argument, isParameter := parameters[variable.Name]
 		// PL/pgSQL itself assigns "found" and the variables of CASE, whose names start with "__".
 		isKnown := variables[variable.Name] == nil && !body.HasHiddenAssignments && variable.Name != "found" && !strings.HasPrefix(variable.Name, "__")
-		declared := &column{name: variable.Name, isConstant: isKnown && (!isParameter || argument != nil)}
-		if !isKnown || isParameter {
+		declared := &column{name: variable.Name, typeText: variable.Type, isConstant: isKnown && (!isParameter || argument != nil)}
+		if !isKnown || isParameter || slices.Contains(body.UntracedTargets, variable.Name) {
 			declared.assignmentCount = 1
 		}
 		if isKnown && argument != nil {
@@ -49,13 +80,13 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 		} else if isKnown && !isParameter && variable.Type != "" {
 			declared.literals = []*pg.Node{}
 		}
-		variables[variable.Name], types[variable.Name] = declared, variable.Type
+		variables[variable.Name] = declared
 	}
-	a.findVariableValues(body, types, env)
+	a.findVariableValues(body, env)
 }
 
 // findVariableValues weakens what is known about each variable by all its assignments.
-func (a *analyzer) findVariableValues(body *syntax.Procedure, types map[string]string, env environment) {
+func (a *analyzer) findVariableValues(body *syntax.Procedure, env environment) {
 	variables := env.scope.variables
 	forgetValues := func(target string) {
 		for _, variable := range env.scope.listAssignedVariables(target) {
@@ -77,7 +108,7 @@ func (a *analyzer) findVariableValues(body *syntax.Procedure, types map[string]s
 			continue
 		}
 		variable.isConstant = variable.isConstant && a.isConstant(fragment.Node, env)
-		typeName := parseExpression("NULL::" + types[fragment.Target]).GetTypeCast().GetTypeName()
+		typeName := variable.parseType()
 		if value := targets[0].GetResTarget().GetVal(); variable.literals != nil && isLiteral(value) && typeName != nil {
 			variable.literals = append(variable.literals, newCast(value, typeName))
 		} else {

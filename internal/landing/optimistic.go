@@ -49,11 +49,11 @@ func (a *attempt) executeOptimistically(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := a.executeEarlySteps(ctx); err != nil {
+	a.early = &earlyExecution{footprint: &footprint.Footprint{}, writtenKeys: map[uint32]keySet{}}
+	defer a.early.closeWatch()
+	if err := a.executeEarlySteps(ctx, since); err != nil {
 		return err
 	}
-	a.early.watch = a.lander.Index.Watch(a.selectEarlyReads(), since)
-	defer a.early.watch.Close()
 	for _, repair := range a.repairs {
 		if err := repair.scan(ctx); err != nil {
 			return a.program.TranslateError(repair.step, err)
@@ -65,16 +65,20 @@ func (a *attempt) executeOptimistically(ctx context.Context) error {
 	return a.executeFence(ctx)
 }
 
-func (a *attempt) executeEarlySteps(ctx context.Context) error {
-	early := &earlyExecution{footprint: &footprint.Footprint{}, writtenKeys: map[uint32]keySet{}}
-	if a.early = early; len(a.plan.early) == 0 {
+func (a *attempt) executeEarlySteps(ctx context.Context, since seal.Since) error {
+	early := a.early
+	if len(a.plan.early) == 0 {
 		a.transaction.StopRecording()
+		a.watchEarlyReads(since)
 		return nil
 	}
-	analysis, err := rehearsal.Analyze(ctx, a.session.GetConnection(), a.plan.program)
+	analysis, err := rehearsal.Analyze(ctx, a.session.GetConnection(), a.plan.program, selectOrigins(a.plan.early))
 	if err != nil {
 		return err
 	}
+	// The index's history has neither long values nor much more than half a minute.
+	early.footprint = analysis.Complete(nil, nil)
+	a.watchEarlyReads(since)
 	batch := &pgx.Batch{}
 	a.transaction.QueueSteps(batch, a.plan.early)
 	if a.plan.hasEarlyStatement() && !a.mustKeepOrder() {
@@ -96,6 +100,7 @@ func (a *attempt) executeEarlySteps(ctx context.Context) error {
 	a.transaction.StopRecording()
 	outcome := a.transaction.GetOutcome()
 	early.footprint = analysis.Complete(outcome.AccessedTables, outcome.Writes)
+	a.watchEarlyReads(since)
 	early.tables, early.captureNumber = outcome.Result.Tables, a.transaction.GetCaptureNumber()
 	// The verdict comes inside the fence, which then compares only its own rows.
 	_ = outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)
@@ -112,9 +117,17 @@ func (a *attempt) executeEarlySteps(ctx context.Context) error {
 	return a.insertEffects(ctx)
 }
 
-// selectEarlyReads returns the reads that no lock protects.
-func (a *attempt) selectEarlyReads() *footprint.Footprint {
-	return selectSteps(a.early.footprint, a.plan.early).WithoutLockedReads()
+// watchEarlyReads replaces a.early.watch by one on the reads of a.early.footprint that no lock protects.
+func (a *attempt) watchEarlyReads(since seal.Since) {
+	watch := a.lander.Index.ContinueWatch(a.early.watch, selectSteps(a.early.footprint, a.plan.early).WithoutLockedReads(), since)
+	a.early.closeWatch()
+	a.early.watch = watch
+}
+
+func (e *earlyExecution) closeWatch() {
+	if e.watch != nil {
+		e.watch.Close()
+	}
 }
 
 // catchUp repeats what the fence will do until that is fast, so that the fence
@@ -142,17 +155,17 @@ func (a *attempt) waitForFeed(ctx context.Context) error {
 	timeout := max(minFeedTimeoutFactor*a.lander.Limits.FenceTimeout, time.Since(a.startedAt))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := a.early.seal(ctx)
+	err := a.sealEarlySteps(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return &ContentionError{Kind: ContentionLock, Detail: "the change feed lags by more than " + timeout.Round(time.Millisecond).String()}
 	}
 	return err
 }
 
-// seal waits for the feed, and returns a *ContentionError unless the early
-// steps' reads are still current.
-func (e *earlyExecution) seal(ctx context.Context) error {
-	result, err := e.watch.Seal(ctx)
+// sealEarlySteps waits for the feed, and returns a *ContentionError unless the
+// early steps' reads are still current.
+func (a *attempt) sealEarlySteps(ctx context.Context) error {
+	result, err := a.early.watch.SealInSession(ctx, a.session.GetConnection())
 	if err != nil {
 		return err
 	}
@@ -208,5 +221,5 @@ func (a *attempt) validateEarlySteps(ctx context.Context) error {
 			return errRewriteFailed
 		}
 	}
-	return a.early.seal(ctx)
+	return a.sealEarlySteps(ctx)
 }

@@ -148,11 +148,15 @@ var partsByKind = map[execution.StepKind]footprint.Part{
 
 // selectSteps returns the part of whole that belongs to steps.
 func selectSteps(whole *footprint.Footprint, steps []execution.Step) *footprint.Footprint {
+	return whole.Select(selectOrigins(steps))
+}
+
+func selectOrigins(steps []execution.Step) func(footprint.Origin) bool {
 	origins := map[footprint.Origin]bool{}
 	for _, step := range steps {
 		origins[footprint.Origin{Part: partsByKind[step.Kind], Index: step.Index}] = true
 	}
-	return whole.Select(func(origin footprint.Origin) bool { return origins[origin] })
+	return func(origin footprint.Origin) bool { return origins[origin] }
 }
 
 func selectRowLocks(locks []execution.RowLock, steps []execution.Step) []execution.RowLock {

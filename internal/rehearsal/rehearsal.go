@@ -86,8 +86,7 @@ type Hooks struct {
 	// Sample, if set, limits the execution. An inspector must add what the other rows do.
 	Sample         *Sample
 	ValidateEffect func(model.Effect) error
-	// ObserveStart receives, before the first statement, a footprint whose reads
-	// include the final footprint's reads at the same positions.
+	// ObserveStart receives, before the first statement, the footprint as far as it is known.
 	ObserveStart func(preliminary *footprint.Footprint)
 	Inspectors   []func(*Rehearsal) error
 }
@@ -104,7 +103,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
-	analysis, err := Analyze(ctx, connection, program)
+	analysis, err := Analyze(ctx, connection, program, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -146,14 +145,16 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 }
 
 // Analyze analyses program and records the baseline of its footprint. The
-// connection is in the transaction that is about to execute program.
-func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Program) (*footprint.Analysis, error) {
+// connection is in the transaction that is about to execute program. isLivePart
+// is nil on a branch; see footprint.Analysis.IsLivePart.
+func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Program, isLivePart func(footprint.Origin) bool) (*footprint.Analysis, error) {
 	analysis, err := footprint.Analyze(ctx, connection, program.File, program.Catalog)
 	if fileError, ok := errors.AsType[*proposal.Error](err); ok {
 		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: fileError.Message, Line: fileError.Line}
 	} else if err != nil {
 		return nil, fmt.Errorf("analyse the proposal: %w", err)
 	}
+	analysis.IsLivePart = isLivePart
 	if err := analysis.RecordBaseline(ctx, connection); err != nil {
 		return nil, fmt.Errorf("record the footprint's baseline: %w", err)
 	}

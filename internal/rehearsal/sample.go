@@ -50,7 +50,7 @@ func Predict(ctx context.Context, session *execution.Session, tables *catalog.Ca
 	if _, err := session.Begin(ctx, program, execution.Options{}); err != nil {
 		return nil, nil, err
 	}
-	analysis, err := Analyze(ctx, session.GetConnection(), program)
+	analysis, err := Analyze(ctx, session.GetConnection(), program, nil)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -90,6 +90,45 @@ var conflictCases = map[string]struct {
 		"UPDATE accounts SET status = 'x' WHERE id = 1; INSERT INTO history SELECT 0, balance FROM accounts WHERE status = 'x'",
 		"UPDATE accounts SET balance = 1 WHERE id = 2", "UPDATE accounts SET balance = 1 WHERE id = 1",
 	},
+	"scalar subquery with a condition that filters cannot express": {
+		"UPDATE ledger SET amount = amount * 2 WHERE account_id = (SELECT id FROM accounts WHERE lower(email) = '4@example.com')",
+		"INSERT INTO ledger (account_id, amount) VALUES (5, 1); UPDATE accounts SET balance = 1", "INSERT INTO ledger (account_id, amount) VALUES (4, 1)",
+	},
+	"keys from a table that an earlier statement fills": {
+		"INSERT INTO history SELECT id FROM accounts WHERE id BETWEEN 3 AND 4; DELETE FROM ledger WHERE account_id IN (SELECT account_id FROM history)",
+		"INSERT INTO ledger (account_id, amount) VALUES (5, 1)", "INSERT INTO ledger (account_id, amount) VALUES (3, 1)",
+	},
+	"keys from a temporary table": {
+		"CREATE TEMP TABLE t AS SELECT id FROM accounts WHERE id < 5; DELETE FROM ledger USING t WHERE account_id = t.id",
+		"INSERT INTO ledger (account_id, amount) VALUES (5, 1)", "INSERT INTO ledger (account_id, amount) VALUES (3, 1)",
+	},
+	"literals in a temporary table": {
+		"CREATE TEMP TABLE t (id bigint); INSERT INTO t VALUES (4); INSERT INTO t VALUES (3); DELETE FROM ledger WHERE account_id IN (TABLE t)",
+		"INSERT INTO ledger (account_id, amount) VALUES (5, 1)", "INSERT INTO ledger (account_id, amount) VALUES (3, 1)",
+	},
+	"keys from variables": {
+		`DO $$ DECLARE r record; k accounts.id%TYPE; BEGIN SELECT id INTO k FROM accounts WHERE email = '4@example.com'; DELETE FROM ledger WHERE account_id = k;
+		FOR r IN SELECT id FROM accounts WHERE id < 4 LOOP DELETE FROM ledger WHERE account_id = r.id; END LOOP; END $$`,
+		"INSERT INTO ledger (account_id, amount) VALUES (5, 1)", "INSERT INTO ledger (account_id, amount) VALUES (3, 1)",
+	},
+	"variable that FETCH assigns too": {
+		`DO $$ DECLARE k int; c CURSOR FOR SELECT 3; BEGIN SELECT id INTO k FROM accounts WHERE id = 4; OPEN c; FETCH c INTO k;
+		DELETE FROM ledger WHERE account_id = k; END $$`,
+		"UPDATE accounts SET balance = 1", "INSERT INTO ledger (account_id, amount) VALUES (3, 1)",
+	},
+	"row variable whose fields have other names than the query's columns": {
+		`DO $$ DECLARE r history%ROWTYPE; BEGIN SELECT id AS delta, credit::int AS other, id AS account_id INTO r FROM accounts WHERE id = 4;
+		DELETE FROM ledger WHERE account_id = r.delta + 0 OR id = r.delta; DELETE FROM payments WHERE id = r.delta; END $$`,
+		"UPDATE accounts SET balance = 1", "INSERT INTO payments VALUES (0)",
+	},
+	"first rows in an order": {
+		"UPDATE accounts SET credit = credit + 1 WHERE id IN (SELECT id FROM accounts WHERE balance = 100 ORDER BY id DESC LIMIT 2)",
+		"UPDATE accounts SET balance = 1 WHERE id < 19; INSERT INTO accounts VALUES (0, 100)", "INSERT INTO accounts VALUES (30, 100)",
+	},
+	"tuple IDs from a subquery": {
+		"DELETE FROM ledger WHERE ctid IN (SELECT ctid FROM ledger WHERE amount > 2 LIMIT 1)",
+		"INSERT INTO ledger (account_id, amount) VALUES (5, 1); UPDATE ledger SET kind = 'x' WHERE id = 19", "UPDATE ledger SET kind = kind",
+	},
 	"anti-join": {
 		"INSERT INTO history SELECT a.id FROM accounts a LEFT JOIN ledger l ON l.account_id = a.id WHERE a.id = 4 AND l.kind IS NULL",
 		"DELETE FROM ledger WHERE id = 18", "DELETE FROM ledger WHERE id = 17",

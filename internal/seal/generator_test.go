@@ -77,7 +77,15 @@ func (g *generator) generate(name, table string) string {
 			"({condition:@} OR {condition:@})", "NOT ({condition:@})", "@a + @b > {small}", "@a NOT IN ({small}, {small})",
 			"@a NOT IN ({small}, NULL)", "@a NOT BETWEEN {small} AND {small}", "@a = @b", "(@a, @b) = ({small}, {small})",
 			"@id = ANY (ARRAY[{id}, {id}])", "@a <> ALL (ARRAY[{small}])", "@s < {text}", "@s NOT LIKE 'a_'", "@a = {small} + 1",
-			"(@a > {small}) IS NOT TRUE", "@a IS DISTINCT FROM {small}", "@b = get_b({id})", "@a = {small}.5", "@at::date = {time}::date")
+			"(@a > {small}) IS NOT TRUE", "@a IS DISTINCT FROM {small}", "@b = get_b({id})", "@a = {small}.5", "@at::date = {time}::date",
+			"upper(@s) = 'AB'", "@b % 3 = 1", "@id = (SELECT a FROM {other} WHERE id + 0 = {id} ORDER BY a LIMIT 1)",
+			"@id = ANY (ARRAY(SELECT a FROM {other} WHERE {range} AND b % 2 = 0))", "@id IN (SELECT id FROM {other} WHERE {range} ORDER BY {order} LIMIT 3)")
+	case "copied":
+		return g.choose("a", "b", "n")
+	case "copy write":
+		return g.expand("SELECT 1", "SELECT 1", "UPDATE copied SET id = id + 1", "INSERT INTO copied VALUES ({id})", "DO $$ BEGIN INSERT INTO copied VALUES ({id}); END $$")
+	case "order":
+		return g.choose("id", "id DESC", "a, id", "a DESC, id", "a NULLS FIRST, id", "at DESC NULLS LAST, id", "s, id")
 	case "assignment":
 		return g.expand("b = @b + {small}", "b = @b + 1", "a = {small}", "a = @a + 1", "s = {text}", "b = @b * 2", "a = @b", "a = NULL",
 			"at = {time}", "n = @n - 1.5", "b = @b + coalesce(@a, 0)", "id = @id + 100", "(a, s) = ({small}, {text})")
@@ -129,6 +137,8 @@ func (g *generator) generateQuery() string {
 		"SELECT id FROM {table} x WHERE EXISTS (SELECT count(*) FROM {other} y WHERE y.a = x.id AND y.id = {id})",
 		"SELECT id, (SELECT max(b) FROM {other} y WHERE y.id = x.a) FROM {table} x WHERE {key:x}",
 		"SELECT id FROM (SELECT * FROM {source} ORDER BY b, id, code LIMIT 5) x WHERE {condition}",
+		"SELECT id, s FROM {table} WHERE {condition} ORDER BY {order} LIMIT 2",
+		"SELECT b AS a, a AS b, id FROM {table} WHERE {range} ORDER BY a, id OFFSET 1 LIMIT 2",
 		"SELECT id, a FROM (SELECT id, a, rank() OVER (ORDER BY b) AS b FROM {table}) x WHERE id = {id} AND b < {small}",
 		"SELECT a, total FROM (SELECT a, sum(b) AS total FROM {table} GROUP BY a) x WHERE a = {small}",
 		"SELECT id FROM (SELECT b AS id, id AS b FROM {table}) x WHERE id = {small}",
@@ -162,6 +172,17 @@ func (g *generator) generateStatement() string {
 		"MERGE INTO {table} x USING (SELECT DISTINCT a FROM {other} WHERE {condition}) y ON x.id = y.a WHEN MATCHED THEN UPDATE SET b = x.b + 1 "+
 			"WHEN NOT MATCHED BY SOURCE AND {condition:x} THEN DELETE",
 		"SELECT add_to_b({id}, {small})",
+		"UPDATE {table} SET {assignment} WHERE id IN (SELECT id FROM {table} WHERE {condition} ORDER BY {order} LIMIT 4)",
+		"DELETE FROM by_integer WHERE ctid IN (SELECT ctid FROM by_integer WHERE {condition} ORDER BY {order} LIMIT 4)",
+		"INSERT INTO keyless SELECT * FROM {other} WHERE {range}; DELETE FROM {table} WHERE id IN (SELECT a FROM keyless WHERE {range})",
+		"DO $$ DECLARE r record; BEGIN FOR r IN SELECT a AS id, b FROM {other} WHERE {condition} ORDER BY 1, 2 LOOP "+
+			"UPDATE {table} SET b = b + r.b WHERE id = r.id; END LOOP; END $$",
+		"DO $$ DECLARE v int; w bigint; BEGIN SELECT b, a INTO w, v FROM {other} WHERE {condition} ORDER BY id, code; "+
+			"UPDATE {table} SET {assignment} WHERE id = v; END $$",
+		"CREATE TEMP TABLE listed (n numeric, id int); INSERT INTO listed VALUES (1, {id}), (2, {id}.4); INSERT INTO listed (id) VALUES ({id}); "+
+			"UPDATE {table} x SET {assignment:x} WHERE x.id IN (SELECT id FROM listed); DROP TABLE listed",
+		"CREATE TEMP TABLE copied (id bigint); INSERT INTO copied SELECT {copied} FROM {other} WHERE {condition}; {copy write}; "+
+			"DELETE FROM {table} WHERE id IN (TABLE copied); DROP TABLE copied",
 		"DO $$ DECLARE k int := {id}; v int; BEGIN SELECT max(a) INTO v FROM {table} WHERE id = k; "+
 			"IF v > 3 THEN UPDATE {other} SET {assignment} WHERE id = v; END IF; END $$",
 		"DO $$ BEGIN FOR i IN 1..3 LOOP UPDATE {table} SET a = a + 1, b = b + length(s || 'x') WHERE a IN ({small}, {small}) AND s <> ''; END LOOP; END $$",

@@ -87,14 +87,17 @@ func (h *history) addChunk(commit transaction, capacity int) {
 func appendTuple(data []byte, tuple changefeed.Tuple) []byte {
 	data = binary.AppendUvarint(data, uint64(len(tuple)))
 	for _, value := range tuple {
-		switch {
-		case value.Kind != changefeed.ValueText:
-			data = append(data, byte(value.Kind))
-		case len(value.Text) > maxStoredValueBytes:
-			data = append(data, byte(changefeed.ValueAbsent))
-		default:
-			data = append(binary.AppendUvarint(append(data, byte(value.Kind)), uint64(len(value.Text))), value.Text...)
+		if len(value.Text) > maxStoredValueBytes {
+			value.Kind = changefeed.ValueAbsent
 		}
+		data = appendValue(data, value)
+	}
+	return data
+}
+
+func appendValue(data []byte, value changefeed.Value) []byte {
+	if data = append(data, byte(value.Kind)); value.Kind == changefeed.ValueText {
+		data = append(binary.AppendUvarint(data, uint64(len(value.Text))), value.Text...)
 	}
 	return data
 }

@@ -154,20 +154,24 @@ func (r *trial) runRehearsal(t require.TestingT) {
 	require.Empty(t, r.sealOnce(t, r.index, target, since).Conflicts, "the history disagrees with the live watch:\n%s\n%q", r.source, history)
 }
 
+func drawGenerator(t *rapid.T) (g *generator, maxProbeRows int) {
+	// One seed per trial gives uniform choices, where rapid's own favor the first options.
+	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), rapid.Uint64().Draw(t, "stream")))
+	g = &generator{drawIndex: random.IntN}
+	g.tables = []string{g.choose(allTables...), g.choose(allTables...)}
+	if random.IntN(4) == 0 {
+		return g, 3
+	}
+	return g, defaultProbeRows
+}
+
 func TestSealMissesNoConflict(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, oracleSchema)
 	f.commit(t, "SET synchronous_commit = off")
 	var counts trialCounts
 	rapid.Check(t, func(t *rapid.T) {
-		// One seed per trial gives uniform choices, where rapid's own favor the first options.
-		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), rapid.Uint64().Draw(t, "stream")))
-		g := &generator{drawIndex: random.IntN}
-		g.tables = []string{g.choose(allTables...), g.choose(allTables...)}
-		maxProbeRows := defaultProbeRows
-		if random.IntN(4) == 0 {
-			maxProbeRows = 3
-		}
+		g, maxProbeRows := drawGenerator(t)
 		f.runTrial(t, g, g.generateProposal(), maxProbeRows, &counts)
 	})
 	t.Log(counts)

@@ -27,6 +27,7 @@ type watchedRead struct {
 	bindings    map[uint32]*binding
 	lastBinding *binding
 	tally       tally
+	candidates  candidates
 }
 
 // binding holds the positions of a read's columns in the tuples of one relation.
@@ -35,9 +36,9 @@ type binding struct {
 	matcher  filter.Matcher
 	// keyMatcher tests a tuple of which only the replica identity is known.
 	keyMatcher filter.Matcher
-	// columnIndexes is parallel to Read.Columns and baselineIndexes to
-	// Baseline.Columns. A column that the relation lacks has the index -1.
-	columnIndexes, baselineIndexes []int
+	// These are parallel to the Columns of the Read, its Baseline and its Residual.
+	// A column that the relation lacks has the index -1.
+	columnIndexes, baselineIndexes, residualIndexes []int
 	// dependsOnlyOnKey is true if no update that keeps the key can matter.
 	dependsOnlyOnKey bool
 	// hasBaseline is true if the baseline's keys are this relation's.
@@ -110,19 +111,43 @@ func (r *watchedRead) getBinding(row *rowChange) *binding {
 		dependsOnlyOnKey: !r.HasAllColumns && len(slices.DeleteFunc(slices.Concat(r.Columns, r.Filter.ListColumns()), isKey)) == 0,
 		hasBaseline:      r.Baseline != nil && (len(r.Baseline.Rows) == 0 || slices.Equal(keyNames, r.table.Identity)),
 	}
-	for _, name := range r.Columns {
-		bound.columnIndexes = append(bound.columnIndexes, filter.FindColumn(relation, name))
+	if bound.columnIndexes = findColumns(relation, r.Columns); bound.hasBaseline {
+		bound.baselineIndexes = findColumns(relation, r.Baseline.Columns)
 	}
-	if bound.hasBaseline {
-		for _, name := range r.Baseline.Columns {
-			bound.baselineIndexes = append(bound.baselineIndexes, filter.FindColumn(relation, name))
-		}
+	if r.Residual != nil {
+		bound.residualIndexes = findColumns(relation, r.Residual.Columns)
 	}
 	if r.bindings == nil {
 		r.bindings = map[uint32]*binding{}
 	}
 	r.bindings[relation.OID], r.lastBinding = bound, bound
 	return bound
+}
+
+func findColumns(relation *changefeed.Relation, names []string) (indexes []int) {
+	for _, name := range names {
+		indexes = append(indexes, filter.FindColumn(relation, name))
+	}
+	return indexes
+}
+
+// defersToResidual reports whether the residual will decide about a change that
+// would otherwise be a conflict of the kind found.
+func (r *watchedRead) defersToResidual(found cause, row *rowChange) bool {
+	if r.Residual == nil || row.Relation == nil {
+		return false
+	}
+	indexes := r.getBinding(row).residualIndexes
+	if row.Relation.HasFullIdentity && row.Old != nil {
+		return r.candidates.add(row.Old, indexes) && (row.New == nil || r.candidates.add(row.New, indexes))
+	}
+	if found != causeAdded {
+		return false
+	}
+	// The previous version was not recorded. If the filter does not explain that, the same values fail again.
+	isUnchanged := r.Filter.IsAll() && !row.changesKey &&
+		!slices.ContainsFunc(indexes, func(index int) bool { return index < 0 || row.New[index].Kind != changefeed.ValueUnchanged })
+	return isUnchanged || r.candidates.add(row.New, indexes)
 }
 
 // testChange counts row if it conflicts with the read.
@@ -134,7 +159,7 @@ func (r *watchedRead) testChange(commit transaction, row *rowChange) {
 	if row.Relation != nil {
 		found = r.findCause(r.getBinding(row), row)
 	}
-	if found == 0 {
+	if found == 0 || r.defersToResidual(found, row) {
 		return
 	}
 	r.tally.countChange(found, commit)

@@ -57,9 +57,8 @@ func (x *Index) Watch(target *footprint.Footprint, since Since) *Watch {
 }
 
 // ContinueWatch is [Index.Watch] for an execution whose preliminary footprint has
-// been watched since the same state. Each read of that footprint must include the
-// read of target at the same position. What that watch has seen replaces the
-// summary. preliminary may be nil or closed, and stays open.
+// been watched since the same state. Both footprints must be from one analysis.
+// What that watch has seen replaces the past. preliminary may be nil or closed, and stays open.
 func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, since Since) *Watch {
 	watch := &Watch{index: x, since: since, isTimeDependent: target.IsTimeDependent}
 	for _, read := range target.Reads {
@@ -86,6 +85,7 @@ func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, s
 	watch.hasSchemaChange, watch.isReplayed = watch.hasSchemaChange || hasSchemaChange, true
 	for index, read := range watch.reads {
 		read.tally.merge(&replayed[index].tally)
+		read.candidates.data = append(read.candidates.data, replayed[index].candidates.data...)
 		if read.tally.isSaturated() {
 			x.router.removeRead(read)
 		}
@@ -110,11 +110,13 @@ func (x *Index) register(watch *Watch, target *footprint.Footprint, preliminary 
 	past := &x.coverage.history
 	startLSN, needsSummary := past.summary.findStart(&watch.since)
 	watch.hasSchemaChange = needsSummary && past.summary.hasSchemaChange(startLSN)
+	earlierReads := preliminary.indexCompleteReads()
 	for index, read := range watch.reads {
-		earlier := preliminary.getLiveRead(index)
-		isSettled := earlier != nil && (earlier.tally.causes == 0 || earlier.hasSameRows(read))
+		earlier := earlierReads[read.Number]
+		isSettled := earlier != nil && (earlier.tally.causes == 0 && len(earlier.candidates.data) == 0 || earlier.hasSameRows(read))
 		if isSettled {
 			read.tally.merge(&earlier.tally)
+			read.candidates.data = slices.Clip(earlier.candidates.data)
 		} else if needsSummary && past.summary.mayConflict(read, startLSN) {
 			read.tally.causes |= causeSummary
 		}
@@ -127,12 +129,17 @@ func (x *Index) register(watch *Watch, target *footprint.Footprint, preliminary 
 	return past.listChunks(&watch.since), copies
 }
 
-// getLiveRead returns the read at index if every commit so far was tested against it.
-func (w *Watch) getLiveRead(index int) *watchedRead {
-	if w == nil || w.gapCause != "" || !w.isReplayed || index >= len(w.reads) {
+// indexCompleteReads returns the reads by number, if every commit so far was tested against them.
+func (w *Watch) indexCompleteReads() map[int]*watchedRead {
+	if w == nil || w.gapCause != "" || !w.isReplayed {
 		return nil
 	}
-	return w.reads[index]
+	reads := make(map[int]*watchedRead, len(w.reads))
+	for _, read := range w.reads {
+		reads[read.Number] = read
+	}
+	delete(reads, 0)
+	return reads
 }
 
 func (x *Index) findGap(since Since) string {
@@ -166,34 +173,46 @@ func (x *Index) chargeRead(watch *Watch, read *watchedRead) {
 // Seal waits until the feed has delivered every earlier commit, and reports the
 // conflicts. Its cost is that of [changefeed.Feed.Sync] plus one step per read.
 func (w *Watch) Seal(ctx context.Context) (Result, error) {
+	gapCause, err := w.waitForFeed(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	w.index.mutex.Lock()
+	defer w.index.mutex.Unlock()
+	return w.getOpenResult(gapCause)
+}
+
+// waitForFeed returns the cause of a gap that it has found, or "".
+func (w *Watch) waitForFeed(ctx context.Context) (gapCause string, err error) {
 	x := w.index
 	x.mutex.Lock()
 	feed, gapCause, isOpen := x.feed, w.gapCause, x.watches[w]
 	x.mutex.Unlock()
 	switch {
 	case !isOpen:
-		return Result{}, ErrClosed
+		return "", ErrClosed
 	case feed == nil:
-		return Result{}, errors.New("the seal index has no feed: call Index.SetFeed")
-	case gapCause == "":
-		position, err := feed.Sync(ctx)
-		switch {
-		case errors.Is(err, changefeed.ErrNotStreaming):
-			gapCause = err.Error()
-		case err != nil:
-			return Result{}, err
-		case position.Timeline != w.since.Timeline || position.LSN < w.since.LSN:
-			gapCause = fmt.Sprintf("the primary is at %s on timeline %d, which does not follow %s on timeline %d",
-				position.LSN, position.Timeline, w.since.LSN, w.since.Timeline)
-		}
+		return "", errors.New("the seal index has no feed: call Index.SetFeed")
+	case gapCause != "":
+		return gapCause, nil
 	}
-	now := x.getTime()
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if !x.watches[w] {
+	position, err := feed.Sync(ctx)
+	switch {
+	case errors.Is(err, changefeed.ErrNotStreaming):
+		return err.Error(), nil
+	case err == nil && (position.Timeline != w.since.Timeline || position.LSN < w.since.LSN):
+		return fmt.Sprintf("the primary is at %s on timeline %d, which does not follow %s on timeline %d",
+			position.LSN, position.Timeline, w.since.LSN, w.since.Timeline), nil
+	}
+	return "", err
+}
+
+// getOpenResult needs the index's mutex.
+func (w *Watch) getOpenResult(gapCause string) (Result, error) {
+	if !w.index.watches[w] {
 		return Result{}, ErrClosed
 	}
-	return w.buildResult(cmp.Or(w.gapCause, gapCause), now), nil
+	return w.buildResult(cmp.Or(w.gapCause, gapCause), w.index.getTime()), nil
 }
 
 // GetDeliveredResult is Seal for the commits that the feed has delivered so far.
@@ -218,6 +237,9 @@ func (w *Watch) buildResult(gapCause string, now time.Time) Result {
 		if !read.table.IsCovered && !read.Filter.IsNone() {
 			result.IsGap = true
 			read.tally.causes |= causeUncovered
+		}
+		if len(read.candidates.data) > 0 { // Only SealInSession can clear them.
+			read.tally.causes |= causeUnknownUpdate
 		}
 		if read.tally.causes == 0 {
 			continue

@@ -21,6 +21,8 @@ type Procedure struct {
 	Fragments []Fragment
 	// IndirectTargets lists what INTO clauses and loops assign, as "name" or "name.field".
 	IndirectTargets []string
+	// UntracedTargets lists those of them that are in no Fragment's IntoTargets, as for FETCH.
+	UntracedTargets []string
 	// HasHiddenAssignments is true if the body can assign variables in a way that
 	// neither IndirectTargets nor a Fragment's Target shows.
 	HasHiddenAssignments bool
@@ -184,11 +186,13 @@ func (p *Procedure) collect(key string, value any, line int) error {
 			p.Fragments[index].IsReturn = true
 		case "PLpgSQL_var":
 			p.Fragments[index].Target = getField[string](object, "refname")
-		case "PLpgSQL_stmt_execsql", "PLpgSQL_stmt_fors":
-			if index == fragmentCount {
-				p.Fragments[index].IntoTargets = slices.Concat(listTargetNames(object["target"]), listTargetNames(object["var"]))
-			}
 		}
+	}
+	targets := slices.Concat(listTargetNames(object["target"]), listTargetNames(object["var"]))
+	if (key == "PLpgSQL_stmt_execsql" || key == "PLpgSQL_stmt_fors") && fragmentCount < len(p.Fragments) {
+		p.Fragments[fragmentCount].IntoTargets = targets
+	} else {
+		p.UntracedTargets = append(p.UntracedTargets, targets...)
 	}
 	return nil
 }
@@ -251,8 +255,11 @@ func (p *Procedure) recordTarget(target any) {
 
 func listTargetNames(target any) (names []string) {
 	for _, datum := range getField[map[string]any](target) {
-		names = append(names, getField[string](datum, "refname"))
-		for _, field := range getField[[]any](datum, "fields") {
+		fields := getField[[]any](datum, "fields")
+		if len(fields) == 0 {
+			names = append(names, getField[string](datum, "refname"))
+		}
+		for _, field := range fields {
 			names = append(names, getField[string](field, "name"))
 		}
 	}

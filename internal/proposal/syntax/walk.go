@@ -12,6 +12,15 @@ import (
 // the *pg.Node wrapper. root is a node, a slice of nodes or nil.
 func Walk(root any, visit func(node any) bool) { walkValue(reflect.ValueOf(root), visit) }
 
+// Contains reports whether isSought is true for root or one of its descendants.
+func Contains(root any, isSought func(node any) bool) (isFound bool) {
+	Walk(root, func(node any) bool {
+		isFound = isFound || isSought(node)
+		return !isFound
+	})
+	return isFound
+}
+
 // WalkChildren calls [Walk] for each child of node, which is a concrete node type.
 func WalkChildren(node any, visit func(node any) bool) {
 	fields := reflect.ValueOf(node).Elem()
