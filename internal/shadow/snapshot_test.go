@@ -282,7 +282,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	onStandby.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup' AND wait_event_type = 'Lock')`)
 	var points strings.Builder
 	if _, err := holder.PgConn().CopyTo(t.Context(), &points, `COPY accounts (points) TO STDOUT`); err != nil {
-		assert.ErrorContains(t, err, "conflict with recovery")
+		assert.Contains(t, []string{codeSerialization, "40P01"}, getCode(err), err)
 	}
 	assert.NotContains(t, points.String(), "1")
 	require.NoError(t, holder.Close(t.Context()))
