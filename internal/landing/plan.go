@@ -9,6 +9,7 @@ import (
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/model"
 )
 
@@ -157,6 +158,18 @@ func selectOrigins(steps []execution.Step) func(footprint.Origin) bool {
 		origins[footprint.Origin{Part: partsByKind[step.Kind], Index: step.Index}] = true
 	}
 	return func(origin footprint.Origin) bool { return origins[origin] }
+}
+
+// SelectLongLocks returns the part of a footprint whose rows an attempt locks
+// before its fence, if fenced steps may take fenceTimeout.
+func SelectLongLocks(evidence *rehearsal.Evidence, statementCount int, fenceTimeout time.Duration) *footprint.Footprint {
+	earlyCount := statementCount
+	for earlyCount > 0 && execution.SumDurations(evidence.Durations[earlyCount-1:statementCount]) <= fenceTimeout {
+		earlyCount--
+	}
+	locked := evidence.Footprint.Select(func(origin footprint.Origin) bool { return origin.Part == footprint.PartChange && origin.Index < earlyCount })
+	locked.Reads = slices.DeleteFunc(locked.Reads, func(read footprint.Read) bool { return !read.IsLocked })
+	return locked
 }
 
 func selectRowLocks(locks []execution.RowLock, steps []execution.Step) []execution.RowLock {

@@ -117,7 +117,13 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		if err := j.waitForFeed(ctx, current); err != nil {
 			return err
 		}
-		leave, err := j.admission.enter(ctx, queuedAt, j.newest.evidence.Footprint)
+		reserved := j.newest.evidence.Footprint
+		// A slow attempt that survives customers' writes usually survives other
+		// landings too. They wait for all of its footprint only once it has failed.
+		if j.isSlow && attemptCount == 1 && current.staged == nil {
+			reserved = landing.SelectLongLocks(&j.newest.evidence, len(current.request.File.Statements), j.Config.FenceTimeout.Duration()/2)
+		}
+		leave, err := j.admission.enter(ctx, queuedAt, reserved)
 		if err != nil {
 			return err
 		}
