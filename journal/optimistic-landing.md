@@ -35,8 +35,8 @@ the changed keys is exact for any predicate, and needs no old values. Two detail
   are kept and judged again in the fence, and an error in the scan does not refuse the proposal until
   attempts without the rewrite have failed too.
 
-Sums need each key's old contribution, which the feed lacks. A second session keeps the scan's snapshot
-and is asked. Floating-point sums are excluded, because subtraction does not undo addition.
+Sums need each key's old contribution, which the feed lacks. The scan's snapshot is kept
+and asked. Floating-point sums are excluded, because subtraction does not undo addition.
 
 ## Wrong guesses
 
@@ -56,13 +56,6 @@ and is asked. Floating-point sums are excluded, because subtraction does not und
   commits and queues again at the gate looks like a cycle, and 4 of 400 proposals lost an attempt to that.
   The landing must now have been in one wait for two polls.
 
-## Where a small fence's time goes
-
-One gated proposal with two statements, a check and an effect, on the same busy machine: 6.3 ms, of
-which the proposal's own statements take 0.5 ms. Row locks take 0.8, the verdict and outbox 0.8, the two
-image queries 1.0, counting and sampling 0.6, and the audit, marks and deadline 0.7. No item dominates,
-and none has been optimized. `go test -bench Attempt ./internal/landing` reports the total.
-
 ## What an independent review found
 
 A model that had not written the code read it and reproduced each of these with a test. They are now in
@@ -77,3 +70,19 @@ A model that had not written the code read it and reproduced each of these with 
 | Starvation of a check whose join is not on the key | The repair failed on every write, though plain validation passes. | Fall back on plain validation. |
 | `citext` and `ltree` keys | `=` was looked up in `pg_catalog` only. | The type's own operator. |
 | `setval` in a stored function survived a refusal | Only the file's text was checked. | The footprint analysis refuses it. |
+
+## Checks with joins and GROUP BY
+
+In a trial on two public schemas, a one-row change with a check on a grouping view was refused after two
+minutes, and four other grouped checks landed only in a gap of the traffic. Reconciliations have this shape.
+
+| Option | Outcome |
+| --- | --- |
+| Take each row's old group from the feed | The feed has old values only for key columns, and a join makes the group depend on other rows. |
+| Keep the scan's snapshot only, and remember groups as rows move | Wrong. A row can pass through a group between two looks, and be counted there by an evaluation in between. |
+| Export snapshots to a second session | Exact, but each import needs a new transaction, which the watchdog does not cover, and that session cannot see the landing's own writes. |
+| **A chain of cursors in the landing's own session** | Chosen. A cursor keeps its snapshot, and a STABLE function in it runs any query under that snapshot later. |
+
+The cursors also replaced the second session of the repair of sums. The property test compares the verdict
+with the plain check for 11 shapes, with writes before the scan, after it and before the fence. Leaving out
+the older snapshot's rows fails five of the shapes.

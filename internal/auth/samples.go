@@ -32,12 +32,12 @@ func RemoveUnreadableSamples(ctx context.Context, database Querier, proposal *mo
 	}
 	// The condition is that of pgland.can_read_table, which works only in an execution.
 	err := database.QueryRow(ctx, `
-		SELECT array_agg(name) FROM unnest($1::text[]) name, parse_ident(name) parts
-		WHERE EXISTS (
-		  SELECT FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace, pg_catalog.pg_roles r
-		  WHERE n.nspname = parts[1]::name AND c.relname = parts[2]::name AND r.rolname = $2
-		    AND has_table_privilege(r.oid, c.oid, 'SELECT')
-		    AND (NOT c.relrowsecurity OR r.rolbypassrls OR (NOT c.relforcerowsecurity AND pg_has_role(r.oid, c.relowner, 'USAGE'))))`,
+		SELECT array_agg(name) FROM unnest((SELECT $1::text[])) name
+		WHERE (
+		  SELECT has_table_privilege(r.oid, c.oid, 'SELECT')
+		    AND (NOT c.relrowsecurity OR r.rolbypassrls OR (NOT c.relforcerowsecurity AND pg_has_role(r.oid, c.relowner, 'USAGE')))
+		  FROM pg_catalog.pg_class c, pg_catalog.pg_roles r
+		  WHERE c.relname = (parse_ident(name))[2]::name AND c.relnamespace = to_regnamespace(quote_ident((parse_ident(name))[1])) AND r.rolname = $2)`,
 		names, proposal.Role).Scan(&readableNames)
 	if err != nil {
 		return fmt.Errorf("check the privileges on sampled tables: %w", err)

@@ -64,14 +64,15 @@ func installWarningRecorder(config *pgconn.Config) {
 
 // Confirm returns nil only if every transaction that conn has seen or committed
 // so far is durable on a majority of the database nodes and will survive a
-// failover. It usually takes one round trip and gives up after 10 s.
+// failover. It usually takes one round trip and gives up after 10 s. The reads
+// run first in that round trip, so it also covers what they see.
 //
 // conn must come from this Pool, be logged in as the service role, and be
 // outside a transaction. After an error, what conn has seen may or may not
 // survive: read it again on a new connection before the next call.
-func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn) error {
+func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.QueuedQuery) error {
 	if failpoint.IsEnabled("defect_no_majority") {
-		return nil
+		return conn.SendBatch(ctx, &pgx.Batch{QueuedQueries: reads}).Close()
 	}
 	timeoutError := fmt.Errorf("%w: the standbys did not acknowledge within %s", ErrNoQuorum, confirmTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, confirmTimeout, timeoutError)
@@ -80,7 +81,7 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn) error {
 	// A connection of an earlier primary is closed, so it cannot succeed below.
 	node, _ := p.GetNode()
 	mark := historyMark{timeline: node.Timeline}
-	markerLSN, quorum, err := p.commitMarker(ctx, conn, &mark.number)
+	markerLSN, quorum, err := p.commitMarker(ctx, conn, reads, &mark.number)
 	for interval := minFlushPollInterval; err == nil && !quorum.hasFlushed(markerLSN); interval = min(2*interval, maxFlushPollInterval) {
 		if err = quorum.checkStandbys(); err == nil {
 			time.Sleep(interval)
@@ -104,7 +105,7 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn) error {
 
 // commitMarker commits a marker synchronously and reads the flush positions
 // after it, in one round trip. It sets number if the Pool has a history.
-func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, number *int64) (markerLSN LSN, quorum Quorum, err error) {
+func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, reads []*pgx.QueuedQuery, number *int64) (markerLSN LSN, quorum Quorum, err error) {
 	recorder, isInstalled := conn.PgConn().CustomData()[warningRecorderKey].(*warningRecorder)
 	if !isInstalled {
 		return 0, Quorum{}, errors.New("conn does not come from a primary.Pool")
@@ -117,6 +118,7 @@ func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, number *int64) 
 	var settingBeforeCommit string
 	var batch pgx.Batch
 	batch.Queue("BEGIN")
+	batch.QueuedQueries = append(batch.QueuedQueries, reads...)
 	if p.history != nil {
 		batch.Queue(numberQuery).QueryRow(func(row pgx.Row) error { return row.Scan(number) })
 	}

@@ -30,16 +30,18 @@ func (s *Store) sendDurableWrite(ctx context.Context, batch *pgx.Batch, signals 
 // Confirm proves a proposal's verdict and rehearsals durable, and makes them
 // visible to readers. It reports whether it confirmed a verdict.
 func (s *Store) Confirm(ctx context.Context, id string) (hasVerdict bool, err error) {
-	return s.confirmRecords(ctx, `proposal_id = $1`, `proposal_id = $1`, id)
+	return s.confirmRecords(ctx, true, `proposal_id = $1`, `proposal_id = $1`, id)
 }
 
 // ConfirmAbandoned is Confirm for the records whose worker failed to do so.
 func (s *Store) ConfirmAbandoned(ctx context.Context) (hasVerdict bool, err error) {
 	// The comparison holds for a record from the future, after a clock change.
-	return s.confirmRecords(ctx, `decided_at NOT BETWEEN now() - $1::interval AND now() + $1::interval`, `true`, confirmationDelay)
+	return s.confirmRecords(ctx, false, `decided_at NOT BETWEEN now() - $1::interval AND now() + $1::interval`, `true`, confirmationDelay)
 }
 
-func (s *Store) confirmRecords(ctx context.Context, verdictCondition, rehearsalCondition string, argument any) (bool, error) {
+// confirmRecords saves a round trip if expectsRecords, at the price of a
+// synchronous commit even when there are none.
+func (s *Store) confirmRecords(ctx context.Context, expectsRecords bool, verdictCondition, rehearsalCondition string, argument any) (bool, error) {
 	connection, err := s.pool.Acquire(ctx)
 	if err != nil {
 		return false, err
@@ -48,16 +50,22 @@ func (s *Store) confirmRecords(ctx context.Context, verdictCondition, rehearsalC
 
 	var verdictIDs, rehearsalIDs []string
 	var rehearsalNumbers []int
-	err = connection.QueryRow(ctx, `
+	listing := &pgx.Batch{}
+	listing.Queue(`
 		SELECT ARRAY(SELECT proposal_id FROM pgland.verdicts WHERE NOT confirmed AND `+verdictCondition+`),
 		       array_agg(proposal_id), array_agg(number)
 		FROM pgland.rehearsals WHERE NOT confirmed AND `+rehearsalCondition, argument,
-	).Scan(&verdictIDs, &rehearsalIDs, &rehearsalNumbers)
-	if err != nil || len(verdictIDs)+len(rehearsalIDs) == 0 {
-		return false, err
+	).QueryRow(func(row pgx.Row) error { return row.Scan(&verdictIDs, &rehearsalIDs, &rehearsalNumbers) })
+	if !expectsRecords {
+		if err := connection.SendBatch(ctx, listing).Close(); err != nil || len(verdictIDs)+len(rehearsalIDs) == 0 {
+			return false, err
+		}
+		listing = &pgx.Batch{}
 	}
-	if err := s.pool.Confirm(ctx, connection.Conn()); err != nil {
+	if err := s.pool.Confirm(ctx, connection.Conn(), listing.QueuedQueries...); err != nil {
 		return false, fmt.Errorf("confirm on a majority: %w", err)
+	} else if len(verdictIDs)+len(rehearsalIDs) == 0 {
+		return false, nil
 	}
 
 	// Locking the proposals first, in order, keeps concurrent calls from deadlocking.

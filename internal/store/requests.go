@@ -95,7 +95,7 @@ func (s *Store) Cancel(ctx context.Context, id, principal string) (model.Proposa
 	if err := s.sendWrite(ctx, s.pool, batch); err != nil {
 		return model.Proposal{}, fmt.Errorf("store the cancellation: %w", err)
 	}
-	if _, err := s.Confirm(ctx, id); err != nil {
+	if _, err := s.confirmRecords(ctx, false, `proposal_id = $1`, `proposal_id = $1`, id); err != nil {
 		return model.Proposal{}, errors.Join(ErrUnconfirmed, err)
 	}
 	return s.GetProposal(ctx, id)

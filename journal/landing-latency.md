@@ -1,0 +1,62 @@
+# From `land` to the verdict
+
+## Problem
+
+With one submitter on an 8-core machine at 6,000 writes/s, a small proposal took 44 ms at the median and
+its SQL alone 3.4 ms. With eight submitters it took 742 ms: fences lasted 17 ms, a fifth of them met
+their deadline, and each of those cost a session and a tenth of a second or more of the fences' budget.
+
+The method was PostgreSQL's statement log for pgland's logins, read as a timeline for single landings.
+
+## The roofline
+
+A bare transaction is its statements and one synchronous commit. A landing needs that commit too, and
+cannot avoid five more messages to the primary: the request, the claim, two for the fence, and the
+confirmation's record. The caller's read and two HTTP messages come on top. With a round trip of 0.3 ms
+the floor is the bare time plus about 3 ms. The target of twice the bare time is therefore possible only
+where a commit takes 3 ms or more and each message costs nothing but its round trip. On the test machines a
+message costs about 1 ms, most of it waking a process whose CPU caches are cold.
+
+## Inside the fence
+
+Server time in ms for a proposal with two statements, a check and an effect, on an idle database.
+The proposal's own statements take 0.7.
+
+| Item | Before | After | Change |
+| --- | --- | --- | --- |
+| Verdict and outbox | 1.13 | 0.74 | The lease check moved before the fence. Attempts are a column of the verdict. |
+| One query on `pgland_new` | 0.79 | 0.35 | Static SQL when the change is small |
+| Proof that no check wrote | 0.24 | 0 | A statistics counter, read with the step's clock |
+| Deadline, audit | 0.47 | 0.27 | Fewer queries. The protected tables are listed once per session. |
+| Row locks | 0.95 | 0.79 | Generic plans |
+
+I expected generic plans to gain much more. The time follows the number of distinct queries, about
+50 µs each, and not their planning.
+
+Capturing a row took 14.6 µs in a loop of 20,000 updates, of which the update took 1.0 and an empty trigger
+2.0. The index was 4 and the two row images 3. A variant without the identity column and with a narrower
+index took 10.0. The identity column went, because its `nextval` also changed the result of a
+proposal's `lastval()`.
+
+## Around the fence
+
+| Change | What it removed from the timeline |
+| --- | --- |
+| The seal waits for the feed only if a conflict could lead to another rehearsal | A WAL flush and its decoding, 2 to 10 ms |
+| A fast proposal's seal is stored with its verdict | One round trip |
+| The watchdog starts beside `BEGIN` | One round trip |
+| The confirmation lists its records in the marker's own round trip | One round trip |
+| A fence on quiet rows has no dry run | A second execution, 6 to 17 ms, whenever a cold branch had timed the steps above 10 ms |
+| One timeout covers all lock waits | Sessions that ended at the deadline after their waits had added up. Those attempts had also been taken for slow SQL, and moved to `optimistic`. |
+| A slow attempt waits for a lagging feed before `BEGIN` | Transactions of 5 to 19 s, with every overlapping proposal queued behind them |
+| Fast landings pass a slow attempt that has not failed | Waits of the length of a medium landing |
+
+These were not timed one by one from end to end. docs/benchmarks.md compares all of them with the baseline.
+
+## Not built
+
+- **One round trip for the fence.** The drift limit, the overwrite rule and the validation of effects would
+  have to exist in SQL as well as in Go.
+- **Several landings in one closing of the gate.** It saves one commit latency for each, but makes each
+  pause longer, and the gate would need a holder other than the landing.
+- **A longer deadline.** Waits of 37 to 40 ms were measured with the present 25 and 30 ms.
