@@ -138,12 +138,8 @@ func newMergeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) error {
 			results := make([]workload.LoadResult, len(paths))
 			for index, path := range paths {
-				data, err := os.ReadFile(path)
-				if err != nil {
+				if err := readJSON(path, &results[index]); err != nil {
 					return err
-				}
-				if err := json.Unmarshal(data, &results[index]); err != nil {
-					return fmt.Errorf("parse %s: %w", path, err)
 				}
 				if results[index].TargetRate <= 0 {
 					return fmt.Errorf("%s is not the output of `load --json`: it has no target_rate", path)

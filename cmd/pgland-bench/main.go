@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newLoadCommand())
 	root.AddCommand(newCalibrateCommand())
 	root.AddCommand(newMergeCommand())
+	root.AddCommand(newPlotCommand())
 	root.AddCommand(newGenerateCommand())
 	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newCheckCommand())
@@ -68,6 +69,17 @@ func printResult(command *cobra.Command, value any, text string) error {
 	}
 	_, err := fmt.Fprint(command.OutOrStdout(), text)
 	return err
+}
+
+func readJSON(path string, target any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, target); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	return nil
 }
 
 func newLogger(command *cobra.Command) *slog.Logger {

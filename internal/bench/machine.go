@@ -20,8 +20,10 @@ type MachineFigures struct {
 	CPUShare float64 `json:"cpu_share"`
 	// IOStallShare is the share of the time in which some process waited for the disk.
 	IOStallShare float64 `json:"io_stall_share"`
-	// DiskBytes is the growth of the work directory's file system since the run began.
-	DiskBytes int64 `json:"disk_growth_bytes"`
+	// The used space of the file systems of the work directory and of the first
+	// branch host.
+	WorkDiskBytes   int64 `json:"work_disk_bytes"`
+	BranchDiskBytes int64 `json:"branch_disk_bytes"`
 	// ServerMemoryBytes is the resident memory of the largest server, and
 	// BranchHostMemoryBytes that of the largest branch host without its branches.
 	ServerMemoryBytes     int `json:"server_memory_bytes"`
@@ -30,10 +32,9 @@ type MachineFigures struct {
 
 type machineSampler struct {
 	// processes is empty if the cluster is not a local one.
-	processes        []*devcluster.Process
-	directory        string
-	initialDiskBytes int64
-	previous         machineCounters
+	processes                      []*devcluster.Process
+	workDirectory, branchDirectory string
+	previous                       machineCounters
 }
 
 type machineCounters struct {
@@ -41,10 +42,13 @@ type machineCounters struct {
 	busySeconds, idleSeconds, ioStallSeconds float64
 }
 
-func newMachineSampler(cluster *devcluster.Cluster, directory string) *machineSampler {
-	sampler := &machineSampler{directory: directory, initialDiskBytes: readUsedBytes(directory), previous: readMachineCounters()}
+func newMachineSampler(cluster *devcluster.Cluster, workDirectory string) *machineSampler {
+	sampler := &machineSampler{workDirectory: workDirectory, previous: readMachineCounters()}
 	if cluster != nil {
 		sampler.processes = cluster.ListProcesses()
+	}
+	if cluster != nil && len(cluster.BranchHosts) > 0 {
+		sampler.branchDirectory = cluster.BranchHosts[0].GetDataDirectory()
 	}
 	return sampler
 }
@@ -77,9 +81,9 @@ func (m *machineSampler) takeFigures() MachineFigures {
 	m.previous = current
 	busySeconds := current.busySeconds - previous.busySeconds
 	figures := MachineFigures{
-		CPUShare:     busySeconds / max(busySeconds+current.idleSeconds-previous.idleSeconds, 1e-9),
-		IOStallShare: (current.ioStallSeconds - previous.ioStallSeconds) / current.time.Sub(previous.time).Seconds(),
-		DiskBytes:    readUsedBytes(m.directory) - m.initialDiskBytes,
+		CPUShare:      busySeconds / max(busySeconds+current.idleSeconds-previous.idleSeconds, 1e-9),
+		IOStallShare:  (current.ioStallSeconds - previous.ioStallSeconds) / current.time.Sub(previous.time).Seconds(),
+		WorkDiskBytes: readUsedBytes(m.workDirectory), BranchDiskBytes: readUsedBytes(m.branchDirectory),
 	}
 	maxima := map[devcluster.Kind]*int{devcluster.KindServer: &figures.ServerMemoryBytes, devcluster.KindBranchHost: &figures.BranchHostMemoryBytes}
 	for _, process := range m.processes {

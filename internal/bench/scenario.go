@@ -112,6 +112,10 @@ func ListScenarios() []Scenario {
 			ProposalCount: 2_700, BurstCount: 6, SubmitterCount: 200,
 		},
 		{
+			Name: "soak", Description: "a day's proposals, spread over 30 minutes",
+			ProposalCount: 2_700, BurstCount: 6, SubmitterCount: 200, Duration: 30 * time.Minute,
+		},
+		{
 			Name: "large", Description: "proposals that write 100,000 cold or live rows",
 			ProposalCount: 6, SubmitterCount: 1, Kinds: []string{"large_cold", "large_live"},
 		},
