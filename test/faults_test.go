@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ func runFaults(t *testing.T, usesPatroni bool, kinds ...string) {
 	t.Helper()
 	t.Parallel()
 	const seed, writeRate = 1, 200
-	options := faults.PrepareOptions(devclustertest.NewOptions(t))
+	options := faults.PrepareOptions(devclustertest.NewOptions(t), kinds...)
 	options.Patroni, options.ServerTOML, options.Environment = usesPatroni, options.ServerTOML+longFenceTOML, longFenceEnvironment
 	cluster := devclustertest.Up(t, options)
 	require.NoError(t, faults.PrepareDatabase(t.Context(), cluster, workload.DatasetOptions{AccountCount: workload.MinAccountCount, Seed: seed}))
@@ -51,6 +52,13 @@ func TestServiceFaults(t *testing.T) {
 
 func TestDatabaseFaults(t *testing.T) {
 	runFaults(t, false, "failover_after_kill", "old_primary_running", "lost_quorum", "lost_slot", "old_disk_standby", "empty_disk_standby")
+}
+
+func TestDiskFaults(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can mount the nodes' loop files")
+	}
+	runFaults(t, false, "full_disk_primary", "full_disk_standby", "power_loss_all_nodes", "failover_after_power_loss")
 }
 
 func TestPatroniFaults(t *testing.T) {

@@ -72,7 +72,8 @@ func newHarness(t *testing.T, failpoints ...string) *harness {
 
 func newConfiguredHarness(t *testing.T, serverTOML string, failpoints ...string) *harness {
 	t.Helper()
-	options := faults.PrepareOptions(devclustertest.NewOptions(t))
+	options := devclustertest.NewOptions(t)
+	options.Partitionable = true
 	// One test needs a landing to commit after the standbys are cut off.
 	options.ServerTOML = "scheduler.max_replication_lag = '1h'\n" + serverTOML
 	options.Environment = longFenceEnvironment

@@ -47,7 +47,7 @@ func newFaultsCommand() *cobra.Command {
 			dataset.Seed, options.Logger = int64(options.Traffic.Seed), newLogger(command) //nolint:gosec // Any bits make a seed.
 			setMinimums(&options.Traffic, options.MinProposalCount)
 			options.Traffic.Checker.KeepsFailedRun = true
-			started, err := devcluster.Up(ctx, directory, faults.PrepareOptions(cluster))
+			started, err := devcluster.Up(ctx, directory, faults.PrepareOptions(cluster, options.Kinds...))
 			if err != nil {
 				return errors.Join(err, os.Remove(directory))
 			}

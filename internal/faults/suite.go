@@ -106,11 +106,13 @@ func (r *Result) String() string {
 	return text.String()
 }
 
-// PrepareOptions changes the options of a cluster to those that Run needs.
-func PrepareOptions(options devcluster.Options) devcluster.Options {
+// PrepareOptions changes the options of a cluster to those that Run needs for the
+// given kinds of faults, or else for all.
+func PrepareOptions(options devcluster.Options, kindNames ...string) devcluster.Options {
 	options.Partitionable, options.LoopFileBytes = true, loopFileBytes
 	options.ServerTOML += shadowTOML
-	if os.Geteuid() == 0 {
+	needsNodeLoopFile := func(name string) bool { return kinds[name].needsLoopFile && kinds[name].affectsCustomers }
+	if os.Geteuid() == 0 && (len(kindNames) == 0 || slices.ContainsFunc(kindNames, needsNodeLoopFile)) {
 		options.NodeLoopFileBytes = nodeLoopFileBytes
 	}
 	return options
@@ -152,7 +154,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (_ *
 	if len(cluster.Servers) < 2 || len(cluster.Nodes) < 3 || len(cluster.BranchHosts) < 1 {
 		return nil, errors.New("the fault suite needs at least 2 servers, 3 database nodes and 1 branch host")
 	}
-	if err := options.applyDefaults(cluster.BranchHosts[0].IsMounted() && cluster.Nodes[0].IsMounted()); err != nil {
+	if err := options.applyDefaults(cluster.BranchHosts[0].IsMounted()); err != nil {
 		return nil, err
 	}
 	SetAddresses(&options.Traffic.Checker, cluster)
