@@ -95,7 +95,7 @@ func NewIndex(options Options) *Index {
 	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
 	options.KeyBucketCount = cmp.Or(options.KeyBucketCount, DefaultKeyBucketCount)
 	options.MaxWatchBytes = cmp.Or(options.MaxWatchBytes, DefaultMaxWatchBytes)
-	return &Index{options: options, getTime: time.Now, watches: map[*Watch]bool{}, router: newRouter(), rates: newRateTracker()}
+	return &Index{options: options, getTime: time.Now, watches: map[*Watch]bool{}, router: newRouter(liveBucketBits), rates: newRateTracker()}
 }
 
 // SetFeed names the feed that delivers to the index. Call it before the first seal.
@@ -144,7 +144,7 @@ func (x *Index) CommitTransaction(changefeed.Transaction) {}
 func (x *Index) EndCoverage(cause error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.coverage, x.router = nil, newRouter()
+	x.coverage, x.router = nil, newRouter(liveBucketBits)
 	for watch := range x.watches {
 		watch.gapCause = cmp.Or(watch.gapCause, "the change feed was interrupted: "+cause.Error())
 	}

@@ -113,7 +113,7 @@ func newKeyRead(id uint64) footprint.Read {
 	return footprint.Read{Table: accountsOID, Filter: newComparison("id", filter.OperatorIn, id), Columns: []string{"balance"}}
 }
 
-// newPredicateRead reads rowCount accounts of a region that the traffic leaves alone.
+// newPredicateRead reads rowCount random accounts, of a region that the traffic leaves alone.
 func newPredicateRead(region uint64, rowCount int) footprint.Read {
 	hashes, baseline := make([]uint64, rowCount), &footprint.Baseline{}
 	for index := range hashes {
@@ -125,13 +125,16 @@ func newPredicateRead(region uint64, rowCount int) footprint.Read {
 	return footprint.Read{Table: accountsOID, Filter: newComparison("region", filter.OperatorIn, region), Baseline: baseline}
 }
 
-// openWatches opens watches that never conflict, which is the expensive case.
-// Nine in ten read by key, and one reads 50,000 rows by a predicate.
+// openWatches opens watches that never conflict, which is the expensive case. Nine in
+// ten read by key. The others read 50,000 rows, by an equality or a range in turn.
 func (s *simulation) openWatches(count int) (watches []*Watch) {
 	for index := range uint64(count) {
 		read := newKeyRead(accountCount + 1 + index)
 		if index%10 == 9 {
 			read = newPredicateRead(2+index, 50_000)
+		}
+		if index%20 == 19 {
+			read.Filter = filter.And(newComparison("region", filter.OperatorGreater, index), newComparison("region", filter.OperatorLess, index+5))
 		}
 		watches = append(watches, s.index.Watch(newFootprint(read), s.getPresent()))
 	}
@@ -194,6 +197,29 @@ func TestWatchPastMemoryLimitIsCoarserButSound(t *testing.T) {
 	assert.Contains(t, result.Conflicts[0].Cause, "memory for watches")
 }
 
+func TestClosedWatchLeavesTheBaselinesOfItsSlot(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(Options{})
+	read := newPredicateRead(2, 0)
+	key := changefeed.Tuple{{Kind: changefeed.ValueText, Text: []byte("7")}}
+	read.Baseline.Rows = binary.BigEndian.AppendUint64(nil, footprint.HashKey(accountsOID, key, []int{0}))
+	var watches []*Watch
+	for range 3 * slotCount {
+		watches = append(watches, s.index.Watch(newFootprint(read), s.getPresent()))
+	}
+	for _, watch := range watches[:slotCount+9] {
+		watch.Close()
+	}
+	s.begin(0)
+	s.updateAccount(7, 1)
+	s.updateAccount(8, 1)
+	for _, watch := range watches[slotCount+9:] {
+		assert.EqualValues(t, 1, watch.GetDeliveredResult().Conflicts[0].ChangeCount)
+		watch.Close()
+	}
+	assert.Zero(t, slices.Max(s.index.router.recorded.buckets))
+}
+
 func TestConflictRateSurvivesSaturation(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(Options{})
@@ -245,9 +271,9 @@ func getLiveMebibytes() float64 {
 }
 
 // BenchmarkOpenWatches simulates one minute at 60,000 writes/s per iteration, so
-// -benchtime 30x ages the watches by 30 minutes. The seal excludes Feed.Sync.
+// -benchtime 480x ages the watches by eight hours. The seal excludes Feed.Sync.
 func BenchmarkOpenWatches(b *testing.B) {
-	for _, watchCount := range []int{1, 300} {
+	for _, watchCount := range []int{1, 50, 1000} {
 		b.Run(fmt.Sprint(watchCount), func(b *testing.B) {
 			s := newSimulation(Options{})
 			watches := s.openWatches(watchCount)
@@ -257,7 +283,7 @@ func BenchmarkOpenWatches(b *testing.B) {
 			const sealCount = 1000
 			startedAt := time.Now()
 			for index := range sealCount {
-				result, err := watches[index%watchCount].Seal(b.Context())
+				result, err := watches[index%len(watches)].Seal(b.Context())
 				if err != nil || len(result.Conflicts) > 0 {
 					b.Fatal(result, err)
 				}

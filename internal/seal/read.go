@@ -18,8 +18,10 @@ type watchedRead struct {
 	footprint.Read
 	table footprint.Table
 	since *Since
-	// routeSet is a value set on an identity column, or All. See router.
-	routeSet filter.Filter
+	route route
+	// slot and lastChangeNumber belong to the router.
+	slot             int
+	lastChangeNumber uint64
 	// keyBits has one bit set for each key hash of the baseline. It is a fraction
 	// of the baseline's size, so it rejects most keys without a cache miss.
 	keyBits []uint64
@@ -47,13 +49,7 @@ type binding struct {
 
 func newWatchedRead(read footprint.Read, table footprint.Table, since *Since) *watchedRead {
 	read.Origins = nil
-	watched := &watchedRead{Read: read, table: table, since: since}
-	for _, name := range table.Identity {
-		set := read.Filter.GetValueSet(name)
-		if len(set.Values) <= maxRouteValues && len(set.Values) >= max(1, len(watched.routeSet.Values)) {
-			watched.routeSet = set
-		}
-	}
+	watched := &watchedRead{Read: read, table: table, since: since, route: chooseRoute(read, table.Identity)}
 	if read.Baseline != nil {
 		const rowsPerWord = 4
 		watched.keyBits = make([]uint64, 1<<bits.Len(uint(read.Baseline.CountRows()/rowsPerWord)))
@@ -77,7 +73,7 @@ func (r *watchedRead) findRecordedRow(keyHash uint64) footprint.BaselineRow {
 }
 
 func (r *watchedRead) copyDefinition() *watchedRead {
-	return &watchedRead{Read: r.Read, table: r.table, since: r.since, routeSet: r.routeSet, keyBits: r.keyBits}
+	return &watchedRead{Read: r.Read, table: r.table, since: r.since, route: r.route, keyBits: r.keyBits}
 }
 
 // hasSameRows reports whether the same changes conflict with both reads, given

@@ -5,29 +5,39 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/changefeed"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/footprint/filter"
 )
 
 // maxRouteValues is the largest value set that gets one map entry per value.
 const maxRouteValues = 256
 
-// router finds the reads that a change can conflict with. A read of a few keys
-// is found by a hash lookup, so it costs nothing for changes to other keys.
+// router finds the reads that a change can conflict with, so that a change costs
+// little for the others. A read is routed by one of these:
+//
+//   - its few keys;
+//   - its baseline, which has the rows that matched, and its filter, which says
+//     whether the new version matches. A value set of any column routes the latter.
+//
+// Any other read is tested against every change of its table.
 type router struct {
 	groups       map[groupKey]*routeGroup
 	groupsByLeaf map[uint32][]*routeGroup
+	recorded     recordedKeys
 	keys         keyIndexCache
-	// row and saturated are buffers of routeChange.
-	row       rowChange
-	saturated []*watchedRead
+	// changeNumber, row and saturated are the state of routeChange.
+	changeNumber uint64
+	row          rowChange
+	saturated    []*watchedRead
 }
 
 // groupKey names a table and the column that its reads are routed by, if any.
 // The table is given by its leaves, because a watch can predate a new partition.
 type groupKey struct {
-	leaves string
-	column string
-	class  filter.Class
+	leaves       string
+	column       string
+	class        filter.Class
+	usesBaseline bool
 }
 
 type routeGroup struct {
@@ -36,12 +46,37 @@ type routeGroup struct {
 	readsByValue map[string][]*watchedRead
 }
 
-func newRouter() router {
-	return router{groups: map[groupKey]*routeGroup{}, groupsByLeaf: map[uint32][]*routeGroup{}, keys: keyIndexCache{}}
+// route says how a router finds a read.
+type route struct {
+	// values is a value set, or All. Without usesBaseline, it is on an identity column.
+	values       filter.Filter
+	usesBaseline bool
+}
+
+func chooseRoute(read footprint.Read, identity []string) route {
+	findValueSet := func(columns []string) (largest filter.Filter) {
+		for _, name := range columns {
+			if set := read.Filter.GetValueSet(name); len(set.Values) <= maxRouteValues && len(set.Values) >= max(1, len(largest.Values)) {
+				largest = set
+			}
+		}
+		return largest
+	}
+	if keys := findValueSet(identity); !keys.IsAll() || read.Baseline == nil {
+		return route{values: keys}
+	}
+	return route{values: findValueSet(read.Filter.ListColumns()), usesBaseline: true}
+}
+
+// newRouter returns a router whose recordedKeys has 2^bucketBits buckets.
+func newRouter(bucketBits int) router {
+	return router{
+		groups: map[groupKey]*routeGroup{}, groupsByLeaf: map[uint32][]*routeGroup{}, recorded: recordedKeys{bucketBits: bucketBits}, keys: keyIndexCache{},
+	}
 }
 
 func getGroupKey(read *watchedRead) groupKey {
-	return groupKey{leaves: fmt.Sprint(read.table.Leaves), column: read.routeSet.Column, class: read.routeSet.Class}
+	return groupKey{fmt.Sprint(read.table.Leaves), read.route.values.Column, read.route.values.Class, read.route.usesBaseline}
 }
 
 func (r *router) hasLeaf(oid uint32) bool { return len(r.groupsByLeaf[oid]) > 0 }
@@ -59,8 +94,10 @@ func (r *router) addRead(read *watchedRead) {
 			r.groupsByLeaf[leaf] = append(r.groupsByLeaf[leaf], group)
 		}
 	}
-	group.reads = append(group.reads, read)
-	for _, value := range read.routeSet.Values {
+	if group.reads = append(group.reads, read); key.usesBaseline {
+		r.recorded.addRead(read)
+	}
+	for _, value := range read.route.values.Values {
 		group.readsByValue[value] = append(group.readsByValue[value], read)
 	}
 }
@@ -71,8 +108,9 @@ func (r *router) removeRead(read *watchedRead) {
 	if group == nil {
 		return
 	}
+	r.recorded.removeRead(read)
 	isRead := func(candidate *watchedRead) bool { return candidate == read }
-	for _, value := range read.routeSet.Values {
+	for _, value := range read.route.values.Values {
 		if group.readsByValue[value] = slices.DeleteFunc(group.readsByValue[value], isRead); len(group.readsByValue[value]) == 0 {
 			delete(group.readsByValue, value)
 		}
@@ -94,13 +132,28 @@ func (r *router) routeChange(commit transaction, change *changefeed.Change) {
 	if len(groups) == 0 {
 		return
 	}
-	r.row = r.keys.newRowChange(change)
+	r.row, r.changeNumber = r.keys.newRowChange(change), r.changeNumber+1
+	test := func(read *watchedRead) {
+		if read.lastChangeNumber == r.changeNumber {
+			return
+		}
+		read.lastChangeNumber = r.changeNumber
+		if read.testChange(commit, &r.row); read.tally.isSaturated() {
+			r.saturated = append(r.saturated, read)
+		}
+	}
+	needsRecordedKeys := false
 	for _, group := range groups {
+		isMatchNeeded := group.usesBaseline && r.row.isKeyKnown
+		needsRecordedKeys = needsRecordedKeys || isMatchNeeded
 		for _, read := range group.findReads(&r.row) {
-			if read.testChange(commit, &r.row); read.tally.isSaturated() {
-				r.saturated = append(r.saturated, read)
+			if !isMatchNeeded || read.getBinding(&r.row).matcher.Match(change.New) != filter.False {
+				test(read)
 			}
 		}
+	}
+	if needsRecordedKeys && change.Operation != changefeed.OperationInsert {
+		r.recorded.visitReads(r.row.getKeyHash(), test)
 	}
 	for _, read := range r.saturated {
 		r.removeRead(read)
@@ -108,17 +161,23 @@ func (r *router) routeChange(commit transaction, change *changefeed.Change) {
 	r.saturated = nil
 }
 
+// findReads returns the reads to test, apart from those that have recorded the row.
 func (g *routeGroup) findReads(row *rowChange) []*watchedRead {
-	if g.column == "" || !row.isKeyKnown || row.changesKey {
+	tuple := row.New
+	switch {
+	case !row.isKeyKnown || row.changesKey && !g.usesBaseline:
+		return g.reads
+	case !g.usesBaseline:
+		tuple = row.GetOldKey()
+	case tuple == nil:
+		return nil
+	}
+	index := filter.FindColumn(row.Relation, g.column)
+	if index < 0 || tuple[index].Kind != changefeed.ValueText || !g.usesBaseline && !row.Relation.Columns[index].IsIdentity {
 		return g.reads
 	}
-	for _, index := range row.keyIndexes {
-		if row.Relation.Columns[index].Name != g.column {
-			continue
-		}
-		if value, ok := g.class.Canonicalize(row.GetOldKey()[index].Text); ok {
-			return g.readsByValue[string(value)]
-		}
+	if value, ok := g.class.Canonicalize(tuple[index].Text); ok {
+		return g.readsByValue[string(value)]
 	}
 	return g.reads
 }

@@ -66,7 +66,7 @@ func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, s
 	}
 	chunks, replayed := x.register(watch, target, preliminary)
 	// The replay counts into copies, which need no lock.
-	replayRouter, hasSchemaChange := newRouter(), false
+	replayRouter, hasSchemaChange := newRouter(0), false
 	for _, read := range replayed {
 		replayRouter.addRead(read)
 	}
@@ -164,7 +164,10 @@ func (x *Index) chargeRead(watch *Watch, read *watchedRead) {
 	}
 	if exceedsLimit() {
 		read.Columns = slices.Concat(read.Columns, read.Filter.ListColumns())
-		read.Filter, read.routeSet = filter.All(), filter.All()
+		read.Filter = filter.All()
+	}
+	if read.Baseline == nil && read.route.usesBaseline || read.Filter.IsAll() {
+		read.route = chooseRoute(read.Read, read.table.Identity)
 	}
 	watch.byteCount += read.getByteCount()
 	x.watchBytes += read.getByteCount()
