@@ -158,7 +158,11 @@ func (r *logReplayer) checkLanding(ctx context.Context, verdictRow commitlog.Row
 	}
 	if record.rehearsed != nil {
 		r.report.DriftCheckedCount++
-		if drift := record.rehearsed.describeDrift(countLanded(changes, outcome.Effects, r.model.GetRoot)); drift != "" {
+		counts := countLanded(changes, outcome.Effects, r.model.GetRoot)
+		for kind, count := range outcome.SwappedCounts {
+			counts[string(kind.Operation)+" "+kind.Root] += count
+		}
+		if drift := record.rehearsed.describeDrift(counts); drift != "" {
 			r.violations.addf(PromiseSerialResult, "proposal %s landed beyond its drift limit: %s", id, drift)
 		}
 	}

@@ -44,6 +44,8 @@ type Database struct {
 	pending  *batch
 	// copies is by the ID of the shadow job.
 	copies map[string][]shadowCopy
+	// swappedJobID is set from a swap's transaction until its landing is checked.
+	swappedJobID string
 }
 
 // Open removes pgland from the database at initialURL and prepares it for the

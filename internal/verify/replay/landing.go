@@ -43,6 +43,14 @@ type Outcome struct {
 	Effects  []Effect
 	// HasGeneratedValues is true if some columns were left out of the comparison.
 	HasGeneratedValues bool
+	// SwappedCounts has the row writes that a swap amounts to.
+	SwappedCounts map[WriteKind]int64
+}
+
+// WriteKind is an operation on a root table.
+type WriteKind struct {
+	Operation commitlog.Operation
+	Root      string
 }
 
 // execution is what one run of a change, or of the landed rows, produced.
@@ -57,7 +65,7 @@ type execution struct {
 }
 
 // CheckLanding compares a landing with its re-execution on the current state.
-// It leaves the state unchanged, so call Apply next.
+// It applies only a swap, so call Apply next.
 //
 // Checks and effect queries run on the rows that landed, so that they see the
 // generated values that landed.
@@ -71,6 +79,9 @@ func (d *Database) CheckLanding(ctx context.Context, landing Landing) (Outcome, 
 	}
 	if _, err := d.session.Exec(ctx, "CALL checker.truncate_capture_tables()"); err != nil {
 		return Outcome{}, err
+	}
+	if d.swappedJobID != "" {
+		return d.checkSwap(ctx, landing, sections)
 	}
 	changeSections := slices.DeleteFunc(slices.Clone(sections), func(s section) bool { return s.kind != "change" })
 	querySections := slices.DeleteFunc(sections, func(s section) bool { return s.kind == "change" })

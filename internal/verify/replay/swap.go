@@ -17,14 +17,18 @@ const (
 	shadowPrefix    = "pgland_shadow."
 	shadowJobs      = shadowPrefix + "jobs"
 	shadowRelations = shadowPrefix + "relations"
+	operationSQL    = `CASE WHEN l.ctid IS NULL THEN 'INSERT' WHEN c.ctid IS NULL THEN 'DELETE' ELSE 'UPDATE' END`
 )
 
 // shadowCopy is the model's counterpart of one shadow table.
 type shadowCopy struct{ copy, live *table }
 
 // ResolveSwaps applies the changes of shadow tables, and returns the others. If the
-// transaction swaps tables, the result includes the row writes that this amounts to.
+// transaction swaps tables, CheckLanding must be called next.
 func (d *Database) ResolveSwaps(ctx context.Context, changes []commitlog.Change) (resolved []commitlog.Change, err error) {
+	if d.swappedJobID != "" {
+		return nil, fmt.Errorf("shadow job %s swapped its tables without a verdict", d.swappedJobID)
+	}
 	for _, change := range changes {
 		switch {
 		case !strings.HasPrefix(change.Table, shadowPrefix):
@@ -34,7 +38,9 @@ func (d *Database) ResolveSwaps(ctx context.Context, changes []commitlog.Change)
 		case change.Table == shadowJobs && change.Operation == commitlog.Delete:
 			err = d.dropCopies(ctx, change.OldKey.GetColumn("id").Value)
 		case change.Table == shadowJobs && !change.New.GetColumn("transaction_id").IsNull:
-			resolved, err = d.appendSwap(ctx, resolved, change.New.GetColumn("id").Value)
+			if d.swappedJobID = change.New.GetColumn("id").Value; len(d.copies[d.swappedJobID]) == 0 {
+				err = fmt.Errorf("shadow job %s began before the run", d.swappedJobID)
+			}
 		case d.tables[change.Table] != nil:
 			err = d.addChange(d.pending, change)
 		}
@@ -72,19 +78,11 @@ func (d *Database) dropCopies(ctx context.Context, jobID string) error {
 	return nil
 }
 
-func (d *Database) appendSwap(ctx context.Context, changes []commitlog.Change, jobID string) ([]commitlog.Change, error) {
-	if len(d.copies[jobID]) == 0 {
-		return nil, fmt.Errorf("shadow job %s began before the run", jobID)
-	}
-	if err := d.flush(ctx); err != nil {
-		return nil, err
-	}
-	for _, pair := range d.copies[jobID] {
-		before, after := "l."+strings.Join(pair.live.Columns, ", l."), "c."+strings.Join(pair.live.Columns, ", c.")
-		rows, _ := d.session.Query(ctx, fmt.Sprintf(`
-			SELECT CASE WHEN l.ctid IS NULL THEN 'INSERT' WHEN c.ctid IS NULL THEN 'DELETE' ELSE 'UPDATE' END, %s, %s
-			FROM ONLY %s l FULL JOIN %s c USING (%s) WHERE ROW(%[1]s)::text <> ROW(%[2]s)::text`,
-			before, after, pair.live.Name, pair.copy.Name, strings.Join(pair.live.KeyColumns, ", ")), pgx.QueryExecModeExec)
+// listSwapChanges returns the row writes that a swap amounts to.
+func (d *Database) listSwapChanges(ctx context.Context, pairs []shadowCopy) (changes []commitlog.Change, err error) {
+	for _, pair := range pairs {
+		rows, _ := d.session.Query(ctx, fmt.Sprintf(`SELECT %s, %s, %s FROM %s`,
+			operationSQL, pair.live.formatColumns("l"), pair.live.formatColumns("c"), pair.formatDifference()), pgx.QueryExecModeExec)
 		for rows.Next() {
 			values, columnCount := rows.RawValues(), len(pair.live.Columns)
 			change := commitlog.Change{Table: pair.live.Name, Operation: commitlog.Operation(values[0])}
@@ -99,7 +97,7 @@ func (d *Database) appendSwap(ctx context.Context, changes []commitlog.Change, j
 			return nil, rows.Err()
 		}
 	}
-	return changes, d.dropCopies(ctx, jobID)
+	return changes, nil
 }
 
 func (t *table) buildRow(values [][]byte) commitlog.Row {
