@@ -165,3 +165,18 @@ func TestRehearsalSaysWhyNoStrategyFits(t *testing.T) {
 	require.Contains(t, proposal.Verdict.Refusal.Hint, "join it by key")
 	require.Equal(t, 2, proposal.Verdict.Refusal.Line)
 }
+
+// The change is too slow for customers' transactions, and its one row is not busy.
+func TestChangeThatCannotBeMirroredReturnsToLandingInPlace(t *testing.T) {
+	t.Parallel()
+	h, stopCustomer := newShadowHarness(t, alwaysShadow)
+	h.execute("INSERT INTO wallets VALUES (-1, 0, 0), (-2, 0, 0), (-3, 0, 0)")
+	const source = "UPDATE wallets SET points = points + length(md5(repeat('x', 30000000 + id))) WHERE id = -1"
+	landing := h.startLanding(source, h.rehearse(source))
+	landing.requireOutcome(t, "")
+	require.NotEqual(t, model.StrategyShadow, landing.proposal.Strategy)
+	require.Contains(t, fmt.Sprint(landing.proposal.Attempts), "the limit in a customer's transaction")
+	stopCustomer()
+	h.waitForShadowCleanup()
+	require.NoError(t, h.finishChecker().Err())
+}

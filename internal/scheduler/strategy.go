@@ -132,24 +132,39 @@ func (s *strategySwitch) prepare(ctx context.Context, failureCount int, contende
 	}
 	startedAt := time.Now()
 	result, err := s.staged.Prepare(ctx)
-	refusal, isRefusal := errors.AsType[*model.Refusal](err)
-	if !isRefusal || (refusal.Reason != model.ReasonUnsupported && refusal.Reason != model.ReasonContention) ||
-		execution.SumDurations(evidence.Durations) > config.TransactionTimeout.Duration() {
+	refusal := s.returnToInPlace(ctx, err)
+	if refusal == nil {
 		return result, err
 	}
-	s.close(ctx)
-	evidence.Shadow = &rehearsal.ShadowAssessment{Obstacle: refusal}
 	return nil, s.job.Store.Update(ctx, s.job.Lease, store.Update{Strategy: model.StrategyOptimistic, Attempts: []model.Attempt{{
 		Stage: model.StageLanding, StartedAt: startedAt, DurationMilliseconds: model.ToMilliseconds(time.Since(startedAt)),
 		Outcome: string(refusal.Reason), Detail: "strategy shadow: " + refusal.Message,
 	}}})
 }
 
-func (s *strategySwitch) attempt(ctx context.Context) (landing.Outcome, error) {
-	if s.staged != nil {
-		return s.staged.Attempt(ctx)
+// returnToInPlace ends the use of shadow tables if err is a refusal that need not
+// apply in place, and returns that refusal.
+func (s *strategySwitch) returnToInPlace(ctx context.Context, err error) *model.Refusal {
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	if !isRefusal || (refusal.Reason != model.ReasonUnsupported && refusal.Reason != model.ReasonContention) ||
+		execution.SumDurations(s.request.Evidence.Durations) > s.job.Config.TransactionTimeout.Duration() {
+		return nil
 	}
-	return s.inPlace.Attempt(ctx, s.job.unsavedAttempts...)
+	s.close(ctx)
+	s.request.Evidence.Shadow = &rehearsal.ShadowAssessment{Obstacle: refusal}
+	return refusal
+}
+
+func (s *strategySwitch) attempt(ctx context.Context) (landing.Outcome, error) {
+	if s.staged == nil {
+		return s.inPlace.Attempt(ctx, s.job.unsavedAttempts...)
+	}
+	outcome, err := s.staged.Attempt(ctx)
+	if refusal := s.returnToInPlace(ctx, err); refusal != nil {
+		outcome.Attempt.Detail += ": " + refusal.Message
+		outcome.Strategy, err = model.StrategyOptimistic, &landing.ContentionError{Kind: landing.ContentionPlan, Detail: refusal.Message}
+	}
+	return outcome, err
 }
 
 func (s *strategySwitch) close(ctx context.Context) {

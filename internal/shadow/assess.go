@@ -84,7 +84,7 @@ func (p *plan) crossCheck(ctx context.Context, whole *pgx.Conn, split *execution
 		if s.source != nil || s.isConstant() {
 			continue
 		}
-		keys, err := listSampleKeys(ctx, split.GetConnection(), s.table, written)
+		keys, err := listSampleKeys(ctx, split.GetConnection(), s.table, written, crossCheckKeyCount)
 		if err != nil {
 			return err
 		}
@@ -106,11 +106,11 @@ func (p *plan) crossCheck(ctx context.Context, whole *pgx.Conn, split *execution
 	return nil
 }
 
-// listSampleKeys returns keys as JSON objects.
-func listSampleKeys(ctx context.Context, connection *pgx.Conn, t *table, written []execution.RowLock) ([]string, error) {
+// listSampleKeys returns t's first keyCount keys, and as many written ones, as JSON objects.
+func listSampleKeys(ctx context.Context, connection *pgx.Conn, t *table, written []execution.RowLock, keyCount int) ([]string, error) {
 	var writtenKeys []map[string]string
 	for _, lock := range written {
-		if lock.TableOID == t.OID && slices.Equal(lock.Columns, t.Key) && len(writtenKeys) < crossCheckKeyCount {
+		if lock.TableOID == t.OID && slices.Equal(lock.Columns, t.Key) && len(writtenKeys) < keyCount {
 			key := map[string]string{}
 			for index, column := range t.Key {
 				key[column] = lock.Values[index]
@@ -123,7 +123,7 @@ func listSampleKeys(ctx context.Context, connection *pgx.Conn, t *table, written
 		return nil, err
 	}
 	rows, _ := connection.Query(ctx, t.expand(`SELECT to_jsonb(k.*)::text FROM (
-		(SELECT {key} FROM {table} ORDER BY {key} LIMIT %d) UNION SELECT * FROM jsonb_populate_recordset(NULL::{keys}, nullif($1::jsonb, 'null'))) k`, crossCheckKeyCount),
+		(SELECT {key} FROM {table} ORDER BY {key} LIMIT %d) UNION SELECT * FROM jsonb_populate_recordset(NULL::{keys}, nullif($1::jsonb, 'null'))) k`, keyCount),
 		string(encoded))
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }

@@ -21,7 +21,8 @@ const (
 	mirrorLifetime = time.Minute
 	// maxMirrorDuration is the time that mirroring one row may take in a trial.
 	maxMirrorDuration = 2 * time.Millisecond
-	mirrorTrialCount  = 20
+	// A trial is repeated because a busy machine only ever makes it slower.
+	mirrorTrialCount, mirrorTrialKeyCount = 20, 2
 	// maxDifferingKeys is more than a fence can repair.
 	maxDifferingKeys = 2000
 	// The number of reserved sequence values doubles with each start of the mirror.
@@ -92,7 +93,7 @@ func (j *job) createMirror(ctx context.Context) error {
 	return nil
 }
 
-// timeMirror runs the mirror for a row of each table, and sets its obstacle if it is slow.
+// timeMirror runs the mirror for some rows of each table, and sets its obstacle if it is slow.
 func (j *job) timeMirror(ctx context.Context) error {
 	if j.mirror.obstacle != "" {
 		return nil
@@ -104,9 +105,13 @@ func (j *job) timeMirror(ctx context.Context) error {
 		if !t.isSwapped() || t.source != nil {
 			continue
 		}
+		keys, err := listSampleKeys(ctx, j.workers[0].GetConnection(), t, j.request.Evidence.RowLocks, mirrorTrialKeyCount)
+		if err != nil {
+			return err
+		}
 		fastest := time.Duration(1<<63 - 1)
 		for count := 0; count < mirrorTrialCount && fastest > maxMirrorDuration; count++ {
-			elapsed, err := j.runMirrorTrial(ctx, t)
+			elapsed, err := j.runMirrorTrial(ctx, t, keys)
 			if err != nil {
 				return fmt.Errorf("try the mirror: %w", err)
 			}
@@ -120,12 +125,13 @@ func (j *job) timeMirror(ctx context.Context) error {
 	return nil
 }
 
-func (j *job) runMirrorTrial(ctx context.Context, t *table) (elapsed time.Duration, err error) {
+// runMirrorTrial returns the longest time for one of keys.
+func (j *job) runMirrorTrial(ctx context.Context, t *table, keys []string) (elapsed time.Duration, err error) {
 	defer j.workers[0].Rollback(ctx)
 	batch := j.beginBatch()
 	for _, leaf := range t.leaves {
-		batch.Queue(t.expand(`SELECT clock_timestamp(), %s($1, false, {t.key}), clock_timestamp() FROM (SELECT {key} FROM {table} WHERE %s ORDER BY {key} LIMIT 1) t`,
-			getMirrorName(j.id, leaf.OID), t.facts.Leaves[leaf.OID].Condition), j.secret).Query(func(rows pgx.Rows) error {
+		batch.Queue(t.expand(`SELECT clock_timestamp(), %s($2, false, {k.key}), clock_timestamp() FROM %s k`,
+			getMirrorName(j.id, leaf.OID), t.selectKeysOfLeaf("(SELECT k.* FROM "+t.selectSampleKeys()+")", leaf)), keys, j.secret).Query(func(rows pgx.Rows) error {
 			var start, end time.Time
 			_, err := pgx.ForEachRow(rows, []any{&start, nil, &end}, func() error {
 				elapsed = max(elapsed, end.Sub(start))

@@ -84,8 +84,8 @@ func TestWriterWithASnapshotFromBeforeTheMirrorGetsASerializationFailure(t *test
 func TestChangeThatCannotBeMirroredLandsOnlyOnAnIdleTable(t *testing.T) {
 	t.Parallel()
 	for change, cause := range map[string]string{
-		`UPDATE accounts SET points = points + nextval('ledger_id_seq')`:                                    "it calls nextval",
-		`UPDATE accounts SET points = points + length(md5(repeat('x', 20000000 + id))) WHERE id % 5000 = 1`: "for one row of public.accounts",
+		`UPDATE accounts SET points = points + nextval('ledger_id_seq')`:                                     "it calls nextval",
+		`UPDATE accounts SET points = points + length(md5(repeat('x', 20000000 + id))) WHERE id % 5000 = 77`: "for one row of public.accounts",
 	} {
 		t.Run(cause, func(t *testing.T) {
 			f := newFixture(t, "")
