@@ -30,11 +30,14 @@ const (
 // holdCatalog keeps the catalog rows that transactionID can see until stop is
 // called. The hold is in place on primary when it returns.
 func holdCatalog(ctx context.Context, list []nodes.Node, primary nodes.Node, transactionID uint64) (stop func(), err error) {
-	// A killed checker leaves a slot with an older horizon, which is harmless.
-	if err := primary.WithConnection(ctx, func(connection *pgx.Conn) error {
-		return maintainCatalogSlot(ctx, primary, connection, transactionID)
-	}); err != nil {
-		return nil, err
+	// No session has a later horizon yet. A standby that fails here is retried below.
+	for _, node := range list {
+		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+		err := node.WithConnection(ctx, func(connection *pgx.Conn) error { return createCatalogSlot(ctx, node, connection, transactionID) })
+		cancel()
+		if err != nil && node == primary {
+			return nil, fmt.Errorf("create the slot %s on %s: %w", catalogSlotName, node.Address, err)
+		}
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
@@ -55,7 +58,8 @@ func holdCatalog(ctx context.Context, list []nodes.Node, primary nodes.Node, tra
 	return func() { cancel(); group.Wait() }, nil
 }
 
-// maintainCatalogSlot releases the WAL that the slot holds, or creates the slot.
+// maintainCatalogSlot releases the WAL that the slot holds, or creates the slot
+// on a node that was rebuilt.
 func maintainCatalogSlot(ctx context.Context, node nodes.Node, connection *pgx.Conn, transactionID uint64) error {
 	tag, err := connection.Exec(ctx, `
 		SELECT pg_replication_slot_advance(slot_name, greatest(restart_lsn, `+currentLSNSQL+`))
@@ -64,9 +68,14 @@ func maintainCatalogSlot(ctx context.Context, node nodes.Node, connection *pgx.C
 		return err
 	}
 	if err := createCatalogSlot(ctx, node, connection, transactionID); err != nil {
-		return fmt.Errorf("create the slot %s on %s: %w", catalogSlotName, node.Address, err)
+		return err
 	}
-	return nil
+	// A session prunes below the horizon that it last computed without looking at slots
+	// again. One that is older than the slot would do so after a promotion. This one ends last.
+	_, err = connection.Exec(ctx, `
+		SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE pg_is_in_recovery() AND backend_type = 'client backend' AND datname = current_database() ORDER BY pid = pg_backend_pid()`)
+	return err
 }
 
 // createCatalogSlot copies a temporary slot, because a copy is written to disk at

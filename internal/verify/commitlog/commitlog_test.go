@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,7 +58,7 @@ func TestCatalogSlotSurvivesACrash(t *testing.T) {
 	require.NoError(t, err)
 	const transactionID = 700
 	for index, node := range []*pgtest.Node{cluster.Primary, cluster.Standbys[0]} {
-		require.NoError(t, maintainCatalogSlot(t.Context(), list[index], node.Connect(t), transactionID))
+		require.NoError(t, createCatalogSlot(t.Context(), list[index], node.Connect(t), transactionID))
 		node.Kill(t)
 		node.Start(t)
 		var horizon string
@@ -65,6 +66,24 @@ func TestCatalogSlotSurvivesACrash(t *testing.T) {
 			"SELECT concat(xmin, '/', catalog_xmin) FROM pg_replication_slots WHERE slot_name = $1", catalogSlotName).Scan(&horizon))
 		require.Equal(t, "/700", horizon, node.NodeName)
 	}
+}
+
+func TestSessionsOlderThanTheCatalogSlotAreEnded(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 1, postgres.Settings{"synchronous_standby_names": "", "autovacuum": "off"})
+	primary, standby := cluster.Primary, cluster.Standbys[0]
+	list, err := nodes.Split(cluster.URL)
+	require.NoError(t, err)
+	var transactionID uint64
+	require.NoError(t, primary.Connect(t).QueryRow(t.Context(), "SELECT pg_current_xact_id()::text::bigint").Scan(&transactionID))
+	primary.WaitForStandby(t, standby)
+	older := standby.Connect(t)
+	require.ErrorContains(t, maintainCatalogSlot(t.Context(), list[1], standby.Connect(t), transactionID), "57P01")
+	require.Eventually(t, func() bool { return older.Ping(t.Context()) != nil }, time.Minute, 10*time.Millisecond)
+
+	newer := standby.Connect(t)
+	require.NoError(t, maintainCatalogSlot(t.Context(), list[1], newer, transactionID))
+	require.NoError(t, newer.Ping(t.Context()))
 }
 
 func TestMissingSegmentIsAnError(t *testing.T) {
