@@ -21,6 +21,7 @@ const (
 	maxSerializableAttempts = 100
 	// baselineDurationFactor times Scenario.QuietDuration limits each baseline.
 	baselineDurationFactor = 3
+	pingCount              = 100
 )
 
 var errSealConflict = errors.New("the hot row changed since the rehearsal")
@@ -68,6 +69,13 @@ func (r *runner) measureBaselines(ctx context.Context, report *Report) error {
 	}
 	defer load.Stop()
 	_ = workload.Sleep(ctx, r.scenario.getWarmupDuration())
+	for range pingCount {
+		startTime := time.Now()
+		if err := conn.Ping(ctx); err != nil {
+			return err
+		}
+		report.RoundTrip.Record(time.Since(startTime))
+	}
 
 	for _, method := range methods {
 		r.Logger.InfoContext(ctx, "measuring a baseline", "name", method.name)

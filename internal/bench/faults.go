@@ -31,7 +31,8 @@ func (r *runner) injectFaults(ctx context.Context, report *Report) {
 		if fault.delay == 0 {
 			continue
 		}
-		if workload.Sleep(ctx, fault.delay-time.Since(startTime)) != nil {
+		// A fault that the previous one's recovery delayed is still injected.
+		if remaining := fault.delay - time.Since(startTime); remaining > 0 && workload.Sleep(ctx, remaining) != nil {
 			report.Failures = append(report.Failures, fmt.Sprintf("the proposals ended before the fault %q at %s", fault.name, fault.delay))
 			return
 		}

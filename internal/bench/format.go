@@ -100,6 +100,7 @@ func (r *Report) writeBaselines(out io.Writer) {
 		fmt.Fprintf(out, "%s, up to %d attempts\t%s\t%s\t%s\t%s\n", baseline.Name, baseline.MaxAttempts, formatShare(baseline.CommittedCount, baseline.Count),
 			formatShare(baseline.PromptCount, baseline.Count), formatLatency(baseline.Latency), formatCounts(baseline.CustomerErrorCounts))
 	}
+	fmt.Fprintf(out, "one round trip\t\t\t%s\n", formatLatency(r.RoundTrip))
 }
 
 func (r *Report) writeCustomers(out io.Writer) {

@@ -58,7 +58,9 @@ type Report struct {
 	// BurstSeconds holds, for each burst, the time from submission to the last verdict.
 	BurstSeconds []float64 `json:"burst_s,omitempty"`
 
-	Baselines []Baseline `json:"baselines,omitempty"`
+	// RoundTrip is the time of an empty query on the loaded primary.
+	RoundTrip workload.Histogram `json:"round_trip"`
+	Baselines []Baseline         `json:"baselines,omitempty"`
 	// Quiet is the phase without proposals, and Busy the one with them.
 	Quiet    *Phase          `json:"customers_without_proposals,omitempty"`
 	Busy     *Phase          `json:"customers_with_proposals,omitempty"`

@@ -70,6 +70,27 @@ func TestReportCountsEveryValidProposalInTheShare(t *testing.T) {
 	assert.Contains(t, text, "The promises were not checked.")
 }
 
+func TestTargetsFollowTheBareTransactionOfTheSameRun(t *testing.T) {
+	t.Parallel()
+	report := Report{Quiet: &Phase{}, Busy: &Phase{}}
+	for _, class := range []workload.Class{workload.ClassSmall, workload.ClassMedium} {
+		landed := newOutcome(workload.Proposal{Class: class, Expected: workload.ExpectLanded}, "")
+		landed.landDuration = 50 * time.Millisecond
+		report.addBareLatency(landed.proposal, 10*time.Millisecond)
+		report.addOutcomes([]outcome{landed})
+	}
+	report.evaluateTargets()
+	targets := map[string]TargetResult{}
+	for _, target := range report.Targets {
+		targets[target.Name] = target
+	}
+	small, medium := targets["small: land to verdict, p99 in ms"], targets["medium: land to verdict, p99 in ms"]
+	assert.InDelta(t, 20, small.Limit, 0.1)
+	assert.False(t, small.IsMet)
+	assert.InDelta(t, 120, medium.Limit, 0.1)
+	assert.True(t, medium.IsMet)
+}
+
 func TestEffectLatencyUsesFirstDelivery(t *testing.T) {
 	t.Parallel()
 	landed := newOutcome(workload.Proposal{Name: "run-1-credit"}, "")

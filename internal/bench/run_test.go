@@ -1,12 +1,15 @@
 package bench
 
 import (
+	"context"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/devcluster/devclustertest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/workload"
@@ -42,6 +45,44 @@ func TestRunMeasuresAndChecksProposals(t *testing.T) {
 	assert.Positive(t, report.Busy.Database.SampleCount)
 	assert.Positive(t, report.Quiet.Database.VacuumCount+report.Busy.Database.VacuumCount)
 	assert.Empty(t, report.Busy.Database.LastError)
+	assert.EqualValues(t, report.Checker.LandedCount, report.Stages["landing: committed"].Duration.GetCount())
+	assert.Positive(t, report.Busy.CPUCores["node1"])
+	assert.Positive(t, report.Timeline[0].Machine.ServerMemoryBytes)
+}
+
+func TestRunFromTemplateSurvivesItsFaults(t *testing.T) {
+	t.Parallel()
+	options, directory, template := devclustertest.NewOptions(t), pgtest.NewDirectory(t), filepath.Join(pgtest.NewDirectory(t), "template")
+	require.NoError(t, PrepareCluster(t.Context(), directory, template, options.Executable, workload.DatasetOptions{AccountCount: workload.MinAccountCount + 2}))
+	cluster, err := devcluster.Up(t.Context(), directory, options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Destroy(context.Background())) })
+	scenario := getSmallScenario(t, "soak")
+	scenario.Kinds, scenario.ProposalCount, scenario.BurstCount = []string{"credit"}, 8, 0
+	scenario.Duration, scenario.ServerKillDelay, scenario.FailoverDelay = 8*time.Second, time.Nanosecond, time.Millisecond
+
+	report, err := Run(t.Context(), NewTarget(cluster), scenario, Options{SkipsChecker: true})
+	require.NoError(t, err)
+	require.NoError(t, report.Err())
+	assert.EqualValues(t, workload.MinAccountCount+2, report.Scenario.AccountCount)
+	assert.Len(t, report.Events, 2)
+	assert.Equal(t, 8, report.Classes[workload.ClassSmall].LandedCount)
+	assert.GreaterOrEqual(t, report.Busy.Load.DurationSeconds, 7.0)
+}
+
+func TestRunReportsItsFiguresAtTheDeadline(t *testing.T) {
+	t.Parallel()
+	options := devclustertest.NewOptions(t)
+	options.NodeCount, options.ServerCount = 1, 1
+	scenario := getSmallScenario(t, "smoke")
+	scenario.Kinds, scenario.ProposalCount, scenario.SubmitterCount = []string{"credit"}, 10, 1
+	scenario.ReviewDuration, scenario.Deadline = time.Hour, time.Second
+
+	report, err := Run(t.Context(), NewTarget(devclustertest.Up(t, options)), scenario, Options{SkipsChecker: true})
+	require.NoError(t, err)
+	require.EqualError(t, report.Err(), "the run was stopped with 10 unfinished proposals")
+	assert.Positive(t, report.Busy.Load.RowWriteCount)
+	assert.Contains(t, report.FormatText(false), "10, which no share includes")
 }
 
 func TestRunMeasuresOverhead(t *testing.T) {

@@ -82,7 +82,7 @@ func (i *Instance) canClone(ctx context.Context, connection *pgx.Conn, source st
 		return false
 	}
 	probePath := filepath.Join(i.DataDirectory, "PG_VERSION")
-	defer os.Remove(probePath)
+	defer func() { _ = os.Remove(probePath) }()
 	return cloneFile(source+"PG_VERSION", probePath) == nil
 }
 

@@ -90,7 +90,7 @@ func WriteSVG(out io.Writer, report *bench.Report) error {
 	image := vgsvg.New(columnCount*panelWidth, vg.Length(len(rows)*panelHeight))
 	canvas := draw.New(image)
 	canvas.SetColor(color.White)
-	canvas.Fill(canvas.Rectangle.Path())
+	canvas.Fill(canvas.Path())
 	const padding = 10
 	tiles := plot.Align(rows, draw.Tiles{Rows: len(rows), Cols: columnCount, PadX: padding, PadY: padding, PadTop: padding, PadRight: padding}, canvas)
 	for index, drawn := range plots {
