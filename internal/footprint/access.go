@@ -1,80 +1,8 @@
 package footprint
 
 import (
-	"math"
-	"slices"
-
 	"github.com/pgland/pgland/internal/footprint/filter"
 )
-
-// site is a piece of code that is analyzed once: a statement or query of the
-// file, a function, or a trigger or constraint that a write invokes.
-type site struct {
-	callees []*site
-	// origins lists, in file order, the parts of the file that can reach the site.
-	origins []Origin
-	// isShared is false for a statement or query of the file.
-	isShared bool
-	// isDeferred is true if the site can run after the rest of the change.
-	isDeferred bool
-	// opaqueReason is set if the site can read or write what the analysis does not see.
-	opaqueReason string
-	// hidesWrites is true if that can be a write.
-	hidesWrites bool
-	// isReadOnly is true for a function that is not volatile.
-	isReadOnly bool
-	isTrigger  bool
-	// runsInTrigger and runsInStatement say at which trigger depth its writes are captured.
-	runsInTrigger, runsInStatement bool
-}
-
-// markDepth sets runsInTrigger or runsInStatement for s and every site that s can invoke.
-func (s *site) markDepth(isInTrigger bool) {
-	isMarked := &s.runsInStatement
-	if isInTrigger = isInTrigger || s.isTrigger; isInTrigger {
-		isMarked = &s.runsInTrigger
-	}
-	if *isMarked {
-		return
-	}
-	*isMarked = true
-	for _, callee := range s.callees {
-		callee.markDepth(isInTrigger)
-	}
-}
-
-// addOrigin adds origin to s and to every site that s can invoke.
-func (s *site) addOrigin(origin Origin) {
-	if len(s.origins) > 0 && s.origins[len(s.origins)-1] == origin {
-		return
-	}
-	s.origins = append(s.origins, origin)
-	for _, callee := range s.callees {
-		callee.addOrigin(origin)
-	}
-}
-
-func (s *site) markDeferred() {
-	if s.isDeferred {
-		return
-	}
-	s.isDeferred = true
-	for _, callee := range s.callees {
-		callee.markDeferred()
-	}
-}
-
-func (s *site) isHidingWrites() bool { return s.hidesWrites }
-
-func (s *site) getLastOrder() int { return s.origins[len(s.origins)-1].getOrder() }
-
-// getOrder returns the position of origin in the execution.
-func (o Origin) getOrder() int {
-	if o.Part == PartChange {
-		return o.Index
-	}
-	return math.MaxInt
-}
 
 // accessKind says why the rows of an access are read.
 type accessKind int
@@ -155,73 +83,30 @@ type access struct {
 	probeFailure string
 }
 
-// operation is a bit set with the values of pg_trigger.tgtype.
-type operation int32
-
-const (
-	operationInsert operation = 4
-	operationDelete operation = 8
-	operationUpdate operation = 16
-)
-
-// write is one INSERT, UPDATE or DELETE, or one action of a MERGE.
-type write struct {
-	operation operation
-	// target gives the table, the site, and for an update or delete the rows.
-	target *access
-	// columns lists the columns that an update can change.
-	columns []string
-	// blindColumns lists the columns whose new value is not proven to follow from
-	// a read of the old one, or from current data. constantColumns lists those of
-	// them that get a constant. For a delete, blindColumns lists the unread columns.
-	blindColumns, constantColumns []string
-	// computedColumns lists the other assigned columns, except relative updates.
-	computedColumns []string
-	// replacedColumns lists the columns whose previous value is discarded. That
-	// excludes relative updates and timestamps.
-	replacedColumns []string
-	// generatedColumns lists the columns to which an insert gives a fresh unique value.
-	generatedColumns []string
-	// insertedRows restricts the rows of an insert. It may be nil.
-	insertedRows []*term
-	// insertedValues has the values of an insert by column. It may be nil.
-	insertedValues map[string]*column
+func (a *analyzer) newAccess(kind accessKind, table *tableDefinition, env environment) *access {
+	created := &access{kind: kind, table: table, site: env.site, isNested: env.isNested, branch: env.branch, provenReads: a.provenReads}
+	a.accesses = append(a.accesses, created)
+	a.expectTable(table.OID)
+	return created
 }
 
-// precedes reports whether reader can see the rows that w writes.
-func (w *write) precedes(reader *access) bool {
-	writeOrder := w.target.site.origins[0].getOrder()
-	readOrder := reader.site.getLastOrder()
-	return reader.site.isDeferred || writeOrder < readOrder || writeOrder == readOrder && (w.target.isNested || reader.isNested)
+func (a *analyzer) expectTable(oid uint32) {
+	if table := a.catalog.GetTable(oid); table != nil && !a.expectedTables[oid] {
+		a.expectedTables[oid] = true
+		for _, childOID := range table.ChildOIDs {
+			a.expectTable(childOID)
+		}
+	}
 }
 
-// writeSet holds the writes to one partition tree or inheritance hierarchy.
-type writeSet struct {
-	// targets lists the targets of the updates and deletes.
-	targets []*access
-	// The lists of writes are ordered by first origin, nested writes first, so
-	// if any write of a list precedes a reader, then the first one does.
-	inserts         []*write
-	updates         []*write
-	deletes         []*write
-	updatesByColumn map[string][]*write
+func (a *access) getCondition() *term { return combineTerms(filter.OperatorAnd, a.conjuncts...) }
+
+// getLiteralFilter returns the rows that the literals of the SQL text allow.
+func (a *access) getLiteralFilter() filter.Filter { return a.getCondition().resolve(resolveNoValues) }
+
+func (a *access) hasQueries() (isFound bool) {
+	a.getCondition().visit(func(comparison *term) { isFound = isFound || comparison.query != "" })
+	return isFound
 }
 
-func (s *writeSet) changesColumnBefore(column string, reader *access) bool {
-	updates := s.updatesByColumn[column]
-	return len(updates) > 0 && updates[0].precedes(reader)
-}
-
-func (s *writeSet) changesAnyColumnBefore(columns []string, reader *access) bool {
-	return slices.ContainsFunc(columns, func(column string) bool { return s.changesColumnBefore(column, reader) })
-}
-
-// insertsBefore reports whether reader can see a row from an insert other than ignored.
-func (s *writeSet) insertsBefore(reader *access, ignored []*write) bool {
-	index := slices.IndexFunc(s.inserts, func(insert *write) bool { return !slices.Contains(ignored, insert) })
-	return index >= 0 && s.inserts[index].precedes(reader)
-}
-
-func (s *writeSet) writesBefore(reader *access) bool {
-	return slices.ContainsFunc([][]*write{s.inserts, s.updates, s.deletes}, func(writes []*write) bool { return len(writes) > 0 && writes[0].precedes(reader) })
-}
+func (a *access) isScanned() bool { return a.kind == accessScan || a.kind == accessCascade }

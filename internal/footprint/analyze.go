@@ -1,11 +1,9 @@
 package footprint
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -61,6 +59,7 @@ type Analysis struct {
 	callsLastval        bool
 	definesSettings     bool
 	readsSystemTables   bool
+	catchesErrors       bool
 	hasUpsert           bool
 
 	isPlanned bool
@@ -95,13 +94,6 @@ type analyzer struct {
 	columnCount    int
 	// irreversibleFunction is one that stored code calls and that no proposal may.
 	irreversibleFunction string
-}
-
-type sharedSite struct {
-	*site
-	// targets lists the updates and deletes that invoke the site.
-	targets []*access
-	cascade *access
 }
 
 // environment is the context in which a node is analyzed.
@@ -244,174 +236,5 @@ func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relati
 	default:
 		a.analyzeUtility(node, env)
 		return newOpenRelation()
-	}
-}
-
-func (a *analyzer) analyzeUtility(statement any, env environment) {
-	switch node := statement.(type) {
-	case *pg.DoStmt:
-		a.analyzeDoBlock(node, env)
-	case *pg.CallStmt:
-		a.readExpression(node.Funccall, env)
-	case *pg.ReturnStmt:
-		a.readExpression(node.Returnval, env)
-	case *pg.CreateTableAsStmt:
-		output := a.analyzeStatement(node.Query, env)
-		output.markAll(env)
-		a.declareTemporaryTable(node.Into, output, env)
-	case *pg.CreateStmt:
-		a.declareEmptyTable(node, env)
-		a.checkTemporaryDefinition(node, env)
-	case *pg.AlterTableStmt:
-		a.forgetTemporaryValues(node.Relation.Relname, env)
-		a.checkTemporaryDefinition(node, env)
-	case *pg.IndexStmt:
-		a.checkTemporaryDefinition(node, env)
-	case *pg.VariableSetStmt:
-		a.recordSetting(node.Name)
-	case *pg.DeclareCursorStmt:
-		a.analyzeStatement(node.Query, env).markAll(env)
-	case *pg.ConstraintsSetStmt:
-		a.usesSessionState = true
-	case *pg.DropStmt, *pg.TruncateStmt, *pg.VacuumStmt, *pg.FetchStmt,
-		*pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.NotifyStmt, *pg.LockStmt:
-	default:
-		env.markOpaque("a statement of type %T is not analyzed", node)
-	}
-}
-
-// interpretationSettings can change what a name or a constant expression means.
-var interpretationSettings = []string{
-	"search_path", "role", "timezone", "timezone_abbreviations", "datestyle", "intervalstyle", "array_nulls", "extra_float_digits",
-}
-
-// recordSetting notes a change of the named setting, or of an unknown one if name is empty.
-func (a *analyzer) recordSetting(name string) {
-	a.usesSessionState = true
-	a.definesSettings = a.definesSettings || name == "" || strings.Contains(name, ".")
-	a.changesSettings = a.changesSettings || name == "" || slices.Contains(interpretationSettings, strings.ToLower(name))
-}
-
-func (a *analyzer) newSite() *site {
-	a.sites = append(a.sites, &site{})
-	return a.sites[len(a.sites)-1]
-}
-
-// enterSharedSite records that env's site invokes the site with this key. isNew
-// tells the caller to analyze it, in the returned environment.
-func (a *analyzer) enterSharedSite(key string, env environment) (shared *sharedSite, inner environment, isNew bool) {
-	if shared = a.sharedSites[key]; shared == nil {
-		shared, isNew = &sharedSite{site: a.newSite()}, true
-		shared.isShared, a.sharedSites[key] = true, shared
-	}
-	if !slices.Contains(env.site.callees, shared.site) {
-		env.site.callees = append(env.site.callees, shared.site)
-	}
-	inner = env.enterDefinition()
-	inner.site, inner.isNested, inner.branch = shared.site, true, key+"/"
-	return shared, inner, isNew
-}
-
-func (a *analyzer) newAccess(kind accessKind, table *tableDefinition, env environment) *access {
-	created := &access{kind: kind, table: table, site: env.site, isNested: env.isNested, branch: env.branch, provenReads: a.provenReads}
-	a.accesses = append(a.accesses, created)
-	a.expectTable(table.OID)
-	return created
-}
-
-func (a *analyzer) expectTable(oid uint32) {
-	if table := a.catalog.GetTable(oid); table != nil && !a.expectedTables[oid] {
-		a.expectedTables[oid] = true
-		for _, childOID := range table.ChildOIDs {
-			a.expectTable(childOID)
-		}
-	}
-}
-
-// propagateSiteProperties runs once all calls between sites are known. An
-// opaque statement can write anything, so every later part is opaque too.
-func (a *analyzer) propagateSiteProperties(origins []Origin) {
-	for _, ambiguous := range a.ambiguousSites {
-		if a.changesSettings || a.hasFunctionSettings {
-			environment{site: ambiguous}.markOpaque("a table name depends on a search path that can change")
-		}
-	}
-	opaqueOrigins, firstOpaqueStatement := map[Origin]bool{}, len(origins)
-	for _, current := range a.sites {
-		if current.isDeferred {
-			current.isDeferred = false
-			current.markDeferred()
-		}
-		if current.opaqueReason == "" {
-			continue
-		}
-		a.opaqueReason = cmp.Or(a.opaqueReason, current.opaqueReason)
-		firstOpaqueStatement = min(firstOpaqueStatement, current.origins[0].getOrder())
-		for _, origin := range current.origins {
-			opaqueOrigins[origin] = true
-		}
-	}
-	for index, origin := range origins {
-		if opaqueOrigins[origin] || index >= firstOpaqueStatement {
-			a.opaqueOrigins = append(a.opaqueOrigins, origin)
-		}
-	}
-}
-
-// getWriteSet returns the writes that can affect the rows of table.
-func (a *Analysis) getWriteSet(table *tableDefinition) *writeSet {
-	if set := a.writeSets[table.RootOID]; set != nil {
-		return set
-	}
-	return &writeSet{}
-}
-
-func (a *analyzer) indexWrites() {
-	getRank := func(current *write) (int, int) {
-		if current.target.isNested {
-			return current.target.site.origins[0].getOrder(), 0
-		}
-		return current.target.site.origins[0].getOrder(), 1
-	}
-	slices.SortStableFunc(a.writes, func(left, right *write) int {
-		leftOrder, leftNesting := getRank(left)
-		rightOrder, rightNesting := getRank(right)
-		return cmp.Or(cmp.Compare(leftOrder, rightOrder), leftNesting-rightNesting)
-	})
-	for _, current := range a.writes {
-		set := a.writeSets[current.target.table.RootOID]
-		if set == nil {
-			set = &writeSet{updatesByColumn: map[string][]*write{}}
-			a.writeSets[current.target.table.RootOID] = set
-		}
-		if current.operation == operationInsert {
-			set.inserts = append(set.inserts, current)
-			continue
-		}
-		set.targets = append(set.targets, current.target)
-		if current.operation == operationUpdate {
-			set.updates = append(set.updates, current)
-		} else {
-			set.deletes = append(set.deletes, current)
-		}
-		for _, column := range current.columns {
-			set.updatesByColumn[column] = append(set.updatesByColumn[column], current)
-		}
-	}
-}
-
-// addWrittenRowReads makes write-write conflicts visible: discarding a value
-// that a customer changed is a conflict although the value is never read.
-func (a *analyzer) addWrittenRowReads() {
-	for _, current := range a.writes {
-		columns, target := current.replacedColumns, current.target
-		if current.operation == operationDelete {
-			columns = target.table.ListColumnNames()
-		}
-		if !containsAll(target.columns, columns) {
-			image := a.newAccess(accessImage, target.table, environment{site: target.site, isNested: target.isNested})
-			image.columns, image.hasWrittenValues = columns, true
-			image.getTargets = func() []*access { return []*access{target} }
-		}
 	}
 }

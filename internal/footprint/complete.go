@@ -53,7 +53,7 @@ func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenR
 		c.addRead(planned)
 	}
 	c.addWrites()
-	if !c.addTableWideReads(observedTables) && !a.readsSystemTables {
+	if !c.addTableWideReads(observedTables) && !a.readsSystemTables && !a.catchesErrors {
 		c.result.KeyedRows, c.result.IsKeyed = a.listKeyedRows()
 	}
 	return c.result

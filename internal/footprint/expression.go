@@ -100,18 +100,17 @@ func (a *analyzer) analyzeValue(node *pg.Node, env environment) *column {
 }
 
 // containsCondition reports whether an expression can branch on a value.
-func containsCondition(root *pg.Node) (isFound bool) {
-	syntax.Walk(root, func(node any) bool {
+func containsCondition(root *pg.Node) bool {
+	return syntax.Contains(root, func(node any) bool {
 		switch node := node.(type) {
 		case *pg.CaseExpr, *pg.MinMaxExpr:
-			isFound = true
+			return true
 		case *pg.A_Expr:
 			_, operator := syntax.SplitName(node.Name)
-			isFound = isFound || !slices.Contains([]string{"+", "-", "*", "/", "||"}, operator)
+			return !slices.Contains([]string{"+", "-", "*", "/", "||"}, operator)
 		}
-		return !isFound
+		return false
 	})
-	return isFound
 }
 
 func isGeneratorCall(node *pg.Node) bool {
@@ -137,12 +136,18 @@ func isTimeNode(node any) bool {
 	return false
 }
 
-func containsTime(root *pg.Node) (isFound bool) {
-	syntax.Walk(root, func(node any) bool {
-		isFound = isFound || isTimeNode(node)
-		return !isFound
-	})
-	return isFound
+func containsTime(root *pg.Node) bool { return syntax.Contains(root, isTimeNode) }
+
+// isNodeOf reports whether node has the type T.
+func isNodeOf[T any](node any) bool {
+	_, hasType := node.(T)
+	return hasType
+}
+
+// isUserCall reports whether node is a call that can invoke a function that is not built in.
+func (a *analyzer) isUserCall(node any) bool {
+	call, isCall := node.(*pg.FuncCall)
+	return isCall && !a.isBuiltinCall(call)
 }
 
 // isBuiltinCall reports whether every function that call can invoke is built in.

@@ -13,6 +13,13 @@
 // the proposal again gives the same result, up to generated values and
 // [Footprint.IsTimeDependent].
 //
+// Analyze walks the statements (analyze.go, query.go, statement.go) and the code
+// that they invoke (routine.go, trigger.go, constraint.go). Each use of a table
+// becomes an access, and each condition a term of it (condition.go).
+// RecordBaseline turns the terms into filters (resolve.go), merges the accesses
+// into reads (plan.go) and records their rows (probe.go). The same walk finds the
+// writes that the overwrite rule applies to (overwrite.go).
+//
 // Whatever the analysis cannot express widens a read, at worst to every row and
 // column of every table that the execution was observed to touch.
 package footprint
@@ -203,32 +210,4 @@ func (f *Footprint) writesReadRows(reader *Footprint) bool {
 		}
 	}
 	return false
-}
-
-func containsAny(left, right []string) bool {
-	return slices.ContainsFunc(left, func(name string) bool { return slices.Contains(right, name) })
-}
-
-func containsAll(set, names []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(set, name) })
-}
-
-// intersectNames returns the names of left that right has too.
-func intersectNames(left, right []string) []string {
-	return slices.DeleteFunc(slices.Clone(left), func(name string) bool { return !slices.Contains(right, name) })
-}
-
-// subtractNames returns the names of left that right does not have.
-func subtractNames(left, right []string) []string {
-	return slices.DeleteFunc(slices.Clone(left), func(name string) bool { return slices.Contains(right, name) })
-}
-
-// addNames returns the union of set and names, in order of first occurrence.
-func addNames(set []string, names ...string) []string {
-	for _, name := range names {
-		if !slices.Contains(set, name) {
-			set = append(slices.Clip(set), name)
-		}
-	}
-	return set
 }

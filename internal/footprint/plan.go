@@ -32,8 +32,8 @@ func (a *Analysis) planReads() {
 			continue
 		}
 		pendingTerms := a.listPendingTerms(current)
-		signature := fmt.Sprintf("%d %d %t %t %q",
-			current.table.OID, current.kind, len(pendingTerms) > 0, current.readsVersion, slices.Sorted(slices.Values(current.columns)))
+		signature := fmt.Sprintf("%d %d %t %t %t %q",
+			current.table.OID, current.kind, len(pendingTerms) > 0, current.readsVersion, current.site.catchesErrors, slices.Sorted(slices.Values(current.columns)))
 		if current.probe != nil || current.probeFailure != "" || a.IsLivePart != nil && current.residual != nil || len(pendingTerms) > 0 && current.kind != accessImage {
 			signature = fmt.Sprintf("%p", current)
 		} else if len(a.accesses) <= maxSeparateAccesses || current.site.origins[0].Part != PartChange {
@@ -43,7 +43,8 @@ func (a *Analysis) planReads() {
 		if read == nil {
 			read = &plannedRead{first: current, pendingTerms: pendingTerms, isLockedOnMatch: a.IsLivePart != nil, Read: Read{
 				Number: len(a.reads) + 1, Table: current.table.OID, Columns: current.columns,
-				IsLocked: current.kind != accessScan, IgnoresInserts: current.kind == accessPresence,
+				IsLocked:       current.kind != accessScan && !current.site.catchesErrors,
+				IgnoresInserts: current.kind == accessPresence && !current.site.catchesErrors,
 			}}
 			readsBySignature[signature], a.reads = read, append(a.reads, read)
 		}
@@ -107,11 +108,14 @@ func (r *plannedRead) needsBaseline() bool {
 // hasWrittenValues reports whether the rows of an image are exactly written rows.
 // A BEFORE INSERT trigger also runs for the rows that ON CONFLICT discards.
 func (a *Analysis) hasWrittenValues(image *access) bool {
-	return image.kind == accessImage && image.hasWrittenValues && (!image.isBeforeTrigger || !a.hasUpsert)
+	return image.kind == accessImage && image.hasWrittenValues && !image.site.catchesErrors && (!image.isBeforeTrigger || !a.hasUpsert)
 }
 
 func (a *Analysis) listPendingTerms(current *access) []*term {
 	table := current.table
+	if current.site.catchesErrors {
+		return nil
+	}
 	if a.hasWrittenValues(current) && !isBoundedByKey(current.rows, table) {
 		identity := table.description.Identity
 		return newWrittenTerms(table, identity, table, identity, writtenColumn{isOld: true})

@@ -1,7 +1,7 @@
 package footprint
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -268,7 +268,7 @@ func (p *prober) attachBaseline(read *plannedRead, result *probe, failure string
 	}
 	baseline := &Baseline{Columns: read.listValueColumns()}
 	stride := len(result.columns) + 1
-	size := len(result.hashes) / stride * baseline.getRowBytes()
+	size := result.rowCount * baseline.getRowBytes()
 	if size > p.remainingBytes {
 		p.attachBaseline(read, nil, "the proposal reads too many rows to record them all")
 		return
@@ -278,12 +278,20 @@ func (p *prober) attachBaseline(read *plannedRead, result *probe, failure string
 	for _, name := range baseline.Columns {
 		offsets = append(offsets, 1+slices.Index(result.columns, name))
 	}
-	unsorted := make([]byte, 0, size)
-	for row := range slices.Chunk(result.hashes, stride) {
+	type keyedRow struct {
+		keyHash uint64
+		start   int
+	}
+	order := make([]keyedRow, result.rowCount)
+	for index := range order {
+		order[index] = keyedRow{result.hashes[index*stride], index * stride}
+	}
+	slices.SortFunc(order, func(left, right keyedRow) int { return cmp.Compare(left.keyHash, right.keyHash) })
+	baseline.Rows = make([]byte, 0, size)
+	for _, row := range order {
 		for _, offset := range offsets {
-			unsorted = binary.BigEndian.AppendUint64(unsorted, row[offset])
+			baseline.Rows = binary.BigEndian.AppendUint64(baseline.Rows, result.hashes[row.start+offset])
 		}
 	}
-	baseline.Rows = bytes.Join(slices.SortedFunc(slices.Chunk(unsorted, baseline.getRowBytes()), bytes.Compare), nil)
 	read.Baseline = baseline
 }

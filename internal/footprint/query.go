@@ -64,7 +64,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		recordRowLimit(query, output, env.scope)
 	}
 	isReduced := isLimited || len(query.DistinctClause) > 0 || len(query.GroupClause) > 0 || query.HavingClause != nil ||
-		containsWindowCall(query)
+		syntax.Contains(slices.Concat(query.TargetList, query.SortClause), isNodeOf[*pg.WindowDef])
 	if isReduced || len(query.SortClause) > 0 { // These clauses can refer to output columns.
 		output.markAll(env)
 	}
@@ -85,15 +85,6 @@ func getSoleRelation(level *scope, items []*pg.Node) *access {
 		return level.relations[0].base
 	}
 	return nil
-}
-
-func containsWindowCall(query *pg.SelectStmt) (isFound bool) {
-	syntax.Walk(slices.Concat(query.TargetList, query.SortClause), func(node any) bool {
-		_, isWindow := node.(*pg.WindowDef)
-		isFound = isFound || isWindow
-		return !isFound
-	})
-	return isFound
 }
 
 func (a *analyzer) analyzeSetOperation(query *pg.SelectStmt, env environment) *relation {

@@ -73,11 +73,7 @@ func (t translator) recordInexactCondition(condition *pg.Node) {
 	t.target.hasInexactCondition = true
 	if !t.isRowCondition(condition) {
 		t.target.hasOtherCondition = true
-		syntax.Walk(condition, func(node any) bool {
-			call, isCall := node.(*pg.FuncCall)
-			t.target.callsFunctions = t.target.callsFunctions || isCall && !t.isBuiltinCall(call)
-			return true
-		})
+		t.target.callsFunctions = t.target.callsFunctions || syntax.Contains(condition, t.isUserCall)
 		return
 	}
 	var residual rowCondition
@@ -99,21 +95,19 @@ func (t translator) recordInexactCondition(condition *pg.Node) {
 // isRowCondition reports whether condition has the same result, throughout the
 // transaction, for the same values of the target's row.
 func (t translator) isRowCondition(condition *pg.Node) bool {
-	isRepeatable := true
-	syntax.Walk(condition, func(node any) bool {
+	return !syntax.Contains(condition, func(node any) bool {
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			current := t.resolveAttribute(node)
-			isRepeatable = isRepeatable && current != nil && !current.IsGenerated
+			return current == nil || current.IsGenerated
 		case *pg.FuncCall:
 			_, name := syntax.SplitName(node.Funcname)
-			isRepeatable = isRepeatable && !slices.Contains(unrepeatableFunctions, name) && !t.canCall(node, func(function *functionDefinition) bool {
+			return slices.Contains(unrepeatableFunctions, name) || t.canCall(node, func(function *functionDefinition) bool {
 				return function.Volatility == "v" || function.Volatility != "i" && !function.IsBuiltin
 			})
 		case *pg.SelectStmt, *pg.ParamRef, *pg.CurrentOfExpr:
-			isRepeatable = false
+			return true
 		}
-		return isRepeatable
+		return false
 	})
-	return isRepeatable
 }

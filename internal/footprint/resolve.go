@@ -23,48 +23,6 @@ import (
 // maxWideningWrites limits the earlier writes that invariant 3 enumerates.
 const maxWideningWrites = 64
 
-// valueResolver returns the values of a comparison that are not literals.
-type valueResolver func(comparison *term) (values []string, ok bool)
-
-func resolveNoValues(*term) ([]string, bool) { return nil, false }
-
-func (t *term) resolve(resolveValues valueResolver) filter.Filter {
-	operands := make([]filter.Filter, len(t.operands))
-	for index, operand := range t.operands {
-		operands[index] = operand.resolve(resolveValues)
-	}
-	switch t.operator {
-	case filter.OperatorAll:
-		return filter.All()
-	case filter.OperatorAnd:
-		return filter.And(operands...)
-	case filter.OperatorOr:
-		return filter.Or(operands...)
-	default:
-	}
-	values := t.values
-	if t.query != "" || t.source != nil || t.written != nil {
-		var ok bool
-		if values, ok = resolveValues(t); !ok {
-			return filter.All()
-		}
-		if len(values) == 0 { // NULL, or no source row
-			return filter.None()
-		}
-	}
-	return filter.New(t.attribute.Name, t.attribute.class, t.operator, values...)
-}
-
-func (a *access) getCondition() *term { return combineTerms(filter.OperatorAnd, a.conjuncts...) }
-
-// getLiteralFilter returns the rows that the literals of the SQL text allow.
-func (a *access) getLiteralFilter() filter.Filter { return a.getCondition().resolve(resolveNoValues) }
-
-func (a *access) hasQueries() (isFound bool) {
-	a.getCondition().visit(func(comparison *term) { isFound = isFound || comparison.query != "" })
-	return isFound
-}
-
 // isBoundedByKey reports whether rows allows finitely many values of the table's key.
 func isBoundedByKey(rows filter.Filter, table *tableDefinition) bool {
 	return rows.IsNone() || len(table.Key) > 0 && !slices.ContainsFunc(table.Key, func(name string) bool { return rows.GetValueSet(name).IsAll() })
@@ -244,8 +202,6 @@ func (r resolver) resolveResidual(current *access) {
 		r.prober.residualCount++
 	}
 }
-
-func (a *access) isScanned() bool { return a.kind == accessScan || a.kind == accessCascade }
 
 // getUpdatedRows returns the rows that updates can have changed before reader
 // runs. The first update of a row matched its previous version, so the

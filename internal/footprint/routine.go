@@ -115,14 +115,6 @@ func bindParameters(function *functionDefinition, arguments []*pg.Node, isAllowe
 	return parameters, isBound
 }
 
-func isLiteral(node *pg.Node) bool {
-	return node.GetAConst() != nil || node.GetTypeCast().GetArg().GetAConst() != nil
-}
-
-func newCast(value *pg.Node, typeName *pg.TypeName) *pg.Node {
-	return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: value, TypeName: typeName}}}
-}
-
 func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 	text, language := syntax.GetDoBlock(block)
 	if language != "plpgsql" {
@@ -161,8 +153,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		a.findCallsInText(slices.Collect(maps.Values(parameters)))
 	}
 	if body.HasExceptionHandler {
-		// Any constraint, on any value, can then select a branch, and the failed write is not recorded.
-		env.markUnknownReads("an EXCEPTION clause makes the result depend on errors")
+		env.site.catchesErrors, a.catchesErrors, a.usesSessionState = true, true, true
 	}
 	a.declareVariables(body, parameters, env)
 	a.blockCount++

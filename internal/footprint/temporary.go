@@ -5,7 +5,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -92,43 +91,12 @@ func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environmen
 	return opened
 }
 
-// copyValues returns a column that holds values of c, and whose use reads nothing more.
-func (c *column) copyValues(name string) *column {
-	return &column{
-		name: name, access: c.access, attribute: c.attribute, literals: c.literals, isConstant: c.isConstant, isCurrent: c.isCurrent,
-		isMarked: true, isProven: true,
-	}
-}
-
-// castValues is copyValues for an assignment to a column or a variable of the type typeName.
-func (c *column) castValues(name string, typeName *pg.TypeName) *column {
-	result := c.copyValues(name)
-	if c.access != nil && (!isPlainCast(typeName, c.attribute) || c.attribute.class == filter.ClassNumber && !c.attribute.isInteger()) {
-		result.access, result.attribute = nil, nil
-	}
-	if result.literals = nil; typeName != nil {
-		for _, literal := range c.literals {
-			result.literals = append(result.literals, newCast(literal, typeName))
-		}
-	}
-	return result
-}
-
-func uniteValues(left, right *column) *column {
-	united := &column{name: left.name, isConstant: left.isConstant && right.isConstant, isCurrent: left.isCurrent && right.isCurrent}
-	if left.literals != nil && right.literals != nil && len(left.literals) < maxLiterals {
-		united.literals = append(left.literals, right.literals...) //nolint:gocritic // left is replaced, and its readers see only its length.
-	}
-	return united
-}
-
 // checkTemporaryDefinition looks for defaults and constraints that could run the user's code later.
 func (a *analyzer) checkTemporaryDefinition(statement any, env environment) {
-	syntax.Walk(statement, func(node any) bool {
+	if syntax.Contains(statement, func(node any) bool {
 		like, isLike := node.(*pg.TableLikeClause)
-		if call, isCall := node.(*pg.FuncCall); isCall && !a.isBuiltinCall(call) || isLike && like.Options != 0 {
-			env.markOpaque("a temporary table has defaults or constraints that are not analyzed")
-		}
-		return true
-	})
+		return a.isUserCall(node) || isLike && like.Options != 0
+	}) {
+		env.markOpaque("a temporary table has defaults or constraints that are not analyzed")
+	}
 }

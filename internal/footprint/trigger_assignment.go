@@ -3,7 +3,6 @@ package footprint
 import (
 	"context"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -85,12 +84,9 @@ func (a *analyzer) openTriggerRows(table *tableDefinition) []*relation {
 }
 
 // referencesField reports whether an expression has a reference such as NEW.status.
-func referencesField(root *pg.Node) (isFound bool) {
-	syntax.Walk(root, func(node any) bool {
-		if reference, isReference := node.(*pg.ColumnRef); isReference && len(reference.Fields) > 1 {
-			isFound = isFound || !strings.HasSuffix(strings.Join(syntax.GetNames(reference.Fields), "."), "*")
-		}
-		return !isFound
+func referencesField(root *pg.Node) bool {
+	return syntax.Contains(root, func(node any) bool {
+		reference, isReference := node.(*pg.ColumnRef)
+		return isReference && len(reference.Fields) > 1 && reference.Fields[len(reference.Fields)-1].GetAStar() == nil
 	})
-	return isFound
 }

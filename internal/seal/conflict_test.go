@@ -212,7 +212,11 @@ var conflictCases = map[string]struct {
 	},
 	"read in a subtransaction that rolls back": {
 		"DO $$ BEGIN UPDATE accounts SET credit = credit - 999999 WHERE id = 1; EXCEPTION WHEN others THEN DELETE FROM history; END $$",
-		"UPDATE limits SET amount = 1", "UPDATE accounts SET credit = -5 WHERE id = 1",
+		"UPDATE accounts SET credit = 1 WHERE id > 1", "UPDATE accounts SET credit = -5 WHERE id = 1",
+	},
+	"missing parent in a subtransaction that rolls back": {
+		"DO $$ BEGIN INSERT INTO ledger (account_id, amount) VALUES (30, 1); EXCEPTION WHEN foreign_key_violation THEN END $$",
+		"UPDATE accounts SET balance = 1", "INSERT INTO accounts VALUES (30)",
 	},
 	"query in a string": {
 		"INSERT INTO history SELECT length(query_to_xml('TABLE accounts', true, true, '')::text) FROM accounts WHERE id = 1",

@@ -80,6 +80,9 @@ func (g *generator) generate(name, table string) string {
 			"(@a > {small}) IS NOT TRUE", "@a IS DISTINCT FROM {small}", "@b = get_b({id})", "@a = {small}.5", "@at::date = {time}::date",
 			"upper(@s) = 'AB'", "@b % 3 = 1", "@id = (SELECT a FROM {other} WHERE id + 0 = {id} ORDER BY a LIMIT 1)",
 			"@id = ANY (ARRAY(SELECT a FROM {other} WHERE {range} AND b % 2 = 0))", "@id IN (SELECT id FROM {other} WHERE {range} ORDER BY {order} LIMIT 3)")
+	case "failing write":
+		return g.expand("INSERT INTO {table} VALUES {row}", "UPDATE {table} SET id = {id} WHERE {key}", "UPDATE {table} SET a = {id} WHERE {key}",
+			"UPDATE {table} SET n = n + 9995 WHERE {key}", "DELETE FROM {table} WHERE {key}; PERFORM 1 / ({small} - count(*)) FROM {other} WHERE {range}")
 	case "copied":
 		return g.choose("a", "b", "n")
 	case "copy write":
@@ -172,6 +175,7 @@ func (g *generator) generateStatement() string {
 		"MERGE INTO {table} x USING (SELECT DISTINCT a FROM {other} WHERE {condition}) y ON x.id = y.a WHEN MATCHED THEN UPDATE SET b = x.b + 1 "+
 			"WHEN NOT MATCHED BY SOURCE AND {condition:x} THEN DELETE",
 		"SELECT add_to_b({id}, {small})",
+		"DO $$ BEGIN {failing write}; EXCEPTION WHEN others THEN UPDATE by_text SET b = b + 1 WHERE id = 1; END $$",
 		"UPDATE {table} SET {assignment} WHERE id IN (SELECT id FROM {table} WHERE {condition} ORDER BY {order} LIMIT 4)",
 		"DELETE FROM by_integer WHERE ctid IN (SELECT ctid FROM by_integer WHERE {condition} ORDER BY {order} LIMIT 4)",
 		"INSERT INTO keyless SELECT * FROM {other} WHERE {range}; DELETE FROM {table} WHERE id IN (SELECT a FROM keyless WHERE {range})",

@@ -3,6 +3,7 @@ package seal_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,9 +175,18 @@ func TestSelectedPartsAreSealedSeparately(t *testing.T) {
 func BenchmarkOnPostgreSQL(b *testing.B) {
 	f := newFixture(b, paymentsSchema+"INSERT INTO ledger (account_id, amount) SELECT 1, generate_series(1, 100000); ANALYZE")
 	connection := f.session.GetConnection()
-	for name, source := range map[string]string{"2 rows": doubleBalance, "100000 rows": "UPDATE ledger SET amount = amount * 2 WHERE kind = 'fee'"} {
+	for name, source := range map[string]string{
+		"2 rows": doubleBalance, "100000 rows": "UPDATE ledger SET amount = amount * 2 WHERE kind = 'fee'",
+		"1000 statements": strings.Repeat("UPDATE accounts SET status = 'x' WHERE id = 3;", 1000),
+	} {
 		file, err := proposal.Parse([]byte(source))
 		require.NoError(b, err)
+		b.Run("parsing of "+name, func(b *testing.B) {
+			for b.Loop() {
+				_, err := proposal.Parse([]byte(source))
+				require.NoError(b, err)
+			}
+		})
 		b.Run("footprint of "+name, func(b *testing.B) {
 			for b.Loop() {
 				require.NoError(b, pgx.BeginFunc(b.Context(), connection, func(transaction pgx.Tx) error {
