@@ -29,18 +29,16 @@ const (
 //go:embed create_replica.sh
 var replicaScript []byte
 
-// getEtcdSection names the section of Patroni's configuration that selects etcd's
-// API. With API version 3, a former leader that runs Patroni 3.0.2 or earlier can
-// overwrite the new leader's key.
-var getEtcdSection = sync.OnceValue(func() string {
+// IsPatroniOutdated reports whether the installed Patroni is 3.0.2 or earlier. With
+// etcd's API version 3, a former leader can then overwrite the new leader's key.
+// With either API, it takes a key that is free, although its timeline is older.
+var IsPatroniOutdated = sync.OnceValue(func() bool {
 	program, _ := findTool("patroni")
 	output, _ := exec.Command(program, "--version").Output()
+	var name string
 	version := make([]int, 3)
-	_, err := fmt.Sscanf(string(output), "patroni %d.%d.%d", &version[0], &version[1], &version[2])
-	if err == nil && slices.Compare(version, []int{3, 0, 2}) <= 0 {
-		return "etcd"
-	}
-	return "etcd3"
+	_, err := fmt.Sscanf(string(output), "%s %d.%d.%d", &name, &version[0], &version[1], &version[2])
+	return err == nil && slices.Compare(version, []int{3, 0, 2}) <= 0
 })
 
 // CheckPatroni returns an error that says what to install, unless Patroni and
@@ -131,13 +129,17 @@ func (p *Process) getPatroniConfig(root string) table {
 	}
 	settings := c.getNodeSettings()
 	settings["unix_socket_directories"] = ""
+	etcdSection := "etcd3"
+	if IsPatroniOutdated() {
+		etcdSection = "etcd"
+	}
 	dataPath := strings.TrimPrefix(p.GetDataDirectory(), p.getPatroniDirectory())
 	superuser := table{"username": postgres.Superuser, "password": c.state.SuperuserPassword, "sslmode": "disable"}
 	return table{
 		"scope": "pgland",
 		"name":  p.Name,
 		// With use_proxies, Patroni keeps these addresses and does not discover others.
-		getEtcdSection(): table{"hosts": etcdAddresses, "use_proxies": true},
+		etcdSection: table{"hosts": etcdAddresses, "use_proxies": true},
 		"restapi": table{
 			"listen":          p.getAddress(secondPort),
 			"connect_address": c.network.getSharedAddress(c.Nodes, p, secondPort),

@@ -62,10 +62,15 @@ func (s *suite) runFailover(ctx context.Context, oldPrimary *devcluster.Process,
 	if err := errors.Join(oldPrimary.GetInstance().Resume(), s.keepFault(ctx)); err != nil {
 		return err
 	}
-	if s.cluster.GetOptions().Patroni {
+	switch {
+	case !s.cluster.GetOptions().Patroni:
+		return s.cluster.Rejoin(ctx, oldPrimary)
+	case devcluster.IsPatroniOutdated():
+		// If it were resumed, it could become the leader again and discard confirmed commits.
+		return oldPrimary.Kill(ctx)
+	default:
 		return nil
 	}
-	return s.cluster.Rejoin(ctx, oldPrimary)
 }
 
 // restoreReplication waits for every standby, and rebuilds one that does not

@@ -3,11 +3,14 @@ package faults
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/model"
 )
 
 const cleanupTimeout = time.Minute
@@ -54,5 +57,7 @@ func (t *Traffic) queryLeftovers(ctx context.Context) ([]string, error) {
 	}
 	defer connection.Close(ctx)
 	rows, _ := connection.Query(ctx, leftoversSQL)
-	return pgx.AppendRows(status.Problems, rows, pgx.RowTo[string])
+	// An email in doubt is a promised outcome of a fault.
+	problems := slices.DeleteFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, string(model.DeliveryInDoubt)) })
+	return pgx.AppendRows(problems, rows, pgx.RowTo[string])
 }
