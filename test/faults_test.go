@@ -19,7 +19,7 @@ func runFaults(t *testing.T, usesPatroni bool, kinds ...string) {
 	t.Parallel()
 	const seed, writeRate = 1, 200
 	options := faults.PrepareOptions(devclustertest.NewOptions(t), kinds...)
-	options.Patroni, options.ServerTOML, options.Environment = usesPatroni, options.ServerTOML+longFenceTOML, longFenceEnvironment
+	options.Patroni, options.ServerTOML, options.Environment = usesPatroni, longFenceTOML, longFenceEnvironment
 	cluster := devclustertest.Up(t, options)
 	require.NoError(t, faults.PrepareDatabase(t.Context(), cluster, workload.DatasetOptions{AccountCount: workload.MinAccountCount, Seed: seed}))
 	result, err := faults.Run(t.Context(), cluster, faults.Options{

@@ -39,8 +39,6 @@ const (
 	// faultTimeout limits one fault together with the recovery from it.
 	faultTimeout = 4 * time.Minute
 	pollInterval = 10 * time.Millisecond
-	// shadowTOML lets the large probes take the shadow strategy on a small dataset.
-	shadowTOML = "\nscheduler.shadow.enabled = true\nscheduler.shadow.min_duration = '100ms'\n"
 	// The loop files are sparse. A node's holds its WAL, a rewound copy of that, and the data.
 	loopFileBytes     = 4 << 30
 	nodeLoopFileBytes = 16 << 30
@@ -110,7 +108,6 @@ func (r *Result) String() string {
 // given kinds of faults, or else for all.
 func PrepareOptions(options devcluster.Options, kindNames ...string) devcluster.Options {
 	options.Partitionable, options.LoopFileBytes = true, loopFileBytes
-	options.ServerTOML += shadowTOML
 	needsNodeLoopFile := func(name string) bool { return kinds[name].needsLoopFile && kinds[name].affectsCustomers }
 	if os.Geteuid() == 0 && (len(kindNames) == 0 || slices.ContainsFunc(kindNames, needsNodeLoopFile)) {
 		options.NodeLoopFileBytes = nodeLoopFileBytes
