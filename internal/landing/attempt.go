@@ -60,6 +60,14 @@ func (a *attempt) run(ctx context.Context) error {
 	return err
 }
 
+// waitForBudget returns when fences are within their share. The wait is not part
+// of the attempt's duration.
+func (a *attempt) waitForBudget(ctx context.Context) error {
+	err := a.lander.fences.waitForBudget(ctx)
+	a.startedAt = time.Now()
+	return err
+}
+
 // runGuarded calls body inside a transaction that the watchdog guards, and
 // rolls back unless body has committed.
 func (a *attempt) runGuarded(ctx context.Context, options execution.Options, body func(context.Context) error) (err error) {

@@ -23,6 +23,9 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 		a.isUncontended = true
 		return nil
 	}
+	if err := a.waitForBudget(ctx); err != nil {
+		return err
+	}
 	if err := a.warmSession(ctx); err != nil {
 		return err
 	}

@@ -15,11 +15,11 @@ import (
 func (a *attempt) executeFence(ctx context.Context) error {
 	locks, closesGate := a.planLocks()
 	isExclusive := closesGate || a.plan.isStaged
-	leave, err := a.lander.fences.enter(ctx, isExclusive, isCharged(locks, isExclusive))
+	turn, err := a.lander.fences.enter(ctx, isExclusive, isCharged(locks, isExclusive))
 	if err != nil {
 		return err
 	}
-	defer leave()
+	defer turn.leave()
 	defer a.lander.ObserveFence()()
 	defer a.rollback(ctx)
 	a.isFenced = true
@@ -57,7 +57,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	if err := a.verifyOutcome(); err != nil {
 		return err
 	}
-	return a.commit(ctx, startedAt)
+	return a.commit(ctx, startedAt, turn)
 }
 
 // getFenceTimeout returns the fence's deadline. The normal one is not needed for
@@ -97,7 +97,7 @@ func (a *attempt) validateReads(ctx context.Context) error {
 	return err
 }
 
-func (a *attempt) commit(ctx context.Context, fenceStartedAt time.Time) error {
+func (a *attempt) commit(ctx context.Context, fenceStartedAt time.Time, turn *fenceTurn) error {
 	a.activity = "committing"
 	if len(execution.ChunkEffects(a.listPendingEffects())) > len(a.result.Effects) {
 		if err := a.insertEffects(ctx); err != nil {
@@ -114,6 +114,12 @@ func (a *attempt) commit(ctx context.Context, fenceStartedAt time.Time) error {
 	if a.plan.isStaged {
 		a.request.Staged.QueueSwap(batch, a.transaction)
 	}
+	batch.Queue(`SELECT pg_catalog.clock_timestamp()`).QueryRow(func(row pgx.Row) error {
+		var endedAt time.Time
+		err := row.Scan(&endedAt)
+		turn.measuredDuration = endedAt.Sub(fenceStartedAt)
+		return err
+	})
 	batch.Queue(`COMMIT`)
 	return a.transaction.Send(ctx, batch)
 }

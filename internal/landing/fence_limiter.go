@@ -48,32 +48,46 @@ func (l *fenceLimiter) waitForBudget(ctx context.Context) error {
 	}
 }
 
-// enter waits for a fence's turn. The caller calls leave once its locks are
-// released. A fence that locks only rows that are rarely written is not charged.
-func (l *fenceLimiter) enter(ctx context.Context, closesGate, isCharged bool) (leave func(), err error) {
-	weight := int64(1)
+// fenceTurn is one fence's right to run.
+type fenceTurn struct {
+	limiter   *fenceLimiter
+	weight    int64
+	isCharged bool
+	enteredAt time.Time
+	// measuredDuration, if set, is the fence's time on the database's clock, which
+	// leaves out the messages before and after it.
+	measuredDuration time.Duration
+}
+
+// enter waits for a fence's turn. The caller calls leave once its locks are released.
+func (l *fenceLimiter) enter(ctx context.Context, closesGate, isCharged bool) (*fenceTurn, error) {
+	turn := &fenceTurn{limiter: l, weight: 1, isCharged: isCharged}
 	if closesGate {
-		weight = allFences
+		turn.weight = allFences
 	}
-	if err := l.slots.Acquire(ctx, weight); err != nil {
-		return nil, err
+	err := l.slots.Acquire(ctx, turn.weight)
+	turn.enteredAt = time.Now()
+	return turn, err
+}
+
+func (t *fenceTurn) leave() {
+	l := t.limiter
+	if !t.isCharged {
+		l.slots.Release(t.weight)
+		return
 	}
-	enteredAt := time.Now()
-	return func() {
-		if !isCharged {
-			l.slots.Release(weight)
-			return
-		}
-		// The customers that waited get as long to catch up before the next fence.
-		duration := time.Since(enteredAt)
-		time.AfterFunc(duration, func() { l.slots.Release(weight) })
-		l.mutex.Lock()
-		if l.paidAt.Before(enteredAt) {
-			l.paidAt = enteredAt
-		}
-		l.paidAt = l.paidAt.Add(l.scale(duration))
-		l.mutex.Unlock()
-	}, nil
+	// The customers that waited get as long to catch up before the next fence.
+	duration := time.Since(t.enteredAt)
+	if t.measuredDuration > 0 {
+		duration = min(duration, t.measuredDuration)
+	}
+	time.AfterFunc(duration, func() { l.slots.Release(t.weight) })
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.paidAt.Before(t.enteredAt) {
+		l.paidAt = t.enteredAt
+	}
+	l.paidAt = l.paidAt.Add(l.scale(duration))
 }
 
 func (l *fenceLimiter) scale(fenceTime time.Duration) time.Duration {

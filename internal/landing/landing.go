@@ -123,9 +123,6 @@ type Outcome struct {
 // the transaction may have committed. Another attempt is always safe, because
 // only one can pass the lease check.
 func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt) (Outcome, error) {
-	if err := l.lander.fences.waitForBudget(ctx); err != nil {
-		return Outcome{}, err
-	}
 	session, err := l.lander.sessions.acquire(ctx, l.request.Role)
 	if err != nil {
 		return Outcome{}, err

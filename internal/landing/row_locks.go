@@ -17,6 +17,10 @@ import (
 // after the others, so that it is held for the shortest time.
 const hotRowRate = 20
 
+// chargedWriteRate is the number of writes per second at which a fence of 10 ms
+// delays one of them.
+const chargedWriteRate = 100
+
 // rowLock is a lock that the fence takes before it runs its steps.
 type rowLock struct {
 	execution.RowLock
@@ -65,7 +69,11 @@ func (a *attempt) planLocks() (locks []rowLock, closesGate bool) {
 
 // isCharged reports whether customers are likely to wait for a fence.
 func isCharged(locks []rowLock, closesGate bool) bool {
-	return closesGate || slices.ContainsFunc(locks, func(lock rowLock) bool { return lock.writeRate > 0 })
+	var writeRate float64
+	for _, lock := range locks {
+		writeRate += lock.writeRate
+	}
+	return closesGate || writeRate >= chargedWriteRate
 }
 
 // compareLockGroups returns 0 for locks that one query can take.

@@ -65,6 +65,9 @@ func (a *attempt) runStaged(ctx context.Context) error {
 		return err
 	}
 	for tryCount := 1; ; tryCount++ {
+		if err := a.lander.fences.waitForBudget(ctx); err != nil {
+			return err
+		}
 		err := staged.PrepareTransaction(ctx, a.session.Session, a.runEarlyFence)
 		if err == nil {
 			err = a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
@@ -79,9 +82,6 @@ func (a *attempt) runStaged(ctx context.Context) error {
 		if contention == nil || contention.Kind != ContentionLock || tryCount == maxStagedTries || a.session.GetConnection().IsClosed() {
 			return err
 		}
-		if err := a.lander.fences.waitForBudget(ctx); err != nil {
-			return err
-		}
 	}
 }
 
@@ -90,11 +90,11 @@ func (a *attempt) runEarlyFence(ctx context.Context, fence EarlyFence) error {
 		if err := fence.Prepare(ctx); err != nil {
 			return err
 		}
-		leave, err := a.lander.fences.enter(ctx, true, true)
+		turn, err := a.lander.fences.enter(ctx, true, true)
 		if err != nil {
 			return err
 		}
-		defer leave()
+		defer turn.leave()
 		defer a.lander.ObserveFence()()
 		defer a.rollback(ctx)
 		a.isFenced = true
