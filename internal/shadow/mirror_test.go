@@ -165,3 +165,15 @@ func TestTwoBusyTablesAreLockedDespiteOppositeOrders(t *testing.T) {
 	stop()
 	assert.Equal(t, "true", f.queryText(`(SELECT sum(balance - 100) FROM accounts WHERE points = 1) = (SELECT sum(visits) FROM customers)`))
 }
+
+// A dump reads a sequence later than the tables, so a restore can have such a state.
+func TestMirrorStateWithoutAStartFailsNoCustomer(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		f.Exec(t, `SELECT setval('pgland_shadow.state_1', 1000000000)`)
+		f.write(`BEGIN ISOLATION LEVEL ` + isolation + `; UPDATE accounts SET points = points + 1 WHERE id = 1; COMMIT`)
+	}
+	f.requireLanded(current)
+	assert.Equal(t, "5002", f.queryText(`SELECT sum(points) FROM accounts`))
+}

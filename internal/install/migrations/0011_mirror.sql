@@ -113,9 +113,15 @@ DECLARE
   cause text;
 BEGIN
   SELECT * INTO mirror FROM pgland_shadow.mirrors WHERE job_id = job AND start_id = current_start_id;
-  IF NOT FOUND AND pg_xact_status(current_start_id::text::xid8) = 'committed' THEN
-    RAISE 'could not serialize access due to a concurrent pgland landing' USING ERRCODE = 'serialization_failure',
-      DETAIL = 'The replacement of the table began after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
+  IF NOT FOUND AND current_setting('transaction_isolation') NOT IN ('read committed', 'read uncommitted') THEN
+    BEGIN
+      IF pg_xact_status(current_start_id::text::xid8) = 'committed' THEN
+        RAISE 'could not serialize access due to a concurrent pgland landing' USING ERRCODE = 'serialization_failure',
+          DETAIL = 'The replacement of the table began after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
+      END IF;
+    EXCEPTION WHEN invalid_parameter_value THEN
+      NULL; -- The ID is from another cluster, whose dump was restored here.
+    END;
   END IF;
   cause := CASE
     WHEN NOT FOUND THEN 'its start was rolled back'
