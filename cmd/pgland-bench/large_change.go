@@ -22,6 +22,7 @@ Steps:
   cold      land an update of the ledger's old entries
   backfill  update every account without pgland, in batches that pause while customers fall behind
   plain     update every account without pgland, in one statement
+  credit    land an update of every account with a ledger entry for each
   delete    land the deletion of the ledger's old entries`
 
 func newLargeChangeCommand() *cobra.Command {

@@ -32,7 +32,7 @@ const (
 )
 
 // LargeChangeSteps are the steps of RunLargeChange, in their default order.
-var LargeChangeSteps = []string{"live", "cold", "backfill", "plain", "delete"}
+var LargeChangeSteps = []string{"live", "cold", "backfill", "plain", "credit", "delete"}
 
 // LargeChange describes a comparison of ways to change RowCount rows under load.
 type LargeChange struct {
@@ -91,8 +91,10 @@ type largeRehearsal struct {
 
 func (r *largeRunner) getSource(step string) string {
 	return map[string]string{
-		"live":   addPointSQL + ";\n-- pgland:check has_points\nSELECT id FROM pgland_new.accounts WHERE points <= 0",
-		"cold":   fmt.Sprintf("UPDATE ledger SET reference = concat(reference, 'x') WHERE id <= %d", cmp.Or(r.ColdRowCount, r.RowCount)),
+		"live": addPointSQL + ";\n-- pgland:check has_points\nSELECT id FROM pgland_new.accounts WHERE points <= 0",
+		"cold": fmt.Sprintf("UPDATE ledger SET reference = concat(reference, 'x') WHERE id <= %d", cmp.Or(r.ColdRowCount, r.RowCount)),
+		"credit": `WITH credited AS (UPDATE accounts SET balance = balance + 5 RETURNING id)
+			INSERT INTO ledger (account_id, amount, kind) SELECT id, 5, 'credit' FROM credited`,
 		"delete": fmt.Sprintf("DELETE FROM ledger WHERE id <= %d", r.RowCount),
 	}[step]
 }
@@ -253,7 +255,7 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 			if err = r.land(ctx, &step); err == nil {
 				r.pointCount++
 			}
-		case "cold":
+		case "cold", "credit":
 			err = r.land(ctx, &step)
 		case "delete":
 			if err = r.verifyRows(ctx); err == nil {
