@@ -59,4 +59,14 @@ These were not timed one by one from end to end. docs/benchmarks.md compares all
   have to exist in SQL as well as in Go.
 - **Several landings in one closing of the gate.** It saves one commit latency for each, but makes each
   pause longer, and the gate would need a holder other than the landing.
-- **A longer deadline.** Waits of 37 to 40 ms were measured with the present 25 and 30 ms.
+- **A gate that waits for commit records, not for their replication.** The feed could prove that the
+  commits which are still invisible do not matter. That would make the fence independent of the standbys'
+  distance, but `direct` would then depend on the footprint analysis.
+
+## The deadline: 35 ms, not 25
+
+On five separate machines where customers' commits took 13 ms, closing the gate alone used most of a
+15 ms lock timeout. 143 attempts failed for 96 that committed, and each failure stalled customers for
+nothing. Failures also made things worse: a dry run's lock waits counted as the time of its SQL, which
+moved small proposals to `optimistic`, and three failures of any kind moved medium ones to `shadow`.
+Both have longer fences. Neither happens now, and the deadline is as late as the 50 ms allow.

@@ -44,10 +44,11 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 		if (!isCold && !needsTiming && !a.needsDryRun) || a.plan.hasEarlyStatement() {
 			return nil
 		}
-		a.needsDryRun, a.wasTimed = false, a.wasTimed || (needsTiming && !isCold)
+		a.needsDryRun = false
 		if err := a.runDryRun(ctx); err != nil {
 			return err
 		}
+		a.wasTimed = a.wasTimed || (needsTiming && !isCold)
 	}
 }
 
@@ -106,6 +107,9 @@ func (a *attempt) runDryRun(ctx context.Context) error {
 	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
 		a.activity = "preparing with a dry run"
 		batch := &pgx.Batch{}
+		// Waits for rows must not count as the steps' time.
+		locks, _ := a.planLocks()
+		a.queueLocks(batch, slices.DeleteFunc(locks, func(lock rowLock) bool { return lock.writeRate == 0 }), false)
 		a.transaction.QueueSteps(batch, a.plan.fenced)
 		err := a.transaction.Send(ctx, batch)
 		if err == nil && a.plan.program == a.program {

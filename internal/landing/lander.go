@@ -27,13 +27,13 @@ type Limits struct {
 
 // getStepBudget returns the time that fenced steps may take. The rest of the
 // fence is for lock waits, a round trip and the commit.
-func (l Limits) getStepBudget() time.Duration { return l.FenceTimeout * 2 / 5 }
+func (l Limits) getStepBudget() time.Duration { return l.FenceTimeout * 2 / 7 }
 
-// getWatchdogLimits returns limits that are later than the fence's own deadline,
-// which normally acts first. Early steps may wait out a customer's transaction,
+// getWatchdogLimits returns limits that equal the fence's own deadline, which acts
+// first because the watchdog has to poll. Early steps may wait out a customer's transaction,
 // because starting them again costs more.
 func (l Limits) getWatchdogLimits(hasEarlySteps bool) watchdogLimits {
-	wait := applyDeadlineDefect(l.FenceTimeout + 5*time.Millisecond)
+	wait := applyDeadlineDefect(l.FenceTimeout)
 	limits := watchdogLimits{wait: wait, lock: wait, transaction: l.TransactionTimeout}
 	if hasEarlySteps {
 		limits.lock += 2 * time.Second

@@ -112,6 +112,8 @@ type Outcome struct {
 	Strategy model.Strategy
 	// Result is set if every step ran.
 	Result *model.Result
+	// HasLostEarlySteps means that customers' writes undid work before the fence.
+	HasLostEarlySteps bool
 	// Blocker is the transaction for which a failed attempt waited, if it is known.
 	Blocker *Blocker
 }
@@ -143,6 +145,7 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 		contention.addBlocker(outcome.Blocker)
 		l.adaptToContention(contention, current)
 		if outcome.Strategy == model.StrategyOptimistic {
+			outcome.HasLostEarlySteps = !current.isFenced || contention.Kind == ContentionConflict
 			contention.SlowStep = findSlowestStep(l.program, l.durations)
 		}
 	}
@@ -179,6 +182,8 @@ func (l *Landing) reviewError(err error, used plan) error {
 func (l *Landing) adaptToContention(contention *ContentionError, failed *attempt) {
 	isLongBlocked := failed.blockerPID != 0 && contention.Kind == ContentionTimeout
 	l.groupRepair.isAllowed = l.groupRepair.isAllowed || contention.Kind == ContentionConflict
+	// Steps that keep a customer waiting for too long are too slow for any fence.
+	l.wasTimed = l.wasTimed || (contention.Kind == ContentionTimeout && !failed.isFenced && !isLongBlocked)
 	switch {
 	case contention.Kind == ContentionMissingRows:
 		l.needsGate = true

@@ -19,13 +19,13 @@ const (
 	DefaultRehearsedTimeout   = 7 * 24 * time.Hour
 	DefaultContentionTimeout  = 2 * time.Minute
 	DefaultTransactionTimeout = 2 * time.Minute
-	DefaultFenceTimeout       = 25 * time.Millisecond
+	DefaultFenceTimeout       = maxFenceTimeout
 	DefaultFenceShare         = 0.1
 	DefaultMaxReplicationLag  = time.Second
 
 	minFenceTimeout = 5 * time.Millisecond
 	// maxFenceTimeout leaves the watchdog time to act before a customer has waited 50 ms.
-	maxFenceTimeout = 30 * time.Millisecond
+	maxFenceTimeout = 35 * time.Millisecond
 )
 
 // Config holds a scheduler's limits.

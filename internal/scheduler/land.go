@@ -105,7 +105,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 	var contendedFor time.Duration
 	queuedAt := j.requestedAt
 	for attemptCount := 1; ; attemptCount++ {
-		result, err := current.prepare(ctx, attemptCount-1, contendedFor)
+		result, err := current.prepare(ctx, contendedFor)
 		if refusal, ok := errors.AsType[*model.Refusal](err); ok {
 			return j.saveProgress(ctx, store.Update{Refusal: refusal, Result: result})
 		} else if err != nil {

@@ -113,14 +113,17 @@ type strategySwitch struct {
 	// staged is nil unless shadow tables are in use.
 	staged    *shadow.Landing
 	hasStaged bool
+	// lostAttemptCount counts the failures that shadow tables could have avoided.
+	// Their fence needs more locks, so a failure inside one is not among them.
+	lostAttemptCount int
 }
 
 // prepare does the work that precedes an attempt's admission. The result, which
 // may be nil, belongs to a refusal.
-func (s *strategySwitch) prepare(ctx context.Context, failureCount int, contendedFor time.Duration) (*model.Result, error) {
+func (s *strategySwitch) prepare(ctx context.Context, contendedFor time.Duration) (*model.Result, error) {
 	config, evidence := s.job.Config, s.request.Evidence
 	estimate, fits := shadow.EstimateDuration(evidence, config.Shadow)
-	hasFailed := failureCount >= minInPlaceFailures && contendedFor >= min(estimate, config.ContentionTimeout.Duration()/2)
+	hasFailed := s.lostAttemptCount >= minInPlaceFailures && contendedFor >= min(estimate, config.ContentionTimeout.Duration()/2)
 	if fits && !s.hasStaged && (hasFailed || shadow.IsPreferred(evidence, config.Shadow, config.TransactionTimeout.Duration())) {
 		s.hasStaged, s.staged = true, s.job.stager.NewLanding(s.request, func(progress string) {
 			// A failure is harmless: the heartbeat detects a lost lease.
@@ -157,7 +160,11 @@ func (s *strategySwitch) returnToInPlace(ctx context.Context, err error) *model.
 
 func (s *strategySwitch) attempt(ctx context.Context) (landing.Outcome, error) {
 	if s.staged == nil {
-		return s.inPlace.Attempt(ctx, s.job.unsavedAttempts...)
+		outcome, err := s.inPlace.Attempt(ctx, s.job.unsavedAttempts...)
+	if outcome.HasLostEarlySteps {
+		s.lostAttemptCount++
+	}
+	return outcome, err
 	}
 	outcome, err := s.staged.Attempt(ctx)
 	if refusal := s.returnToInPlace(ctx, err); refusal != nil {
