@@ -2,7 +2,6 @@ package seal_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -85,7 +84,7 @@ func TestLiveSealMissesNoConflict(t *testing.T) {
 				require.ErrorAs(t, err, new(*model.Refusal))
 				return
 			}
-			if actual, expected := f.describeOutcome(outcome, nil), f.describeOutcome(f.execute(t, source, nil)); !slices.Equal(actual, expected) {
+			if actual, expected := f.describeOutcome(outcome, nil), f.describeOutcome(f.execute(t, source, nil)); !isSameOutcome(actual, expected) {
 				counts.conflicting++
 				require.NotEmpty(t, conflicts, "%s\n%s\nexecuted: %q\nserial: %q", source, strings.Join(history, "\n"), actual, expected)
 			} else if counts.independent++; len(conflicts) > 0 {

@@ -42,6 +42,18 @@ func (f *fixture) describeOutcome(outcome execution.Outcome, err error) []string
 	return lines
 }
 
+// nullIncrement describes a NULL that stays one. "a = a + 1" does that too, and
+// commutes with a customer's write of NULL as it does with any other.
+const nullIncrement = "a+?"
+
+func isSameOutcome(left, right []string) bool {
+	return slices.EqualFunc(left, right, func(left, right string) bool {
+		return slices.ContainsFunc([]string{"", " a+1"}, func(meaning string) bool {
+			return strings.ReplaceAll(left, " "+nullIncrement, meaning) == strings.ReplaceAll(right, " "+nullIncrement, meaning)
+		})
+	})
+}
+
 func describeRowChange(change model.RowChange, key []string) (parts []string) {
 	getText := func(row model.Row, name string) string {
 		if row == nil {
@@ -58,6 +70,8 @@ func describeRowChange(change model.RowChange, key []string) (parts []string) {
 		switch {
 		case name == "code" || slices.Contains(key, name):
 			parts = append(parts, before+">"+after)
+		case name == "a" && before == "NULL" && after == "NULL":
+			parts = append(parts, nullIncrement)
 		case before == after:
 		case beforeErr == nil && afterErr == nil:
 			parts = append(parts, fmt.Sprint(name, "+", afterNumber-beforeNumber))
@@ -135,7 +149,7 @@ func (r *trial) runRehearsal(t require.TestingT) {
 		history = append(history, sql)
 		actual := r.describeOutcome(r.execute(t, r.source, nil))
 		conflicts := r.seal(t, watch).Conflicts
-		if !slices.Equal(expected, actual) {
+		if !isSameOutcome(expected, actual) {
 			r.counts.conflicting++
 			report := fmt.Sprintf("%s\nhistory: %q\nbefore: %q\nafter: %q\n%s", r.source, history, expected, actual, formatJSON(t, target))
 			require.NotEmpty(t, conflicts, "missed by a live watch:\n%s", report)
