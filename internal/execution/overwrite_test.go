@@ -184,6 +184,7 @@ var writeTemplates = []string{
 	`DO $$ BEGIN {update:{amount}}; UPDATE accounts SET {column} = {column} + 1 WHERE id <> {account}; EXCEPTION WHEN others THEN RAISE; END $$`,
 	`DO $$ BEGIN EXECUTE '{update:$1}' USING {amount}; END $$`,
 	`DO $$ BEGIN EXECUTE format('{update:%s}', {amount}); END $$`,
+	`DO $$ BEGIN EXECUTE format('{update:%L::int}', {amount}); END $$`,
 	`SELECT apply({arguments})`,
 	`SELECT apply(a, b, c, d) FROM (VALUES ({arguments})) v (a, b, c, d)`,
 	`CALL apply_positional({arguments})`,

@@ -1,7 +1,6 @@
 package footprint
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -131,33 +130,15 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 	a.analyzeProcedure(body, nil, env)
 }
 
-// findCallsInText looks for irreversible calls in the strings from which dynamic
-// SQL can be built. The rehearsal finds the others, but only if it reaches them.
-func (a *analyzer) findCallsInText(root any) {
-	syntax.Walk(root, func(node any) bool {
-		if literal, isLiteral := node.(*pg.A_Const); isLiteral {
-			a.irreversibleFunction = cmp.Or(a.irreversibleFunction, proposal.FindIrreversibleCall(literal.GetSval().GetSval()))
-		}
-		return true
-	})
-}
-
 // analyzeProcedure analyzes every statement of body, whether it runs or not.
 // env.scope must be a new top level.
 func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
-	if body.HasDynamicSQL {
-		env.markOpaque("EXECUTE runs SQL that is computed at run time")
-		for _, fragment := range body.Fragments {
-			a.findCallsInText(fragment.Node)
-		}
-		a.findCallsInText(slices.Collect(maps.Values(parameters)))
-	}
 	if body.HasExceptionHandler {
 		env.site.catchesErrors, a.catchesErrors, a.usesSessionState = true, true, true
 	}
 	a.declareVariables(body, parameters, env)
 	a.blockCount++
-	outerBranch, blockNumber := env.branch, a.blockCount
+	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
 	for _, fragment := range body.Fragments {
 		if getReturnedName(fragment) != "" {
 			continue // A trigger that returns its row does not read it.
@@ -169,5 +150,14 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		output := a.analyzeStatement(fragment.Node, env)
 		output.markAll(env)
 		env.scope.assignVariables(fragment, output)
+		a.assignText(fragment, env.scope)
+		hasUnknownSQL = fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, env) || hasUnknownSQL
+	}
+	if hasUnknownSQL {
+		env.markOpaque("EXECUTE runs SQL that is computed at run time")
+		for _, fragment := range body.Fragments {
+			a.findCallsInText(fragment.Node)
+		}
+		a.findCallsInText(slices.Collect(maps.Values(parameters)))
 	}
 }

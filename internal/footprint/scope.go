@@ -120,6 +120,8 @@ type scope struct {
 	commonTables map[string]*relation
 	// variables holds the variables and parameters of a function or DO block.
 	variables map[string]*column
+	// triggerTexts holds the values of special variables such as tg_table_name.
+	triggerTexts map[string]string
 	// returningTarget is what unknown qualifiers denote in a RETURNING list,
 	// where PostgreSQL 18 provides "old", "new" and aliases for them.
 	returningTarget *relation

@@ -160,7 +160,7 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		return rows
 	}
 	env.scope.relations = []*relation{openRows("old", true), openRows("new", false)}
-	env.scope.commonTables = map[string]*relation{}
+	env.scope.commonTables, env.scope.triggerTexts = map[string]*relation{}, listTriggerTexts(trigger, table)
 	for _, node := range trigger.statement.TransitionRels {
 		transition := node.GetTriggerTransition()
 		env.scope.commonTables[transition.Name] = openRows(transition.Name, !transition.IsNew)

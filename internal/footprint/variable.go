@@ -33,6 +33,15 @@ func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 	}
 }
 
+// assignText records the value of a text variable with one assignment.
+func (a *analyzer) assignText(fragment syntax.Fragment, level *scope) {
+	if variable := level.variables[fragment.Target]; variable != nil && variable.assignmentCount == 1 && strings.EqualFold(strings.TrimSpace(variable.typeText), "text") {
+		if text, isKnown := a.foldText(getSoleTarget(fragment.Node), level); isKnown {
+			variable.text = text
+		}
+	}
+}
+
 func isRecordType(typeText string) bool {
 	return typeText == "" || strings.EqualFold(strings.TrimSpace(typeText), "record")
 }

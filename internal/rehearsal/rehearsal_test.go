@@ -32,7 +32,7 @@ const schemaSQL = `
 	CREATE VIEW current_rate AS SELECT max(rate) AS rate FROM rates;
 	CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit.changes VALUES (OLD.id); RETURN NULL; END $$;
 	CREATE CONSTRAINT TRIGGER log AFTER DELETE ON accounts DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION log_change();
-	CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; RETURN 1; END $$;
+	CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE btrim(command); RETURN 1; END $$;
 	CREATE SEQUENCE numbers;
 	CREATE FUNCTION restart_numbers() RETURNS bigint RETURN setval('numbers', 1);
 	INSERT INTO accounts VALUES (1, 100, NULL), (2, 200, ''), (3, 300, E'a "quoted", \\ (text)\n');
@@ -182,13 +182,13 @@ func TestRefusals(t *testing.T) {
 func TestIrreversibleCallInDynamicSQLIsRefused(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, schemaSQL+`CREATE EXTENSION dblink;
-		CREATE FUNCTION run_as_owner(command text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; END $$`)
+		CREATE FUNCTION run_as_owner(command text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN EXECUTE btrim(command); END $$`)
 	for source, name := range map[string]string{
 		`SELECT run('SELECT setval(''numbers'', 50)') WHERE false`:                                                   "setval",
-		`DO $$ BEGIN IF false THEN EXECUTE format('SELECT pg_catalog."setval" (%L, 50)', 'numbers'); END IF; END $$`: "setval",
+		`DO $$ BEGIN IF false THEN EXECUTE format('SELECT pg_catalog."setval" (%L, %s)', 'numbers', 50); END IF; END $$`: "setval",
 		`SELECT run('SELECT set' || 'val(''numbers'', 50)')`:                                                         "setval",
 		`SELECT run_as_owner('SELECT pg_catalog.set' || 'val(''numbers'', 50, true)')`:                               "setval",
-		`DO $$ BEGIN EXECUTE 'SELECT set' || 'val(''numbers'', 50)'; EXCEPTION WHEN OTHERS THEN NULL; END $$`:        "setval",
+		`DO $$ BEGIN EXECUTE btrim('SELECT set') || 'val(''numbers'', 50)'; EXCEPTION WHEN OTHERS THEN NULL; END $$`:        "setval",
 		`SELECT query_to_xml('SELECT set' || 'val(''numbers'', 50)', true, true, '')`:                                "setval",
 		`SELECT run('SELECT pg_cancel' || '_backend(pg_backend_pid())')`:                                             "pg_cancel_backend",
 		`SELECT run('SELECT * FROM db' || 'link(''unopened'', ''SELECT 1'', false) t (n int)')`:                      "dblink",

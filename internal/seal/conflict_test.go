@@ -207,8 +207,24 @@ var conflictCases = map[string]struct {
 		"DELETE FROM dogs WHERE id = 1",
 	},
 	"dynamic SQL": {
-		"DO $$ BEGIN EXECUTE format('UPDATE %I SET amount = 1 WHERE false OR id = 17', 'ledger'); END $$",
+		"DO $$ BEGIN EXECUTE format('UPDATE %I SET amount = 1 WHERE false OR id = 17', lower('ledger')); END $$",
 		"UPDATE limits SET amount = 1", "DELETE FROM ledger WHERE id = 17",
+	},
+	"trigger whose dynamic SQL names a table after its own": {
+		"UPDATE vouchers SET amount = amount + 1 WHERE id = 1",
+		"UPDATE vouchers SET amount = 5 WHERE id = 2", "UPDATE vouchers SET amount = 5 WHERE id = 1",
+	},
+	"dynamic SQL that differs only in values": {
+		`DO $$ DECLARE command text := format('UPDATE %I SET amount = amount * 2 WHERE id = 17 AND kind <> %L', 'led' || 'ger', random()); BEGIN EXECUTE command; END $$`,
+		"UPDATE ledger SET amount = 1 WHERE id = 18", "UPDATE ledger SET amount = 1 WHERE id = 17",
+	},
+	"dynamic SQL with a value inside a string": {
+		`DO $$ BEGIN EXECUTE format('DELETE FROM ledger WHERE kind = $q$%L$q$', 1); END $$`,
+		"UPDATE limits SET amount = 1", "UPDATE ledger SET kind = quote_literal(1) WHERE id = 17",
+	},
+	"dynamic SQL from a variable with two assignments": {
+		`DO $$ DECLARE command text := 'DELETE FROM ledger WHERE id = 17'; BEGIN command := command || ' OR id = 30'; EXECUTE command; END $$`,
+		"UPDATE limits SET amount = 1", "INSERT INTO ledger VALUES (30, 1, 1)",
 	},
 	"read in a subtransaction that rolls back": {
 		"DO $$ BEGIN UPDATE accounts SET credit = credit - 999999 WHERE id = 1; EXCEPTION WHEN others THEN DELETE FROM history; END $$",

@@ -36,12 +36,12 @@ CREATE TRIGGER forfeit BEFORE UPDATE ON accounts FOR EACH ROW WHEN (NEW.status =
 
 CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE format('INSERT INTO %I VALUES ($1)', 'audit') USING OLD::text;
+  EXECUTE format('INSERT INTO %I VALUES ($1)', btrim('audit')) USING OLD::text;
   RETURN NULL;
 END $$;
 CREATE TRIGGER log AFTER UPDATE ON accounts FOR EACH ROW WHEN (NEW.id = 4) EXECUTE FUNCTION log_change();
 
-CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; END $$;
+CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE btrim(command); END $$;
 
 -- Each of the following sets or increases the balance or the points of one account.
 CREATE FUNCTION apply(account int, target text, is_relative boolean, amount bigint) RETURNS void LANGUAGE plpgsql AS $$

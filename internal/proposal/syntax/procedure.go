@@ -53,6 +53,8 @@ type Fragment struct {
 	IntoTargets []string
 	// IsReturn is true for the expression of a RETURN statement.
 	IsReturn bool
+	// IsDynamicSQL is true for an expression, other than a literal, whose value is executed.
+	IsDynamicSQL bool
 	// IsCondition is true for an expression that selects a branch.
 	IsCondition bool
 	// Branch names the conditional statement lists around the fragment. An earlier
@@ -214,6 +216,9 @@ func (p *Procedure) collectChild(key, childKey string, object map[string]any, li
 	if err := p.collect(childKey, object[childKey], line); err != nil {
 		return err
 	}
+	if childKey == "dynquery" || childKey == "query" && (key == "PLpgSQL_stmt_dynexecute" || key == "PLpgSQL_stmt_dynfors") {
+		p.addDynamicQuery(len(p.Fragments) - 1)
+	}
 	isCertain := key == "PLpgSQL_function" || key == "PLpgSQL_stmt_block" && object["exceptions"] == nil
 	isBranch := !isCertain && slices.Contains(statementListKeys, childKey)
 	p.branchCount++
@@ -238,10 +243,6 @@ func (p *Procedure) recordNode(key string, object map[string]any, line int) {
 		p.recordTarget(map[string]any{key: object})
 	case "PLpgSQL_stmt_commit", "PLpgSQL_stmt_rollback":
 		p.TransactionControlLine = line
-	case "PLpgSQL_stmt_dynexecute", "PLpgSQL_stmt_dynfors":
-		p.addDynamicQuery(object["query"], line)
-	case "dynquery":
-		p.addDynamicQuery(object, line)
 	case "PLpgSQL_stmt_getdiag", "PLpgSQL_stmt_foreach_a", "PLpgSQL_stmt_call":
 		p.HasHiddenAssignments = true
 	case "PLpgSQL_exception_block":
@@ -329,14 +330,12 @@ func (p *Procedure) addAssignment(sql string, line int) error {
 	return nil
 }
 
-func (p *Procedure) addDynamicQuery(query any, line int) {
-	statements, err := Parse("SELECT " + getField[string](query, "PLpgSQL_expr", "query"))
-	if err == nil && len(statements) == 1 {
-		if targets := statements[0].Node.GetSelectStmt().GetTargetList(); len(targets) == 1 {
-			if sql, ok := GetStringConstant(targets[0].GetResTarget().GetVal()); ok && p.addStatements(sql, line) == nil {
-				return
-			}
+// addDynamicQuery adds the statements in the value of the fragment at index, if that is a literal.
+func (p *Procedure) addDynamicQuery(index int) {
+	if targets := p.Fragments[index].Node.GetSelectStmt().GetTargetList(); len(targets) == 1 {
+		if sql, ok := GetStringConstant(targets[0].GetResTarget().GetVal()); ok && p.addStatements(sql, p.Fragments[index].Line) == nil {
+			return
 		}
 	}
-	p.HasDynamicSQL = true
+	p.Fragments[index].IsDynamicSQL, p.HasDynamicSQL = true, true
 }

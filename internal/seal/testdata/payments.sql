@@ -52,3 +52,13 @@ CREATE POLICY by_member ON documents USING (owner IN (TABLE members) OR session_
 CREATE TABLE animals (id int PRIMARY KEY, age int);
 CREATE TABLE dogs (PRIMARY KEY (id)) INHERITS (animals);
 INSERT INTO dogs VALUES (1, 1), (2, 2);
+
+CREATE TABLE vouchers (id int PRIMARY KEY, amount int);
+CREATE TABLE vouchers_history (operation text, LIKE vouchers);
+INSERT INTO vouchers VALUES (1, 1), (2, 2);
+CREATE FUNCTION copy_row() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('INSERT INTO %I.%I_%s SELECT %L, ($1).*', TG_TABLE_SCHEMA, TG_TABLE_NAME, TG_ARGV[0], TG_OP) USING OLD;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER copy_row AFTER UPDATE ON vouchers FOR EACH ROW EXECUTE FUNCTION copy_row('history');

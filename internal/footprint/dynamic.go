@@ -1,0 +1,172 @@
+package footprint
+
+// This file finds the SQL that EXECUTE runs, where only its values are computed at run time.
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+const (
+	// unknownParameterNumber is that of the parameter that stands for a quoted value.
+	unknownParameterNumber = 900_001
+	unknownParameter       = "$900001"
+	maxDynamicSQLBytes     = 64 << 10
+)
+
+// analyzeDynamicSQL analyzes the statements in the value of expression, and
+// returns false if they are not known.
+func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool {
+	sql, isKnown := a.foldText(getSoleTarget(expression), env.scope)
+	statements, err := syntax.Parse(sql)
+	if !isKnown || err != nil {
+		return false
+	}
+	// A value inside a string or a name would not be a parameter.
+	missingCount := strings.Count(sql, unknownParameter)
+	for _, statement := range statements {
+		syntax.Walk(statement.Node, func(node any) bool {
+			if parameter, isParameter := node.(*pg.ParamRef); isParameter && parameter.Number == unknownParameterNumber {
+				missingCount--
+			}
+			return true
+		})
+	}
+	if missingCount != 0 {
+		return false
+	}
+	env.scope = &scope{commonTables: env.scope.commonTables}
+	env.depth++
+	for _, statement := range statements {
+		a.analyzeStatement(statement.Node, env).markAll(env)
+	}
+	return true
+}
+
+// getSoleTarget returns x for "SELECT x", and otherwise nil.
+func getSoleTarget(statement *pg.Node) *pg.Node {
+	if query := statement.GetSelectStmt(); len(query.GetTargetList()) == 1 && len(query.FromClause) == 0 {
+		return query.TargetList[0].GetResTarget().GetVal()
+	}
+	return nil
+}
+
+// foldText returns the value of a text expression, with unknownParameter for each quoted value.
+func (a *analyzer) foldText(node *pg.Node, level *scope) (text string, isKnown bool) {
+	switch expression := syntax.Unwrap(node).(type) {
+	case *pg.ColumnRef, *pg.A_Indirection:
+		return level.getVariableText(node)
+	case *pg.A_Expr:
+		left, isLeftKnown := a.foldText(expression.Lexpr, level)
+		right, isRightKnown := a.foldText(expression.Rexpr, level)
+		_, operator := syntax.SplitName(expression.Name)
+		return left + right, isLeftKnown && isRightKnown && expression.Kind == pg.A_Expr_Kind_AEXPR_OP && operator == "||" && len(left) < maxDynamicSQLBytes
+	case *pg.FuncCall:
+		if len(expression.Args) == 0 || expression.FuncVariadic || !a.isBuiltinCall(expression) {
+			return "", false
+		}
+		switch _, name := syntax.SplitName(expression.Funcname); name {
+		case "format":
+			return a.foldFormat(expression.Args, level)
+		case "quote_ident":
+			return a.foldArgument('I', expression.Args[0], level)
+		case "quote_literal", "quote_nullable":
+			return a.foldArgument('L', expression.Args[0], level)
+		}
+	}
+	return syntax.GetStringConstant(node)
+}
+
+// foldFormat handles the specifiers of format() that have no position or width.
+func (a *analyzer) foldFormat(arguments []*pg.Node, level *scope) (string, bool) {
+	template, isKnown := a.foldText(arguments[0], level)
+	var result strings.Builder
+	for isKnown && result.Len() < maxDynamicSQLBytes {
+		before, after, hasSpecifier := strings.Cut(template, "%")
+		if result.WriteString(before); !hasSpecifier {
+			return result.String(), true
+		}
+		part := "%"
+		if !strings.HasPrefix(after, "%") {
+			if arguments = arguments[1:]; len(arguments) == 0 || after == "" {
+				break
+			}
+			part, isKnown = a.foldArgument(after[0], arguments[0], level)
+		}
+		result.WriteString(part)
+		template = after[1:]
+	}
+	return "", false
+}
+
+func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, level *scope) (string, bool) {
+	text, isKnown := a.foldText(argument, level)
+	switch specifier {
+	case 's':
+		return text, isKnown
+	case 'I':
+		// PostgreSQL quotes a name only if it must, and text can be appended to one that it leaves bare.
+		if statement := parseExpression(text); text == strings.ToLower(text) && len(statement.GetColumnRef().GetFields()) == 1 &&
+			syntax.GetNames(statement.GetColumnRef().Fields)[0] == text {
+			return text, isKnown
+		}
+		return syntax.QuoteIdentifier(text), isKnown
+	}
+	return unknownParameter, specifier == 'L'
+}
+
+// getVariableText returns the value of a variable or of an element of TG_ARGV.
+func (s *scope) getVariableText(node *pg.Node) (string, bool) {
+	reference, subscript := node.GetColumnRef(), ""
+	if indirection := node.GetAIndirection(); len(indirection.GetIndirection()) == 1 {
+		indices := indirection.Indirection[0].GetAIndices()
+		if indices.GetIsSlice() || indices.GetUidx().GetAConst().GetIval() == nil {
+			return "", false
+		}
+		reference, subscript = indirection.Arg.GetColumnRef(), fmt.Sprintf("[%d]", indices.Uidx.GetAConst().GetIval().Ival)
+	}
+	if len(reference.GetFields()) != 1 {
+		return "", false
+	}
+	name := syntax.GetNames(reference.Fields)[0]
+	variable := s.variables[name]
+	switch {
+	case variable == nil:
+		text, isKnown := s.triggerTexts[name+subscript]
+		return text, isKnown
+	case subscript != "":
+		return "", false
+	case len(variable.literals) == 1:
+		return syntax.GetStringConstant(variable.literals[0])
+	}
+	return variable.text, variable.text != ""
+}
+
+// listTriggerTexts returns the special variables of a trigger that have one value.
+func listTriggerTexts(trigger *triggerDefinition, table *tableDefinition) map[string]string {
+	texts := map[string]string{}
+	if table.OID == table.RootOID && len(table.ChildOIDs) == 0 {
+		texts["tg_table_schema"], texts["tg_table_name"], texts["tg_relname"] = table.Schema, table.Name, table.Name
+	}
+	for index, argument := range syntax.GetNames(trigger.statement.Args) {
+		texts[fmt.Sprintf("tg_argv[%d]", index)] = argument
+	}
+	return texts
+}
+
+// findCallsInText looks for irreversible calls in the strings from which dynamic
+// SQL can be built. The rehearsal finds the others, but only if it reaches them.
+func (a *analyzer) findCallsInText(root any) {
+	syntax.Walk(root, func(node any) bool {
+		if literal, isLiteral := node.(*pg.A_Const); isLiteral {
+			a.irreversibleFunction = cmp.Or(a.irreversibleFunction, proposal.FindIrreversibleCall(literal.GetSval().GetSval()))
+		}
+		return true
+	})
+}
