@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
@@ -53,9 +52,8 @@ func TestWaitBehindRequestedLockIsAttributed(t *testing.T) {
 	start("customer", "INSERT INTO unrelated VALUES (1)", true)
 	start("pgland_server", "INSERT INTO a VALUES (1)", true)
 
-	rows, _ := observer.Query(ctx, sessionsSQL, landingApplicationName)
-	sessions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[session])
-	require.NoError(t, err)
+	var sessions []session
+	require.NoError(t, streamSamples(ctx, observer.PgConn(), DefaultSampleInterval, func(next sample, _ time.Time) { sessions = next.Sessions }))
 	var blocked []int32
 	for key := range attributeWaits(sessions) {
 		blocked = append(blocked, key.customerPID)
@@ -99,6 +97,18 @@ func TestWaitBounds(t *testing.T) {
 		checker.checkWaits(report)
 		require.Equal(t, []float64{test.expectedLower, test.expectedUpper}, []float64{report.Waits.LowerBoundMilliseconds, report.Waits.UpperBoundMilliseconds}, name)
 		require.Len(t, checker.violations.violations, test.expectedViolationCount, name)
+	}
+}
+
+func TestSampleDelayIgnoresStepsOfTheNodesClock(t *testing.T) {
+	t.Parallel()
+	var clock nodeClock
+	start := time.Now()
+	for index, sample := range []struct{ nodeOffset, delay time.Duration }{
+		{time.Hour, 0}, {time.Hour, 80 * time.Millisecond}, {2 * time.Hour, 0}, {2 * time.Hour, time.Second}, {-time.Hour, 0}, {-time.Hour, 5 * time.Millisecond},
+	} {
+		sentAt := start.Add(time.Duration(index) * time.Second)
+		require.InDelta(t, sample.delay, clock.estimateDelay(sentAt.Round(0).Add(sample.nodeOffset), sentAt.Add(sample.delay)), float64(time.Millisecond), index)
 	}
 }
 

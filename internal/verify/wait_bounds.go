@@ -49,7 +49,7 @@ func (l *latencyLog) getUpperBound(finished *wait) time.Duration {
 	bound := min(sampledBound, minLoggedLatency)
 	slow = slow[sort.Search(len(slow), func(index int) bool { return slow[index].end.After(finished.notBefore) }):]
 	// The transaction had been sent when the first sample showed its wait.
-	for ; len(slow) > 0 && slow[0].start.Before(finished.firstReceivedAt); slow = slow[1:] {
+	for ; len(slow) > 0 && slow[0].start.Before(finished.firstSeenAt); slow = slow[1:] {
 		start := getLater(slow[0].start, finished.notBefore)
 		bound = max(bound, min(slow[0].end.Sub(start), finished.notAfter.Sub(start)))
 	}
@@ -71,14 +71,14 @@ func (c *Checker) checkWaits(report *Report) {
 				continue
 			}
 			description := fmt.Sprintf("at %s on %s, landing process %d blocked customer process %d for %.1f to %.1f ms (lock type %s)",
-				formatTime(finished.firstReceivedAt), sampler.node.Address, finished.landingPID, finished.customerPID,
+				formatTime(finished.firstSeenAt), sampler.node.Address, finished.landingPID, finished.customerPID,
 				toMilliseconds(finished.lowerBound), toMilliseconds(upperBound), finished.waitEvent)
 			if finished.lowerBound > c.config.MaxCustomerWait {
 				c.violations.addf(PromiseCustomerWait, "%s", description)
 				continue
 			}
 			summary.UndecidedCount++
-			if finished.firstReceivedAt.After(describedUntil) && len(summary.UndecidedPeriods) < maxViolationCount {
+			if finished.firstSeenAt.After(describedUntil) && len(summary.UndecidedPeriods) < maxViolationCount {
 				summary.UndecidedPeriods, describedUntil = append(summary.UndecidedPeriods, description), finished.notAfter
 			}
 		}

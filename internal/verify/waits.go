@@ -20,17 +20,6 @@ const (
 	productPrefix          = "pgland_"
 )
 
-// sessionsSQL returns no rows unless a landing has a transaction open.
-// pg_blocking_pids also names a session that is merely ahead in a lock's queue.
-const sessionsSQL = `
-	WITH sessions AS MATERIALIZED (
-		SELECT pid, application_name, xact_start, query_start, wait_event_type, wait_event
-		FROM pg_stat_get_activity(NULL) WHERE xact_start IS NOT NULL AND backend_type = 'client backend')
-	SELECT pid, application_name, xact_start, coalesce(query_start, xact_start), clock_timestamp(), coalesce(wait_event, ''),
-	       CASE WHEN application_name <> $1 THEN pg_blocking_pids(pid) END
-	FROM sessions
-	WHERE (wait_event_type = 'Lock' OR application_name = $1) AND EXISTS (SELECT FROM sessions WHERE application_name = $1)`
-
 // session is a landing, or a session that waits for a lock.
 type session struct {
 	PID                              int32
@@ -54,18 +43,18 @@ type wait struct {
 	waitEvent string
 	// The wait lies between notBefore and notAfter.
 	notBefore, notAfter time.Time
-	// The wait had begun by firstReceivedAt. It was certainly going on at countedUntil.
-	firstReceivedAt, countedUntil time.Time
-	lowerBound                    time.Duration
+	// The wait had begun by firstSeenAt. It was certainly going on at countedUntil.
+	firstSeenAt, countedUntil time.Time
+	lowerBound                time.Duration
 }
 
 // waitSampler attributes the lock waits on one node to landings. Its times are
 // on the checker's monotonic clock.
 type waitSampler struct {
-	node       nodes.Node
-	interval   time.Duration
-	lastSentAt time.Time
-	open       map[waitKey]*wait
+	node          nodes.Node
+	interval      time.Duration
+	lastStartedAt time.Time
+	open          map[waitKey]*wait
 	// The remaining fields can be read once run has returned.
 	finished    []*wait
 	sampleCount int64
@@ -77,45 +66,43 @@ func newWaitSampler(node nodes.Node, interval time.Duration) *waitSampler {
 }
 
 func (s *waitSampler) run(ctx context.Context) {
-	s.node.Poll(ctx, s.interval, sampleTimeout, func(ctx context.Context, connection *pgx.Conn) error {
+	var clock nodeClock
+	s.node.Poll(ctx, 0, streamDuration+sampleTimeout, func(ctx context.Context, connection *pgx.Conn) error {
 		if connection.PgConn().ParameterStatus("in_hot_standby") == "on" {
 			nodes.Sleep(ctx, standbyPollInterval)
 			return connection.Ping(ctx)
 		}
-		sentAt := time.Now()
-		rows, _ := connection.Query(ctx, sessionsSQL, landingApplicationName)
-		sessions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[session])
-		if err == nil {
-			s.addSample(sessions, sentAt, time.Now())
-		}
-		return err
+		return streamSamples(ctx, connection.PgConn(), s.interval, func(next sample, receivedAt time.Time) {
+			delay := clock.estimateDelay(next.EndedAt, receivedAt)
+			s.addSample(next.Sessions, receivedAt.Add(next.StartedAt.Sub(next.EndedAt)-delay), receivedAt.Add(-delay))
+		})
 	}, func() {
 		s.finishWaits(nil, time.Now())
-		s.lastSentAt = time.Time{}
+		s.lastStartedAt = time.Time{}
 	})
 }
 
-// addSample takes the sessions as they were at some moment from sentAt to receivedAt.
-func (s *waitSampler) addSample(sessions []session, sentAt, receivedAt time.Time) {
-	if s.lastSentAt.IsZero() {
-		s.lastSentAt = sentAt
+// addSample takes the sessions as they were at some moment from startedAt to endedAt.
+func (s *waitSampler) addSample(sessions []session, startedAt, endedAt time.Time) {
+	if s.lastStartedAt.IsZero() {
+		s.lastStartedAt = startedAt
 	}
 	s.sampleCount++
-	s.maxGap = max(s.maxGap, receivedAt.Sub(s.lastSentAt))
+	s.maxGap = max(s.maxGap, endedAt.Sub(s.lastStartedAt))
 	current := attributeWaits(sessions)
-	s.finishWaits(current, receivedAt)
+	s.finishWaits(current, endedAt)
 	for key, waiter := range current {
 		if ongoing := s.open[key]; ongoing != nil {
-			ongoing.lowerBound += min(sentAt.Sub(ongoing.countedUntil), maxCountedIntervals*s.interval)
-			ongoing.countedUntil = sentAt
+			ongoing.lowerBound += min(startedAt.Sub(ongoing.countedUntil), maxCountedIntervals*s.interval)
+			ongoing.countedUntil = startedAt
 		} else {
 			// The wait began after the previous sample, the statement and the landing.
 			maxAge := waiter.SampledAt.Sub(time.UnixMicro(max(key.statementStart, key.landingStart)))
-			notBefore := getLater(s.lastSentAt, sentAt.Add(-max(maxAge, 0)))
-			s.open[key] = &wait{waitKey: key, waitEvent: waiter.WaitEvent, notBefore: notBefore, firstReceivedAt: receivedAt, countedUntil: receivedAt}
+			notBefore := getLater(s.lastStartedAt, startedAt.Add(-max(maxAge, 0)))
+			s.open[key] = &wait{waitKey: key, waitEvent: waiter.WaitEvent, notBefore: notBefore, firstSeenAt: endedAt, countedUntil: endedAt}
 		}
 	}
-	s.lastSentAt = sentAt
+	s.lastStartedAt = startedAt
 }
 
 func (s *waitSampler) finishWaits(current map[waitKey]session, endedBy time.Time) {
