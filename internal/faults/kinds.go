@@ -18,7 +18,7 @@ var Failpoints = []string{
 
 // shadowFailpoints are reached by the checker's large probes.
 var shadowFailpoints = []string{
-	"shadow_after_setup", "shadow_after_batch", "shadow_after_staging", "shadow_after_mirror_start", "shadow_before_swap", "shadow_during_cleanup",
+	"shadow_after_setup", "shadow_after_batch", "shadow_before_index_build", "shadow_after_staging", "shadow_after_mirror_start", "shadow_before_swap", "shadow_during_cleanup",
 }
 
 // kind is one kind of fault. After inject returns, the suite heals partitions,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -81,24 +82,29 @@ func (s *suite) measureResume(ctx context.Context, limit time.Duration, interrup
 	return nil
 }
 
-// describeResume lists what happened to the proposal, and the other landings that
-// authors saw, in seconds since startedAt.
+// describeResume lists the seals of proposal id and the landing attempts of all
+// recent proposals, in seconds since startedAt.
 func (t *Traffic) describeResume(ctx context.Context, id string, startedAt, landedAt time.Time) string {
-	var text strings.Builder
-	text.WriteString("\n  other landings at")
-	t.mutex.Lock()
-	for _, moment := range t.landingTimes {
-		if moment.After(startedAt) && moment.Before(landedAt) {
-			fmt.Fprintf(&text, " %.2f", moment.Sub(startedAt).Seconds())
-		}
+	const recentProposalCount = 60
+	page, err := t.api.ListProposals(ctx, client.ListOptions{Limit: recentProposalCount})
+	if err != nil {
+		return "; " + err.Error()
 	}
-	t.mutex.Unlock()
-	if proposal, err := t.api.GetProposal(ctx, id); err == nil {
+	var lines []string
+	for _, listed := range page.Proposals {
+		proposal, err := t.api.GetProposal(ctx, listed.ID)
+		if err != nil {
+			continue
+		}
 		for _, attempt := range proposal.Attempts {
-			fmt.Fprintf(&text, "\n  %.2f %s, %.0f ms: %s %s", attempt.StartedAt.Sub(startedAt).Seconds(), attempt.Stage, attempt.DurationMilliseconds, attempt.Outcome, attempt.Detail)
+			if attempt.StartedAt.After(startedAt) && attempt.StartedAt.Before(landedAt) && (attempt.Stage == model.StageLanding || listed.ID == id) {
+				lines = append(lines, fmt.Sprintf("\n  %6.2f %s %s, %.0f ms: %s, %.120s", attempt.StartedAt.Sub(startedAt).Seconds(), listed.ID,
+					attempt.Stage, attempt.DurationMilliseconds, attempt.Outcome, attempt.Detail))
+			}
 		}
 	}
-	return text.String()
+	slices.Sort(lines)
+	return strings.Join(lines, "")
 }
 
 // watchNewPrimary keeps committing on every node but oldPrimary until ctx ends,

@@ -108,7 +108,6 @@ type Traffic struct {
 	result    TrafficResult
 	// landedGroups holds the groups of exclusive proposals of which one landed.
 	landedGroups map[string]bool
-	landingTimes []time.Time
 }
 
 // StartTraffic starts the checker and then the clients. The caller must call Close.
@@ -253,9 +252,6 @@ func (t *Traffic) countOutcome(proposal workload.Proposal, response *model.Propo
 		return
 	}
 	hasLanded := response.State == model.StateLanded
-	if hasLanded {
-		t.landingTimes = append(t.landingTimes, time.Now())
-	}
 	switch {
 	case response.Reason == model.ReasonCancelled:
 	case proposal.Expected == workload.ExpectLanded:
