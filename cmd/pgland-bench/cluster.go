@@ -22,7 +22,7 @@ func (f *runFlags) addClusterFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&f.usesExisting, "existing", false, "use the cluster that the environment names")
 	flags.BoolVar(&f.keepsCluster, "keep", false, "keep the stopped cluster's data and logs")
-	flags.StringVar(&f.executable, "pgland", "", "pgland executable (default the one beside this program)")
+	flags.StringVar(&f.executable, "pgland", "", "pgland executable (default the one beside this program); with --existing, it may be another version")
 	flags.StringToStringVar(&f.settings, "setting", nil, "PostgreSQL setting NAME=VALUE for every node")
 	flags.Int64Var(&f.walMegabytes, "wal-mb", 0, "WAL to preallocate on each node (default 1 MB for each 30 writes/s of --rate)")
 	flags.StringVar(&f.walDirectory, "wal-dir", "", "parent of the nodes' WAL, which the PostgreSQL account must reach (default --work-dir)")
@@ -31,7 +31,7 @@ func (f *runFlags) addClusterFlags(command *cobra.Command) {
 	flags.StringVar(&f.serverTOML, "server-toml", "", "extra configuration of the servers")
 	flags.StringVar(&f.branchHostTOML, "branch-host-toml", "", "extra configuration of the branch host")
 	flags.StringVar(&f.template, "template", "", "directory that keeps the dataset between runs; the first run creates it")
-	for _, name := range []string{"keep", "pgland", "setting", "wal-mb", "wal-dir", "branch-dir", "branch-cpus", "server-toml", "branch-host-toml", "template"} {
+	for _, name := range []string{"keep", "setting", "wal-mb", "wal-dir", "branch-dir", "branch-cpus", "server-toml", "branch-host-toml", "template"} {
 		command.MarkFlagsMutuallyExclusive("existing", name)
 	}
 }
@@ -45,7 +45,7 @@ func (f *runFlags) useTarget(ctx context.Context, use func(bench.Target) error) 
 		if databaseURL == "" || config.URL == "" {
 			return errors.New("--existing needs DATABASE_URL and PGLAND_URL: see `pgland dev env`")
 		}
-		return use(bench.Target{AdminURL: databaseURL, AppURL: databaseURL, Client: config, EffectsPath: os.Getenv("PGLAND_DEV_EFFECTS")})
+		return use(bench.Target{AdminURL: databaseURL, AppURL: databaseURL, Client: config, Executable: f.executable, EffectsPath: os.Getenv("PGLAND_DEV_EFFECTS")})
 	}
 	options, err := f.getClusterOptions()
 	if err != nil {

@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/bench"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/workload"
 )
@@ -56,6 +58,18 @@ func TestDatasetLoadMergeAndGenerate(t *testing.T) {
 	_, err = runCommand(t, "generate", database, directory, "--count=3", "--kinds=refund")
 	require.NoError(t, err)
 	assert.FileExists(t, filepath.Join(directory, "seed1-3-refund.sql"))
+}
+
+func TestFlagsReplaceOnlyTheirOwnValues(t *testing.T) {
+	t.Parallel()
+	flags := newRunCommand().Flags()
+	require.NoError(t, flags.Parse([]string{"--rate=42000", "--kinds=credit,refund", "--duration=90s", "--bursts=0"}))
+	expected, err := bench.GetScenario("day")
+	require.NoError(t, err)
+	actual := expected
+	require.NoError(t, overrideScenario(flags, &actual))
+	expected.Rate, expected.Kinds, expected.Duration, expected.BurstCount = 42_000, []string{"credit", "refund"}, 90*time.Second, 0
+	assert.Equal(t, expected, actual)
 }
 
 func TestBadArgumentsNameTheirCause(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/pgland/pgland/internal/bench"
 	"github.com/pgland/pgland/internal/workload"
@@ -43,9 +44,10 @@ func newRunCommand() *cobra.Command {
 		Long:  runDescription + description.String(),
 		Args:  cobra.ExactArgs(1),
 	}
-	applyOverrides := addScenarioFlags(command)
 	var run runFlags
 	flags := command.Flags()
+	flags.String("size", "", "dataset size, such as 50GB")
+	bindScenarioFlags(flags, &bench.Scenario{})
 	flags.BoolVar(&run.options.SkipsChecker, "no-checker", false, "do not check the promises")
 	flags.BoolVar(&run.options.SkipsStorageCheck, "no-storage-check", false, "skip the checker's scan of every node's tables and indexes")
 	flags.BoolVar(&run.options.Calibrates, "calibrate", false, "use 70% of the sustainable rate if --rate is not sustainable")
@@ -59,7 +61,7 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := applyOverrides(&scenario); err != nil {
+		if err := overrideScenario(flags, &scenario); err != nil {
 			return err
 		}
 		if !flags.Changed("wal-mb") {
@@ -97,54 +99,39 @@ func (f *runFlags) saveReport(report *bench.Report) error {
 	return nil
 }
 
-// addScenarioFlags returns a function that applies the flags which the user set.
-func addScenarioFlags(command *cobra.Command) func(*bench.Scenario) error {
-	var values bench.Scenario
-	flags := command.Flags()
-	size := flags.String("size", "", "dataset size, such as 50GB")
-	flags.Float64Var(&values.Rate, "rate", 0, "customers' row writes per second")
-	flags.Float64Var(&values.HotRowRate, "hot-row-rate", 0, "writes per second to account 1 (default a twelfth of --rate)")
-	flags.IntVar(&values.ConnectionCount, "connections", 0, "number of ordinary customer sessions (default 8 to 96, by --rate)")
-	flags.IntVar(&values.HotRowConnectionCount, "hot-row-connections", 0, "number of sessions that write the hot row (default 1 to 6, by --rate)")
-	flags.Uint64Var(&values.Seed, "seed", 1, "seed of the dataset, the load and the proposals")
-	flags.IntVar(&values.ProposalCount, "proposals", 0, "number of proposals outside bursts")
-	flags.IntVar(&values.SubmitterCount, "submitters", 0, "number of clients that submit at once")
-	flags.IntVar(&values.BurstCount, "bursts", 0, "number of bursts of overlapping proposals")
-	flags.StringSliceVar(&values.Kinds, "kinds", nil, "kinds of proposal")
-	flags.StringSliceVar(&values.SkippedKinds, "skip-kinds", nil, "kinds of proposal to leave out")
-	flags.DurationVar(&values.ReviewDuration, "review", 0, "pause between a rehearsal and its landing")
-	flags.DurationVar(&values.QuietDuration, "quiet", 0, "time to measure customers without proposals")
-	flags.DurationVar(&values.ProposalTimeout, "timeout", 0, "longest wait for one verdict")
-	flags.DurationVar(&values.Duration, "duration", 0, "spread the submissions evenly over this time")
-	flags.DurationVar(&values.Deadline, "deadline", 0, "cancel the proposals after this time, and report what was measured")
-	flags.DurationVar(&values.ServerKillDelay, "kill-server", 0, "kill the leading server this long after the first submission")
-	flags.DurationVar(&values.FailoverDelay, "failover", 0, "kill the primary and promote a standby this long after the first submission")
+// bindScenarioFlags keeps the scenario's values as the defaults.
+func bindScenarioFlags(flags *pflag.FlagSet, scenario *bench.Scenario) {
+	flags.Float64Var(&scenario.Rate, "rate", scenario.Rate, "customers' row writes per second")
+	flags.Float64Var(&scenario.HotRowRate, "hot-row-rate", scenario.HotRowRate, "writes per second to account 1 (default a twelfth of --rate)")
+	flags.IntVar(&scenario.ConnectionCount, "connections", scenario.ConnectionCount, "number of ordinary customer sessions (default 8 to 96, by --rate)")
+	flags.IntVar(&scenario.HotRowConnectionCount, "hot-row-connections", scenario.HotRowConnectionCount, "number of sessions that write the hot row (default 1 to 6, by --rate)")
+	flags.Uint64Var(&scenario.Seed, "seed", scenario.Seed, "seed of the dataset, the load and the proposals")
+	flags.IntVar(&scenario.ProposalCount, "proposals", scenario.ProposalCount, "number of proposals outside bursts")
+	flags.IntVar(&scenario.SubmitterCount, "submitters", scenario.SubmitterCount, "number of clients that submit at once")
+	flags.IntVar(&scenario.BurstCount, "bursts", scenario.BurstCount, "number of bursts of overlapping proposals")
+	flags.StringSliceVar(&scenario.Kinds, "kinds", scenario.Kinds, "kinds of proposal")
+	flags.StringSliceVar(&scenario.SkippedKinds, "skip-kinds", scenario.SkippedKinds, "kinds of proposal to leave out")
+	flags.DurationVar(&scenario.ReviewDuration, "review", scenario.ReviewDuration, "pause between a rehearsal and its landing")
+	flags.DurationVar(&scenario.QuietDuration, "quiet", scenario.QuietDuration, "time to measure customers without proposals")
+	flags.DurationVar(&scenario.ProposalTimeout, "timeout", scenario.ProposalTimeout, "longest wait for one verdict")
+	flags.DurationVar(&scenario.Duration, "duration", scenario.Duration, "spread the submissions evenly over this time")
+	flags.DurationVar(&scenario.Deadline, "deadline", scenario.Deadline, "cancel the proposals after this time, and report what was measured")
+	flags.DurationVar(&scenario.ServerKillDelay, "kill-server", scenario.ServerKillDelay, "kill the leading server this long after the first submission")
+	flags.DurationVar(&scenario.FailoverDelay, "failover", scenario.FailoverDelay, "kill the primary and promote a standby this long after the first submission")
+}
 
-	return func(scenario *bench.Scenario) (err error) {
-		for name, apply := range map[string]func(){
-			"size":                func() { scenario.AccountCount, err = parseAccountCount(*size) },
-			"rate":                func() { scenario.Rate = values.Rate },
-			"hot-row-rate":        func() { scenario.HotRowRate = values.HotRowRate },
-			"connections":         func() { scenario.ConnectionCount = values.ConnectionCount },
-			"hot-row-connections": func() { scenario.HotRowConnectionCount = values.HotRowConnectionCount },
-			"skip-kinds":          func() { scenario.SkippedKinds = values.SkippedKinds },
-			"seed":                func() { scenario.Seed = values.Seed },
-			"proposals":           func() { scenario.ProposalCount = values.ProposalCount },
-			"submitters":          func() { scenario.SubmitterCount = values.SubmitterCount },
-			"bursts":              func() { scenario.BurstCount = values.BurstCount },
-			"kinds":               func() { scenario.Kinds = values.Kinds },
-			"review":              func() { scenario.ReviewDuration = values.ReviewDuration },
-			"quiet":               func() { scenario.QuietDuration = values.QuietDuration },
-			"timeout":             func() { scenario.ProposalTimeout = values.ProposalTimeout },
-			"duration":            func() { scenario.Duration = values.Duration },
-			"deadline":            func() { scenario.Deadline = values.Deadline },
-			"kill-server":         func() { scenario.ServerKillDelay = values.ServerKillDelay },
-			"failover":            func() { scenario.FailoverDelay = values.FailoverDelay },
-		} {
-			if flags.Changed(name) {
-				apply()
-			}
-		}
-		return cmp.Or(err, scenario.Validate())
+// overrideScenario applies the flags that the user set.
+func overrideScenario(flags *pflag.FlagSet, scenario *bench.Scenario) (err error) {
+	if size := flags.Lookup("size"); size.Changed {
+		scenario.AccountCount, err = parseAccountCount(size.Value.String())
 	}
+	bound := pflag.NewFlagSet("", pflag.ContinueOnError)
+	bindScenarioFlags(bound, scenario)
+	bound.VisitAll(func(target *pflag.Flag) {
+		if source := flags.Lookup(target.Name); source.Changed {
+			// A list is printed in brackets.
+			err = errors.Join(err, target.Value.Set(strings.Trim(source.Value.String(), "[]")))
+		}
+	})
+	return cmp.Or(err, scenario.Validate())
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strconv"
@@ -37,6 +38,9 @@ type Target struct {
 	Client client.Config
 	// EffectsPath is the log of the receivers. Without it, effects are not timed.
 	EffectsPath string
+	// Executable, unless it is empty, is the pgland program whose `init` enrols the
+	// dataset. It lets one benchmark measure other versions of pgland.
+	Executable string
 	// Cluster is nil unless the target is a development cluster. Faults and the
 	// figures of single processes need it.
 	Cluster *devcluster.Cluster
@@ -128,8 +132,21 @@ func (r *runner) prepareDatabase(ctx context.Context) (err error) {
 			return fmt.Errorf("create the checker's tables: %w", err)
 		}
 	}
-	if _, err := install.Install(ctx, r.target.AdminURL, install.Options{}); err != nil {
+	if err := r.enrolTables(ctx); err != nil {
 		return fmt.Errorf("enrol the dataset: %w", err)
+	}
+	return nil
+}
+
+func (r *runner) enrolTables(ctx context.Context) error {
+	if r.target.Executable == "" {
+		_, err := install.Install(ctx, r.target.AdminURL, install.Options{})
+		return err
+	}
+	command := exec.CommandContext(ctx, r.target.Executable, "init")
+	command.Env = append(os.Environ(), "DATABASE_URL="+r.target.AdminURL)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
 	}
 	return nil
 }
