@@ -60,6 +60,18 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	return a.commit(ctx, startedAt, turn)
 }
 
+func (a *attempt) queueFencedSteps(batch *pgx.Batch) {
+	queueSteps := func() { a.transaction.QueueSteps(batch, a.plan.fenced) }
+	switch {
+	case a.plan.isStaged:
+		a.request.Staged.QueueRepair(batch, queueSteps)
+	case a.early != nil:
+		a.queueFencedStepsWithKeys(batch)
+	default:
+		queueSteps()
+	}
+}
+
 // getFenceTimeout returns the fence's deadline. The normal one is not needed for
 // quiet rows, and a machine can be too slow for it. The watchdog still ends a
 // fence for which anyone waits.

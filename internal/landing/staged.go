@@ -117,15 +117,3 @@ func (a *attempt) queueTableLocks(batch *pgx.Batch) {
 		a.request.Staged.QueueLocks(batch)
 	}
 }
-
-func (a *attempt) queueFencedSteps(batch *pgx.Batch) {
-	queueSteps := func() { a.transaction.QueueSteps(batch, a.plan.fenced) }
-	switch {
-	case a.plan.isStaged:
-		a.request.Staged.QueueRepair(batch, queueSteps)
-	case a.early != nil:
-		a.queueFencedStepsWithKeys(batch)
-	default:
-		queueSteps()
-	}
-}
