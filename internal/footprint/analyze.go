@@ -80,6 +80,8 @@ type analyzer struct {
 	// ambiguousSites use a table name that depends on the search path.
 	ambiguousSites  []*site
 	temporaryTables map[string]*temporaryTable
+	// hasComplexTemporaryTable is true once any of them can get values other than by a write to itself.
+	hasComplexTemporaryTable bool
 	// inserts holds the inserts so far by root OID.
 	inserts map[uint32][]*write
 	// provenReads holds, in the order of execution, the accesses that certainly read a column.
@@ -222,7 +224,7 @@ func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relati
 	case *pg.SelectStmt:
 		output := a.analyzeSelect(node, env)
 		if node.IntoClause != nil {
-			a.declareTemporaryTable(node.IntoClause, output, env)
+			a.declareTemporaryTable(node.IntoClause, output, false, env)
 		}
 		return output
 	case *pg.InsertStmt:

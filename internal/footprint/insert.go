@@ -26,7 +26,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 			target.base.kind = accessScan
 		}
 	}
-	values := a.analyzeInsertedValues(target, statement.Cols, source, env)
+	values := a.analyzeInsertedValues(target, statement.Cols, source, statement.Override, env)
 	if conflict != nil {
 		a.analyzeConflictClause(conflict, target, values, env)
 	}
@@ -35,7 +35,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 
 // analyzeInsertedValues records an insert of source, and returns the values that
 // are certain to reach each column of the table.
-func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, source *relation, env environment) map[string]*column {
+func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, source *relation, override pg.OverridingKind, env environment) map[string]*column {
 	a.readExpression(names, env)
 	a.recordTemporaryInsert(target.temporaryName, names, source, env)
 	if target.base == nil {
@@ -62,7 +62,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 	triggerColumns := a.listTriggerColumns(table, operationInsert)
 	for _, name := range table.ListColumnNames() {
 		current := table.Attributes[name]
-		if values[name] == nil || values[name].isDefault {
+		if values[name] == nil || values[name].isDefault || current.IsIdentity && override == pg.OverridingKind_OVERRIDING_USER_VALUE {
 			values[name] = &column{
 				isGenerated: current.IsIdentity || isGeneratorCall(current.defaultExpression),
 				isConstant:  !current.IsIdentity && a.isConstant(current.defaultExpression, env.enterDefinition()),

@@ -184,7 +184,7 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 			a.addWrite(&write{operation: operationDelete, target: target.base}, env)
 		case pg.CmdType_CMD_INSERT:
 			clauseEnv.isOutput = true
-			a.analyzeInsertedValues(target, clause.TargetList, a.analyzeValues([]*pg.Node{pg.MakeListNode(clause.Values)}, clauseEnv), clauseEnv)
+			a.analyzeInsertedValues(target, clause.TargetList, a.analyzeValues([]*pg.Node{pg.MakeListNode(clause.Values)}, clauseEnv), clause.Override, clauseEnv)
 		default:
 		}
 		target.resetProvenColumns(conditionColumns)

@@ -8,6 +8,11 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
+var plainConstraints = []pg.ConstrType{
+	pg.ConstrType_CONSTR_NULL, pg.ConstrType_CONSTR_NOTNULL, pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_CHECK,
+	pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE,
+}
+
 // temporaryTable is what is known about the values in a temporary table.
 type temporaryTable struct {
 	// contents is nil if the table's columns or their sources are unknown.
@@ -20,9 +25,11 @@ type temporaryTable struct {
 }
 
 // declareTemporaryTable records the creation of a table that holds the rows of source.
-func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, env environment) *temporaryTable {
+// isOptional stands for IF NOT EXISTS.
+func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, isOptional bool, env environment) *temporaryTable {
 	name := into.Rel.Relname
-	declared := &temporaryTable{isUntracked: env.isNested || a.temporaryTables[name] != nil && a.temporaryTables[name].isUntracked}
+	previous := a.temporaryTables[name]
+	declared := &temporaryTable{isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
 	declared.contents = &relation{hasUnknownWidth: source.hasUnknownWidth, areUnknownConstant: source.areUnknownConstant}
 	for _, current := range source.columns {
 		declared.contents.columns = append(declared.contents.columns, current.copyValues(current.name))
@@ -36,7 +43,7 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 }
 
 func (a *analyzer) declareEmptyTable(statement *pg.CreateStmt, env environment) {
-	declared := a.declareTemporaryTable(&pg.IntoClause{Rel: statement.Relation}, &relation{}, env)
+	declared := a.declareTemporaryTable(&pg.IntoClause{Rel: statement.Relation}, &relation{}, statement.IfNotExists, env)
 	declared.isEmpty = true
 	for _, element := range statement.TableElts {
 		if definition := element.GetColumnDef(); definition != nil {
@@ -84,7 +91,8 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 // write that comes later in the text can precede the read.
 func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environment) *relation {
 	opened := newOpenRelation()
-	if table := a.temporaryTables[name]; table != nil && table.contents != nil && !table.isUntracked && !isTarget && !env.isNested && !a.hasHiddenWrites {
+	if table := a.temporaryTables[name]; table != nil && table.contents != nil && !table.isUntracked && !isTarget && !env.isNested &&
+		!a.hasHiddenWrites && !a.hasComplexTemporaryTable {
 		opened = table.contents.copyRelation()
 	}
 	opened.temporaryName = name
@@ -93,10 +101,25 @@ func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environmen
 
 // checkTemporaryDefinition looks for defaults and constraints that could run the user's code later.
 func (a *analyzer) checkTemporaryDefinition(statement any, env environment) {
+	a.hasComplexTemporaryTable = a.hasComplexTemporaryTable || syntax.Contains(statement, canChangeValues)
 	if syntax.Contains(statement, func(node any) bool {
 		like, isLike := node.(*pg.TableLikeClause)
 		return a.isUserCall(node) || isLike && like.Options != 0
 	}) {
 		env.markOpaque("a temporary table has defaults or constraints that are not analyzed")
 	}
+}
+
+// canChangeValues reports whether a part of a table's definition can give it, or
+// another table, values that no statement writes there.
+func canChangeValues(node any) bool {
+	switch node := node.(type) {
+	case *pg.CreateStmt:
+		return len(node.InhRelations) > 0 || node.Partspec != nil
+	case *pg.AlterTableCmd:
+		return node.Subtype != pg.AlterTableType_AT_AddConstraint
+	case *pg.Constraint:
+		return !slices.Contains(plainConstraints, node.Contype)
+	}
+	return false
 }

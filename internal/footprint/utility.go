@@ -18,14 +18,11 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.CreateTableAsStmt:
 		output := a.analyzeStatement(node.Query, env)
 		output.markAll(env)
-		a.declareTemporaryTable(node.Into, output, env)
+		a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
 	case *pg.CreateStmt:
 		a.declareEmptyTable(node, env)
 		a.checkTemporaryDefinition(node, env)
-	case *pg.AlterTableStmt:
-		a.forgetTemporaryValues(node.Relation.Relname, env)
-		a.checkTemporaryDefinition(node, env)
-	case *pg.IndexStmt:
+	case *pg.AlterTableStmt, *pg.IndexStmt:
 		a.checkTemporaryDefinition(node, env)
 	case *pg.VariableSetStmt:
 		a.recordSetting(node.Name)

@@ -11,7 +11,10 @@ import (
 //go:embed testdata/payments.sql
 var paymentsSchema string
 
-const checkDirective = ";\n-- pgland:check c\n"
+const (
+	checkDirective        = ";\n-- pgland:check c\n"
+	deleteByTemporaryKeys = "DELETE FROM ledger WHERE account_id IN (SELECT id FROM t)"
+)
 
 // conflictCases lists proposals with customer writes that do not conflict with
 // them, and one that does.
@@ -105,6 +108,26 @@ var conflictCases = map[string]struct {
 	"literals in a temporary table": {
 		"CREATE TEMP TABLE t (id bigint); INSERT INTO t VALUES (4); INSERT INTO t VALUES (3); DELETE FROM ledger WHERE account_id IN (TABLE t)",
 		"INSERT INTO ledger (account_id, amount) VALUES (5, 1)", "INSERT INTO ledger (account_id, amount) VALUES (3, 1)",
+	},
+	"temporary table that exists already": {
+		"CREATE TEMP TABLE t AS SELECT 1 AS id; CREATE TEMP TABLE IF NOT EXISTS t AS SELECT 2 AS id;" + deleteByTemporaryKeys,
+		"UPDATE limits SET amount = 1", "INSERT INTO ledger (account_id, amount) VALUES (1, 1)",
+	},
+	"cascade between temporary tables": {
+		"CREATE TEMP TABLE u (id int PRIMARY KEY); CREATE TEMP TABLE t (id int REFERENCES u ON UPDATE CASCADE); INSERT INTO u VALUES (2); INSERT INTO t VALUES (2); UPDATE u SET id = 1;" + deleteByTemporaryKeys,
+		"UPDATE limits SET amount = 1", "INSERT INTO ledger (account_id, amount) VALUES (1, 1)",
+	},
+	"inheritance between temporary tables": {
+		"CREATE TEMP TABLE t AS SELECT 2 AS id; CREATE TEMP TABLE u AS SELECT 1 AS id; ALTER TABLE u INHERIT t;" + deleteByTemporaryKeys,
+		"UPDATE limits SET amount = 1", "INSERT INTO ledger (account_id, amount) VALUES (1, 1)",
+	},
+	"identity that overrides a value in a temporary table": {
+		"CREATE TEMP TABLE t (id int GENERATED ALWAYS AS IDENTITY); INSERT INTO t OVERRIDING USER VALUE VALUES (2);" + deleteByTemporaryKeys,
+		"UPDATE limits SET amount = 1", "INSERT INTO ledger (account_id, amount) VALUES (1, 1)",
+	},
+	"identity that overrides a value in a table whose keys are followed": {
+		"INSERT INTO ledger OVERRIDING USER VALUE VALUES (2, 1, 1); DELETE FROM payments WHERE id IN (SELECT id FROM ledger)",
+		"UPDATE limits SET amount = 1", "INSERT INTO payments VALUES (100)",
 	},
 	"keys from variables": {
 		`DO $$ DECLARE r record; k accounts.id%TYPE; BEGIN SELECT id INTO k FROM accounts WHERE email = '4@example.com'; DELETE FROM ledger WHERE account_id = k;
