@@ -16,6 +16,8 @@ const (
 	maxAttemptCount = 12
 	// maxKeyCount is the number of keys shown for a conflict.
 	maxKeyCount = 3
+	// maxCustomerWaitMilliseconds is the promised limit on a customer's wait for a landing.
+	maxCustomerWaitMilliseconds = 50
 )
 
 // WriteProposal writes the full report of a proposal. The outcome comes last,
@@ -143,6 +145,9 @@ func writeOutcome(output io.Writer, proposal *model.Proposal) {
 	case verdict != nil:
 		fmt.Fprintf(output, "LANDED at %s in transaction %d, confirmed on a majority of nodes. The fence lasted %s.\n",
 			FormatTime(verdict.DecidedAt), verdict.TransactionID, formatMilliseconds(verdict.FenceMilliseconds))
+		if verdict.FenceMilliseconds > maxCustomerWaitMilliseconds {
+			fmt.Fprintf(output, "The limit of %d ms applies to a customer's wait. A fence may last longer while nobody waits for it.\n", maxCustomerWaitMilliseconds)
+		}
 	case proposal.NeedsApproval():
 		writeApprovalRequest(output, proposal)
 	case proposal.State == model.StateRehearsed && !proposal.LandRequested:

@@ -100,6 +100,14 @@ func TestUsersTextCannotControlTheTerminalOrForgeTheOutcome(t *testing.T) {
 	})
 }
 
+func TestOnlyAFenceAboveTheWaitLimitIsExplained(t *testing.T) {
+	t.Parallel()
+	for milliseconds, isExplained := range map[float64]bool{50: false, 58.4: true} {
+		text := renderProposal(&model.Proposal{Verdict: &model.Verdict{FenceMilliseconds: milliseconds}})
+		assert.Equal(t, isExplained, strings.Contains(text, "while nobody waits"))
+	}
+}
+
 func TestEveryUpdatedValueIsMarked(t *testing.T) {
 	t.Parallel()
 	values := rapid.Ptr(rapid.OneOf(rapid.StringN(0, 80, -1), rapid.SampledFrom([]string{"", "NULL", " ", `""`, "\n", `"\n"`})), true)

@@ -229,7 +229,7 @@ func (f *reviewFixture) readFencesAndAudit() {
 	}
 
 	f.openPage("/fences")
-	f.waitForText("limit: 50 ms")
+	f.waitForText("limit of a customer's wait: 50 ms")
 	f.requireNoInjection()
 	assert.Equal(f.t, fmt.Sprint(2+automaticCount), f.evaluate(`document.querySelectorAll(".chart circle").length`))
 	f.saveScreenshot("fences")

@@ -2,10 +2,9 @@
 
 import { callAPI, poll } from "./api.js";
 import { createCard, createProposalLink, createTable, element, escapeText, replaceContent, setPageTitle } from "./dom.js";
-import { createTime, formatCount, formatDuration, formatTime, getTitle } from "./format.js";
+import { createTime, formatCount, formatDuration, formatTime, getTitle, limitMilliseconds } from "./format.js";
 
 const intervalMilliseconds = 5000;
-const limitMilliseconds = 50;
 const fenceCount = 500;
 const longestCount = 5;
 const strategies = ["direct", "optimistic", "shadow"];
@@ -26,7 +25,7 @@ function createChart(fences, longestMilliseconds) {
       element("text", { x: plot.left - 8, y: getY(index * step) + 4, "text-anchor": "end" }, `${index * step} ms`),
     ]),
     createLine("line.limit", limitMilliseconds),
-    element("text.limit", { x: plot.right, y: getY(limitMilliseconds) - 7, "text-anchor": "end" }, `limit: ${limitMilliseconds} ms`),
+    element("text.limit", { x: plot.right, y: getY(limitMilliseconds) - 7, "text-anchor": "end" }, `limit of a customer's wait: ${limitMilliseconds} ms`),
     element("text", { x: plot.left, y: height - 8 }, formatTime(fences[0].landed_at)),
     element("text", { x: plot.right, y: height - 8, "text-anchor": "end" }, formatTime(fences.at(-1).landed_at)),
     fences.map(createPoint));
@@ -43,7 +42,6 @@ function createReport(fences) {
     ["Median", formatDuration(getQuantile(0.5))],
     ["99th percentile", formatDuration(getQuantile(0.99))],
     ["Longest", formatDuration(getQuantile(1))],
-    [`Over ${limitMilliseconds} ms`, formatCount(fences.filter((fence) => fence.duration_ms > limitMilliseconds).length)],
   ];
   const longestRows = sorted.slice(-longestCount).reverse().map((fence) => element("tr",
     element("td.title", createProposalLink(fence.proposal_id, getTitle(fence))), element("td", fence.strategy),
@@ -52,7 +50,8 @@ function createReport(fences) {
     element("div.figures", figures.map(([name, value]) => element("div.card", element("div.muted", name), element("strong", value)))),
     createCard(["Duration of each landing's fence", element("span.legend", strategies.map((strategy) => element(`span.${strategy}`, strategy)))],
       createChart(fences, getQuantile(1)),
-      element("p.muted.item", "Customers' commits wait during a fence. Each point runs from the first lock request to the verdict row, on the database's clock. " +
+      element("p.muted.item", "A fence may last longer than the limit while nobody waits for it, and is rolled back otherwise. " +
+        "Each point runs from the first lock request to the verdict row, on the database's clock. " +
         "Attempts that were rolled back are not shown; the metric pgland_fence_seconds includes them.")),
     createCard("Longest fences", createTable(["Proposal", "Strategy", "Landed", "Fence#"], longestRows)),
   ];

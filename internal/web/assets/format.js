@@ -59,3 +59,6 @@ export function createStateBadge(proposal) {
 export function describeApproval({ approval }) {
   return { approved: `approved by ${approval?.approver}`, automatic: `approved by rule ${approval?.rule}` }[approval?.state];
 }
+
+// The promised limit on a customer's wait for a landing.
+export const limitMilliseconds = 50;

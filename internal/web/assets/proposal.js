@@ -3,7 +3,7 @@
 import { callAPI, poll } from "./api.js";
 import { confirmAction, createCard, element, replaceContent, setPageTitle } from "./dom.js";
 import { createDeliveryTable } from "./effects.js";
-import { createStateBadge, createTime, describeApproval, formatDuration, formatName, getTitle, hasVerdict, needsApproval } from "./format.js";
+import { createStateBadge, createTime, describeApproval, formatDuration, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
 import { createTimelineCard } from "./timeline.js";
 
@@ -54,7 +54,8 @@ function createOutcome(proposal, identity) {
   }
   if (verdict) {
     return createBanner("success", "Landed, and confirmed on a majority of the database nodes.",
-      `Transaction ${verdict.transaction_id}. The fence lasted ${formatDuration(verdict.fence_ms ?? 0)}.`);
+      `Transaction ${verdict.transaction_id}. The fence lasted ${formatDuration(verdict.fence_ms ?? 0)}.`,
+      verdict.fence_ms > limitMilliseconds && `The limit of ${limitMilliseconds} ms applies to a customer's wait. A fence may last longer while nobody waits for it.`);
   }
   if (needsApproval(proposal)) {
     const canApprove = identity.scopes.includes("approve") && !isSubmitter(proposal, identity) && !proposal.redacted;
