@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +27,8 @@ func runFaults(t *testing.T, usesPatroni bool, kinds ...string) {
 		Kinds: kinds, Failpoints: longFenceFailpoint, MaxFaultDuration: 2 * time.Second, ServerResumeLimit: waitTimeout, FailoverLimit: waitTimeout,
 		Traffic: faults.TrafficOptions{
 			Seed: seed, WriteRate: writeRate, AuthorCount: 1,
+			// On two cores they triple a run's time. shadow_test.go has their faults of the database.
+			SkipsLargeProbes: !slices.Contains(kinds, "pause_server"),
 			Checker: verify.Config{
 				MaxCustomerWait: maxCustomerWait, SampleInterval: sampleInterval, ReadInterval: readInterval,
 				MinLandingCount: len(kinds), MinCustomerWriteRate: writeRate / 20,

@@ -182,7 +182,27 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (_ *
 	}
 	result.TrafficResult = *trafficResult
 	result.Problems = append(result.Problems, s.problems...)
+	if result.Report.ViolationCounts[verify.PromiseCustomerWait] > 0 {
+		result.Problems = append(result.Problems, s.listCustomerErrors()...)
+	}
 	return result, nil
+}
+
+// listCustomerErrors quotes each node's first errors of customers, of which the
+// checker knows only the codes. Serialization failures are allowed, and left out.
+func (s *suite) listCustomerErrors() (messages []string) {
+	const maxCountPerNode, contextLineCount = 5, 4
+	for _, node := range s.cluster.Nodes {
+		content, _ := os.ReadFile(node.LogPath) // The message is only a help.
+		lines, count := strings.Split(string(content), "\n"), 0
+		for index, line := range lines {
+			if strings.Contains(line, " customer ERROR:") && !strings.Contains(line, "could not serialize") && count < maxCountPerNode {
+				count++
+				messages = append(messages, node.Name+" logged "+strings.Join(lines[index:min(index+contextLineCount, len(lines))], "\n"))
+			}
+		}
+	}
+	return messages
 }
 
 func (o *Options) applyDefaults(hasLoopFiles bool) error {

@@ -60,6 +60,8 @@ type TrafficOptions struct {
 	// AuthorCount is the number of clients that submit proposals, each normally
 	// one at a time. Default: DefaultAuthorCount.
 	AuthorCount int
+	// SkipsLargeProbes leaves out the bulk changes that take the shadow strategy.
+	SkipsLargeProbes bool
 	// HasDatabaseFaults excuses the customers' errors that such faults cause.
 	HasDatabaseFaults bool
 }
@@ -132,8 +134,10 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 	}); err != nil {
 		return nil, err
 	}
-	options.Checker.LargeProbeStatement = fmt.Sprintf("UPDATE accounts SET points = points + 1 WHERE id BETWEEN %d AND %d",
-		layout.GetLiveAccountID(0), min(layout.GetFirstColdAccountID()-1, maxLargeProbeRowCount))
+	if !options.SkipsLargeProbes {
+		options.Checker.LargeProbeStatement = fmt.Sprintf("UPDATE accounts SET points = points + 1 WHERE id BETWEEN %d AND %d",
+			layout.GetLiveAccountID(0), min(layout.GetFirstColdAccountID()-1, maxLargeProbeRowCount))
+	}
 	if t.api, err = t.newClient(); err != nil {
 		return nil, err
 	}
