@@ -36,6 +36,9 @@ type repairMode int
 const (
 	// modeStage replaces them. The mirror is off.
 	modeStage repairMode = iota
+	// modeStart is like modeStage, inside the fence that starts the mirror. The keys
+	// stay in the log, so their checks, effects and counts are left to the next round.
+	modeStart
 	// modeCompare leaves them to the running mirror, and notes the keys that differ.
 	modeCompare
 	// modeFinal overwrites them, inside the landing's fence.
@@ -43,6 +46,8 @@ const (
 	// modeRehearse stores nothing.
 	modeRehearse
 )
+
+func (m repairMode) replacesRows() bool { return m == modeStage || m == modeStart }
 
 func (j *job) getMode() repairMode {
 	if j.mirror.isRunning() {
@@ -103,7 +108,7 @@ func (b *stagingBatch) queueEntry() {
 // listScripts returns the scripts whose keys b repairs. The mirror copies a target's
 // own rows unchanged, so nothing about them can differ.
 func (b *stagingBatch) listScripts() []*script {
-	return slices.DeleteFunc(slices.Clone(b.job.scripts), func(s *script) bool { return s.isConstant() || (s.source != nil && b.mode != modeStage) })
+	return slices.DeleteFunc(slices.Clone(b.job.scripts), func(s *script) bool { return s.isConstant() || (s.source != nil && !b.mode.replacesRows()) })
 }
 
 // queueLoggedKeys loads the keys whose changes snapshot does not see.
@@ -152,7 +157,10 @@ func (b *stagingBatch) compares(s *script) bool { return b.mode == modeCompare &
 
 func (b *stagingBatch) queueRemoval(scripts ...*script) {
 	for _, s := range scripts {
-		if b.queueAll(s.removeTerms); b.mode == modeStage {
+		if b.mode != modeStart {
+			b.queueAll(s.removeTerms)
+		}
+		if b.mode.replacesRows() {
 			b.queueAll(s.removeOwn)
 		}
 		if !b.compares(s) {
@@ -168,7 +176,7 @@ func (b *stagingBatch) queueKeys(scripts ...*script) {
 	}
 	b.Queue(allowScansSQL, "on")
 	for _, s := range scripts {
-		if result := b.queueWorkspace(s); s.source == nil {
+		if result := b.queueWorkspace(s); s.source == nil && b.mode != modeStart {
 			b.Queue(s.listKeys).QueryRow(func(row pgx.Row) error { return row.Scan(&result.keys, &result.hashes) })
 		}
 	}
@@ -179,6 +187,15 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 	result := &batchResult{source: s.table, writes: map[counterName][]int64{}, effects: map[string][]model.Effect{}}
 	b.results = append(b.results, result)
 	b.queueStatements(s)
+	if b.mode != modeStart {
+		b.queueQueries(s, result)
+	}
+	b.queueStores(s)
+	return result
+}
+
+// queueQueries applies the rules to the workspace, and fills result.
+func (b *stagingBatch) queueQueries(s *script, result *batchResult) {
 	if b.job.hasBlindWrites(s.table) {
 		b.queueOverwriteRule(s)
 	}
@@ -213,8 +230,11 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 			return err
 		})
 	}
+}
+
+func (b *stagingBatch) queueStores(s *script) {
 	switch b.mode {
-	case modeStage:
+	case modeStage, modeStart:
 		b.queueAll(s.storeOwn)
 	case modeFinal:
 		b.Queue(allowScansSQL, "off")
@@ -222,13 +242,12 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 		b.Queue(allowScansSQL, "on")
 	case modeRehearse:
 		b.job.findings.queueWrittenKeys(b.Batch, s.table)
-		return result
+		return
 	case modeCompare:
 	}
 	if !b.compares(s) {
 		b.queueAll(s.storeAdded)
 	}
-	return result
 }
 
 func (b *stagingBatch) queueStatements(s *script) {

@@ -25,8 +25,8 @@ const (
 	mirrorTrialCount, mirrorTrialKeyCount = 20, 2
 	// maxDifferingKeys is more than a fence can repair.
 	maxDifferingKeys = 2000
-	// The number of reserved sequence values doubles with each start of the mirror.
-	minReservedValues, maxReservedValues = 1 << 11, 1 << 19
+	// A start reserves twice the sequence values that earlier ones took, within these bounds.
+	minReservedValues, maxReservedValues = 1 << 12, 1 << 19
 	// maxObstructedStarts is the number of tries to find the tables idle, if no write can be mirrored.
 	maxObstructedStarts = 10
 )
@@ -157,9 +157,10 @@ func (j *job) reserveValues(ctx context.Context) error {
 	}
 	batch := j.beginBatch()
 	batch.Queue(fmt.Sprintf(`INSERT INTO pgland_shadow.reserved_%d SELECT s.oid, number, nextval(s.oid) FROM (SELECT DISTINCT unnest($1::oid[]) AS oid) s,
+		pg_sequence_last_value('pgland_shadow.taken_%[1]d') taken,
 		generate_series((SELECT coalesce(max(number) + 1, 0) FROM pgland_shadow.reserved_%[1]d WHERE sequence_oid = s.oid),
-		                pg_sequence_last_value('pgland_shadow.taken_%[1]d') + $2) number`, j.id),
-		sequenceOIDs, min(minReservedValues<<min(j.mirror.startCount, 16), maxReservedValues))
+		                taken + least(greatest(2 * taken, $2), $3)) number`, j.id),
+		sequenceOIDs, minReservedValues, maxReservedValues)
 	return batch.commit(ctx, j.workers[0])
 }
 

@@ -122,8 +122,7 @@ func (s *swap) waitWithinAttempt(ctx context.Context) error {
 	}
 }
 
-// startMirror blocks the tables' writers while it repairs the last keys. Those stay
-// in the log, so the tally need not record them.
+// startMirror blocks the tables' writers while it repairs the last keys.
 func (s *swap) startMirror(ctx context.Context, session *execution.Session, runFence landing.FenceRunner) error {
 	for _, step := range []func(context.Context) error{
 		s.reserveValues, func(ctx context.Context) error { return s.warmFence(ctx, session, false) }, s.waitWithinAttempt,
@@ -141,7 +140,7 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 		},
 		QueueLocks: func(batch *pgx.Batch) { s.queueTableLocks(batch, "SHARE ROW EXCLUSIVE") },
 		QueueWork: func(batch *pgx.Batch) {
-			repair := &stagingBatch{Batch: batch, job: s.job}
+			repair := &stagingBatch{Batch: batch, job: s.job, mode: modeStart}
 			repair.queueEntry()
 			repair.queueLoggedKeys(s.repairedSnapshot)
 			repair.queueRepair()

@@ -58,7 +58,7 @@ BEGIN
     EXECUTE format($sql$
       REVOKE ALL ON FUNCTION %1$s FROM PUBLIC;
       ALTER FUNCTION %1$s SECURITY DEFINER SET search_path = %2$s, %3$s, pg_temp SET pgland.shadow_secret = '' SET pgland.now = %4$L
-        SET lock_timeout = '2ms' SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET max_parallel_workers_per_gather = 0
+        SET lock_timeout = '10ms' SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET max_parallel_workers_per_gather = 0
         SET plan_cache_mode = force_generic_plan SET client_min_messages = error SET standard_conforming_strings = on
         SET TimeZone FROM CURRENT SET DateStyle FROM CURRENT SET IntervalStyle FROM CURRENT SET extra_float_digits FROM CURRENT
         SET bytea_output FROM CURRENT$sql$, created, own_schema, path, coalesce(current_setting('pgland.now', true), ''));
@@ -110,6 +110,7 @@ CREATE FUNCTION pgland_shadow.admit_write(job bigint, current_start_id bigint, c
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   mirror pgland_shadow.mirrors;
+  cost float8[] := nullif(current_setting('pgland.mirror_cost', true), '');
   cause text;
 BEGIN
   SELECT * INTO mirror FROM pgland_shadow.mirrors WHERE job_id = job AND start_id = current_start_id;
@@ -129,7 +130,8 @@ BEGIN
     WHEN pgland.is_runner() THEN 'another proposal wrote the table'
     WHEN changes_key THEN 'a transaction changed a key'
     WHEN clock_timestamp() > mirror.expires_at THEN 'it expired'
-    WHEN nullif(current_setting('pgland.mirror_time', true), '')::float8 > 0.02 THEN 'a transaction wrote more rows than it can follow in 20 ms' END;
+    -- A trial has shown that a few rows are cheap, so only a busy machine makes them slow.
+    WHEN cost[1] >= 8 AND cost[2] > 0.02 THEN 'a transaction wrote more rows than it can follow in 20 ms' END;
   IF cause IS NULL THEN
     RETURN pgland.derive_secret(mirror.secret_seed);
   END IF;
@@ -137,11 +139,13 @@ BEGIN
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION pgland_shadow.add_mirror_time(started_at timestamptz) RETURNS text
+-- pgland.mirror_cost has the rows that this transaction has mirrored, and their seconds.
+CREATE FUNCTION pgland_shadow.add_mirror_cost(started_at timestamptz) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  cost float8[] := coalesce(nullif(current_setting('pgland.mirror_cost', true), ''), '{0,0}');
 BEGIN
-  RETURN set_config('pgland.mirror_time',
-    (coalesce(nullif(current_setting('pgland.mirror_time', true), '')::float8, 0) + date_part('epoch', clock_timestamp() - started_at))::text, true);
+  RETURN set_config('pgland.mirror_cost', ARRAY[cost[1] + 1, cost[2] + date_part('epoch', clock_timestamp() - started_at)]::text, true);
 END $$;
 
 -- Returns the part of a log's trigger function that calls the mirror. An error's
@@ -155,7 +159,7 @@ RETURN pg_catalog.format($body$
         %1$s, pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s'), TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND NOT %4$s);
     BEGIN
       IF secret IS NOT NULL AND pgland_shadow_%1$s.mirror_%2$s(secret, TG_OP OPERATOR(pg_catalog.=) 'INSERT', %3$s) THEN
-        secret := pgland_shadow.add_mirror_time(started_at);
+        secret := pgland_shadow.add_mirror_cost(started_at);
       END IF;
     EXCEPTION WHEN OTHERS OR assert_failure THEN
       PERFORM pgland_shadow.record_mirror_failure(%1$s, pg_catalog.concat('a write met the error SQLSTATE ', SQLSTATE));
@@ -175,9 +179,12 @@ BEGIN
     number := pg_sequence_last_value(counter);
     PERFORM pg_advisory_xact_lock(counter::oid::integer, number::integer);
     IF pg_sequence_last_value(counter) = number THEN
-      RETURN setval(counter, number + 1) - 1;
+      PERFORM setval(counter, number + 1);
+      RAISE SQLSTATE 'PL008'; -- This releases the lock.
     END IF;
   END LOOP;
+EXCEPTION WHEN SQLSTATE 'PL008' THEN
+  RETURN number;
 END $$;
 
 GRANT EXECUTE ON FUNCTION pgland_shadow.create_mirror, pgland_shadow.start_mirror, pgland_shadow.stop_mirror, pgland_shadow.require_mirror,
