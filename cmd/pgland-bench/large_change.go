@@ -50,7 +50,8 @@ func newLargeChangeCommand() *cobra.Command {
 		if !flags.Changed("wal-mb") {
 			run.walMegabytes = int64(change.Rate / 30)
 		}
-		run.options.Logger = newLogger(command)
+		run.options.Logger, run.dataset = newLogger(command), new(change.GetDatasetOptions())
+		run.dataset.Logger = run.options.Logger
 		return run.useTarget(command.Context(), func(target bench.Target) error {
 			report, err := bench.RunLargeChange(command.Context(), target, change, run.options)
 			if report != nil {

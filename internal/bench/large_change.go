@@ -119,7 +119,7 @@ func (r *largeRunner) rehearseUpdates(ctx context.Context) {
 	}
 }
 
-// RunLargeChange needs a database without a dataset. With Options.SkipsChecker it
+// RunLargeChange needs a database with no dataset, or a new one from GetDatasetOptions. With Options.SkipsChecker it
 // still attributes lock waits and verifies every row, but replays no log.
 func RunLargeChange(ctx context.Context, target Target, change LargeChange, options Options) (*LargeChangeReport, error) {
 	for _, step := range change.Steps {
@@ -129,7 +129,7 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &largeRunner{LargeChange: change, runner: runner{Options: options, target: target, scenario: Scenario{
-		AccountCount: change.RowCount / ledgerRowsPerAccount, Rate: change.Rate, Seed: 1, ProposalTimeout: time.Hour,
+		AccountCount: change.GetDatasetOptions().AccountCount, Rate: change.Rate, Seed: 1, ProposalTimeout: time.Hour,
 	}}}
 	if err := r.createAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("create the dataset: %w", err)
@@ -170,18 +170,36 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	return report, errors.Join(err, checkError, r.verifyRows(ctx))
 }
 
-// createAccounts adds empty accounts to a dataset whose ledger has RowCount rows.
+// GetDatasetOptions describes a dataset whose ledger has RowCount rows.
+func (c LargeChange) GetDatasetOptions() workload.DatasetOptions {
+	return workload.DatasetOptions{AccountCount: c.RowCount / ledgerRowsPerAccount, Seed: 1}
+}
+
+// getAccountCount is RowCount, unless the steps change only the ledger.
+func (c LargeChange) getAccountCount() int64 {
+	if slices.ContainsFunc(c.Steps, func(step string) bool { return step != "cold" && step != "delete" }) {
+		return c.RowCount
+	}
+	return c.GetDatasetOptions().AccountCount
+}
+
+// createAccounts adds empty accounts to the dataset.
 func (r *largeRunner) createAccounts(ctx context.Context) error {
-	layout, err := r.createDataset(ctx, r.target.AppURL)
+	layout, err := workload.ReadLayout(ctx, r.target.AppURL)
+	if errors.Is(err, workload.ErrNoDataset) {
+		layout, err = r.createDataset(ctx, r.target.AppURL)
+	}
 	if err != nil {
 		return err
+	} else if layout.AccountCount != r.scenario.AccountCount {
+		return fmt.Errorf("the database has a dataset of %d accounts, and %d are required", layout.AccountCount, r.scenario.AccountCount)
 	}
-	filling := rangeJob{firstID: layout.AccountCount + 1, lastID: r.RowCount, batchRows: 100_000, sessionCount: datasetSessionCount}
+	filling := rangeJob{firstID: layout.AccountCount + 1, lastID: r.getAccountCount(), batchRows: 100_000, sessionCount: datasetSessionCount}
 	if err := filling.execute(ctx, r.target.AdminURL+"&session_replication_role=replica&synchronous_commit=off",
 		`INSERT INTO accounts (id, customer_id, balance) SELECT a, (a + 15) / 16, 0 FROM generate_series($1::bigint, $2::bigint) a`); err != nil {
 		return err
 	}
-	for _, sql := range []string{fmt.Sprintf("UPDATE dataset_info SET account_count = %d", r.RowCount), "VACUUM (FREEZE, ANALYZE) accounts"} {
+	for _, sql := range []string{fmt.Sprintf("UPDATE dataset_info SET account_count = %d", r.getAccountCount()), "VACUUM (FREEZE, ANALYZE) accounts"} {
 		if _, err := queryText(ctx, r.target.AppURL, sql); err != nil {
 			return err
 		}
@@ -365,7 +383,7 @@ func (r *largeRunner) verifyRows(ctx context.Context) error {
 		 FROM accounts LEFT JOIN (SELECT account_id AS id, sum(amount) AS total FROM ledger GROUP BY 1) entries USING (id)
 		 WHERE points <> %d OR (balance <> coalesce(total, 0) AND id <> %d AND (id > %d OR EXISTS (SELECT FROM ledger WHERE ledger.id = 1))) LIMIT 5)
 		UNION ALL SELECT 'account_count=' || count(*) FROM accounts HAVING count(*) <> %d`,
-		r.pointCount, workload.HotAccountID, r.scenario.AccountCount, r.RowCount))
+		r.pointCount, workload.HotAccountID, r.scenario.AccountCount, r.getAccountCount()))
 	if violations != "" {
 		return fmt.Errorf("the rows are wrong: %s", violations)
 	}
