@@ -1,6 +1,7 @@
 package decompose
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -89,6 +90,9 @@ func (c *purityChecker) checkTree(root any) (traits Traits, err error) {
 			if name == "age" && len(node.Args) == 1 {
 				return NewObstacle("Write age(current_date, value).", "age() with one argument reads the date of each transaction")
 			}
+			if name == "current_schema" || name == "current_schemas" || (name == "current_setting" && !namesOrdinarySetting(node.Args)) {
+				return NewObstacle(rewriteSearchPath, "%s() may read the search path or a setting of pgland's", name)
+			}
 			return checkFunctions(name)
 		case *pg.A_Expr:
 			return checkOperator(node.Name)
@@ -97,6 +101,9 @@ func (c *purityChecker) checkTree(root any) (traits Traits, err error) {
 		case *pg.SortBy:
 			return checkOperator(node.UseOp)
 		case *pg.SQLValueFunction:
+			if node.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
+				return NewObstacle(rewriteSearchPath, "it reads CURRENT_SCHEMA")
+			}
 			traits.UsesTime = traits.UsesTime || timeKeywords[node.Op] != ""
 		case *pg.A_Const:
 			words := strings.Fields(strings.ToLower(node.GetSval().GetSval()))
@@ -115,6 +122,17 @@ func (c *purityChecker) checkTree(root any) (traits Traits, err error) {
 		return nil
 	})
 	return traits, err
+}
+
+// namesOrdinarySetting reports whether the first argument is the literal name of a
+// setting that executing in parts leaves as it is.
+func namesOrdinarySetting(arguments []*pg.Node) bool {
+	if len(arguments) == 0 {
+		return false
+	}
+	literal := cmp.Or(arguments[0].GetTypeCast().GetArg(), arguments[0])
+	name := strings.ToLower(literal.GetAConst().GetSval().GetSval())
+	return slices.Contains([]string{"timezone", "datestyle", "intervalstyle"}, name) || (strings.Contains(name, ".") && !strings.HasPrefix(name, "pgland."))
 }
 
 // listRowFunctions returns the fields that could be calls: t.f can mean f(t).

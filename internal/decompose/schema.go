@@ -77,6 +77,7 @@ func NewObstacle(rewrite, format string, arguments ...any) error {
 const (
 	rewritePrecompute = "Store those values in a separate table with an earlier proposal, and join it by key."
 	rewritePlainForm  = "Write it as a plain UPDATE, DELETE, MERGE or INSERT ... SELECT."
+	rewriteSearchPath = "Write the value as a literal."
 	rewriteInline     = "Write the expression with built-in functions, or read the tables with a join."
 	rewriteAliases    = "Give each table its own alias, and qualify columns with only that alias."
 )

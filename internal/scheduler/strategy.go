@@ -21,6 +21,8 @@ import (
 const (
 	// minInPlaceFailures is the number of failed attempts before a fallback to shadow tables.
 	minInPlaceFailures = 3
+	// maxFallbackAttempts is the number of that fallback's attempts before a return.
+	maxFallbackAttempts = 5
 	// splitRehearsalDelay keeps the cost of planning a rehearsal in parts from fast proposals.
 	splitRehearsalDelay = 500 * time.Millisecond
 )
@@ -113,6 +115,9 @@ type strategySwitch struct {
 	// staged is nil unless shadow tables are in use.
 	staged    *shadow.Landing
 	hasStaged bool
+	// isFallback is true if attempts in place came first.
+	isFallback         bool
+	stagedAttemptCount int
 	// lostAttemptCount counts the failures that shadow tables could have avoided.
 	// Their fence needs more locks, so a failure inside one is not among them.
 	lostAttemptCount int
@@ -125,6 +130,10 @@ func (s *strategySwitch) prepare(ctx context.Context, contendedFor time.Duration
 	estimate, fits := shadow.EstimateDuration(evidence, config.Shadow)
 	hasFailed := s.lostAttemptCount >= minInPlaceFailures && contendedFor >= min(estimate, config.ContentionTimeout.Duration()/2)
 	if fits && !s.hasStaged && (hasFailed || shadow.IsPreferred(evidence, config.Shadow, config.TransactionTimeout.Duration())) {
+		if err := s.job.saveProgress(ctx, store.Update{State: model.StateLanding, Strategy: model.StrategyShadow}); err != nil {
+			return nil, err
+		}
+		s.isFallback = !shadow.IsPreferred(evidence, config.Shadow, config.TransactionTimeout.Duration())
 		s.hasStaged, s.staged = true, s.job.stager.NewLanding(s.request, func(progress string) {
 			// A failure is harmless: the heartbeat detects a lost lease.
 			_ = s.job.Store.Update(ctx, s.job.Lease, store.Update{Strategy: model.StrategyShadow, Progress: progress})
@@ -161,13 +170,19 @@ func (s *strategySwitch) returnToInPlace(ctx context.Context, err error) *model.
 func (s *strategySwitch) attempt(ctx context.Context) (landing.Outcome, error) {
 	if s.staged == nil {
 		outcome, err := s.inPlace.Attempt(ctx, s.job.unsavedAttempts...)
-	if outcome.HasLostEarlySteps {
-		s.lostAttemptCount++
-	}
-	return outcome, err
+		if outcome.HasLostEarlySteps {
+			s.lostAttemptCount++
+		}
+		return outcome, err
 	}
 	outcome, err := s.staged.Attempt(ctx)
-	if refusal := s.returnToInPlace(ctx, err); refusal != nil {
+	cause := err
+	if _, isContention := errors.AsType[*landing.ContentionError](err); isContention && s.isFallback {
+		if s.stagedAttemptCount++; s.stagedAttemptCount == maxFallbackAttempts {
+			cause = &model.Refusal{Reason: model.ReasonContention, Message: fmt.Sprintf("%d attempts with shadow tables failed", maxFallbackAttempts)}
+		}
+	}
+	if refusal := s.returnToInPlace(ctx, cause); refusal != nil {
 		outcome.Attempt.Detail += ": " + refusal.Message
 		outcome.Strategy, err = model.StrategyOptimistic, &landing.ContentionError{Kind: landing.ContentionPlan, Detail: refusal.Message}
 	}

@@ -195,6 +195,10 @@ func (p *plan) addTriggers(t *table) error {
 		if index > 0 && !slices.Equal(definitions, expected) {
 			return decompose.NewObstacle("Add a condition on the partition key.", "the partitions of %s have different triggers", t.QualifiedName)
 		}
+		// The workspace has the root's layout, which a trigger sees in NEW::text or NEW.*.
+		if len(triggers) > 0 && !slices.Equal(leaf.ListColumnNames(), t.ListColumnNames()) {
+			return decompose.NewObstacle("Add a condition on the partition key.", "partition %s has triggers, and another column order than %s", leaf.QualifiedName, t.QualifiedName)
+		}
 		expected, t.triggers = definitions, triggers
 	}
 	for _, trigger := range t.triggers {

@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"context"
+	_ "embed"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,6 +24,8 @@ const (
 	maxMirrorDuration = 2 * time.Millisecond
 	// A trial is repeated because a busy machine only ever makes it slower.
 	mirrorTrialCount, mirrorTrialKeyCount = 20, 2
+	// maxLookupRows is the number of joined rows that one key may read there.
+	maxLookupRows = 10_000
 	// maxDifferingKeys is more than a fence can repair.
 	maxDifferingKeys = 2000
 	// A start reserves twice the sequence values that earlier ones took, within these bounds.
@@ -79,6 +82,10 @@ func (j *job) createMirror(ctx context.Context) error {
 		j.mirror.obstacle = "it calls nextval elsewhere than as the default of an inserted row"
 		return nil
 	}
+	var err error
+	if j.mirror.obstacle, err = j.findUnboundedLookup(ctx); err != nil || j.mirror.obstacle != "" {
+		return err
+	}
 	definitions, err := j.listMirrorDefinitions(j.id)
 	if err != nil {
 		return err
@@ -91,6 +98,35 @@ func (j *job) createMirror(ctx context.Context) error {
 		return fmt.Errorf("create the mirror: %w", err)
 	}
 	return nil
+}
+
+//go:embed lookup_rows.sql
+var lookupRowsQuery string
+
+// findUnboundedLookup describes a join that can read many rows for one key. No timer
+// can interrupt the mirror, and a trial does not find the key with the most rows.
+func (j *job) findUnboundedLookup(ctx context.Context) (obstacle string, err error) {
+	for _, t := range j.tables {
+		for _, step := range t.steps {
+			if !t.isSwapped() || !step.isStatement() {
+				continue
+			}
+			for _, lookup := range step.Lookups {
+				columns := []string{}
+				for _, link := range lookup.Links {
+					columns = append(columns, link.Column)
+				}
+				var rowCount int64
+				if err := j.workers[0].GetConnection().QueryRow(ctx, lookupRowsQuery, lookup.Table.OID, columns).Scan(&rowCount); err != nil {
+					return "", err
+				} else if rowCount > maxLookupRows {
+					return fmt.Sprintf("one row of %s can join about %d rows of %s, and the limit in a customer's transaction is %d",
+						t.QualifiedName, rowCount, lookup.Table.QualifiedName, maxLookupRows), nil
+				}
+			}
+		}
+	}
+	return "", nil
 }
 
 // timeMirror runs the mirror for some rows of each table, and sets its obstacle if it is slow.

@@ -85,10 +85,12 @@ func TestChangeThatCannotBeMirroredLandsOnlyOnAnIdleTable(t *testing.T) {
 	t.Parallel()
 	for change, cause := range map[string]string{
 		`UPDATE accounts SET points = points + nextval('ledger_id_seq')`:                                     "it calls nextval",
+		`UPDATE accounts a SET points = points + (SELECT count(*) FROM events e WHERE e.account_id = a.id)`:  "rows of public.events",
 		`UPDATE accounts SET points = points + length(md5(repeat('x', 20000000 + id))) WHERE id % 5000 = 77`: "for one row of public.accounts",
 	} {
 		t.Run(cause, func(t *testing.T) {
-			f := newFixture(t, "")
+			f := newFixture(t, `CREATE TABLE events (account_id int); CREATE INDEX ON events (account_id);
+				INSERT INTO events SELECT least(i, 4000) FROM generate_series(1, 20000) i; ANALYZE events;`)
 			f.requireLanded(f.newLanding(f.submit(change)))
 			current := f.stage(f.submit(change))
 			var writeAgain func()

@@ -261,6 +261,8 @@ func TestObstaclesAreReportedByTheRehearsal(t *testing.T) {
 		CREATE TRIGGER set_slug BEFORE UPDATE ON slugs FOR EACH ROW EXECUTE FUNCTION set_slug();
 		CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int REFERENCES parents ON DELETE CASCADE);
 		INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1);
+		CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER skip AFTER UPDATE ON ledger FOR EACH ROW EXECUTE FUNCTION skip();
 		CREATE TABLE secrets (id int PRIMARY KEY, value int); ALTER TABLE secrets ENABLE ROW LEVEL SECURITY`)
 	for source, expected := range map[string]string{
 		`UPDATE accounts a SET points = (SELECT count(*) FROM accounts b WHERE b.id < 9)`: "reads other rows of public.accounts",
@@ -273,6 +275,11 @@ func TestObstaclesAreReportedByTheRehearsal(t *testing.T) {
 		`INSERT INTO markers VALUES (nextval('ledger_id_seq')); UPDATE accounts SET points = currval('ledger_id_seq')`:                                          "function currval",
 		`INSERT INTO markers VALUES (nextval('ledger_id_seq'));` + addPoint + "-- pgland:check markers\nSELECT 1 AS markers WHERE currval('ledger_id_seq') = 0": "it uses SET, a temporary table, currval",
 		`CREATE TEMP TABLE markers_2 AS SELECT 1 AS id; UPDATE accounts SET points = points + 1 WHERE id IN (TABLE markers_2)`:                                  "a utility statement",
+		`UPDATE ledger SET amount = amount + 1`:                                                                                                                 "another column order",
+		`UPDATE accounts SET status = status || current_schema`:                                                                                                 "CURRENT_SCHEMA",
+		`UPDATE accounts SET status = status || current_schemas(true)::text`:                                                                                    "may read the search path",
+		`UPDATE accounts SET status = status || current_setting('Search_Path')`:                                                                                 "may read the search path",
+		`UPDATE accounts SET status = current_setting(status, true) || 'a' WHERE id < 0`:                                                                        "may read the search path",
 		`DELETE FROM parents`:                                                                                                     "a cascade cannot be staged",
 		`UPDATE published SET value = value + 1`:                                                                                  "subscribers of publication warehouse",
 		`UPDATE slugs SET title = title || 'b'`:                                                                                   "a trigger changes a column of public.slugs",

@@ -67,7 +67,7 @@ BEGIN
   EXECUTE format('GRANT %s ON %s TO %I', privileges, target, grantee_name);
   -- pg_dump fails on a table that it cannot read. The role is created after the migrations.
   IF to_regproc('pgland.get_dump_role') IS NOT NULL THEN
-    EXECUTE format('GRANT SELECT ON %s TO %I', target, pgland.get_dump_role());
+    EXECUTE coalesce((SELECT format('GRANT SELECT ON %s TO %I', target, rolname) FROM pg_roles WHERE rolname = pgland.get_dump_role()), '');
   END IF;
 END $$;
 SELECT pgland_shadow.set_privileges(own, 'SELECT', 'pgland')
@@ -132,42 +132,6 @@ CREATE FUNCTION pgland_shadow.find_foreign_slot() RETURNS text LANGUAGE plpgsql 
 BEGIN
   RETURN (SELECT format('the consumer of replication slot %s would not receive the change', slot_name)
           FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput' LIMIT 1);
-END $$;
-
--- Returns the file systems of this node that hold its WAL, or the given tables and
--- their indexes. PostgreSQL does not report free space, so this runs df. A standby
--- cannot COPY FROM a program, so the output goes through a scratch file.
-CREATE FUNCTION pgland_shadow.list_volumes(targets oid[])
-RETURNS TABLE (identity text, available_bytes bigint, holds_data boolean, wal_growth_bytes bigint)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  directories text := (
-    SELECT string_agg(DISTINCT split_part(pg_relation_filepath(relation), '/' || d.oid || '/', 1), ' ') FROM pg_database d,
-      (SELECT unnest(targets) UNION SELECT indexrelid FROM pg_index WHERE indrelid = ANY (targets)) relations (relation)
-    WHERE d.datname = current_database());
-  file text := 'pg_stat_tmp/pgland_volumes_' || (SELECT oid FROM pg_database WHERE datname = current_database());
-  lines text[];
-BEGIN
-  PERFORM pgland_shadow.require_service();
-  BEGIN
-    EXECUTE format('COPY (SELECT WHERE false) TO PROGRAM %L',
-      format('(uname -n; df -Pk pg_wal/. %1$s) > %2$s.%3$s; mv %2$s.%3$s %2$s', directories, file, pg_backend_pid()));
-    lines := string_to_array(rtrim(pg_read_file(file), E'\n'), E'\n');
-  EXCEPTION WHEN external_routine_exception THEN
-    lines := '{}';
-  END;
-  IF cardinality(lines) = 0 THEN
-    RETURN QUERY VALUES ('the data directory, which cannot be written', 0::bigint, true, 0::bigint);
-    RETURN;
-  ELSIF cardinality(lines) < 3 THEN
-    RAISE 'the program df printed nothing';
-  END IF;
-  RETURN QUERY
-    SELECT lines[1] || ':' || fields[2], min(fields[1]::bigint) * 1024, bool_or(number > 1),
-           CASE WHEN bool_or(number = 1) THEN greatest(0,
-             pg_size_bytes(current_setting('max_wal_size')) + pg_size_bytes(current_setting('wal_keep_size')) - (SELECT sum(size) FROM pg_ls_waldir()))::bigint ELSE 0 END
-    FROM unnest(lines[3:]) WITH ORDINALITY listed (line, number), regexp_match(line, ' (-?\d+) +\d+% +(.*)$') fields
-    WHERE fields IS NOT NULL GROUP BY 1;
 END $$;
 
 CREATE FUNCTION pgland_shadow.format_secret_seed(job bigint, proposal text) RETURNS text LANGUAGE sql IMMUTABLE
@@ -364,7 +328,7 @@ CREATE FUNCTION pgland_shadow.lock_briefly(target regclass, lock_mode text) RETU
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET deadlock_timeout = '2ms' AS $$
 BEGIN
   EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', target);
-  PERFORM set_config('synchronous_commit', 'off', true), set_config('lock_timeout', '15ms', true), pgland.start_fence(30);
+  PERFORM set_config('synchronous_commit', 'off', true), set_config('lock_timeout', '28ms', true), pgland.start_fence(35);
   EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', target, lock_mode);
 END $$;
 

@@ -189,4 +189,3 @@ END $$;
 
 GRANT EXECUTE ON FUNCTION pgland_shadow.create_mirror, pgland_shadow.start_mirror, pgland_shadow.stop_mirror, pgland_shadow.require_mirror,
   pgland_shadow.take_number TO PUBLIC;
-REVOKE ALL ON FUNCTION pgland_shadow.admit_write, pgland_shadow.record_mirror_failure FROM PUBLIC;
