@@ -63,10 +63,14 @@ These were not timed one by one from end to end. docs/benchmarks.md compares all
   commits which are still invisible do not matter. That would make the fence independent of the standbys'
   distance, but `direct` would then depend on the footprint analysis.
 
-## The deadline: 35 ms, not 25
+## The deadline: 30 ms
 
 On five separate machines where customers' commits took 13 ms, closing the gate alone used most of a
 15 ms lock timeout. 143 attempts failed for 96 that committed, and each failure stalled customers for
 nothing. Failures also made things worse: a dry run's lock waits counted as the time of its SQL, which
 moved small proposals to `optimistic`, and three failures of any kind moved medium ones to `shadow`.
-Both have longer fences. Neither happens now, and the deadline is as late as the 50 ms allow.
+Both have longer fences. Neither happens now.
+
+I first moved the deadline from 25 ms and the watchdog from 30 ms to 35 ms. A fault run on a busy 8-core
+machine then proved a wait of 44.5 ms, and could not exclude 52.6: ending a backend and waking a row's
+queue can take 10 ms or more. Both are now 30 ms, so the latest timer is where it was.

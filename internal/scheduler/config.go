@@ -25,7 +25,7 @@ const (
 
 	minFenceTimeout = 5 * time.Millisecond
 	// maxFenceTimeout leaves the watchdog time to act before a customer has waited 50 ms.
-	maxFenceTimeout = 35 * time.Millisecond
+	maxFenceTimeout = 30 * time.Millisecond
 )
 
 // Config holds a scheduler's limits.

@@ -95,7 +95,7 @@ END $$;
 -- customer does. The proposal's own code runs with neither timer, because it
 -- could catch their errors and commit a result that depends on timing.
 CREATE FUNCTION pgland.close_gate(secret text) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '28ms' SET deadlock_timeout = '2ms' AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '25ms' SET deadlock_timeout = '2ms' AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
   LOCK TABLE pgland.gate IN EXCLUSIVE MODE;
@@ -106,7 +106,7 @@ END $$;
 -- belong to tables that only a SECURITY DEFINER trigger may write.
 CREATE FUNCTION pgland.lock_rows(secret text, target regclass, key_columns name[], key_values text[], lock_mode text)
 RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-SET lock_timeout = '28ms' SET deadlock_timeout = '2ms' SET plan_cache_mode = force_generic_plan AS $$
+SET lock_timeout = '25ms' SET deadlock_timeout = '2ms' SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   condition text;
   row_count bigint;
