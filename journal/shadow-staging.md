@@ -8,7 +8,38 @@
 | Copy everything, then run the statement on the copy | Not built. Every row and index entry is written and logged twice. |
 | Copy a batch into a temporary table with the same checks and triggers, run the statement there, store the result | Chosen. PostgreSQL supplies the semantics, and a repair is the same code with other keys. |
 
-Server time for 1 million accounts with two indexes and that trigger, from `pg_stat_statements` on a busy machine, in µs a row: statement and trigger 4.7, store 4.5 (258 bytes of WAL), fill 0.7, key hashes 0.5, check 0.4. That is about the cost of a plain UPDATE. The expectation had been half of it. The gain is therefore only parallelism, which a batched backfill has too. Building the indexes afterwards would be cheaper, but `CREATE INDEX` holds a snapshot for seconds.
+## The roofline
+
+One session, 1 million accounts with two indexes and the `updated_at` trigger, on an idle 8-core machine. Each time is the range of three runs.
+
+| Work | µs a row | WAL bytes a row |
+| --- | --- | --- |
+| Plain UPDATE after a checkpoint | 6.5 to 7.1 | 480 |
+| Fill the temporary table | 0.45 to 0.53 | 0 |
+| Statement and trigger on it | 2.0 to 2.8 | 0 |
+| Store into a copy with its indexes (first design) | 2.8 to 4.0 | 253 |
+| Store into the heap alone (chosen) | 0.8 to 1.1 | 120 |
+| Build both indexes, with `wal_compression = lz4` (chosen) | 0.68 to 0.73 | 16 |
+| Store by binary `COPY` out and in | 1.7 to 2.0 | 67 |
+| Store unlogged, then `SET LOGGED` | 1.3 to 1.9 | 120 |
+| A view with `INSTEAD OF` triggers, for fill and statement | 1.7 to 3.0 | 0 |
+| `INSERT ... SELECT` with the expression inlined, for everything but the indexes | 0.9 to 1.2 | 120 |
+
+The floor for a logged copy is the last line plus the index build, 1.7 µs. Staging needs about 4.5 µs, plus 0.9 for the check and the key hashes, and writes 136 bytes of WAL in one record where the plain UPDATE writes 480.
+
+- Building the indexes afterwards had been rejected because `CREATE INDEX` holds a snapshot. It does, for about a second at 3 million rows, so it is limited to 20 million. Together with vacuuming during staging and a constant `now()`, it took staging 3 million rows from 30 s to 19 s on a loaded 8-core machine. Their gains were not separated there; the table has that of the indexes alone.
+- `COPY` would save another 40% of the WAL, but doubles the store's CPU time and passes every row through the pgland server, whose memory would then depend on the rows' width. Not built.
+- `SET LOGGED` inserts row by row in one long transaction, so it gains nothing.
+- The view gains little, and cannot have `WHEN` conditions.
+- Inlining would be three times faster, but only for tables without triggers, and it would need its own assignment casts, constraints and generated columns. Not built.
+
+## Rehearsing in parts
+
+The rehearsal was one transaction with a capture trigger: 80 s for 2 million rows on 8 cores, beside 36 s for the landing. It now starts as before, and after 0.5 s is abandoned if the planner expects many writes and the change decomposes. The staging code then runs on the branch with no store, and the real statements run for about a thousand keys. That took 5 s. Deciding up front by `EXPLAIN` would have cost every small proposal time on a cold branch.
+
+## Disk space
+
+A limit on the copies' size did not keep a cold update of 10 million rows from filling a disk that four nodes shared. Reserving space with a filler table would itself write WAL and fill the standbys. A superuser's function can run a program, on a standby too if it copies *to* the program and reads a file back. `df` failed wherever PostgreSQL could not enter a parent of its data directory; `stat -f` does not need to.
 
 ## Which keys changed
 

@@ -299,10 +299,11 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 
 // measure first lets customers catch up with the previous step, and logs a timeline.
 func (r *largeRunner) measure(ctx context.Context, step *LargeStep, run func() error) error {
-	for deadline := time.Now().Add(time.Minute); time.Duration(r.customerDelay.Load()) > 10*time.Millisecond && time.Now().Before(deadline); {
+	for deadline, isBehind := time.Now().Add(time.Minute), true; isBehind && time.Now().Before(deadline); {
 		if err := workload.Sleep(ctx, timelineInterval); err != nil {
 			return err
 		}
+		isBehind = time.Duration(r.customerDelay.Load()) > 10*time.Millisecond
 	}
 	r.load.TakeResult()
 	step.Load = r.load.TakeResult()
