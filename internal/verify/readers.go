@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/verify/nodes"
 )
@@ -24,12 +25,23 @@ const (
 
 type readCounts struct{ primary, standby, copy atomic.Int64 }
 
+// repeatRead calls read until ctx ends. Faults explain any error but an internal one.
+func (c *Checker) repeatRead(ctx context.Context, node nodes.Node, read func(context.Context, *pgx.Conn) error) {
+	node.Poll(ctx, c.config.ReadInterval, sampleTimeout, func(ctx context.Context, connection *pgx.Conn) error {
+		err := read(ctx, connection)
+		if failure, isSQLError := errors.AsType[*pgconn.PgError](err); isSQLError && strings.HasPrefix(failure.Code, "XX") {
+			c.violations.addf(PromiseAtomicity, "a reader on %s failed at %s: %v", node.Address, formatTime(time.Now()), failure)
+		}
+		return err
+	}, func() {})
+}
+
 // runReader alternates between one READ COMMITTED statement that reads all parts
 // and a REPEATABLE READ transaction that reads one part per statement.
 func (c *Checker) runReader(ctx context.Context, node nodes.Node) {
 	combinedQuery := "SELECT (" + strings.Join(probePartQueries, "), (") + ")"
 	readCount := 0
-	node.Poll(ctx, c.config.ReadInterval, sampleTimeout, func(ctx context.Context, connection *pgx.Conn) error {
+	c.repeatRead(ctx, node, func(ctx context.Context, connection *pgx.Conn) error {
 		readCount++
 		level := []pgx.TxIsoLevel{pgx.ReadCommitted, pgx.RepeatableRead}[readCount%2]
 		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: level, AccessMode: pgx.ReadOnly}, func(transaction pgx.Tx) (err error) {
@@ -60,7 +72,7 @@ func (c *Checker) runReader(ctx context.Context, node nodes.Node) {
 			}
 			return nil
 		})
-	}, func() {})
+	})
 }
 
 func (c *Checker) checkInvariants(ctx context.Context, transaction pgx.Tx, reader string) error {
@@ -82,7 +94,7 @@ func (c *Checker) checkInvariants(ctx context.Context, transaction pgx.Tx, reade
 // swapped table against such snapshots.
 func (c *Checker) runCopyReader(ctx context.Context, node nodes.Node) {
 	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
-	node.Poll(ctx, c.config.ReadInterval, sampleTimeout, func(ctx context.Context, connection *pgx.Conn) error {
+	c.repeatRead(ctx, node, func(ctx context.Context, connection *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
 			if _, err := transaction.Exec(ctx, "SELECT 1"); err != nil {
 				return err
@@ -103,5 +115,5 @@ func (c *Checker) runCopyReader(ctx context.Context, node nodes.Node) {
 			c.readCounts.copy.Add(1)
 			return nil
 		})
-	}, func() {})
+	})
 }
