@@ -49,6 +49,7 @@ proposal's `lastval()`.
 | A fence on quiet rows has no dry run | A second execution, 6 to 17 ms, whenever a cold branch had timed the steps above 10 ms |
 | One timeout covers all lock waits | Sessions that ended at the deadline after their waits had added up. Those attempts had also been taken for slow SQL, and moved to `optimistic`. |
 | A slow attempt waits for a lagging feed before `BEGIN` | Transactions of 5 to 19 s, with every overlapping proposal queued behind them |
+| The feed's marker is written by a session that waits in the database for the gate to close | One of an `optimistic` fence's two round trips. At 5 ms, half of those fences had failed. |
 | Fast landings pass a slow attempt that has not failed | Waits of the length of a medium landing |
 
 These were not timed one by one from end to end. docs/benchmarks.md compares all of them with the baseline.

@@ -1,12 +1,16 @@
 package changefeed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/primary"
 )
 
 // markerQuery writes a non-transactional message and flushes the WAL up to it.
@@ -44,10 +48,30 @@ type markerWaiter struct {
 	reply chan LSN
 }
 
+type markerKey struct{}
+
+// WriteMarkerWhenLocked writes a marker as soon as a session holds the advisory
+// lock key. Sync, called with the returned context, waits for that marker instead
+// of writing one, which saves a round trip. After an error or timeout, the returned
+// context is ctx itself.
+func WriteMarkerWhenLocked(ctx context.Context, pool *primary.Pool, key int64, timeout time.Duration) context.Context {
+	var lsn LSN
+	// pgx would close the connection if ctx ended.
+	if pool.QueryRow(context.WithoutCancel(ctx), markerQuery+` WHERE pgland.wait_until_locked($1, $2)`, key, timeout).Scan(&lsn) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, markerKey{}, lsn)
+}
+
 // syncMarker waits for the delivery of a marker that is written after the call.
 func (s *stream) syncMarker(ctx context.Context) (Position, error) {
 	reply := make(chan LSN, 1)
 	requests := s.markers.requests
+	if lsn, isWritten := ctx.Value(markerKey{}).(LSN); isWritten {
+		requests = nil
+		s.markers.addWaiters(lsn, []chan LSN{reply})
+		s.markers.releaseWaiters(LSN(s.deliveredLSN.Load()))
+	}
 	for {
 		select {
 		case requests <- reply:
@@ -119,6 +143,7 @@ func (q *markerQueue) addWaiters(lsn LSN, replies []chan LSN) {
 	for _, reply := range replies {
 		q.waiters = append(q.waiters, markerWaiter{lsn: lsn, reply: reply})
 	}
+	slices.SortFunc(q.waiters, func(a, b markerWaiter) int { return cmp.Compare(a.lsn, b.lsn) })
 }
 
 func (q *markerQueue) releaseWaiters(deliveredLSN LSN) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/changefeed"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 )
@@ -41,6 +42,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		}
 		a.queueLocks(batch, locks, closesGate)
 	}
+	marked := a.queueMarker(ctx, batch)
 	a.queueActivity(batch, "executing inside the fence", `SELECT`)
 	a.queueFencedSteps(batch)
 	if err := a.transaction.Send(ctx, batch); err != nil {
@@ -48,7 +50,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	}
 	failpoint.Inject("landing_inside_fence")
 
-	if err := a.validateReads(ctx); err != nil {
+	if err := a.validateReads(ctx, marked); err != nil {
 		return err
 	}
 	if err := a.finishRepairs(ctx); err != nil {
@@ -90,10 +92,30 @@ func (a *attempt) queueActivity(batch *pgx.Batch, activity, sql string, argument
 	})
 }
 
+// queueMarker has another session write a marker for the change feed as soon as
+// the gate is closed. The channel receives the context for seals inside the fence.
+func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) <-chan context.Context {
+	marked := make(chan context.Context, 1)
+	if a.early == nil && a.request.VerifyInFence == nil {
+		marked <- ctx
+		return marked
+	}
+	key := execution.NewWatchKey()
+	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1)`, key)
+	go func() {
+		marked <- changefeed.WriteMarkerWhenLocked(ctx, a.lander.Pool, key, a.lander.Limits.FenceTimeout)
+	}()
+	return marked
+}
+
 // validateReads runs the validations that need the change feed. The gate is
 // closed, so the feed's present is the state at the commit.
-func (a *attempt) validateReads(ctx context.Context) error {
+func (a *attempt) validateReads(ctx context.Context, marked <-chan context.Context) error {
 	a.activity = "waiting for the change feed"
+	select {
+	case ctx = <-marked:
+	case <-ctx.Done():
+	}
 	ctx, cancel := context.WithTimeout(ctx, a.getFenceTimeout())
 	defer cancel()
 	var err error

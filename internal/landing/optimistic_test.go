@@ -193,3 +193,15 @@ func TestAttemptEndsWhenTheFeedLags(t *testing.T) {
 	assert.Contains(t, requireContention(t, err, landing.ContentionLock).Detail, "feed lags")
 	f.requireLanded(request)
 }
+
+func TestFenceWaitsForACommitThatTheFeedHasNotDelivered(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.prepare(`INSERT INTO notes SELECT 9, sum(amount) FROM ledger WHERE account_id = 1`, 0)
+	f.beforeFence = func() {
+		f.feedPause.Lock()
+		f.write(`INSERT INTO ledger (account_id, amount) VALUES (1, 5)`)
+		time.AfterFunc(generousLimits.FenceTimeout/10, f.feedPause.Unlock)
+	}
+	_, err := f.lander.NewLanding(request).Attempt(t.Context())
+	requireContention(t, err, landing.ContentionConflict)
+}

@@ -167,7 +167,9 @@ func SelectLongLocks(evidence *rehearsal.Evidence, statementCount int, fenceTime
 	for earlyCount > 0 && execution.SumDurations(evidence.Durations[earlyCount-1:statementCount]) <= fenceTimeout {
 		earlyCount--
 	}
-	locked := evidence.Footprint.Select(func(origin footprint.Origin) bool { return origin.Part == footprint.PartChange && origin.Index < earlyCount })
+	locked := evidence.Footprint.Select(func(origin footprint.Origin) bool {
+		return origin.Part == footprint.PartChange && origin.Index < earlyCount
+	})
 	locked.Reads = slices.DeleteFunc(locked.Reads, func(read footprint.Read) bool { return !read.IsLocked })
 	return locked
 }

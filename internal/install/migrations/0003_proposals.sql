@@ -171,6 +171,20 @@ BEGIN
             date_part('epoch', clock_timestamp() - fence_started_at) * 1000, last_attempts);
 END $$;
 
+-- Returns true once another session holds the advisory lock key, or false after timeout.
+CREATE FUNCTION pgland.wait_until_locked(key bigint, timeout interval) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  -- Counting keeps the timeout whatever the clock does.
+  FOR poll IN 0 .. date_part('epoch', timeout) * 1000 LOOP
+    IF NOT pg_try_advisory_lock_shared(key) THEN
+      RETURN true;
+    END IF;
+    PERFORM pg_advisory_unlock_shared(key), pg_sleep(0.0005);
+  END LOOP;
+  RETURN false;
+END $$;
+
 -- The watchdog. It runs in a service session beside a landing, until the
 -- landing's transaction releases watch_key. It terminates the landing's backend,
 -- and returns the cause, when other sessions may have waited on the landing for
@@ -195,12 +209,9 @@ DECLARE
   row_waiter_pid integer;
 BEGIN
   -- The landing's transaction begins at the same time as this call.
-  WHILE pg_try_advisory_lock_shared(watch_key) LOOP
-    PERFORM pg_advisory_unlock_shared(watch_key), pg_sleep(0.001);
-    IF clock_timestamp() - started_at > interval '5s' THEN
-      RETURN;
-    END IF;
-  END LOOP;
+  IF NOT pgland.wait_until_locked(watch_key, '5s') THEN
+    RETURN;
+  END IF;
   RAISE INFO 'watching';
   WHILE cause IS NULL LOOP
     BEGIN
