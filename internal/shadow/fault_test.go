@@ -214,3 +214,21 @@ func TestStagingLeavesFreeSpaceOnEveryNode(t *testing.T) {
 	refusal, _ = f.requireRefused(current, model.ReasonUnsupported)
 	assert.Contains(t, refusal.Message, "staging was stopped, because 127.0.0.1:"+standbyPort+" has 0 GB free")
 }
+
+// A leader that was killed or paused can still have a statement on its way.
+func TestEndedJobGetsNoNewObjects(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	f.stop()
+	service := pgtest.Connect(t, f.ServiceURL)
+	_, err := service.Exec(t.Context(), `SELECT pgland_shadow.detach_job(1, 'accounts')`)
+	require.NoError(t, err)
+	for _, call := range []string{
+		`start_log(1, 'accounts')`, `create_log(1, 'markers', '{name}', NULL)`, `create_copy(1, 'markers', '{name}')`,
+		`create_origins(1, 'markers')`, `create_index(1, 'accounts_pkey', 0)`,
+	} {
+		_, err := service.Exec(t.Context(), `SELECT pgland_shadow.`+call)
+		assert.Equal(t, "PL004", getCode(err), "%s: %v", call, err)
+	}
+	current.Close(t.Context())
+}

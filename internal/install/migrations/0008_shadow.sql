@@ -161,13 +161,28 @@ BEGIN
           pgland_shadow.create_mirror_state(job);
 END $$;
 
--- Returns the role of a job, which must be able to read every row of target.
+-- Returns the role of a job, and keeps the job from ending in this transaction. Whatever
+-- creates an object calls it: the cleanup would miss that object, and PostgreSQL lets a
+-- trigger be created on a function that another transaction is dropping.
+CREATE FUNCTION pgland_shadow.hold_job(job bigint) RETURNS name LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  proposal_role name;
+BEGIN
+  SELECT role_name INTO proposal_role FROM pgland_shadow.jobs WHERE id = job AND secret_hash <> '' AND transaction_id IS NULL FOR SHARE;
+  IF NOT FOUND THEN
+    RAISE 'shadow job % has ended', job USING ERRCODE = 'PL004';
+  END IF;
+  RETURN proposal_role;
+END $$;
+
+-- Holds a job, whose role must be able to read every row of target, and returns that role.
 CREATE FUNCTION pgland_shadow.get_reading_role(job bigint, target regclass) RETURNS name
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  proposal_role name := (SELECT role_name FROM pgland_shadow.jobs WHERE id = job);
+  proposal_role name;
 BEGIN
   PERFORM pgland_shadow.require_service();
+  proposal_role := pgland_shadow.hold_job(job);
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = coalesce(pg_partition_root(target), target)
                  AND has_table_privilege(proposal_role, oid, 'SELECT') AND NOT relrowsecurity) THEN
     RAISE 'role "%" cannot read every row of %', proposal_role, target USING ERRCODE = 'PL002';
@@ -328,7 +343,7 @@ CREATE FUNCTION pgland_shadow.lock_briefly(target regclass, lock_mode text) RETU
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET deadlock_timeout = '2ms' AS $$
 BEGIN
   EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', target);
-  PERFORM set_config('synchronous_commit', 'off', true), set_config('lock_timeout', '28ms', true), pgland.start_fence(35);
+  PERFORM set_config('synchronous_commit', 'off', true), set_config('lock_timeout', '24ms', true), pgland.start_fence(30);
   EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', target, lock_mode);
 END $$;
 

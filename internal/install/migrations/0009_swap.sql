@@ -81,9 +81,9 @@ BEGIN
   RETURN ARRAY(SELECT DISTINCT coalesce(pg_partition_root(live_oid), live_oid::regclass) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table');
 END $$;
 
--- Makes new transactions wait for a swapped root table, for at most 25 ms. See lock_queue.go.
+-- Makes new transactions wait for a swapped root table, for at most 22 ms. See lock_queue.go.
 CREATE FUNCTION pgland_shadow.request_lock(job bigint, target regclass, lock_mode text) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '25ms' AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
   IF target = ANY (pgland_shadow.list_roots(job, lock_mode)) THEN
@@ -98,11 +98,11 @@ END $$;
 -- partitioned table locks the root first, so with the root's lock those of the
 -- leaves are free. The mirror locks a copy last.
 CREATE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '25ms' SET deadlock_timeout = '1ms' AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' SET deadlock_timeout = '1ms' AS $$
 DECLARE
   roots regclass[] := pgland_shadow.list_roots(job, lock_mode);
   root regclass;
-  deadline timestamptz := clock_timestamp() + interval '22 ms';
+  deadline timestamptz := clock_timestamp() + interval '19 ms';
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
   IF cardinality(roots) > 1 THEN

@@ -45,7 +45,7 @@ DECLARE
   path text := (SELECT string_agg(quote_ident(name), ', ') FROM unnest(schema_names) name);
   created regprocedure;
 BEGIN
-  PERFORM pgland_shadow.require_secret(job, secret);
+  PERFORM pgland_shadow.require_secret(job, secret), pgland_shadow.hold_job(job);
   EXECUTE format($sql$
     CREATE SCHEMA %1$s; GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT CREATE ON SCHEMA %1$s TO %2$I;
     CREATE FUNCTION %1$s.execute_all(text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = %3$s, pg_temp
