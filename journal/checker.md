@@ -25,6 +25,15 @@ Its weakness: the final copy's catalogs must still describe every table as it wa
 the run. A schema change is an error, not a wrong pass. Table swaps need old catalog rows,
 so a physical slot on each node was added later. It holds back the vacuum of catalogs only.
 
+That slot failed twice, each time with "could not map filenumber":
+
+1. Only a feedback message can set a physical slot's `catalog_xmin`, and PostgreSQL saves it at the
+   next checkpoint, so a crash undid it. `pg_copy_physical_replication_slot` saves at once.
+2. I took that for the whole cause, and the next long run failed too. `pg_waldump` showed the catalog
+   being pruned just after a promotion, with the slot in place. A session caches its pruning horizon,
+   and sessions that had reached a rebuilt standby before the checker did kept a later one. The checker
+   now ends them.
+
 Completeness is checked, not assumed. A missing segment is an error, every update and
 delete must find its row, and each table's checksum after the replay must equal the final
 primary's.
@@ -69,3 +78,19 @@ follows chains of waiters. Sampling gives two bounds for each wait. Only the low
 fails a run, and the report counts the waits whose bounds straddle the limit. A gap
 between samples adds at most seven intervals to the lower bound, because the suite pauses whole
 primaries, and that wait is not the landing's doing.
+
+Queries from the checker left many waits undecided, because the network and the checker's own
+scheduling made gaps of 100 ms and more. Each row is from other runs, so only the trend counts:
+
+| Bounds | Undecided on one machine | On separate machines |
+| --- | --- | --- |
+| Samples alone | 351 of 57,192 | 169 of 5,635 |
+| Also the statement's start, and the client's own latency | 2 of 6,716 | 30 of 12,140 |
+| Also sampling in a loop inside the database, with a deadline 10 ms longer | 8 of 6,923 | 0 of 17,876 |
+
+`log_lock_waits` would be exact for one lock, but a statement can wait for several in turn, and the
+short `deadlock_timeout` that it needs changes when customers cancel autovacuum. It was not built.
+
+The tighter bounds found their first problem at once: with a 35 ms deadline, a customer waited at least
+44.5 ms. Ending a session and waking a row's queue adds 10 ms or more on a busy machine. The deadline
+is now 30 ms.

@@ -71,6 +71,11 @@ view. A primary that came back from a 12 s partition overwrote the new leader's 
 created a timeline 2. I had seen this only with a paused Patroni, and had recommended a watchdog, which
 does not help here. Version 3.0.3 compares the key first, as does 3.0.2 with API version 2.
 
+Version 3.0.2 also lets a former primary that still runs take a free key, without comparing timelines.
+So the fault suite restarts such a Patroni instead of resuming it. When I tried resuming it, the
+takeover happened in two runs, and both times the servers stopped with "has lost commits". A wrapper
+script had hidden the version there, so those runs used API version 3 and say nothing about version 2.
+
 ## Decision
 
 pgland cannot repair a node that PostgreSQL believes to be intact. The requirements are in

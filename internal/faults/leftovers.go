@@ -27,6 +27,8 @@ const leftoversSQL = `
 	SELECT 'the relation ' || relname || ' remains' FROM pg_class
 	WHERE relname ~ '^pgland_guard' OR (relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d')
 	UNION ALL
+	SELECT 'the schema ' || nspname || ' remains' FROM pg_namespace WHERE starts_with(nspname, 'pgland_shadow_')
+	UNION ALL
 	SELECT 'the unused replication slot ' || slot_name || ' remains' FROM pg_replication_slots WHERE starts_with(slot_name, 'pgland') AND NOT active`
 
 // listLeftovers waits until pgland has cleaned up and reports no problem, or
