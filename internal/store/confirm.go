@@ -71,10 +71,9 @@ func (s *Store) confirmRecords(ctx context.Context, expectsRecords bool, verdict
 	// Locking the proposals first, in order, keeps concurrent calls from deadlocking.
 	ids := slices.Concat(verdictIDs, rehearsalIDs)
 	batch := newWrite()
-	batch.Queue(`UPDATE pgland.proposals SET version = version + 1
+	batch.Queue(`UPDATE pgland.proposals SET version = version + 1, landed_lsn = CASE state WHEN 'landed' THEN pg_current_wal_insert_lsn() END
 		WHERE id = ANY (ARRAY(SELECT id FROM pgland.proposals WHERE id = ANY ($1) ORDER BY id FOR NO KEY UPDATE))`, ids)
-	batch.Queue(`UPDATE pgland.verdicts SET confirmed = true, confirmed_lsn = pg_current_wal_insert_lsn()
-		WHERE proposal_id = ANY ($1) AND NOT confirmed`, verdictIDs)
+	batch.Queue(`UPDATE pgland.verdicts SET confirmed = true WHERE proposal_id = ANY ($1) AND NOT confirmed`, verdictIDs)
 	if len(rehearsalIDs) > 0 {
 		batch.Queue(`UPDATE pgland.rehearsals SET confirmed = true
 			WHERE NOT confirmed AND (proposal_id, number) IN (SELECT * FROM unnest($1::text[], $2::int[]))`, rehearsalIDs, rehearsalNumbers)

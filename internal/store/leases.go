@@ -53,9 +53,7 @@ func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs 
 // landing of submitter, and the current schema version.
 func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn string, schemaVersion int64, err error) {
 	err = s.pool.QueryRow(ctx, `
-		SELECT coalesce(max(v.confirmed_lsn), '0/0')::text, pgland.get_schema_version()
-		FROM pgland.proposals p JOIN pgland.verdicts v ON v.proposal_id = p.id
-		WHERE p.submitter = $1 AND v.state = 'landed'`, submitter).Scan(&lsn, &schemaVersion)
+		SELECT coalesce(max(landed_lsn), '0/0')::text, pgland.get_schema_version() FROM pgland.proposals WHERE submitter = $1`, submitter).Scan(&lsn, &schemaVersion)
 	return lsn, schemaVersion, err
 }
 

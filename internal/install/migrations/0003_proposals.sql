@@ -15,7 +15,8 @@ CREATE TABLE pgland.leader (
 
 CREATE TABLE pgland.proposals (
   id text PRIMARY KEY,
-  sequence_number bigint GENERATED ALWAYS AS IDENTITY UNIQUE,
+  -- With an index of its own, the planner would scan all of it to list an empty state.
+  sequence_number bigint GENERATED ALWAYS AS IDENTITY,
   submitter text NOT NULL,
   idempotency_key text NOT NULL,
   role_name name NOT NULL,
@@ -38,9 +39,12 @@ CREATE TABLE pgland.proposals (
   lease_owner text,
   -- The fencing token. Each claim increases it, and each write checks it.
   lease_token bigint NOT NULL DEFAULT 0,
+  -- A position of the log after the landing's commit. It is set when the verdict is confirmed.
+  landed_lsn pg_lsn,
   UNIQUE (submitter, idempotency_key)
 );
 CREATE INDEX ON pgland.proposals (state, sequence_number);
+CREATE INDEX ON pgland.proposals (submitter, landed_lsn) WHERE landed_lsn IS NOT NULL;
 
 CREATE TABLE pgland.rehearsals (
   proposal_id text NOT NULL REFERENCES pgland.proposals,
@@ -75,9 +79,7 @@ CREATE TABLE pgland.verdicts (
   -- fence an insert.
   attempts jsonb,
   -- True only after the row was proven to be on a majority of nodes.
-  confirmed boolean NOT NULL DEFAULT false,
-  -- A position of the log after the verdict's commit. It is set with confirmed.
-  confirmed_lsn pg_lsn
+  confirmed boolean NOT NULL DEFAULT false
 );
 CREATE INDEX ON pgland.verdicts (proposal_id) WHERE NOT confirmed;
 
