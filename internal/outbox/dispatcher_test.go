@@ -187,7 +187,7 @@ func TestDeadDestinationsDoNotDelayOthers(t *testing.T) {
 // its effect, on three nodes with fsync on.
 func BenchmarkLatency(b *testing.B) {
 	for _, test := range []struct{ destination, backlogDestination string }{
-		{"webhook", "none"}, {"email", "none"}, {"webhook", "webhook"}, {"webhook", "failing"}, {"email", "email"},
+		{"webhook", "none"}, {"email", "none"}, {"webhook", "webhook"}, {"webhook", "failing"}, {"webhook", "uncommitted"}, {"webhook", "unconfirmed"}, {"email", "email"},
 	} {
 		b.Run(fmt.Sprintf("%s/backlog=%s", test.destination, test.backlogDestination), func(b *testing.B) {
 			arrivals := make(chan struct{}, 1)
@@ -209,7 +209,19 @@ func BenchmarkLatency(b *testing.B) {
 			}()
 			outbox := f.startOutbox(b)
 			const backlogCount = 100_000
-			if test.backlogDestination != "none" {
+			switch test.backlogDestination {
+			case "none":
+			case "uncommitted":
+				landing, err := f.pool.Begin(b.Context())
+				require.NoError(b, err)
+				defer func() { _ = landing.Rollback(b.Context()) }()
+				_, err = landing.Exec(b.Context(), `SET LOCAL idle_in_transaction_session_timeout = 0`)
+				require.NoError(b, err)
+				_, err = landing.Exec(b.Context(), landingSQL, "large", "webhook", emailPayload, backlogCount)
+				require.NoError(b, err)
+			case "unconfirmed":
+				f.commitLanding(b, "large", "webhook", emailPayload, backlogCount)
+			default:
 				f.landProposal(b, "large", test.backlogDestination, emailPayload, backlogCount)
 			}
 			var durations []time.Duration

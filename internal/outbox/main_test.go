@@ -80,19 +80,20 @@ func (f *fixture) startOutbox(t testing.TB) *Outbox {
 	return outbox
 }
 
+const landingSQL = `
+	WITH proposal AS (
+	  INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, source, min_lsn, deadline, state)
+	  VALUES ($1::text, 'test', $1, 'app', '', '', '0/0', now(), 'landed')
+	), verdict AS (
+	  INSERT INTO pgland.verdicts (proposal_id, state) VALUES ($1, 'landed'))
+	INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal)
+	SELECT $2, $1 || '-' || ordinal, $3::text::jsonb, $1, ordinal FROM generate_series(1, $4::int) AS ordinal`
+
 // commitLanding commits a landed proposal whose verdict is not yet confirmed.
 // Its effects have the keys proposalID-1 to proposalID-effectCount.
 func (f *fixture) commitLanding(t testing.TB, proposalID, destination, payload string, effectCount int) {
 	t.Helper()
-	_, err := f.pool.Exec(t.Context(), `
-		WITH proposal AS (
-		  INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, source, min_lsn, deadline, state)
-		  VALUES ($1::text, 'test', $1, 'app', '', '', '0/0', now(), 'landed')
-		), verdict AS (
-		  INSERT INTO pgland.verdicts (proposal_id, state) VALUES ($1, 'landed'))
-		INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal)
-		SELECT $2, $1 || '-' || ordinal, $3::text::jsonb, $1, ordinal FROM generate_series(1, $4::int) AS ordinal`,
-		proposalID, destination, payload, effectCount)
+	_, err := f.pool.Exec(t.Context(), landingSQL, proposalID, destination, payload, effectCount)
 	require.NoError(t, err)
 }
 

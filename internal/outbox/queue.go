@@ -175,7 +175,7 @@ func scanClaim(row pgx.CollectableRow) (*claim, error) {
 	return &c, err
 }
 
-// executeConfirmed runs an UPDATE and, if it changed a row, returns only when
+// executeConfirmed runs an UPDATE and returns nil only when
 // the change is durable on a majority.
 func executeConfirmed(ctx context.Context, pool *primary.Pool, query string, arguments ...any) (isChanged bool, err error) {
 	conn, err := pool.Acquire(ctx)
@@ -184,15 +184,15 @@ func executeConfirmed(ctx context.Context, pool *primary.Pool, query string, arg
 	}
 	defer conn.Release()
 	var batch pgx.Batch
+	batch.Queue("BEGIN")
 	batch.Queue(transactionSettingsQuery)
 	batch.Queue(query, arguments...).Exec(func(tag pgconn.CommandTag) error {
 		isChanged = tag.RowsAffected() > 0
 		return nil
 	})
-	if err := conn.SendBatch(ctx, &batch).Close(); err != nil || !isChanged {
-		return false, err
-	}
-	return true, pool.Confirm(ctx, conn.Conn())
+	batch.Queue("COMMIT") // It releases the row before the wait for standbys.
+	err = pool.Confirm(ctx, conn.Conn(), batch.QueuedQueries...)
+	return isChanged, err
 }
 
 // formatError returns bounded text without control characters or invalid UTF-8,

@@ -18,16 +18,14 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// quitTimeout bounds the QUIT command, whose result does not matter.
-const quitTimeout = 250 * time.Millisecond
-
 // loopbackHosts are those to which net/smtp sends a password without TLS.
 var loopbackHosts = []string{"localhost", "127.0.0.1", "::1"}
 
-// smtpSender uses one connection per email. An SMTP server discards a message
-// whose connection closes before the final dot, so every earlier failure can be
-// retried.
+// smtpSender closes a connection after any failure. An SMTP server discards a
+// message whose connection closes before the final dot, so every earlier failure
+// can be retried.
 type smtpSender struct {
+	idleSessions
 	address   string
 	from      *mail.Address
 	tlsMode   string
@@ -68,26 +66,32 @@ func newSMTPSender(destination Destination, tlsConfig *tls.Config) (sender, erro
 	return sender, nil
 }
 
-func (*smtpSender) closeIdleConnections() {}
-
 func (s *smtpSender) sendEffect(ctx context.Context, effect model.Effect, recordSubmission func(context.Context) error) outcome {
 	email, err := parseEmail(effect.Payload)
 	if err = errors.Join(err, validateKey(effect.IdempotencyKey)); err != nil {
 		return outcome{state: model.DeliveryFailed, err: err}
 	}
-	var dialer net.Dialer
-	socket, err := dialer.DialContext(ctx, "tcp", s.address)
-	if err != nil {
-		return newRetryOutcome(err)
-	}
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })()
-
 	// A rejection so far concerns the configuration, not this email.
-	client, err := s.startTransaction(socket)
+	session, err := s.startTransaction(ctx)
 	if err != nil {
 		return newRetryOutcome(err)
 	}
+	stopWatching := watchContext(ctx, session.socket)
+	result := s.submitEmail(ctx, session.Client, email, effect, recordSubmission)
+	if stopWatching() && result.state == model.DeliveryDelivered {
+		s.addSession(session)
+	} else {
+		_ = session.socket.Close()
+	}
+	return result
+}
+
+// watchContext interrupts socket when ctx ends. stop returns false if it has.
+func watchContext(ctx context.Context, socket net.Conn) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })
+}
+
+func (s *smtpSender) submitEmail(ctx context.Context, client *smtp.Client, email email, effect model.Effect, recordSubmission func(context.Context) error) outcome {
 	dataWriter, err := s.writeMessage(client, email, effect)
 	if err != nil {
 		return classifyReply(err, model.DeliveryPending)
@@ -98,13 +102,41 @@ func (s *smtpSender) sendEffect(ctx context.Context, effect model.Effect, record
 	if err := dataWriter.Close(); err != nil { // This sends the final dot.
 		return classifyReply(fmt.Errorf("after the final dot: %w", err), model.DeliveryInDoubt)
 	}
-	_ = socket.SetDeadline(time.Now().Add(quitTimeout))
-	_ = client.Quit()
 	return outcome{state: model.DeliveryDelivered}
 }
 
-// startTransaction runs the session up to and including the MAIL command.
-func (s *smtpSender) startTransaction(socket net.Conn) (*smtp.Client, error) {
+// startTransaction returns a session that has accepted the MAIL command. The server
+// may have closed an idle one, or may limit its messages.
+func (s *smtpSender) startTransaction(ctx context.Context) (*clientSession, error) {
+	if session := s.takeSession(); session != nil && s.sendMailCommand(ctx, session) == nil {
+		return session, nil
+	}
+	var dialer net.Dialer
+	socket, err := dialer.DialContext(ctx, "tcp", s.address)
+	if err != nil {
+		return nil, err
+	}
+	session := &clientSession{socket: socket}
+	return session, s.sendMailCommand(ctx, session)
+}
+
+// sendMailCommand first greets the server if the session is new. It closes the session after an error.
+func (s *smtpSender) sendMailCommand(ctx context.Context, session *clientSession) (err error) {
+	defer watchContext(ctx, session.socket)()
+	if session.Client == nil {
+		session.Client, err = s.greetServer(session.socket)
+	}
+	if err == nil {
+		if err = session.Mail(formatEnvelopeAddress(s.from)); err == nil {
+			return nil
+		}
+		err = fmt.Errorf("MAIL FROM: %w", err)
+	}
+	_ = session.socket.Close()
+	return err
+}
+
+func (s *smtpSender) greetServer(socket net.Conn) (*smtp.Client, error) {
 	if s.tlsMode == TLSImplicit {
 		socket = tls.Client(socket, s.tlsConfig)
 	}
@@ -124,9 +156,6 @@ func (s *smtpSender) startTransaction(socket net.Conn) (*smtp.Client, error) {
 		if err := client.Auth(s.auth); err != nil {
 			return nil, fmt.Errorf("AUTH: %w", err)
 		}
-	}
-	if err := client.Mail(formatEnvelopeAddress(s.from)); err != nil {
-		return nil, fmt.Errorf("MAIL FROM: %w", err)
 	}
 	return client, nil
 }

@@ -214,3 +214,24 @@ func TestFailoverAfterTheFinalDotDoesNotDuplicate(t *testing.T) {
 	waitForCounts(t, f.startOutbox(t), "a", model.DeliveryCounts{InDoubt: 1})
 	assert.Equal(t, 1, receiver.getCount("a-1"))
 }
+
+func TestEmailsShareASessionUntilTheServerClosesIt(t *testing.T) {
+	t.Parallel()
+	connections := make(chan *smtp.Conn, 1)
+	receiver := &smtpReceiver{reply: func(conn *smtp.Conn, _ int) error { connections <- conn; return nil }}
+	f := newFixture(t, map[string]Destination{"email": receiver.startServer(t)})
+	outbox := f.startOutbox(t)
+	deliver := func(proposalID string) *smtp.Conn {
+		f.landProposal(t, proposalID, "email", emailPayload, 1)
+		outbox.Wake()
+		waitForCounts(t, outbox, proposalID, model.DeliveryCounts{Delivered: 1})
+		page, err := outbox.ListDeliveries(t.Context(), Filter{ProposalID: proposalID})
+		require.NoError(t, err)
+		assert.Equal(t, 1, page.Deliveries[0].AttemptCount)
+		return receiveValue(t, connections)
+	}
+	first := deliver("first")
+	require.Same(t, first, deliver("second"))
+	require.NoError(t, first.Conn().Close())
+	require.NotSame(t, first, deliver("third"))
+}

@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -65,7 +66,8 @@ func installWarningRecorder(config *pgconn.Config) {
 // Confirm returns nil only if every transaction that conn has seen or committed
 // so far is durable on a majority of the database nodes and will survive a
 // failover. It usually takes one round trip and gives up after 10 s. The reads
-// run first in that round trip, so it also covers what they see.
+// run first in that round trip, so it also covers what they see. A write among them
+// needs its own BEGIN and COMMIT, or its locks are held while the standbys answer.
 //
 // conn must come from this Pool, be logged in as the service role, and be
 // outside a transaction. After an error, what conn has seen may or may not
@@ -116,9 +118,8 @@ func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, reads []*pgx.Qu
 	recorder.lastWarning = nil
 
 	var settingBeforeCommit string
-	var batch pgx.Batch
+	batch := pgx.Batch{QueuedQueries: slices.Clone(reads)}
 	batch.Queue("BEGIN")
-	batch.QueuedQueries = append(batch.QueuedQueries, reads...)
 	if p.history != nil {
 		batch.Queue(numberQuery).QueryRow(func(row pgx.Row) error { return row.Scan(number) })
 	}
