@@ -20,8 +20,7 @@ type Position struct {
 //
 //	(StartCoverage (BeginTransaction ApplyChange+ CommitTransaction)* EndCoverage)*
 //
-// except that EndCoverage can also interrupt a transaction. A transaction is
-// delivered while it is read from the socket and can have any size. A slow
+// except that EndCoverage can also interrupt a transaction. A slow
 // Consumer delays [Feed.Sync].
 type Consumer interface {
 	// StartCoverage announces that every transaction whose commit record ends
@@ -60,8 +59,8 @@ const (
 	OperationDelete
 	// OperationTruncate removed every row of the table.
 	OperationTruncate
-	// OperationKeyless updated or deleted unknown rows of a table that has no
-	// replica identity.
+	// OperationKeyless wrote unknown rows: the table has no replica identity, or
+	// the transaction is too large for its rows to be kept.
 	OperationKeyless
 	// OperationSchemaChange is a DDL command. Its RelationOID is 0.
 	OperationSchemaChange

@@ -20,8 +20,8 @@ const (
 // postgresEpoch is the origin of the protocol's timestamps.
 var postgresEpoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// decoder turns pgoutput messages of protocol version 1 into Consumer calls.
-// It allocates only for relation messages; pglogrepl.Parse allocates per column.
+// decoder turns pgoutput messages of protocol version 2 into Consumer calls.
+// It allocates only for relation messages and large transactions; pglogrepl.Parse allocates per column.
 type decoder struct {
 	consumer            Consumer
 	recentTransactionID *atomic.Uint64
@@ -35,12 +35,23 @@ type decoder struct {
 	change      Change
 	oldBuffer   Tuple
 	newBuffer   Tuple
+
+	// sentAt is the server's time of the last message, in microseconds. lag is its
+	// distance from the open or last commit, and 0 after a keepalive or a marker.
+	sentAt uint64
+	lag    time.Duration
+
+	// pending is by 32-bit ID. block is the one whose messages are arriving, or nil.
+	pending                       map[uint32]*pendingTransaction
+	block                         *pendingTransaction
+	pendingBytes, maxPendingBytes int
 }
 
 func newDecoder(consumer Consumer, recentTransactionID *atomic.Uint64, changeCounter prometheus.Counter) *decoder {
 	return &decoder{
 		consumer: consumer, recentTransactionID: recentTransactionID, changeCounter: changeCounter,
 		relations: map[uint32]*Relation{}, oldBuffer: Tuple{}, newBuffer: Tuple{},
+		pending: map[uint32]*pendingTransaction{}, maxPendingBytes: maxPendingBytes,
 	}
 }
 
@@ -52,10 +63,15 @@ func (d *decoder) decodeCopyData(data []byte) (LSN, error) {
 	var completeLSN LSN
 	switch d.reader.readUint8() {
 	case pglogrepl.PrimaryKeepaliveMessageByteID:
-		completeLSN = LSN(d.reader.readUint64())
+		completeLSN, d.lag = LSN(d.reader.readUint64()), 0
 	case pglogrepl.XLogDataByteID:
-		d.reader.readBytes(24) // two LSNs and the server's time
-		completeLSN = d.decodeLogicalMessage()
+		d.reader.readBytes(16) // two LSNs
+		d.sentAt = d.reader.readUint64()
+		if d.block != nil {
+			d.decodeBlockMessage()
+		} else {
+			completeLSN = d.decodeLogicalMessage()
+		}
 	default:
 		d.reader.isInvalid = true
 	}
@@ -74,6 +90,12 @@ func (d *decoder) decodeLogicalMessage() (completeLSN LSN) {
 		d.decodeBegin()
 	case pglogrepl.MessageTypeCommit:
 		return d.decodeCommit()
+	case pglogrepl.MessageTypeStreamStart:
+		d.decodeStreamStart()
+	case pglogrepl.MessageTypeStreamAbort:
+		d.decodeStreamAbort()
+	case pglogrepl.MessageTypeStreamCommit:
+		return d.decodeStreamCommit()
 	case pglogrepl.MessageTypeRelation:
 		d.decodeRelation()
 	case pglogrepl.MessageTypeInsert:
@@ -95,12 +117,16 @@ func (d *decoder) decodeLogicalMessage() (completeLSN LSN) {
 
 func (d *decoder) decodeBegin() {
 	commitLSN, microseconds, shortID := d.reader.readUint64(), d.reader.readUint64(), d.reader.readUint32()
+	d.openTransaction(shortID, commitLSN, microseconds)
+}
+
+func (d *decoder) openTransaction(shortID uint32, commitLSN, microseconds uint64) {
 	d.transaction = Transaction{
 		ID:          widenTransactionID(shortID, d.recentTransactionID.Load()),
 		CommitLSN:   LSN(commitLSN),
 		CommittedAt: postgresEpoch.Add(time.Duration(microseconds) * time.Microsecond),
 	}
-	d.isOpen, d.changeCount = true, 0
+	d.isOpen, d.changeCount, d.lag = true, 0, time.Duration(d.sentAt-microseconds)*time.Microsecond
 }
 
 // widenTransactionID returns the 64-bit ID nearest to reference that has
@@ -111,7 +137,11 @@ func widenTransactionID(shortID uint32, reference uint64) uint64 {
 
 func (d *decoder) decodeCommit() LSN {
 	d.reader.readBytes(9) // flags and the start of the commit record
-	d.transaction.EndLSN = LSN(d.reader.readUint64())
+	return d.closeTransaction(d.reader.readUint64())
+}
+
+func (d *decoder) closeTransaction(endLSN uint64) LSN {
+	d.transaction.EndLSN = LSN(endLSN)
 	if d.changeCount > 0 && !d.reader.isInvalid {
 		d.consumer.CommitTransaction(d.transaction)
 		d.changeCounter.Add(float64(d.changeCount))
@@ -204,20 +234,29 @@ func (d *decoder) decodeEmittedMessage() (completeLSN LSN) {
 	isTransactional, endLSN := d.reader.readUint8()&1 != 0, LSN(d.reader.readUint64())
 	prefix, content := d.reader.readCString(), d.reader.readCountedBytes()
 	if !isTransactional {
+		d.lag = 0
 		return endLSN // It is decoded at its place in the WAL, after all earlier commits.
 	}
-	switch string(prefix) {
-	case schemaPrefix:
-		d.deliverChange(Change{Operation: OperationSchemaChange})
-	case keylessPrefix:
-		// A schema change is the conservative reading of an unknown table.
-		change := Change{Operation: OperationSchemaChange}
-		if oid, err := strconv.ParseUint(string(content), 10, 32); err == nil {
-			change = Change{Operation: OperationKeyless, RelationOID: uint32(oid)}
-		}
-		d.deliverChange(change)
-	}
+	d.deliverTableChange(parseTriggerMessage(prefix, content))
 	return 0
+}
+
+// parseTriggerMessage returns the zero value for a message that is not from pgland's triggers.
+func parseTriggerMessage(prefix, content []byte) tableChange {
+	if string(prefix) == keylessPrefix {
+		if oid, err := strconv.ParseUint(string(content), 10, 32); err == nil {
+			return tableChange{OperationKeyless, uint32(oid)}
+		}
+	} else if string(prefix) != schemaPrefix {
+		return tableChange{}
+	}
+	return tableChange{operation: OperationSchemaChange} // Also the conservative reading of an unknown table.
+}
+
+func (d *decoder) deliverTableChange(change tableChange) {
+	if change.operation != 0 {
+		d.deliverChange(Change{Operation: change.operation, RelationOID: change.relationOID})
+	}
 }
 
 // deliverChange passes a change to the Consumer. The transaction is announced

@@ -3,7 +3,6 @@ package changefeed_test
 import (
 	"os"
 	"os/exec"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/changefeed"
-	"github.com/pgland/pgland/internal/postgres"
 )
 
 const childURLVariable = "PGLAND_TEST_FEED_URL"
@@ -157,24 +155,3 @@ func (*countingConsumer) CommitTransaction(changefeed.Transaction) {}
 func (c *countingConsumer) ApplyChange(*changefeed.Change)         { c.changeCount.Add(1) }
 
 // The test is not parallel, because it measures the process's allocations.
-func TestLargeTransactionIsNotBuffered(t *testing.T) {
-	const rowCount, rowBytes = 100_000, 500
-	cluster := installCluster(t, 0, itemsSchema, postgres.Settings{"logical_decoding_work_mem": "1MB"})
-	consumer := &countingConsumer{}
-	feed := runFeed(t, getServiceURL(cluster), consumer, changefeed.Config{})
-	waitForCoverage(t, feed)
-	conn := cluster.Connect(t)
-
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err := conn.Exec(t.Context(), `INSERT INTO items SELECT generate_series(1, $1::int), repeat('x', $2)`, rowCount, rowBytes)
-	require.NoError(t, err)
-	_, err = feed.Sync(t.Context())
-	require.NoError(t, err)
-	runtime.ReadMemStats(&after)
-
-	assert.Equal(t, int64(rowCount), consumer.changeCount.Load())
-	allocatedBytes := after.TotalAlloc - before.TotalAlloc
-	t.Logf("allocated %d bytes in %d objects", allocatedBytes, after.Mallocs-before.Mallocs)
-	assert.Less(t, allocatedBytes, uint64(rowCount*rowBytes/10))
-}

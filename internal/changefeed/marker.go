@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -37,6 +38,9 @@ const (
 type markerQueue struct {
 	// requests carries reply channels with a capacity of 1.
 	requests chan chan LSN
+	// callerCount counts the calls in progress. Each signals callerArrived, which has a capacity of 1.
+	callerCount   atomic.Int64
+	callerArrived chan struct{}
 
 	mutex sync.Mutex
 	// waiters is ordered by lsn.
@@ -65,6 +69,12 @@ func WriteMarkerWhenLocked(ctx context.Context, pool *primary.Pool, key int64, t
 
 // syncMarker waits for the delivery of a marker that is written after the call.
 func (s *stream) syncMarker(ctx context.Context) (Position, error) {
+	s.markers.callerCount.Add(1)
+	defer s.markers.callerCount.Add(-1)
+	select {
+	case s.markers.callerArrived <- struct{}{}:
+	default:
+	}
 	reply := make(chan LSN, 1)
 	requests := s.markers.requests
 	if lsn, isWritten := ctx.Value(markerKey{}).(LSN); isWritten {

@@ -23,7 +23,10 @@ const (
 	// The unfinished slot retains WAL and its backend does not notice a dead
 	// client, so the server must end the wait.
 	slotLockTimeout = "30s"
-	closeTimeout    = time.Second
+	// blockSize is the amount of an open transaction that PostgreSQL sends at once.
+	// Sync waits for a block in progress. See journal/change-feed.md.
+	blockSize    = "256kB"
+	closeTimeout = time.Second
 )
 
 var publicationNames = []string{"pgland_keyed", "pgland_keyless"}
@@ -73,11 +76,13 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, serverTimeou
 	config := sessionConfig.Config.Copy()
 	timeout := strconv.FormatInt(serverTimeout.Milliseconds(), 10)
 	maps.Copy(config.RuntimeParams, map[string]string{
-		"replication":          "database",
-		"lock_timeout":         slotLockTimeout,
-		"idle_session_timeout": timeout, // applies until streaming starts
-		"wal_sender_timeout":   timeout, // applies afterwards
+		"replication":               "database",
+		"logical_decoding_work_mem": blockSize,
+		"lock_timeout":              slotLockTimeout,
+		"idle_session_timeout":      timeout, // applies until streaming starts
+		"wal_sender_timeout":        timeout, // applies afterwards
 	})
+	config.DialFunc = limitLoopbackBuffer(config.DialFunc)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("open a replication connection: %w", err)
@@ -107,10 +112,10 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, serverTimeou
 	return &slot{name: name, start: start, socket: hijacked.Conn}, nil
 }
 
-// formatStartCommand selects protocol version 1, in which PostgreSQL spills a
-// large transaction to its own disk and sends it only after its commit.
+// formatStartCommand selects protocol version 2, in which PostgreSQL sends a large
+// transaction while it is open. Otherwise its commit would delay all later ones.
 func (s *slot) formatStartCommand() string {
-	return fmt.Sprintf("START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')",
+	return fmt.Sprintf("START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'on', publication_names '%s', messages 'true')",
 		s.name, s.start.LSN, strings.Join(publicationNames, ","))
 }
 

@@ -73,13 +73,14 @@ func (f *Feed) runStream(ctx context.Context) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = slot.socket.Close() })
 
-	stream := &stream{slot: slot, feed: f, ctx: ctx, markers: markerQueue{requests: make(chan chan LSN)}}
+	stream := &stream{slot: slot, feed: f, ctx: ctx, markers: markerQueue{requests: make(chan chan LSN), callerArrived: make(chan struct{}, 1)}}
 	stream.deliveredLSN.Store(uint64(slot.start.LSN))
 	// This also proves that markerConn outlived the creation of the slot.
 	if err := stream.inspectSlot(ctx, markerConn); err != nil {
 		return err
 	}
-	frontend := pgproto3.NewFrontend(bufio.NewReaderSize(slot.socket, readBufferSize), slot.socket)
+	decoder := newDecoder(f.consumer, &stream.recentTransactionID, f.metrics.changes)
+	frontend := pgproto3.NewFrontend(bufio.NewReaderSize(newPacedReader(slot.socket, &stream.markers, decoder), readBufferSize), slot.socket)
 	if err := startReplication(frontend, slot); err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func (f *Feed) runStream(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { cancel(stream.writeMarkers(ctx, markerConn)) })
 	goroutines.Go(func() { cancel(stream.monitorSlot(ctx)) })
-	cancel(stream.receiveMessages(frontend))
+	cancel(stream.receiveMessages(frontend, decoder))
 
 	cause := context.Cause(ctx)
 	f.setState(nil, cause)
@@ -120,8 +121,7 @@ func startReplication(frontend *pgproto3.Frontend, slot *slot) error {
 }
 
 // receiveMessages feeds the Consumer until the connection fails.
-func (s *stream) receiveMessages(frontend *pgproto3.Frontend) error {
-	decoder := newDecoder(s.feed.consumer, &s.recentTransactionID, s.feed.metrics.changes)
+func (s *stream) receiveMessages(frontend *pgproto3.Frontend, decoder *decoder) error {
 	for {
 		message, err := frontend.Receive()
 		if err != nil {
