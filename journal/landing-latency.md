@@ -75,3 +75,12 @@ Both have longer fences. Neither happens now.
 I first moved the deadline from 25 ms and the watchdog from 30 ms to 35 ms. A fault run on a busy 8-core
 machine then proved a wait of 44.5 ms, and could not exclude 52.6: ending a backend and waking a row's
 queue can take 10 ms or more. Both are now 30 ms, so the latest timer is where it was.
+
+## A fence in the kernel
+
+With 16 GB of data in a 4 GB memory cgroup, the checker reported ten waits of 0.18 to 3.0 s on a landing.
+Its backend was evicting a dirty page or reading one, while the kernel throttled writes. Customers were
+stalled on the same disk for seconds. Neither timer acts before a system call returns, and nothing in
+stock PostgreSQL can release another backend's locks. A dry run before the fence makes such a call
+unlikely inside it, but cannot exclude it: a table can still need a new page. The fifth promise therefore
+assumes that the primary's disk answers.

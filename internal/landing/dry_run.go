@@ -29,6 +29,7 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 	if err := a.warmSession(ctx); err != nil {
 		return err
 	}
+	a.needsDryRun = a.needsDryRun || a.lander.cache.isCold.Load()
 	for {
 		isCold := !a.session.isWarm(accessedTables)
 		a.session.markWarm(accessedTables)
@@ -107,9 +108,10 @@ func (a *attempt) runDryRun(ctx context.Context) error {
 	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
 		a.activity = "preparing with a dry run"
 		batch := &pgx.Batch{}
-		// Waits for rows must not count as the steps' time.
+		// Waits for rows must not count as the steps' time, and the busy rows should
+		// not be held while the others are read from disk.
 		locks, _ := a.planLocks()
-		a.queueLocks(batch, slices.DeleteFunc(locks, func(lock rowLock) bool { return lock.writeRate == 0 }), false)
+		a.queueLocks(batch, locks, false)
 		a.transaction.QueueSteps(batch, a.plan.fenced)
 		err := a.transaction.Send(ctx, batch)
 		if err == nil && a.plan.program == a.program {

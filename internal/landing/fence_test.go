@@ -192,3 +192,21 @@ func TestWatchdogProtectsACustomerWithAShortLockTimeout(t *testing.T) {
 	}
 	assert.Contains(t, requireContention(t, <-finished, landing.ContentionTimeout).Detail, "was waiting")
 }
+
+// A sequence shows how often the change ran, because no rollback undoes nextval.
+func TestDryRunPrecedesTheFenceWhileTheCacheMisses(t *testing.T) {
+	f := newFixture(t, `CREATE SEQUENCE runs;`)
+	countRuns := func() string {
+		request := f.prepare(`UPDATE accounts SET balance = nextval('runs') * balance WHERE id = 1 AND EXISTS (SELECT FROM notes)`)
+		f.lander.WaitForSessionResets()
+		f.write(`SELECT setval('runs', 1, false)`)
+		f.requireLanded(request)
+		return f.queryText(`SELECT last_value FROM runs`)
+	}
+	countRuns()
+	assert.Equal(t, "1", countRuns())
+	f.write(`SET temp_buffers = 100; CREATE TEMPORARY TABLE pages AS SELECT generate_series(1, 500000); SELECT count(*) FROM pages`)
+	f.write(`SELECT pg_stat_force_next_flush()`)
+	require.NoError(t, f.lander.ObserveCache(t.Context()))
+	assert.Equal(t, "2", countRuns())
+}

@@ -58,6 +58,7 @@ type Lander struct {
 	Options
 	sessions sessionPool
 	fences   *fenceLimiter
+	cache    cacheMonitor
 
 	catalogMutex sync.Mutex
 	// catalogs and schemas are by role, because the search path is.

@@ -184,16 +184,16 @@ func TestIrreversibleCallInDynamicSQLIsRefused(t *testing.T) {
 	database := installtest.NewDatabase(t, schemaSQL+`CREATE EXTENSION dblink;
 		CREATE FUNCTION run_as_owner(command text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN EXECUTE btrim(command); END $$`)
 	for source, name := range map[string]string{
-		`SELECT run('SELECT setval(''numbers'', 50)') WHERE false`:                                                   "setval",
+		`SELECT run('SELECT setval(''numbers'', 50)') WHERE false`:                                                       "setval",
 		`DO $$ BEGIN IF false THEN EXECUTE format('SELECT pg_catalog."setval" (%L, %s)', 'numbers', 50); END IF; END $$`: "setval",
-		`SELECT run('SELECT set' || 'val(''numbers'', 50)')`:                                                         "setval",
-		`SELECT run_as_owner('SELECT pg_catalog.set' || 'val(''numbers'', 50, true)')`:                               "setval",
-		`DO $$ BEGIN EXECUTE btrim('SELECT set') || 'val(''numbers'', 50)'; EXCEPTION WHEN OTHERS THEN NULL; END $$`:        "setval",
-		`SELECT query_to_xml('SELECT set' || 'val(''numbers'', 50)', true, true, '')`:                                "setval",
-		`SELECT run('SELECT pg_cancel' || '_backend(pg_backend_pid())')`:                                             "pg_cancel_backend",
-		`SELECT run('SELECT * FROM db' || 'link(''unopened'', ''SELECT 1'', false) t (n int)')`:                      "dblink",
-		`SELECT run('SELECT pg_logical_emit' || '_message(false, ''prefix'', ''text'')')`:                            "pg_logical_emit_message",
-		"SELECT 1;\n-- pgland:check c\nSELECT WHERE run('SELECT set' || 'val(''numbers'', 50)') = 0":                 "setval",
+		`SELECT run('SELECT set' || 'val(''numbers'', 50)')`:                                                             "setval",
+		`SELECT run_as_owner('SELECT pg_catalog.set' || 'val(''numbers'', 50, true)')`:                                   "setval",
+		`DO $$ BEGIN EXECUTE btrim('SELECT set') || 'val(''numbers'', 50)'; EXCEPTION WHEN OTHERS THEN NULL; END $$`:     "setval",
+		`SELECT query_to_xml('SELECT set' || 'val(''numbers'', 50)', true, true, '')`:                                    "setval",
+		`SELECT run('SELECT pg_cancel' || '_backend(pg_backend_pid())')`:                                                 "pg_cancel_backend",
+		`SELECT run('SELECT * FROM db' || 'link(''unopened'', ''SELECT 1'', false) t (n int)')`:                          "dblink",
+		`SELECT run('SELECT pg_logical_emit' || '_message(false, ''prefix'', ''text'')')`:                                "pg_logical_emit_message",
+		"SELECT 1;\n-- pgland:check c\nSELECT WHERE run('SELECT set' || 'val(''numbers'', 50)') = 0":                     "setval",
 	} {
 		_, err := rehearse(t, database, source)
 		var refusal *model.Refusal
