@@ -70,7 +70,7 @@ func WriteSVG(out io.Writer, report *bench.Report) error {
 			getMaxima("server", func(s bench.Sample) float64 { return float64(s.Machine.ServerMemoryBytes) / megabyte }),
 			getMaxima("branch host", func(s bench.Sample) float64 { return float64(s.Machine.BranchHostMemoryBytes) / megabyte }),
 		}},
-		{"Disk (MB)", timeLabel, true, []series{
+		{"Disk (MB)", timeLabel, false, []series{
 			getMaxima("WAL retained for pgland", func(s bench.Sample) float64 { return float64(s.Database.RetainedWALBytes) / megabyte }),
 			getMaxima("branch host's file system", func(s bench.Sample) float64 { return float64(s.Machine.BranchDiskBytes) / megabyte }),
 		}},
