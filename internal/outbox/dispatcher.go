@@ -130,7 +130,7 @@ func (d *dispatcher) updateQueue(ctx context.Context, claimLimit int) []*claim {
 	if time.Since(d.renewedAt) >= update.leaseDuration/renewalsPerLease {
 		d.renewedAt = time.Now()
 		update.renewals = slices.Collect(maps.Keys(d.running))
-		update.expireSubmissions = true
+		update.cleansUp = true
 	}
 	claims, err := applyUpdate(ctx, d.outbox.pool, update)
 	if err != nil && !d.isDatabaseFailing {

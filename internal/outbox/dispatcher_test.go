@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/config/duration"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/model"
 )
@@ -243,4 +245,30 @@ func BenchmarkLatency(b *testing.B) {
 			b.ReportMetric(float64(webhookCount+emailCount)/b.Elapsed().Seconds(), "effects/s")
 		})
 	}
+}
+
+func TestEveryEffectOfLargeLandingsIsDelivered(t *testing.T) {
+	t.Parallel()
+	destination, keys := startWebhook(t, nil)
+	database := installtest.NewDatabase(t, "")
+	f := connectFixture(t, database.ServiceURL, map[string]Destination{"webhook": destination})
+	outbox := f.startOutbox(t)
+	for _, proposalID := range []string{"a", "b"} {
+		f.commitLanding(t, proposalID, "webhook", `{}`, 0)
+		// A landing adds its effects in parts, of which only the last passes 100.
+		_, err := pgtest.Connect(t, database.RunnerURL).Exec(t.Context(), fmt.Sprintf(`
+			SELECT pgland.begin_execution('secret', 1);
+			SELECT pgland.insert_effects('secret', '%[1]s', 'webhook', array_agg('%[1]s' || n), array_agg('{}'::jsonb), min(n) - 1)
+			FROM generate_series(1, 140) n GROUP BY n > 70`, proposalID))
+		require.NoError(t, err)
+		f.confirmLanding(t, proposalID)
+	}
+	waitForCounts(t, outbox, "a", model.DeliveryCounts{Delivered: 140})
+	waitForCounts(t, outbox, "b", model.DeliveryCounts{Delivered: 140})
+	_, totalCount := keys.countKeys()
+	assert.Equal(t, 280, totalCount)
+	require.Eventually(t, func() bool {
+		var isEmpty bool
+		return f.pool.QueryRow(t.Context(), `SELECT count(*) = 0 FROM pgland.effect_backlogs`).Scan(&isEmpty) == nil && isEmpty
+	}, waitTimeout, testPollInterval)
 }

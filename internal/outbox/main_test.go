@@ -85,7 +85,9 @@ const landingSQL = `
 	  INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, source, min_lsn, deadline, state)
 	  VALUES ($1::text, 'test', $1, 'app', '', '', '0/0', now(), 'landed')
 	), verdict AS (
-	  INSERT INTO pgland.verdicts (proposal_id, state) VALUES ($1, 'landed'))
+	  INSERT INTO pgland.verdicts (proposal_id, state) VALUES ($1, 'landed')
+	), backlog AS (
+	  INSERT INTO pgland.effect_backlogs SELECT $2, $1 WHERE $4::int > 100)
 	INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal)
 	SELECT $2, $1 || '-' || ordinal, $3::text::jsonb, $1, ordinal FROM generate_series(1, $4::int) AS ordinal`
 

@@ -51,29 +51,31 @@ SELECT set_config('synchronous_commit', 'off', true), set_config('transaction_ti
 // durably landed.
 const isConfirmedCondition = `(SELECT v.confirmed AND v.state = 'landed' FROM pgland.verdicts v WHERE v.proposal_id = e.proposal_id)`
 
-// Each due effect is in one of three ranges of the index of pending effects.
+// Each due effect is in one of three ranges. Their queries take the condition for a
+// released row e, and a limit.
 const (
-	priorityCondition = `next_attempt_at = '-infinity' AND ordinal <= 100`
-	bulkCondition     = `next_attempt_at = '-infinity' AND ordinal > 100`
-	retryCondition    = `next_attempt_at > '-infinity' AND next_attempt_at <= now()`
+	pendingRange = `SELECT sequence_number FROM pgland.effects e WHERE destination = $1 AND state = 'pending' AND %[1]s AND `
+	inIndexOrder = ` ORDER BY next_attempt_at, ordinal LIMIT %[2]s FOR NO KEY UPDATE SKIP LOCKED`
+
+	priorityRange = pendingRange + `next_attempt_at = '-infinity' AND ordinal <= 100` + inIndexOrder
+	retryRange    = pendingRange + `next_attempt_at > '-infinity' AND next_attempt_at <= now()` + inIndexOrder
+	// Large proposals take turns at random.
+	bulkRange = `
+		SELECT sequence_number
+		FROM unnest(array_shuffle(ARRAY(SELECT proposal_id FROM pgland.effect_backlogs e WHERE destination = $1 AND %[1]s))) backlog (proposal_id),
+		     LATERAL (` + backlogQuery + ` LIMIT %[2]s FOR NO KEY UPDATE SKIP LOCKED) effect LIMIT %[2]s`
+	backlogQuery = `
+		SELECT sequence_number FROM pgland.effects WHERE proposal_id = backlog.proposal_id AND destination = $1
+		  AND state = 'pending' AND next_attempt_at = '-infinity' AND ordinal > 100 ORDER BY ordinal - 100`
 )
 
-// claimQueryFormat takes the condition for a released effect, and the three
-// ranges in order of preference. The first can use $2 slots, and the others
-// leave $4 of them free.
+const deleteEmptyBacklogsQuery = `
+DELETE FROM pgland.effect_backlogs WHERE destination = $1 AND proposal_id = ANY (ARRAY(
+  SELECT proposal_id FROM pgland.effect_backlogs backlog WHERE destination = $1 AND (` + backlogQuery + ` LIMIT 1) IS NULL FOR UPDATE SKIP LOCKED))`
+
+// claimQueryFormat takes the three ranges in order of preference.
 const claimQueryFormat = `
-WITH first_range AS MATERIALIZED (
-  SELECT sequence_number FROM pgland.effects e WHERE destination = $1 AND state = 'pending' AND %[2]s AND %[1]s
-  ORDER BY next_attempt_at, ordinal LIMIT $2 FOR NO KEY UPDATE SKIP LOCKED
-), second_range AS MATERIALIZED (
-  SELECT sequence_number FROM pgland.effects e WHERE destination = $1 AND state = 'pending' AND %[3]s AND %[1]s
-  ORDER BY next_attempt_at, ordinal LIMIT greatest(0, $2 - $4 - (SELECT count(*) FROM first_range))
-  FOR NO KEY UPDATE SKIP LOCKED
-), third_range AS MATERIALIZED (
-  SELECT sequence_number FROM pgland.effects e WHERE destination = $1 AND state = 'pending' AND %[4]s AND %[1]s
-  ORDER BY next_attempt_at, ordinal LIMIT greatest(0, $2 - $4 - (SELECT count(*) FROM first_range) - (SELECT count(*) FROM second_range))
-  FOR NO KEY UPDATE SKIP LOCKED
-)
+WITH first_range AS MATERIALIZED (%s), second_range AS MATERIALIZED (%s), third_range AS MATERIALIZED (%s)
 UPDATE pgland.effects
 SET claim_token = gen_random_uuid(), attempt_count = attempt_count + 1, next_attempt_at = now() + $3::interval
 WHERE sequence_number = ANY (ARRAY(TABLE first_range UNION ALL TABLE second_range UNION ALL TABLE third_range))
@@ -124,9 +126,9 @@ type queueUpdate struct {
 	leaseDuration time.Duration
 	results       []result
 	// renewals are claims whose lease is extended.
-	renewals          []*claim
-	expireSubmissions bool
-	claimLimit        int
+	renewals   []*claim
+	cleansUp   bool
+	claimLimit int
 	// reservedCount is the part of claimLimit that only priority effects can use.
 	reservedCount  int
 	prefersRetries bool
@@ -142,8 +144,9 @@ func applyUpdate(ctx context.Context, pool *primary.Pool, update queueUpdate) (c
 	for _, claim := range update.renewals {
 		batch.Queue(renewLeaseQuery, claim.id, claim.token, update.leaseDuration)
 	}
-	if update.expireSubmissions {
+	if update.cleansUp {
 		batch.Queue(expireSubmissionsQuery, update.destination)
+		batch.Queue(deleteEmptyBacklogsQuery, update.destination)
 	}
 	if update.claimLimit > 0 {
 		query := buildClaimQuery(update.prefersRetries)
@@ -163,10 +166,14 @@ func buildClaimQuery(prefersRetries bool) string {
 	if failpoint.IsEnabled("defect_early_effect") {
 		isReleased = "true"
 	}
+	second, third := bulkRange, retryRange
 	if prefersRetries {
-		return fmt.Sprintf(claimQueryFormat, isReleased, priorityCondition, retryCondition, bulkCondition)
+		second, third = third, second
 	}
-	return fmt.Sprintf(claimQueryFormat, isReleased, priorityCondition, bulkCondition, retryCondition)
+	// The first range can use $2 slots, and the others leave $4 of them free.
+	const remainder = `$2 - $4 - (SELECT count(*) FROM first_range)`
+	return fmt.Sprintf(claimQueryFormat, fmt.Sprintf(priorityRange, isReleased, `$2`), fmt.Sprintf(second, isReleased, `greatest(0, `+remainder+`)`),
+		fmt.Sprintf(third, isReleased, `greatest(0, `+remainder+` - (SELECT count(*) FROM second_range))`))
 }
 
 func scanClaim(row pgx.CollectableRow) (*claim, error) {

@@ -26,6 +26,17 @@ CREATE TABLE pgland.effects (
 CREATE INDEX ON pgland.effects (proposal_id, sequence_number);
 CREATE INDEX ON pgland.effects (destination, next_attempt_at, ordinal) WHERE state = 'pending';
 CREATE INDEX ON pgland.effects (state, sequence_number) WHERE state IN ('submitting', 'in_doubt', 'failed');
+-- The expression keeps the planner from using another index for this order.
+CREATE INDEX ON pgland.effects (proposal_id, destination, (ordinal - 100)) WHERE state = 'pending' AND next_attempt_at = '-infinity' AND ordinal > 100;
+
+-- The proposals with effects beyond the first 100 that await their first attempt.
+-- Those are claimed through this table, so that no claim has to skip the effects of
+-- a large landing that is not yet committed or confirmed.
+CREATE TABLE pgland.effect_backlogs (
+  destination text COLLATE "C",
+  proposal_id text,
+  PRIMARY KEY (destination, proposal_id)
+) WITH (vacuum_truncate = off);
 
 -- Adds a proposal's effects for one destination, whose keys are distinct, and
 -- returns how many of them an earlier proposal released with the same payload.
@@ -42,6 +53,9 @@ BEGIN
     FROM unnest(keys, payloads) WITH ORDINALITY AS new (key, payload, ordinal)
     ON CONFLICT DO NOTHING;
   GET DIAGNOSTICS inserted_count = ROW_COUNT;
+  IF ordinal_offset + cardinality(keys) > 100 THEN
+    INSERT INTO pgland.effect_backlogs VALUES (effect_destination, proposal) ON CONFLICT DO NOTHING;
+  END IF;
   IF inserted_count < cardinality(keys) THEN
     SELECT key INTO conflicting_key FROM unnest(keys, payloads) AS new (key, payload)
       WHERE payload <> (SELECT e.payload FROM pgland.effects e WHERE e.destination = effect_destination AND e.idempotency_key = key)
