@@ -127,3 +127,26 @@ func TestShutdownHandsOverAndClosesEveryConnection(t *testing.T) {
 		assert.Zero(collect, sessionCount)
 	}, waitTimeout, 10*time.Millisecond)
 }
+
+func TestServerStopsOnADatabaseThatLostConfirmations(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, "")
+	running := startServer(t, database.ServiceURL)
+	running.waitForResponse(t, "/readyz", "ready")
+
+	// The server may not have confirmed anything yet.
+	for isStopped := false; !isStopped; {
+		database.Exec(t, `SELECT setval('pgland.confirmations', first_confirmation) FROM pgland.origin`)
+		select {
+		case <-running.stopped:
+			isStopped = true
+		case <-time.After(2 * time.Second):
+		}
+	}
+	require.ErrorIs(t, running.err, install.ErrRestored)
+
+	restarted := startServer(t, database.ServiceURL)
+	restarted.waitForResponse(t, "/readyz", "was restored")
+	assert.Contains(t, database.Install(t).Adoption.Cause, "lacks commits")
+	restarted.waitForResponse(t, "/readyz", "ready")
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -231,4 +232,14 @@ func TestEndedJobGetsNoNewObjects(t *testing.T) {
 		assert.Equal(t, "PL004", getCode(err), "%s: %v", call, err)
 	}
 	current.Close(t.Context())
+}
+
+func TestOwnerCanDumpDuringStaging(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	output, err := exec.CommandContext(t.Context(), f.Instance.Binaries.GetPath("pg_dump"), "--dbname", f.AppURL).CombinedOutput()
+	require.NoError(t, err, "%.500s", output)
+	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM pg_class WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind IN ('r', 'S')
+		AND NOT has_table_privilege(pgland.get_dump_role(), oid, 'SELECT')`))
+	f.requireLanded(current)
 }
