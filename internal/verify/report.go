@@ -83,6 +83,9 @@ type WaitReport struct {
 	UpperBoundMilliseconds float64 `json:"longest_upper_bound_ms"`
 	// UndecidedCount counts the waits whose bounds lie on both sides of the limit.
 	UndecidedCount int `json:"undecided_count"`
+	// InterruptedCount counts those of them in which the node itself took no sample
+	// for longer than the limit, as when a fault pauses or kills it.
+	InterruptedCount int `json:"interrupted_count"`
 	// UndecidedPeriods describes the first few periods in which those waits lie.
 	UndecidedPeriods []string `json:"undecided_periods"`
 	SampleCount      int64    `json:"sample_count"`
@@ -114,8 +117,8 @@ func (r *Report) String() string {
 			r.LandedCount+r.ProbeLandedCount, r.CustomerWriteCount, r.DriftCheckedCount, r.AcknowledgedCommitCount),
 		PromiseAtomicity: fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY", r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount),
 		PromiseEffects:   fmt.Sprintf("%d effects, %d repeated webhooks, %d emails in doubt", r.EffectCount, r.RepeatedWebhookCount, r.InDoubtCount),
-		PromiseCustomerWait: fmt.Sprintf("%d waits observed, the longest between %.1f and %.1f ms; %d undecided; longest gap between samples %.1f ms",
-			r.Waits.ObservedCount, r.Waits.LowerBoundMilliseconds, r.Waits.UpperBoundMilliseconds, r.Waits.UndecidedCount, r.Waits.MaxSampleGapMilliseconds),
+		PromiseCustomerWait: fmt.Sprintf("%d waits observed, the longest between %.1f and %.1f ms; %d undecided, of which %d while the node stalled; longest gap between samples %.1f ms",
+			r.Waits.ObservedCount, r.Waits.LowerBoundMilliseconds, r.Waits.UpperBoundMilliseconds, r.Waits.UndecidedCount, r.Waits.InterruptedCount, r.Waits.MaxSampleGapMilliseconds),
 	}
 	var text strings.Builder
 	for _, promise := range slices.Sorted(maps.Keys(evidence)) {

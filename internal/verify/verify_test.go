@@ -97,6 +97,7 @@ func TestWaitBounds(t *testing.T) {
 		checker.checkWaits(report)
 		require.Equal(t, []float64{test.expectedLower, test.expectedUpper}, []float64{report.Waits.LowerBoundMilliseconds, report.Waits.UpperBoundMilliseconds}, name)
 		require.Len(t, checker.violations.violations, test.expectedViolationCount, name)
+		require.Equal(t, name == "paused node", report.Waits.InterruptedCount == 1, name)
 	}
 }
 

@@ -78,6 +78,10 @@ func (c *Checker) checkWaits(report *Report) {
 				continue
 			}
 			summary.UndecidedCount++
+			if finished.longestGap > c.config.MaxCustomerWait {
+				summary.InterruptedCount++
+				description += ", while the node stalled or failed"
+			}
 			if finished.firstSeenAt.After(describedUntil) && len(summary.UndecidedPeriods) < maxViolationCount {
 				summary.UndecidedPeriods, describedUntil = append(summary.UndecidedPeriods, description), finished.notAfter
 			}

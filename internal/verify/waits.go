@@ -41,6 +41,8 @@ type waitKey struct {
 type wait struct {
 	waitKey
 	waitEvent string
+	// longestGap is the longest time without a sample, up to the loss of the connection.
+	longestGap time.Duration
 	// The wait lies between notBefore and notAfter.
 	notBefore, notAfter time.Time
 	// The wait had begun by firstSeenAt. It was certainly going on at countedUntil.
@@ -107,6 +109,7 @@ func (s *waitSampler) addSample(sessions []session, startedAt, endedAt time.Time
 
 func (s *waitSampler) finishWaits(current map[waitKey]session, endedBy time.Time) {
 	for key, ongoing := range s.open {
+		ongoing.longestGap = max(ongoing.longestGap, endedBy.Sub(s.lastStartedAt))
 		if _, continues := current[key]; !continues {
 			ongoing.notAfter = endedBy
 			s.finished = append(s.finished, ongoing)
