@@ -83,6 +83,9 @@ minutes, and four other grouped checks landed only in a gap of the traffic. Reco
 | Export snapshots to a second session | Exact, but each import needs a new transaction, which the watchdog does not cover, and that session cannot see the landing's own writes. |
 | **A chain of cursors in the landing's own session** | Chosen. A cursor keeps its snapshot, and a STABLE function in it runs any query under that snapshot later. |
 
+A view of sales by store still failed: each sale updates its store's row, which made half of all joined
+rows count as changed. The feed cannot say which columns changed, but the two snapshots can.
+
 The cursors also replaced the second session of the repair of sums. The property test compares the verdict
 with the plain check for 11 shapes, with writes before the scan, after it and before the fence. Leaving out
 the older snapshot's rows fails five of the shapes.

@@ -27,13 +27,51 @@ func formatMembership(expression string, index int, typeName string) string {
 	return fmt.Sprintf("(%s) = ANY (ARRAY(SELECT %s::%s))", expression, FormatArgumentRows(index), typeName)
 }
 
-// FormatContents returns a query for the groups, or with hasTotals their totals.
-// With isRestricted it covers only the joined rows with a changed key, and a group
-// can repeat. Its parameter then has the key columns of each table in turn.
-func (g *Grouping) FormatContents(hasTotals, isRestricted bool) (string, error) {
+// listKeyTests tests each key column against the parameter's columns from first on.
+func (r *reference) listKeyTests(first int) (tests []string) {
+	for index, name := range r.table.Key {
+		tests = append(tests, formatMembership(JoinColumns(r.alias, []string{name}), first+index, r.table.Columns[r.table.FindColumn(name)].TypeName))
+	}
+	return tests
+}
+
+// FormatUsedValues returns a query for each of Tables. For the keys in its
+// parameter it returns the key's columns, and then all that g reads of the row.
+func (g *Grouping) FormatUsedValues() (queries []string, err error) {
 	t, err := g.parse()
 	if err != nil {
-		return "", err
+		return nil, err
+	}
+	isUsed := map[string]bool{}
+	syntax.Walk(t.core, func(node any) bool {
+		if join, ok := node.(*pg.JoinExpr); ok {
+			for _, name := range syntax.GetNames(join.UsingClause) {
+				isUsed[name] = true
+			}
+		}
+		return true
+	})
+	// A name that is no column is a star, a whole row or a function of one.
+	usesWholeRows := containsColumn(t.core, func(qualifier, name string) bool {
+		isUsed[name] = true
+		return !slices.ContainsFunc(t.references, func(joined *reference) bool { return joined.hasColumn(qualifier, name) })
+	})
+	for _, joined := range t.references {
+		used := slices.DeleteFunc(joined.table.ListColumnNames(), func(name string) bool { return !usesWholeRows && !isUsed[name] })
+		queries = append(queries, fmt.Sprintf("SELECT %s, ROW(%s) FROM %s %s WHERE %s", JoinColumns(joined.alias, joined.table.Key),
+			JoinColumns(joined.alias, used), joined.table.QualifiedName, syntax.QuoteIdentifier(joined.alias), strings.Join(joined.listKeyTests(0), " AND ")))
+	}
+	return queries, nil
+}
+
+// FormatContents returns a query for the groups, or with hasTotals their totals.
+// changedParts has one such query for each of Tables, for the joined rows whose
+// first changed key is that table's. Their parameter has the key columns of each
+// table in turn.
+func (g *Grouping) FormatContents(hasTotals bool) (whole string, changedParts []string, err error) {
+	t, err := g.parse()
+	if err != nil {
+		return "", nil, err
 	}
 	values := slices.Clone(t.groups)
 	if hasTotals {
@@ -49,26 +87,19 @@ func (g *Grouping) FormatContents(hasTotals, isRestricted bool) (string, error) 
 	query := &pg.SelectStmt{TargetList: makeTargets(values), FromClause: t.core.FromClause, GroupClause: makeOrdinals(len(t.groups))}
 	// A match that such a condition rejects still removes a row of NULLs.
 	conditions := slices.DeleteFunc(listConjuncts(t.core.WhereClause), t.readsNullableTable)
-	if !isRestricted {
-		return formatQuery(query, conditions)
-	}
-	var parts, earlierTests []string
+	var earlierTests []string
 	columnCount := 0
 	for _, joined := range t.references {
-		var tests []string
-		for _, name := range joined.table.Key {
-			tests = append(tests, formatMembership(JoinColumns(joined.alias, []string{name}), columnCount, joined.table.Columns[joined.table.FindColumn(name)].TypeName))
-			columnCount++
-		}
-		// A part is not executed unless its table has changed keys.
-		hasKeys := fmt.Sprintf("EXISTS (SELECT %s)", FormatArgumentRows(columnCount-1))
-		part, err := formatQuery(query, conditions, slices.Concat(tests, earlierTests, []string{hasKeys})...)
+		tests := joined.listKeyTests(columnCount)
+		columnCount += len(tests)
+		part, err := formatQuery(query, conditions, slices.Concat(tests, earlierTests)...)
 		if err != nil {
-			return "", err
+			return "", nil, err
 		}
-		parts, earlierTests = append(parts, part), append(earlierTests, "("+strings.Join(tests, " AND ")+") IS NOT TRUE")
+		changedParts, earlierTests = append(changedParts, part), append(earlierTests, "("+strings.Join(tests, " AND ")+") IS NOT TRUE")
 	}
-	return strings.Join(parts, " UNION ALL "), nil
+	whole, err = formatQuery(query, conditions)
+	return whole, changedParts, err
 }
 
 // FormatCheckOnGroups returns the check for the groups whose expressions, of these

@@ -25,9 +25,9 @@ type Limits struct {
 	TransactionTimeout time.Duration
 }
 
-// getStepBudget returns the time that fenced steps may take. The rest of the
+// GetStepBudget returns the time that fenced steps may take. The rest of the
 // fence is for lock waits, a round trip and the commit.
-func (l Limits) getStepBudget() time.Duration { return l.FenceTimeout / 3 }
+func (l Limits) GetStepBudget() time.Duration { return l.FenceTimeout / 3 }
 
 // getWatchdogLimits returns limits that equal the fence's own deadline, which acts
 // first because the watchdog has to poll. Early steps may wait out a customer's transaction,

@@ -65,7 +65,7 @@ type Landing struct {
 
 // budgetFactors scale the time for fenced steps. A fence that runs out of time
 // moves the next attempt down, and a failure before the fence moves it up.
-var budgetFactors = []float64{0.125, 0.25, 0.5, 0.75, 1, 1.5, 2}
+var budgetFactors = []float64{0.125, 0.25, 0.5, 0.75, 1, 1.5, 2, 3}
 
 const (
 	initialBudgetLevel = 4
@@ -97,7 +97,7 @@ func PredictStrategy(program *execution.Program, evidence *rehearsal.Evidence, l
 			Hint: "Add an index for that statement, or split the change into several proposals.",
 		}
 	}
-	return planner{program: program, durations: evidence.Durations, footprint: evidence.Footprint, budget: limits.getStepBudget()}.buildPlan().getStrategy(), nil
+	return planner{program: program, durations: evidence.Durations, footprint: evidence.Footprint, budget: limits.GetStepBudget()}.buildPlan().getStrategy(), nil
 }
 
 func findSlowestStep(program *execution.Program, durations []time.Duration) *SlowStep {
@@ -233,6 +233,6 @@ func (l *Landing) newPlanner(rewrites *rewriter) planner {
 	return planner{
 		program: l.program, durations: l.durations, footprint: l.request.Evidence.Footprint, rowLocks: l.rowLocks, rewriter: rewrites,
 		keepsOrder: l.mustKeepOrder(),
-		budget:     time.Duration(float64(l.lander.Limits.getStepBudget()) * budgetFactors[l.budgetLevel]),
+		budget:     time.Duration(float64(l.lander.Limits.GetStepBudget()) * budgetFactors[l.budgetLevel]),
 	}
 }

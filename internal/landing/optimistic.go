@@ -142,7 +142,7 @@ func (a *attempt) catchUp(ctx context.Context) error {
 		if err := a.catchUpRepairs(ctx); err != nil {
 			return err
 		}
-		if time.Since(startedAt) < a.lander.Limits.getStepBudget() {
+		if time.Since(startedAt) < a.lander.Limits.GetStepBudget() {
 			break
 		}
 	}

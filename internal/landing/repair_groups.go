@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -35,8 +37,11 @@ type groupRepair struct {
 	// state has every group's totals if hasTotals, and otherwise the failing groups.
 	state     columns
 	hasTotals bool
-	// changedContents returns the groups or the totals of the rows with changed keys.
-	changedContents columnQuery
+	// changedParts, which follows trackers, returns the groups or the totals of the
+	// rows with changed keys.
+	changedParts []string
+	// usedValues follows trackers too. See [decompose.Grouping.FormatUsedValues].
+	usedValues []string
 	// roundQueries and checkQueries are indexed by whether their argument has a
 	// NULL. The first return the next state, and the second the check's rows.
 	roundQueries map[bool]columnQuery
@@ -61,8 +66,10 @@ func (r *groupRepair) scan(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	sql, err := r.grouping.FormatContents(r.hasTotals, true)
-	r.changedContents = newColumnQuery(sql, len(r.state))
+	if r.usedValues, err = r.grouping.FormatUsedValues(); err != nil {
+		return wrapRewriteError(err)
+	}
+	_, r.changedParts, err = r.grouping.FormatContents(r.hasTotals)
 	return wrapRewriteError(err)
 }
 
@@ -75,7 +82,7 @@ func wrapRewriteError(err error) error {
 
 // scanTotals sets r.hasTotals unless there are too many groups or an inexact sum.
 func (r *groupRepair) scanTotals(ctx context.Context) error {
-	sql, err := r.grouping.FormatContents(true, false)
+	sql, _, err := r.grouping.FormatContents(true)
 	if err != nil {
 		return wrapRewriteError(err)
 	}
@@ -187,16 +194,26 @@ func (r *groupRepair) finish(ctx context.Context) (string, columns, error) {
 // buildArgument returns what the queries need to bring the state from r.cursor to
 // next, and clears the pending keys.
 func (r *groupRepair) buildArgument(ctx context.Context, next *snapshotCursor) (columns, error) {
+	if err := r.dropUnchangedKeys(ctx, next); err != nil {
+		return nil, err
+	}
 	var keys, before, after columns
-	for _, tracker := range r.trackers {
+	var parts []string
+	for index, tracker := range r.trackers {
+		// Planning a join takes milliseconds, even for no keys.
+		if len(tracker.pending) > 0 {
+			parts = append(parts, r.changedParts[index])
+		}
 		keys = append(keys, tracker.pending.listColumns(len(tracker.unit.Table.Key))...)
 		clear(tracker.pending)
 	}
-	batch := &pgx.Batch{}
-	r.cursor.queue(batch, r.changedContents, keys, &before)
-	next.queue(batch, r.changedContents, keys, &after)
-	if err := r.session.GetConnection().SendBatch(ctx, batch).Close(); err != nil {
-		return nil, err
+	if len(parts) > 0 {
+		batch, query := &pgx.Batch{}, newColumnQuery(strings.Join(parts, " UNION ALL "), len(r.state))
+		r.cursor.queue(batch, query, keys, &before)
+		next.queue(batch, query, keys, &after)
+		if err := r.session.GetConnection().SendBatch(ctx, batch).Close(); err != nil {
+			return nil, err
+		}
 	}
 	argument := concatenateRows(r.state, after, before)
 	// Subtracting one of these values does not undo adding it.
@@ -210,6 +227,41 @@ func (r *groupRepair) buildArgument(ctx context.Context, next *snapshotCursor) (
 	}
 	signs := slices.Concat(slices.Repeat([]*string{new("1")}, r.state.countRows()+after.countRows()), slices.Repeat([]*string{new("-1")}, before.countRows()))
 	return append(argument, signs), nil
+}
+
+// dropUnchangedKeys keeps the pending keys whose rows differ in a column that the
+// check reads. One row of a small table can be joined with most rows of a large one.
+func (r *groupRepair) dropUnchangedKeys(ctx context.Context, next *snapshotCursor) error {
+	if len(r.trackers) == 1 {
+		return nil
+	}
+	batch, versions := &pgx.Batch{}, make([][2]columns, len(r.trackers))
+	for index, tracker := range r.trackers {
+		if keyLength := len(tracker.unit.Table.Key); len(tracker.pending) > 0 {
+			query, keys := newColumnQuery(r.usedValues[index], keyLength+1), tracker.pending.listColumns(keyLength)
+			r.cursor.queue(batch, query, keys, &versions[index][0])
+			next.queue(batch, query, keys, &versions[index][1])
+		}
+	}
+	if err := r.session.GetConnection().SendBatch(ctx, batch).Close(); err != nil {
+		return err
+	}
+	for index, tracker := range r.trackers {
+		// A row that is the same in both snapshots cancels itself.
+		unmatched := map[string][]string{}
+		for _, version := range versions[index] {
+			for _, row := range version.listRows() {
+				if name := joinKey(row); unmatched[name] == nil {
+					unmatched[name] = row[:len(row)-1]
+				} else {
+					delete(unmatched, name)
+				}
+			}
+		}
+		clear(tracker.pending)
+		tracker.pending.add(slices.Collect(maps.Values(unmatched))...)
+	}
+	return nil
 }
 
 func isNull(value *string) bool { return value == nil }

@@ -152,10 +152,10 @@ func (r *totalRepair) querySubtotals(ctx context.Context, state *termState, curs
 		return subtotals, nil
 	}
 	rows, err := cursor.evaluate(ctx, r.session.GetConnection(), state.byKey, keys.listColumns(len(state.tracker.unit.Table.Key)))
-	for index := 0; index < rows.countRows() && err == nil; index++ {
-		name, nameError := state.getCanonicalName(execution.ParseKey(*rows[0][index]))
+	for _, row := range rows.listRows() {
+		name, nameError := state.getCanonicalName(execution.ParseKey(row[0]))
 		subtotals[name] = &subtotal{}
-		err = errors.Join(nameError, subtotals[name].set(*rows[1][index], *rows[2][index]))
+		err = errors.Join(err, nameError, subtotals[name].set(row[1], row[2]))
 	}
 	return subtotals, err
 }

@@ -92,7 +92,7 @@ func compareNumerically(a, b string) int {
 // longer wait the steps would meet the deadline, which costs the session.
 func (a *attempt) getLockTimeout() time.Duration {
 	timeout := applyDeadlineDefect(a.getFenceTimeout())
-	return timeout*9/10 - min(execution.SumDurations(a.durations), a.lander.Limits.getStepBudget()/2)
+	return timeout*9/10 - min(execution.SumDurations(a.durations), a.lander.Limits.GetStepBudget()/2)
 }
 
 // queueLocks takes locks in order, and then closes the gate if closesGate. It is

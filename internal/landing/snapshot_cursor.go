@@ -23,6 +23,17 @@ func (c columns) countRows() int {
 	return len(c[0])
 }
 
+// listRows returns the rows of c, which has no NULL.
+func (c columns) listRows() [][]string {
+	rows := make([][]string, c.countRows())
+	for _, values := range c {
+		for index, value := range values {
+			rows[index] = append(rows[index], *value)
+		}
+	}
+	return rows
+}
+
 // concatenateRows returns the rows of all parts, which have the same columns.
 func concatenateRows(parts ...columns) columns {
 	result := make(columns, len(parts[0]))

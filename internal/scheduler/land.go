@@ -201,8 +201,8 @@ func (j *landingJob) findRefusal(err error, attempt model.Attempt, attemptCount 
 	if contention, ok := errors.AsType[*landing.ContentionError](err); ok && contention.SlowStep != nil {
 		slow := contention.SlowStep
 		refusal.Line = slow.Line
-		refusal.Message += fmt.Sprintf(". The slowest part, in %s, takes %s, and a fence lasts at most %s",
-			slow.Description, slow.Duration.Round(time.Millisecond), j.Config.FenceTimeout)
+		refusal.Message += fmt.Sprintf(". The slowest part, in %s, takes %s. SQL is safe from customers' writes if all of it takes under %s",
+			slow.Description, slow.Duration.Round(time.Millisecond), j.Config.getLandingLimits().GetStepBudget())
 	}
 	addShadowObstacle(refusal, &j.newest.evidence)
 	return refusal
