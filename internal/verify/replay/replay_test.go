@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,17 +78,7 @@ func TestCheckLanding(t *testing.T) {
 	for _, step := range steps {
 		cluster.Primary.Exec(t, step.sql)
 	}
-	log, err := recorder.Finish(ctx)
-	require.NoError(t, err)
-	defer log.Close(ctx)
-	database, err := Open(ctx, log.Initial.GetURL(), log.Final.GetURL())
-	require.NoError(t, err)
-	defer database.Close(ctx)
-	var transactions []commitlog.Transaction
-	require.NoError(t, log.Read(ctx, func(transaction commitlog.Transaction) error {
-		transactions = append(transactions, transaction)
-		return nil
-	}))
+	database, transactions := finishRecording(t, recorder)
 	require.Len(t, transactions, len(steps))
 
 	for index, step := range steps {
@@ -109,4 +100,21 @@ func TestCheckLanding(t *testing.T) {
 	differing, err := database.ListDifferingTables(ctx)
 	require.NoError(t, err)
 	require.Empty(t, differing)
+}
+
+// finishRecording returns the model in its initial state, and the recorded transactions.
+func finishRecording(t *testing.T, recorder *commitlog.Recorder) (database *Database, transactions []commitlog.Transaction) {
+	t.Helper()
+	ctx := context.WithoutCancel(t.Context())
+	log, err := recorder.Finish(ctx)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close(ctx)) })
+	database, err = Open(ctx, log.Initial.GetURL(), log.Final.GetURL())
+	require.NoError(t, err)
+	t.Cleanup(func() { database.Close(ctx) })
+	require.NoError(t, log.Read(ctx, func(transaction commitlog.Transaction) error {
+		transactions = append(transactions, transaction)
+		return nil
+	}))
+	return database, transactions
 }

@@ -43,17 +43,7 @@ func TestCheckSwap(t *testing.T) {
 		cluster.Primary.Exec(t, fmt.Sprintf(`INSERT INTO pgland_shadow.relations VALUES (%d, 'table', %d); CREATE TABLE pgland_shadow.copy_%[1]d_%[2]d (LIKE items);
 			INSERT INTO pgland_shadow.copy_%[1]d_%[2]d %[3]s; INSERT INTO pgland_shadow.jobs VALUES (%[1]d, 1)`, index, oid, swap.rows))
 	}
-	log, err := recorder.Finish(ctx)
-	require.NoError(t, err)
-	defer log.Close(ctx)
-	database, err := Open(ctx, log.Initial.GetURL(), log.Final.GetURL())
-	require.NoError(t, err)
-	defer database.Close(ctx)
-	var transactions []commitlog.Transaction
-	require.NoError(t, log.Read(ctx, func(transaction commitlog.Transaction) error {
-		transactions = append(transactions, transaction)
-		return nil
-	}))
+	database, transactions := finishRecording(t, recorder)
 	require.Len(t, transactions, len(swaps))
 
 	for index, swap := range swaps {
