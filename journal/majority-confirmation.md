@@ -41,3 +41,11 @@ About half of the difference is the query for the positions. It was left as it i
 
 A mistake in the first failover test: it promoted one standby while the other kept receiving WAL from the former
 primary. That one could not follow the new timeline, and `Confirm` correctly timed out.
+
+## `synchronous_standby_names = '*'`
+
+It was refused at first, because any replication client satisfies it. But Patroni sets it for two of its
+loops after each failover, 10 to 20 s with default settings, while a real standby is already streaming.
+Three of five failovers missed the limit of 2 s for that reason alone. The flush positions of real standbys
+are the proof in any case, so it is now accepted. A position counts only up to what the primary has sent: a
+diverged standby reports one from its own timeline.

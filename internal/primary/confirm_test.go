@@ -135,7 +135,8 @@ func TestQuorumSettings(t *testing.T) {
 	}{
 		{"ANY 1 (node2, node3)", 3, "", false},
 		{`FIRST 1 ("Node3", a, b, c)`, 5, "", false},
-		{"ANY 1 (*)", 3, `the entry "*"`, true},
+		{"*", 3, "", false},
+		{"ANY 3 (*)", 3, "needs 3 connected standbys and has 2", false},
 		{"node2, pgland_feed", 3, `the entry "pgland_feed"`, true},
 		{"", 3, "it is empty in a cluster of 3 nodes", true},
 		{"absent", 3, `"absent" needs 1 connected standbys and has 0`, false},

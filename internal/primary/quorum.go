@@ -26,13 +26,14 @@ const quorumQuery = `SELECT (SELECT cluster_size FROM pgland.settings), ` + repl
 // replicationColumns describes the primary and its standbys. A sender with a database is logical, and one
 // without a replay position only archives WAL (pg_receivewal, pg_basebackup).
 // Senders that share a name count once: one of them can be a dead connection
-// of the same node.
+// of the same node. A standby that has diverged reports a position on its own
+// timeline, so it counts only for what it was sent.
 const replicationColumns = `
        current_setting('synchronous_standby_names'),
        pg_current_wal_flush_lsn(),
        (SELECT coalesce(json_agg(standby ORDER BY standby."FlushLSN" DESC), '[]')
         FROM (SELECT DISTINCT ON (1) lower(activity.application_name) AS "Name",
-                     sender.flush_lsn - '0/0' AS "FlushLSN",
+                     least(sender.flush_lsn, sender.sent_lsn) - '0/0' AS "FlushLSN",
                      sender.replay_lsn - '0/0' AS "ReplayLSN",
                      coalesce(extract(epoch FROM sender.flush_lag) * 1e9, 0)::bigint AS "FlushLag"
               FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
@@ -108,7 +109,9 @@ func scanQuorum(row pgx.Row) (Quorum, error) {
 	if err := row.Scan(&quorum.ClusterSize, &quorum.SynchronousStandbyNames, &quorum.FlushLSN, &quorum.Standbys); err != nil {
 		return Quorum{}, fmt.Errorf("read the replication state: %w", err)
 	}
-	names := slices.DeleteFunc(parseStandbyNames(quorum.SynchronousStandbyNames).names, matchesOwnConnections)
+	names := slices.DeleteFunc(parseStandbyNames(quorum.SynchronousStandbyNames).names, func(name string) bool {
+		return name == anyStandby || isOwnConnection(name)
+	})
 	quorum.ClusterSize = max(quorum.ClusterSize, 1+len(names))
 	switch requiredCount := quorum.ClusterSize / 2; {
 	case requiredCount == 0:
@@ -121,17 +124,19 @@ func scanQuorum(row pgx.Row) (Quorum, error) {
 	return quorum, nil
 }
 
-// matchesOwnConnections reports whether an entry of synchronous_standby_names
-// can match a branch host or the change feed.
-func matchesOwnConnections(name string) bool {
-	return name == "*" || strings.HasPrefix(name, applicationNamePrefix)
-}
+// anyStandby matches every replication client. Patroni sets it after a failover
+// until it has chosen a standby. Only the positions of real standbys then prove
+// anything.
+const anyStandby = "*"
+
+// isOwnConnection reports whether name is that of a branch host or the change feed.
+func isOwnConnection(name string) bool { return strings.HasPrefix(name, applicationNamePrefix) }
 
 // checkSettings returns an error unless a synchronous commit proves that the
 // standby which an HA manager would promote has the commit.
 func checkSettings(setting string, clusterSize int) error {
 	parsed := parseStandbyNames(setting)
-	if index := slices.IndexFunc(parsed.names, matchesOwnConnections); index >= 0 {
+	if index := slices.IndexFunc(parsed.names, isOwnConnection); index >= 0 {
 		return fmt.Errorf("%w: the entry %q in %q lets a branch host or the change feed acknowledge commits",
 			ErrUnsafeSettings, parsed.names[index], setting)
 	}
@@ -139,7 +144,7 @@ func checkSettings(setting string, clusterSize int) error {
 		return fmt.Errorf("%w: it is empty in a cluster of %d nodes, so a failover can lose any commit",
 			ErrUnsafeSettings, clusterSize)
 	}
-	if parsed.requiredCount > len(parsed.names) {
+	if parsed.requiredCount > len(parsed.names) && !slices.Contains(parsed.names, anyStandby) {
 		return fmt.Errorf("%w: %q waits for more standbys than it names", ErrUnsafeSettings, setting)
 	}
 	return nil
@@ -169,7 +174,7 @@ func (q Quorum) hasFlushed(lsn LSN) bool {
 
 func (q Quorum) countNamedStandbys(names []string, minFlushLSN LSN) (count int) {
 	for _, standby := range q.Standbys {
-		if standby.FlushLSN >= minFlushLSN && slices.Contains(names, standby.Name) {
+		if standby.FlushLSN >= minFlushLSN && (slices.Contains(names, standby.Name) || slices.Contains(names, anyStandby)) {
 			count++
 		}
 	}
