@@ -27,6 +27,9 @@ var ErrNotSplit = errors.New("the proposal is not rehearsed in parts")
 // should write. In one transaction, a write costs more than that many reads.
 const maxRowsPerWrite = 20
 
+// maxBranchWorkers stays below a branch's max_connections.
+const maxBranchWorkers = 8
+
 // SplitRehearsal rehearses a large change as staging would execute it, in parallel
 // and without storing the result. That gives its counts, checks and effects. The
 // statements then run on the real tables for a sample of keys, which gives the
@@ -108,7 +111,7 @@ func (r *SplitRehearsal) Run(ctx context.Context) (rehearsed *rehearsal.Rehearsa
 }
 
 func (r *SplitRehearsal) executeParts(ctx context.Context) error {
-	r.workers = make([]*execution.Session, r.stager.Config.WorkerCount)
+	r.workers = make([]*execution.Session, min(r.stager.Config.WorkerCount, maxBranchWorkers))
 	if err := r.openWorkers(ctx, r.connect); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	// batchDuration is how long a staging transaction should take. While it is
 	// open, old versions of a hot row cannot be pruned.
-	batchDuration              = 60 * time.Millisecond
+	batchDuration              = 25 * time.Millisecond
 	minBatchRows, maxBatchRows = 200, 20_000
 	rowsPerWorker              = 20_000
 	// maxRoundKeys is the number of keys that one transaction repairs.

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -17,6 +18,8 @@ const (
 	progressInterval = time.Second
 	// latencySampleCount is the number of commits whose median is the latency.
 	latencySampleCount = 5
+	// Customers are queueing if their active sessions grow by this factor and margin.
+	sessionFactor, sessionMargin = 1.5, 15
 	// Staging stops while the majority's flush is further behind than
 	// maxFlushLagBytes, and slows down while a replay is behind by maxReplayLagBytes.
 	maxFlushLagBytes  = 64 << 20
@@ -24,7 +27,7 @@ const (
 	// The duty is the share of time that each worker works. It rises by a step
 	// after each good probe, and falls by a factor after a bad one, but only once
 	// for the same latency samples.
-	minDuty, initialDuty = 0.03, 0.5
+	minDuty, initialDuty = 0.03, 0.75
 	dutyStep, dutyFactor = 0.05, 0.7
 )
 
@@ -39,19 +42,27 @@ type throttle struct {
 	// duty holds the bits of a float64. 0 stops the workers.
 	duty atomic.Uint64
 
-	latencies []time.Duration
+	latencies     []time.Duration
+	sessionCounts []int
 	// flushLSN is the primary's position at probedAt.
 	flushLSN primary.LSN
 	probedAt time.Time
+}
+
+// customerLoad is the median of the recent probes.
+type customerLoad struct {
+	commitLatency time.Duration
+	// sessionCount is the number of active sessions: by Little's law, their rate times their latency.
+	sessionCount int
 }
 
 func (j *job) startThrottle(ctx context.Context) *throttle {
 	ctx, cancel := context.WithCancel(ctx)
 	var task sync.WaitGroup
 	t := &throttle{job: j, stop: func() { cancel(); task.Wait() }}
-	var baseline time.Duration
+	var baseline customerLoad
 	for range latencySampleCount {
-		baseline, _ = t.measureLatency(ctx) // The first probe reports a lasting error.
+		baseline, _ = t.measureLoad(ctx) // The first probe reports a lasting error.
 	}
 	task.Go(func() { t.run(ctx, baseline) })
 	return t
@@ -71,7 +82,7 @@ func (t *throttle) wait(ctx context.Context, rowCount int, elapsed time.Duration
 	}
 }
 
-func (t *throttle) run(ctx context.Context, baseline time.Duration) {
+func (t *throttle) run(ctx context.Context, baseline customerLoad) {
 	duty, reportedAt := initialDuty, time.Now()
 	var activeTime time.Duration
 	probesSinceDecrease := latencySampleCount
@@ -112,7 +123,7 @@ func (t *throttle) describeProgress(activeTime time.Duration, stopCause, slowCau
 }
 
 // probe returns why staging must stop, or else why it must slow down.
-func (t *throttle) probe(ctx context.Context, baseline time.Duration) (stopCause, slowCause string) {
+func (t *throttle) probe(ctx context.Context, baseline customerLoad) (stopCause, slowCause string) {
 	pool, config := t.job.stager.Pool, t.job.stager.Config
 	if cause, err := t.job.findPause(ctx); err != nil {
 		return "waiting: " + err.Error(), ""
@@ -127,10 +138,12 @@ func (t *throttle) probe(ctx context.Context, baseline time.Duration) (stopCause
 	}
 	walRate := float64(quorum.FlushLSN-t.flushLSN) / 1e6 / time.Since(t.probedAt).Seconds()
 	t.flushLSN, t.probedAt = quorum.FlushLSN, time.Now()
-	latency, err := t.measureLatency(ctx)
+	load, err := t.measureLoad(ctx)
 	switch {
-	case err != nil || latency > baseline+config.MaxCommitDelay.Duration():
+	case err != nil || load.commitLatency > baseline.commitLatency+config.MaxCommitDelay.Duration():
 		return "", "commit latency"
+	case float64(load.sessionCount) > sessionFactor*float64(baseline.sessionCount)+sessionMargin:
+		return "", "customers' latency"
 	case walRate > config.MaxWALMegabytesPerSecond:
 		return "", "the WAL rate"
 	case slices.ContainsFunc(quorum.Standbys, func(standby primary.Standby) bool {
@@ -141,14 +154,20 @@ func (t *throttle) probe(ctx context.Context, baseline time.Duration) (stopCause
 	return "", ""
 }
 
-// measureLatency times a synchronous commit, and returns the recent median.
-func (t *throttle) measureLatency(ctx context.Context) (time.Duration, error) {
+// measureLoad times a synchronous commit, and counts the active sessions.
+func (t *throttle) measureLoad(ctx context.Context) (customerLoad, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	startedAt := time.Now()
-	_, err := t.job.stager.Pool.Exec(ctx, `SELECT pg_logical_emit_message(true, 'pgland.probe', '')`)
-	t.latencies = append(t.latencies[max(len(t.latencies)-latencySampleCount+1, 0):], time.Since(startedAt))
-	return slices.Sorted(slices.Values(t.latencies))[len(t.latencies)/2], err
+	startedAt, sessionCount := time.Now(), 0
+	err := t.job.stager.Pool.QueryRow(ctx, `SELECT pg_logical_emit_message(true, 'pgland.probe', ''), count(*) FROM pg_stat_get_activity(NULL)
+		WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland')`).Scan(nil, &sessionCount)
+	return customerLoad{addSample(&t.latencies, time.Since(startedAt)), addSample(&t.sessionCounts, sessionCount)}, err
+}
+
+// addSample returns the median of the last latencySampleCount samples.
+func addSample[T cmp.Ordered](samples *[]T, value T) T {
+	*samples = append((*samples)[max(len(*samples)-latencySampleCount+1, 0):], value)
+	return slices.Sorted(slices.Values(*samples))[len(*samples)/2]
 }
 
 // findPause returns "paused by PRINCIPAL" while the proposal is paused.
