@@ -19,7 +19,10 @@ type resultHeadings struct{ rows, effects string }
 // writeResult writes the rows, checks and effects of one execution. If baseline
 // is not nil, row and effect counts that differ from it are marked.
 func writeResult(output io.Writer, headings resultHeadings, result, baseline *model.Result) {
-	fmt.Fprintf(output, "\n%s (%s)\n", headings.rows, formatMilliseconds(result.DurationMilliseconds))
+	if result.DurationMilliseconds > 0 { // A staged change has no single duration.
+		headings.rows += " (" + formatMilliseconds(result.DurationMilliseconds) + ")"
+	}
+	fmt.Fprintf(output, "\n%s\n", headings.rows)
 	writeRowCounts(output, result, baseline)
 	for _, table := range result.Tables {
 		if len(table.Samples) == 0 {
