@@ -10,13 +10,15 @@ package host
 //  2. A server is reused only after server.isReusable, and only for a request
 //     that rolls back.
 //  3. A request waits for a server in use only while that server's branch is
-//     younger than expectedBranchDuration. Otherwise another server is started.
+//     younger than expectedBranchDuration, or saturatedBranchDuration if cores
+//     are scarce. Otherwise another server is started.
 
 import (
 	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -28,8 +30,9 @@ import (
 
 const (
 	// queueLength is the number of requests that may wait for one server.
-	queueLength            = 4
-	expectedBranchDuration = 100 * time.Millisecond
+	queueLength             = 4
+	expectedBranchDuration  = 100 * time.Millisecond
+	saturatedBranchDuration = time.Second
 	// dispatchInterval is the time between dispatches while a request waits.
 	dispatchInterval = 20 * time.Millisecond
 	// At most maxIdleCount servers are kept, each for idleServerTimeout.
@@ -246,27 +249,45 @@ type capacity struct {
 	isUnused  bool
 }
 
-// reserveServers calls start for each further server that the queue needs.
-func (p *serverPool) reserveServers(start func(*replica.Reservation)) {
-	var capacities []*capacity
+// listCapacities returns the servers for which a request may wait, oldest data
+// first. If they already occupy half of the cores, further ones would only slow
+// them down, so their queues are unbounded.
+func (p *serverPool) listCapacities() (capacities []*capacity, isSaturated bool) {
+	activeCount := len(p.starting)
+	for _, since := range p.busySince {
+		if time.Since(since) < saturatedBranchDuration {
+			activeCount++
+		}
+	}
+	maxDuration, slotCount := expectedBranchDuration, queueLength
+	if isSaturated = activeCount >= getMaxActiveCount(); isSaturated {
+		maxDuration, slotCount = saturatedBranchDuration, math.MaxInt
+	}
 	for busy, since := range p.busySince {
-		if time.Since(since) < expectedBranchDuration {
-			capacities = append(capacities, &capacity{position: busy.Position, freeSlots: queueLength - 1})
+		if time.Since(since) < maxDuration {
+			capacities = append(capacities, &capacity{position: busy.Position, freeSlots: slotCount - 1})
 		}
 	}
 	for reservation := range p.starting {
-		capacities = append(capacities, &capacity{position: reservation.Position, freeSlots: queueLength, isUnused: true})
+		capacities = append(capacities, &capacity{position: reservation.Position, freeSlots: slotCount, isUnused: true})
 	}
-	// The oldest data that meets a requirement is the least useful to later ones.
 	slices.SortFunc(capacities, func(a, b *capacity) int { return cmp.Compare(a.position.LSN, b.position.LSN) })
-	maxStartingCount := max(2, runtime.GOMAXPROCS(0)/2)
+	return capacities, isSaturated
+}
+
+func getMaxActiveCount() int { return max(2, runtime.GOMAXPROCS(0)/2) }
+
+// reserveServers calls start for each further server that the queue needs.
+func (p *serverPool) reserveServers(start func(*replica.Reservation)) {
+	capacities, isSaturated := p.listCapacities()
 	for _, queued := range p.waiters {
 		index := slices.IndexFunc(capacities, func(candidate *capacity) bool {
 			return candidate.freeSlots > 0 && queued.requirement.IsMetAt(candidate.position) && (queued.rollsBack || candidate.isUnused)
 		})
 		if index < 0 {
-			if len(p.starting) >= maxStartingCount {
-				return
+			// On a saturated host, later requests collect for the next start.
+			if len(p.starting) >= getMaxActiveCount() || (isSaturated && queued.rollsBack && len(p.starting) > 0) {
+				continue
 			}
 			reservation := queued.requirement.Reserve()
 			if reservation == nil {
