@@ -131,7 +131,7 @@ func TestHostsCascadeAndSurviveTheLossOfTheirUpstream(t *testing.T) {
 	}
 	f.waitForHost("c", func(status model.BranchHost) bool { return status.Upstream == "a" })
 	admin := f.Connect(t)
-	f.waitUntil("two hosts stream from the primary", func() bool { return queryValue[int](t, admin, "SELECT count(*) FROM pg_stat_replication") == 2 })
+	f.waitUntil("one host streams from the primary", func() bool { return queryValue[int](t, admin, "SELECT count(*) FROM pg_stat_replication") == 1 })
 
 	f.startTraffic()
 	hostNames := map[string]bool{}

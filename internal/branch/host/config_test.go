@@ -33,7 +33,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 	}
 }
 
-func TestTwentyHostsNeedTwoStreamsFromThePrimary(t *testing.T) {
+func TestTwentyHostsNeedOneStreamFromThePrimary(t *testing.T) {
 	t.Parallel()
 	hosts := make([]hostapi.Registration, 20)
 	for index := range hosts {
@@ -49,5 +49,5 @@ func TestTwentyHostsNeedTwoStreamsFromThePrimary(t *testing.T) {
 		}
 		childCounts[parentName]++
 	}
-	assert.Equal(t, map[string]int{"primary": 2, "host01": 4, "host02": 4, "host03": 4, "host04": 4, "host05": 1}, childCounts)
+	assert.Equal(t, map[string]int{"primary": 1, "host01": 4, "host02": 4, "host03": 4, "host04": 4, "host05": 2}, childCounts)
 }

@@ -17,8 +17,9 @@ const (
 	statusPollInterval = 50 * time.Millisecond
 	registryTimeout    = 3 * time.Second
 	// directHostCount hosts receive WAL from the primary, and each host sends it
-	// to peerFanOut others. 42 hosts need three levels.
-	directHostCount = 2
+	// to peerFanOut others. 21 hosts need three levels. Each stream costs a busy
+	// primary about 3% of its CPU time.
+	directHostCount = 1
 	peerFanOut      = 4
 )
 
@@ -68,11 +69,13 @@ func (h *host) sendHeartbeats(ctx context.Context) {
 func (h *host) sendHeartbeat(ctx context.Context, registration hostapi.Registration) error {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	token, err := hostapi.DeriveToken(ctx, h.pool, h.tokenSeed)
-	if err != nil {
-		return err
+	if h.token.Load() == nil { // It must be known before the row is visible.
+		token, err := hostapi.DeriveToken(ctx, h.pool, h.tokenSeed)
+		if err != nil {
+			return err
+		}
+		h.token.Store(&token)
 	}
-	h.token.Store(&token)
 	if err := hostapi.Register(ctx, h.pool, registration); err != nil {
 		return err
 	}
@@ -80,7 +83,10 @@ func (h *host) sendHeartbeat(ctx context.Context, registration hostapi.Registrat
 	if err != nil {
 		return err
 	}
-	h.isDraining.Store(slices.ContainsFunc(hosts, func(other hostapi.Registration) bool { return other.Name == h.config.Name && other.IsDraining }))
+	if index := slices.IndexFunc(hosts, func(other hostapi.Registration) bool { return other.Name == h.config.Name }); index >= 0 {
+		h.isDraining.Store(hosts[index].IsDraining)
+		h.token.Store(&hosts[index].Token) // The key from which it is derived can change.
+	}
 	upstream := chooseUpstream(hosts, h.config.Name)
 	if upstream == nil {
 		h.peer.Store(nil)
