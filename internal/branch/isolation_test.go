@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
@@ -163,4 +164,23 @@ func TestHostUsesNoPathOfThePrimary(t *testing.T) {
 	execute(t, f.connect(f.openBranch(postgres.Superuser)), "DELETE FROM accounts; CHECKPOINT")
 	execute(t, admin, "INSERT INTO accounts VALUES (201, 0)")
 	assert.Equal(t, 201, queryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT count(*) FROM accounts"))
+}
+
+func TestBranchFollowsAReloadOfThePrimarysSettings(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	config := f.newConfig()
+	config.SpareCount = 0
+	branchtest.RunHost(t, config)
+	f.waitForHost(config.Name, isReady)
+	for _, zone := range []string{"Asia/Tokyo", "Europe/Oslo"} {
+		f.Primary.Exec(t, "ALTER SYSTEM SET timezone = '"+zone+"'")
+		f.Primary.Exec(t, "SELECT pg_reload_conf()")
+		f.waitUntil("a branch has the time zone "+zone, func() bool {
+			time.Sleep(time.Second)
+			opened := f.openBranch(runnerRole)
+			defer opened.Close(f.ctx)
+			return queryValue[string](t, f.connect(opened), "SHOW timezone") == zone
+		})
+	}
 }

@@ -31,6 +31,12 @@ const (
 	// snapshotIntervalBytes of WAL cause a snapshot, which bounds a new spare's replay.
 	snapshotIntervalBytes = 32 << 20
 	snapshotPollInterval  = 100 * time.Millisecond
+	// If a snapshot takes longer, so many pages change that spares cannot keep up,
+	// and each one would multiply the file system's work.
+	slowSnapshotDuration = 3 * time.Second
+	// Writeback starts when both have passed since it last did.
+	writebackInterval      = 200 * time.Millisecond
+	writebackIntervalBytes = 2 << 20
 )
 
 // replayError means that the working copy could not be advanced.
@@ -51,6 +57,9 @@ type follower struct {
 	upstream atomic.Pointer[string]
 	// snapshotRequests asks for a snapshot of the Log's current end.
 	snapshotRequests chan struct{}
+
+	// isSnapshotSlow is true if the last snapshot halted replay for slowSnapshotDuration.
+	isSnapshotSlow atomic.Bool
 
 	spareMutex   sync.Mutex
 	spares       []*spare
@@ -157,14 +166,18 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		if err != nil {
 			return err
 		}
+		stopWriteback := f.startWriteback(ctx, working)
 		if working.sender != nil {
 			err = f.waitForSnapshotTime(working, minInterval, maxInterval)
+		}
+		if err == nil && working.sender != nil && f.isSnapshotSlow.Load() {
+			err = f.options.Storage.PrepareClone(working.DataDirectory)
 		}
 		var cloneDuration time.Duration
 		if err == nil {
 			options.origin, cloneDuration, err = f.takeSnapshot(ctx, working)
 		}
-		if err != nil {
+		if stopWriteback(); err != nil {
 			working.destroy()
 			return err
 		}
@@ -177,6 +190,24 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		onCurrent()
 		f.options.OnSupply()
 	}
+}
+
+// startWriteback writes the working copy's changed files to the device while it
+// replays and stops, until stop is called. Left to the snapshot, that would halt
+// replay for so long that a large database never caught up.
+func (f *follower) startWriteback(ctx context.Context, working *standby) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		lastLSN := working.startLSN
+		for f.options.Storage.GetKind() != storage.Copy && sleep(ctx, writebackInterval) {
+			if end, _ := f.log.GetEnd(); end.LSN > lastLSN+writebackIntervalBytes {
+				storage.StartWriteback(ctx, filepath.Join(working.DataDirectory, "base"))
+				lastLSN = end.LSN
+			}
+		}
+	})
+	return func() { cancel(); writer.Wait() }
 }
 
 // waitForSnapshotTime returns after a request, or after minInterval if either
@@ -230,6 +261,7 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 	if err := f.snapshots.add(ctx, working.DataDirectory, result); err != nil {
 		return nil, 0, err
 	}
+	f.isSnapshotSlow.Store(working.sender != nil && time.Since(startedAt) > slowSnapshotDuration)
 	f.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
 	f.options.Logger.Debug("created a ready snapshot", "lsn", boundary.LSN, "stop", stoppedAt.Sub(startedAt), "clone", time.Since(stoppedAt))
 	return result, time.Since(stoppedAt), nil
@@ -239,18 +271,22 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 func (f *follower) runMaintenance(ctx context.Context) {
 	var majorityLSN wal.LSN
 	neededLSNs := make([]wal.LSN, trimDelay/maintenanceInterval)
-	for profileLoadedAt := time.Now(); sleep(ctx, maintenanceInterval); {
-		queryContext, cancel := context.WithTimeout(ctx, inspectionTimeout)
-		quorum, quorumErr := f.options.Pool.GetQuorum(queryContext)
-		cancel()
-		majorityLSN = max(majorityLSN, quorum.MajorityLSN)
+	var profileVersion string
+	for profileCheckedAt := time.Now(); sleep(ctx, maintenanceInterval); {
+		var quorumErr error
+		// The primary is asked only while the answer can release a snapshot.
+		if newest := f.snapshots.getNewest(); newest != nil && newest.Boundary.LSN > majorityLSN {
+			queryContext, cancel := context.WithTimeout(ctx, inspectionTimeout)
+			quorum, err := f.options.Pool.GetQuorum(queryContext)
+			cancel()
+			majorityLSN, quorumErr = max(majorityLSN, quorum.MajorityLSN), err
+		}
 		neededLSN, pruneErr := f.snapshots.prune(ctx, majorityLSN)
 		// Trimming is delayed for clones in progress, spares and other hosts.
 		neededLSNs = append(neededLSNs[1:], neededLSN)
 		err := errors.Join(quorumErr, pruneErr, f.log.Trim(neededLSNs[0]))
-		if time.Since(profileLoadedAt) > profileInterval {
-			_, profileErr := f.loadProfile(ctx)
-			err, profileLoadedAt = errors.Join(err, profileErr), time.Now()
+		if time.Since(profileCheckedAt) > profileInterval {
+			err, profileCheckedAt = errors.Join(err, f.refreshProfile(ctx, &profileVersion)), time.Now()
 		}
 		if err != nil && ctx.Err() == nil {
 			f.options.Logger.Warn("maintenance failed", "error", err)

@@ -115,12 +115,8 @@ func (q Requirement) GetTime(clone *Clone) time.Time {
 	return clone.Position.Time
 }
 
-// AcceptsOldData reports whether the newest snapshot meets the Requirement
-// although it lacks WAL that preceded the request.
-func (q Requirement) AcceptsOldData() bool {
-	newest := q.follower.snapshots.getNewest()
-	return newest != nil && newest.CompleteLSN < q.end.LSN && q.IsMetAt(newest.getPosition())
-}
+// AcceptsOldData reports whether the minimum LSN is so old that it has left the Log.
+func (q Requirement) AcceptsOldData() bool { return q.minLSN < q.follower.log.GetStart() }
 
 // Reservation is a decision on how to start a Clone. Its holder must call Start.
 type Reservation struct {

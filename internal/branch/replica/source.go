@@ -70,6 +70,24 @@ func (r *Replica) inspectPrimary(ctx context.Context) (*source, error) {
 	return &source{config: &config.Config, history: history, layout: layout, flushLSN: identity.FlushLSN}, err
 }
 
+// refreshProfile calls loadProfile, whose new session is expensive for the primary,
+// only if the configuration or the superusers differ from those of *version.
+func (r *Replica) refreshProfile(ctx context.Context, version *string) error {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	var current string
+	err := r.options.Pool.QueryRow(ctx, `
+		SELECT pg_catalog.concat(pg_catalog.pg_conf_load_time(), pg_catalog.array_agg(rolname ORDER BY oid))
+		FROM pg_catalog.pg_roles WHERE rolsuper AND rolcanlogin`).Scan(&current)
+	if err != nil || current == *version {
+		return err
+	}
+	if _, err = r.loadProfile(ctx); err == nil {
+		*version = current
+	}
+	return err
+}
+
 // loadProfile updates the profile with which servers start. It uses a session
 // of its own, because the pool's sessions override several parameters.
 func (r *Replica) loadProfile(ctx context.Context) (wal.Layout, error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
 )
 
@@ -44,6 +45,12 @@ func (f *follower) maintainSpare(ctx context.Context) {
 	var previous *spare
 	defer func() { f.dropSpare(previous) }()
 	for delay := minSpareFailureDelay; ctx.Err() == nil; {
+		if f.isWorkingCopyOverloaded() {
+			f.dropSpare(previous)
+			sleep(ctx, delay)
+			delay = min(2*delay, maxSpareFailureDelay)
+			continue
+		}
 		current, err := f.startSpare(ctx)
 		f.dropSpare(previous)
 		if previous = current; err == nil {
@@ -55,6 +62,12 @@ func (f *follower) maintainSpare(ctx context.Context) {
 			delay = min(2*delay, maxSpareFailureDelay)
 		}
 	}
+}
+
+// isWorkingCopyOverloaded reports whether spares would keep it from catching up.
+// With plain copies, a snapshot is slow at any load, and spares matter most.
+func (f *follower) isWorkingCopyOverloaded() bool {
+	return f.isSnapshotSlow.Load() && f.options.Storage.GetKind() != storage.Copy
 }
 
 // startSpare returns when the new spare has caught up and is available.
@@ -133,7 +146,8 @@ func (f *follower) isOvertaken(candidate *standby) bool {
 
 // waitForSpareEnd returns when the spare is taken, has failed, or is due for replacement.
 func (f *follower) waitForSpareEnd(current *spare) {
-	for time.Since(current.startedAt) < maxSpareAge && current.getReplayLSN() < current.startLSN+maxSpareReplayBytes && !f.isOvertaken(current.standby) {
+	for time.Since(current.startedAt) < maxSpareAge && current.getReplayLSN() < current.startLSN+maxSpareReplayBytes &&
+		!f.isOvertaken(current.standby) && !f.isWorkingCopyOverloaded() {
 		select {
 		case <-current.taken:
 			return

@@ -34,6 +34,9 @@ type Driver interface {
 	// Clone makes target an independent copy of source, with the same owners
 	// and modes. No process may write to source during the call.
 	Clone(ctx context.Context, source, target string) error
+	// PrepareClone does the part of a Clone's work that is possible while
+	// processes still write to source.
+	PrepareClone(source string) error
 	// Sync makes the contents of a clone survive a power loss.
 	Sync(ctx context.Context, path string) error
 	// Remove deletes a volume. It does nothing if path does not exist.

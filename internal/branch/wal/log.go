@@ -85,6 +85,13 @@ func (l *Log) GetEnd() (Position, <-chan struct{}) {
 	return l.end, l.changed
 }
 
+// GetStart returns the first position that the Log holds.
+func (l *Log) GetStart() LSN {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.start
+}
+
 // IsCurrent reports whether the Log held all flushed WAL within the last maxAge.
 func (l *Log) IsCurrent(maxAge time.Duration) bool {
 	l.mutex.Lock()
