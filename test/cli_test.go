@@ -18,7 +18,8 @@ import (
 // newCommand returns a command with the variables of `pgland dev env`.
 func (h *harness) newCommand(program string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(h.ctx, program, arguments...)
-	command.Env = append(os.Environ(), h.GetEnvironment()...)
+	// With an inherited password, `pgland init` would lock out the cluster's servers.
+	command.Env = append(append(os.Environ(), "PGLAND_DATABASE_PASSWORD="), h.GetEnvironment()...)
 	return command
 }
 

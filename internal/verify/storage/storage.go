@@ -115,18 +115,15 @@ func Check(ctx context.Context, list []nodes.Node, timeout time.Duration) (Resul
 
 // waitForReplay reports whether node is a streaming standby that reached lsn.
 func (c *checker) waitForReplay(ctx context.Context, node nodes.Node, lsn string) (hasReplayed bool) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	err := node.WithConnection(ctx, func(connection *pgx.Conn) error {
-		for {
-			err := connection.QueryRow(ctx, "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn FROM pg_stat_wal_receiver WHERE status = 'streaming'", lsn).Scan(&hasReplayed)
-			if err != nil || hasReplayed {
-				return err
-			}
-			nodes.Sleep(ctx, retryInterval)
+	session := &session{node: node}
+	defer session.close(ctx)
+	sql := "SELECT pg_last_wal_replay_lsn() >= '" + lsn + "' FROM pg_stat_wal_receiver WHERE status = 'streaming'"
+	for deadline := time.Now().Add(c.timeout); time.Now().Before(deadline); nodes.Sleep(ctx, retryInterval) {
+		if err := session.queryValue(ctx, sql, c.timeout, &hasReplayed); err != nil || hasReplayed {
+			break
 		}
-	})
-	return err == nil
+	}
+	return hasReplayed
 }
 
 func (c *checker) checkNode(ctx context.Context, node nodes.Node, checks []check) error {
@@ -170,7 +167,7 @@ func (c *checker) addText(node nodes.Node, finished check, text string) {
 	}
 }
 
-// session reconnects, because a recovery conflict can end it.
+// session is a connection that is opened again when it has ended.
 type session struct {
 	node       nodes.Node
 	connection *pgx.Conn
@@ -182,23 +179,32 @@ func (s *session) close(ctx context.Context) {
 	}
 }
 
-// runCheck returns no text for a relation that was dropped meanwhile.
-func (s *session) runCheck(ctx context.Context, next check, timeout time.Duration) (text string, err error) {
-	const serializationFailure = "40001"
+// queryValue retries for timeout after a recovery conflict, and after the end of
+// the session, which package commitlog causes on a node that was just rebuilt.
+func (s *session) queryValue(ctx context.Context, sql string, timeout time.Duration, value any) (err error) {
+	retriedCodes := []string{"40001", "40P01", "57P01"}
 	for deadline := time.Now().Add(timeout); ; nodes.Sleep(ctx, retryInterval) {
 		if s.connection == nil || s.connection.IsClosed() {
-			if s.connection, err = s.node.Connect(ctx); err != nil {
-				return "", err
-			}
+			s.connection, err = s.node.Connect(ctx)
 		}
-		err = s.connection.QueryRow(ctx, next.SQL, pgx.QueryExecModeExec).Scan(&text)
+		if s.connection != nil {
+			err = s.connection.QueryRow(ctx, sql, pgx.QueryExecModeExec).Scan(value)
+		}
 		failure, isSQLError := errors.AsType[*pgconn.PgError](err)
-		if isSQLError && failure.Code == serializationFailure && time.Now().Before(deadline) {
-			continue
+		if !isSQLError || !slices.Contains(retriedCodes, failure.Code) || time.Now().After(deadline) {
+			return err
 		}
-		if err != nil && errors.Is(s.connection.QueryRow(ctx, "SELECT FROM pg_class WHERE oid = $1", next.OID).Scan(), pgx.ErrNoRows) {
-			return "", nil
-		}
-		return text, err
 	}
+}
+
+// runCheck returns no text for a relation that was dropped meanwhile.
+func (s *session) runCheck(ctx context.Context, next check, timeout time.Duration) (text string, err error) {
+	if err = s.queryValue(ctx, next.SQL, timeout, &text); err == nil {
+		return text, nil
+	}
+	var isDropped bool
+	if s.queryValue(ctx, fmt.Sprintf("SELECT NOT EXISTS (SELECT FROM pg_class WHERE oid = %d)", next.OID), timeout, &isDropped) == nil && isDropped {
+		return "", nil
+	}
+	return "", err
 }

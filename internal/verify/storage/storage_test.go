@@ -55,3 +55,15 @@ func TestStaleFileOnAStandbyIsFound(t *testing.T) {
 		})
 	}
 }
+
+func TestEndedSessionIsRetried(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewDatabase(t)
+	database.Exec(t, "CREATE SEQUENCE attempts")
+	retrying := &session{node: nodes.Node{URL: database.URL}}
+	defer retrying.close(t.Context())
+	var attempt int
+	require.NoError(t, retrying.queryValue(t.Context(),
+		"SELECT n FROM nextval('attempts') n WHERE CASE WHEN n = 1 THEN pg_terminate_backend(pg_backend_pid()) ELSE true END", time.Minute, &attempt))
+	require.Equal(t, 2, attempt)
+}
