@@ -120,6 +120,32 @@ its percentages are lower. Both versions ran at the same time, for three rounds:
 the event and its lock. The first part alone takes nearly the whole target, and capture needs a row
 trigger. Meeting the target probably takes a C extension with a pre-commit callback.
 
+### A gate that is armed only on demand
+
+Prototypes, measured as above on a quiet 8-core machine: nine databases at 1,500 writes/s each, nine intervals of 9 s. A
+second plain database shows the noise.
+
+| Variant | Added CPU time of the backends, % |
+| --- | --- |
+| No pgland (control) | -3 (-9 to 7) |
+| As shipped | 15 (11 to 18) |
+| `WHEN` on a statement trigger instead of the row trigger | 18 (8 to 20) |
+| Disarmed: `WHEN` first tries a shared advisory lock, a built-in function, which the leader would hold exclusively to arm | 12 (4 to 16) |
+| Disarmed: `register_write` folds a constant at planning, and replacing that function would arm | 4 (0 to 14) |
+| Lower bound of any enabled row trigger: `WHEN (false)` | 4 (-2 to 12) |
+| Disarmed: the triggers are disabled | -3 (-8 to 2) |
+
+The advisory lock had the best protocol, because its grant proves that every unarmed writer has ended. But each node of a
+`WHEN` expression is parsed for every statement, so it saves almost nothing. The last three are at or below the target,
+within the noise. They were not built, for three reasons:
+
+- Arming must wait for every write transaction that began before it. A nightly batch job would then block the first
+  landing after a quiet period for hours, where it now blocks none. The share that lands matters more than idle CPU.
+- With 3,000 proposals a day the gate would never be disarmed, so the figure would describe only an unused installation.
+- Disabling needs a catalog write on every table at each change of state, and a branch would have to arm itself.
+
+A built-in trigger function cannot replace `pass_gate`: none takes a lock that a landing could hold without writing a row.
+
 ### Why the statement trigger
 
 `CREATE CONSTRAINT TRIGGER` accepts only `FOR EACH ROW`, but the executor defers any trigger whose

@@ -24,8 +24,15 @@ idle outbox adds no delay. Beside a backlog of 100,000, a webhook's p99 was 9 ms
 The throttle for a failing destination first decided before it had collected all finished attempts, and let one extra
 batch through. A test that counts attempts found it.
 
-Known cost: between commit and confirmation, each claim skips the unconfirmed effects of its destination one by one.
-That lasts milliseconds unless the majority is lost, and was not measured for a large proposal.
+That one index had a cost: a claim skipped, one by one, the later effects of a landing that was not yet committed or
+confirmed. I guessed that it was negligible. Later effects are now reached through `effect_backlogs`, which has one row
+for each large proposal. A webhook's latency on 8 cores, in ms:
+
+| Beside 100,000 effects that are | One index, p50 and p99 | With `effect_backlogs` |
+| --- | --- | --- |
+| Uncommitted | 29, 39 | 4.6, 10 |
+| Unconfirmed | 377, 457 | 5.4, 12 |
+| Being delivered | 9.1, 18 | 6.5, 12 |
 
 ## Email
 
@@ -40,4 +47,8 @@ expired `submitting` becomes `in_doubt`, not `pending`.
 - Recording the attempt at claim time would save a round trip, but every crash during the SMTP dialogue would then
   need an operator.
 
-An email takes 6.6 ms at p50 and a webhook 3.2 ms. The confirmation alone measured 2.2 to 3.6 ms.
+Between machines the latency is round trips. After the verdict's confirmation a webhook needs one to claim it and half a one
+to arrive. An email needed 10.5: the claim, three for the connection, greeting and `EHLO` (seven with STARTTLS and
+authentication), `MAIL`, `RCPT`, `DATA`, three to record the attempt on a majority, and the dot, plus one if a claim was
+in progress. Reusing the session saves three to seven, and sending the record together with its confirmation saves one.
+These are counts, not measurements. `PIPELINING` would save two more, but `net/smtp` lacks it.
