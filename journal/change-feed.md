@@ -23,8 +23,8 @@ has. It therefore acknowledges only what a majority has flushed.
 
 ## Throughput
 
-The target was 120,000 changes per second. It is met for large transactions and **missed for small ones**.
-All figures are from a shared 32-core virtual machine over loopback, and vary with its load.
+The target was 120,000 changes per second. The first version **missed it for small transactions**.
+Its figures are from a shared 32-core virtual machine over loopback, and vary with its load.
 
 | Measurement | Result |
 | --- | --- |
@@ -48,8 +48,58 @@ reads, with `SO_RCVLOWAT` raised so that the kernel wakes nobody:
 | 1 ms sleep and `SO_RCVLOWAT` | 95,000 | |
 
 The wakeups left the profile and `send` stayed at 69%, because each message is still one TCP segment. The change was
-dropped. Not tried: several slots that each send some of the tables, which needs a merge by commit LSN; and a small
-receive window, which would make the sender coalesce but caps throughput on any link with latency.
+dropped.
+
+### Closing the receive window
+
+On an 8-core machine the sender took 16 µs per change, and `perf` put 70% in `send`, with 55% in transmitting. Its own
+decoding and formatting were under 20%, so the roofline is near 300,000 per second, and near 170,000 with two system
+calls per message that do no work (it also polls for replies). A `send` does no work while the receive window is closed:
+it appends to the last buffer. The sleeps above had never closed the window, because the kernel had grown it to megabytes.
+
+| `SO_RCVBUF` | Reader | 3-row changes per second |
+| --- | --- | --- |
+| Default | Plain | 72,000, 60,000, 60,000, 58,000, 60,000 |
+| 8 KiB | Plain | 68,000, 61,000 |
+| 32 KiB | 0.5 ms before every read | 64,000, 63,000 |
+| 16 KiB | 1 ms before every read | 145,000, but it is a cap as well, and delays `Sync` |
+| 16 KiB | Drain, then pause for 2, 5 or 10 ms | 61,000; 113,000; 154,000 |
+| **8 KiB** | **Drain, then pause for 10 ms** | 143,000, 166,000, 144,000 |
+
+Each cycle refills the window with small segments, so the pause must be several times as long as that takes. `Sync` ends a
+pause, unless the sender itself is behind. Pausing only when behind was tried first. Pausing whenever nobody waits also cut
+the benchmark process from 1.1 to 0.7 cores at 60,000 writes per second, with the same `Sync` p50 (7.4 and 7.0 ms).
+
+Between machines the same trick needs a buffer near the link's bandwidth-delay product. Two machines, a round trip of 3 to 5 ms:
+
+| Buffer | 3-row changes per second |
+| --- | --- |
+| Default | 93,000, 78,000 |
+| 32 KiB | 88,000, 58,000 |
+| 128 KiB | 165,000, 155,000 |
+
+The buffer cannot grow much after the handshake, and a round trip can. So the size is a setting there, and off by default.
+That link was a tunnel with large packets; a physical network was not measured.
+
+Not built: the SQL decoding functions buffer their output, but each call reads the WAL again from `restart_lsn`, which is
+15 s or more behind. Two slots would each send most begin and commit messages, for at most 1.5 times the rate.
+
+## Large transactions
+
+With protocol version 1, a transaction is sent after its commit, and every later commit waits. With version 2 it is sent in
+blocks of `logical_decoding_work_mem`, set to 256 kB, and replayed from memory at its commit. The longest `Sync` beside
+60,000 writes per second, both with the closed window:
+
+| Rows | Version 1 | Version 2 |
+| --- | --- | --- |
+| 100,000 | 753, 850, 819 ms | 45, 75, 58 ms |
+| 10 million, written at 182,000 to 203,000 per second | 31 s | 9.8 s |
+| 10 million, written at 82,000 per second | not run | 0.43 s |
+
+A writer that is faster than the WAL sender still builds up lag. Aborted transactions now cost the sender time as well.
+Replaying 10 million rows would itself stall the feed, so above 64 MiB only the tables are kept, which the seal already
+handles for tables without a key. A relation message inside a rolled-back subtransaction must be dropped with it: the
+table can have changed since, and PostgreSQL does not send its definition again.
 
 ## Catch-up
 

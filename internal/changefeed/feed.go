@@ -46,6 +46,9 @@ type Config struct {
 	// ServerTimeout is the time after which PostgreSQL drops the slot of a
 	// silent feed, such as one in a paused process.
 	ServerTimeout time.Duration
+	// ReceiveBufferBytes makes the feed read in bursts through a buffer of this size.
+	// Zero does so only over loopback.
+	ReceiveBufferBytes int
 }
 
 // Feed streams changes to one [Consumer]. Its methods are safe for concurrent

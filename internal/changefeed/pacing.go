@@ -1,12 +1,12 @@
 package changefeed
 
-// PostgreSQL sends each message of the stream with its own system call. Over the
-// loopback interface that call also runs the receiver's network stack and wakes the
-// reader, which is most of the WAL sender's time. While the receive window is
-// closed, the call only appends to a buffer. So the feed reads in
+// PostgreSQL sends each message of the stream with its own system call, and
+// transmitting a TCP segment for each is most of the WAL sender's time. While the
+// receive window is closed, the call only appends to a buffer. So the feed reads in
 // bursts, except while a Sync waits. See journal/change-feed.md.
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -28,23 +28,29 @@ const (
 	drainedBytes = 1024
 )
 
-func isLoopback(address string) bool {
-	parsed, err := netip.ParseAddrPort(address)
-	return err == nil && parsed.Addr().IsLoopback()
+// chooseBufferBytes returns the receive buffer for a connection to address, or 0 if it is not paced.
+func (c Config) chooseBufferBytes(address string) int {
+	if parsed, err := netip.ParseAddrPort(address); err != nil {
+		return 0 // A Unix socket does not coalesce.
+	} else if parsed.Addr().IsLoopback() {
+		return cmp.Or(c.ReceiveBufferBytes, loopbackBufferBytes)
+	}
+	return c.ReceiveBufferBytes
 }
 
-// limitLoopbackBuffer returns a dialer that uses dial for every other address.
-func limitLoopbackBuffer(dial pgconn.DialFunc) pgconn.DialFunc {
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(descriptor uintptr) {
-			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, loopbackBufferBytes) // A failure only costs speed.
-		})
-	}}
+// limitBuffer returns a dialer that uses dial for the addresses that are not paced.
+func (c Config) limitBuffer(dial pgconn.DialFunc) pgconn.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		if isLoopback(address) {
-			return dialer.DialContext(ctx, network, address)
+		bufferBytes := c.chooseBufferBytes(address)
+		if bufferBytes == 0 {
+			return dial(ctx, network, address)
 		}
-		return dial(ctx, network, address)
+		dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+			return socket.Control(func(descriptor uintptr) {
+				_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, bufferBytes) // A failure only costs speed.
+			})
+		}}
+		return dialer.DialContext(ctx, network, address)
 	}
 }
 
@@ -56,11 +62,11 @@ type pacedReader struct {
 	isDrained bool
 }
 
-func newPacedReader(socket net.Conn, markers *markerQueue, decoder *decoder) io.Reader {
-	if !isLoopback(socket.RemoteAddr().String()) {
-		return socket
+func newPacedReader(source *stream, decoder *decoder) io.Reader {
+	if source.feed.config.chooseBufferBytes(source.socket.RemoteAddr().String()) == 0 {
+		return source.socket
 	}
-	return &pacedReader{Reader: socket, markers: markers, decoder: decoder}
+	return &pacedReader{Reader: source.socket, markers: &source.markers, decoder: decoder}
 }
 
 func (r *pacedReader) Read(buffer []byte) (int, error) {

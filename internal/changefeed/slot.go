@@ -72,9 +72,9 @@ func newSessionConfig(base *pgx.ConnConfig) *pgx.ConnConfig {
 
 // createSlot opens a replication connection and creates a slot. It waits for
 // the write transactions that are open, and holds no lock that they could need.
-func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, serverTimeout time.Duration) (*slot, error) {
+func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Config) (*slot, error) {
 	config := sessionConfig.Config.Copy()
-	timeout := strconv.FormatInt(serverTimeout.Milliseconds(), 10)
+	timeout := strconv.FormatInt(limits.ServerTimeout.Milliseconds(), 10)
 	maps.Copy(config.RuntimeParams, map[string]string{
 		"replication":               "database",
 		"logical_decoding_work_mem": blockSize,
@@ -82,7 +82,7 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, serverTimeou
 		"idle_session_timeout":      timeout, // applies until streaming starts
 		"wal_sender_timeout":        timeout, // applies afterwards
 	})
-	config.DialFunc = limitLoopbackBuffer(config.DialFunc)
+	config.DialFunc = limits.limitBuffer(config.DialFunc)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("open a replication connection: %w", err)

@@ -65,7 +65,7 @@ func (f *Feed) runStream(ctx context.Context) error {
 	}
 
 	f.setState(nil, errCreatingSlot)
-	slot, err := createSlot(ctx, config, f.config.ServerTimeout)
+	slot, err := createSlot(ctx, config, f.config)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (f *Feed) runStream(ctx context.Context) error {
 		return err
 	}
 	decoder := newDecoder(f.consumer, &stream.recentTransactionID, f.metrics.changes)
-	frontend := pgproto3.NewFrontend(bufio.NewReaderSize(newPacedReader(slot.socket, &stream.markers, decoder), readBufferSize), slot.socket)
+	frontend := pgproto3.NewFrontend(bufio.NewReaderSize(newPacedReader(stream, decoder), readBufferSize), slot.socket)
 	if err := startReplication(frontend, slot); err != nil {
 		return err
 	}

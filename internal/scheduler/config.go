@@ -55,6 +55,11 @@ type Config struct {
 	FenceShare float64 `toml:"fence_share"`
 	// MaxReplicationLag is the majority's lag above which landings wait.
 	MaxReplicationLag duration.Duration `toml:"max_replication_lag"`
+	// FeedBufferKilobytes makes the change feed read in bursts, which doubled its
+	// capacity between machines. It is off because a buffer that is too small for the
+	// link lowers the capacity. Set 40 per millisecond of round trip to the primary, and
+	// at least 16, if the feed lags (journal/change-feed.md).
+	FeedBufferKilobytes int `toml:"feed_buffer_kb"`
 	// Shadow limits the shadow strategy.
 	Shadow shadow.Config `toml:"shadow"`
 }
@@ -84,6 +89,7 @@ func (c Config) Validate() error {
 		}
 	}
 	require(c.MaxRehearsals > 0, "max_rehearsals", c.MaxRehearsals, "positive")
+	require(c.FeedBufferKilobytes >= 0 && c.FeedBufferKilobytes <= 1<<16, "feed_buffer_kb", c.FeedBufferKilobytes, "between 0 and 65536")
 	require(c.MaxLandings > 0, "max_landings", c.MaxLandings, "positive")
 	require(c.RehearsalTimeout > 0, "rehearsal_timeout", c.RehearsalTimeout, "positive")
 	require(c.RehearsedTimeout > 0, "rehearsed_timeout", c.RehearsedTimeout, "positive")

@@ -71,7 +71,7 @@ func New(options Options) *Scheduler {
 	scheduler := &Scheduler{Options: options, serverID: rand.Text(), metrics: newMetrics(options.Registerer)}
 	scheduler.index = seal.NewIndex(seal.Options{})
 	scheduler.keys = keylog.NewRecorder(scheduler.index)
-	scheduler.feed = changefeed.New(options.Pool, scheduler.keys, changefeed.Config{}, options.Logger, options.Registerer)
+	scheduler.feed = changefeed.New(options.Pool, scheduler.keys, changefeed.Config{ReceiveBufferBytes: options.Config.FeedBufferKilobytes << 10}, options.Logger, options.Registerer)
 	scheduler.index.SetFeed(scheduler.feed)
 	return scheduler
 }
