@@ -87,5 +87,5 @@ A view of sales by store still failed: each sale updates its store's row, which 
 rows count as changed. The feed cannot say which columns changed, but the two snapshots can.
 
 The cursors also replaced the second session of the repair of sums. The property test compares the verdict
-with the plain check for 11 shapes, with writes before the scan, after it and before the fence. Leaving out
+with the plain check for 12 shapes, with writes before the scan, after it and before the fence. Leaving out
 the older snapshot's rows fails five of the shapes.

@@ -21,8 +21,8 @@ type Grouping struct {
 	Tables []*catalog.Table
 	// GroupCount is the number of expressions that identify a group.
 	GroupCount int
-	// Aggregates has the function of each aggregate call, if every call is a sum
-	// or a count that [Grouping.FormatCheckOnTotals] can replace.
+	// Aggregates has the function of each aggregate call, if every call is a sum,
+	// a count or an average that [Grouping.FormatCheckOnTotals] can replace.
 	Aggregates []string
 	// HasTotals is true if the result follows from each group's sums and counts.
 	HasTotals bool
@@ -225,7 +225,7 @@ func (t *groupedTree) hasTotals() bool {
 		return joined.isNullable || slices.ContainsFunc(joined.table.Columns, func(column catalog.Column) bool { return !column.IsDeterministic })
 	}
 	if len(t.calls) == 0 || slices.ContainsFunc(t.references, isInexact) || slices.ContainsFunc(t.calls, func(call *pg.FuncCall) bool {
-		return call.AggDistinct || !slices.Contains([]string{"sum", "count"}, getFunctionName(call))
+		return call.AggDistinct || !slices.Contains([]string{"sum", "count", "avg"}, getFunctionName(call))
 	}) {
 		return false
 	}

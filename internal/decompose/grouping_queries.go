@@ -78,7 +78,7 @@ func (g *Grouping) FormatContents(hasTotals bool) (whole string, changedParts []
 		values = append(values, makeAggregate("count", &pg.FuncCall{AggStar: true}))
 		for _, call := range t.calls {
 			sum := pg.MakeAConstIntNode(0, 0)
-			if getFunctionName(call) == "sum" {
+			if getFunctionName(call) != "count" {
 				sum = makeAggregate("sum", call)
 			}
 			values = append(values, sum, makeAggregate("count", call))
@@ -166,8 +166,11 @@ func (g *Grouping) FormatCheckOnTotals(typeNames []string) (string, error) {
 	for index, function := range g.Aggregates {
 		sumIndex := g.GroupCount + 1 + 2*index
 		sql := formatValueName(sumIndex+1) + "::pg_catalog.int8"
-		if function == "sum" {
+		switch function {
+		case "sum":
 			sql = fmt.Sprintf("(CASE WHEN %s > 0 THEN %s END)::%s", sql, formatValueName(sumIndex), typeNames[sumIndex])
+		case "avg":
+			sql = fmt.Sprintf("%s / nullif(%s, 0)", formatValueName(sumIndex), sql)
 		}
 		aggregate, err := parseExpression(sql)
 		if err != nil {

@@ -81,6 +81,7 @@ func TestGroupRepairDecidesLikeThePlainCheck(t *testing.T) {
 		"totals":           `SELECT region, count(*) FROM invoices JOIN lines ON invoice_id = id GROUP BY region HAVING count(amount) FILTER (WHERE total > 1) < 4`,
 		"totals of a view": `SELECT * FROM sales WHERE amount > 5 OR amount < 4`,
 		"one total":        `SELECT 1 FROM invoices JOIN lines ON invoice_id = id HAVING sum(amount * total) < 18`,
+		"average":          `SELECT 1 FROM invoices JOIN lines ON invoice_id = id HAVING 9 / nullif(avg(amount), 0) > 10`,
 		"filtered groups":  `SELECT code FROM (SELECT id, code, bool_or(amount > 1) FROM invoices JOIN lines ON invoice_id = id GROUP BY id) s WHERE bool_or`,
 	} {
 		t.Run(name, func(t *testing.T) {
