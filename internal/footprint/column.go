@@ -39,8 +39,9 @@ type column struct {
 	fields *relation
 	// For a variable: the number of assignments so far, and in its whole body.
 	version, assignmentCount int
-	// typeText is the declared type of a variable, and text its value from foldText.
-	typeText, text string
+	// typeText is the declared type of a variable, and text its value from foldText
+	// after an assignment in the branch textBranch.
+	typeText, text, textBranch string
 	// These stop mark, markVersion and prove from visiting shared inputs again.
 	isMarked, isVersionMarked, isProven bool
 }

@@ -23,7 +23,7 @@ const (
 // analyzeDynamicSQL analyzes the statements in the value of expression, and
 // returns false if they are not known.
 func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool {
-	sql, isKnown := a.foldText(getSoleTarget(expression), env.scope)
+	sql, isKnown := a.foldText(getSoleTarget(expression), env)
 	statements, err := syntax.Parse(sql)
 	if !isKnown || err != nil {
 		return false
@@ -58,13 +58,13 @@ func getSoleTarget(statement *pg.Node) *pg.Node {
 }
 
 // foldText returns the value of a text expression, with unknownParameter for each quoted value.
-func (a *analyzer) foldText(node *pg.Node, level *scope) (text string, isKnown bool) {
+func (a *analyzer) foldText(node *pg.Node, env environment) (text string, isKnown bool) {
 	switch expression := syntax.Unwrap(node).(type) {
 	case *pg.ColumnRef, *pg.A_Indirection:
-		return level.getVariableText(node)
+		return env.getVariableText(node)
 	case *pg.A_Expr:
-		left, isLeftKnown := a.foldText(expression.Lexpr, level)
-		right, isRightKnown := a.foldText(expression.Rexpr, level)
+		left, isLeftKnown := a.foldText(expression.Lexpr, env)
+		right, isRightKnown := a.foldText(expression.Rexpr, env)
 		_, operator := syntax.SplitName(expression.Name)
 		return left + right, isLeftKnown && isRightKnown && expression.Kind == pg.A_Expr_Kind_AEXPR_OP && operator == "||" && len(left) < maxDynamicSQLBytes
 	case *pg.FuncCall:
@@ -73,19 +73,19 @@ func (a *analyzer) foldText(node *pg.Node, level *scope) (text string, isKnown b
 		}
 		switch _, name := syntax.SplitName(expression.Funcname); name {
 		case "format":
-			return a.foldFormat(expression.Args, level)
+			return a.foldFormat(expression.Args, env)
 		case "quote_ident":
-			return a.foldArgument('I', expression.Args[0], level)
+			return a.foldArgument('I', expression.Args[0], env)
 		case "quote_literal", "quote_nullable":
-			return a.foldArgument('L', expression.Args[0], level)
+			return a.foldArgument('L', expression.Args[0], env)
 		}
 	}
 	return syntax.GetStringConstant(node)
 }
 
 // foldFormat handles the specifiers of format() that have no position or width.
-func (a *analyzer) foldFormat(arguments []*pg.Node, level *scope) (string, bool) {
-	template, isKnown := a.foldText(arguments[0], level)
+func (a *analyzer) foldFormat(arguments []*pg.Node, env environment) (string, bool) {
+	template, isKnown := a.foldText(arguments[0], env)
 	var result strings.Builder
 	for isKnown && result.Len() < maxDynamicSQLBytes {
 		before, after, hasSpecifier := strings.Cut(template, "%")
@@ -97,7 +97,7 @@ func (a *analyzer) foldFormat(arguments []*pg.Node, level *scope) (string, bool)
 			if arguments = arguments[1:]; len(arguments) == 0 || after == "" {
 				break
 			}
-			part, isKnown = a.foldArgument(after[0], arguments[0], level)
+			part, isKnown = a.foldArgument(after[0], arguments[0], env)
 		}
 		result.WriteString(part)
 		template = after[1:]
@@ -105,11 +105,12 @@ func (a *analyzer) foldFormat(arguments []*pg.Node, level *scope) (string, bool)
 	return "", false
 }
 
-func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, level *scope) (string, bool) {
-	text, isKnown := a.foldText(argument, level)
+func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, env environment) (string, bool) {
+	text, isKnown := a.foldText(argument, env)
 	switch specifier {
 	case 's':
-		return text, isKnown
+		// quote_literal(NULL) makes the whole argument NULL.
+		return text, isKnown && (text == unknownParameter || !strings.Contains(text, unknownParameter))
 	case 'I':
 		// PostgreSQL quotes a name only if it must, and text can be appended to one that it leaves bare.
 		if statement := parseExpression(text); text == strings.ToLower(text) && len(statement.GetColumnRef().GetFields()) == 1 &&
@@ -122,7 +123,7 @@ func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, level *scope)
 }
 
 // getVariableText returns the value of a variable or of an element of TG_ARGV.
-func (s *scope) getVariableText(node *pg.Node) (string, bool) {
+func (e environment) getVariableText(node *pg.Node) (string, bool) {
 	reference, subscript := node.GetColumnRef(), ""
 	if indirection := node.GetAIndirection(); len(indirection.GetIndirection()) == 1 {
 		indices := indirection.Indirection[0].GetAIndices()
@@ -135,17 +136,16 @@ func (s *scope) getVariableText(node *pg.Node) (string, bool) {
 		return "", false
 	}
 	name := syntax.GetNames(reference.Fields)[0]
-	variable := s.variables[name]
+	variable := e.scope.variables[name]
 	switch {
 	case variable == nil:
-		text, isKnown := s.triggerTexts[name+subscript]
+		text, isKnown := e.scope.triggerTexts[name+subscript]
 		return text, isKnown
 	case subscript != "":
 		return "", false
-	case len(variable.literals) == 1:
-		return syntax.GetStringConstant(variable.literals[0])
 	}
-	return variable.text, variable.text != ""
+	// A variable whose assignment may not have run is NULL, which %s turns into nothing.
+	return variable.text, variable.text != "" && strings.HasPrefix(e.branch, variable.textBranch)
 }
 
 // listTriggerTexts returns the special variables of a trigger that have one value.

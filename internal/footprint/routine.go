@@ -150,7 +150,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		output := a.analyzeStatement(fragment.Node, env)
 		output.markAll(env)
 		env.scope.assignVariables(fragment, output)
-		a.assignText(fragment, env.scope)
+		a.assignText(fragment, env)
 		hasUnknownSQL = fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, env) || hasUnknownSQL
 	}
 	if hasUnknownSQL {

@@ -34,10 +34,10 @@ func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 }
 
 // assignText records the value of a text variable with one assignment.
-func (a *analyzer) assignText(fragment syntax.Fragment, level *scope) {
-	if variable := level.variables[fragment.Target]; variable != nil && variable.assignmentCount == 1 && strings.EqualFold(strings.TrimSpace(variable.typeText), "text") {
-		if text, isKnown := a.foldText(getSoleTarget(fragment.Node), level); isKnown {
-			variable.text = text
+func (a *analyzer) assignText(fragment syntax.Fragment, env environment) {
+	if variable := env.scope.variables[fragment.Target]; variable != nil && variable.assignmentCount == 1 && strings.EqualFold(strings.TrimSpace(variable.typeText), "text") {
+		if text, isKnown := a.foldText(getSoleTarget(fragment.Node), env); isKnown {
+			variable.text, variable.textBranch = text, env.branch
 		}
 	}
 }
@@ -86,6 +86,7 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 		}
 		if isKnown && argument != nil {
 			declared.literals = []*pg.Node{argument}
+			declared.text, _ = syntax.GetStringConstant(argument)
 		} else if isKnown && !isParameter && variable.Type != "" {
 			declared.literals = []*pg.Node{}
 		}
@@ -99,7 +100,7 @@ func (a *analyzer) findVariableValues(body *syntax.Procedure, env environment) {
 	variables := env.scope.variables
 	forgetValues := func(target string) {
 		for _, variable := range env.scope.listAssignedVariables(target) {
-			variable.literals, variable.isConstant = nil, false
+			variable.literals, variable.isConstant, variable.text = nil, false, ""
 		}
 	}
 	for _, target := range body.IndirectTargets {
@@ -125,6 +126,9 @@ func (a *analyzer) findVariableValues(body *syntax.Procedure, env environment) {
 		}
 	}
 	for _, variable := range variables {
+		if variable.assignmentCount > 1 {
+			variable.text = ""
+		}
 		if len(variable.literals) == 0 { // PL/pgSQL assigns some variables itself.
 			variable.literals = nil
 		}

@@ -245,6 +245,18 @@ var conflictCases = map[string]struct {
 		`DO $$ BEGIN EXECUTE format('DELETE FROM ledger WHERE kind = $q$%L$q$', 1); END $$`,
 		"UPDATE limits SET amount = 1", "UPDATE ledger SET kind = quote_literal(1) WHERE id = 17",
 	},
+	"dynamic SQL with a clause from a branch that does not run": {
+		`DO $$ DECLARE t text; BEGIN IF random() > 1 THEN t := ' AND id = 4'; END IF; EXECUTE format('DELETE FROM ledger WHERE amount = 1 %s', t); END $$`,
+		"UPDATE limits SET amount = 1", "INSERT INTO ledger VALUES (30, 1, 1)",
+	},
+	"dynamic SQL with a clause from a block that is left": {
+		`DO $$ DECLARE t text; BEGIN <<b>> BEGIN EXIT b; t := ' AND ' || 'id = 4'; END; EXECUTE format('DELETE FROM ledger WHERE amount = 1 %s', t); END $$`,
+		"UPDATE limits SET amount = 1", "INSERT INTO ledger VALUES (30, 1, 1)",
+	},
+	"dynamic SQL with a clause that a NULL removes": {
+		`DO $$ DECLARE t text; BEGIN t := ' AND id = 4 AND kind = ' || quote_literal(NULL); EXECUTE format('DELETE FROM ledger WHERE amount = 1 %s', t); END $$`,
+		"UPDATE limits SET amount = 1", "INSERT INTO ledger VALUES (30, 1, 1)",
+	},
 	"dynamic SQL from a variable with two assignments": {
 		`DO $$ DECLARE command text := 'DELETE FROM ledger WHERE id = 17'; BEGIN command := command || ' OR id = 30'; EXECUTE command; END $$`,
 		"UPDATE limits SET amount = 1", "INSERT INTO ledger VALUES (30, 1, 1)",

@@ -219,7 +219,8 @@ func (p *Procedure) collectChild(key, childKey string, object map[string]any, li
 	if childKey == "dynquery" || childKey == "query" && (key == "PLpgSQL_stmt_dynexecute" || key == "PLpgSQL_stmt_dynfors") {
 		p.addDynamicQuery(len(p.Fragments) - 1)
 	}
-	isCertain := key == "PLpgSQL_function" || key == "PLpgSQL_stmt_block" && object["exceptions"] == nil
+	// EXIT can leave a block that has a label.
+	isCertain := key == "PLpgSQL_function" || key == "PLpgSQL_stmt_block" && object["exceptions"] == nil && object["label"] == nil
 	isBranch := !isCertain && slices.Contains(statementListKeys, childKey)
 	p.branchCount++
 	for index := fragmentCount; index < len(p.Fragments); index++ {
