@@ -63,8 +63,57 @@ feed but not yet visible. The summary remembers which of the last 2^24 transacti
 old open transaction would make every snapshot look older than the history. A commit from just before the feed started
 is in neither the feed nor the snapshot, so the first snapshot of each coverage waits for the gate's current holders.
 
-## Open
+## One lookup for all baselines
 
-The summary's key tables fill up: 18% of unchanged keys look changed after 2 minutes at 60,000 writes/s, and 54% after
-10. Registering the footprint's static part when the rehearsal starts, instead of when it ends, would avoid the summary
-for most long rehearsals. It needs the rehearsing server to send it to the leader.
+At 1,000 open footprints the index needed 2.7 cores for 120,000 changes/s: each of 100 predicates cost every change a
+cache miss. The shared table that was rejected above is cheap after all, if its buckets are indexed by the hash's high
+bits. A baseline is sorted by hash, so it fills them in one sequential pass. Each bucket has one bit for each of 64
+slots, which names the few reads to ask. Equality predicates are routed by the new row's value.
+
+| µs per change, alternating, three runs | Before | After |
+| --- | --- | --- |
+| 50 footprints | 1.57, 1.64, 1.79 | 1.09, 1.14, 1.21 |
+| 1,000 footprints | 23.5, 22.2, 20.6 | 3.49, 3.40, 3.51 |
+
+Of what remains at 1,000, half is 50 range predicates, which are tested one by one. An interval tree would remove that,
+and was not built.
+
+## Long rehearsals
+
+The summary's key tables fill up: 18% of unchanged keys look changed after 2 minutes at 60,000 writes/s, and it cannot
+tell columns apart at all. A rehearsal of 3 minutes that read one column of 50 rows, while customers wrote another,
+sealed as a conflict even at 17,000 writes/s. Now the footprint without the written rows goes to the leader after 2 s.
+Each final read takes over the tally of its preliminary one if that is empty or has the same rows, and otherwise asks the
+summary. The same rehearsal passed at 50,000 writes/s. Keeping the history on disk would also serve the narrowed reads,
+but costs 14 GB an hour.
+
+## False conflicts that refused real fixes
+
+A model that used the product on the Pagila schema had five valid proposals refused after two minutes each. No customer
+had written a row that they depended on. Each was a read of the whole table, which any insert conflicts with.
+
+| Shape | Cause | Fix |
+| --- | --- | --- |
+| `id = (SELECT ... WHERE lower(email) = ...)` | Scalar subqueries gave no values, and a dropped condition gave all of them. | The probe flags the rows that satisfy the dropped condition. |
+| Keys from a temporary or a just-filled table | No values were known. | The insert's source is followed. |
+| `ORDER BY id LIMIT 1000` of 200,000 rows | Over the probe limit | The probe finds the 1,000th value, and the baseline proves that it has enough rows. |
+| `data @> '{"v": 3}'` | Go cannot evaluate it. | The landing's session evaluates it on the changed rows. |
+
+Two simpler designs are unsound. Evaluating a subquery before the change and using its result misses a commit between
+that query and the baseline probe. Evaluating the predicate on the current rows inside the fence misses a row that
+matched only while the statement ran, so the residual is evaluated on the versions in the feed.
+
+A second model then found four ways in which a temporary table gets values that no statement writes to it (`IF NOT
+EXISTS`, a cascade, `INHERIT`, `OVERRIDING USER VALUE`). Each landed a stale value. Tracking now stops at any definition
+outside a short list. The same reader found that a read of `ctid` was compared by column values, so that an update that
+keeps all values went unnoticed, and that `format('... %s', clause)` was analysed with a clause that an `IF` had not
+assigned. A variable's text now counts only where its assignment has certainly run.
+
+The oracle failed once in 3,000 proposals, on `a = a + 1` after a customer had set `a` to NULL. That was the oracle's
+error: it described the increment of a NULL as no write.
+
+## Time of the analysis
+
+Each analysis read the definitions of its tables and functions again. Caching them with the catalog took an update of two
+rows from 18.8 to 2.0 ms on a shared machine. Sorting a baseline of 100,000 rows as byte slices took 60 ms of 109; it is
+now sorted by its integer hashes.
