@@ -36,15 +36,16 @@ read only in part.
 | 15 | P2 | The values of a temporary table were tracked wrongly with `IF NOT EXISTS`, cascades, inheritance and `OVERRIDING USER VALUE`. | Fixed |
 | 16 | P2 | `format('%s', v)` in `EXECUTE` was analyzed with the one value assigned to `v`, although `v` can still be NULL. | Fixed |
 
-The test that showed each fixed finding was run again on the fix. For 13 and 14, the fix keeps such a
-proposal from using a shadow.
+Except for 9, the test that showed each fixed finding was run again on the fix. For 13 and 14, the fix
+keeps such a proposal from using a shadow.
 
 ## Comparison with serial execution
 
 286 proposals were each paired with 50 customer writes, on a schema with collations, `citext`,
 domains, generated and TOASTed columns, partitions, row security, views, functions and triggers. Where the
 order of the two mattered, and for a sample of the rest, the write committed during the landing. The
-result had to equal a serial execution. That gave 975 pairs with optimistic steps, 958 with the write
+result had to equal a serial execution, or be refused by a check, drift or the overwrite rule.
+That gave 975 pairs with optimistic steps, 958 with the write
 inside a direct landing's fence, and 306 with group repair. The run inside the fence preceded the fix for 16,
 which was its only mismatch.
 
@@ -82,7 +83,7 @@ No limit, timing, workload or seed was loosened. Three checks accept more than t
 | One-way imports | They hold. The order in the architecture page was wrong, and is corrected. |
 | Files under about 400 lines | Two are longer: `0008_shadow.sql` and `bench/large_change.go`. |
 | No dead code | `deadcode -test ./...` reports nothing. Without tests it reports seven functions: two of the public client, and five that only tests call. |
-| Logic written once | 306 pairs of places share six lines. Of the first 200, 19 contain a statement; the rest are imports and declarations. |
+| Logic written once | 306 pairs of places share six lines. Of the first 200, a pattern search finds an assignment or control flow in 19. |
 
 Four small repetitions remain: a cancellable sleep in six packages, the timeline query in four packages
 and a migration, the `Querier` interface in three, and SQLSTATE constants in about ten.
