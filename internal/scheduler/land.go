@@ -111,7 +111,8 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		} else if err != nil {
 			return err
 		}
-		if err := j.waitForQuorum(ctx, j.Lease); err != nil {
+		// The first wait shows each proposal's author the cause. The second covers the queue.
+		if err := j.waitForDatabase(ctx, j.Lease); err != nil {
 			return err
 		}
 		if err := j.waitForFeed(ctx, current); err != nil {
@@ -125,6 +126,10 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		}
 		leave, err := j.admission.enter(ctx, queuedAt, reserved)
 		if err != nil {
+			return err
+		}
+		if err := j.waitForDatabase(ctx, j.Lease); err != nil {
+			leave()
 			return err
 		}
 		startedAt := time.Now()

@@ -16,10 +16,10 @@ import (
 const (
 	// maxLandingJobs is the number of proposals that wait for admission or land
 	// at once. Later requests stay in the database, in order.
-	maxLandingJobs      = 256
-	maintenanceInterval = time.Second
-	dumpMembersInterval = 10 * time.Second
-	quorumPollInterval  = 100 * time.Millisecond
+	maxLandingJobs       = 256
+	maintenanceInterval  = time.Second
+	dumpMembersInterval  = 10 * time.Second
+	databasePollInterval = 100 * time.Millisecond
 )
 
 // term is a period in which this server is the leader on one primary.
@@ -29,8 +29,9 @@ type term struct {
 	stager    *shadow.Stager
 	watches   *watchRegistry
 	admission *admissionQueue[*footprint.Footprint]
-	// quorumProblem says why landings must wait, or is empty.
-	quorumProblem atomic.Value
+	// databaseProblem says why landings must wait, or is empty.
+	databaseProblem atomic.Value
+	disk            diskMonitor
 
 	done   <-chan struct{}
 	cancel context.CancelFunc
@@ -51,11 +52,11 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		}),
 	}
 	t.stager = shadow.Start(ctx, shadow.Options{Config: s.Config.Shadow, Pool: s.Pool, Lander: t.lander, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger})
-	t.quorumProblem.Store("checking the database nodes")
+	t.databaseProblem.Store("checking the database nodes")
 	s.Logger.Info("this server is the leader")
 	s.metrics.isLeader.Set(1)
 	t.tasks.Go(func() { _ = s.feed.Run(ctx) }) // It returns nil.
-	t.tasks.Go(func() { s.repeat(ctx, "check the quorum", quorumPollInterval, nil, t.checkQuorum) })
+	t.tasks.Go(func() { s.repeat(ctx, "check the database", databasePollInterval, nil, t.checkDatabase) })
 	t.tasks.Go(func() {
 		rehearsed, unsubscribe := s.Store.Subscribe(store.SignalLandingWork)
 		defer unsubscribe()
@@ -99,23 +100,27 @@ func (t *term) stop() {
 	t.Logger.Info("this server's term as the leader has ended")
 }
 
-func (t *term) checkQuorum(ctx context.Context) error {
+func (t *term) checkDatabase(ctx context.Context) error {
 	quorum, err := t.Pool.CheckQuorum(ctx)
 	if err == nil && quorum.Lag > t.Config.MaxReplicationLag.Duration() && quorum.LagBytes > 0 {
 		err = fmt.Errorf("the standbys lag by more than %s", t.Config.MaxReplicationLag)
 	}
+	if err == nil {
+		err = t.disk.check(ctx, t.Pool)
+	}
 	if err != nil {
-		t.quorumProblem.Store(err.Error())
+		t.databaseProblem.Store(err.Error())
 		return err
 	}
-	t.quorumProblem.Store("")
+	t.databaseProblem.Store("")
 	return nil
 }
 
-// waitForQuorum returns when a commit can be expected to reach a majority.
-func (t *term) waitForQuorum(ctx context.Context, lease store.Lease) error {
+// waitForDatabase returns when a commit can be expected to reach a majority, and
+// the primary's disk to answer.
+func (t *term) waitForDatabase(ctx context.Context, lease store.Lease) error {
 	for reported := ""; ; {
-		problem, _ := t.quorumProblem.Load().(string)
+		problem, _ := t.databaseProblem.Load().(string)
 		if problem == "" {
 			return nil
 		}
@@ -125,7 +130,7 @@ func (t *term) waitForQuorum(ctx context.Context, lease store.Lease) error {
 			}
 			reported = problem
 		}
-		if err := sleep(ctx, quorumPollInterval/4); err != nil {
+		if err := sleep(ctx, databasePollInterval/4); err != nil {
 			return err
 		}
 	}
