@@ -22,6 +22,8 @@ const (
 	// it, requests wait for a new snapshot. A plain copy makes that expensive.
 	maxTopUpBytes     = 4 << 20
 	maxCopyTopUpBytes = 64 << 20
+	// The next spare is ready sooner than a clone replays more than this.
+	maxTopUpBytesWithSpares = 1 << 20
 )
 
 // ErrNotReady means that the copy cannot serve a request at present.
@@ -146,10 +148,14 @@ func (q Requirement) Reserve() *Reservation {
 		return &Reservation{Method: "snapshot", Position: newest.getPosition(), follower: f}
 	}
 	backlog := end.LSN - newest.CompleteLSN
-	if backlog > f.getTopUpLimit()/2 {
+	limit := f.getTopUpLimit()
+	if f.options.SpareCount > 0 && f.options.Storage.GetKind() != storage.Copy {
+		limit = maxTopUpBytesWithSpares
+	}
+	if backlog > min(limit, f.getTopUpLimit()/2) {
 		f.requestSnapshot()
 	}
-	if backlog > f.getTopUpLimit() {
+	if backlog > limit {
 		return nil
 	}
 	return &Reservation{Method: "top_up", Position: end, follower: f}
