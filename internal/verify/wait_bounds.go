@@ -3,6 +3,7 @@ package verify
 import (
 	"fmt"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 )
@@ -70,9 +71,9 @@ func (c *Checker) checkWaits(report *Report) {
 			if upperBound <= c.config.MaxCustomerWait {
 				continue
 			}
-			description := fmt.Sprintf("at %s on %s, landing process %d blocked customer process %d for %.1f to %.1f ms (lock type %s)",
+			description := fmt.Sprintf("at %s on %s, landing process %d blocked customer process %d for %.1f to %.1f ms (lock type %s; the landing: %s)",
 				formatTime(finished.firstSeenAt), sampler.node.Address, finished.landingPID, finished.customerPID,
-				toMilliseconds(finished.lowerBound), toMilliseconds(upperBound), finished.waitEvent)
+				toMilliseconds(finished.lowerBound), toMilliseconds(upperBound), finished.waitEvent, strings.Join(finished.landingActivities, ", "))
 			if finished.lowerBound > c.config.MaxCustomerWait {
 				c.violations.addf(PromiseCustomerWait, "%s", description)
 				continue

@@ -30,10 +30,11 @@ const streamSQLFormat = `DO $$
 	  FOR number IN 0..ceil(%[1]f / %[2]f) LOOP
 	    started_at := clock_timestamp();
 	    WITH open AS MATERIALIZED (
-	      SELECT pid, application_name, xact_start, query_start, wait_event_type, wait_event
+	      SELECT pid, application_name, xact_start, query_start, query, wait_event_type, wait_event
 	      FROM pg_stat_get_activity(NULL) WHERE xact_start IS NOT NULL AND backend_type = 'client backend')
 	    SELECT json_agg(json_build_object('PID', pid, 'ApplicationName', application_name, 'TransactionStart', xact_start,
 	      'StatementStart', coalesce(query_start, xact_start), 'SampledAt', clock_timestamp(), 'WaitEvent', wait_event,
+	      'Query', CASE WHEN application_name = '%[3]s' THEN left(query, 60) END,
 	      'Blockers', CASE WHEN application_name <> '%[3]s' THEN pg_blocking_pids(pid) END)) INTO sessions
 	    FROM open
 	    WHERE (wait_event_type = 'Lock' OR application_name = '%[3]s') AND EXISTS (SELECT FROM open WHERE application_name = '%[3]s');

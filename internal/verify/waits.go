@@ -1,7 +1,10 @@
 package verify
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,7 +31,9 @@ type session struct {
 	// SampledAt, like the two starts, is on the node's clock.
 	SampledAt time.Time
 	WaitEvent string
-	Blockers  []int32
+	// Query is the beginning of a landing's statement.
+	Query    string
+	Blockers []int32
 }
 
 // waitKey identifies one customer statement and one landing transaction.
@@ -41,6 +46,8 @@ type waitKey struct {
 type wait struct {
 	waitKey
 	waitEvent string
+	// landingActivities is what the landing was seen doing, without repetitions.
+	landingActivities []string
 	// longestGap is the longest time without a sample, up to the loss of the connection.
 	longestGap time.Duration
 	// The wait lies between notBefore and notAfter.
@@ -102,6 +109,14 @@ func (s *waitSampler) addSample(sessions []session, startedAt, endedAt time.Time
 			maxAge := waiter.SampledAt.Sub(time.UnixMicro(max(key.statementStart, key.landingStart)))
 			notBefore := getLater(s.lastStartedAt, startedAt.Add(-max(maxAge, 0)))
 			s.open[key] = &wait{waitKey: key, waitEvent: waiter.WaitEvent, notBefore: notBefore, firstSeenAt: endedAt, countedUntil: endedAt}
+		}
+	}
+	for _, landing := range sessions {
+		activity := fmt.Sprintf("%s in %q", cmp.Or(landing.WaitEvent, "CPU"), landing.Query)
+		for key, ongoing := range s.open {
+			if key.landingPID == landing.PID && !slices.Contains(ongoing.landingActivities, activity) {
+				ongoing.landingActivities = append(ongoing.landingActivities, activity)
+			}
 		}
 	}
 	s.lastStartedAt = startedAt
