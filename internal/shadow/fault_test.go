@@ -243,3 +243,22 @@ func TestOwnerCanDumpDuringStaging(t *testing.T) {
 		AND NOT has_table_privilege(pgland.get_dump_role(), oid, 'SELECT')`))
 	f.requireLanded(current)
 }
+
+// A commit that deletes a file is flushed with its locks held.
+func TestNoFileIsDeletedUnderALiveTablesLock(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	f.stop()
+	f.requireLanded(current)
+	const listFilesSQL = `SELECT array_agg(relfilenode ORDER BY relfilenode) FROM pg_class WHERE relpersistence <> 't'`
+	customer, before := pgtest.Connect(t, f.AppURL), f.queryText(listFilesSQL)
+	for index, sql := range []string{`SELECT`, `SELECT pgland_shadow.detach_job(1, 'accounts')`, `SELECT pgland_shadow.drop_job(1)`} {
+		_, err := pgtest.Connect(t, f.ServiceURL).Exec(t.Context(), sql)
+		require.NoError(t, err)
+		assert.Equal(t, index < 2, before == f.queryText(listFilesSQL), sql)
+		_, err = customer.Exec(t.Context(), `UPDATE accounts SET handle = -handle WHERE id = 1`)
+		require.NoError(t, err)
+	}
+	f.waitForCleanup()
+	f.requireValidIndexes()
+}

@@ -66,6 +66,8 @@ type job struct {
 	mirror           mirror
 	space            *spaceMonitor
 	lockQueue        lockQueue
+	// limiter paces large repairs.
+	limiter pacer
 	// hasPassedBarrier is true if every snapshot sees the barrier's last row.
 	hasPassedBarrier bool
 	// snapshotWait is how long waitForSnapshots last took.
@@ -98,17 +100,14 @@ func (j *job) stage(ctx context.Context) error {
 	if err := j.fillCopies(ctx); err != nil {
 		return err
 	}
-	failpoint.Inject("shadow_after_staging")
-	j.reportProgress("repairing the rows that changed meanwhile")
-	if err := j.catchUp(ctx); err != nil {
-		return err
-	}
 	return j.timeMirror(ctx)
 }
 
+// fillCopies does all the bulk work, under the throttle.
 func (j *job) fillCopies(ctx context.Context) error {
 	limiter, isStaged := j.startThrottle(ctx), make(chan struct{})
-	defer limiter.stop()
+	j.limiter = limiter
+	defer func() { limiter.stop(); j.limiter = fullSpeed{} }()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return j.vacuumUntil(groupContext, isStaged) })
 	group.Go(func() error {
@@ -122,9 +121,14 @@ func (j *job) fillCopies(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	limiter.isBuilding.Store(true)
+	limiter.setPhase("building the indexes")
 	failpoint.Inject("shadow_before_index_build")
-	return j.buildIndexes(ctx, limiter)
+	if err := j.buildIndexes(ctx, limiter); err != nil {
+		return err
+	}
+	failpoint.Inject("shadow_after_staging")
+	limiter.setPhase("repairing the rows that changed meanwhile")
+	return j.catchUp(ctx)
 }
 
 // connect opens the sessions, and makes the plan for the primary's schema.
@@ -163,7 +167,7 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 				}
 			}
 			connection := j.workers[index].GetConnection()
-			if _, err := connection.Exec(ctx, `SET lock_timeout = '1s'; SET transaction_timeout = '30s'`); err != nil {
+			if _, err := connection.Exec(ctx, `SET lock_timeout = '1s'; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal()`); err != nil {
 				return err
 			}
 			return j.createWorkspace(ctx, connection, "DELETE ROWS")

@@ -257,7 +257,7 @@ func (f *findings) readTotal(rows pgx.Rows) error {
 	return err
 }
 
-// fullSpeed is the pacer of a branch, which has no customers.
+// fullSpeed is the pacer of a branch, which has no customers, and of the last repairs.
 type fullSpeed struct{}
 
 func (fullSpeed) wait(ctx context.Context, _ int, _ time.Duration) error { return ctx.Err() }

@@ -24,6 +24,8 @@ const (
 	rowsPerWorker              = 20_000
 	// maxRoundKeys is the number of keys that one transaction repairs.
 	maxRoundKeys = 2000
+	// maxChunkKeys is that number in a larger round, whose pages are mostly not cached.
+	maxChunkKeys = 500
 	// maxLoggedKeys bounds the memory of one round.
 	maxLoggedKeys = 4_000_000
 	// A catch-up ends once a round finds fewer keys than this, or no fewer than the last.
@@ -238,7 +240,7 @@ func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch, snapsho
 	for _, s := range listing.listScripts() {
 		listing.Queue(s.expand(`SELECT ROW({key})::text FROM {keys} ORDER BY {key}`)).Query(func(rows pgx.Rows) error {
 			keys, err := pgx.CollectRows(rows, pgx.RowTo[string])
-			for part := range slices.Chunk(keys, min(max(len(keys)/len(j.workers), minBatchRows), maxRoundKeys)) {
+			for part := range slices.Chunk(keys, min(max(len(keys)/len(j.workers), minBatchRows), maxChunkKeys)) {
 				chunks = append(chunks, chunk{s, part})
 			}
 			return err
@@ -263,10 +265,14 @@ func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch, snapsho
 		for index, worker := range j.workers {
 			group.Go(func() {
 				for next := range pending {
+					startedAt := time.Now()
 					if failures[index] = j.commitBatch(ctx, worker, snapshot, func(batch *stagingBatch) {
 						batch.Queue(next.script.loadKeys, next.keys)
 						queue(batch, next.script)
 					}); failures[index] != nil {
+						return
+					}
+					if failures[index] = j.limiter.wait(ctx, 0, time.Since(startedAt)); failures[index] != nil {
 						return
 					}
 				}

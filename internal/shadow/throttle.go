@@ -37,8 +37,8 @@ type throttle struct {
 	job            *job
 	stop           func()
 	stagedRowCount atomic.Int64
-	// isBuilding is true once only the indexes remain.
-	isBuilding atomic.Bool
+	// phase replaces the share in the progress, once every row is staged.
+	phase atomic.Pointer[string]
 	// duty holds the bits of a float64. 0 stops the workers.
 	duty atomic.Uint64
 
@@ -105,11 +105,16 @@ func (t *throttle) run(ctx context.Context, baseline customerLoad) {
 	}
 }
 
+func (t *throttle) setPhase(phase string) {
+	t.phase.Store(&phase)
+	t.job.reportProgress(phase)
+}
+
 func (t *throttle) describeProgress(activeTime time.Duration, stopCause, slowCause string) string {
 	share := min(float64(t.stagedRowCount.Load())/float64(max(t.job.countCopiedRows(), 1)), 0.99)
 	progress := fmt.Sprintf("staged %.0f%% of about %d rows", 100*share, t.job.countCopiedRows())
-	if t.isBuilding.Load() {
-		progress, share, slowCause = "building the indexes", 0, ""
+	if phase := t.phase.Load(); phase != nil {
+		progress, share = *phase, 0
 	}
 	if stopCause != "" {
 		return progress + "; " + stopCause

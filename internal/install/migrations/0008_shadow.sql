@@ -237,10 +237,17 @@ BEGIN
   INSERT INTO pgland_shadow.relations VALUES (job, 'guard', target, ('pgland_shadow.' || index_name)::regclass, live.relfilenode);
 END $$;
 
+-- Index builds, and repairs of scattered keys, log whole pages. This lasts for the session.
+CREATE FUNCTION pgland_shadow.compress_wal() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM set_config(name, 'lz4', false) FROM pg_settings WHERE name = 'wal_compression' AND setting = 'off' AND 'lz4' = ANY (enumvals)
+    AND (session_user = 'pgland' OR pgland.is_runner());
+END $$;
+
 -- Creates the counterpart of live_index on its table's copy.
 CREATE FUNCTION pgland_shadow.create_index(job bigint, live_index regclass, worker_count integer) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET maintenance_work_mem = '256MB'
-SET max_parallel_maintenance_workers = 0 SET wal_compression = off AS $$
+SET max_parallel_maintenance_workers = 0 AS $$
 DECLARE
   item record;
   index_name text := format('index_%s_%s', job, live_index::oid);
@@ -255,10 +262,8 @@ BEGIN
      OR pgland_shadow.find_obstacle(item.indrelid, pgland_shadow.get_reading_role(job, item.indrelid)) IS NOT NULL THEN
     RAISE 'index % cannot be copied', live_index USING ERRCODE = 'PL002';
   END IF;
-  -- A build logs whole pages, which compress well.
   PERFORM set_config('default_tablespace', coalesce(item.spcname, ''), true), set_config('max_parallel_maintenance_workers', worker_count::text, true),
-          set_config('wal_compression', CASE WHEN 'lz4' = ANY (enumvals) THEN 'lz4' ELSE reset_val END, true)
-    FROM pg_settings WHERE name = 'wal_compression';
+          pgland_shadow.compress_wal();
   EXECUTE format('CREATE %sINDEX %s ON %s%s', CASE WHEN item.indisunique THEN 'UNIQUE ' END, index_name, item.own_oid::regclass,
                  substr(item.definition, length(item.prefix) + 1));
   INSERT INTO pgland_shadow.relations VALUES (job, 'index', live_index, ('pgland_shadow.' || index_name)::regclass, item.relfilenode);
@@ -375,17 +380,29 @@ BEGIN
   RETURN FOUND;
 END $$;
 
--- Removes a job's trigger and guard from a live table.
+-- Removes a job's trigger and guard from a live table. A commit that deletes a file
+-- waits for the disk with its locks held, whatever synchronous_commit is. So the guard
+-- moves back to the replaced table, unless a restore has left that out.
 CREATE FUNCTION pgland_shadow.detach_job(job bigint, target regclass) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
-  script text := (
-    SELECT concat(format('DROP TRIGGER IF EXISTS pgland_shadow_%s ON %s;', job, target), string_agg(format('DROP INDEX %s;', c.oid::regclass), ''))
-    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid WHERE i.indrelid = target AND starts_with(c.relname, format('pgland_guard_%s_', job)));
+  guard regclass;
+  replaced regclass;
 BEGIN
+  SELECT c.oid, to_regclass(replace(c.relname, 'pgland_guard_', 'pgland_shadow.replaced_')) INTO guard, replaced
+    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid WHERE i.indrelid = target AND starts_with(c.relname, format('pgland_guard_%s_', job));
   PERFORM pgland_shadow.abandon_job(job);
   PERFORM pgland_shadow.lock_briefly(target, 'ACCESS EXCLUSIVE');
-  EXECUTE script;
+  EXECUTE format('DROP TRIGGER IF EXISTS pgland_shadow_%s ON %s', job, target);
+  IF replaced IS NOT NULL THEN
+    UPDATE pg_index SET (indrelid, indislive, indisready, indisvalid) = (replaced, false, false, false) WHERE indexrelid = guard;
+    UPDATE pg_depend SET refobjid = replaced WHERE classid = 'pg_class'::regclass AND objid = guard AND refclassid = classid;
+    UPDATE pg_class SET relnamespace = 'pgland_shadow'::regnamespace WHERE oid = guard;
+    -- Makes every session reload the table's list of indexes.
+    UPDATE pg_class SET relname = relname WHERE oid = target;
+  ELSIF guard IS NOT NULL THEN
+    EXECUTE format('DROP INDEX %s', guard);
+  END IF;
 END $$;
 
 -- Drops the remaining objects of a job that has no attachments. It locks no
