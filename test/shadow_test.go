@@ -166,12 +166,12 @@ func TestRehearsalSaysWhyNoStrategyFits(t *testing.T) {
 	require.Equal(t, 2, proposal.Verdict.Refusal.Line)
 }
 
-// The change is too slow for customers' transactions, and its one row is not busy.
+// The change is too slow for customers' transactions, and its rows are not busy.
 func TestChangeThatCannotBeMirroredReturnsToLandingInPlace(t *testing.T) {
 	t.Parallel()
 	h, stopCustomer := newShadowHarness(t, alwaysShadow)
-	h.execute("INSERT INTO wallets VALUES (-1, 0, 0), (-2, 0, 0), (-3, 0, 0)")
-	const source = "UPDATE wallets SET points = points + length(md5(repeat('x', 30000000 + id))) WHERE id = -1"
+	h.execute("INSERT INTO wallets SELECT -generate_series(1, 100), 0, 0")
+	const source = "UPDATE wallets SET points = points + length(md5(repeat('x', 4000000 + id))) WHERE id < 0"
 	landing := h.startLanding(source, h.rehearse(source))
 	landing.requireOutcome(t, "")
 	require.NotEqual(t, model.StrategyShadow, landing.proposal.Strategy)

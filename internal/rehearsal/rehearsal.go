@@ -53,8 +53,9 @@ type Evidence struct {
 // ShadowAssessment says whether the shadow strategy fits a proposal.
 type ShadowAssessment struct {
 	// Obstacle is nil if it does.
-	Obstacle       *model.Refusal `json:"obstacle,omitempty"`
-	CopiedRowCount int64          `json:"copied_row_count"`
+	Obstacle        *model.Refusal `json:"obstacle,omitempty"`
+	CopiedRowCount  int64          `json:"copied_row_count"`
+	WrittenRowCount int64          `json:"written_row_count"`
 }
 
 // Rehearsal is a completed execution on a branch.

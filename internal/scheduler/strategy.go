@@ -107,7 +107,7 @@ func addShadowObstacle(refusal *model.Refusal, evidence *rehearsal.Evidence) {
 
 // strategySwitch makes one proposal's attempts in place or on shadow tables. It
 // moves to shadow tables once failed attempts have cost as much time as those
-// would, and back if they turn out not to work. Each happens at most once.
+// would, and back if they keep failing too. After an obstacle it stays in place.
 type strategySwitch struct {
 	job     *landingJob
 	request landing.Request
@@ -176,13 +176,13 @@ func (s *strategySwitch) attempt(ctx context.Context) (landing.Outcome, error) {
 		return outcome, err
 	}
 	outcome, err := s.staged.Attempt(ctx)
-	cause := err
 	if _, isContention := errors.AsType[*landing.ContentionError](err); isContention && s.isFallback {
-		if s.stagedAttemptCount++; s.stagedAttemptCount == maxFallbackAttempts {
-			cause = &model.Refusal{Reason: model.ReasonContention, Message: fmt.Sprintf("%d attempts with shadow tables failed", maxFallbackAttempts)}
+		if s.stagedAttemptCount++; s.stagedAttemptCount%maxFallbackAttempts == 0 {
+			s.close(ctx)
+			s.hasStaged, s.lostAttemptCount = false, 0
 		}
 	}
-	if refusal := s.returnToInPlace(ctx, cause); refusal != nil {
+	if refusal := s.returnToInPlace(ctx, err); refusal != nil {
 		outcome.Attempt.Detail += ": " + refusal.Message
 		outcome.Strategy, err = model.StrategyOptimistic, &landing.ContentionError{Kind: landing.ContentionPlan, Detail: refusal.Message}
 	}

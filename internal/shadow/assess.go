@@ -22,6 +22,8 @@ const (
 	// copyRowDuration and setupDuration estimate a shadow landing's time.
 	copyRowDuration = 2 * time.Microsecond
 	setupDuration   = 500 * time.Millisecond
+	// minPreferredWrites excludes a small change whose rehearsal was slow by chance.
+	minPreferredWrites = 100
 	// crossCheckKeyCount is the number of a table's first keys, and of its first
 	// written keys, that are compared.
 	crossCheckKeyCount = 500
@@ -42,7 +44,8 @@ func EstimateDuration(evidence *rehearsal.Evidence, config Config) (time.Duratio
 func IsPreferred(evidence *rehearsal.Evidence, config Config, transactionTimeout time.Duration) bool {
 	estimate, fits := EstimateDuration(evidence, config)
 	inPlace := execution.SumDurations(evidence.Durations)
-	return fits && (inPlace > transactionTimeout || (inPlace >= config.MinDuration.Duration() && estimate < setupDuration+2*inPlace))
+	return fits && (inPlace > transactionTimeout ||
+		(evidence.Shadow.WrittenRowCount >= minPreferredWrites && inPlace >= config.MinDuration.Duration() && estimate < setupDuration+2*inPlace))
 }
 
 // Assess decides on a branch whether the strategy fits a rehearsal. whole is in the
@@ -61,7 +64,11 @@ func Assess(ctx context.Context, whole, split *execution.Session, rehearsed *reh
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
 	switch {
 	case err == nil:
-		return &rehearsal.ShadowAssessment{CopiedRowCount: p.countCopiedRows()}, nil
+		assessment := &rehearsal.ShadowAssessment{CopiedRowCount: p.countCopiedRows()}
+		for _, counts := range rehearsed.Result.Tables {
+			assessment.WrittenRowCount += counts.Inserted + counts.Updated + counts.Deleted
+		}
+		return assessment, nil
 	case isRefusal && refusal.Reason == model.ReasonUnsupported:
 		return &rehearsal.ShadowAssessment{Obstacle: refusal}, nil
 	case isRefusal || (getCode(err) != "" && !split.GetConnection().IsClosed()):

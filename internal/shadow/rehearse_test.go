@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -77,5 +78,12 @@ func TestRehearsalInPartsRefusesOrDeclines(t *testing.T) {
 	} {
 		_, err := f.rehearseInParts(source)
 		assert.ErrorIs(t, err, shadow.ErrNotSplit, source)
+	}
+}
+
+func TestSlowChangeOfFewRowsIsFirstTriedInPlace(t *testing.T) {
+	f := newFixture(t, "")
+	for source, expected := range map[string]bool{addPoint: true, `UPDATE accounts SET points = points + 1 WHERE id < 100`: false} {
+		assert.Equal(t, expected, shadow.IsPreferred(&f.rehearse(source).Evidence, f.config, time.Hour), source)
 	}
 }
