@@ -84,3 +84,11 @@ stalled on the same disk for seconds. Neither timer acts before a system call re
 stock PostgreSQL can release another backend's locks. A dry run before the fence makes such a call
 unlikely inside it, but cannot exclude it: a table can still need a new page. The fifth promise therefore
 assumes that the primary's disk answers.
+
+Waiting is the stronger remedy: landings pause while two customers' statements are seen stalled in a write.
+
+## Eight cold sessions at once
+
+One fault run proved a wait of 61 to 79 ms, seconds after a failover, on eight cores that ran the whole
+cluster. Eight landings had started in the same instant, each logging in twice and loading its caches, and
+their fences got no CPU. The pool now opens one session in 60 ms, and the others take one that becomes idle.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/primary"
@@ -18,7 +19,11 @@ const (
 	ApplicationName = "pgland_landing"
 	// maxIdleSessions, over all roles, bounds the connections that wait for work.
 	maxIdleSessions = 8
-	resetTimeout    = 5 * time.Second
+	// connectInterval is about the CPU time of a new session's first attempt. Several
+	// at once, as after a failover, would starve a fence and its watchdog.
+	connectInterval  = 60 * time.Millisecond
+	idlePollInterval = time.Millisecond
+	resetTimeout     = 5 * time.Second
 )
 
 // guardedSession is a runner's session with its watchdog.
@@ -60,21 +65,42 @@ type sessionPool struct {
 
 	mutex sync.Mutex
 	// idle is ordered from the least to the most recently used.
-	idle []*guardedSession
+	idle        []*guardedSession
+	connectedAt time.Time
 }
 
-// acquire returns the most recently used session of role, or a new one.
-func (p *sessionPool) acquire(ctx context.Context, role string) (*guardedSession, error) {
+// takeIdle returns the most recently used session of role. Without one, it
+// reports whether the caller may open a session now.
+func (p *sessionPool) takeIdle(role string) (session *guardedSession, mayConnect bool) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	for index, session := range slices.Backward(p.idle) {
 		if session.role == role {
 			p.idle = slices.Delete(p.idle, index, index+1)
-			p.mutex.Unlock()
-			return session, nil
+			return session, false
 		}
 	}
-	p.mutex.Unlock()
+	if mayConnect = time.Since(p.connectedAt) >= connectInterval; mayConnect {
+		p.connectedAt = time.Now()
+	}
+	return nil, mayConnect
+}
 
+// acquire returns an idle session of role, or a new one.
+func (p *sessionPool) acquire(ctx context.Context, role string) (*guardedSession, error) {
+	for {
+		if session, mayConnect := p.takeIdle(role); mayConnect {
+			return p.connect(ctx, role)
+		} else if session != nil {
+			return session, nil
+		}
+		if err := clock.Sleep(ctx, idlePollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (p *sessionPool) connect(ctx context.Context, role string) (*guardedSession, error) {
 	config, err := p.primary.GetConnConfig()
 	if err != nil {
 		return nil, err
