@@ -85,5 +85,5 @@ No limit, timing, workload or seed was loosened. Three checks accept more than t
 | No dead code | `deadcode -test ./...` reports nothing. Without tests it reports seven functions: two of the public client, and five that only tests call. |
 | Logic written once | 306 pairs of places share six lines. Of the first 200, a pattern search finds an assignment or control flow in 19. |
 
-Four small repetitions remain: a cancellable sleep in six packages, the timeline query in four packages
-and a migration, the `Querier` interface in three, and SQLSTATE constants in about ten.
+Three small repetitions were merged afterwards: a cancellable sleep, the `Querier` interface and the
+SQLSTATE constants. The timeline query remains in four packages and a migration, and the checker keeps its own copies.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/faults"
 	"github.com/pgland/pgland/internal/verify"
@@ -117,7 +118,7 @@ func newCheckCommand() *cobra.Command {
 			return err
 		}
 		defer func() { err = errors.Join(err, traffic.Close()) }()
-		if err := workload.Sleep(ctx, duration); err != nil {
+		if err := clock.Sleep(ctx, duration); err != nil {
 			return err
 		}
 		result, err := traffic.Finish(ctx)

@@ -27,8 +27,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/internal/branch"
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/config/duration"
 	"github.com/pgland/pgland/internal/outbox"
 	"github.com/pgland/pgland/internal/primary"
@@ -173,7 +173,7 @@ func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // CallDatabase calls use with the primary, under the time limit of a request. It
 // is for handlers outside this package, which pass its error to [WriteError].
-func (a *API) CallDatabase(ctx context.Context, use func(context.Context, auth.Querier) error) error {
+func (a *API) CallDatabase(ctx context.Context, use func(context.Context, catalog.Querier) error) error {
 	backend, err := a.getBackend()
 	if err != nil {
 		return err

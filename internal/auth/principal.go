@@ -18,13 +18,9 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-)
 
-// Querier is a connection or pool to the primary.
-type Querier interface {
-	Query(ctx context.Context, sql string, arguments ...any) (pgx.Rows, error)
-	QueryRow(ctx context.Context, sql string, arguments ...any) pgx.Row
-}
+	"github.com/pgland/pgland/internal/catalog"
+)
 
 // Kind says whether a principal is a person or a program.
 type Kind string
@@ -62,13 +58,13 @@ func (e *TokenError) Error() string { return "the token " + e.Cause }
 
 // Authenticate returns the principal of a token. It returns a [*TokenError] if the
 // token is not valid, and any other error if that could not be determined.
-func Authenticate(ctx context.Context, database Querier, secret string) (*Principal, error) {
+func Authenticate(ctx context.Context, database catalog.Querier, secret string) (*Principal, error) {
 	return findPrincipal(ctx, database, `token_hash = $1`, hashSecret(secret), "is unknown")
 }
 
 // findPrincipal returns the principal of the token that satisfies condition, whose
 // parameter is $1. missingCause is the TokenError's Cause if there is no such token.
-func findPrincipal(ctx context.Context, database Querier, condition string, argument any, missingCause string) (*Principal, error) {
+func findPrincipal(ctx context.Context, database catalog.Querier, condition string, argument any, missingCause string) (*Principal, error) {
 	var principal Principal
 	var isRevoked, isExpired bool
 	// A membership with neither INHERIT nor SET gives no access to the role's data.

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/model"
 )
 
 // RemoveUnreadableSamples removes the sample rows of each table that the
 // proposal's role cannot now read in full. An execution samples only what the role
 // can read then, so this applies later revocations and row security to the history.
-func RemoveUnreadableSamples(ctx context.Context, database Querier, proposal *model.Proposal) error {
+func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
 	var results []*model.Result
 	if proposal.Rehearsal != nil {
 		results = append(results, &proposal.Rehearsal.Result)

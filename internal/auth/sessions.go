@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/catalog"
 )
 
 // SignInMethod is the way in which a browser session was started.
@@ -23,7 +25,7 @@ const (
 //
 // A person therefore has one name in the browser and on the command line, which
 // the rule against approving one's own proposal depends on.
-func FindOIDCPrincipal(ctx context.Context, database Querier, email string) (*Principal, error) {
+func FindOIDCPrincipal(ctx context.Context, database catalog.Querier, email string) (*Principal, error) {
 	// The collation C folds only ASCII, so no other character can equal an ASCII letter.
 	return findPrincipal(ctx, database, `
 		allows_oidc AND lower(principal COLLATE "C") = lower($1 COLLATE "C") AND revoked_at IS NULL AND coalesce(expires_at > now(), true)
@@ -32,7 +34,7 @@ func FindOIDCPrincipal(ctx context.Context, database Querier, email string) (*Pr
 
 // CreateSession returns the secret of a new browser session. The session acts as
 // the principal's token, and ends with that token or after lifetime.
-func CreateSession(ctx context.Context, database Querier, principal *Principal, method SignInMethod, lifetime time.Duration) (secret string, err error) {
+func CreateSession(ctx context.Context, database catalog.Querier, principal *Principal, method SignInMethod, lifetime time.Duration) (secret string, err error) {
 	secret = rand.Text()
 	// The commit is asynchronous, so that a person can read the status while the
 	// database has no majority.
@@ -48,20 +50,20 @@ func CreateSession(ctx context.Context, database Querier, principal *Principal, 
 }
 
 // AuthenticateSession is [Authenticate] for the secret of a browser session.
-func AuthenticateSession(ctx context.Context, database Querier, secret string) (*Principal, error) {
+func AuthenticateSession(ctx context.Context, database catalog.Querier, secret string) (*Principal, error) {
 	return findPrincipal(ctx, database, `id = (SELECT token_id FROM pgland.browser_sessions s WHERE session_hash = $1 AND s.expires_at > now())`,
 		hashSecret(secret), "has no such session")
 }
 
 // DeleteSession ends a browser session on all servers. It is idempotent.
-func DeleteSession(ctx context.Context, database Querier, secret string) error {
+func DeleteSession(ctx context.Context, database catalog.Querier, secret string) error {
 	if err := execute(ctx, database, `DELETE FROM pgland.browser_sessions WHERE session_hash = $1`, hashSecret(secret)); err != nil {
 		return fmt.Errorf("delete the session: %w", err)
 	}
 	return nil
 }
 
-func execute(ctx context.Context, database Querier, sql string, arguments ...any) error {
+func execute(ctx context.Context, database catalog.Querier, sql string, arguments ...any) error {
 	rows, _ := database.Query(ctx, sql, arguments...)
 	_, err := pgx.ForEachRow(rows, nil, func() error { return nil })
 	return err

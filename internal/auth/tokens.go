@@ -12,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/catalog"
 )
 
 const (
@@ -75,7 +77,7 @@ func (r TokenRequest) Validate() error {
 }
 
 // CreateToken generates a token and stores its hash.
-func CreateToken(ctx context.Context, database Querier, request TokenRequest) (*CreatedToken, error) {
+func CreateToken(ctx context.Context, database catalog.Querier, request TokenRequest) (*CreatedToken, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
@@ -97,7 +99,7 @@ func CreateToken(ctx context.Context, database Querier, request TokenRequest) (*
 	return &CreatedToken{Token: token, Secret: secret}, nil
 }
 
-func resolveRole(ctx context.Context, database Querier, requestedRole string) (string, error) {
+func resolveRole(ctx context.Context, database catalog.Querier, requestedRole string) (string, error) {
 	rows, _ := database.Query(ctx, `SELECT role_name::text FROM pgland.roles ORDER BY 1`)
 	roles, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	switch {
@@ -116,7 +118,7 @@ func resolveRole(ctx context.Context, database Querier, requestedRole string) (s
 }
 
 // ListTokens returns every token, including expired and revoked ones, oldest first.
-func ListTokens(ctx context.Context, database Querier) ([]Token, error) {
+func ListTokens(ctx context.Context, database catalog.Querier) ([]Token, error) {
 	rows, _ := database.Query(ctx, `SELECT `+tokenColumns+` FROM pgland.tokens ORDER BY created_at, id`)
 	tokens, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Token])
 	if err != nil {
@@ -126,7 +128,7 @@ func ListTokens(ctx context.Context, database Querier) ([]Token, error) {
 }
 
 // RevokeToken invalidates the token with the given ID. It is idempotent.
-func RevokeToken(ctx context.Context, database Querier, id string) (*Token, error) {
+func RevokeToken(ctx context.Context, database catalog.Querier, id string) (*Token, error) {
 	if strings.HasPrefix(id, secretPrefix) { // Keep the secret out of messages and logs.
 		return nil, errors.New("expected the ID of a token, not the token itself: see `pgland token list`")
 	}

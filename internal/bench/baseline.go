@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/workload"
 )
 
@@ -68,7 +69,7 @@ func (r *runner) measureBaselines(ctx context.Context, report *Report) error {
 		return err
 	}
 	defer load.Stop()
-	_ = workload.Sleep(ctx, r.scenario.getWarmupDuration())
+	_ = clock.Sleep(ctx, r.scenario.getWarmupDuration())
 	for range pingCount {
 		startTime := time.Now()
 		if err := conn.Ping(ctx); err != nil {

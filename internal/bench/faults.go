@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/clock"
 )
 
 // Event is a fault that the run injected.
@@ -32,7 +32,7 @@ func (r *runner) injectFaults(ctx context.Context, report *Report) {
 			continue
 		}
 		// A fault that the previous one's recovery delayed is still injected.
-		if remaining := fault.delay - time.Since(startTime); remaining > 0 && workload.Sleep(ctx, remaining) != nil {
+		if remaining := fault.delay - time.Since(startTime); remaining > 0 && clock.Sleep(ctx, remaining) != nil {
 			report.Failures = append(report.Failures, fmt.Sprintf("the proposals ended before the fault %q at %s", fault.name, fault.delay))
 			return
 		}

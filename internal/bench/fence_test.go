@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
@@ -23,10 +25,6 @@ const (
 	fenceBusyAccountCount = 100
 	fenceInterval         = 100 * time.Millisecond
 	fenceWarmup           = 2 * time.Second
-
-	codeDeadlock             = "40P01"
-	codeQueryCanceled        = "57014"
-	codeSerializationFailure = "40001"
 
 	// Each fence is one statement, so statement_timeout covers waiting and holding.
 	fenceSettingsSQL = `SET statement_timeout = '25ms'; SET deadlock_timeout = '2ms'; SET synchronous_commit = off`
@@ -127,7 +125,7 @@ func measureFence(b *testing.B, mechanism fenceMechanism, vacuumMode string) {
 	if vacuumMode == "manual" {
 		startManualVacuum(b, database)
 	}
-	require.NoError(b, workload.Sleep(ctx, fenceWarmup))
+	require.NoError(b, clock.Sleep(ctx, fenceWarmup))
 	initialVacuumCount := countVacuums()
 	load.TakeResult()
 
@@ -141,9 +139,9 @@ func measureFence(b *testing.B, mechanism fenceMechanism, vacuumMode string) {
 		_, err := landing.Exec(ctx, `SELECT take_fence($1)`, layout.GetLiveAccountID(attemptCount%fenceBusyAccountCount))
 		attemptCount++
 		switch failure, isFromServer := errors.AsType[*pgconn.PgError](err); {
-		case isFromServer && failure.Code == codeDeadlock:
+		case isFromServer && failure.Code == pgerrcode.DeadlockDetected:
 			deadlockCount++
-		case isFromServer && failure.Code == codeQueryCanceled:
+		case isFromServer && failure.Code == pgerrcode.QueryCanceled:
 		default:
 			require.NoError(b, err)
 			durations.Record(time.Since(startedAt))
@@ -151,7 +149,7 @@ func measureFence(b *testing.B, mechanism fenceMechanism, vacuumMode string) {
 	}
 	result := load.Stop()
 
-	customerDeadlockCount := result.ErrorCounts[codeDeadlock]
+	customerDeadlockCount := result.ErrorCounts[pgerrcode.DeadlockDetected]
 	for unit, value := range map[string]float64{
 		"ns/op":              0, // The ticker determines it, and zero omits it.
 		"%acquired":          100 * float64(durations.GetCount()) / float64(attemptCount),
@@ -161,7 +159,7 @@ func measureFence(b *testing.B, mechanism fenceMechanism, vacuumMode string) {
 		"customer-p99-ms":    result.Latency.GetMilliseconds(99),
 		"customer-deadlocks": float64(customerDeadlockCount),
 		// The load has serialization failures without any fence.
-		"customer-errors": float64(result.FailedCount + result.UnknownCount - customerDeadlockCount - result.ErrorCounts[codeSerializationFailure]),
+		"customer-errors": float64(result.FailedCount + result.UnknownCount - customerDeadlockCount - result.ErrorCounts[pgerrcode.SerializationFailure]),
 		"vacuums":         countVacuums() - initialVacuumCount,
 		"writes/s":        result.GetRate(),
 	} {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/verify"
 	"github.com/pgland/pgland/internal/workload"
@@ -239,7 +240,7 @@ func (j rangeJob) execute(ctx context.Context, databaseURL, sql string) error {
 			defer conn.Close(ctx)
 			for id := j.firstID + index*j.batchRows; id <= j.lastID && ctx.Err() == nil; {
 				if j.isPaused != nil && j.isPaused() {
-					_ = workload.Sleep(ctx, 10*time.Millisecond)
+					_ = clock.Sleep(ctx, 10*time.Millisecond)
 				} else if _, err := conn.Exec(ctx, sql, id, min(id+j.batchRows-1, j.lastID)); err == nil {
 					id += int64(j.sessionCount) * j.batchRows
 				} else if !isRetryable(err) {
@@ -262,13 +263,13 @@ func (r *largeRunner) startChecking(ctx context.Context, loadOptions *workload.L
 }
 
 func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (err error) {
-	_ = workload.Sleep(ctx, largeQuietDuration/2)
+	_ = clock.Sleep(ctx, largeQuietDuration/2)
 	for _, name := range slices.Concat([]string{"quiet"}, r.Steps) {
 		r.Logger.InfoContext(ctx, "running a step", "name", name)
 		step := LargeStep{Name: name}
 		switch name {
 		case "quiet":
-			err = r.measure(ctx, &step, func() error { return workload.Sleep(ctx, largeQuietDuration) })
+			err = r.measure(ctx, &step, func() error { return clock.Sleep(ctx, largeQuietDuration) })
 		case "live":
 			if err = r.land(ctx, &step); err == nil {
 				r.pointCount++
@@ -300,7 +301,7 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 // measure first lets customers catch up with the previous step, and logs a timeline.
 func (r *largeRunner) measure(ctx context.Context, step *LargeStep, run func() error) error {
 	for deadline, isBehind := time.Now().Add(time.Minute), true; isBehind && time.Now().Before(deadline); {
-		if err := workload.Sleep(ctx, timelineInterval); err != nil {
+		if err := clock.Sleep(ctx, timelineInterval); err != nil {
 			return err
 		}
 		isBehind = time.Duration(r.customerDelay.Load()) > 10*time.Millisecond

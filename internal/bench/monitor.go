@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/workload"
 )
 
@@ -130,7 +131,7 @@ func (m *monitor) repeatStep(ctx context.Context, step func(context.Context, *pg
 			}
 			_ = conn.Close(ctx)
 		}
-		if workload.Sleep(ctx, sampleInterval) == nil {
+		if clock.Sleep(ctx, sampleInterval) == nil {
 			m.updateFigures(func(figures *DatabaseFigures) { figures.LastError = err.Error() })
 		}
 	}
@@ -151,7 +152,7 @@ func (m *monitor) takeSample(ctx context.Context, conn *pgx.Conn) error {
 		sample.WaitCounts[event]++
 	}
 	m.updateFigures(func(figures *DatabaseFigures) { figures.merge(sample) })
-	return workload.Sleep(ctx, sampleInterval)
+	return clock.Sleep(ctx, sampleInterval)
 }
 
 // vacuumTable is throttled and reads every page, so that it holds

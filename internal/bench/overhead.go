@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/workload"
 )
 
@@ -102,14 +103,14 @@ func (r *runner) measureCPU(ctx context.Context, admin *pgx.Conn, databaseURL st
 		return CPUFigures{}, err
 	}
 	defer load.Stop()
-	_ = workload.Sleep(ctx, r.scenario.getWarmupDuration())
+	_ = clock.Sleep(ctx, r.scenario.getWarmupDuration())
 
 	before, err := readCPUTimes(ctx, admin)
 	if err != nil {
 		return CPUFigures{}, err
 	}
 	load.TakeResult()
-	_ = workload.Sleep(ctx, r.scenario.QuietDuration)
+	_ = clock.Sleep(ctx, r.scenario.QuietDuration)
 	after, err := readCPUTimes(ctx, admin)
 	if err != nil {
 		return CPUFigures{}, err

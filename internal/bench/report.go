@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/receiver"
 	"github.com/pgland/pgland/internal/verify"
 	"github.com/pgland/pgland/internal/workload"
@@ -263,7 +264,7 @@ func (r *Report) addEffectLatencies(ctx context.Context, effectsPath string, out
 	isSeen := map[string]bool{}
 	deadline := time.Now().Add(effectTimeout)
 	for r.EffectLatency.GetCount() < expectedCount {
-		if workload.Sleep(ctx, effectPollInterval) != nil || time.Now().After(deadline) {
+		if clock.Sleep(ctx, effectPollInterval) != nil || time.Now().After(deadline) {
 			r.Failures = append(r.Failures, fmt.Sprintf("only %d of %d effects arrived within %s", r.EffectLatency.GetCount(), expectedCount, effectTimeout))
 			break
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/faults"
 	"github.com/pgland/pgland/internal/install"
@@ -271,7 +272,7 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 	defer monitor.stop()
 
 	r.Logger.InfoContext(ctx, "measuring customers without proposals", "rate", r.scenario.Rate)
-	_ = workload.Sleep(ctx, r.scenario.getWarmupDuration())
+	_ = clock.Sleep(ctx, r.scenario.getWarmupDuration())
 	load.TakeResult()
 	monitor.takeFigures()
 	recorder := &timeline{

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/workload"
 	"github.com/pgland/pgland/model"
 )
@@ -106,7 +107,7 @@ func (s *submitter) submitBatches(ctx context.Context, batches [][]workload.Prop
 	submitters.SetLimit(s.scenario.SubmitterCount)
 	startTime := time.Now()
 	for index, batch := range batches {
-		if workload.Sleep(ctx, s.scenario.Duration/time.Duration(len(batches))*time.Duration(index)-time.Since(startTime)) != nil {
+		if clock.Sleep(ctx, s.scenario.Duration/time.Duration(len(batches))*time.Duration(index)-time.Since(startTime)) != nil {
 			break
 		}
 		submitters.Go(func() error {
@@ -163,7 +164,7 @@ func (s *submitter) submitProposal(runContext context.Context, proposal workload
 	})
 	if err == nil && !response.State.IsFinal() {
 		result.reportedAttemptCount = len(response.Attempts)
-		_ = workload.Sleep(ctx, s.scenario.ReviewDuration)
+		_ = clock.Sleep(ctx, s.scenario.ReviewDuration)
 		s.updateProgress(func(progress *ProposalProgress) { progress.LandingCount++ })
 		startTime = time.Now()
 		response, err = s.api.Land(ctx, response.ID, recordResponse)

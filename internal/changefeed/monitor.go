@@ -10,14 +10,12 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgland/pgland/internal/catalog"
 )
 
 // maxMonitorInterval is the longest time between two checks of the slot.
 const maxMonitorInterval = 500 * time.Millisecond
-
-type rowQuerier interface {
-	QueryRow(ctx context.Context, sql string, arguments ...any) pgx.Row
-}
 
 // monitorSlot enforces the WAL limit and acknowledges progress until either
 // fails. It is independent of the Consumer, which may be blocked.
@@ -66,7 +64,7 @@ func (s *stream) getAcknowledgeableLSN(ctx context.Context, timeout time.Duratio
 
 // inspectSlot checks the slot against the WAL limit and refreshes
 // recentTransactionID.
-func (s *stream) inspectSlot(ctx context.Context, querier rowQuerier) error {
+func (s *stream) inspectSlot(ctx context.Context, querier catalog.Querier) error {
 	var retainedBytes int64
 	var nextTransactionID uint64
 	err := querier.QueryRow(ctx, `

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/primary"
@@ -18,8 +19,7 @@ import (
 
 const (
 	// maxListedNames limits the tables or roles that one finding names.
-	maxListedNames            = 10
-	codeInsufficientPrivilege = "42501"
+	maxListedNames = 10
 )
 
 // Level is the severity of a [Finding].
@@ -91,7 +91,7 @@ func Run(ctx context.Context, url string) ([]Finding, error) {
 			continue
 		}
 		err := check.run(ctx)
-		if pgError, isPgError := errors.AsType[*pgconn.PgError](err); isPgError && pgError.Code == codeInsufficientPrivilege {
+		if pgError, isPgError := errors.AsType[*pgconn.PgError](err); isPgError && pgError.Code == pgerrcode.InsufficientPrivilege {
 			i.addFinding(check.name, LevelError, "not checked: "+pgError.Message, "Connect as a superuser or as the role pgland.")
 		} else if err != nil {
 			return nil, fmt.Errorf("check %s: %w", check.name, err)

@@ -12,8 +12,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/devcluster"
-	"github.com/pgland/pgland/internal/workload"
 	"github.com/pgland/pgland/model"
 )
 
@@ -120,7 +120,7 @@ func (s *suite) watchNewPrimary(ctx context.Context, oldPrimary *devcluster.Proc
 	)
 	for _, node := range removeProcess(s.cluster.Nodes, oldPrimary) {
 		go func() {
-			for workload.Sleep(ctx, pollInterval) == nil {
+			for clock.Sleep(ctx, pollInterval) == nil {
 				// A transactional message takes a transaction ID, so its commit waits for a standby.
 				if execute(ctx, node, "SELECT pg_logical_emit_message(true, 'faults', '')") == nil {
 					mutex.Lock()

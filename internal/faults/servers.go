@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/receiver"
-	"github.com/pgland/pgland/internal/workload"
 )
 
 const (
@@ -104,7 +104,7 @@ func newReceiverFault(mode receiver.Mode) func(context.Context, *suite) error {
 func (t *Traffic) startEffectProposals(ctx context.Context) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	t.authors.Go(func() {
-		for workload.Sleep(ctx, effectsInterval) == nil {
+		for clock.Sleep(ctx, effectsInterval) == nil {
 			_, _ = t.runProposal(ctx, fmt.Sprintf(effectsSourceFormat, rand.Text()), 0)
 		}
 	})

@@ -23,6 +23,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/verify"
 	"github.com/pgland/pgland/internal/workload"
@@ -281,11 +282,11 @@ func (s *suite) startProcess(ctx context.Context, target *devcluster.Process, fa
 }
 
 // keepFault lets the traffic run for the fault's drawn duration.
-func (s *suite) keepFault(ctx context.Context) error { return workload.Sleep(ctx, s.duration) }
+func (s *suite) keepFault(ctx context.Context) error { return clock.Sleep(ctx, s.duration) }
 
 func waitUntil(ctx context.Context, isTrue func() bool) error {
 	for !isTrue() {
-		if err := workload.Sleep(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/verify"
 	"github.com/pgland/pgland/internal/workload"
 	"github.com/pgland/pgland/model"
@@ -161,7 +162,7 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 		})
 	}
 	t.authors.Go(func() {
-		for workload.Sleep(authorsCtx, driftInterval) == nil {
+		for clock.Sleep(authorsCtx, driftInterval) == nil {
 			// The checker judges the outcome.
 			_, _ = t.runProposal(ctx, fmt.Sprintf(driftingSourceFormat, layout.GetLiveAccountID(0), layout.GetLiveAccountID(1), layout.GetLiveAccountID(2)), 0)
 		}
@@ -236,7 +237,7 @@ func (t *Traffic) runProposal(ctx context.Context, source string, cancelDelay ti
 	defer canceller.Wait()
 	if id := response.ID; cancelDelay > 0 {
 		canceller.Go(func() {
-			_ = workload.Sleep(ctx, cancelDelay)
+			_ = clock.Sleep(ctx, cancelDelay)
 			cancelled, _ := t.api.Cancel(ctx, id)
 			record(cancelled)
 		})

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/catalog"
 )
 
 // A migration's version is its position in the order of file names, from 1. A
@@ -31,16 +34,11 @@ func (e *VersionError) Error() string {
 	return fmt.Sprintf("the schema pgland has version %d, and this program needs version %d: %s", e.Installed, e.Expected, remedy)
 }
 
-// RowQuerier is a connection, a transaction or a pool.
-type RowQuerier interface {
-	QueryRow(ctx context.Context, sql string, arguments ...any) pgx.Row
-}
-
 // CheckVersion returns ErrNotInstalled or a *VersionError unless the database
 // has exactly this program's version of the schema.
-func CheckVersion(ctx context.Context, querier RowQuerier) error {
+func CheckVersion(ctx context.Context, querier catalog.Querier) error {
 	installed, err := getInstalledVersion(ctx, querier)
-	if databaseError, ok := errors.AsType[*pgconn.PgError](err); ok && databaseError.Code == codeUndefinedTable {
+	if databaseError, ok := errors.AsType[*pgconn.PgError](err); ok && databaseError.Code == pgerrcode.UndefinedTable {
 		return ErrNotInstalled
 	}
 	if err == nil && installed != getLatestVersion() {
@@ -56,7 +54,7 @@ func listMigrations() []string {
 
 func getLatestVersion() int { return len(listMigrations()) }
 
-func getInstalledVersion(ctx context.Context, querier RowQuerier) (version int, err error) {
+func getInstalledVersion(ctx context.Context, querier catalog.Querier) (version int, err error) {
 	err = querier.QueryRow(ctx, `SELECT coalesce(max(version), 0) FROM pgland.migrations`).Scan(&version)
 	return version, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -25,7 +26,7 @@ type Adoption struct {
 
 // CheckReady is CheckVersion, and also returns ErrRestored. A server must not
 // work on a database for which it fails.
-func CheckReady(ctx context.Context, querier RowQuerier) error {
+func CheckReady(ctx context.Context, querier catalog.Querier) error {
 	if err := CheckVersion(ctx, querier); err != nil {
 		return err
 	}
@@ -36,7 +37,7 @@ func CheckReady(ctx context.Context, querier RowQuerier) error {
 	return err
 }
 
-func findRestoreCause(ctx context.Context, querier RowQuerier) (cause string, err error) {
+func findRestoreCause(ctx context.Context, querier catalog.Querier) (cause string, err error) {
 	err = querier.QueryRow(ctx, `SELECT coalesce(pgland.find_restore_cause(), '')`).Scan(&cause)
 	return cause, err
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -19,10 +20,6 @@ const (
 	tableRetryTimeout = 2 * time.Minute
 	minRetryDelay     = 100 * time.Millisecond
 
-	codeUndefinedTable      = "42P01"
-	codeLockNotAvailable    = "55P03"
-	codeDeadlockDetected    = "40P01"
-	codeDependentObjects    = "2BP01"
 	listEnrolledTablesSQL   = `SELECT table_name FROM pgland.enrolment WHERE has_triggers OR publication_name IS NOT NULL`
 	listUnenrolledTablesSQL = `SELECT table_name FROM pgland.enrolment WHERE NOT is_enrolled OR coverage <> expected_coverage`
 )
@@ -69,9 +66,9 @@ func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, script stri
 		switch {
 		case databaseError == nil:
 			return err
-		case databaseError.Code == codeUndefinedTable:
+		case databaseError.Code == pgerrcode.UndefinedTable:
 			return nil // The table was dropped meanwhile.
-		case databaseError.Code != codeLockNotAvailable && databaseError.Code != codeDeadlockDetected:
+		case databaseError.Code != pgerrcode.LockNotAvailable && databaseError.Code != pgerrcode.DeadlockDetected:
 			return err
 		case time.Now().After(deadline):
 			return fmt.Errorf("other sessions held a lock on it for %s: end the long transaction or vacuum, and run the command again", tableRetryTimeout)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -88,7 +89,7 @@ func dropLogins(ctx context.Context, connection *pgx.Conn) error {
 			return fmt.Errorf("revoke the access of role %s: %w", login, err)
 		}
 		_, err := connection.Exec(ctx, `DROP ROLE `+login)
-		if databaseError, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || databaseError.Code != codeDependentObjects) {
+		if databaseError, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || databaseError.Code != pgerrcode.DependentObjectsStillExist) {
 			return fmt.Errorf("drop role %s: %w", login, err)
 		}
 	}

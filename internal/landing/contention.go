@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/store"
@@ -14,10 +15,6 @@ import (
 
 const (
 	codeLeaseLost          = "PL001"
-	codeLockNotAvailable   = "55P03"
-	codeQueryCanceled      = "57014"
-	codeDeadlockDetected   = "40P01"
-	codeSerialization      = "40001"
 	codeTransactionTimeout = "25P04"
 
 	blockerPollInterval = 5 * time.Millisecond
@@ -82,7 +79,7 @@ func classifyError(err error, report watchdogReport, activity string) error {
 	switch databaseError.Code {
 	case codeLeaseLost:
 		return store.ErrLeaseLost
-	case codeLockNotAvailable, codeQueryCanceled, codeDeadlockDetected, codeSerialization:
+	case pgerrcode.LockNotAvailable, pgerrcode.QueryCanceled, pgerrcode.DeadlockDetected, pgerrcode.SerializationFailure:
 		return &ContentionError{Kind: ContentionLock, Detail: fmt.Sprintf("%s while %s", databaseError.Message, activity)}
 	case codeTransactionTimeout:
 		return &ContentionError{Kind: ContentionTimeout, Detail: "the fence's deadline passed while " + activity}

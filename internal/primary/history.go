@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -32,9 +33,6 @@ const (
 	numberQuery = `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`
 	// markFormat has a fixed width, so one write replaces the file's content.
 	markFormat = "%10d %20d\n"
-
-	codeUndefinedSchema   = "3F000"
-	codeUndefinedFunction = "42883"
 )
 
 // historyMark is the highest timeline and number that were confirmed.
@@ -79,7 +77,7 @@ func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn) (cause s
 	}
 	if pgError, ok := errors.AsType[*pgconn.PgError](err); ok {
 		switch pgError.Code {
-		case codeUndefinedSchema, codeUndefinedFunction, codeInsufficientPrivilege:
+		case pgerrcode.InvalidSchemaName, pgerrcode.UndefinedFunction, pgerrcode.InsufficientPrivilege:
 			return "", nil
 		}
 	}

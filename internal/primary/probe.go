@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -23,9 +24,6 @@ const (
 	probeTimeout = 2 * time.Second
 
 	classInvalidAuthorization = "28"
-	codeUnknownDatabase       = "3D000"
-	codeInsufficientPrivilege = "42501"
-	codeUndefinedObject       = "42704"
 )
 
 // The first 8 digits of a WAL file name are the timeline. Unlike the control
@@ -210,9 +208,9 @@ func getPermanentError(probeError error) error {
 		return probeError
 	case !isPgError:
 		return nil
-	case pgError.Code == codeUndefinedObject && strings.Contains(pgError.Message, "transaction_timeout"):
+	case pgError.Code == pgerrcode.UndefinedObject && strings.Contains(pgError.Message, "transaction_timeout"):
 		return ErrUnsupportedVersion // This setting is new in version 17.
-	case strings.HasPrefix(pgError.Code, classInvalidAuthorization), pgError.Code == codeUnknownDatabase, pgError.Code == codeInsufficientPrivilege:
+	case strings.HasPrefix(pgError.Code, classInvalidAuthorization), pgError.Code == pgerrcode.InvalidCatalogName, pgError.Code == pgerrcode.InsufficientPrivilege:
 		return probeError
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
@@ -226,7 +227,7 @@ func (j *landingJob) waitBeforeRetry(ctx context.Context, outcome landing.Outcom
 		// Discarded work takes at most half of the time.
 		delay += time.Duration(outcome.Attempt.DurationMilliseconds * float64(time.Millisecond))
 	}
-	_ = sleep(ctx, delay) // The next step reports the end of ctx.
+	_ = clock.Sleep(ctx, delay) // The next step reports the end of ctx.
 }
 
 // confirm proves a committed landing durable, and releases its effects.

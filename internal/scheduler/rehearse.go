@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"github.com/pgland/pgland/internal/branch"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/footprint"
@@ -53,7 +54,7 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 				if err := s.Store.Update(ctx, job.Lease, store.Update{Progress: "rehearsing again", Attempts: []model.Attempt{record}}); err != nil {
 					return err
 				}
-				if err := sleep(ctx, getRetryDelay(failureCount+3)); err != nil {
+				if err := clock.Sleep(ctx, getRetryDelay(failureCount+3)); err != nil {
 					return err
 				}
 				continue

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/proposal"
@@ -43,7 +44,7 @@ func (s *Scheduler) rehearseWholeOrInParts(
 	var split *shadow.SplitRehearsal
 	var planning sync.WaitGroup
 	planning.Go(func() {
-		if s.Config.Shadow.IsEnabled && sleep(wholeContext, splitRehearsalDelay) == nil {
+		if s.Config.Shadow.IsEnabled && clock.Sleep(wholeContext, splitRehearsalDelay) == nil {
 			// The whole rehearsal reports any error that matters.
 			if split, _ = shadow.PlanSplitRehearsal(wholeContext, connect, tables, file, s.Effects.ValidateEffect, s.Config.Shadow); split != nil {
 				endWhole()

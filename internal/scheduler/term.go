@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/shadow"
@@ -130,7 +131,7 @@ func (t *term) waitForDatabase(ctx context.Context, lease store.Lease) error {
 			}
 			reported = problem
 		}
-		if err := sleep(ctx, databasePollInterval/4); err != nil {
+		if err := clock.Sleep(ctx, databasePollInterval/4); err != nil {
 			return err
 		}
 	}

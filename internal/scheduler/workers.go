@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/store"
 )
@@ -90,7 +91,7 @@ func (s *Scheduler) runQueue(ctx context.Context, queue jobQueue) {
 			group.Go(func() {
 				if err := queue.work(jobContext, job); err != nil && jobContext.Err() == nil && !errors.Is(err, store.ErrLeaseLost) {
 					s.Logger.Warn("a job failed and will be claimed again", "job", queue.name, "proposal", job.ProposalID, "error", err)
-					_ = sleep(jobContext, pollInterval)
+					_ = clock.Sleep(jobContext, pollInterval)
 				}
 				remove()
 				s.Store.Wake(queue.signal)
@@ -111,7 +112,7 @@ func (s *Scheduler) saveOutcome(ctx context.Context, lease store.Lease, update s
 		if errors.Is(err, store.ErrLeaseLost) || failureCount >= maxSaveFailures {
 			return err
 		}
-		if err := sleep(ctx, getRetryDelay(failureCount)); err != nil {
+		if err := clock.Sleep(ctx, getRetryDelay(failureCount)); err != nil {
 			return err
 		}
 	}
@@ -130,13 +131,4 @@ const maxSaveFailures = 150
 func getRetryDelay(failureCount int) time.Duration {
 	delay := min(minRetryDelay<<min(failureCount, 20), maxRetryDelay)
 	return delay/2 + rand.N(delay/2) //nolint:gosec // Jitter needs no secure source.
-}
-
-func sleep(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(delay):
-		return nil
-	}
 }

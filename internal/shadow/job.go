@@ -8,11 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/install"
@@ -25,16 +27,10 @@ import (
 const ApplicationName = "pgland_shadow"
 
 const (
-	codeLeaseLost        = "PL001"
-	codeUnsupported      = "PL002"
-	codeJobInvalid       = "PL004"
-	codeUniqueViolation  = "23505"
-	codeNotNullViolation = "23502"
-	codeSerialization    = "40001"
-	codeDeadlock         = "40P01"
-	codeLockNotAvailable = "55P03"
-	codeDiskFull         = "53100"
-	codeTimeout          = "25P04"
+	codeLeaseLost   = "PL001"
+	codeUnsupported = "PL002"
+	codeJobInvalid  = "PL004"
+	codeTimeout     = "25P04"
 )
 
 // restartError means that the staged rows are of no further use.
@@ -309,7 +305,7 @@ func (j *job) waitForBlockers(ctx context.Context, delay time.Duration, try func
 			reportedAt = time.Now()
 			j.reportProgress("waiting: " + blocker)
 		}
-		if err := sleep(ctx, max(delay, min(time.Since(startedAt)/20, time.Second))); err != nil {
+		if err := clock.Sleep(ctx, max(delay, min(time.Since(startedAt)/20, time.Second))); err != nil {
 			return err
 		}
 	}
@@ -332,9 +328,9 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 		return store.ErrLeaseLost
 	case code == codeUnsupported:
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
-	case code == codeDiskFull:
+	case code == pgerrcode.DiskFull:
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: "the shadow tables filled the disk", Hint: "Free disk space, or lower shadow.max_copy_gigabytes."}
-	case code == codeNotNullViolation || (code == codeUniqueViolation && slices.ContainsFunc(j.tables, func(t *table) bool { return t.source != nil })):
+	case code == pgerrcode.NotNullViolation || (code == pgerrcode.UniqueViolation && slices.ContainsFunc(j.tables, func(t *table) bool { return t.source != nil })):
 		return &model.Refusal{
 			Reason: model.ReasonSQLError, SQLState: code, Hint: "Correct the SQL and submit it again.",
 			Message: "the change failed: a staged row violates a constraint: " + databaseError.Detail,
@@ -372,14 +368,5 @@ func (j *job) closeWorkers() {
 		if worker != nil {
 			worker.Close()
 		}
-	}
-}
-
-func sleep(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(delay):
-		return nil
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/model"
 )
@@ -55,7 +58,7 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 		if err = l.handleError(ctx, err); l.job != nil || !errors.Is(err, l.restartCause) {
 			return getFailedResult(err), err
 		}
-		if err := sleep(ctx, time.Duration(l.jobCount)*lockRetryDelay); err != nil {
+		if err := clock.Sleep(ctx, time.Duration(l.jobCount)*lockRetryDelay); err != nil {
 			return nil, err
 		}
 	}
@@ -86,7 +89,7 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 		} else if cause != reported {
 			l.reportProgress("staged; " + cause)
 		}
-		if reported, err = cause, errors.Join(l.job.catchUp(ctx), sleep(ctx, lockRetryDelay)); err != nil {
+		if reported, err = cause, errors.Join(l.job.catchUp(ctx), clock.Sleep(ctx, lockRetryDelay)); err != nil {
 			return err
 		}
 	}
@@ -133,7 +136,7 @@ func (l *Landing) Attempt(ctx context.Context) (landing.Outcome, error) {
 	// After any other error the job is as good as before, unless its next step fails.
 	_, isRestart := errors.AsType[*restartError](err)
 	_, isRefusal := errors.AsType[*model.Refusal](err)
-	if code := getCode(err); isRestart || isRefusal || slices.Contains([]string{codeJobInvalid, codeUniqueViolation, codeNotNullViolation, codeDiskFull}, code) {
+	if code := getCode(err); isRestart || isRefusal || slices.Contains([]string{codeJobInvalid, pgerrcode.UniqueViolation, pgerrcode.NotNullViolation, pgerrcode.DiskFull}, code) {
 		err = l.handleError(ctx, err)
 	}
 	return outcome, err

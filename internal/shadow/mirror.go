@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -208,7 +209,7 @@ func (j *job) checkMirror(ctx context.Context) error {
 	_, err := j.control.Exec(ctx, `SELECT pgland_shadow.require_mirror($1)`, j.id)
 	databaseError, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
-	case getCode(err) != codeLockNotAvailable:
+	case getCode(err) != pgerrcode.LockNotAvailable:
 		return err
 	case j.mirror.obstacle != "" && j.mirror.startCount >= maxObstructedStarts:
 		return &model.Refusal{

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -74,7 +75,7 @@ func TestWriterWithASnapshotFromBeforeTheMirrorGetsASerializationFailure(t *test
 	f.beforeAttempt = func() { writer = beginBareSnapshot(t, f.AppURL) }
 	f.afterMirrorStart = func() {
 		_, err := writer.Exec(t.Context(), `UPDATE accounts SET balance = 7 WHERE id = 1`)
-		assert.Equal(t, codeSerialization, getCode(err), err)
+		assert.Equal(t, pgerrcode.SerializationFailure, getCode(err), err)
 		require.NoError(t, writer.Close(t.Context()))
 	}
 	f.requireLanded(f.newLanding(f.submit(addPoint)))

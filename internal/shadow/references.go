@@ -6,14 +6,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/model"
 )
-
-const codeForeignKeyViolation = "23503"
 
 // addReferenceChecks does for staged deletions what foreign keys would. Each one
 // that references t becomes a check, whose lookup follows the referencing table.
@@ -41,7 +40,7 @@ func (p *plan) addReferenceChecks(t *table) error {
 			}
 			_, line := p.program.Describe(deletion)
 			violation := &model.Refusal{
-				Reason: model.ReasonSQLError, SQLState: codeForeignKeyViolation, Line: line, Table: root.QualifiedName,
+				Reason: model.ReasonSQLError, SQLState: pgerrcode.ForeignKeyViolation, Line: line, Table: root.QualifiedName,
 				Message: fmt.Sprintf("the change deletes a row of %s that %s references", t.QualifiedName, root.QualifiedName),
 				Hint:    "Delete or update the referencing rows with an earlier proposal.",
 			}

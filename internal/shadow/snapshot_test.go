@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
@@ -26,7 +27,6 @@ import (
 )
 
 const (
-	codeSerialization = "40001"
 	// markedChange writes two tables, so that a reader can see half of it.
 	markedChange = addPoint + `INSERT INTO markers VALUES ('landed')`
 )
@@ -79,7 +79,7 @@ func TestOlderSnapshotsGetASerializationFailure(t *testing.T) {
 	for index, session := range sessions {
 		assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM pg_class WHERE relname ~ '^pgland_guard'`), "the guard outlasts every older snapshot")
 		_, err := session.Exec(t.Context(), statements[index/2])
-		assert.Equal(t, codeSerialization, getCode(err), "%s: %v", statements[index/2], err)
+		assert.Equal(t, pgerrcode.SerializationFailure, getCode(err), "%s: %v", statements[index/2], err)
 		_, err = session.Exec(t.Context(), `ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; `+statements[index/2]+`; ROLLBACK`)
 		assert.NoError(t, err, "the retry of %s", statements[index/2])
 	}
@@ -282,7 +282,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	onStandby.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup' AND wait_event_type = 'Lock')`)
 	var points strings.Builder
 	if _, err := holder.PgConn().CopyTo(t.Context(), &points, `COPY accounts (points) TO STDOUT`); err != nil {
-		assert.Contains(t, []string{codeSerialization, "40P01"}, getCode(err), err)
+		assert.Contains(t, []string{pgerrcode.SerializationFailure, "40P01"}, getCode(err), err)
 	}
 	assert.NotContains(t, points.String(), "1")
 	require.NoError(t, holder.Close(t.Context()))
@@ -292,7 +292,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 
 	for url, sessions := range readers {
 		_, err := sessions[0].Exec(t.Context(), `SELECT sum(points) FROM accounts`)
-		assert.Equal(t, codeSerialization, getCode(err), err)
+		assert.Equal(t, pgerrcode.SerializationFailure, getCode(err), err)
 
 		var snapshotName string
 		require.NoError(t, sessions[1].QueryRow(t.Context(), `SELECT pg_export_snapshot()`).Scan(&snapshotName))
@@ -325,7 +325,7 @@ func TestNoWriteIsLostAndNoReaderSeesHalfUnderLoad(t *testing.T) {
 	inTransaction := func(isolation pgx.TxIsoLevel, body func(pgx.Tx, *rand.Rand) error) func(*pgx.Conn, *rand.Rand) error {
 		return func(connection *pgx.Conn, random *rand.Rand) error {
 			err := pgx.BeginTxFunc(t.Context(), connection, pgx.TxOptions{IsoLevel: isolation}, func(transaction pgx.Tx) error { return body(transaction, random) })
-			if isolation != pgx.ReadCommitted && getCode(err) == codeSerialization {
+			if isolation != pgx.ReadCommitted && getCode(err) == pgerrcode.SerializationFailure {
 				return errRetryable
 			}
 			return err

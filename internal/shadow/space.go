@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -50,7 +51,7 @@ func (j *job) startSpaceMonitor(ctx context.Context) error {
 		tasks.Go(func() {
 			node := &nodeSession{config: config}
 			defer node.close()
-			for isFirst := true; isFirst || sleep(ctx, spaceCheckInterval) == nil; isFirst = false {
+			for isFirst := true; isFirst || clock.Sleep(ctx, spaceCheckInterval) == nil; isFirst = false {
 				volumes, err := node.listVolumes(ctx, j.listSwappedOIDs())
 				m.mutex.Lock()
 				for _, current := range volumes {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
@@ -150,11 +151,11 @@ func (j *job) commitBatch(ctx context.Context, worker *execution.Session, snapsh
 		if failureCount == maxBatchFailures || j.mirror.isRunning() || !isConflict(err) {
 			return err
 		}
-		if code == codeUniqueViolation {
+		if code == pgerrcode.UniqueViolation {
 			eviction := j.beginBatch()
 			eviction.queueLoggedKeys(snapshot)
 			eviction.queueRemoval(eviction.listScripts()...)
-			if err := eviction.commit(ctx, worker); err != nil && getCode(err) != codeSerialization && getCode(err) != codeLockNotAvailable {
+			if err := eviction.commit(ctx, worker); err != nil && getCode(err) != pgerrcode.SerializationFailure && getCode(err) != pgerrcode.LockNotAvailable {
 				return err
 			}
 		}
@@ -162,7 +163,7 @@ func (j *job) commitBatch(ctx context.Context, worker *execution.Session, snapsh
 }
 
 func isConflict(err error) bool {
-	return slices.Contains([]string{codeUniqueViolation, codeSerialization, codeDeadlock, codeLockNotAvailable}, getCode(err))
+	return slices.Contains([]string{pgerrcode.UniqueViolation, pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected, pgerrcode.LockNotAvailable}, getCode(err))
 }
 
 func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) error {

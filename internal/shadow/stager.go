@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
@@ -93,7 +94,7 @@ func (s *Stager) tryLocking(ctx context.Context, control **pgx.Conn, sql string,
 	}
 	_, err = (*control).Exec(ctx, sql, jobID, tableOID)
 	code := getCode(err)
-	if !slices.Contains([]string{codeLockNotAvailable, codeDeadlock, codeTimeout}, code) {
+	if !slices.Contains([]string{pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected, codeTimeout}, code) {
 		return "", err
 	}
 	if code == codeTimeout {

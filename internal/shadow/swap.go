@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
@@ -116,7 +117,7 @@ func (s *swap) waitWithinAttempt(ctx context.Context) error {
 		} else if time.Now().After(deadline) {
 			return errors.Join(&landing.ContentionError{Kind: landing.ContentionTimeout, Detail: blocker}, s.stopMirror(ctx))
 		}
-		if err := sleep(ctx, snapshotPollGap); err != nil {
+		if err := clock.Sleep(ctx, snapshotPollGap); err != nil {
 			return err
 		}
 	}

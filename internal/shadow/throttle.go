@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/primary"
 )
 
@@ -74,9 +75,9 @@ func (t *throttle) wait(ctx context.Context, rowCount int, elapsed time.Duration
 			return err
 		}
 		if duty := math.Float64frombits(t.duty.Load()); duty > 0 {
-			return sleep(ctx, time.Duration(float64(elapsed)*(1/duty-1)))
+			return clock.Sleep(ctx, time.Duration(float64(elapsed)*(1/duty-1)))
 		}
-		if err := sleep(ctx, probeInterval/10); err != nil {
+		if err := clock.Sleep(ctx, probeInterval/10); err != nil {
 			return err
 		}
 	}
@@ -86,7 +87,7 @@ func (t *throttle) run(ctx context.Context, baseline customerLoad) {
 	duty, reportedAt := initialDuty, time.Now()
 	var activeTime time.Duration
 	probesSinceDecrease := latencySampleCount
-	for probedAt := time.Now(); ctx.Err() == nil; _ = sleep(ctx, probeInterval) {
+	for probedAt := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, probeInterval) {
 		stopCause, slowCause := t.probe(ctx, baseline)
 		if probesSinceDecrease++; slowCause == "" {
 			duty = min(duty+dutyStep, 1)

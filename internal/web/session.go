@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/api"
 	"github.com/pgland/pgland/internal/auth"
+	"github.com/pgland/pgland/internal/catalog"
 )
 
 const sessionCookie = "pgland_session"
@@ -61,11 +62,11 @@ func (h *handler) signInWithToken(writer http.ResponseWriter, request *http.Requ
 }
 
 // principalFinder is [auth.Authenticate] or [auth.FindOIDCPrincipal].
-type principalFinder func(ctx context.Context, database auth.Querier, credential string) (*auth.Principal, error)
+type principalFinder func(ctx context.Context, database catalog.Querier, credential string) (*auth.Principal, error)
 
 func (h *handler) startSession(writer http.ResponseWriter, request *http.Request, method auth.SignInMethod, find principalFinder, credential string) error {
 	lifetime := h.config.SessionLifetime.Duration()
-	err := h.api.CallDatabase(request.Context(), func(ctx context.Context, database auth.Querier) error {
+	err := h.api.CallDatabase(request.Context(), func(ctx context.Context, database catalog.Querier) error {
 		principal, err := find(ctx, database, credential)
 		if err != nil {
 			return err
@@ -84,7 +85,7 @@ func (h *handler) startSession(writer http.ResponseWriter, request *http.Request
 
 func (h *handler) signOut(writer http.ResponseWriter, request *http.Request) {
 	h.setCookie(writer, request, sessionCookie, "", -time.Second)
-	err := h.api.CallDatabase(request.Context(), func(ctx context.Context, database auth.Querier) error {
+	err := h.api.CallDatabase(request.Context(), func(ctx context.Context, database catalog.Querier) error {
 		return auth.DeleteSession(ctx, database, h.getCookie(request, sessionCookie))
 	})
 	if err != nil {

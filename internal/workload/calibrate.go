@@ -3,6 +3,8 @@ package workload
 import (
 	"context"
 	"time"
+
+	"github.com/pgland/pgland/internal/clock"
 )
 
 const (
@@ -39,10 +41,10 @@ func RunLoad(ctx context.Context, options LoadOptions, warmup, duration time.Dur
 	if err != nil {
 		return LoadResult{}, err
 	}
-	if warmup > 0 && Sleep(ctx, warmup) == nil {
+	if warmup > 0 && clock.Sleep(ctx, warmup) == nil {
 		load.TakeResult()
 	}
-	_ = Sleep(ctx, duration)
+	_ = clock.Sleep(ctx, duration)
 	return load.Stop(), nil
 }
 

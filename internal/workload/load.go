@@ -232,16 +232,3 @@ func (l *Load) recordSkip() {
 	defer l.mutex.Unlock()
 	l.result.SkippedCount++
 }
-
-// Sleep waits for duration, and returns the error of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		timer := time.NewTimer(duration)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}

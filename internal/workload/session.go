@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/clock"
 )
 
 const reconnectInterval = 100 * time.Millisecond
@@ -82,7 +84,7 @@ func (s *session) runTransactions(ctx context.Context) {
 	defer s.disconnect()
 	for ctx.Err() == nil {
 		if s.conn == nil && s.connect(ctx) != nil {
-			_ = Sleep(ctx, reconnectInterval)
+			_ = clock.Sleep(ctx, reconnectInterval)
 			continue
 		}
 		number := s.stream.lastNumber.Add(1)
@@ -92,7 +94,7 @@ func (s *session) runTransactions(ctx context.Context) {
 			s.load.recordSkip()
 			continue
 		}
-		if Sleep(ctx, delay) != nil {
+		if clock.Sleep(ctx, delay) != nil {
 			return
 		}
 		// The multiplier decorrelates the generators of consecutive numbers.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/branch/wal"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/model"
 )
@@ -68,7 +69,7 @@ func (r *Replica) takeBaseBackup(ctx context.Context, source *source) (*backup, 
 	var searcher sync.WaitGroup
 	defer func() { cancel(nil); stopSearch(); searcher.Wait() }()
 	searcher.Go(func() {
-		for sleep(searchContext, standbySearchInterval) {
+		for clock.Sleep(searchContext, standbySearchInterval) == nil {
 			if _, err := r.findStandby(searchContext, source); err == nil {
 				cancel(errors.New("a standby has become usable for the base backup"))
 			}

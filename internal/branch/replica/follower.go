@@ -13,6 +13,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -116,7 +117,7 @@ func (f *follower) receiveWAL(ctx context.Context) error {
 			return err
 		default:
 			f.options.Logger.Warn("the WAL stream failed", "error", err)
-			sleep(ctx, reconnectDelay)
+			_ = clock.Sleep(ctx, reconnectDelay)
 		}
 	}
 	return context.Cause(ctx)
@@ -200,7 +201,7 @@ func (f *follower) startWriteback(ctx context.Context, working *standby) (stop f
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		lastLSN := working.startLSN
-		for f.options.Storage.GetKind() != storage.Copy && sleep(ctx, writebackInterval) {
+		for f.options.Storage.GetKind() != storage.Copy && clock.Sleep(ctx, writebackInterval) == nil {
 			if end, _ := f.log.GetEnd(); end.LSN > lastLSN+writebackIntervalBytes {
 				storage.StartWriteback(ctx, filepath.Join(working.DataDirectory, "base"))
 				lastLSN = end.LSN
@@ -272,7 +273,7 @@ func (f *follower) runMaintenance(ctx context.Context) {
 	var majorityLSN wal.LSN
 	neededLSNs := make([]wal.LSN, trimDelay/maintenanceInterval)
 	var profileVersion string
-	for profileCheckedAt := time.Now(); sleep(ctx, maintenanceInterval); {
+	for profileCheckedAt := time.Now(); clock.Sleep(ctx, maintenanceInterval) == nil; {
 		var quorumErr error
 		// The primary is asked only while the answer can release a snapshot.
 		if newest := f.snapshots.getNewest(); newest != nil && newest.Boundary.LSN > majorityLSN {
@@ -291,15 +292,5 @@ func (f *follower) runMaintenance(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			f.options.Logger.Warn("maintenance failed", "error", err)
 		}
-	}
-}
-
-// sleep reports false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
+	"github.com/pgland/pgland/internal/clock"
 )
 
 const (
@@ -47,7 +48,7 @@ func (f *follower) maintainSpare(ctx context.Context) {
 	for delay := minSpareFailureDelay; ctx.Err() == nil; {
 		if f.isWorkingCopyOverloaded() {
 			f.dropSpare(previous)
-			sleep(ctx, delay)
+			_ = clock.Sleep(ctx, delay)
 			delay = min(2*delay, maxSpareFailureDelay)
 			continue
 		}
@@ -58,7 +59,7 @@ func (f *follower) maintainSpare(ctx context.Context) {
 			f.waitForSpareEnd(current)
 		} else if ctx.Err() == nil {
 			f.options.Logger.Warn("cannot start a spare", "error", err)
-			sleep(ctx, delay)
+			_ = clock.Sleep(ctx, delay)
 			delay = min(2*delay, maxSpareFailureDelay)
 		}
 	}
@@ -118,7 +119,7 @@ func (f *follower) refreshSnapshot(ctx context.Context) error {
 		}
 		f.requestSnapshot()
 		for f.snapshots.getNewest() == newest {
-			if !sleep(ctx, snapshotWaitInterval) {
+			if clock.Sleep(ctx, snapshotWaitInterval) != nil {
 				return context.Cause(ctx)
 			}
 		}

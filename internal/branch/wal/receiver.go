@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -18,8 +19,6 @@ const (
 	statusInterval = 500 * time.Millisecond
 	// upstreamTimeout is how long a server may send nothing.
 	upstreamTimeout = 5 * time.Second
-	// undefinedFile is the SQLSTATE of a WAL segment that was removed.
-	undefinedFile = "58P01"
 )
 
 // ErrGap means that the server no longer has the WAL that follows a Log's end.
@@ -77,7 +76,7 @@ func FetchHistory(ctx context.Context, connection *pgconn.PgConn, identity Ident
 func Receive(ctx context.Context, config *pgconn.Config, log *Log) error {
 	for {
 		err := receiveTimeline(ctx, config, log)
-		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == undefinedFile {
+		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == pgerrcode.UndefinedFile {
 			return fmt.Errorf("%w: %w", ErrGap, err)
 		} else if err != nil {
 			return fmt.Errorf("receive WAL from %s: %w", config.Host, err)

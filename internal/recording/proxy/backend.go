@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -140,7 +141,7 @@ func (b *backend) runToReady(request pgproto3.FrontendMessage) (rows [][]*string
 			rows = nil
 		case *pgproto3.DataRow:
 			if byteCount += measureRow(message.Values); byteCount > maxResultBytes {
-				failure = newStatementError(codeProgramLimit, resultTooLargeMessage)
+				failure = newStatementError(pgerrcode.ProgramLimitExceeded, resultTooLargeMessage)
 			} else {
 				rows = append(rows, copyRow(message.Values))
 			}

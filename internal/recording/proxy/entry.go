@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgland/pgland/internal/proposal"
@@ -55,7 +56,7 @@ func (s *session) inspectStatement(bound *portal) error {
 		return nil
 	}
 	if limit := s.recorder.maxRecordBytes; s.recorder.recordBytes.Load()+s.transaction.byteCount > limit {
-		return s.failStatement(codeProgramLimit, fmt.Sprintf("the branch's record has reached max_record_bytes (%d): propose it, and continue on a new branch", limit))
+		return s.failStatement(pgerrcode.ProgramLimitExceeded, fmt.Sprintf("the branch's record has reached max_record_bytes (%d): propose it, and continue on a new branch", limit))
 	}
 	functions := slices.DeleteFunc(slices.Clone(bound.Functions), func(name string) bool { return slices.Contains(harmlessFunctions, name) })
 	request, err := json.Marshal(map[string]any{

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -110,7 +111,7 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
 		return
 	}
 	s.Logger.Debug("ended a session on a recorded branch", "remote_address", socket.RemoteAddr().String(), "error", err)
-	response := &pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeConnectionFailure, Message: err.Error()}
+	response := &pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: pgerrcode.ConnectionFailure, Message: err.Error()}
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
 		response.Code, response.Message = failure.Code, failure.Message
 	}
@@ -181,7 +182,7 @@ func (s *Server) checkPassword(client *pgproto3.Backend, startup *pgproto3.Start
 			return recorder, nil
 		}
 	}
-	return nil, &pgconn.PgError{Code: codeInvalidPassword, Message: "no open branch has this password: `pgland branch list` shows whether it has closed"}
+	return nil, &pgconn.PgError{Code: pgerrcode.InvalidPassword, Message: "no open branch has this password: `pgland branch list` shows whether it has closed"}
 }
 
 func formatCancelKey(processID uint32, secret []byte) string {

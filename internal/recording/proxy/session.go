@@ -13,11 +13,6 @@ import (
 )
 
 // The SQLSTATEs of the proxy's own errors.
-const (
-	codeConnectionFailure = "08006"
-	codeInvalidPassword   = "28P01"
-	codeProgramLimit      = "54000"
-)
 
 // prepared is a prepared statement of the client.
 type prepared struct {

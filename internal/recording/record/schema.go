@@ -6,15 +6,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/catalog"
 )
 
 // maxForeignKeyDepth ends the search for a column's origin in a cycle of foreign keys.
 const maxForeignKeyDepth = 16
-
-// Querier is a connection or pool to the primary.
-type Querier interface {
-	Query(ctx context.Context, sql string, arguments ...any) (pgx.Rows, error)
-}
 
 // Schema holds what [BuildDraft] must know about the user's tables.
 type Schema struct {
@@ -43,7 +40,7 @@ type columnDefinition struct {
 }
 
 // LoadSchema reads the columns of all user tables.
-func LoadSchema(ctx context.Context, database Querier) (*Schema, error) {
+func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) {
 	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}}
 	rows, _ := database.Query(ctx, `
 		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), a.attidentity <> '',
