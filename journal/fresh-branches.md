@@ -56,8 +56,8 @@ backup over the same connection type removed the need for a `pg_hba.conf` line.
 ## Measurements
 
 All are from one machine with 32 shared cores whose load average was 20 to 100, mostly from other
-work. They are too noisy to rank close results. docs/branches.md has the setup and the full table,
-whose 1 GB and 2 GB rows at 60,000 writes/s predate the last two changes below.
+work. They are too noisy to rank close results. They predate the reuse of servers, for which see
+[branch-throughput.md](branch-throughput.md).
 
 | Branch of the present moment, 60,000 writes/s, one request per 3 s | p50 | p90 | Max |
 | --- | --- | --- | --- |
@@ -87,9 +87,8 @@ find none, or that arrive while the machine is short of CPU. More spares and mor
 tail. With the load average above 100, replay fell behind the primary and requests took 10 to 35 s.
 
 On 6 GB, with CPU wait near 55%, spares rarely caught up and requests took seconds even with the larger
-buffers. I could not separate the dataset's effect from the machine's: 1 GB was also slow at 63%. The
-speed target is missed. The next steps are a run on a machine of its own, and parallel reads of a new
-clone's recently changed pages.
+buffers. I could not separate the dataset's effect from the machine's: 1 GB was also slow at 63%. Runs
+on machines of their own followed ([branch-throughput.md](branch-throughput.md)).
 
 ## Mistakes
 
