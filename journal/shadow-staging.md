@@ -49,7 +49,7 @@ Row counts must survive repairs for the drift limit. They are a sorted array of 
 
 An outdated staged row can hold a unique value that a customer has moved. Skipping the conflict would drop a row. The batch instead evicts every logged key and runs again.
 
-## Measurements
+## Measurements of the first design
 
 `pgland-bench large-change --no-checker`, 32 cores, three database nodes and a branch host on one disk. Each is one run. Lock waits are attributed by the checker's sampler.
 
@@ -68,10 +68,37 @@ An outdated staged row can hold a unique value that a customer has moved. Skippi
 
 The longest wait on a landing was between 17.5 and 55.8 ms in the first run, and between 21.0 and 44.0 ms in the second, with a leader's peak memory of 620 MB. In the third it was between 4.1 and 25.7 ms. The rows were verified at 1 million; both larger runs ended before their final verification.
 
-## What failed
+## What failed in those runs
 
 - The throttle cut the pace at every probe while one slow commit stayed in its median. Workers were idle in about half of the samples. It now cuts once for each set of samples. The 1-million-row run was before that change, and its gain alone is not measured.
 - At 10 million rows time did not grow linearly. Commits stalled for seconds with no lock wait on the landing, probably on the shared disk, and the throttle slowed staging for it. The swap took 21 attempts; those that were seen ended in a lock timeout, because the table's lock needs every open transaction on it to end within 15 ms.
 - In that run the following update of 10 million cold rows started again once, for an unrecorded cause, and then filled the 79 GB disk that the nodes shared. Customers got errors, and the rows of that run were not verified. A size limit is no substitute for knowing the free space, which PostgreSQL does not report.
 - The rehearsal of 10 million rows took 368 s, in one transaction with a capture trigger. It is the slowest part.
 - An ordinary `CREATE INDEX CONCURRENTLY` that fails fires no event trigger and leaves an index, so the schema version alone does not protect the swap.
+
+## Tuning on 32 cores
+
+The current figures are in docs/large-changes.md. These runs led to them; each is a single run.
+
+| Step | Result |
+| --- | --- |
+| 3 million rows at 25,000 writes/s, branch host on the primary's disk | 20.0 s, with commits stalled for up to 3 s. The backfill took 14.2 s. |
+| The branch host's files in memory | 9.0 s and no stall; the backfill 10.3 s. The host's snapshots of three more replicas of the copy had saturated the disk. |
+| 16 workers | 7.8 s, half of them throttled or waiting for a lock in the store; a backfill in 16 sessions 13.4 s. The rehearsal exceeded the branch's `max_connections` and fell back to one transaction, so it now has at most 8. |
+| 43,000 writes/s | Customers fell 1 s behind and the hot row to 72%, while commit latency stayed flat and the throttle did nothing. |
+| Batches of 25 ms, and a throttle on the number of active sessions, together | At most 0.2 s behind, and the hot row at 82%. At 25,000 writes/s, 7.6 s. |
+
+I had suspected the truncation of temporary tables at each commit, because workers were seen in `submit_bio_wait`. It was under a tenth of their time.
+
+Half of the backfill's time was reached only in a comparison between two runs: 23.6 s against 79.2 s. Within one run the ratios were 0.88, 0.76 and 0.54 at 1, 3 and 10 million rows, and 0.59 against the plain UPDATE. A backfill in 8 sessions is as parallel as staging, and under load a row costs it 27 µs against 12 to 15, to which the indexes, the repairs and two fences add a third. The backfill loses at 10 million rows, probably to full-page writes and the change feed.
+
+At 43,000 writes/s the hot row is near its limit without any landing, because six sessions pass its lock along. The key log's trigger runs while that lock is held, which is the probable cause of the remaining loss. Logging nothing for known hot keys, and repairing them in every round, was not tried.
+
+Two faults showed only at 10 million rows:
+
+- Commits stalled for 1.4 to 3.8 s in the first repair after staging. It ran on all workers after the throttle had stopped, on pages that were no longer cached, and presumably logged each of them whole. It is now throttled, and staging sessions compress their page images.
+- The cleanup made a customer wait 685 ms. `DROP INDEX` of the guard deletes a file, and such a commit is flushed with its locks held, whatever `synchronous_commit` is. The guard now moves back to the replaced table and is dropped with it.
+
+## In place or by copy, for cold rows
+
+On 8 cores at 3,000 writes/s, alternating, an update of all 1 million ledger rows took 6.1, 4.5 and 5.0 s by copy, and 26.8, 36.3 and 32.8 s in place. In place a row costs about 30 µs, for the capture trigger, and on 32 cores the open transaction cut a hot row of 2,083 writes/s to 92%. A copy costs 2.5 to 5 µs for each row of the table. The rule prefers the copy from about 3% of a table, below the break-even point, because it holds no long transaction. For 30,000 rows of 3 million it chose `optimistic`, which took 1.1 s.
