@@ -28,6 +28,7 @@ const (
 	datasetSessionCount  = 8
 	timelineInterval     = time.Second
 	largeQuietDuration   = 8 * time.Second
+	cleanupTimeout       = 2 * time.Minute
 	// plainTimeout ends a plain UPDATE, during which customers stand still.
 	plainTimeout = 4 * time.Minute
 )
@@ -374,7 +375,23 @@ func (r *largeRunner) land(ctx context.Context, step *LargeStep) error {
 	if step.Outcome, step.FenceMilliseconds = string(response.Strategy), response.Verdict.FenceMilliseconds; response.Verdict.Refusal != nil {
 		return response.Verdict.Refusal
 	}
-	return nil
+	return r.waitForCleanup(ctx)
+}
+
+// waitForCleanup keeps the load running while the shadow tables are removed. The
+// checker's own scan of every relation would otherwise wait for their removal.
+func (r *largeRunner) waitForCleanup(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+	defer cancel()
+	for {
+		jobIDs, err := queryText(ctx, r.target.AdminURL, `SELECT id::text FROM pgland_shadow.jobs`)
+		if err != nil {
+			return fmt.Errorf("wait for the removal of the shadow tables: %w", err)
+		} else if jobIDs == "" {
+			return nil
+		}
+		_ = clock.Sleep(ctx, timelineInterval) // The next query reports the end of ctx.
+	}
 }
 
 // verifyRows requires every point exactly once, and no lost write of a customer's.
