@@ -97,7 +97,7 @@ At 43,000 writes/s the hot row is near its limit without any landing, because si
 Two faults showed only at 10 million rows:
 
 - Commits stalled for 1.4 to 3.8 s in the first repair after staging. It ran on all workers after the throttle had stopped, on pages that were no longer cached, and presumably logged each of them whole. It is now throttled, and staging sessions compress their page images.
-- The checker reported a wait of 685 ms on a relation lock. I blamed the cleanup: `DROP INDEX` of the guard deletes a file, and such a commit is flushed with its locks held, whatever `synchronous_commit` is. A fault run had 57 to 65 ms in that phase. The guard now moves back to the replaced table and is dropped with it. A run on 8 cores then reported 944 ms, after its load had stopped: the checker's own scan of every relation waited for the drop of the replaced tables. The first report also named a new session, so it was probably the same, but that run did not record the statement. The benchmark now keeps the load running until the cleanup has ended.
+- The checker reported a wait of 685 ms on a relation lock. I blamed the cleanup: `DROP INDEX` of the guard deletes a file, and such a commit is flushed with its locks held, whatever `synchronous_commit` is. A fault run had 57 to 65 ms in that phase. The guard now moves back to the replaced table and is dropped with it. A run on 8 cores then reported 944 ms, after its load had stopped: the checker's own scan of every relation waited for the drop of the replaced tables. The first report also named a new session, so it was probably the same, but that run did not record the statement. The benchmark now keeps the load running until the cleanup has ended. The same 10-million-row update and deletion, on 8 cores at 1,500 writes/s, then passed the checker with a longest wait of 16 to 25 ms. That machine's compressing file system still stalled commits for up to 4.6 s.
 
 ## In place or by copy, for cold rows
 
