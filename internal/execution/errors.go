@@ -64,7 +64,7 @@ func translateStepError(err error, step boundStep) error {
 	}
 	switch databaseError.Code {
 	case codeUnsupported:
-		refusal.Reason = model.ReasonUnsupported
+		refusal.Reason, refusal.Message = model.ReasonUnsupported, databaseError.Message
 	case codeStaleRead:
 		refusal.Reason, refusal.Message = model.ReasonStaleRead, databaseError.Message
 	}
