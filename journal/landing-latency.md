@@ -92,3 +92,10 @@ Waiting is the stronger remedy: landings pause while two customers' statements a
 One fault run proved a wait of 61 to 79 ms, seconds after a failover, on eight cores that ran the whole
 cluster. Eight landings had started in the same instant, each logging in twice and loading its caches, and
 their fences got no CPU. The pool now opens one session in 60 ms, and the others take one that becomes idle.
+
+## A clock that is set back
+
+A step of -120 s on the primary stopped the watchdog, and customers waited 10 s, until their own timeout.
+I had counted polls so as not to depend on the clock, but a poll is a `lock_timeout`, and PostgreSQL checks
+each timer against the wall clock when it fires. SQL has no monotonic sleep. The server now compares the
+primary's clock with its own monotonic one. A step while the server is also paused is not covered.

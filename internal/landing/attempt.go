@@ -89,6 +89,12 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 		<-reports
 		return err
 	}
+	guard, startedAt := clockGuard{a.lander.Pool, a.session.GetConnection().PgConn().PID(), options.WatchKey}, a.transaction.StartedAt
+	go func() {
+		if guard.run(guardedContext, startedAt) {
+			abort()
+		}
+	}()
 	err = body(guardedContext)
 	a.rollback(ctx)
 	// The session must not be used again while the watchdog can still end it.

@@ -1,9 +1,19 @@
 package landing
 
+import (
+	"context"
+	"time"
+)
+
 // WaitForSessionResets returns when every released session is idle or closed.
 func (l *Lander) WaitForSessionResets() { l.sessions.resets.Wait() }
 
 // PreferGroupRepair makes the next attempt act as if another repair had failed.
 func (l *Landing) PreferGroupRepair() {
 	l.groupRepair = groupRepairPolicy{isAllowed: true, isPreferred: true}
+}
+
+// RunClockGuard guards a transaction as if the primary's clock had shown databaseTime.
+func (l *Lander) RunClockGuard(ctx context.Context, pid uint32, watchKey int64, databaseTime time.Time) (hasTerminated bool) {
+	return clockGuard{l.Pool, pid, watchKey}.run(ctx, databaseTime)
 }
