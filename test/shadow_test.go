@@ -108,7 +108,7 @@ func (h *harness) restartServerAfterKill() {
 }
 
 func TestPausedShadowLandingLetsSmallProposalsLand(t *testing.T) {
-	t.Parallel()
+	// Not parallel: a swap has the real deadline, which two cores miss beside another cluster.
 	h, stopCustomer := newShadowHarness(t, alwaysShadow)
 	startPaused := func(source string) (string, *pendingLanding) {
 		id := h.rehearse(source)
@@ -143,7 +143,7 @@ func TestPausedShadowLandingLetsSmallProposalsLand(t *testing.T) {
 
 // The customer soon writes one of the rows that a single transaction has locked.
 func TestBusyRowsFallBackToShadowTables(t *testing.T) {
-	t.Parallel()
+	// Not parallel: a swap has the real deadline, which two cores miss beside another cluster.
 	h, stopCustomer := newShadowHarness(t, "\nscheduler.shadow.min_duration = '1h'")
 	const source = "UPDATE wallets SET points = points + length(repeat('x', 50000 + id))"
 	landing := h.startLanding(source, h.rehearse(source))
