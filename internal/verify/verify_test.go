@@ -13,6 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/verify/commitlog"
 	"github.com/pgland/pgland/internal/verify/nodes"
 	"github.com/pgland/pgland/internal/verify/replay"
+	"github.com/pgland/pgland/internal/verify/storage"
 	"github.com/pgland/pgland/model"
 )
 
@@ -51,6 +52,7 @@ func TestWaitBehindRequestedLockIsAttributed(t *testing.T) {
 	indirect := start("customer", "INSERT INTO b VALUES (1)", true)
 	start("customer", "INSERT INTO unrelated VALUES (1)", true)
 	start("pgland_server", "INSERT INTO a VALUES (1)", true)
+	start(storage.ApplicationName, "INSERT INTO a VALUES (1)", true)
 
 	var sessions []session
 	require.NoError(t, streamSamples(ctx, observer.PgConn(), DefaultSampleInterval, func(next sample, _ time.Time) { sessions = next.Sessions }))

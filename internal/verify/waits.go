@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/verify/nodes"
+	"github.com/pgland/pgland/internal/verify/storage"
 )
 
 const (
@@ -154,7 +155,7 @@ func attributeWaits(sessions []session) map[waitKey]session {
 					continue
 				}
 				isVisited[waiter.PID], queue = true, append(queue, waiter.PID)
-				if !strings.HasPrefix(waiter.ApplicationName, productPrefix) {
+				if !strings.HasPrefix(waiter.ApplicationName, productPrefix) && waiter.ApplicationName != storage.ApplicationName {
 					waits[waitKey{waiter.PID, landing.PID, waiter.StatementStart.UnixMicro(), landing.TransactionStart.UnixMicro()}] = waiter
 				}
 			}

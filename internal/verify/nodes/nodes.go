@@ -13,7 +13,10 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-const connectTimeout = time.Second
+const (
+	connectTimeout  = time.Second
+	applicationName = "checker"
+)
 
 // ErrNoPrimary means that no reachable node is out of recovery.
 var ErrNoPrimary = errors.New("no reachable database node is a primary")
@@ -33,7 +36,7 @@ func Split(clusterURL string) ([]Node, error) {
 	}
 	query := location.Query()
 	query.Del("target_session_attrs")
-	query.Set("application_name", "checker")
+	query.Set("application_name", applicationName)
 	location.RawQuery = query.Encode()
 	var list []Node
 	for address := range strings.SplitSeq(location.Host, ",") {
@@ -41,6 +44,12 @@ func Split(clusterURL string) ([]Node, error) {
 		list = append(list, Node{Address: address, URL: location.String()})
 	}
 	return list, nil
+}
+
+// WithApplicationName returns the node with another name for its sessions.
+func (n Node) WithApplicationName(name string) Node {
+	n.URL = strings.Replace(n.URL, "application_name="+applicationName, "application_name="+url.QueryEscape(name), 1)
+	return n
 }
 
 // Connect opens a session, whatever the node's role.

@@ -21,6 +21,10 @@ import (
 	"github.com/pgland/pgland/internal/verify/nodes"
 )
 
+// ApplicationName identifies the sessions of Check. Unlike a customer, they also
+// read pgland's own tables.
+const ApplicationName = "checker_storage"
+
 // SetupSQL installs what Check needs. Run it on the primary.
 const SetupSQL = "CREATE EXTENSION IF NOT EXISTS amcheck"
 
@@ -74,6 +78,10 @@ type checker struct {
 // users' tables meanwhile. timeout limits a standby's catching up, and the retries
 // of a query that conflicts with its recovery.
 func Check(ctx context.Context, list []nodes.Node, timeout time.Duration) (Result, error) {
+	list = slices.Clone(list)
+	for index, node := range list {
+		list[index] = node.WithApplicationName(ApplicationName)
+	}
 	primary, err := nodes.FindPrimary(ctx, list)
 	if err != nil {
 		return Result{}, err
