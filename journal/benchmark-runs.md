@@ -44,6 +44,8 @@ short run never gets that far. No PostgreSQL setting helped. Unix sockets were n
 
 The hot row's limit was the client's: with one round trip for each commit, the lock changes hands every
 time, and the next holder must be woken. Its sessions now pipeline up to eight overdue transactions.
+That gave 4,460 and 4,520 a second in the first ten seconds of two runs, and 4,870 and 4,960 over the rest
+of them, up to 3.6 s behind. So the reference load is this machine's limit, with nothing left for fences.
 
 ## 50 GB on a 75 GB disk
 
@@ -58,3 +60,45 @@ A run needs six copies: three nodes, the branch host, and the checker's two.
 WAL stays on ext4, because a flush through btrfs and a loop device would become part of every commit.
 The branch host was to run at a lower priority, but `nice` does nothing on a kernel with autogroups: each
 PostgreSQL process calls `setsid`. `--branch-cpus` confines it instead.
+
+### The 30-minute run
+
+A dry run at 1,500 writes/s, with a killed leader and a failover, landed 93 of 93 and passed the checker. I took that
+as proof that the storage would do. It did not. At 20,000 writes/s customers had a p99.9 of mostly 20 to 110 ms for
+four minutes. From then on they waited in `DataFileWrite`, and the kernel in btrfs's `wait_current_trans`; presumably the shared
+buffers had filled. The host also took 12% of the CPU time. After nine minutes I made the background writer more
+aggressive, without effect, and before that I moved the checker's WAL archive to memory to save disk space.
+
+With customers 10 s behind, the five busiest rows always have a queue. 2,131 of the 2,458 lock timeouts were
+of bursts' members, which need three of those rows and the hot row at once. Branches came in batches, a
+minute or more apart. All submitters share one principal, so `max_branch_count_per_principal` limited each batch to 32, which 200
+real users would not meet. The ledger scan was left out, because each execution reads 25 GB.
+
+Three updates by customers failed with XX000, `new multixact has more than one updating member`. In one case a landing
+was terminated in the same millisecond. My guess, which I did not confirm, is a race in PostgreSQL with
+any updater whose abort is recorded while it is still in the process array.
+
+The next attempt needs a plain file system for the primary, and the branch host on another machine.
+
+## Little memory
+
+16 GB on compressed btrfs, 8 cores, one run each. No other promise than P5 was violated.
+
+| Memory | Writes/s | Landing code | Valid landed | Violations of P5 | Longest |
+| --- | --- | --- | --- | --- | --- |
+| 4 GB cgroup | 3,000 | No dry run for quiet rows | 224 of 224 | 10 | 3.0 s |
+| 4.9 GB, the rest filled with a tmpfs file | 3,000 | The same | 223 of 224 | 75 | 4.3 s |
+| 4 GB cgroup | 3,000 | A dry run while the primary misses its buffers | 224 of 224 | 32 | 7.2 s |
+| About 5 GB, by tmpfs | 1,000 | The same | 224 of 224 | 8 | 0.67 s |
+
+I first blamed the cgroup's writeback throttling, but the second run had no cgroup. The landing's backend evicts a dirty buffer or
+extends a file inside the fence, and no signal ends that system call. A dry run does not prevent either.
+
+## Separate machines
+
+At first, at a nominal 1 ms and 10,000 writes/s, 143 attempts failed for 96 that committed, and customers fell 10 s
+behind. After the changes in [landing-latency.md](landing-latency.md), the same run had 7 failures for 280. At 5 ms,
+10,000 writes/s was not sustained even without proposals, and 127 attempts failed for 280.
+
+With one submitter and the earlier code, going from 1 to 5 ms added 8 ms to the fence, 14 to the attempt, and 49
+outside it. So the fence is 2 round trips, and 12 of the 15 lie in the request, the claim, the confirmation and the reads.
