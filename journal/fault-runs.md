@@ -1,4 +1,6 @@
-# Fault runs: method, results and findings
+# The first fault runs: method, results and findings
+
+[fault-audit.md](fault-audit.md) has the later runs.
 
 ## Method
 
@@ -41,8 +43,8 @@ Apart from four refusals for contention at 1de3577, each refused valid proposal 
 
 The runs in bold failed. The suite times one particular proposal, which queues behind the backlog
 from the outage. In those five cases the first other landing came after about 0.7 to 2.7 s. The
-backlog then drained at two to four landings a second in four of them. This is not fixed, and the
-limits were not changed.
+backlog then drained at two to four landings a second in four of them. The limits were not
+changed.
 
 `TestProposalsUnderConflictingWrites` ran with seeds 1 to 3 and 700 proposals each: 1,537 landed,
 and each equalled its re-execution.
@@ -61,10 +63,7 @@ All five runs shared one database, which went through 48 timelines.
 
 After the last run, `amcheck` found physical corruption: a row of `cards` without its index entry,
 and on one node only a row of `ledger_0` without its entry. One card was missing. The first row
-dated from the run before, and no table had been swapped. Nodes that differ physically point to
-`pg_rewind`, which ran and failed repeatedly between power losses, and not to SQL. **The cause is
-not established.** Next: repeat on a fresh database with `amcheck` after each fault, with and
-without pgland.
+dated from the run before, and no table had been swapped. [standby-corruption.md](standby-corruption.md) has the cause.
 
 ## What the runs found in pgland
 
@@ -108,6 +107,3 @@ resuming it.
 - **Two busy cores cannot meet a 25 ms fence.** A one-row `UPDATE` missed it 34 times in a row. The
   process tests use 250 ms, which only a test build accepts.
 - One run was void because I replaced the binary while it ran.
-
-A full disk on a database node is not in the local suite. Limiting another user's file size needs a
-capability that the test machines lack, and a node on its own loop file was not built.
