@@ -76,6 +76,20 @@ I first moved the deadline from 25 ms and the watchdog from 30 ms to 35 ms. A fa
 machine then proved a wait of 44.5 ms, and could not exclude 52.6: ending a backend and waking a row's
 queue can take 10 ms or more. Both are now 30 ms, so the latest timer is where it was.
 
+## A larger allowance for bursts
+
+Fifty overlapping proposals spend most of their time waiting for the fences' budget, so I doubled the time
+that may run ahead of it, from 200 to 400 ms. `run burst --rate 60000 --seed 5151`, alternately on 32 cores:
+
+| The host's wait for CPU, s: old, new | 200 ms, s for each burst | 400 ms |
+| --- | --- | --- |
+| 90, 47 | 36.0, then stopped at 45 s; customers were overloaded without proposals | 9.1, 9.0, 7.9 |
+| 44, 2 | 10.1, 6.7, 6.9 | 7.7, 5.9, 5.2 |
+| 2, 7 | 7.7, 6.3, 5.3 | 9.3, 6.8, 5.4 |
+
+The machine's noise explains more than the setting does, so it stays at 200 ms. The five complete runs had
+no violation. 20 to 47 attempts in each timed out on their locks, and each of those is charged like a landing.
+
 ## A fence in the kernel
 
 With 16 GB of data in a 4 GB memory cgroup, the checker reported ten waits of 0.18 to 3.0 s on a landing.

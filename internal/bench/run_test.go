@@ -24,8 +24,9 @@ func getSmallScenario(t *testing.T, name string) Scenario {
 	return scenario
 }
 
+// It applies the 50 ms limit, which assumes that the primary has CPU time, so it
+// does not run beside this package's other clusters.
 func TestRunMeasuresAndChecksProposals(t *testing.T) {
-	t.Parallel()
 	cluster := devclustertest.Up(t, devclustertest.NewOptions(t))
 	scenario := getSmallScenario(t, "vacuum")
 	scenario.Kinds = []string{"credit", "hot_relative", "hot_read", "overdraft", "write_skew"}
