@@ -78,6 +78,9 @@ Three updates by customers failed with XX000, `new multixact has more than one u
 was terminated in the same millisecond. My guess, which I did not confirm, is a race in PostgreSQL with
 any updater whose abort is recorded while it is still in the process array.
 
+The checker validated 32 million customers' writes and 1,188 landings in 17 minutes. P1 to P4 held. P5 had 2,786 violations,
+which include the customers' errors. I attribute the long waits to the stalled storage, but did not trace them one by one.
+
 The next attempt needs a plain file system for the primary, and the branch host on another machine.
 
 ## Little memory
@@ -102,3 +105,15 @@ behind. After the changes in [landing-latency.md](landing-latency.md), the same 
 
 With one submitter and the earlier code, going from 1 to 5 ms added 8 ms to the fence, 14 to the attempt, and 49
 outside it. So the fence is 2 round trips, and 12 of the 15 lie in the request, the claim, the confirmation and the reads.
+
+## Commits of the published figures
+
+| Runs | Commit |
+| --- | --- |
+| 60,000 writes/s | bf9465e |
+| 42,000 writes/s | cf28fad. My own timeout ended the validation of `vacuum`. |
+| `vacuum` on 8 cores | 7d8b436 |
+| 50 GB | 4b8d6ec |
+| Separate machines | 8ac9db6 |
+| `large`, little memory | e2ea47d |
+| Rehearsals left open | 6d02fa9 |
