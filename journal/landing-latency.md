@@ -95,11 +95,13 @@ no violation. 20 to 47 attempts in each timed out on their locks, and each of th
 With 16 GB of data in a 4 GB memory cgroup, the checker reported ten waits of 0.18 to 3.0 s on a landing.
 Its backend was evicting a dirty page or reading one, while the kernel throttled writes. Customers were
 stalled on the same disk for seconds. Neither timer acts before a system call returns, and nothing in
-stock PostgreSQL can release another backend's locks. A dry run before the fence makes such a call
-unlikely inside it, but cannot exclude it: a table can still need a new page. The fifth promise therefore
+stock PostgreSQL can release another backend's locks. A dry run before the fence was meant to make such
+a call unlikely inside it, although a table can still need a new page. The fifth promise therefore
 assumes that the primary's disk answers.
 
-Waiting is the stronger remedy: landings pause while two customers' statements are seen stalled in a write.
+The dry run did not help: the next run had 32 such waits. Landings now also pause while two customers'
+statements are seen stalled in a write. No run with a stalling disk has included that pause yet, so its effect
+is unknown.
 
 ## Eight cold sessions at once
 
