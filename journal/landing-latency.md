@@ -42,7 +42,7 @@ proposal's `lastval()`.
 
 | Change | What it removed from the timeline |
 | --- | --- |
-| The seal waits for the feed only if a conflict could lead to another rehearsal | A WAL flush and its decoding, 2 to 10 ms |
+| The seal waits for the feed only if a conflict could lead to another rehearsal | A WAL flush and its decoding, 2 to 10 ms. It costs one round trip for the schema version: without that, a test caught a schema change that led to no new rehearsal. |
 | A fast proposal's seal is stored with its verdict | One round trip |
 | The watchdog starts beside `BEGIN` | One round trip |
 | The confirmation lists its records in the marker's own round trip | One round trip |

@@ -72,10 +72,7 @@ func (j *landingJob) run(ctx context.Context) error {
 			return err
 		}
 	}
-	decision, err := j.sealRehearsal(ctx, j.newest, j.RehearsalCount)
-	if err != nil {
-		return err
-	}
+	decision := j.sealRehearsal(ctx, j.newest, j.RehearsalCount)
 	j.unsavedAttempts = []model.Attempt{decision.attempt}
 	if decision.rehearsesAgain {
 		return j.saveProgress(ctx, store.Update{State: model.StateQueued})

@@ -33,23 +33,23 @@ type sealDecision struct {
 // sealRehearsal compares the newest rehearsal with the commits since its branch
 // point. A conflict leads to another rehearsal if that could help, and otherwise
 // to a landing that relies on its own checks and the drift limit.
-func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, rehearsalCount int) (sealDecision, error) {
+func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, rehearsalCount int) sealDecision {
 	startedAt := time.Now()
 	// One conflict gives no measured rate, but it is one in the rehearsal's age.
 	minRate := 1 / time.Since(newest.report.BranchPoint.Time).Seconds()
 	result := newest.watch.GetDeliveredResult()
+	// The feed may not have delivered a schema change yet. After an error here, the
+	// landing meets the same error or detects the change itself.
+	schemaVersion, err := t.Store.GetSchemaVersion(ctx)
+	hasSchemaChanged := err == nil && schemaVersion != newest.evidence.SchemaVersion
 	// Only a seal that can lead to another rehearsal is worth a wait for the feed.
-	if couldPassAgain(newest, result, minRate) {
+	if hasSchemaChanged || couldPassAgain(newest, result, minRate) {
 		result = waitForSeal(ctx, newest.watch)
 	}
 	decision := sealDecision{attempt: model.Attempt{Stage: model.StageSeal, StartedAt: startedAt, Outcome: "passed"}}
 	if len(result.Conflicts) > 0 {
-		schemaVersion, err := t.Store.GetSchemaVersion(ctx)
-		if err != nil {
-			return sealDecision{}, err
-		}
 		decision.rehearsesAgain = rehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.BlindWrites) &&
-			(couldPassAgain(newest, result, minRate) || schemaVersion != newest.evidence.SchemaVersion)
+			(couldPassAgain(newest, result, minRate) || hasSchemaChanged)
 		decision.attempt.Outcome, decision.attempt.Conflicts = "conflict", hideUnreadableKeys(result.Conflicts, &newest.evidence)
 		decision.attempt.Detail = "landing under the checks and the drift limit"
 		if decision.rehearsesAgain {
@@ -58,7 +58,7 @@ func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, rehe
 	}
 	decision.attempt.DurationMilliseconds = model.ToMilliseconds(time.Since(startedAt))
 	t.metrics.seals.WithLabelValues(decision.attempt.Outcome).Inc()
-	return decision, nil
+	return decision
 }
 
 // couldPassAgain reports whether the seal of another rehearsal would probably
