@@ -142,7 +142,7 @@ func parseServerURLs(list string) ([]*url.URL, error) {
 }
 
 func loadCertificatePool(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path) //nolint:gosec // The caller chooses the path.
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read CA file: %w", err)
 	}

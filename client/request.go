@@ -79,7 +79,7 @@ func call[Response any](ctx context.Context, c *Client, request request) (*Respo
 		select {
 		case <-ctx.Done():
 			return nil, &Error{Problem: failure.problem, OutcomeUnknown: outcomeUnknown, cause: ctx.Err()}
-		case <-time.After(delay/2 + rand.N(delay/2)): //nolint:gosec // Jitter needs no secure source.
+		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 		delay = min(2*delay, maxRetryDelay)
 		if hasTimedOut {

@@ -31,7 +31,7 @@ const (
 )
 
 // Problem is the body of an error response, in the format of RFC 9457.
-type Problem struct { //nolint:errname // The name is that of RFC 9457.
+type Problem struct {
 	// Status is the HTTP status code, or 0 if no server answered.
 	Status int       `json:"status,omitempty"`
 	Code   ErrorCode `json:"code"`

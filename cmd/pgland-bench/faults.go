@@ -45,7 +45,7 @@ func newFaultsCommand() *cobra.Command {
 			if directory, err = os.MkdirTemp(directory, "pgland-faults-"); err != nil {
 				return err
 			}
-			dataset.Seed, options.Logger = int64(options.Traffic.Seed), newLogger(command) //nolint:gosec // Any bits make a seed.
+			dataset.Seed, options.Logger = int64(options.Traffic.Seed), newLogger(command)
 			setMinimums(&options.Traffic, options.MinProposalCount)
 			options.Traffic.Checker.KeepsFailedRun = true
 			started, err := devcluster.Up(ctx, directory, faults.PrepareOptions(cluster, options.Kinds...))

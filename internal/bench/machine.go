@@ -56,7 +56,7 @@ func newMachineSampler(cluster *devcluster.Cluster, workDirectory string) *machi
 func readUsedBytes(directory string) int64 {
 	var status syscall.Statfs_t
 	_ = syscall.Statfs(directory, &status)
-	return int64(status.Blocks-status.Bfree) * status.Bsize //nolint:gosec // A block count is far below 2^63.
+	return int64(status.Blocks-status.Bfree) * status.Bsize
 }
 
 func readMachineCounters() machineCounters {

@@ -72,7 +72,7 @@ func newLandCommand() *cobra.Command {
 func readSource(path string, stdin io.Reader) (string, error) {
 	input := stdin
 	if path != "-" {
-		file, err := os.Open(path) //nolint:gosec // The user names the file.
+		file, err := os.Open(path)
 		if err != nil {
 			return "", &model.Problem{Code: model.ErrorInvalidFile, Detail: err.Error()}
 		}

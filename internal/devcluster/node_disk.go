@@ -49,7 +49,7 @@ func (p *Process) syncNodeLoopFile() error {
 	if !p.hasNodeLoopFile() {
 		return nil
 	}
-	return useFile(p.GetMountPoint(), func(file *os.File) error { return unix.Syncfs(int(file.Fd())) }) //nolint:gosec // A descriptor fits.
+	return useFile(p.GetMountPoint(), func(file *os.File) error { return unix.Syncfs(int(file.Fd())) })
 }
 
 // CutPower kills a node, and drops the writes that its file system has not yet
@@ -70,7 +70,7 @@ func (p *Process) CutPower(ctx context.Context) error {
 		}
 	}
 	if err := useFile(p.GetMountPoint(), func(file *os.File) error {
-		return unix.IoctlSetPointerInt(int(file.Fd()), shutdownRequest, shutdownWithoutFlush) //nolint:gosec // A descriptor fits.
+		return unix.IoctlSetPointerInt(int(file.Fd()), shutdownRequest, shutdownWithoutFlush)
 	}); err != nil {
 		return fmt.Errorf("shut down the file system of %s: %w", p.Name, err)
 	}

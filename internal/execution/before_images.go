@@ -89,7 +89,7 @@ func (t *TableImages) appendWrite(data []byte, column string, write columnWrite)
 	if index < 0 {
 		index, t.Columns = len(t.Columns), append(t.Columns, column)
 	}
-	header := uint64(index<<columnShift | int(write.kind)<<kindShift) //nolint:gosec // Both are small and positive.
+	header := uint64(index<<columnShift | int(write.kind)<<kindShift)
 	if write.isOriginal {
 		header |= originalBit
 	}
@@ -98,7 +98,7 @@ func (t *TableImages) appendWrite(data []byte, column string, write columnWrite)
 	}
 	data = binary.AppendUvarint(data, header)
 	for _, value := range []imageValue{write.before, write.after} {
-		data = append(append(data, byte(len(value))), value...) //nolint:gosec // At most maxPlainValueBytes and a prefix.
+		data = append(append(data, byte(len(value))), value...)
 	}
 	return data
 }

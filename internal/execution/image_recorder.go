@@ -212,7 +212,7 @@ func newImageLimitRefusal(root *catalog.Table) error {
 func (r *ImageRecorder) listCaptureFilter() []any {
 	blindStatements, precedingStatements, triggerLeaves := []int32{}, []int32{}, []uint32{}
 	for _, write := range r.program.BlindWrites {
-		switch index := int32(write.StatementIndex); { //nolint:gosec // At most proposal.MaxStatements.
+		switch index := int32(write.StatementIndex); {
 		case write.Kind == footprint.BlindExempt:
 		case index == footprint.InTrigger:
 			for _, table := range r.program.Catalog.Tables {

@@ -88,7 +88,7 @@ func (s *Session) Rollback(ctx context.Context) {
 // names of custom settings, and keeps the caches. After an error the session must be closed.
 func (s *Session) Reset(ctx context.Context) error {
 	s.Rollback(ctx)
-	seed := strconv.FormatFloat(rand.Float64(), 'f', -1, 64) //nolint:gosec // PostgreSQL's random() is not secure either.
+	seed := strconv.FormatFloat(rand.Float64(), 'f', -1, 64)
 	_, err := s.connection.Exec(ctx, `RESET ROLE; RESET ALL; CLOSE ALL; DEALLOCATE ALL; UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES;
 		SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed(`+seed+`); `+applyRoleSettings)
 	return err

@@ -31,7 +31,7 @@ type Options struct {
 
 // NewWatchKey returns a value for Options.WatchKey.
 func NewWatchKey() int64 {
-	return 1 + mathrand.Int64N(math.MaxInt64) //nolint:gosec // The key only has to be unique.
+	return 1 + mathrand.Int64N(math.MaxInt64)
 }
 
 // Transaction is one execution of a Program.

@@ -45,7 +45,7 @@ func fillDisk(ctx context.Context, s *suite, target *devcluster.Process) error {
 	}
 	var offset int64
 	for size := int64(nodeLoopFileBytes); size >= blockBytes; {
-		if unix.Fallocate(int(file.Fd()), 0, offset, size) == nil { //nolint:gosec // A descriptor fits.
+		if unix.Fallocate(int(file.Fd()), 0, offset, size) == nil {
 			offset += size
 		} else {
 			size /= 2

@@ -171,7 +171,7 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 }
 
 func newRandom(seed uint64) *rand.Rand {
-	return rand.New(rand.NewPCG(seed, 0)) //nolint:gosec // A run must be reproducible.
+	return rand.New(rand.NewPCG(seed, 0))
 }
 
 // newClient prefers the servers in a random order, so that all of them get requests.

@@ -76,7 +76,7 @@ func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, script stri
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(minRetryDelay + rand.N(minRetryDelay)): //nolint:gosec // Jitter needs no secure source.
+		case <-time.After(minRetryDelay + rand.N(minRetryDelay)):
 		}
 	}
 }

@@ -86,7 +86,7 @@ func TestGroupRepairDecidesLikeThePlainCheck(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, invoiceSchemaSQL)
-			random := rand.New(rand.NewPCG(7, uint64(len(name)))) //nolint:gosec // The test must be repeatable.
+			random := rand.New(rand.NewPCG(7, uint64(len(name))))
 			verdicts := map[bool]bool{}
 			for trial := 0; trial < 10 || len(verdicts) < 2; trial++ {
 				require.Less(t, trial, 60, "the check never changed its result")

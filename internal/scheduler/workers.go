@@ -130,5 +130,5 @@ const maxSaveFailures = 150
 // getRetryDelay returns an exponential delay with jitter.
 func getRetryDelay(failureCount int) time.Duration {
 	delay := min(minRetryDelay<<min(failureCount, 20), maxRetryDelay)
-	return delay/2 + rand.N(delay/2) //nolint:gosec // Jitter needs no secure source.
+	return delay/2 + rand.N(delay/2)
 }

@@ -101,7 +101,7 @@ func (c *Checker) runCopyReader(ctx context.Context, node nodes.Node) {
 			}
 			var tokens [2][]string
 			for index, source := range []string{"public.checker_first_rows", "public.checker_second_rows (token)"} {
-				nodes.Sleep(ctx, rand.N(maxSnapshotAge/2)) //nolint:gosec // Any pause will do.
+				nodes.Sleep(ctx, rand.N(maxSnapshotAge/2))
 				var output strings.Builder
 				if _, err := connection.PgConn().CopyTo(ctx, &output, "COPY "+source+" TO STDOUT"); err != nil {
 					return err

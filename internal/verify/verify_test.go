@@ -36,7 +36,7 @@ func TestWaitBehindRequestedLockIsAttributed(t *testing.T) {
 	observer := database.Connect(t)
 	start := func(applicationName, sql string, isBlocked bool) int32 {
 		connection := pgtest.Connect(t, database.URL+"&application_name="+applicationName)
-		pid := int32(connection.PgConn().PID()) //nolint:gosec // A process ID fits.
+		pid := int32(connection.PgConn().PID())
 		connection.PgConn().Exec(ctx, "BEGIN; "+sql)
 		require.Eventually(t, func() bool {
 			var hasArrived bool

@@ -43,7 +43,7 @@ func (l *latencyLog) getUpperBound(finished *wait) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	sampledBound := finished.notAfter.Sub(finished.notBefore)
-	slow, isRecorded := l.transactions[uint32(finished.customerPID)] //nolint:gosec // A process ID is positive.
+	slow, isRecorded := l.transactions[uint32(finished.customerPID)]
 	if !isRecorded {
 		return sampledBound
 	}

@@ -34,7 +34,7 @@ func (h *handler) getCookie(request *http.Request, name string) string {
 // setCookie sets a cookie, or deletes it if lifetime is negative. SameSite is Lax
 // because the redirect from an OIDC provider must carry the cookie.
 func (h *handler) setCookie(writer http.ResponseWriter, request *http.Request, name, value string, lifetime time.Duration) {
-	http.SetCookie(writer, &http.Cookie{ //nolint:gosec // Secure is off only on a plaintext listener.
+	http.SetCookie(writer, &http.Cookie{
 		Name: h.getCookieName(request, name), Value: value, Path: "/", MaxAge: int(lifetime.Seconds()),
 		HttpOnly: true, Secure: h.isSecure(request), SameSite: http.SameSiteLaxMode,
 	})

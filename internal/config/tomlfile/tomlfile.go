@@ -18,7 +18,7 @@ import (
 // the file omits keep their values, so fill target with defaults first. Errors
 // name the file and the line, and never quote the file, which can hold secrets.
 func Load(path string, target any) error {
-	content, err := os.ReadFile(path) //nolint:gosec // The operator chooses the path.
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}

@@ -82,7 +82,7 @@ func (c *Copy) formatBufferSize() string {
 	})
 	var system syscall.Sysinfo_t
 	_ = syscall.Sysinfo(&system)
-	memoryBytes := int64(uint64(system.Unit) * system.Totalram) //nolint:gosec // A memory size fits.
+	memoryBytes := int64(uint64(system.Unit) * system.Totalram)
 	return fmt.Sprintf("%dMB", max(min(2*dataBytes, memoryBytes/8)>>20, minMegabytes))
 }
 

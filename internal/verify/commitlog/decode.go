@@ -68,7 +68,7 @@ func (l *Log) decode(ctx context.Context, transactions chan<- Transaction) error
 				changes, err = appendChanges(changes, line)
 			} else if line == "COMMIT" {
 				// The slot is older than the initial copy.
-				if endLSN := pglogrepl.LSN(lsn); endLSN > l.startLSN && len(changes) > 0 { //nolint:gosec // The difference is not negative.
+				if endLSN := pglogrepl.LSN(lsn); endLSN > l.startLSN && len(changes) > 0 {
 					select {
 					case transactions <- Transaction{EndLSN: endLSN, Changes: changes}:
 					case <-ctx.Done():
