@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -34,10 +35,7 @@ func (c *Client) CreateBranch(ctx context.Context, name string, onWait func(stat
 			status = branch.Detail
 			onWait(status)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(branchPollInterval):
-		}
+		_ = clock.Sleep(ctx, branchPollInterval)
 	}
 	if err == nil && branch.State == model.BranchClosed {
 		return nil, &Error{Problem: model.Problem{

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -76,10 +77,8 @@ func call[Response any](ctx context.Context, c *Client, request request) (*Respo
 		if time.Since(startedAt) >= c.getRetryTimeout() {
 			return nil, &Error{Problem: failure.problem, OutcomeUnknown: outcomeUnknown, cause: failure.cause}
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
 			return nil, &Error{Problem: failure.problem, OutcomeUnknown: outcomeUnknown, cause: ctx.Err()}
-		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 		delay = min(2*delay, maxRetryDelay)
 		if hasTimedOut {

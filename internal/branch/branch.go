@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/branch/hostapi"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -82,10 +83,8 @@ func (b *Branch) renewLease(leaseDuration time.Duration) {
 	interval := min(leaseDuration/5, 2*time.Second)
 	renewedAt := time.Now()
 	for {
-		select {
-		case <-b.lifetime.Done():
+		if clock.Sleep(b.lifetime, interval) != nil {
 			return
-		case <-time.After(interval):
 		}
 		if err := b.sendRenewal(b.lifetime); err == nil {
 			renewedAt = time.Now()

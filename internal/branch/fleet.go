@@ -25,6 +25,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"github.com/pgland/pgland/internal/branch/hostapi"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -132,10 +133,8 @@ func (f *Fleet) Open(ctx context.Context, request Request) (*Branch, error) {
 			return branch, err
 		}
 		reportWait("waiting for a branch host: " + err.Error())
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, delay/2+rand.N(delay)) != nil {
 			return nil, fmt.Errorf("open a branch (%s): %w", cmp.Or(lastStatus, err.Error()), context.Cause(ctx))
-		case <-time.After(delay/2 + rand.N(delay)):
 		}
 	}
 }

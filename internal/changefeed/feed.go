@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/primary"
 )
 
@@ -93,10 +94,8 @@ func (f *Feed) Run(ctx context.Context) error {
 			lastMessage = err.Error()
 			f.logger.Warn("change feed interrupted", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, reconnectDelay) != nil {
 			return nil
-		case <-time.After(reconnectDelay):
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/config/tomlfile"
 	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/receiver"
@@ -68,10 +69,8 @@ func newDevUpCommand(directory *string) *cobra.Command {
 // runDevClusterInForeground returns after an interrupt or another terminal's `dev down`.
 func runDevClusterInForeground(ctx context.Context, cluster *devcluster.Cluster) error {
 	for cluster.IsRunning() {
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, time.Second) != nil {
 			return cluster.Down(context.WithoutCancel(ctx))
-		case <-time.After(time.Second):
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/process"
 )
 
@@ -278,10 +279,8 @@ func waitUntil(ctx context.Context, attempt func(context.Context) (isFinal bool,
 		if isFinal {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, pollInterval) != nil {
 			return errors.Join(context.Cause(ctx), err)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/clock"
 )
 
 const (
@@ -73,10 +75,8 @@ func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, script stri
 		case time.Now().After(deadline):
 			return fmt.Errorf("other sessions held a lock on it for %s: end the long transaction or vacuum, and run the command again", tableRetryTimeout)
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(minRetryDelay + rand.N(minRetryDelay)):
+		if err := clock.Sleep(ctx, minRetryDelay+rand.N(minRetryDelay)); err != nil {
+			return err
 		}
 	}
 }

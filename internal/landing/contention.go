@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
@@ -111,10 +112,8 @@ func (l *Lander) findBlocker(ctx context.Context, pid int32) *Blocker {
 // and requests no lock, so nobody queues behind it.
 func (l *Lander) WaitForBlocker(ctx context.Context, blocker *Blocker) {
 	for isOpen := true; isOpen; {
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, max(blockerPollInterval, min(time.Since(blocker.TransactionStart)/50, 20*blockerPollInterval))) != nil {
 			return
-		case <-time.After(max(blockerPollInterval, min(time.Since(blocker.TransactionStart)/50, 20*blockerPollInterval))):
 		}
 		if l.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE xact_start = $2)`,
 			blocker.PID, blocker.TransactionStart).Scan(&isOpen) != nil {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/pgland/pgland/internal/clock"
 )
 
 const (
@@ -40,10 +42,8 @@ func (l *fenceLimiter) waitForBudget(ctx context.Context) error {
 		if delay <= 0 {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(delay):
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return err
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -42,10 +43,8 @@ func (o *Outbox) reportBacklog(ctx context.Context) {
 			o.metrics.backlog.WithLabelValues(string(model.DeliveryInDoubt)).Set(float64(counts.InDoubt))
 			o.metrics.backlog.WithLabelValues(string(model.DeliveryFailed)).Set(float64(counts.Failed))
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, backlogInterval) != nil {
 			return
-		case <-time.After(backlogInterval):
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/install"
 )
 
@@ -64,10 +65,7 @@ func (p *Pool) runProbes(ctx context.Context, host *host) {
 			state, err = prober.probeHost(ctx)
 		}
 		p.recordProbe(host, state, err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(probeInterval):
-		}
+		_ = clock.Sleep(ctx, probeInterval)
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/pgland/pgland/internal/clock"
 )
 
 const exitPollInterval = 5 * time.Millisecond
@@ -95,10 +97,8 @@ func (id Identity) Signal(signal syscall.Signal) error {
 // WaitForExit returns when the process has exited or ctx ends.
 func (id Identity) WaitForExit(ctx context.Context) error {
 	for id.IsRunning() {
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, exitPollInterval) != nil {
 			return fmt.Errorf("wait for process %d to exit: %w", id.PID, context.Cause(ctx))
-		case <-time.After(exitPollInterval):
 		}
 	}
 	return nil

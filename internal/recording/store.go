@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/recording/proxy"
 	"github.com/pgland/pgland/internal/recording/record"
@@ -44,10 +45,8 @@ func retry(ctx context.Context, attempt func(context.Context) error) error {
 		if err == nil || errors.Is(err, errDropped) || time.Now().After(deadline) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, retryDelay) != nil {
 			return context.Cause(ctx)
-		case <-time.After(retryDelay):
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/api"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/primary"
 )
@@ -33,10 +34,8 @@ func (s *Server) waitForDatabase(ctx context.Context) *primary.Pool {
 			loggedCause, loggedAt = err.Error(), time.Now()
 			s.logger.Warn("waiting for the database", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, connectRetryDelay) != nil {
 			return nil
-		case <-time.After(connectRetryDelay):
 		}
 	}
 }

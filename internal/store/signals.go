@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/pgland/pgland/internal/clock"
 )
 
 // A signal says that something may have changed. Its name is a proposal's ID or
@@ -25,12 +27,10 @@ const (
 func (s *Store) Run(ctx context.Context) error {
 	for {
 		err := s.receiveSignals(ctx)
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, listenRetryDelay) != nil {
 			return nil
-		case <-time.After(listenRetryDelay):
-			s.logger.Debug("reconnecting the notification listener", "error", err)
 		}
+		s.logger.Debug("reconnecting the notification listener", "error", err)
 	}
 }
 

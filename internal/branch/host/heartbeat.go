@@ -9,6 +9,7 @@ import (
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/replica"
 	"github.com/pgland/pgland/internal/branch/storage"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -54,10 +55,7 @@ func (h *host) sendHeartbeats(ctx context.Context) {
 				h.logger.Warn("heartbeat failed", "error", err)
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(statusPollInterval):
-		}
+		_ = clock.Sleep(ctx, statusPollInterval)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()

@@ -25,6 +25,7 @@ import (
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/replica"
 	"github.com/pgland/pgland/internal/branch/storage"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/httpserver"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/primary"
@@ -196,10 +197,7 @@ func connectToPrimary(ctx context.Context, url string, logger *slog.Logger) (*pr
 			return pool, err
 		}
 		logger.Warn("waiting for the primary", "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(connectRetryDelay):
-		}
+		_ = clock.Sleep(ctx, connectRetryDelay)
 	}
 	return nil, nil
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pgland/pgland/internal/branch/storage"
+	"github.com/pgland/pgland/internal/clock"
 )
 
 const (
@@ -36,10 +37,8 @@ func (h *host) lowerPriority(pid int) {
 func (h *host) enforceLimits(ctx context.Context) {
 	var diskCheckDueAt time.Time
 	for {
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, limitCheckInterval) != nil {
 			return
-		case <-time.After(limitCheckInterval):
 		}
 		for _, current := range h.branches.list() {
 			if cause, reason := h.findDropCause(current); cause != "" {

@@ -37,6 +37,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/model"
@@ -157,10 +158,8 @@ func (r *Replica) Run(ctx context.Context) {
 		if time.Since(startedAt) > replayFailureTimeout || errors.Is(err, primary.ErrNoPrimary) || errors.Is(err, primary.ErrPrimaryLost) {
 			delay = minRestartDelay
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, delay) != nil {
 			return
-		case <-time.After(delay):
 		}
 	}
 }
