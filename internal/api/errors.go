@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -18,6 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/outbox"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
@@ -44,11 +44,6 @@ var statusByCode = map[model.ErrorCode]int{
 	model.ErrorInternal:            http.StatusInternalServerError,
 	model.ErrorUnavailable:         http.StatusServiceUnavailable,
 }
-
-// transientStates are the SQLSTATE prefixes after which a retry can succeed:
-// connection exception, read-only transaction (a former primary), transaction
-// rollback, insufficient resources, lock timeout and operator intervention.
-var transientStates = []string{"08", "25006", "40", "53", "55P03", "57"}
 
 // problemError is a [model.Problem] that huma can send.
 type problemError struct{ model.Problem }
@@ -153,8 +148,8 @@ func isDefect(err error) bool {
 	if _, ok := errors.AsType[*pgconn.ConnectError](err); ok || errors.Is(err, primary.ErrNoPrimary) {
 		return false
 	}
-	if databaseError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return !slices.ContainsFunc(transientStates, func(prefix string) bool { return strings.HasPrefix(databaseError.Code, prefix) })
+	if code := sqlstate.GetCode(err); code != "" {
+		return !sqlstate.IsTransient(code)
 	}
 	_, isScanError := errors.AsType[pgx.ScanArgError](err)
 	return isScanError

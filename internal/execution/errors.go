@@ -2,40 +2,21 @@ package execution
 
 import (
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
-
-// The SQLSTATEs of pgland's own functions.
-const (
-	codeUnsupported    = "PL002"
-	codeEffectConflict = "PL003"
-	codeStaleRead      = "PL010"
-)
-
-// transientCodePrefixes are the SQLSTATEs that depend on other sessions or on
-// the server's condition, not on the proposal and the data.
-var transientCodePrefixes = []string{
-	"08",    // connection exception
-	"25006", // read-only transaction, after a failover
-	"40",    // serialization failure, deadlock
-	"53",    // insufficient resources
-	"55P03", // lock not available
-	"57",    // operator intervention
-	"58",    // system error
-}
 
 // translateError turns the errors of pgland's own SQL functions into refusals.
 func translateError(err error) error {
 	databaseError, ok := errors.AsType[*pgconn.PgError](err)
 	switch {
-	case ok && databaseError.Code == codeUnsupported:
+	case ok && databaseError.Code == sqlstate.Unsupported:
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
-	case ok && databaseError.Code == codeEffectConflict:
+	case ok && databaseError.Code == sqlstate.EffectConflict:
 		return NewEffectConflict(databaseError.TableName, databaseError.Detail)
 	}
 	return err
@@ -50,9 +31,7 @@ func (p *Program) TranslateError(step Step, err error) error {
 // unless it is transient.
 func translateStepError(err error, step boundStep) error {
 	databaseError, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || databaseError.SeverityUnlocalized != "ERROR" || slices.ContainsFunc(transientCodePrefixes, func(prefix string) bool {
-		return strings.HasPrefix(databaseError.Code, prefix)
-	}) {
+	if !ok || databaseError.SeverityUnlocalized != "ERROR" || sqlstate.IsTransient(databaseError.Code) {
 		return err
 	}
 	refusal := &model.Refusal{
@@ -63,9 +42,9 @@ func translateStepError(err error, step boundStep) error {
 		SQLState: databaseError.Code,
 	}
 	switch databaseError.Code {
-	case codeUnsupported:
+	case sqlstate.Unsupported:
 		refusal.Reason, refusal.Message = model.ReasonUnsupported, databaseError.Message
-	case codeStaleRead:
+	case sqlstate.StaleRead:
 		refusal.Reason, refusal.Message = model.ReasonStaleRead, databaseError.Message
 	}
 	if databaseError.Detail != "" {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 // A migration's version is its position in the order of file names, from 1. A
@@ -38,7 +38,7 @@ func (e *VersionError) Error() string {
 // has exactly this program's version of the schema.
 func CheckVersion(ctx context.Context, querier catalog.Querier) error {
 	installed, err := getInstalledVersion(ctx, querier)
-	if databaseError, ok := errors.AsType[*pgconn.PgError](err); ok && databaseError.Code == pgerrcode.UndefinedTable {
+	if sqlstate.GetCode(err) == pgerrcode.UndefinedTable {
 		return ErrNotInstalled
 	}
 	if err == nil && installed != getLatestVersion() {

@@ -2,16 +2,15 @@ package install
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const (
@@ -64,13 +63,10 @@ func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, script stri
 	for {
 		_, err := connection.Exec(ctx, `SET LOCAL lock_timeout = '`+tableLockTimeout+`'; SET LOCAL deadlock_timeout = '1ms';
 			SET LOCAL synchronous_commit = off; SET LOCAL pgland.is_enrolling = on; `+script)
-		databaseError, _ := errors.AsType[*pgconn.PgError](err)
-		switch {
-		case databaseError == nil:
-			return err
-		case databaseError.Code == pgerrcode.UndefinedTable:
+		switch code := sqlstate.GetCode(err); {
+		case code == pgerrcode.UndefinedTable:
 			return nil // The table was dropped meanwhile.
-		case databaseError.Code != pgerrcode.LockNotAvailable && databaseError.Code != pgerrcode.DeadlockDetected:
+		case code != pgerrcode.LockNotAvailable && code != pgerrcode.DeadlockDetected:
 			return err
 		case time.Now().After(deadline):
 			return fmt.Errorf("other sessions held a lock on it for %s: end the long transaction or vacuum, and run the command again", tableRetryTimeout)

@@ -7,7 +7,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 // Uninstall removes every object that Install created, including the history of
@@ -89,7 +90,7 @@ func dropLogins(ctx context.Context, connection *pgx.Conn) error {
 			return fmt.Errorf("revoke the access of role %s: %w", login, err)
 		}
 		_, err := connection.Exec(ctx, `DROP ROLE `+login)
-		if databaseError, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || databaseError.Code != pgerrcode.DependentObjectsStillExist) {
+		if err != nil && sqlstate.GetCode(err) != pgerrcode.DependentObjectsStillExist {
 			return fmt.Errorf("drop role %s: %w", login, err)
 		}
 	}

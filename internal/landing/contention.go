@@ -10,16 +10,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
 
-const (
-	codeLeaseLost          = "PL001"
-	codeTransactionTimeout = "25P04"
-
-	blockerPollInterval = 5 * time.Millisecond
-)
+const blockerPollInterval = 5 * time.Millisecond
 
 // ContentionKind says how other sessions ended an attempt.
 type ContentionKind string
@@ -78,11 +74,11 @@ func classifyError(err error, report watchdogReport, activity string) error {
 		return errors.Join(err, report.err)
 	}
 	switch databaseError.Code {
-	case codeLeaseLost:
+	case sqlstate.LeaseLost:
 		return store.ErrLeaseLost
 	case pgerrcode.LockNotAvailable, pgerrcode.QueryCanceled, pgerrcode.DeadlockDetected, pgerrcode.SerializationFailure:
 		return &ContentionError{Kind: ContentionLock, Detail: fmt.Sprintf("%s while %s", databaseError.Message, activity)}
-	case codeTransactionTimeout:
+	case sqlstate.TransactionTimeout:
 		return &ContentionError{Kind: ContentionTimeout, Detail: "the fence's deadline passed while " + activity}
 	}
 	return err

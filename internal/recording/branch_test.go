@@ -24,6 +24,7 @@ import (
 	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/internal/config"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -31,13 +32,6 @@ const (
 	waitTimeout  = time.Minute
 	pollInterval = 20 * time.Millisecond
 )
-
-func getSQLState(err error) string {
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return failure.Code
-	}
-	return ""
-}
 
 func TestProtocol(t *testing.T) {
 	t.Parallel()
@@ -56,7 +50,7 @@ func TestProtocol(t *testing.T) {
 		}, waitTimeout, pollInterval)
 		assert.EqualValues(t, 100, queryInteger(t, observer, `SELECT balance FROM accounts WHERE id = 1`), "readers do not wait")
 		require.NoError(t, waiter.PgConn().CancelRequest(t.Context()))
-		assert.Equal(t, "57014", getSQLState(<-result))
+		assert.Equal(t, "57014", sqlstate.GetCode(<-result))
 		require.NoError(t, writer.Close(t.Context()))
 		execute(t, waiter, `UPDATE accounts SET note = 'second' WHERE id = 3`)
 		b.land()
@@ -117,7 +111,7 @@ func TestAccess(t *testing.T) {
 		connection := b.connect()
 		for _, sql := range []string{`SELECT balance FROM accounts`, `SET ROLE app`, `TABLE pgland.recorded_branches`, `RESET ROLE; TABLE orders`} {
 			_, err := connection.Exec(t.Context(), sql)
-			assert.Equal(t, "42501", getSQLState(err), sql)
+			assert.Equal(t, "42501", sqlstate.GetCode(err), sql)
 		}
 		execute(t, connection, `UPDATE accounts SET note = $1 WHERE id = 1`, "called")
 		b.land()
@@ -133,7 +127,7 @@ func TestAccess(t *testing.T) {
 		for expected, user := range map[string]*url.Userinfo{"28P01": url.UserPassword("support", "wrong"), "28000": url.UserPassword("app", password)} {
 			location.User = user
 			_, err = pgx.Connect(t.Context(), location.String())
-			assert.Equal(t, expected, getSQLState(err))
+			assert.Equal(t, expected, sqlstate.GetCode(err))
 		}
 		list, err := f.api.ListBranches(t.Context())
 		require.NoError(t, err)

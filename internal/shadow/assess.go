@@ -15,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -71,7 +72,7 @@ func Assess(ctx context.Context, whole, split *execution.Session, rehearsed *reh
 		return assessment, nil
 	case isRefusal && refusal.Reason == model.ReasonUnsupported:
 		return &rehearsal.ShadowAssessment{Obstacle: refusal}, nil
-	case isRefusal || (getCode(err) != "" && !split.GetConnection().IsClosed()):
+	case isRefusal || (sqlstate.GetCode(err) != "" && !split.GetConnection().IsClosed()):
 		return &rehearsal.ShadowAssessment{Obstacle: &model.Refusal{
 			Reason: model.ReasonUnsupported, Hint: rewriteRanges, Message: fmt.Sprintf("the change cannot be staged key by key, because that fails: %v", err),
 		}}, nil

@@ -18,6 +18,7 @@ import (
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -50,7 +51,7 @@ func TestFailedConcurrentIndexPreventsTheSwap(t *testing.T) {
 	f := newFixture(t, "")
 	current := f.stage(f.submit(addPoint))
 	_, err := pgtest.Connect(t, f.AppURL).Exec(t.Context(), `CREATE UNIQUE INDEX CONCURRENTLY broken ON accounts (balance)`)
-	require.Equal(t, "23505", getCode(err))
+	require.Equal(t, "23505", sqlstate.GetCode(err))
 	refusal, _ := f.requireRefused(current, model.ReasonUnsupported)
 	assert.Contains(t, refusal.Message, "index public.broken is invalid")
 }
@@ -169,7 +170,7 @@ func TestOnlyTheJobCanWriteItsTables(t *testing.T) {
 		connection := pgtest.Connect(t, url)
 		for _, sql := range statements {
 			_, err := connection.Exec(t.Context(), sql)
-			assert.Contains(t, []string{"42501", "PL004"}, getCode(err), "%s: %v", sql, err)
+			assert.Contains(t, []string{"42501", "PL004"}, sqlstate.GetCode(err), "%s: %v", sql, err)
 		}
 	}
 }
@@ -229,7 +230,7 @@ func TestEndedJobGetsNoNewObjects(t *testing.T) {
 		`create_origins(1, 'markers')`, `create_index(1, 'accounts_pkey', 0)`,
 	} {
 		_, err := service.Exec(t.Context(), `SELECT pgland_shadow.`+call)
-		assert.Equal(t, "PL004", getCode(err), "%s: %v", call, err)
+		assert.Equal(t, "PL004", sqlstate.GetCode(err), "%s: %v", call, err)
 	}
 	current.Close(t.Context())
 }

@@ -19,19 +19,13 @@ import (
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
 
 // ApplicationName identifies staging sessions in pg_stat_activity.
 const ApplicationName = "pgland_shadow"
-
-const (
-	codeLeaseLost   = "PL001"
-	codeUnsupported = "PL002"
-	codeJobInvalid  = "PL004"
-	codeTimeout     = "25P04"
-)
 
 // restartError means that the staged rows are of no further use.
 type restartError struct{ cause string }
@@ -315,7 +309,7 @@ func (j *job) waitForBlockers(ctx context.Context, delay time.Duration, try func
 func (j *job) classifyError(ctx context.Context, err error) error {
 	databaseError, _ := errors.AsType[*pgconn.PgError](err)
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
-	switch code := getCode(err); {
+	switch code := sqlstate.GetCode(err); {
 	case isRefusal && refusal.SQLState != "" && j.id != 0:
 		// A schema change can make valid SQL fail.
 		if _, verifyError := j.stager.Pool.Exec(ctx, `SELECT pgland_shadow.verify_job($1, $2)`, j.id, j.secret); verifyError != nil {
@@ -324,9 +318,9 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 		return err
 	case isRefusal:
 		return err
-	case code == codeLeaseLost:
+	case code == sqlstate.LeaseLost:
 		return store.ErrLeaseLost
-	case code == codeUnsupported:
+	case code == sqlstate.Unsupported:
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
 	case code == pgerrcode.DiskFull:
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: "the shadow tables filled the disk", Hint: "Free disk space, or lower shadow.max_copy_gigabytes."}
@@ -337,13 +331,6 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 		}
 	}
 	return &restartError{err.Error()}
-}
-
-func getCode(err error) string {
-	if databaseError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return databaseError.Code
-	}
-	return ""
 }
 
 // close ends the job's sessions, and leaves its objects to the cleanup.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -136,7 +137,7 @@ func (l *Landing) Attempt(ctx context.Context) (landing.Outcome, error) {
 	// After any other error the job is as good as before, unless its next step fails.
 	_, isRestart := errors.AsType[*restartError](err)
 	_, isRefusal := errors.AsType[*model.Refusal](err)
-	if code := getCode(err); isRestart || isRefusal || slices.Contains([]string{codeJobInvalid, pgerrcode.UniqueViolation, pgerrcode.NotNullViolation, pgerrcode.DiskFull}, code) {
+	if code := sqlstate.GetCode(err); isRestart || isRefusal || slices.Contains([]string{sqlstate.InvalidShadowJob, pgerrcode.UniqueViolation, pgerrcode.NotNullViolation, pgerrcode.DiskFull}, code) {
 		err = l.handleError(ctx, err)
 	}
 	return outcome, err

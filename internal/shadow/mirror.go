@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -209,7 +210,7 @@ func (j *job) checkMirror(ctx context.Context) error {
 	_, err := j.control.Exec(ctx, `SELECT pgland_shadow.require_mirror($1)`, j.id)
 	databaseError, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
-	case getCode(err) != pgerrcode.LockNotAvailable:
+	case sqlstate.GetCode(err) != pgerrcode.LockNotAvailable:
 		return err
 	case j.mirror.obstacle != "" && j.mirror.startCount >= maxObstructedStarts:
 		return &model.Refusal{

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -75,7 +76,7 @@ func TestWriterWithASnapshotFromBeforeTheMirrorGetsASerializationFailure(t *test
 	f.beforeAttempt = func() { writer = beginBareSnapshot(t, f.AppURL) }
 	f.afterMirrorStart = func() {
 		_, err := writer.Exec(t.Context(), `UPDATE accounts SET balance = 7 WHERE id = 1`)
-		assert.Equal(t, pgerrcode.SerializationFailure, getCode(err), err)
+		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
 		require.NoError(t, writer.Close(t.Context()))
 	}
 	f.requireLanded(f.newLanding(f.submit(addPoint)))

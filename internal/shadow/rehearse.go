@@ -17,6 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -104,7 +105,7 @@ func (r *SplitRehearsal) Run(ctx context.Context) (rehearsed *rehearsal.Rehearsa
 	if err = r.executeParts(ctx); err == nil {
 		rehearsed, err = r.executeSample(ctx, time.Since(startedAt))
 	}
-	if refusal, isRefusal := errors.AsType[*model.Refusal](err); (isRefusal && refusal.Reason == model.ReasonUnsupported) || (!isRefusal && getCode(err) != "") {
+	if refusal, isRefusal := errors.AsType[*model.Refusal](err); (isRefusal && refusal.Reason == model.ReasonUnsupported) || (!isRefusal && sqlstate.GetCode(err) != "") {
 		return nil, fmt.Errorf("%w: %s", ErrNotSplit, err.Error())
 	}
 	return rehearsed, err

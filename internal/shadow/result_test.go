@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -330,7 +331,7 @@ func TestSwapChangesNoDefinition(t *testing.T) {
 	assert.Equal(t, 2, readPoints())
 	assert.Equal(t, "true", f.queryText(`SELECT document = repeat(md5('500'), 400) AND doubled = 4 AND added_later = 7 FROM accounts WHERE id = 500`))
 	_, err := client.Exec(t.Context(), `DELETE FROM accounts WHERE id = 1`)
-	assert.Equal(t, "23503", getCode(err))
+	assert.Equal(t, "23503", sqlstate.GetCode(err))
 	_, err = client.Exec(t.Context(), `UPDATE accounts SET handle = 2 WHERE id = 1`)
 	assert.ErrorContains(t, err, "accounts_handle_key")
 	f.requireValidIndexes()

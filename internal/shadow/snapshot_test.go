@@ -15,7 +15,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +22,7 @@ import (
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -30,13 +30,6 @@ const (
 	// markedChange writes two tables, so that a reader can see half of it.
 	markedChange = addPoint + `INSERT INTO markers VALUES ('landed')`
 )
-
-func getCode(err error) string {
-	if databaseError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return databaseError.Code
-	}
-	return ""
-}
 
 func (f *fixture) runDump(url string, arguments ...string) (string, error) {
 	binaries, err := postgres.FindBinaries()
@@ -79,7 +72,7 @@ func TestOlderSnapshotsGetASerializationFailure(t *testing.T) {
 	for index, session := range sessions {
 		assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM pg_class WHERE relname ~ '^pgland_guard'`), "the guard outlasts every older snapshot")
 		_, err := session.Exec(t.Context(), statements[index/2])
-		assert.Equal(t, pgerrcode.SerializationFailure, getCode(err), "%s: %v", statements[index/2], err)
+		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), "%s: %v", statements[index/2], err)
 		_, err = session.Exec(t.Context(), `ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; `+statements[index/2]+`; ROLLBACK`)
 		assert.NoError(t, err, "the retry of %s", statements[index/2])
 	}
@@ -111,7 +104,7 @@ func TestReadCommittedStatementsInFlight(t *testing.T) {
 			readers = append(readers, func() {
 				var value string
 				err := connection.QueryRow(t.Context(), sql, mode).Scan(&value)
-				results <- [2]string{sql, value + getCode(err)}
+				results <- [2]string{sql, value + sqlstate.GetCode(err)}
 			})
 		}
 	}
@@ -282,7 +275,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	onStandby.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup' AND wait_event_type = 'Lock')`)
 	var points strings.Builder
 	if _, err := holder.PgConn().CopyTo(t.Context(), &points, `COPY accounts (points) TO STDOUT`); err != nil {
-		assert.Contains(t, []string{pgerrcode.SerializationFailure, "40P01"}, getCode(err), err)
+		assert.Contains(t, []string{pgerrcode.SerializationFailure, "40P01"}, sqlstate.GetCode(err), err)
 	}
 	assert.NotContains(t, points.String(), "1")
 	require.NoError(t, holder.Close(t.Context()))
@@ -292,7 +285,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 
 	for url, sessions := range readers {
 		_, err := sessions[0].Exec(t.Context(), `SELECT sum(points) FROM accounts`)
-		assert.Equal(t, pgerrcode.SerializationFailure, getCode(err), err)
+		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
 
 		var snapshotName string
 		require.NoError(t, sessions[1].QueryRow(t.Context(), `SELECT pg_export_snapshot()`).Scan(&snapshotName))
@@ -325,7 +318,7 @@ func TestNoWriteIsLostAndNoReaderSeesHalfUnderLoad(t *testing.T) {
 	inTransaction := func(isolation pgx.TxIsoLevel, body func(pgx.Tx, *rand.Rand) error) func(*pgx.Conn, *rand.Rand) error {
 		return func(connection *pgx.Conn, random *rand.Rand) error {
 			err := pgx.BeginTxFunc(t.Context(), connection, pgx.TxOptions{IsoLevel: isolation}, func(transaction pgx.Tx) error { return body(transaction, random) })
-			if isolation != pgx.ReadCommitted && getCode(err) == pgerrcode.SerializationFailure {
+			if isolation != pgx.ReadCommitted && sqlstate.GetCode(err) == pgerrcode.SerializationFailure {
 				return errRetryable
 			}
 			return err

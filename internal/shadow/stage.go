@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -147,7 +148,7 @@ func (j *job) commitBatch(ctx context.Context, worker *execution.Session, snapsh
 		batch := j.beginBatch()
 		queue(batch)
 		err := batch.commit(ctx, worker)
-		code := getCode(err)
+		code := sqlstate.GetCode(err)
 		if failureCount == maxBatchFailures || j.mirror.isRunning() || !isConflict(err) {
 			return err
 		}
@@ -155,7 +156,7 @@ func (j *job) commitBatch(ctx context.Context, worker *execution.Session, snapsh
 			eviction := j.beginBatch()
 			eviction.queueLoggedKeys(snapshot)
 			eviction.queueRemoval(eviction.listScripts()...)
-			if err := eviction.commit(ctx, worker); err != nil && getCode(err) != pgerrcode.SerializationFailure && getCode(err) != pgerrcode.LockNotAvailable {
+			if err := eviction.commit(ctx, worker); err != nil && sqlstate.GetCode(err) != pgerrcode.SerializationFailure && sqlstate.GetCode(err) != pgerrcode.LockNotAvailable {
 				return err
 			}
 		}
@@ -163,7 +164,7 @@ func (j *job) commitBatch(ctx context.Context, worker *execution.Session, snapsh
 }
 
 func isConflict(err error) bool {
-	return slices.Contains([]string{pgerrcode.UniqueViolation, pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected, pgerrcode.LockNotAvailable}, getCode(err))
+	return slices.Contains([]string{pgerrcode.UniqueViolation, pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected, pgerrcode.LockNotAvailable}, sqlstate.GetCode(err))
 }
 
 func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -93,11 +94,11 @@ func (s *Stager) tryLocking(ctx context.Context, control **pgx.Conn, sql string,
 		return blocker, err
 	}
 	_, err = (*control).Exec(ctx, sql, jobID, tableOID)
-	code := getCode(err)
-	if !slices.Contains([]string{pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected, codeTimeout}, code) {
+	code := sqlstate.GetCode(err)
+	if !slices.Contains([]string{pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected, sqlstate.TransactionTimeout}, code) {
 		return "", err
 	}
-	if code == codeTimeout {
+	if code == sqlstate.TransactionTimeout {
 		replacement, err := s.openControl(ctx)
 		if err != nil {
 			return "", err

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const (
@@ -68,7 +71,7 @@ func ReadLayout(ctx context.Context, databaseURL string) (Layout, error) {
 
 	var layout Layout
 	err = conn.QueryRow(ctx, "SELECT account_count, seed FROM dataset_info").Scan(&layout.AccountCount, &layout.Seed)
-	if errors.Is(err, pgx.ErrNoRows) || getSQLState(err) == "42P01" {
+	if errors.Is(err, pgx.ErrNoRows) || sqlstate.GetCode(err) == pgerrcode.UndefinedTable {
 		return Layout{}, ErrNoDataset
 	}
 	return layout, err
@@ -93,12 +96,4 @@ func parsePrimaryConfig(databaseURL string) (*pgx.ConnConfig, error) {
 	}
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	return config, nil
-}
-
-// getSQLState returns the code of a server error, and "" for any other error.
-func getSQLState(err error) string {
-	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return serverError.Code
-	}
-	return ""
 }

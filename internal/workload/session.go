@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const reconnectInterval = 100 * time.Millisecond
@@ -149,7 +150,7 @@ func classifyOutcome(err error, isCommitSent bool, warningCode string) (Outcome,
 		}
 		return OutcomeAcknowledged, ""
 	}
-	code := getSQLState(err)
+	code := sqlstate.GetCode(err)
 	if code == "" {
 		code = ErrorCodeConnection
 	}

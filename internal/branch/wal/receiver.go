@@ -12,6 +12,8 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const (
@@ -76,7 +78,7 @@ func FetchHistory(ctx context.Context, connection *pgconn.PgConn, identity Ident
 func Receive(ctx context.Context, config *pgconn.Config, log *Log) error {
 	for {
 		err := receiveTimeline(ctx, config, log)
-		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == pgerrcode.UndefinedFile {
+		if sqlstate.GetCode(err) == pgerrcode.UndefinedFile {
 			return fmt.Errorf("%w: %w", ErrGap, err)
 		} else if err != nil {
 			return fmt.Errorf("receive WAL from %s: %w", config.Host, err)

@@ -109,7 +109,7 @@ func (s *session) recordPortal(bound *portal) error {
 		entry.SQL, entry.Problem = fmt.Sprintf("%.1000s", entry.SQL), fmt.Sprintf("it is longer than a proposal file may be (%d bytes)", proposal.MaxFileBytes)
 	}
 	if entry.Problem != "" {
-		s.client.Send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: "01000", Message: "pgland cannot replay this statement: " + entry.Problem})
+		s.client.Send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: pgerrcode.Warning, Message: "pgland cannot replay this statement: " + entry.Problem})
 	}
 	if !entry.IsWrite && len(s.transaction.entries) == 0 {
 		return s.storeNow(entry)

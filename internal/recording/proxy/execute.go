@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -42,7 +43,7 @@ type portal struct {
 func (s *session) execute(name string, maxRowCount int) error {
 	bound := s.portals[name]
 	if bound == nil {
-		return s.failStatement("34000", fmt.Sprintf("portal %q does not exist", name))
+		return s.failStatement(pgerrcode.InvalidCursorName, fmt.Sprintf("portal %q does not exist", name))
 	}
 	if bound.completion == nil {
 		var err error

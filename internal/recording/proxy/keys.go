@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/pgland/pgland/internal/recording/record"
 )
 
@@ -46,7 +48,7 @@ func (s *session) reserveKeys(bound *portal) error {
 		request.Count = record.CountInsertedRows(bound.Insert)
 		keys, err := s.recorder.primary.ReserveKeys(s.recorder.lifetime, request)
 		if err != nil {
-			return s.failStatement("58000", "cannot reserve keys on the primary: "+err.Error())
+			return s.failStatement(pgerrcode.SystemError, "cannot reserve keys on the primary: "+err.Error())
 		}
 		if keys == nil {
 			continue

@@ -133,7 +133,7 @@ func (s *Server) authenticate(ctx context.Context, client *clientConnection) (*p
 			return nil, nil, s.forwardCancelRequest(ctx, message)
 		case *pgproto3.StartupMessage:
 			if s.TLSConfig != nil && !isEncrypted {
-				return nil, nil, &pgconn.PgError{Code: "28000", Message: "this server requires TLS: connect with sslmode=verify-full"}
+				return nil, nil, &pgconn.PgError{Code: pgerrcode.InvalidAuthorizationSpecification, Message: "this server requires TLS: connect with sslmode=verify-full"}
 			}
 			recorder, err := s.checkPassword(client.protocol, message)
 			return message, recorder, err
@@ -177,7 +177,7 @@ func (s *Server) checkPassword(client *pgproto3.Backend, startup *pgproto3.Start
 		found, _ := s.recorders.Load(sha256.Sum256([]byte(answer.Password)))
 		if recorder, ok := found.(*Recorder); ok {
 			if config := recorder.config; startup.Parameters["user"] != config.User || startup.Parameters["database"] != config.Database {
-				return nil, &pgconn.PgError{Code: "28000", Message: fmt.Sprintf("this branch admits only user %q to database %q", config.User, config.Database)}
+				return nil, &pgconn.PgError{Code: pgerrcode.InvalidAuthorizationSpecification, Message: fmt.Sprintf("this branch admits only user %q to database %q", config.User, config.Database)}
 			}
 			return recorder, nil
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -166,7 +167,7 @@ func (s *session) parse(message *pgproto3.Parse) error {
 func (s *session) bind(message *pgproto3.Bind) error {
 	statement := s.statements[message.PreparedStatement]
 	if statement == nil {
-		return s.failStatement("26000", fmt.Sprintf("prepared statement %q does not exist", message.PreparedStatement))
+		return s.failStatement(pgerrcode.InvalidSQLStatementName, fmt.Sprintf("prepared statement %q does not exist", message.PreparedStatement))
 	}
 	s.transaction.noteStart(s.recorder, statement.Class)
 	bound := &portal{prepared: statement, parameters: copyRow(message.Parameters), formats: slices.Clone(message.ParameterFormatCodes)}

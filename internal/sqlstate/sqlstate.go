@@ -1,0 +1,48 @@
+// Package sqlstate classifies PostgreSQL errors by their SQLSTATE, and names the
+// codes that the package pgerrcode lacks.
+package sqlstate
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// TransactionTimeout ends a session whose transaction exceeds transaction_timeout.
+const TransactionTimeout = "25P04"
+
+// The codes that pgland's own SQL functions raise.
+const (
+	LeaseLost        = "PL001"
+	Unsupported      = "PL002"
+	EffectConflict   = "PL003"
+	InvalidShadowJob = "PL004"
+	StaleRead        = "PL010"
+)
+
+var transientPrefixes = []string{
+	"08",                             // connection exception
+	pgerrcode.ReadOnlySQLTransaction, // a former primary
+	"40",                             // serialization failure, deadlock
+	"53",                             // insufficient resources
+	pgerrcode.LockNotAvailable,
+	"57", // operator intervention
+	"58", // system error
+}
+
+// GetCode returns the SQLSTATE of a server error, and "" for any other error.
+func GetCode(err error) string {
+	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return serverError.Code
+	}
+	return ""
+}
+
+// IsTransient reports whether code depends on other sessions or on the server's
+// condition, not on the statement and the data, so that a retry can succeed.
+func IsTransient(code string) bool {
+	return slices.ContainsFunc(transientPrefixes, func(prefix string) bool { return strings.HasPrefix(code, prefix) })
+}
