@@ -21,8 +21,6 @@ package client
 
 import (
 	"cmp"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -32,6 +30,8 @@ import (
 	"sync/atomic"
 	"time"
 	"unicode"
+
+	"github.com/pgland/pgland/internal/config/cafile"
 )
 
 // Defaults for the zero values in [Config].
@@ -104,16 +104,15 @@ func New(config Config) (*Client, error) {
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, config.RetryTimeout, DefaultConnectTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 
+	tlsConfig, err := cafile.LoadTLSConfig("CA file", config.CAFile)
+	if err != nil {
+		return nil, err
+	}
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     time.Minute,
-		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS12},
-	}
-	if config.CAFile != "" {
-		if transport.TLSClientConfig.RootCAs, err = loadCertificatePool(config.CAFile); err != nil {
-			return nil, err
-		}
+		TLSClientConfig:     tlsConfig,
 	}
 	httpClient := &http.Client{
 		Transport: transport,
@@ -139,16 +138,4 @@ func parseServerURLs(list string) ([]*url.URL, error) {
 		return nil, errors.New("no server URL: set PGLAND_URL, for example with eval \"$(pgland dev env --dir DIRECTORY)\"")
 	}
 	return servers, nil
-}
-
-func loadCertificatePool(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read CA file: %w", err)
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("CA file %s contains no PEM certificate", path)
-	}
-	return pool, nil
 }

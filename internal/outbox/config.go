@@ -1,15 +1,13 @@
 package outbox
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/config/cafile"
 	"github.com/pgland/pgland/internal/config/duration"
 )
 
@@ -122,7 +120,7 @@ func newSender(destination Destination) (sender, error) {
 	if destination.Concurrency < 1 || destination.Concurrency > maxConcurrency {
 		return nil, fmt.Errorf("concurrency %d is not between 1 and %d", destination.Concurrency, maxConcurrency)
 	}
-	tlsConfig, err := loadTLSConfig(destination.CAFile)
+	tlsConfig, err := cafile.LoadTLSConfig("ca_file", destination.CAFile)
 	if err != nil {
 		return nil, err
 	}
@@ -133,20 +131,4 @@ func newSender(destination Destination) (sender, error) {
 		return newSMTPSender(destination, tlsConfig)
 	}
 	return nil, fmt.Errorf("type %q is not %q or %q", destination.Type, TypeWebhook, TypeSMTP)
-}
-
-func loadTLSConfig(caFile string) (*tls.Config, error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
-	if caFile == "" {
-		return config, nil
-	}
-	certificates, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, fmt.Errorf("read ca_file: %w", err)
-	}
-	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("ca_file %s contains no PEM certificate", caFile)
-	}
-	return config, nil
 }

@@ -9,21 +9,19 @@ package hostapi
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/config/cafile"
 	"github.com/pgland/pgland/model"
 )
 
@@ -76,16 +74,9 @@ type Client struct{ transport *http.Transport }
 // NewClient returns a client that trusts the certificates in caFile, or the
 // system's if caFile is empty.
 func NewClient(caFile string) (*Client, error) {
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12}
-	if caFile != "" {
-		content, err := os.ReadFile(caFile)
-		if err != nil {
-			return nil, fmt.Errorf("read tls_ca_file: %w", err)
-		}
-		tlsConfig.RootCAs = x509.NewCertPool()
-		if !tlsConfig.RootCAs.AppendCertsFromPEM(content) {
-			return nil, fmt.Errorf("tls_ca_file %s contains no PEM certificate", caFile)
-		}
+	tlsConfig, err := cafile.LoadTLSConfig("tls_ca_file", caFile)
+	if err != nil {
+		return nil, err
 	}
 	// Setting TLSClientConfig turns off HTTP/2, which has no Upgrade.
 	return &Client{transport: &http.Transport{
