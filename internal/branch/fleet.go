@@ -26,6 +26,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/model"
 )
 
@@ -144,7 +145,7 @@ func (f *Fleet) tryHosts(ctx context.Context, request Request, reportWait func(s
 	queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	message := hostapi.OpenRequest{Principal: request.Principal, LoginRole: request.LoginRole, RollsBack: request.RollsBack}
-	err := f.database.QueryRow(queryContext, `SELECT pg_current_wal_flush_lsn(), `+hostapi.TimelineSQL).Scan(&message.MinLSN, &message.Timeline)
+	err := f.database.QueryRow(queryContext, `SELECT pg_current_wal_flush_lsn(), `+primary.TimelineSQL).Scan(&message.MinLSN, &message.Timeline)
 	if err != nil {
 		return nil, fmt.Errorf("read the primary's position: %w", err)
 	}

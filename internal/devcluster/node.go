@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/primary"
 )
 
 // ErrNoPrimary means that no node that answers accepts writes.
@@ -60,7 +61,7 @@ func (p *Process) getNodeStatus(ctx context.Context) (nodeStatus, error) {
 	status := nodeStatus{node: p}
 	err := p.query(ctx, `
 		SELECT NOT pg_is_in_recovery(),
-		       CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END,
+		       CASE WHEN pg_is_in_recovery() THEN 0 ELSE `+primary.TimelineSQL+` END,
 		       coalesce(greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0', 0)::bigint,
 		       EXISTS (SELECT FROM pg_stat_wal_receiver)`,
 		nil, &status.isPrimary, &status.timeline, &status.receivedLSN, &status.isReceiving)

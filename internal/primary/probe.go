@@ -30,8 +30,7 @@ const (
 // The first 8 digits of a WAL file name are the timeline. Unlike the control
 // file, they are current immediately after a promotion.
 const probeQuery = `
-SELECT CASE WHEN pg_is_in_recovery() THEN 0
-            ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END,
+SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE ` + TimelineSQL + ` END,
        pg_postmaster_start_time(),
        EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND replay_lsn IS NOT NULL),
        pg_backend_pid()`

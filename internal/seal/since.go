@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/changefeed"
+	"github.com/pgland/pgland/internal/primary"
 )
 
 // Since identifies the state that an execution started from. A watch tests the
@@ -53,7 +54,7 @@ func (s *Snapshot) hidesAny(first, last uint64) bool {
 }
 
 const presentQuery = `
-	SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
+	SELECT ` + primary.TimelineSQL + `,
 	       pg_snapshot_xmax(snapshot)::text::bigint, ARRAY(SELECT pg_snapshot_xip(snapshot)::text::bigint ORDER BY 1)
 	FROM pg_current_snapshot() snapshot`
 

@@ -103,6 +103,3 @@ func SetDraining(ctx context.Context, database Database, name string, isDraining
 	}
 	return err
 }
-
-// TimelineSQL is an expression for the primary's current timeline.
-const TimelineSQL = `('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint`
