@@ -82,3 +82,12 @@ pgland cannot repair a node that PostgreSQL believes to be intact. The requireme
 [guarantees.md](../docs/guarantees.md). The development cluster uses the script, no `pg_rewind`, and
 API version 2 where needed. The checker ends each run with `amcheck` on every node, and compares their
 rows.
+
+## The check repaired what it looked for
+
+The first storage check read all nodes at once, and its own test missed a stale heap page in a rare
+run. A read on the primary sets hint bits. With data checksums, the default of PostgreSQL 18, that logs
+a full page image, and a standby that replays it before its own check has a correct page again. With
+the standby's replay paused for a second, the check missed the page in 4 of 4 runs. It now reads the
+standbys first, which writes no WAL, and found the page in 5 of 5. Earlier runs can have missed damage
+to a standby's heap pages that had unset hint bits on the primary.

@@ -99,19 +99,23 @@ func Check(ctx context.Context, list []nodes.Node, timeout time.Duration) (Resul
 		return Result{}, fmt.Errorf("list the relations of %s: %w", primary.Address, err)
 	}
 	c := &checker{timeout: timeout, contents: map[string]map[string]string{}}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, node := range list {
+	group, standbyCtx := errgroup.WithContext(ctx)
+	for _, node := range slices.DeleteFunc(list, func(node nodes.Node) bool { return node == primary }) {
 		group.Go(func() error {
-			if node != primary && !c.waitForReplay(ctx, node, endLSN) {
+			if !c.waitForReplay(standbyCtx, node, endLSN) {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
 				c.result.UncheckedNodes = append(c.result.UncheckedNodes, node.Address)
 				return nil
 			}
-			return c.checkNode(ctx, node, checks)
+			return c.checkNode(standbyCtx, node, checks)
 		})
 	}
-	err = group.Wait()
+	// The primary is last. Its reads set hint bits, which with data checksums or
+	// wal_log_hints log page images, and these overwrite a standby's damaged pages.
+	if err = group.Wait(); err == nil {
+		err = c.checkNode(ctx, primary, checks)
+	}
 	for table, byNode := range c.contents {
 		if len(slices.Compact(slices.Collect(maps.Values(byNode)))) > 1 {
 			c.result.Corruptions = append(c.result.Corruptions, fmt.Sprintf("%s differs between the nodes: %v", table, byNode))
@@ -187,8 +191,8 @@ func (s *session) close(ctx context.Context) {
 	}
 }
 
-// queryValue retries for timeout after a recovery conflict, and after the end of
-// the session, which package commitlog causes on a node that was just rebuilt.
+// queryValue retries for timeout after a connection timeout, a recovery conflict, and
+// the end of the session, which package commitlog causes on a node that was just rebuilt.
 func (s *session) queryValue(ctx context.Context, sql string, timeout time.Duration, value any) (err error) {
 	retriedCodes := []string{"40001", "40P01", "57P01"}
 	for deadline := time.Now().Add(timeout); ; nodes.Sleep(ctx, retryInterval) {
@@ -199,7 +203,8 @@ func (s *session) queryValue(ctx context.Context, sql string, timeout time.Durat
 			err = s.connection.QueryRow(ctx, sql, pgx.QueryExecModeExec).Scan(value)
 		}
 		failure, isSQLError := errors.AsType[*pgconn.PgError](err)
-		if !isSQLError || !slices.Contains(retriedCodes, failure.Code) || time.Now().After(deadline) {
+		isRetried := errors.Is(err, context.DeadlineExceeded) || isSQLError && slices.Contains(retriedCodes, failure.Code)
+		if !isRetried || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
 	}

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/verify/nodes"
 )
 
@@ -20,7 +22,7 @@ func TestStaleFileOnAStandbyIsFound(t *testing.T) {
 	for relation, expected := range map[string]string{"notes_pkey": "lacks matching index tuple", "notes": "public.notes differs between the nodes"} {
 		t.Run(relation, func(t *testing.T) {
 			t.Parallel()
-			cluster := pgtest.NewCluster(t, 2, nil)
+			cluster := pgtest.NewCluster(t, 2, postgres.Settings{"wal_log_hints": "on"})
 			primary, standby := cluster.Primary, cluster.Standbys[0]
 			list, err := nodes.Split(cluster.URL)
 			require.NoError(t, err)
@@ -48,8 +50,18 @@ func TestStaleFileOnAStandbyIsFound(t *testing.T) {
 			standby.Start(t)
 			primary.Exec(t, "CHECKPOINT")
 			primary.WaitForStandby(t, standby)
-			result, err = Check(t.Context(), list, time.Minute)
-			require.NoError(t, err)
+			// The standby lags, and then receives all WAL that Check has caused so far. If
+			// Check has read the table on the primary, that WAL repairs the stale page.
+			standby.Exec(t, "SELECT pg_wal_replay_pause()")
+			var checking errgroup.Group
+			checking.Go(func() (err error) {
+				result, err = Check(t.Context(), list, time.Minute)
+				return err
+			})
+			primary.Exec(t, "SELECT pg_sleep(1); CHECKPOINT")
+			standby.Exec(t, "SELECT pg_wal_replay_resume()")
+			require.NoError(t, checking.Wait())
+			require.Empty(t, result.UncheckedNodes)
 			require.Contains(t, strings.Join(result.Corruptions, "\n"), expected)
 			require.Contains(t, result.Corruptions[0], list[1].Address)
 		})
@@ -66,4 +78,17 @@ func TestEndedSessionIsRetried(t *testing.T) {
 	require.NoError(t, retrying.queryValue(t.Context(),
 		"SELECT n FROM nextval('attempts') n WHERE CASE WHEN n = 1 THEN pg_terminate_backend(pg_backend_pid()) ELSE true END", time.Minute, &attempt))
 	require.Equal(t, 2, attempt)
+}
+
+func TestConnectionTimeoutIsRetried(t *testing.T) {
+	t.Parallel()
+	node := pgtest.NewCluster(t, 0).Primary
+	node.Pause(t)
+	retrying := &session{node: nodes.Node{URL: node.URL}}
+	defer retrying.close(t.Context())
+	var querying errgroup.Group
+	querying.Go(func() error { return retrying.queryValue(t.Context(), "SELECT 1", time.Minute, new(int)) })
+	time.Sleep(1500 * time.Millisecond) // Longer than the timeout of nodes.Node.Connect.
+	node.Resume(t)
+	require.NoError(t, querying.Wait())
 }
