@@ -28,7 +28,7 @@ func (s *Store) Run(ctx context.Context) error {
 	for {
 		err := s.receiveSignals(ctx)
 		if clock.Sleep(ctx, listenRetryDelay) != nil {
-			return nil
+			return nil //nolint:nilerr // The end of ctx is no failure.
 		}
 		s.logger.Debug("reconnecting the notification listener", "error", err)
 	}
