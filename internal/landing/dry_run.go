@@ -90,7 +90,7 @@ func (a *attempt) warmSession(ctx context.Context) error {
 		a.activity = "preparing a new session"
 		batch := &pgx.Batch{}
 		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
-		batch.Queue(`SELECT pgland.lock_rows($1, 'pgland.proposals', '{id}', '{}', 'KEY SHARE'), pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
+		batch.Queue(`SELECT pgland.lock_rows($1, 'pgland.proposals', '{id}', '{}', 'KEY SHARE', '0'), pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
 		a.queueVerdictPreparation(batch)
 		if err := a.queueVerdict(batch, time.Now()); err != nil {
 			return err

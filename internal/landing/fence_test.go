@@ -227,3 +227,33 @@ func TestLandingEndsWhenThePrimarysClockIsSetBack(t *testing.T) {
 	_, err := runner.Exec(t.Context(), `SELECT pg_sleep(10)`)
 	assert.Error(t, err)
 }
+
+// Each customer holds the row for 10 ms and queues again at once, so the queue
+// is always much longer than the fence's 25 ms wait for a lock.
+func TestFenceGetsARowThatHasALongQueue(t *testing.T) {
+	f := newFixture(t, "")
+	const customerCount, landingCount = 16, 5
+	var requests []landing.Request
+	for range landingCount {
+		requests = append(requests, f.prepare(`UPDATE accounts SET balance = balance + 1000000 WHERE id IN (1, 2)`))
+	}
+	f.warm()
+	ctx, stop := context.WithCancel(t.Context())
+	var customers sync.WaitGroup
+	defer customers.Wait()
+	defer stop()
+	for index := range customerCount {
+		connection := pgtest.Connect(t, f.AppURL)
+		customers.Go(func() {
+			for ctx.Err() == nil {
+				_, err := connection.Exec(t.Context(), fmt.Sprintf(`UPDATE accounts SET balance = balance + 1 WHERE id = %d; SELECT pg_sleep(0.01)`, 1+index%2))
+				assert.NoError(t, err)
+			}
+		})
+	}
+	for _, request := range requests {
+		_, err := f.lander.NewLanding(request).Attempt(t.Context())
+		require.NoError(t, err)
+	}
+	assert.Equal(t, "{5,5}", f.queryText(`SELECT array_agg(balance / 1000000) FROM accounts WHERE id IN (1, 2)`))
+}
