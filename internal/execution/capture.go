@@ -12,6 +12,8 @@ const (
 	maxSampleRows = 5
 	// maxRecordedRows, per leaf table, is far more than fits in a fence.
 	maxRecordedRows = 2000
+	// maxRowLocks, over all statements and tables, bounds the size of the evidence.
+	maxRowLocks = 50_000
 	// maxRecordedKeys, per leaf table, covers a change of medium size.
 	maxRecordedKeys = 100_000
 )
@@ -24,17 +26,21 @@ type capture struct {
 	tables      map[uint32]*model.TableResult
 	isReadable  map[uint32]bool
 	rowChanges  map[uint32][]model.RowChange
-	updatedKeys map[uint32][][]string
 	rowCounts   map[uint32]int
 	rowLocks    []RowLock
+	updatedKeys []UpdatedKeys
+	// statementIndex and statementRowCounts, which is by leaf table, are of the
+	// statement whose rows were recorded last.
+	statementIndex     int
+	statementRowCounts map[uint32]int
 }
 
 func (t *Transaction) queueCapture(batch *pgx.Batch) {
 	if t.capture.tables == nil {
 		t.capture = capture{
 			tables: map[uint32]*model.TableResult{}, isReadable: map[uint32]bool{},
-			rowChanges:  map[uint32][]model.RowChange{},
-			updatedKeys: map[uint32][][]string{}, rowCounts: map[uint32]int{},
+			rowChanges: map[uint32][]model.RowChange{},
+			rowCounts:  map[uint32]int{}, statementRowCounts: map[uint32]int{},
 		}
 	}
 	rowLimit := maxSampleRows
@@ -104,10 +110,18 @@ func (t *Transaction) recordChange(statementIndex int, leaf, root *catalog.Table
 	t.recordSample(root, change)
 	if t.capture.rowCounts[leaf.OID]++; t.options.RecordsRows && t.capture.rowCounts[leaf.OID] <= maxRecordedRows {
 		t.capture.rowChanges[root.OID] = append(t.capture.rowChanges[root.OID], change)
+	}
+	if statementIndex != t.capture.statementIndex {
+		t.capture.statementIndex = statementIndex
+		clear(t.capture.statementRowCounts)
+	}
+	// A short statement can be fenced after a long one on the same table.
+	t.capture.statementRowCounts[leaf.OID]++
+	if t.options.RecordsRows && t.capture.statementRowCounts[leaf.OID] <= maxRecordedRows && len(t.capture.rowLocks) < maxRowLocks {
 		t.capture.rowLocks = append(t.capture.rowLocks, listRowLocks(statementIndex, leaf, root, change)...)
 	}
 	if key, ok := getValues(change.Before, root.Key); t.options.RecordsKeys && ok && len(key) > 0 && change.After != nil {
-		t.capture.updatedKeys[root.OID] = append(t.capture.updatedKeys[root.OID], key)
+		t.capture.updatedKeys = addUpdatedKey(t.capture.updatedKeys, statementIndex, root.OID, key)
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+// multixactRoutine raises XX000 if an UPDATE meets another transaction's rollback.
+const multixactRoutine = "MultiXactIdCreateFromMembers"
+
 // translateError turns the errors of pgland's own SQL functions into refusals.
 func translateError(err error) error {
 	databaseError, ok := errors.AsType[*pgconn.PgError](err)
@@ -31,7 +34,7 @@ func (p *Program) TranslateError(step Step, err error) error {
 // unless it is transient.
 func translateStepError(err error, step boundStep) error {
 	databaseError, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || databaseError.SeverityUnlocalized != "ERROR" || sqlstate.IsTransient(databaseError.Code) {
+	if !ok || databaseError.SeverityUnlocalized != "ERROR" || sqlstate.IsTransient(databaseError.Code) || databaseError.Routine == multixactRoutine {
 		return err
 	}
 	refusal := &model.Refusal{

@@ -26,10 +26,10 @@ type Outcome struct {
 	Durations map[Step]time.Duration
 	// AccessedTables has the OID of every table that was read or written.
 	AccessedTables []uint32
-	// RowLocks has the locks of each table's first rows. A row can repeat.
+	// RowLocks has the locks of each statement's first rows in each table. A row can repeat.
 	RowLocks []RowLock
-	// UpdatedKeys has, by root table, the keys of the first rows that were updated.
-	UpdatedKeys map[uint32][][]string
+	// UpdatedKeys has the keys of each table's first updated rows.
+	UpdatedKeys []UpdatedKeys
 	// Writes has an entry for the OID of each root table that was written.
 	Writes map[uint32]footprint.WrittenRows
 }

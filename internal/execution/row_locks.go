@@ -35,6 +35,33 @@ type RowLock struct {
 // FormatKey returns the row's key for a message.
 func (l RowLock) FormatKey() string { return formatKey(l.Columns, l.Values) }
 
+// UpdatedKeys has the keys of the rows that one statement updated in one root table.
+type UpdatedKeys struct {
+	StatementIndex int        `json:"statement"`
+	TableOID       uint32     `json:"table"`
+	Keys           [][]string `json:"keys"`
+}
+
+// GroupKeysByTable returns the keys of all statements, by the OID of their table.
+func GroupKeysByTable(updates []UpdatedKeys) map[uint32][][]string {
+	keys := map[uint32][][]string{}
+	for _, updated := range updates {
+		keys[updated.TableOID] = append(keys[updated.TableOID], updated.Keys...)
+	}
+	return keys
+}
+
+// addUpdatedKey adds a key of the statement that is last in updates, or of a new one.
+func addUpdatedKey(updates []UpdatedKeys, statementIndex int, tableOID uint32, key []string) []UpdatedKeys {
+	for index := len(updates) - 1; index >= 0 && updates[index].StatementIndex == statementIndex; index-- {
+		if updates[index].TableOID == tableOID {
+			updates[index].Keys = append(updates[index].Keys, key)
+			return updates
+		}
+	}
+	return append(updates, UpdatedKeys{statementIndex, tableOID, [][]string{key}})
+}
+
 // listRowLocks returns the locks that change takes: on its own row, and on the
 // rows that it newly references.
 func listRowLocks(statementIndex int, leaf, root *catalog.Table, change model.RowChange) []RowLock {

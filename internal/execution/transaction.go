@@ -52,6 +52,7 @@ type Transaction struct {
 	checks       map[int]model.CheckResult
 	durations    map[Step]time.Duration
 	replacements map[Step]boundStep
+	preludes     map[Step][]func(*pgx.Batch)
 	// queuedEffectCounts is by destination.
 	queuedEffectCounts map[string]int
 	// markTime and markWriteCount are the database's clock and the number of
@@ -66,6 +67,7 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 	transaction := &Transaction{
 		Secret: rand.Text(), session: s, program: program, options: options, images: NewImageRecorder(program), queuedEffectCounts: map[string]int{},
 		checks: map[int]model.CheckResult{}, durations: map[Step]time.Duration{}, replacements: map[Step]boundStep{},
+		preludes: map[Step][]func(*pgx.Batch){},
 	}
 	batch := &pgx.Batch{}
 	batch.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
@@ -90,6 +92,9 @@ func (t *Transaction) QueueSteps(batch *pgx.Batch, steps []Step) {
 	if len(statements) > 0 {
 		t.queueMark(batch, nil, statements[0].Index)
 		for _, step := range statements {
+			for _, queuePrelude := range t.preludes[step] {
+				queuePrelude(batch)
+			}
 			t.queueStep(batch, step, discardRows)
 			t.queueMark(batch, func() Step { return step }, step.Index+1)
 			if step.Index == len(t.program.File.Statements)-1 {
@@ -128,6 +133,12 @@ func (t *Transaction) ReplaceQuery(step Step, sql string, arguments ...any) {
 	bound := t.program.steps[step]
 	bound.sql, bound.arguments = sql, arguments
 	t.replacements[step] = bound
+}
+
+// PrecedeStep makes QueueSteps call queuePrelude just before it queues a statement.
+// The queries of queuePrelude must write no row.
+func (t *Transaction) PrecedeStep(step Step, queuePrelude func(*pgx.Batch)) {
+	t.preludes[step] = append(t.preludes[step], queuePrelude)
 }
 
 // GetCaptureNumber returns the number of the last write that was sent.

@@ -63,7 +63,7 @@ func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
 	evidence := a.request.Evidence
 	a.plan = a.newPlanner(&rewriter{
 		schema: a.schema, program: a.program, groupRepair: a.groupRepair, writtenTables: evidence.Footprint.ListWrittenTables(),
-		readableTables: evidence.ReadableTables, updatedKeys: a.updatedKeys, getWriteRate: a.lander.Index.GetKeyWriteRate,
+		readableTables: evidence.ReadableTables, updatedKeys: execution.GroupKeysByTable(a.updatedKeys), getWriteRate: a.lander.Index.GetKeyWriteRate,
 	}).buildPlan()
 	return nil
 }

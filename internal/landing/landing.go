@@ -46,7 +46,7 @@ type Landing struct {
 	// durations has the least time that each step was seen to take.
 	durations   []time.Duration
 	rowLocks    []execution.RowLock
-	updatedKeys map[uint32][][]string
+	updatedKeys []execution.UpdatedKeys
 
 	needsGate, needsDryRun, wasTimed bool
 	groupRepair                      groupRepairPolicy

@@ -79,6 +79,7 @@ func (a *attempt) executeEarlySteps(ctx context.Context, since seal.Since) error
 	// The index's history has neither long values nor much more than half a minute.
 	early.footprint = analysis.Complete(nil, nil)
 	a.watchEarlyReads(since)
+	a.prepareEarlyLocks()
 	batch := &pgx.Batch{}
 	a.transaction.QueueSteps(batch, a.plan.early)
 	if a.plan.hasEarlyStatement() && !a.mustKeepOrder() {

@@ -29,6 +29,8 @@ type plan struct {
 	repaired []*repairPlan
 	// rowLocks are the locks that the fenced statements are expected to take.
 	rowLocks []execution.RowLock
+	// deferredRows are those of rowLocks that a split took out of early statements.
+	deferredRows []execution.RowLock
 	// isRewritten means that some SQL runs on a state that it would not see in
 	// the file's order, so that its errors prove nothing.
 	isRewritten bool

@@ -118,21 +118,23 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []rowLock, closesGate bool)
 	}
 	// PostgreSQL evaluates an array's elements in order.
 	sql := "SELECT ARRAY[" + strings.Join(calls, ", ") + "]::pg_catalog.int8[]"
-	a.queueActivity(batch, "locking "+strings.Join(slices.Compact(slices.Clone(subjects)), " and "),
-		fmt.Sprintf("SET LOCAL statement_timeout = %d", a.getLockTimeout().Milliseconds()))
-	batch.Queue(sql, arguments...).QueryRow(func(row pgx.Row) error {
-		var lockedCounts []int
-		if err := row.Scan(&lockedCounts); err != nil {
-			return err
-		}
-		for index, group := range groups {
-			if group[0].isRequired && lockedCounts[index] != len(group) {
-				return &ContentionError{Kind: ContentionMissingRows, Detail: "one of the " + subjects[index] + " does not exist, so it cannot be locked"}
+	queueInSubtransaction(batch, func() {
+		a.queueActivity(batch, "locking "+strings.Join(slices.Compact(slices.Clone(subjects)), " and "),
+			fmt.Sprintf("SET LOCAL statement_timeout = %d", a.getLockTimeout().Milliseconds()))
+		batch.Queue(sql, arguments...).QueryRow(func(row pgx.Row) error {
+			var lockedCounts []int
+			if err := row.Scan(&lockedCounts); err != nil {
+				return err
 			}
-		}
-		return nil
+			for index, group := range groups {
+				if group[0].isRequired && lockedCounts[index] != len(group) {
+					return &ContentionError{Kind: ContentionMissingRows, Detail: "one of the " + subjects[index] + " does not exist, so it cannot be locked"}
+				}
+			}
+			return nil
+		})
+		batch.Queue(`SET LOCAL statement_timeout = 0`)
 	})
-	batch.Queue(`SET LOCAL statement_timeout = 0`)
 }
 
 // groupLocks divides locks into the runs that one call of lock_rows can take.

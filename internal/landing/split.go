@@ -88,7 +88,7 @@ func (s *statementSplit) apply(unsplit plan) plan {
 	steps, earlyCount := s.program.ListSteps(), len(unsplit.early)
 	return plan{
 		program: s.program, early: slices.Clone(steps[:earlyCount]), fenced: slices.Clone(steps[earlyCount : earlyCount+s.count+len(unsplit.fenced)]),
-		rowLocks: slices.Concat(unsplit.rowLocks, s.rowLocks), isRewritten: true,
+		rowLocks: slices.Concat(unsplit.rowLocks, s.rowLocks), deferredRows: s.rowLocks, isRewritten: true,
 	}
 }
 

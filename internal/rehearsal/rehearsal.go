@@ -35,11 +35,10 @@ type Evidence struct {
 	BlindWrites   []execution.BlindWrite `json:"blind_writes"`
 	BeforeImages  execution.BeforeImages `json:"before_images"`
 	// Durations has the time of each step, in the order of Program.ListSteps.
-	Durations      []time.Duration     `json:"durations"`
-	RowLocks       []execution.RowLock `json:"row_locks"`
-	AccessedTables []uint32            `json:"accessed_tables"`
-	// UpdatedKeys is by root table.
-	UpdatedKeys map[uint32][][]string `json:"updated_keys"`
+	Durations      []time.Duration         `json:"durations"`
+	RowLocks       []execution.RowLock     `json:"row_locks"`
+	AccessedTables []uint32                `json:"accessed_tables"`
+	UpdatedKeys    []execution.UpdatedKeys `json:"updated_keys"`
 	// ReadableTables names the accessed tables whose every row the role may see.
 	ReadableTables []string `json:"readable_tables"`
 	// Elapsed is the time from the request for a branch to the end of the rehearsal.
