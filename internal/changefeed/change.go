@@ -1,8 +1,6 @@
 package changefeed
 
 import (
-	"time"
-
 	"github.com/pgland/pgland/internal/primary"
 )
 
@@ -44,9 +42,8 @@ type Transaction struct {
 	// CommitLSN is the start of the commit record, and EndLSN its end. For a
 	// record boundary B, such as a branch point, CommitLSN >= B is equivalent to
 	// EndLSN > B.
-	CommitLSN   LSN
-	EndLSN      LSN
-	CommittedAt time.Time
+	CommitLSN LSN
+	EndLSN    LSN
 }
 
 // Operation is the kind of a [Change].
@@ -93,9 +90,8 @@ func (c *Change) GetOldKey() Tuple {
 // Relation describes the tuples of a leaf table. A new value replaces it when
 // the table's definition may have changed.
 type Relation struct {
-	OID    uint32
-	Schema string
-	Name   string
+	OID  uint32
+	Name string
 	// HasFullIdentity is true for REPLICA IDENTITY FULL. Then every column has
 	// IsIdentity set, and the primary key must come from the catalog.
 	HasFullIdentity bool

@@ -118,7 +118,6 @@ func TestTransactionsArriveInCommitOrder(t *testing.T) {
 	assert.GreaterOrEqual(t, transactions[1].CommitLSN, between.LSN)
 	assert.Less(t, transactions[1].EndLSN, end.LSN)
 	assert.Equal(t, uint32(1), end.Timeline)
-	assert.WithinDuration(t, time.Now(), transactions[1].CommittedAt, waitTimeout)
 }
 
 // Without a flush by Sync, the WAL writer would delay each commit by 10 s.

@@ -17,9 +17,6 @@ const (
 	schemaPrefix  = "pgland.schema"
 )
 
-// postgresEpoch is the origin of the protocol's timestamps.
-var postgresEpoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
-
 // decoder turns pgoutput messages of protocol version 2 into Consumer calls.
 // It allocates only for relation messages and large transactions; pglogrepl.Parse allocates per column.
 type decoder struct {
@@ -122,9 +119,8 @@ func (d *decoder) decodeBegin() {
 
 func (d *decoder) openTransaction(shortID uint32, commitLSN, microseconds uint64) {
 	d.transaction = Transaction{
-		ID:          widenTransactionID(shortID, d.recentTransactionID.Load()),
-		CommitLSN:   LSN(commitLSN),
-		CommittedAt: postgresEpoch.Add(time.Duration(microseconds) * time.Microsecond),
+		ID:        widenTransactionID(shortID, d.recentTransactionID.Load()),
+		CommitLSN: LSN(commitLSN),
 	}
 	d.isOpen, d.changeCount, d.lag = true, 0, time.Duration(d.sentAt-microseconds)*time.Microsecond
 }
@@ -151,9 +147,10 @@ func (d *decoder) closeTransaction(endLSN uint64) LSN {
 }
 
 func (d *decoder) decodeRelation() {
+	oid := d.reader.readUint32()
+	d.reader.readCString() // schema
 	relation := &Relation{
-		OID:             d.reader.readUint32(),
-		Schema:          string(d.reader.readCString()),
+		OID:             oid,
 		Name:            string(d.reader.readCString()),
 		HasFullIdentity: d.reader.readUint8() == 'f',
 		Columns:         make([]Column, d.reader.readUint16()),

@@ -17,6 +17,9 @@ import (
 // maxMonitorInterval is the longest time between two checks of the slot.
 const maxMonitorInterval = 500 * time.Millisecond
 
+// postgresEpoch is the origin of the protocol's timestamps.
+var postgresEpoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // monitorSlot enforces the WAL limit and acknowledges progress until either
 // fails. It is independent of the Consumer, which may be blocked.
 func (s *stream) monitorSlot(ctx context.Context) error {

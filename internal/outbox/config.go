@@ -80,12 +80,6 @@ func DefaultConfig() Config {
 	return Config{MaxRetryDelay: duration.Duration(DefaultMaxRetryDelay)}
 }
 
-// HasDestination reports whether proposals can use this destination.
-func (c Config) HasDestination(name string) bool {
-	_, exists := c.Destinations[name]
-	return exists
-}
-
 // ListDestinations returns the names of the destinations in sorted order.
 func (c Config) ListDestinations() []string { return slices.Sorted(maps.Keys(c.Destinations)) }
 

@@ -56,9 +56,7 @@ var resolveQueries = map[model.Resolution]string{
 // Filter selects deliveries. A zero field selects all.
 type Filter struct {
 	ProposalID string
-	// Role is the database role of the proposal.
-	Role  string
-	State model.DeliveryState
+	State      model.DeliveryState
 	// AfterID is the NextAfterID of the previous page.
 	AfterID int64
 	// Limit is at most MaxPageSize. Zero selects DefaultPageSize.
@@ -78,9 +76,8 @@ func (o *Outbox) ListDeliveries(ctx context.Context, filter Filter) (model.Deliv
 	// An unnamed statement is planned for its values, which removes unused filters.
 	rows, _ := o.pool.Query(ctx, selectDeliveriesQuery+` AND `+stateCondition+`
 		AND ($1 = '' OR proposal_id = $1)
-		AND ($2 = '' OR $2 = (SELECT role_name FROM pgland.proposals p WHERE p.id = e.proposal_id))
-		AND sequence_number > $3 ORDER BY sequence_number LIMIT $4`,
-		pgx.QueryExecModeCacheDescribe, filter.ProposalID, filter.Role, filter.AfterID, limit+1)
+		AND sequence_number > $2 ORDER BY sequence_number LIMIT $3`,
+		pgx.QueryExecModeCacheDescribe, filter.ProposalID, filter.AfterID, limit+1)
 	deliveries, err := pgx.CollectRows(rows, scanDelivery)
 	if err != nil {
 		return model.DeliveryPage{}, fmt.Errorf("list deliveries: %w", err)

@@ -23,9 +23,8 @@ func TestListDeliveries(t *testing.T) {
 		{Limit: 2}:                       {"a-1", "a-2", "a-3", "b-1", "b-2"},
 		{ProposalID: "b", Limit: 1}:      {"b-1", "b-2"},
 		{State: model.DeliveryDelivered}: {"a-1", "a-2", "a-3"},
-		{State: "pending", Role: "app"}:  {"b-1", "b-2"},
+		{State: model.DeliveryPending}:   {"b-1", "b-2"},
 		{State: model.DeliveryInDoubt}:   nil,
-		{Role: "other"}:                  nil,
 	} {
 		var keys []string
 		for pageFilter, hasMore := filter, true; hasMore; hasMore = pageFilter.AfterID != 0 {
