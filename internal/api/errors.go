@@ -115,15 +115,12 @@ func convertError(err error) *problemError {
 	if versionError, ok := errors.AsType[*install.VersionError](err); ok {
 		return newProblem(model.ErrorUnavailable, "%v", versionError)
 	}
+	for _, cause := range []error{primary.ErrPooler, install.ErrRestored, ErrLoginRejected, install.ErrNotInstalled} {
+		if errors.Is(err, cause) {
+			return newProblem(model.ErrorUnavailable, "%v", cause)
+		}
+	}
 	switch {
-	case errors.Is(err, primary.ErrPooler):
-		return newProblem(model.ErrorUnavailable, "%v", primary.ErrPooler)
-	case errors.Is(err, install.ErrRestored):
-		return newProblem(model.ErrorUnavailable, "%v", install.ErrRestored)
-	case errors.Is(err, ErrLoginRejected):
-		return newProblem(model.ErrorUnavailable, "%v", ErrLoginRejected)
-	case errors.Is(err, install.ErrNotInstalled):
-		return newProblem(model.ErrorUnavailable, "%v", install.ErrNotInstalled)
 	case errors.Is(err, primary.ErrNoQuorum):
 		return newProblem(model.ErrorUnavailable, "%v", err).setHint(quorumHint)
 	case errors.Is(err, store.ErrUnconfirmed):

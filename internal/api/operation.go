@@ -11,8 +11,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/model"
@@ -143,22 +141,4 @@ func (a *API) recordCall(ctx huma.Context, current *call, status int, elapsed ti
 		level = slog.LevelDebug // Clients repeat these several times a second.
 	}
 	a.options.Logger.Log(ctx.Context(), level, "request", attributes...)
-}
-
-type metrics struct {
-	requestCount   *prometheus.CounterVec
-	requestSeconds *prometheus.HistogramVec
-}
-
-func newMetrics(registerer prometheus.Registerer) *metrics {
-	factory := promauto.With(registerer)
-	return &metrics{
-		requestCount: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "pgland_api_requests_total", Help: "API requests by operation and HTTP status.",
-		}, []string{"operation", "status"}),
-		requestSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "pgland_api_request_duration_seconds", Help: "Duration of API requests, including the wait of a long poll.",
-			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
-		}, []string{"operation"}),
-	}
 }

@@ -38,7 +38,7 @@ func CreateSession(ctx context.Context, database catalog.Querier, principal *Pri
 	secret = rand.Text()
 	// The commit is asynchronous, so that a person can read the status while the
 	// database has no majority.
-	err = execute(ctx, database, `
+	err = executeStatement(ctx, database, `
 		WITH expired AS (DELETE FROM pgland.browser_sessions WHERE session_hash IN (
 		  SELECT session_hash FROM pgland.browser_sessions WHERE expires_at < now() FOR UPDATE SKIP LOCKED))
 		INSERT INTO pgland.browser_sessions SELECT $1, $2, $3, now() + $4 FROM set_config('synchronous_commit', 'off', true)`,
@@ -57,13 +57,13 @@ func AuthenticateSession(ctx context.Context, database catalog.Querier, secret s
 
 // DeleteSession ends a browser session on all servers. It is idempotent.
 func DeleteSession(ctx context.Context, database catalog.Querier, secret string) error {
-	if err := execute(ctx, database, `DELETE FROM pgland.browser_sessions WHERE session_hash = $1`, hashSecret(secret)); err != nil {
+	if err := executeStatement(ctx, database, `DELETE FROM pgland.browser_sessions WHERE session_hash = $1`, hashSecret(secret)); err != nil {
 		return fmt.Errorf("delete the session: %w", err)
 	}
 	return nil
 }
 
-func execute(ctx context.Context, database catalog.Querier, sql string, arguments ...any) error {
+func executeStatement(ctx context.Context, database catalog.Querier, sql string, arguments ...any) error {
 	rows, _ := database.Query(ctx, sql, arguments...)
 	_, err := pgx.ForEachRow(rows, nil, func() error { return nil })
 	return err

@@ -232,7 +232,7 @@ func (d *decoder) decodeEmittedMessage() (completeLSN LSN) {
 	prefix, content := d.reader.readCString(), d.reader.readCountedBytes()
 	if !isTransactional {
 		d.lag = 0
-		return endLSN // It is decoded at its place in the WAL, after all earlier commits.
+		return endLSN // It is decoded at its position in the WAL, after all earlier commits.
 	}
 	d.deliverTableChange(parseTriggerMessage(prefix, content))
 	return 0

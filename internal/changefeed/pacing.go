@@ -70,15 +70,15 @@ func newPacedReader(source *stream, decoder *decoder) io.Reader {
 }
 
 func (r *pacedReader) Read(buffer []byte) (int, error) {
-	hasPaused := r.isDrained && r.pause()
+	hasPaused := r.isDrained && r.pauseReading()
 	byteCount, err := r.Reader.Read(buffer)
 	// The first read after a pause has only what arrived before the window closed.
 	r.isDrained = !hasPaused && byteCount < drainedBytes
 	return byteCount, err
 }
 
-// pause delays a Sync only if the sender is behind, when that makes it finish sooner.
-func (r *pacedReader) pause() (hasPaused bool) {
+// pauseReading delays a Sync only if the sender is behind, when that makes it finish sooner.
+func (r *pacedReader) pauseReading() (hasPaused bool) {
 	switch lag := r.decoder.lag; {
 	case lag > maxUnpacedLag:
 		time.Sleep(min(lag/2, pauseDuration))

@@ -57,8 +57,8 @@ func (p *pendingTransaction) listMessages() iter.Seq2[uint32, []byte] {
 	}
 }
 
-// summarize keeps only which tables the transaction has changed, and their definitions.
-func (p *pendingTransaction) summarize() {
+// summarizeMessages keeps only which tables the transaction has changed, and their definitions.
+func (p *pendingTransaction) summarizeMessages() {
 	detailed := *p
 	p.messages, p.summary = nil, map[tableChange]bool{}
 	for id, message := range detailed.listMessages() {
@@ -101,7 +101,7 @@ func (d *decoder) summarizeLargest() {
 	}
 	if largest != nil {
 		d.pendingBytes -= len(largest.messages)
-		largest.summarize()
+		largest.summarizeMessages()
 		d.pendingBytes += len(largest.messages)
 	}
 }

@@ -112,10 +112,5 @@ func (s Server) Validate() error {
 	addSection("branches", s.Branches.Validate())
 	addSection("recording", s.Recording.Validate())
 	addSection("effects", s.Effects.Validate())
-	for _, name := range s.Effects.ListDestinations() {
-		if name != strings.ToLower(name) { // Directives are folded to lower case, so no proposal could name it.
-			addSection("effects", fmt.Errorf("destination %q must have a lower-case name", name))
-		}
-	}
 	return errors.Join(problems...)
 }

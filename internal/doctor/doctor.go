@@ -17,10 +17,8 @@ import (
 	"github.com/pgland/pgland/internal/primary"
 )
 
-const (
-	// maxListedNames limits the tables or roles that one finding names.
-	maxListedNames = 10
-)
+// maxListedNames limits the tables or roles that one finding names.
+const maxListedNames = 10
 
 // Level is the severity of a [Finding].
 type Level string

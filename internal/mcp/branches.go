@@ -74,7 +74,7 @@ func (s *Server) addBranchTools(protocol *sdk.Server) {
 	addTool(protocol, "drop_branch", impactDestructive, "Delete a branch and its record. Submitted proposals are unaffected.",
 		func(ctx context.Context, input branchInput) (*model.DroppedBranch, error) {
 			dropped, err := s.api.DropBranch(ctx, input.Branch)
-			s.sessions.close(input.Branch)
+			s.sessions.closeSession(input.Branch)
 			return dropped, err
 		})
 }

@@ -65,8 +65,8 @@ type branchSession struct {
 	notices    []string
 }
 
-// lock returns the session of a branch, which the caller unlocks.
-func (b *branchSessions) lock(name string) *branchSession {
+// lockSession returns the session of a branch, which the caller unlocks.
+func (b *branchSessions) lockSession(name string) *branchSession {
 	b.mutex.Lock()
 	session := cmp.Or(b.byName[name], &branchSession{})
 	b.byName[name] = session
@@ -78,13 +78,13 @@ func (b *branchSessions) lock(name string) *branchSession {
 func (s *branchSession) isConnected() bool { return s.connection != nil && !s.connection.IsClosed() }
 
 func (b *branchSessions) hasOpenTransaction(name string) bool {
-	session := b.lock(name)
+	session := b.lockSession(name)
 	defer session.mutex.Unlock()
 	return session.isConnected() && session.connection.TxStatus() != 'I'
 }
 
-func (b *branchSessions) close(name string) {
-	session := b.lock(name)
+func (b *branchSessions) closeSession(name string) {
+	session := b.lockSession(name)
 	defer session.mutex.Unlock()
 	if session.isConnected() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
@@ -96,11 +96,11 @@ func (b *branchSessions) close(name string) {
 // closeAll is called when no tool is running.
 func (b *branchSessions) closeAll() {
 	for name := range b.byName {
-		b.close(name)
+		b.closeSession(name)
 	}
 }
 
-func (b *branchSessions) connect(ctx context.Context, name string, session *branchSession) error {
+func (b *branchSessions) connectSession(ctx context.Context, name string, session *branchSession) error {
 	branch, err := b.api.GetBranch(ctx, name)
 	if err != nil {
 		return err
@@ -128,10 +128,10 @@ func (b *branchSessions) connect(ctx context.Context, name string, session *bran
 }
 
 func (b *branchSessions) runQuery(ctx context.Context, input queryInput) (*queryOutput, error) {
-	session := b.lock(input.Branch)
+	session := b.lockSession(input.Branch)
 	defer session.mutex.Unlock()
 	if !session.isConnected() {
-		if err := b.connect(ctx, input.Branch, session); err != nil {
+		if err := b.connectSession(ctx, input.Branch, session); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pgland/pgland/internal/config/cafile"
@@ -88,6 +89,9 @@ func (c Config) ListDestinations() []string { return slices.Sorted(maps.Keys(c.D
 func (c Config) Validate() error {
 	var problems []error
 	for _, name := range c.ListDestinations() {
+		if name != strings.ToLower(name) { // Directives are folded to lower case, so no proposal could name it.
+			problems = append(problems, fmt.Errorf("destination %q must have a lower-case name", name))
+		}
 		if _, err := newSender(c.Destinations[name]); err != nil {
 			problems = append(problems, fmt.Errorf("destination %q: %w", name, err))
 		}

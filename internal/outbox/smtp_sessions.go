@@ -24,7 +24,7 @@ type clientSession struct {
 	expiry *time.Timer
 }
 
-func (s *clientSession) quit() {
+func (s *clientSession) sendQuit() {
 	_ = s.socket.SetDeadline(time.Now().Add(quitTimeout))
 	_ = s.Quit()
 	_ = s.socket.Close()
@@ -45,7 +45,7 @@ func (i *idleSessions) addSession(session *clientSession) {
 		i.mutex.Lock()
 		i.sessions = slices.DeleteFunc(i.sessions, func(other *clientSession) bool { return other == session })
 		i.mutex.Unlock()
-		session.quit()
+		session.sendQuit()
 	})
 }
 
@@ -65,7 +65,7 @@ func (i *idleSessions) takeSession() *clientSession {
 func (i *idleSessions) closeIdleConnections() {
 	var goroutines sync.WaitGroup
 	for session := i.takeSession(); session != nil; session = i.takeSession() {
-		goroutines.Go(session.quit)
+		goroutines.Go(session.sendQuit)
 	}
 	goroutines.Wait()
 }

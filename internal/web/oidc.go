@@ -26,14 +26,16 @@ const (
 	providerTimeout    = 10 * time.Second
 )
 
-// The values of the query parameter sign_in_error. assets/sign_in.js has their
-// texts, so a link cannot make the page display a text of its own.
+// signInError is a value of the query parameter sign_in_error. assets/sign_in.js
+// has the texts, so a link cannot make the page display a text of its own.
+type signInError string
+
 const (
-	errorProvider    = "provider"
-	errorState       = "state"
-	errorUnverified  = "unverified"
-	errorUnknown     = "unknown"
-	errorUnavailable = "unavailable"
+	errorProvider    signInError = "provider"
+	errorState       signInError = "state"
+	errorUnverified  signInError = "unverified"
+	errorUnknown     signInError = "unknown"
+	errorUnavailable signInError = "unavailable"
 )
 
 // returnPathPattern admits only this origin's pages as the target after a sign-in.
@@ -146,9 +148,9 @@ func (f *oidcFlow) exchangeCode(ctx context.Context, query, saved url.Values) (c
 	return emailClaims{Email: info.Email, EmailVerified: info.EmailVerified}, nil
 }
 
-func (f *oidcFlow) rejectSignIn(writer http.ResponseWriter, request *http.Request, code string, cause error) {
+func (f *oidcFlow) rejectSignIn(writer http.ResponseWriter, request *http.Request, code signInError, cause error) {
 	f.logger.Warn("an OIDC sign-in was rejected", "remote_address", request.RemoteAddr, "error", cause)
-	http.Redirect(writer, request, "/?sign_in_error="+code, http.StatusSeeOther)
+	http.Redirect(writer, request, "/?sign_in_error="+string(code), http.StatusSeeOther)
 }
 
 func getReturnPath(values url.Values) string {
