@@ -45,10 +45,13 @@ func Load(path string, target any) error {
 	return nil
 }
 
-// describeDecodeError names the key of a value with the wrong type. The decoder's
-// own message names the Go field instead.
+// describeDecodeError replaces the decoder's messages that name a Go field instead
+// of the key, or a byte instead of the character.
 func describeDecodeError(err *toml.DecodeError) string {
 	message := strings.TrimPrefix(err.Error(), "toml: ")
+	if strings.Contains(message, "U+00C2") || strings.Contains(message, "U+00E2") { // The first byte of such a character.
+		return "a no-break space, typographic quote or similar character is outside a string: retype it"
+	}
 	cause, goField, isTypeError := strings.Cut(message, " into struct field ")
 	if !isTypeError {
 		return message

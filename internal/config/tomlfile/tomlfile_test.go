@@ -50,6 +50,8 @@ func TestLoadNamesTheLineOfEveryError(t *testing.T) {
 		"name = 'a'\n[section]\ntimeuot = '1s'": `settings.toml:3: unknown key "section.timeuot"`,
 		"[sectoin]\ntimeout = '1s'":             `settings.toml:1: unknown key "sectoin"`,
 		"\ncount = 'many'":                      `settings.toml:2: cannot decode TOML string for the key "count": expected an integer without quotes`,
+		"name =\u00a0'a'":                       "settings.toml:1: a no-break space",
+		"name = “a”":                            "settings.toml:1: a no-break space, typographic quote",
 		"name = 5":                              `settings.toml:1: cannot decode TOML integer for the key "name": expected a string in quotes`,
 		"[section]\ntimeout = '999999d'":        `settings.toml:2: invalid duration "999999d"`,
 		"name = 'a'\nname = 'b'":                "settings.toml:2:",
