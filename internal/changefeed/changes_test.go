@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/changefeed"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
 )
 
@@ -35,7 +36,7 @@ func TestChanges(t *testing.T) {
 		})
 	f := startFixture(t, cluster)
 	formatTableChange := func(operation, table string) string {
-		return fmt.Sprintf("%s %d", operation, queryValue[uint32](t, cluster.Primary, fmt.Sprintf("SELECT '%s'::regclass::oid", table)))
+		return fmt.Sprintf("%s %d", operation, pgtest.QueryValue[uint32](t, cluster.Primary.Connect(t), fmt.Sprintf("SELECT '%s'::regclass::oid", table)))
 	}
 	longValue := strings.Repeat("x", 30)
 
@@ -104,7 +105,7 @@ func TestTransactionsArriveInCommitOrder(t *testing.T) {
 	require.NoError(t, err)
 	var earlierID uint64
 	require.NoError(t, transaction.QueryRow(t.Context(), `INSERT INTO items VALUES (1) RETURNING pg_current_xact_id()`).Scan(&earlierID))
-	laterID := queryValue[uint64](t, f.cluster.Primary, `INSERT INTO items VALUES (2) RETURNING pg_current_xact_id()`)
+	laterID := pgtest.QueryValue[uint64](t, f.cluster.Primary.Connect(t), `INSERT INTO items VALUES (2) RETURNING pg_current_xact_id()`)
 	between, err := f.feed.Sync(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, transaction.Commit(t.Context()))
@@ -162,15 +163,15 @@ func TestCommitIsDeliveredBeforeItIsVisible(t *testing.T) {
 		_, err := conn.Exec(t.Context(), `INSERT INTO items VALUES (1)`)
 		committed <- err
 	}()
-	waitForCondition(t, cluster.Primary, `SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ^@ 'INSERT'`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ^@ 'INSERT'`)
 
 	assert.Equal(t, []string{"insert items new(*id=1 note=<null>)"}, f.syncChanges(t))
-	deliveredAt := queryValue[string](t, cluster.Primary, `SELECT (now() + interval '1s')::text`)
-	waitForCondition(t, cluster.Primary, `SELECT reply_time > '`+deliveredAt+`' FROM pg_stat_replication WHERE application_name = 'pgland_feed'`)
-	assert.Zero(t, queryValue[int](t, cluster.Primary, `SELECT count(*) FROM items`), "the feed acknowledged the commit as a standby")
+	deliveredAt := pgtest.QueryValue[string](t, cluster.Primary.Connect(t), `SELECT (now() + interval '1s')::text`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT reply_time > '`+deliveredAt+`' FROM pg_stat_replication WHERE application_name = 'pgland_feed'`)
+	assert.Zero(t, pgtest.QueryValue[int](t, cluster.Primary.Connect(t), `SELECT count(*) FROM items`), "the feed acknowledged the commit as a standby")
 
 	cluster.Standbys[0].Resume(t)
-	assert.NoError(t, receiveValue(t, committed))
+	assert.NoError(t, pgtest.ReceiveValue(t, committed))
 }
 
 func TestSyncFailsWithoutCoverage(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/changefeed"
+	"github.com/pgland/pgland/internal/pgtest"
 )
 
 const childURLVariable = "PGLAND_TEST_FEED_URL"
@@ -23,13 +24,13 @@ func TestLostConnectionIsAGap(t *testing.T) {
 	f.cluster.Primary.Exec(t, `
 		INSERT INTO items VALUES (1);
 		SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots`)
-	assert.Error(t, receiveValue(t, f.gaps))
-	receiveValue(t, f.starts)
+	assert.Error(t, pgtest.ReceiveValue(t, f.gaps))
+	pgtest.ReceiveValue(t, f.starts)
 	waitForCoverage(t, f.feed)
 
 	f.cluster.Primary.Exec(t, `INSERT INTO items VALUES (2)`)
 	assert.Equal(t, []string{"insert items new(*id=2 note=<null>)"}, f.syncChanges(t))
-	assert.Equal(t, 1, queryValue[int](t, f.cluster.Primary, `SELECT count(*) FROM pg_replication_slots`))
+	assert.Equal(t, 1, pgtest.QueryValue[int](t, f.cluster.Primary.Connect(t), `SELECT count(*) FROM pg_replication_slots`))
 }
 
 func TestFailoverIsAGapAndChangesTheTimeline(t *testing.T) {
@@ -45,15 +46,15 @@ func TestFailoverIsAGapAndChangesTheTimeline(t *testing.T) {
 	successor := cluster.Standbys[0]
 	successor.Promote(t)
 
-	assert.ErrorIs(t, receiveValue(t, syncResult), changefeed.ErrNotStreaming)
-	assert.Error(t, receiveValue(t, f.gaps))
-	assert.Equal(t, uint32(2), receiveValue(t, f.starts).Timeline)
+	assert.ErrorIs(t, pgtest.ReceiveValue(t, syncResult), changefeed.ErrNotStreaming)
+	assert.Error(t, pgtest.ReceiveValue(t, f.gaps))
+	assert.Equal(t, uint32(2), pgtest.ReceiveValue(t, f.starts).Timeline)
 	waitForCoverage(t, f.feed)
 	successor.Exec(t, `SET synchronous_commit = local; INSERT INTO items VALUES (1)`)
 	assert.Equal(t, []string{"insert items new(*id=1 note=<null>)"}, f.syncChanges(t))
 
 	cluster.Primary.Resume(t)
-	waitForCondition(t, cluster.Primary, `SELECT count(*) = 0 FROM pg_replication_slots`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 0 FROM pg_replication_slots`)
 }
 
 func TestFeedDoesNotDelayACleanShutdown(t *testing.T) {
@@ -61,9 +62,9 @@ func TestFeedDoesNotDelayACleanShutdown(t *testing.T) {
 	f := startFixture(t, installCluster(t, 1, itemsSchema))
 	f.cluster.Primary.Exec(t, `INSERT INTO items VALUES (1)`)
 	f.cluster.Primary.Stop(t)
-	assert.Error(t, receiveValue(t, f.gaps))
+	assert.Error(t, pgtest.ReceiveValue(t, f.gaps))
 	f.cluster.Primary.Start(t)
-	assert.Equal(t, uint32(1), receiveValue(t, f.starts).Timeline)
+	assert.Equal(t, uint32(1), pgtest.ReceiveValue(t, f.starts).Timeline)
 }
 
 func TestSlotCreationWaitsForOpenTransactionsAndBlocksNobody(t *testing.T) {
@@ -75,14 +76,14 @@ func TestSlotCreationWaitsForOpenTransactionsAndBlocksNobody(t *testing.T) {
 	require.NoError(t, err)
 	f := &fixture{recorder: newRecorder(), cluster: cluster}
 	f.feed = runFeed(t, getServiceURL(cluster), f.recorder, changefeed.Config{})
-	waitForCondition(t, cluster.Primary, `SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'pgland_feed' AND wait_event = 'transactionid'`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'pgland_feed' AND wait_event = 'transactionid'`)
 
 	cluster.Primary.Exec(t, `INSERT INTO items VALUES (2); ALTER TABLE others ADD note text`)
 	_, err = f.feed.Sync(t.Context())
 	assert.ErrorIs(t, err, changefeed.ErrNotStreaming)
 	assert.ErrorContains(t, err, "waits for all open write transactions")
 
-	beforeCommit := queryValue[changefeed.LSN](t, cluster.Primary, `SELECT pg_current_wal_insert_lsn()`)
+	beforeCommit := pgtest.QueryValue[changefeed.LSN](t, cluster.Primary.Connect(t), `SELECT pg_current_wal_insert_lsn()`)
 	require.NoError(t, transaction.Commit(t.Context()))
 	assert.Greater(t, waitForCoverage(t, f.feed).LSN, beforeCommit)
 	assert.Empty(t, f.syncChanges(t))
@@ -92,8 +93,8 @@ func TestSlotAdvancesPastUnpublishedWAL(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, installCluster(t, 0, itemsSchema))
 	f.cluster.Primary.Exec(t, `INSERT INTO pgland.schema_changes SELECT 0 FROM generate_series(1, 1000)`)
-	end := queryValue[string](t, f.cluster.Primary, `SELECT pg_current_wal_lsn()::text`)
-	waitForCondition(t, f.cluster.Primary, `SELECT pg_log_standby_snapshot() IS NOT NULL AND restart_lsn >= '`+end+`' FROM pg_replication_slots`)
+	end := pgtest.QueryValue[string](t, f.cluster.Primary.Connect(t), `SELECT pg_current_wal_lsn()::text`)
+	pgtest.WaitUntilTrue(t, f.cluster.Primary.Connect(t), `SELECT pg_log_standby_snapshot() IS NOT NULL AND restart_lsn >= '`+end+`' FROM pg_replication_slots`)
 	assert.Empty(t, f.gaps)
 }
 
@@ -114,11 +115,11 @@ func TestSlotIsDroppedPastTheWALLimit(t *testing.T) {
 		defer close(consumer.unblocked)
 		cluster.Primary.Exec(t, `INSERT INTO items VALUES (0)`)
 		cluster.Primary.Exec(t, `INSERT INTO items SELECT generate_series(1, 20000)`)
-		waitForCondition(t, cluster.Primary, `SELECT count(*) = 0 FROM pg_replication_slots`)
+		pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 0 FROM pg_replication_slots`)
 	}()
-	assert.ErrorIs(t, receiveValue(t, consumer.gaps), changefeed.ErrLagLimit)
-	receiveValue(t, consumer.starts)
-	receiveValue(t, consumer.starts)
+	assert.ErrorIs(t, pgtest.ReceiveValue(t, consumer.gaps), changefeed.ErrLagLimit)
+	pgtest.ReceiveValue(t, consumer.starts)
+	pgtest.ReceiveValue(t, consumer.starts)
 }
 
 // The test runs itself as a child process, which runs a feed until its second
@@ -127,9 +128,9 @@ func TestServerDropsTheSlotOfAPausedProcess(t *testing.T) {
 	if url := os.Getenv(childURLVariable); url != "" {
 		consumer := newRecorder()
 		runFeed(t, url, consumer, changefeed.Config{ServerTimeout: 2 * time.Second})
-		receiveValue(t, consumer.starts)
-		assert.Error(t, receiveValue(t, consumer.gaps))
-		receiveValue(t, consumer.starts)
+		pgtest.ReceiveValue(t, consumer.starts)
+		assert.Error(t, pgtest.ReceiveValue(t, consumer.gaps))
+		pgtest.ReceiveValue(t, consumer.starts)
 		return
 	}
 	t.Parallel()
@@ -137,10 +138,10 @@ func TestServerDropsTheSlotOfAPausedProcess(t *testing.T) {
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), childURLVariable+"="+getServiceURL(cluster))
 	require.NoError(t, child.Start())
-	waitForCondition(t, cluster.Primary, `SELECT count(flush_lsn) = 1 FROM pg_stat_replication`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(flush_lsn) = 1 FROM pg_stat_replication`)
 
 	require.NoError(t, child.Process.Signal(syscall.SIGSTOP))
-	waitForCondition(t, cluster.Primary, `SELECT count(*) = 0 FROM pg_replication_slots`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 0 FROM pg_replication_slots`)
 	require.NoError(t, child.Process.Signal(syscall.SIGCONT))
 	assert.NoError(t, child.Wait())
 }

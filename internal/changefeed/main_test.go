@@ -149,7 +149,7 @@ func startFixture(t *testing.T, cluster *pgtest.Cluster) *fixture {
 	t.Helper()
 	f := &fixture{recorder: newRecorder(), cluster: cluster}
 	f.feed = runFeed(t, getServiceURL(cluster), f.recorder, changefeed.Config{})
-	require.Equal(t, waitForCoverage(t, f.feed), receiveValue(t, f.starts))
+	require.Equal(t, waitForCoverage(t, f.feed), pgtest.ReceiveValue(t, f.starts))
 	return f
 }
 
@@ -159,32 +159,4 @@ func (f *fixture) syncChanges(t *testing.T) []string {
 	require.NoError(t, err)
 	changes, _ := f.takeChanges()
 	return changes
-}
-
-func receiveValue[T any](t *testing.T, channel <-chan T) T {
-	t.Helper()
-	select {
-	case value := <-channel:
-		return value
-	case <-time.After(waitTimeout):
-		require.FailNow(t, "no value was received")
-		panic("unreachable")
-	}
-}
-
-func queryValue[T any](t *testing.T, node *pgtest.Node, query string) T {
-	t.Helper()
-	var value T
-	require.NoError(t, node.Connect(t).QueryRow(t.Context(), query).Scan(&value))
-	return value
-}
-
-func waitForCondition(t *testing.T, node *pgtest.Node, query string) {
-	t.Helper()
-	conn := node.Connect(t)
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		var isTrue bool
-		require.NoError(c, conn.QueryRow(t.Context(), query).Scan(&isTrue))
-		require.True(c, isTrue, query)
-	}, waitTimeout, pollInterval)
 }

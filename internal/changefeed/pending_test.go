@@ -7,6 +7,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
 )
 
 func TestLargeTransactionsArriveAtTheirCommit(t *testing.T) {
@@ -23,7 +25,7 @@ func TestLargeTransactionsArriveAtTheirCommit(t *testing.T) {
 	}
 	other.Exec(t, `INSERT INTO items VALUES (0)`)
 	assert.Equal(t, []string{"insert items new(*id=0 note=<null>)"}, f.syncChanges(t))
-	assert.Positive(t, queryValue[int](t, other, `SELECT sum(stream_count)::int FROM pg_stat_replication_slots`))
+	assert.Positive(t, pgtest.QueryValue[int](t, other.Connect(t), `SELECT sum(stream_count)::int FROM pg_stat_replication_slots`))
 
 	// The definition of tags that was sent with the rolled-back rows becomes outdated.
 	_, err := committed.Exec(t.Context(), `ROLLBACK TO a; UPDATE items SET note = 'last' WHERE id = 1`)
@@ -55,7 +57,7 @@ func TestOversizedTransactionIsReducedToItsTables(t *testing.T) {
 	f := startFixture(t, installCluster(t, 0, itemsSchema+`; CREATE TABLE early (id int PRIMARY KEY); CREATE TABLE keyless AS SELECT 1 AS id`))
 	f.cluster.Primary.Exec(t, `INSERT INTO early VALUES (1); INSERT INTO items SELECT generate_series(1, 1000), repeat('x', 100000);
 		DELETE FROM keyless; TRUNCATE keyless; CREATE SEQUENCE added; SELECT pg_logical_emit_message(true, 'unrelated', '')`)
-	assert.ElementsMatch(t, queryValue[[]string](t, f.cluster.Primary, `SELECT ARRAY['schema 0', 'truncate ' || 'keyless'::regclass::oid] ||
+	assert.ElementsMatch(t, pgtest.QueryValue[[]string](t, f.cluster.Primary.Connect(t), `SELECT ARRAY['schema 0', 'truncate ' || 'keyless'::regclass::oid] ||
 		ARRAY(SELECT 'keyless ' || unnest('{early, items, keyless}'::regclass[])::oid)`), f.syncChanges(t))
 
 	f.cluster.Primary.Exec(t, `INSERT INTO early VALUES (2)`)

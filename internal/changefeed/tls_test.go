@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/changefeed"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
 )
 
@@ -40,9 +41,9 @@ func TestFeedStreamsOverVerifiedTLS(t *testing.T) {
 	f := &fixture{recorder: newRecorder(), cluster: cluster}
 	f.feed = runFeed(t, baseURL+"?sslmode=verify-full&sslrootcert="+caFile, f.recorder, changefeed.Config{})
 	waitForCoverage(t, f.feed)
-	waitForCondition(t, node, `SELECT count(flush_lsn) = 1 FROM pg_stat_replication`)
+	pgtest.WaitUntilTrue(t, node.Connect(t), `SELECT count(flush_lsn) = 1 FROM pg_stat_replication`)
 	node.Exec(t, `INSERT INTO items VALUES (1)`)
 
 	assert.Equal(t, []string{"insert items new(*id=1 note=<null>)"}, f.syncChanges(t))
-	assert.True(t, queryValue[bool](t, node, `SELECT bool_and(ssl) FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE usename = 'pgland'`))
+	assert.True(t, pgtest.QueryValue[bool](t, node.Connect(t), `SELECT bool_and(ssl) FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE usename = 'pgland'`))
 }

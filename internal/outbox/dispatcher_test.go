@@ -90,7 +90,7 @@ func TestLeaseIsRenewedAndShutdownRecordsTheResult(t *testing.T) {
 	f.landProposal(t, "a", "webhook", `{}`, 1)
 	outbox := f.newOutbox(t)
 	stop := runOutbox(t, outbox)
-	receiveValue(t, received)
+	pgtest.ReceiveValue(t, received)
 
 	getLeaseEnd := func() time.Time {
 		page, err := outbox.ListDeliveries(t.Context(), Filter{})
@@ -127,13 +127,13 @@ func TestLargeProposalDoesNotDelayOthers(t *testing.T) {
 	f.landProposal(t, "large", "webhook", `{}`, 20_000)
 	f.startOutbox(t)
 	for range 10 {
-		receiveValue(t, arrivals)
+		pgtest.ReceiveValue(t, arrivals)
 	}
 
 	f.landProposal(t, "small", "webhook", `{}`, 1)
 	for _, attempt := range []string{"first attempt", "retry"} {
 		overtakingCount := 0
-		for receiveValue(t, arrivals) != "small-1" {
+		for pgtest.ReceiveValue(t, arrivals) != "small-1" {
 			overtakingCount++
 			require.Less(t, overtakingCount, 200*concurrency, attempt)
 		}
@@ -154,7 +154,7 @@ func TestSlowAttemptsOfALargeProposalLeaveSlotsForOthers(t *testing.T) {
 	f.landProposal(t, "large", "webhook", `{}`, 1000)
 	outbox := f.startOutbox(t)
 	for range DefaultWebhookConcurrency * 3 / 4 {
-		receiveValue(t, blocked)
+		pgtest.ReceiveValue(t, blocked)
 	}
 
 	f.landProposal(t, "small", "webhook", `{}`, 50)
@@ -233,7 +233,7 @@ func BenchmarkLatency(b *testing.B) {
 				startedAt := time.Now()
 				f.confirmLanding(b, proposalID)
 				outbox.Wake()
-				receiveValue(b, arrivals)
+				pgtest.ReceiveValue(b, arrivals)
 				durations = append(durations, time.Since(startedAt))
 			}
 			slices.Sort(durations)

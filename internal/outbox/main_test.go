@@ -150,14 +150,3 @@ func recordResult(t *testing.T, dispatcher *dispatcher, finished result) {
 	dispatcher.updateQueue(t.Context(), 0)
 	require.Empty(t, dispatcher.unrecorded)
 }
-
-func receiveValue[T any](t testing.TB, channel <-chan T) T {
-	t.Helper()
-	select {
-	case value := <-channel:
-		return value
-	case <-time.After(waitTimeout):
-		require.FailNow(t, "no value was received")
-		panic("unreachable")
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -28,7 +29,7 @@ func TestEmailContent(t *testing.T) {
 	f := newEmailFixture(t, receiver, `{"to": ["Zoë <zoe@example.com>", "\"a b\"@example.com"], "subject": "Refund", "body": "5 €\n.\nQUIT\n"}`)
 	waitForCounts(t, f.startOutbox(t), "a", model.DeliveryCounts{Delivered: 1})
 
-	message := receiveValue(t, receiver.messages)
+	message := pgtest.ReceiveValue(t, receiver.messages)
 	recipients, err := message.Header.AddressList("To")
 	require.NoError(t, err)
 	require.Len(t, recipients, 2)
@@ -143,7 +144,7 @@ func TestServerThatResumesAfterItsLeaseSendsNoFinalDot(t *testing.T) {
 	finished := dispatcher.attemptDelivery(t.Context(), claim)
 	assert.ErrorIs(t, finished.err, errClaimLost)
 	recordResult(t, dispatcher, finished)
-	receiveValue(t, receiver.aborts)
+	pgtest.ReceiveValue(t, receiver.aborts)
 	assert.Equal(t, 1, receiver.getCount("a-1"))
 	waitForCounts(t, paused, "a", model.DeliveryCounts{Delivered: 1})
 }
@@ -184,7 +185,7 @@ func TestFinalDotWaitsForAMajority(t *testing.T) {
 		standby.Kill(t)
 	}
 	outbox := f.startOutbox(t)
-	receiveValue(t, receiver.aborts)
+	pgtest.ReceiveValue(t, receiver.aborts)
 	assert.Zero(t, receiver.getCount("a-1"))
 
 	// The failover loses the claim and the unconfirmed submission.
@@ -228,7 +229,7 @@ func TestEmailsShareASessionUntilTheServerClosesIt(t *testing.T) {
 		page, err := outbox.ListDeliveries(t.Context(), Filter{ProposalID: proposalID})
 		require.NoError(t, err)
 		assert.Equal(t, 1, page.Deliveries[0].AttemptCount)
-		return receiveValue(t, connections)
+		return pgtest.ReceiveValue(t, connections)
 	}
 	first := deliver("first")
 	require.Same(t, first, deliver("second"))

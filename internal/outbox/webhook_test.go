@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/config/duration"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -33,7 +34,7 @@ func TestWebhookIsSignedAndVerifiesTheCertificate(t *testing.T) {
 	f.landProposal(t, "b", "untrusted", `{}`, 1)
 	outbox := f.startOutbox(t)
 
-	assert.Equal(t, `POST a-1 application/json {"note": "<é>", "amount": 12345678901234567890.10}`, receiveValue(t, requests))
+	assert.Equal(t, `POST a-1 application/json {"note": "<é>", "amount": 12345678901234567890.10}`, pgtest.ReceiveValue(t, requests))
 	lastError := waitForError(t, outbox, "b").LastError
 	assert.Contains(t, lastError, "certificate")
 	assert.NotContains(t, lastError, "credential")

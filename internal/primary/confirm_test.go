@@ -56,7 +56,7 @@ func TestConfirmRejectsACancelledSynchronousCommit(t *testing.T) {
 	defer cluster.Standbys[0].Resume(t)
 
 	call := startCall(func() error { return confirmOnce(t.Context(), pool) })
-	waitForCondition(t, cluster.Primary,
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t),
 		`SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'pgland_server'`)
 	err := waitForResult(t, call)
 	assert.ErrorIs(t, err, primary.ErrNoQuorum)
@@ -113,7 +113,7 @@ func TestOnlyDistinctPromotableStandbysCount(t *testing.T) {
 		pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names 'pgland_keyed'"}}))
 	require.NoError(t, pglogrepl.SendStandbyStatusUpdate(t.Context(), subscriber, pglogrepl.StandbyStatusUpdate{WALWritePosition: 1}))
 
-	waitForCondition(t, cluster.Primary, `
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `
 		SELECT array_agg(application_name) @> '{node2, NODE2, pgland_branch_a, pg_receivewal, subscriber}'
 		FROM pg_stat_replication WHERE flush_lsn IS NOT NULL`)
 	quorum, err := pool.CheckQuorum(t.Context())

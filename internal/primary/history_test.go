@@ -150,7 +150,7 @@ func TestPointInTimeRecoveryIsDetectedWithoutAHistory(t *testing.T) {
 	}))
 	f.Primary.Exec(t, `SET synchronous_commit = local; SELECT pg_create_restore_point('before_accident'), pg_switch_wal()`)
 	recovered.Start(t)
-	waitForCondition(t, recovered, `SELECT NOT pg_is_in_recovery()`)
+	pgtest.WaitUntilTrue(t, recovered.Connect(t), `SELECT NOT pg_is_in_recovery()`)
 	f.Primary.Kill(t)
 	f.requireAdoption(`at restore point "before_accident"`)
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/install"
@@ -47,17 +46,6 @@ func waitForPrimary(t *testing.T, pool *primary.Pool, expected *pgtest.Node) {
 	require.Eventually(t, func() bool {
 		node, err := pool.GetNode()
 		return err == nil && node.Address == expected.Instance.GetAddress()
-	}, waitTimeout, pollInterval)
-}
-
-// waitForCondition polls query as the superuser until it returns true.
-func waitForCondition(t *testing.T, node *pgtest.Node, query string) {
-	t.Helper()
-	conn := node.Connect(t)
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		var isTrue bool
-		require.NoError(c, conn.QueryRow(t.Context(), query).Scan(&isTrue))
-		require.True(c, isTrue, query)
 	}, waitTimeout, pollInterval)
 }
 

@@ -97,7 +97,7 @@ func TestFormerPrimaryThatKeepsRunningIsLeft(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, primary.Node{Address: successor.Instance.GetAddress(), Timeline: 2}, node, "a new pool skips the first host")
 
-	waitForCondition(t, cluster.Primary, `SELECT count(*) = 0 FROM pg_stat_replication`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 0 FROM pg_stat_replication`)
 	successor.Kill(t)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		_, err := pool.GetNode()
@@ -142,7 +142,7 @@ func TestRestartEndsTheEpochAndATerminatedProbeDoesNot(t *testing.T) {
 	defer cancel()
 
 	cluster.Primary.Exec(t, `SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name = 'pgland_probe'`)
-	waitForCondition(t, cluster.Primary, `SELECT count(*) = 1 FROM pg_stat_activity WHERE application_name = 'pgland_probe' AND query <> ''`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 1 FROM pg_stat_activity WHERE application_name = 'pgland_probe' AND query <> ''`)
 	require.NoError(t, watchCtx.Err())
 
 	cluster.Primary.Stop(t)
