@@ -50,11 +50,14 @@ func newRunCommand() *cobra.Command {
 	bindScenarioFlags(flags, &bench.Scenario{})
 	flags.BoolVar(&run.options.SkipsChecker, "no-checker", false, "do not check the promises")
 	flags.BoolVar(&run.options.SkipsStorageCheck, "no-storage-check", false, "skip the checker's scan of every node's tables and indexes")
+	flags.BoolVar(&run.options.ExpectsFaults, "expect-faults", false, "another tool kills servers or database nodes during the run")
 	flags.BoolVar(&run.options.Calibrates, "calibrate", false, "use 70% of the sustainable rate if --rate is not sustainable")
 	flags.StringVar(&run.options.WorkDirectory, "work-dir", os.TempDir(), "parent of the cluster's and the checker's files")
 	flags.BoolVar(&run.listsKinds, "kinds-table", false, "print a row for each kind of proposal")
 	flags.StringVar(&run.outputPath, "output", "", "file that receives the JSON report, before and after the checker's validation")
 	run.addClusterFlags(command)
+	command.MarkFlagsMutuallyExclusive("expect-faults", "kill-server")
+	command.MarkFlagsMutuallyExclusive("expect-faults", "failover")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		scenario, err := bench.GetScenario(arguments[0])

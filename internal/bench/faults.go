@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +10,27 @@ import (
 	"github.com/pgland/pgland/internal/clock"
 )
 
-// Event is a fault that the run injected.
+// Event is a fault that the run injected, or a change of role that it observed.
 type Event struct {
 	Name string `json:"name"`
 	// Seconds counts from the first submission.
 	Seconds float64 `json:"time_s"`
+}
+
+// listRoleChanges returns an event for each sample with a new leader or primary.
+func listRoleChanges(samples []Sample) []Event {
+	var events []Event
+	holders := map[string]string{}
+	for _, sample := range samples {
+		for _, role := range [][2]string{{"leader", sample.Services.Leader}, {"primary", sample.Services.Primary}} {
+			name, holder := role[0], role[1]
+			if holder != "" && holders[name] != "" && holder != holders[name] {
+				events = append(events, Event{fmt.Sprintf("new %s %s", name, holder), sample.Seconds})
+			}
+			holders[name] = cmp.Or(holder, holders[name])
+		}
+	}
+	return events
 }
 
 // injectFaults returns when it has injected the scenario's faults, or ctx ends.

@@ -20,21 +20,15 @@ type MachineFigures struct {
 	CPUShare float64 `json:"cpu_share"`
 	// IOStallShare is the share of the time in which some process waited for the disk.
 	IOStallShare float64 `json:"io_stall_share"`
-	// The used space of the file systems of the work directory and of the first
-	// branch host.
-	WorkDiskBytes   int64 `json:"work_disk_bytes"`
-	BranchDiskBytes int64 `json:"branch_disk_bytes"`
-	// ServerMemoryBytes is the resident memory of the largest server, and
-	// BranchHostMemoryBytes that of the largest branch host without its branches.
-	ServerMemoryBytes     int `json:"server_memory_bytes"`
-	BranchHostMemoryBytes int `json:"branch_host_memory_bytes"`
+	// WorkDiskBytes is the used space of the work directory's file system.
+	WorkDiskBytes int64 `json:"work_disk_bytes"`
 }
 
 type machineSampler struct {
 	// processes is empty if the cluster is not a local one.
-	processes                      []*devcluster.Process
-	workDirectory, branchDirectory string
-	previous                       machineCounters
+	processes     []*devcluster.Process
+	workDirectory string
+	previous      machineCounters
 }
 
 type machineCounters struct {
@@ -46,9 +40,6 @@ func newMachineSampler(cluster *devcluster.Cluster, workDirectory string) *machi
 	sampler := &machineSampler{workDirectory: workDirectory, previous: readMachineCounters()}
 	if cluster != nil {
 		sampler.processes = cluster.ListProcesses()
-	}
-	if cluster != nil && len(cluster.BranchHosts) > 0 {
-		sampler.branchDirectory = cluster.BranchHosts[0].GetDataDirectory()
 	}
 	return sampler
 }
@@ -80,19 +71,11 @@ func (m *machineSampler) takeFigures() MachineFigures {
 	previous, current := m.previous, readMachineCounters()
 	m.previous = current
 	busySeconds := current.busySeconds - previous.busySeconds
-	figures := MachineFigures{
+	return MachineFigures{
 		CPUShare:      busySeconds / max(busySeconds+current.idleSeconds-previous.idleSeconds, 1e-9),
 		IOStallShare:  (current.ioStallSeconds - previous.ioStallSeconds) / current.time.Sub(previous.time).Seconds(),
-		WorkDiskBytes: readUsedBytes(m.workDirectory), BranchDiskBytes: readUsedBytes(m.branchDirectory),
+		WorkDiskBytes: readUsedBytes(m.workDirectory),
 	}
-	maxima := map[devcluster.Kind]*int{devcluster.KindServer: &figures.ServerMemoryBytes, devcluster.KindBranchHost: &figures.BranchHostMemoryBytes}
-	for _, process := range m.processes {
-		if maximum := maxima[process.Kind]; maximum != nil {
-			main, _ := process.GetMainProcess()
-			*maximum = max(*maximum, readProcessStat(main.PID).ResidentMemory())
-		}
-	}
-	return figures
 }
 
 // readCPUSeconds returns the CPU time of this program and of each process of the

@@ -12,7 +12,10 @@ import (
 	"github.com/pgland/pgland/internal/workload"
 )
 
-const sampleInterval = 100 * time.Millisecond
+const (
+	sampleInterval     = 100 * time.Millisecond
+	sizeSampleInterval = time.Second
+)
 
 // figuresSQL leaves out the branch hosts, which are standbys too, and vacuums,
 // whose snapshots do not delay pruning. It also leaves out idle sessions: one that
@@ -45,6 +48,9 @@ type DatabaseFigures struct {
 	RetainedWALBytes int64 `json:"retained_wal_bytes"`
 	// WALBytes is the WAL that the primary wrote.
 	WALBytes int64 `json:"wal_bytes"`
+	// The sizes of the database and of the primary's pg_wal, sampled every second.
+	DatabaseBytes     int64 `json:"database_bytes"`
+	WALDirectoryBytes int64 `json:"wal_directory_bytes"`
 	// WaitCounts counts the samples of active customers' sessions by their wait event.
 	WaitCounts map[string]int `json:"customer_wait_counts,omitempty"`
 	// The age of the oldest transaction with a snapshot or a transaction ID, among
@@ -66,6 +72,8 @@ func (f *DatabaseFigures) merge(other DatabaseFigures) {
 	f.ReplicaLagMilliseconds = max(f.ReplicaLagMilliseconds, other.ReplicaLagMilliseconds)
 	f.FeedLagBytes = max(f.FeedLagBytes, other.FeedLagBytes)
 	f.RetainedWALBytes = max(f.RetainedWALBytes, other.RetainedWALBytes)
+	f.DatabaseBytes = max(f.DatabaseBytes, other.DatabaseBytes)
+	f.WALDirectoryBytes = max(f.WALDirectoryBytes, other.WALDirectoryBytes)
 	f.OldestSnapshotMilliseconds = max(f.OldestSnapshotMilliseconds, other.OldestSnapshotMilliseconds)
 	if other.OldestPglandSnapshotMilliseconds > f.OldestPglandSnapshotMilliseconds {
 		f.OldestPglandSnapshotMilliseconds, f.OldestPglandSession = other.OldestPglandSnapshotMilliseconds, other.OldestPglandSession
@@ -94,6 +102,7 @@ func startMonitor(ctx context.Context, adminURL string, runsVacuum bool) *monito
 	m := &monitor{adminURL: adminURL}
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.workers.Go(func() { m.repeatStep(ctx, m.takeSample) })
+	m.workers.Go(func() { m.repeatStep(ctx, m.takeSizeSample) })
 	if runsVacuum {
 		for _, table := range []string{"accounts", "ledger"} {
 			m.workers.Go(func() {
@@ -153,6 +162,16 @@ func (m *monitor) takeSample(ctx context.Context, conn *pgx.Conn) error {
 	}
 	m.updateFigures(func(figures *DatabaseFigures) { figures.merge(sample) })
 	return clock.Sleep(ctx, sampleInterval)
+}
+
+func (m *monitor) takeSizeSample(ctx context.Context, conn *pgx.Conn) error {
+	var sample DatabaseFigures
+	err := conn.QueryRow(ctx, "SELECT pg_database_size(current_database()), sum(size) FROM pg_ls_waldir()").Scan(&sample.DatabaseBytes, &sample.WALDirectoryBytes)
+	if err != nil {
+		return err
+	}
+	m.updateFigures(func(figures *DatabaseFigures) { figures.merge(sample) })
+	return clock.Sleep(ctx, sizeSampleInterval)
 }
 
 // vacuumTable is throttled and reads every page, so that it holds

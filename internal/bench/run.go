@@ -62,6 +62,9 @@ type Options struct {
 	SkipsChecker bool
 	// SkipsStorageCheck is verify.Config.SkipsStorageCheck.
 	SkipsStorageCheck bool
+	// ExpectsFaults means that another tool kills servers or database nodes. Customers
+	// may then lose their connections, and Report.Events lists the changes of role.
+	ExpectsFaults bool
 	// Calibrates lowers the rate first, if the database cannot sustain it.
 	Calibrates bool
 	// WorkDirectory holds the checker's files. Empty means the system's default.
@@ -93,7 +96,7 @@ func Run(ctx context.Context, target Target, scenario Scenario, options Options)
 		return nil, errors.New("the checker needs the receivers' log: set PGLAND_DEV_EFFECTS or pass --no-checker")
 	}
 	if scenario.ServerKillDelay+scenario.FailoverDelay > 0 && target.Cluster == nil {
-		return nil, errors.New("--kill-server and --failover need a cluster that the benchmark starts")
+		return nil, errors.New("--kill-server and --failover need a cluster that the benchmark starts: use --expect-faults and another tool")
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &runner{Options: options, target: target, scenario: scenario, runID: strconv.FormatInt(time.Now().UnixMilli(), 36)}
@@ -242,7 +245,7 @@ func (r *runner) startChecker(ctx context.Context, loadOptions *workload.LoadOpt
 		EffectsPath: r.target.EffectsPath, WorkDirectory: r.WorkDirectory,
 		MinCustomerWriteRate: minLoadShare * r.scenario.Rate, TagColumn: "tag", SkipsStorageCheck: r.SkipsStorageCheck,
 	}
-	if r.scenario.FailoverDelay > 0 {
+	if r.scenario.FailoverDelay > 0 || r.ExpectsFaults {
 		config.ExpectedErrorCodes = faults.DatabaseErrorCodes
 	}
 	for _, invariant := range workload.Invariants {
@@ -277,7 +280,8 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 	monitor.takeFigures()
 	recorder := &timeline{
 		load: load, monitor: monitor, submitter: submitter, logger: r.Logger, origin: time.Now().Add(r.scenario.QuietDuration),
-		machine: newMachineSampler(r.target.Cluster, cmp.Or(r.WorkDirectory, os.TempDir())),
+		machine:  newMachineSampler(r.target.Cluster, cmp.Or(r.WorkDirectory, os.TempDir())),
+		services: &serviceSampler{api: submitter.api, serverURLs: strings.Split(r.target.Client.URL, ",")},
 	}
 	interval := max(minTimelineInterval, r.scenario.Duration/maxTimelineLength)
 	quietContext, cancel := context.WithDeadline(ctx, recorder.origin)
@@ -300,6 +304,9 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 	busy := recorder.recordUntil(ctx, busyContext.Done(), interval)
 	group.Wait()
 	report.Busy, report.Timeline = busy, recorder.samples
+	if r.ExpectsFaults {
+		report.Events = listRoleChanges(report.Timeline)
+	}
 	return outcomes, nil
 }
 

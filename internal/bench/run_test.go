@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,7 +49,12 @@ func TestRunMeasuresAndChecksProposals(t *testing.T) {
 	assert.Empty(t, report.Busy.Database.LastError)
 	assert.EqualValues(t, report.Checker.LandedCount, report.Stages["landing: committed"].Duration.GetCount())
 	assert.Positive(t, report.Busy.CPUCores["node1"])
-	assert.Positive(t, report.Timeline[0].Machine.ServerMemoryBytes)
+	assert.Positive(t, report.Busy.Database.DatabaseBytes)
+	assert.Positive(t, report.Busy.Database.WALDirectoryBytes)
+	assert.True(t, slices.ContainsFunc(report.Timeline, func(sample Sample) bool {
+		services := sample.Services
+		return min(services.ServerMemoryBytes, services.BranchHostMemoryBytes, services.BranchHostFreeBytes) > 0
+	}), "no sample has the services' figures")
 }
 
 func TestRunFromTemplateSurvivesItsFaults(t *testing.T) {
@@ -102,4 +108,13 @@ func TestRunMeasuresOverhead(t *testing.T) {
 	leftovers, err := queryText(t.Context(), cluster.GetDatabaseURL(), "SELECT datname::text FROM pg_database WHERE starts_with(datname, 'bench_')")
 	require.NoError(t, err)
 	assert.Empty(t, leftovers)
+}
+
+func TestListRoleChangesIgnoresSamplesWithoutARole(t *testing.T) {
+	t.Parallel()
+	var samples []Sample
+	for index, roles := range [][2]string{{"", ""}, {"a", "x"}, {"", ""}, {"a", "x"}, {"", "x"}, {"b", "x"}, {"b", "y"}} {
+		samples = append(samples, Sample{Seconds: float64(index), Services: ServiceFigures{Leader: roles[0], Primary: roles[1]}})
+	}
+	assert.Equal(t, []Event{{"new leader b", 5}, {"new primary y", 6}}, listRoleChanges(samples))
 }

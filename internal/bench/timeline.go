@@ -31,6 +31,7 @@ type Sample struct {
 	Proposals ProposalProgress `json:"proposals"`
 	Database  DatabaseFigures  `json:"database"`
 	Machine   MachineFigures   `json:"machine"`
+	Services  ServiceFigures   `json:"services"`
 }
 
 // timeline divides the results of a load and a monitor into samples and phases.
@@ -38,6 +39,7 @@ type timeline struct {
 	load      *workload.Load
 	monitor   *monitor
 	machine   *machineSampler
+	services  *serviceSampler
 	submitter *submitter
 	logger    *slog.Logger
 	// origin is the time that Sample.Seconds counts from.
@@ -75,6 +77,7 @@ func (t *timeline) takeSample(ctx context.Context, phase *Phase) {
 		Seconds: time.Since(t.origin).Seconds(), Rate: load.GetRate(), HotRowRate: load.GetHotRowRate(),
 		CustomerP50Milliseconds: load.Latency.GetMilliseconds(50), CustomerP999Milliseconds: load.Latency.GetMilliseconds(99.9),
 		Proposals: t.submitter.takeProgress(), Database: database, Machine: t.machine.takeFigures(),
+		Services: t.services.takeFigures(ctx),
 	}
 	// The rates of a phase's short remainder would be noise.
 	if load.DurationSeconds >= minTimelineInterval.Seconds()/2 {

@@ -67,12 +67,13 @@ func WriteSVG(out io.Writer, report *bench.Report) error {
 			getMaxima("p50", func(s bench.Sample) float64 { return s.CustomerP50Milliseconds }),
 		}},
 		{"Resident memory (MB)", timeLabel, false, []series{
-			getMaxima("server", func(s bench.Sample) float64 { return float64(s.Machine.ServerMemoryBytes) / megabyte }),
-			getMaxima("branch host", func(s bench.Sample) float64 { return float64(s.Machine.BranchHostMemoryBytes) / megabyte }),
+			getMaxima("server", func(s bench.Sample) float64 { return float64(s.Services.ServerMemoryBytes) / megabyte }),
+			getMaxima("branch host", func(s bench.Sample) float64 { return float64(s.Services.BranchHostMemoryBytes) / megabyte }),
 		}},
 		{"Disk (MB)", timeLabel, false, []series{
 			getMaxima("WAL retained for pgland", func(s bench.Sample) float64 { return float64(s.Database.RetainedWALBytes) / megabyte }),
-			getMaxima("branch host's file system", func(s bench.Sample) float64 { return float64(s.Machine.BranchDiskBytes) / megabyte }),
+			getMaxima("primary's pg_wal", func(s bench.Sample) float64 { return float64(s.Database.WALDirectoryBytes) / megabyte }),
+			getMaxima("free on the branch host", func(s bench.Sample) float64 { return float64(s.Services.BranchHostFreeBytes) / megabyte }),
 		}},
 	}
 	var plots []*plot.Plot
