@@ -5,12 +5,11 @@ import "slices"
 // Kind is pg_class.relkind.
 type Kind string
 
-// The kinds of relation that a catalog holds.
+// The kinds that callers distinguish. A catalog also holds materialized views.
 const (
-	KindOrdinary         Kind = "r"
-	KindPartitioned      Kind = "p"
-	KindForeign          Kind = "f"
-	KindMaterializedView Kind = "m"
+	KindOrdinary    Kind = "r"
+	KindPartitioned Kind = "p"
+	KindForeign     Kind = "f"
 )
 
 // Coverage says which changes of a leaf table the change feed carries.

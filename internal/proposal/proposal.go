@@ -17,8 +17,6 @@ package proposal
 
 import (
 	"fmt"
-
-	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // Limits of a proposal file.
@@ -27,8 +25,7 @@ const (
 	// MaxStatements limits the statements of the change.
 	MaxStatements = 10_000
 	// MaxQueries limits the checks and effect queries together.
-	MaxQueries      = 100
-	MaxNestingDepth = syntax.MaxNestingDepth
+	MaxQueries = 100
 	// MaxTitleLength and MaxNameLength are in characters. The second applies to
 	// check names and destinations.
 	MaxTitleLength = 200

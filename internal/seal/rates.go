@@ -17,7 +17,7 @@ const (
 	sketchWidth = 1 << 15
 )
 
-// rateTracker counts writes per table exactly, and per key in a count-min sketch.
+// rateTracker counts the writes per key in a count-min sketch.
 type rateTracker struct {
 	current, previous *ratePeriod
 	// leaves holds the leaves of each table that a footprint has named.
@@ -26,20 +26,18 @@ type rateTracker struct {
 }
 
 type ratePeriod struct {
-	startedAt   time.Time
-	tableCounts map[uint32]int
-	keyCounts   [2][sketchWidth]uint32
+	startedAt time.Time
+	keyCounts [2][sketchWidth]uint32
 }
 
 func newRateTracker() rateTracker {
 	return rateTracker{
-		current: &ratePeriod{tableCounts: map[uint32]int{}}, previous: &ratePeriod{tableCounts: map[uint32]int{}},
+		current: &ratePeriod{}, previous: &ratePeriod{},
 		leaves: map[uint32][]uint32{}, keys: keyIndexCache{},
 	}
 }
 
 func (p *ratePeriod) reset(startedAt time.Time) {
-	clear(p.tableCounts)
 	p.startedAt, p.keyCounts = startedAt, [2][sketchWidth]uint32{}
 }
 
@@ -53,7 +51,6 @@ func (t *rateTracker) advance(now time.Time) {
 }
 
 func (t *rateTracker) countChange(change *changefeed.Change) {
-	t.current.tableCounts[change.RelationOID]++
 	if change.Operation == changefeed.OperationInsert {
 		return
 	}
@@ -86,15 +83,10 @@ func (x *Index) getRate(tableOID uint32, getCount func(period *ratePeriod, leafO
 	return float64(count) / max(now.Sub(x.rates.previous.startedAt), rateWindow).Seconds()
 }
 
-// GetTableWriteRate returns the row writes per second to a table over the last
-// one to two seconds. A partitioned table is known once a watch has named it.
-func (x *Index) GetTableWriteRate(tableOID uint32) float64 {
-	return x.getRate(tableOID, func(period *ratePeriod, leafOID uint32) int { return period.tableCounts[leafOID] })
-}
-
-// GetKeyWriteRate is [Index.GetTableWriteRate] for the updates and deletes of one
-// row, given by the text values of its replica identity. It can overestimate by
-// a few writes per second.
+// GetKeyWriteRate returns the updates and deletes per second of one row over the
+// last one to two seconds. The row is given by the text values of its replica
+// identity. It can overestimate by a few writes per second. A partitioned table
+// is known once a watch has named it.
 func (x *Index) GetKeyWriteRate(tableOID uint32, columns, values []string) float64 {
 	tuple, indexes := make(changefeed.Tuple, len(values)), make([]int, len(values))
 	for index, value := range values {
@@ -105,9 +97,4 @@ func (x *Index) GetKeyWriteRate(tableOID uint32, columns, values []string) float
 		hash := footprint.HashKey(leafOID, tuple, indexes)
 		return int(min(period.keyCounts[0][hash%sketchWidth], period.keyCounts[1][(hash>>32)%sketchWidth]))
 	})
-}
-
-// GetHottestKeyRate returns an estimate of the highest [Index.GetKeyWriteRate] in the database.
-func (x *Index) GetHottestKeyRate() float64 {
-	return x.getRate(0, func(period *ratePeriod, _ uint32) int { return int(slices.Max(period.keyCounts[0][:])) })
 }

@@ -29,16 +29,12 @@ type Result struct {
 	// IsGap is true if some commits are unknown, because the feed was interrupted
 	// or does not cover a table. Conflicts is then not empty.
 	IsGap bool
-	// IsTimeDependent is that of the footprint. If it is true, a seal that passed
-	// does not vouch for an execution at another time.
-	IsTimeDependent bool
 }
 
 // Watch tests one footprint against every commit since one state.
 type Watch struct {
-	index           *Index
-	since           Since
-	isTimeDependent bool
+	index *Index
+	since Since
 
 	// The index's mutex guards the remaining fields.
 	reads           []*watchedRead
@@ -60,7 +56,7 @@ func (x *Index) Watch(target *footprint.Footprint, since Since) *Watch {
 // been watched since the same state. Both footprints must be from one analysis.
 // What that watch has seen replaces the past. preliminary may be nil or closed, and stays open.
 func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, since Since) *Watch {
-	watch := &Watch{index: x, since: since, isTimeDependent: target.IsTimeDependent}
+	watch := &Watch{index: x, since: since}
 	for _, read := range target.Reads {
 		watch.reads = append(watch.reads, newWatchedRead(read, target.Tables[read.Table], &watch.since))
 	}
@@ -227,7 +223,7 @@ func (w *Watch) GetDeliveredResult() Result {
 }
 
 func (w *Watch) buildResult(gapCause string, now time.Time) Result {
-	result := Result{IsGap: gapCause != "", IsTimeDependent: w.isTimeDependent}
+	result := Result{IsGap: gapCause != ""}
 	if result.IsGap {
 		result.Conflicts = append(result.Conflicts, model.Conflict{Cause: gapCause})
 	}

@@ -216,8 +216,7 @@ func TestWriteRatesIdentifyHotKey(t *testing.T) {
 	require.Eventually(t, func() bool {
 		f.commit(t, "DO $$ BEGIN FOR i IN 1..200 LOOP UPDATE limits SET amount = i WHERE (region, product) = ('eu', 1); END LOOP; END $$")
 		f.getBranchPoint(t)
-		return getKeyRate(1) > 50 && f.index.GetTableWriteRate(limits) > 50 && f.index.GetHottestKeyRate() > 50
+		return getKeyRate(1) > 50
 	}, time.Minute, time.Millisecond)
 	assert.Zero(t, getKeyRate(2))
-	assert.Zero(t, f.index.GetTableWriteRate(f.tables.FindTable("", "accounts").OID))
 }

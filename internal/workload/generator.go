@@ -63,8 +63,6 @@ type Kind struct {
 	Reason   model.Reason
 	// UsesHotRow is true if the proposal reads or writes the hot row by key.
 	UsesHotRow bool
-	// IsSlow is true if the proposal scans a whole table.
-	IsSlow bool
 
 	// weight is the relative frequency.
 	weight int

@@ -1,15 +1,5 @@
 package workload
 
-// GeneratedColumns lists, by root table, the columns whose values come from a
-// sequence or a clock. Two executions of one proposal on the same data agree in
-// every other column.
-var GeneratedColumns = map[string][]string{
-	"accounts":  {"updated_at"},
-	"ledger":    {"id", "created_at"},
-	"audit_log": {"id", "created_at"},
-	"events":    {"created_at"},
-}
-
 // Invariant is a condition that holds in every snapshot of the dataset, under
 // the load and after any generated proposal.
 type Invariant struct {

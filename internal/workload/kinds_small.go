@@ -10,12 +10,6 @@ func newSmallKind(name string, weight int, build func(*builder)) Kind {
 	return Kind{Name: name, Class: ClassSmall, Expected: ExpectLanded, weight: weight, build: build}
 }
 
-func newSlowKind(name string, weight int, build func(*builder)) Kind {
-	kind := newSmallKind(name, weight, build)
-	kind.IsSlow = true
-	return kind
-}
-
 var overlappingKind = newSmallKind("overlapping", 10, buildOverlapping)
 
 var smallKinds = []Kind{
@@ -38,9 +32,9 @@ var smallKinds = []Kind{
 	newSmallKind("email", 20, buildEmail),
 	newSmallKind("drift_none_cold", 10, buildColdDriftNone),
 	overlappingKind,
-	newSlowKind("slow_scan", 10, buildCustomerScan),
-	newSlowKind("slow_ledger_scan", 4, buildLedgerScan),
-	newSlowKind("busy_table_check", 8, buildBusyTableCheck),
+	newSmallKind("slow_scan", 10, buildCustomerScan),
+	newSmallKind("slow_ledger_scan", 4, buildLedgerScan),
+	newSmallKind("busy_table_check", 8, buildBusyTableCheck),
 }
 
 // buildKeyUpdate assigns constants to columns that customers never write, on a
