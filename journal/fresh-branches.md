@@ -14,7 +14,7 @@ A standby flushes only at a restartpoint, and a restartpoint needs a checkpoint 
 | Option | Outcome |
 | --- | --- |
 | Checkpoint the primary often | Rejected. Each checkpoint restarts full-page writes, which customers pay for. |
-| A promoted copy that applies the change feed | Not built. It was the design's leading candidate, but needs special cases for DDL, sequences, keyless tables, large objects and table swaps, and a rebuild after each of several. |
+| A promoted copy that applies the change feed | Not built. It was the leading candidate at first, but needs special cases for DDL, sequences, keyless tables, large objects and table swaps, and a rebuild after each of several. |
 | Stock standbys, promoted on demand | Promotion takes about 50 ms, but each replacement replays minutes of WAL. |
 | Recovery target with `shutdown` | Not built. The shutdown's restartpoint is skipped without a new checkpoint record, so nothing is flushed. |
 | **A checkpoint that the host supplies for its own copy** | Built: ready snapshots. |

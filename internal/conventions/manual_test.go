@@ -114,12 +114,25 @@ func TestDocumentedFlagsAndNamesAreInTheSource(t *testing.T) {
 	}
 }
 
+func TestEveryMetricIsDocumented(t *testing.T) {
+	t.Parallel()
+	const page = "docs/monitoring.md"
+	documented := metricPattern.FindAllString(readFiles(t, []string{page})[page], -1)
+	for filePath, content := range readFiles(t, sourceDirectories, ".go") {
+		if path.Base(filePath) == "metrics.go" {
+			assert.Subset(t, documented, metricPattern.FindAllString(content, -1), filePath)
+		}
+	}
+}
+
 func TestAlertsUseExistingMetrics(t *testing.T) {
 	t.Parallel()
 	const rulesPath = "packaging/prometheus/alerts.yml"
 	source := readSource(t, ".go")
 	for _, metric := range metricPattern.FindAllString(readFiles(t, []string{rulesPath})[rulesPath], -1) {
 		name := strings.TrimSuffix(strings.TrimSuffix(metric, "_bucket"), "_count")
-		assert.True(t, strings.Contains(source, `"`+name+`"`), "%s: the source has no metric %s", rulesPath, metric)
+		if !strings.Contains(source, `"`+name+`"`) {
+			t.Errorf("%s: the source has no metric %s", rulesPath, metric)
+		}
 	}
 }
