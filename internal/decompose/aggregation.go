@@ -37,7 +37,7 @@ type Term struct {
 func (s *Schema) AnalyzeAggregation(sql string, isWritten func(*catalog.Table) bool) (*Aggregation, error) {
 	aggregation := &Aggregation{schema: s, sql: sql}
 	remainder, err := aggregation.extractTerms(func(function string, rows *pg.SelectStmt) (*pg.Node, error) {
-		termSQL, err := deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: rows}})
+		termSQL, err := syntax.FormatStatement(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: rows}})
 		if err != nil {
 			return nil, err
 		}
@@ -73,7 +73,7 @@ func (a *Aggregation) Combine(now time.Time, getTotal func(index int) string) (s
 	if err := replaceTime(remainder, now); err != nil {
 		return "", err
 	}
-	return deparse(remainder)
+	return syntax.FormatStatement(remainder)
 }
 
 // extractTerms replaces each call by what replaceTerm returns for the query of

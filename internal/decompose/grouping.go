@@ -109,7 +109,7 @@ func (s *Schema) expandView(sql string) (string, error) {
 	if err := checkDeparsing(statements[0].Node); err != nil {
 		return "", err
 	}
-	return deparse(statements[0].Node)
+	return syntax.FormatStatement(statements[0].Node)
 }
 
 func (g *Grouping) parse() (*groupedTree, error) {
@@ -240,7 +240,7 @@ func (t *groupedTree) hasTotals() bool {
 
 // getSQL returns the text of the tree as it is now, or "".
 func (t *groupedTree) getSQL() string {
-	sql, _ := deparse(t.root) // No caller accepts an empty text.
+	sql, _ := syntax.FormatStatement(t.root) // No caller accepts an empty text.
 	return sql
 }
 

@@ -129,7 +129,7 @@ func (g *Grouping) FormatCheckOnGroups(typeNames []string, includesNulls, listsG
 			t.outer.TargetList = append(t.outer.TargetList, pg.MakeResTargetNodeWithVal(makeColumn(target.GetResTarget().Name), 0))
 		}
 	}
-	return deparse(t.root)
+	return syntax.FormatStatement(t.root)
 }
 
 // FormatMergedTotals returns a query that adds up rows of totals by group. The
@@ -181,7 +181,7 @@ func (g *Grouping) FormatCheckOnTotals(typeNames []string) (string, error) {
 	t.replaceTotals(func(index int) *pg.Node { return makeColumn(formatValueName(index)) }, func(index int) *pg.Node { return aggregates[index] })
 	t.core.FromClause, t.core.WhereClause = merged[0].Node.GetSelectStmt().FromClause, t.core.HavingClause
 	t.core.GroupClause, t.core.HavingClause = nil, nil
-	return deparse(t.root)
+	return syntax.FormatStatement(t.root)
 }
 
 // replaceTotals replaces the group's expressions and the aggregates in the select
@@ -253,5 +253,5 @@ func formatQuery(query *pg.SelectStmt, conditions []*pg.Node, tests ...string) (
 	if query.WhereClause, err = joinConditions(conditions, tests...); err != nil {
 		return "", err
 	}
-	return deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
+	return syntax.FormatStatement(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
 }

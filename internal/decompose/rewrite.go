@@ -41,7 +41,7 @@ func (u *Unit) Restrict(keys KeySet) (string, error) {
 	if err := a.restrict(keys); err != nil {
 		return "", err
 	}
-	return deparse(a.root)
+	return syntax.FormatStatement(a.root)
 }
 
 func (a *analysis) restrict(keys KeySet) error {
@@ -165,7 +165,7 @@ func (u *Unit) Retarget(binding Binding) (string, error) {
 	if err := replaceTime(a.root, binding.Now); err != nil {
 		return "", err
 	}
-	return deparse(a.root)
+	return syntax.FormatStatement(a.root)
 }
 
 func (a *analysis) addSource() error {
@@ -219,7 +219,7 @@ func (s *Schema) BindExpression(sql string, now time.Time) (string, Traits, erro
 	if err = cmp.Or(err, checkDeparsing(root), replaceTime(root, now)); err != nil {
 		return "", traits, err
 	}
-	bound, err := deparse(root)
+	bound, err := syntax.FormatStatement(root)
 	return strings.TrimPrefix(bound, "SELECT "), traits, err
 }
 
@@ -296,19 +296,10 @@ func parseExpression(sql string) (*pg.Node, error) {
 	return statements[0].Node.GetSelectStmt().TargetList[0].GetResTarget().Val, nil
 }
 
-func deparse(statement *pg.Node) (string, error) {
-	result, err := pg.Parse("") // The deparser requires the parser's version.
-	if err != nil {
-		return "", err
-	}
-	result.Stmts = []*pg.RawStmt{{Stmt: statement}}
-	return pg.Deparse(result)
-}
-
 // checkDeparsing fails unless statement's text parses to the same tree. It
 // guards against a deparser that loses parentheses or a clause.
 func checkDeparsing(statement *pg.Node) error {
-	sql, err := deparse(statement)
+	sql, err := syntax.FormatStatement(statement)
 	reparsed, parseError := syntax.Parse(sql)
 	if err != nil || parseError != nil || len(reparsed) != 1 || !proto.Equal(removeLocations(statement), removeLocations(reparsed[0].Node)) {
 		return NewObstacle("Simplify its expressions.", "it cannot be converted back to the same SQL")

@@ -109,5 +109,5 @@ func (s *Schema) analyzeTrigger(record triggerRecord, statement *pg.CreateTrigSt
 func (t Trigger) BuildDefinition(triggerName, schemaName, relationName string) (string, error) {
 	statement := proto.CloneOf(t.statement)
 	statement.Trigname, statement.Relation.Schemaname, statement.Relation.Relname = triggerName, schemaName, relationName
-	return deparse(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
+	return syntax.FormatStatement(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
 }

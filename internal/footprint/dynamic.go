@@ -113,7 +113,7 @@ func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, env environme
 		return text, isKnown && (text == unknownParameter || !strings.Contains(text, unknownParameter))
 	case 'I':
 		// PostgreSQL quotes a name only if it must, and text can be appended to one that it leaves bare.
-		if statement := parseExpression(text); text == strings.ToLower(text) && len(statement.GetColumnRef().GetFields()) == 1 &&
+		if statement := syntax.ParseExpression(text); text == strings.ToLower(text) && len(statement.GetColumnRef().GetFields()) == 1 &&
 			syntax.GetNames(statement.GetColumnRef().Fields)[0] == text {
 			return text, isKnown
 		}

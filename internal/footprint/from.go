@@ -244,7 +244,7 @@ func (a *analyzer) readPolicies(opened *relation, env environment) {
 	}
 	env.scope = newItemScope(row)
 	for _, policy := range table.Policies {
-		expression := parseExpression(policy)
+		expression := syntax.ParseExpression(policy)
 		if expression == nil {
 			env.markOpaque("a policy of %s cannot be parsed", table.QualifiedName)
 		}

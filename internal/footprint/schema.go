@@ -224,7 +224,7 @@ func (t *tableDefinition) complete(tables *catalog.Catalog, oid uint32) error {
 		if current == nil {
 			return fmt.Errorf("column %q of %s was dropped during the analysis", column.Name, t.QualifiedName)
 		}
-		current.Column, current.defaultExpression = column, parseExpression(current.Default)
+		current.Column, current.defaultExpression = column, syntax.ParseExpression(current.Default)
 		if column.IsDeterministic && !column.IsGenerated { // The feed omits generated columns.
 			if current.class = filter.GetClass(current.BaseTypeOID); current.IsEnum {
 				current.class = filter.ClassEnum
@@ -279,12 +279,4 @@ func parseStatement(sql string) *pg.Node {
 		return statements[0].Node
 	}
 	return nil
-}
-
-// parseExpression returns nil unless sql is one valid expression.
-func parseExpression(sql string) *pg.Node {
-	if sql == "" {
-		return nil
-	}
-	return parseStatement("SELECT WHERE " + sql).GetSelectStmt().GetWhereClause()
 }

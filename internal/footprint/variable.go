@@ -56,7 +56,7 @@ func (c *column) assignValues(source *column) {
 
 // parseType returns nil unless the variable's type is a type name.
 func (c *column) parseType() *pg.TypeName {
-	return parseExpression("NULL::" + c.typeText).GetTypeCast().GetTypeName()
+	return syntax.ParseExpression("NULL::" + c.typeText).GetTypeCast().GetTypeName()
 }
 
 // listAssignedVariables returns the variables that "name", "name.field" or "label.name" can denote.

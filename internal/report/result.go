@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/pgland/pgland/model"
 )
 
@@ -78,9 +80,9 @@ func findTable(result *model.Result, name string) model.TableResult {
 
 func formatDrift(count, rehearsedCount int64) string {
 	if count == rehearsedCount {
-		return formatCount(count)
+		return humanize.Comma(count)
 	}
-	return fmt.Sprintf("%s (rehearsed %s)", formatCount(count), formatCount(rehearsedCount))
+	return fmt.Sprintf("%s (rehearsed %s)", humanize.Comma(count), humanize.Comma(rehearsedCount))
 }
 
 func writeChecks(output io.Writer, checks []model.CheckResult) {
@@ -108,7 +110,7 @@ func writeEffects(output io.Writer, heading string, result, baseline *model.Resu
 		}
 		fmt.Fprintf(output, "  %s: %s", Escape(effects.Destination), formatDrift(effects.Count, rehearsedCount))
 		if effects.ReusedCount > 0 {
-			fmt.Fprintf(output, ", of which %s released by an earlier proposal and not sent again", formatCount(effects.ReusedCount))
+			fmt.Fprintf(output, ", of which %s released by an earlier proposal and not sent again", humanize.Comma(effects.ReusedCount))
 		}
 		fmt.Fprintln(output)
 		if effects.ConflictCount > 0 {
@@ -121,7 +123,7 @@ func writeEffects(output io.Writer, heading string, result, baseline *model.Resu
 		}
 		WriteTable(output, "    ", rows)
 		if omittedCount := effects.Count - int64(len(rows)); len(rows) > 0 && omittedCount > 0 {
-			fmt.Fprintf(output, "    and %s more\n", formatCount(omittedCount))
+			fmt.Fprintf(output, "    and %s more\n", humanize.Comma(omittedCount))
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/pgland/pgland/model"
 )
 
@@ -16,7 +18,7 @@ var openStates = []model.State{model.StateQueued, model.StateRehearsing, model.S
 func WriteStatus(output io.Writer, status *model.Status) {
 	var openCounts []string
 	for _, state := range openStates {
-		openCounts = append(openCounts, formatCount(status.OpenProposals[state])+" "+string(state))
+		openCounts = append(openCounts, humanize.Comma(status.OpenProposals[state])+" "+string(state))
 	}
 	quorum, effects := status.Quorum, status.Effects
 	WriteTable(output, "", [][]string{
@@ -26,7 +28,7 @@ func WriteStatus(output io.Writer, status *model.Status) {
 		{"Leader", cmp.Or(status.Leader, "NONE")},
 		{"Change feed", chooseText(status.FeedStreaming, "streaming", "NOT STREAMING")},
 		{"Proposals", strings.Join(openCounts, ", ")},
-		{"Effects", fmt.Sprintf("%s pending, %s in_doubt, %s failed", formatCount(effects.Pending), formatCount(effects.InDoubt), formatCount(effects.Failed))},
+		{"Effects", fmt.Sprintf("%s pending, %s in_doubt, %s failed", humanize.Comma(effects.Pending), humanize.Comma(effects.InDoubt), humanize.Comma(effects.Failed))},
 	})
 	writeSection(output, []string{"STANDBY", "LAG"}, quorum.Standbys, func(standby model.StandbyStatus) []string {
 		return []string{standby.Name, formatBytes(float64(standby.LagBytes))}

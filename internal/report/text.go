@@ -14,6 +14,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/mattn/go-runewidth"
 )
 
@@ -113,18 +115,10 @@ func formatMilliseconds(milliseconds float64) string {
 	return time.Duration(milliseconds * float64(time.Millisecond)).Round(100 * time.Millisecond).String()
 }
 
-// formatCount returns a count with thousands separators.
-func formatCount(count int64) string {
-	if count < 1000 {
-		return strconv.FormatInt(count, 10)
-	}
-	return fmt.Sprintf("%s,%03d", formatCount(count/1000), count%1000)
-}
-
 // formatQuantity returns a count followed by noun, in the plural unless count is 1.
 func formatQuantity(count int64, noun string) string {
 	if count != 1 {
 		noun += "s"
 	}
-	return formatCount(count) + " " + noun
+	return humanize.Comma(count) + " " + noun
 }

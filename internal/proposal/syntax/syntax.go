@@ -106,6 +106,25 @@ func Parse(sql string) ([]Statement, error) {
 	return statements, nil
 }
 
+// ParseExpression returns the tree of an expression, or nil if sql is empty or invalid.
+func ParseExpression(sql string) *pg.Node {
+	statements, err := Parse("SELECT WHERE " + sql)
+	if err != nil || len(statements) != 1 {
+		return nil
+	}
+	return statements[0].Node.GetSelectStmt().GetWhereClause()
+}
+
+// FormatStatement returns the SQL of a statement's tree.
+func FormatStatement(statement *pg.Node) (string, error) {
+	tree, err := pg.Parse("") // The deparser requires the parser's version.
+	if err != nil {
+		return "", err
+	}
+	tree.Stmts = []*pg.RawStmt{{Stmt: statement}}
+	return pg.Deparse(tree)
+}
+
 // FormatExpression returns an expression as SQL in a normal form, or "" if that fails.
 func FormatExpression(expression *pg.Node) string {
 	const prefix = "SELECT WHERE "

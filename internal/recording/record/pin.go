@@ -148,7 +148,7 @@ func formatStatement(root *pg.Node) (string, error) {
 	replacements := map[int32]string{}
 	for _, token := range tokens {
 		if text := sql[token.Start:max(token.Start, token.End)]; token.Token == pg.Token_SCONST && strings.ContainsFunc(text, needsEscape) {
-			value, _ := syntax.GetStringConstant(parseExpression(text))
+			value, _ := syntax.GetStringConstant(syntax.ParseExpression(text))
 			replacements[token.Start] = QuoteText(value)
 		}
 	}

@@ -38,9 +38,9 @@ func (s *Schema) findSource(insert *pg.InsertStmt, column *columnDefinition, row
 		}
 	}
 	if column.isIdentity {
-		return parseExpression("nextval()")
+		return syntax.ParseExpression("nextval()")
 	}
-	return parseExpression(column.defaultSQL)
+	return syntax.ParseExpression(column.defaultSQL)
 }
 
 func (s *Schema) classifyExpression(expression *pg.Node) expressionKind {
@@ -67,13 +67,4 @@ func (s *Schema) classifyExpression(expression *pg.Node) expressionKind {
 		return expressionArbitrary
 	}
 	return expressionDeterministic
-}
-
-// parseExpression returns nil if sql is not an expression.
-func parseExpression(sql string) *pg.Node {
-	parsed, err := syntax.Parse("SELECT WHERE " + sql)
-	if err != nil {
-		return nil
-	}
-	return parsed[0].Node.GetSelectStmt().WhereClause
 }
