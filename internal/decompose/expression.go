@@ -90,7 +90,7 @@ func (c *purityChecker) checkTree(root any) (traits Traits, err error) {
 			if name == "age" && len(node.Args) == 1 {
 				return NewObstacle("Write age(current_date, value).", "age() with one argument reads the date of each transaction")
 			}
-			if name == "current_schema" || name == "current_schemas" || (name == "current_setting" && !namesOrdinarySetting(node.Args)) {
+			if name == "current_schema" || name == "current_schemas" || (name == "current_setting" && !isOrdinarySetting(node.Args)) {
 				return NewObstacle(rewriteSearchPath, "%s() may read the search path or a setting of pgland's", name)
 			}
 			return checkFunctions(name)
@@ -124,9 +124,9 @@ func (c *purityChecker) checkTree(root any) (traits Traits, err error) {
 	return traits, err
 }
 
-// namesOrdinarySetting reports whether the first argument is the literal name of a
+// isOrdinarySetting reports whether the first argument is the literal name of a
 // setting that executing in parts leaves as it is.
-func namesOrdinarySetting(arguments []*pg.Node) bool {
+func isOrdinarySetting(arguments []*pg.Node) bool {
 	if len(arguments) == 0 {
 		return false
 	}

@@ -27,7 +27,7 @@ func (c *Cluster) Down(ctx context.Context) error {
 // Destroy kills every process and deletes the cluster's data. It is faster than
 // Down, and is how a test ends.
 func (c *Cluster) Destroy(ctx context.Context) error {
-	err := forEach(c.ListProcesses(), func(p *Process) error {
+	err := applyToProcesses(c.ListProcesses(), func(p *Process) error {
 		if p.Kind != KindNode {
 			return p.Kill(ctx)
 		}
@@ -46,7 +46,7 @@ func (c *Cluster) Destroy(ctx context.Context) error {
 func (c *Cluster) stop(ctx context.Context) error {
 	c.Heal()
 	// A paused standby would delay the shutdown of everything else.
-	errs := []error{forEach(c.ListProcesses(), (*Process).Resume)}
+	errs := []error{applyToProcesses(c.ListProcesses(), (*Process).Resume)}
 
 	// The primary stops first, and sends its standbys all its WAL. Patroni would
 	// answer that with a failover, so there it stops last.
@@ -59,7 +59,7 @@ func (c *Cluster) stop(ctx context.Context) error {
 	}
 	stages := slices.Concat([][]*Process{c.Servers, append([]*Process{c.Receiver}, c.BranchHosts...)}, nodeStages, [][]*Process{c.EtcdMembers})
 	for _, stage := range stages {
-		errs = append(errs, forEach(stage, func(p *Process) error { return p.Stop(ctx) }))
+		errs = append(errs, applyToProcesses(stage, func(p *Process) error { return p.Stop(ctx) }))
 	}
 	for _, p := range c.ListProcesses() {
 		anchor, _ := p.readRecord(anchorRecordName)
@@ -90,8 +90,8 @@ func (c *Cluster) removeFiles() error {
 	return nil
 }
 
-// forEach calls operation concurrently, and waits for every call.
-func forEach(processes []*Process, operation func(*Process) error) error {
+// applyToProcesses calls operation concurrently, and waits for every call.
+func applyToProcesses(processes []*Process, operation func(*Process) error) error {
 	errs := make([]error, len(processes))
 	var group sync.WaitGroup
 	for index, p := range processes {

@@ -218,14 +218,14 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if c.state.Options.Patroni {
 		start = c.startPatroniNodes
 	}
-	if err := forEach(c.Nodes, func(node *Process) error { return node.mountNodeLoopFile(ctx) }); err != nil {
+	if err := applyToProcesses(c.Nodes, func(node *Process) error { return node.mountNodeLoopFile(ctx) }); err != nil {
 		return err
 	}
 	if err := start(ctx); err != nil {
 		return err
 	}
 	_, err := c.WaitForReplication(ctx)
-	return errors.Join(err, forEach(c.Nodes, (*Process).syncNodeLoopFile))
+	return errors.Join(err, applyToProcesses(c.Nodes, (*Process).syncNodeLoopFile))
 }
 
 func (c *Cluster) startPatroniNodes(ctx context.Context) error {

@@ -123,7 +123,7 @@ func (c *column) castValues(name string, typeName *pg.TypeName) *column {
 	return result
 }
 
-func uniteValues(left, right *column) *column {
+func mergeValues(left, right *column) *column {
 	united := &column{name: left.name, isConstant: left.isConstant && right.isConstant, isCurrent: left.isCurrent && right.isCurrent}
 	if left.literals != nil && right.literals != nil && len(left.literals) < maxLiterals {
 		united.literals = append(left.literals, right.literals...) //nolint:gocritic // left is replaced, and its readers see only its length.

@@ -69,8 +69,8 @@ func (c *completion) addTable(oid uint32) {
 	}
 }
 
-// chargeFilter reports whether rows fits into the remaining budget.
-func (c *completion) chargeFilter(rows filter.Filter) bool {
+// reserveFilterBytes reports whether rows fits into the remaining budget.
+func (c *completion) reserveFilterBytes(rows filter.Filter) bool {
 	size := rows.EstimateBytes()
 	if size > c.remainingBytes {
 		return false
@@ -79,8 +79,8 @@ func (c *completion) chargeFilter(rows filter.Filter) bool {
 	return true
 }
 
-// chargeOrigins returns origins, or nil for "any part" if they exceed the remaining budget.
-func (c *completion) chargeOrigins(origins []Origin) []Origin {
+// reserveOriginBytes returns origins, or nil for "any part" if they exceed the remaining budget.
+func (c *completion) reserveOriginBytes(origins []Origin) []Origin {
 	const originBytes = 32
 	if len(origins) > 1 && len(origins)*originBytes > c.remainingBytes {
 		return nil
@@ -101,11 +101,11 @@ func (c *completion) addRead(planned *plannedRead) {
 	if planned.first.kind == accessAbsence && !read.Filter.IsAll() {
 		read.Baseline = &Baseline{}
 	}
-	if !c.chargeFilter(read.Filter) {
+	if !c.reserveFilterBytes(read.Filter) {
 		read.Columns = addNames(read.Columns, read.Filter.ListColumns()...)
 		read.Filter, read.Baseline, read.FallbackReason = filter.All(), nil, "its predicate has too many values"
 	}
-	read.Origins = c.chargeOrigins(read.Origins)
+	read.Origins = c.reserveOriginBytes(read.Origins)
 	c.addTable(read.Table)
 	c.result.Reads = append(c.result.Reads, read)
 }
@@ -180,8 +180,8 @@ func (c *completion) addWrites() {
 	}
 	for index := range c.result.Writes {
 		merged := &c.result.Writes[index]
-		merged.Origins = c.chargeOrigins(compactOrigins(merged.Origins))
-		if rows, _ := limitComplexity(filter.Or(parts[index]...)); c.chargeFilter(rows) {
+		merged.Origins = c.reserveOriginBytes(compactOrigins(merged.Origins))
+		if rows, _ := limitComplexity(filter.Or(parts[index]...)); c.reserveFilterBytes(rows) {
 			merged.Filter = rows
 		}
 	}
@@ -210,11 +210,11 @@ func (c *completion) addTableWideReads(observedTables []uint32) bool {
 		hasFallback = true
 		c.addTable(rootOID)
 		c.result.Reads = append(c.result.Reads, Read{
-			Origins: c.chargeOrigins(origins), Table: rootOID, HasAllColumns: true,
+			Origins: c.reserveOriginBytes(origins), Table: rootOID, HasAllColumns: true,
 			FallbackReason: cmp.Or(c.opaqueReason, "the execution used the table in a way that the analysis did not predict"),
 		})
 		if _, isWritten := c.written[rootOID]; isWritten || c.written == nil {
-			c.result.Writes = append(c.result.Writes, Write{Origins: c.chargeOrigins(origins), Table: rootOID})
+			c.result.Writes = append(c.result.Writes, Write{Origins: c.reserveOriginBytes(origins), Table: rootOID})
 		}
 	}
 	return hasFallback

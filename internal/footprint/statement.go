@@ -58,7 +58,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		assigned, value := target.getColumn(assignment.Name), getAssignedValue(assignment.Val)
 		if !target.isWritable(assigned) {
 			a.readExpression(node, env)
-			a.forgetTemporaryValues(target.temporaryName, env)
+			a.clearTemporaryValues(target.temporaryName, env)
 			continue
 		}
 		name := assigned.attribute.Name

@@ -56,8 +56,8 @@ func (a *analyzer) declareEmptyTable(statement *pg.CreateStmt, env environment) 
 	}
 }
 
-// forgetTemporaryValues records an arbitrary write to the named table, if it is temporary.
-func (a *analyzer) forgetTemporaryValues(name string, env environment) {
+// clearTemporaryValues records an arbitrary write to the named table, if it is temporary.
+func (a *analyzer) clearTemporaryValues(name string, env environment) {
 	if table := a.temporaryTables[name]; table != nil {
 		table.contents, table.isUntracked = nil, table.isUntracked || env.isNested
 	}
@@ -68,7 +68,7 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 	table := a.temporaryTables[name]
 	hasIndirection := slices.ContainsFunc(names, func(node *pg.Node) bool { return len(node.GetResTarget().Indirection) > 0 })
 	if table == nil || table.contents == nil || table.types == nil || source.hasUnknownWidth || hasIndirection || env.isNested {
-		a.forgetTemporaryValues(name, env)
+		a.clearTemporaryValues(name, env)
 		return
 	}
 	for position, previous := range table.contents.columns {
@@ -80,7 +80,7 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 			inserted = source.columns[sourceIndex].castValues(previous.name, table.types[position])
 		}
 		if !table.isEmpty {
-			inserted = uniteValues(previous, inserted)
+			inserted = mergeValues(previous, inserted)
 		}
 		table.contents.columns[position] = inserted
 	}

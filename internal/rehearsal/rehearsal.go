@@ -141,7 +141,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if session.Rollback(ctx); hooks.Sample != nil {
 		return rehearsal, nil
 	}
-	return rehearsal, rehearsal.retimeSteps(ctx, session, hooks.ValidateEffect)
+	return rehearsal, rehearsal.remeasureSteps(ctx, session, hooks.ValidateEffect)
 }
 
 // Analyze analyses program and records the baseline of its footprint. The
@@ -242,7 +242,7 @@ func (r *Rehearsal) listTables(ctx context.Context, connection *pgx.Conn) error 
 	return err
 }
 
-func (r *Rehearsal) retimeSteps(ctx context.Context, session *execution.Session, validateEffect func(model.Effect) error) error {
+func (r *Rehearsal) remeasureSteps(ctx context.Context, session *execution.Session, validateEffect func(model.Effect) error) error {
 	if total := execution.SumDurations(r.Evidence.Durations); total < minRetimedDuration || total > maxRetimedDuration {
 		return nil
 	}

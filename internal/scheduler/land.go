@@ -147,7 +147,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		}
 
 		j.metrics.attempts.WithLabelValues(outcome.Attempt.Outcome).Inc()
-		outcome.Attempt.Conflicts = hideUnreadableKeys(outcome.Attempt.Conflicts, &j.newest.evidence)
+		outcome.Attempt.Conflicts = redactUnreadableKeys(outcome.Attempt.Conflicts, &j.newest.evidence)
 		update := store.Update{Strategy: outcome.Strategy, Attempts: []model.Attempt{outcome.Attempt}}
 		if update.Refusal = j.findRefusal(err, outcome.Attempt, attemptCount, contendedFor); update.Refusal != nil {
 			update.Result = outcome.Result

@@ -50,7 +50,7 @@ func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, rehe
 	if len(result.Conflicts) > 0 {
 		decision.rehearsesAgain = rehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.BlindWrites) &&
 			(couldPassAgain(newest, result, minRate) || hasSchemaChanged)
-		decision.attempt.Outcome, decision.attempt.Conflicts = "conflict", hideUnreadableKeys(result.Conflicts, &newest.evidence)
+		decision.attempt.Outcome, decision.attempt.Conflicts = "conflict", redactUnreadableKeys(result.Conflicts, &newest.evidence)
 		decision.attempt.Detail = "landing under the checks and the drift limit"
 		if decision.rehearsesAgain {
 			decision.attempt.Detail = "rehearsing again"
@@ -97,7 +97,7 @@ func requireNoConflict(ctx context.Context, first *watchedRehearsal) error {
 	if err != nil || len(result.Conflicts) == 0 {
 		return errors.Join(err, context.Cause(ctx))
 	}
-	conflict := hideUnreadableKeys(result.Conflicts, &first.evidence)[0]
+	conflict := redactUnreadableKeys(result.Conflicts, &first.evidence)[0]
 	return &model.Refusal{
 		Reason: model.ReasonDrift, Table: conflict.Table, Keys: conflict.Keys,
 		Message: "the proposal has `drift none`, and its rehearsal is no longer current: " + describeConflict(conflict),
@@ -113,8 +113,8 @@ func describeConflict(conflict model.Conflict) string {
 	return fmt.Sprintf("%s (%s)", conflict.Cause, subject)
 }
 
-// hideUnreadableKeys removes the keys of tables that the proposal's role cannot read.
-func hideUnreadableKeys(conflicts []model.Conflict, evidence *rehearsal.Evidence) []model.Conflict {
+// redactUnreadableKeys removes the keys of tables that the proposal's role cannot read.
+func redactUnreadableKeys(conflicts []model.Conflict, evidence *rehearsal.Evidence) []model.Conflict {
 	conflicts = slices.Clone(conflicts)
 	for index, conflict := range conflicts {
 		if !slices.Contains(evidence.ReadableTables, conflict.Table) {

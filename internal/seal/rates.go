@@ -61,7 +61,7 @@ func (t *rateTracker) countChange(change *changefeed.Change) {
 	}
 }
 
-func (t *rateTracker) learnTables(tables map[uint32]footprint.Table) {
+func (t *rateTracker) registerTables(tables map[uint32]footprint.Table) {
 	for oid, table := range tables {
 		t.leaves[oid] = table.Leaves
 	}

@@ -146,8 +146,8 @@ func (r *watchedRead) defersToResidual(found cause, row *rowChange) bool {
 	return isUnchanged || r.candidates.add(row.New, indexes)
 }
 
-// testChange counts row if it conflicts with the read.
-func (r *watchedRead) testChange(commit transaction, row *rowChange) {
+// evaluateChange counts row if it conflicts with the read.
+func (r *watchedRead) evaluateChange(commit transaction, row *rowChange) {
 	if !r.since.includes(commit) {
 		return
 	}

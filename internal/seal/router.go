@@ -138,7 +138,7 @@ func (r *router) routeChange(commit transaction, change *changefeed.Change) {
 			return
 		}
 		read.lastChangeNumber = r.changeNumber
-		if read.testChange(commit, &r.row); read.tally.isSaturated() {
+		if read.evaluateChange(commit, &r.row); read.tally.isSaturated() {
 			r.saturated = append(r.saturated, read)
 		}
 	}

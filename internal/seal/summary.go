@@ -110,17 +110,17 @@ func (s *summary) getOpenSegment(commit transaction) *segment {
 				best, bestRatio = index, ratio
 			}
 		}
-		s.segments[best].absorb(s.segments[best+1])
+		s.segments[best].mergeLater(s.segments[best+1])
 		s.segments = slices.Delete(s.segments, best+1, best+2)
 	}
 	return s.segments[len(s.segments)-1]
 }
 
-func (s *segment) absorb(next *segment) {
+func (s *segment) mergeLater(next *segment) {
 	s.endLSN, s.maxID = next.endLSN, max(s.maxID, next.maxID)
 	for key, later := range next.zones {
 		if earlier := s.zones[key]; earlier != nil {
-			earlier.absorb(later)
+			earlier.mergeLater(later)
 		} else {
 			s.zones[key] = later
 		}

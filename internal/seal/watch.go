@@ -95,7 +95,7 @@ func (x *Index) register(watch *Watch, target *footprint.Footprint, preliminary 
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.watches[watch] = true
-	x.rates.learnTables(target.Tables)
+	x.rates.registerTables(target.Tables)
 	if watch.since.Time.IsZero() {
 		watch.since.Time = x.getTime()
 	}
@@ -116,7 +116,7 @@ func (x *Index) register(watch *Watch, target *footprint.Footprint, preliminary 
 		} else if needsSummary && past.summary.mayConflict(read, startLSN) {
 			read.tally.causes |= causeSummary
 		}
-		x.chargeRead(watch, read)
+		x.accountReadBytes(watch, read)
 		x.router.addRead(read)
 		if copies = append(copies, read.copyDefinition()); isSettled {
 			copies[index].Filter = filter.None()
@@ -150,8 +150,8 @@ func (x *Index) findGap(since Since) string {
 	return ""
 }
 
-// chargeRead accounts for the memory of read, and coarsens it if that is exhausted.
-func (x *Index) chargeRead(watch *Watch, read *watchedRead) {
+// accountReadBytes accounts for the memory of read, and coarsens it if that is exhausted.
+func (x *Index) accountReadBytes(watch *Watch, read *watchedRead) {
 	exceedsLimit := func() bool {
 		return read.getByteCount() > smallReadBytes && x.watchBytes+read.getByteCount() > x.options.MaxWatchBytes
 	}

@@ -72,7 +72,7 @@ func (r *valueRange) addValue(value []byte) {
 	}
 }
 
-func (z *zone) absorb(later *zone) {
+func (z *zone) mergeLater(later *zone) {
 	z.lastLSN, z.hasUnhashedKeys = later.lastLSN, z.hasUnhashedKeys || later.hasUnhashedKeys
 	if z.adoptRelation(later.relation); len(z.ranges) != len(later.ranges) {
 		z.ranges = nil

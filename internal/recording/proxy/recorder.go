@@ -188,8 +188,8 @@ func formatSettings(settings map[string]record.Setting) string {
 	return statements.String()
 }
 
-// lookUp returns cache[key], which it first fills from the query sql if necessary.
-func lookUp[Key comparable](r *Recorder, cache map[Key]string, key Key, sql string) (string, error) {
+// queryCached returns cache[key], which it first fills from the query sql if necessary.
+func queryCached[Key comparable](r *Recorder, cache map[Key]string, key Key, sql string) (string, error) {
 	r.helperMutex.Lock()
 	defer r.helperMutex.Unlock()
 	if _, isCached := cache[key]; !isCached {
@@ -203,14 +203,14 @@ func lookUp[Key comparable](r *Recorder, cache map[Key]string, key Key, sql stri
 }
 
 func (r *Recorder) getTypeName(oid uint32) (string, error) {
-	return lookUp(r, r.typeNames, oid, fmt.Sprintf("SELECT pg_catalog.format_type(%d, -1)", oid))
+	return queryCached(r, r.typeNames, oid, fmt.Sprintf("SELECT pg_catalog.format_type(%d, -1)", oid))
 }
 
 // selectChangedSettings returns those of values that differ from a landing's.
 func (r *Recorder) selectChangedSettings(values map[string]string) (map[string]record.Setting, error) {
 	changed := map[string]record.Setting{}
 	for name, value := range values {
-		defaultValue, err := lookUp(r, r.defaultSettings, name, "SELECT coalesce(pg_catalog.current_setting("+record.QuoteText(name)+", true), '')")
+		defaultValue, err := queryCached(r, r.defaultSettings, name, "SELECT coalesce(pg_catalog.current_setting("+record.QuoteText(name)+", true), '')")
 		if err != nil {
 			return nil, err
 		}

@@ -151,7 +151,7 @@ func (s *session) runSimpleQuery(sql string) error {
 
 func (s *session) parse(message *pgproto3.Parse) error {
 	statement := &prepared{Statement: record.Analyze(message.Query)}
-	s.transaction.noteStart(s.recorder, statement.Class)
+	s.transaction.recordStart(s.recorder, statement.Class)
 	err := s.server.exchange(func(response pgproto3.BackendMessage) bool {
 		if description, ok := response.(*pgproto3.ParameterDescription); ok {
 			statement.parameterOIDs = slices.Clone(description.ParameterOIDs)
@@ -169,7 +169,7 @@ func (s *session) bind(message *pgproto3.Bind) error {
 	if statement == nil {
 		return s.failStatement(pgerrcode.InvalidSQLStatementName, fmt.Sprintf("prepared statement %q does not exist", message.PreparedStatement))
 	}
-	s.transaction.noteStart(s.recorder, statement.Class)
+	s.transaction.recordStart(s.recorder, statement.Class)
 	bound := &portal{prepared: statement, parameters: copyRow(message.Parameters), formats: slices.Clone(message.ParameterFormatCodes)}
 	// A portal takes its snapshot at Bind, so the writer's lock comes first.
 	if err := s.inspectStatement(bound); err != nil {

@@ -41,7 +41,7 @@ type savepoint struct {
 	entryCount int
 }
 
-func (t *transaction) noteStart(recorder *Recorder, class record.Class) {
+func (t *transaction) recordStart(recorder *Recorder, class record.Class) {
 	if !t.hasStarted && class != record.ClassTransaction {
 		t.hasStarted, t.initialCommitCount = true, recorder.commitCount.Load()
 	}
