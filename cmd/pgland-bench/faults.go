@@ -89,6 +89,7 @@ func newCheckCommand() *cobra.Command {
 		Short: "Run customers and proposals on an existing cluster, and check the five promises",
 		Long: "Run customers and proposals on an existing cluster, and check the five promises.\n" +
 			"Use it while another tool injects faults, and end them before --duration does.\n" +
+			"A pause of the primary counts as a wait for any landing that blocks a customer just then.\n" +
 			"It reads PGLAND_URL, PGLAND_TOKEN and PGLAND_DEV_EFFECTS. The database URL must be a superuser's and list every node.\n" +
 			"Before the first run: pgland-bench dataset; pgland-bench check --prepare; pgland init.",
 		Args: cobra.NoArgs,

@@ -61,7 +61,8 @@ func fillDisk(ctx context.Context, s *suite, target *devcluster.Process) error {
 	return errors.Join(s.keepFault(ctx), file.Close(), os.Remove(file.Name()))
 }
 
-func cutPower(ctx context.Context, _ *suite, target *devcluster.Process) error {
+func cutPower(ctx context.Context, s *suite, target *devcluster.Process) error {
+	defer s.recordInterruption(target)()
 	return target.CutPower(ctx)
 }
 
@@ -69,7 +70,7 @@ func cutPower(ctx context.Context, _ *suite, target *devcluster.Process) error {
 func cutPowerOfAllNodes(ctx context.Context, s *suite) error {
 	var err error
 	for _, node := range s.cluster.Nodes {
-		err = errors.Join(err, node.Pause())
+		err = errors.Join(err, pauseProcess(ctx, s, node))
 	}
 	for _, node := range s.cluster.Nodes {
 		err = errors.Join(err, node.CutPower(ctx))

@@ -96,12 +96,23 @@ func newFault(selectTarget selector, act action) func(context.Context, *suite) e
 	}
 }
 
-func killProcess(ctx context.Context, _ *suite, target *devcluster.Process) error {
+func killProcess(ctx context.Context, s *suite, target *devcluster.Process) error {
+	defer s.recordInterruption(target)()
 	return target.Kill(ctx)
 }
 
-func pauseProcess(_ context.Context, _ *suite, target *devcluster.Process) error {
+func pauseProcess(_ context.Context, s *suite, target *devcluster.Process) error {
+	defer s.recordInterruption(target)()
 	return target.Pause()
+}
+
+// recordInterruption tells the checker that target is being stopped, until end is
+// called. Only a database node's stop can excuse a customer's wait.
+func (s *suite) recordInterruption(target *devcluster.Process) (end func()) {
+	if target.Kind != devcluster.KindNode {
+		return func() {}
+	}
+	return s.traffic.checker.RecordInterruption()
 }
 
 func isolateProcess(_ context.Context, s *suite, target *devcluster.Process) error {

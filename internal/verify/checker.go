@@ -164,7 +164,7 @@ func Start(ctx context.Context, config Config) (*Checker, error) {
 	}
 	var samplers []func(context.Context)
 	for _, node := range c.nodes {
-		positions, waits := &positionLog{node: node, interval: positionPeriod * config.SampleInterval}, newWaitSampler(node, config.SampleInterval)
+		positions, waits := &positionLog{node: node, interval: positionPeriod * config.SampleInterval}, newWaitSampler(node, config.SampleInterval, config.MaxCustomerWait)
 		c.positions, c.waits = append(c.positions, positions), append(c.waits, waits)
 		samplers = append(samplers, positions.run, waits.run)
 		traffic = append(traffic, func(ctx context.Context) { c.runReader(ctx, node) })

@@ -17,6 +17,8 @@ type history struct {
 	proposals map[string]proposalRecord
 	// acknowledgedTags identifies the customers' acknowledged synchronous commits.
 	acknowledgedTags []int64
+	// interruptions are the calls that paused or ended a database node.
+	interruptions []interval
 }
 
 type proposalRecord struct {

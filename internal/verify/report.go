@@ -78,20 +78,31 @@ type Report struct {
 type WaitReport struct {
 	// ObservedCount is the number of waits that at least one sample showed.
 	ObservedCount int `json:"observed_count"`
-	// The longest observed wait lasted between these two bounds.
+	// The longest observed wait lasted between these two bounds. The upper one
+	// leaves out the waits of InterruptedCount.
 	LowerBoundMilliseconds float64 `json:"longest_lower_bound_ms"`
 	UpperBoundMilliseconds float64 `json:"longest_upper_bound_ms"`
 	// UndecidedCount counts the waits whose bounds lie on both sides of the limit.
 	UndecidedCount int `json:"undecided_count"`
-	// InterruptedCount counts those of them in which the node itself took no sample
-	// for longer than the limit, as when a fault pauses or kills it.
+	// InterruptedCount instead counts those that were within the limit when a fault
+	// paused or ended the node.
 	InterruptedCount int `json:"interrupted_count"`
-	// UndecidedPeriods describes the first few periods in which those waits lie.
-	UndecidedPeriods []string `json:"undecided_periods"`
-	SampleCount      int64    `json:"sample_count"`
+	// LongWaits describes each landing for which a customer may have waited for over
+	// 80% of the limit.
+	LongWaits   []string `json:"long_waits"`
+	SampleCount int64    `json:"sample_count"`
+	// LongGapCount counts the gaps between samples that exceed the limit, and that no
+	// recorded interruption explains.
+	LongGapCount int `json:"long_gap_count"`
 	// MaxSampleGapMilliseconds bounds the waits that no sample showed, while the
 	// primary answered.
 	MaxSampleGapMilliseconds float64 `json:"max_sample_gap_ms"`
+}
+
+// String summarizes the evidence for P5.
+func (r *WaitReport) String() string {
+	return fmt.Sprintf("%d waits observed, the longest between %.1f and %.1f ms; %d undecided, %d interrupted by a fault; %d samples; %d gaps over the limit",
+		r.ObservedCount, r.LowerBoundMilliseconds, r.UpperBoundMilliseconds, r.UndecidedCount, r.InterruptedCount, r.SampleCount, r.LongGapCount)
 }
 
 // Err is nil if the run had enough load and broke no promise.
@@ -115,17 +126,16 @@ func (r *Report) String() string {
 		PromiseOneVerdict: fmt.Sprintf("%d landed, %d refused, %d probes landed; strategies %v", r.LandedCount, r.RefusedCount, r.ProbeLandedCount, r.StrategyCounts),
 		PromiseSerialResult: fmt.Sprintf("%d landings re-executed among %d customer writes; %d held to the drift limit; %d acknowledged commits looked up",
 			r.LandedCount+r.ProbeLandedCount, r.CustomerWriteCount, r.DriftCheckedCount, r.AcknowledgedCommitCount),
-		PromiseAtomicity: fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY", r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount),
-		PromiseEffects:   fmt.Sprintf("%d effects, %d repeated webhooks, %d emails in doubt", r.EffectCount, r.RepeatedWebhookCount, r.InDoubtCount),
-		PromiseCustomerWait: fmt.Sprintf("%d waits observed, the longest between %.1f and %.1f ms; %d undecided, of which %d while the node stalled; longest gap between samples %.1f ms",
-			r.Waits.ObservedCount, r.Waits.LowerBoundMilliseconds, r.Waits.UpperBoundMilliseconds, r.Waits.UndecidedCount, r.Waits.InterruptedCount, r.Waits.MaxSampleGapMilliseconds),
+		PromiseAtomicity:    fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY", r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount),
+		PromiseEffects:      fmt.Sprintf("%d effects, %d repeated webhooks, %d emails in doubt", r.EffectCount, r.RepeatedWebhookCount, r.InDoubtCount),
+		PromiseCustomerWait: r.Waits.String(),
 	}
 	var text strings.Builder
 	for _, promise := range slices.Sorted(maps.Keys(evidence)) {
 		fmt.Fprintf(&text, "%s  %d violations  %s\n", promise, r.ViolationCounts[promise], evidence[promise])
 	}
-	for _, period := range r.Waits.UndecidedPeriods {
-		fmt.Fprintf(&text, "    undecided: %s\n", period)
+	for _, description := range r.Waits.LongWaits {
+		fmt.Fprintf(&text, "    %s\n", description)
 	}
 	fmt.Fprintf(&text, "storage  %d corruptions  %d nodes unchecked\n", len(r.Corruptions), len(r.UncheckedNodes))
 	return text.String()

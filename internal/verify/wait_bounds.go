@@ -1,9 +1,7 @@
 package verify
 
 import (
-	"fmt"
 	"sort"
-	"strings"
 	"sync"
 	"time"
 )
@@ -54,40 +52,7 @@ func (l *latencyLog) getUpperBound(finished *wait) time.Duration {
 		start := getLater(slow[0].start, finished.notBefore)
 		bound = max(bound, min(slow[0].end.Sub(start), finished.notAfter.Sub(start)))
 	}
-	return max(bound, finished.lowerBound)
-}
-
-func (c *Checker) checkWaits(report *Report) {
-	summary := &report.Waits
-	for _, sampler := range c.waits {
-		summary.SampleCount += sampler.sampleCount
-		summary.MaxSampleGapMilliseconds = max(summary.MaxSampleGapMilliseconds, toMilliseconds(sampler.maxGap))
-		var describedUntil time.Time
-		for _, finished := range sampler.finished {
-			upperBound := c.latencies.getUpperBound(finished)
-			summary.ObservedCount++
-			summary.LowerBoundMilliseconds = max(summary.LowerBoundMilliseconds, toMilliseconds(finished.lowerBound))
-			summary.UpperBoundMilliseconds = max(summary.UpperBoundMilliseconds, toMilliseconds(upperBound))
-			if upperBound <= c.config.MaxCustomerWait {
-				continue
-			}
-			description := fmt.Sprintf("at %s on %s, landing process %d blocked customer process %d for %.1f to %.1f ms (lock type %s; the landing: %s)",
-				formatTime(finished.firstSeenAt), sampler.node.Address, finished.landingPID, finished.customerPID,
-				toMilliseconds(finished.lowerBound), toMilliseconds(upperBound), finished.waitEvent, strings.Join(finished.landingActivities, ", "))
-			if finished.lowerBound > c.config.MaxCustomerWait {
-				c.violations.addf(PromiseCustomerWait, "%s", description)
-				continue
-			}
-			summary.UndecidedCount++
-			if finished.longestGap > c.config.MaxCustomerWait {
-				summary.InterruptedCount++
-				description += ", while the node stalled or failed"
-			}
-			if finished.firstSeenAt.After(describedUntil) && len(summary.UndecidedPeriods) < maxViolationCount {
-				summary.UndecidedPeriods, describedUntil = append(summary.UndecidedPeriods, description), finished.notAfter
-			}
-		}
-	}
+	return bound
 }
 
 func getLater(a, b time.Time) time.Time {

@@ -2,10 +2,16 @@ package verify
 
 import (
 	"context"
+	_ "embed"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
+	"text/template"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -15,45 +21,63 @@ const (
 	streamDuration = time.Second
 	// maxClockDriftDivisor lets the two clocks drift apart by one part in this many.
 	maxClockDriftDivisor = 5000
+	// Once a landing has blocked sessions for fastSamplingShare of the limit, the
+	// interval is divided by fastIntervalDivisor.
+	fastSamplingShare   = 0.6
+	fastIntervalDivisor = 3
+	queryCanceled       = "57014"
 )
 
-// streamSQLFormat samples inside the database, so that neither the network nor a
-// busy checker leaves gaps. Each sample is one notice and one transaction. It has
-// no sessions unless a landing has a transaction open. pg_blocking_pids also names
-// a session that is merely ahead in a lock's queue.
-const streamSQLFormat = `DO $$
-	DECLARE
-	  deadline timestamptz := clock_timestamp() + interval '%[1]f s';
-	  started_at timestamptz;
-	  sessions json;
-	BEGIN
-	  FOR number IN 0..ceil(%[1]f / %[2]f) LOOP
-	    started_at := clock_timestamp();
-	    WITH open AS MATERIALIZED (
-	      SELECT pid, application_name, xact_start, query_start, query, wait_event_type, wait_event
-	      FROM pg_stat_get_activity(NULL) WHERE xact_start IS NOT NULL AND backend_type = 'client backend')
-	    SELECT json_agg(json_build_object('PID', pid, 'ApplicationName', application_name, 'TransactionStart', xact_start,
-	      'StatementStart', coalesce(query_start, xact_start), 'SampledAt', clock_timestamp(), 'WaitEvent', wait_event,
-	      'Query', CASE WHEN application_name = '%[3]s' THEN left(query, 60) END,
-	      'Blockers', CASE WHEN application_name <> '%[3]s' THEN pg_blocking_pids(pid) END)) INTO sessions
-	    FROM open
-	    WHERE (wait_event_type = 'Lock' OR application_name = '%[3]s') AND EXISTS (SELECT FROM open WHERE application_name = '%[3]s');
-	    RAISE INFO '%%', json_build_object('StartedAt', started_at, 'EndedAt', clock_timestamp(), 'Sessions', sessions);
-	    EXIT WHEN started_at > deadline;
-	    COMMIT;
-	    PERFORM pg_sleep(%[2]f);
-	  END LOOP;
-	END $$`
+//go:embed wait_sampler.sql
+var samplerSource string
 
-// sample has the sessions as they were at some moment between two readings of the node's clock.
+var samplerTemplate = template.Must(template.New("sampler").Parse(samplerSource))
+
+// sample has the sessions as they were at some moment from StartedAt to EndedAt.
+// Its times are on the node's clock.
 type sample struct {
-	StartedAt, EndedAt time.Time
-	Sessions           []session
+	StartedAt, EndedAt, SentAt time.Time
+	Sessions                   []session
+	// WaitStarts has pg_locks.waitstart by process, and Processes the landings and
+	// their watchdogs. Both are read after EndedAt, and only while a landing blocks.
+	WaitStarts map[int32]time.Time
+	Processes  map[int32]processState
 }
 
-// streamSamples passes the samples of about streamDuration to consume.
-func streamSamples(ctx context.Context, connection *pgconn.PgConn, interval time.Duration, consume func(next sample, receivedAt time.Time)) error {
-	connection.Frontend().SendQuery(&pgproto3.Query{String: fmt.Sprintf(streamSQLFormat, streamDuration.Seconds(), interval.Seconds(), landingApplicationName)})
+// sampleStream runs wait_sampler.sql on one node.
+type sampleStream struct {
+	sql      string
+	interval time.Duration
+	// connection has a call in progress.
+	connection *pgconn.PgConn
+	latest     atomic.Pointer[streamPosition]
+}
+
+// streamPosition says that process pid should send a sample at dueAt on its clock.
+type streamPosition struct {
+	pid               uint32
+	dueAt, receivedAt time.Time
+}
+
+func newSampleStream(interval, limit time.Duration) *sampleStream {
+	var sql strings.Builder
+	if err := samplerTemplate.Execute(&sql, map[string]any{
+		"Duration": streamDuration, "Interval": interval, "FastInterval": interval / fastIntervalDivisor,
+		"FastAfterCount": int(fastSamplingShare * float64(limit/interval)), "LandingName": landingApplicationName, "WatchdogName": watchdogApplicationName,
+	}); err != nil {
+		panic(err) // The template and the types of its parameters are constant.
+	}
+	return &sampleStream{sql: sql.String(), interval: interval}
+}
+
+// read passes the samples of about streamDuration to consume. It leaves the next
+// call queued, so that the node never waits for the checker.
+func (s *sampleStream) read(ctx context.Context, connection *pgconn.PgConn, consume func(next sample, receivedAt time.Time)) error {
+	if s.connection != connection {
+		s.connection = connection
+		connection.Frontend().SendQuery(&pgproto3.Query{String: s.sql})
+	}
+	connection.Frontend().SendQuery(&pgproto3.Query{String: s.sql})
 	if err := connection.Frontend().Flush(); err != nil {
 		return err
 	}
@@ -69,25 +93,44 @@ func streamSamples(ctx context.Context, connection *pgconn.PgConn, interval time
 			if err := json.Unmarshal([]byte(message.Message), &next); err != nil {
 				return fmt.Errorf("read the sample %.100q: %w", message.Message, err)
 			}
+			s.latest.Store(&streamPosition{connection.PID(), next.SentAt.Add(s.interval), receivedAt})
 			consume(next, receivedAt)
 		case *pgproto3.ErrorResponse:
-			return pgconn.ErrorResponseToPgError(message)
+			if message.Code != queryCanceled {
+				return pgconn.ErrorResponseToPgError(message)
+			}
 		case *pgproto3.ReadyForQuery:
 			return nil
 		}
 	}
 }
 
+// wakeAfterClockStep cancels a call that is overdue on the checker's clock but not
+// on the node's. pg_sleep ends at a wall-clock time, so a backward step extends it.
+func (s *sampleStream) wakeAfterClockStep(ctx context.Context, connection *pgx.Conn) error {
+	latest := s.latest.Load()
+	if latest == nil || time.Since(latest.receivedAt) < 2*s.interval {
+		return nil
+	}
+	err := connection.QueryRow(ctx, `SELECT pg_cancel_backend($1) WHERE clock_timestamp() < $2`, latest.pid, latest.dueAt).Scan(nil)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	}
+	s.latest.CompareAndSwap(latest, nil)
+	return err
+}
+
 // nodeClock relates a node's clock to the checker's monotonic one, by the message
 // that arrived fastest.
-type nodeClock struct{ sentAt, receivedAt time.Time }
+type nodeClock struct{ sentAt, receivedAt, previousSentAt time.Time }
 
 // estimateDelay returns how much longer than the fastest a message took.
 func (c *nodeClock) estimateDelay(sentAt, receivedAt time.Time) time.Duration {
 	elapsed := receivedAt.Sub(c.receivedAt)
 	delay := elapsed - sentAt.Sub(c.sentAt)
 	// A stream times out before such a delay, so the node's clock was set back.
-	isStep := delay > streamDuration+sampleTimeout
+	isStep := sentAt.Before(c.previousSentAt) || delay > streamDuration+sampleTimeout
+	c.previousSentAt = sentAt
 	if c.receivedAt.IsZero() || isStep || delay < elapsed/maxClockDriftDivisor {
 		c.sentAt, c.receivedAt = sentAt, receivedAt
 		return 0

@@ -16,7 +16,7 @@ func WatchWaits(ctx context.Context, adminURL string) (finish func() *Report, er
 	c := &Checker{config: Config{MaxCustomerWait: DefaultMaxCustomerWait}}
 	var samplers []func(context.Context)
 	for _, node := range list {
-		c.waits = append(c.waits, newWaitSampler(node, DefaultSampleInterval))
+		c.waits = append(c.waits, newWaitSampler(node, DefaultSampleInterval, DefaultMaxCustomerWait))
 		samplers = append(samplers, c.waits[len(c.waits)-1].run)
 	}
 	stop := startGoroutines(ctx, samplers)
