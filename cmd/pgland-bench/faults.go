@@ -100,6 +100,7 @@ func newCheckCommand() *cobra.Command {
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to run the traffic")
 	flags.BoolVar(&prepares, "prepare", false, "only create the checker's tables")
 	flags.BoolVar(&options.HasDatabaseFaults, "database-faults", false, "excuse the customers' errors that crashes and failovers cause")
+	flags.BoolVar(&options.MeasuresResumptions, "resume-limits", false, "require a verdict within 3 s of losing the leader, and 2 s after a failover")
 	flags.StringVar(&options.Checker.WorkDirectory, "dir", "", "where to keep two copies of the database and the WAL (default: the temporary directory)")
 	flags.IntVar(&options.Checker.MinLandingCount, "min-landings", 1, "fail a run with fewer landings")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

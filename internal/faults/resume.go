@@ -20,6 +20,9 @@ import (
 // maxCommitStall is the pause after which a primary no longer counts as accepting commits.
 const maxCommitStall = time.Second
 
+// commitSQL takes a transaction ID, so its commit waits for a standby.
+const commitSQL = "SELECT pg_logical_emit_message(true, 'faults', '')"
+
 const smallProposalSource = "-- pgland:title Availability probe\nUPDATE accounts SET points = points + 1 WHERE id = 1500;\n"
 
 func (t *Traffic) recordSmallProposal(response *model.Proposal) {
@@ -121,8 +124,7 @@ func (s *suite) watchNewPrimary(ctx context.Context, oldPrimary *devcluster.Proc
 	for _, node := range removeProcess(s.cluster.Nodes, oldPrimary) {
 		go func() {
 			for clock.Sleep(ctx, pollInterval) == nil {
-				// A transactional message takes a transaction ID, so its commit waits for a standby.
-				if execute(ctx, node, "SELECT pg_logical_emit_message(true, 'faults', '')") == nil {
+				if execute(ctx, node, commitSQL) == nil {
 					mutex.Lock()
 					if time.Since(lastAt) > maxCommitStall {
 						firstAt = time.Now()

@@ -65,6 +65,9 @@ type TrafficOptions struct {
 	SkipsLargeProbes bool
 	// HasDatabaseFaults excuses the customers' errors that such faults cause.
 	HasDatabaseFaults bool
+	// MeasuresResumptions lands five more proposals a second, to hold another tool's
+	// faults to DefaultFailoverLimit and DefaultServerResumeLimit.
+	MeasuresResumptions bool
 }
 
 // TrafficResult is what the clients and the checker saw.
@@ -78,6 +81,8 @@ type TrafficResult struct {
 	// Problems lists the proposals whose client got no verdict, and invalid ones that landed.
 	Problems []string       `json:"problems"`
 	Report   *verify.Report `json:"checker"`
+	// Resumptions is set with TrafficOptions.MeasuresResumptions.
+	Resumptions []Resumption `json:"resumptions,omitempty"`
 }
 
 // Err is nil if every client got its verdict and the checker passed the run.
@@ -91,8 +96,13 @@ func (r *TrafficResult) Err() error {
 
 // String summarizes the run.
 func (r *TrafficResult) String() string {
-	return fmt.Sprintf("%d proposals in %.0f s; %d of %d valid proposals landed, refusals %v\n%s",
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d proposals in %.0f s; %d of %d valid proposals landed, refusals %v\n%s",
 		r.ProposalCount, r.Report.DurationSeconds, r.ValidLandedCount, r.ValidCount, r.ValidRefusals, r.Report)
+	for _, resumption := range r.Resumptions {
+		fmt.Fprintln(&text, resumption)
+	}
+	return text.String()
 }
 
 // Traffic is running customers and proposal authors, observed by a checker.
@@ -104,6 +114,7 @@ type Traffic struct {
 	// stopAuthors lets each author finish its proposal. cancel does not.
 	stopAuthors, cancel context.CancelFunc
 	authors             sync.WaitGroup
+	availability        availabilityLog
 
 	mutex     sync.Mutex
 	generator *workload.Generator
@@ -167,6 +178,11 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 			_, _ = t.runProposal(ctx, fmt.Sprintf(driftingSourceFormat, layout.GetLiveAccountID(0), layout.GetLiveAccountID(1), layout.GetLiveAccountID(2)), 0)
 		}
 	})
+	if options.MeasuresResumptions {
+		if err := t.watchAvailability(ctx, authorsCtx); err != nil {
+			return nil, errors.Join(err, t.Close())
+		}
+	}
 	return t, nil
 }
 
@@ -292,7 +308,8 @@ func (t *Traffic) Finish(ctx context.Context) (*TrafficResult, error) {
 	if t.result.Report, err = t.checker.Finish(ctx); err != nil {
 		return nil, err
 	}
-	t.result.Problems = append(t.result.Problems, t.listLeftovers(ctx)...)
+	t.result.Resumptions = t.availability.listResumptions()
+	t.result.Problems = slices.Concat(t.result.Problems, checkResumptions(t.result.Resumptions), t.listLeftovers(ctx))
 	for _, address := range t.result.Report.UncheckedNodes {
 		t.result.Problems = append(t.result.Problems, "the node "+address+" did not follow the primary at the end")
 	}
