@@ -1,10 +1,16 @@
 package landing_test
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/pgtest"
 )
 
 // exposedRowsQuery lists the accounts on which a customer's UPDATE would fail if it
@@ -51,7 +57,70 @@ func TestUpdatedRowsKeepALockerThatOutlastsARollback(t *testing.T) {
 			require.NoError(t, pauser.QueryRow(t.Context(), exposedRowsQuery).Scan(&exposedIDs))
 			assert.Empty(t, exposedIDs)
 			require.NoError(t, pauser.Close(t.Context()))
-			<-finished
+			_ = <-finished // The pause may have outlasted the fence.
 		})
 	}
+}
+
+// startLockWaits keeps one customer waiting for another, each time until just after
+// its deadlock check, which the database makes after 200 ms.
+func (f *fixture) startLockWaits() {
+	f.write(`BEGIN; SELECT FROM accounts WHERE id = 3 FOR UPDATE`)
+	waiter := pgtest.Connect(f.t, f.AppURL)
+	var waits sync.WaitGroup
+	waits.Go(func() {
+		for f.t.Context().Err() == nil {
+			_, err := waiter.Exec(context.Background(), `SET LOCAL lock_timeout = '220ms'; UPDATE accounts SET balance = 0 WHERE id = 3`)
+			assert.ErrorContains(f.t, err, "lock timeout")
+		}
+	})
+	f.t.Cleanup(waits.Wait)
+}
+
+// The landing could complete a cycle at any moment, and the customer that looks
+// for one would be the victim.
+func TestLandingEndsBeforeACustomersDeadlockCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowIndexes []int
+		isDryRun    bool
+	}{"fence": {}, "dry run": {isDryRun: true}, "early statement": {slowIndexes: []int{0, 1}}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, pauseSQL)
+			f.Exec(t, `ALTER DATABASE `+f.Name+` SET deadlock_timeout = '200ms'`)
+			f.lander.Limits.FenceTimeout = 20 * time.Second
+			request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id < 2; SELECT pause()`)
+			for _, index := range test.slowIndexes {
+				request.Evidence.Durations[index] = time.Minute
+			}
+			if !test.isDryRun {
+				f.warm()
+				f.lander.WaitForSessionResets()
+			}
+			finished := f.startPausedAttempt(request, f.Connect(t))
+			f.startLockWaits()
+			assert.Contains(t, requireContention(t, <-finished, landing.ContentionTimeout).Detail, "nearly deadlock_timeout")
+		})
+	}
+}
+
+func TestLockingDoesNotBeginJustBeforeADeadlockCheck(t *testing.T) {
+	f := newFixture(t, "")
+	f.write(`BEGIN; SELECT FROM accounts WHERE id = 3 FOR UPDATE`)
+	waiter, admin := pgtest.Connect(t, f.AppURL), f.Connect(t)
+	var wait sync.WaitGroup
+	wait.Go(func() {
+		_, err := waiter.Exec(t.Context(), `UPDATE accounts SET balance = 0 WHERE id = 3`)
+		assert.NoError(t, err)
+	})
+	var waitStart *time.Time
+	for waitStart == nil {
+		require.NoError(t, admin.QueryRow(t.Context(), `SELECT min(waitstart) FROM pg_locks WHERE pid = $1`, waiter.PgConn().PID()).Scan(&waitStart))
+	}
+	var isAfterCheck bool
+	require.NoError(t, admin.QueryRow(t.Context(), `
+		WITH due AS MATERIALIZED (SELECT clock_timestamp() + '40ms' AS check_time)
+		SELECT clock_timestamp() > check_time FROM due, pgland.begin_locking(check_time - $1)`, waitStart).Scan(&isAfterCheck))
+	assert.True(t, isAfterCheck)
+	f.write(`COMMIT`)
+	wait.Wait()
 }

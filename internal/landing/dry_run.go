@@ -89,6 +89,7 @@ func (a *attempt) warmSession(ctx context.Context) error {
 	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
 		a.activity = "preparing a new session"
 		batch := &pgx.Batch{}
+		a.session.watchdog.queueBeginLocking(batch)
 		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
 		batch.Queue(`SELECT pgland.lock_rows($1, 'pgland.proposals', '{id}', '{}', 'KEY SHARE', '0'), pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
 		a.queueVerdictPreparation(batch)
@@ -108,6 +109,7 @@ func (a *attempt) runDryRun(ctx context.Context) error {
 	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
 		a.activity = "preparing with a dry run"
 		batch := &pgx.Batch{}
+		a.session.watchdog.queueBeginLocking(batch)
 		// Waits for rows must not count as the steps' time, and the busy rows should
 		// not be held while the others are read from disk.
 		locks, _ := a.planLocks()

@@ -29,6 +29,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	var startedAt time.Time
 	batch := &pgx.Batch{}
 	a.queueSplitCommitDefect(batch)
+	a.session.watchdog.queueBeginLocking(batch)
 	a.queueVerdictPreparation(batch)
 	batch.Queue(`SELECT pgland.start_fence($1)`, applyDeadlineDefect(a.getFenceTimeout()).Milliseconds()).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&startedAt) })

@@ -81,6 +81,9 @@ func (a *attempt) executeEarlySteps(ctx context.Context, since seal.Since) error
 	a.watchEarlyReads(since)
 	a.prepareEarlyLocks()
 	batch := &pgx.Batch{}
+	if a.plan.hasEarlyStatement() {
+		a.session.watchdog.queueBeginLocking(batch)
+	}
 	a.transaction.QueueSteps(batch, a.plan.early)
 	if a.plan.hasEarlyStatement() && !a.mustKeepOrder() {
 		batch.Queue(`SELECT pgland.check_deferred_foreign_keys()`)

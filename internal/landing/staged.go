@@ -99,6 +99,7 @@ func (a *attempt) runEarlyFence(ctx context.Context, fence EarlyFence) error {
 		defer a.rollback(ctx)
 		a.isFenced = true
 		batch := &pgx.Batch{}
+		a.session.watchdog.queueBeginLocking(batch)
 		a.queueActivity(batch, "locking the tables to mirror", `SELECT pgland.start_fence($1)`, a.getFenceTimeout().Milliseconds())
 		fence.QueueLocks(batch)
 		if a.request.Staged.NeedsGate() {

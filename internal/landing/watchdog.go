@@ -17,7 +17,9 @@ import (
 type watchdog struct {
 	connection *pgx.Conn
 	// started receives the notice that the function sends first.
-	started chan struct{}
+	started chan string
+	// deadlockTimeout is the text of that notice. A runner's own setting differs.
+	deadlockTimeout string
 }
 
 // watchdogLimits are the times after which the watchdog terminates a landing.
@@ -41,10 +43,10 @@ func connectWatchdog(ctx context.Context, pool *primary.Pool) (*watchdog, error)
 	if err != nil {
 		return nil, err
 	}
-	started := make(chan struct{}, 1)
+	started := make(chan string, 1)
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
 		if notice.SeverityUnlocalized == "INFO" {
-			started <- struct{}{}
+			started <- notice.Message
 		}
 	}
 	config.RuntimeParams["application_name"] = "pgland_watchdog"
@@ -79,11 +81,17 @@ func (w *watchdog) start(ctx context.Context, landingPID uint32, watchKey int64,
 // waitUntilStarted returns nil once the watchdog is running inside the database.
 func (w *watchdog) waitUntilStarted(reports <-chan watchdogReport) error {
 	select {
-	case <-w.started:
+	case w.deadlockTimeout = <-w.started:
 		return nil
 	case report := <-reports:
 		return errors.Join(errors.New("the watchdog ended before the landing started"), report.err)
 	}
+}
+
+// queueBeginLocking must precede the landing's first lock on customers' rows or
+// tables, and each fence. It keeps the landing out of customers' deadlock checks.
+func (w *watchdog) queueBeginLocking(batch *pgx.Batch) {
+	batch.Queue(`SELECT pgland.begin_locking($1::pg_catalog.text::pg_catalog.interval)`, w.deadlockTimeout)
 }
 
 func (w *watchdog) close() {

@@ -204,13 +204,45 @@ BEGIN
   RETURN false;
 END $$;
 
+-- PostgreSQL looks for a deadlock once per lock wait, after deadlock_timeout, and
+-- aborts the session that looked. A customer therefore cannot lose one against a
+-- landing that takes no locks at that moment. This returns a session that will look
+-- within horizon, or is up to 10 ms late.
+CREATE FUNCTION pgland.find_due_deadlock_check(deadlock_timeout interval, horizon interval) RETURNS integer
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT pid FROM pg_locks
+    WHERE CASE WHEN waitstart + deadlock_timeout - clock_timestamp() BETWEEN interval '-10ms' AND horizon THEN NOT EXISTS (
+      SELECT FROM pg_stat_get_activity(pg_locks.pid)
+      WHERE pg_get_userbyid(usesysid) = 'pgland' OR starts_with(pg_get_userbyid(usesysid), 'pgland_run_')) END
+    LIMIT 1);
+END $$;
+
+-- Precedes a landing's first lock on customers' data, and each fence. It returns when
+-- no deadlock check is due during a fence. Its advisory lock tells the watchdog to
+-- end the transaction before a later check.
+CREATE FUNCTION pgland.begin_locking(deadlock_timeout interval) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  FOR poll IN 1 .. 100 LOOP
+    IF pgland.find_due_deadlock_check(deadlock_timeout, '50ms') IS NULL THEN
+      PERFORM pg_advisory_xact_lock_shared(1885826146, 0);
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.002), pg_stat_clear_snapshot();
+  END LOOP;
+  RAISE 'customers'' lock waits kept reaching deadlock_timeout (%)', deadlock_timeout USING ERRCODE = 'lock_not_available';
+END $$;
+
 -- The watchdog. It runs in a service session beside a landing, until the
 -- landing's transaction releases watch_key. It terminates the landing's backend,
 -- and returns the cause, when other sessions may have waited on the landing for
 -- wait_limit, when the landing has waited for one lock for lock_limit, in a
--- deadlock, or after time_limit. It needs nothing more from its client, so it
--- works while the pgland server is paused, and the proposal's code cannot affect
--- it. blocker_pid is the last process for which the landing was seen waiting.
+-- deadlock, before a customer's deadlock check, or after time_limit. It needs
+-- nothing more from its client, so it works while the pgland server is paused, and
+-- the proposal's code cannot affect it. blocker_pid is the last process for which the
+-- landing was seen waiting. Its first notice has the database's deadlock_timeout.
 CREATE FUNCTION pgland.watch_landing(
   landing_pid integer, watch_key bigint, wait_limit interval, lock_limit interval, time_limit interval,
   OUT cause text, OUT blocker_pid integer)
@@ -226,12 +258,15 @@ DECLARE
   -- A session that gives up before wait_limit would fail for as long as the
   -- landing keeps its row, so that wait is taken to continue.
   row_waiter_pid integer;
+  deadlock_timeout interval := current_setting('deadlock_timeout');
+  is_check_near boolean;
+  checker_pid integer;
 BEGIN
   -- The landing's transaction begins at the same time as this call.
   IF NOT pgland.wait_until_locked(watch_key, '5s') THEN
     RETURN;
   END IF;
-  RAISE INFO 'watching';
+  RAISE INFO '%', current_setting('deadlock_timeout');
   WHILE cause IS NULL LOOP
     BEGIN
       PERFORM pg_advisory_xact_lock_shared(watch_key);
@@ -240,7 +275,8 @@ BEGIN
       polled_at := clock_timestamp();
     END;
     WITH locks AS MATERIALIZED (
-      SELECT pid, granted, waitstart, locktype, (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag
+      SELECT pid, granted, waitstart, locktype, (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag,
+        (locktype, classid, objid, objsubid) = ('advisory', 1885826146, 0, 2) AS is_locking_marker
       FROM pg_locks
       WHERE locktype <> 'virtualxid' AND pid <> pg_backend_pid() AND (pid = landing_pid OR NOT granted)),
     waiters AS MATERIALIZED (
@@ -253,8 +289,14 @@ BEGIN
       coalesce((SELECT pid FROM waiters), row_waiter_pid),
       coalesce(row_waiter_pid, (SELECT pid FROM waiters WHERE locktype = 'transactionid')),
       (SELECT waitstart FROM locks WHERE pid = landing_pid AND NOT granted),
-      coalesce((SELECT (pg_blocking_pids(pid))[1] FROM locks WHERE pid = landing_pid AND NOT granted), blocker_pid)
-    INTO waiter_pid, row_waiter_pid, waiting_since, blocker_pid;
+      coalesce((SELECT (pg_blocking_pids(pid))[1] FROM locks WHERE pid = landing_pid AND NOT granted), blocker_pid),
+      (EXISTS (SELECT FROM waiters) OR EXISTS (SELECT FROM locks WHERE pid = landing_pid AND is_locking_marker))
+        AND EXISTS (SELECT FROM locks WHERE waitstart + deadlock_timeout - polled_at BETWEEN interval '-10ms' AND interval '25ms')
+    INTO waiter_pid, row_waiter_pid, waiting_since, blocker_pid, is_check_near;
+    IF is_check_near THEN
+      PERFORM pg_stat_clear_snapshot();
+      checker_pid := pgland.find_due_deadlock_check(deadlock_timeout, '20ms');
+    END IF;
     IF waiter_pid IS NULL THEN
       unblocked_at := polled_at;
       blocked_poll_count := 0;
@@ -272,7 +314,9 @@ BEGIN
         cause := format('it was in a deadlock with process %s', waiter_pid);
       END IF;
     END IF;
-    IF polled_at - waiting_since > lock_limit THEN
+    IF checker_pid IS NOT NULL THEN
+      cause := coalesce(cause, format('process %s had waited for nearly deadlock_timeout, and could have lost a deadlock', checker_pid));
+    ELSIF polled_at - waiting_since > lock_limit THEN
       cause := 'another transaction held a lock that it needed';
     ELSIF polled_at - started_at > time_limit THEN
       cause := format('the transaction ran for longer than %s', time_limit);
