@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/install/installtest"
@@ -33,5 +34,33 @@ func TestReplicaIdentityWithAGeneratedColumnKeepsWritesWorking(t *testing.T) {
 				assert.Equal(t, test.expected, loadCatalog(t, database.RunnerURL).FindTable("public", "users").Coverage)
 			})
 		}
+	}
+}
+
+func TestConcurrentDropOfAnIdentityIndexIsRefused(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `
+		CREATE TABLE users (id int NOT NULL, email text); INSERT INTO users VALUES (1, 'ann');
+		CREATE UNIQUE INDEX by_id ON users (id); ALTER TABLE users REPLICA IDENTITY USING INDEX by_id;
+		CREATE INDEX by_id_2 ON users (id);
+		CREATE TABLE teams (id int NOT NULL); INSERT INTO teams VALUES (1);
+		CREATE UNIQUE INDEX "Team's ""key"".1" ON teams (id); ALTER TABLE teams REPLICA IDENTITY USING INDEX "Team's ""key"".1"`)
+	customer := pgtest.Connect(t, database.AppURL)
+	for _, command := range []string{
+		`DROP INDEX CONCURRENTLY by_id`,
+		"drop/* comment */index\nconcurrently if exists public.BY_ID-- comment",
+		`DROP INDEX CONCURRENTLY "Team's ""key"".1";`,
+	} {
+		_, err := customer.Exec(t.Context(), command)
+		require.ErrorContains(t, err, "because it is the replica identity", command)
+	}
+	for _, command := range []string{
+		`DROP INDEX CONCURRENTLY by_id_2`,
+		`ALTER TABLE users REPLICA IDENTITY DEFAULT`,
+		`DROP INDEX CONCURRENTLY by_id`,
+		`DROP INDEX "Team's ""key"".1"`,
+	} {
+		execute(t, customer, command)
+		execute(t, customer, `UPDATE users SET email = 'bob'; UPDATE teams SET id = 2`)
 	}
 }

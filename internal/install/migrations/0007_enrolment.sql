@@ -120,20 +120,47 @@ BEGIN
   PERFORM pg_logical_emit_message(true, 'pgland.schema', ''), pgland.register_write();
 END $$;
 
+-- Splits a command or a name at white space, punctuation and quotes.
+CREATE FUNCTION pgland.list_words(source text) RETURNS text[] LANGUAGE sql IMMUTABLE
+RETURN array_remove(string_to_array(translate(lower(source), E'\t\r\n;,."-/*', '          '), ' '), '');
+
+-- DROP INDEX CONCURRENTLY commits the loss of a replica identity long before its
+-- event trigger runs, and fails if an earlier trigger has written. UPDATE and DELETE
+-- would fail meanwhile, because pgland publishes the table, so the command is refused.
+CREATE FUNCTION pgland.refuse_concurrent_identity_drop(command_text text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  command text := concat(' ', array_to_string(pgland.list_words(command_text), ' '), ' ');
+  identity pg_index;
+BEGIN
+  SELECT i.* INTO identity
+    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid,
+      LATERAL (SELECT * FROM pgland.enrolment WHERE table_oid = i.indrelid OFFSET 0) e
+    WHERE strpos(command, ' concurrently ') > 0 AND i.indisreplident AND e.publication_name = 'pgland_keyed'
+      AND strpos(command, concat(' ', array_to_string(pgland.list_words(c.relname), ' '), ' ')) > 0;
+  IF FOUND THEN
+    RAISE 'cannot drop index % concurrently, because it is the replica identity of table %, which pgland publishes',
+      identity.indexrelid::regclass, identity.indrelid::regclass
+      USING ERRCODE = 'object_in_use', DETAIL = 'UPDATE and DELETE on the table would fail until the command ends.',
+            HINT = format('Run ALTER TABLE %s REPLICA IDENTITY DEFAULT first, or omit CONCURRENTLY.', identity.indrelid::regclass);
+  END IF;
+END $$;
+
 -- PostgreSQL refuses SET UNLOGGED on a published table, and tells an event trigger
 -- nothing about a command that has not run. So the tables whose name precedes those
--- two words in the lower-case command_text leave the publication. A wrong guess is harmless,
+-- two words in command_text leave the publication. A wrong guess is harmless,
 -- because the end of the same command publishes each logged table again.
 CREATE FUNCTION pgland.unpublish_before_set_unlogged(command_text text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on AS $$
 DECLARE
-  words text[] := array_remove(string_to_array(translate(command_text, E'\t\r\n;,."', '       '), ' '), '');
+  words text[] := pgland.list_words(command_text);
   statement text;
 BEGIN
   FOR statement IN
     SELECT format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication_name, table_name)
     FROM pg_class c, LATERAL (SELECT * FROM pgland.enrolment WHERE table_oid = c.oid OFFSET 0) e
-    WHERE lower(relname) IN (SELECT words[position - 2] FROM unnest(array_positions(words, 'unlogged')) position WHERE words[position - 1] = 'set')
+    WHERE (pgland.list_words(relname))[cardinality(pgland.list_words(relname))] IN (
+        SELECT words[position - 2] FROM unnest(array_positions(words, 'unlogged')) position WHERE words[position - 1] = 'set')
       AND publication_name IS NOT NULL AND has_triggers AND pg_has_role(session_user, relowner, 'MEMBER')
   LOOP
     EXECUTE statement;
@@ -181,6 +208,8 @@ BEGIN
     IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
       -- The view's query may write, in a security-restricted operation that cannot take a ticket.
       PERFORM pgland.register_write();
+    ELSIF TG_TAG = 'DROP INDEX' AND NOT pgland.is_runner() THEN
+      PERFORM pgland.refuse_concurrent_identity_drop(current_query());
     ELSIF mentions_unlogged THEN
       PERFORM pgland.unpublish_before_set_unlogged(command_text);
     END IF;
