@@ -51,7 +51,11 @@ func TestRolesThatCouldDumpStillCan(t *testing.T) {
 	database.Exec(t, `DROP ROLE `+member.Config().User)
 
 	// A role that can no longer read every row must not see sample rows.
-	for _, script := range []string{`CREATE TABLE salaries ()`, `DROP TABLE salaries; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY`} {
+	for _, script := range []string{
+		`CREATE TABLE salaries ()`,
+		`GRANT SELECT ON salaries TO PUBLIC; CREATE SCHEMA private; ALTER TABLE salaries SET SCHEMA private`,
+		`DROP TABLE private.salaries; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY`,
+	} {
 		database.Exec(t, script)
 		execute(t, service, `SELECT pgland.update_dump_members()`)
 		_, err = backup.Exec(t.Context(), `SELECT FROM pgland.rehearsals`)

@@ -57,7 +57,9 @@ func TestUpdatedRowsKeepALockerThatOutlastsARollback(t *testing.T) {
 			require.NoError(t, pauser.QueryRow(t.Context(), exposedRowsQuery).Scan(&exposedIDs))
 			assert.Empty(t, exposedIDs)
 			require.NoError(t, pauser.Close(t.Context()))
-			_ = <-finished // The pause may have outlasted the fence.
+			if err := <-finished; err != nil {
+				require.ErrorAs(t, err, new(*landing.ContentionError)) // The pause outlasted the fence.
+			}
 		})
 	}
 }

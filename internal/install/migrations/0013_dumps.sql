@@ -18,7 +18,7 @@ DECLARE
 BEGIN
   FOR statement IN
     WITH tables AS MATERIALIZED (
-      SELECT c.oid, relowner, relrowsecurity, relforcerowsecurity FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      SELECT c.oid, relnamespace, relowner, relrowsecurity, relforcerowsecurity FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       WHERE relkind = 'r' AND pgland.is_user_schema(nspname)
         -- pg_dump omits the tables of extensions.
         AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
@@ -30,6 +30,7 @@ BEGIN
         AND (r.oid IN (TABLE owners) OR rolcanlogin AND EXISTS (TABLE tables))
         AND NOT EXISTS (
           SELECT FROM tables t WHERE has_table_privilege(r.oid, t.oid, 'SELECT') IS FALSE
+            OR has_schema_privilege(r.oid, relnamespace, 'USAGE') IS FALSE
             OR relrowsecurity AND NOT rolbypassrls AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE'))))
     SELECT CASE WHEN member IS NULL THEN format('GRANT %s TO %s WITH INHERIT TRUE, SET FALSE', dump_role, readers.oid::regrole)
                 ELSE format('REVOKE %s FROM %s', dump_role, member::regrole) END
