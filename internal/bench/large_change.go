@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -121,7 +122,8 @@ func (r *largeRunner) rehearseUpdates(ctx context.Context) {
 	}
 }
 
-// RunLargeChange needs a database with no dataset, or a new one from GetDatasetOptions. With Options.SkipsChecker it
+// RunLargeChange needs a database with no dataset, a new one from GetDatasetOptions, or
+// that of an earlier run without the step "delete". With Options.SkipsChecker it
 // still attributes lock waits and verifies every row, but replays no log.
 func RunLargeChange(ctx context.Context, target Target, change LargeChange, options Options) (*LargeChangeReport, error) {
 	for _, step := range change.Steps {
@@ -185,15 +187,23 @@ func (c LargeChange) getAccountCount() int64 {
 	return c.GetDatasetOptions().AccountCount
 }
 
-// createAccounts adds empty accounts to the dataset.
+// createAccounts adds empty accounts to the dataset, unless an earlier run has.
 func (r *largeRunner) createAccounts(ctx context.Context) error {
 	layout, err := workload.ReadLayout(ctx, r.target.AppURL)
 	if errors.Is(err, workload.ErrNoDataset) {
 		layout, err = r.createDataset(ctx, r.target.AppURL)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if layout.AccountCount != r.scenario.AccountCount {
+	case layout.AccountCount == r.scenario.AccountCount:
+	case layout.AccountCount == r.getAccountCount():
+		points, err := queryText(ctx, r.target.AppURL, `SELECT points::text FROM accounts WHERE id = 1`)
+		if err == nil {
+			r.pointCount, err = strconv.Atoi(points)
+		}
+		return err
+	default:
 		return fmt.Errorf("the database has a dataset of %d accounts, and %d are required", layout.AccountCount, r.scenario.AccountCount)
 	}
 	filling := rangeJob{firstID: layout.AccountCount + 1, lastID: r.getAccountCount(), batchRows: 100_000, sessionCount: datasetSessionCount}
