@@ -29,6 +29,8 @@ type Staged interface {
 	QueueLocks(batch *pgx.Batch)
 	// QueueRepair makes the shadow tables current, then calls queueFencedSteps.
 	QueueRepair(batch *pgx.Batch, queueFencedSteps func())
+	// VerifyReaders fails if a reader on any node could see both states of the tables.
+	VerifyReaders(ctx context.Context) error
 	// CompleteResult adds the staged steps to the result of the fenced ones.
 	CompleteResult(result *model.Result) error
 	// QueueSwap follows the verdict and precedes the commit.
@@ -110,6 +112,14 @@ func (a *attempt) runEarlyFence(ctx context.Context, fence EarlyFence) error {
 		batch.Queue(`COMMIT`)
 		return a.transaction.Send(ctx, batch)
 	})
+}
+
+func (a *attempt) verifyReaders(ctx context.Context) error {
+	if !a.plan.isStaged {
+		return nil
+	}
+	a.activity = "looking for open snapshots"
+	return a.request.Staged.VerifyReaders(ctx)
 }
 
 func (a *attempt) queueTableLocks(batch *pgx.Batch) {

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -84,8 +83,7 @@ func TestOtherSubscribersCannotDiverge(t *testing.T) {
 // The customer's commit is in the log, but stays invisible while it waits for a standby.
 func TestCommitThatIsNotYetVisibleIsRepaired(t *testing.T) {
 	t.Parallel()
-	cluster := pgtest.NewCluster(t, 2)
-	f := startLeader(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL), cluster.GetRoleURL(install.ServiceRole, installtest.Password))
+	f, cluster := startLeaderOfCluster(t, 2, "")
 	current := f.stage(f.submit(`UPDATE accounts SET points = balance`))
 	for _, standby := range cluster.Standbys {
 		standby.Pause(t)
@@ -164,7 +162,7 @@ func TestOnlyTheJobCanWriteItsTables(t *testing.T) {
 			`SELECT pgland_shadow.detach_job(1, 'accounts')`, `SELECT pgland_shadow.start_log(1, 'accounts')`, `SELECT pgland_shadow.lock_tables(1, '', 'ACCESS EXCLUSIVE')`,
 			`SELECT pgland_shadow.swap_tables(1, '', NULL, false)`, `SELECT pgland_shadow.start_mirror(1, '', '1s', NULL, false)`,
 			`SELECT pgland_shadow.create_mirror(1, '', '{}', '{}')`, `SELECT pgland_shadow.stop_mirror(1, '')`, `SELECT pgland_shadow.take_number(1)`,
-			`SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT setval('pgland_shadow.state_1', 1)`,
+			`SELECT pgland_shadow.list_open_snapshots(1, '', NULL, '0', '0', false)`, `SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT setval('pgland_shadow.state_1', 1)`,
 		},
 	} {
 		connection := pgtest.Connect(t, url)
@@ -192,8 +190,7 @@ func TestDiskLimitIsCheckedFirst(t *testing.T) {
 
 func TestStagingLeavesFreeSpaceOnEveryNode(t *testing.T) {
 	t.Parallel()
-	cluster := pgtest.NewCluster(t, 1)
-	f := startLeader(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL), cluster.GetRoleURL(install.ServiceRole, installtest.Password))
+	f, cluster := startLeaderOfCluster(t, 1, "")
 	primaryPort, standbyPort := f.queryText(`inet_server_port()`), strconv.Itoa(int(cluster.Standbys[0].Connect(t).Config().Port))
 	standby := pgtest.Connect(t, strings.Replace(f.ServiceURL, primaryPort, standbyPort, 1))
 	(&fixture{Database: &installtest.Database{Database: cluster.Standbys[0].Database}, t: t}).waitUntil(`to_regproc('pgland_shadow.list_volumes') IS NOT NULL`)

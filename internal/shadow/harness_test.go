@@ -83,6 +83,10 @@ type fixture struct {
 	// afterMirrorStart and beforeSwap, if set, are called once while the mirror runs:
 	// right after its start, and between the last round and the landing's fence.
 	afterMirrorStart, beforeSwap func()
+	// afterFence, if set, is called once, when a fence has ended.
+	afterFence func()
+	// afterProgress, if set, receives each report of progress.
+	afterProgress func(string)
 	// beforeAttempt, if set, is called once, between Prepare and Attempt.
 	beforeAttempt func()
 }
@@ -130,7 +134,13 @@ func (f *fixture) observeFence() (observeEnd func()) {
 		}
 	}
 	callOnce(&f.beforeSwap)
-	return func() { callOnce(&f.afterMirrorStart) }
+	return func() {
+		callOnce(&f.afterMirrorStart)
+		if call := f.afterFence; call != nil {
+			f.afterFence = nil
+			call()
+		}
+	}
 }
 
 func (f *fixture) connectRunner() *execution.Session {
@@ -202,7 +212,11 @@ func (f *fixture) newLanding(request landing.Request) *shadow.Landing {
 	if f.onFence != nil {
 		request.VerifyInFence = func(context.Context) error { f.onFence(); return nil }
 	}
-	return f.stager.NewLanding(request, func(progress string) { f.progress.Store(progress) })
+	return f.stager.NewLanding(request, func(progress string) {
+		if f.progress.Store(progress); f.afterProgress != nil {
+			f.afterProgress(progress)
+		}
+	})
 }
 
 // stage returns a landing whose rows are staged.

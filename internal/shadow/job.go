@@ -56,6 +56,7 @@ type job struct {
 	mirror           mirror
 	space            *spaceMonitor
 	lockQueue        lockQueue
+	snapshotGuard    *snapshotGuard
 	// limiter paces large repairs.
 	limiter pacer
 	// hasPassedBarrier is true if every snapshot sees the barrier's last row.
@@ -71,6 +72,9 @@ func (j *job) stage(ctx context.Context) error {
 		return err
 	}
 	if err := j.startSpaceMonitor(ctx); err != nil {
+		return err
+	}
+	if err := j.openSnapshotGuard(ctx); err != nil {
 		return err
 	}
 	if err := j.createObjects(ctx); err != nil {
@@ -340,6 +344,7 @@ func (j *job) close(ctx context.Context) {
 	if j.closeWorkers(); j.space != nil {
 		j.space.stop()
 	}
+	j.snapshotGuard.close()
 	if j.lockQueue.close(ctx); j.control != nil {
 		_ = j.control.Close(ctx) // The socket is closed even if this fails.
 	}

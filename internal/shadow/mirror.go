@@ -63,7 +63,7 @@ func (m *mirror) addDifferingKeys(tableOID uint32, keys []string) error {
 		m.differingKeys[tableOID][key] = true
 	}
 	if len(m.differingKeys[tableOID]) > maxDifferingKeys {
-		return newMirrorError("too many rows changed since the mirror started")
+		return newLockContention("too many rows changed since the mirror started")
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func (m *mirror) listDifferingKeys(tableOID uint32) []string {
 	return slices.Collect(maps.Keys(m.differingKeys[tableOID]))
 }
 
-func newMirrorError(detail string) error {
+func newLockContention(detail string) error {
 	return &landing.ContentionError{Kind: landing.ContentionLock, Detail: detail}
 }
 
@@ -218,7 +218,7 @@ func (j *job) checkMirror(ctx context.Context) error {
 			Message: "the change cannot be staged while customers write its tables, because " + j.mirror.obstacle,
 		}
 	}
-	return errors.Join(newMirrorError(databaseError.Message), j.stopMirror(ctx))
+	return errors.Join(newLockContention(databaseError.Message), j.stopMirror(ctx))
 }
 
 // stopMirror returns to ordinary repairs, which redo all that the mirror did.

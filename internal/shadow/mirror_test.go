@@ -72,6 +72,7 @@ func TestMirrorLeavesTheCustomersSessionAlone(t *testing.T) {
 // Its snapshot does not see the repair that preceded the mirror.
 func TestWriterWithASnapshotFromBeforeTheMirrorGetsASerializationFailure(t *testing.T) {
 	f := newFixture(t, "")
+	f.stager.Config.AllowsOpenSnapshots = true
 	var writer *pgx.Conn
 	f.beforeAttempt = func() { writer = beginBareSnapshot(t, f.AppURL) }
 	f.afterMirrorStart = func() {

@@ -52,6 +52,7 @@ func (f *fixture) landBeside(source string, open func()) {
 
 func TestOlderSnapshotsGetASerializationFailure(t *testing.T) {
 	f := newFixture(t, "")
+	f.stager.Config.AllowsOpenSnapshots = true
 	statements := []string{
 		`SELECT sum(points) FROM accounts`, `SELECT * FROM open_accounts`, `EXECUTE cached`, `COPY (SELECT * FROM accounts) TO STDOUT`,
 		`UPDATE accounts SET balance = 1 WHERE id = 1`, `DELETE FROM accounts WHERE id = -1`, `SELECT FROM accounts WHERE id = 1 FOR UPDATE`,
@@ -178,6 +179,7 @@ func TestCopyWithAnOlderSnapshotSeesTheWholeLanding(t *testing.T) {
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
+			f.stager.Config.AllowsOpenSnapshots = true
 			serial := &fixture{Database: installtest.NewDatabase(t, schemaSQL), t: t}
 			random := rand.New(rand.NewPCG(9, uint64(len(name))))
 			// A table that the change only reads counts as of an earlier repair.
@@ -249,6 +251,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	cluster := pgtest.NewCluster(t, 2)
 	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL)
 	f := startLeader(t, database, database.ServiceURL)
+	f.stager.Config.AllowsOpenSnapshots = true
 	onStandby := &fixture{Database: &installtest.Database{Database: cluster.Standbys[0].Database}, t: t}
 	current := f.stage(f.submit(markedChange))
 

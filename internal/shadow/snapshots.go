@@ -12,6 +12,7 @@ const (
 	// longHolderAge is the age from which a lock holder is not expected to end soon.
 	longHolderAge   = 50 * time.Millisecond
 	snapshotPollGap = 2 * time.Millisecond
+	flushLogSQL     = `SELECT pg_logical_emit_message(false, 'pgland.probe', '', true)::text`
 )
 
 // isBarrierPassed reports whether every snapshot sees the rows of a job's barrier
@@ -59,7 +60,7 @@ func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
 	}
 	if !j.hasPassedBarrier {
 		// Vacuum trusts only a commit that has been flushed.
-		if _, err := j.control.Exec(ctx, `SELECT pg_logical_emit_message(false, 'pgland.probe', '', true)`); err != nil {
+		if _, err := j.control.Exec(ctx, flushLogSQL); err != nil {
 			return "", err
 		}
 		if j.hasPassedBarrier, err = isBarrierPassed(ctx, j.control, j.id); err != nil {
@@ -68,7 +69,10 @@ func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
 			return describeOldSnapshot(ctx, j.control)
 		}
 	}
-	return findLongHolder(ctx, j.control, j.listSwappedOIDs()...)
+	if blocker, err = findLongHolder(ctx, j.control, j.listSwappedOIDs()...); err != nil || blocker != "" {
+		return blocker, err
+	}
+	return j.snapshotGuard.findBlocker(ctx)
 }
 
 // waitForSnapshots returns when no snapshot is older than this call, so that the

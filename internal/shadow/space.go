@@ -14,7 +14,6 @@ import (
 
 const (
 	spaceCheckInterval = 250 * time.Millisecond
-	nodeTimeout        = 2 * time.Second
 	// walFactor is the WAL that staging writes for each byte of a copy.
 	walFactor = 2
 )
@@ -121,32 +120,6 @@ func (p *plan) estimateCopyBytes(rehearsed model.Result) (byteCount int64) {
 	return byteCount
 }
 
-// nodeSession is a session on one database node, whatever its role.
-type nodeSession struct {
-	config     *pgx.ConnConfig
-	connection *pgx.Conn
-}
-
-func (n *nodeSession) listVolumes(ctx context.Context, tableOIDs []uint32) (volumes []volume, err error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	if n.connection == nil {
-		if n.connection, err = pgx.ConnectConfig(ctx, n.config); err != nil {
-			return nil, err
-		}
-	}
-	rows, _ := n.connection.Query(ctx, `SELECT * FROM pgland_shadow.list_volumes($1)`, tableOIDs)
-	if volumes, err = pgx.CollectRows(rows, pgx.RowToStructByPos[volume]); err != nil {
-		n.close()
-	}
-	return volumes, err
-}
-
-func (n *nodeSession) close() {
-	if n.connection != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
-		defer cancel()
-		_ = n.connection.Close(ctx) // The socket is closed even if this fails.
-		n.connection = nil
-	}
+func (n *nodeSession) listVolumes(ctx context.Context, tableOIDs []uint32) ([]volume, error) {
+	return queryNode(ctx, n, pgx.RowToStructByPos[volume], `SELECT * FROM pgland_shadow.list_volumes($1)`, tableOIDs)
 }

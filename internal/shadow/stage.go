@@ -186,7 +186,7 @@ func (j *job) catchUp(ctx context.Context) error {
 		return err
 	}
 	// Ordinary repairs meet the same error, if it is the job's.
-	return errors.Join(newMirrorError(err.Error()), j.stopMirror(ctx))
+	return errors.Join(newLockContention(err.Error()), j.stopMirror(ctx))
 }
 
 func (j *job) repairUntilFewKeys(ctx context.Context) error {

@@ -86,6 +86,7 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 		batch.queueStep(check, nil)
 	}
 	batch.Queue(leaveSQL)
+	batch.Queue(listOpenSnapshotsSQL, s.id, s.secret, nil, time.Duration(0), time.Duration(0), false)
 	batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, "", true)
 	batch.Queue(swapSQL, s.id, s.secret, nil, true)
 	return session.GetConnection().SendBatch(ctx, batch.Batch).Close()
@@ -199,6 +200,15 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 func (s *swap) QueueLocks(batch *pgx.Batch) {
 	s.queueTableLocks(batch, "ACCESS EXCLUSIVE")
 	batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
+	s.snapshotGuard.queuePrimaryCheck(batch)
+}
+
+func (s *swap) VerifyReaders(ctx context.Context) error {
+	blocker, err := s.snapshotGuard.checkStandbys(ctx, 0)
+	if blocker != "" {
+		return newLockContention(blocker)
+	}
+	return err
 }
 
 // QueueRepair runs the fenced steps after the repair, when the secret is gone.

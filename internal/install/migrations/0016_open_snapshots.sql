@@ -1,0 +1,66 @@
+-- A transaction can read a table and then release its lock, by rolling back a
+-- subtransaction. Nothing shows that it did, so a swap must treat every snapshot that is
+-- older than its locks as one that has seen the old files. See open_snapshots.go.
+
+CREATE TYPE pgland_shadow.open_snapshot AS (
+  description text,
+  statement text,
+  -- The session waits, directly or not, for the caller. On a standby it waits for the replay.
+  is_blocked boolean,
+  -- It runs a single statement that began its transaction.
+  is_first boolean
+);
+
+-- Returns the customers' sessions that hold a snapshot in a transaction that began
+-- min_age before this node had replayed replay_lsn. It waits up to timeout for those
+-- that have neither flag. can_trap means that any statement may roll back a read.
+CREATE FUNCTION pgland_shadow.list_open_snapshots(job bigint, secret text, replay_lsn pg_lsn, min_age interval, timeout interval, can_trap boolean)
+RETURNS SETOF pgland_shadow.open_snapshot
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+  deadline timestamptz := clock_timestamp() + timeout;
+  database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+  own_roles oid[] := ARRAY(SELECT oid FROM pg_authid WHERE rolname = 'pgland' OR starts_with(rolname, 'pgland_run_'));
+  -- A longer text may have been truncated.
+  max_length integer := pg_size_bytes(current_setting('track_activity_query_size')) - 5;
+  holder_pid integer := pg_backend_pid();
+  began_before timestamptz;
+  blocked_pids integer[];
+  found_rows pgland_shadow.open_snapshot[];
+BEGIN
+  IF session_user <> 'pgland' THEN
+    PERFORM pgland_shadow.require_secret(job, secret);
+  END IF;
+  WHILE pg_is_in_recovery() AND pg_last_wal_replay_lsn() < replay_lsn LOOP
+    IF clock_timestamp() > deadline THEN
+      RETURN QUERY SELECT 'queries run there, and its replay is behind', '', false, false;
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  began_before := clock_timestamp() - min_age;
+  IF pg_is_in_recovery() THEN
+    holder_pid := (SELECT pid FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup');
+  END IF;
+  LOOP
+    -- A blocked session stays in its statement, so the text is read afterwards.
+    WITH RECURSIVE waiting AS MATERIALIZED (SELECT pid, pg_blocking_pids(pid) AS blockers FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'Lock'),
+      blocked AS (SELECT holder_pid AS pid UNION SELECT w.pid FROM blocked b JOIN waiting w ON b.pid = ANY (w.blockers))
+    SELECT array_agg(pid) INTO blocked_pids FROM blocked;
+    PERFORM pg_stat_clear_snapshot();
+    found_rows := ARRAY(
+      SELECT ROW(format('process %s (user %s, application "%s") holds a snapshot in a transaction from %s',
+                        pid, pg_get_userbyid(usesysid), application_name, date_trunc('second', xact_start)),
+                 coalesce(query, ''), pid = ANY (blocked_pids),
+                 (state = 'active' AND xact_start = query_start AND NOT can_trap AND octet_length(query) < max_length
+                  AND strpos(rtrim(query, E'; \n'), ';') = 0) IS TRUE)::pgland_shadow.open_snapshot
+      FROM pg_stat_get_activity(NULL)
+      WHERE datid = database_oid AND backend_xmin IS NOT NULL AND (xact_start > began_before) IS NOT TRUE AND usesysid <> ALL (own_roles)
+        AND backend_type NOT IN ('autovacuum worker', 'parallel worker', 'walsender')
+        AND pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM')));
+    EXIT WHEN clock_timestamp() > deadline OR NOT EXISTS (SELECT FROM unnest(found_rows) r WHERE NOT r.is_blocked AND NOT r.is_first);
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  RETURN QUERY SELECT * FROM unnest(found_rows);
+END $$;
+GRANT EXECUTE ON FUNCTION pgland_shadow.list_open_snapshots TO PUBLIC;
