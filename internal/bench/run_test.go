@@ -25,19 +25,21 @@ func getSmallScenario(t *testing.T, name string) Scenario {
 	return scenario
 }
 
-// It applies the 50 ms limit, which assumes that the primary has CPU time, so it
-// does not run beside this package's other clusters.
+// Not parallel: every valid proposal must land within the real fence deadline.
 func TestRunMeasuresAndChecksProposals(t *testing.T) {
 	cluster := devclustertest.Up(t, devclustertest.NewOptions(t))
 	scenario := getSmallScenario(t, "vacuum")
 	scenario.Kinds = []string{"credit", "hot_relative", "hot_read", "overdraft", "write_skew"}
 	scenario.ProposalCount, scenario.SubmitterCount, scenario.ComparesRetries = 16, 2, true
 
-	report, err := Run(t.Context(), NewTarget(cluster), scenario, Options{WorkDirectory: pgtest.NewDirectory(t)})
+	// As in package test: the 50 ms of P5 need a primary that has CPU time. The report's target keeps them.
+	report, err := Run(t.Context(), NewTarget(cluster), scenario, Options{WorkDirectory: pgtest.NewDirectory(t), MaxCustomerWait: time.Second})
 	require.NoError(t, err)
 	t.Log(report.FormatText(true))
 	require.NoError(t, report.Err())
 	assert.Empty(t, report.Misses)
+	assert.Positive(t, report.Checker.Waits.SampleCount)
+	assert.Regexp(t, `longest wait on a landing, upper bound in ms .* at most 50\.0`, report.FormatText(false))
 	small := report.Classes[workload.ClassSmall]
 	assert.Equal(t, small.Count, small.LandedCount)
 	assert.Equal(t, report.Checker.LandedCount, small.LandedCount+report.ExactlyOneCount)
