@@ -16,7 +16,7 @@ import (
 const (
 	timedLandingInterval = 200 * time.Millisecond
 	// rehearsedAheadCount keeps the time of a rehearsal out of the measurement.
-	rehearsedAheadCount = 4
+	rehearsedAheadCount = 12
 	commitTimeout       = 2 * time.Second
 
 	causeFailover   = "a failover"
@@ -64,14 +64,17 @@ func (t *Traffic) watchAvailability(ctx, stopCtx context.Context) error {
 		})
 	}
 	rehearsed := make(chan string, rehearsedAheadCount)
-	t.authors.Go(func() {
-		defer close(rehearsed)
-		for clock.Sleep(stopCtx, pollInterval) == nil {
-			if id, err := t.rehearseSmallProposal(ctx); err == nil {
-				rehearsed <- id
+	var rehearsers sync.WaitGroup
+	for range rehearsedAheadCount {
+		rehearsers.Go(func() {
+			for clock.Sleep(stopCtx, pollInterval) == nil {
+				if id, err := t.rehearseSmallProposal(ctx); err == nil {
+					rehearsed <- id
+				}
 			}
-		}
-	})
+		})
+	}
+	t.authors.Go(func() { rehearsers.Wait(); close(rehearsed) })
 	t.authors.Go(func() {
 		for id := range rehearsed {
 			t.timeLanding(ctx, id)

@@ -22,6 +22,11 @@ const leftoversSQL = `
 	SELECT 'one submission became the proposals ' || string_agg(id, ', ') FROM pgland.proposals
 	WHERE source LIKE '%proposal_markers%' GROUP BY source HAVING count(*) > 1
 	UNION ALL
+	SELECT format('the %s proposal %s has the audit events %s', state, id, actions) FROM pgland.proposals proposal,
+	LATERAL (SELECT array_agg(action ORDER BY id) AS actions FROM pgland.audit_events
+	         WHERE proposal_id = proposal.id AND action IN ('submitted', 'landed', 'refused')) events
+	WHERE actions IS DISTINCT FROM ARRAY['submitted', state]
+	UNION ALL
 	SELECT 'the shadow job ' || id || ' remains' FROM pgland_shadow.jobs
 	UNION ALL
 	SELECT 'the relation ' || relname || ' remains' FROM pg_class
