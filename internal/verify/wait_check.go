@@ -52,7 +52,7 @@ func (c *Checker) sumWaits(waits []*wait) []statementWait {
 		if sum.longest == nil || finished.getCertainTime() > sum.longest.getCertainTime() {
 			sum.longest = finished
 		}
-		sum.isInterrupted = sum.isInterrupted || finished.isCutOff
+		sum.isInterrupted = sum.isInterrupted || finished.isCutOff && len(c.config.ExpectedErrorCodes) > 0
 		sum.lowerBound += lowerBound
 		sum.upperBound += max(c.latencies.getUpperBound(finished), lowerBound)
 		sums[finished.waitKey] = sum

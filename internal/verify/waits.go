@@ -139,7 +139,11 @@ func (s *waitSampler) addSample(next sample, sentAt time.Time) {
 		}
 		// An earlier blockedSince is from a wait that the landing did not cause at first.
 		if since := convertTime(blocked.blockedSince); since.After(started.notBefore) {
-			started.notBefore, started.certainSince, started.certainUntil = since, since, sampledAt
+			started.certainSince, started.certainUntil = since, sampledAt
+			// A long gap can hide an earlier wait of the statement for another lock.
+			if endedAt.Sub(s.lastStartedAt) <= maxCountedIntervals*s.stream.interval {
+				started.notBefore = since
+			}
 		}
 		s.open[key] = started
 	}

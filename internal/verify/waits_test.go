@@ -94,7 +94,7 @@ func TestWaitBounds(t *testing.T) {
 		"paused node":             {samples: []int{0, 5, 10, 900, 905}, interruption: 12, expected: "25 to 0 interrupted"},
 		"long wait after a pause": {samples: []int{0, 5, 900, 920, 940, 945}, interruption: 7, expected: "61 to 946 violation"},
 		"gap before the wait":     {samples: []int{0, 100, 105}, statementStart: 90, expected: "0 to 16"},
-		"wait inside a gap":       {samples: []int{0, 100, 105}, waitStart: 20, expected: "80 to 86 violation"},
+		"wait inside a gap":       {samples: []int{0, 100, 105}, waitStart: 20, expected: "80 to 106 violation"},
 		"clock set back":          {samples: []int{0, 5, 10}, statementStart: 3000, waitStart: 3001, expected: "0 to 11"},
 		"gap after a wait":        {samples: []int{0, 5, 100}, transactionEnd: 40, expected: "0 to 40"},
 		"gap after a fast one":    {samples: []int{0, 5, 100}, statementStart: 1, transactionEnd: 8, expected: "0 to 10"},
