@@ -37,6 +37,11 @@ const schemaSQL = `
 	  id integer PRIMARY KEY, body text, data bytea, amount numeric, ratio float8, moment timestamptz, tags text[],
 	  document jsonb, mood mood, code char(4), flag boolean, span interval);
 	CREATE FUNCTION credit(account integer) RETURNS void LANGUAGE sql AS 'UPDATE accounts SET balance = balance + 1 WHERE id = account';
+	CREATE TABLE marks (id integer PRIMARY KEY, note text);
+	CREATE FUNCTION set_by_call() RETURNS void LANGUAGE sql BEGIN ATOMIC SELECT set_config('app.first', 'on', true); END;
+	CREATE FUNCTION set_by_command() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL app.second.flag = on; SET LOCAL timezone = ''Asia/Tokyo''; END';
+	CREATE FUNCTION settle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE marks SET note = (SELECT count(*) FROM marks WHERE id > 100) WHERE id = NEW.id; RETURN NULL; END';
+	CREATE CONSTRAINT TRIGGER settle AFTER INSERT ON marks INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id > 100) EXECUTE FUNCTION settle();
 	CREATE VIEW crediting AS SELECT credit(70)::text`
 
 // fixture is an installation with one server and one principal.

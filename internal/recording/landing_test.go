@@ -156,6 +156,27 @@ func TestRecordsLand(t *testing.T) {
 		assert.Equal(t, expected, f.queryText(t, contents))
 	})
 
+	f.run("a transaction's settings end with it, whatever set them", func(t *testing.T, b *testBranch) {
+		const note = `concat(current_setting('app.first', true), current_setting('app.second.flag', true), current_setting('app.third', true),
+			nullif(current_setting('timezone') = 'Asia/Tokyo', false))`
+		b.runPsql(`
+			SELECT set_by_call(); INSERT INTO marks VALUES (1, ` + note + `);
+			SELECT set_by_command(); INSERT INTO marks VALUES (2, ` + note + `);
+			SELECT set_config('app.third', 'on', true) FROM marks; INSERT INTO marks VALUES (3, ` + note + `);
+			BEGIN; SELECT set_by_call(); INSERT INTO marks VALUES (4, ` + note + `); COMMIT;`)
+		b.land()
+		assert.Equal(t, `{"","","",on}`, f.queryText(t, `SELECT array_agg(note ORDER BY id) FROM marks WHERE id < 100`))
+	})
+
+	f.run("deferred triggers fire where the client committed", func(t *testing.T, b *testBranch) {
+		b.runPsql(`
+			INSERT INTO marks VALUES (101);
+			BEGIN; INSERT INTO marks VALUES (102); INSERT INTO marks VALUES (103); COMMIT;
+			INSERT INTO marks VALUES (104);`)
+		b.land()
+		assert.Equal(t, `{1,3,3,4}`, f.queryText(t, `SELECT array_agg(note ORDER BY id) FROM marks WHERE id > 100`))
+	})
+
 	f.run("a read of new rows does not assert their keys", func(t *testing.T, b *testBranch) {
 		b.runPsql(`INSERT INTO items (order_id, name) SELECT min(id), 'new' FROM orders; SELECT * FROM items ORDER BY id;`)
 		f.Exec(t, `SELECT nextval('items_id_seq') FROM generate_series(1, 100)`)

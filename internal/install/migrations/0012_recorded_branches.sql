@@ -26,6 +26,10 @@ CREATE TABLE pgland.recorded_statements (
   PRIMARY KEY (branch_id, statement_number)
 );
 
+-- Returns the value of each setting in a JSON array of names.
+CREATE FUNCTION pgland.read_settings(names jsonb) RETURNS jsonb LANGUAGE sql
+RETURN (SELECT jsonb_object_agg(name, coalesce(current_setting(name, true), '')) FROM jsonb_array_elements_text(names) name);
+
 -- Runs on a branch, in the client's session, before each statement that can be
 -- recorded. One transaction at a time holds the advisory lock and may write, so
 -- the order of commits is a serial order.
@@ -56,8 +60,7 @@ BEGIN
     'isolation', current_setting('transaction_isolation'),
     'now', now()::text,
     'local_now', localtimestamp::text,
-    'settings', (SELECT jsonb_object_agg(name, coalesce(current_setting(name, true), ''))
-                 FROM jsonb_array_elements_text(request->'settings') name));
+    'settings', pgland.read_settings(request->'settings'));
 END $$;
 
 -- Each ascending sequence that fills a column, and its last value.

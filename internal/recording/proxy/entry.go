@@ -105,6 +105,9 @@ func (s *session) recordPortal(bound *portal) error {
 	if !isRecorded {
 		return nil
 	}
+	if err := s.readFinalSettings(entry); err != nil {
+		return err
+	}
 	if len(entry.SQL) > proposal.MaxFileBytes {
 		entry.SQL, entry.Problem = fmt.Sprintf("%.1000s", entry.SQL), fmt.Sprintf("it is longer than a proposal file may be (%d bytes)", proposal.MaxFileBytes)
 	}

@@ -26,6 +26,10 @@ type Recorder struct {
 	config         *pgconn.Config
 	primary        Primary
 	maxRecordBytes int64
+	// commitSQL is the value of record.Entry.CommitSQL.
+	commitSQL string
+	// functionSettingNames are the custom settings that the user's functions name.
+	functionSettingNames []string
 
 	// lifetime ends when the branch closes, which closes every session.
 	lifetime context.Context
@@ -78,6 +82,9 @@ func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int6
 	}
 	if err == nil {
 		_, err = r.listDrawnKeys()
+	}
+	if err == nil {
+		err = r.loadTransactionScope()
 	}
 	if err != nil {
 		r.end(err)

@@ -214,6 +214,7 @@ func (s *Server) runSession(client *clientConnection, startup *pgproto3.StartupM
 		statements: map[string]*prepared{}, portals: map[string]*portal{}, settingNames: slices.Clone(recordedSettings),
 	}
 	defer recorder.countSession()()
+	current.trackSettings(recorder.functionSettingNames)
 	config := recorder.config.Copy()
 	config.RuntimeParams = map[string]string{}
 	for name, value := range startup.Parameters {

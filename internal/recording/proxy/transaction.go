@@ -105,6 +105,7 @@ func (s *session) endTransaction(isCommitted bool) error {
 	}
 	if slices.ContainsFunc(s.transaction.entries, func(entry *record.Entry) bool { return entry.IsWrite && !entry.IsRolledBack }) {
 		s.recorder.commitCount.Add(1)
+		s.transaction.entries[len(s.transaction.entries)-1].CommitSQL = s.recorder.commitSQL
 	}
 	return s.recorder.store(s.transaction.entries)
 }

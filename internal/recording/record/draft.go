@@ -73,6 +73,10 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 		default:
 			b.addProblem(entry, err.Error())
 		}
+		if entry.CommitSQL != "" {
+			b.write(entry, "\n-- The client committed here.\n"+entry.CommitSQL)
+			clear(b.assertedReads)
+		}
 	}
 	if resets := b.changeSettings(nil); resets != "" {
 		b.write(nil, "\n"+resets)
@@ -141,6 +145,7 @@ func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
 		}
 		b.assertedReads[key] = true
 	}
+	b.settings = entry.FinalSettings
 	b.write(entry, fmt.Sprintf("\n-- Statement %d: %s\n%s%s;\n", entry.Number, kind, settingChanges, sql))
 	return nil
 }

@@ -43,6 +43,11 @@ type Entry struct {
 	Problem string `json:"problem,omitempty"`
 	// Settings holds the session's settings that differ from a landing's.
 	Settings map[string]Setting `json:"settings,omitempty"`
+	// FinalSettings is Settings after the statement, whose functions can change them.
+	FinalSettings map[string]Setting `json:"final_settings,omitempty"`
+	// CommitSQL is set on the last entry of a writing transaction. It fires the
+	// deferred triggers, as that transaction's commit did.
+	CommitSQL string `json:"commit_sql,omitempty"`
 	// Now and LocalNow are now() and localtimestamp as text.
 	Now      string `json:"now,omitempty"`
 	LocalNow string `json:"local_now,omitempty"`

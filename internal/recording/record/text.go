@@ -119,6 +119,33 @@ func QuoteText(value string) string {
 	return "E'" + result.String() + "'"
 }
 
+// ListSettingNames returns the custom settings that the body of a function names
+// in set_config, current_setting or SET.
+func ListSettingNames(body string) (names []string) {
+	tokens, _ := syntax.Scan(body) // A body in another language may have no valid tokens.
+	getWord := func(index int) string {
+		if index >= len(tokens) {
+			return ""
+		}
+		return strings.Trim(strings.ToLower(body[tokens[index].Start:max(tokens[index].Start, tokens[index].End)]), `'"`)
+	}
+	for index := range tokens {
+		var name string
+		switch getWord(index) {
+		case "set_config", "current_setting":
+			name = getWord(index + 2)
+		case "set", "local", "session", "reset":
+			for name = getWord(index + 1); getWord(index+2) == "."; index += 2 {
+				name += "." + getWord(index+3)
+			}
+		}
+		if IsCustomSetting(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // RemoveRowLocks returns a query without FOR UPDATE and the like, which a
 // read-only transaction rejects. After any error it returns sql.
 func RemoveRowLocks(sql string) string {
