@@ -40,6 +40,8 @@ func TestTableCanBecomeUnlogged(t *testing.T) {
 		{`ALTER TABLE sessions SET UNLOGGED`, "public.sessions"},
 		{`ALTER TABLE sessions SET LOGGED; alter table if exists only public."Log"` + "\n\tset unlogged;", `public."Log"`},
 		{`ALTER TABLE "Log" SET LOGGED; DO $$ BEGIN EXECUTE format('ALTER TABLE %I SET UNLOGGED', 'sessions'); END $$`, "public.sessions"},
+		{`ALTER TABLE sessions SET LOGGED; CREATE TABLE "Old log-1.a" (id int); ALTER TABLE "Old log-1.a" SET UNLOGGED`, `public."Old log-1.a"`},
+		{`DROP TABLE "Old log-1.a"`, ""},
 		{`ALTER TABLE sessions SET LOGGED -- not kept SET UNLOGGED`, ""},
 		{`ALTER TABLE IF EXISTS missing.kept SET UNLOGGED`, ""},
 	} {

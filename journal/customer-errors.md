@@ -1,0 +1,72 @@
+# Errors that a landing could cause a customer
+
+The design allows one: a serialization failure. Three others were known.
+
+## "new multixact has more than one updating member"
+
+Three customers' updates failed with `XX000` in a long run, one in the millisecond in which a landing was terminated.
+
+The cause is a race in PostgreSQL that any `ROLLBACK` has. `RecordTransactionAbort` marks the transaction as
+aborted, and only later does it leave the process array. In between, `DoesMultiXactIdConflict` ignores it as an aborted
+updater, so another `UPDATE` does not wait. `MultiXactIdExpand` then keeps it as in progress, and finds two updaters. The
+row needs a multixact, which a foreign key's check creates. Landings roll back far more often than applications do.
+
+I held the aborting backend in that window with gdb, at `ProcArrayEndTransaction` or `XidCacheRemoveRunningXids`.
+17.10 and 18.6 gave the same results.
+
+| The aborting transaction | Members besides the key share | A second `UPDATE` |
+| --- | --- | --- |
+| Updates | update | `XX000` |
+| Locks, then updates, as the fence did | update | `XX000` |
+| Updates in a subtransaction | update | `XX000` |
+| Locks, then updates in a subtransaction | lock, update | Waits |
+| Locks in a subtransaction, then updates | lock, update | Waits |
+| Updates in its 66th subtransaction | update | Succeeds |
+
+A lock and an update under one transaction ID collapse into the update. Under two they stay two members, and a locker
+counts until it has left the process array. The first idea, to run the statements in a subtransaction, therefore does
+nothing for a row that was not locked before.
+
+I chose to lock in a subtransaction, which leaves the landing's rows with the top-level ID. The fence and the dry run
+already locked the expected rows. Two gaps needed more:
+
+- Early statements locked nothing. They now lock the rehearsal's rows first, in tables that a foreign key references.
+- Only a table's first 2,000 rows were recorded, so a hot row that followed a long statement was not locked by the fence.
+
+The last line of the table covers every row: for an ID outside the backend's cache of 64, PostgreSQL decides "in
+progress" from the commit log. I rejected it, because it marks all snapshots as overflowed, and those of a standby stay so
+until every older transaction has ended. A `BEFORE UPDATE` trigger would make PostgreSQL lock each row for customers too,
+and under the updater's own ID.
+
+What remains exposed is a row that the landing updates without having locked it: one that the rehearsal did not update,
+or that follows the first 100,000 of a table. Only a correction in PostgreSQL closes that.
+
+A landing can meet the same error from a customer's rollback. That refused the proposal as `sql_error`, and is now retried.
+
+## Losing a deadlock
+
+PostgreSQL checks each lock wait once, after `deadlock_timeout`, and aborts the session that checks. If A has waited 999 ms
+for B, and in that millisecond B waits for the landing and the landing for A, then A loses, however fast the landing's own
+detection is. I timed that cycle to close 1 to 10 ms before A's check. Customers lost 26 of 30.
+
+The time of every check is known from `pg_locks.waitstart`. A landing now takes its first lock, and starts a fence, only
+when none is due within 50 ms, and the watchdog ends a longer one 20 ms before a check. Customers then lost 0 of 30.
+
+| Option | Why not |
+| --- | --- |
+| A shorter `deadlock_timeout` or poll for the landing | It only narrows the window. |
+| End the landing only if it waits or is waited for | Both waits can begin between two polls. |
+| Never wait, with `NOWAIT` | The proposal's own statements wait. |
+
+The price is that any customer's wait of a full second ends the attempts that hold locks at that moment. A slow check
+with no early statement holds none before its fence. The rule uses the database's `deadlock_timeout`, not that of a session or role.
+
+One kind of deadlock needs no timer. If a session holds a lock on a table and queues for a stronger one, a holder that then
+asks for a conflicting lock fails at once. The swap did that, and a customer's `ANALYZE`, `LOCK` or `TRUNCATE` lost.
+
+## `DROP INDEX CONCURRENTLY` of a replica identity
+
+The command commits the loss of the identity first, and runs the closing event trigger last. `UPDATE` failed in between,
+because pgland publishes the table. The opening trigger cannot move the table to the other publication: the command
+fails if its transaction has written. Treating all such tables as keyless would cost them exact seals and the `shadow` strategy.
+The opening trigger therefore refuses the command, and names the two alternatives.
