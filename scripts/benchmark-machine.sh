@@ -112,8 +112,9 @@ clone_server() {
 		install -D /dev/null "$data_directory/$path"
 		mount --bind "$3/$path" "$data_directory/$path"
 	done
-	pg_basebackup --dbname "$(format_url postgres "$2")" --pgdata - --format tar --wal-method fetch --checkpoint fast --no-manifest --compress server-zstd:1 |
-		zstd --decompress | tar --extract --overwrite --exclude log --directory "$data_directory"
+	pg_basebackup --dbname "$(format_url postgres "$2")" --pgdata - --format tar --wal-method fetch --checkpoint fast --no-manifest \
+		--compress server-zstd:level=1,workers=4 |
+		zstd --decompress | tar --extract --record-size 1M --read-full-records --overwrite --exclude log --directory "$data_directory"
 	sync
 	start_standby "$1" "$2"
 }

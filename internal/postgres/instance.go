@@ -106,6 +106,7 @@ func (i *Instance) Init(ctx context.Context) error {
 
 // BaseBackup creates the data directory as a copy of the server at sourceURL.
 // The copy of a local primary shares its blocks, if the file system allows that.
+// A remote server compresses the copy, for which it needs zstd.
 // Call [Instance.Follow] next to make it a standby.
 func (i *Instance) BaseBackup(ctx context.Context, sourceURL string) error {
 	source, err := url.Parse(sourceURL)
@@ -122,6 +123,9 @@ func (i *Instance) BaseBackup(ctx context.Context, sourceURL string) error {
 	source.User = url.User(source.User.Username())
 	command := exec.CommandContext(ctx, i.Binaries.GetPath("pg_basebackup"), "--pgdata", WorkingDirectoryPath,
 		"--dbname", source.String(), "--checkpoint", "fast", "--wal-method", "stream", "--no-sync", "--no-manifest", "--no-password")
+	if host := source.Hostname(); host != "" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		command.Args = append(command.Args, "--compress", "server-zstd:level=1,workers=4")
+	}
 	command.Env = []string{"PGPASSWORD=" + password}
 	return i.populateDataDirectory(command)
 }
