@@ -1,6 +1,6 @@
 // Package test runs pgland's real processes on a development cluster.
 //
-// The tests assert order and state, so they pass on a slow, busy machine. The
+// All tests but one assert order and state, so they pass on a slow, busy machine. The
 // time limits of 50 ms, 2 s and 3 s belong to `pgland-bench faults`.
 package test
 

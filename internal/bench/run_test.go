@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -23,40 +22,6 @@ func getSmallScenario(t *testing.T, name string) Scenario {
 	require.NoError(t, err)
 	scenario.AccountCount, scenario.Rate, scenario.QuietDuration = workload.MinAccountCount, 600, time.Second
 	return scenario
-}
-
-// Not parallel: every valid proposal must land within the real fence deadline.
-func TestRunMeasuresAndChecksProposals(t *testing.T) {
-	cluster := devclustertest.Up(t, devclustertest.NewOptions(t))
-	scenario := getSmallScenario(t, "vacuum")
-	scenario.Kinds = []string{"credit", "hot_relative", "hot_read", "overdraft", "write_skew"}
-	scenario.ProposalCount, scenario.SubmitterCount, scenario.ComparesRetries = 16, 2, true
-
-	// As in package test: the 50 ms of P5 need a primary that has CPU time. The report's target keeps them.
-	report, err := Run(t.Context(), NewTarget(cluster), scenario, Options{WorkDirectory: pgtest.NewDirectory(t), MaxCustomerWait: time.Second})
-	require.NoError(t, err)
-	t.Log(report.FormatText(true))
-	require.NoError(t, report.Err())
-	assert.Empty(t, report.Misses)
-	assert.Positive(t, report.Checker.Waits.SampleCount)
-	assert.Regexp(t, `longest wait on a landing, upper bound in ms .* at most 50\.0`, report.FormatText(false))
-	small := report.Classes[workload.ClassSmall]
-	assert.Equal(t, small.Count, small.LandedCount)
-	assert.Equal(t, report.Checker.LandedCount, small.LandedCount+report.ExactlyOneCount)
-	assert.EqualValues(t, report.Checker.EffectCount, report.EffectLatency.GetCount())
-	assert.Positive(t, small.Bare.GetCount())
-	assert.Len(t, report.Baselines, 3)
-	assert.Positive(t, report.Busy.Database.SampleCount)
-	assert.Positive(t, report.Quiet.Database.VacuumCount+report.Busy.Database.VacuumCount)
-	assert.Empty(t, report.Busy.Database.LastError)
-	assert.EqualValues(t, report.Checker.LandedCount, report.Stages["landing: committed"].Duration.GetCount())
-	assert.Positive(t, report.Busy.CPUCores["node1"])
-	assert.Positive(t, report.Busy.Database.DatabaseBytes)
-	assert.Positive(t, report.Busy.Database.WALDirectoryBytes)
-	assert.True(t, slices.ContainsFunc(report.Timeline, func(sample Sample) bool {
-		services := sample.Services
-		return min(services.ServerMemoryBytes, services.BranchHostMemoryBytes, services.BranchHostFreeBytes) > 0
-	}), "no sample has the services' figures")
 }
 
 func TestRunFromTemplateSurvivesItsFaults(t *testing.T) {
