@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/devcluster"
@@ -130,4 +132,36 @@ func TestRejoinCopiesAStandbyWhoseWALIsGone(t *testing.T) {
 
 	require.NoError(t, cluster.Rejoin(ctx, standby))
 	waitForRowCount(t, standby.GetURL(), 1)
+}
+
+// A diverged standby requests its old timeline again and again, and has the state
+// "streaming" at the end of each request. The test holds one such request open.
+func TestNodeOnAnAbandonedTimelineIsNotReplicating(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	cluster := devclustertest.Up(t, newDatabaseOptions(t))
+	var startLSN string
+	require.NoError(t, pgtest.Connect(t, cluster.Nodes[0].GetURL()).QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&startLSN))
+	execute(t, cluster.GetDatabaseURL(), createItems)
+	primary, err := cluster.Failover(ctx)
+	require.NoError(t, err)
+	execute(t, primary.GetURL(), "INSERT INTO items VALUES (2)")
+
+	config, err := pgconn.ParseConfig(primary.GetURL())
+	require.NoError(t, err)
+	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", cluster.Nodes[0].Name
+	stream, err := pgconn.ConnectConfig(ctx, config)
+	require.NoError(t, err)
+	defer stream.Close(ctx)
+	stream.Frontend().SendQuery(&pgproto3.Query{String: "START_REPLICATION " + startLSN + " TIMELINE 1"})
+	require.NoError(t, stream.Frontend().Flush())
+	observer := pgtest.Connect(t, primary.GetURL())
+	require.Eventually(t, func() (isStreaming bool) {
+		return observer.QueryRow(ctx, "SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming'").Scan(&isStreaming) == nil && isStreaming
+	}, waitTimeout, waitInterval)
+
+	shortCtx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err = cluster.WaitForReplication(shortCtx)
+	require.Error(t, err)
 }

@@ -104,10 +104,18 @@ func (c *Cluster) FindPrimary(ctx context.Context) (*Process, error) {
 // running node streams, and its commits wait for a majority. It returns that primary.
 func (c *Cluster) WaitForReplication(ctx context.Context) (*Process, error) {
 	var primary *Process
+	// A diverged standby also has the state "streaming", briefly and repeatedly, at
+	// the end of its old timeline. It is never sent the WAL up to flushLSN.
+	var flushLSN string
 	err := waitUntil(ctx, func(ctx context.Context) (isFinal bool, err error) {
-		if primary, err = c.FindPrimary(ctx); err != nil {
+		current, err := c.FindPrimary(ctx)
+		if err == nil && current != primary {
+			err = current.query(ctx, `SELECT pg_current_wal_flush_lsn()::text`, nil, &flushLSN)
+		}
+		if err != nil {
 			return false, err
 		}
+		primary = current
 		var expectedNames []string
 		for _, node := range c.Nodes {
 			if node != primary && node.IsRunning() {
@@ -118,8 +126,8 @@ func (c *Cluster) WaitForReplication(ctx context.Context) (*Process, error) {
 		err = primary.query(ctx, `
 			SELECT count(DISTINCT application_name),
 			       count(*) FILTER (WHERE sync_state IN ('sync', 'quorum') AND current_setting('synchronous_standby_names') <> '*')
-			FROM pg_stat_replication WHERE application_name = ANY ($1) AND state = 'streaming'`,
-			[]any{expectedNames}, &streamingCount, &synchronousCount)
+			FROM pg_stat_replication WHERE application_name = ANY ($1) AND state = 'streaming' AND sent_lsn >= $2::pg_lsn`,
+			[]any{expectedNames, flushLSN}, &streamingCount, &synchronousCount)
 		if err == nil && (streamingCount < len(expectedNames) || synchronousCount < len(c.Nodes)/2) {
 			err = fmt.Errorf("%d of the standbys %v stream from %s, and %d are synchronous", streamingCount, expectedNames, primary.Name, synchronousCount)
 		}
