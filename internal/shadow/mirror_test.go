@@ -108,6 +108,7 @@ func TestChangeThatCannotBeMirroredLandsOnlyOnAnIdleTable(t *testing.T) {
 // Each reader's snapshot is a few milliseconds older than its first COPY.
 func TestCopyNeverSeesHalfUnderLoad(t *testing.T) {
 	f := newFixture(t, "")
+	f.stager.Config.AllowsOpenSnapshots = true
 	request := f.submit(creditChange + `INSERT INTO markers VALUES ('landed')`)
 	deposit := func(connection *pgx.Conn, random *rand.Rand) error {
 		_, err := connection.Exec(t.Context(), `WITH credited AS (UPDATE accounts SET balance = balance + 1 WHERE id = $1) UPDATE customers SET visits = visits + 1 WHERE id = 1`, 1+random.IntN(3))

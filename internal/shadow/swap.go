@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	reserveSQL     = `SELECT pgland_shadow.reserve_tables($1, $2)`
+	mirrorLockMode, swapLockMode = "SHARE ROW EXCLUSIVE", "ACCESS EXCLUSIVE"
+
+	reserveSQL     = `SELECT pgland_shadow.reserve_tables($1, $2, $3)`
 	lockSQL        = `SELECT pgland_shadow.lock_tables($1, $2, $3)`
 	startMirrorSQL = `SELECT pgland_shadow.start_mirror($1, $2, $3, nullif($4, ''), $5)`
 	swapSQL        = `SELECT pgland_shadow.swap_tables($1, $2, $3, $4)`
@@ -135,12 +137,12 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 	}
 	err := runFence(ctx, landing.EarlyFence{
 		Prepare: func(ctx context.Context) error {
-			if _, err := session.GetConnection().Exec(ctx, reserveSQL, s.id, s.secret); err != nil {
+			if _, err := session.GetConnection().Exec(ctx, reserveSQL, s.id, s.secret, mirrorLockMode); err != nil {
 				return err
 			}
 			return s.catchUp(ctx)
 		},
-		QueueLocks: func(batch *pgx.Batch) { s.queueTableLocks(batch, "SHARE ROW EXCLUSIVE") },
+		QueueLocks: func(batch *pgx.Batch) { s.queueTableLocks(batch, mirrorLockMode) },
 		QueueWork: func(batch *pgx.Batch) {
 			repair := &stagingBatch{Batch: batch, job: s.job, mode: modeStart}
 			repair.queueEntry()
@@ -164,7 +166,7 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transaction) error {
 	s.reusedCounts = map[string]int64{}
 	batch := &pgx.Batch{}
-	batch.Queue(reserveSQL, s.id, s.secret)
+	batch.Queue(reserveSQL, s.id, s.secret, swapLockMode)
 	for round := range 2 {
 		isLarge := s.queueEffects(batch, transaction, round == 0) > maxRoundKeys
 		transaction.QueueOwnWrites(batch)
@@ -198,7 +200,7 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 }
 
 func (s *swap) QueueLocks(batch *pgx.Batch) {
-	s.queueTableLocks(batch, "ACCESS EXCLUSIVE")
+	s.queueTableLocks(batch, swapLockMode)
 	batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
 	s.snapshotGuard.queuePrimaryCheck(batch)
 }

@@ -341,13 +341,24 @@ BEGIN
   INSERT INTO pgland_shadow.relations VALUES (job, 'log', target, log_name::regclass, pg_relation_filenode(target));
 END $$;
 
--- Takes a lock that blocks customers, or gives up before they have waited long.
--- The short deadlock_timeout loses every deadlock, and cancels an ordinary
--- autovacuum, for which the first lock waits without blocking anyone.
-CREATE FUNCTION pgland_shadow.lock_briefly(target regclass, lock_mode text) RETURNS void
+-- Cancels an ordinary autovacuum of target, for which it waits without blocking anyone.
+-- It keeps no lock: if a session holds one on a table and waits for another, a customer
+-- who does the same on that table gets a deadlock error at once.
+CREATE FUNCTION pgland_shadow.cancel_vacuum(target regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET deadlock_timeout = '2ms' AS $$
 BEGIN
   EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', target);
+  RAISE SQLSTATE 'PL008'; -- This releases the lock.
+EXCEPTION WHEN SQLSTATE 'PL008' THEN
+  NULL;
+END $$;
+
+-- Takes a lock that blocks customers, or gives up before they have waited long.
+-- The short deadlock_timeout loses every deadlock.
+CREATE FUNCTION pgland_shadow.lock_briefly(target regclass, lock_mode text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET deadlock_timeout = '2ms' AS $$
+BEGIN
+  PERFORM pgland_shadow.cancel_vacuum(target);
   PERFORM set_config('synchronous_commit', 'off', true), set_config('lock_timeout', '24ms', true), pgland.start_fence(30);
   EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', target, lock_mode);
 END $$;

@@ -54,19 +54,24 @@ BEGIN
     DETAIL = 'The table was replaced after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
 END $$;
 
--- Takes the locks that block no customer, and keeps vacuum, DDL and cleanup away.
-CREATE FUNCTION pgland_shadow.reserve_tables(job bigint, secret text) RETURNS void
+-- Takes the locks that block no customer, and keeps cleanup away. lock_mode is that of the
+-- fence. Only if there are several roots are they locked, in the weakest mode that
+-- conflicts with it: see lock_queue.go and cancel_vacuum.
+CREATE FUNCTION pgland_shadow.reserve_tables(job bigint, secret text, lock_mode text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' SET deadlock_timeout = '2ms' AS $$
 DECLARE
+  roots regclass[] := pgland_shadow.list_roots(job, lock_mode);
   statement text;
 BEGIN
   PERFORM FROM pgland_shadow.jobs WHERE id = job FOR NO KEY UPDATE;
   PERFORM pgland_shadow.verify_job(job, secret);
+  PERFORM pgland_shadow.cancel_vacuum(live_oid) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
   FOR statement IN
-    SELECT CASE kind WHEN 'table' THEN format('LOCK TABLE ONLY %s, ONLY %s, %s IN SHARE UPDATE EXCLUSIVE MODE',
-                                              coalesce(pg_partition_root(live_oid), live_oid::regclass), live_oid::regclass, own_oid::regclass)
-                     ELSE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', live_oid::regclass) END
-    FROM pgland_shadow.relations WHERE job_id = job AND kind IN ('table', 'log')
+    SELECT format('LOCK TABLE ONLY %s IN %s MODE', root, CASE lock_mode WHEN 'ACCESS EXCLUSIVE' THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END)
+    FROM unnest(roots) root WHERE cardinality(roots) > 1
+    UNION ALL
+    SELECT format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', live_oid::regclass)
+    FROM pgland_shadow.relations WHERE job_id = job GROUP BY live_oid HAVING bool_and(kind = 'log')
   LOOP
     EXECUTE statement;
   END LOOP;

@@ -55,7 +55,7 @@ BEGIN
                  (state = 'active' AND xact_start = query_start AND NOT can_trap AND octet_length(query) < max_length
                   AND strpos(rtrim(query, E'; \n'), ';') = 0) IS TRUE)::pgland_shadow.open_snapshot
       FROM pg_stat_get_activity(NULL)
-      WHERE datid = database_oid AND backend_xmin IS NOT NULL AND (xact_start > began_before) IS NOT TRUE AND usesysid <> ALL (own_roles)
+      WHERE datid = database_oid AND backend_xmin IS NOT NULL AND coalesce(xact_start <= began_before, min_age = '0') AND usesysid <> ALL (own_roles)
         AND backend_type NOT IN ('autovacuum worker', 'parallel worker', 'walsender')
         AND pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM')));
     EXIT WHEN clock_timestamp() > deadline OR NOT EXISTS (SELECT FROM unnest(found_rows) r WHERE NOT r.is_blocked AND NOT r.is_first);
