@@ -20,7 +20,7 @@ func (p processState) parse() (state string, cpuTime time.Duration) {
 	return rest[:1], cpuTime
 }
 
-var stateNames = map[string]string{"": "state unknown", "R": "runnable", "S": "asleep", "D": "in uninterruptible I/O", "T": "stopped"}
+var stateNames = map[string]string{"": "state unknown", "R": "runnable", "S": "asleep", "D": "in uninterruptible I/O", "T": "stopped", "Z": "exited"}
 
 // activity is a run of samples in which a process did the same.
 type activity struct {

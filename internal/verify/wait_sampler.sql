@@ -12,7 +12,7 @@ DECLARE
   -- The landings for which any session but a watchdog waits.
   blocking_pids integer[];
   watchdog_pids integer[];
-  blocked_sample_count integer := 0;
+  blocked_since timestamptz;
 BEGIN
   FOR number IN 0..ceil(2 * {{.Duration.Seconds}} / {{.Interval.Seconds}}) LOOP
     started_at := clock_timestamp();
@@ -39,9 +39,9 @@ BEGIN
     wait_starts := NULL;
     processes := NULL;
     IF blocking_pids IS NULL THEN
-      blocked_sample_count := 0;
+      blocked_since := NULL;
     ELSE
-      blocked_sample_count := blocked_sample_count + 1;
+      blocked_since := least(blocked_since, started_at);
       SELECT json_object_agg(pid, waitstart) INTO wait_starts FROM pg_locks WHERE NOT granted AND pid IS NOT NULL;
       BEGIN
         SELECT json_object_agg(pid, json_build_object('Stat', pg_read_file(format('/proc/%s/stat', pid), 0, 64, true),
@@ -52,9 +52,9 @@ BEGIN
     END IF;
     RAISE INFO '%', json_build_object('StartedAt', started_at, 'EndedAt', ended_at, 'SentAt', clock_timestamp(),
       'Sessions', sessions, 'WaitStarts', wait_starts, 'Processes', processes);
-    -- The next call would forget blocked_sample_count.
-    EXIT WHEN started_at > deadline + least(blocked_sample_count, 1) * interval '0.1 s';
+    -- The next call would forget blocked_since.
+    EXIT WHEN started_at > deadline + num_nonnulls(blocked_since) * interval '0.1 s';
     COMMIT;
-    PERFORM pg_sleep(CASE WHEN blocked_sample_count < {{.FastAfterCount}} THEN {{.Interval.Seconds}} ELSE {{.FastInterval.Seconds}} END);
+    PERFORM pg_sleep(CASE WHEN started_at - blocked_since > interval '{{.FastAfter.Seconds}} s' THEN {{.FastInterval.Seconds}} ELSE {{.Interval.Seconds}} END);
   END LOOP;
 END $$

@@ -63,7 +63,7 @@ func newSampleStream(interval, limit time.Duration) *sampleStream {
 	var sql strings.Builder
 	if err := samplerTemplate.Execute(&sql, map[string]any{
 		"Duration": streamDuration, "Interval": interval, "FastInterval": interval / fastIntervalDivisor,
-		"FastAfterCount": int(fastSamplingShare * float64(limit/interval)), "LandingName": landingApplicationName, "WatchdogName": watchdogApplicationName,
+		"FastAfter": time.Duration(fastSamplingShare * float64(limit)), "LandingName": landingApplicationName, "WatchdogName": watchdogApplicationName,
 	}); err != nil {
 		panic(err) // The template and the types of its parameters are constant.
 	}
