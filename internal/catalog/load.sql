@@ -14,7 +14,7 @@ SELECT json_build_object(
           'name', a.attname,
           'type_oid', a.atttypid::bigint,
           'type_name', format_type(a.atttypid, a.atttypmod),
-          'is_not_null', a.attnotnull,
+          'is_not_null', a.attnotnull AND a.attnum <> ALL (unvalidated.column_numbers),
           'is_generated', a.attgenerated <> '',
           'is_deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true)
         ) ORDER BY a.attnum)
@@ -23,7 +23,8 @@ SELECT json_build_object(
         FROM pg_index i
         WHERE i.indrelid = c.oid AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
           AND NOT EXISTS (SELECT FROM pg_attribute a
-            WHERE a.attrelid = c.oid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) AND NOT a.attnotnull)
+            WHERE a.attrelid = c.oid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])
+              AND (NOT a.attnotnull OR a.attnum = ANY (unvalidated.column_numbers)))
         ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid LIMIT 1) AS key,
       (SELECT pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1])
         FROM pg_index i WHERE i.indexrelid = pgland.find_identity_index(c.oid)) AS replica_identity,
@@ -44,6 +45,8 @@ SELECT json_build_object(
       coalesce(e.coverage, 'none') AS coverage
     FROM pg_class c
     JOIN pg_namespace n ON n.oid = c.relnamespace
+    -- Since PostgreSQL 18, a NOT NULL constraint can be NOT VALID, so that its column has NULLs.
+    CROSS JOIN LATERAL (SELECT ARRAY(SELECT conkey[1] FROM pg_constraint WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated)) unvalidated (column_numbers)
     LEFT JOIN pgland.enrolment e ON e.table_oid = c.oid
     WHERE c.relkind IN ('r', 'p', 'f', 'm') AND pgland.is_user_schema(n.nspname)
   ) described)
