@@ -9,6 +9,7 @@ import (
 	_ "embed"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -94,6 +95,11 @@ func (c *Catalog) FindTable(schema, name string) *Table {
 	return nil
 }
 
+// IsAmbiguous reports whether several schemas have a table of this name, and none is on the search path.
+func (c *Catalog) IsAmbiguous(name string) bool {
+	return len(c.tablesByName[name]) > 1 && c.FindTable("", name) == nil
+}
+
 // ResolveImageTable resolves the NAME in pgland_old.NAME or pgland_new.NAME:
 // by the search path, else as the only table with that name, else as
 // "schema.table".
@@ -106,7 +112,11 @@ func (c *Catalog) ResolveImageTable(name string) (*Table, error) {
 	case 1:
 		return candidates[0], nil
 	default:
-		return nil, fmt.Errorf("several schemas have a table %q: write it as \"%s.%s\"", name, candidates[0].Schema, name)
+		var names []string
+		for _, candidate := range candidates {
+			names = append(names, candidate.QualifiedName)
+		}
+		return nil, fmt.Errorf("several schemas have a table %q: write %s", name, strings.Join(names, " or "))
 	}
 	index := slices.IndexFunc(c.Tables, func(table *Table) bool { return table.Schema+"."+table.Name == name })
 	if index < 0 {

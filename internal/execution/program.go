@@ -45,6 +45,7 @@ type boundStep struct {
 
 // NewProgram binds file to tables. Every error is a *model.Refusal.
 func NewProgram(file *proposal.File, tables *catalog.Catalog, blindWrites []BlindWrite) (*Program, error) {
+	file = file.QualifyImages(tables.IsAmbiguous)
 	program := &Program{File: file, Catalog: tables, BlindWrites: blindWrites, steps: map[Step]boundStep{}}
 	for index, statement := range file.Statements {
 		program.steps[Step{StepStatement, index}] = boundStep{sql: statement.SQL, line: statement.Line, description: "the change"}
