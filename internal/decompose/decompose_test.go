@@ -59,7 +59,8 @@ func executeAndDump(t *testing.T, connection *pgx.Conn, statements ...string) (d
 		require.NoError(t, err, statement)
 	}
 	require.NoError(t, transaction.QueryRow(t.Context(), `SELECT string_agg(r, ' ' ORDER BY r) FROM (
-		SELECT a::text FROM accounts a UNION ALL SELECT l::text FROM limits l UNION ALL SELECT l::text FROM ledger l) dump (r)`).Scan(&dump))
+		SELECT a::text FROM accounts a UNION ALL SELECT l::text FROM limits l UNION ALL SELECT l::text FROM ledger l
+		UNION ALL SELECT c::text FROM customers c) dump (r)`).Scan(&dump))
 	return dump
 }
 

@@ -13,7 +13,8 @@
 // A unit may read other tables in any way. Each such [Lookup] says which keys of
 // the anchor a change of that table can affect. A query that only sums or counts
 // the rows of units is an [Aggregation], and one that judges groups of joined
-// rows is a [Grouping].
+// rows is a [Grouping]. A [Partitioning] divides a statement or a check by any
+// expression that all of its joins, groups and windows share.
 //
 // The proof is conservative and uses the parse tree alone. Where it fails, the
 // error is an [*Obstacle] that names the construct and a rewrite. The proof

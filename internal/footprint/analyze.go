@@ -55,6 +55,7 @@ type Analysis struct {
 	// happen inside functions only.
 	changesSettings     bool
 	hasFunctionSettings bool
+	changesAnySetting   bool
 	usesSessionState    bool
 	callsLastval        bool
 	definesSettings     bool

@@ -45,6 +45,7 @@ func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenR
 		result: &Footprint{
 			Tables: map[uint32]Table{}, IsTimeDependent: a.isTimeDependent || a.IsOpaque(),
 			DefinesSettings:  a.definesSettings || a.IsOpaque(),
+			ChangesSettings:  a.changesAnySetting || a.IsOpaque(),
 			CallsLastval:     a.callsLastval,
 			UsesSessionState: a.usesSessionState || a.IsOpaque(),
 		},

@@ -60,6 +60,8 @@ type Footprint struct {
 	// UsesSessionState is true if one part of the file may affect a later one other
 	// than through tables: by a setting, a temporary table or a sequence's last value.
 	UsesSessionState bool `json:"uses_session_state,omitempty"`
+	// ChangesSettings is true if the file may change any setting, or hide a table by a temporary one.
+	ChangesSettings bool `json:"changes_settings,omitempty"`
 	// DefinesSettings is true if the file may set a custom setting. That stays
 	// defined in the session, as an empty string, even after a rollback.
 	DefinesSettings bool `json:"defines_settings,omitempty"`

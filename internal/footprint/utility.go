@@ -44,7 +44,7 @@ var interpretationSettings = []string{
 
 // recordSetting notes a change of the named setting, or of an unknown one if name is empty.
 func (a *analyzer) recordSetting(name string) {
-	a.usesSessionState = true
+	a.usesSessionState, a.changesAnySetting = true, true
 	a.definesSettings = a.definesSettings || name == "" || strings.Contains(name, ".")
 	a.changesSettings = a.changesSettings || name == "" || slices.Contains(interpretationSettings, strings.ToLower(name))
 }

@@ -27,6 +27,8 @@ type attempt struct {
 	// early is set once the early steps have run.
 	early   *earlyExecution
 	repairs []*activeRepair
+	// statements follows plan.partitioned.
+	statements []*partitionedStatement
 	// The first insertedEffectCount effects are in the outbox.
 	insertedEffectCount int
 	reusedCounts        map[string]int64

@@ -18,7 +18,8 @@
 //     that read and the landing's commit. For a fenced step this holds because
 //     the gate is closed, or because the step provably reads only rows that are
 //     locked. For an early step the change feed proves it once the gate is closed.
-//     A repaired check is instead evaluated again for whatever has changed.
+//     A repaired check is instead evaluated again for whatever has changed, and
+//     so is the list of partitions for which a restricted statement has rows.
 //  2. No step depends on a step that runs later but precedes it in the file.
 //  3. The watchdog is confirmed running before the first lock. It and
 //     transaction_timeout act inside the database, and both end the session, so

@@ -54,7 +54,7 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 }
 
 func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
-	if a.plainAttemptCount > 0 || a.mustKeepOrder() {
+	if a.plainAttemptCount > 0 || (a.mustKeepOrder() && !a.canPartition()) {
 		return nil
 	}
 	if a.schema, err = a.lander.getSchema(ctx, a.session.GetConnection(), a.request.Role, a.program.Catalog); err != nil {
@@ -62,7 +62,8 @@ func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
 	}
 	evidence := a.request.Evidence
 	a.plan = a.newPlanner(&rewriter{
-		schema: a.schema, program: a.program, groupRepair: a.groupRepair, writtenTables: evidence.Footprint.ListWrittenTables(),
+		schema: a.schema, program: a.program, groupRepair: a.groupRepair, partitions: &a.partitions, keepsOrder: a.mustKeepOrder(),
+		writtenTables:  evidence.Footprint.ListWrittenTables(),
 		readableTables: evidence.ReadableTables, updatedKeys: execution.GroupKeysByTable(a.updatedKeys), getWriteRate: a.lander.Index.GetKeyWriteRate,
 	}).buildPlan()
 	return nil

@@ -44,6 +44,12 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		a.queueLocks(batch, locks, closesGate)
 	}
 	marked := a.queueMarker(ctx, batch)
+	if len(a.statements) > 0 {
+		if marked, err = a.finishStatements(ctx, batch, marked); err != nil {
+			return err
+		}
+		batch = &pgx.Batch{}
+	}
 	a.queueActivity(batch, "executing inside the fence", `SELECT`)
 	a.queueFencedSteps(batch)
 	if err := a.transaction.Send(ctx, batch); err != nil {

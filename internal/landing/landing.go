@@ -50,6 +50,7 @@ type Landing struct {
 
 	needsGate, needsDryRun, wasTimed bool
 	groupRepair                      groupRepairPolicy
+	partitions                       partitionHistory
 	// budgetLevel indexes budgetFactors.
 	budgetLevel int
 	// overrunCount counts the fences that their deadline or the watchdog ended.
@@ -146,6 +147,7 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 		l.adaptToContention(contention, current)
 		if outcome.Strategy == model.StrategyOptimistic {
 			outcome.HasLostEarlySteps = !current.isFenced || contention.Kind == ContentionConflict
+			l.partitions.recordFailure(contention, current)
 			contention.SlowStep = findSlowestStep(l.program, l.durations)
 		}
 	}

@@ -45,12 +45,15 @@ func (a *attempt) executeOptimistically(ctx context.Context) error {
 	if err := a.openRepairs(ctx); err != nil {
 		return err
 	}
+	a.early = &earlyExecution{footprint: &footprint.Footprint{}, writtenKeys: map[uint32]keySet{}}
+	defer a.early.closeWatch()
+	if err := a.restrictStatements(ctx); err != nil {
+		return err
+	}
 	since, err := a.lander.Index.GetPresent(ctx, a.session.GetConnection())
 	if err != nil {
 		return err
 	}
-	a.early = &earlyExecution{footprint: &footprint.Footprint{}, writtenKeys: map[uint32]keySet{}}
-	defer a.early.closeWatch()
 	if err := a.executeEarlySteps(ctx, since); err != nil {
 		return err
 	}
@@ -85,6 +88,9 @@ func (a *attempt) executeEarlySteps(ctx context.Context, since seal.Since) error
 		a.session.watchdog.queueBeginLocking(batch)
 	}
 	a.transaction.QueueSteps(batch, a.plan.early)
+	for _, statement := range a.statements {
+		statement.queueOwnWrites(batch)
+	}
 	if a.plan.hasEarlyStatement() && !a.mustKeepOrder() {
 		batch.Queue(`SELECT pgland.check_deferred_foreign_keys()`)
 	}
@@ -100,6 +106,11 @@ func (a *attempt) executeEarlySteps(ctx context.Context, since seal.Since) error
 	}
 	if err := a.transaction.Send(ctx, batch); err != nil {
 		return err
+	}
+	for _, statement := range a.statements {
+		if err := statement.verifyOwnWrites(); err != nil {
+			return err
+		}
 	}
 	a.transaction.StopRecording()
 	outcome := a.transaction.GetOutcome()

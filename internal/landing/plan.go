@@ -27,6 +27,8 @@ type plan struct {
 	// Inside the fence they run again on the rows that the fence wrote.
 	appended map[execution.Step]*catalog.Table
 	repaired []*repairPlan
+	// partitioned has the early statements that run for a list of partitions.
+	partitioned []*partitionPlan
 	// rowLocks are the locks that the fenced statements are expected to take.
 	rowLocks []execution.RowLock
 	// deferredRows are those of rowLocks that a split took out of early statements.
@@ -80,12 +82,14 @@ func (p planner) buildPlan() plan {
 		result.rowLocks = selectRowLocks(p.rowLocks, result.fenced)
 		budget := p.budget - execution.SumDurations(p.durations[firstFenced:statementCount])
 		written := selectSteps(p.footprint, result.fenced).ListWrittenTables()
-		if split := p.rewriter.planSplit(p, firstFenced, budget); split != nil {
+		partitioned := p.rewriter.planPartitions(p, firstFenced)
+		if split := p.rewriter.chooseSplit(p, partitioned, firstFenced, budget); split != nil {
 			withSplit := split.apply(result)
 			if p.addQueries(&withSplit, slices.Concat(written, split.writtenTables), budget-split.duration) {
 				return withSplit
 			}
 		}
+		result.partitioned, result.isRewritten = partitioned, len(partitioned) > 0
 		if firstFenced == statementCount {
 			written = nil
 		}
@@ -189,6 +193,9 @@ type rewriter struct {
 	// writtenTables are the root tables that the change may write.
 	writtenTables []uint32
 	groupRepair   groupRepairPolicy
+	partitions    *partitionHistory
+	// keepsOrder allows only the rewrites that leave each step where it is.
+	keepsOrder bool
 	// readableTables names the tables whose old and new rows the role may read.
 	readableTables []string
 	// updatedKeys and getWriteRate are by root table.
@@ -203,7 +210,7 @@ func (r *rewriter) isWritten(table *catalog.Table) bool {
 // findImageAnchor returns the table if a query treats each of its old and new
 // rows on its own, and does not read the table itself.
 func (r *rewriter) findImageAnchor(step execution.Step) *catalog.Table {
-	if r == nil {
+	if r == nil || r.keepsOrder {
 		return nil
 	}
 	unit, err := r.schema.Analyze(r.program.GetQuery(step).SQL, r.isWritten)

@@ -18,10 +18,11 @@ import (
 // so it passes on tables that never stop changing.
 type repairPlan struct {
 	step execution.Step
-	// units is the check itself, the terms of aggregation, or the tables of grouping.
+	// units is the check itself, the terms of aggregation, or the tables of grouping or partitioned.
 	units       []*decompose.Unit
 	aggregation *decompose.Aggregation
 	grouping    *decompose.Grouping
+	partitioned *partitionPlan
 }
 
 // isNeverWritten is for checks whose repair treats the change's own writes like
@@ -38,12 +39,12 @@ type groupRepairPolicy struct {
 
 // planRepair returns nil unless step is a check that can be repaired.
 func (r *rewriter) planRepair(step execution.Step) *repairPlan {
-	if r == nil || step.Kind != execution.StepCheck {
+	if r == nil || r.keepsOrder || step.Kind != execution.StepCheck {
 		return nil
 	} else if r.groupRepair.isPreferred {
-		return cmp.Or(r.planGroupRepair(step), r.planKeyRepair(step))
+		return cmp.Or(r.planGroupRepair(step), r.planPartitionRepair(step), r.planKeyRepair(step))
 	}
-	return cmp.Or(r.planKeyRepair(step), r.planGroupRepair(step))
+	return cmp.Or(r.planKeyRepair(step), r.planGroupRepair(step), r.planPartitionRepair(step))
 }
 
 func (r *rewriter) planKeyRepair(step execution.Step) *repairPlan {
@@ -71,15 +72,31 @@ func (r *rewriter) planGroupRepair(step execution.Step) *repairPlan {
 	if err != nil {
 		return nil
 	}
-	result := &repairPlan{step: step, grouping: grouping}
-	for _, table := range grouping.Tables {
+	if units := r.listTableUnits(grouping.Tables); units != nil {
+		return &repairPlan{step: step, grouping: grouping, units: units}
+	}
+	return nil
+}
+
+func (r *rewriter) planPartitionRepair(step execution.Step) *repairPlan {
+	if !r.groupRepair.isAllowed {
+		return nil
+	} else if partitioned := r.planPartitioning(step, r.program.GetQuery(step).SQL); partitioned != nil {
+		return &repairPlan{step: step, partitioned: partitioned, units: partitioned.units}
+	}
+	return nil
+}
+
+// listTableUnits returns a unit for the keys of each table, or nil unless all can be tracked.
+func (r *rewriter) listTableUnits(tables []*catalog.Table) (units []*decompose.Unit) {
+	for _, table := range tables {
 		unit, err := r.schema.Analyze("SELECT FROM "+table.QualifiedName, isNeverWritten)
 		if err != nil || !r.canRepair(unit) {
 			return nil
 		}
-		result.units = append(result.units, unit)
+		units = append(units, unit)
 	}
-	return result
+	return units
 }
 
 func (r *rewriter) canRepair(unit *decompose.Unit) bool {
@@ -106,7 +123,8 @@ type checkRepair interface {
 	// evaluatePending evaluates the pending keys and clears them.
 	evaluatePending(ctx context.Context) error
 	// finish returns the query whose rows are those of the check now. It is
-	// called inside the fence, when pending has every key that changed.
+	// called inside the fence, when pending has every key that changed. argument is
+	// nil if the query has no parameter.
 	finish(ctx context.Context) (sql string, argument columns, err error)
 }
 
@@ -127,6 +145,8 @@ func (a *attempt) openRepairs(ctx context.Context) error {
 		switch {
 		case planned.grouping != nil:
 			repair.checkRepair = &groupRepair{attempt: a, grouping: planned.grouping, trackers: repair.trackers}
+		case planned.partitioned != nil:
+			repair.checkRepair = &partitionRepair{partitionTracker: &partitionTracker{attempt: a, partitionPlan: planned.partitioned, trackers: repair.trackers}}
 		case planned.aggregation != nil:
 			repair.checkRepair = &totalRepair{attempt: a, repairPlan: planned, trackers: repair.trackers}
 		default:
@@ -134,7 +154,14 @@ func (a *attempt) openRepairs(ctx context.Context) error {
 		}
 		a.repairs = append(a.repairs, repair)
 	}
-	if len(a.repairs) == 0 {
+	for _, planned := range a.plan.partitioned {
+		statement := &partitionedStatement{partitionTracker: &partitionTracker{attempt: a, partitionPlan: planned}}
+		for _, unit := range planned.units {
+			statement.trackers = append(statement.trackers, a.newChangeTracker(unit))
+		}
+		a.statements = append(a.statements, statement)
+	}
+	if len(a.repairs)+len(a.statements) == 0 {
 		return nil
 	}
 	return seal.WaitForCommitsInProgress(ctx, a.session.GetConnection())
@@ -146,10 +173,20 @@ func (a *attempt) closeRepairs() {
 			tracker.log.Close()
 		}
 	}
+	for _, statement := range a.statements {
+		for _, tracker := range statement.trackers {
+			tracker.log.Close()
+		}
+	}
 }
 
 // catchUpRepairs evaluates the keys that have changed so far.
 func (a *attempt) catchUpRepairs(ctx context.Context) error {
+	for _, statement := range a.statements {
+		if err := statement.catchUp(ctx); err != nil {
+			return a.program.TranslateError(statement.step, err)
+		}
+	}
 	if len(a.repairs) == 0 {
 		return nil
 	}
@@ -189,7 +226,11 @@ func (a *attempt) finishRepairs(ctx context.Context) error {
 		if err != nil {
 			return a.program.TranslateError(repair.step, err)
 		}
-		a.transaction.ReplaceQuery(repair.step, execution.WrapCheck(sql), argument.formatJSON())
+		if argument == nil {
+			a.transaction.ReplaceQuery(repair.step, execution.WrapCheck(sql))
+		} else {
+			a.transaction.ReplaceQuery(repair.step, execution.WrapCheck(sql), argument.formatJSON())
+		}
 		steps = append(steps, repair.step)
 	}
 	batch := &pgx.Batch{}

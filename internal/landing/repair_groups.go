@@ -155,18 +155,9 @@ func (r *groupRepair) listColumnTypes(ctx context.Context, sql string, count int
 
 func (r *groupRepair) evaluatePending(ctx context.Context) error {
 	connection := r.session.GetConnection()
-	next, err := openSnapshotCursor(ctx, connection)
+	next, err := r.openNextCursor(ctx, r.trackers)
 	if err != nil {
 		return err
-	}
-	// Every commit that the new snapshot shows must be in the logs.
-	if err := r.waitForFeed(ctx); err != nil {
-		return err
-	}
-	for _, tracker := range r.trackers {
-		if err := tracker.drain(next.snapshot); err != nil {
-			return err
-		}
 	}
 	startedAt := time.Now()
 	argument, err := r.buildArgument(ctx, next)

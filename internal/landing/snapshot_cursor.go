@@ -88,6 +88,18 @@ func openSnapshotCursor(ctx context.Context, connection *pgx.Conn) (*snapshotCur
 	return cursor, connection.SendBatch(ctx, batch).Close()
 }
 
+// openNextCursor also makes pending in trackers every key that has changed up to the cursor's snapshot.
+func (a *attempt) openNextCursor(ctx context.Context, trackers []*changeTracker) (*snapshotCursor, error) {
+	next, err := openSnapshotCursor(ctx, a.session.GetConnection())
+	if err == nil {
+		err = a.waitForFeed(ctx)
+	}
+	for index := 0; index < len(trackers) && err == nil; index++ {
+		err = trackers[index].drain(next.snapshot)
+	}
+	return next, err
+}
+
 // queue stores the result of query in destination. A nil cursor is the present.
 func (c *snapshotCursor) queue(batch *pgx.Batch, query columnQuery, argument columns, destination any) {
 	batch.Queue(`SELECT pg_catalog.num_nulls(pg_catalog.set_config('pgland.query', $1, true), pg_catalog.set_config('pgland.query_argument', $2, true))`,

@@ -31,12 +31,13 @@ type statementSplit struct {
 	rowLocks      []execution.RowLock
 	writtenTables []uint32
 	duration      time.Duration
+	partitioned   []*partitionPlan
 }
 
 // planSplit returns the split of the statements before firstFenced, or nil if
 // none applies or no row is busy.
 func (r *rewriter) planSplit(p planner, firstFenced int, budget time.Duration) *statementSplit {
-	if r == nil {
+	if r == nil || r.keepsOrder {
 		return nil
 	}
 	units, writtenTables := r.listTrailingUnits(firstFenced)
@@ -64,23 +65,29 @@ func (r *rewriter) planSplit(p planner, firstFenced int, budget time.Duration) *
 		earlyParts = append(earlyParts, proposal.Statement{SQL: earlySQL, Line: line})
 		fencedParts = append(fencedParts, proposal.Statement{SQL: fencedSQL, Line: line})
 	}
-	file := *original
-	file.Statements = slices.Concat(original.Statements[:first], earlyParts, fencedParts, original.Statements[firstFenced:])
-	var blindWrites []execution.BlindWrite
-	for _, write := range r.program.BlindWrites {
-		if write.StatementIndex < firstFenced {
-			blindWrites = append(blindWrites, write)
-		}
-		if write.StatementIndex >= first {
-			write.StatementIndex += len(units)
-			blindWrites = append(blindWrites, write)
-		}
-	}
-	program, err := execution.NewProgram(&file, r.program.Catalog, blindWrites)
+	program, err := divideStatements(r.program, first, earlyParts, fencedParts)
 	if err != nil {
 		return nil
 	}
 	return &statementSplit{program: program, count: len(units), rowLocks: rowLocks, writtenTables: writtenTables, duration: duration}
+}
+
+// divideStatements replaces the statements from the index first on by earlyParts,
+// and inserts fencedParts, which is parallel to it, after those.
+func divideStatements(program *execution.Program, first int, earlyParts, fencedParts []proposal.Statement) (*execution.Program, error) {
+	file, end := *program.File, first+len(earlyParts)
+	file.Statements = slices.Concat(file.Statements[:first], earlyParts, fencedParts, file.Statements[end:])
+	var blindWrites []execution.BlindWrite
+	for _, write := range program.BlindWrites {
+		if write.StatementIndex < end {
+			blindWrites = append(blindWrites, write)
+		}
+		if write.StatementIndex >= first {
+			write.StatementIndex += len(earlyParts)
+			blindWrites = append(blindWrites, write)
+		}
+	}
+	return execution.NewProgram(&file, program.Catalog, blindWrites)
 }
 
 // apply returns unsplit, which has only statements so far, with the split.
@@ -88,7 +95,7 @@ func (s *statementSplit) apply(unsplit plan) plan {
 	steps, earlyCount := s.program.ListSteps(), len(unsplit.early)
 	return plan{
 		program: s.program, early: slices.Clone(steps[:earlyCount]), fenced: slices.Clone(steps[earlyCount : earlyCount+s.count+len(unsplit.fenced)]),
-		rowLocks: slices.Concat(unsplit.rowLocks, s.rowLocks), deferredRows: s.rowLocks, isRewritten: true,
+		rowLocks: slices.Concat(unsplit.rowLocks, s.rowLocks), deferredRows: s.rowLocks, partitioned: s.partitioned, isRewritten: true,
 	}
 }
 
@@ -98,10 +105,10 @@ func (r *rewriter) listTrailingUnits(end int) (units []*decompose.Unit, writtenT
 	var anchors, insertTargets []uint32
 	for index := end - 1; index >= 0; index-- {
 		unit, err := r.schema.Analyze(r.program.File.Statements[index].SQL, r.isWritten)
-		if err != nil || unit.Deletes || r.updatesReferencedColumn(unit) {
+		if err != nil || unit.Deletes || r.startsReferentialAction(unit.Table, decompose.Writes{Updates: true}) {
 			break
 		}
-		targets, ok := r.listInsertTargets(unit)
+		targets, ok := r.listInsertTargets(unit.Table, decompose.Writes{Updates: unit.Updates, AssignedColumns: unit.AssignedColumns}, unit.InsertTarget)
 		if !ok {
 			break
 		}
@@ -115,30 +122,29 @@ func (r *rewriter) listTrailingUnits(end int) (units []*decompose.Unit, writtenT
 	return units, slices.Concat(anchors, insertTargets)
 }
 
-// updatesReferencedColumn reports whether unit could start a foreign key's action.
-func (r *rewriter) updatesReferencedColumn(unit *decompose.Unit) bool {
-	for _, table := range r.program.Catalog.Tables {
-		for _, foreignKey := range table.ForeignKeys {
-			referenced := r.program.Catalog.GetRoot(foreignKey.ReferencedOID)
-			if referenced == unit.Table && foreignKey.OnUpdate != "a" && foreignKey.OnUpdate != "r" &&
-				!slices.Equal(foreignKey.ReferencedColumns, unit.Table.Key) {
-				return true
-			}
-		}
-	}
-	return false
+// startsReferentialAction reports whether writes of the root table, which keep its
+// key, could start a foreign key's action.
+func (r *rewriter) startsReferentialAction(written *catalog.Table, writes decompose.Writes) bool {
+	hasAction := func(action string) bool { return action != "a" && action != "r" }
+	return slices.ContainsFunc(r.program.Catalog.Tables, func(table *catalog.Table) bool {
+		return slices.ContainsFunc(table.ForeignKeys, func(key catalog.ForeignKey) bool {
+			return r.program.Catalog.GetRoot(key.ReferencedOID) == written &&
+				((writes.Deletes && hasAction(key.OnDelete)) || (writes.Updates && hasAction(key.OnUpdate) && !slices.Equal(key.ReferencedColumns, written.Key)))
+		})
+	})
 }
 
-// listInsertTargets returns the root tables into which unit and its triggers
-// insert, and false unless every trigger depends on its own row alone.
-func (r *rewriter) listInsertTargets(unit *decompose.Unit) (rootOIDs []uint32, ok bool) {
+// listInsertTargets returns the root tables into which a statement and its triggers
+// insert, and false unless every trigger depends on its own row alone. The statement
+// updates or deletes rows of anchor, and inserts into insertTarget, which may be nil.
+func (r *rewriter) listInsertTargets(anchor *catalog.Table, writes decompose.Writes, insertTarget *catalog.Table) (rootOIDs []uint32, ok bool) {
 	var targets []*catalog.Table
-	if unit.InsertTarget != nil {
-		targets = append(targets, unit.InsertTarget)
+	if insertTarget != nil {
+		targets = append(targets, insertTarget)
 	}
-	for _, leaf := range r.program.Catalog.ListLeaves(unit.Table.OID) {
-		triggers, err := r.schema.AnalyzeTriggers(leaf, decompose.Writes{Updates: unit.Updates, AssignedColumns: unit.AssignedColumns})
-		if err != nil || leaf.RootOID != unit.Table.OID {
+	for _, leaf := range r.program.Catalog.ListLeaves(anchor.OID) {
+		triggers, err := r.schema.AnalyzeTriggers(leaf, writes)
+		if err != nil || leaf.RootOID != anchor.OID {
 			return nil, false
 		}
 		for _, trigger := range triggers {

@@ -1,0 +1,418 @@
+package decompose
+
+// This file proves that SQL treats each value of an expression on its own.
+//
+// Let L be any set of values. The proof starts by restricting one table, the root,
+// to the rows whose value is in L. That selects the part of the result that belongs
+// to L, if no block between the root and the result combines different values.
+// Each further step restricts another item without changing that result, because
+// an equality ties its rows to an item that is already restricted.
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// Partitioning divides the rows that a statement writes, or that a check returns,
+// by the value of an expression. Each partition's rows depend only on the rows
+// with that value in the linked sources, and on the other sources.
+//
+// It holds only if the values of all linked sources have one equality, which the
+// caller must establish from their types.
+type Partitioning struct {
+	// Name shows the expression and its table.
+	Name string
+	// Sources has each use of a table. All partitionings of one statement list the same tables.
+	Sources []Source
+	// Target is the table of an UPDATE, a DELETE or an INSERT, or nil.
+	Target *catalog.Table
+	Writes Writes
+	// IsDivisible means that, apart from triggers and foreign keys, executing the
+	// statement for one set of partitions after another equals executing it once.
+	IsDivisible bool
+	// IsQuery is true for a SELECT. Its rewrites keep only whether it has rows.
+	IsQuery bool
+	// CountsRows is true for a check whose outermost query has only counts that are
+	// the sums of the partitions' counts. It has no rows by partition.
+	CountsRows bool
+
+	schema *Schema
+	sql    string
+	// rootIndex indexes blockTree.items.
+	rootIndex int
+	root      term
+}
+
+// Source is one use of a table.
+type Source struct {
+	Table *catalog.Table
+	// Value is the expression that gives a row's partition, or "" if the row can affect any.
+	Value string
+	// A row has no influence unless it satisfies Filters, and then only by Columns.
+	Filters, Columns []string
+}
+
+// partitionedTree is a statement's parse tree, which its user may change.
+type partitionedTree struct {
+	*blockTree
+	top    *block
+	insert *pg.InsertStmt
+	// with is the WITH clause of a statement that writes.
+	with      *pg.WithClause
+	fromItems []*pg.Node
+	writes    Writes
+}
+
+var errNotPartitioned = NewObstacle("Join, group and rank all rows by one column.", "no column divides it into independent parts")
+
+// ListPartitionings returns the partitionings of a check, an UPDATE, a DELETE, an
+// INSERT ... SELECT or a CREATE TABLE AS. It is empty for anything else.
+func (s *Schema) ListPartitionings(sql string) (partitionings []*Partitioning) {
+	t, err := s.parsePartitioned(sql)
+	if err != nil || t.checkPurity() != nil || checkDeparsing(t.root) != nil {
+		return nil
+	}
+	template := Partitioning{schema: s, sql: sql, Writes: t.writes, IsDivisible: t.top.query == nil, IsQuery: t.root.GetSelectStmt() != nil}
+	if t.top.query == nil {
+		template.Target = t.top.scope.items[0].reference.table
+	} else if t.insert != nil {
+		template.Target = t.listScope(t.insert)[0].table
+		template.IsDivisible = len(t.top.query.SortClause) == 0 && t.insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE
+	}
+	if template.Target != nil && slices.Contains(s.RuleTableOIDs, template.Target.OID) {
+		return nil
+	}
+	for _, root := range t.listRoots() {
+		partitioning := template
+		if partitioning.CountsRows = t.countsByPartition(root); !partitioning.CountsRows && t.listExports(root) == nil {
+			continue
+		}
+		partitioning.Name = root.formula + " of " + root.item.reference.table.QualifiedName
+		partitioning.rootIndex, partitioning.root = slices.Index(t.items, root.item), term{formula: root.formula, column: root.column}
+		if partitioning.Sources = t.link(root).listSources(); partitioning.Sources != nil {
+			partitionings = append(partitionings, &partitioning)
+		}
+	}
+	return partitionings
+}
+
+func (s *Schema) parsePartitioned(sql string) (*partitionedTree, error) {
+	parsed, err := s.parseTree(sql)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(parsed.references, func(use *reference) bool { return use.image != ImageCurrent }) || syntax.Contains(parsed.root, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.CommonTableExpr:
+			return node.Ctequery.GetSelectStmt() == nil
+		case *pg.GroupingSet, *pg.CollateClause:
+			return true
+		}
+		return false
+	}) {
+		return nil, errNotPartitioned
+	}
+	t := &partitionedTree{blockTree: &blockTree{tree: parsed, cteBlocks: map[string]*block{}}}
+	switch statement := syntax.Unwrap(t.root).(type) {
+	case *pg.SelectStmt:
+		// Only whether a check has rows matters.
+		if statement.LimitOffset == nil && statement.LimitCount.GetAConst().GetIval().GetIval() > 0 {
+			statement.LimitCount, statement.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
+		}
+		t.top = t.addQuery(statement, nil)
+	case *pg.CreateTableAsStmt:
+		t.top = t.addQuery(statement.Query.GetSelectStmt(), nil)
+	case *pg.InsertStmt:
+		if t.insert, t.with, t.writes.Inserts = statement, statement.WithClause, true; statement.SelectStmt != nil {
+			t.addCTEs(t.with, nil)
+			t.top = t.addQuery(statement.SelectStmt.GetSelectStmt(), nil)
+		}
+	case *pg.UpdateStmt:
+		t.addWrite(statement.WithClause, statement.Relation, statement.FromClause, &statement.WhereClause)
+		t.addSubLinks(statement.TargetList, t.top.scope, nil)
+		t.writes.Updates = true
+		for _, assignment := range statement.TargetList {
+			t.writes.AssignedColumns = append(t.writes.AssignedColumns, assignment.GetResTarget().Name)
+		}
+	case *pg.DeleteStmt:
+		t.addWrite(statement.WithClause, statement.Relation, statement.UsingClause, &statement.WhereClause)
+		t.writes.Deletes = true
+	}
+	if t.top == nil || (t.top.query == nil && t.top.scope.items[0].reference == nil) {
+		return nil, errNotPartitioned
+	}
+	return t, nil
+}
+
+func (t *partitionedTree) addWrite(with *pg.WithClause, target *pg.RangeVar, fromItems []*pg.Node, where **pg.Node) {
+	t.with, t.fromItems = with, slices.Concat([]*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: target}}}, fromItems)
+	t.addCTEs(with, nil)
+	t.top = t.addBlock(where, t.fromItems, nil)
+}
+
+// checkPurity allows generated values only where they cannot decide whether a
+// partition has rows: in SET, and as whole columns of a plain outermost query.
+func (t *partitionedTree) checkPurity() error {
+	if _, err := t.schema.newPurityChecker().checkTree(t.root); err != nil {
+		return err
+	}
+	parts := []any{t.with, t.fromItems, *t.top.where}
+	if query := t.top.query; query != nil && len(t.listKeyLists(t.top)) > 0 {
+		parts = append(parts, query)
+	} else if query != nil {
+		parts = append(parts, query.WithClause, query.FromClause, slices.DeleteFunc(slices.Clone(query.TargetList), func(target *pg.Node) bool {
+			return slices.Contains(valueGenerators, getFunctionName(target.GetResTarget().Val.GetFuncCall()))
+		}))
+	}
+	// A subquery can be evaluated once for all rows, and would be once per part.
+	syntax.Walk(t.root, func(node any) bool {
+		if link, ok := node.(*pg.SubLink); ok {
+			parts = append(parts, link)
+		}
+		return true
+	})
+	if slices.ContainsFunc(parts, func(part any) bool {
+		traits, _ := t.schema.newPurityChecker().checkTree(part)
+		return traits.GeneratesValues
+	}) {
+		return errNotPartitioned
+	}
+	return nil
+}
+
+// listRoots returns the expressions that are worth a proof: each table's key, and
+// whatever the statement joins, groups or counts a table of that name by.
+func (t *partitionedTree) listRoots() (roots []term) {
+	var candidates []term
+	for _, current := range t.items {
+		if current.reference == nil {
+			continue
+		}
+		for _, column := range current.reference.table.Key {
+			candidates = append(candidates, current.getColumn(column))
+		}
+		keys := slices.Concat(t.listKeyLists(current.block)...)
+		for _, call := range t.listCounts() {
+			keys = append(keys, call.Args...)
+		}
+		for _, key := range keys {
+			if resolved, ok := t.resolveTerm(key, current.block.scope); ok {
+				candidates = append(candidates, resolved)
+			}
+		}
+	}
+	for _, current := range t.items {
+		for _, pair := range current.equalities {
+			candidates = append(candidates, pair.own, pair.other)
+		}
+	}
+	for _, current := range t.items {
+		// A row of the target must be in one partition.
+		if current.reference == nil || (t.top.query == nil && current != t.top.scope.items[0]) {
+			continue
+		}
+		for _, candidate := range candidates {
+			root := term{current, candidate.formula, candidate.column}
+			if candidate.item.reference != nil && candidate.item.reference.table == current.reference.table && !slices.Contains(roots, root) {
+				roots = append(roots, root)
+			}
+		}
+	}
+	return roots
+}
+
+// listExports returns root as a term of each block up to the outermost one, or nil
+// if one of them combines different values. A term without a formula stands for a
+// column that its subquery lacks.
+func (t *partitionedTree) listExports(root term) (exports []term) {
+	for value := root; value.item.block != nil && t.isSeparable(value.item.block, value); {
+		if exports = append(exports, value); value.item.block == t.top {
+			return exports
+		}
+		owner := value.item.block.owner
+		if owner == nil {
+			break
+		}
+		index := slices.IndexFunc(owner.columns, func(name string) bool {
+			defined, ok := t.resolveTerm(owner.getColumn(name).getDefinition(), owner.subquery.scope)
+			return name != "" && ok && defined == value
+		})
+		if value = (term{item: owner}); index >= 0 {
+			value = owner.getColumn(owner.columns[index])
+		} else if t.readsWholeRows(owner) {
+			break
+		}
+	}
+	return nil
+}
+
+// readsWholeRows reports whether a further column of subquery could change a value.
+func (t *partitionedTree) readsWholeRows(subquery *item) bool {
+	return subquery.alias == "" || syntax.Contains(t.root, func(node any) bool {
+		if column, ok := node.(*pg.ColumnRef); ok {
+			qualifier, name := syntax.SplitName(column.Fields)
+			isOutput := t.top.query != nil && slices.ContainsFunc(t.top.query.TargetList, func(target *pg.Node) bool { return target.GetResTarget().Val.GetColumnRef() == column })
+			return name == subquery.alias || (qualifier == subquery.alias && !slices.Contains(subquery.columns, name) && !isOutput)
+		}
+		return false
+	})
+}
+
+// listCounts returns the aggregates of a check whose outermost query has one row, if all are counts.
+func (t *partitionedTree) listCounts() (calls []*pg.FuncCall) {
+	query := t.root.GetSelectStmt()
+	if query == nil || len(query.GroupClause)+len(query.DistinctClause)+len(query.SortClause) > 0 || query.LimitCount != nil || query.LimitOffset != nil {
+		return nil
+	}
+	results := &pg.SelectStmt{TargetList: query.TargetList, HavingClause: query.HavingClause}
+	if syntax.Contains(results, func(node any) bool { _, isSubquery := node.(*pg.SubLink); return isSubquery }) {
+		return nil
+	}
+	for _, node := range t.listAggregates(results) {
+		call, _ := node.(*pg.FuncCall)
+		if getFunctionName(call) != "count" || call.Over != nil {
+			return nil
+		}
+		calls = append(calls, call)
+	}
+	return calls
+}
+
+func (t *partitionedTree) countsByPartition(root term) bool {
+	calls := t.listCounts()
+	return len(calls) > 0 && root.item.block == t.top && !root.item.isNullable && !slices.ContainsFunc(calls, func(call *pg.FuncCall) bool {
+		if !call.AggDistinct {
+			return false
+		}
+		counted, ok := t.resolveTerm(call.Args[0], t.top.scope)
+		return !ok || counted != root
+	})
+}
+
+// fact says that the values of term are NULL or in L. If table is set, they are
+// instead keys of the rows of table whose rowValue is in L.
+type fact struct {
+	term
+	table    *catalog.Table
+	rowValue term
+}
+
+// links is the proof for one root.
+type links struct {
+	*partitionedTree
+	facts []fact
+	// values has the expression of each table that is restricted.
+	values map[*item]link
+}
+
+type link struct {
+	term
+	// includesNulls is false if only an equality ties the rows to a partition.
+	includesNulls bool
+	// isImplied means that a condition of the table's own block has the restriction's effect.
+	isImplied bool
+}
+
+func (t *partitionedTree) link(root term) *links {
+	l := &links{partitionedTree: t, values: map[*item]link{}}
+	l.restrict(link{term: root, includesNulls: true})
+	for index := 0; index < len(l.facts); index++ {
+		known := l.facts[index]
+		// An expression on a row of NULLs can have any value.
+		if known.item.isNullable && known.column == "" {
+			continue
+		}
+		for _, current := range t.items {
+			for _, pair := range current.equalities {
+				if pair.other == known.term {
+					l.require(fact{pair.own, known.table, known.rowValue}, true)
+				}
+			}
+		}
+		if owner := known.item.block.owner; owner != nil && owner.block != nil {
+			for _, name := range owner.columns {
+				if defined, ok := t.resolveTerm(owner.getColumn(name).getDefinition(), owner.subquery.scope); name != "" && ok && defined == known.term {
+					l.addFact(fact{owner.getColumn(name), known.table, known.rowValue})
+				}
+			}
+		}
+	}
+	return l
+}
+
+func (l *links) addFact(added fact) {
+	if !slices.Contains(l.facts, added) {
+		l.facts = append(l.facts, added)
+	}
+}
+
+func (l *links) restrict(added link) {
+	if _, isRestricted := l.values[added.item]; isRestricted {
+		return
+	}
+	l.values[added.item] = added
+	l.addFact(fact{term: added.term})
+	if table := added.item.reference.table; len(table.Key) == 1 {
+		l.addFact(fact{added.item.getColumn(table.Key[0]), table, term{formula: added.formula, column: added.column}})
+	}
+}
+
+// require restricts the tables behind an item whose rows matter only if they satisfy required.
+func (l *links) require(required fact, isImplied bool) {
+	if required.item.reference != nil {
+		if required.table == nil {
+			l.restrict(link{term: required.term, isImplied: isImplied})
+		} else if value, ok := required.getRowValue(required.term); ok {
+			l.restrict(link{term: value, includesNulls: true, isImplied: isImplied})
+		}
+		return
+	}
+	subquery, definition := required.item.subquery, required.getDefinition()
+	if definition == nil {
+		return
+	}
+	if inner, ok := l.resolveTerm(definition, subquery.scope); ok && l.isSeparable(subquery, inner) {
+		l.require(fact{inner, required.table, required.rowValue}, false)
+	} else if key, ok := l.resolveTerm(cmp.Or(l.getSelectedValue(definition), definition), subquery.scope); ok {
+		// A row that has one of those keys comes from rows with that key's value.
+		if value, ok := required.getRowValue(key); ok && l.isSeparable(subquery, value) {
+			l.restrict(link{term: value, includesNulls: true})
+		}
+	}
+}
+
+// getRowValue returns f.rowValue for the item of key, if that is the key of f.table.
+func (f fact) getRowValue(key term) (value term, ok bool) {
+	if f.table == nil || key.item.reference == nil || key.item.reference.table != f.table || key.column != f.table.Key[0] {
+		return term{}, false
+	}
+	return term{key.item, f.rowValue.formula, f.rowValue.column}, true
+}
+
+// listSources returns nil if different texts could be one value.
+func (l *links) listSources() (sources []Source) {
+	for _, use := range l.references {
+		if use.table == nil || use.scope == any(l.insert) {
+			continue
+		}
+		source := Source{Table: use.table, Columns: l.listReadColumns(use)}
+		if slices.ContainsFunc(use.table.Columns, func(column catalog.Column) bool {
+			return !column.IsDeterministic && slices.Contains(source.Columns, column.Name)
+		}) {
+			return nil
+		}
+		if index := slices.IndexFunc(l.items, func(candidate *item) bool { return candidate.reference == use }); index >= 0 {
+			linked, isLinked := l.values[l.items[index]]
+			if source.Value, source.Filters = linked.formula, slices.Clone(l.items[index].filters); isLinked && !linked.includesNulls {
+				source.Filters = append(source.Filters, "("+source.Value+") IS NOT NULL")
+			}
+		}
+		sources = append(sources, source)
+	}
+	return sources
+}

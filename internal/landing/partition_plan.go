@@ -1,0 +1,190 @@
+package landing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/decompose"
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/proposal"
+)
+
+const (
+	// maxPartitionedStatements bounds the queries that a fence runs to validate them.
+	maxPartitionedStatements = 8
+	// partitionedAttemptCount attempts with partitioned statements alternate with one without.
+	partitionedAttemptCount = 5
+	// fencedRowDuration is the estimated time to find, lock and write one row in the fence.
+	fencedRowDuration = 100 * time.Microsecond
+)
+
+// partitionPlan describes a slow step that is evaluated in full once, and after
+// that only for the partitions in which a row changes.
+type partitionPlan struct {
+	step execution.Step
+	// candidates has the best first. units follows their sources.
+	candidates []*decompose.Partitioning
+	units      []*decompose.Unit
+	// isSplit means that the statement comes again as the first fenced step, for
+	// about fencedRowCount rows and for the partitions that gain rows meanwhile.
+	isSplit        bool
+	fencedRowCount int
+}
+
+// partitionHistory is what failed attempts have shown.
+type partitionHistory struct {
+	// lostAttemptCount counts the attempts that customers' writes ended, from the first whose early steps they undid.
+	lostAttemptCount int
+	// busyTables names the tables of conflicts.
+	busyTables []string
+	// rejectedSteps are not partitioned again.
+	rejectedSteps []execution.Step
+	records       map[partitionRecordKey]*partitionRecord
+}
+
+type partitionRecordKey struct {
+	step         execution.Step
+	partitioning string
+}
+
+type partitionRecord struct {
+	// changeCounts counts the rows that customers have changed.
+	changeCounts map[decompose.Partition]int
+	// required has the partitions that an early part must include, although they
+	// have no rows before the change.
+	required partitionSet
+}
+
+func (h *partitionHistory) recordFailure(contention *ContentionError, failed *attempt) {
+	if h.lostAttemptCount > 0 || contention.Kind == ContentionConflict || (contention.Kind == ContentionTimeout && !failed.isFenced) {
+		h.lostAttemptCount++
+	}
+	for _, conflict := range contention.Conflicts {
+		if conflict.Table != "" && !slices.Contains(h.busyTables, conflict.Table) {
+			h.busyTables = append(h.busyTables, conflict.Table)
+		}
+	}
+}
+
+func (h *partitionHistory) getRecord(step execution.Step, partitioning *decompose.Partitioning) *partitionRecord {
+	key := partitionRecordKey{step, partitioning.Name}
+	if h.records == nil {
+		h.records = map[partitionRecordKey]*partitionRecord{}
+	}
+	if h.records[key] == nil {
+		h.records[key] = &partitionRecord{changeCounts: map[decompose.Partition]int{}, required: partitionSet{}}
+	}
+	return h.records[key]
+}
+
+// canPartition reports whether a statement means the same before and after the others.
+func (l *Landing) canPartition() bool {
+	return !l.request.Evidence.Footprint.ChangesSettings && l.request.Evidence.SchemaVersion == l.program.Catalog.SchemaVersion
+}
+
+// planPartitions returns the slow statements before firstFenced that read a busy
+// table and can be partitioned. That costs a second scan, so it follows a failed attempt.
+func (r *rewriter) planPartitions(p planner, firstFenced int) (plans []*partitionPlan) {
+	if r == nil || r.partitions.lostAttemptCount%(partitionedAttemptCount+1) == 0 {
+		return nil
+	}
+	for index, step := range r.program.ListSteps()[:firstFenced] {
+		if p.durations[index] <= p.budget/2 && index < firstFenced-1 {
+			continue
+		}
+		planned := r.planPartitioning(step, r.program.File.Statements[index].SQL)
+		if planned != nil && len(plans) < maxPartitionedStatements && (len(r.partitions.busyTables) == 0 ||
+			slices.ContainsFunc(planned.units, func(unit *decompose.Unit) bool { return r.isBusy(unit.Table) })) {
+			plans = append(plans, planned)
+		}
+	}
+	return plans
+}
+
+func (r *rewriter) isBusy(table *catalog.Table) bool {
+	return slices.ContainsFunc(append(r.program.Catalog.ListLeaves(table.OID), table), func(part *catalog.Table) bool {
+		return slices.Contains(r.partitions.busyTables, part.QualifiedName)
+	})
+}
+
+// planPartitioning returns nil unless a partitioning of sql links every busy table.
+func (r *rewriter) planPartitioning(step execution.Step, sql string) *partitionPlan {
+	if slices.Contains(r.partitions.rejectedSteps, step) {
+		return nil
+	}
+	candidates := slices.DeleteFunc(r.schema.ListPartitionings(sql), func(candidate *decompose.Partitioning) bool {
+		return candidate.IsQuery != (step.Kind == execution.StepCheck) || slices.ContainsFunc(candidate.Sources, func(source decompose.Source) bool {
+			return source.Value == "" && len(source.Filters) == 0 && r.isBusy(source.Table)
+		})
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(candidates, func(a, b *decompose.Partitioning) int {
+		return cmp.Compare(r.rankPartitioning(a), r.rankPartitioning(b))
+	})
+	var tables []*catalog.Table
+	for _, source := range candidates[0].Sources {
+		tables = append(tables, source.Table)
+	}
+	planned := &partitionPlan{step: step, units: r.listTableUnits(tables)}
+	for _, candidate := range candidates {
+		if r.rankPartitioning(candidate) == r.rankPartitioning(candidates[0]) {
+			planned.candidates = append(planned.candidates, candidate)
+		}
+	}
+	if planned.units == nil {
+		return nil
+	}
+	return planned
+}
+
+// rankPartitioning counts the busy or written sources that are not linked.
+func (r *rewriter) rankPartitioning(candidate *decompose.Partitioning) (count int) {
+	for _, source := range candidate.Sources {
+		if source.Value == "" && (r.isBusy(source.Table) || r.isWritten(source.Table)) {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseSplit prefers a split by partition to one by key, unless that covers more statements.
+func (r *rewriter) chooseSplit(p planner, plans []*partitionPlan, firstFenced int, budget time.Duration) *statementSplit {
+	byKey := r.planSplit(p, firstFenced, budget)
+	if byKey == nil {
+		return r.planPartitionSplit(p, plans, firstFenced, budget)
+	}
+	byKey.partitioned = slices.DeleteFunc(slices.Clone(plans), func(planned *partitionPlan) bool { return planned.step.Index >= firstFenced-byKey.count })
+	if byKey.count > 1 {
+		return byKey
+	}
+	return cmp.Or(r.planPartitionSplit(p, plans, firstFenced, budget), byKey)
+}
+
+// planPartitionSplit lets the last early statement continue inside the fence, or returns nil.
+func (r *rewriter) planPartitionSplit(p planner, plans []*partitionPlan, firstFenced int, budget time.Duration) *statementSplit {
+	if len(plans) == 0 || r.keepsOrder || plans[len(plans)-1].step.Index != firstFenced-1 {
+		return nil
+	}
+	last := *plans[len(plans)-1]
+	shape := last.candidates[0]
+	if !shape.IsDivisible || r.startsReferentialAction(shape.Target, shape.Writes) ||
+		slices.ContainsFunc(shape.Target.Key, func(column string) bool { return slices.Contains(shape.Writes.AssignedColumns, column) }) {
+		return nil
+	} else if _, ok := r.listInsertTargets(shape.Target, shape.Writes, nil); !ok {
+		return nil
+	}
+	statement := []proposal.Statement{r.program.File.Statements[last.step.Index]}
+	program, err := divideStatements(r.program, last.step.Index, statement, statement)
+	if err != nil {
+		return nil
+	}
+	last.isSplit, last.fencedRowCount = true, max(int(budget/2/fencedRowDuration), 1)
+	return &statementSplit{
+		program: program, count: 1, duration: budget / 2, partitioned: append(slices.Clone(plans[:len(plans)-1]), &last),
+		writtenTables: selectSteps(p.footprint, []execution.Step{last.step}).ListWrittenTables(),
+	}
+}
