@@ -60,6 +60,9 @@ func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
 	if a.schema, err = a.lander.getSchema(ctx, a.session.GetConnection(), a.request.Role, a.program.Catalog); err != nil {
 		return err
 	}
+	if err := a.omitInertStatements(); err != nil {
+		return err
+	}
 	evidence := a.request.Evidence
 	a.plan = a.newPlanner(&rewriter{
 		schema: a.schema, program: a.program, groupRepair: a.groupRepair, partitions: &a.partitions, keepsOrder: a.mustKeepOrder(),

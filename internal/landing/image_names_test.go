@@ -13,8 +13,7 @@ func TestImageNameInSeveralSchemasDenotesTheWrittenTable(t *testing.T) {
 	const check = "\n-- pgland:check c\nSELECT FROM pgland_new.clients WHERE pgland_new.clients.id < 0"
 	f.requireLanded(f.prepare(`INSERT INTO "Shop".clients VALUES (1);`+check, 1))
 	for _, change := range []string{`INSERT INTO crm.clients VALUES (-1);`, `DO $$ BEGIN UPDATE "Shop".clients SET id = -1; END $$;`} {
-		_, err := f.rehearse(change + check)
-		requireRefusal(t, err, model.ReasonCheckFailed)
+		f.requireRefused(f.prepare(change+check), model.ReasonCheckFailed)
 	}
 	_, err := f.rehearse(`DELETE FROM crm.clients; DELETE FROM "Shop".clients;` + check)
 	assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, `"Shop".clients`)

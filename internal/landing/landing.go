@@ -221,7 +221,8 @@ func (l *Landing) bindProgram(ctx context.Context, session *guardedSession) erro
 	if err != nil {
 		return err
 	}
-	l.program = program
+	// An estimate for another program can be that of an omitted statement.
+	l.program, l.durations = program, slices.Clone(evidence.Durations)
 	return program.UseSmallImages(evidence.ReadableTables, l.request.AuthorResult)
 }
 

@@ -70,7 +70,8 @@ func (r *partitionRepair) finish(ctx context.Context) (string, columns, error) {
 	changed, err := r.listChanged(ctx, nil)
 	if err != nil {
 		return "", nil, err
-	} else if r.partitioning.CountsRows {
+	}
+	if r.partitioning.CountsRows {
 		err := r.updateCounts(ctx, nil, changed)
 		return r.queries.FormatCheckOnCounts(r.counts), nil, err
 	} else if len(r.rows) > maxFailingKeys {
