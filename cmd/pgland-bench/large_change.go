@@ -33,6 +33,8 @@ func newLargeChangeCommand() *cobra.Command {
 	flags.Int64Var(&change.RowCount, "rows", 1_000_000, "number of rows that each step changes")
 	flags.Int64Var(&change.ColdRowCount, "cold-rows", 0, "number of rows that the step cold changes (default --rows)")
 	flags.Float64Var(&change.Rate, "rate", workload.ReferenceRate, "customers' row writes per second")
+	flags.Float64Var(&change.HotRowRate, "hot-row-rate", 0, "writes per second to account 1 (default a twelfth of --rate)")
+	flags.IntVar(&change.ConnectionCount, "connections", 0, "number of ordinary customer sessions (default 8 to 96, by --rate)")
 	flags.StringSliceVar(&change.Steps, "steps", bench.LargeChangeSteps, "steps to run")
 	flags.IntVar(&change.BackfillSessionCount, "backfill-sessions", 8, "number of the backfill's sessions")
 	flags.Int64Var(&change.BackfillBatchRows, "backfill-rows", 1000, "number of rows in each of its transactions")

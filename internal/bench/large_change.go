@@ -42,9 +42,12 @@ type LargeChange struct {
 	// RowCount is the number of accounts, and of ledger entries.
 	RowCount int64 `json:"row_count"`
 	// ColdRowCount is the number of ledger entries that the step "cold" updates.
-	ColdRowCount int64    `json:"cold_row_count"`
-	Rate         float64  `json:"rate"`
-	Steps        []string `json:"steps"`
+	ColdRowCount int64   `json:"cold_row_count"`
+	Rate         float64 `json:"rate"`
+	// HotRowRate and ConnectionCount follow from Rate if they are 0.
+	HotRowRate      float64  `json:"hot_row_rate,omitempty"`
+	ConnectionCount int      `json:"connection_count,omitempty"`
+	Steps           []string `json:"steps"`
 
 	BackfillSessionCount int   `json:"backfill_session_count"`
 	BackfillBatchRows    int64 `json:"backfill_batch_rows"`
@@ -134,6 +137,7 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &largeRunner{LargeChange: change, runner: runner{Options: options, target: target, scenario: Scenario{
 		AccountCount: change.GetDatasetOptions().AccountCount, Rate: change.Rate, Seed: 1, ProposalTimeout: time.Hour,
+		HotRowRate: change.HotRowRate, ConnectionCount: change.ConnectionCount,
 	}}}
 	if err := r.createAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("create the dataset: %w", err)

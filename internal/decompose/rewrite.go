@@ -237,11 +237,14 @@ func HasTimeKeyword(sql string) bool {
 	})
 }
 
+func formatTime(now time.Time) string {
+	return syntax.QuoteLiteral(now.UTC().Format(time.RFC3339Nano)) + "::pg_catalog.timestamptz"
+}
+
 // replaceTime replaces now() and its equivalents by constants.
 func replaceTime(root *pg.Node, now time.Time) (err error) {
-	literal := syntax.QuoteLiteral(now.UTC().Format(time.RFC3339Nano)) + "::pg_catalog.timestamptz"
 	replaceNodes(root, func(node *pg.Node) *pg.Node {
-		sql := literal
+		sql := formatTime(now)
 		if keyword := node.GetSqlvalueFunction(); timeKeywords[keyword.GetOp()] != "" {
 			if sql += "::pg_catalog." + timeKeywords[keyword.Op]; keyword.Typmod >= 0 {
 				sql += fmt.Sprintf("(%d)", keyword.Typmod)
@@ -301,11 +304,13 @@ func parseExpression(sql string) (*pg.Node, error) {
 func checkDeparsing(statement *pg.Node) error {
 	sql, err := syntax.FormatStatement(statement)
 	reparsed, parseError := syntax.Parse(sql)
-	if err != nil || parseError != nil || len(reparsed) != 1 || !proto.Equal(removeLocations(statement), removeLocations(reparsed[0].Node)) {
+	if err != nil || parseError != nil || len(reparsed) != 1 || !hasSameTree(statement, reparsed[0].Node) {
 		return NewObstacle("Simplify its expressions.", "it cannot be converted back to the same SQL")
 	}
 	return nil
 }
+
+func hasSameTree(a, b *pg.Node) bool { return proto.Equal(removeLocations(a), removeLocations(b)) }
 
 func removeLocations(statement *pg.Node) proto.Message {
 	cloned := proto.Clone(statement)

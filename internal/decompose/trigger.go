@@ -32,6 +32,8 @@ type Writes struct {
 type Trigger struct {
 	// InsertTargets are the tables into which it inserts. It names them without a schema.
 	InsertTargets []*catalog.Table
+	// TimestampColumns is not empty if all that it does is to set these columns to now().
+	TimestampColumns []string
 	Traits
 
 	statement *pg.CreateTrigStmt
@@ -102,6 +104,7 @@ func (s *Schema) analyzeTrigger(record triggerRecord, statement *pg.CreateTrigSt
 		return trigger, err
 	}
 	trigger.Add(traits)
+	trigger.TimestampColumns = listTimestampColumns(statement, called)
 	return trigger, checkDeparsing(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
 }
 

@@ -163,7 +163,7 @@ func (j *job) executeKeys(ctx context.Context, session *execution.Session, s *sc
 		batch.Queue(`BEGIN`)
 		j.queueClock(batch.Batch)
 		batch.Queue(s.expand(`INSERT INTO {keys} SELECT k.* FROM %s`, s.selectSampleKeys()), part)
-		batch.Queue(s.fillKeys)
+		batch.queueFill(s, s.fillKeys)
 		batch.queueStatements(s)
 		for _, step := range s.steps {
 			if step.violation != nil {

@@ -63,6 +63,8 @@ type stagingBatch struct {
 	*pgx.Batch
 	job  *job
 	mode repairMode
+	// isRange is true if the rows are staged for the first time.
+	isRange bool
 	// results are complete once the batch has been sent.
 	results []*batchResult
 	// loadedKeyCount is the number of keys that were read from the logs.
@@ -152,6 +154,12 @@ func (b *stagingBatch) queueRepair() {
 	b.queueKeys(b.listScripts()...)
 }
 
+// overwrites is true if b updates the staged rows of its keys instead of deleting and
+// inserting them. That usually touches no index, but cannot resolve a unique conflict.
+func (b *stagingBatch) overwrites() bool {
+	return b.mode == modeFinal || (b.mode.replacesRows() && !b.isRange && !b.job.canConflict())
+}
+
 // compares is true if the mirror has written the results of s.
 func (b *stagingBatch) compares(s *script) bool { return b.mode == modeCompare && s.isSwapped() }
 
@@ -160,7 +168,7 @@ func (b *stagingBatch) queueRemoval(scripts ...*script) {
 		if b.mode != modeStart {
 			b.queueAll(s.removeTerms)
 		}
-		if b.mode.replacesRows() {
+		if b.mode.replacesRows() && !b.overwrites() {
 			b.queueAll(s.removeOwn)
 		}
 		if !b.compares(s) {
@@ -172,7 +180,7 @@ func (b *stagingBatch) queueRemoval(scripts ...*script) {
 // queueKeys stages the loaded keys, which have been removed.
 func (b *stagingBatch) queueKeys(scripts ...*script) {
 	for _, s := range scripts {
-		b.Queue(s.fillKeys)
+		b.queueFill(s, s.fillKeys)
 	}
 	b.Queue(allowScansSQL, "on")
 	for _, s := range scripts {
@@ -233,17 +241,16 @@ func (b *stagingBatch) queueQueries(s *script, result *batchResult) {
 }
 
 func (b *stagingBatch) queueStores(s *script) {
-	switch b.mode {
-	case modeStage, modeStart:
-		b.queueAll(s.storeOwn)
-	case modeFinal:
+	switch {
+	case b.overwrites():
 		b.Queue(allowScansSQL, "off")
 		b.queueAll(s.overwriteOwn)
 		b.Queue(allowScansSQL, "on")
-	case modeRehearse:
+	case b.mode.replacesRows():
+		b.queueAll(s.storeOwn)
+	case b.mode == modeRehearse:
 		b.job.findings.queueWrittenKeys(b.Batch, s.table)
 		return
-	case modeCompare:
 	}
 	if !b.compares(s) {
 		b.queueAll(s.storeAdded)
@@ -259,8 +266,8 @@ func (b *stagingBatch) queueStatements(s *script) {
 	}
 }
 
-func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error) {
-	b.Queue(step.sql).Query(func(rows pgx.Rows) error {
+func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, arguments ...any) {
+	b.Queue(step.sql, arguments...).Query(func(rows pgx.Rows) error {
 		if readRows != nil {
 			if err := readRows(rows); err != nil {
 				return err

@@ -161,7 +161,7 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 				}
 			}
 			connection := j.workers[index].GetConnection()
-			if _, err := connection.Exec(ctx, `SET lock_timeout = '1s'; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal()`); err != nil {
+			if _, err := connection.Exec(ctx, `SET lock_timeout = '1s'; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal('lz4')`); err != nil {
 				return err
 			}
 			return j.createWorkspace(ctx, connection, "DELETE ROWS")

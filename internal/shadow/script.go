@@ -16,6 +16,8 @@ import (
 // leaves the planner, who has no statistics here, only a nested loop.
 type script struct {
 	*table
+	// projection, if not nil, is part of the fills instead of steps.
+	projection *projection
 	// findLastKey, findNextKey and the fillRange variants read the live table.
 	findLastKey            string
 	findNextKey, fillRange [2]string
@@ -53,7 +55,11 @@ func getObjectName(kind string, jobID int64, oid uint32) string {
 }
 
 func (p *plan) newScript(t *table, jobID int64) (*script, error) {
-	s := &script{table: t}
+	projected, err := p.findProjection(t)
+	if err != nil {
+		return nil, err
+	}
+	s := &script{table: t, projection: projected}
 	s.buildLookups(p.program.Catalog, jobID)
 	var writes []string
 	if !t.isConstant() {
@@ -70,6 +76,9 @@ func (p *plan) newScript(t *table, jobID int64) (*script, error) {
 	if t.source == nil {
 		for _, anchor := range slices.Concat([]*table{t}, t.targets) {
 			for _, step := range anchor.steps {
+				if projected != nil && step.isStatement() {
+					continue
+				}
 				sql, err := p.bindStep(anchor, step, jobID)
 				if err != nil {
 					return nil, p.explain(err, &step.Step)
@@ -114,11 +123,11 @@ func (s *script) buildReads() {
 	for index, lowerBound := range []string{`$1::text IS NULL`, s.expand(`({key}) > (%s)`, s.formatKeyParameter(1))} {
 		inRange := s.expand(`%s AND %s AND ({key}) <= (%s)`, inLeaves, lowerBound, s.formatKeyParameter(2))
 		s.findNextKey[index] = s.expand(`SELECT ROW({key})::text FROM (SELECT {key} FROM {table} WHERE %s ORDER BY {key} OFFSET $3 LIMIT 1) boundary`, inRange)
-		s.fillRange[index] = s.expand(`INSERT INTO {work} ({stored}) SELECT {stored} FROM {table} WHERE %s`, inRange)
+		s.fillRange[index] = s.buildFill(s.expand(`SELECT * FROM {table} WHERE %s`, inRange))
 	}
 	s.loadKeys = s.expand(`INSERT INTO {keys} SELECT * FROM unnest($1::text[]::{keys}[])`)
 	s.listKeys = s.expand(`SELECT array_agg(key), array_agg(%s) FROM (SELECT ROW({key})::text AS key FROM {keys}) listed`, fmt.Sprintf(hashTemplate, "key"))
-	s.fillKeys = s.expand(`INSERT INTO {work} ({stored}) SELECT t.* FROM {keys} k, LATERAL (SELECT {stored} FROM {table} t WHERE ({t.key}) = ({k.key}) OFFSET 0) t`)
+	s.fillKeys = s.buildFill(s.expand(`SELECT t.* FROM {keys} k, LATERAL (SELECT * FROM {table} t WHERE ({t.key}) = ({k.key}) OFFSET 0) t`))
 }
 
 func (s *script) buildLookups(tables *catalog.Catalog, jobID int64) {

@@ -128,7 +128,8 @@ func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *scrip
 		}
 		startedAt := time.Now()
 		if err := j.commitBatch(ctx, worker, j.repairedSnapshot, func(batch *stagingBatch) {
-			batch.Queue(selectVariant(s.fillRange, after), after, through)
+			batch.isRange = true
+			batch.queueFill(s, selectVariant(s.fillRange, after), after, through)
 			batch.Queue(allowScansSQL, "on")
 			batch.queueWorkspace(s)
 		}); err != nil {
@@ -252,8 +253,8 @@ func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch, snapsho
 		return err
 	}
 	passes := []func(*stagingBatch, ...*script){(*stagingBatch).queueRemoval, (*stagingBatch).queueKeys}
-	if j.mirror.isRunning() {
-		// No snapshot may see a key between the two.
+	if j.mirror.isRunning() || !j.canConflict() {
+		// While the mirror runs, no snapshot may see a key between the two.
 		passes = []func(*stagingBatch, ...*script){func(b *stagingBatch, s ...*script) { b.queueRemoval(s...); b.queueKeys(s...) }}
 	}
 	for _, queue := range passes {

@@ -238,13 +238,14 @@ BEGIN
 END $$;
 
 -- Index builds, and repairs of scattered keys, log whole pages. This lasts for the session.
-CREATE FUNCTION pgland_shadow.compress_wal() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION pgland_shadow.compress_wal(method text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM set_config(name, 'lz4', false) FROM pg_settings WHERE name = 'wal_compression' AND setting = 'off' AND 'lz4' = ANY (enumvals)
+  PERFORM set_config(name, method, false) FROM pg_settings WHERE name = 'wal_compression' AND method IN ('lz4', 'zstd') AND method = ANY (enumvals)
     AND (session_user = 'pgland' OR pgland.is_runner());
 END $$;
 
--- Creates the counterpart of live_index on its table's copy.
+-- Creates the counterpart of live_index on its table's copy. A build cannot be throttled, and
+-- customers' commits wait for its WAL. zstd, if the server has it, makes that smaller and slower.
 CREATE FUNCTION pgland_shadow.create_index(job bigint, live_index regclass, worker_count integer) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET maintenance_work_mem = '256MB'
 SET max_parallel_maintenance_workers = 0 AS $$
@@ -263,7 +264,7 @@ BEGIN
     RAISE 'index % cannot be copied', live_index USING ERRCODE = 'PL002';
   END IF;
   PERFORM set_config('default_tablespace', coalesce(item.spcname, ''), true), set_config('max_parallel_maintenance_workers', worker_count::text, true),
-          pgland_shadow.compress_wal();
+          pgland_shadow.compress_wal('lz4'), pgland_shadow.compress_wal('zstd');
   EXECUTE format('CREATE %sINDEX %s ON %s%s', CASE WHEN item.indisunique THEN 'UNIQUE ' END, index_name, item.own_oid::regclass,
                  substr(item.definition, length(item.prefix) + 1));
   INSERT INTO pgland_shadow.relations VALUES (job, 'index', live_index, ('pgland_shadow.' || index_name)::regclass, item.relfilenode);
