@@ -25,7 +25,7 @@ type BranchHost struct {
 	State BranchHostState `json:"state" enum:"seeding,catching_up,ready,draining,offline"`
 	// Detail explains a State other than ready.
 	Detail string `json:"detail,omitempty"`
-	// Storage is "btrfs", "reflink" or "copy".
+	// Storage is "pages", "btrfs", "reflink" or "copy".
 	Storage string `json:"storage"`
 	// Upstream is the host from which this host receives WAL. It is empty if
 	// that is the primary.

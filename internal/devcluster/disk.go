@@ -93,25 +93,26 @@ func replaceWithCopy(ctx context.Context, target, source string) error {
 
 func (p *Process) getLoopFilePath() string { return filepath.Join(p.Directory, loopFileName) }
 
-// prepareStorage creates a branch host's data directory, on btrfs if possible,
-// and describes how the host will make branches there.
+// prepareStorage creates a branch host's data directory, and describes how the
+// host will make branches there. It needs a loop file only for a disk of a given
+// size, or where the page store does not work.
 func (p *Process) prepareStorage(ctx context.Context) (string, error) {
 	directory := p.GetDataDirectory()
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return "", err
 	}
-	mountErr := p.mountLoopFile(ctx)
-	if mountErr == nil {
-		return "copy-on-write snapshots on a btrfs loop file", nil
-	}
-	driver, err := storage.Open(ctx, storage.Auto, directory)
+	kind, err := storage.Detect(ctx, p.Directory)
 	if err != nil {
 		return "", err
 	}
-	if driver.GetKind() == storage.Copy {
-		return fmt.Sprintf("full copies, because the file system has no copy-on-write and there is no btrfs loop file (%v)", mountErr), nil
+	if kind != storage.Pages || p.cluster.state.Options.LoopFileBytes != 0 {
+		if mountErr := p.mountLoopFile(ctx); mountErr == nil && kind != storage.Pages {
+			kind = storage.Btrfs
+		} else if kind == storage.Copy {
+			return fmt.Sprintf("full copies, because there is neither FUSE, nor a file system with copy-on-write, nor a btrfs loop file (%v)", mountErr), nil
+		}
 	}
-	return "copy-on-write clones (" + driver.GetKind() + ")", nil
+	return "copy-on-write clones (" + kind + ")", nil
 }
 
 func (p *Process) mountLoopFile(ctx context.Context) error {

@@ -42,7 +42,7 @@ type Config struct {
 	// DataDirectory holds the copy of the database and all branches. Its
 	// contents can be recomputed.
 	DataDirectory string `toml:"data_directory"`
-	// Storage is "auto", "btrfs", "reflink" or "copy".
+	// Storage is "auto", "pages", "btrfs", "reflink" or "copy".
 	Storage string `toml:"storage"`
 	// PostgresBinDirectory holds PostgreSQL programs of the primary's major
 	// version. If it is empty, the host searches the usual directories.

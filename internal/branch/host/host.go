@@ -82,12 +82,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
-	if h.storage, err = storage.Open(ctx, config.Storage, h.config.DataDirectory); err != nil {
+	if err := h.openStorage(ctx); err != nil {
 		return err
 	}
-	if h.storage.GetKind() == storage.Copy {
-		logger.Warn("each branch will be a full copy of the database; put data_directory on btrfs or XFS to avoid that", "data_directory", h.config.DataDirectory)
-	}
+	defer h.storage.Close()
 	listener, err := httpserver.Listen(ctx, config.Config)
 	if err != nil {
 		return err
@@ -123,12 +121,26 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	return h.serve(ctx, listener, registry)
 }
 
+func (h *host) openStorage(ctx context.Context) (err error) {
+	var skipped error
+	if h.storage, skipped, err = storage.Open(ctx, h.config.Storage, h.config.DataDirectory); err != nil {
+		return err
+	}
+	if skipped != nil {
+		h.logger.Warn("the page store is not available, so this host cannot follow heavy writes to a large database", "storage", h.storage.GetKind(), "error", skipped)
+	}
+	if h.storage.GetKind() == storage.Copy {
+		h.logger.Warn("each branch will be a full copy of the database; provide /dev/fuse, btrfs or XFS to avoid that", "data_directory", h.config.DataDirectory)
+	}
+	return nil
+}
+
 func (h *host) serve(ctx context.Context, listener *httpserver.Listener, registry *prometheus.Registry) error {
 	// The API and replication outlive ctx, so that open branches can finish.
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	var goroutines sync.WaitGroup
-	var serveErr error
+	var serveErr, storageErr error
 	goroutines.Go(func() {
 		serveErr = listener.Serve(lifetime, h.newHandler(lifetime, registry), h.logger)
 		stop()
@@ -140,6 +152,9 @@ func (h *host) serve(ctx context.Context, listener *httpserver.Listener, registr
 	select {
 	case <-ctx.Done():
 	case <-lifetime.Done():
+	case <-h.storage.Failed():
+		storageErr = errors.New("the page store's process has exited; start the host again")
+		stop()
 	}
 
 	h.isStopping.Store(true)
@@ -151,7 +166,7 @@ func (h *host) serve(ctx context.Context, listener *httpserver.Listener, registr
 	h.branches.close()
 	h.replica.Wait()
 	h.logger.Info("branch host stopped")
-	return serveErr
+	return errors.Join(serveErr, storageErr)
 }
 
 func findBinaries(directory string) (postgres.Binaries, error) {
@@ -173,7 +188,7 @@ func lockDataDirectory(directory string) (*os.File, error) {
 	}
 	path := filepath.Join(directory, lockName)
 	if _, err := os.Stat(path); err != nil {
-		for _, name := range append([]string{"PG_VERSION"}, replica.DirectoryNames...) {
+		for _, name := range append([]string{"PG_VERSION", storage.PagesName}, replica.DirectoryNames...) {
 			if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
 				return nil, fmt.Errorf("data_directory %s contains %q, which no branch host created", directory, name)
 			}

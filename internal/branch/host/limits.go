@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -75,7 +73,7 @@ func (h *host) enforceDiskLimits() {
 	var largestID string
 	var largestGrowth int64
 	for _, current := range h.branches.list() {
-		growth := measureDirectory(current.server.DataDirectory) - current.server.initialBytes
+		growth := h.storage.GetSize(current.server.DataDirectory) - current.server.initialBytes
 		if growth > h.config.MaxBranchDiskMegabytes<<20 {
 			h.branches.drop(current.id, causeDisk, fmt.Sprintf("it grew by more than max_branch_disk_mb (%d)", h.config.MaxBranchDiskMegabytes))
 		} else if largestID == "" || growth > largestGrowth {
@@ -86,18 +84,4 @@ func (h *host) enforceDiskLimits() {
 	if err == nil && freeBytes < h.config.MinFreeDiskMegabytes<<20/2 {
 		h.branches.drop(largestID, causeDisk, fmt.Sprintf("the host's disk is almost full, and this branch had grown most (%d MB)", largestGrowth>>20))
 	}
-}
-
-// measureDirectory returns the total size of the files in path. It ignores
-// errors, because a running server deletes files.
-func measureDirectory(path string) (byteCount int64) {
-	_ = filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				byteCount += info.Size()
-			}
-		}
-		return nil
-	})
-	return byteCount
 }

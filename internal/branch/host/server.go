@@ -110,7 +110,7 @@ func (h *host) startServer(ctx context.Context, reservation *replica.Reservation
 	promotedAt := time.Now()
 	started := &server{Clone: clone, method: reservation.Method}
 	initialBytes := make(chan int64, 1)
-	go func() { initialBytes <- measureDirectory(clone.DataDirectory) }()
+	go func() { initialBytes <- h.storage.GetSize(clone.DataDirectory) }()
 	if started.database, err = h.getDatabaseName(); err == nil {
 		err = started.isolate(ctx)
 	}

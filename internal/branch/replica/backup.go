@@ -193,5 +193,5 @@ func (r *Replica) copyServer(ctx context.Context, source *source, request backup
 	if err := group.Wait(); !errors.Is(err, errComplete) {
 		return nil, err
 	}
-	return result, postgres.GetAccount().TakeOwnership(result.directory)
+	return result, postgres.GetAccount().TakeOwnership(result.directory + "/") // The slash follows a symbolic link.
 }

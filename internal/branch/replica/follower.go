@@ -35,9 +35,8 @@ const (
 	// If a snapshot takes longer, so many pages change that spares cannot keep up,
 	// and each one would multiply the file system's work.
 	slowSnapshotDuration = 3 * time.Second
-	// Writeback starts when both have passed since it last did.
-	writebackInterval      = 200 * time.Millisecond
-	writebackIntervalBytes = 2 << 20
+	// syncTimeFactor times the duration of a sync is the least time until the next.
+	syncTimeFactor = 4
 )
 
 // replayError means that the working copy could not be advanced.
@@ -82,6 +81,7 @@ func (f *follower) run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { f.follower.CompareAndSwap(f, nil) })
 	group.Go(func() error { return f.receiveWAL(ctx) })
 	group.Go(func() error { f.runMaintenance(ctx); return nil })
+	group.Go(func() error { f.syncSnapshots(ctx); return nil })
 	group.Go(func() error {
 		err := f.advanceWorkingCopy(ctx, sync.OnceFunc(func() {
 			f.follower.Store(f)
@@ -167,18 +167,14 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		if err != nil {
 			return err
 		}
-		stopWriteback := f.startWriteback(ctx, working)
 		if working.sender != nil {
 			err = f.waitForSnapshotTime(working, minInterval, maxInterval)
-		}
-		if err == nil && working.sender != nil && f.isSnapshotSlow.Load() {
-			err = f.options.Storage.PrepareClone(working.DataDirectory)
 		}
 		var cloneDuration time.Duration
 		if err == nil {
 			options.origin, cloneDuration, err = f.takeSnapshot(ctx, working)
 		}
-		if stopWriteback(); err != nil {
+		if err != nil {
 			working.destroy()
 			return err
 		}
@@ -191,24 +187,6 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		onCurrent()
 		f.options.OnSupply()
 	}
-}
-
-// startWriteback writes the working copy's changed files to the device while it
-// replays and stops, until stop is called. Left to the snapshot, that would halt
-// replay for so long that a large database never caught up.
-func (f *follower) startWriteback(ctx context.Context, working *standby) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		lastLSN := working.startLSN
-		for f.options.Storage.GetKind() != storage.Copy && clock.Sleep(ctx, writebackInterval) == nil {
-			if end, _ := f.log.GetEnd(); end.LSN > lastLSN+writebackIntervalBytes {
-				storage.StartWriteback(ctx, filepath.Join(working.DataDirectory, "base"))
-				lastLSN = end.LSN
-			}
-		}
-	})
-	return func() { cancel(); writer.Wait() }
 }
 
 // waitForSnapshotTime returns after a request, or after minInterval if either
@@ -246,6 +224,7 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 	if _, err := working.promote(ctx); err != nil {
 		return nil, 0, err
 	}
+	promotedAt := time.Now()
 	if err := working.shutDown(ctx); err != nil {
 		return nil, 0, err
 	}
@@ -264,7 +243,8 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 	}
 	f.isSnapshotSlow.Store(working.sender != nil && time.Since(startedAt) > slowSnapshotDuration)
 	f.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
-	f.options.Logger.Debug("created a ready snapshot", "lsn", boundary.LSN, "stop", stoppedAt.Sub(startedAt), "clone", time.Since(stoppedAt))
+	f.options.Logger.Debug("created a ready snapshot", "lsn", boundary.LSN, "replayed_bytes", uint64(boundary.LSN-working.startLSN),
+		"run", startedAt.Sub(working.startedAt), "promote", promotedAt.Sub(startedAt), "stop", stoppedAt.Sub(promotedAt), "clone", time.Since(stoppedAt))
 	return result, time.Since(stoppedAt), nil
 }
 
@@ -282,15 +262,26 @@ func (f *follower) runMaintenance(ctx context.Context) {
 			cancel()
 			majorityLSN, quorumErr = max(majorityLSN, quorum.MajorityLSN), err
 		}
-		neededLSN, pruneErr := f.snapshots.prune(ctx, majorityLSN)
 		// Trimming is delayed for clones in progress, spares and other hosts.
-		neededLSNs = append(neededLSNs[1:], neededLSN)
-		err := errors.Join(quorumErr, pruneErr, f.log.Trim(neededLSNs[0]))
+		neededLSNs = append(neededLSNs[1:], f.snapshots.prune(majorityLSN))
+		err := errors.Join(quorumErr, f.log.Trim(neededLSNs[0]))
 		if time.Since(profileCheckedAt) > profileInterval {
 			err, profileCheckedAt = errors.Join(err, f.refreshProfile(ctx, &profileVersion)), time.Now()
 		}
 		if err != nil && ctx.Err() == nil {
 			f.options.Logger.Warn("maintenance failed", "error", err)
+		}
+	}
+}
+
+// syncSnapshots keeps a recent snapshot durable, until ctx ends.
+func (f *follower) syncSnapshots(ctx context.Context) {
+	for delay := time.Duration(0); clock.Sleep(ctx, max(delay, snapshotPollInterval)) == nil; {
+		startedAt := time.Now()
+		err := f.snapshots.syncSafe(ctx, syncIntervals[f.options.Storage.GetKind()])
+		if delay = syncTimeFactor * time.Since(startedAt); err != nil && ctx.Err() == nil {
+			f.options.Logger.Warn("maintenance failed", "error", err)
+			delay += maintenanceInterval
 		}
 	}
 }

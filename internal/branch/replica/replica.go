@@ -144,6 +144,12 @@ func New(ctx context.Context, options Options) (*Replica, error) {
 // Run follows the primary until ctx ends. Clones outlive it.
 func (r *Replica) Run(ctx context.Context) {
 	defer r.closeLog()
+	defer func() {
+		// The next process then needs less of the primary's old WAL.
+		if r.options.Storage.GetKind() == storage.Pages {
+			_ = r.snapshots.syncSafe(context.WithoutCancel(ctx), 0) // An earlier snapshot is durable.
+		}
+	}()
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		startedAt := time.Now()
 		err := r.followPrimary(ctx)

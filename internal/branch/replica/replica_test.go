@@ -54,8 +54,9 @@ func newFixture(t *testing.T) *fixture {
 	f.admin = f.cluster.Connect(t)
 	directory := branchtest.NewConfig(t, database.ServiceURL).DataDirectory
 	require.NoError(t, os.MkdirAll(directory, 0o700))
-	driver, err := storage.Open(ctx, storage.Auto, directory)
+	driver, _, err := storage.Open(ctx, storage.Auto, directory)
 	require.NoError(t, err)
+	t.Cleanup(driver.Close)
 	pool, err := primary.Connect(ctx, database.ServiceURL, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)

@@ -25,10 +25,12 @@ const (
 	// power loss if its durability marker exists.
 	descriptorSuffix = ".json"
 	durableSuffix    = ".durable"
-	// syncInterval is the time between snapshots that are synced. Each sync of a
-	// plain copy writes the whole database.
-	syncInterval = 5 * time.Minute
 )
+
+// syncIntervals has the time between snapshots that are synced. Each sync of a
+// plain copy writes the whole database, and a btrfs snapshot is already durable.
+// With pages, a restarted host resumes from the last one.
+var syncIntervals = map[string]time.Duration{storage.Pages: 30 * time.Second, storage.Reflink: 5 * time.Minute, storage.Copy: 5 * time.Minute}
 
 // snapshot is a ready snapshot: an immutable, cleanly stopped data directory.
 type snapshot struct {
@@ -37,11 +39,12 @@ type snapshot struct {
 	CompleteLSN wal.LSN   `json:"complete_lsn"`
 	Time        time.Time `json:"time"`
 	BootID      string    `json:"boot_id"`
+	StorageKind string    `json:"storage_kind"`
 
 	path string
 	// The remaining fields are guarded by snapshotSet.mutex.
 	isDurable bool
-	// referenceCount counts the set itself and the clones in progress.
+	// referenceCount counts the set itself, and the clones and the sync in progress.
 	referenceCount int
 }
 
@@ -56,6 +59,9 @@ type snapshotSet struct {
 	mutex sync.Mutex
 	// snapshots is ordered from oldest to newest.
 	snapshots []*snapshot
+	// majorityLSN is the last argument of prune, and syncing the last target of syncSafe.
+	majorityLSN wal.LSN
+	syncing     *snapshot
 }
 
 func getBootID() string {
@@ -70,7 +76,7 @@ func loadSnapshots(directory string, driver storage.Driver, logger *slog.Logger)
 		return nil, err
 	}
 	for _, entry := range entries {
-		if !entry.IsDir() {
+		if entry.Type().IsRegular() {
 			continue
 		}
 		loaded := &snapshot{path: filepath.Join(directory, entry.Name()), referenceCount: 1}
@@ -80,7 +86,8 @@ func loadSnapshots(directory string, driver storage.Driver, logger *slog.Logger)
 		}
 		_, markerErr := os.Stat(loaded.path + durableSuffix)
 		loaded.isDurable = markerErr == nil
-		if err == nil && (loaded.isDurable || loaded.BootID == getBootID()) {
+		_, volumeErr := os.Stat(loaded.path)
+		if err == nil && volumeErr == nil && loaded.StorageKind == driver.GetKind() && (loaded.isDurable || (loaded.BootID == getBootID() && driver.GetKind() != storage.Pages)) {
 			set.snapshots = append(set.snapshots, loaded)
 		} else {
 			set.release(loaded)
@@ -93,9 +100,9 @@ func loadSnapshots(directory string, driver storage.Driver, logger *slog.Logger)
 // add clones the stopped directory source as the newest snapshot.
 func (s *snapshotSet) add(ctx context.Context, source string, added *snapshot) error {
 	added.path = filepath.Join(s.directory, fmt.Sprintf("%016X-%s", uint64(added.Boundary.LSN), strings.ToLower(rand.Text()[:8])))
-	added.BootID, added.referenceCount = getBootID(), 1
+	added.BootID, added.StorageKind, added.referenceCount = getBootID(), s.storage.GetKind(), 1
 	content, err := json.Marshal(added)
-	if err == nil && s.storage.GetKind() != storage.Copy {
+	if err == nil && (added.StorageKind == storage.Btrfs || added.StorageKind == storage.Reflink) {
 		// The clone would write these pages anyway, but could hide an I/O error.
 		err = storage.Flush(ctx, source)
 	}
@@ -179,32 +186,54 @@ func (s *snapshotSet) retain(keep func(*snapshot) bool) {
 	}
 }
 
+// findSafe returns the newest snapshot that no failover can abandon, or else the
+// oldest. It requires the mutex, and a set that is not empty.
+func (s *snapshotSet) findSafe() *snapshot {
+	return cmp.Or(s.findNewest(func(candidate *snapshot) bool { return candidate.Boundary.LSN <= s.majorityLSN }), s.snapshots[0])
+}
+
+func (s *snapshotSet) findDurable() *snapshot {
+	return s.findNewest(func(candidate *snapshot) bool { return candidate.isDurable })
+}
+
 // prune keeps the newest snapshot, the newest that no failover can abandon, and
-// the newest that survives a power loss. majorityLSN is the position that a
+// the newest that is or is becoming durable. majorityLSN is the position that a
 // majority of the database nodes has flushed. prune returns the position from
 // which the WAL is still needed. Only one goroutine may prune or retain.
-func (s *snapshotSet) prune(ctx context.Context, majorityLSN wal.LSN) (wal.LSN, error) {
+func (s *snapshotSet) prune(majorityLSN wal.LSN) wal.LSN {
+	s.mutex.Lock()
+	s.majorityLSN = majorityLSN
+	if len(s.snapshots) == 0 {
+		s.mutex.Unlock()
+		return 0
+	}
+	// Snapshots that are added from here on are newer than all of these.
+	older, safe, durable, syncing := slices.Clone(s.snapshots[:len(s.snapshots)-1]), s.findSafe(), s.findDurable(), s.syncing
+	s.mutex.Unlock()
+	s.retain(func(candidate *snapshot) bool {
+		return candidate == safe || candidate == durable || candidate == syncing || !slices.Contains(older, candidate)
+	})
+	return safe.Boundary.LSN
+}
+
+// syncSafe makes the safe snapshot durable, unless another one that is less than
+// minInterval older is. Only one goroutine may call it.
+func (s *snapshotSet) syncSafe(ctx context.Context, minInterval time.Duration) error {
 	s.mutex.Lock()
 	if len(s.snapshots) == 0 {
 		s.mutex.Unlock()
-		return 0, nil
+		return nil
 	}
-	// Snapshots that are added from here on are newer than all of these.
-	known := slices.Clone(s.snapshots)
-	safe := cmp.Or(s.findNewest(func(candidate *snapshot) bool { return candidate.Boundary.LSN <= majorityLSN }), known[0])
-	durable := s.findNewest(func(candidate *snapshot) bool { return candidate.isDurable })
+	safe, durable := s.findSafe(), s.findDurable()
+	if safe.isDurable || (durable != nil && safe.Time.Sub(durable.Time) < minInterval) {
+		s.mutex.Unlock()
+		return nil
+	}
+	s.syncing = safe
+	safe.referenceCount++
 	s.mutex.Unlock()
-
-	var err error
-	if durable == nil || safe.Time.Sub(durable.Time) > syncInterval || (s.storage.GetKind() == storage.Btrfs && !safe.isDurable) {
-		if err = s.markDurable(ctx, safe); err == nil {
-			durable = safe
-		}
-	}
-	s.retain(func(candidate *snapshot) bool {
-		return candidate == safe || candidate == durable || !slices.Contains(known[:len(known)-1], candidate)
-	})
-	return safe.Boundary.LSN, err
+	defer s.release(safe)
+	return s.markDurable(ctx, safe)
 }
 
 func (s *snapshotSet) markDurable(ctx context.Context, target *snapshot) error {

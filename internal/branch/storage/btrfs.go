@@ -17,12 +17,6 @@ const (
 	btrfsDeleteSubvolume = 0x5000940f
 )
 
-// These take a pointer to a transaction ID.
-const (
-	btrfsStartSync = 0x80089418
-	btrfsWaitSync  = 0x40089416
-)
-
 // volumeArguments is struct btrfs_ioctl_vol_args.
 type volumeArguments struct {
 	sourceDescriptor int64
@@ -30,8 +24,8 @@ type volumeArguments struct {
 }
 
 // btrfsDriver makes each volume a subvolume. A clone takes one file system
-// transaction, whatever its size.
-type btrfsDriver struct{}
+// transaction, whose time grows with the number of extents that replay has made.
+type btrfsDriver struct{ fileDriver }
 
 func (btrfsDriver) GetKind() string { return Btrfs }
 
@@ -50,23 +44,6 @@ func (btrfsDriver) Clone(_ context.Context, source, target string) error {
 	defer sourceDirectory.Close()
 	if err := callBtrfs(btrfsCreateSnapshot, target, sourceDirectory.Fd()); err != nil {
 		return fmt.Errorf("snapshot %s as %s: %w", source, target, err)
-	}
-	return nil
-}
-
-// PrepareClone commits the current transaction. After a snapshot, writes to a
-// fragmented file leave it a reference update for each of the file's extents.
-func (btrfsDriver) PrepareClone(source string) error {
-	directory, err := os.Open(source)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	var transactionID uint64
-	for _, request := range []uintptr{btrfsStartSync, btrfsWaitSync} {
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, directory.Fd(), request, uintptr(unsafe.Pointer(&transactionID))); errno != 0 {
-			return fmt.Errorf("commit the file system of %s: %w", source, errno)
-		}
 	}
 	return nil
 }

@@ -29,7 +29,22 @@ func (d fileDriver) GetKind() string {
 
 func (fileDriver) Create(path string) error { return os.Mkdir(path, 0o700) }
 
-func (fileDriver) PrepareClone(string) error { return nil }
+func (fileDriver) Failed() <-chan struct{} { return nil }
+
+func (fileDriver) Close() {}
+
+// GetSize ignores errors, because a running server deletes files.
+func (fileDriver) GetSize(path string) (byteCount int64) {
+	_ = filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				byteCount += info.Size()
+			}
+		}
+		return nil
+	})
+	return byteCount
+}
 
 func (fileDriver) Remove(path string) error { return os.RemoveAll(path) }
 
@@ -88,32 +103,19 @@ func (fileDriver) Sync(ctx context.Context, path string) error {
 // reports any earlier write error. It does not make them durable.
 func Flush(ctx context.Context, path string) error {
 	return visitEntries(ctx, path, func(entryPath string, entry fs.DirEntry) error {
-		return syncFileRange(entryPath, entry, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	})
-}
-
-// StartWriteback starts to write the changed pages of the files under path,
-// which may be in use. It leaves every error for Flush to report.
-func StartWriteback(ctx context.Context, path string) {
-	_ = visitEntries(ctx, path, func(entryPath string, entry fs.DirEntry) error {
-		_ = syncFileRange(entryPath, entry, unix.SYNC_FILE_RANGE_WRITE)
+		if entry.IsDir() {
+			return nil
+		}
+		file, err := os.Open(entryPath)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err != nil {
+			return &fs.PathError{Op: "flush", Path: entryPath, Err: err}
+		}
 		return nil
 	})
-}
-
-func syncFileRange(path string, entry fs.DirEntry, flags int) error {
-	if entry.IsDir() {
-		return nil
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := unix.SyncFileRange(int(file.Fd()), 0, 0, flags); err != nil {
-		return &fs.PathError{Op: "flush", Path: path, Err: err}
-	}
-	return nil
 }
 
 // SyncPath calls fsync on one file or directory.

@@ -1,12 +1,13 @@
 // Package storage clones PostgreSQL data directories.
 //
-// A [Driver] makes a clone with a btrfs snapshot, with one reflink per file
-// (XFS, ZFS, bcachefs), or by copying. Only the first is atomic, so callers
-// clone only directories that no process is writing.
+// A [Driver] makes a clone in a page store, with a btrfs snapshot, with one
+// reflink per file (XFS, ZFS, bcachefs), or by copying. Only the btrfs snapshot is
+// atomic, so callers clone only directories that no process is writing.
 package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,47 +18,78 @@ import (
 // The kinds of storage. Auto selects the first of the others that works.
 const (
 	Auto    = "auto"
+	Pages   = "pages"
 	Btrfs   = "btrfs"
 	Reflink = "reflink"
 	Copy    = "copy"
 )
 
 // Kinds lists the values that [Open] accepts.
-var Kinds = []string{Auto, Btrfs, Reflink, Copy}
+var Kinds = []string{Auto, Pages, Btrfs, Reflink, Copy}
 
-// Driver manages volumes: directories that can be cloned.
+// Driver manages volumes: directories that can be cloned. A volume's path lies
+// under the directory of [Open], and can be a symbolic link.
 type Driver interface {
-	// GetKind returns Btrfs, Reflink or Copy.
+	// GetKind returns Pages, Btrfs, Reflink or Copy.
 	GetKind() string
 	// Create makes an empty volume.
 	Create(path string) error
 	// Clone makes target an independent copy of source, with the same owners
 	// and modes. No process may write to source during the call.
 	Clone(ctx context.Context, source, target string) error
-	// PrepareClone does the part of a Clone's work that is possible while
-	// processes still write to source.
-	PrepareClone(source string) error
-	// Sync makes the contents of a clone survive a power loss.
+	// Sync makes a volume that no longer changes survive a power loss. With
+	// Pages, only a synced volume survives Close.
 	Sync(ctx context.Context, path string) error
+	// GetSize returns the total size of the files of a volume, which may be in use.
+	GetSize(path string) int64
 	// Remove deletes a volume. It does nothing if path does not exist.
 	Remove(path string) error
+	// Failed is closed when no volume is usable until the next Open.
+	Failed() <-chan struct{}
+	// Close ends all use of the volumes.
+	Close()
 }
 
-// Open returns the driver of the given kind after testing it in directory.
-func Open(ctx context.Context, kind, directory string) (Driver, error) {
-	var err error
+// Open returns the driver of the given kind after testing it in directory, an
+// absolute path. skipped says why Auto did not select Pages.
+func Open(ctx context.Context, kind, directory string) (_ Driver, skipped, err error) {
+	if kind == Auto || kind == Pages {
+		driver, err := openPageDriver(ctx, directory)
+		if err == nil {
+			return driver, nil, nil
+		}
+		// A store with contents has worked before, so the cause is probably a full disk.
+		if manifests, _ := filepath.Glob(filepath.Join(directory, PagesName, "*.manifest")); kind == Pages || len(manifests) > 0 {
+			return nil, nil, fmt.Errorf("storage %q does not work in %s: %w", Pages, directory, err)
+		}
+		skipped = err
+	}
 	for _, driver := range []Driver{btrfsDriver{}, fileDriver{useReflinks: true}, fileDriver{}} {
 		if kind != Auto && kind != driver.GetKind() {
 			continue
 		}
 		if err = probeDriver(ctx, driver, directory); err == nil {
-			return driver, nil
+			return driver, skipped, os.RemoveAll(filepath.Join(directory, PagesName))
 		}
 	}
 	if err == nil {
-		return nil, fmt.Errorf("storage %q must be one of %q", kind, Kinds)
+		return nil, nil, fmt.Errorf("storage %q must be one of %q", kind, Kinds)
 	}
-	return nil, fmt.Errorf("storage %q does not work in %s: %w", kind, directory, err)
+	return nil, nil, fmt.Errorf("storage %q does not work in %s: %w", kind, directory, err)
+}
+
+// Detect returns the kind that Auto would select in directory, and leaves nothing there.
+func Detect(ctx context.Context, directory string) (string, error) {
+	temporaryDirectory, err := os.MkdirTemp(directory, "probe")
+	if err != nil {
+		return "", err
+	}
+	driver, _, err := Open(ctx, Auto, temporaryDirectory)
+	if err != nil {
+		return "", errors.Join(err, os.RemoveAll(temporaryDirectory))
+	}
+	driver.Close()
+	return driver.GetKind(), os.RemoveAll(temporaryDirectory)
 }
 
 func probeDriver(ctx context.Context, driver Driver, directory string) error {

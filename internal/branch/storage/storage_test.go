@@ -14,17 +14,18 @@ import (
 
 func TestClonesAreIndependent(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{storage.Btrfs, storage.Reflink, storage.Copy} {
+	for _, kind := range []string{storage.Pages, storage.Btrfs, storage.Reflink, storage.Copy} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			directory, err := os.MkdirTemp(os.Getenv(branchtest.DirectoryVariable), "storage")
 			require.NoError(t, err)
 			defer func() { assert.NoError(t, os.RemoveAll(directory)) }()
-			driver, err := storage.Open(t.Context(), kind, directory)
+			driver, _, err := storage.Open(t.Context(), kind, directory)
 			if err != nil && kind != storage.Copy {
 				t.Skipf("%v; set %s to a file system that supports it", err, branchtest.DirectoryVariable)
 			}
 			require.NoError(t, err)
+			defer driver.Close()
 
 			source, target := filepath.Join(directory, "source"), filepath.Join(directory, "target")
 			require.NoError(t, driver.Create(source))
@@ -40,6 +41,7 @@ func TestClonesAreIndependent(t *testing.T) {
 			content, err := os.ReadFile(filepath.Join(target, "base", "page"))
 			require.NoError(t, err)
 			assert.Equal(t, "before", string(content))
+			assert.EqualValues(t, len("before"), driver.GetSize(target))
 			info, err := os.Stat(target)
 			require.NoError(t, err)
 			assert.Equal(t, os.FileMode(0o700), info.Mode().Perm(), "PostgreSQL requires this mode")

@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pgland/pgland/internal/branch/pagestore"
+)
+
+// PagesName is the entry of a driver's directory that holds the page store.
+const PagesName = "pages"
+
+// pageDriver makes each volume a symbolic link into a page store.
+type pageDriver struct {
+	directory string
+	client    *pagestore.Client
+}
+
+func openPageDriver(ctx context.Context, directory string) (Driver, error) {
+	client, err := pagestore.Start(ctx, filepath.Join(directory, PagesName))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range client.RecoveredNames {
+		// A power loss can keep a volume and lose its link.
+		relativePath, _ := url.PathUnescape(name)
+		if _, err := os.Readlink(filepath.Join(directory, relativePath)); err == nil {
+			continue
+		}
+		if err := client.Remove(name); err != nil {
+			client.Close()
+			return nil, err
+		}
+	}
+	return pageDriver{directory: directory, client: client}, nil
+}
+
+func (d pageDriver) getVolumeName(path string) string {
+	return url.PathEscape(strings.TrimPrefix(path, d.directory+"/"))
+}
+
+func (pageDriver) GetKind() string { return Pages }
+
+func (d pageDriver) Create(path string) error { return d.linkVolume(path, "") }
+
+func (d pageDriver) Clone(_ context.Context, source, target string) error {
+	return d.linkVolume(target, d.getVolumeName(source))
+}
+
+func (d pageDriver) linkVolume(path, sourceName string) error {
+	name := d.getVolumeName(path)
+	target, err := filepath.Rel(filepath.Dir(path), d.client.GetPath(name))
+	if err == nil {
+		err = d.client.Create(name, sourceName)
+	}
+	if err == nil {
+		err = os.Symlink(target, path)
+	}
+	return err
+}
+
+func (d pageDriver) Sync(_ context.Context, path string) error {
+	return d.client.Sync(d.getVolumeName(path))
+}
+
+func (d pageDriver) GetSize(path string) int64 {
+	byteCount, _ := d.client.GetSize(d.getVolumeName(path)) // The volume may have been removed.
+	return byteCount
+}
+
+func (d pageDriver) Remove(path string) error {
+	return errors.Join(d.client.Remove(d.getVolumeName(path)), os.RemoveAll(path))
+}
+
+func (d pageDriver) Failed() <-chan struct{} { return d.client.Exited() }
+
+func (d pageDriver) Close() { d.client.Close() }
