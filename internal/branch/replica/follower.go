@@ -21,11 +21,6 @@ const (
 	maintenanceInterval = time.Second
 	profileInterval     = 10 * time.Second
 	trimDelay           = 20 * time.Second
-	reconnectDelay      = 200 * time.Millisecond
-	// peerTimeout is how long a peer's WAL may be behind before the host uses the
-	// primary, and peerRetryDelay is how long it then keeps doing so.
-	peerTimeout    = 2 * time.Second
-	peerRetryDelay = 30 * time.Second
 	// cloneTimeFactor times the duration of a clone is the least time between
 	// unrequested snapshots, so that they use a fifth of the disk's time at most.
 	cloneTimeFactor = 5
@@ -58,6 +53,11 @@ type follower struct {
 	// snapshotRequests asks for a snapshot of the Log's current end.
 	snapshotRequests chan struct{}
 
+	// neededLSN is the position up to which the working copy has replayed the WAL,
+	// or needs it for its next snapshot. isPaused is true while none is received.
+	neededLSN atomic.Uint64
+	isPaused  atomic.Bool
+
 	// isSnapshotSlow is true if the last snapshot halted replay for slowSnapshotDuration.
 	isSnapshotSlow atomic.Bool
 
@@ -77,6 +77,11 @@ func newFollower(replica *Replica, source *source) *follower {
 func (f *follower) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	f.lifetime = ctx
+	if f.backup != nil {
+		f.setNeededLSN(max(f.backup.end, f.source.flushLSN))
+	} else {
+		f.setNeededLSN(f.snapshots.getNewest().CompleteLSN)
+	}
 	defer f.follower.Store(nil)
 	context.AfterFunc(ctx, func() { f.follower.CompareAndSwap(f, nil) })
 	group.Go(func() error { return f.receiveWAL(ctx) })
@@ -93,56 +98,6 @@ func (f *follower) run(ctx context.Context) error {
 		return &replayError{err}
 	})
 	return group.Wait()
-}
-
-// receiveWAL returns when ctx ends or the primary no longer has the next WAL.
-func (f *follower) receiveWAL(ctx context.Context) error {
-	var peerFailedAt time.Time
-	choosePeer := func() Peer {
-		if peer := f.options.GetPeer(); peer != nil && time.Since(peerFailedAt) > peerRetryDelay {
-			return *peer
-		}
-		return Peer{Config: f.source.config}
-	}
-	for ctx.Err() == nil {
-		peer := choosePeer()
-		f.upstream.Store(&peer.Name)
-		err := f.receiveFrom(ctx, peer, func() bool { return choosePeer().Name == peer.Name })
-		switch {
-		case err == nil || ctx.Err() != nil:
-		case peer.Name != "":
-			f.options.Logger.Warn("receiving WAL from the primary, because another host failed", "upstream", peer.Name, "error", err)
-			peerFailedAt = time.Now()
-		case errors.Is(err, wal.ErrGap):
-			return err
-		default:
-			f.options.Logger.Warn("the WAL stream failed", "error", err)
-			_ = clock.Sleep(ctx, reconnectDelay)
-		}
-	}
-	return context.Cause(ctx)
-}
-
-// receiveFrom returns nil when isPreferred reports false.
-func (f *follower) receiveFrom(ctx context.Context, peer Peer, isPreferred func() bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var receiver sync.WaitGroup
-	defer func() { cancel(); receiver.Wait() }()
-	result := make(chan error, 1)
-	receiver.Go(func() { result <- wal.Receive(ctx, peer.Config, f.log) })
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(peerTimeout):
-		}
-		if peer.Name != "" && !f.log.IsCurrent(peerTimeout) {
-			return errors.New("its WAL is behind the primary's")
-		}
-		if !isPreferred() {
-			return nil
-		}
-	}
 }
 
 // advanceWorkingCopy produces snapshots until an error occurs. It calls onCurrent
@@ -184,14 +139,16 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 			// The time is that of writing the changed pages, which waiting would not save.
 			minInterval = min(minInterval, maxInterval/2)
 		}
-		onCurrent()
+		if f.setNeededLSN(options.origin.CompleteLSN); options.origin.CompleteLSN >= f.source.flushLSN {
+			onCurrent()
+		}
 		f.options.OnSupply()
 	}
 }
 
 // waitForSnapshotTime returns after a request, or after minInterval if either
-// maxInterval has passed or much WAL has arrived. It also waits for the primary's
-// position at the follower's start.
+// maxInterval has passed or much WAL has arrived. It also waits for much WAL, or
+// for the primary's position at the follower's start.
 func (f *follower) waitForSnapshotTime(working *standby, minInterval, maxInterval time.Duration) error {
 	ctx := working.streamContext
 	for isRequested := false; !isRequested; {
@@ -207,7 +164,7 @@ func (f *follower) waitForSnapshotTime(working *standby, minInterval, maxInterva
 			return context.Cause(ctx)
 		}
 	}
-	_, err := f.log.WaitFor(ctx, f.source.flushLSN)
+	_, err := f.log.WaitFor(ctx, min(f.source.flushLSN, wal.LSN(f.neededLSN.Load())+snapshotIntervalBytes))
 	return err
 }
 
@@ -253,7 +210,7 @@ func (f *follower) runMaintenance(ctx context.Context) {
 	var majorityLSN wal.LSN
 	neededLSNs := make([]wal.LSN, trimDelay/maintenanceInterval)
 	var profileVersion string
-	for profileCheckedAt := time.Now(); clock.Sleep(ctx, maintenanceInterval) == nil; {
+	for profileCheckedAt := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, maintenanceInterval) {
 		var quorumErr error
 		// The primary is asked only while the answer can release a snapshot.
 		if newest := f.snapshots.getNewest(); newest != nil && newest.Boundary.LSN > majorityLSN {
@@ -264,7 +221,11 @@ func (f *follower) runMaintenance(ctx context.Context) {
 		}
 		// Trimming is delayed for clones in progress, spares and other hosts.
 		neededLSNs = append(neededLSNs[1:], f.snapshots.prune(majorityLSN))
-		err := errors.Join(quorumErr, f.log.Trim(neededLSNs[0]))
+		trimLSN := neededLSNs[0]
+		if f.isLogTooLarge() {
+			trimLSN = neededLSNs[len(neededLSNs)-1]
+		}
+		err := errors.Join(quorumErr, f.log.Trim(trimLSN))
 		if time.Since(profileCheckedAt) > profileInterval {
 			err, profileCheckedAt = errors.Join(err, f.refreshProfile(ctx, &profileVersion)), time.Now()
 		}

@@ -265,7 +265,9 @@ func (r *Replica) GetStatus() Status {
 	}
 	if follower := r.follower.Load(); follower != nil {
 		status.State, status.Detail, status.Upstream = model.BranchHostReady, "", *follower.upstream.Load()
-		if !follower.log.IsCurrent(maxSilence) {
+		if follower.isPaused.Load() {
+			status.State, status.Detail = model.BranchHostCatchingUp, follower.describePause()
+		} else if !follower.log.IsCurrent(maxSilence) {
 			status.State, status.Detail = model.BranchHostCatchingUp, fmt.Sprintf("WAL has been behind the primary for more than %s", maxSilence)
 		}
 	}

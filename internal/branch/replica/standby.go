@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/process"
@@ -94,6 +95,10 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 		return nil, fmt.Errorf("prepare a standby: %w", err)
 	}
 	if isStreaming {
+		result.sender = wal.NewSender(f.log, result.startLSN)
+		if options.isWorkingCopy && f.options.Storage.GetKind() != storage.Copy {
+			result.sender.LimitTo(wal.Position{LSN: max(result.startLSN, options.origin.CompleteLSN) + f.getStepBytes(), Time: options.origin.Time})
+		}
 		err = result.startStreaming(ctx)
 	} else {
 		result.limit.LSN = max(result.limit.LSN, result.startLSN)
@@ -120,7 +125,7 @@ func (s *standby) startStreaming(ctx context.Context) error {
 	}
 	var goroutines sync.WaitGroup
 	ctx, cancel := context.WithCancelCause(ctx)
-	s.sender, s.streamContext = wal.NewSender(s.log, s.startLSN), ctx
+	s.streamContext = ctx
 	s.stopStreaming = func() { cancel(nil); goroutines.Wait() }
 	goroutines.Go(func() {
 		select {

@@ -28,6 +28,8 @@ type Sender struct {
 	log *Log
 	// start is the position before which the client must not be sent anything.
 	start LSN
+	// maxLimit is the position beyond which it is sent nothing.
+	maxLimit Position
 
 	mutex sync.Mutex
 	// limit is the position at which Freeze stopped the stream.
@@ -45,15 +47,29 @@ type Progress struct{ Flushed, Replayed LSN }
 // standby asks for the whole segment again, which would overwrite the records
 // of [Log.WriteCheckpoint], so the Sender omits that part.
 func NewSender(log *Log, start LSN) *Sender {
-	return &Sender{log: log, start: start, progress: Progress{Flushed: start}, frozen: make(chan struct{}), changed: make(chan struct{})}
+	return &Sender{log: log, start: start, maxLimit: Position{LSN: maxLSN}, progress: Progress{Flushed: start}, frozen: make(chan struct{}), changed: make(chan struct{})}
 }
 
-// Freeze ends the stream at the current end of the Log, and returns that end.
+// LimitTo ends the stream at the page boundary before limit, if the Log gets that
+// far. The data there counts as current at limit.Time. Call it before Serve.
+func (s *Sender) LimitTo(limit Position) {
+	s.maxLimit = Position{LSN: limit.LSN - limit.LSN%PageSize, Time: limit.Time}
+}
+
+func (s *Sender) getEnd() (Position, <-chan struct{}) {
+	end, changed := s.log.GetEnd()
+	if end.LSN > s.maxLimit.LSN {
+		return s.maxLimit, nil
+	}
+	return end, changed
+}
+
+// Freeze ends the stream at its current end, and returns that end.
 // Call it at most once.
 func (s *Sender) Freeze() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.limit, _ = s.log.GetEnd()
+	s.limit, _ = s.getEnd()
 	close(s.frozen)
 	return s.limit
 }
@@ -155,7 +171,7 @@ func (s *Sender) getLimit() (Position, <-chan struct{}) {
 	if s.limit.LSN != 0 {
 		return s.limit, nil
 	}
-	return s.log.GetEnd()
+	return s.getEnd()
 }
 
 // stream sends a message at every change of the Log, even with no new bytes. Its
