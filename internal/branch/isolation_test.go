@@ -1,6 +1,8 @@
 package branch_test
 
 import (
+	"errors"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/branch/hostapi"
+	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
@@ -164,6 +167,38 @@ func TestHostUsesNoPathOfThePrimary(t *testing.T) {
 	execute(t, f.connect(f.openBranch(postgres.Superuser)), "DELETE FROM accounts; CHECKPOINT")
 	execute(t, admin, "INSERT INTO accounts VALUES (201, 0)")
 	assert.Equal(t, 201, queryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT count(*) FROM accounts"))
+}
+
+func TestReplayNeverWritesToATablespaceOfThePrimary(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{storage.Auto, storage.Copy} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, 0)
+			config := f.newConfig()
+			config.Storage, config.LogLevel = kind, slog.LevelError
+			stop := branchtest.RunHost(t, config)
+			f.waitForHost(config.Name, isReady)
+			stop()
+			location, err := os.MkdirTemp("", "tablespace")
+			require.NoError(t, err)
+			t.Cleanup(func() { assert.NoError(t, os.RemoveAll(location)) })
+			require.NoError(t, postgres.GetAccount().TakeOwnership(location))
+			f.Primary.Exec(t, "CREATE TABLESPACE archive LOCATION '"+location+"'")
+			f.Primary.Exec(t, "CREATE TABLE archived TABLESPACE archive AS SELECT generate_series(1, 1000); CHECKPOINT")
+			paths, _ := filepath.Glob(filepath.Join(location, "*", "*", "*"))
+			require.NotEmpty(t, paths)
+			modifiedAt := time.Unix(1e9, 0)
+			// The primary does not read the table again. Replay would fill the empty file.
+			require.NoError(t, errors.Join(os.Truncate(paths[0], 0), os.Chtimes(paths[0], modifiedAt, modifiedAt)))
+
+			branchtest.RunHost(t, config)
+			assert.True(t, queryValue[bool](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT to_regclass('archived') IS NOT NULL"))
+			info, err := os.Stat(paths[0])
+			require.NoError(t, err)
+			assert.Equal(t, modifiedAt, info.ModTime())
+		})
+	}
 }
 
 func TestBranchFollowsAReloadOfThePrimarysSettings(t *testing.T) {

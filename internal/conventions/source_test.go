@@ -19,6 +19,7 @@ const modulePath = "github.com/pgland/pgland/"
 // interfaceMethods are called only by libraries, through their interfaces.
 var interfaceMethods = []string{
 	"ContentType", "Logout", "MarshalJSON", "MarshalText", "Resolve", "TypeMap", "UnmarshalJSON", "UnmarshalTOML", "Unwrap",
+	"Forget", "GetAttr", "Mknod", "OpenDir", "Rmdir", "SetAttr",
 }
 
 func parseGoFiles(t *testing.T) map[string]*ast.File {

@@ -89,6 +89,10 @@ type Config struct {
 	// branch. At half of it, the host drops the branch that has grown most.
 	MinFreeDiskMegabytes int64 `toml:"min_free_disk_mb"`
 
+	// AllowSharedNetwork lets a host that cannot create network namespaces serve
+	// a database with code that might reach other machines from a rehearsal.
+	AllowSharedNetwork bool `toml:"allow_shared_network"`
+
 	// PostgresSettings are extra parameters of each branch, such as the
 	// shared_preload_libraries that the user's extensions need.
 	PostgresSettings map[string]string `toml:"postgres_settings,omitempty"`

@@ -27,13 +27,14 @@ const (
 // These statements run as a superuser. They write to the catalogs directly, so
 // that they fire no event trigger and change no schema version.
 const (
+	disabledLibrary = "dblink and postgres_fdw are disabled on a branch"
 	// isolationSQL removes the ways to other servers. A transaction that is only
 	// prepared has not committed, and nobody would ever release its locks.
 	isolationSQL = `
 WITH foreign_tables AS (
   UPDATE pg_foreign_data_wrapper SET fdwhandler = 0 WHERE fdwhandler <> 0
 ), remote_functions AS (
-  UPDATE pg_proc SET probin = 'dblink and postgres_fdw are disabled on a branch'
+  UPDATE pg_proc SET probin = '` + disabledLibrary + `'
   WHERE oid >= 16384 AND probin IN ('$libdir/dblink', '$libdir/postgres_fdw', 'dblink', 'postgres_fdw')
 ), credentials AS (
   UPDATE pg_user_mapping SET umoptions = NULL
@@ -113,6 +114,9 @@ func (h *host) startServer(ctx context.Context, reservation *replica.Reservation
 	go func() { initialBytes <- h.storage.GetSize(clone.DataDirectory) }()
 	if started.database, err = h.getDatabaseName(); err == nil {
 		err = started.isolate(ctx)
+	}
+	if err == nil && clone.HasNetwork() && !h.config.AllowSharedNetwork {
+		err = checkNetworkCode(ctx, started.admin)
 	}
 	if err != nil {
 		started.destroy()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/rpc"
 	"os"
 	"os/exec"
@@ -35,6 +36,7 @@ type Client struct {
 	rpc       *rpc.Client
 	process   *os.Process
 	exited    chan struct{}
+	exitErr   error
 }
 
 // Start runs the store whose files are in directory, an absolute path. It needs
@@ -64,9 +66,12 @@ func Start(ctx context.Context, directory string) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{directory: directory, rpc: rpc.NewClient(pipeConnection{replies, requests}), process: command.Process, exited: make(chan struct{})}
-	go func() { <-exited; close(c.exited) }()
+	go func() { c.exitErr = <-exited; close(c.exited) }()
 	if err := c.openStore(ctx); err != nil {
 		c.Close()
+		if errors.Is(err, io.ErrUnexpectedEOF) { // The process exited by itself.
+			err = errors.Join(err, c.exitErr)
+		}
 		return nil, err
 	}
 	return c, nil

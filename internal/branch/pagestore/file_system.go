@@ -19,6 +19,7 @@ const cacheTimeout = 24 * time.Hour
 
 // fileSystem answers the kernel's requests for a store. It leaves open, flush,
 // fsync and access unimplemented, so the kernel completes them by itself.
+// It has no links, so nothing in a volume leads outside.
 // Permissions are not checked: only a process that was given a volume can reach it.
 type fileSystem struct {
 	fuse.RawFileSystem
@@ -139,7 +140,7 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 	return fuse.OK
 }
 
-func (f *fileSystem) addInode(in *fuse.InHeader, name string, mode uint32, linkTarget string, out *fuse.EntryOut) fuse.Status {
+func (f *fileSystem) addInode(in *fuse.InHeader, name string, mode uint32, out *fuse.EntryOut) fuse.Status {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	parent := f.inodes[in.NodeId]
@@ -151,9 +152,7 @@ func (f *fileSystem) addInode(in *fuse.InHeader, name string, mode uint32, linkT
 	case parent.children[name] != nil:
 		return fuse.Status(syscall.EEXIST)
 	}
-	added := f.newInode(parent.volume, attributes{
-		Mode: mode, UserID: in.Uid, GroupID: in.Gid, ModifiedAt: uint64(time.Now().Unix()), LinkTarget: linkTarget, Size: int64(len(linkTarget)),
-	})
+	added := f.newInode(parent.volume, attributes{Mode: mode, UserID: in.Uid, GroupID: in.Gid, ModifiedAt: uint64(time.Now().Unix())})
 	parent.setChild(name, added)
 	f.fillEntry(added, out)
 	return fuse.OK
@@ -161,20 +160,11 @@ func (f *fileSystem) addInode(in *fuse.InHeader, name string, mode uint32, linkT
 
 // Mknod also creates regular files. Create would add a request for each close.
 func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.addInode(&in.InHeader, name, in.Mode, "", out)
+	return f.addInode(&in.InHeader, name, in.Mode, out)
 }
 
 func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.addInode(&in.InHeader, name, syscall.S_IFDIR|in.Mode, "", out)
-}
-
-func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return f.addInode(in, name, syscall.S_IFLNK|0o777, target, out)
-}
-
-func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	link, _ := f.getInode(in.NodeId)
-	return []byte(link.LinkTarget), fuse.OK
+	return f.addInode(&in.InHeader, name, syscall.S_IFDIR|in.Mode, out)
 }
 
 // unlinkChild requires the mutex.

@@ -58,6 +58,8 @@ type pagePool struct {
 	slotFile  *os.File
 	encoder   *zstd.Encoder
 	decoder   *zstd.Decoder
+	// trimMutex is held while slots are in neither freeSlots nor punchedSlots.
+	trimMutex sync.Mutex
 
 	mutex sync.Mutex
 	// referenceCounts has an element for each slot.
@@ -181,16 +183,28 @@ func (p *pagePool) write(content []byte, shouldCompress bool) (address, error) {
 			return p.appendFrame(frame)
 		}
 	}
+	page, err := p.writeSlot(content)
+	if errors.Is(err, unix.ENOSPC) {
+		// The space of the slots that are being punched is neither usable nor free.
+		p.trimMutex.Lock()
+		defer p.trimMutex.Unlock()
+		return p.writeSlot(content)
+	}
+	return page, err
+}
+
+func (p *pagePool) writeSlot(content []byte) (address, error) {
 	slot, err := p.allocateSlot()
 	if err != nil {
 		return 0, err
 	}
-	page := address(slot+1)<<32 | address(crc32.Checksum(content, castagnoli))
 	if _, err := p.slotFile.WriteAt(content, int64(slot)*pageSize); err != nil {
-		p.release(page)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.referenceCounts[slot], p.punchedSlots = 0, append(p.punchedSlots, slot)
 		return 0, err
 	}
-	return page, nil
+	return address(slot+1)<<32 | address(crc32.Checksum(content, castagnoli)), nil
 }
 
 func (p *pagePool) allocateSlot() (slot uint32, err error) {

@@ -31,6 +31,7 @@ func init() {
 		return
 	}
 	log.SetPrefix(programName + ": ")
+	_ = os.WriteFile("/proc/self/comm", []byte("pgland-pages"), 0) // Otherwise ps shows "exe".
 	// The parent stops its servers first, and they need their files until then.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 	server := rpc.NewServer()

@@ -35,10 +35,9 @@ type attributes struct {
 	Size                  int64
 	// ModifiedAt is in seconds since 1970.
 	ModifiedAt uint64
-	LinkTarget string
 }
 
-// inode is a file, directory, socket or symbolic link. It has one name at most.
+// inode is a file, directory or socket. It has one name at most.
 type inode struct {
 	attributes
 	id uint64

@@ -36,6 +36,8 @@ func (p *pagePool) runTrimming() {
 // trimSlots punches holes at the bottom of freeSlots until getExcessCount, which
 // is called under the mutex, is not positive.
 func (p *pagePool) trimSlots(getExcessCount func() int) {
+	p.trimMutex.Lock()
+	defer p.trimMutex.Unlock()
 	for {
 		p.mutex.Lock()
 		count := min(getExcessCount(), maxTrimCount)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -189,8 +188,7 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 	if err != nil {
 		return nil, 0, err
 	}
-	walDirectory := filepath.Join(working.DataDirectory, "pg_wal")
-	if err := errors.Join(os.RemoveAll(walDirectory), os.Mkdir(walDirectory, 0o700), os.Remove(working.LogPath)); err != nil {
+	if err := errors.Join(wal.RemoveReplayedFiles(working.DataDirectory), os.Remove(working.LogPath)); err != nil {
 		return nil, 0, err
 	}
 	stoppedAt := time.Now()

@@ -179,10 +179,24 @@ func (v *Reservation) Start() (_ *Clone, err error) {
 			err = fmt.Errorf("%w: replication is restarting", ErrNotReady)
 		}
 	}()
-	candidate, err := v.getStandby(ctx)
+	if v.spare != nil {
+		return v.promoteStandby(ctx, v.spare.standby)
+	}
+	directory, origin, err := v.follower.cloneSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
+	if origin.CompleteLSN >= v.Position.LSN {
+		return v.startSnapshot(ctx, directory, origin)
+	}
+	candidate, err := v.follower.startStandby(ctx, standbyOptions{directory: directory, origin: origin, limit: v.Position})
+	if err != nil {
+		return nil, err
+	}
+	return v.promoteStandby(ctx, candidate)
+}
+
+func (v *Reservation) promoteStandby(ctx context.Context, candidate *standby) (*Clone, error) {
 	replayEnd, err := candidate.promote(ctx)
 	if err != nil {
 		candidate.destroy()
@@ -191,19 +205,21 @@ func (v *Reservation) Start() (_ *Clone, err error) {
 	return &Clone{Server: candidate.Server, Position: candidate.limit, follower: v.follower, replayEnd: replayEnd}, nil
 }
 
-func (v *Reservation) getStandby(ctx context.Context) (*standby, error) {
-	if v.spare != nil {
-		return v.spare.standby, nil
-	}
-	directory, origin, err := v.follower.cloneSnapshot(ctx)
+// startSnapshot needs no recovery, because origin was promoted before it stopped.
+func (v *Reservation) startSnapshot(ctx context.Context, directory string, origin *snapshot) (*Clone, error) {
+	server, err := v.follower.launcher.newServer(directory, nil)
 	if err != nil {
+		v.follower.launcher.removeVolume(directory)
 		return nil, err
 	}
-	limit := v.Position
-	if origin.CompleteLSN >= limit.LSN {
-		limit = origin.getPosition()
+	if err = server.start(); err == nil {
+		err = server.waitForStatus(ctx, "ready")
 	}
-	return v.follower.startStandby(ctx, standbyOptions{directory: directory, origin: origin, limit: limit})
+	if err != nil {
+		server.Destroy()
+		return nil, fmt.Errorf("start a clone of a snapshot: %w", err)
+	}
+	return &Clone{Server: server, Position: origin.getPosition(), follower: v.follower, replayEnd: origin.Boundary.LSN}, nil
 }
 
 func (f *follower) getTopUpLimit() wal.LSN {

@@ -120,7 +120,8 @@ func (f *follower) waitForReplay(ctx context.Context) error {
 	f.setStatus(model.BranchHostCatchingUp, f.describePause())
 	f.isPaused.Store(true)
 	defer f.isPaused.Store(false)
-	for f.shouldPause() && clock.Sleep(ctx, maintenanceInterval) == nil {
+	for ctx.Err() == nil && f.shouldPause() {
+		_ = clock.Sleep(ctx, maintenanceInterval)
 	}
 	f.setStatus(model.BranchHostCatchingUp, "replaying WAL after a pause of the WAL stream")
 	return ctx.Err()

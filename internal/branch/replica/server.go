@@ -146,6 +146,7 @@ func (l *launcher) newVolumePath() (string, error) {
 // removeVolume deletes a result of newVolumePath in the background.
 func (l *launcher) removeVolume(path string) {
 	l.removals.Go(func() {
+		_ = unlockTablespaces(path) // The volume may be incomplete.
 		if err := errors.Join(l.options.Storage.Remove(path), os.RemoveAll(filepath.Dir(path))); err != nil {
 			l.options.Logger.Error("cannot delete a volume", "path", path, "error", err)
 		}
@@ -183,7 +184,7 @@ func (l *launcher) newServer(directory string, extraSettings postgres.Settings) 
 		}
 	}
 	for name, content := range map[string]string{
-		"postgresql.conf": "", "postgresql.auto.conf": "", "pg_ident.conf": "", "standby.signal": "",
+		"postgresql.conf": "", "postgresql.auto.conf": "", "pg_ident.conf": "",
 		"pg_hba.conf": "local all all trust\n",
 	} {
 		if err := server.WriteFile(name, content); err != nil {
@@ -226,6 +227,9 @@ func (s *Server) getSocketPath(port int) string {
 func (s *Server) Dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "unix", s.getSocketPath(serverPort))
 }
+
+// HasNetwork reports whether the server shares the host's network namespace.
+func (s *Server) HasNetwork() bool { return s.launcher.cloneFlags == 0 }
 
 // GetPID returns the process ID of the postmaster.
 func (s *Server) GetPID() int { return s.process.Pid }

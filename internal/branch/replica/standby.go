@@ -90,6 +90,9 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 	if err == nil {
 		result.Server, err = f.launcher.newServer(options.directory, settings)
 	}
+	if err == nil {
+		err = errors.Join(lockTablespaces(options.directory), result.WriteFile("standby.signal", ""))
+	}
 	if err != nil {
 		f.launcher.removeVolume(options.directory)
 		return nil, fmt.Errorf("prepare a standby: %w", err)
@@ -194,17 +197,16 @@ func (s *standby) promote(ctx context.Context) (wal.LSN, error) {
 	if err != nil {
 		return 0, err
 	}
-	return promotion.Begin, errors.Join(s.log.CheckReplayEnd(promotion.Begin, s.limit.LSN), checkTablespaces(s.DataDirectory))
+	return promotion.Begin, errors.Join(s.log.CheckReplayEnd(promotion.Begin, s.limit.LSN), unlockTablespaces(s.DataDirectory))
 }
 
-// checkTablespaces fails after the replay of CREATE TABLESPACE, which links to a
-// directory that clones would share. A new base backup moves it inside.
-func checkTablespaces(directory string) error {
-	entries, err := os.ReadDir(filepath.Join(directory, "pg_tblspc"))
-	for _, entry := range entries {
-		if !entry.IsDir() {
-			return fmt.Errorf("tablespace %s was created after the base backup", entry.Name())
-		}
-	}
-	return err
+// lockTablespaces makes the replay of CREATE TABLESPACE fail. It would link to
+// the statement's path, which clones would share, and which can be the primary's
+// own directory. The base backup that follows moves the tablespace inside.
+func lockTablespaces(directory string) error {
+	return os.Chmod(filepath.Join(directory, "pg_tblspc"), 0o500)
+}
+
+func unlockTablespaces(directory string) error {
+	return os.Chmod(filepath.Join(directory, "pg_tblspc"), 0o700)
 }

@@ -167,6 +167,7 @@ func (l *Log) WriteCheckpoint(dataDirectory string, boundary Boundary, end LSN) 
 	history := l.History.dropAncestors(boundary.Timeline.ID)
 	segmentStart := l.Layout.GetSegmentStart(pagesStart)
 	return errors.Join(
+		removeFiles(dataDirectory, func(string) bool { return true }),
 		l.writeSegmentBytes(dataDirectory, history, l.formatPageHeader(boundary, segmentStart, 0), segmentStart),
 		l.writeSegmentBytes(dataDirectory, history, pages, pagesStart),
 		l.writeSegments(dataDirectory, history, boundary.LSN, end),

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -86,4 +87,24 @@ func ReadPromotion(dataDirectory string) (Timeline, error) {
 		return Timeline{}, err
 	}
 	return history.GetCurrent(), nil
+}
+
+// RemoveReplayedFiles deletes the WAL from before the promotion of a stopped copy.
+// The rest lets it start as a primary, with no recovery.
+func RemoveReplayedFiles(dataDirectory string) error {
+	promotion, err := ReadPromotion(dataDirectory)
+	if err != nil {
+		return err
+	}
+	return removeFiles(dataDirectory, func(name string) bool { return !strings.HasPrefix(name, fmt.Sprintf("%08X", promotion.ID)) })
+}
+
+// removeFiles deletes the files under pg_wal for which matches returns true.
+func removeFiles(dataDirectory string, matches func(name string) bool) error {
+	return filepath.WalkDir(filepath.Join(dataDirectory, "pg_wal"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && matches(entry.Name()) {
+			err = os.Remove(path)
+		}
+		return err
+	})
 }

@@ -1,0 +1,1 @@
+# A page store in user space
