@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,8 +19,10 @@ import (
 
 const (
 	// pageSize is the unit of copy-on-write, and PostgreSQL's default block size.
-	pageSize      = 8192
-	slotFileName  = "slots"
+	pageSize = 8192
+	// Slots are striped over several files, because the kernel serializes the writes to one.
+	slotFileCount = 16
+	slotPrefix    = "slots-"
 	segmentPrefix = "segment-"
 
 	lengthBits, offsetBits = 14, 26
@@ -36,7 +39,7 @@ var (
 // address locates an immutable page. It is one of:
 //
 //	0                                      a page of zeros
-//	0 | slot + 1 (31 bits) | CRC-32C (32)  a page of the slot file
+//	0 | slot + 1 (31 bits) | CRC-32C (32)  a page of a slot file
 //	1 | segment | offset | length          a zstd frame, which has its own checksum
 type address uint64
 
@@ -49,13 +52,15 @@ type segment struct {
 	file           *os.File
 	size           int64
 	referenceCount int
+	// writeMutex makes writers sleep. On the file's lock in the kernel, they would spin.
+	writeMutex sync.Mutex
 }
 
 // pagePool stores reference-counted pages. It is safe for concurrent use, and
 // holds its mutex during no read or write.
 type pagePool struct {
 	directory string
-	slotFile  *os.File
+	slotFiles [slotFileCount]*os.File
 	encoder   *zstd.Encoder
 	decoder   *zstd.Decoder
 	// trimMutex is held while slots are in neither freeSlots nor punchedSlots.
@@ -78,14 +83,19 @@ type pagePool struct {
 // retain for each page in use, and then collectGarbage.
 func openPagePool(directory string) (pool *pagePool, err error) {
 	pool = &pagePool{directory: directory, segments: map[int]*segment{}}
-	if pool.slotFile, err = os.OpenFile(filepath.Join(directory, slotFileName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-		return nil, err
+	var maxSize int64
+	for index := range pool.slotFiles {
+		file, err := os.OpenFile(filepath.Join(directory, slotPrefix+strconv.Itoa(index)), os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		size, err := file.Seek(0, io.SeekEnd)
+		if err != nil {
+			return nil, err
+		}
+		pool.slotFiles[index], maxSize = file, max(maxSize, size)
 	}
-	info, err := pool.slotFile.Stat()
-	if err != nil {
-		return nil, err
-	}
-	pool.referenceCounts = make([]uint32, info.Size()/pageSize)
+	pool.referenceCounts = make([]uint32, maxSize/pageSize*slotFileCount)
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return nil, err
@@ -99,11 +109,15 @@ func openPagePool(directory string) (pool *pagePool, err error) {
 			pool.tailID = max(pool.tailID, id+1)
 		}
 	}
-	if pool.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(2*pageSize)); err != nil {
+	if pool.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest)); err != nil {
 		return nil, err
 	}
 	pool.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 	return pool, err
+}
+
+func (p *pagePool) locateSlot(slot uint32) (file *os.File, offset int64) {
+	return p.slotFiles[slot%slotFileCount], int64(slot/slotFileCount) * pageSize
 }
 
 func (p *pagePool) openSegment(id int) error {
@@ -198,7 +212,8 @@ func (p *pagePool) writeSlot(content []byte) (address, error) {
 	if err != nil {
 		return 0, err
 	}
-	if _, err := p.slotFile.WriteAt(content, int64(slot)*pageSize); err != nil {
+	file, offset := p.locateSlot(slot)
+	if _, err := file.WriteAt(content, offset); err != nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.referenceCounts[slot], p.punchedSlots = 0, append(p.punchedSlots, slot)
@@ -242,6 +257,8 @@ func (p *pagePool) appendFrame(frame []byte) (address, error) {
 	tail.size += int64(len(frame))
 	tail.referenceCount++
 	p.mutex.Unlock()
+	tail.writeMutex.Lock()
+	defer tail.writeMutex.Unlock()
 	if _, err := tail.file.WriteAt(frame, offset); err != nil {
 		p.release(page)
 		return 0, err
@@ -267,8 +284,9 @@ func (p *pagePool) read(content []byte, page address) error {
 			return errors.Join(fmt.Errorf("the page at offset %d of %s is damaged", offset, file.Name()), err)
 		}
 	default:
-		if _, err := p.slotFile.ReadAt(content, int64(page.getSlot())*pageSize); err != nil || crc32.Checksum(content, castagnoli) != uint32(page) {
-			return errors.Join(fmt.Errorf("the page in slot %d of %s is damaged", page.getSlot(), p.slotFile.Name()), err)
+		file, offset := p.locateSlot(page.getSlot())
+		if _, err := file.ReadAt(content, offset); err != nil || crc32.Checksum(content, castagnoli) != uint32(page) {
+			return errors.Join(fmt.Errorf("the page at offset %d of %s is damaged", offset, file.Name()), err)
 		}
 	}
 	return nil
@@ -276,7 +294,7 @@ func (p *pagePool) read(content []byte, page address) error {
 
 // syncFiles makes every page that has been written durable.
 func (p *pagePool) syncFiles() error {
-	files := []*os.File{p.slotFile}
+	files := slices.Clone(p.slotFiles[:])
 	p.mutex.Lock()
 	for _, current := range p.segments {
 		files = append(files, current.file)

@@ -241,7 +241,7 @@ func TestConcurrentWritesToOnePageAreAllKept(t *testing.T) {
 
 func TestDamagedFilesGiveErrorsAndNoWrongData(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{"slots", "segment-*", "*.manifest"} {
+	for _, pattern := range []string{"slots-0", "segment-*", "*.manifest"} {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()

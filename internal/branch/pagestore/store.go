@@ -4,7 +4,7 @@
 //
 //	PostgreSQL --> kernel's cache --FUSE--> volume: inodes and page maps (memory)
 //	                                          | addresses
-//	                                        page pool: slot file and segments (disk)
+//	                                        page pool: slot files and segments (disk)
 //
 // The store runs in a child process, which [Start] creates and a [Client]
 // controls. A process that served its own file system could deadlock in fork or

@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,14 +50,16 @@ func (p *pagePool) trimSlots(getExcessCount func() int) {
 		p.freeSlots, p.idleSlotCount = p.freeSlots[count:], max(0, p.idleSlotCount-count)
 		p.mutex.Unlock()
 
-		slices.Sort(slots)
+		slices.SortFunc(slots, func(a, b uint32) int { return cmp.Or(cmp.Compare(a%slotFileCount, b%slotFileCount), cmp.Compare(a, b)) })
 		for start, end := 0, 1; start < count; end++ {
-			if end == count || slots[end] != slots[end-1]+1 {
+			if end == count || slots[end] != slots[end-1]+slotFileCount {
+				file, offset := p.locateSlot(slots[start])
 				// After an error, the slots keep their space and are still reused.
-				_ = unix.Fallocate(int(p.slotFile.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(slots[start])*pageSize, int64(end-start)*pageSize)
+				_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, int64(end-start)*pageSize)
 				start = end
 			}
 		}
+		slices.Sort(slots)
 		slices.Reverse(slots)
 		p.mutex.Lock()
 		p.punchedSlots = append(p.punchedSlots, slots...)
