@@ -158,14 +158,17 @@ func (r *Replica) copyServer(ctx context.Context, source *source, request backup
 	if err := r.options.Storage.Create(result.directory); err != nil {
 		return nil, err
 	}
-	connection.Frontend().SendQuery(&pgproto3.Query{
-		String: fmt.Sprintf("BASE_BACKUP (LABEL 'pgland', CHECKPOINT '%s', WAIT false)", request.checkpointMode),
-	})
+	options := fmt.Sprintf("LABEL 'pgland', CHECKPOINT '%s', WAIT false", request.checkpointMode)
+	// Compression takes one core of the server, which a busy primary may not have.
+	if request.checkpointMode == "fast" && supportsZstd(ctx, connection) {
+		options += ", COMPRESSION 'zstd', COMPRESSION_DETAIL 'level=1'"
+	}
+	connection.Frontend().SendQuery(&pgproto3.Query{String: "BASE_BACKUP (" + options + ")"})
 	if err := connection.Frontend().Flush(); err != nil {
 		return nil, err
 	}
 	stream := &backupStream{connection: connection, timeout: request.timeout, reportProgress: func(byteCount int64) {
-		r.setStatus(model.BranchHostSeeding, fmt.Sprintf("copied %d MB of the base backup", byteCount>>20))
+		r.setStatus(model.BranchHostSeeding, fmt.Sprintf("received %d MB of the base backup", byteCount>>20))
 	}}
 	if result.start, err = stream.receivePosition(); err != nil {
 		return nil, err
@@ -194,4 +197,12 @@ func (r *Replica) copyServer(ctx context.Context, source *source, request backup
 		return nil, err
 	}
 	return result, postgres.GetAccount().TakeOwnership(result.directory + "/") // The slash follows a symbolic link.
+}
+
+// supportsZstd returns false after an error, which the next command on connection reports.
+func supportsZstd(ctx context.Context, connection *pgconn.PgConn) bool {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	results, err := connection.Exec(ctx, `SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'wal_compression' AND 'zstd' = ANY (enumvals)`).ReadAll()
+	return err == nil && len(results) == 1 && len(results[0].Rows) == 1
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
 
 	"github.com/pgland/pgland/internal/branch/wal"
 )
@@ -92,16 +94,27 @@ func (s *backupStream) extractArchives(directory string) error {
 		return err
 	}
 	defer root.Close()
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
 	for {
 		if _, err := io.Copy(io.Discard, s); err != nil || s.isDone {
 			return err
 		}
-		prefix := "."
-		if name := strings.TrimSuffix(s.nextArchive, ".tar"); name != "base" {
+		prefix, archive := ".", io.Reader(s)
+		name, extension, _ := strings.Cut(s.nextArchive, ".")
+		if name != "base" {
 			prefix = filepath.Join("pg_tblspc", name)
 		}
-		s.nextArchive = ""
-		if err := extractArchive(root, prefix, tar.NewReader(s)); err != nil {
+		if s.nextArchive = ""; extension == "tar.zst" {
+			archive, err = decoder, decoder.Reset(s)
+		}
+		if err == nil {
+			err = extractArchive(root, prefix, tar.NewReader(archive))
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -124,12 +137,25 @@ func extractArchive(root *os.Root, prefix string, archive *tar.Reader) error {
 		case tar.TypeReg:
 			var file *os.File
 			if file, err = root.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
-				_, err = io.CopyBuffer(struct{ io.Writer }{file}, archive, buffer)
-				err = errors.Join(err, file.Close())
+				err = errors.Join(copyUncached(file, archive, buffer), file.Close())
 			}
 		}
 		if err != nil {
 			return err
 		}
+	}
+}
+
+// copyUncached keeps a large file out of the kernel's cache. It would displace
+// everything else, and allocating its memory can be slower than the network.
+func copyUncached(target *os.File, source io.Reader, buffer []byte) error {
+	const chunkBytes = 4 << 20
+	for {
+		byteCount, err := io.CopyBuffer(struct{ io.Writer }{target}, io.LimitReader(source, chunkBytes), buffer)
+		if err != nil || byteCount < chunkBytes {
+			return err
+		}
+		// This starts to write the new pages, and drops those that are written.
+		_ = unix.Fadvise(int(target.Fd()), 0, 0, unix.FADV_DONTNEED)
 	}
 }
