@@ -29,6 +29,9 @@ const (
 	// If a snapshot takes longer, so many pages change that spares cannot keep up,
 	// and each one would multiply the file system's work.
 	slowSnapshotDuration = 3 * time.Second
+	// A snapshot waits up to maxCatchUpDuration for the lag to fall to snapshotLagBytes.
+	maxCatchUpDuration = time.Second
+	snapshotLagBytes = 128 << 10
 	// syncTimeFactor times the duration of a sync is the least time until the next.
 	syncTimeFactor = 4
 )
@@ -164,7 +167,15 @@ func (f *follower) waitForSnapshotTime(working *standby, minInterval, maxInterva
 		}
 	}
 	_, err := f.log.WaitFor(ctx, min(f.source.flushLSN, wal.LSN(f.neededLSN.Load())+snapshotIntervalBytes))
-	return err
+	if err != nil {
+		return err
+	}
+	// A snapshot ends where the Log does when it starts. Waiting for replay first
+	// costs little, and includes the WAL of the requests that arrive meanwhile.
+	ctx, cancel := context.WithTimeout(ctx, maxCatchUpDuration)
+	defer cancel()
+	_ = working.waitForProgress(ctx, func(wal.Progress) bool { return working.sender.GetLag() <= snapshotLagBytes }) // The promotion reports a failure.
+	return nil
 }
 
 func (f *follower) requestSnapshot() {

@@ -85,7 +85,7 @@ func (f *follower) startSpare(ctx context.Context) (*spare, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = started.waitForProgress(ctx, func(wal.Progress) bool { return started.getLag() <= caughtUpLagBytes || f.isOvertaken(started) })
+	err = started.waitForProgress(ctx, func(wal.Progress) bool { return started.sender.GetLag() <= caughtUpLagBytes || f.isOvertaken(started) })
 	if err == nil && f.isOvertaken(started) {
 		err = errSpareOvertaken
 	}
@@ -132,13 +132,6 @@ func (s *standby) getReplayLSN() wal.LSN {
 	return max(progress.Replayed, s.startLSN)
 }
 
-// getLag returns the number of bytes of the Log that the standby has not replayed.
-func (s *standby) getLag() wal.LSN {
-	replayLSN := s.getReplayLSN()
-	end, _ := s.log.GetEnd()
-	return max(end.LSN, replayLSN) - replayLSN
-}
-
 // isOvertaken reports whether a new clone would catch up sooner than candidate.
 func (f *follower) isOvertaken(candidate *standby) bool {
 	newest := f.snapshots.getNewest()
@@ -169,7 +162,7 @@ func (f *follower) takeSpare() (taken *spare) {
 		return nil
 	}
 	current := slices.DeleteFunc(slices.Clone(f.spares), func(candidate *spare) bool {
-		return candidate.streamContext.Err() != nil || candidate.getLag() > maxSpareLagBytes
+		return candidate.streamContext.Err() != nil || candidate.sender.GetLag() > maxSpareLagBytes
 	})
 	if len(current) > 0 {
 		taken = slices.MaxFunc(current, func(a, b *spare) int { return cmp.Compare(a.getReplayLSN(), b.getReplayLSN()) })

@@ -81,6 +81,14 @@ func (s *Sender) GetProgress() (Progress, <-chan struct{}) {
 	return s.progress, s.changed
 }
 
+// GetLag returns the number of bytes of the stream that the client has not replayed.
+func (s *Sender) GetLag() LSN {
+	progress, _ := s.GetProgress()
+	replayed := max(progress.Replayed, s.start)
+	end, _ := s.getEnd()
+	return max(end.LSN, replayed) - replayed
+}
+
 // Serve answers the client on connection until either side fails or ctx ends.
 // It closes connection.
 func (s *Sender) Serve(ctx context.Context, connection net.Conn) error {
