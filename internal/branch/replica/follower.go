@@ -31,7 +31,7 @@ const (
 	slowSnapshotDuration = 3 * time.Second
 	// A snapshot waits up to maxCatchUpDuration for the lag to fall to snapshotLagBytes.
 	maxCatchUpDuration = time.Second
-	snapshotLagBytes = 128 << 10
+	snapshotLagBytes   = 128 << 10
 	// syncTimeFactor times the duration of a sync is the least time until the next.
 	syncTimeFactor = 4
 )

@@ -18,13 +18,13 @@ const (
 	maxDataAge = 25 * time.Second
 	// walWaitTimeout is how long a request waits for its minimum LSN to arrive.
 	walWaitTimeout = 5 * time.Second
-	// maxTopUpBytes is the most WAL that a clone replays for a request. Past
-	// it, requests wait for a new snapshot. A plain copy makes that expensive.
-	maxTopUpBytes     = 4 << 20
-	maxCopyTopUpBytes = 64 << 20
 	// The next spare is ready sooner than a clone replays more than this.
 	maxTopUpBytesWithSpares = 1 << 20
 )
+
+// topUpLimits has the most WAL that a clone replays for a request, with cold
+// caches. Past it, a new snapshot is faster, and several requests share it.
+var topUpLimits = map[string]wal.LSN{storage.Pages: 128 << 10, storage.Btrfs: 4 << 20, storage.Reflink: 4 << 20, storage.Copy: 64 << 20}
 
 // ErrNotReady means that the copy cannot serve a request at present.
 var ErrNotReady = errors.New("the host is not ready")
@@ -150,7 +150,7 @@ func (q Requirement) Reserve() *Reservation {
 	backlog := end.LSN - newest.CompleteLSN
 	limit := f.getTopUpLimit()
 	if f.options.SpareCount > 0 && f.options.Storage.GetKind() != storage.Copy {
-		limit = maxTopUpBytesWithSpares
+		limit = min(limit, maxTopUpBytesWithSpares)
 	}
 	if backlog > min(limit, f.getTopUpLimit()/2) {
 		f.requestSnapshot()
@@ -222,9 +222,4 @@ func (v *Reservation) startSnapshot(ctx context.Context, directory string, origi
 	return &Clone{Server: server, Position: origin.getPosition(), follower: v.follower, replayEnd: origin.Boundary.LSN}, nil
 }
 
-func (f *follower) getTopUpLimit() wal.LSN {
-	if f.options.Storage.GetKind() == storage.Copy {
-		return maxCopyTopUpBytes
-	}
-	return maxTopUpBytes
-}
+func (f *follower) getTopUpLimit() wal.LSN { return topUpLimits[f.options.Storage.GetKind()] }
