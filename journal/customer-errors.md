@@ -38,6 +38,21 @@ progress" from the commit log. I rejected it, because it marks all snapshots as 
 until every older transaction has ended. A `BEFORE UPDATE` trigger would make PostgreSQL lock each row for customers too,
 and under the updater's own ID.
 
+With gdb on a real landing, `direct` and `optimistic`, on 17 and 18, the customer's update failed in all four cases before the
+change, and waited in all four after it. I could not provoke it without gdb: 6,300 rollbacks beside 254,000 updates gave no error.
+
+The cost, in three alternating runs on one 8-core virtual machine whose speed varied. "After" includes the deadlock rule below.
+
+| | Before | After |
+| --- | --- | --- |
+| Median fence in ms, `BenchmarkAttempt/keyed` | 2.63, 3.38, 3.28 | 3.61, 3.38, 3.06 |
+| The same, `gated` | 4.63, 5.98, 5.77 | 4.82, 6.09, 5.67 |
+| Median committing attempt in ms, 60 medium proposals at 5,000 writes/s | 111, 124, 99 | 124, 135, 111 |
+
+The fence's cost is below the noise, and early statements pay about a tenth. One of those 180 proposals did not land in
+40 s. Its 22 attempts each ran out of time for their locks, and a dry run, unlike a fence, never adapted to that.
+It does now, and a change with over 1,000 rows to lock is no longer timed as a candidate for `direct`.
+
 What remains exposed is a row that the landing updates without having locked it: one that the rehearsal did not update,
 or that follows the first 100,000 of a table. Only a correction in PostgreSQL closes that.
 

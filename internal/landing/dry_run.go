@@ -12,6 +12,9 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+// rowLockDuration is about the time that a fence needs to lock one row that nobody holds.
+const rowLockDuration = 10 * time.Microsecond
+
 // choosePlanWithDryRuns sets a.plan. A dry run loads the backend's caches and the
 // rows' pages, finds the rows that the steps lock now, and times the steps on
 // the primary, where they are often much faster than on a new branch.
@@ -34,7 +37,8 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 		isCold := !a.session.isWarm(accessedTables)
 		a.session.markWarm(accessedTables)
 		a.plan = a.newPlanner(nil).buildPlan()
-		needsTiming := a.plan.getStrategy() != model.StrategyDirect && couldBeDirect && !a.wasTimed
+		needsTiming := a.plan.getStrategy() != model.StrategyDirect && couldBeDirect && !a.wasTimed &&
+			time.Duration(len(a.rowLocks))*rowLockDuration <= a.lander.Limits.GetStepBudget()
 		if needsTiming {
 			a.plan = wholePlan
 		} else if a.plan.getStrategy() != model.StrategyDirect {

@@ -189,8 +189,8 @@ func (l *Landing) adaptToContention(contention *ContentionError, failed *attempt
 	switch {
 	case contention.Kind == ContentionMissingRows:
 		l.needsGate = true
-	case contention.Kind == ContentionLock && failed.isFenced && failed.blockerPID == 0:
-		l.overrunCount++ // Time ran out although nobody was in the way.
+	case contention.Kind == ContentionLock && failed.blockerPID == 0 && (failed.isFenced || failed.early == nil):
+		l.overrunCount++ // A fence or a dry run ran out of time although nobody was in the way.
 	case contention.Kind == ContentionConflict, contention.Kind == ContentionTimeout && !failed.isFenced && !isLongBlocked:
 		// Only the fence protects a step from rows that keep changing.
 		l.budgetLevel = min(l.budgetLevel+1, len(budgetFactors)-1)
