@@ -34,6 +34,8 @@ type attempt struct {
 	reusedCounts        map[string]int64
 	// isUncontended means that the fence locks only rows that are rarely written.
 	isUncontended bool
+	// finishFence lets the next attempt that waits for the budget start.
+	finishFence func()
 	// isFenced is true once the fence has been entered.
 	isFenced bool
 	// activity says what the transaction is doing, for an error message.
@@ -43,6 +45,8 @@ type attempt struct {
 }
 
 func (a *attempt) run(ctx context.Context) error {
+	a.finishFence = func() {}
+	defer func() { a.finishFence() }()
 	if err := a.bindProgram(ctx, a.session); err != nil {
 		return err
 	}
@@ -65,8 +69,10 @@ func (a *attempt) run(ctx context.Context) error {
 // waitForBudget returns when fences are within their share. The wait is not part
 // of the attempt's duration.
 func (a *attempt) waitForBudget(ctx context.Context) error {
-	err := a.lander.fences.waitForBudget(ctx)
-	a.startedAt = time.Now()
+	finish, err := a.lander.fences.waitForBudget(ctx)
+	if a.startedAt = time.Now(); err == nil {
+		a.finishFence = finish
+	}
 	return err
 }
 

@@ -14,38 +14,77 @@ import (
 const (
 	// fenceBurst is the fence time that can be spent ahead of the share.
 	fenceBurst = 200 * time.Millisecond
-	allFences  = math.MaxInt32
+	// Beyond peakBurst, that time is spent at peakShareFactor times the share, so
+	// that a database with some spare capacity catches up between two fences.
+	peakBurst       = 10 * time.Millisecond
+	peakShareFactor = 2
+	// maxStartDelay is how long an attempt that has not left its fence delays the next one.
+	maxStartDelay = 30 * time.Millisecond
+	allFences     = math.MaxInt32
 )
 
-// fenceLimiter keeps a fence that closes the gate from overlapping any other,
-// and limits the share of time that fences take.
-type fenceLimiter struct {
+// timeBudget is a token bucket of fence time, which is charged after the fence.
+type timeBudget struct {
 	share float64
-	slots *semaphore.Weighted
-
-	mutex sync.Mutex
+	burst time.Duration
 	// paidAt is when the fence time spent so far is within the share.
 	paidAt time.Time
 }
 
+func (b *timeBudget) scale(fenceTime time.Duration) time.Duration {
+	return time.Duration(float64(fenceTime) / b.share)
+}
+
+func (b *timeBudget) charge(startedAt time.Time, duration time.Duration) {
+	if b.paidAt.Before(startedAt) {
+		b.paidAt = startedAt
+	}
+	b.paidAt = b.paidAt.Add(b.scale(duration))
+}
+
+func (b *timeBudget) getDelay() time.Duration { return time.Until(b.paidAt.Add(-b.scale(b.burst))) }
+
+// fenceLimiter keeps a fence that closes the gate from overlapping any other,
+// and limits the share of time that fences take.
+type fenceLimiter struct {
+	slots *semaphore.Weighted
+	// starts admits one attempt at a time to the budget. Otherwise all that wait
+	// would start together, before the first is charged.
+	starts *semaphore.Weighted
+
+	mutex         sync.Mutex
+	average, peak timeBudget
+}
+
 func newFenceLimiter(share float64) *fenceLimiter {
-	return &fenceLimiter{share: share, slots: semaphore.NewWeighted(allFences)}
+	return &fenceLimiter{
+		slots: semaphore.NewWeighted(allFences), starts: semaphore.NewWeighted(1),
+		average: timeBudget{share: share, burst: fenceBurst}, peak: timeBudget{share: peakShareFactor * share, burst: peakBurst},
+	}
 }
 
 // waitForBudget returns when fences are within their share. It is called before
-// the transaction begins, so no lock is held meanwhile.
-func (l *fenceLimiter) waitForBudget(ctx context.Context) error {
-	for {
-		l.mutex.Lock()
-		delay := time.Until(l.paidAt.Add(-l.scale(fenceBurst)))
-		l.mutex.Unlock()
-		if delay <= 0 {
-			return nil
-		}
+// the transaction begins, so no lock is held meanwhile. The caller calls finish
+// after its fence.
+func (l *fenceLimiter) waitForBudget(ctx context.Context) (finish func(), err error) {
+	if err := l.starts.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	finish = sync.OnceFunc(func() { l.starts.Release(1) })
+	for delay := l.getDelay(); delay > 0; delay = l.getDelay() {
 		if err := clock.Sleep(ctx, delay); err != nil {
-			return err
+			finish()
+			return nil, err
 		}
 	}
+	time.AfterFunc(maxStartDelay, finish)
+	return finish, nil
+}
+
+func (l *fenceLimiter) getDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(l.average.getDelay(), l.peak.getDelay())
 }
 
 // fenceTurn is one fence's right to run.
@@ -84,12 +123,6 @@ func (t *fenceTurn) leave() {
 	time.AfterFunc(duration, func() { l.slots.Release(t.weight) })
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.paidAt.Before(t.enteredAt) {
-		l.paidAt = t.enteredAt
-	}
-	l.paidAt = l.paidAt.Add(l.scale(duration))
-}
-
-func (l *fenceLimiter) scale(fenceTime time.Duration) time.Duration {
-	return time.Duration(float64(fenceTime) / l.share)
+	l.average.charge(t.enteredAt, duration)
+	l.peak.charge(t.enteredAt, duration)
 }

@@ -13,9 +13,13 @@ import (
 	"github.com/pgland/pgland/internal/execution"
 )
 
-// hotRowRate is the number of writes per second from which a row is locked
-// after the others, so that it is held for the shortest time.
-const hotRowRate = 20
+// Rows with hotRowRate writes per second are locked after the others, and those
+// with hottestRowRate last, so that they are held for the shortest time. Within each
+// of the three classes the keys' order, which customers usually follow, avoids deadlocks.
+const (
+	hotRowRate     = 20
+	hottestRowRate = 500
+)
 
 // chargedWriteRate is the number of writes per second at which a fence of 10 ms
 // delays one of them.
@@ -27,6 +31,16 @@ type rowLock struct {
 	// isRequired means that the lock replaces the gate, so the row must exist.
 	isRequired bool
 	writeRate  float64
+}
+
+func (l rowLock) getRateClass() int {
+	switch {
+	case l.writeRate >= hottestRowRate:
+		return 2
+	case l.writeRate >= hotRowRate:
+		return 1
+	}
+	return 0
 }
 
 // planLocks returns the fence's row locks in the order in which to take them,
@@ -62,7 +76,7 @@ func (a *attempt) planLocks() (locks []rowLock, closesGate bool) {
 		}
 	}
 	slices.SortFunc(locks, func(a, b rowLock) int {
-		return cmp.Or(cmp.Compare(a.writeRate, b.writeRate), compareLockGroups(a, b), slices.CompareFunc(a.Values, b.Values, compareNumerically))
+		return cmp.Or(cmp.Compare(a.getRateClass(), b.getRateClass()), compareLockGroups(a, b), slices.CompareFunc(a.Values, b.Values, compareNumerically))
 	})
 	return locks, closesGate
 }

@@ -67,10 +67,12 @@ func (a *attempt) runStaged(ctx context.Context) error {
 		return err
 	}
 	for tryCount := 1; ; tryCount++ {
-		if err := a.lander.fences.waitForBudget(ctx); err != nil {
+		finishFence, err := a.lander.fences.waitForBudget(ctx)
+		if err != nil {
 			return err
 		}
-		err := staged.PrepareTransaction(ctx, a.session.Session, a.runEarlyFence)
+		finishFence() // The preparation takes longer than a fence.
+		err = staged.PrepareTransaction(ctx, a.session.Session, a.runEarlyFence)
 		if err == nil {
 			err = a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
 				a.activity = "repairing before the fence"
