@@ -87,7 +87,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	guardedContext, abort := context.WithCancel(ctx)
 	defer abort()
 	reports := a.session.watchdog.start(guardedContext, a.session.GetConnection().PgConn().PID(), options.WatchKey,
-		a.lander.Limits.getWatchdogLimits(a.plan.getStrategy() != model.StrategyDirect), abort)
+		a.lander.getWatchdogLimits(a.plan.getStrategy()), abort)
 	if a.transaction, err = a.session.Begin(ctx, a.plan.program, options); err == nil {
 		err = a.session.watchdog.waitUntilStarted(reports)
 	}

@@ -91,7 +91,7 @@ func (a *attempt) getFenceTimeout() time.Duration {
 	if a.isUncontended || a.overrunCount >= maxStrictOverruns {
 		return relaxedFenceFactor * a.lander.Limits.FenceTimeout
 	}
-	return a.lander.Limits.FenceTimeout
+	return a.lander.delay.shorten(a.lander.Limits.FenceTimeout)
 }
 
 // queueActivity queues a query of pgland's own, and names it for error messages.

@@ -2,6 +2,7 @@ package landing
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -29,18 +30,6 @@ type Limits struct {
 // fence is for lock waits, a round trip and the commit.
 func (l Limits) GetStepBudget() time.Duration { return l.FenceTimeout / 3 }
 
-// getWatchdogLimits returns limits that equal the fence's own deadline, which acts
-// first because the watchdog has to poll. Early steps may wait out a customer's transaction,
-// because starting them again costs more.
-func (l Limits) getWatchdogLimits(hasEarlySteps bool) watchdogLimits {
-	wait := applyDeadlineDefect(l.FenceTimeout)
-	limits := watchdogLimits{wait: wait, lock: wait, transaction: l.TransactionTimeout}
-	if hasEarlySteps {
-		limits.lock += 2 * time.Second
-	}
-	return limits
-}
-
 // Options has a Lander's dependencies.
 type Options struct {
 	Limits         Limits
@@ -59,6 +48,7 @@ type Lander struct {
 	sessions sessionPool
 	fences   *fenceLimiter
 	cache    cacheMonitor
+	delay    delayMonitor
 
 	catalogMutex sync.Mutex
 	// catalogs and schemas are by role, because the search path is.
@@ -73,6 +63,28 @@ func NewLander(options Options) *Lander {
 		fences:   newFenceLimiter(options.Limits.FenceShare),
 		catalogs: map[string]*catalog.Catalog{}, schemas: map[string]*decompose.Schema{},
 	}
+}
+
+// ObservePrimary samples the primary's cache statistics and its scheduling delay.
+// One goroutine calls it about once a second.
+func (l *Lander) ObservePrimary(ctx context.Context) error {
+	return errors.Join(l.cache.observe(ctx, l.Pool), l.delay.observe(ctx, l.Pool))
+}
+
+// getWatchdogLimits returns limits that equal the fence's own deadline, which acts
+// first because the watchdog has to poll. Early steps may wait out a customer's
+// transaction, because starting them again costs more. A customer waits less for
+// them, because they rarely end in time, and stopping them takes two processes.
+func (l *Lander) getWatchdogLimits(strategy model.Strategy) watchdogLimits {
+	wait := applyDeadlineDefect(l.delay.shorten(l.Limits.FenceTimeout))
+	limits := watchdogLimits{wait: wait, earlyWait: wait, lock: wait, transaction: l.Limits.TransactionTimeout}
+	if strategy != model.StrategyDirect {
+		limits.lock += 2 * time.Second
+	}
+	if strategy == model.StrategyOptimistic {
+		limits.earlyWait = wait * 2 / 3
+	}
+	return limits
 }
 
 // Close closes the Lander's sessions. No attempt may be running.

@@ -122,7 +122,7 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []rowLock, closesGate bool)
 		}
 		count := len(arguments)
 		calls = append(calls, fmt.Sprintf("pgland.lock_rows($1, $%d::pg_catalog.oid, $%d, $%d, $%d, $%d)", count+1, count+2, count+3, count+4, count+5))
-		arguments = append(arguments, group[0].TableOID, group[0].Columns, values, string(group[0].Mode), a.lander.Limits.FenceTimeout/2)
+		arguments = append(arguments, group[0].TableOID, group[0].Columns, values, string(group[0].Mode), min(a.getLockTimeout()*3/4, a.lander.Limits.FenceTimeout*2/3))
 		subjects = append(subjects, "rows of "+a.program.Catalog.GetTable(group[0].TableOID).QualifiedName)
 	}
 	if closesGate {

@@ -24,9 +24,9 @@ type watchdog struct {
 
 // watchdogLimits are the times after which the watchdog terminates a landing.
 type watchdogLimits struct {
-	// wait limits another session's wait for the landing, and lock the landing's
-	// own wait for one lock.
-	wait, lock, transaction time.Duration
+	// wait limits another session's wait for the landing, earlyWait the same before
+	// the gate, and lock the landing's own wait for one lock.
+	wait, earlyWait, lock, transaction time.Duration
 }
 
 // watchdogReport is the result of pgland.watch_landing.
@@ -67,8 +67,8 @@ func (w *watchdog) start(ctx context.Context, landingPID uint32, watchKey int64,
 	finished := make(chan watchdogReport, 1)
 	go func() {
 		var report watchdogReport
-		report.err = w.connection.QueryRow(ctx, `SELECT coalesce(cause, ''), coalesce(blocker_pid, 0) FROM pgland.watch_landing($1, $2, $3, $4, $5)`,
-			landingPID, watchKey, limits.wait, limits.lock, limits.transaction).Scan(&report.cause, &report.blockerPID)
+		report.err = w.connection.QueryRow(ctx, `SELECT coalesce(cause, ''), coalesce(blocker_pid, 0) FROM pgland.watch_landing($1, $2, $3, $4, $5, $6)`,
+			landingPID, watchKey, limits.wait, limits.earlyWait, limits.lock, limits.transaction).Scan(&report.cause, &report.blockerPID)
 		if report.err != nil {
 			abort()
 		}

@@ -63,7 +63,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		defer unsubscribe()
 		s.repeat(ctx, "watch open rehearsals", pollInterval, rehearsed, t.watches.refresh)
 	})
-	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
+	t.tasks.Go(func() { s.repeat(ctx, "observe the primary", maintenanceInterval, nil, t.lander.ObservePrimary) })
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {

@@ -235,16 +235,32 @@ BEGIN
   RAISE 'customers'' lock waits kept reaching deadlock_timeout (%)', deadlock_timeout USING ERRCODE = 'lock_not_available';
 END $$;
 
+-- Computes for longer than the kernel's time slice, and returns the longest
+-- interruption. A process that sleeps instead would be preferred when it wakes up.
+CREATE FUNCTION pgland.measure_scheduling_delay(OUT delay interval) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  started_at timestamptz := clock_timestamp();
+  previous timestamptz := started_at;
+  present timestamptz;
+BEGIN
+  WHILE previous - started_at BETWEEN interval '0' AND interval '5ms' LOOP
+    present := clock_timestamp();
+    delay := greatest(delay, present - previous);
+    previous := present;
+  END LOOP;
+END $$;
+
 -- The watchdog. It runs in a service session beside a landing, until the
 -- landing's transaction releases watch_key. It terminates the landing's backend,
 -- and returns the cause, when other sessions may have waited on the landing for
--- wait_limit, when the landing has waited for one lock for lock_limit, in a
--- deadlock, before a customer's deadlock check, or after time_limit. It needs
--- nothing more from its client, so it works while the pgland server is paused, and
--- the proposal's code cannot affect it. blocker_pid is the last process for which the
--- landing was seen waiting. Its first notice has the database's deadlock_timeout.
+-- wait_limit (early_wait_limit until the landing asks for the gate), when the landing
+-- has waited for one lock for lock_limit, in a deadlock, before a customer's deadlock
+-- check, or after time_limit. It needs nothing more from its client, so it works while
+-- the pgland server is paused, and the proposal's code cannot affect it. blocker_pid is
+-- the last process for which the landing was seen waiting. Its first notice has the
+-- database's deadlock_timeout.
 CREATE FUNCTION pgland.watch_landing(
-  landing_pid integer, watch_key bigint, wait_limit interval, lock_limit interval, time_limit interval,
+  landing_pid integer, watch_key bigint, wait_limit interval, early_wait_limit interval, lock_limit interval, time_limit interval,
   OUT cause text, OUT blocker_pid integer)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '4ms' SET jit = off AS $$
 DECLARE
@@ -259,6 +275,7 @@ DECLARE
   -- landing keeps its row, so that wait is taken to continue.
   row_waiter_pid integer;
   deadlock_timeout interval := current_setting('deadlock_timeout');
+  has_gate boolean;
   is_check_near boolean;
   checker_pid integer;
 BEGIN
@@ -275,7 +292,7 @@ BEGIN
       polled_at := clock_timestamp();
     END;
     WITH locks AS MATERIALIZED (
-      SELECT pid, granted, waitstart, locktype, (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag,
+      SELECT pid, granted, waitstart, locktype, relation, (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag,
         (locktype, classid, objid, objsubid) = ('advisory', 1885826146, 0, 2) AS is_locking_marker
       FROM pg_locks
       WHERE locktype <> 'virtualxid' AND pid <> pg_backend_pid() AND (pid = landing_pid OR NOT granted)),
@@ -290,9 +307,10 @@ BEGIN
       coalesce(row_waiter_pid, (SELECT pid FROM waiters WHERE locktype = 'transactionid')),
       (SELECT waitstart FROM locks WHERE pid = landing_pid AND NOT granted),
       coalesce((SELECT (pg_blocking_pids(pid))[1] FROM locks WHERE pid = landing_pid AND NOT granted), blocker_pid),
+      EXISTS (SELECT FROM locks WHERE pid = landing_pid AND relation = 'pgland.gate'::regclass),
       (EXISTS (SELECT FROM waiters) OR EXISTS (SELECT FROM locks WHERE pid = landing_pid AND is_locking_marker))
         AND EXISTS (SELECT FROM locks WHERE waitstart + deadlock_timeout - polled_at BETWEEN interval '-10ms' AND interval '25ms')
-    INTO waiter_pid, row_waiter_pid, waiting_since, blocker_pid, is_check_near;
+    INTO waiter_pid, row_waiter_pid, waiting_since, blocker_pid, has_gate, is_check_near;
     IF is_check_near THEN
       PERFORM pg_stat_clear_snapshot();
       checker_pid := pgland.find_due_deadlock_check(deadlock_timeout, '20ms');
@@ -302,7 +320,9 @@ BEGIN
       blocked_poll_count := 0;
     ELSE
       blocked_poll_count := blocked_poll_count + 1;
-      IF greatest(clock_timestamp() - unblocked_at, blocked_poll_count * interval '4ms') >= wait_limit THEN
+      IF greatest(clock_timestamp() - unblocked_at, blocked_poll_count * interval '4ms')
+        >= (CASE WHEN has_gate THEN wait_limit ELSE early_wait_limit END)
+      THEN
         cause := format('process %s was waiting for a lock that the landing held', waiter_pid);
       -- Sessions that move on between the calls can look like a cycle, but not
       -- while the landing stays in one wait for two polls.
