@@ -63,11 +63,46 @@ Two mistakes that the tests found:
 - The subtransaction was rolled back with SQLSTATE `PL000`. A code that ends in `000` is a class, so the handler also swallowed a real error, and old snapshots lost rows. The comparison kept the landed rows right.
 - The guard index was live on the copy, so every REPEATABLE READ writer stopped the mirror.
 
-What an old snapshot sees is the change applied to its own state, which is a state that no later snapshot has. Joined tables count as of each row's last staging, and a check that a customer's write broke for a moment is not enforced on it. One case is open by PostgreSQL's own rules: a transaction that reads the table, releases that lock with `ROLLBACK TO SAVEPOINT`, and then uses `COPY`, sees the table first without and then with the landing. A `SELECT` gets the guard's error.
+What an old snapshot sees is the change applied to its own state, which is a state that no later snapshot has. Joined tables count as of each row's last staging, and a check that a customer's write broke for a moment is not enforced on it.
+
+## A reader that releases its lock
+
+The mirror relies on the lock that a reader of the old files holds until it ends. A subtransaction's rollback releases it. A REPEATABLE READ transaction could read the table, `ROLLBACK TO SAVEPOINT`, and run `COPY table TO` after the swap. One READ COMMITTED statement could do the same in a STABLE function with an exception handler. Both saw the table without and then with the landing.
+
+There are three ways out for such a snapshot: it reads the old rows again, it fails, or it does not outlive the swap.
+
+**It cannot read the old rows.** `COPY` finds the file through the catalog snapshot, which is always new. Inside one file only `xmin` and `xmax` decide, and SQL can stamp a row only with a running transaction's ID. That transaction would be open for the whole staging.
+
+**It cannot be made to fail.** Between `DoCopy` and the heap scan the only code that a catalog can supply is the table's access method handler and the columns' output functions. The handler also runs without a snapshot, in logical decoding. A column list avoids any output function. Row security turns `COPY TO` into a query, but not for superusers, and it rejects `COPY FROM`.
+
+**So it must not outlive the swap, and it cannot be identified.** Without a write, a subtransaction leaves nothing in shared memory: no ID, no lock, and no statistics before the transaction ends. Two ideas to identify it failed:
+
+| Idea | Why not |
+| --- | --- |
+| A guard index before the swap, which rejects or registers REPEATABLE READ readers | A backend evaluates it once, so an earlier READ COMMITTED transaction disarms it. The first read can also be a `COPY`. |
+| Compare `backend_xmin` with a marker transaction, to recognize READ COMMITTED | It dates a snapshot only relative to the marker. A statement from before it looks the same at either level. |
+
+Every snapshot from before the swap's lock is therefore a suspect. Once the lock is granted, the fence waits a third of its deadline for them, and rolls back unless each that remains is
+
+- a single statement that began its transaction, or
+- blocked by the swap, directly or through a row lock, in a statement that plans its tables. REPEATABLE READ then fails at the guard, and READ COMMITTED takes a new snapshot. Blocked sessions cannot be required to end, and at 20,000 writes/s some are always older than the lock request.
+
+I had expected the first rule to cover every statement in autocommit mode. The extended protocol sets `query_start` again at Execute, so there it differs from `xact_start`, by about as much as four pipelined statements take. A tolerance would admit the very sequence that the rule is for. The price is that long statements or REPEATABLE READ transactions which always overlap starve the swap: a test with two readers of 100 ms each did not land in 100 s. A refusal is within the promises and a wrong answer is not, so that is the default, and `allow_open_snapshots` is the other design.
+
+**On a standby, the log alone cannot do it.** Replay ends a snapshot only at a record with a conflict horizon. Before the lock record, that leaves the snapshots taken between the two. After it, the record also waits for the queries that are queued behind the lock, which hold snapshots, and PostgreSQL detects no such deadlock: the standby would stall for `max_standby_streaming_delay`. A busy primary could not even write that record, because its own blocked sessions hold back the horizon. So the fence flushes its lock record and runs the same check on each standby, after that has replayed it. Holding up the replay with a sentinel lock would cost the fence nothing, but could then only terminate the reader, not retry.
+
+Standbys without a customer's session are not asked. Otherwise one that is distant, delayed or catching up would prevent every swap.
+
+What remains needs a read and a rollback in the moments between the mirror's start and the swap, and then `COPY table TO` in the same transaction, and one of these:
+
+- The standby was not asked, or did not answer. A swap that waited for it could not survive the loss of a node, and one that is fed from an archive is not even known.
+- The swap blocked the transaction in a statement that then did not plan the table: Parse without Bind, `pg_relation_size`, a function that runs `LOCK` or `COPY`, another partition, or a row lock whose holder did not update the row. Its text does not tell it from the blocked statements that must be tolerated.
 
 ## Locking several busy tables
 
 With two swapped tables and customers that write them in both orders, a transaction that starts between the two lock requests takes the second table and waits for the first. In a test with eight such sessions, two landings had 28 failed attempts of eight fences each. Now one more session for each table requests its lock at once. It can never get it, but newcomers queue behind it with nothing held, and the fence's deadlock check moves existing holders ahead of it. Three runs of the same test had no failed attempt.
+
+The fence first held SHARE UPDATE EXCLUSIVE while it waited, to keep vacuum away. PostgreSQL reports a deadlock without any timer to the second of two sessions that each hold a table and want more of it, so a customer's `ANALYZE` or `LOCK` got `40P01`. With one table the fence now holds nothing. With several it needs a lock to stay ahead of the other sessions' requests, and takes the weakest. Polling with `NOWAIT` instead would lose the deadlock check that moves the holders ahead.
 
 ## Knowing that no old snapshot is left, on any node
 
