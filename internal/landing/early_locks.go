@@ -9,8 +9,7 @@ import (
 	"github.com/pgland/pgland/internal/execution"
 )
 
-// maxKeysPerEarlyLock keeps each array small: the watchdog cannot interrupt its
-// parsing, and a subscript takes time in proportion to its length.
+// maxKeysPerEarlyLock keeps each array small: the watchdog cannot interrupt its parsing.
 const maxKeysPerEarlyLock = 250
 
 // queueInSubtransaction gives the row locks that queueLocks takes a transaction ID
@@ -49,7 +48,7 @@ func (a *attempt) prepareEarlyLocks() {
 			queueInSubtransaction(batch, func() {
 				for chunk := range slices.Chunk(keys, maxKeysPerEarlyLock) {
 					batch.Queue(`SELECT pgland.lock_rows($1, $2::pg_catalog.oid, $3, $4, $5, $6)`,
-						a.transaction.Secret, table.OID, table.Key, slices.Concat(chunk...), string(execution.LockNoKeyUpdate), a.lander.Limits.FenceTimeout/2)
+						a.transaction.Secret, table.OID, table.Key, concatenateColumns(chunk), string(execution.LockNoKeyUpdate), a.getSpinTime())
 				}
 			})
 		})

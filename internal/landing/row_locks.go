@@ -109,6 +109,21 @@ func (a *attempt) getLockTimeout() time.Duration {
 	return timeout*9/10 - min(execution.SumDurations(a.durations), a.lander.Limits.GetStepBudget()/2)
 }
 
+// getSpinTime returns how long lock_rows polls. A real wait must follow before the timeout.
+func (a *attempt) getSpinTime() time.Duration {
+	return min(a.getLockTimeout()*3/4, a.lander.Limits.FenceTimeout*2/3)
+}
+
+// concatenateColumns returns the argument key_values of lock_rows.
+func concatenateColumns(keys [][]string) (values []string) {
+	for column := range keys[0] {
+		for _, key := range keys {
+			values = append(values, key[column])
+		}
+	}
+	return values
+}
+
 // queueLocks takes locks in order, and then closes the gate if closesGate. It is
 // one statement, so that one timeout covers every wait.
 func (a *attempt) queueLocks(batch *pgx.Batch, locks []rowLock, closesGate bool) {
@@ -116,13 +131,13 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []rowLock, closesGate bool)
 	var calls, subjects []string
 	arguments := []any{a.transaction.Secret}
 	for _, group := range groups {
-		var values []string
+		var keys [][]string
 		for _, lock := range group {
-			values = append(values, lock.Values...)
+			keys = append(keys, lock.Values)
 		}
 		count := len(arguments)
 		calls = append(calls, fmt.Sprintf("pgland.lock_rows($1, $%d::pg_catalog.oid, $%d, $%d, $%d, $%d)", count+1, count+2, count+3, count+4, count+5))
-		arguments = append(arguments, group[0].TableOID, group[0].Columns, values, string(group[0].Mode), min(a.getLockTimeout()*3/4, a.lander.Limits.FenceTimeout*2/3))
+		arguments = append(arguments, group[0].TableOID, group[0].Columns, concatenateColumns(keys), string(group[0].Mode), a.getSpinTime())
 		subjects = append(subjects, "rows of "+a.program.Catalog.GetTable(group[0].TableOID).QualifiedName)
 	}
 	if closesGate {

@@ -9,9 +9,9 @@ import (
 
 func TestDeadlineShrinksWhileThePrimaryIsShortOfCPUTime(t *testing.T) {
 	var monitor delayMonitor
-	addSamples := func(milliseconds ...time.Duration) int64 {
+	addSamples := func(milliseconds ...int) int64 {
 		for _, sample := range milliseconds {
-			monitor.addSample(sample * time.Millisecond)
+			monitor.addSample(time.Duration(sample) * time.Millisecond)
 		}
 		return monitor.shorten(30 * time.Millisecond).Milliseconds()
 	}

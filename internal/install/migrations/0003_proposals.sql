@@ -104,8 +104,8 @@ BEGIN
 END $$;
 
 -- Locks the rows of target whose key_columns equal one of the keys, and returns
--- how many it found. key_values holds the keys one after another. The rows can
--- belong to tables that only a SECURITY DEFINER trigger may write.
+-- how many it found. key_values holds the values of one column after another. The
+-- rows can belong to tables that only a SECURITY DEFINER trigger may write.
 --
 -- For the statement's first spin_time it polls a locked row instead of waiting.
 -- It then gets the row when the current holder ends, before any waiter has woken
@@ -115,6 +115,8 @@ CREATE FUNCTION pgland.lock_rows(secret text, target regclass, key_columns name[
 RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET lock_timeout = '25ms' SET deadlock_timeout = '2ms' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
+  key_count integer := cardinality(key_values) / cardinality(key_columns);
+  keys text;
   condition text;
   row_count bigint;
   locked_count bigint;
@@ -125,9 +127,11 @@ BEGIN
   END IF;
   -- A cast to a domain would run its constraints as this function's owner. The
   -- equality operator of an extension's type is not on the search path.
-  SELECT string_agg(format('locked_table.%I OPERATOR(%s.=) $1[keys.first + %s]::%s', attname,
-           coalesce(equality.schema_name, 'pg_catalog'), position - 1, format_type(pg_basetype(atttypid), -1)), ' AND ')
-    INTO condition
+  SELECT format('unnest(%s) keys (%s)', string_agg(format('$1[%s:%s]', (position - 1) * key_count + 1, position * key_count), ', '),
+           string_agg('value' || position, ', ')),
+         string_agg(format('locked_table.%I OPERATOR(%s.=) keys.value%s::%s', attname,
+           coalesce(equality.schema_name, 'pg_catalog'), position, format_type(pg_basetype(atttypid), -1)), ' AND ')
+    INTO keys, condition
     FROM unnest(key_columns) WITH ORDINALITY AS k (name, position)
     JOIN pg_attribute ON attrelid = target AND attname = k.name
     LEFT JOIN LATERAL (
@@ -136,18 +140,18 @@ BEGIN
       WHERE a.amopmethod = (SELECT oid FROM pg_am WHERE amname = 'btree') AND o.oprname = '='
         AND o.oprleft = pg_basetype(atttypid) AND o.oprright = o.oprleft LIMIT 1) equality ON true;
   EXECUTE format($query$
-    SELECT count(*), count(is_locked) FROM generate_series(1, cardinality($1), %s) keys (first),
+    SELECT count(*), count(is_locked) FROM %s,
       LATERAL (SELECT tableoid FROM %s locked_table WHERE %s OFFSET 0) found (leaf),
       LATERAL (
         SELECT is_locked FROM (SELECT generate_series(1, 2147483647)) polls (poll) LEFT JOIN LATERAL (
           SELECT true FROM %2$s locked_table WHERE %3$s AND locked_table.tableoid = found.leaf AND polls.poll > 0 AND clock_timestamp() < $2
           FOR %4$s SKIP LOCKED) locked (is_locked) ON true
         WHERE is_locked OR clock_timestamp() >= $2 LIMIT 1) polled$query$,
-    cardinality(key_columns), target, condition, lock_mode) INTO row_count, locked_count USING key_values, statement_timestamp() + spin_time;
+    keys, target, condition, lock_mode) INTO row_count, locked_count USING key_values, statement_timestamp() + spin_time;
   IF locked_count < row_count THEN
     EXECUTE format(
-      'SELECT count(*) FROM generate_series(1, cardinality($1), %s) keys (first), LATERAL (SELECT FROM %s locked_table WHERE %s FOR %s) locked',
-      cardinality(key_columns), target, condition, lock_mode) INTO row_count USING key_values;
+      'SELECT count(*) FROM %s, LATERAL (SELECT FROM %s locked_table WHERE %s FOR %s) locked',
+      keys, target, condition, lock_mode) INTO row_count USING key_values;
   END IF;
   RETURN row_count;
 END $$;
