@@ -72,7 +72,7 @@ func (j *landingJob) run(ctx context.Context) error {
 			return err
 		}
 	}
-	decision := j.sealRehearsal(ctx, j.newest, j.RehearsalCount)
+	decision := j.sealRehearsal(ctx, j.newest, j.Job)
 	j.unsavedAttempts = []model.Attempt{decision.attempt}
 	if decision.rehearsesAgain {
 		return j.saveProgress(ctx, store.Update{State: model.StateQueued})

@@ -11,6 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/seal"
+	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
 
@@ -33,22 +34,21 @@ type sealDecision struct {
 // sealRehearsal compares the newest rehearsal with the commits since its branch
 // point. A conflict leads to another rehearsal if that could help, and otherwise
 // to a landing that relies on its own checks and the drift limit.
-func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, rehearsalCount int) sealDecision {
+func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, job store.Job) sealDecision {
 	startedAt := time.Now()
 	// One conflict gives no measured rate, but it is one in the rehearsal's age.
 	minRate := 1 / time.Since(newest.report.BranchPoint.Time).Seconds()
 	result := newest.watch.GetDeliveredResult()
-	// The feed may not have delivered a schema change yet. After an error here, the
-	// landing meets the same error or detects the change itself.
-	schemaVersion, err := t.Store.GetSchemaVersion(ctx)
-	hasSchemaChanged := err == nil && schemaVersion != newest.evidence.SchemaVersion
+	// The feed may not have delivered a schema change yet. The landing itself detects
+	// one that follows the claim.
+	hasSchemaChanged := job.SchemaVersion != newest.evidence.SchemaVersion
 	// Only a seal that can lead to another rehearsal is worth a wait for the feed.
 	if hasSchemaChanged || couldPassAgain(newest, result, minRate) {
 		result = waitForSeal(ctx, newest.watch)
 	}
 	decision := sealDecision{attempt: model.Attempt{Stage: model.StageSeal, StartedAt: startedAt, Outcome: "passed"}}
 	if len(result.Conflicts) > 0 {
-		decision.rehearsesAgain = rehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.BlindWrites) &&
+		decision.rehearsesAgain = job.RehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.BlindWrites) &&
 			(couldPassAgain(newest, result, minRate) || hasSchemaChanged)
 		decision.attempt.Outcome, decision.attempt.Conflicts = "conflict", redactUnreadableKeys(result.Conflicts, &newest.evidence)
 		decision.attempt.Detail = "landing under the checks and the drift limit"

@@ -28,10 +28,13 @@ type Job struct {
 	RehearsalCount int
 	// Age is the time since the landing was requested, or 0.
 	Age time.Duration
+	// SchemaVersion is the primary's at the claim. It grows with every schema change.
+	SchemaVersion int64
 }
 
 const returnJobs = `
-	RETURNING id, lease_token, submitter, role_name, source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0')`
+	RETURNING id, lease_token, submitter, role_name, source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
+	  pgland.get_schema_version()`
 
 // ClaimRehearsals leases up to limit proposals that need a rehearsal and have no
 // live worker. activeIDs are those on which this server is working. Repeated

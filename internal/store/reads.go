@@ -160,9 +160,3 @@ func (s *Store) ListProposals(ctx context.Context, states []model.State, limit i
 	}
 	return page, nil
 }
-
-// GetSchemaVersion returns a number that grows with every schema change.
-func (s *Store) GetSchemaVersion(ctx context.Context) (version int64, err error) {
-	err = s.pool.QueryRow(ctx, `SELECT pgland.get_schema_version()`).Scan(&version)
-	return version, err
-}
