@@ -142,6 +142,10 @@ func TestReadersSeeAllOfALandingOrNone(t *testing.T) {
 func TestStoppedServerDoesNotBlockCustomers(t *testing.T) {
 	t.Parallel()
 	runWithDefects(t, []string{"defect_no_deadline"}, func(h *harness, defect string, failpoints []string) {
+		// Only the deadlines may end the landing. The watchdog would also end it
+		// before the customer's deadlock check.
+		h.execute("ALTER SYSTEM SET deadlock_timeout = '1h'")
+		h.execute("SELECT pg_reload_conf()")
 		h.startChecker(singleProbe)
 		id := h.rehearse(creditSource)
 		h.restartServer(append(failpoints, "landing_inside_fence=stop")...)
