@@ -167,7 +167,8 @@ func selectOrigins(steps []execution.Step) func(footprint.Origin) bool {
 }
 
 // SelectLongLocks returns the part of a footprint whose rows an attempt locks
-// before its fence, if fenced steps may take fenceTimeout.
+// before its fence, if fenced steps may take fenceTimeout. It leaves out whole
+// tables, which mostly stand for a few rows that only the execution finds.
 func SelectLongLocks(evidence *rehearsal.Evidence, statementCount int, fenceTimeout time.Duration) *footprint.Footprint {
 	earlyCount := statementCount
 	for earlyCount > 0 && execution.SumDurations(evidence.Durations[earlyCount-1:statementCount]) <= fenceTimeout {
@@ -176,7 +177,8 @@ func SelectLongLocks(evidence *rehearsal.Evidence, statementCount int, fenceTime
 	locked := evidence.Footprint.Select(func(origin footprint.Origin) bool {
 		return origin.Part == footprint.PartChange && origin.Index < earlyCount
 	})
-	locked.Reads = slices.DeleteFunc(locked.Reads, func(read footprint.Read) bool { return !read.IsLocked })
+	locked.Reads = slices.DeleteFunc(locked.Reads, func(read footprint.Read) bool { return !read.IsLocked || read.Filter.IsAll() })
+	locked.Writes = slices.DeleteFunc(locked.Writes, func(write footprint.Write) bool { return write.Filter.IsAll() })
 	return locked
 }
 

@@ -13,7 +13,8 @@ type overlapper[T any] interface{ Overlaps(other T) bool }
 // admissionQueue decides when a landing attempt may start. Attempts whose
 // footprints overlap run one at a time, oldest landing request first, and all
 // others in parallel. A proposal leaves the queue between attempts, so one that
-// waits for a customer delays nobody.
+// waits for a customer delays nobody. For the same reason, a fast attempt passes
+// those that are waiting for a slow one.
 type admissionQueue[T overlapper[T]] struct {
 	capacity int
 
@@ -26,14 +27,15 @@ type admissionQueue[T overlapper[T]] struct {
 type admissionTicket[T any] struct {
 	requestedAt time.Time
 	footprint   T
+	isSlow      bool
 	admitted    chan struct{}
 	// overlaps caches comparisons, which can be slow for large footprints.
 	overlaps map[*admissionTicket[T]]bool
 }
 
 // enter returns when the attempt may start. The caller calls leave after it.
-func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, footprint T) (leave func(), err error) {
-	ticket := &admissionTicket[T]{requestedAt, footprint, make(chan struct{}), map[*admissionTicket[T]]bool{}}
+func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, footprint T, isSlow bool) (leave func(), err error) {
+	ticket := &admissionTicket[T]{requestedAt, footprint, isSlow, make(chan struct{}), map[*admissionTicket[T]]bool{}}
 	leave = func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
@@ -58,7 +60,8 @@ func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, fo
 
 // admit starts each waiting attempt that overlaps no running or older one.
 func (q *admissionQueue[T]) admit() {
-	var blocked []*admissionTicket[T]
+	// Each ticket in blocked is in delayed, if it waits for a slow attempt, or else in imminent.
+	var blocked, delayed, imminent []*admissionTicket[T]
 	for _, ticket := range q.waiting {
 		overlaps := func(other *admissionTicket[T]) bool {
 			result, isKnown := ticket.overlaps[other]
@@ -68,8 +71,13 @@ func (q *admissionQueue[T]) admit() {
 			}
 			return result
 		}
-		if len(q.running) >= q.capacity || slices.ContainsFunc(q.running, overlaps) || slices.ContainsFunc(blocked, overlaps) {
-			blocked = append(blocked, ticket)
+		overlapsSlow := func(other *admissionTicket[T]) bool { return other.isSlow && overlaps(other) }
+		if slices.ContainsFunc(q.running, overlapsSlow) || ticket.isSlow && slices.ContainsFunc(delayed, overlaps) {
+			blocked, delayed = append(blocked, ticket), append(delayed, ticket)
+			continue
+		}
+		if len(q.running) >= q.capacity || slices.ContainsFunc(q.running, overlaps) || slices.ContainsFunc(imminent, overlaps) {
+			blocked, imminent = append(blocked, ticket), append(imminent, ticket)
 			continue
 		}
 		q.running = append(q.running, ticket)

@@ -26,12 +26,12 @@ func TestAdmissionOrdersOverlappingAttemptsByAge(t *testing.T) {
 		startTimes := make([]time.Time, len(footprints))
 		synctest.Test(t, func(t *testing.T) {
 			queue := &admissionQueue[rowSet]{capacity: bits.Len8(255)}
-			releaseAll, err := queue.enter(t.Context(), time.Time{}, 255)
+			releaseAll, err := queue.enter(t.Context(), time.Time{}, 255, false)
 			require.NoError(t, err)
 			var attempts sync.WaitGroup
 			for _, age := range arrivalOrder {
 				attempts.Go(func() {
-					leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), rowSet(footprints[age]))
+					leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), rowSet(footprints[age]), false)
 					assert.NoError(t, err)
 					startTimes[age] = time.Now()
 					time.Sleep(time.Second)
@@ -58,13 +58,36 @@ func TestAdmissionOrdersOverlappingAttemptsByAge(t *testing.T) {
 func TestCancelledAttemptLeavesTheQueue(t *testing.T) {
 	t.Parallel()
 	queue := &admissionQueue[rowSet]{capacity: 1}
-	leave, err := queue.enter(t.Context(), time.Time{}, 1)
+	leave, err := queue.enter(t.Context(), time.Time{}, 1, false)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = queue.enter(ctx, time.Time{}, 2)
+	_, err = queue.enter(ctx, time.Time{}, 2, false)
 	require.ErrorIs(t, err, context.Canceled)
 	leave()
 	assert.Empty(t, queue.running)
 	assert.Empty(t, queue.waiting)
+}
+
+func TestOnlyFastAttemptsPassOneThatWaitsForASlowAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, origin := &admissionQueue[rowSet]{capacity: 8}, time.Now()
+		startTimes := make([]time.Duration, 4)
+		var attempts sync.WaitGroup
+		for age, attempt := range []struct {
+			rows     rowSet
+			duration time.Duration
+		}{{0b01, time.Minute}, {0b11, time.Second}, {0b10, time.Minute}, {0b10, time.Second}} {
+			attempts.Go(func() {
+				leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), attempt.rows, attempt.duration > time.Second)
+				assert.NoError(t, err)
+				startTimes[age] = time.Since(origin)
+				time.Sleep(attempt.duration)
+				leave()
+			})
+			synctest.Wait()
+		}
+		attempts.Wait()
+		assert.Equal(t, []time.Duration{0, time.Minute, time.Minute + time.Second, 0}, startTimes)
+	})
 }

@@ -122,7 +122,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		if j.isSlow && attemptCount == 1 && current.staged == nil {
 			reserved = landing.SelectLongLocks(&j.newest.evidence, len(current.request.File.Statements), j.Config.FenceTimeout.Duration()/2)
 		}
-		leave, err := j.admission.enter(ctx, queuedAt, reserved)
+		leave, err := j.admission.enter(ctx, queuedAt, reserved, j.isSlow)
 		if err != nil {
 			return err
 		}
