@@ -25,7 +25,8 @@ const leftoversSQL = `
 	SELECT format('the %s proposal %s has the audit events %s', state, id, actions) FROM pgland.proposals proposal,
 	LATERAL (SELECT array_agg(action ORDER BY id) AS actions FROM pgland.audit_events
 	         WHERE proposal_id = proposal.id AND action IN ('submitted', 'landed', 'refused')) events
-	WHERE actions IS DISTINCT FROM ARRAY['submitted', state]
+	-- A probe stays rehearsed if the run ends before it requests its landing.
+	WHERE actions IS DISTINCT FROM array_remove(ARRAY['submitted', state], 'rehearsed')
 	UNION ALL
 	SELECT 'the shadow job ' || id || ' remains' FROM pgland_shadow.jobs
 	UNION ALL
