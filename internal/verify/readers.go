@@ -21,6 +21,10 @@ const (
 	invariantPeriod = 5
 	// maxSnapshotAge is the longest pause between a copy reader's snapshot and its COPY.
 	maxSnapshotAge = 200 * time.Millisecond
+	// A swap waits for a moment without long snapshots. In every second period of
+	// snapshotPhase, all copy readers therefore keep theirs to maxShortSnapshotAge.
+	snapshotPhase       = 2 * time.Second
+	maxShortSnapshotAge = 4 * time.Millisecond
 )
 
 type readCounts struct{ primary, standby, copy atomic.Int64 }
@@ -91,19 +95,22 @@ func (c *Checker) checkInvariants(ctx context.Context, transaction pgx.Tx, reade
 
 // runCopyReader reads both probe tables as pg_dump does, but with a snapshot that
 // is older than its locks. COPY passes by the planner, and so by what guards a
-// swapped table against such snapshots.
+// swapped table against such snapshots. Half of the transactions release the first
+// table's lock again, by a rollback to a savepoint.
 func (c *Checker) runCopyReader(ctx context.Context, node nodes.Node) {
 	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
 	c.repeatRead(ctx, node, func(ctx context.Context, connection *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
-			if _, err := transaction.Exec(ctx, "SELECT 1"); err != nil {
+			maxAge := []time.Duration{maxSnapshotAge, maxShortSnapshotAge}[time.Since(c.startedAt)/snapshotPhase%2]
+			suffix := []string{"", "; ROLLBACK TO SAVEPOINT unlocked"}[rand.N(2)]
+			if _, err := transaction.Exec(ctx, "SELECT 1; SAVEPOINT unlocked"); err != nil {
 				return err
 			}
 			var tokens [2][]string
 			for index, source := range []string{"public.checker_first_rows", "public.checker_second_rows (token)"} {
-				nodes.Sleep(ctx, rand.N(maxSnapshotAge/2))
+				nodes.Sleep(ctx, rand.N(maxAge/2))
 				var output strings.Builder
-				if _, err := connection.PgConn().CopyTo(ctx, &output, "COPY "+source+" TO STDOUT"); err != nil {
+				if _, err := connection.PgConn().CopyTo(ctx, &output, "COPY "+source+" TO STDOUT"+suffix); err != nil {
 					return err
 				}
 				tokens[index] = slices.Sorted(strings.Lines(output.String()))
