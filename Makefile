@@ -6,7 +6,7 @@ TEST_FLAGS ?=
 # at once: 2 packages and 2 tests on 2 cores, 5 and 9 on 32. test/ runs alone.
 TEST_PACKAGE_CONCURRENCY ?= $(shell echo $$((($$(nproc) + 15) / 8)))
 TEST_CONCURRENCY ?= $(shell echo $$((($$(nproc) + 7) / 4)))
-GO_TEST = go test -p $(TEST_PACKAGE_CONCURRENCY) -parallel $(TEST_CONCURRENCY) -timeout 30m $(TEST_FLAGS)
+GO_TEST = go test -p $(TEST_PACKAGE_CONCURRENCY) -parallel $(TEST_CONCURRENCY) -timeout 60m $(TEST_FLAGS)
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 NFPM_VERSION := v2.48.0

@@ -168,7 +168,7 @@ func TestRehearsalSaysWhyNoStrategyFits(t *testing.T) {
 
 // The change is too slow for customers' transactions, and its rows are not busy.
 func TestChangeThatCannotBeMirroredReturnsToLandingInPlace(t *testing.T) {
-	t.Parallel()
+	// Not parallel: each attempt takes seconds of CPU time and then has the real deadline.
 	h, stopCustomer := newShadowHarness(t, alwaysShadow)
 	h.execute("INSERT INTO wallets SELECT -generate_series(1, 100), 0, 0")
 	const source = "UPDATE wallets SET points = points + length(md5(repeat('x', 4000000 + id))) WHERE id < 0"
