@@ -16,7 +16,7 @@ const (
 	DefaultMinFreeGigabytes         = 2
 	DefaultMinSplitRehearsalRows    = 200_000
 	DefaultMaxWALMegabytesPerSecond = 400
-	DefaultMaxCommitDelay           = 5 * time.Millisecond
+	DefaultMaxCommitDelay           = 15 * time.Millisecond
 	DefaultSnapshotTimeout          = 10 * time.Minute
 
 	maxWorkerCount = 64

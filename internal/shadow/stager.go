@@ -39,9 +39,10 @@ type Options struct {
 // objects of every job that has ended, whichever server started it.
 type Stager struct {
 	Options
-	tasks sync.WaitGroup
-	turn  *semaphore.Weighted
-	wake  chan struct{}
+	tasks   sync.WaitGroup
+	turn    *semaphore.Weighted
+	wake    chan struct{}
+	history rateHistory
 }
 
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.
@@ -49,6 +50,9 @@ func Start(ctx context.Context, options Options) *Stager {
 	s := &Stager{Options: options, turn: semaphore.NewWeighted(1), wake: make(chan struct{}, 1)}
 	s.tasks.Go(func() {
 		for lastMessage := ""; ctx.Err() == nil; {
+			if sample := (transactionSample{takenAt: time.Now()}); s.Pool.QueryRow(ctx, `SELECT `+countTransactionsSQL).Scan(&sample.count) == nil {
+				s.history.addSample(sample)
+			}
 			if err := s.cleanUp(ctx); err != nil && ctx.Err() == nil && err.Error() != lastMessage {
 				lastMessage = err.Error()
 				s.Logger.Warn("shadow tables are not removed yet", "error", err)

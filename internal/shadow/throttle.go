@@ -30,7 +30,25 @@ const (
 	// for the same latency samples.
 	minDuty, initialDuty = 0.03, 0.75
 	dutyStep, dutyFactor = 0.05, 0.7
+	// At slowDuty, staging costs customers next to nothing.
+	slowDuty = 0.1
 )
+
+type dutyControl struct {
+	duty float64
+	// heldProbeCount is the number of probes before the next decrease.
+	heldProbeCount int
+}
+
+func (c *dutyControl) adjustDuty(isTooFast bool) {
+	if c.heldProbeCount--; !isTooFast {
+		c.duty = min(c.duty+dutyStep, 1)
+	} else if c.heldProbeCount <= 0 {
+		c.duty, c.heldProbeCount = max(c.duty*dutyFactor, minDuty), latencySampleCount
+	}
+}
+
+func (c *dutyControl) isSlowest() bool { return c.duty <= slowDuty }
 
 // throttle adapts the pace of staging to what it costs customers, pauses it on
 // request, and reports its progress.
@@ -38,11 +56,15 @@ type throttle struct {
 	job            *job
 	stop           func()
 	stagedRowCount atomic.Int64
+	// ownCommitCount counts the batches and the probes.
+	ownCommitCount atomic.Int64
 	// phase replaces the share in the progress, once every row is staged.
 	phase atomic.Pointer[string]
 	// duty holds the bits of a float64. 0 stops the workers.
 	duty atomic.Uint64
 
+	control       dutyControl
+	backlog       backlogEstimator
 	latencies     []time.Duration
 	sessionCounts []int
 	// flushLSN is the primary's position at probedAt.
@@ -55,12 +77,14 @@ type customerLoad struct {
 	commitLatency time.Duration
 	// sessionCount is the number of active sessions: by Little's law, their rate times their latency.
 	sessionCount int
+	// isBehind is true if their throughput has fallen.
+	isBehind bool
 }
 
 func (j *job) startThrottle(ctx context.Context) *throttle {
 	ctx, cancel := context.WithCancel(ctx)
 	var task sync.WaitGroup
-	t := &throttle{job: j, stop: func() { cancel(); task.Wait() }}
+	t := &throttle{job: j, stop: func() { cancel(); task.Wait() }, control: dutyControl{duty: initialDuty}, backlog: backlogEstimator{baselineRate: j.baselineRate}}
 	var baseline customerLoad
 	for range latencySampleCount {
 		baseline, _ = t.measureLoad(ctx) // The first probe reports a lasting error.
@@ -70,6 +94,7 @@ func (j *job) startThrottle(ctx context.Context) *throttle {
 }
 
 func (t *throttle) wait(ctx context.Context, rowCount int, elapsed time.Duration) error {
+	t.ownCommitCount.Add(1)
 	for t.stagedRowCount.Add(int64(rowCount)); ; {
 		if err := t.job.space.getRefusal(); err != nil {
 			return err
@@ -84,17 +109,12 @@ func (t *throttle) wait(ctx context.Context, rowCount int, elapsed time.Duration
 }
 
 func (t *throttle) run(ctx context.Context, baseline customerLoad) {
-	duty, reportedAt := initialDuty, time.Now()
+	reportedAt := time.Now()
 	var activeTime time.Duration
-	probesSinceDecrease := latencySampleCount
 	for probedAt := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, probeInterval) {
 		stopCause, slowCause := t.probe(ctx, baseline)
-		if probesSinceDecrease++; slowCause == "" {
-			duty = min(duty+dutyStep, 1)
-		} else if probesSinceDecrease >= latencySampleCount {
-			duty, probesSinceDecrease = max(duty*dutyFactor, minDuty), 0
-		}
-		if t.duty.Store(math.Float64bits(duty)); stopCause != "" {
+		t.control.adjustDuty(slowCause != "")
+		if t.duty.Store(math.Float64bits(t.control.duty)); stopCause != "" {
 			t.duty.Store(0)
 		} else {
 			activeTime += time.Since(probedAt)
@@ -150,6 +170,8 @@ func (t *throttle) probe(ctx context.Context, baseline customerLoad) (stopCause,
 		return "", "commit latency"
 	case float64(load.sessionCount) > sessionFactor*float64(baseline.sessionCount)+sessionMargin:
 		return "", "customers' latency"
+	case load.isBehind:
+		return "", "customers' throughput"
 	case walRate > config.MaxWALMegabytesPerSecond:
 		return "", "the WAL rate"
 	case slices.ContainsFunc(quorum.Standbys, func(standby primary.Standby) bool {
@@ -160,14 +182,18 @@ func (t *throttle) probe(ctx context.Context, baseline customerLoad) (stopCause,
 	return "", ""
 }
 
-// measureLoad times a synchronous commit, and counts the active sessions.
+// measureLoad times a synchronous commit, and counts the active sessions and the transactions.
 func (t *throttle) measureLoad(ctx context.Context) (customerLoad, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	startedAt, sessionCount := time.Now(), 0
-	err := t.job.stager.Pool.QueryRow(ctx, `SELECT pg_logical_emit_message(true, 'pgland.probe', ''), count(*) FROM pg_stat_get_activity(NULL)
-		WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland')`).Scan(nil, &sessionCount)
-	return customerLoad{addSample(&t.latencies, time.Since(startedAt)), addSample(&t.sessionCounts, sessionCount)}, err
+	sample, sessionCount := transactionSample{takenAt: time.Now()}, 0
+	err := t.job.stager.Pool.QueryRow(ctx, `SELECT pg_logical_emit_message(true, 'pgland.probe', ''), `+countTransactionsSQL+`, count(*) FROM pg_stat_get_activity(NULL)
+		WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland')`).Scan(nil, &sample.count, &sessionCount)
+	sample.count -= t.ownCommitCount.Add(1)
+	return customerLoad{
+		addSample(&t.latencies, time.Since(sample.takenAt)), addSample(&t.sessionCounts, sessionCount),
+		err == nil && t.backlog.isBehind(sample, t.control.isSlowest()),
+	}, err
 }
 
 // addSample returns the median of the last latencySampleCount samples.
