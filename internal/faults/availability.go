@@ -38,8 +38,9 @@ type commitRun struct {
 
 // timedLanding has the leader that a server named just after the verdict.
 type timedLanding struct {
-	requestedAt, landedAt time.Time
-	leader                string
+	// decidedAt is on the primary's clock.
+	decidedAt, landedAt time.Time
+	leader              string
 }
 
 // availabilityLog infers failovers and losses of the leader from a client's view.
@@ -84,19 +85,20 @@ func (t *Traffic) watchAvailability(ctx, stopCtx context.Context) error {
 }
 
 func (t *Traffic) timeLanding(ctx context.Context, id string) {
-	landing := timedLanding{requestedAt: time.Now()}
-	if err := t.landSmallProposal(ctx, id); err != nil {
+	requestedAt := time.Now()
+	verdict, err := t.landSmallProposal(ctx, id)
+	if err != nil {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.result.Problems = append(t.result.Problems, fmt.Sprintf("land the timed proposal %s: %v", id, err))
 		return
 	}
-	landing.landedAt = time.Now()
+	landing := timedLanding{decidedAt: verdict.DecidedAt, landedAt: time.Now()}
 	if status, err := t.api.GetStatus(ctx); err == nil {
 		landing.leader = status.Leader
 	}
 	t.availability.landings = append(t.availability.landings, landing)
-	_ = clock.Sleep(ctx, timedLandingInterval-time.Since(landing.requestedAt))
+	_ = clock.Sleep(ctx, timedLandingInterval-time.Since(requestedAt))
 }
 
 func (l *availabilityLog) addCommit(address string, committedAt time.Time) {
@@ -121,8 +123,11 @@ func (l *availabilityLog) listResumptions() (resumptions []Resumption) {
 	}
 	for index := 1; index < len(l.runs); index++ {
 		old := l.runs[index-1]
-		// An earlier request may have been committed by the old primary.
-		next := slices.IndexFunc(l.landings, func(landing timedLanding) bool { return landing.requestedAt.After(old.lastAt.Add(pollInterval)) })
+		// A verdict of the old primary is also reported after the failover.
+		midpoint := old.lastAt.Add(l.runs[index].firstAt.Sub(old.lastAt) / 2)
+		next := slices.IndexFunc(l.landings, func(landing timedLanding) bool {
+			return landing.decidedAt.After(midpoint) && landing.landedAt.After(midpoint)
+		})
 		if old.address != l.runs[index].address && next >= 0 {
 			add(causeFailover, l.runs[max(findRun(l.landings[next].landedAt), index)].firstAt, l.landings[next].landedAt)
 		}

@@ -21,10 +21,10 @@ func TestResumptionsAreInferredFromCommitsAndLeaders(t *testing.T) {
 		}
 	}
 	for _, landing := range []struct {
-		requested, landed float64
-		leader            string
-	}{{0, 1, "x"}, {1, 2, ""}, {2, 3.5, "y"}, {9.9, 20.5, "x"}, {20.5, 22.5, "x"}, {29, 45, "y"}} {
-		log.landings = append(log.landings, timedLanding{getTime(landing.requested), getTime(landing.landed), landing.leader})
+		decided, landed float64
+		leader          string
+	}{{0, 1, "x"}, {1, 2, ""}, {2, 3.5, "y"}, {9.9, 20.5, "x"}, {22, 22.5, "x"}, {29, 45, "y"}} {
+		log.landings = append(log.landings, timedLanding{getTime(landing.decided), getTime(landing.landed), landing.leader})
 	}
 	resumptions := log.listResumptions()
 	require.Equal(t, []Resumption{{causeFailover, getTime(20), 2.5}, {causeLeaderLoss, getTime(1), 2.5}}, resumptions)

@@ -37,12 +37,15 @@ func (t *Traffic) rehearseSmallProposal(ctx context.Context) (id string, err err
 	return proposal.ID, nil
 }
 
-func (t *Traffic) landSmallProposal(ctx context.Context, id string) error {
+func (t *Traffic) landSmallProposal(ctx context.Context, id string) (*model.Verdict, error) {
 	proposal, err := t.api.Land(ctx, id, t.recordSmallProposal)
-	if err == nil && proposal.State != model.StateLanded {
-		return fmt.Errorf("the valid proposal %s was refused: %w", id, proposal.Verdict.Refusal)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	if proposal.State != model.StateLanded {
+		return nil, fmt.Errorf("the valid proposal %s was refused: %w", id, proposal.Verdict.Refusal)
+	}
+	return proposal.Verdict, nil
 }
 
 // measureResume rehearses a proposal, calls interrupt, and requests the landing
@@ -63,7 +66,7 @@ func (s *suite) measureResume(ctx context.Context, limit time.Duration, interrup
 	var landedAt time.Time
 	landed := make(chan error, 1)
 	go func() {
-		err := s.traffic.landSmallProposal(ctx, id)
+		_, err := s.traffic.landSmallProposal(ctx, id)
 		landedAt = time.Now()
 		landed <- err
 	}()

@@ -244,7 +244,7 @@ func (s *suite) runFault(ctx context.Context, fault *Fault) error {
 	}
 	id, err := s.traffic.rehearseSmallProposal(ctx)
 	if err == nil {
-		err = s.traffic.landSmallProposal(ctx, id)
+		_, err = s.traffic.landSmallProposal(ctx, id)
 	}
 	if err != nil {
 		return fmt.Errorf("land a proposal after the fault: %w", err)
