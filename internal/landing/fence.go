@@ -57,7 +57,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	}
 	failpoint.Inject("landing_inside_fence")
 
-	if err := a.verifyReaders(ctx); err != nil {
+	if err := a.verifyReaders(); err != nil {
 		return err
 	}
 	if err := a.validateReads(ctx, marked); err != nil {

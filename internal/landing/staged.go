@@ -30,7 +30,7 @@ type Staged interface {
 	// QueueRepair makes the shadow tables current, then calls queueFencedSteps.
 	QueueRepair(batch *pgx.Batch, queueFencedSteps func())
 	// VerifyReaders fails if a reader on any node could see both states of the tables.
-	VerifyReaders(ctx context.Context) error
+	VerifyReaders() error
 	// CompleteResult adds the staged steps to the result of the fenced ones.
 	CompleteResult(result *model.Result) error
 	// QueueSwap follows the verdict and precedes the commit.
@@ -116,12 +116,12 @@ func (a *attempt) runEarlyFence(ctx context.Context, fence EarlyFence) error {
 	})
 }
 
-func (a *attempt) verifyReaders(ctx context.Context) error {
+func (a *attempt) verifyReaders() error {
 	if !a.plan.isStaged {
 		return nil
 	}
 	a.activity = "looking for open snapshots"
-	return a.request.Staged.VerifyReaders(ctx)
+	return a.request.Staged.VerifyReaders()
 }
 
 func (a *attempt) queueTableLocks(batch *pgx.Batch) {

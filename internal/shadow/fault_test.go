@@ -162,7 +162,7 @@ func TestOnlyTheJobCanWriteItsTables(t *testing.T) {
 			`SELECT pgland_shadow.detach_job(1, 'accounts')`, `SELECT pgland_shadow.start_log(1, 'accounts')`, `SELECT pgland_shadow.lock_tables(1, '', 'ACCESS EXCLUSIVE')`,
 			`SELECT pgland_shadow.swap_tables(1, '', NULL, false)`, `SELECT pgland_shadow.start_mirror(1, '', '1s', NULL, false)`,
 			`SELECT pgland_shadow.create_mirror(1, '', '{}', '{}')`, `SELECT pgland_shadow.stop_mirror(1, '')`, `SELECT pgland_shadow.take_number(1)`,
-			`SELECT pgland_shadow.list_open_snapshots(1, '', NULL, '0', '0', false)`, `SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT setval('pgland_shadow.state_1', 1)`,
+			`SELECT pgland_shadow.list_open_snapshots(1, '', '0', '0', false)`, `SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT setval('pgland_shadow.state_1', 1)`,
 		},
 	} {
 		connection := pgtest.Connect(t, url)

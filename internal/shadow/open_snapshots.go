@@ -12,7 +12,13 @@ import (
 )
 
 const (
-	listOpenSnapshotsSQL = `SELECT * FROM pgland_shadow.list_open_snapshots($1, $2, $3::text::pg_lsn, $4, $5, $6)`
+	listOpenSnapshotsSQL = `SELECT * FROM pgland_shadow.list_open_snapshots($1, $2, $3, $4, $5)`
+	// checkStandbySQL has the parameters of listOpenSnapshotsSQL, and then those of wait_for_progress.
+	checkStandbySQL = `SELECT (snapshot).* FROM pgland_shadow.wait_for_progress($1, $6::text::pg_lsn, $7, $8) is_current, unnest(CASE
+		WHEN is_current THEN ARRAY(SELECT pgland_shadow.list_open_snapshots($1, $2, $3, $4, $5))
+		ELSE ARRAY[('queries run there, and its replay is behind', '', false, false)::pgland_shadow.open_snapshot] END) snapshot`
+	// flushLocksSQL sends the swap's locks to the standbys as soon as they are granted.
+	flushLocksSQL = flushLogSQL + ` WHERE pgland_shadow.wait_for_progress($1, NULL, true, $2)`
 	// hasStandbyReadersSQL is true on a standby to which a customer is connected.
 	hasStandbyReadersSQL = `SELECT pg_is_in_recovery() AND EXISTS (SELECT FROM pg_stat_activity
 		WHERE datname = current_database() AND backend_type = 'client backend' AND usename <> 'pgland')`
@@ -34,6 +40,11 @@ type snapshotGuard struct {
 	job   *job
 	rules statementRules
 	nodes []*guardedNode
+	// flushedLSN follows every earlier fence in the log.
+	flushedLSN string
+	// standbyChecks run beside a fence, and set standbyBlocker.
+	standbyChecks, flushes sync.WaitGroup
+	standbyBlocker         string
 }
 
 type guardedNode struct {
@@ -75,6 +86,8 @@ func (j *job) openSnapshotGuard(ctx context.Context) error {
 
 func (g *snapshotGuard) close() {
 	if g != nil {
+		g.standbyChecks.Wait()
+		g.flushes.Wait()
 		g.visitNodes(func(node *guardedNode) string { node.close(); return "" })
 	}
 }
@@ -94,6 +107,10 @@ func (g *snapshotGuard) getWaitTimeout() time.Duration {
 	return min(g.job.stager.Lander.Limits.FenceTimeout/snapshotWaitDivisor, maxSnapshotWait)
 }
 
+func (g *snapshotGuard) getReplayTimeout() time.Duration {
+	return snapshotWaitDivisor * g.getWaitTimeout()
+}
+
 // describeHarmful describes the first of snapshots beside which the swap must not commit.
 func (g *snapshotGuard) describeHarmful(snapshots []openSnapshot) string {
 	for _, snapshot := range snapshots {
@@ -109,7 +126,8 @@ func (g *snapshotGuard) findBlocker(ctx context.Context) (string, error) {
 	if g == nil {
 		return "", nil
 	}
-	rows, _ := g.job.control.Query(ctx, listOpenSnapshotsSQL, g.job.id, "", nil, longHolderAge, time.Duration(0), g.rules.canTrap)
+	g.standbyChecks.Wait()
+	rows, _ := g.job.control.Query(ctx, listOpenSnapshotsSQL, g.job.id, "", longHolderAge, time.Duration(0), g.rules.canTrap)
 	snapshots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[openSnapshot])
 	if blocker := g.describeHarmful(snapshots); err != nil || blocker != "" {
 		return blocker, err
@@ -125,15 +143,36 @@ func (g *snapshotGuard) findBlocker(ctx context.Context) (string, error) {
 		}
 		return ""
 	})
-	return g.checkStandbys(ctx, longHolderAge)
+	if !g.hasStandbyReaders() {
+		return "", nil
+	}
+	if err := g.job.control.QueryRow(ctx, flushLogSQL).Scan(&g.flushedLSN); err != nil {
+		return "", err
+	}
+	return g.checkStandbys(ctx, longHolderAge, false), nil
 }
 
-// queuePrimaryCheck follows the swap's locks.
-func (g *snapshotGuard) queuePrimaryCheck(batch *pgx.Batch) {
+func (g *snapshotGuard) hasStandbyReaders() bool {
+	return slices.ContainsFunc(g.nodes, func(node *guardedNode) bool { return node.hasReaders })
+}
+
+// queueChecks follows the swap's locks, and must be followed by sending batch at once.
+// The standbys' checks start now and wait for those locks, so they add no round trip.
+func (g *snapshotGuard) queueChecks(batch *pgx.Batch) {
 	if g == nil {
 		return
 	}
-	batch.Queue(listOpenSnapshotsSQL, g.job.id, g.job.secret, nil, time.Duration(0), g.getWaitTimeout(), g.rules.canTrap).Query(func(rows pgx.Rows) error {
+	g.standbyChecks.Wait()
+	if g.standbyBlocker = ""; g.hasStandbyReaders() {
+		g.standbyChecks.Go(func() { g.standbyBlocker = g.checkStandbys(context.Background(), 0, true) })
+		// The fence's own session could not be terminated during a flush.
+		g.flushes.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
+			defer cancel()
+			_, _ = g.job.stager.Pool.Exec(ctx, flushLocksSQL, g.job.id, g.getReplayTimeout()) // The standbys' checks then time out.
+		})
+	}
+	batch.Queue(listOpenSnapshotsSQL, g.job.id, g.job.secret, time.Duration(0), g.getWaitTimeout(), g.rules.canTrap).Query(func(rows pgx.Rows) error {
 		snapshots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[openSnapshot])
 		if blocker := g.describeHarmful(snapshots); blocker != "" {
 			return newLockContention(blocker)
@@ -142,23 +181,26 @@ func (g *snapshotGuard) queuePrimaryCheck(batch *pgx.Batch) {
 	})
 }
 
-// checkStandbys has each standby with readers replay the log up to now, which inside the
-// fence includes the swap's locks, and describes a harmful snapshot that is older than minAge.
-func (g *snapshotGuard) checkStandbys(ctx context.Context, minAge time.Duration) (string, error) {
-	if g == nil || !slices.ContainsFunc(g.nodes, func(node *guardedNode) bool { return node.hasReaders }) {
-		return "", nil
+// waitForStandbyChecks returns the outcome of the checks that queueChecks started.
+func (g *snapshotGuard) waitForStandbyChecks() error {
+	if g == nil {
+		return nil
 	}
-	// The fence's own session could not be terminated during the flush.
-	var flushedLSN string
-	if err := g.job.stager.Pool.QueryRow(ctx, flushLogSQL).Scan(&flushedLSN); err != nil {
-		return "", err
+	if g.standbyChecks.Wait(); g.standbyBlocker != "" {
+		return newLockContention(g.standbyBlocker)
 	}
+	return nil
+}
+
+// checkStandbys has each standby with readers replay g.flushedLSN and, if needsLock, the
+// swap's locks. It then describes a harmful snapshot that is older than minAge.
+func (g *snapshotGuard) checkStandbys(ctx context.Context, minAge time.Duration, needsLock bool) string {
 	return g.visitNodes(func(node *guardedNode) string {
 		if !node.hasReaders {
 			return ""
 		}
-		snapshots, err := queryNode(ctx, &node.nodeSession, pgx.RowToStructByPos[openSnapshot], listOpenSnapshotsSQL,
-			g.job.id, "", flushedLSN, minAge, g.getWaitTimeout(), g.rules.canTrap)
+		snapshots, err := queryNode(ctx, &node.nodeSession, pgx.RowToStructByPos[openSnapshot], checkStandbySQL,
+			g.job.id, "", minAge, g.getWaitTimeout(), g.rules.canTrap, g.flushedLSN, needsLock, g.getReplayTimeout())
 		blocker := g.describeHarmful(snapshots)
 		if err != nil {
 			blocker, node.hasReaders = err.Error(), false
@@ -166,5 +208,5 @@ func (g *snapshotGuard) checkStandbys(ctx context.Context, minAge time.Duration)
 			return ""
 		}
 		return fmt.Sprintf("on the standby %s:%d, %s", node.config.Host, node.config.Port, blocker)
-	}), nil
+	})
 }

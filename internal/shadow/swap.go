@@ -88,7 +88,7 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 		batch.queueStep(check, nil)
 	}
 	batch.Queue(leaveSQL)
-	batch.Queue(listOpenSnapshotsSQL, s.id, s.secret, nil, time.Duration(0), time.Duration(0), false)
+	batch.Queue(listOpenSnapshotsSQL, s.id, s.secret, time.Duration(0), time.Duration(0), false)
 	batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, "", true)
 	batch.Queue(swapSQL, s.id, s.secret, nil, true)
 	return session.GetConnection().SendBatch(ctx, batch.Batch).Close()
@@ -202,16 +202,10 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 func (s *swap) QueueLocks(batch *pgx.Batch) {
 	s.queueTableLocks(batch, swapLockMode)
 	batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
-	s.snapshotGuard.queuePrimaryCheck(batch)
+	s.snapshotGuard.queueChecks(batch)
 }
 
-func (s *swap) VerifyReaders(ctx context.Context) error {
-	blocker, err := s.snapshotGuard.checkStandbys(ctx, 0)
-	if blocker != "" {
-		return newLockContention(blocker)
-	}
-	return err
-}
+func (s *swap) VerifyReaders() error { return s.snapshotGuard.waitForStandbyChecks() }
 
 // QueueRepair runs the fenced steps after the repair, when the secret is gone.
 // The plan expects from the rehearsal that they leave the staged tables alone.

@@ -101,7 +101,8 @@ END $$;
 
 -- Locks the tables that will be swapped, and their copies. A statement on a
 -- partitioned table locks the root first, so with the root's lock those of the
--- leaves are free. The mirror locks a copy last.
+-- leaves are free. The mirror locks a copy last. The barrier's lock shows
+-- other sessions, also on standbys, that the others have been granted.
 CREATE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' SET deadlock_timeout = '1ms' AS $$
 DECLARE
@@ -127,7 +128,8 @@ BEGIN
       roots := root || array_remove(roots, root);
     END;
   END LOOP;
-  EXECUTE (SELECT format('LOCK TABLE %s, %s IN %s MODE', string_agg(live_oid::regclass::text, ', '), string_agg(own_oid::regclass::text, ', '), lock_mode)
+  EXECUTE (SELECT format('LOCK TABLE %s, %s, pgland_shadow.barrier_%s IN %s MODE',
+                         string_agg(live_oid::regclass::text, ', '), string_agg(own_oid::regclass::text, ', '), job, lock_mode)
            FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table');
 END $$;
 

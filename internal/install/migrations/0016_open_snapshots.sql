@@ -11,10 +11,36 @@ CREATE TYPE pgland_shadow.open_snapshot AS (
   is_first boolean
 );
 
+-- Returns false unless, within timeout, this node has replayed replay_lsn and, if
+-- needs_lock, granted the last lock of the job's swap, which is that of its barrier.
+CREATE FUNCTION pgland_shadow.wait_for_progress(job bigint, replay_lsn pg_lsn, needs_lock boolean, timeout interval) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  deadline timestamptz := clock_timestamp() + timeout;
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  WHILE clock_timestamp() < deadline LOOP
+    BEGIN
+      IF NOT pg_is_in_recovery() OR pg_last_wal_replay_lsn() >= replay_lsn THEN
+        IF NOT needs_lock THEN
+          RETURN true;
+        END IF;
+        EXECUTE format('LOCK TABLE pgland_shadow.barrier_%s IN ACCESS SHARE MODE NOWAIT', job);
+        RAISE SQLSTATE 'PL008'; -- This releases the lock.
+      END IF;
+    EXCEPTION
+      WHEN lock_not_available THEN RETURN true;
+      WHEN SQLSTATE 'PL008' THEN NULL;
+    END;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  RETURN false;
+END $$;
+
 -- Returns the customers' sessions that hold a snapshot in a transaction that began
--- min_age before this node had replayed replay_lsn. It waits up to timeout for those
+-- min_age before this call. It waits up to timeout for those
 -- that have neither flag. can_trap means that any statement may roll back a read.
-CREATE FUNCTION pgland_shadow.list_open_snapshots(job bigint, secret text, replay_lsn pg_lsn, min_age interval, timeout interval, can_trap boolean)
+CREATE FUNCTION pgland_shadow.list_open_snapshots(job bigint, secret text, min_age interval, timeout interval, can_trap boolean)
 RETURNS SETOF pgland_shadow.open_snapshot
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
@@ -24,21 +50,13 @@ DECLARE
   -- A longer text may have been truncated.
   max_length integer := pg_size_bytes(current_setting('track_activity_query_size')) - 5;
   holder_pid integer := pg_backend_pid();
-  began_before timestamptz;
+  began_before timestamptz := clock_timestamp() - min_age;
   blocked_pids integer[];
   found_rows pgland_shadow.open_snapshot[];
 BEGIN
   IF session_user <> 'pgland' THEN
     PERFORM pgland_shadow.require_secret(job, secret);
   END IF;
-  WHILE pg_is_in_recovery() AND pg_last_wal_replay_lsn() < replay_lsn LOOP
-    IF clock_timestamp() > deadline THEN
-      RETURN QUERY SELECT 'queries run there, and its replay is behind', '', false, false;
-      RETURN;
-    END IF;
-    PERFORM pg_sleep(0.001);
-  END LOOP;
-  began_before := clock_timestamp() - min_age;
   IF pg_is_in_recovery() THEN
     holder_pid := (SELECT pid FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup');
   END IF;
@@ -63,4 +81,4 @@ BEGIN
   END LOOP;
   RETURN QUERY SELECT * FROM unnest(found_rows);
 END $$;
-GRANT EXECUTE ON FUNCTION pgland_shadow.list_open_snapshots TO PUBLIC;
+GRANT EXECUTE ON FUNCTION pgland_shadow.wait_for_progress, pgland_shadow.list_open_snapshots TO PUBLIC;
