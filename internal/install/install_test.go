@@ -203,11 +203,13 @@ func TestUninstallRemovesEveryObject(t *testing.T) {
 
 	summary, err := install.Install(t.Context(), node.URL, install.Options{Roles: []string{"app"}})
 	require.NoError(t, err)
-	pgtest.Connect(t, node.GetRoleURL("pgland_run_app", summary.GeneratedPassword))
+	runner := pgtest.Connect(t, node.GetRoleURL("pgland_run_app", summary.GeneratedPassword))
 	execute(t, admin, `INSERT INTO pgland.servers VALUES ('s', 's', now())`)
 	require.ErrorContains(t, install.Uninstall(t.Context(), node.URL, false), "servers are running")
 
 	require.NoError(t, install.Uninstall(t.Context(), node.URL, true))
+	_, err = runner.Exec(t.Context(), `SELECT pg_sleep(30)`)
+	require.Error(t, err, "the session of a dropped login must end")
 	assert.Equal(t, expected, queryValue[int](t, admin, countObjects))
 	require.ErrorIs(t, install.CheckVersion(t.Context(), admin), install.ErrNotInstalled)
 	require.NoError(t, install.Uninstall(t.Context(), node.URL, false))

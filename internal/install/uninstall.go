@@ -89,6 +89,11 @@ func dropLogins(ctx context.Context, connection *pgx.Conn) error {
 		if _, err := connection.Exec(ctx, fmt.Sprintf(`REVOKE ALL ON DATABASE %s FROM %s`, database, login)); err != nil {
 			return fmt.Errorf("revoke the access of role %s: %w", login, err)
 		}
+		// A session of a dropped role would go on without privileges, also after the next installation.
+		if _, err := connection.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+			WHERE datname = current_database() AND quote_ident(usename) = $1`, login); err != nil {
+			return fmt.Errorf("end the sessions of role %s: %w", login, err)
+		}
 		_, err := connection.Exec(ctx, `DROP ROLE `+login)
 		if err != nil && sqlstate.GetCode(err) != pgerrcode.DependentObjectsStillExist {
 			return fmt.Errorf("drop role %s: %w", login, err)
