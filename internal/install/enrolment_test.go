@@ -1,6 +1,7 @@
 package install_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -86,4 +87,25 @@ func TestWritesWithDisabledTriggersStillPassTheGate(t *testing.T) {
 	assert.False(t, disabled.FindTable("", "notes").IsEnrolled)
 	execute(t, customer, `ALTER TABLE notes ENABLE TRIGGER ALL`)
 	assert.True(t, loadCatalog(t, database.RunnerURL).FindTable("", "notes").IsEnrolled)
+}
+
+func TestSchemaChangesOfUnrelatedTablesDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	const script = `BEGIN; SET LOCAL lock_timeout = '5s';
+		CREATE TABLE keyed_%[1]d (id int PRIMARY KEY); CREATE TABLE keyless_%[1]d AS SELECT 1 AS id;
+		UPDATE old_%[1]d SET id = 2; ALTER TABLE old_%[1]d DROP CONSTRAINT old_%[1]d_pkey; UPDATE old_%[1]d SET id = 3;
+		ALTER TABLE keyless_%[1]d ADD PRIMARY KEY (id); ALTER TABLE keyed_%[1]d SET UNLOGGED`
+	database := installtest.NewDatabase(t, `CREATE TABLE old_1 (id int PRIMARY KEY); CREATE TABLE old_2 (id int PRIMARY KEY)`)
+	first, second := pgtest.Connect(t, database.AppURL), pgtest.Connect(t, database.AppURL)
+	execute(t, first, fmt.Sprintf(script, 1))
+	execute(t, second, fmt.Sprintf(script, 2)+`; COMMIT`)
+	execute(t, first, `COMMIT`)
+	assert.Zero(t, queryValue[int](t, first, countUnenrolledSQL))
+	const membersSQL = `SELECT string_agg(concat(pubname, ' ', tablename), ', ' ORDER BY pubname, tablename) FROM pg_publication_tables`
+	assert.Equal(t, "pgland_keyed keyless_1, pgland_keyed keyless_2, pgland_keyless old_1, pgland_keyless old_2", queryValue[string](t, first, membersSQL))
+
+	// The memberships have their dependencies, and leave none behind.
+	execute(t, first, `DROP TABLE keyless_1, old_1`)
+	assert.Equal(t, "2 4", queryValue[string](t, first, `
+		SELECT concat((SELECT count(*) FROM pg_publication_rel), ' ', count(*)) FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass`))
 }

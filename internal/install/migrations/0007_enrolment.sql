@@ -66,6 +66,31 @@ BEGIN
   END IF;
 END $$;
 
+-- Makes target a member of publication_name, or of none if that is NULL, instead of
+-- pgland's other publication. It writes the rows that ALTER PUBLICATION would. That
+-- command locks the publication until the commit, so customers' transactions that
+-- create tables would wait for each other, and could deadlock.
+CREATE FUNCTION pgland.set_publication(target regclass, publication_name name) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on AS $$
+BEGIN
+  -- This changes nothing, but locks the table and makes every session and change feed reload it.
+  EXECUTE format('ALTER TABLE ONLY %s RESET (pgland)', target);
+  WITH removed AS (
+    DELETE FROM pg_publication_rel r USING pg_publication p
+    WHERE prrelid = target AND p.oid = prpubid AND pubname IN ('pgland_keyed', 'pgland_keyless') RETURNING r.oid)
+  DELETE FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass AND objid IN (TABLE removed);
+  IF publication_name IS NOT NULL THEN
+    -- pg_get_object_address takes a shared lock, which keeps the publication from being dropped.
+    WITH added AS (
+      INSERT INTO pg_publication_rel (oid, prpubid, prrelid)
+      SELECT pg_nextoid('pg_publication_rel', 'oid', 'pg_publication_rel_oid_index'), objid, target
+      FROM pg_get_object_address('publication', ARRAY[publication_name::text], '{}') RETURNING oid, prpubid)
+    INSERT INTO pg_depend (classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype)
+    SELECT 'pg_publication_rel'::regclass, added.oid, 0, refclassid, refobjid, 0, 'a'
+    FROM added, LATERAL (VALUES ('pg_publication'::regclass, prpubid), ('pg_class', target::oid)) referenced (refclassid, refobjid);
+  END IF;
+END $$;
+
 -- Gives a leaf table whatever it lacks. With adds_triggers false it only moves
 -- the table out of a publication that would make its UPDATEs fail.
 CREATE FUNCTION pgland.enrol_table(target regclass, adds_triggers boolean) RETURNS void
@@ -78,12 +103,7 @@ BEGIN
     RETURN;
   END IF;
   IF status.publication_name IS DISTINCT FROM expected_publication THEN
-    IF status.publication_name IS NOT NULL THEN
-      EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', status.publication_name, target);
-    END IF;
-    IF expected_publication IS NOT NULL THEN
-      EXECUTE format('ALTER PUBLICATION %I ADD TABLE ONLY %s', expected_publication, target);
-    END IF;
+    PERFORM pgland.set_publication(target, expected_publication);
   END IF;
   IF adds_triggers THEN
     PERFORM pgland.create_trigger(target, 'pgland_write', 'AFTER INSERT OR UPDATE OR DELETE', 'FOR EACH ROW WHEN (pgland.register_write())');
@@ -151,20 +171,15 @@ END $$;
 -- two words in command_text leave the publication. A wrong guess is harmless,
 -- because the end of the same command publishes each logged table again.
 CREATE FUNCTION pgland.unpublish_before_set_unlogged(command_text text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   words text[] := pgland.list_words(command_text);
-  statement text;
 BEGIN
-  FOR statement IN
-    SELECT format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication_name, table_name)
+  PERFORM pgland.set_publication(c.oid, NULL)
     FROM pg_class c, LATERAL (SELECT * FROM pgland.enrolment WHERE table_oid = c.oid OFFSET 0) e
     WHERE (pgland.list_words(relname))[cardinality(pgland.list_words(relname))] IN (
         SELECT words[position - 2] FROM unnest(array_positions(words, 'unlogged')) position WHERE words[position - 1] = 'set')
-      AND publication_name IS NOT NULL AND has_triggers AND pg_has_role(session_user, relowner, 'MEMBER')
-  LOOP
-    EXECUTE statement;
-  END LOOP;
+      AND publication_name IS NOT NULL AND has_triggers AND pg_has_role(session_user, relowner, 'MEMBER');
 END $$;
 
 -- Enrols new tables and follows changed replica identities, among candidates or, if
@@ -197,7 +212,7 @@ DECLARE
   mentions_unlogged boolean := false;
   candidates oid[];
 BEGIN
-  IF TG_TAG = 'ALTER TABLE' AND NOT pgland.is_runner() THEN
+  IF TG_TAG = 'ALTER TABLE' AND NOT pgland.is_runner() AND current_setting('pgland.is_enrolling', true) IS DISTINCT FROM 'on' THEN
     GET DIAGNOSTICS command_text = PG_CONTEXT;
     command_text := lower(concat(current_query(), ' ', command_text));
     mentions_unlogged := strpos(command_text, 'unlogged') > 0;
