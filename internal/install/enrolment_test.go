@@ -109,3 +109,20 @@ func TestSchemaChangesOfUnrelatedTablesDoNotWaitForEachOther(t *testing.T) {
 	assert.Equal(t, "2 4", queryValue[string](t, first, `
 		SELECT concat((SELECT count(*) FROM pg_publication_rel), ' ', count(*)) FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass`))
 }
+
+func TestExpressionOfAVirtualColumnCanChange(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, "")
+	customer := pgtest.Connect(t, database.AppURL)
+	if queryValue[int](t, customer, `SELECT current_setting('server_version_num')::int`) < 180000 {
+		t.Skip("virtual generated columns need PostgreSQL 18")
+	}
+	execute(t, customer, `CREATE TABLE prices (id int PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (net * 2) VIRTUAL) PARTITION BY HASH (id);
+		CREATE TABLE part PARTITION OF prices FOR VALUES WITH (MODULUS 1, REMAINDER 0); INSERT INTO prices VALUES (1, 10)`)
+	for _, table := range []string{"part", "prices"} {
+		execute(t, customer, `ALTER TABLE `+table+` ALTER gross SET EXPRESSION AS (net * 3)`)
+		assert.Zero(t, queryValue[int](t, customer, countUnenrolledSQL), table)
+	}
+	execute(t, customer, `CREATE TABLE fees (net int); ALTER TABLE fees ADD gross int GENERATED ALWAYS AS (net), ALTER gross SET EXPRESSION AS (net * 3)`)
+	assert.Equal(t, 30, queryValue[int](t, customer, `SELECT gross FROM prices`))
+}

@@ -166,20 +166,27 @@ BEGIN
   END IF;
 END $$;
 
--- PostgreSQL refuses SET UNLOGGED on a published table, and tells an event trigger
--- nothing about a command that has not run. So the tables whose name precedes those
--- two words in command_text leave the publication. A wrong guess is harmless,
--- because the end of the same command publishes each logged table again.
-CREATE FUNCTION pgland.unpublish_before_set_unlogged(command_text text) RETURNS void
+-- PostgreSQL refuses SET UNLOGGED, and SET EXPRESSION of a virtual column, on a published
+-- table, and tells an event trigger nothing about a command that has not run. So the tables
+-- that command_text seems to name for those leave the publication. A wrong guess is
+-- harmless, because the end of the same command publishes each logged table again.
+CREATE FUNCTION pgland.unpublish_before_alter(command_text text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   words text[] := pgland.list_words(command_text);
+  unlogged_names text[] := ARRAY(SELECT words[position - 2] FROM unnest(array_positions(words, 'unlogged')) position WHERE words[position - 1] = 'set');
 BEGIN
-  PERFORM pgland.set_publication(c.oid, NULL)
-    FROM pg_class c, LATERAL (SELECT * FROM pgland.enrolment WHERE table_oid = c.oid OFFSET 0) e
-    WHERE (pgland.list_words(relname))[cardinality(pgland.list_words(relname))] IN (
-        SELECT words[position - 2] FROM unnest(array_positions(words, 'unlogged')) position WHERE words[position - 1] = 'set')
-      AND publication_name IS NOT NULL AND has_triggers AND pg_has_role(session_user, relowner, 'MEMBER');
+  PERFORM pgland.set_publication(table_oid, NULL)
+  FROM (
+    SELECT DISTINCT leaf
+    FROM pg_class c, pgland.list_words(relname) name, unnest(CASE
+      WHEN name[cardinality(name)] = ANY (unlogged_names) THEN ARRAY[c.oid]
+      WHEN words @> (name || '{set, expression}')
+        AND ('generated' = ANY (words) OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'))
+        THEN pgland.list_descendants(c.oid) END) leaf
+    WHERE relkind IN ('r', 'p') AND pg_has_role(session_user, relowner, 'MEMBER')) named,
+    LATERAL (SELECT * FROM pgland.enrolment WHERE table_oid = leaf OFFSET 0) e
+  WHERE publication_name IS NOT NULL AND has_triggers;
 END $$;
 
 -- Enrols new tables and follows changed replica identities, among candidates or, if
@@ -209,13 +216,13 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   is_permanent boolean;
   command_text text;
-  mentions_unlogged boolean := false;
+  may_need_unpublishing boolean := false;
   candidates oid[];
 BEGIN
   IF TG_TAG = 'ALTER TABLE' AND NOT pgland.is_runner() AND current_setting('pgland.is_enrolling', true) IS DISTINCT FROM 'on' THEN
     GET DIAGNOSTICS command_text = PG_CONTEXT;
     command_text := lower(concat(current_query(), ' ', command_text));
-    mentions_unlogged := strpos(command_text, 'unlogged') > 0;
+    may_need_unpublishing := command_text LIKE ANY ('{%unlogged%, %expression%}');
   END IF;
   IF session_user = 'pgland' THEN
     RETURN; -- The service role's only DDL is for shadow tables, which affect no proposal.
@@ -225,8 +232,8 @@ BEGIN
       PERFORM pgland.register_write();
     ELSIF TG_TAG = 'DROP INDEX' AND NOT pgland.is_runner() THEN
       PERFORM pgland.refuse_concurrent_identity_drop(current_query());
-    ELSIF mentions_unlogged THEN
-      PERFORM pgland.unpublish_before_set_unlogged(command_text);
+    ELSIF may_need_unpublishing THEN
+      PERFORM pgland.unpublish_before_alter(command_text);
     END IF;
     is_permanent := pgland.is_runner() AND TG_TAG NOT IN (
       'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'DROP TABLE',
@@ -234,7 +241,7 @@ BEGIN
   ELSIF TG_EVENT = 'sql_drop' THEN
     is_permanent := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary);
   ELSE
-    is_permanent := mentions_unlogged OR EXISTS (
+    is_permanent := may_need_unpublishing OR EXISTS (
       SELECT FROM pg_event_trigger_ddl_commands()
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND NOT (classid = 'pg_trigger'::regclass AND EXISTS (
         SELECT FROM pg_trigger t JOIN pg_class c ON c.oid = t.tgrelid WHERE t.oid = objid AND c.relpersistence = 't')));
@@ -247,7 +254,7 @@ BEGIN
   PERFORM pgland.record_schema_change();
   IF current_setting('pgland.is_enrolling', true) = 'on' THEN
     RETURN;
-  ELSIF TG_EVENT = 'sql_drop' OR TG_TAG = 'ALTER PUBLICATION' OR mentions_unlogged THEN
+  ELSIF TG_EVENT = 'sql_drop' OR TG_TAG = 'ALTER PUBLICATION' OR may_need_unpublishing THEN
     PERFORM pgland.enrol_locked_tables(NULL);
   ELSE
     -- Examining every locked table would make a long migration take quadratic time.
