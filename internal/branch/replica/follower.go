@@ -52,7 +52,8 @@ type follower struct {
 	lifetime context.Context
 	// upstream is the name of the peer that sends the WAL, or empty.
 	upstream atomic.Pointer[string]
-	// snapshotRequests asks for a snapshot of the Log's current end.
+	// snapshotRequests asks for a snapshot, unless one includes requestedLSN.
+	requestedLSN     atomic.Uint64
 	snapshotRequests chan struct{}
 
 	// neededLSN is the position up to which the working copy has replayed the WAL,
@@ -125,7 +126,7 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 			return err
 		}
 		if working.sender != nil {
-			err = f.waitForSnapshotTime(working, minInterval, maxInterval)
+			err = f.waitForSnapshotTime(working, options.origin.CompleteLSN, minInterval, maxInterval)
 		}
 		var cloneDuration time.Duration
 		if err == nil {
@@ -151,7 +152,7 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 // waitForSnapshotTime returns after a request, or after minInterval if either
 // maxInterval has passed or much WAL has arrived. It also waits for much WAL, or
 // for the primary's position at the follower's start.
-func (f *follower) waitForSnapshotTime(working *standby, minInterval, maxInterval time.Duration) error {
+func (f *follower) waitForSnapshotTime(working *standby, completeLSN wal.LSN, minInterval, maxInterval time.Duration) error {
 	ctx := working.streamContext
 	for isRequested := false; !isRequested; {
 		end, _ := f.log.GetEnd()
@@ -161,12 +162,12 @@ func (f *follower) waitForSnapshotTime(working *standby, minInterval, maxInterva
 		select {
 		case <-time.After(snapshotPollInterval):
 		case <-f.snapshotRequests:
-			isRequested = true
+			isRequested = wal.LSN(f.requestedLSN.Load()) > completeLSN
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
-	_, err := f.log.WaitFor(ctx, min(f.source.flushLSN, wal.LSN(f.neededLSN.Load())+snapshotIntervalBytes))
+	_, err := f.log.WaitFor(ctx, min(f.source.flushLSN, max(completeLSN, working.startLSN)+snapshotIntervalBytes))
 	if err != nil {
 		return err
 	}
@@ -178,7 +179,10 @@ func (f *follower) waitForSnapshotTime(working *standby, minInterval, maxInterva
 	return nil
 }
 
-func (f *follower) requestSnapshot() {
+// requestSnapshot asks for a snapshot that includes lsn. Concurrent calls can
+// lower the request, so a caller repeats it for as long as it waits.
+func (f *follower) requestSnapshot(lsn wal.LSN) {
+	f.requestedLSN.Store(max(f.requestedLSN.Load(), uint64(lsn)))
 	select {
 	case f.snapshotRequests <- struct{}{}:
 	default:

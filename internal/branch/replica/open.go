@@ -153,7 +153,7 @@ func (q Requirement) Reserve() *Reservation {
 		limit = min(limit, maxTopUpBytesWithSpares)
 	}
 	if backlog > min(limit, f.getTopUpLimit()/2) {
-		f.requestSnapshot()
+		f.requestSnapshot(max(q.minLSN, newest.CompleteLSN+1))
 	}
 	if backlog > limit {
 		return nil

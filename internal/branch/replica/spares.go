@@ -117,8 +117,8 @@ func (f *follower) refreshSnapshot(ctx context.Context) error {
 		if end, _ := f.log.GetEnd(); end.LSN <= newest.CompleteLSN+maxBacklog {
 			break
 		}
-		f.requestSnapshot()
 		for f.snapshots.getNewest() == newest {
+			f.requestSnapshot(newest.CompleteLSN + 1)
 			if clock.Sleep(ctx, snapshotWaitInterval) != nil {
 				return context.Cause(ctx)
 			}
