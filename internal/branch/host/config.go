@@ -27,7 +27,6 @@ const (
 	DefaultIdleTimeout                = 10 * time.Minute
 	DefaultMaxBranchLifetime          = 12 * time.Hour
 	DefaultSharedBuffersMegabytes     = 128
-	DefaultReplayBuffersMegabytes     = 1024
 	DefaultMaxBranchMemoryMegabytes   = 8 << 10
 	DefaultMaxBranchDiskMegabytes     = 64 << 10
 	DefaultMinFreeDiskMegabytes       = 512
@@ -65,8 +64,8 @@ type Config struct {
 	// waits for one. It bounds the age of a branch with no minimum LSN.
 	SnapshotInterval duration.Duration `toml:"snapshot_interval"`
 
-	// ReplayBuffersMegabytes is shared_buffers of the working copy. If it cannot
-	// hold the pages that change between two snapshots, replay slows down.
+	// ReplayBuffersMegabytes is shared_buffers of the working copy, and the least
+	// of a spare. With 0, it depends on the storage.
 	ReplayBuffersMegabytes int64 `toml:"replay_buffers_mb"`
 
 	// MaxBranchCount and MaxBranchCountPerPrincipal limit open branches.
@@ -113,7 +112,6 @@ func DefaultConfig() Config {
 		IdleTimeout:                duration.Duration(DefaultIdleTimeout),
 		MaxBranchLifetime:          duration.Duration(DefaultMaxBranchLifetime),
 		SharedBuffersMegabytes:     DefaultSharedBuffersMegabytes,
-		ReplayBuffersMegabytes:     DefaultReplayBuffersMegabytes,
 		MaxBranchMemoryMegabytes:   DefaultMaxBranchMemoryMegabytes,
 		MaxBranchDiskMegabytes:     DefaultMaxBranchDiskMegabytes,
 		MinFreeDiskMegabytes:       DefaultMinFreeDiskMegabytes,
@@ -157,7 +155,7 @@ func (c Config) Validate() error {
 	require(c.IdleTimeout > 0, "idle_timeout %s must be positive", c.IdleTimeout)
 	require(c.MaxBranchLifetime > 0, "max_branch_lifetime %s must be positive", c.MaxBranchLifetime)
 	require(c.SharedBuffersMegabytes > 0, "shared_buffers_mb %d must be positive", c.SharedBuffersMegabytes)
-	require(c.ReplayBuffersMegabytes > 0, "replay_buffers_mb %d must be positive", c.ReplayBuffersMegabytes)
+	require(c.ReplayBuffersMegabytes >= 0, "replay_buffers_mb %d must not be negative", c.ReplayBuffersMegabytes)
 	require(c.MaxBranchMemoryMegabytes > 0, "max_branch_memory_mb %d must be positive", c.MaxBranchMemoryMegabytes)
 	require(c.MaxBranchDiskMegabytes > 0, "max_branch_disk_mb %d must be positive", c.MaxBranchDiskMegabytes)
 	require(c.MinFreeDiskMegabytes >= 0, "min_free_disk_mb %d must not be negative", c.MinFreeDiskMegabytes)

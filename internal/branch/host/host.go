@@ -99,7 +99,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 
 	registry := prometheus.NewRegistry()
 	settings := postgres.Settings{
-		"shared_buffers":  fmt.Sprintf("%dMB", config.SharedBuffersMegabytes),
 		"temp_file_limit": fmt.Sprintf("%dMB", config.MaxBranchDiskMegabytes),
 	}
 	maps.Copy(settings, config.PostgresSettings)
@@ -108,7 +107,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		Directory: h.config.DataDirectory, Storage: h.storage, Binaries: binaries,
 		Pool: h.pool, DatabaseURL: config.DatabaseURL, ApplicationName: "pgland_branch_" + config.Name, GetPeer: h.peer.Load,
 		SpareCount: config.SpareCount, SnapshotInterval: config.SnapshotInterval.Duration(), Settings: settings,
-		MaxMemoryBytes: config.MaxBranchMemoryMegabytes << 20, ReplayBufferBytes: config.ReplayBuffersMegabytes << 20,
+		MaxMemoryBytes:    config.MaxBranchMemoryMegabytes << 20,
+		BranchBufferBytes: config.SharedBuffersMegabytes << 20, ReplayBufferBytes: config.ReplayBuffersMegabytes << 20,
 		OnSupply: h.servers.notify, Logger: logger, Registerer: registry,
 	})
 	if err != nil {

@@ -16,10 +16,19 @@ import (
 	"github.com/pgland/pgland/internal/process"
 )
 
+// allowOtherArgument lets the PostgreSQL account use the mount of a root process.
+const allowOtherArgument = "--allow-other"
+
+// Queue selects one of the store's mounts. The kernel sends the requests of a
+// mount in order, so a read waits for all writeback before it. Each mount has a
+// cache of its own, so a volume must be used through only one.
+type Queue int
+
+// BulkQueue is for the volume that is written most, and DefaultQueue for the others.
 const (
-	mountLinkName = "mount"
-	// allowOtherArgument lets the PostgreSQL account use the mount of a root process.
-	allowOtherArgument = "--allow-other"
+	DefaultQueue Queue = iota
+	BulkQueue
+	queueCount
 )
 
 // deviceSettings lift the kernel's limits for untrusted FUSE servers, under which
@@ -84,13 +93,15 @@ func (c *Client) openStore(ctx context.Context) error {
 		return err
 	}
 	c.RecoveredNames = reply.VolumeNames
-	link, target := c.GetPath(""), fmt.Sprintf("/proc/%d/fd/%d%s", c.process.Pid, reply.MountDescriptor, c.directory)
-	var status unix.Stat_t
-	if err := errors.Join(os.RemoveAll(link), os.Symlink(target, link), unix.Stat(link, &status)); err != nil {
-		return fmt.Errorf("link to the mount at %s: %w", target, err)
-	}
-	for name, value := range deviceSettings {
-		_ = os.WriteFile(fmt.Sprintf("/sys/class/bdi/%d:%d/%s", unix.Major(status.Dev), unix.Minor(status.Dev), name), []byte(value), 0)
+	for queue := range queueCount {
+		link, target := c.GetPath(queue, ""), fmt.Sprintf("/proc/%d/fd/%d%s", c.process.Pid, reply.MountDescriptors[queue], c.directory)
+		var status unix.Stat_t
+		if err := errors.Join(os.RemoveAll(link), os.Symlink(target, link), unix.Stat(link, &status)); err != nil {
+			return fmt.Errorf("link to the mount at %s: %w", target, err)
+		}
+		for name, value := range deviceSettings {
+			_ = os.WriteFile(fmt.Sprintf("/sys/class/bdi/%d:%d/%s", unix.Major(status.Dev), unix.Minor(status.Dev), name), []byte(value), 0)
+		}
 	}
 	return nil
 }
@@ -103,7 +114,9 @@ func (c *Client) callMethod(name string, request, reply any) error {
 }
 
 // GetPath returns the directory of a volume. It stays the same after a restart.
-func (c *Client) GetPath(name string) string { return filepath.Join(c.directory, mountLinkName, name) }
+func (c *Client) GetPath(queue Queue, name string) string {
+	return filepath.Join(c.directory, fmt.Sprint("mount-", queue), name)
+}
 
 // Create makes a clone of the volume sourceName, or an empty volume if that is
 // empty. The clone lacks writes to the source's files that are still open.
@@ -118,12 +131,12 @@ func (c *Client) Sync(name string) error { return c.callMethod("Sync", name, &st
 // Remove deletes a volume, if it exists.
 func (c *Client) Remove(name string) error { return c.callMethod("Remove", name, &struct{}{}) }
 
-// GetSize returns the total size of a volume's files.
-func (c *Client) GetSize(name string) (int64, error) {
+// GetSize returns the total size of a volume's files. path leads to its directory.
+func (c *Client) GetSize(name, path string) (int64, error) {
 	var reply SizeReply
 	err := c.callMethod("GetSize", name, &reply)
-	for _, path := range reply.CachedPaths {
-		if info, err := os.Lstat(filepath.Join(c.GetPath(name), path)); err == nil { // It may have been deleted.
+	for _, cachedPath := range reply.CachedPaths {
+		if info, err := os.Lstat(filepath.Join(path, cachedPath)); err == nil { // It may have been deleted.
 			reply.ByteCount += info.Size()
 		}
 	}

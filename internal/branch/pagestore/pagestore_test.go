@@ -2,6 +2,7 @@ package pagestore_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,6 +98,11 @@ var (
 	})
 )
 
+// getPath uses the two queues alternately.
+func (m *machine) getPath(name string) string {
+	return m.client.GetPath(pagestore.Queue(name[len(name)-1]%2), name)
+}
+
 func (m *machine) drawVolume(t *rapid.T) string {
 	if len(m.volumes) == 0 {
 		m.createVolume(t, "")
@@ -108,7 +114,7 @@ func (m *machine) createVolume(t *rapid.T, source string) {
 	m.volumeCount++
 	name := strconv.Itoa(m.volumeCount)
 	require.NoError(t, m.client.Create(name, source))
-	require.NoError(t, os.MkdirAll(filepath.Join(m.client.GetPath(name), "base"), 0o700))
+	require.NoError(t, os.MkdirAll(filepath.Join(m.getPath(name), "base"), 0o700))
 	m.volumes[name] = files{}
 	maps.Copy(m.volumes[name], m.volumes[source])
 }
@@ -116,7 +122,7 @@ func (m *machine) createVolume(t *rapid.T, source string) {
 // changeFile makes several changes through one descriptor, so that they meet in the kernel's cache.
 func (m *machine) changeFile(t *rapid.T) {
 	volume, name := m.drawVolume(t), fileNames.Draw(t, "file")
-	file, err := os.OpenFile(filepath.Join(m.client.GetPath(volume), name), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(m.getPath(volume), name), os.O_RDWR|os.O_CREATE, 0o600)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, file.Close()) }()
 	content := resizeContent(m.volumes[volume][name], len(m.volumes[volume][name]))
@@ -141,14 +147,14 @@ func (m *machine) changeFile(t *rapid.T) {
 	for _, content := range m.volumes[volume] {
 		expectedSize += int64(len(content))
 	}
-	actualSize, err := m.client.GetSize(volume)
+	actualSize, err := m.client.GetSize(volume, m.getPath(volume))
 	require.NoError(t, err)
 	require.Equal(t, expectedSize, actualSize)
 }
 
 func (m *machine) renameOrUnlink(t *rapid.T) {
 	volume, source, target := m.drawVolume(t), fileNames.Draw(t, "source"), fileNames.Draw(t, "target")
-	directory := m.client.GetPath(volume)
+	directory := m.getPath(volume)
 	content, exists := m.volumes[volume][source]
 	delete(m.volumes[volume], source)
 	if source == target {
@@ -159,7 +165,7 @@ func (m *machine) renameOrUnlink(t *rapid.T) {
 }
 
 func (m *machine) checkVolume(t *rapid.T, name string) {
-	actual := readVolume(t, m.client.GetPath(name))
+	actual := readVolume(t, m.getPath(name))
 	require.ElementsMatch(t, slices.Collect(maps.Keys(m.volumes[name])), slices.Collect(maps.Keys(actual)))
 	for path, content := range m.volumes[name] {
 		require.True(t, bytes.Equal(content, actual[path]), "file %s of volume %s", path, name)
@@ -174,7 +180,7 @@ func (m *machine) getActions() map[string]func(*rapid.T) {
 		"remove": func(t *rapid.T) {
 			name := m.drawVolume(t)
 			require.NoError(t, m.client.Remove(name))
-			require.NoDirExists(t, m.client.GetPath(name))
+			require.NoDirExists(t, m.getPath(name))
 			delete(m.volumes, name)
 			delete(m.durable, name)
 		},
@@ -218,7 +224,7 @@ func TestConcurrentWritesToOnePageAreAllKept(t *testing.T) {
 	const partSize, pageCount = pageSize / 2, 4200 // The page map gets three levels.
 	client := startStore(t, t.TempDir())
 	require.NoError(t, client.Create("source", ""))
-	file, err := os.OpenFile(filepath.Join(client.GetPath("source"), "file"), os.O_RDWR|os.O_CREATE|syscall.O_DIRECT, 0o600)
+	file, err := os.OpenFile(filepath.Join(client.GetPath(pagestore.DefaultQueue, "source"), "file"), os.O_RDWR|os.O_CREATE|syscall.O_DIRECT, 0o600)
 	require.NoError(t, err)
 	expected := generateBytes(2, pageCount*pageSize)
 	require.NoError(t, file.Truncate(int64(len(expected))))
@@ -236,18 +242,43 @@ func TestConcurrentWritesToOnePageAreAllKept(t *testing.T) {
 	}
 	writers.Wait()
 	require.NoError(t, errors.Join(file.Close(), client.Create("clone", "source")))
-	assert.True(t, bytes.Equal(expected, readVolume(t, client.GetPath("clone"))["file"]))
+	assert.True(t, bytes.Equal(expected, readVolume(t, client.GetPath(pagestore.DefaultQueue, "clone"))["file"]))
+}
+
+// A clone relies on close to wait for the kernel's writeback, whoever has started it.
+func TestCloneHasEveryWriteOfAClosedFile(t *testing.T) {
+	t.Parallel()
+	client := startStore(t, t.TempDir())
+	require.NoError(t, client.Create("source", ""))
+	directory := client.GetPath(pagestore.BulkQueue, "source")
+	handle, err := os.Open(directory)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var flusher sync.WaitGroup
+	defer func() { cancel(); flusher.Wait(); _ = handle.Close() }()
+	flusher.Go(func() {
+		for ctx.Err() == nil {
+			// A child also closes each open file of this process.
+			assert.NoError(t, errors.Join(unix.Syncfs(int(handle.Fd())), exec.Command("true").Run()))
+		}
+	})
+	for round := range uint64(100) {
+		expected := generateBytes(4*round+2, 2<<20+int(round))
+		require.NoError(t, errors.Join(os.WriteFile(filepath.Join(directory, "file"), expected, 0o600), client.Create("clone", "source")))
+		require.True(t, bytes.Equal(expected, readVolume(t, client.GetPath(pagestore.DefaultQueue, "clone"))["file"]), "round %d", round)
+		require.NoError(t, client.Remove("clone"))
+	}
 }
 
 func TestDamagedFilesGiveErrorsAndNoWrongData(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{"slots-0", "segment-*", "*.manifest"} {
+	for _, pattern := range []string{"slots-8192-0", "slots-256-0", "*.manifest"} {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
 			client := startStore(t, directory)
 			require.NoError(t, client.Create("volume", ""))
-			path := filepath.Join(client.GetPath("volume"), "file")
+			path := filepath.Join(client.GetPath(pagestore.DefaultQueue, "volume"), "file")
 			require.NoError(t, os.WriteFile(path, append(generateBytes(12345, pageSize), generateBytes(2, pageSize)...), 0o600))
 			require.NoError(t, client.Sync("volume"))
 			client.Close()
@@ -265,29 +296,50 @@ func TestDamagedFilesGiveErrorsAndNoWrongData(t *testing.T) {
 	}
 }
 
-func TestFullDiskFailsOnlyTheVolumeThatLostAWrite(t *testing.T) {
-	t.Parallel()
+func mountSmallDisk(t *testing.T) string {
 	directory := t.TempDir()
 	if output, err := exec.Command("mount", "--types", "tmpfs", "--options", "size=8M", "tmpfs", directory).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount tmpfs: %v: %s", err, output)
 	}
 	t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	return directory
+}
+
+func TestScarceSpaceCompressesEveryVolume(t *testing.T) {
+	t.Parallel()
+	client := startStore(t, mountSmallDisk(t))
+	require.NoError(t, errors.Join(client.Create("source", ""), client.Create("clone", "source")))
+	directory, expected := client.GetPath(pagestore.DefaultQueue, "clone"), files{"random": generateBytes(2, 3<<20)}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "random"), expected["random"], 0o600))
+	// The store checks the space ten times a second, and these 10 MB fit only if they are compressed.
+	for index := range 40 {
+		time.Sleep(50 * time.Millisecond)
+		name := strconv.Itoa(index)
+		expected[name] = generateBytes(uint64(4*index+1), 256<<10)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), expected[name], 0o600))
+	}
+	assert.True(t, maps.EqualFunc(expected, readVolume(t, directory), bytes.Equal))
+}
+
+func TestFullDiskFailsOnlyTheVolumeThatLostAWrite(t *testing.T) {
+	t.Parallel()
+	directory := mountSmallDisk(t)
 	client := startStore(t, directory)
 	expected := generateBytes(2, 1<<20)
 	require.NoError(t, client.Create("source", ""))
-	require.NoError(t, os.WriteFile(filepath.Join(client.GetPath("source"), "file"), expected, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(client.GetPath(pagestore.DefaultQueue, "source"), "file"), expected, 0o600))
 
 	// Each round fits only if the one before has returned its space.
 	for round := range 20 {
 		name := fmt.Sprint("clone", round)
 		require.NoError(t, client.Create(name, "source"))
-		require.NoError(t, os.WriteFile(filepath.Join(client.GetPath(name), "file"), generateBytes(3, 5<<20), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(client.GetPath(pagestore.DefaultQueue, name), "file"), generateBytes(3, 5<<20), 0o600))
 		// Only one close gets the error, and it can be that of a child of a parallel test.
-		_ = os.WriteFile(filepath.Join(client.GetPath(name), "other"), generateBytes(3, 5<<20), 0o600)
+		_ = os.WriteFile(filepath.Join(client.GetPath(pagestore.DefaultQueue, name), "other"), generateBytes(3, 5<<20), 0o600)
 		assert.ErrorContains(t, client.Create("snapshot", name), "no space left on device")
 		require.NoError(t, client.Remove(name))
 	}
-	assert.True(t, bytes.Equal(expected, readVolume(t, client.GetPath("source"))["file"]))
+	assert.True(t, bytes.Equal(expected, readVolume(t, client.GetPath(pagestore.DefaultQueue, "source"))["file"]))
 	require.Eventually(t, func() bool {
 		var status unix.Statfs_t
 		return unix.Statfs(directory, &status) == nil && int64(status.Bavail)*status.Bsize > 4<<20

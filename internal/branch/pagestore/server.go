@@ -50,16 +50,16 @@ type pipeConnection struct {
 // service has the calls of a Client. Open must be the first.
 type service struct {
 	*store
-	server *fuse.Server
+	servers [queueCount]*fuse.Server
 	// lock is the store's directory, open for the life of the process.
 	lock *os.File
 }
 
 // OpenReply is the result of opening a store.
 type OpenReply struct {
-	// MountDescriptor is the file descriptor of the mount in the store's process.
-	MountDescriptor int
-	VolumeNames     []string
+	// MountDescriptors has the file descriptor of each Queue's mount in the store's process.
+	MountDescriptors [queueCount]int
+	VolumeNames      []string
 }
 
 // CreateRequest asks for a clone of SourceName, or for an empty volume.
@@ -80,33 +80,43 @@ func (s *service) Open(directory string, reply *OpenReply) (err error) {
 	if err := unix.Flock(int(s.lock.Fd()), unix.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %s: %w", directory, err)
 	}
-	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return fmt.Errorf("open /dev/fuse: %w", err)
-	}
-	if reply.MountDescriptor, err = createMount(device); err != nil {
-		return fmt.Errorf("mount a FUSE file system: %w", err)
-	}
 	if s.store, err = openStore(directory); err != nil {
 		return err
 	}
 	reply.VolumeNames = slices.Collect(maps.Keys(s.parent.children))
+	served := newFileSystem(s.store)
+	for queue := range queueCount {
+		if s.servers[queue], reply.MountDescriptors[queue], err = startServer(served); err != nil {
+			return err
+		}
+	}
+	go s.pool.manageSpace()
+	return nil
+}
+
+func startServer(served *fileSystem) (_ *fuse.Server, mountDescriptor int, err error) {
+	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, 0, fmt.Errorf("open /dev/fuse: %w", err)
+	}
+	if mountDescriptor, err = createMount(device); err != nil {
+		return nil, 0, fmt.Errorf("mount a FUSE file system: %w", err)
+	}
 	const capabilities = fuse.CAP_WRITEBACK_CACHE | fuse.CAP_NO_OPENDIR_SUPPORT
-	s.server, err = fuse.NewServer(newFileSystem(s.store), "/dev/fd/"+strconv.Itoa(device), &fuse.MountOptions{
+	server, err := fuse.NewServer(served, "/dev/fd/"+strconv.Itoa(device), &fuse.MountOptions{
 		ExtraCapabilities: capabilities, MaxBackground: maxBackgroundCount,
 		ExplicitDataCacheControl: true, DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
 		// After a panic, a lock may be held and reference counts may be wrong.
 		PanicHandler: func(cause any) fuse.Status { panic(cause) },
 	})
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
-	if offered := s.server.KernelSettings().Flags64(); offered&capabilities != capabilities {
-		return fmt.Errorf("the kernel offers the FUSE capabilities %#x, expected %#x among them", offered, capabilities)
+	if offered := server.KernelSettings().Flags64(); offered&capabilities != capabilities {
+		return nil, 0, fmt.Errorf("the kernel offers the FUSE capabilities %#x, expected %#x among them", offered, capabilities)
 	}
-	go s.pool.runTrimming()
-	go func() { s.server.Serve(); log.Fatal("the kernel closed the FUSE connection") }()
-	return nil
+	go func() { server.Serve(); log.Fatal("the kernel closed the FUSE connection") }()
+	return server, mountDescriptor, nil
 }
 
 // createMount returns the descriptor of a mount that has no mount point.
@@ -138,8 +148,10 @@ func (s *service) Sync(name string, _ *struct{}) error { return s.syncVolume(nam
 
 func (s *service) Remove(name string, _ *struct{}) error {
 	err := s.removeVolume(name)
-	// This frees the kernel's cache of the volume. It fails if there is none.
-	_ = s.server.EntryNotify(s.parent.id, name)
+	for _, server := range s.servers {
+		// This frees the kernel's cache of the volume. It fails if there is none.
+		_ = server.EntryNotify(s.parent.id, name)
+	}
 	return err
 }
 

@@ -4,7 +4,7 @@
 //
 //	PostgreSQL --> kernel's cache --FUSE--> volume: inodes and page maps (memory)
 //	                                          | addresses
-//	                                        page pool: slot files and segments (disk)
+//	                                        page pool: files of fixed-size slots (disk)
 //
 // The store runs in a child process, which [Start] creates and a [Client]
 // controls. A process that served its own file system could deadlock in fork or
@@ -56,7 +56,7 @@ type inode struct {
 type volume struct {
 	root *inode
 	// isSeed is true until the first clone of a volume that was created empty. Its
-	// new pages are compressed, because most pages of a base backup never change.
+	// pages are compressed, because most pages of a base backup never change.
 	isSeed bool
 	// err is set after a failed write or the removal.
 	err error
@@ -245,7 +245,7 @@ func (s *store) tryWritePage(file *inode, part []byte, offset int64) (bool, erro
 		}
 		copy(content[offset%pageSize:], part)
 	}
-	page, err := s.pool.write(content, isSeed && previous[0] == 0)
+	page, err := s.pool.write(content, isSeed)
 	if err != nil {
 		return false, err
 	}

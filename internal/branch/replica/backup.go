@@ -155,7 +155,7 @@ func (r *Replica) copyServer(ctx context.Context, source *source, request backup
 			err = fmt.Errorf("base backup from %s: %w", connection.Conn().RemoteAddr(), err)
 		}
 	}()
-	if err := r.options.Storage.Create(result.directory); err != nil {
+	if err := errors.Join(r.options.Storage.Create(result.directory), r.options.Storage.ExpectHeavyWrites(result.directory)); err != nil {
 		return nil, err
 	}
 	options := fmt.Sprintf("LABEL 'pgland', CHECKPOINT '%s', WAIT false", request.checkpointMode)

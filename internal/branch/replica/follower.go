@@ -26,9 +26,6 @@ const (
 	// snapshotIntervalBytes of WAL cause a snapshot, which bounds a new spare's replay.
 	snapshotIntervalBytes = 32 << 20
 	snapshotPollInterval  = 100 * time.Millisecond
-	// If a snapshot takes longer, so many pages change that spares cannot keep up,
-	// and each one would multiply the file system's work.
-	slowSnapshotDuration = 3 * time.Second
 	// A snapshot waits up to maxCatchUpDuration for the lag to fall to snapshotLagBytes.
 	maxCatchUpDuration = time.Second
 	snapshotLagBytes   = 128 << 10
@@ -61,7 +58,7 @@ type follower struct {
 	neededLSN atomic.Uint64
 	isPaused  atomic.Bool
 
-	// isSnapshotSlow is true if the last snapshot halted replay for slowSnapshotDuration.
+	// isSnapshotSlow is true if the last snapshot halted replay for tuning.slowSnapshotDuration.
 	isSnapshotSlow atomic.Bool
 
 	spareMutex   sync.Mutex
@@ -116,6 +113,9 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 			return err
 		}
 	} else if options.directory, options.origin, err = f.cloneSnapshot(ctx); err != nil {
+		return err
+	} else if err = f.options.Storage.ExpectHeavyWrites(options.directory); err != nil {
+		f.launcher.removeVolume(options.directory)
 		return err
 	}
 
@@ -211,7 +211,7 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 	if err := f.snapshots.add(ctx, working.DataDirectory, result); err != nil {
 		return nil, 0, err
 	}
-	f.isSnapshotSlow.Store(working.sender != nil && time.Since(startedAt) > slowSnapshotDuration)
+	f.isSnapshotSlow.Store(working.sender != nil && time.Since(startedAt) > f.tuning.slowSnapshotDuration)
 	f.metrics.snapshotSeconds.Observe(time.Since(startedAt).Seconds())
 	f.options.Logger.Debug("created a ready snapshot", "lsn", boundary.LSN, "replayed_bytes", uint64(boundary.LSN-working.startLSN),
 		"run", startedAt.Sub(working.startedAt), "promote", promotedAt.Sub(startedAt), "stop", stoppedAt.Sub(promotedAt), "clone", time.Since(stoppedAt))
@@ -252,7 +252,7 @@ func (f *follower) runMaintenance(ctx context.Context) {
 func (f *follower) syncSnapshots(ctx context.Context) {
 	for delay := time.Duration(0); clock.Sleep(ctx, max(delay, snapshotPollInterval)) == nil; {
 		startedAt := time.Now()
-		err := f.snapshots.syncSafe(ctx, syncIntervals[f.options.Storage.GetKind()])
+		err := f.snapshots.syncSafe(ctx, f.tuning.syncInterval)
 		if delay = syncTimeFactor * time.Since(startedAt); err != nil && ctx.Err() == nil {
 			f.options.Logger.Warn("maintenance failed", "error", err)
 			delay += maintenanceInterval

@@ -22,10 +22,6 @@ const (
 	maxTopUpBytesWithSpares = 1 << 20
 )
 
-// topUpLimits has the most WAL that a clone replays for a request, with cold
-// caches. Past it, a new snapshot is faster, and several requests share it.
-var topUpLimits = map[string]wal.LSN{storage.Pages: 128 << 10, storage.Btrfs: 4 << 20, storage.Reflink: 4 << 20, storage.Copy: 64 << 20}
-
 // ErrNotReady means that the copy cannot serve a request at present.
 var ErrNotReady = errors.New("the host is not ready")
 
@@ -141,18 +137,22 @@ func (q Requirement) Reserve() *Reservation {
 		return nil
 	}
 	end, _ := f.log.GetEnd()
-	if taken := f.takeSpare(); taken != nil {
-		return &Reservation{Method: "spare", Position: end, follower: f, spare: taken}
+	isMet := q.IsMetAt(newest.getPosition())
+	// Only a clone in the page store starts sooner than a spare is promoted.
+	if !isMet || f.options.Storage.GetKind() != storage.Pages {
+		if taken := f.takeSpare(); taken != nil {
+			return &Reservation{Method: "spare", Position: end, follower: f, spare: taken}
+		}
 	}
-	if q.IsMetAt(newest.getPosition()) {
+	if isMet {
 		return &Reservation{Method: "snapshot", Position: newest.getPosition(), follower: f}
 	}
 	backlog := end.LSN - newest.CompleteLSN
-	limit := f.getTopUpLimit()
+	limit := f.tuning.maxTopUpBytes
 	if f.options.SpareCount > 0 && f.options.Storage.GetKind() != storage.Copy {
 		limit = min(limit, maxTopUpBytesWithSpares)
 	}
-	if backlog > min(limit, f.getTopUpLimit()/2) {
+	if backlog > min(limit, f.tuning.maxTopUpBytes/2) {
 		f.requestSnapshot(max(q.minLSN, newest.CompleteLSN+1))
 	}
 	if backlog > limit {
@@ -221,5 +221,3 @@ func (v *Reservation) startSnapshot(ctx context.Context, directory string, origi
 	}
 	return &Clone{Server: server, Position: origin.getPosition(), follower: v.follower, replayEnd: origin.Boundary.LSN}, nil
 }
-
-func (f *follower) getTopUpLimit() wal.LSN { return topUpLimits[f.options.Storage.GetKind()] }

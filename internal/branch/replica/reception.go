@@ -102,6 +102,13 @@ func (f *follower) isLogTooLarge() bool {
 	return err == nil && int64(end.LSN-start) > freeBytes
 }
 
+// isFarBehind reports whether neither the snapshot of snapshotTime nor the next
+// can serve a request, so that another host should. Plain copies rely on spares.
+func (f *follower) isFarBehind(snapshotTime time.Time) bool {
+	end, _ := f.log.GetEnd()
+	return f.options.Storage.GetKind() != storage.Copy && f.getBacklogBytes() > maxStepBytes && end.Time.Sub(snapshotTime) > maxDataAge
+}
+
 func (f *follower) shouldPause() bool {
 	return f.getBacklogBytes() > minPauseBacklogBytes && f.isLogTooLarge()
 }

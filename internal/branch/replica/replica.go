@@ -76,8 +76,9 @@ type Options struct {
 	SnapshotInterval time.Duration
 	// MaxMemoryBytes limits the private memory of each PostgreSQL process.
 	MaxMemoryBytes int64
-	// ReplayBufferBytes is shared_buffers of the working copy.
-	ReplayBufferBytes int64
+	// BranchBufferBytes is shared_buffers of a Clone, and ReplayBufferBytes that of
+	// the working copy, or 0 for the storage's default. A spare gets the larger.
+	BranchBufferBytes, ReplayBufferBytes int64
 	// Settings override the parameters that are inherited from the primary.
 	Settings postgres.Settings
 	// OnSupply is called after a snapshot or a spare is added. It must not block.
@@ -95,6 +96,7 @@ type Peer struct {
 // Replica is the copy of one cluster. Its methods are safe for concurrent use.
 type Replica struct {
 	options   Options
+	tuning    tuning
 	metrics   *metrics
 	launcher  *launcher
 	snapshots *snapshotSet
@@ -136,7 +138,7 @@ func New(ctx context.Context, options Options) (*Replica, error) {
 		return nil, err
 	}
 	return &Replica{
-		options: options, metrics: newMetrics(options.Registerer), launcher: launcher, snapshots: snapshots,
+		options: options, tuning: tunings[options.Storage.GetKind()], metrics: newMetrics(options.Registerer), launcher: launcher, snapshots: snapshots,
 		status: Status{State: model.BranchHostCatchingUp, Detail: "connecting to the primary"},
 	}, nil
 }
@@ -267,6 +269,8 @@ func (r *Replica) GetStatus() Status {
 		status.State, status.Detail, status.Upstream = model.BranchHostReady, "", *follower.upstream.Load()
 		if follower.isPaused.Load() {
 			status.State, status.Detail = model.BranchHostCatchingUp, follower.describePause()
+		} else if follower.isFarBehind(status.Snapshot.Time) {
+			status.State, status.Detail = model.BranchHostCatchingUp, fmt.Sprintf("replay is %d MB behind", follower.getBacklogBytes()>>20)
 		} else if !follower.log.IsCurrent(maxSilence) {
 			status.State, status.Detail = model.BranchHostCatchingUp, fmt.Sprintf("WAL has been behind the primary for more than %s", maxSilence)
 		}

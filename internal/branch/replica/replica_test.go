@@ -63,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 	f.replica, err = replica.New(ctx, replica.Options{
 		Directory: directory, Storage: driver, Binaries: f.cluster.Primary.Instance.Binaries,
 		Pool: pool, DatabaseURL: database.ServiceURL, ApplicationName: "pgland_branch_test", GetPeer: func() *replica.Peer { return nil },
-		SnapshotInterval: time.Millisecond, MaxMemoryBytes: 1 << 30, ReplayBufferBytes: 16 << 20, Settings: postgres.Settings{"shared_buffers": "16MB"},
+		SnapshotInterval: time.Millisecond, MaxMemoryBytes: 1 << 30, ReplayBufferBytes: 16 << 20, BranchBufferBytes: 16 << 20,
 		OnSupply: func() {}, Logger: slog.New(slog.NewTextHandler(f, &slog.HandlerOptions{Level: slog.LevelWarn})), Registerer: prometheus.NewRegistry(),
 	})
 	require.NoError(t, err)

@@ -175,7 +175,7 @@ func (l *launcher) newServer(directory string, extraSettings postgres.Settings) 
 	profile := l.profile.Load()
 	server := &Server{Superuser: profile.superuser, launcher: l, exited: make(chan struct{})}
 	server.DataDirectory, server.LogPath = directory, filepath.Join(directory, logName)
-	settings := postgres.Settings{}
+	settings := postgres.Settings{"shared_buffers": fmt.Sprintf("%dB", l.options.BranchBufferBytes)}
 	if l.options.Binaries.MajorVersion >= 18 {
 		settings["io_method"] = "sync" // The default adds three processes to each branch.
 	}

@@ -27,11 +27,6 @@ const (
 	durableSuffix    = ".durable"
 )
 
-// syncIntervals has the time between snapshots that are synced. Each sync of a
-// plain copy writes the whole database, and a btrfs snapshot is already durable.
-// With pages, a restarted host resumes from the last one.
-var syncIntervals = map[string]time.Duration{storage.Pages: 30 * time.Second, storage.Reflink: 5 * time.Minute, storage.Copy: 5 * time.Minute}
-
 // snapshot is a ready snapshot: an immutable, cleanly stopped data directory.
 type snapshot struct {
 	Boundary wal.Boundary `json:"boundary"`

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
 	"github.com/pgland/pgland/internal/clock"
 )
@@ -46,7 +45,7 @@ func (f *follower) maintainSpare(ctx context.Context) {
 	var previous *spare
 	defer func() { f.dropSpare(previous) }()
 	for delay := minSpareFailureDelay; ctx.Err() == nil; {
-		if f.isWorkingCopyOverloaded() {
+		if f.isSnapshotSlow.Load() {
 			f.dropSpare(previous)
 			_ = clock.Sleep(ctx, delay)
 			delay = min(2*delay, maxSpareFailureDelay)
@@ -63,12 +62,6 @@ func (f *follower) maintainSpare(ctx context.Context) {
 			delay = min(2*delay, maxSpareFailureDelay)
 		}
 	}
-}
-
-// isWorkingCopyOverloaded reports whether spares would keep it from catching up.
-// With plain copies, a snapshot is slow at any load, and spares matter most.
-func (f *follower) isWorkingCopyOverloaded() bool {
-	return f.isSnapshotSlow.Load() && f.options.Storage.GetKind() != storage.Copy
 }
 
 // startSpare returns when the new spare has caught up and is available.
@@ -110,7 +103,7 @@ func (f *follower) startSpare(ctx context.Context) (*spare, error) {
 func (f *follower) refreshSnapshot(ctx context.Context) error {
 	initial := f.snapshots.getNewest()
 	for newest := initial; newest != nil; newest = f.snapshots.getNewest() {
-		maxBacklog := 4 * f.getTopUpLimit()
+		maxBacklog := 4 * f.tuning.maxTopUpBytes
 		if newest != initial {
 			maxBacklog = max(maxBacklog, 2*snapshotIntervalBytes)
 		}
@@ -141,7 +134,7 @@ func (f *follower) isOvertaken(candidate *standby) bool {
 // waitForSpareEnd returns when the spare is taken, has failed, or is due for replacement.
 func (f *follower) waitForSpareEnd(current *spare) {
 	for time.Since(current.startedAt) < maxSpareAge && current.getReplayLSN() < current.startLSN+maxSpareReplayBytes &&
-		!f.isOvertaken(current.standby) && !f.isWorkingCopyOverloaded() {
+		!f.isOvertaken(current.standby) && !f.isSnapshotSlow.Load() {
 		select {
 		case <-current.taken:
 			return

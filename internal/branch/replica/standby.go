@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,9 +70,9 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 		arguments = []string{"-b"}
 		settings["checkpoint_completion_target"] = "0"
 	}
-	if isStreaming || options.isWorkingCopy {
-		// Writing an evicted page to a copy-on-write file costs more than its redo.
-		settings["shared_buffers"] = fmt.Sprintf("%dB", f.options.ReplayBufferBytes)
+	bufferBytes := cmp.Or(f.options.ReplayBufferBytes, f.tuning.replayBufferBytes)
+	if options.isWorkingCopy || (isStreaming && bufferBytes > f.options.BranchBufferBytes) {
+		settings["shared_buffers"] = fmt.Sprintf("%dB", bufferBytes)
 	}
 	if isStreaming {
 		settings["primary_conninfo"] = fmt.Sprintf("host=%s port=%d user=pgland", postgres.WorkingDirectoryPath, senderPort)

@@ -29,6 +29,8 @@ func (d fileDriver) GetKind() string {
 
 func (fileDriver) Create(path string) error { return os.Mkdir(path, 0o700) }
 
+func (fileDriver) ExpectHeavyWrites(string) error { return nil }
+
 func (fileDriver) Failed() <-chan struct{} { return nil }
 
 func (fileDriver) Close() {}

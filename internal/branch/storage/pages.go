@@ -45,22 +45,29 @@ func (d pageDriver) getVolumeName(path string) string {
 
 func (pageDriver) GetKind() string { return Pages }
 
-func (d pageDriver) Create(path string) error { return d.linkVolume(path, "") }
+func (d pageDriver) Create(path string) error { return d.createVolume(path, "") }
 
 func (d pageDriver) Clone(_ context.Context, source, target string) error {
-	return d.linkVolume(target, d.getVolumeName(source))
+	return d.createVolume(target, d.getVolumeName(source))
 }
 
-func (d pageDriver) linkVolume(path, sourceName string) error {
-	name := d.getVolumeName(path)
-	target, err := filepath.Rel(filepath.Dir(path), d.client.GetPath(name))
-	if err == nil {
-		err = d.client.Create(name, sourceName)
+func (d pageDriver) createVolume(path, sourceName string) error {
+	if err := d.client.Create(d.getVolumeName(path), sourceName); err != nil {
+		return err
 	}
-	if err == nil {
-		err = os.Symlink(target, path)
+	return d.linkVolume(path, pagestore.DefaultQueue)
+}
+
+func (d pageDriver) ExpectHeavyWrites(path string) error {
+	return errors.Join(os.Remove(path), d.linkVolume(path, pagestore.BulkQueue))
+}
+
+func (d pageDriver) linkVolume(path string, queue pagestore.Queue) error {
+	target, err := filepath.Rel(filepath.Dir(path), d.client.GetPath(queue, d.getVolumeName(path)))
+	if err != nil {
+		return err
 	}
-	return err
+	return os.Symlink(target, path)
 }
 
 func (d pageDriver) Sync(_ context.Context, path string) error {
@@ -68,7 +75,7 @@ func (d pageDriver) Sync(_ context.Context, path string) error {
 }
 
 func (d pageDriver) GetSize(path string) int64 {
-	byteCount, _ := d.client.GetSize(d.getVolumeName(path)) // The volume may have been removed.
+	byteCount, _ := d.client.GetSize(d.getVolumeName(path), path) // The volume may have been removed.
 	return byteCount
 }
 

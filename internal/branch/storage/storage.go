@@ -37,6 +37,9 @@ type Driver interface {
 	// Clone makes target an independent copy of source, with the same owners
 	// and modes. No process may write to source during the call.
 	Clone(ctx context.Context, source, target string) error
+	// ExpectHeavyWrites keeps the writes to a volume from delaying the reads of
+	// others. Call it before the volume's first use.
+	ExpectHeavyWrites(path string) error
 	// Sync makes a volume that no longer changes survive a power loss. With
 	// Pages, only a synced volume survives Close.
 	Sync(ctx context.Context, path string) error

@@ -1,0 +1,116 @@
+package pagestore
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// plainFileCount files share the plain pages, because the kernel serializes the writes to one.
+	plainFileCount = 8
+	// blockSize is the usual unit of a file system's space.
+	blockSize = 4096
+)
+
+type slotFile struct {
+	*os.File
+	// writeMutex makes writers sleep. On the file's lock in the kernel, they would spin.
+	writeMutex sync.Mutex
+}
+
+// slotClass is an array of slots of one size, striped over its files.
+type slotClass struct {
+	slotSize int64
+	files    []*slotFile
+
+	// The remaining fields are guarded by pagePool.mutex.
+	referenceCounts []uint32
+	// freeSlots is a stack, so a write usually replaces a page that is still
+	// dirty in the kernel's cache. punchedSlots are free and may have no disk space.
+	freeSlots, punchedSlots []uint32
+	// idleSlotCount slots at the bottom of freeSlots were not used since it was last set.
+	idleSlotCount int
+}
+
+func openSlotClass(directory string, slotSize int64) (*slotClass, error) {
+	class := &slotClass{slotSize: slotSize, files: make([]*slotFile, 1)}
+	if slotSize == pageSize {
+		class.files = make([]*slotFile, plainFileCount)
+	}
+	var maxSize int64
+	for index := range class.files {
+		file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("slots-%d-%d", slotSize, index)), os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		size, err := file.Seek(0, io.SeekEnd)
+		if err != nil {
+			return nil, err
+		}
+		class.files[index], maxSize = &slotFile{File: file}, max(maxSize, size)
+	}
+	class.referenceCounts = make([]uint32, int(maxSize/slotSize)*len(class.files))
+	return class, nil
+}
+
+func (c *slotClass) locateSlot(slot uint32) (file *slotFile, offset int64) {
+	return c.files[int(slot)%len(c.files)], int64(int(slot)/len(c.files)) * c.slotSize
+}
+
+// allocateSlot returns a slot with one reference.
+func (c *slotClass) allocateSlot() (slot uint32, isNew bool, err error) {
+	switch {
+	case len(c.freeSlots) > 0:
+		slot, c.freeSlots = c.freeSlots[len(c.freeSlots)-1], c.freeSlots[:len(c.freeSlots)-1]
+		c.idleSlotCount = min(c.idleSlotCount, len(c.freeSlots))
+	case len(c.punchedSlots) > 0:
+		slot, c.punchedSlots = c.punchedSlots[len(c.punchedSlots)-1], c.punchedSlots[:len(c.punchedSlots)-1]
+	case len(c.referenceCounts) < math.MaxUint32:
+		slot, isNew, c.referenceCounts = uint32(len(c.referenceCounts)), true, append(c.referenceCounts, 0)
+	default:
+		return 0, false, fmt.Errorf("all slots of %d bytes are in use: %w", c.slotSize, unix.ENOSPC)
+	}
+	c.referenceCounts[slot] = 1
+	return slot, isNew, nil
+}
+
+func (c *slotClass) writeSlot(slot uint32, stored []byte, isNew bool) error {
+	file, offset := c.locateSlot(slot)
+	if !isNew && c.slotSize%blockSize != 0 {
+		// A write to part of a block must read it, and would do so under the lock.
+		buffer, _ := buffers.Get().(*[2 * pageSize]byte)
+		_, _ = file.ReadAt(buffer[:c.slotSize], offset) // The write reports any error.
+		buffers.Put(buffer)
+	}
+	file.writeMutex.Lock()
+	defer file.writeMutex.Unlock()
+	_, err := file.WriteAt(stored, offset)
+	return err
+}
+
+// punchSlots returns the whole blocks of slots to the file system, and sorts slots in descending order.
+func (c *slotClass) punchSlots(slots []uint32) {
+	stride := uint32(len(c.files))
+	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Or(cmp.Compare(a%stride, b%stride), cmp.Compare(a, b)) })
+	for first, next := 0, 1; first < len(slots); next++ {
+		if next < len(slots) && slots[next] == slots[next-1]+stride {
+			continue
+		}
+		file, offset := c.locateSlot(slots[first])
+		start, end := (offset+blockSize-1)/blockSize*blockSize, (offset+int64(next-first)*c.slotSize)/blockSize*blockSize
+		if first = next; start < end {
+			// After an error, the slots keep their space and are still reused.
+			_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, end-start)
+		}
+	}
+	slices.Sort(slots)
+	slices.Reverse(slots)
+}
