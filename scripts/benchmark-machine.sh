@@ -54,7 +54,8 @@ mount_compressed() {
 
 create_template() {
 	install --directory --owner nobody "$data_directory"
-	run_as_nobody initdb --pgdata "$data_directory" --username postgres --pwfile <(echo "$PGPASSWORD") --auth scram-sha-256 --locale C.UTF-8
+	install --owner nobody --mode 600 <(echo "$PGPASSWORD") password
+	run_as_nobody initdb --pgdata "$data_directory" --username postgres --pwfile password --auth scram-sha-256 --locale C.UTF-8
 	printf 'host %s all samenet scram-sha-256\n' all replication >>"$data_directory/pg_hba.conf"
 	control_server --options "-c wal_level=minimal -c max_wal_senders=0 -c fsync=off -c full_page_writes=off -c shared_buffers=2GB" start
 	psql "host=127.0.0.1 user=postgres" --command "CREATE ROLE app LOGIN PASSWORD '$PGPASSWORD'" --command "CREATE DATABASE payments OWNER app"
@@ -74,10 +75,11 @@ write_settings() {
 		max_connections = 400
 		max_wal_senders = 32
 		shared_buffers = $(awk '/MemAvailable/ { print int($2 / 4096) }' /proc/meminfo)MB
-		min_wal_size = 2GB
-		max_wal_size = 3GB
-		wal_keep_size = 2GB
-		wal_compression = lz4
+		min_wal_size = 1GB
+		max_wal_size = 2GB
+		# pg_rewind reads back to the last checkpoint.
+		wal_keep_size = 2560MB
+		wal_compression = zstd
 		wal_retrieve_retry_interval = 200ms
 		log_line_prefix = '%m [%p] %a '
 		${BENCHMARK_SETTINGS:-}

@@ -311,8 +311,10 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 }
 
 func (r *runner) checkInvariants(ctx context.Context, report *Report) error {
+	// Index scans need no temporary files, which would take gigabytes at 50 GB.
+	const plannerSettings = "SET enable_hashagg = off; SET enable_hashjoin = off; SET enable_sort = off"
 	for _, invariant := range workload.Invariants {
-		violations, err := queryText(ctx, r.target.AppURL, invariant.SQL+" LIMIT 5")
+		violations, err := queryText(ctx, r.target.AppURL, invariant.SQL+" LIMIT 5", plannerSettings)
 		if err != nil {
 			return fmt.Errorf("check the invariant %s: %w", invariant.Name, err)
 		}
@@ -323,13 +325,18 @@ func (r *runner) checkInvariants(ctx context.Context, report *Report) error {
 	return nil
 }
 
-// queryText runs sql in a new session, and joins the rows of its one column.
-func queryText(ctx context.Context, databaseURL, sql string) (string, error) {
+// queryText runs sql in a new session, after setupStatements, and joins the rows of its one column.
+func queryText(ctx context.Context, databaseURL, sql string, setupStatements ...string) (string, error) {
 	conn, err := workload.Connect(ctx, databaseURL)
 	if err != nil {
 		return "", err
 	}
 	defer conn.Close(ctx)
+	for _, statement := range setupStatements {
+		if _, err := conn.Exec(ctx, statement); err != nil {
+			return "", err
+		}
+	}
 	rows, _ := conn.Query(ctx, sql)
 	values, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	return strings.Join(values, "; "), err
