@@ -14,8 +14,7 @@ import (
 )
 
 // Rows with hotRowRate writes per second are locked after the others, and those
-// with hottestRowRate last, so that they are held for the shortest time. Within each
-// of the three classes the keys' order, which customers usually follow, avoids deadlocks.
+// with hottestRowRate last, so that they are held for the shortest time.
 const (
 	hotRowRate     = 20
 	hottestRowRate = 500
@@ -76,7 +75,7 @@ func (a *attempt) planLocks() (locks []rowLock, closesGate bool) {
 		}
 	}
 	slices.SortFunc(locks, func(a, b rowLock) int {
-		return cmp.Or(cmp.Compare(a.getRateClass(), b.getRateClass()), compareLockGroups(a, b), slices.CompareFunc(a.Values, b.Values, compareNumerically))
+		return cmp.Or(compareLockGroups(a, b), slices.CompareFunc(a.Values, b.Values, compareNumerically))
 	})
 	return locks, closesGate
 }
@@ -92,8 +91,8 @@ func isCharged(locks []rowLock, closesGate bool) bool {
 
 // compareLockGroups returns 0 for locks that one query can take.
 func compareLockGroups(a, b rowLock) int {
-	return cmp.Or(cmp.Compare(a.TableOID, b.TableOID), slices.Compare(a.Columns, b.Columns), cmp.Compare(a.Mode, b.Mode),
-		strings.Compare(fmt.Sprint(a.isRequired), fmt.Sprint(b.isRequired)))
+	return cmp.Or(cmp.Compare(a.getRateClass(), b.getRateClass()), cmp.Compare(a.TableOID, b.TableOID), slices.Compare(a.Columns, b.Columns),
+		cmp.Compare(a.Mode, b.Mode), strings.Compare(fmt.Sprint(a.isRequired), fmt.Sprint(b.isRequired)))
 }
 
 // compareNumerically orders natural numbers by value, which is the order in

@@ -107,10 +107,10 @@ END $$;
 -- how many it found. key_values holds the values of one column after another. The
 -- rows can belong to tables that only a SECURITY DEFINER trigger may write.
 --
--- For the statement's first spin_time it polls a locked row instead of waiting.
--- It then gets the row when the current holder ends, before any waiter has woken
--- up, however long the row's queue is. A real wait follows, so that PostgreSQL
--- can detect a deadlock and the watchdog can name the holder.
+-- For the statement's first spin_time it polls all the rows instead of waiting for
+-- each in turn. It then gets a row when its current holder ends, before any waiter
+-- has woken up, however long the row's queue is. A real wait follows, so that
+-- PostgreSQL can detect a deadlock and the watchdog can name the holder.
 CREATE FUNCTION pgland.lock_rows(secret text, target regclass, key_columns name[], key_values text[], lock_mode text, spin_time interval)
 RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET lock_timeout = '25ms' SET deadlock_timeout = '2ms' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -119,7 +119,7 @@ DECLARE
   keys text;
   condition text;
   row_count bigint;
-  locked_count bigint;
+  is_complete boolean;
 BEGIN
   PERFORM pgland.require_secret(secret);
   IF lock_mode NOT IN ('UPDATE', 'NO KEY UPDATE', 'SHARE', 'KEY SHARE') THEN
@@ -139,19 +139,17 @@ BEGIN
       FROM pg_amop a JOIN pg_operator o ON o.oid = a.amopopr
       WHERE a.amopmethod = (SELECT oid FROM pg_am WHERE amname = 'btree') AND o.oprname = '='
         AND o.oprleft = pg_basetype(atttypid) AND o.oprright = o.oprleft LIMIT 1) equality ON true;
+  -- The existing rows are counted only if a poll locks fewer than key_count.
   EXECUTE format($query$
-    SELECT count(*), count(is_locked) FROM %s,
-      LATERAL (SELECT tableoid FROM %s locked_table WHERE %s OFFSET 0) found (leaf),
-      LATERAL (
-        SELECT is_locked FROM (SELECT generate_series(1, 2147483647)) polls (poll) LEFT JOIN LATERAL (
-          SELECT true FROM %2$s locked_table WHERE %3$s AND locked_table.tableoid = found.leaf AND polls.poll > 0 AND clock_timestamp() < $2
-          FOR %4$s SKIP LOCKED) locked (is_locked) ON true
-        WHERE is_locked OR clock_timestamp() >= $2 LIMIT 1) polled$query$,
-    keys, target, condition, lock_mode) INTO row_count, locked_count USING key_values, statement_timestamp() + spin_time;
-  IF locked_count < row_count THEN
-    EXECUTE format(
-      'SELECT count(*) FROM %s, LATERAL (SELECT FROM %s locked_table WHERE %s FOR %s) locked',
-      keys, target, condition, lock_mode) INTO row_count USING key_values;
+    SELECT locked_count, is_complete FROM (SELECT generate_series(1, 2147483647)) polls (poll), LATERAL (
+      SELECT count(*), count(*) >= $2 OR count(*) >= (SELECT count(*) FROM %1$s, LATERAL (SELECT FROM %2$s locked_table WHERE %3$s OFFSET 0) found)
+      FROM %1$s, LATERAL (SELECT FROM %2$s locked_table WHERE %3$s AND polls.poll > 0 FOR %4$s SKIP LOCKED) locked
+      OFFSET 0) polled (locked_count, is_complete)
+    WHERE is_complete OR clock_timestamp() >= $3 LIMIT 1$query$,
+    keys, target, condition, lock_mode) INTO row_count, is_complete USING key_values, key_count, statement_timestamp() + spin_time;
+  IF NOT is_complete THEN
+    EXECUTE format('SELECT count(*) FROM %s, LATERAL (SELECT FROM %s locked_table WHERE %s FOR %s) locked', keys, target, condition, lock_mode)
+      INTO row_count USING key_values;
   END IF;
   RETURN row_count;
 END $$;
