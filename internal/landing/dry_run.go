@@ -15,14 +15,26 @@ import (
 // rowLockDuration is about the time that a fence needs to lock one row that nobody holds.
 const rowLockDuration = 10 * time.Microsecond
 
+// couldBeDirect is true if the steps may fit in the fence on the primary.
+func (l *Landing) couldBeDirect() bool {
+	return execution.SumDurations(l.durations) <= 2*l.lander.Limits.FenceTimeout
+}
+
+// IsUncontended reports whether the next attempt will be fast, and lock only rows
+// that customers rarely write. It then needs none of the fences' budget.
+func (l *Landing) IsUncontended() bool {
+	direct := attempt{Landing: l, plan: plan{rowLocks: l.rowLocks}}
+	return l.couldBeDirect() && l.overrunCount == 0 && !isCharged(direct.planLocks())
+}
+
 // choosePlanWithDryRuns sets a.plan. A dry run loads the backend's caches and the
 // rows' pages, finds the rows that the steps lock now, and times the steps on
 // the primary, where they are often much faster than on a new branch.
 func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 	accessedTables := a.request.Evidence.AccessedTables
 	wholePlan := plan{program: a.program, fenced: a.program.ListSteps(), rowLocks: a.rowLocks}
-	couldBeDirect := execution.SumDurations(a.durations) <= 2*a.lander.Limits.FenceTimeout
-	if a.plan = wholePlan; couldBeDirect && a.overrunCount == 0 && !isCharged(a.planLocks()) {
+	couldBeDirect := a.couldBeDirect()
+	if a.plan = wholePlan; a.IsUncontended() {
 		a.isUncontended = true
 		return nil
 	}

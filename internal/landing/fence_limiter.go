@@ -18,9 +18,10 @@ const (
 	// that a database with some spare capacity catches up between two fences.
 	peakBurst       = 10 * time.Millisecond
 	peakShareFactor = 2
-	// maxStartDelay is how long an attempt that has not left its fence delays the next one.
-	maxStartDelay = 30 * time.Millisecond
-	allFences     = math.MaxInt32
+	// maxCharge is about the longest time that a fence can block customers. It is also
+	// how long an attempt that has not left its fence delays the next one.
+	maxCharge = 35 * time.Millisecond
+	allFences = math.MaxInt32
 )
 
 // timeBudget is a token bucket of fence time, which is charged after the fence.
@@ -77,7 +78,7 @@ func (l *fenceLimiter) waitForBudget(ctx context.Context) (finish func(), err er
 			return nil, err
 		}
 	}
-	time.AfterFunc(maxStartDelay, finish)
+	time.AfterFunc(maxCharge, finish)
 	return finish, nil
 }
 
@@ -116,7 +117,7 @@ func (t *fenceTurn) leave() {
 		return
 	}
 	// The customers that waited get as long to catch up before the next fence.
-	duration := time.Since(t.enteredAt)
+	duration := min(time.Since(t.enteredAt), maxCharge)
 	if t.measuredDuration > 0 {
 		duration = min(duration, t.measuredDuration)
 	}

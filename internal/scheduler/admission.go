@@ -10,11 +10,24 @@ import (
 // overlapper is the part of a footprint that admission needs.
 type overlapper[T any] interface{ Overlaps(other T) bool }
 
+// attemptClass says how long an attempt is expected to keep its admission.
+type attemptClass int
+
+const (
+	// attemptUncontended takes milliseconds.
+	attemptUncontended attemptClass = iota
+	// attemptFast may first wait for the fences' budget.
+	attemptFast
+	// attemptSlow also has steps before its fence.
+	attemptSlow
+)
+
 // admissionQueue decides when a landing attempt may start. Attempts whose
 // footprints overlap run one at a time, oldest landing request first, and all
 // others in parallel. A proposal leaves the queue between attempts, so one that
 // waits for a customer delays nobody. For the same reason, a fast attempt passes
-// those that are waiting for a slow one.
+// those that are waiting for a slow one, and an uncontended attempt waits only for
+// its own class and for running slow ones. Locks in the database keep it apart from the rest.
 type admissionQueue[T overlapper[T]] struct {
 	capacity int
 
@@ -27,15 +40,15 @@ type admissionQueue[T overlapper[T]] struct {
 type admissionTicket[T any] struct {
 	requestedAt time.Time
 	footprint   T
-	isSlow      bool
+	class       attemptClass
 	admitted    chan struct{}
 	// overlaps caches comparisons, which can be slow for large footprints.
 	overlaps map[*admissionTicket[T]]bool
 }
 
 // enter returns when the attempt may start. The caller calls leave after it.
-func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, footprint T, isSlow bool) (leave func(), err error) {
-	ticket := &admissionTicket[T]{requestedAt, footprint, isSlow, make(chan struct{}), map[*admissionTicket[T]]bool{}}
+func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, footprint T, class attemptClass) (leave func(), err error) {
+	ticket := &admissionTicket[T]{requestedAt, footprint, class, make(chan struct{}), map[*admissionTicket[T]]bool{}}
 	leave = func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
@@ -58,7 +71,7 @@ func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, fo
 	}
 }
 
-// admit starts each waiting attempt that overlaps no running or older one.
+// admit starts each waiting attempt that overlaps no running or older one that it must wait for.
 func (q *admissionQueue[T]) admit() {
 	// Each ticket in blocked is in delayed, if it waits for a slow attempt, or else in imminent.
 	var blocked, delayed, imminent []*admissionTicket[T]
@@ -71,12 +84,18 @@ func (q *admissionQueue[T]) admit() {
 			}
 			return result
 		}
-		overlapsSlow := func(other *admissionTicket[T]) bool { return other.isSlow && overlaps(other) }
-		if slices.ContainsFunc(q.running, overlapsSlow) || ticket.isSlow && slices.ContainsFunc(delayed, overlaps) {
+		overlapsSlow := func(other *admissionTicket[T]) bool { return other.class == attemptSlow && overlaps(other) }
+		if slices.ContainsFunc(q.running, overlapsSlow) || ticket.class == attemptSlow && slices.ContainsFunc(delayed, overlaps) {
 			blocked, delayed = append(blocked, ticket), append(delayed, ticket)
 			continue
 		}
-		if len(q.running) >= q.capacity || slices.ContainsFunc(q.running, overlaps) || slices.ContainsFunc(imminent, overlaps) {
+		rivals, capacity := slices.Concat(q.running, imminent), q.capacity
+		if ticket.class == attemptUncontended {
+			rivals = slices.DeleteFunc(rivals, func(other *admissionTicket[T]) bool { return other.class != attemptUncontended })
+		} else {
+			capacity -= capacity / 4 // Attempts that wait for the budget must not occupy every session.
+		}
+		if len(q.running) >= capacity || slices.ContainsFunc(rivals, overlaps) {
 			blocked, imminent = append(blocked, ticket), append(imminent, ticket)
 			continue
 		}

@@ -25,13 +25,13 @@ func TestAdmissionOrdersOverlappingAttemptsByAge(t *testing.T) {
 		arrivalOrder := rapid.Permutation([]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}[:len(footprints)]).Draw(generator, "arrivalOrder")
 		startTimes := make([]time.Time, len(footprints))
 		synctest.Test(t, func(t *testing.T) {
-			queue := &admissionQueue[rowSet]{capacity: bits.Len8(255)}
-			releaseAll, err := queue.enter(t.Context(), time.Time{}, 255, false)
+			queue := &admissionQueue[rowSet]{capacity: 2 * bits.Len8(255)}
+			releaseAll, err := queue.enter(t.Context(), time.Time{}, 255, attemptFast)
 			require.NoError(t, err)
 			var attempts sync.WaitGroup
 			for _, age := range arrivalOrder {
 				attempts.Go(func() {
-					leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), rowSet(footprints[age]), false)
+					leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), rowSet(footprints[age]), attemptFast)
 					assert.NoError(t, err)
 					startTimes[age] = time.Now()
 					time.Sleep(time.Second)
@@ -58,36 +58,46 @@ func TestAdmissionOrdersOverlappingAttemptsByAge(t *testing.T) {
 func TestCancelledAttemptLeavesTheQueue(t *testing.T) {
 	t.Parallel()
 	queue := &admissionQueue[rowSet]{capacity: 1}
-	leave, err := queue.enter(t.Context(), time.Time{}, 1, false)
+	leave, err := queue.enter(t.Context(), time.Time{}, 1, attemptFast)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = queue.enter(ctx, time.Time{}, 2, false)
+	_, err = queue.enter(ctx, time.Time{}, 2, attemptFast)
 	require.ErrorIs(t, err, context.Canceled)
 	leave()
 	assert.Empty(t, queue.running)
 	assert.Empty(t, queue.waiting)
 }
 
-func TestOnlyFastAttemptsPassOneThatWaitsForASlowAttempt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue, origin := &admissionQueue[rowSet]{capacity: 8}, time.Now()
-		startTimes := make([]time.Duration, 4)
-		var attempts sync.WaitGroup
-		for age, attempt := range []struct {
-			rows     rowSet
-			duration time.Duration
-		}{{0b01, time.Minute}, {0b11, time.Second}, {0b10, time.Minute}, {0b10, time.Second}} {
-			attempts.Go(func() {
-				leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), attempt.rows, attempt.duration > time.Second)
-				assert.NoError(t, err)
-				startTimes[age] = time.Since(origin)
-				time.Sleep(attempt.duration)
-				leave()
-			})
-			synctest.Wait()
-		}
-		attempts.Wait()
-		assert.Equal(t, []time.Duration{0, time.Minute, time.Minute + time.Second, 0}, startTimes)
-	})
+func TestAttemptsPassSlowerOnes(t *testing.T) {
+	type attempt struct {
+		rows                 rowSet
+		class                attemptClass
+		expectedStartSeconds float64
+	}
+	durations := map[attemptClass]time.Duration{attemptUncontended: time.Second, attemptFast: 10 * time.Second, attemptSlow: 100 * time.Second}
+	for name, attemptsByAge := range map[string][]attempt{
+		"only a fast one passes one that waits for a slow one": {{0b01, attemptSlow, 0}, {0b11, attemptFast, 100}, {0b10, attemptSlow, 110}, {0b10, attemptFast, 0}},
+		"uncontended ones pass fast ones, in order":            {{1, attemptFast, 0}, {1, attemptFast, 10}, {1, attemptUncontended, 0}, {1, attemptUncontended, 1}},
+		"a quarter of the capacity is for uncontended ones": {
+			{1, attemptFast, 0}, {2, attemptFast, 0}, {4, attemptFast, 0}, {8, attemptFast, 10}, {16, attemptUncontended, 0},
+		},
+		"an uncontended one waits for a running slow one": {{1, attemptSlow, 0}, {1, attemptUncontended, 100}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			queue, origin := &admissionQueue[rowSet]{capacity: 4}, time.Now()
+			var attempts sync.WaitGroup
+			for age, current := range attemptsByAge {
+				attempts.Go(func() {
+					leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), current.rows, current.class)
+					assert.NoError(t, err)
+					assert.InDelta(t, current.expectedStartSeconds, time.Since(origin).Seconds(), 0, "%s: attempt %d", name, age)
+					time.Sleep(durations[current.class])
+					leave()
+				})
+				synctest.Wait()
+			}
+			attempts.Wait()
+		})
+	}
 }

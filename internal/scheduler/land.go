@@ -18,10 +18,7 @@ const (
 	// The history keeps the first attempts of a landing, and then every tenth.
 	alwaysRecordedAttempts = 20
 	recordedAttemptPeriod  = 10
-	// After seniorAttempts failures, a proposal queues behind those that waited
-	// through its last attempt. Otherwise a few that always fail would starve the rest.
-	seniorAttempts = 3
-	maxFeedLag     = 200 * time.Millisecond
+	maxFeedLag             = 200 * time.Millisecond
 	// maxBlockerWait is the longest wait for one transaction before a new attempt.
 	maxBlockerWait = 10 * time.Second
 )
@@ -122,7 +119,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		if j.isSlow && attemptCount == 1 && current.staged == nil {
 			reserved = landing.SelectLongLocks(&j.newest.evidence, len(current.request.File.Statements), j.Config.FenceTimeout.Duration()/2)
 		}
-		leave, err := j.admission.enter(ctx, queuedAt, reserved, j.isSlow)
+		leave, err := j.admission.enter(ctx, queuedAt, reserved, j.classifyAttempt(current))
 		if err != nil {
 			return err
 		}
@@ -134,9 +131,8 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		outcome, err := current.attempt(ctx)
 		leave()
 		j.isSlow = outcome.Strategy == model.StrategyOptimistic
-		if attemptCount >= seniorAttempts {
-			queuedAt = time.Now()
-		}
+		// A retry queues behind those that waited, or a few that keep failing would starve them.
+		queuedAt = time.Now()
 		if err == nil {
 			failpoint.Inject("landing_after_commit")
 			j.metrics.attempts.WithLabelValues(outcome.Attempt.Outcome).Inc()
@@ -163,6 +159,16 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		j.waitBeforeRetry(ctx, outcome, attemptCount)
 		contendedFor += time.Since(startedAt)
 	}
+}
+
+func (j *landingJob) classifyAttempt(current *strategySwitch) attemptClass {
+	switch {
+	case j.isSlow:
+		return attemptSlow
+	case current.staged == nil && current.inPlace.IsUncontended():
+		return attemptUncontended
+	}
+	return attemptFast
 }
 
 // waitForFeed lets a lagging change feed catch up before an attempt that needs
