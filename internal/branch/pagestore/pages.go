@@ -131,12 +131,13 @@ func (p *pagePool) write(content []byte, isSeed bool) (address, error) {
 		if isSeed {
 			record = p.encoder.EncodeAll(content, record)
 		} else {
-			record, flag = append(record, s2.Encode(buffer[headerSize:], content)...), s2Flag
+			record, flag = append(record, s2.Encode(buffer[headerSize:], content)...), s2Flag //nolint:staticcheck // Its successor needs another module.
 		}
 		if len(record) <= pageSize*3/4 {
 			binary.LittleEndian.PutUint16(record, uint16(len(record)|flag))
 			class = (len(record) - 1) / (pageSize / classCount)
-			content = append(record, zeroPage[len(record):p.classes[class].slotSize]...)
+			content = buffer[:p.classes[class].slotSize]
+			clear(content[copy(content, record):])
 		}
 	}
 	page, err := p.writeSlot(class, content)

@@ -267,11 +267,12 @@ func (r *Replica) GetStatus() Status {
 	}
 	if follower := r.follower.Load(); follower != nil {
 		status.State, status.Detail, status.Upstream = model.BranchHostReady, "", *follower.upstream.Load()
-		if follower.isPaused.Load() {
+		switch {
+		case follower.isPaused.Load():
 			status.State, status.Detail = model.BranchHostCatchingUp, follower.describePause()
-		} else if follower.isFarBehind(status.Snapshot.Time) {
+		case follower.isFarBehind(status.Snapshot.Time):
 			status.State, status.Detail = model.BranchHostCatchingUp, fmt.Sprintf("replay is %d MB behind", follower.getBacklogBytes()>>20)
-		} else if !follower.log.IsCurrent(maxSilence) {
+		case !follower.log.IsCurrent(maxSilence):
 			status.State, status.Detail = model.BranchHostCatchingUp, fmt.Sprintf("WAL has been behind the primary for more than %s", maxSilence)
 		}
 	}
