@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/scheduler"
+	"github.com/pgland/pgland/model"
 )
 
 // Proposals that wait for a customer's transaction must not hold up the others.
@@ -37,4 +39,27 @@ func TestBlockedProposalsDoNotDelayOthers(t *testing.T) {
 		landing.requireOutcome(t, "")
 	}
 	require.NoError(t, h.finishChecker().Err())
+}
+
+// Every measured delay exceeds a limit of one nanosecond.
+func TestOnlyLandingsThatBlockCustomersWaitForCPUTime(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.max_scheduling_delay = '1ns'")
+	rehearse := func(condition string) *model.Proposal {
+		proposal, err := h.api.Rehearse(h.ctx, client.Submission{Source: "UPDATE accounts SET balance = balance + 1 WHERE " + condition}, nil)
+		require.NoError(t, err)
+		return proposal
+	}
+	gated, keyed := rehearse("abs(id) = 1"), rehearse("id = 1")
+	for keyed.Strategy != model.StrategyDirect { // A busy machine can make any rehearsal slow.
+		keyed = rehearse("id = 1")
+	}
+	_, err := h.api.RequestLanding(h.ctx, gated.ID)
+	require.NoError(t, err)
+	const isWaitingSQL = "SELECT progress LIKE '%max_scheduling_delay%' FROM pgland.proposals WHERE id = $1"
+	h.waitForSQL(isWaitingSQL, gated.ID)
+	landed, err := h.api.Land(h.ctx, keyed.ID, nil)
+	require.NoError(t, err)
+	require.Equal(t, model.StateLanded, landed.State)
+	h.waitForSQL(isWaitingSQL, gated.ID)
 }

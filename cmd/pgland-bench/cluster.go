@@ -110,7 +110,7 @@ func (f *runFlags) getClusterOptions() (devcluster.Options, error) {
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(cmp.Or(f.branchDirectory, f.options.WorkDirectory, os.TempDir()), &fileSystem)
 	options.NoLoopFile = fileSystem.Type == unix.BTRFS_SUPER_MAGIC
-	options.ServerTOML, options.BranchHostTOML = f.serverTOML, f.branchHostTOML
+	options.ServerTOML, options.BranchHostTOML, options.WaitsForCPU = f.serverTOML, f.branchHostTOML, true
 	return options, err
 }
 

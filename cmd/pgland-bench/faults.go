@@ -34,6 +34,7 @@ func newFaultsCommand() *cobra.Command {
 		dataset   workload.DatasetOptions
 		directory string
 	)
+	cluster.WaitsForCPU = true
 	command := &cobra.Command{
 		Use:   "faults",
 		Short: "Inject seeded faults into a new local cluster under load, and check the five promises",

@@ -50,6 +50,10 @@ type Options struct {
 	// cores such as "24-31". A nice value would have no effect on a kernel with
 	// autogroups, because each PostgreSQL process starts its own session.
 	BranchHostCPUs string `json:"branch_host_cpus"`
+	// WaitsForCPU keeps the servers' default max_scheduling_delay, which protects
+	// customers' waits on a saturated machine. It is off because a local cluster shares
+	// its cores with compilers and tests. Turn it on to measure (journal/landing-latency.md).
+	WaitsForCPU bool `json:"waits_for_cpu"`
 	// ServerTOML and BranchHostTOML are merged over the generated configuration.
 	ServerTOML     string `json:"server_toml"`
 	BranchHostTOML string `json:"branch_host_toml"`

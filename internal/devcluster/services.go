@@ -62,9 +62,13 @@ func (p *Process) startService(ctx context.Context, environment []string) error 
 }
 
 func (p *Process) getServerConfig() table {
-	c := p.cluster
+	c, scheduler := p.cluster, table{}
+	if !c.state.Options.WaitsForCPU {
+		scheduler["max_scheduling_delay"] = "1h"
+	}
 	return table{
 		"name":            p.Name,
+		"scheduler":       scheduler,
 		"listen":          p.getAddress(mainPort),
 		"database_url":    c.formatDatabaseURL(p, install.ServiceRole, c.state.ServicePassword),
 		"state_directory": filepath.Join(p.Directory, "state"),

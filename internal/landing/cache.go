@@ -27,3 +27,7 @@ func (m *cacheMonitor) observe(ctx context.Context, querier catalog.Querier) err
 	}
 	return err
 }
+
+// ObserveCache samples the primary's cache statistics. One goroutine calls it
+// about once a second.
+func (l *Lander) ObserveCache(ctx context.Context) error { return l.cache.observe(ctx, l.Pool) }

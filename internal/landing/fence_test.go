@@ -207,7 +207,7 @@ func TestDryRunPrecedesTheFenceWhileTheCacheMisses(t *testing.T) {
 	assert.Equal(t, "1", countRuns())
 	f.write(`SET temp_buffers = 100; CREATE TEMPORARY TABLE pages AS SELECT generate_series(1, 500000); SELECT count(*) FROM pages`)
 	f.write(`SELECT pg_stat_force_next_flush()`)
-	require.NoError(t, f.lander.ObservePrimary(t.Context()))
+	require.NoError(t, f.lander.ObserveCache(t.Context()))
 	assert.Equal(t, "2", countRuns())
 }
 

@@ -2,7 +2,6 @@ package landing
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -63,12 +62,6 @@ func NewLander(options Options) *Lander {
 		fences:   newFenceLimiter(options.Limits.FenceShare),
 		catalogs: map[string]*catalog.Catalog{}, schemas: map[string]*decompose.Schema{},
 	}
-}
-
-// ObservePrimary samples the primary's cache statistics and its scheduling delay.
-// One goroutine calls it about once a second.
-func (l *Lander) ObservePrimary(ctx context.Context) error {
-	return errors.Join(l.cache.observe(ctx, l.Pool), l.delay.observe(ctx, l.Pool))
 }
 
 // getWatchdogLimits returns limits that equal the fence's own deadline, which acts

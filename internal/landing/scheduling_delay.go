@@ -5,14 +5,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/pgland/pgland/internal/catalog"
 )
 
 const (
-	delaySampleCount = 8
+	// DelaySampleInterval is the time between calls of [Lander.ObserveSchedulingDelay].
+	DelaySampleInterval = 250 * time.Millisecond
+	delaySampleCount    = 32
 	// toleratedDelay is the scheduling delay that the normal deadline leaves room for.
-	toleratedDelay = 4 * time.Millisecond
+	toleratedDelay = 8 * time.Millisecond
 )
 
 // delayMonitor measures how long a busy process on the primary waits for a CPU. A
@@ -23,14 +23,19 @@ type delayMonitor struct {
 	delay atomic.Int64
 }
 
-func (m *delayMonitor) observe(ctx context.Context, querier catalog.Querier) error {
+// ObserveSchedulingDelay takes one sample, which keeps a backend busy for 5 ms.
+// One goroutine calls it.
+func (l *Lander) ObserveSchedulingDelay(ctx context.Context) error {
 	var sample time.Duration
-	err := querier.QueryRow(ctx, `SELECT pgland.measure_scheduling_delay()`).Scan(&sample)
+	err := l.Pool.QueryRow(ctx, `SELECT pgland.measure_scheduling_delay()`).Scan(&sample)
 	if err == nil {
-		m.addSample(sample)
+		l.delay.addSample(sample)
 	}
 	return err
 }
+
+// GetSchedulingDelay returns about the 95th percentile of the recent samples.
+func (l *Lander) GetSchedulingDelay() time.Duration { return time.Duration(l.delay.delay.Load()) }
 
 func (m *delayMonitor) addSample(sample time.Duration) {
 	m.samples = append(m.samples[max(len(m.samples)-delaySampleCount+1, 0):], sample)

@@ -17,7 +17,7 @@ func TestDeadlineShrinksWhileThePrimaryIsShortOfCPUTime(t *testing.T) {
 	}
 	assert.EqualValues(t, 30, addSamples())
 	assert.EqualValues(t, 30, addSamples(0, 1, 4, 80), "a single pause")
-	assert.EqualValues(t, 25, addSamples(9))
+	assert.EqualValues(t, 25, addSamples(13))
 	assert.EqualValues(t, 20, addSamples(60), "the lower limit")
-	assert.EqualValues(t, 30, addSamples(0, 0, 0, 0, 0, 0, 0), "after the shortage")
+	assert.EqualValues(t, 30, addSamples(make([]int, delaySampleCount-1)...), "after the shortage")
 }

@@ -22,6 +22,7 @@ const (
 	DefaultFenceTimeout       = maxFenceTimeout
 	DefaultFenceShare         = 0.1
 	DefaultMaxReplicationLag  = time.Second
+	DefaultMaxSchedulingDelay = 20 * time.Millisecond
 
 	minFenceTimeout = 5 * time.Millisecond
 	// maxFenceTimeout leaves the watchdog time to act before a customer has waited 50 ms.
@@ -55,6 +56,9 @@ type Config struct {
 	FenceShare float64 `toml:"fence_share"`
 	// MaxReplicationLag is the majority's lag above which landings wait.
 	MaxReplicationLag duration.Duration `toml:"max_replication_lag"`
+	// MaxSchedulingDelay is the time that a process on the primary may wait for a CPU.
+	// Above it, landings that would block customers wait.
+	MaxSchedulingDelay duration.Duration `toml:"max_scheduling_delay"`
 	// FeedBufferKilobytes makes the change feed read in bursts, which doubled its
 	// capacity between machines. It is off because a buffer that is too small for the
 	// link lowers the capacity. Set 40 per millisecond of round trip to the primary, and
@@ -76,6 +80,7 @@ func DefaultConfig() Config {
 		FenceTimeout:       duration.Duration(DefaultFenceTimeout),
 		FenceShare:         DefaultFenceShare,
 		MaxReplicationLag:  duration.Duration(DefaultMaxReplicationLag),
+		MaxSchedulingDelay: duration.Duration(DefaultMaxSchedulingDelay),
 		Shadow:             shadow.DefaultConfig(),
 	}
 }
@@ -96,6 +101,7 @@ func (c Config) Validate() error {
 	require(c.ContentionTimeout > 0, "contention_timeout", c.ContentionTimeout, "positive")
 	require(c.TransactionTimeout > 0, "transaction_timeout", c.TransactionTimeout, "positive")
 	require(c.MaxReplicationLag > 0, "max_replication_lag", c.MaxReplicationLag, "positive")
+	require(c.MaxSchedulingDelay > 0, "max_scheduling_delay", c.MaxSchedulingDelay, "positive")
 	require(c.FenceTimeout.Duration() >= minFenceTimeout && (c.FenceTimeout.Duration() <= maxFenceTimeout || failpoint.IsEnabled("long_fence")),
 		"fence_timeout", c.FenceTimeout, fmt.Sprintf("between %s and %s", minFenceTimeout, maxFenceTimeout))
 	require(c.FenceShare > 0 && c.FenceShare <= 1, "fence_share", c.FenceShare, "above 0 and at most 1")

@@ -106,8 +106,9 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		} else if err != nil {
 			return err
 		}
+		class := j.classifyAttempt(current)
 		// The first wait shows each proposal's author the cause. The second covers the queue.
-		if err := j.waitForDatabase(ctx, j.Lease); err != nil {
+		if err := j.waitForDatabase(ctx, j.Lease, class); err != nil {
 			return err
 		}
 		if err := j.waitForFeed(ctx, current); err != nil {
@@ -116,14 +117,14 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		reserved := j.newest.evidence.Footprint
 		// A slow attempt that survives customers' writes usually survives other
 		// landings too. They wait for all of its footprint only once it has failed.
-		if j.isSlow && attemptCount == 1 && current.staged == nil {
+		if class == attemptSlow && attemptCount == 1 && current.staged == nil {
 			reserved = landing.SelectLongLocks(&j.newest.evidence, len(current.request.File.Statements), j.Config.FenceTimeout.Duration()/2)
 		}
-		leave, err := j.admission.enter(ctx, queuedAt, reserved, j.classifyAttempt(current))
+		leave, err := j.admission.enter(ctx, queuedAt, reserved, class)
 		if err != nil {
 			return err
 		}
-		if err := j.waitForDatabase(ctx, j.Lease); err != nil {
+		if err := j.waitForDatabase(ctx, j.Lease, class); err != nil {
 			leave()
 			return err
 		}
@@ -163,10 +164,10 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 
 func (j *landingJob) classifyAttempt(current *strategySwitch) attemptClass {
 	switch {
-	case j.isSlow:
-		return attemptSlow
 	case current.staged == nil && current.inPlace.IsUncontended():
 		return attemptUncontended
+	case j.isSlow:
+		return attemptSlow
 	}
 	return attemptFast
 }

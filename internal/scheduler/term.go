@@ -63,7 +63,10 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		defer unsubscribe()
 		s.repeat(ctx, "watch open rehearsals", pollInterval, rehearsed, t.watches.refresh)
 	})
-	t.tasks.Go(func() { s.repeat(ctx, "observe the primary", maintenanceInterval, nil, t.lander.ObservePrimary) })
+	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
+	t.tasks.Go(func() {
+		s.repeat(ctx, "observe the primary's scheduling delay", landing.DelaySampleInterval, nil, t.lander.ObserveSchedulingDelay)
+	})
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {
@@ -118,10 +121,13 @@ func (t *term) checkDatabase(ctx context.Context) error {
 }
 
 // waitForDatabase returns when a commit can be expected to reach a majority, and
-// the primary's disk to answer.
-func (t *term) waitForDatabase(ctx context.Context, lease store.Lease) error {
+// the primary's disk to answer. An attempt that blocks customers also needs CPU time there.
+func (t *term) waitForDatabase(ctx context.Context, lease store.Lease, class attemptClass) error {
 	for reported := ""; ; {
 		problem, _ := t.databaseProblem.Load().(string)
+		if problem == "" && class != attemptUncontended && t.lander.GetSchedulingDelay() > t.Config.MaxSchedulingDelay.Duration() {
+			problem = fmt.Sprintf("processes on the primary wait for a CPU for more than max_scheduling_delay (%s)", t.Config.MaxSchedulingDelay)
+		}
 		if problem == "" {
 			return nil
 		}
