@@ -34,7 +34,7 @@ type Job struct {
 
 const returnJobs = `
 	RETURNING id, lease_token, submitter, role_name, source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
-	  pgland.get_schema_version()`
+	  pgland.count_schema_changes()`
 
 // ClaimRehearsals leases up to limit proposals that need a rehearsal and have no
 // live worker. activeIDs are those on which this server is working. Repeated
@@ -56,7 +56,7 @@ func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs 
 // landing of submitter, and the current schema version.
 func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn string, schemaVersion int64, err error) {
 	err = s.pool.QueryRow(ctx, `
-		SELECT coalesce(max(landed_lsn), '0/0')::text, pgland.get_schema_version() FROM pgland.proposals WHERE submitter = $1`, submitter).Scan(&lsn, &schemaVersion)
+		SELECT coalesce(max(landed_lsn), '0/0')::text, pgland.count_schema_changes() FROM pgland.proposals WHERE submitter = $1`, submitter).Scan(&lsn, &schemaVersion)
 	return lsn, schemaVersion, err
 }
 

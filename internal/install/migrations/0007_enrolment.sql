@@ -121,6 +121,9 @@ END $$;
 -- The leader merges rows and keeps their sum.
 CREATE TABLE pgland.schema_changes (change_count bigint NOT NULL);
 
+CREATE FUNCTION pgland.count_schema_changes() RETURNS bigint LANGUAGE sql STABLE
+RETURN (SELECT coalesce(sum(change_count), 0) FROM pgland.schema_changes);
+
 -- Every execution calls this, so none runs without pgland's own triggers. No event
 -- reports that an event trigger was disabled.
 CREATE FUNCTION pgland.get_schema_version() RETURNS bigint
@@ -131,7 +134,7 @@ BEGIN
   THEN
     RAISE 'a trigger that detects schema changes or fences commits is disabled or missing: run `pgland doctor`' USING ERRCODE = 'PL002';
   END IF;
-  RETURN (SELECT coalesce(sum(change_count), 0) FROM pgland.schema_changes);
+  RETURN pgland.count_schema_changes();
 END $$;
 
 CREATE FUNCTION pgland.record_schema_change() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
