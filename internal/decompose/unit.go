@@ -32,6 +32,8 @@ type Unit struct {
 	sql             string
 	isWritten       func(*catalog.Table) bool
 	allowsConstants bool
+	// keyLiterals has, for some columns of the key, the only values that the unit selects.
+	keyLiterals map[string][]string
 }
 
 // analysis is a Unit with the parse tree in which it was proven.
@@ -75,7 +77,7 @@ func (u *Unit) analyze() (*analysis, error) {
 		return nil, err
 	}
 	a := &analysis{tree: parsed, unit: &Unit{schema: u.schema, sql: u.sql, isWritten: u.isWritten, allowsConstants: u.allowsConstants}}
-	for _, step := range []func() error{a.findAnchor, a.checkAnchor, a.checkExpressions, a.classifyReferences} {
+	for _, step := range []func() error{a.findAnchor, a.checkAnchor, a.checkExpressions, a.classifyReferences, a.findKeyLiterals} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,8 @@ package landing
 import (
 	"context"
 	"time"
+
+	"github.com/pgland/pgland/internal/execution"
 )
 
 // WaitForSessionResets returns when every released session is idle or closed.
@@ -22,6 +24,27 @@ func (l *Landing) PreferPartitions() {
 // IsPartitioned reports whether attempts have partitioned a step, and would again.
 func (l *Landing) IsPartitioned() bool {
 	return len(l.partitions.records) > 0 && len(l.partitions.rejectedSteps) == 0
+}
+
+// CountFencedStatements returns the number of statements in the fence of a first
+// attempt, if the row with this key is the only busy one.
+func (l *Landing) CountFencedStatements(ctx context.Context, busyKey string) (int, error) {
+	session, err := l.lander.sessions.acquire(ctx, l.request.Role)
+	if err != nil {
+		return 0, err
+	}
+	defer l.lander.sessions.release(session)
+	if err := l.bindProgram(ctx, session); err != nil {
+		return 0, err
+	}
+	schema, err := l.lander.getSchema(ctx, session.GetConnection(), l.request.Role, l.program.Catalog)
+	if err != nil {
+		return 0, err
+	}
+	return len(l.newPlanner(&rewriter{
+		schema: schema, program: l.program, partitions: &l.partitions, updatedKeys: execution.GroupKeysByTable(l.updatedKeys),
+		getWriteRate: func(_ uint32, _, key []string) float64 { return map[string]float64{busyKey: 1000}[key[0]] },
+	}).buildPlan().fenced), nil
 }
 
 // RunClockGuard guards a transaction as if the primary's clock had shown databaseTime.

@@ -125,9 +125,10 @@ func TestBusyRowsAreDeferredIntoTheFence(t *testing.T) {
 		change      string
 		slowIndexes []int
 	}{
-		"last statement":  {fmt.Sprintf(credit+credit, "id > 1", "id = 1"), []int{0, 2, 3}},
-		"first statement": {fmt.Sprintf(credit+credit, "id = 1", "id > 1"), []int{1, 2, 3}},
-		"same statement":  {fmt.Sprintf(credit+mark, "balance > 0", "balance > 1000000"), []int{0, 1, 2, 3}},
+		"last statement":      {fmt.Sprintf(credit+credit, "id > 1", "id = 1"), []int{0, 2, 3}},
+		"first statement":     {fmt.Sprintf(credit+credit, "id = 1", "id > 1"), []int{1, 2, 3}},
+		"a statement per row": {fmt.Sprintf(credit+credit+credit, "id = 2", "id IN (1, 3)", "id > 3"), []int{0, 1, 2, 3, 4}},
+		"same statement":      {fmt.Sprintf(credit+mark, "balance > 0", "balance > 1000000"), []int{0, 1, 2, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
@@ -144,6 +145,18 @@ func TestBusyRowsAreDeferredIntoTheFence(t *testing.T) {
 				ON e.idempotency_key = 'credit-' || a.id AND e.payload = to_jsonb(a.status) WHERE status = (SELECT status FROM accounts WHERE id = 2)`))
 		})
 	}
+}
+
+func TestOnlyStatementsOnABusyRowContinueInTheFence(t *testing.T) {
+	f := newFixture(t, "")
+	var source string
+	var slowIndexes []int
+	for index := range 100 {
+		source, slowIndexes = source+fmt.Sprintf("UPDATE accounts SET balance = balance + 1 WHERE id = %d;\n", 1+index%50), append(slowIndexes, index)
+	}
+	count, err := f.lander.NewLanding(f.prepare(source, slowIndexes...)).CountFencedStatements(t.Context(), "7")
+	require.NoError(t, err)
+	assert.Equal(t, 2, count)
 }
 
 func TestRowWrittenBeforeAndInsideTheFenceIsOneRowToAQuery(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/proposal"
 )
 
 const (
@@ -157,8 +156,8 @@ func (r *rewriter) chooseSplit(p planner, plans []*partitionPlan, firstFenced in
 	if byKey == nil {
 		return r.planPartitionSplit(p, plans, firstFenced, budget)
 	}
-	byKey.partitioned = slices.DeleteFunc(slices.Clone(plans), func(planned *partitionPlan) bool { return planned.step.Index >= firstFenced-byKey.count })
-	if byKey.count > 1 {
+	byKey.partitioned = slices.DeleteFunc(slices.Clone(plans), func(planned *partitionPlan) bool { return planned.step.Index >= byKey.first })
+	if byKey.first < firstFenced-1 {
 		return byKey
 	}
 	return cmp.Or(r.planPartitionSplit(p, plans, firstFenced, budget), byKey)
@@ -177,14 +176,14 @@ func (r *rewriter) planPartitionSplit(p planner, plans []*partitionPlan, firstFe
 	} else if _, ok := r.listInsertTargets(shape.Target, shape.Writes, nil); !ok {
 		return nil
 	}
-	statement := []proposal.Statement{r.program.File.Statements[last.step.Index]}
-	program, err := divideStatements(r.program, last.step.Index, statement, statement)
+	sql := r.program.File.Statements[last.step.Index].SQL
+	program, err := divideStatements(r.program, firstFenced, []division{{last.step.Index, sql, sql}})
 	if err != nil {
 		return nil
 	}
 	last.isSplit, last.fencedRowCount = true, max(int(budget/2/fencedRowDuration), 1)
 	return &statementSplit{
-		program: program, count: 1, duration: budget / 2, partitioned: append(slices.Clone(plans[:len(plans)-1]), &last),
+		program: program, first: last.step.Index, count: 1, duration: budget / 2, partitioned: append(slices.Clone(plans[:len(plans)-1]), &last),
 		writtenTables: selectSteps(p.footprint, []execution.Step{last.step}).ListWrittenTables(),
 	}
 }

@@ -26,8 +26,8 @@ const (
 // executing them in order.
 type statementSplit struct {
 	program *execution.Program
-	// count statements were inserted before the first fenced one.
-	count         int
+	// The run begins at the index first. count statements were inserted after it.
+	first, count  int
 	rowLocks      []execution.RowLock
 	writtenTables []uint32
 	duration      time.Duration
@@ -47,45 +47,57 @@ func (r *rewriter) planSplit(p planner, firstFenced int, budget time.Duration) *
 		return nil
 	}
 
-	original := r.program.File
-	var earlyParts, fencedParts []proposal.Statement
+	var divisions []division
 	for index, unit := range units {
 		var keys [][]string
 		for _, lock := range rowLocks {
-			if lock.TableOID == unit.Table.OID {
+			// A file can have thousands of statements on one row each.
+			if lock.TableOID == unit.Table.OID && unit.CanAffect(lock.Values) {
 				keys = append(keys, lock.Values)
 			}
+		}
+		if len(keys) == 0 {
+			continue
 		}
 		earlySQL, earlyError := unit.Restrict(decompose.KeySet{Keys: keys, IsComplement: true})
 		fencedSQL, fencedError := unit.Restrict(decompose.KeySet{Keys: keys})
 		if cmp.Or(earlyError, fencedError) != nil {
 			return nil
 		}
-		line := original.Statements[first+index].Line
-		earlyParts = append(earlyParts, proposal.Statement{SQL: earlySQL, Line: line})
-		fencedParts = append(fencedParts, proposal.Statement{SQL: fencedSQL, Line: line})
+		divisions = append(divisions, division{first + index, earlySQL, fencedSQL})
 	}
-	program, err := divideStatements(r.program, first, earlyParts, fencedParts)
+	program, err := divideStatements(r.program, firstFenced, divisions)
 	if err != nil {
 		return nil
 	}
-	return &statementSplit{program: program, count: len(units), rowLocks: rowLocks, writtenTables: writtenTables, duration: duration}
+	return &statementSplit{program: program, first: first, count: len(divisions), rowLocks: rowLocks, writtenTables: writtenTables, duration: duration}
 }
 
-// divideStatements replaces the statements from the index first on by earlyParts,
-// and inserts fencedParts, which is parallel to it, after those.
-func divideStatements(program *execution.Program, first int, earlyParts, fencedParts []proposal.Statement) (*execution.Program, error) {
-	file, end := *program.File, first+len(earlyParts)
-	file.Statements = slices.Concat(file.Statements[:first], earlyParts, fencedParts, file.Statements[end:])
+// division is the two parts of the statement at index.
+type division struct {
+	index               int
+	earlySQL, fencedSQL string
+}
+
+// divideStatements leaves each early part in its statement's position, and inserts
+// the fenced parts, in order, at firstFenced.
+func divideStatements(program *execution.Program, firstFenced int, divisions []division) (*execution.Program, error) {
+	file, fencedIndexes := *program.File, map[int]int{}
+	earlyParts := slices.Clone(file.Statements[:firstFenced])
+	var fencedParts []proposal.Statement
+	for _, divided := range divisions {
+		earlyParts[divided.index].SQL, fencedIndexes[divided.index] = divided.earlySQL, firstFenced+len(fencedParts)
+		fencedParts = append(fencedParts, proposal.Statement{SQL: divided.fencedSQL, Line: earlyParts[divided.index].Line})
+	}
+	file.Statements = slices.Concat(earlyParts, fencedParts, file.Statements[firstFenced:])
 	var blindWrites []execution.BlindWrite
 	for _, write := range program.BlindWrites {
-		if write.StatementIndex < end {
-			blindWrites = append(blindWrites, write)
+		if write.StatementIndex >= firstFenced {
+			write.StatementIndex += len(divisions)
+		} else if fencedIndex, isDivided := fencedIndexes[write.StatementIndex]; isDivided {
+			blindWrites, write.StatementIndex = append(blindWrites, write), fencedIndex
 		}
-		if write.StatementIndex >= first {
-			write.StatementIndex += len(earlyParts)
-			blindWrites = append(blindWrites, write)
-		}
+		blindWrites = append(blindWrites, write)
 	}
 	return execution.NewProgram(&file, program.Catalog, blindWrites)
 }
