@@ -14,7 +14,8 @@
 // the anchor a change of that table can affect. A query that only sums or counts
 // the rows of units is an [Aggregation], and one that judges groups of joined
 // rows is a [Grouping]. A [Partitioning] divides a statement or a check by any
-// expression that all of its joins, groups and windows share.
+// expression that all of its joins, groups and windows share. A [Summary] is a
+// part of a statement that can read a table's totals instead of its rows.
 //
 // The proof is conservative and uses the parse tree alone. Where it fails, the
 // error is an [*Obstacle] that names the construct and a rewrite. The proof

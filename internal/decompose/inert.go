@@ -14,8 +14,8 @@ var (
 )
 
 // IsInert reports whether a statement is a query that only displays rows, such as
-// the count before an update. It writes nothing, and no row can make it fail, so a
-// caller that discards its result need not execute it.
+// the count before an update. It writes nothing, and a row can make it fail only by
+// an overflow, so a caller that discards its result need not execute it.
 func (s *Schema) IsInert(sql string) bool {
 	parsed, err := s.parseTree(sql)
 	if err != nil || parsed.root.GetSelectStmt() == nil {

@@ -261,7 +261,7 @@ func (t *partitionedTree) listCounts() (calls []*pg.FuncCall) {
 		return nil
 	}
 	results := &pg.SelectStmt{TargetList: query.TargetList, HavingClause: query.HavingClause}
-	if syntax.Contains(results, func(node any) bool { _, isSubquery := node.(*pg.SubLink); return isSubquery }) {
+	if syntax.Contains(results, isSubLink) {
 		return nil
 	}
 	for _, node := range t.listAggregates(results) {

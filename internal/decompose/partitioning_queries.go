@@ -24,6 +24,9 @@ type Template struct {
 	plain, withIsNull string
 }
 
+// newMarker returns an identifier that no statement has, and that needs no quotes.
+func newMarker() string { return "pgland_" + strings.ToLower(rand.Text()) }
+
 // Format returns the SQL for partitions.
 func (t Template) Format(partitions []Partition) string {
 	sql, literals := t.plain, make([]string, 0, len(partitions))
@@ -62,7 +65,7 @@ type PartitionQueries struct {
 
 // BuildQueries returns the rewrites of p.
 func (p *Partitioning) BuildQueries() (*PartitionQueries, error) {
-	marker := "pgland_" + strings.ToLower(rand.Text())
+	marker := newMarker()
 	queries := &PartitionQueries{Restricted: Template{marker: marker}, Output: Template{marker: marker}}
 	for _, variant := range []struct {
 		test               string

@@ -79,12 +79,7 @@ func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
 	if err := a.omitInertStatements(); err != nil {
 		return err
 	}
-	evidence := a.request.Evidence
-	a.plan = a.newPlanner(&rewriter{
-		schema: a.schema, program: a.program, groupRepair: a.groupRepair, partitions: &a.partitions, keepsOrder: a.mustKeepOrder(),
-		writtenTables:  evidence.Footprint.ListWrittenTables(),
-		readableTables: evidence.ReadableTables, updatedKeys: execution.GroupKeysByTable(a.updatedKeys), getWriteRate: a.lander.Index.GetKeyWriteRate,
-	}).buildPlan()
+	a.plan = a.newPlanner(a.newRewriter()).buildPlan()
 	return nil
 }
 

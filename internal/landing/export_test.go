@@ -3,8 +3,6 @@ package landing
 import (
 	"context"
 	"time"
-
-	"github.com/pgland/pgland/internal/execution"
 )
 
 // WaitForSessionResets returns when every released session is idle or closed.
@@ -19,6 +17,18 @@ func (l *Landing) PreferGroupRepair() {
 func (l *Landing) PreferPartitions() {
 	l.partitions.lostAttemptCount, l.partitions.busyTables, l.plainAttemptCount = 1, nil, 0
 	l.budgetLevel, l.groupRepair = initialBudgetLevel, groupRepairPolicy{isAllowed: true}
+}
+
+// PreferSummary makes the next attempt act as if partitions of the busy table had been too slow.
+func (l *Landing) PreferSummary(busyTable string) {
+	l.PreferPartitions()
+	l.partitions.hasSlowPartitions, l.partitions.busyTables = true, []string{busyTable}
+}
+
+// IsSummarized reports whether an attempt after PreferSummary would use a summary.
+func (l *Landing) IsSummarized() bool {
+	l.PreferSummary("public.orders")
+	return l.newPlanner(l.newRewriter()).buildPlan().hasSummary()
 }
 
 // IsPartitioned reports whether attempts have partitioned a step, and would again.
@@ -37,14 +47,12 @@ func (l *Landing) CountFencedStatements(ctx context.Context, busyKey string) (in
 	if err := l.bindProgram(ctx, session); err != nil {
 		return 0, err
 	}
-	schema, err := l.lander.getSchema(ctx, session.GetConnection(), l.request.Role, l.program.Catalog)
-	if err != nil {
+	if l.schema, err = l.lander.getSchema(ctx, session.GetConnection(), l.request.Role, l.program.Catalog); err != nil {
 		return 0, err
 	}
-	return len(l.newPlanner(&rewriter{
-		schema: schema, program: l.program, partitions: &l.partitions, updatedKeys: execution.GroupKeysByTable(l.updatedKeys),
-		getWriteRate: func(_ uint32, _, key []string) float64 { return map[string]float64{busyKey: 1000}[key[0]] },
-	}).buildPlan().fenced), nil
+	rewrites := l.newRewriter()
+	rewrites.getWriteRate = func(_ uint32, _, key []string) float64 { return map[string]float64{busyKey: 1000}[key[0]] }
+	return len(l.newPlanner(rewrites).buildPlan().fenced), nil
 }
 
 // RunClockGuard guards a transaction as if the primary's clock had shown databaseTime.

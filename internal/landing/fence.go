@@ -3,6 +3,7 @@ package landing
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -43,9 +44,16 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		}
 		a.queueLocks(batch, locks, closesGate)
 	}
-	marked := a.queueMarker(ctx, batch)
-	if len(a.statements) > 0 {
-		if marked, err = a.finishStatements(ctx, batch, marked); err != nil {
+	getMarkedContext := a.queueMarker(ctx, batch)
+	if len(a.statements) > 0 || a.plan.hasSummary() {
+		// Repaired statements need the feed's last changes before they run.
+		if err := a.transaction.Send(ctx, batch); err != nil {
+			return err
+		}
+		if err := a.validateReads(getMarkedContext()); err != nil {
+			return err
+		}
+		if err := a.finishStatements(ctx); err != nil {
 			return err
 		}
 		batch = &pgx.Batch{}
@@ -60,7 +68,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	if err := a.verifyReaders(); err != nil {
 		return err
 	}
-	if err := a.validateReads(ctx, marked); err != nil {
+	if err := a.validateReads(getMarkedContext()); err != nil {
 		return err
 	}
 	if err := a.finishRepairs(ctx); err != nil {
@@ -103,29 +111,30 @@ func (a *attempt) queueActivity(batch *pgx.Batch, activity, sql string, argument
 }
 
 // queueMarker has another session write a marker for the change feed as soon as
-// the gate is closed. The channel receives the context for seals inside the fence.
-func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) <-chan context.Context {
-	marked := make(chan context.Context, 1)
+// the gate is closed. The function waits for the context for seals inside the fence.
+func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) func() context.Context {
 	if a.early == nil && a.request.VerifyInFence == nil {
-		marked <- ctx
-		return marked
+		return func() context.Context { return ctx }
 	}
-	key := execution.NewWatchKey()
+	key, marked := execution.NewWatchKey(), make(chan context.Context, 1)
 	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1)`, key)
 	go func() {
 		marked <- changefeed.WriteMarkerWhenLocked(ctx, a.lander.Pool, key, a.lander.Limits.FenceTimeout)
 	}()
-	return marked
+	return sync.OnceValue(func() context.Context {
+		select {
+		case markedContext := <-marked:
+			return markedContext
+		case <-ctx.Done():
+			return ctx
+		}
+	})
 }
 
 // validateReads runs the validations that need the change feed. The gate is
 // closed, so the feed's present is the state at the commit.
-func (a *attempt) validateReads(ctx context.Context, marked <-chan context.Context) error {
+func (a *attempt) validateReads(ctx context.Context) error {
 	a.activity = "waiting for the change feed"
-	select {
-	case ctx = <-marked:
-	case <-ctx.Done():
-	}
 	ctx, cancel := context.WithTimeout(ctx, a.getFenceTimeout())
 	defer cancel()
 	var err error

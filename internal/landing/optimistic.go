@@ -59,7 +59,7 @@ func (a *attempt) executeOptimistically(ctx context.Context) error {
 	}
 	for _, repair := range a.repairs {
 		if err := repair.scan(ctx); err != nil {
-			return a.program.TranslateError(repair.step, err)
+			return a.plan.program.TranslateError(repair.step, err)
 		}
 	}
 	if err := a.catchUp(ctx); err != nil {

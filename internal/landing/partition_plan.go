@@ -38,6 +38,9 @@ type partitionHistory struct {
 	lostAttemptCount int
 	// busyTables names the tables of conflicts.
 	busyTables []string
+	// hasSlowPartitions means that the changed partitions were once too slow for a fence.
+	hasSlowPartitions   bool
+	summaryOverrunCount int
 	// rejectedSteps are not partitioned again.
 	rejectedSteps []execution.Step
 	records       map[partitionRecordKey]*partitionRecord
@@ -60,11 +63,18 @@ func (h *partitionHistory) recordFailure(contention *ContentionError, failed *at
 	if h.lostAttemptCount > 0 || contention.Kind == ContentionConflict || (contention.Kind == ContentionTimeout && !failed.isFenced) {
 		h.lostAttemptCount++
 	}
+	if failed.plan.hasSummary() && failed.isFenced && contention.Kind == ContentionTimeout {
+		h.summaryOverrunCount++
+	}
 	for _, conflict := range contention.Conflicts {
 		if conflict.Table != "" && !slices.Contains(h.busyTables, conflict.Table) {
 			h.busyTables = append(h.busyTables, conflict.Table)
 		}
 	}
+}
+
+func (h *partitionHistory) allowsRewrites() bool {
+	return h.lostAttemptCount%(partitionedAttemptCount+1) != 0
 }
 
 func (h *partitionHistory) getRecord(step execution.Step, partitioning *decompose.Partitioning) *partitionRecord {
@@ -86,7 +96,7 @@ func (l *Landing) canPartition() bool {
 // planPartitions returns the slow statements before firstFenced that read a busy
 // table and can be partitioned. That costs a second scan, so it follows a failed attempt.
 func (r *rewriter) planPartitions(p planner, firstFenced int) (plans []*partitionPlan) {
-	if r == nil || r.partitions.lostAttemptCount%(partitionedAttemptCount+1) == 0 {
+	if r == nil || !r.partitions.allowsRewrites() {
 		return nil
 	}
 	for index, step := range r.program.ListSteps()[:firstFenced] {
@@ -150,8 +160,11 @@ func (r *rewriter) rankPartitioning(candidate *decompose.Partitioning) (count in
 	return count
 }
 
-// chooseSplit prefers a split by partition to one by key, unless that covers more statements.
+// chooseSplit prefers a summary, and then a split by partition to one by key, unless that covers more statements.
 func (r *rewriter) chooseSplit(p planner, plans []*partitionPlan, firstFenced int, budget time.Duration) *statementSplit {
+	if summarized := r.planSummarySplit(p, plans, firstFenced, budget); summarized != nil {
+		return summarized
+	}
 	byKey := r.planSplit(p, firstFenced, budget)
 	if byKey == nil {
 		return r.planPartitionSplit(p, plans, firstFenced, budget)

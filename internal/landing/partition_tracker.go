@@ -212,6 +212,7 @@ func (t *partitionTracker) newConflict(source decompose.Source, cause string) er
 
 // newSlowPartitionConflict names the first linked source, which is the one to index.
 func (t *partitionTracker) newSlowPartitionConflict() error {
+	t.partitions.hasSlowPartitions = true
 	index := slices.IndexFunc(t.partitioning.Sources, func(source decompose.Source) bool { return source.Value != "" })
 	return t.newConflict(t.partitioning.Sources[index], fmt.Sprintf(
 		"evaluating the changed values of %s again takes at least %s, so it has no index or too many rows with one value",

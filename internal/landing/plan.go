@@ -48,6 +48,8 @@ func (p plan) getStrategy() model.Strategy {
 	return model.StrategyOptimistic
 }
 
+func (p plan) hasSummary() bool { return len(p.repaired) > 0 && p.repaired[0].summary != nil }
+
 func (p plan) hasEarlyStatement() bool {
 	return len(p.early) > 0 && p.early[0].Kind == execution.StepStatement
 }
@@ -203,6 +205,15 @@ type rewriter struct {
 	// updatedKeys and getWriteRate are by root table.
 	updatedKeys  map[uint32][][]string
 	getWriteRate func(tableOID uint32, columns, values []string) float64
+}
+
+func (l *Landing) newRewriter() *rewriter {
+	evidence := l.request.Evidence
+	return &rewriter{
+		schema: l.schema, program: l.program, groupRepair: l.groupRepair, partitions: &l.partitions, keepsOrder: l.mustKeepOrder(),
+		writtenTables: evidence.Footprint.ListWrittenTables(), readableTables: evidence.ReadableTables,
+		updatedKeys: execution.GroupKeysByTable(l.updatedKeys), getWriteRate: l.lander.Index.GetKeyWriteRate,
+	}
 }
 
 func (r *rewriter) isWritten(table *catalog.Table) bool {

@@ -23,6 +23,8 @@ type repairPlan struct {
 	aggregation *decompose.Aggregation
 	grouping    *decompose.Grouping
 	partitioned *partitionPlan
+	// summary is set instead if step is the first fenced statement.
+	summary *decompose.Summary
 }
 
 // isNeverWritten is for checks whose repair treats the change's own writes like
@@ -145,6 +147,8 @@ func (a *attempt) openRepairs(ctx context.Context) error {
 		switch {
 		case planned.grouping != nil:
 			repair.checkRepair = &groupRepair{attempt: a, grouping: planned.grouping, trackers: repair.trackers}
+		case planned.summary != nil:
+			repair.checkRepair = &summaryRepair{&groupRepair{attempt: a, grouping: planned.summary.Totals, trackers: repair.trackers, needsTotals: true}, planned.summary}
 		case planned.partitioned != nil:
 			repair.checkRepair = &partitionRepair{partitionTracker: &partitionTracker{attempt: a, partitionPlan: planned.partitioned, trackers: repair.trackers}}
 		case planned.aggregation != nil:
@@ -202,7 +206,7 @@ func (a *attempt) catchUpRepairs(ctx context.Context) error {
 			}
 		}
 		if err := repair.evaluatePending(ctx); err != nil {
-			return a.program.TranslateError(repair.step, err)
+			return a.plan.program.TranslateError(repair.step, err)
 		}
 	}
 	return nil
@@ -211,29 +215,37 @@ func (a *attempt) catchUpRepairs(ctx context.Context) error {
 // finishRepairs runs the repaired checks for the last time. The gate is closed
 // and the feed is current.
 func (a *attempt) finishRepairs(ctx context.Context) error {
-	if len(a.repairs) == 0 {
-		return nil
-	}
-	a.activity = "repairing a check inside the fence"
-	var steps []execution.Step
-	for _, repair := range a.repairs {
-		for _, tracker := range repair.trackers {
-			if err := tracker.drain(nil); err != nil {
-				return err
-			}
-		}
-		sql, argument, err := repair.finish(ctx)
-		if err != nil {
-			return a.program.TranslateError(repair.step, err)
-		}
-		if argument == nil {
-			a.transaction.ReplaceQuery(repair.step, execution.WrapCheck(sql))
-		} else {
-			a.transaction.ReplaceQuery(repair.step, execution.WrapCheck(sql), argument.formatJSON())
-		}
-		steps = append(steps, repair.step)
+	steps, err := a.replaceRepairedSteps(ctx, execution.StepCheck, execution.WrapCheck)
+	if err != nil || len(steps) == 0 {
+		return err
 	}
 	batch := &pgx.Batch{}
 	a.transaction.QueueSteps(batch, steps)
 	return a.transaction.Send(ctx, batch)
+}
+
+// replaceRepairedSteps gives the repaired steps of one kind their final SQL, and returns them.
+func (a *attempt) replaceRepairedSteps(ctx context.Context, kind execution.StepKind, wrap func(sql string) string) (steps []execution.Step, err error) {
+	for _, repair := range a.repairs {
+		if repair.step.Kind != kind {
+			continue
+		}
+		a.activity = "repairing a " + string(kind) + " inside the fence"
+		for _, tracker := range repair.trackers {
+			if err := tracker.drain(nil); err != nil {
+				return nil, err
+			}
+		}
+		sql, argument, err := repair.finish(ctx)
+		if err != nil {
+			return nil, a.plan.program.TranslateError(repair.step, err)
+		}
+		if argument == nil {
+			a.transaction.ReplaceQuery(repair.step, wrap(sql))
+		} else {
+			a.transaction.ReplaceQuery(repair.step, wrap(sql), argument.formatJSON())
+		}
+		steps = append(steps, repair.step)
+	}
+	return steps, nil
 }

@@ -37,6 +37,9 @@ type groupRepair struct {
 	// state has every group's totals if hasTotals, and otherwise the failing groups.
 	state     columns
 	hasTotals bool
+	// totalTypes are the types of the totals' columns. With needsTotals, a scan that finds none stops there.
+	totalTypes  []string
+	needsTotals bool
 	// changedParts, which follows trackers, returns the groups or the totals of the
 	// rows with changed keys.
 	changedParts []string
@@ -61,7 +64,7 @@ func (r *groupRepair) scan(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if !r.hasTotals {
+	if !r.hasTotals && !r.needsTotals {
 		if err := r.scanGroups(ctx); err != nil {
 			return err
 		}
@@ -99,7 +102,7 @@ func (r *groupRepair) scanTotals(ctx context.Context) error {
 	for _, hasNull := range []bool{false, true} {
 		r.roundQueries[hasNull], r.checkQueries[hasNull] = newColumnQuery(r.grouping.FormatMergedTotals(typeNames), len(typeNames)), check
 	}
-	r.hasTotals = true
+	r.hasTotals, r.totalTypes = true, typeNames
 	return wrapRewriteError(err)
 }
 

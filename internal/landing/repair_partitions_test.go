@@ -86,7 +86,6 @@ func (f *fixture) attemptUnderWrites(current *landing.Landing, random *rand.Rand
 	return writes, err
 }
 
-// A second schema gets the same customers' writes, and then the file as plain SQL.
 func TestPartitionedStepsEqualPlainExecution(t *testing.T) {
 	const check = "INSERT INTO orders VALUES (100, 5, 1);\n-- pgland:check invariant\n"
 	for name, source := range map[string]string{
@@ -110,50 +109,71 @@ func TestPartitionedStepsEqualPlainExecution(t *testing.T) {
 		"distinct check": check + `SELECT FROM orders HAVING count(DISTINCT user_id) % 2 = count(*) FILTER (WHERE amount > 0) % 2`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, shopTablesSQL)
-			reference := pgtest.Connect(t, pgtest.NewDatabase(t).URL)
-			execute := func(sql string) {
-				_, err := reference.Exec(t.Context(), sql)
-				require.NoError(t, err, sql)
-			}
-			execute(shopTablesSQL)
-			f.write(`SET lock_timeout = 20`)
-			file, err := proposal.Parse([]byte(source + "\n"))
-			require.NoError(t, err)
-			random := rand.New(rand.NewPCG(3, uint64(len(source))))
-			for trial := range *partitionTrialCount {
-				f.write(resetShopSQL)
-				execute(resetShopSQL)
-				current := f.lander.NewLanding(f.preparePartitioned(source, len(file.Statements)))
-				var err error
-				for attemptCount := 0; attemptCount == 0 || errors.As(err, new(*landing.ContentionError)); attemptCount++ {
-					require.Less(t, attemptCount, 200, "%v", err)
-					var writes []string
-					current.PreferPartitions()
-					writes, err = f.attemptUnderWrites(current, random)
-					execute(strings.Join(writes, ";"))
-				}
-				require.True(t, current.IsPartitioned(), "%v", err)
-				if refusal, ok := errors.AsType[*model.Refusal](err); ok && refusal.Reason == model.ReasonDrift {
-					continue // Customers removed every row of one kind of write.
-				}
-				execute("BEGIN;" + source)
-				var fails bool
-				for _, check := range file.Checks {
-					require.NoError(t, reference.QueryRow(t.Context(), `SELECT EXISTS (`+check.SQL+`)`).Scan(&fails))
-				}
-				if fails {
-					requireRefusal(t, err, model.ReasonCheckFailed)
-					execute("ROLLBACK")
-				} else {
-					require.NoError(t, err, "trial %d", trial)
-					execute("COMMIT")
-				}
-				var expected string
-				require.NoError(t, reference.QueryRow(t.Context(), dumpShopSQL).Scan(&expected))
-				require.Equal(t, expected, f.queryText(dumpShopSQL), "trial %d", trial)
-			}
+			compareWithPlainExecution(t, source, (*landing.Landing).PreferPartitions, (*landing.Landing).IsPartitioned)
 		})
+	}
+}
+
+func TestSummarizedStatementsEqualPlainExecution(t *testing.T) {
+	for name, source := range map[string]string{
+		"correlated sum": `UPDATE users u SET points = (SELECT coalesce(sum(amount) / 2, -1) FROM orders WHERE user_id = u.id AND id > 2) WHERE id = 2 OR id = 30;`,
+		"ranges":         `INSERT INTO vouchers SELECT 1, (SELECT count(*) + 100 * count(user_id) FILTER (WHERE id > 3) FROM orders o WHERE o.amount < t.points) FROM tiers t WHERE id = 1;`,
+		"groups": `UPDATE orders SET amount = amount + 1 WHERE id < 4;
+			INSERT INTO vouchers SELECT amount, sum(user_id) FROM orders GROUP BY amount HAVING count(user_id) > 0 ORDER BY count(*) DESC, 1 LIMIT 2;`,
+		"scales":    `UPDATE users SET email = s.sum::text FROM (SELECT sum(round(amount, amount)) FROM orders) s WHERE id = 1;`,
+		"own table": `UPDATE orders SET amount = (SELECT count(*) FROM orders WHERE amount = 5) WHERE id = 1;`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			compareWithPlainExecution(t, source, func(current *landing.Landing) { current.PreferSummary("public.orders") }, (*landing.Landing).IsSummarized)
+		})
+	}
+}
+
+// compareWithPlainExecution gives a second database the same customers' writes, and then source as plain SQL.
+func compareWithPlainExecution(t *testing.T, source string, prepareAttempt func(*landing.Landing), isRewritten func(*landing.Landing) bool) {
+	t.Helper()
+	f := newFixture(t, shopTablesSQL)
+	reference := pgtest.Connect(t, pgtest.NewDatabase(t).URL)
+	execute := func(sql string) {
+		_, err := reference.Exec(t.Context(), sql)
+		require.NoError(t, err, sql)
+	}
+	execute(shopTablesSQL)
+	f.write(`SET lock_timeout = 20`)
+	file, err := proposal.Parse([]byte(source + "\n"))
+	require.NoError(t, err)
+	random := rand.New(rand.NewPCG(3, uint64(len(source))))
+	for trial := range *partitionTrialCount {
+		f.write(resetShopSQL)
+		execute(resetShopSQL)
+		current := f.lander.NewLanding(f.preparePartitioned(source, len(file.Statements)))
+		var err error
+		for attemptCount := 0; attemptCount == 0 || errors.As(err, new(*landing.ContentionError)); attemptCount++ {
+			require.Less(t, attemptCount, 200, "%v", err)
+			var writes []string
+			prepareAttempt(current)
+			writes, err = f.attemptUnderWrites(current, random)
+			execute(strings.Join(writes, ";"))
+		}
+		require.True(t, isRewritten(current), "%v", err)
+		if refusal, ok := errors.AsType[*model.Refusal](err); ok && refusal.Reason == model.ReasonDrift {
+			continue // Customers removed every row of one kind of write.
+		}
+		execute("BEGIN;" + source)
+		var fails bool
+		for _, check := range file.Checks {
+			require.NoError(t, reference.QueryRow(t.Context(), `SELECT EXISTS (`+check.SQL+`)`).Scan(&fails))
+		}
+		if fails {
+			requireRefusal(t, err, model.ReasonCheckFailed)
+			execute("ROLLBACK")
+		} else {
+			require.NoError(t, err, "trial %d", trial)
+			execute("COMMIT")
+		}
+		var expected string
+		require.NoError(t, reference.QueryRow(t.Context(), dumpShopSQL).Scan(&expected))
+		require.Equal(t, expected, f.queryText(dumpShopSQL), "trial %d", trial)
 	}
 }
 

@@ -250,27 +250,15 @@ func (s *partitionedStatement) finish(ctx context.Context) error {
 	return err
 }
 
-// finishStatements sends batch, which closes the gate, and waits for the feed. It
-// returns a replacement for marked, which it consumes.
-func (a *attempt) finishStatements(ctx context.Context, batch *pgx.Batch, marked <-chan context.Context) (<-chan context.Context, error) {
-	if err := a.transaction.Send(ctx, batch); err != nil {
-		return nil, err
-	}
-	markedContext, replacement := ctx, make(chan context.Context, 2)
-	select {
-	case markedContext = <-marked:
-	case <-ctx.Done():
-	}
-	replacement <- markedContext
-	replacement <- markedContext
-	if err := a.validateReads(ctx, replacement); err != nil {
-		return nil, err
-	}
+// finishStatements gives the fenced statements their final SQL. The gate is closed
+// and the feed is current.
+func (a *attempt) finishStatements(ctx context.Context) error {
 	a.activity = "finding the changed partitions inside the fence"
 	for _, statement := range a.statements {
 		if err := statement.finish(ctx); err != nil {
-			return nil, a.program.TranslateError(statement.step, err)
+			return a.program.TranslateError(statement.step, err)
 		}
 	}
-	return replacement, nil
+	_, err := a.replaceRepairedSteps(ctx, execution.StepStatement, func(sql string) string { return sql })
+	return err
 }

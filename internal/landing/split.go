@@ -32,6 +32,7 @@ type statementSplit struct {
 	writtenTables []uint32
 	duration      time.Duration
 	partitioned   []*partitionPlan
+	repaired      []*repairPlan
 }
 
 // planSplit returns the split of the statements before firstFenced, or nil if
@@ -107,7 +108,7 @@ func (s *statementSplit) apply(unsplit plan) plan {
 	steps, earlyCount := s.program.ListSteps(), len(unsplit.early)
 	return plan{
 		program: s.program, early: slices.Clone(steps[:earlyCount]), fenced: slices.Clone(steps[earlyCount : earlyCount+s.count+len(unsplit.fenced)]),
-		rowLocks: slices.Concat(unsplit.rowLocks, s.rowLocks), deferredRows: s.rowLocks, partitioned: s.partitioned, isRewritten: true,
+		rowLocks: slices.Concat(unsplit.rowLocks, s.rowLocks), deferredRows: s.rowLocks, partitioned: s.partitioned, repaired: s.repaired, isRewritten: true,
 	}
 }
 
