@@ -44,8 +44,17 @@ type Source struct {
 	Table *catalog.Table
 	// Value is the expression that gives a row's partition, or "" if the row can affect any.
 	Value string
+	// Route, if Value is "", can still bound the partitions that a row affects.
+	Route *Route
 	// A row has no influence unless it satisfies Filters, and then only by Columns.
 	Filters, Columns []string
+}
+
+// Route says that a row affects only the partitions of the rows of Table whose
+// OtherKey equals its Key. Value is that of Table's source.
+type Route struct {
+	Table                *catalog.Table
+	Key, OtherKey, Value string
 }
 
 // partitionedTree is a statement's parse tree, which its user may change.

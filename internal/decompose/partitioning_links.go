@@ -117,6 +117,16 @@ func (f fact) getRowValue(key term) (value term, ok bool) {
 	return term{key.item, f.rowValue.formula, f.rowValue.column}, true
 }
 
+// findRoute returns an equality of columns that ties unlinked to a linked table, or nil.
+func (l *links) findRoute(unlinked *item) *Route {
+	for _, pair := range unlinked.equalities {
+		if linked, isLinked := l.values[pair.other.item]; isLinked && pair.own.column != "" && pair.other.column != "" {
+			return &Route{Table: linked.item.reference.table, Key: pair.own.formula, OtherKey: pair.other.formula, Value: linked.formula}
+		}
+	}
+	return nil
+}
+
 // listSources returns nil if different texts could be one value.
 func (l *links) listSources() (sources []Source) {
 	for _, use := range l.references {
@@ -133,6 +143,8 @@ func (l *links) listSources() (sources []Source) {
 			linked, isLinked := l.values[l.items[index]]
 			if source.Value, source.Filters = linked.formula, slices.Clone(l.items[index].filters); isLinked && !linked.includesNulls {
 				source.Filters = append(source.Filters, "("+source.Value+") IS NOT NULL")
+			} else if !isLinked {
+				source.Route = l.findRoute(l.items[index])
 			}
 		}
 		sources = append(sources, source)

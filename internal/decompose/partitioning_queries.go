@@ -207,6 +207,14 @@ func (s Source) FormatVersions(relation string, conditions ...string) string {
 
 // FormatVersionsByKey is FormatVersions for the keys in its parameter, a jsonb
 // array with an array of text values for each key column.
+// With a Route, a row comes once for each row that it is joined with.
 func (s Source) FormatVersionsByKey() string {
-	return s.FormatVersions(s.Table.QualifiedName, (&reference{table: s.Table}).listKeyTests(0)...)
+	keyTests := (&reference{table: s.Table}).listKeyTests(0)
+	if s.Route == nil {
+		return s.FormatVersions(s.Table.QualifiedName, keyTests...)
+	}
+	s.Value = s.Route.Key
+	return fmt.Sprintf("SELECT routed.value, changed.pgland_contents FROM (%s) changed (pgland_key, pgland_contents) "+
+		"JOIN (SELECT %s, %s FROM %s pgland_route) routed (value, key) ON routed.key = changed.pgland_key",
+		s.FormatVersions(s.Table.QualifiedName, keyTests...), s.Route.Value, s.Route.OtherKey, s.Route.Table.QualifiedName)
 }

@@ -125,7 +125,7 @@ func (r *rewriter) planPartitioning(step execution.Step, sql string) *partitionP
 	}
 	candidates := slices.DeleteFunc(r.schema.ListPartitionings(sql), func(candidate *decompose.Partitioning) bool {
 		return candidate.IsQuery != (step.Kind == execution.StepCheck) || slices.ContainsFunc(candidate.Sources, func(source decompose.Source) bool {
-			return source.Value == "" && len(source.Filters) == 0 && r.isBusy(source.Table)
+			return source.Value == "" && source.Route == nil && len(source.Filters) == 0 && r.isBusy(source.Table)
 		})
 	})
 	if len(candidates) == 0 {
@@ -150,14 +150,18 @@ func (r *rewriter) planPartitioning(step execution.Step, sql string) *partitionP
 	return planned
 }
 
-// rankPartitioning counts the busy or written sources that are not linked.
-func (r *rewriter) rankPartitioning(candidate *decompose.Partitioning) (count int) {
+// rankPartitioning is lower for a candidate that customers' and the change's own writes disturb less.
+func (r *rewriter) rankPartitioning(candidate *decompose.Partitioning) (rank int) {
 	for _, source := range candidate.Sources {
-		if source.Value == "" && (r.isBusy(source.Table) || r.isWritten(source.Table)) {
-			count++
+		switch isBusy := r.isBusy(source.Table); {
+		case source.Value != "":
+		case source.Route == nil && isBusy, r.isWritten(source.Table):
+			rank += len(candidate.Sources)
+		case isBusy:
+			rank++
 		}
 	}
-	return count
+	return rank
 }
 
 // chooseSplit prefers a summary, and then a split by partition to one by key, unless that covers more statements.

@@ -164,15 +164,19 @@ func (t *partitionTracker) listChanged(ctx context.Context, next *snapshotCursor
 			clear(tracker.pending)
 		}
 	}
-	changed := partitionSet{}
+	changed, startedAt := partitionSet{}, time.Now()
 	if batch.Len() == 0 {
 		return changed, nil
 	} else if err := t.session.GetConnection().SendBatch(ctx, batch).Close(); err != nil {
 		return nil, err
 	}
+	// A route can lack an index too.
+	if t.roundsTimeout -= time.Since(startedAt); t.roundsTimeout < 0 && time.Since(startedAt) > t.lander.Limits.FenceTimeout {
+		return nil, t.newSlowPartitionConflict(time.Since(startedAt))
+	}
 	for index, source := range t.partitioning.Sources {
 		for partition, count := range countDifferences(versions[index][0], versions[index][1]) {
-			if source.Value == "" {
+			if source.Value == "" && source.Route == nil {
 				return nil, t.newConflict(source, "a row changed that can affect any value of "+t.partitioning.Name)
 			}
 			changed[partition] = true
@@ -211,12 +215,12 @@ func (t *partitionTracker) newConflict(source decompose.Source, cause string) er
 }
 
 // newSlowPartitionConflict names the first linked source, which is the one to index.
-func (t *partitionTracker) newSlowPartitionConflict() error {
+func (t *partitionTracker) newSlowPartitionConflict(duration time.Duration) error {
 	t.partitions.hasSlowPartitions = true
 	index := slices.IndexFunc(t.partitioning.Sources, func(source decompose.Source) bool { return source.Value != "" })
 	return t.newConflict(t.partitioning.Sources[index], fmt.Sprintf(
-		"evaluating the changed values of %s again takes at least %s, so it has no index or too many rows with one value",
-		t.partitioning.Name, t.fastestEvaluation.Round(time.Millisecond)))
+		"reading the rows for the changed values of %s takes %s: it needs an index, or has too many rows with one value",
+		t.partitioning.Name, duration.Round(time.Millisecond)))
 }
 
 // evaluateOutput returns the output of the changed partitions in the snapshot of cursor.
@@ -236,7 +240,7 @@ func (t *partitionTracker) evaluateOutput(ctx context.Context, cursor *snapshotC
 // verifyEvaluationFits ends an attempt whose rounds do not converge, and a fence that would run out of time.
 func (t *partitionTracker) verifyEvaluationFits(changed partitionSet) error {
 	if len(changed) > 0 && (t.roundsTimeout < 0 || (t.isFenced && t.fastestEvaluation > t.lander.Limits.FenceTimeout*2/3)) {
-		return t.newSlowPartitionConflict()
+		return t.newSlowPartitionConflict(t.fastestEvaluation)
 	}
 	return nil
 }

@@ -96,6 +96,9 @@ func TestPartitionedStepsEqualPlainExecution(t *testing.T) {
 		"ordered insert": `INSERT INTO vouchers SELECT id, 1 FROM users u WHERE NOT EXISTS (SELECT FROM orders WHERE user_id = u.id AND amount > 0) ORDER BY 1;`,
 		"joined totals":  `UPDATE users u SET points = points + total FROM (SELECT user_id, sum(amount) total FROM orders GROUP BY 1) s WHERE user_id = u.id AND total > 1;`,
 		"moved rows":     `UPDATE orders o SET user_id = user_id + 1 FROM ` + rankedOrdersSQL + ` r WHERE r.id = o.id AND rank > 1;`,
+		"two keys": `DELETE FROM users a USING users b WHERE lower(a.email) = lower(b.email) AND a.id > b.id
+			AND NOT EXISTS (SELECT FROM orders WHERE user_id = a.id AND amount = 2);`,
+		"routed check": check + `SELECT FROM (SELECT rank() OVER (PARTITION BY email ORDER BY o.id) FROM users u JOIN orders o ON user_id = u.id) r WHERE rank > 3`,
 		"earlier write": `UPDATE orders SET user_id = user_id + 2 WHERE id = 6;
 			DELETE FROM orders a USING orders b WHERE a.user_id = b.user_id AND a.id > b.id;`,
 		"restored write": `UPDATE orders SET user_id = user_id + 2 WHERE id = 6;
@@ -188,4 +191,15 @@ func (f *fixture) preparePartitioned(source string, statementCount int) landing.
 	}
 	durations[statementCount] = generousLimits.GetStepBudget() - 500*time.Microsecond
 	return request
+}
+
+func TestChangeOfATableJoinedByAnotherKeyIsRepaired(t *testing.T) {
+	f := newFixture(t, shopTablesSQL+resetShopSQL)
+	current := f.lander.NewLanding(f.preparePartitioned(`DELETE FROM users a USING users b WHERE a.email = b.email AND a.id > b.id
+		AND NOT EXISTS (SELECT FROM orders WHERE user_id = a.id AND amount = 2);`, 1))
+	current.PreferPartitions()
+	f.beforeFence = func() { f.write(`DELETE FROM orders WHERE user_id = 12`) }
+	_, err := current.Attempt(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, "10", f.queryText(`SELECT max(id) FROM users`))
 }
