@@ -161,6 +161,8 @@ func (l *Landing) reviewError(err error, used plan) error {
 	refusal, _ := errors.AsType[*model.Refusal](err)
 	_, isContention := errors.AsType[*ContentionError](err)
 	switch {
+	case refusal != nil && refusal.Reason == model.ReasonSQLError && l.partitions.rejectRewrites(used):
+		return &ContentionError{Kind: ContentionPlan, Detail: refusal.Message + ", perhaps because it was rewritten"}
 	case used.isRewritten && refusal != nil && refusal.Reason == model.ReasonSQLError:
 		l.plainAttemptCount, l.unprovenRefusal = maxPlainAttempts, err
 		return &ContentionError{Kind: ContentionPlan, Detail: refusal.Message}

@@ -73,6 +73,24 @@ func (h *partitionHistory) recordFailure(contention *ContentionError, failed *at
 	}
 }
 
+// rejectRewrites keeps later attempts from the partitions and the summary of used, and
+// reports whether it has any. They evaluate expressions on rows that the SQL may skip.
+func (h *partitionHistory) rejectRewrites(used plan) bool {
+	previousCount := len(h.rejectedSteps)
+	for _, planned := range used.partitioned {
+		h.rejectedSteps = append(h.rejectedSteps, planned.step)
+	}
+	for _, repair := range used.repaired {
+		if repair.partitioned != nil {
+			h.rejectedSteps = append(h.rejectedSteps, repair.step)
+		}
+	}
+	if used.hasSummary() {
+		h.summaryOverrunCount = maxSummaryOverruns
+	}
+	return used.hasSummary() || len(h.rejectedSteps) > previousCount
+}
+
 func (h *partitionHistory) allowsRewrites() bool {
 	return h.lostAttemptCount%(partitionedAttemptCount+1) != 0
 }

@@ -203,3 +203,19 @@ func TestChangeOfATableJoinedByAnotherKeyIsRepaired(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "10", f.queryText(`SELECT max(id) FROM users`))
 }
+
+// The new order's user_id is no value of users.id, which the rewritten SQL compares with it.
+func TestErrorOfAPartitionedStatementIsNoRefusal(t *testing.T) {
+	f := newFixture(t, shopTablesSQL+resetShopSQL)
+	current := f.lander.NewLanding(f.preparePartitioned(`DELETE FROM users u WHERE EXISTS (SELECT FROM orders WHERE user_id = u.id AND amount = 2);`, 1))
+	current.PreferPartitions()
+	f.beforeFence = func() { f.write(`INSERT INTO orders SELECT max(id) + 1, 5000000000, 2 FROM orders`) }
+	for range 6 {
+		_, err := current.Attempt(t.Context())
+		require.NotErrorAs(t, err, new(*model.Refusal))
+		if err == nil {
+			break
+		}
+	}
+	assert.False(t, current.IsPartitioned())
+}
