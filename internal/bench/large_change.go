@@ -435,7 +435,9 @@ func (r *LargeChangeReport) FormatText() string {
 	for _, step := range r.Steps {
 		lines = append(lines, step.format())
 	}
-	if r.Checker != nil {
+	if r.Checker != nil && r.Checker.LandedCount > 0 {
+		lines = append(lines, r.Checker.String())
+	} else if r.Checker != nil {
 		lines = append(lines, fmt.Sprintf("longest wait on a landing: %.1f to %.1f ms; %d violations",
 			r.Checker.Waits.LowerBoundMilliseconds, r.Checker.Waits.UpperBoundMilliseconds, len(r.Checker.Violations)))
 	}
