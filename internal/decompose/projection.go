@@ -38,7 +38,7 @@ func (u *Unit) Project(triggers []Trigger, now time.Time) (*Projection, error) {
 	} else if deletion := a.root.GetDeleteStmt(); deletion != nil && deletion.WithClause == nil && len(deletion.UsingClause)+len(deletion.ReturningList)+len(triggers) == 0 {
 		condition = deletion.WhereClause
 	} else {
-		return nil, nil //nolint:nilnil // There is no projection.
+		return nil, nil
 	}
 	projection, isExact := &Projection{Alias: a.anchor.alias, Values: map[string]string{}}, true
 	format := func(expression *pg.Node) string {
@@ -66,7 +66,7 @@ func (u *Unit) Project(triggers []Trigger, now time.Time) (*Projection, error) {
 		}
 	}
 	if !isExact {
-		return nil, nil //nolint:nilnil // There is no projection.
+		return nil, nil
 	}
 	return projection, nil
 }

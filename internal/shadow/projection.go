@@ -24,7 +24,7 @@ type projection struct {
 func (p *plan) findProjection(t *table) (*projection, error) {
 	statements := slices.DeleteFunc(slices.Clone(t.steps), func(step stagedStep) bool { return !step.isStatement() })
 	if len(statements) != 1 || !t.isSwapped() || t.source != nil || len(t.targets) > 0 || p.needsOldRows(t) {
-		return nil, nil //nolint:nilnil // There is no projection.
+		return nil, nil
 	}
 	projected, err := statements[0].Project(t.triggers, p.now)
 	if projected == nil || slices.ContainsFunc(t.triggers, func(trigger decompose.Trigger) bool {
