@@ -26,13 +26,13 @@ type transactionSample struct {
 	count   int64
 }
 
-// getMinRateSince returns the transactions per second, less twice their standard error.
-func (s transactionSample) getMinRateSince(first transactionSample) float64 {
+// getRateSince returns the transactions per second, plus errorCount standard errors.
+func (s transactionSample) getRateSince(first transactionSample, errorCount float64) float64 {
 	count, seconds := float64(s.count-first.count), s.takenAt.Sub(first.takenAt).Seconds()
 	if count <= 0 || seconds <= 0 {
 		return 0
 	}
-	return max(count-2*math.Sqrt(count), 0) / seconds
+	return max(count+errorCount*math.Sqrt(count), 0) / seconds
 }
 
 // rateHistory has the samples of the last baselineWindow. It is safe for concurrent use.
@@ -55,7 +55,7 @@ func (h *rateHistory) getRate() float64 {
 	if len(h.samples) == 0 {
 		return 0
 	}
-	return h.samples[len(h.samples)-1].getMinRateSince(h.samples[0])
+	return h.samples[len(h.samples)-1].getRateSince(h.samples[0], -1)
 }
 
 // backlogEstimator notices that customers commit less often than before staging. Their
@@ -80,7 +80,7 @@ func (e *backlogEstimator) isBehind(sample transactionSample, isSlowest bool) bo
 	if !isSlowest || e.backlog <= limit || e.slowestSince.takenAt.IsZero() {
 		e.slowestSince = sample
 	} else if sample.takenAt.Sub(e.slowestSince.takenAt) >= rebaseDelay {
-		e.baselineRate, e.backlog = min(e.baselineRate, sample.getMinRateSince(e.slowestSince)), 0
+		e.baselineRate, e.backlog = min(e.baselineRate, sample.getRateSince(e.slowestSince, 0)), 0
 	}
 	return e.backlog > limit
 }

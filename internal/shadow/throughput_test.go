@@ -28,6 +28,10 @@ func TestStagingYieldsOnlyToALossThatItCauses(t *testing.T) {
 	assert.Greater(t, rate, 9600.0)
 	assert.Greater(t, duty, 0.25)
 
+	// A small pool of connections loses from the first batch on, and never catches up.
+	_, rate = simulateStaging(2500, func(duty float64) float64 { return 2500 - 250*duty })
+	assert.Greater(t, rate, 2375.0)
+
 	for _, unaffectedRate := range []float64{0, 50, 7000, 10_000} {
 		duty, _ = simulateStaging(10_000, func(float64) float64 { return unaffectedRate })
 		assert.Greater(t, duty, 0.85, unaffectedRate)
