@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 
@@ -84,12 +85,28 @@ func newConfiguredHarness(t *testing.T, serverTOML string, failpoints ...string)
 	require.NoError(t, err)
 	t.Cleanup(api.Close)
 	h := &harness{Cluster: cluster, t: t, ctx: ctx, api: api, database: pgtest.NewPool(t, cluster.GetDatabaseURL())}
+	t.Cleanup(h.logProposalsOnFailure)
 	h.execute(schemaSQL)
 	require.NoError(t, verify.CreateProbeTables(ctx, cluster.GetDatabaseURL()))
 	require.NoError(t, cluster.Install(ctx))
 	require.NoError(t, cluster.Servers[1].Stop(ctx))
 	h.restartServer(failpoints...)
 	return h
+}
+
+// logProposalsOnFailure logs the progress and attempts of the last proposals that did not land.
+func (h *harness) logProposalsOnFailure() {
+	if !h.t.Failed() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	rows, _ := h.database.Query(ctx, `
+		SELECT concat_ws(E'\n', id, state, progress,
+			(SELECT string_agg(left(attempt::text, 400), E'\n' ORDER BY sequence_number) FROM pgland.attempts WHERE proposal_id = id))
+		FROM pgland.proposals WHERE state <> 'landed' ORDER BY sequence_number DESC LIMIT 3`)
+	proposals, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	h.t.Logf("proposals that did not land (error: %v):\n%s", err, strings.Join(proposals, "\n\n"))
 }
 
 func (h *harness) restartServer(failpoints ...string) {
