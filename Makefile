@@ -2,10 +2,12 @@
 
 PACKAGES ?= ./...
 TEST_FLAGS ?=
-# Tests start PostgreSQL servers, and those in test/ a whole cluster each, so few run
-# at once: 2 packages and 2 tests on 2 cores, 5 and 9 on 32. test/ runs alone.
+# Tests start PostgreSQL servers, so few run at once: 2 packages with 2 tests each on
+# 2 cores, 5 with 9 on 32. Each test in test/ has a whole cluster and real deadlines,
+# so that package runs alone, with one test for every 4 cores.
 TEST_PACKAGE_CONCURRENCY ?= $(shell echo $$((($$(nproc) + 15) / 8)))
 TEST_CONCURRENCY ?= $(shell echo $$((($$(nproc) + 7) / 4)))
+TEST_CLUSTER_CONCURRENCY ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 GO_TEST = go test -p $(TEST_PACKAGE_CONCURRENCY) -parallel $(TEST_CONCURRENCY) -timeout 60m $(TEST_FLAGS)
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
@@ -22,7 +24,7 @@ test: prerequisites
 	go build ./...
 ifeq ($(PACKAGES),./...)
 	$(GO_TEST) $$(go list ./... | grep -v '/test$$')
-	$(GO_TEST) ./test
+	$(GO_TEST) -parallel $(TEST_CLUSTER_CONCURRENCY) ./test
 else
 	$(GO_TEST) $(PACKAGES)
 endif
