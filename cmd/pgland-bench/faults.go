@@ -49,6 +49,7 @@ func newFaultsCommand() *cobra.Command {
 			dataset.Seed, options.Logger = int64(options.Traffic.Seed), newLogger(command)
 			setMinimums(&options.Traffic, options.MinProposalCount)
 			options.Traffic.Checker.KeepsFailedRun = true
+			cluster.ServerTOML = fmt.Sprintf("scheduler.shadow.allow_open_snapshots = %t", options.Traffic.Checker.AllowsOpenSnapshots)
 			started, err := devcluster.Up(ctx, directory, faults.PrepareOptions(cluster, options.Kinds...))
 			if err != nil {
 				return errors.Join(err, os.Remove(directory))
@@ -71,6 +72,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.StringVar(&cluster.Executable, "pgland", "bin/pgland-failpoints", "pgland program built with -tags failpoints")
 	flags.StringVar(&directory, "dir", "", "where to create the cluster's directory (default: the temporary directory)")
 	flags.BoolVar(&cluster.Patroni, "patroni", false, "let Patroni and etcd manage the database nodes")
+	flags.BoolVar(&options.Traffic.Checker.AllowsOpenSnapshots, "allow-open-snapshots", false, "let swaps commit beside the readers' snapshots, which are then always long")
 	flags.IntVar(&cluster.NodeCount, "nodes", cluster.NodeCount, "number of database nodes")
 	flags.Int64Var(&dataset.AccountCount, "accounts", defaultFaultAccountCount, "number of accounts in the dataset")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "kinds of faults (default: all)")
