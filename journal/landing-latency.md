@@ -103,6 +103,67 @@ The dry run did not help: the next run had 32 such waits. Landings now also paus
 statements are seen stalled in a write. No run with a stalling disk has included that pause yet, so its effect
 is unknown.
 
+## Polling busy rows
+
+Most failed attempts were lock timeouts on busy rows, and they came just when customers had a backlog: after a
+failover, or at the machine's limit. I had taken that for the cost of a long queue. But a row has no queue
+that survives an update: every waiter follows the new version and races for it, so the landing wins one
+handover in as many as there are waiters. A loop of `SKIP LOCKED` sees the row free when the holder leaves
+the process array, before any waiter has been woken.
+
+64 pgbench clients made Zipf transfers that held their rows for 2 ms. Of 60 tries, these got their locks in 25 ms:
+
+| Load | Rows | Waiting | Polling |
+| --- | --- | --- | --- |
+| 70% of the limit | The busiest three, in the customers' order | 60 | 60 |
+| Saturated | The busiest | 8 | 60 |
+| Saturated | Three, in the customers' order | 11 | 60 |
+| Saturated | Three, in the opposite order | 5 | 57 |
+
+It costs 0.2 ms a call, and a core while it lasts. The first version polled one row after another. On separate
+machines whose commits took 10 ms, that gained little, because three holders in turn take longer than the fence
+may wait. `run burst --existing`, alternately, with a primary of 8 cores near its limit:
+
+| Version | Writes/s | Failed attempts for 141 landings: old, new | Slowest burst in s: old, new |
+| --- | --- | --- | --- |
+| One row after another | 22,000 | 135, 112 | 19, 25 |
+| | | 277, 136 | 32, 21 |
+| | | 209, 142 | 33, 23 |
+| All rows of a table at once | 20,000 | 280, 46 | 44, 13 |
+| | | 244, 108 | 36, 19 |
+
+The old version is 09cae31. The new ones also have the even spacing and the shorter deadline below. A third pair
+of the last version is left out: I ran busy loops on its primary by mistake. Polling all rows at once takes them
+in any order. A deadlock then costs the whole polling time, but it needs a customer who holds one of the rows and wants another.
+
+I also found that `$1[n]` on a text array takes time in proportion to `n`. With `unnest`, 2,000 keys went from 22 to 11 ms.
+
+## The queue
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| After a failover, a one-row proposal waited up to 12 s | Older proposals on its table held their admission while they waited for the budget, and kept their turn for three attempts. Fences of 200 to 800 ms, for which nobody had waited, were charged in full. | Quiet landings pass. A retry goes to the back. A fence is charged at most 35 ms. |
+| One scan of 15 s held up every landing | Its footprint wrote "any account", and whatever waited for it held up others in turn. | Whole tables are not reserved on a first attempt, and fast attempts pass. |
+| Fences came in groups | Up to eight attempts saw the budget free at once, and a burst's allowance was spent at half of the time. At 70% load, customers need more than twice a fence's length to catch up. | One attempt starts at a time, and a burst uses at most 20% of the time. I did not measure this alone. |
+
+## A primary without CPU time
+
+With 8 busy loops on a 4-core primary, the landing and its watchdog were runnable but not running for 28 to 55 ms
+at a time. Customers waited up to 58 ms, with a deadline of 30 ms and also with one of 20.
+
+The first idea for a probe was the lateness of a short sleep. The kernel prefers a process that has slept, so on
+oversubscribed cores that showed under 8 ms, while a process that computed for 6 ms was interrupted for 20 to 65.
+The probe therefore computes for 5 ms. On an 8-core primary under load, 120 samples each:
+
+| Busy loops | 0 | 4 | 8 | 16 | 32 |
+| --- | --- | --- | --- | --- | --- |
+| Median, ms | 1 | 3 | 4 | 6 | 11 |
+| 97th percentile | 5 | 12 | 14 | 24 | 42 |
+
+A shorter deadline covers moderate delays. Beyond 20 ms, landings that would block customers wait. The probe needs two
+long samples, so it misses the first second or more of a shortage. A local cluster turns the wait off, because
+a compiler beside it would stop all landings.
+
 ## Eight cold sessions at once
 
 One fault run proved a wait of 61 to 79 ms, seconds after a failover, on eight cores that ran the whole
