@@ -9,6 +9,7 @@ import (
 	"net/rpc"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -84,9 +85,12 @@ func (s *service) Open(directory string, reply *OpenReply) (err error) {
 		return err
 	}
 	reply.VolumeNames = slices.Collect(maps.Keys(s.parent.children))
-	served := newFileSystem(s.store)
+	served, coreCount := newFileSystem(s.store), runtime.GOMAXPROCS(0)
+	// Writeback can occupy every core. A read then gets a thread at once, which the
+	// kernel schedules promptly, instead of waiting for one of Go's.
+	runtime.GOMAXPROCS(2 * coreCount)
 	for queue := range queueCount {
-		if s.servers[queue], reply.MountDescriptors[queue], err = startServer(served); err != nil {
+		if s.servers[queue], reply.MountDescriptors[queue], err = startServer(*served, coreCount); err != nil {
 			return err
 		}
 	}
@@ -94,7 +98,8 @@ func (s *service) Open(directory string, reply *OpenReply) (err error) {
 	return nil
 }
 
-func startServer(served *fileSystem) (_ *fuse.Server, mountDescriptor int, err error) {
+func startServer(served fileSystem, maxWriteCount int) (_ *fuse.Server, mountDescriptor int, err error) {
+	served.writePermits = make(chan struct{}, maxWriteCount)
 	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, 0, fmt.Errorf("open /dev/fuse: %w", err)
@@ -103,7 +108,7 @@ func startServer(served *fileSystem) (_ *fuse.Server, mountDescriptor int, err e
 		return nil, 0, fmt.Errorf("mount a FUSE file system: %w", err)
 	}
 	const capabilities = fuse.CAP_WRITEBACK_CACHE | fuse.CAP_NO_OPENDIR_SUPPORT
-	server, err := fuse.NewServer(served, "/dev/fd/"+strconv.Itoa(device), &fuse.MountOptions{
+	server, err := fuse.NewServer(&served, "/dev/fd/"+strconv.Itoa(device), &fuse.MountOptions{
 		ExtraCapabilities: capabilities, MaxBackground: maxBackgroundCount,
 		ExplicitDataCacheControl: true, DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
 		// After a panic, a lock may be held and reference counts may be wrong.
