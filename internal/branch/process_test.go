@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/branch/host"
+	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/process"
 )
@@ -60,6 +62,10 @@ func TestKilledHostLeavesNoProcessAndResumes(t *testing.T) {
 	connection := f.connect(opened)
 	require.NotEmpty(t, listServerProcesses(config.DataDirectory))
 	assert.ErrorContains(t, host.Run(f.ctx, config, slog.New(slog.DiscardHandler)), "another branch host uses data_directory")
+	f.waitUntil("a snapshot is durable", func() bool {
+		markers, _ := filepath.Glob(filepath.Join(config.DataDirectory, "snapshots", "*.durable"))
+		return len(markers) > 0
+	})
 
 	require.NoError(t, hostProcess.Kill())
 	require.ErrorContains(t, <-exited, "killed")
@@ -79,6 +85,31 @@ func TestKilledHostLeavesNoProcessAndResumes(t *testing.T) {
 	hosts, err := f.fleet.ListHosts(f.ctx)
 	require.NoError(t, err)
 	assert.Empty(t, hosts)
+}
+
+func TestHostExitsWithItsPageStoreAndResumes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0, postgres.Settings{"wal_keep_size": "1GB"})
+	startLSN, config := f.getFlushLSN(), f.newConfig()
+	config.LogLevel = slog.LevelError
+	hostProcess, exited := startProcess(t, config)
+	if f.waitForHost(config.Name, isReady).Storage != storage.Pages {
+		t.Skip("FUSE is not available")
+	}
+	f.startTraffic()
+	connection := f.connect(f.openBranch(runnerRole))
+	identity, _ := process.Identify(hostProcess.Pid)
+	stores := slices.DeleteFunc(identity.ListTree(), func(child process.Identity) bool { return !process.HasProgramName(child.PID, "pgland-pages") })
+	require.Len(t, stores, 1)
+	require.NoError(t, stores[0].Signal(syscall.SIGKILL))
+	require.ErrorContains(t, <-exited, "exit status 1")
+	assert.Error(t, connection.Ping(f.ctx))
+	f.waitUntil("no PostgreSQL process remains", func() bool { return len(listServerProcesses(config.DataDirectory)) == 0 })
+
+	branchtest.RunHost(t, config)
+	resumed := f.openBranch(postgres.Superuser)
+	f.verifyContents(resumed, startLSN)
+	f.runAmcheck(resumed)
 }
 
 func TestPausedHostBlocksNoQueryAndNoRequest(t *testing.T) {

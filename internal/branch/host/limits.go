@@ -80,8 +80,14 @@ func (h *host) enforceDiskLimits() {
 			largestID, largestGrowth = current.id, growth
 		}
 	}
-	freeBytes, err := storage.GetFreeBytes(h.config.DataDirectory)
-	if err == nil && freeBytes < h.config.MinFreeDiskMegabytes<<20/2 {
+	if hasSpace, err := h.hasFreeSpace(h.config.MinFreeDiskMegabytes << 20 / 2); err == nil && !hasSpace {
 		h.branches.drop(largestID, causeDisk, fmt.Sprintf("the host's disk is almost full, and this branch had grown most (%d MB)", largestGrowth>>20))
 	}
+}
+
+// hasFreeSpace counts the storage's reusable space too. The WAL cannot use that,
+// so an eighth of minBytes must be free in the file system itself.
+func (h *host) hasFreeSpace(minBytes int64) (bool, error) {
+	freeBytes, err := storage.GetFreeBytes(h.config.DataDirectory)
+	return freeBytes >= minBytes || (freeBytes >= minBytes/8 && freeBytes+h.storage.GetReusableBytes() >= minBytes), err
 }

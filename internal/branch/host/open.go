@@ -10,7 +10,6 @@ import (
 
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/replica"
-	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/model"
 )
 
@@ -65,8 +64,8 @@ func (h *host) checkAdmission(request hostapi.OpenRequest) error {
 	if h.isDraining.Load() || h.isStopping.Load() {
 		return hostapi.NewError(http.StatusServiceUnavailable, "the host is draining")
 	}
-	freeBytes, err := storage.GetFreeBytes(h.config.DataDirectory)
-	if err == nil && freeBytes < h.config.MinFreeDiskMegabytes<<20 {
+	hasSpace, err := h.hasFreeSpace(h.config.MinFreeDiskMegabytes << 20)
+	if err == nil && !hasSpace {
 		return hostapi.NewError(http.StatusServiceUnavailable, "the host is full: it has less than min_free_disk_mb (%d)", h.config.MinFreeDiskMegabytes)
 	}
 	return err

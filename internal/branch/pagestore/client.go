@@ -143,6 +143,12 @@ func (c *Client) GetSize(name, path string) (int64, error) {
 	return reply.ByteCount, err
 }
 
+// GetReusableBytes returns the disk space that the store holds for new pages.
+func (c *Client) GetReusableBytes() (byteCount int64) {
+	_ = c.callMethod("GetReusableBytes", struct{}{}, &byteCount) // Exited reports the failure.
+	return byteCount
+}
+
 // Exited is closed when the store's process has ended.
 func (c *Client) Exited() <-chan struct{} { return c.exited }
 

@@ -289,9 +289,10 @@ func TestDamagedFilesGiveErrorsAndNoWrongData(t *testing.T) {
 			require.NoError(t, err)
 			content[len(content)-20] ^= 1
 			require.NoError(t, os.WriteFile(paths[0], content, 0o600))
-			startStore(t, directory)
+			client = startStore(t, directory)
 			_, err = os.ReadFile(path)
 			assert.True(t, errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist), "error: %v", err)
+			assert.Error(t, client.Create("clone", "volume"), "the owner must learn that its copy is lost")
 		})
 	}
 }
@@ -319,6 +320,27 @@ func TestScarceSpaceCompressesEveryVolume(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), expected[name], 0o600))
 	}
 	assert.True(t, maps.EqualFunc(expected, readVolume(t, directory), bytes.Equal))
+}
+
+func TestScatteredFreeSlotsCountAsReusable(t *testing.T) {
+	t.Parallel()
+	client := startStore(t, mountSmallDisk(t))
+	require.NoError(t, client.Create("volume", ""))
+	// Each page takes a slot of 2.25 KB, so no block is free after every second one is erased.
+	var content []byte
+	for index := range uint64(1000) {
+		content = append(content, resizeContent(generateBytes(4*index+2, 2100), pageSize)...)
+	}
+	path := filepath.Join(client.GetPath(pagestore.DefaultQueue, "volume"), "file")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	for offset := 0; offset < len(content); offset += 2 * pageSize {
+		_, err = file.WriteAt(make([]byte, pageSize), int64(offset))
+		require.NoError(t, err)
+	}
+	require.NoError(t, file.Close())
+	assert.InEpsilon(t, 500*2304, client.GetReusableBytes(), 0.05)
 }
 
 func TestFullDiskFailsOnlyTheVolumeThatLostAWrite(t *testing.T) {

@@ -160,6 +160,11 @@ func (s *service) Remove(name string, _ *struct{}) error {
 	return err
 }
 
+func (s *service) GetReusableBytes(_ struct{}, byteCount *int64) error {
+	*byteCount = s.pool.getReusableBytes()
+	return nil
+}
+
 func (s *service) GetSize(name string, reply *SizeReply) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -50,6 +50,20 @@ func (p *pagePool) measureSlots() (usedBytes, freeBytes int64) {
 	return usedBytes, freeBytes
 }
 
+// getReusableBytes returns the disk space that the pool's files take beyond their
+// pages. A free slot keeps its space while it shares a block with a used one.
+func (p *pagePool) getReusableBytes() (byteCount int64) {
+	for _, class := range p.classes {
+		for _, file := range class.files {
+			if status := new(unix.Stat_t); unix.Fstat(int(file.Fd()), status) == nil {
+				byteCount += status.Blocks * 512
+			}
+		}
+	}
+	usedBytes, _ := p.measureSlots()
+	return max(0, byteCount-usedBytes)
+}
+
 // trimSlots punches minCount free slots, as far as there are any, and the idle
 // ones if includesIdle. It returns their number.
 func (p *pagePool) trimSlots(class *slotClass, minCount int, includesIdle bool) (trimmedCount int) {

@@ -18,10 +18,11 @@
 //     it. A volume without a manifest ends with the process.
 //  3. The kernel can drop the error of a cached write. A volume in which a write
 //     has failed therefore refuses every later read, write and clone.
-//  4. Each read verifies a checksum, so a damaged disk gives an error.
+//  4. Each read verifies a checksum, and a damaged page fails all volumes.
 package pagestore
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"path"
@@ -58,7 +59,7 @@ type volume struct {
 	// isSeed is true until the first clone of a volume that was created empty. Its
 	// pages are compressed, because most pages of a base backup never change.
 	isSeed bool
-	// err is set after a failed write or the removal.
+	// err is set after a failed read or write, or the removal.
 	err error
 	// durableCopy holds the references of the volume's manifest.
 	durableCopy *inode
@@ -204,10 +205,20 @@ func (s *store) readFile(file *inode, buffer []byte, offset int64) error {
 			buffer, start = buffer[copy(buffer, content[start:]):], 0
 		}
 		if err != nil {
+			s.failVolumes(err)
 			return err
 		}
 	}
 	return nil
+}
+
+// failVolumes fails every volume, because any of them can share a damaged page.
+func (s *store) failVolumes(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, root := range s.parent.children {
+		root.volume.err = cmp.Or(root.volume.err, cause)
+	}
 }
 
 func (s *store) writeFile(file *inode, data []byte, offset int64) error {
@@ -217,9 +228,7 @@ func (s *store) writeFile(file *inode, data []byte, offset int64) error {
 		if err != nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if file.volume.err == nil {
-				file.volume.err = fmt.Errorf("a write to the volume has failed: %w", err)
-			}
+			file.volume.err = cmp.Or(file.volume.err, fmt.Errorf("a write to the volume has failed: %w", err))
 			return err
 		}
 		if isWritten {

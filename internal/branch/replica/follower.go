@@ -29,8 +29,6 @@ const (
 	// A snapshot waits up to maxCatchUpDuration for the lag to fall to snapshotLagBytes.
 	maxCatchUpDuration = time.Second
 	snapshotLagBytes   = 128 << 10
-	// syncTimeFactor times the duration of a sync is the least time until the next.
-	syncTimeFactor = 4
 )
 
 // replayError means that the working copy could not be advanced.
@@ -86,7 +84,6 @@ func (f *follower) run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { f.follower.CompareAndSwap(f, nil) })
 	group.Go(func() error { return f.receiveWAL(ctx) })
 	group.Go(func() error { f.runMaintenance(ctx); return nil })
-	group.Go(func() error { f.syncSnapshots(ctx); return nil })
 	group.Go(func() error {
 		err := f.advanceWorkingCopy(ctx, sync.OnceFunc(func() {
 			f.follower.Store(f)
@@ -244,18 +241,6 @@ func (f *follower) runMaintenance(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			f.options.Logger.Warn("maintenance failed", "error", err)
-		}
-	}
-}
-
-// syncSnapshots keeps a recent snapshot durable, until ctx ends.
-func (f *follower) syncSnapshots(ctx context.Context) {
-	for delay := time.Duration(0); clock.Sleep(ctx, max(delay, snapshotPollInterval)) == nil; {
-		startedAt := time.Now()
-		err := f.snapshots.syncSafe(ctx, f.tuning.syncInterval)
-		if delay = syncTimeFactor * time.Since(startedAt); err != nil && ctx.Err() == nil {
-			f.options.Logger.Warn("maintenance failed", "error", err)
-			delay += maintenanceInterval
 		}
 	}
 }

@@ -52,6 +52,8 @@ const (
 	replayFailureTimeout = 30 * time.Second
 	fullDiskTimeout      = 10 * time.Minute
 	fullDiskBytes        = 256 << 20
+	// syncTimeFactor times the duration of a sync is the least time until the next.
+	syncTimeFactor = 4
 	// maxSilence is how long the Log may be behind the primary while the host is ready.
 	maxSilence = 10 * time.Second
 )
@@ -146,12 +148,9 @@ func New(ctx context.Context, options Options) (*Replica, error) {
 // Run follows the primary until ctx ends. Clones outlive it.
 func (r *Replica) Run(ctx context.Context) {
 	defer r.closeLog()
-	defer func() {
-		// The next process then needs less of the primary's old WAL.
-		if r.options.Storage.GetKind() == storage.Pages {
-			_ = r.snapshots.syncSafe(context.WithoutCancel(ctx), 0) // An earlier snapshot is durable.
-		}
-	}()
+	var syncer sync.WaitGroup
+	defer syncer.Wait()
+	syncer.Go(func() { r.syncSnapshots(ctx) })
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		startedAt := time.Now()
 		err := r.followPrimary(ctx)
@@ -169,6 +168,23 @@ func (r *Replica) Run(ctx context.Context) {
 		if clock.Sleep(ctx, delay) != nil {
 			return
 		}
+	}
+}
+
+// syncSnapshots keeps a recent snapshot durable until ctx ends. It is not part of
+// a follower, because a failover must not wait for a sync.
+func (r *Replica) syncSnapshots(ctx context.Context) {
+	for delay := time.Duration(0); clock.Sleep(ctx, max(delay, snapshotPollInterval)) == nil; {
+		startedAt := time.Now()
+		err := r.snapshots.syncSafe(ctx, r.tuning.syncInterval)
+		if delay = syncTimeFactor * time.Since(startedAt); err != nil && ctx.Err() == nil {
+			r.options.Logger.Warn("maintenance failed", "error", err)
+			delay += maintenanceInterval
+		}
+	}
+	if r.options.Storage.GetKind() == storage.Pages {
+		// The next process then needs less old WAL. After an error, it uses an earlier snapshot.
+		_ = r.snapshots.syncSafe(context.WithoutCancel(ctx), 0)
 	}
 }
 

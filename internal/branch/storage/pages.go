@@ -83,6 +83,8 @@ func (d pageDriver) Remove(path string) error {
 	return errors.Join(d.client.Remove(d.getVolumeName(path)), os.RemoveAll(path))
 }
 
+func (d pageDriver) GetReusableBytes() int64 { return d.client.GetReusableBytes() }
+
 func (d pageDriver) Failed() <-chan struct{} { return d.client.Exited() }
 
 func (d pageDriver) Close() { d.client.Close() }

@@ -45,6 +45,9 @@ type Driver interface {
 	Sync(ctx context.Context, path string) error
 	// GetSize returns the total size of the files of a volume, which may be in use.
 	GetSize(path string) int64
+	// GetReusableBytes returns the space that volumes can use, and that the file
+	// system does not count as free.
+	GetReusableBytes() int64
 	// Remove deletes a volume. It does nothing if path does not exist.
 	Remove(path string) error
 	// Failed is closed when no volume is usable until the next Open.
