@@ -144,7 +144,7 @@ func (p *pagePool) write(content []byte, isSeed bool) (address, error) {
 	if errors.Is(err, unix.ENOSPC) {
 		// Free slots of other sizes may hold space.
 		for _, other := range p.classes {
-			p.trimSlots(other, math.MaxInt, false)
+			p.trimSlots(other, math.MaxInt, false, blockSize)
 		}
 		return p.writeSlot(class, content)
 	}

@@ -96,8 +96,9 @@ func (c *slotClass) writeSlot(slot uint32, stored []byte, isNew bool) error {
 	return err
 }
 
-// punchSlots returns the whole blocks of slots to the file system, and sorts slots in descending order.
-func (c *slotClass) punchSlots(slots []uint32) {
+// punchSlots returns each run of slots that covers holeBytes of whole blocks to the
+// file system, and sorts slots in descending order.
+func (c *slotClass) punchSlots(slots []uint32, holeBytes int64) {
 	stride := uint32(len(c.files))
 	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Or(cmp.Compare(a%stride, b%stride), cmp.Compare(a, b)) })
 	for first, next := 0, 1; first < len(slots); next++ {
@@ -106,7 +107,7 @@ func (c *slotClass) punchSlots(slots []uint32) {
 		}
 		file, offset := c.locateSlot(slots[first])
 		start, end := (offset+blockSize-1)/blockSize*blockSize, (offset+int64(next-first)*c.slotSize)/blockSize*blockSize
-		if first = next; start < end {
+		if first = next; end-start >= holeBytes {
 			// After an error, the slots keep their space and are still reused.
 			_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, end-start)
 		}

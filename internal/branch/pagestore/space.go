@@ -13,6 +13,10 @@ const (
 	idleSlotTimeout = 2 * time.Minute
 	// maxTrimCount bounds the slots that one step withholds from writers.
 	maxTrimCount = 8192
+	// Each hole blocks its file's readers and writers, so small ones are punched
+	// only if less than fullDiskBytes is free.
+	minHoleBytes  = 256 << 10
+	fullDiskBytes = 512 << 20
 	// Space is scarce if less than scarcityFactor times the size of the used slots is free.
 	scarcityFactor = 4
 )
@@ -30,9 +34,13 @@ func (p *pagePool) manageSpace() {
 		usedBytes, freeBytes := p.measureSlots()
 		p.isSpaceScarce.Store(availableBytes < scarcityFactor*usedBytes)
 		isIdleTimeout := time.Since(resetAt) > idleSlotTimeout
+		holeBytes := int64(minHoleBytes)
+		if availableBytes < fullDiskBytes {
+			holeBytes = blockSize
+		}
 		for _, class := range slices.Backward(p.classes[:]) {
 			excessCount := (freeBytes - availableBytes/2) / class.slotSize
-			freeBytes -= int64(p.trimSlots(class, int(excessCount), isIdleTimeout)) * class.slotSize
+			freeBytes -= int64(p.trimSlots(class, int(excessCount), isIdleTimeout, holeBytes)) * class.slotSize
 		}
 		if isIdleTimeout {
 			resetAt = time.Now()
@@ -65,8 +73,8 @@ func (p *pagePool) getReusableBytes() (byteCount int64) {
 }
 
 // trimSlots punches minCount free slots, as far as there are any, and the idle
-// ones if includesIdle. It returns their number.
-func (p *pagePool) trimSlots(class *slotClass, minCount int, includesIdle bool) (trimmedCount int) {
+// ones if includesIdle, in holes of at least holeBytes. It returns their number.
+func (p *pagePool) trimSlots(class *slotClass, minCount int, includesIdle bool, holeBytes int64) (trimmedCount int) {
 	p.trimMutex.Lock()
 	defer p.trimMutex.Unlock()
 	p.mutex.Lock()
@@ -82,7 +90,7 @@ func (p *pagePool) trimSlots(class *slotClass, minCount int, includesIdle bool) 
 		slots := slices.Clone(class.freeSlots[:count])
 		class.freeSlots, class.idleSlotCount = class.freeSlots[count:], max(0, class.idleSlotCount-count)
 		p.mutex.Unlock()
-		class.punchSlots(slots)
+		class.punchSlots(slots, holeBytes)
 		p.mutex.Lock()
 		class.punchedSlots, trimmedCount = append(class.punchedSlots, slots...), trimmedCount+count
 	}
