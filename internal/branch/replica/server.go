@@ -220,13 +220,21 @@ func (s *Server) start(arguments ...string) error {
 	return nil
 }
 
-func (s *Server) getSocketPath(port int) string {
-	return fmt.Sprintf("/proc/self/fd/%d/.s.PGSQL.%d", s.handle.Fd(), port)
+func formatSocketPath(directoryDescriptor uintptr, port int) string {
+	return fmt.Sprintf("/proc/self/fd/%d/.s.PGSQL.%d", directoryDescriptor, port)
 }
 
-// Dial connects to the server's socket. It must not be called after Destroy.
-func (s *Server) Dial(ctx context.Context) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "unix", s.getSocketPath(serverPort))
+// Dial connects to the server's socket. It fails after Destroy, when pgx can still
+// call it to cancel a query and the descriptor may belong to another server.
+func (s *Server) Dial(ctx context.Context) (connection net.Conn, err error) {
+	handle, err := s.handle.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	controlErr := handle.Control(func(descriptor uintptr) {
+		connection, err = new(net.Dialer).DialContext(ctx, "unix", formatSocketPath(descriptor, serverPort))
+	})
+	return connection, errors.Join(controlErr, err)
 }
 
 // HasNetwork reports whether the server shares the host's network namespace.

@@ -122,7 +122,7 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 
 // startStreaming serves the Log to the standby until ctx ends or the server exits.
 func (s *standby) startStreaming(ctx context.Context) error {
-	path := s.getSocketPath(senderPort)
+	path := formatSocketPath(s.handle.Fd(), senderPort)
 	listener, err := new(net.ListenConfig).Listen(ctx, "unix", path)
 	if err != nil {
 		return err
