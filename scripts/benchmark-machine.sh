@@ -153,7 +153,7 @@ limit_memory() {
 }
 
 install_pgland() {
-	DATABASE_URL=$(format_url postgres "$@")
+	DATABASE_URL="$(format_url postgres "$@")&target_session_attrs=primary"
 	export DATABASE_URL
 	"$bin/pgland" init --role app --cluster-size $# >&2
 	"$bin/pgland" policy set --approval off >&2
