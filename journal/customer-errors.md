@@ -51,7 +51,8 @@ The cost, in three alternating runs on one 8-core virtual machine whose speed va
 
 The fence's cost is below the noise, and early statements pay about a tenth. One of those 180 proposals did not land in
 40 s. Its 22 attempts each ran out of time for their locks, and a dry run, unlike a fence, never adapted to that.
-It does now, and a change with over 1,000 rows to lock is no longer timed as a candidate for `direct`.
+It does now, and a change with over 1,000 rows to lock is no longer timed as a candidate for `direct`. Three further runs landed
+180 of 180, with no such failure and medians of 82 to 89 ms.
 
 What remains exposed is a row that the landing updates without having locked it: one that the rehearsal did not update,
 or that follows the first 100,000 of a table. Only a correction in PostgreSQL closes that.

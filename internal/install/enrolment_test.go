@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const countUnenrolledSQL = `SELECT count(*) FROM pgland.enrolment WHERE NOT is_enrolled OR coverage <> expected_coverage`
@@ -125,4 +127,33 @@ func TestExpressionOfAVirtualColumnCanChange(t *testing.T) {
 	}
 	execute(t, customer, `CREATE TABLE fees (net int); ALTER TABLE fees ADD gross int GENERATED ALWAYS AS (net), ALTER gross SET EXPRESSION AS (net * 3)`)
 	assert.Equal(t, 30, queryValue[int](t, customer, `SELECT gross FROM prices`))
+}
+
+func TestSchemaChangeFromAnOldSnapshotCannotBreakUpdates(t *testing.T) {
+	t.Parallel()
+	const (
+		keyed   = `CREATE TABLE items (id int PRIMARY KEY);`
+		dropKey = `ALTER TABLE items DROP CONSTRAINT items_pkey;`
+		addKey  = `ALTER TABLE items ADD PRIMARY KEY (id);`
+	)
+	database := installtest.NewDatabase(t, "")
+	stale, other := pgtest.Connect(t, database.AppURL), pgtest.Connect(t, database.AppURL)
+	for _, test := range []struct{ initial, concurrent, command string }{
+		{``, keyed, dropKey},
+		{``, keyed, `ALTER TABLE items ADD note text;`},
+		{keyed + dropKey, addKey, dropKey},
+		{keyed, dropKey + addKey, dropKey},
+		{keyed + `ALTER TABLE items REPLICA IDENTITY FULL`, `ALTER TABLE items REPLICA IDENTITY DEFAULT`, dropKey},
+	} {
+		const begin = `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT;`
+		execute(t, other, `DROP TABLE IF EXISTS items;`+test.initial)
+		execute(t, stale, begin)
+		execute(t, other, test.concurrent)
+		_, err := stale.Exec(t.Context(), test.command)
+		require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), "%+v: %v", test, err)
+		execute(t, stale, `ROLLBACK`)
+		execute(t, stale, begin+test.command+`COMMIT`)
+		execute(t, other, `UPDATE items SET id = 1`)
+		assert.Zero(t, queryValue[int](t, other, countUnenrolledSQL))
+	}
 }

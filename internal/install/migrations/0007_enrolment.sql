@@ -192,6 +192,38 @@ BEGIN
   WHERE publication_name IS NOT NULL AND has_triggers;
 END $$;
 
+-- Queries of the catalogs use the transaction's snapshot, but commands act on the current
+-- schema. In REPEATABLE READ the two can differ, and target could be left in a
+-- publication that makes its UPDATEs fail. This raises a serialization failure instead.
+CREATE FUNCTION pgland.require_current_catalog(target oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  table_name text[] := (SELECT object_names FROM pg_identify_object_as_address('pg_class'::regclass, target, 0) WHERE type = 'table');
+  publication_name text;
+  membership oid;
+  identity_index oid;
+BEGIN
+  FOREACH publication_name IN ARRAY CASE WHEN table_name IS NULL THEN '{}' ELSE '{pgland_keyed, pgland_keyless}'::text[] END LOOP
+    BEGIN
+      membership := objid FROM pg_get_object_address('publication relation', table_name, ARRAY[publication_name]);
+    EXCEPTION WHEN undefined_object THEN
+      NULL;
+    END;
+  END LOOP;
+  IF membership IS NULL THEN
+    RETURN;
+  END IF;
+  -- The locks fail on rows that were changed since the snapshot. The condition finds added ones.
+  PERFORM FROM pg_class WHERE oid = target FOR SHARE;
+  PERFORM FROM pg_index WHERE indrelid = target AND (indisprimary OR indisreplident) FOR SHARE;
+  identity_index := pg_get_replica_identity_index(target);
+  IF NOT EXISTS (SELECT FROM pg_publication_rel WHERE oid = membership)
+    OR identity_index IS NOT NULL AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = identity_index)
+  THEN
+    RAISE 'could not serialize access due to a concurrent schema change of table %', target::regclass USING ERRCODE = 'serialization_failure',
+      HINT = 'The transaction might succeed if retried.';
+  END IF;
+END $$;
+
 -- Enrols new tables and follows changed replica identities, among candidates or, if
 -- that is NULL, all tables. It touches only those that the transaction has locked, so
 -- it waits for nobody.
@@ -200,6 +232,10 @@ DECLARE
   -- pg_dump's scripts set both, and create pgland's triggers themselves.
   is_restoring boolean := NOT (current_setting('row_security')::boolean OR current_setting('check_function_bodies')::boolean);
 BEGIN
+  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+    PERFORM pgland.require_current_catalog(relation) FROM pg_locks
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock' AND (candidates IS NULL OR relation = ANY (candidates));
+  END IF;
   PERFORM pgland.enrol_table(l.relation, l.blocks_writers AND NOT e.has_disabled_trigger AND NOT is_restoring)
   FROM (SELECT relation, bool_or(mode <> 'ShareUpdateExclusiveLock') AS blocks_writers, bool_or(mode = 'AccessExclusiveLock') AS is_exclusive
         FROM pg_locks
