@@ -26,9 +26,9 @@ read only in part.
 | 5 | P2 | Custom settings and the random seed survived in a reused session, and after a dry run. | Fixed |
 | 6 | P2 | A read of `ctid` missed an update that kept all values. | Fixed |
 | 7 | Customers' writes | On PostgreSQL 18, `pgland init` made `UPDATE` and `DELETE` fail on a table with a generated key column. | Fixed |
-| 8 | Customers' writes | `UPDATE` fails during `DROP INDEX CONCURRENTLY` of a replica identity index. | Documented. It holds for any published table. |
+| 8 | Customers' writes | `UPDATE` fails during `DROP INDEX CONCURRENTLY` of a replica identity index. | Fixed later: the command is refused |
 | 9 | P5 | The watchdog missed a customer whose `lock_timeout` was under 30 ms, so it was locked out for a whole optimistic transaction. | Fixed. `NOWAIT` leaves no trace, and is documented. |
-| 10 | P5 | A customer loses a deadlock if its only deadlock check falls into the milliseconds of a landing's cycle. | Documented. PostgreSQL chooses the victim. |
+| 10 | P5 | A customer loses a deadlock if its only deadlock check falls into the milliseconds of a landing's cycle. | Fixed later: see [customer-errors.md](customer-errors.md) |
 | 11 | P2 | A repaired check followed a link whose equality differs from the key's, as with a nondeterministic collation. A failing check landed. | Fixed |
 | 12 | P5 | Mirroring one key with many rows into a shadow delayed a customer for 230 ms. | Fixed |
 | 13 | P2 | In a shadow, a trigger that uses its whole row saw the parent's column order, not the partition's. | Fixed |
@@ -67,6 +67,50 @@ The second to fourth were settled by reading only.
 
 Whether the waits for a dry run and its fence can add up to over 50 ms was not settled: the machine was
 too busy to measure it.
+
+## Second review
+
+Another model continued with the errors that customers can get, every caveat in the manual, and the code written since.
+
+| Method | Extent | Findings |
+| --- | --- | --- |
+| PostgreSQL 18's regression scripts, on a database with pgland and one without; errors and warnings compared, also under SERIALIZABLE | 82 scripts, about 27,800 statements | 20, 21. No difference remains. |
+| Its isolation tests in the same way; whole output compared | 122 specifications, 1,593 permutations | None, after 20 and 21 |
+| Generated SQL against the partitioning of slow steps: each partition alone, and all parts against the whole | 7,541 statements, 20,746 comparisons | 30. No wrong result. |
+| The README and all of `docs/`, for caveats | 23 pages | 19, 22 to 27 |
+| New code against PostgreSQL's source | The fence's locks, the swap's snapshot check, the page store, partition repair, projections; the recording proxy | 17, 18, 28, 29, 31, 32 |
+
+| | Breaks | Finding | Shown by | Outcome |
+| --- | --- | --- | --- | --- |
+| 17 | Customers' writes | A landing's rollback made a customer's `UPDATE` fail with `XX000`. | gdb | [Fixed](customer-errors.md) for the rehearsal's rows |
+| 18 | A valid proposal | The same error, from a customer's rollback, refused a proposal. | Reading | Fixed, with no test |
+| 19 | Customers' transactions | The swap held a lock on a table while it queued for a stronger one, so a holder's `ANALYZE`, `LOCK` or `TRUNCATE` lost a deadlock at once. | Plain SQL | Fixed for one table, and for `ANALYZE`. **Open** for `LOCK` or `TRUNCATE` with several tables. |
+| 20 | Customers' transactions | Enrolment used `ALTER PUBLICATION`, which locks the publication until the commit. All transactions that created tables waited for each other. | `prepared_xacts` hung | Fixed |
+| 21 | Customers' DDL | `SET EXPRESSION` of a virtual column failed, because the table is published. | `generated_virtual` | Fixed |
+| 22 | A recorded session's result | A local setting that a function made stayed in force after its transaction. | A test | Fixed |
+| 23 | The same | Deferred triggers fired at the landing's end, not at each commit. | A test | Fixed |
+| 24 | Privacy | A login without `USAGE` on a table's schema could join the dump role, and read its sample rows. | A test | Fixed |
+| 25 | The primary's files | A branch host on the primary's machine replayed `CREATE TABLESPACE` into the same directory. | The manual | Fixed |
+| 26 | P4 | Without network namespaces, a rehearsal could reach other machines. | The manual | Fixed: refused |
+| 27 | Customers' reads | A standby's reader can get `40P01` at a swap, and a silent node's disk is not protected. | The manual | **Open** |
+| 28 | P3 | A standby that had no reader at the swap's fence, and lags, is not checked for open snapshots. | Reading | **Open** |
+| 29 | A valid proposal | A dry run whose locks alone took too long was repeated until the refusal. | A benchmark | Fixed |
+| 30 | A valid proposal | A set-returning function could be taken for a partition's value, which made the rewrite fail. | Generated SQL | Fixed |
+| 31 | A clear refusal | With a disabled event trigger, every claim failed and proposals stayed queued. | Reading | Fixed |
+| 32 | Customers' writes | DDL in REPEATABLE READ saw an old catalog, and could leave a table without a key in the keyed publication. Its updates then failed until `pgland init`. | An isolation test | Fixed: `40001` |
+
+The comparison with PostgreSQL's own tests took four minutes, and found what no reading had. It is not in the repository,
+because it needs PostgreSQL's source tree. It covers the installed triggers and publications, not a landing.
+
+These caveats remain, because the alternative is worse or does not exist:
+
+| Caveat | Why it stays |
+| --- | --- |
+| A `lock_timeout` under 30 ms can expire on the gate. | Overriding it would remove the customer's own protection when the deadline is late. |
+| Dynamic SQL can compute the name of an irreversible function that only the landing calls. | PostgreSQL cannot deny a function to one session. Refusing would cover all dynamic SQL. |
+| A restore that only new servers see, within ten minutes, needs `pgland init --restored`. | Nothing distinguishes it from a restart. |
+| A later publication `FOR ALL TABLES` includes pgland's tables. | A superuser asked for it, and its subscriber fails with a clear error. |
+| Revoking a token does not withdraw its approvals. | Rotating a token would stop approved proposals. |
 
 ## Fault tests
 
