@@ -36,6 +36,8 @@ type attempt struct {
 	isUncontended bool
 	// finishFence lets the next attempt that waits for the budget start.
 	finishFence func()
+	// isDryRun is true during a transaction that will be rolled back.
+	isDryRun bool
 	// isFenced is true once the fence has been entered.
 	isFenced bool
 	// activity says what the transaction is doing, for an error message.
@@ -87,7 +89,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	guardedContext, abort := context.WithCancel(ctx)
 	defer abort()
 	reports := a.session.watchdog.start(guardedContext, a.session.GetConnection().PgConn().PID(), options.WatchKey,
-		a.lander.getWatchdogLimits(a.plan.getStrategy()), abort)
+		a.lander.getWatchdogLimits(a.plan.getStrategy(), a.isDryRun), abort)
 	if a.transaction, err = a.session.Begin(ctx, a.plan.program, options); err == nil {
 		err = a.session.watchdog.waitUntilStarted(reports)
 	}

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -47,7 +49,6 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 	a.needsDryRun = a.needsDryRun || a.lander.cache.isCold.Load()
 	for {
 		isCold := !a.session.isWarm(accessedTables)
-		a.session.markWarm(accessedTables)
 		a.plan = a.newPlanner(nil).buildPlan()
 		needsTiming := a.plan.getStrategy() != model.StrategyDirect && couldBeDirect && !a.wasTimed &&
 			time.Duration(len(a.rowLocks))*rowLockDuration <= a.lander.Limits.GetStepBudget()
@@ -59,12 +60,14 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 			}
 		}
 		if (!isCold && !needsTiming && !a.needsDryRun) || a.plan.hasEarlyStatement() {
+			a.session.markWarm(accessedTables)
 			return nil
 		}
 		a.needsDryRun = false
 		if err := a.runDryRun(ctx); err != nil {
 			return err
 		}
+		a.session.markWarm(accessedTables)
 		a.wasTimed = a.wasTimed || (needsTiming && !isCold)
 	}
 }
@@ -121,19 +124,26 @@ func (a *attempt) runDryRun(ctx context.Context) error {
 	if a.request.Evidence.Footprint.DefinesSettings {
 		return nil // The real execution could see that the settings exist.
 	}
+	const activity = "executing a dry run"
+	a.isDryRun = true
+	defer func() { a.isDryRun = false }()
 	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
-		a.activity = "preparing with a dry run"
+		a.activity = "preparing a dry run"
 		batch := &pgx.Batch{}
 		a.session.watchdog.queueBeginLocking(batch)
 		// Waits for rows must not count as the steps' time, and the busy rows should
 		// not be held while the others are read from disk.
 		locks, _ := a.planLocks()
 		a.queueLocks(batch, locks, false)
+		a.queueActivity(batch, activity, `SELECT`)
 		a.transaction.QueueSteps(batch, a.plan.fenced)
 		err := a.transaction.Send(ctx, batch)
 		if err == nil && a.plan.program == a.program {
 			a.rowLocks = a.transaction.GetOutcome().RowLocks
 			a.learnDurations(a.plan.fenced)
+		}
+		if a.activity == activity && sqlstate.GetCode(err) == pgerrcode.QueryCanceled {
+			return &ContentionError{Kind: ContentionTimeout, Detail: "the dry run was cancelled, because a customer was waiting for it"}
 		}
 		return err
 	})

@@ -2,6 +2,7 @@ package landing_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +26,21 @@ func TestDryRunWhoseLocksAreTooSlowDoesNotRepeatForever(t *testing.T) {
 	require.ErrorContains(t, err, "locking rows of public.accounts")
 	_, err = f.land(request)
 	require.NoError(t, err)
+}
+
+// A new session's dry run is slower still, so losing the session could repeat forever.
+func TestDryRunThatBlocksACustomerKeepsItsSession(t *testing.T) {
+	f := newFixture(t, pauseSQL)
+	f.lander.Limits.FenceTimeout = 800 * time.Millisecond // The customer's deadlock check must not come first.
+	const landingSQL = `SELECT array_agg(pid) FROM pg_stat_activity WHERE datname = current_database() AND application_name = '` + landing.ApplicationName + `'`
+	request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id < 2; SELECT pause()`)
+	pauser := f.Connect(t)
+	finished := f.startPausedAttempt(request, pauser)
+	pids := f.queryText(landingSQL)
+	f.write(`UPDATE accounts SET balance = balance * 2 WHERE id = 1`)
+	require.Contains(t, requireContention(t, <-finished, landing.ContentionTimeout).Detail, "the dry run was cancelled")
+	require.NoError(t, pauser.Close(t.Context()))
+	f.lander.WaitForSessionResets()
+	f.requireLanded(request)
+	require.Equal(t, pids, f.queryText(landingSQL))
 }

@@ -48,7 +48,7 @@ func (a *attempt) prepareEarlyLocks() {
 			queueInSubtransaction(batch, func() {
 				for chunk := range slices.Chunk(keys, maxKeysPerEarlyLock) {
 					batch.Queue(`SELECT pgland.lock_rows($1, $2::pg_catalog.oid, $3, $4, $5, $6)`,
-						a.transaction.Secret, table.OID, table.Key, concatenateColumns(chunk), string(execution.LockNoKeyUpdate), a.getSpinTime())
+						a.transaction.Secret, table.OID, table.Key, concatenateColumns(chunk), string(execution.LockNoKeyUpdate), a.getSpinTime(nil))
 				}
 			})
 		})

@@ -68,13 +68,13 @@ func NewLander(options Options) *Lander {
 // first because the watchdog has to poll. Early steps may wait out a customer's
 // transaction, because starting them again costs more. A customer waits less for
 // them, because they rarely end in time, and stopping them takes two processes.
-func (l *Lander) getWatchdogLimits(strategy model.Strategy) watchdogLimits {
+func (l *Lander) getWatchdogLimits(strategy model.Strategy, isDryRun bool) watchdogLimits {
 	wait := applyDeadlineDefect(l.delay.shorten(l.Limits.FenceTimeout))
-	limits := watchdogLimits{wait: wait, earlyWait: wait, lock: wait, transaction: l.Limits.TransactionTimeout}
+	limits := watchdogLimits{wait: wait, earlyWait: wait, lock: wait, transaction: l.Limits.TransactionTimeout, isDryRun: isDryRun}
 	if strategy != model.StrategyDirect {
 		limits.lock += 2 * time.Second
 	}
-	if strategy == model.StrategyOptimistic {
+	if strategy == model.StrategyOptimistic && !isDryRun {
 		limits.earlyWait = wait * 2 / 3
 	}
 	return limits

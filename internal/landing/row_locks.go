@@ -102,15 +102,19 @@ func compareNumerically(a, b string) int {
 }
 
 // getLockTimeout returns the time for all of the fence's lock waits. After a
-// longer wait the steps would meet the deadline, which costs the session.
-func (a *attempt) getLockTimeout() time.Duration {
-	timeout := applyDeadlineDefect(a.getFenceTimeout())
-	return timeout*9/10 - min(execution.SumDurations(a.durations), a.lander.Limits.GetStepBudget()/2)
+// longer wait the steps would meet the deadline, which costs the session. With busy
+// rows, so would a wait under a relaxed deadline, because customers are waiting too.
+func (a *attempt) getLockTimeout(locks []rowLock) time.Duration {
+	timeout := a.getFenceTimeout()
+	if isCharged(locks, false) {
+		timeout = min(timeout, a.lander.delay.shorten(a.lander.Limits.FenceTimeout)+2*time.Duration(len(locks))*rowLockDuration)
+	}
+	return applyDeadlineDefect(timeout)*9/10 - min(execution.SumDurations(a.durations), a.lander.Limits.GetStepBudget()/2)
 }
 
 // getSpinTime returns how long lock_rows polls. A real wait must follow before the timeout.
-func (a *attempt) getSpinTime() time.Duration {
-	return min(a.getLockTimeout()*3/4, a.lander.Limits.FenceTimeout*2/3)
+func (a *attempt) getSpinTime(locks []rowLock) time.Duration {
+	return min(a.getLockTimeout(locks)*3/4, a.lander.Limits.FenceTimeout*2/3)
 }
 
 // concatenateColumns returns the argument key_values of lock_rows.
@@ -136,7 +140,7 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []rowLock, closesGate bool)
 		}
 		count := len(arguments)
 		calls = append(calls, fmt.Sprintf("pgland.lock_rows($1, $%d::pg_catalog.oid, $%d, $%d, $%d, $%d)", count+1, count+2, count+3, count+4, count+5))
-		arguments = append(arguments, group[0].TableOID, group[0].Columns, concatenateColumns(keys), string(group[0].Mode), a.getSpinTime())
+		arguments = append(arguments, group[0].TableOID, group[0].Columns, concatenateColumns(keys), string(group[0].Mode), a.getSpinTime(locks))
 		subjects = append(subjects, "rows of "+a.program.Catalog.GetTable(group[0].TableOID).QualifiedName)
 	}
 	if closesGate {
@@ -148,7 +152,7 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []rowLock, closesGate bool)
 	sql := "SELECT ARRAY[" + strings.Join(calls, ", ") + "]::pg_catalog.int8[]"
 	queueInSubtransaction(batch, func() {
 		a.queueActivity(batch, "locking "+strings.Join(slices.Compact(slices.Clone(subjects)), " and "),
-			fmt.Sprintf("SET LOCAL statement_timeout = %d", a.getLockTimeout().Milliseconds()))
+			fmt.Sprintf("SET LOCAL statement_timeout = %d", a.getLockTimeout(locks).Milliseconds()))
 		batch.Queue(sql, arguments...).QueryRow(func(row pgx.Row) error {
 			var lockedCounts []int
 			if err := row.Scan(&lockedCounts); err != nil {

@@ -27,6 +27,7 @@ type watchdogLimits struct {
 	// wait limits another session's wait for the landing, earlyWait the same before
 	// the gate, and lock the landing's own wait for one lock.
 	wait, earlyWait, lock, transaction time.Duration
+	isDryRun                           bool
 }
 
 // watchdogReport is the result of pgland.watch_landing.
@@ -67,8 +68,8 @@ func (w *watchdog) start(ctx context.Context, landingPID uint32, watchKey int64,
 	finished := make(chan watchdogReport, 1)
 	go func() {
 		var report watchdogReport
-		report.err = w.connection.QueryRow(ctx, `SELECT coalesce(cause, ''), coalesce(blocker_pid, 0) FROM pgland.watch_landing($1, $2, $3, $4, $5, $6)`,
-			landingPID, watchKey, limits.wait, limits.earlyWait, limits.lock, limits.transaction).Scan(&report.cause, &report.blockerPID)
+		report.err = w.connection.QueryRow(ctx, `SELECT coalesce(cause, ''), coalesce(blocker_pid, 0) FROM pgland.watch_landing($1, $2, $3, $4, $5, $6, $7)`,
+			landingPID, watchKey, limits.wait, limits.earlyWait, limits.lock, limits.transaction, limits.isDryRun).Scan(&report.cause, &report.blockerPID)
 		if report.err != nil {
 			abort()
 		}

@@ -261,9 +261,12 @@ END $$;
 -- the pgland server is paused, and the proposal's code cannot affect it. blocker_pid is
 -- the last process for which the landing was seen waiting. Its first notice has the
 -- database's deadlock_timeout.
+--
+-- A dry run never commits, so it does not matter if its code catches an error. It
+-- is first cancelled, shortly before wait_limit, which keeps the session and its caches.
 CREATE FUNCTION pgland.watch_landing(
   landing_pid integer, watch_key bigint, wait_limit interval, early_wait_limit interval, lock_limit interval, time_limit interval,
-  OUT cause text, OUT blocker_pid integer)
+  is_dry_run boolean, OUT cause text, OUT blocker_pid integer)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '4ms' SET jit = off AS $$
 DECLARE
   started_at timestamptz := clock_timestamp();
@@ -278,6 +281,8 @@ DECLARE
   row_waiter_pid integer;
   deadlock_timeout interval := current_setting('deadlock_timeout');
   has_gate boolean;
+  remaining_wait interval;
+  may_cancel boolean := is_dry_run;
   is_check_near boolean;
   checker_pid integer;
 BEGIN
@@ -322,9 +327,12 @@ BEGIN
       blocked_poll_count := 0;
     ELSE
       blocked_poll_count := blocked_poll_count + 1;
-      IF greatest(clock_timestamp() - unblocked_at, blocked_poll_count * interval '4ms')
-        >= (CASE WHEN has_gate THEN wait_limit ELSE early_wait_limit END)
-      THEN
+      remaining_wait := CASE WHEN has_gate THEN wait_limit ELSE early_wait_limit END
+        - greatest(clock_timestamp() - unblocked_at, blocked_poll_count * interval '4ms');
+      IF may_cancel AND remaining_wait <= wait_limit / 5 THEN
+        PERFORM pg_cancel_backend(landing_pid);
+        may_cancel := false;
+      ELSIF remaining_wait <= interval '0' THEN
         cause := format('process %s was waiting for a lock that the landing held', waiter_pid);
       -- Sessions that move on between the calls can look like a cycle, but not
       -- while the landing stays in one wait for two polls.
