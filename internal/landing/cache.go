@@ -3,6 +3,7 @@ package landing
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/pgland/pgland/internal/catalog"
 )
@@ -10,6 +11,9 @@ import (
 // maxWarmMissRatio is the share of page accesses that may miss shared_buffers
 // before a fence, with its hundreds of accesses, must expect a miss.
 const maxWarmMissRatio = 0.001
+
+// minPageLifetime is how long the pages that a dry run has loaded are expected to stay.
+const minPageLifetime = 3 * time.Second
 
 // cacheMonitor tells whether the primary's working set exceeds shared_buffers. No
 // timer can end a backend that is reading or evicting a page, so a dry run then

@@ -46,7 +46,7 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 	if err := a.warmSession(ctx); err != nil {
 		return err
 	}
-	a.needsDryRun = a.needsDryRun || a.lander.cache.isCold.Load()
+	a.needsDryRun = a.needsDryRun || (a.lander.cache.isCold.Load() && time.Since(a.dryRunAt) > minPageLifetime)
 	for {
 		isCold := !a.session.isWarm(accessedTables)
 		a.plan = a.newPlanner(nil).buildPlan()
@@ -68,6 +68,7 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 			return err
 		}
 		a.session.markWarm(accessedTables)
+		a.dryRunAt = time.Now()
 		a.wasTimed = a.wasTimed || (needsTiming && !isCold)
 	}
 }

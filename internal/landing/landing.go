@@ -51,6 +51,8 @@ type Landing struct {
 	needsGate, needsDryRun, wasTimed bool
 	groupRepair                      groupRepairPolicy
 	partitions                       partitionHistory
+	// dryRunAt is the end of the last complete dry run.
+	dryRunAt time.Time
 	// budgetLevel indexes budgetFactors.
 	budgetLevel int
 	// overrunCount counts the fences that their deadline or the watchdog ended.
