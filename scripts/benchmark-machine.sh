@@ -18,7 +18,8 @@ print_usage() {
 		  server NAME PORT HOST...          run a server beside the receiver
 		  branch-host ADDRESS HOST...       run a branch host; BRANCH_HOST_TOML adds keys
 
-		Each HOST is a database node. The last three commands stay in the foreground.
+		The database nodes' NAMEs are db1, db2 and db3, and each HOST is one of them. The last three
+		commands stay in the foreground.
 		Required: PGLAND_POSTGRES_BIN, PGPASSWORD (for every role), BENCHMARK_DIRECTORY.
 		BENCHMARK_SETTINGS adds lines to postgresql.conf.
 	END
@@ -134,7 +135,9 @@ promote_standby() {
 	for host; do
 		[ "$host" = "$primary" ] || set_setting "$host" primary_conninfo "$(format_conninfo "$(run_query "$host" "SHOW cluster_name")" "$primary")"
 	done
-	set_setting "$primary" synchronous_standby_names 'ANY 1 (db1, db2, db3)'
+	# pgland takes every name in this list for one more node.
+	set_setting "$primary" synchronous_standby_names "$(run_query "$primary" "
+		SELECT format('ANY 1 (%s)', array_to_string(array_remove('{db1,db2,db3}', current_setting('cluster_name')), ', '))")"
 	run_query "$primary" "SELECT FROM pg_promote(wait_seconds => 600)"
 	echo "$primary"
 }
