@@ -154,12 +154,12 @@ func (p *pagePool) write(content []byte, isSeed bool) (address, error) {
 func (p *pagePool) writeSlot(classIndex int, stored []byte) (address, error) {
 	class := p.classes[classIndex]
 	p.mutex.Lock()
-	slot, isNew, err := class.allocateSlot()
+	slot, err := class.allocateSlot()
 	p.mutex.Unlock()
 	if err != nil {
 		return 0, err
 	}
-	if err := class.writeSlot(slot, stored, isNew); err != nil {
+	if err := class.writeSlot(slot, stored); err != nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		class.referenceCounts[slot], class.punchedSlots = 0, append(class.punchedSlots, slot)
@@ -202,7 +202,7 @@ func (p *pagePool) read(content []byte, page address) error {
 func (p *pagePool) syncFiles() error {
 	for _, class := range p.classes {
 		for _, file := range class.files {
-			if err := file.Sync(); err != nil {
+			if err := errors.Join(file.writeBack(), file.Sync()); err != nil {
 				return err
 			}
 		}

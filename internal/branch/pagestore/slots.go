@@ -26,6 +26,17 @@ type slotFile struct {
 	writeMutex sync.Mutex
 }
 
+// writeBack writes the file's changed blocks in small steps. An fsync would queue
+// gigabytes at once, and every read of the device would wait behind them.
+func (f *slotFile) writeBack() error {
+	const stepBytes = 4 << 20
+	info, err := f.Stat()
+	for offset := int64(0); err == nil && offset < info.Size(); offset += stepBytes {
+		err = unix.SyncFileRange(int(f.Fd()), offset, stepBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
+	return err
+}
+
 // slotClass is an array of slots of one size, striped over its files.
 type slotClass struct {
 	slotSize int64
@@ -66,7 +77,7 @@ func (c *slotClass) locateSlot(slot uint32) (file *slotFile, offset int64) {
 }
 
 // allocateSlot returns a slot with one reference.
-func (c *slotClass) allocateSlot() (slot uint32, isNew bool, err error) {
+func (c *slotClass) allocateSlot() (slot uint32, err error) {
 	switch {
 	case len(c.freeSlots) > 0:
 		slot, c.freeSlots = c.freeSlots[len(c.freeSlots)-1], c.freeSlots[:len(c.freeSlots)-1]
@@ -74,22 +85,16 @@ func (c *slotClass) allocateSlot() (slot uint32, isNew bool, err error) {
 	case len(c.punchedSlots) > 0:
 		slot, c.punchedSlots = c.punchedSlots[len(c.punchedSlots)-1], c.punchedSlots[:len(c.punchedSlots)-1]
 	case len(c.referenceCounts) < math.MaxUint32:
-		slot, isNew, c.referenceCounts = uint32(len(c.referenceCounts)), true, append(c.referenceCounts, 0)
+		slot, c.referenceCounts = uint32(len(c.referenceCounts)), append(c.referenceCounts, 0)
 	default:
-		return 0, false, fmt.Errorf("all slots of %d bytes are in use: %w", c.slotSize, unix.ENOSPC)
+		return 0, fmt.Errorf("all slots of %d bytes are in use: %w", c.slotSize, unix.ENOSPC)
 	}
 	c.referenceCounts[slot] = 1
-	return slot, isNew, nil
+	return slot, nil
 }
 
-func (c *slotClass) writeSlot(slot uint32, stored []byte, isNew bool) error {
+func (c *slotClass) writeSlot(slot uint32, stored []byte) error {
 	file, offset := c.locateSlot(slot)
-	if !isNew && c.slotSize%blockSize != 0 {
-		// A write to part of a block must read it, and would do so under the lock.
-		buffer, _ := buffers.Get().(*[2 * pageSize]byte)
-		_, _ = file.ReadAt(buffer[:c.slotSize], offset) // The write reports any error.
-		buffers.Put(buffer)
-	}
 	file.writeMutex.Lock()
 	defer file.writeMutex.Unlock()
 	_, err := file.WriteAt(stored, offset)

@@ -228,6 +228,10 @@ func (s *snapshotSet) syncSafe(ctx context.Context, minInterval time.Duration) e
 	safe.referenceCount++
 	s.mutex.Unlock()
 	defer s.release(safe)
+	startedAt := time.Now()
+	defer func() {
+		s.logger.Debug("synced a snapshot", "lsn", safe.Boundary.LSN, "duration", time.Since(startedAt))
+	}()
 	return s.markDurable(ctx, safe)
 }
 
