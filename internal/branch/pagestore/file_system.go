@@ -26,8 +26,6 @@ type fileSystem struct {
 	*store
 	// inodes has each inode to which the kernel holds a reference.
 	inodes map[uint64]*inode
-	// writePermits has an element for each write in progress. Each mount has its own.
-	writePermits chan struct{}
 }
 
 // newFileSystem puts the volumes at the path of the store's directory within the
@@ -258,8 +256,6 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fu
 }
 
 func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	f.writePermits <- struct{}{}
-	defer func() { <-f.writePermits }()
 	file, _ := f.getInode(in.NodeId)
 	return uint32(len(data)), convertError(f.writeFile(file, data, int64(in.Offset)))
 }

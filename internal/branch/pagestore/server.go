@@ -9,7 +9,6 @@ import (
 	"net/rpc"
 	"os"
 	"os/signal"
-	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -85,12 +84,9 @@ func (s *service) Open(directory string, reply *OpenReply) (err error) {
 		return err
 	}
 	reply.VolumeNames = slices.Collect(maps.Keys(s.parent.children))
-	served, coreCount := newFileSystem(s.store), runtime.GOMAXPROCS(0)
-	// Writeback can occupy every core. A read then gets a thread at once, which the
-	// kernel schedules promptly, instead of waiting for one of Go's.
-	runtime.GOMAXPROCS(2 * coreCount)
+	served := newFileSystem(s.store)
 	for queue := range queueCount {
-		if s.servers[queue], reply.MountDescriptors[queue], err = startServer(*served, coreCount); err != nil {
+		if s.servers[queue], reply.MountDescriptors[queue], err = startServer(served); err != nil {
 			return err
 		}
 	}
@@ -98,8 +94,7 @@ func (s *service) Open(directory string, reply *OpenReply) (err error) {
 	return nil
 }
 
-func startServer(served fileSystem, maxWriteCount int) (_ *fuse.Server, mountDescriptor int, err error) {
-	served.writePermits = make(chan struct{}, maxWriteCount)
+func startServer(served *fileSystem) (_ *fuse.Server, mountDescriptor int, err error) {
 	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, 0, fmt.Errorf("open /dev/fuse: %w", err)
@@ -108,7 +103,7 @@ func startServer(served fileSystem, maxWriteCount int) (_ *fuse.Server, mountDes
 		return nil, 0, fmt.Errorf("mount a FUSE file system: %w", err)
 	}
 	const capabilities = fuse.CAP_WRITEBACK_CACHE | fuse.CAP_NO_OPENDIR_SUPPORT
-	server, err := fuse.NewServer(&served, "/dev/fd/"+strconv.Itoa(device), &fuse.MountOptions{
+	server, err := fuse.NewServer(served, "/dev/fd/"+strconv.Itoa(device), &fuse.MountOptions{
 		ExtraCapabilities: capabilities, MaxBackground: maxBackgroundCount,
 		ExplicitDataCacheControl: true, DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
 		// After a panic, a lock may be held and reference counts may be wrong.
