@@ -21,7 +21,7 @@ const (
 	DefaultListen                     = "127.0.0.1:7481"
 	DefaultMaxBranchCount             = 200
 	DefaultMaxBranchCountPerPrincipal = 32
-	DefaultSpareCount                 = 2
+	DefaultSpareCount                 = -1
 	DefaultSnapshotInterval           = 10 * time.Second
 	DefaultLeaseDuration              = 30 * time.Second
 	DefaultIdleTimeout                = 10 * time.Minute
@@ -58,7 +58,9 @@ type Config struct {
 
 	// SpareCount is the number of standbys that replay WAL continuously, so
 	// that a branch of the present moment needs only a promotion. Each costs
-	// the CPU time of one standby.
+	// the CPU time of one standby. -1 means 0 with the page store and 2 otherwise:
+	// its snapshots are almost as fast, and on a large database spares delay them
+	// (journal/page-store.md). They can save 0.1 s on a small one with idle cores.
 	SpareCount int `toml:"spare_count"`
 	// SnapshotInterval is the time between ready snapshots when no request
 	// waits for one. It bounds the age of a branch with no minimum LSN.
@@ -147,7 +149,7 @@ func (c Config) Validate() error {
 			"advertise_url %q must be an http or https URL", c.AdvertiseURL)
 	}
 
-	require(c.SpareCount >= 0, "spare_count %d must not be negative", c.SpareCount)
+	require(c.SpareCount >= DefaultSpareCount, "spare_count %d must be at least -1", c.SpareCount)
 	require(c.MaxBranchCount > 0, "max_branch_count %d must be positive", c.MaxBranchCount)
 	require(c.MaxBranchCountPerPrincipal > 0, "max_branch_count_per_principal %d must be positive", c.MaxBranchCountPerPrincipal)
 	require(c.SnapshotInterval > 0, "snapshot_interval %s must be positive", c.SnapshotInterval)

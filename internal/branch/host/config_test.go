@@ -23,7 +23,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		"not a loopback address":    func(c *Config) { c.Listen = "192.0.2.1:7481" },
 		"advertise_url is required": func(c *Config) { c.Listen, c.AllowPlaintext = ":7481", true },
 		"http or https":             func(c *Config) { c.AdvertiseURL = "host:7481" },
-		"spare_count -1":            func(c *Config) { c.SpareCount = -1 },
+		"spare_count -2":            func(c *Config) { c.SpareCount = -2 },
 		"lease_duration 0s":         func(c *Config) { c.LeaseDuration = 0 },
 		"invalid parameter name":    func(c *Config) { c.PostgresSettings = map[string]string{"a\nb": "c"} },
 	} {

@@ -73,7 +73,8 @@ type Options struct {
 	DatabaseURL     string
 	ApplicationName string
 	// GetPeer returns the host from which to receive WAL, or nil for the primary.
-	GetPeer          func() *Peer
+	GetPeer func() *Peer
+	// SpareCount is negative for the storage's default.
 	SpareCount       int
 	SnapshotInterval time.Duration
 	// MaxMemoryBytes limits the private memory of each PostgreSQL process.
@@ -139,8 +140,12 @@ func New(ctx context.Context, options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	tuning := tunings[options.Storage.GetKind()]
+	if options.SpareCount < 0 {
+		options.SpareCount = tuning.spareCount
+	}
 	return &Replica{
-		options: options, tuning: tunings[options.Storage.GetKind()], metrics: newMetrics(options.Registerer), launcher: launcher, snapshots: snapshots,
+		options: options, tuning: tuning, metrics: newMetrics(options.Registerer), launcher: launcher, snapshots: snapshots,
 		status: Status{State: model.BranchHostCatchingUp, Detail: "connecting to the primary"},
 	}, nil
 }

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/process"
 )
@@ -293,6 +294,10 @@ func (s *Server) Destroy() {
 		s.launcher.removals.Go(func() {
 			if s.process != nil {
 				_ = s.process.Signal(syscall.SIGQUIT) // It may have exited.
+				if s.launcher.options.Storage.GetKind() == storage.Pages {
+					// Exiting processes then store none of their cached writes. removeVolume reports an error.
+					_ = s.launcher.options.Storage.Remove(s.DataDirectory)
+				}
 				select {
 				case <-s.exited:
 				case <-time.After(exitTimeout):

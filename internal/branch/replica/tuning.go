@@ -11,6 +11,7 @@ import (
 // tuning has the limits that depend on the kind of storage. journal/page-store.md
 // and journal/branch-throughput.md have the measurements.
 type tuning struct {
+	spareCount int
 	// replayBufferBytes is large where an evicted page costs more than its redo.
 	// Otherwise it is small, because each restart must allocate the memory again.
 	replayBufferBytes int64
@@ -27,8 +28,8 @@ type tuning struct {
 var tunings = map[string]tuning{
 	storage.Pages: {replayBufferBytes: 64 << 20, maxTopUpBytes: 128 << 10, slowSnapshotDuration: 500 * time.Millisecond, syncInterval: 30 * time.Second},
 	// A btrfs snapshot is durable when it is created.
-	storage.Btrfs:   {replayBufferBytes: 1 << 30, maxTopUpBytes: 4 << 20, slowSnapshotDuration: 3 * time.Second},
-	storage.Reflink: {replayBufferBytes: 1 << 30, maxTopUpBytes: 4 << 20, slowSnapshotDuration: 3 * time.Second, syncInterval: 5 * time.Minute},
+	storage.Btrfs:   {spareCount: 2, replayBufferBytes: 1 << 30, maxTopUpBytes: 4 << 20, slowSnapshotDuration: 3 * time.Second},
+	storage.Reflink: {spareCount: 2, replayBufferBytes: 1 << 30, maxTopUpBytes: 4 << 20, slowSnapshotDuration: 3 * time.Second, syncInterval: 5 * time.Minute},
 	// A plain copy is slow at any load, so spares and top-ups matter most.
-	storage.Copy: {replayBufferBytes: 1 << 30, maxTopUpBytes: 64 << 20, slowSnapshotDuration: math.MaxInt64, syncInterval: 5 * time.Minute},
+	storage.Copy: {spareCount: 2, replayBufferBytes: 1 << 30, maxTopUpBytes: 64 << 20, slowSnapshotDuration: math.MaxInt64, syncInterval: 5 * time.Minute},
 }
