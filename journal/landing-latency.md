@@ -138,6 +138,16 @@ in any order. A deadlock then costs the whole polling time, but it needs a custo
 
 I also found that `$1[n]` on a text array takes time in proportion to `n`. With `unnest`, 2,000 keys went from 22 to 11 ms.
 
+## Sessions that were lost in a circle
+
+The run that I had disturbed did not recover after the busy loops had ended: 766 attempts lost their session for 141
+landings, and the bursts took 45 to 173 s. A new session's dry run is slow, and holds the busy rows while it loads its
+caches. The watchdog terminated it, and the next attempt opened another new session. The shorter deadline had made that likely.
+
+The watchdog now first cancels a dry run, which may catch the error because it never commits. The wait for busy rows keeps
+its own timeout under a relaxed deadline too. On an overloaded primary, one run each: before, 35 of 94 landings in 70 s with 305
+timeouts; after, all 94 in 60 s with 88. Afterwards I also stopped a retry from repeating a recent dry run, and did not measure that alone.
+
 ## The queue
 
 | Symptom | Cause | Change |
