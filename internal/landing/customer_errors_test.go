@@ -2,6 +2,7 @@ package landing_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -125,4 +126,21 @@ func TestLockingDoesNotBeginJustBeforeADeadlockCheck(t *testing.T) {
 	assert.True(t, isAfterCheck)
 	f.write(`COMMIT`)
 	wait.Wait()
+}
+
+func TestDeadlockCheckInAnotherDatabaseIsIgnored(t *testing.T) {
+	f, other := newFixture(t, ""), pgtest.NewDatabase(t)
+	holder, waiter := other.Connect(t), other.Connect(t)
+	_, err := holder.Exec(t.Context(), `SELECT pg_advisory_lock(1)`)
+	require.NoError(t, err)
+	var wait sync.WaitGroup
+	defer wait.Wait()
+	defer holder.Close(t.Context())
+	waiterPID := waiter.PgConn().PID()
+	wait.Go(func() { _, _ = waiter.Exec(t.Context(), `SELECT pg_advisory_lock(1)`) })
+	require.Eventually(t, func() (isWaiting bool) {
+		err := holder.QueryRow(t.Context(), `SELECT waitstart IS NOT NULL FROM pg_locks WHERE pid = $1 AND NOT granted`, waiterPID).Scan(&isWaiting)
+		return err == nil && isWaiting
+	}, time.Minute, time.Millisecond)
+	assert.NotEqual(t, fmt.Sprint(waiterPID), f.queryText(`SELECT coalesce(pgland.find_due_deadlock_check('1h', '1h')::text, '')`))
 }

@@ -208,8 +208,8 @@ END $$;
 
 -- PostgreSQL looks for a deadlock once per lock wait, after deadlock_timeout, and
 -- aborts the session that looked. A customer therefore cannot lose one against a
--- landing that takes no locks at that moment. This returns a session that will look
--- within horizon, or is up to 10 ms late.
+-- landing that takes no locks at that moment. This returns a session of this database
+-- that will look within horizon, or is up to 10 ms late.
 CREATE FUNCTION pgland.find_due_deadlock_check(deadlock_timeout interval, horizon interval) RETURNS integer
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -217,7 +217,8 @@ BEGIN
     SELECT pid FROM pg_locks
     WHERE CASE WHEN waitstart + deadlock_timeout - clock_timestamp() BETWEEN interval '-10ms' AND horizon THEN NOT EXISTS (
       SELECT FROM pg_stat_get_activity(pg_locks.pid)
-      WHERE pg_get_userbyid(usesysid) = 'pgland' OR starts_with(pg_get_userbyid(usesysid), 'pgland_run_')) END
+      WHERE datid <> (SELECT oid FROM pg_database WHERE datname = current_database())
+        OR pg_get_userbyid(usesysid) = 'pgland' OR starts_with(pg_get_userbyid(usesysid), 'pgland_run_')) END
     LIMIT 1);
 END $$;
 
