@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
@@ -182,4 +183,28 @@ func TestMirrorStateWithoutAStartFailsNoCustomer(t *testing.T) {
 	}
 	f.requireLanded(current)
 	assert.Equal(t, "5002", f.queryText(`SELECT sum(points) FROM accounts`))
+}
+
+// No leader is running there to remove the trigger.
+func TestCustomersCanWriteOnAStandbyThatIsPromotedDuringALanding(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 2)
+	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL)
+	f := startLeader(t, database, database.ServiceURL)
+	promoteAndWrite := func(standby *pgtest.Node) {
+		promoted := &fixture{Database: &installtest.Database{Database: standby.Database}, t: t}
+		promoted.waitUntil(`pg_last_wal_replay_lsn() >= '` + f.queryText(`pg_logical_emit_message(false, 'test', '', true)`) + `'`)
+		standby.Promote(t)
+		for _, isolation := range []string{"REPEATABLE READ", "READ COMMITTED"} {
+			promoted.Exec(t, `BEGIN ISOLATION LEVEL `+isolation+`; SET LOCAL synchronous_commit = off; UPDATE accounts SET balance = balance + 1 WHERE id = 1; COMMIT`)
+		}
+		assert.Equal(t, "102 0", promoted.queryText(`SELECT balance || ' ' || points FROM accounts WHERE id = 1`))
+	}
+	current := f.stage(f.submit(addPoint))
+	f.Exec(t, `ALTER SYSTEM SET synchronous_standby_names = ''`)
+	f.Exec(t, `SELECT pg_reload_conf()`)
+	promoteAndWrite(cluster.Standbys[0])
+	f.beforeSwap = func() { promoteAndWrite(cluster.Standbys[1]) }
+	f.requireLanded(current)
+	require.Nil(t, f.beforeSwap)
 }

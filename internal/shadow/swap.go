@@ -104,7 +104,9 @@ func (s *swap) PrepareTransaction(ctx context.Context, session *execution.Sessio
 		if err := s.startMirror(ctx, session, runFence); err != nil {
 			return err
 		}
-		failpoint.Inject("shadow_after_mirror_start")
+		if failpoint.Inject("shadow_after_mirror_start"); session.GetConnection().IsClosed() {
+			return &landing.ContentionError{Kind: landing.ContentionTimeout, Detail: "the watchdog ended the session as the mirror started"}
+		}
 	}
 	if err := s.warmFence(ctx, session, false); err != nil {
 		return err

@@ -23,11 +23,12 @@ CREATE UNLOGGED TABLE pgland_shadow.mirrors (
 CREATE UNLOGGED TABLE pgland_shadow.mirror_failures (job_id bigint NOT NULL, start_id bigint NOT NULL, cause text NOT NULL);
 SELECT pgland_shadow.set_privileges(own, 'SELECT', 'pgland') FROM unnest('{pgland_shadow.mirrors, pgland_shadow.mirror_failures}'::regclass[]) own;
 
+-- The sequences are logged: in PostgreSQL 17.10, an unlogged one is unreadable after a promotion.
 CREATE FUNCTION pgland_shadow.create_mirror_state(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format($sql$
-    CREATE UNLOGGED SEQUENCE pgland_shadow.state_%1$s MINVALUE 0;
-    CREATE UNLOGGED SEQUENCE pgland_shadow.taken_%1$s MINVALUE 0;
+    CREATE SEQUENCE pgland_shadow.state_%1$s MINVALUE 0;
+    CREATE SEQUENCE pgland_shadow.taken_%1$s MINVALUE 0;
     CREATE UNLOGGED TABLE pgland_shadow.reserved_%1$s (
       sequence_oid oid, number bigint, value bigint NOT NULL, PRIMARY KEY (sequence_oid, number)) WITH (autovacuum_enabled = off)$sql$, job);
   PERFORM pgland_shadow.allow_staging(job, format('pgland_shadow.reserved_%s', job));
@@ -116,7 +117,8 @@ BEGIN
   SELECT * INTO mirror FROM pgland_shadow.mirrors WHERE job_id = job AND start_id = current_start_id;
   IF NOT FOUND AND current_setting('transaction_isolation') NOT IN ('read committed', 'read uncommitted') THEN
     BEGIN
-      IF pg_xact_status(current_start_id::text::xid8) = 'committed' THEN
+      -- A crash or a promotion removes the row of a start that the snapshot does see.
+      IF pg_xact_status(current_start_id::text::xid8) = 'committed' AND NOT pg_visible_in_snapshot(current_start_id::text::xid8, pg_current_snapshot()) THEN
         RAISE 'could not serialize access due to a concurrent pgland landing' USING ERRCODE = 'serialization_failure',
           DETAIL = 'The replacement of the table began after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
       END IF;
@@ -125,7 +127,7 @@ BEGIN
     END;
   END IF;
   cause := CASE
-    WHEN NOT FOUND THEN 'its start was rolled back'
+    WHEN NOT FOUND THEN 'its start was rolled back or lost'
     WHEN mirror.obstacle IS NOT NULL THEN mirror.obstacle
     WHEN pgland.is_runner() THEN 'another proposal wrote the table'
     WHEN changes_key THEN 'a transaction changed a key'
