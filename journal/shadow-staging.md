@@ -31,7 +31,7 @@ The floor for a logged copy is the last line plus the index build, 1.7 µs. Stag
 - `COPY` would save another 40% of the WAL, but doubles the store's CPU time and passes every row through the pgland server, whose memory would then depend on the rows' width. Not built.
 - `SET LOGGED` inserts row by row in one long transaction, so it gains nothing.
 - The view gains little, and cannot have `WHEN` conditions.
-- Inlining would be three times faster, but only for tables without triggers, and it would need its own assignment casts, constraints and generated columns. Not built.
+- Inlining straight into the copy would need its own assignment casts, constraints and generated columns. Inlining into the temporary table does not: see below.
 
 ## Rehearsing in parts
 
@@ -78,7 +78,7 @@ The longest wait on a landing was between 17.5 and 55.8 ms in the first run, and
 
 ## Tuning on 32 cores
 
-The current figures are in docs/large-changes.md. These runs led to them; each is a single run.
+Each is a single run.
 
 | Step | Result |
 | --- | --- |
@@ -98,6 +98,65 @@ Two faults showed only at 10 million rows:
 
 - Commits stalled for 1.4 to 3.8 s in the first repair after staging. It ran on all workers after the throttle had stopped, on pages that were no longer cached, and presumably logged each of them whole. It is now throttled, and staging sessions compress their page images.
 - The checker reported a wait of 685 ms on a relation lock. I blamed the cleanup: `DROP INDEX` of the guard deletes a file, and such a commit is flushed with its locks held, whatever `synchronous_commit` is. A fault run had 57 to 65 ms in that phase. The guard now moves back to the replaced table and is dropped with it. A run on 8 cores then reported 944 ms, after its load had stopped: the checker's own scan of every relation waited for the drop of the replaced tables. The first report also named a new session, so it was probably the same, but that run did not record the statement. The benchmark now keeps the load running until the cleanup has ended. The same 10-million-row update and deletion, on 8 cores at 1,500 writes/s, then passed the checker with a longest wait of 16 to 25 ms. That machine's compressing file system still stalled commits for up to 4.6 s.
+
+## Projections, repairs and the throttle
+
+The profile on an 8-core virtual machine, 1 million accounts in batches of 5,000, one run:
+
+| Step | µs a row | With a projection |
+| --- | --- | --- |
+| Find the range's end | 0.34 | the same |
+| Fill the temporary table | 0.74 | 0.96, with the expressions |
+| UPDATE, its trigger, and the capture of its keys | 3.98 | only the keys |
+| Check, key hashes | 0.86 | the same |
+| Store | 0.93 | the same |
+| Commit, which truncates | 0.54 | not measured |
+| Vacuum and both indexes | 0.59 | the same |
+
+Half was the UPDATE. A *projection* applies a plain UPDATE or DELETE while the temporary table is filled, so PostgreSQL still supplies casts, constraints and generated columns. The only trigger that it accepts is one whose body sets columns to `now()`. The mirror keeps running the real statement and trigger, and the two are compared. Storing the projection directly takes 1.38 µs, which is the floor for the first five lines.
+
+Three more changes went in with it, and were not measured alone:
+
+- A repair updates the staged row. Deleting and inserting it wrote every index, in two passes. Tables with a second unique index keep the old way.
+- Index builds use zstd. With lz4, one of 10 million rows stalled commits for 1.8 s on machines that are 2 ms apart. A build cannot be throttled otherwise.
+- The throttle tolerates 15 ms of commit latency instead of 5, and watches the rate of transaction IDs.
+
+The old throttle was wrong in both directions. With a small pool of connections customers lost 11% while latency stayed within its limit. With three nodes on 8 cores it held staging at 100,000 rows/s, although customers were only 10 ms late. I suspected the temporary tables' truncation again: 400,000 rows/s through them left a commit's latency at 0.86 ms, and storing them raised it to 1.9 ms.
+
+A rate needs a baseline, and demand changes. If a deficit outlasts a second at the slowest pace, the measured rate becomes the baseline. My first version subtracted two standard errors each time, and so gave away 6% in one landing.
+
+| 10 million live rows, one run each | Before | After |
+| --- | --- | --- |
+| 32 cores, 25,000 writes/s: time, and its share of the faster baseline | 43.0 s, 0.59 | 27.3 s, 0.31 |
+| Customers' longest latency in it | 3.8 s | 0.20 s |
+| Separate 8-core machines: staging, at 12,000 and then 10,000 writes/s | 94 s | 49 to 56 s |
+| Repairs after staging there | 10 s | 2 s |
+
+On the separate machines WAL is the limit, not CPU time: each commit crosses the network behind the staged rows. Before these changes a backfill took 433 s there, and a plain UPDATE 93 s. They sustain just under 20,000 writes/s without a landing. At that rate transactions did not drain within a fence's deadline, and the landing was refused after 49 attempts. At 10,000 writes/s it took 5 to 17 attempts. One fence spent 5.6 ms on its lock, 3.7 on snapshots, 5 on the repair, 12 on round trips and the standbys, and 3 on the swap. The standbys' check now runs beside the repair.
+
+At 43,000 writes/s the hot row went from 82% to 89%. It loses a fifth in the first two seconds, until the throttle has reacted, and a third while the mirror runs, which five attempts made 4 s. I had blamed the log's trigger. Alone, five sessions update one row 14,000 to 20,000 times a second, 13,000 times with the trigger, and 12,000 times beside staging's short transactions, so neither explains a limit of 3,500. Passing the row's lock between processes on a busy machine probably does. Not tried: a cheaper mirror from the projection.
+
+At 1 million rows the ratio is 0.82. Creating the objects, two fences and two barriers take about 0.9 s whatever the size, and the whole backfill takes 3.3 s.
+
+## An unlogged sequence after a promotion
+
+The mirror's state was an unlogged sequence, so that a crash would turn the mirror off. PostgreSQL 17.10 does not flush such a sequence's initial fork in replay. After a failover the trigger failed every write to the table with "bad magic number in sequence". The fault tests had run on 18. The sequence is now logged, and a state without its unlogged row stops the mirror.
+
+## Faults that similar tools shipped
+
+| Kind | Test |
+| --- | --- |
+| A commit is logged but not yet visible | `TestCommitThatIsNotYetVisibleIsRepaired` |
+| A slot that is recreated leaves a gap | `TestFailoverIsAGapAndChangesTheTimeline` |
+| A stuck slot fills the disk | `TestSlotIsDroppedPastTheWALLimit` |
+| Unchanged TOAST values, leaf partitions' names, rows that share an LSN | `TestChanges`, `TestLandingEqualsSerialExecution` |
+| `REPLICA IDENTITY FULL` is taken for a key | `TestFullReplicaIdentityIsNoKey` |
+| Publishing breaks customers' updates | `TestCustomersStatementsKeepWorking`, `TestReplicaIdentityWithAGeneratedColumnKeepsWritesWorking` |
+| Views, sequences and triggers are lost in a swap | `TestSwapChangesNoDefinition` |
+| The copy's foreign keys block customers | `TestLandingEqualsSerialExecution`, which deletes parents of staged rows |
+| A publication of all tables captures the copy | `TestOtherSubscribersCannotDiverge` |
+| Unique conflicts drop rows, and a backfill chases inserts | `TestMovingUniqueValuesAndNewRowsDuringStaging` |
+| Replay drops a newer change | `TestNoWriteIsLostAndNoReaderSeesHalfUnderLoad` |
 
 ## In place or by copy, for cold rows
 

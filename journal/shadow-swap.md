@@ -87,9 +87,9 @@ Every snapshot from before the swap's lock is therefore a suspect. Once the lock
 - a single statement that began its transaction, or
 - blocked by the swap, directly or through a row lock, in a statement that plans its tables. REPEATABLE READ then fails at the guard, and READ COMMITTED takes a new snapshot. Blocked sessions cannot be required to end, and at 20,000 writes/s some are always older than the lock request.
 
-I had expected the first rule to cover every statement in autocommit mode. The extended protocol sets `query_start` again at Execute, so there it differs from `xact_start`, by about as much as four pipelined statements take. A tolerance would admit the very sequence that the rule is for. The price is that long statements or REPEATABLE READ transactions which always overlap starve the swap: a test with two readers of 100 ms each did not land in 100 s. A refusal is within the promises and a wrong answer is not, so that is the default, and `allow_open_snapshots` is the other design.
+I had expected the first rule to cover every statement in autocommit mode. The extended protocol sets `query_start` again at Execute, so there it differs from `xact_start`, by about as much as four pipelined statements take. A tolerance would admit the very sequence that the rule is for. The price is that long statements or REPEATABLE READ transactions which always overlap starve the swap: a test with two readers of 100 ms each did not land in 100 s, and a fault run with one such reader on each node had 1 shadow landing in 790 s, against 22 in 640 s before. A refusal is within the promises and a wrong answer is not, so that is the default, and `allow_open_snapshots` is the other design.
 
-**On a standby, the log alone cannot do it.** Replay ends a snapshot only at a record with a conflict horizon. Before the lock record, that leaves the snapshots taken between the two. After it, the record also waits for the queries that are queued behind the lock, which hold snapshots, and PostgreSQL detects no such deadlock: the standby would stall for `max_standby_streaming_delay`. A busy primary could not even write that record, because its own blocked sessions hold back the horizon. So the fence flushes its lock record and runs the same check on each standby, after that has replayed it. Holding up the replay with a sentinel lock would cost the fence nothing, but could then only terminate the reader, not retry.
+**On a standby, the log alone cannot do it.** Replay ends a snapshot only at a record with a conflict horizon. Before the lock record, that leaves the snapshots taken between the two. After it, the record also waits for the queries that are queued behind the lock, which hold snapshots, and PostgreSQL detects no such deadlock: the standby would stall for `max_standby_streaming_delay`. A busy primary could not even write that record, because its own blocked sessions hold back the horizon. So another session flushes the lock record, and each standby runs the same check once it holds the lock. Holding up the replay with a sentinel lock would cost the fence nothing, but could then only terminate the reader, not retry.
 
 Standbys without a customer's session are not asked. Otherwise one that is distant, delayed or catching up would prevent every swap.
 
