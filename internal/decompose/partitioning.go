@@ -20,6 +20,8 @@ type Partitioning struct {
 	Name string
 	// Sources has each use of a table. All partitionings of one statement list the same tables.
 	Sources []Source
+	// RootSource is the index of the source from which the others are linked.
+	RootSource int
 	// Target is the table of an UPDATE, a DELETE or an INSERT, or nil.
 	Target *catalog.Table
 	Writes Writes
@@ -93,6 +95,7 @@ func (s *Schema) ListPartitionings(sql string) (partitionings []*Partitioning) {
 			continue
 		}
 		partitioning.Name = root.formula + " of " + root.item.reference.table.QualifiedName
+		partitioning.RootSource = slices.Index(t.listReadTables(), root.item.reference)
 		partitioning.rootIndex, partitioning.root = slices.Index(t.items, root.item), term{formula: root.formula, column: root.column}
 		if partitioning.Sources = t.link(root).listSources(); partitioning.Sources != nil {
 			partitionings = append(partitionings, &partitioning)
@@ -147,6 +150,10 @@ func (s *Schema) parsePartitioned(sql string) (*partitionedTree, error) {
 		return nil, errNotPartitioned
 	}
 	return t, nil
+}
+
+func (t *partitionedTree) listReadTables() []*reference {
+	return slices.DeleteFunc(slices.Clone(t.references), func(use *reference) bool { return use.table == nil || use.scope == any(t.insert) })
 }
 
 func (t *partitionedTree) addWrite(with *pg.WithClause, target *pg.RangeVar, fromItems []*pg.Node, where **pg.Node) {

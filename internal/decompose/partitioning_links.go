@@ -129,10 +129,7 @@ func (l *links) findRoute(unlinked *item) *Route {
 
 // listSources returns nil if different texts could be one value.
 func (l *links) listSources() (sources []Source) {
-	for _, use := range l.references {
-		if use.table == nil || use.scope == any(l.insert) {
-			continue
-		}
+	for _, use := range l.listReadTables() {
 		source := Source{Table: use.table, Columns: l.listReadColumns(use)}
 		if slices.ContainsFunc(use.table.Columns, func(column catalog.Column) bool {
 			return !column.IsDeterministic && slices.Contains(source.Columns, column.Name)

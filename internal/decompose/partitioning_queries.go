@@ -20,7 +20,7 @@ type Partition struct {
 
 // Template is SQL that lacks only a list of partitions.
 type Template struct {
-	marker            string
+	marker, keyMarker string
 	plain, withIsNull string
 }
 
@@ -38,6 +38,17 @@ func (t Template) Format(partitions []Partition) string {
 		}
 	}
 	return t.formatList(sql, cmp.Or(strings.Join(literals, ", "), "NULL"))
+}
+
+// WithKeys gives a template from [Partitioning.BuildQueriesByKey] its keys.
+func (t Template) WithKeys(keys []string) Template {
+	literals := []string{"NULL"}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		literals = append(literals, syntax.QuoteLiteral(key))
+	}
+	list := strings.Join(literals[min(len(keys), 1):], ", ")
+	t.plain, t.withIsNull = strings.ReplaceAll(t.plain, t.keyMarker, list), strings.ReplaceAll(t.withIsNull, t.keyMarker, list)
+	return t
 }
 
 // FormatUnknown returns the SQL for one value of a type, which the planner cannot see.
@@ -64,9 +75,15 @@ type PartitionQueries struct {
 }
 
 // BuildQueries returns the rewrites of p.
-func (p *Partitioning) BuildQueries() (*PartitionQueries, error) {
-	marker := newMarker()
-	queries := &PartitionQueries{Restricted: Template{marker: marker}, Output: Template{marker: marker}}
+func (p *Partitioning) BuildQueries() (*PartitionQueries, error) { return p.buildQueries(false) }
+
+// BuildQueriesByKey returns rewrites that also need the keys of all rows of the root
+// source's table that are in the partitions. That table's key has one column.
+func (p *Partitioning) BuildQueriesByKey() (*PartitionQueries, error) { return p.buildQueries(true) }
+
+func (p *Partitioning) buildQueries(listsKeys bool) (*PartitionQueries, error) {
+	marker, keyMarker := newMarker(), newMarker()
+	queries := &PartitionQueries{Restricted: Template{marker: marker, keyMarker: keyMarker}, Output: Template{marker: marker, keyMarker: keyMarker}}
 	for _, variant := range []struct {
 		test               string
 		restricted, output *string
@@ -80,7 +97,11 @@ func (p *Partitioning) BuildQueries() (*PartitionQueries, error) {
 			return nil, err
 		}
 		root := term{t.items[p.rootIndex], p.root.formula, p.root.column}
-		if err := t.link(root).addRestrictions(variant.test); err != nil {
+		proof := t.link(root)
+		if err = proof.addRestrictions(variant.test); err == nil && listsKeys && variant.test != "" {
+			err = proof.addKeyRestrictions(root, keyMarker)
+		}
+		if err != nil {
 			return nil, err
 		}
 		if *variant.restricted, err = syntax.FormatStatement(t.root); err != nil {
@@ -114,6 +135,17 @@ func (l *links) addRestrictions(test string) error {
 		}
 	}
 	return nil
+}
+
+// addKeyRestrictions limits to a list of keys each use of root's table that has root's expression.
+func (l *links) addKeyRestrictions(root term, marker string) (err error) {
+	table := root.item.reference.table
+	for _, current := range l.items {
+		if linked, isLinked := l.values[current]; isLinked && err == nil && !current.isNullable && current.reference.table == table && linked.formula == root.formula {
+			*current.block.where, err = joinConditions(listConjuncts(*current.block.where), JoinColumns(current.alias, table.Key)+" IN ("+marker+")")
+		}
+	}
+	return err
 }
 
 // qualify returns the term as an expression in its item's block.
@@ -203,6 +235,16 @@ func (q *PartitionQueries) FormatCheckOnCounts(counts []int64) string {
 func (s Source) FormatVersions(relation string, conditions ...string) string {
 	return fmt.Sprintf("SELECT %s, ROW(%s)::pg_catalog.text FROM %s pgland_rows WHERE (%s)", cmp.Or(s.Value, "NULL::pg_catalog.text"),
 		JoinColumns("", s.Columns), relation, strings.Join(slices.Concat(conditions, s.Filters, []string{"true"}), ") AND ("))
+}
+
+// FormatKeys returns a query for the partition and the key of each row of a linked
+// source's table, or with hasParameter of those that FormatVersionsByKey selects.
+func (s Source) FormatKeys(hasParameter bool) string {
+	sql := fmt.Sprintf("SELECT %s, %s FROM %s pgland_rows", s.Value, JoinColumns("", s.Table.Key), s.Table.QualifiedName)
+	if hasParameter {
+		sql += " WHERE " + strings.Join((&reference{table: s.Table}).listKeyTests(0), " AND ")
+	}
+	return sql
 }
 
 // FormatVersionsByKey is FormatVersions for the keys in its parameter, a jsonb

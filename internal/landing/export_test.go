@@ -19,6 +19,9 @@ func (l *Landing) PreferPartitions() {
 	l.budgetLevel, l.groupRepair = initialBudgetLevel, groupRepairPolicy{isAllowed: true}
 }
 
+// UsePartitionIndex says whether the next attempt finds partitions by key.
+func (l *Landing) UsePartitionIndex(isUsed bool) { l.partitions.hasSlowPartitions = isUsed }
+
 // PreferSummary makes the next attempt act as if partitions of the busy table had been too slow.
 func (l *Landing) PreferSummary(busyTable string) {
 	l.PreferPartitions()

@@ -53,6 +53,8 @@ type partitionTracker struct {
 	queries      *decompose.PartitionQueries
 	record       *partitionRecord
 	cursor       *snapshotCursor
+	// index is nil unless an earlier attempt found the partitions slow to read.
+	index *partitionIndex
 	// rows has the keys of each partition's rows. They are empty except in an UPDATE or a DELETE.
 	rows map[decompose.Partition][][]string
 
@@ -128,6 +130,9 @@ func (t *partitionTracker) scanOutput(ctx context.Context) (output columns, err 
 	startedAt := time.Now()
 	output, err = t.cursor.evaluate(ctx, t.session.GetConnection(), t.limitOutput(t.queries.WholeOutput), nil)
 	t.rows, t.roundsTimeout = map[decompose.Partition][][]string{}, max(maxRoundsPerScan*time.Since(startedAt), minRoundsTimeout)
+	if err == nil && t.partitions.hasSlowPartitions {
+		err = t.buildIndex(ctx)
+	}
 	return output, err
 }
 
@@ -156,6 +161,8 @@ func (t *partitionTracker) storeRows(output columns) error {
 // t.cursor and next, and clears the pending keys. A nil next is the present.
 func (t *partitionTracker) listChanged(ctx context.Context, next *snapshotCursor) (partitionSet, error) {
 	batch, versions := &pgx.Batch{}, make([][2]columns, len(t.trackers))
+	var indexRows columns
+	t.queueIndexUpdate(batch, next, &indexRows)
 	for index, tracker := range t.trackers {
 		if len(tracker.pending) > 0 {
 			query, keys := newColumnQuery(t.partitioning.Sources[index].FormatVersionsByKey(), 2), tracker.pending.listColumns(len(tracker.unit.Table.Key))
@@ -169,6 +176,9 @@ func (t *partitionTracker) listChanged(ctx context.Context, next *snapshotCursor
 		return changed, nil
 	} else if err := t.session.GetConnection().SendBatch(ctx, batch).Close(); err != nil {
 		return nil, err
+	}
+	if t.index != nil {
+		t.index.add(indexRows)
 	}
 	// A route can lack an index too.
 	if t.roundsTimeout -= time.Since(startedAt); t.roundsTimeout < 0 && time.Since(startedAt) > t.lander.Limits.FenceTimeout {
@@ -214,11 +224,9 @@ func (t *partitionTracker) newConflict(source decompose.Source, cause string) er
 	}
 }
 
-// newSlowPartitionConflict names the first linked source, which is the one to index.
 func (t *partitionTracker) newSlowPartitionConflict(duration time.Duration) error {
 	t.partitions.hasSlowPartitions = true
-	index := slices.IndexFunc(t.partitioning.Sources, func(source decompose.Source) bool { return source.Value != "" })
-	return t.newConflict(t.partitioning.Sources[index], fmt.Sprintf(
+	return t.newConflict(t.partitioning.Sources[t.partitioning.RootSource], fmt.Sprintf(
 		"reading the rows for the changed values of %s takes %s: it needs an index, or has too many rows with one value",
 		t.partitioning.Name, duration.Round(time.Millisecond)))
 }
@@ -229,7 +237,8 @@ func (t *partitionTracker) evaluateOutput(ctx context.Context, cursor *snapshotC
 		return nil, err
 	}
 	startedAt := time.Now()
-	output, err := cursor.evaluate(ctx, t.session.GetConnection(), t.limitOutput(t.queries.Output.Format(changed.list())), nil)
+	_, sql := t.formatQueries(changed)
+	output, err := cursor.evaluate(ctx, t.session.GetConnection(), t.limitOutput(sql), nil)
 	duration := time.Since(startedAt)
 	if t.roundsTimeout -= duration; t.fastestEvaluation == 0 || duration < t.fastestEvaluation {
 		t.fastestEvaluation = duration

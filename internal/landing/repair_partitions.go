@@ -81,5 +81,6 @@ func (r *partitionRepair) finish(ctx context.Context) (string, columns, error) {
 	for partition := range r.rows {
 		changed[partition] = true
 	}
-	return r.queries.Restricted.Format(changed.list()), nil, err
+	sql, _ := r.formatQueries(changed)
+	return sql, nil, err
 }

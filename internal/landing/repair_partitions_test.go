@@ -112,7 +112,12 @@ func TestPartitionedStepsEqualPlainExecution(t *testing.T) {
 		"distinct check": check + `SELECT FROM orders HAVING count(DISTINCT user_id) % 2 = count(*) FILTER (WHERE amount > 0) % 2`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			compareWithPlainExecution(t, source, (*landing.Landing).PreferPartitions, (*landing.Landing).IsPartitioned)
+			usesIndex := false
+			compareWithPlainExecution(t, source, func(current *landing.Landing) {
+				usesIndex = !usesIndex
+				current.PreferPartitions()
+				current.UsePartitionIndex(usesIndex)
+			}, (*landing.Landing).IsPartitioned)
 		})
 	}
 }
@@ -218,4 +223,15 @@ func TestErrorOfAPartitionedStatementIsNoRefusal(t *testing.T) {
 		}
 	}
 	assert.False(t, current.IsPartitioned())
+}
+
+func TestPartitionWithoutAnIndexIsFoundByKey(t *testing.T) {
+	f := newFixture(t, shopTablesSQL+`INSERT INTO users SELECT id, 'u' || least(id, 4999), 0 FROM generate_series(1, 5000) id; ANALYZE users;`)
+	current := f.lander.NewLanding(f.preparePartitioned(`DELETE FROM users WHERE id NOT IN (SELECT min(id) FROM users GROUP BY md5(email));`, 1))
+	current.PreferPartitions()
+	current.UsePartitionIndex(true)
+	f.beforeFence = func() { f.write(`INSERT INTO users VALUES (0, 'u7', 0)`) }
+	_, err := current.Attempt(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, "0", f.queryText(`SELECT string_agg(id::text, ' ') FROM users WHERE email = 'u7'`))
 }

@@ -220,8 +220,7 @@ func (s *partitionedStatement) catchUp(ctx context.Context) error {
 
 func (s *partitionedStatement) verifyRowCount() error {
 	if count := s.countRows(); count > maxFencedRowFactor*s.fencedRowCount {
-		index := slices.IndexFunc(s.partitioning.Sources, func(source decompose.Source) bool { return source.Value != "" })
-		return s.newConflict(s.partitioning.Sources[index], fmt.Sprintf("customers' writes gave a statement %d further rows", count))
+		return s.newConflict(s.partitioning.Sources[s.partitioning.RootSource], fmt.Sprintf("customers' writes gave a statement %d further rows", count))
 	}
 	return nil
 }
@@ -246,7 +245,11 @@ func (s *partitionedStatement) finish(ctx context.Context) error {
 	for partition := range s.rows {
 		changed[partition] = true
 	}
-	s.transaction.ReplaceQuery(execution.Step{Kind: execution.StepStatement, Index: s.step.Index + 1}, s.formatPart(changed.list()))
+	sql := emptyStatement
+	if len(changed) > 0 {
+		sql, _ = s.formatQueries(changed)
+	}
+	s.transaction.ReplaceQuery(execution.Step{Kind: execution.StepStatement, Index: s.step.Index + 1}, sql)
 	return err
 }
 
