@@ -30,25 +30,42 @@ func (t *partitionTracker) buildIndex(ctx context.Context) error {
 	if err != nil {
 		return wrapRewriteError(err)
 	}
-	rows, err := t.cursor.evaluate(ctx, t.session.GetConnection(), newColumnQuery(fmt.Sprintf("%s LIMIT %d", root.FormatKeys(false), maxIndexedRows+1), 2), nil)
-	if err == nil && rows.countRows() <= maxIndexedRows {
-		t.index = &partitionIndex{queries: queries, keys: map[decompose.Partition][]string{}}
-		t.index.add(rows)
+	// The watchdog could not interrupt the cursor's one large value. What changed
+	// since its snapshot is pending, and so is added by the first round.
+	index := &partitionIndex{queries: queries, keys: map[decompose.Partition][]string{}}
+	rows, _ := t.session.GetConnection().Query(ctx, fmt.Sprintf("SELECT value::pg_catalog.text, key::pg_catalog.text FROM (%s) keys (value, key) LIMIT %d",
+		root.FormatKeys(false), maxIndexedRows+1))
+	var value *string
+	var key string
+	tag, err := pgx.ForEachRow(rows, []any{&value, &key}, func() error {
+		index.add(value, key)
+		return nil
+	})
+	if tag.RowsAffected() <= maxIndexedRows {
+		t.index = index
 	}
 	return err
 }
 
-func (i *partitionIndex) add(rows columns) {
-	for index := range rows.countRows() {
-		partition := newPartition(rows[0][index])
-		i.keys[partition] = append(i.keys[partition], *rows[1][index])
-	}
+func (i *partitionIndex) add(value *string, key string) {
+	i.keys[newPartition(value)] = append(i.keys[newPartition(value)], key)
 }
 
-// queueIndexUpdate stores in rows the partitions that the pending keys have in next.
-func (t *partitionTracker) queueIndexUpdate(batch *pgx.Batch, next *snapshotCursor, rows *columns) {
+// queueIndexUpdate reads the partitions that the pending keys have in t.cursor and
+// in next. The caller calls apply when batch has run.
+func (t *partitionTracker) queueIndexUpdate(batch *pgx.Batch, next *snapshotCursor) (apply func()) {
+	var versions [2]columns
 	if pending := t.trackers[t.partitioning.RootSource].pending; t.index != nil && len(pending) > 0 {
-		next.queue(batch, newColumnQuery(t.partitioning.Sources[t.partitioning.RootSource].FormatKeys(true), 2), pending.listColumns(1), rows)
+		query, keys := newColumnQuery(t.partitioning.Sources[t.partitioning.RootSource].FormatKeys(true), 2), pending.listColumns(1)
+		t.cursor.queue(batch, query, keys, &versions[0])
+		next.queue(batch, query, keys, &versions[1])
+	}
+	return func() {
+		for _, rows := range versions {
+			for index := range rows.countRows() {
+				t.index.add(rows[0][index], *rows[1][index])
+			}
+		}
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 const (
 	// maxPartitionRows bounds the rows of a step whose partitions are listed in SQL text.
 	maxPartitionRows = 50_000
+	// maxLockedOutputRows bounds a result while rows may be locked: the watchdog cannot interrupt its conversion.
+	maxLockedOutputRows = 5000
 	// A step's rounds may take maxRoundsPerScan times as long as its scan, and at least minRoundsTimeout.
 	maxRoundsPerScan = 4
 	minRoundsTimeout = time.Second
@@ -120,7 +122,7 @@ func (t *partitionTracker) findValueType(ctx context.Context, candidate *decompo
 }
 
 // scanOutput chooses the partitioning, and returns the output of all partitions.
-func (t *partitionTracker) scanOutput(ctx context.Context) (output columns, err error) {
+func (t *partitionTracker) scanOutput(ctx context.Context, maxRows int) (output columns, err error) {
 	if err := t.choosePartitioning(ctx); err != nil {
 		return nil, err
 	}
@@ -128,7 +130,7 @@ func (t *partitionTracker) scanOutput(ctx context.Context) (output columns, err 
 		return nil, err
 	}
 	startedAt := time.Now()
-	output, err = t.cursor.evaluate(ctx, t.session.GetConnection(), t.limitOutput(t.queries.WholeOutput), nil)
+	output, err = t.queryOutput(ctx, t.cursor, t.queries.WholeOutput, maxRows)
 	t.rows, t.roundsTimeout = map[decompose.Partition][][]string{}, max(maxRoundsPerScan*time.Since(startedAt), minRoundsTimeout)
 	if err == nil && t.partitions.hasSlowPartitions {
 		err = t.buildIndex(ctx)
@@ -136,16 +138,18 @@ func (t *partitionTracker) scanOutput(ctx context.Context) (output columns, err 
 	return output, err
 }
 
-func (t *partitionTracker) limitOutput(sql string) columnQuery {
+func (t *partitionTracker) queryOutput(ctx context.Context, cursor *snapshotCursor, sql string, maxRows int) (columns, error) {
 	// With a LIMIT directly above it, the planner would prefer nested loops.
-	return newColumnQuery(fmt.Sprintf("WITH output AS MATERIALIZED (%s) SELECT * FROM output LIMIT %d", sql, maxPartitionRows+1), t.queries.ColumnCount)
+	query := newColumnQuery(fmt.Sprintf("WITH output AS MATERIALIZED (%s) SELECT * FROM output LIMIT %d", sql, maxRows+1), t.queries.ColumnCount)
+	output, err := cursor.evaluate(ctx, t.session.GetConnection(), query, nil)
+	if output.countRows() > maxRows {
+		return nil, t.reject("it has more than %d rows", maxRows)
+	}
+	return output, err
 }
 
 // storeRows adds a result of the output query to t.rows.
-func (t *partitionTracker) storeRows(output columns) error {
-	if output.countRows() > maxPartitionRows || len(t.rows) > maxPartitionRows {
-		return t.reject("it has more than %d rows", maxPartitionRows)
-	}
+func (t *partitionTracker) storeRows(output columns) {
 	keys := output[1:].listRows()
 	for index, value := range output[0] {
 		var key []string
@@ -154,15 +158,13 @@ func (t *partitionTracker) storeRows(output columns) error {
 		}
 		t.rows[newPartition(value)] = append(t.rows[newPartition(value)], key)
 	}
-	return nil
 }
 
 // listChanged returns the partitions in which a pending key's row differs between
 // t.cursor and next, and clears the pending keys. A nil next is the present.
 func (t *partitionTracker) listChanged(ctx context.Context, next *snapshotCursor) (partitionSet, error) {
 	batch, versions := &pgx.Batch{}, make([][2]columns, len(t.trackers))
-	var indexRows columns
-	t.queueIndexUpdate(batch, next, &indexRows)
+	updateIndex := t.queueIndexUpdate(batch, next)
 	for index, tracker := range t.trackers {
 		if len(tracker.pending) > 0 {
 			query, keys := newColumnQuery(t.partitioning.Sources[index].FormatVersionsByKey(), 2), tracker.pending.listColumns(len(tracker.unit.Table.Key))
@@ -177,9 +179,7 @@ func (t *partitionTracker) listChanged(ctx context.Context, next *snapshotCursor
 	} else if err := t.session.GetConnection().SendBatch(ctx, batch).Close(); err != nil {
 		return nil, err
 	}
-	if t.index != nil {
-		t.index.add(indexRows)
-	}
+	updateIndex()
 	// A route can lack an index too.
 	if t.roundsTimeout -= time.Since(startedAt); t.roundsTimeout < 0 && time.Since(startedAt) > t.lander.Limits.FenceTimeout {
 		return nil, t.newSlowPartitionConflict(time.Since(startedAt))
@@ -238,7 +238,7 @@ func (t *partitionTracker) evaluateOutput(ctx context.Context, cursor *snapshotC
 	}
 	startedAt := time.Now()
 	_, sql := t.formatQueries(changed)
-	output, err := cursor.evaluate(ctx, t.session.GetConnection(), t.limitOutput(sql), nil)
+	output, err := t.queryOutput(ctx, cursor, sql, maxLockedOutputRows)
 	duration := time.Since(startedAt)
 	if t.roundsTimeout -= duration; t.fastestEvaluation == 0 || duration < t.fastestEvaluation {
 		t.fastestEvaluation = duration
@@ -264,5 +264,6 @@ func (t *partitionTracker) updateRows(ctx context.Context, next *snapshotCursor,
 		return err
 	}
 	maps.DeleteFunc(t.rows, func(partition decompose.Partition, _ [][]string) bool { return changed[partition] })
-	return t.storeRows(output)
+	t.storeRows(output)
+	return nil
 }

@@ -13,14 +13,15 @@ type partitionRepair struct {
 }
 
 func (r *partitionRepair) scan(ctx context.Context) error {
-	output, err := r.scanOutput(ctx)
+	output, err := r.scanOutput(ctx, maxLockedOutputRows)
 	if err != nil {
 		return err
 	} else if r.partitioning.CountsRows {
 		r.counts = make([]int64, len(output))
 		return r.addCounts(output, 1)
 	}
-	return r.storeRows(output)
+	r.storeRows(output)
+	return nil
 }
 
 func (r *partitionRepair) addCounts(output columns, sign int64) error {

@@ -56,13 +56,11 @@ func (a *attempt) restrictStatements(ctx context.Context) error {
 	}
 	a.early.watch = a.lander.Index.Watch(&footprint.Footprint{}, since)
 	for _, statement := range a.statements {
-		output, err := statement.scanOutput(ctx)
-		if err == nil {
-			err = statement.storeRows(output)
-		}
+		output, err := statement.scanOutput(ctx, maxPartitionRows)
 		if err != nil {
 			return a.program.TranslateError(statement.step, err)
 		}
+		statement.storeRows(output)
 	}
 	program, file := *a.plan.program, *a.plan.program.File
 	program.File, file.Statements = &file, slices.Clone(file.Statements)
