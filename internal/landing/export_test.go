@@ -3,6 +3,8 @@ package landing
 import (
 	"context"
 	"time"
+
+	"github.com/pgland/pgland/internal/execution"
 )
 
 // WaitForSessionResets returns when every released session is idle or closed.
@@ -22,15 +24,16 @@ func (l *Landing) PreferPartitions() {
 // UsePartitionIndex says whether the next attempt finds partitions by key.
 func (l *Landing) UsePartitionIndex(isUsed bool) { l.partitions.hasSlowPartitions = isUsed }
 
-// PreferSummary makes the next attempt act as if partitions of the busy table had been too slow.
-func (l *Landing) PreferSummary(busyTable string) {
+// PreferSummary makes the next attempt act as if a split's deferred row had made a fence time out.
+func (l *Landing) PreferSummary() {
 	l.PreferPartitions()
-	l.partitions.hasSlowPartitions, l.partitions.busyTables = true, []string{busyTable}
+	l.partitions.lostAttemptCount = 0
+	l.partitions.recordFailure(&ContentionError{Kind: ContentionTimeout}, &attempt{isFenced: true, plan: plan{deferredRows: []execution.RowLock{{}}}})
 }
 
 // IsSummarized reports whether an attempt after PreferSummary would use a summary.
 func (l *Landing) IsSummarized() bool {
-	l.PreferSummary("public.orders")
+	l.PreferSummary()
 	return l.newPlanner(l.newRewriter()).buildPlan().hasSummary()
 }
 

@@ -60,7 +60,10 @@ type partitionRecord struct {
 }
 
 func (h *partitionHistory) recordFailure(contention *ContentionError, failed *attempt) {
-	if h.lostAttemptCount > 0 || contention.Kind == ContentionConflict || (contention.Kind == ContentionTimeout && !failed.isFenced) {
+	// The rows that a split deferred can be too slow for the fence, without any conflict.
+	hasSlowSplit := contention.Kind == ContentionTimeout && failed.isFenced && len(failed.plan.deferredRows) > 0
+	h.hasSlowPartitions = h.hasSlowPartitions || hasSlowSplit
+	if h.lostAttemptCount > 0 || hasSlowSplit || contention.Kind == ContentionConflict || (contention.Kind == ContentionTimeout && !failed.isFenced) {
 		h.lostAttemptCount++
 	}
 	if failed.plan.hasSummary() && failed.isFenced && contention.Kind == ContentionTimeout {

@@ -132,7 +132,7 @@ func TestSummarizedStatementsEqualPlainExecution(t *testing.T) {
 		"own table": `UPDATE orders SET amount = (SELECT count(*) FROM orders WHERE amount = 5) WHERE id = 1;`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			compareWithPlainExecution(t, source, func(current *landing.Landing) { current.PreferSummary("public.orders") }, (*landing.Landing).IsSummarized)
+			compareWithPlainExecution(t, source, (*landing.Landing).PreferSummary, (*landing.Landing).IsSummarized)
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
 )
@@ -33,6 +34,9 @@ func (r *rewriter) planSummarySplit(p planner, plans []*partitionPlan, firstFenc
 		return nil
 	}
 	summary := r.schema.FindSummary(sql, r.isBusy)
+	if summary == nil && r.partitions.hasSlowPartitions {
+		summary = r.schema.FindSummary(sql, func(*catalog.Table) bool { return true })
+	}
 	if summary == nil {
 		return nil
 	}
