@@ -21,8 +21,10 @@ func (l *Landing) PreferPartitions() {
 	l.budgetLevel, l.groupRepair = initialBudgetLevel, groupRepairPolicy{isAllowed: true}
 }
 
-// UsePartitionIndex says whether the next attempt finds partitions by key.
-func (l *Landing) UsePartitionIndex(isUsed bool) { l.partitions.hasSlowPartitions = isUsed }
+// UsePartitionIndex says whether the next attempt finds partitions by key. It rules out a summary.
+func (l *Landing) UsePartitionIndex(isUsed bool) {
+	l.partitions.hasSlowPartitions, l.partitions.summaryOverrunCount = isUsed, maxSummaryOverruns
+}
 
 // PreferSummary makes the next attempt act as if a split's deferred row had made a fence time out.
 func (l *Landing) PreferSummary() {
