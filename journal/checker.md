@@ -75,8 +75,8 @@ standbys cut off, which makes the window as long as the test likes.
 Raw latency cannot show P5: customers stall for over 100 ms with no landing at all. The
 checker samples `pg_blocking_pids` every 3 ms while a landing has a transaction open, and
 follows chains of waiters. Sampling gives two bounds for each wait. Only the lower one
-fails a run, and the report counts the waits whose bounds straddle the limit. A gap
-between samples adds at most seven intervals to the lower bound, because the suite pauses whole
+fails a run, and the report counts the waits whose bounds straddle the limit. At first, a gap
+between samples added at most seven intervals to the lower bound, because the suite pauses whole
 primaries, and that wait is not the landing's doing.
 
 Queries from the checker left many waits undecided, because the network and the checker's own
@@ -94,3 +94,27 @@ short `deadlock_timeout` that it needs changes when customers cancel autovacuum.
 The tighter bounds found their first problem at once: with a 35 ms deadline, a customer waited at least
 44.5 ms. Ending a session and waking a row's queue adds 10 ms or more on a busy machine. The deadline
 is now 30 ms.
+
+### Deciding the remaining waits
+
+The first audit left 89 of 255,925 waits undecided, and its sampler had three weaknesses: the cap also
+excused a primary without CPU time, a report could not say why a wait was long, and `pg_sleep` slept
+through a backward step of the clock.
+
+| Change | Effect |
+| --- | --- |
+| The suite records each pause, kill and power loss of a node. Only there does the cap apply. | Any other stall counts in full, which is stricter. |
+| A wait starts at the latest `pg_locks.waitstart` along its chain of blockers. | The start is exact. After a gap of over seven intervals it tightens only the lower bound, because a second reader pointed out that the statement may have waited for another lock in the gap. |
+| One statement's waits for one landing are summed. | Stricter |
+| The interval is 1 ms once a landing has blocked for 30 ms. | The end is known to about 2 ms if the sampler has a CPU. Counting ten samples instead never fired in time on a busy machine. |
+| The next call is always queued on the connection. | No gap each second while the checker lacks CPU time |
+| A second session cancels the sampler when it is overdue on the checker's clock but not on the node's. | Sampling resumes after a backward step. |
+| Each sample reads the landing's and the watchdog's state and CPU time from `/proc`. | Nearly every wait above 40 ms turned out to be a landing that was runnable without a CPU. |
+
+The changes were not measured one by one. Seed 142 had one undecided wait of 15,795 with them, and
+seed 143 none of 12,560. What remains is a sampler that is itself descheduled just as the wait ends:
+43 of 3,342 waits with three times as many runnable processes as cores. Real-time priority for the sampler
+would close that gap. The test machines do not permit raising `RLIMIT_RTPRIO`, so it was left out.
+
+The sampler is not free. It takes the lock manager's partition locks, as the watchdog does, and
+blocks the landing if it is descheduled there. That error is towards longer waits.
