@@ -72,7 +72,6 @@ func newFaultsCommand() *cobra.Command {
 	flags.StringVar(&cluster.Executable, "pgland", "bin/pgland-failpoints", "pgland program built with -tags failpoints")
 	flags.StringVar(&directory, "dir", "", "where to create the cluster's directory (default: the temporary directory)")
 	flags.BoolVar(&cluster.Patroni, "patroni", false, "let Patroni and etcd manage the database nodes")
-	flags.BoolVar(&options.Traffic.Checker.AllowsOpenSnapshots, "allow-open-snapshots", false, "let swaps commit beside the readers' snapshots, which are then always long")
 	flags.IntVar(&cluster.NodeCount, "nodes", cluster.NodeCount, "number of database nodes")
 	flags.Int64Var(&dataset.AccountCount, "accounts", defaultFaultAccountCount, "number of accounts in the dataset")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "kinds of faults (default: all)")
@@ -139,6 +138,7 @@ func addTrafficFlags(command *cobra.Command, options *faults.TrafficOptions) {
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the run")
 	flags.Float64Var(&options.WriteRate, "rate", faults.DefaultWriteRate, "customers' row writes per second")
+	flags.BoolVar(&options.Checker.AllowsOpenSnapshots, "allow-open-snapshots", false, "test servers that have scheduler.shadow.allow_open_snapshots, with readers whose snapshots are always long")
 	flags.IntVar(&options.AuthorCount, "authors", faults.DefaultAuthorCount, "number of clients that submit proposals")
 }
 
