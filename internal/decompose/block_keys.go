@@ -33,7 +33,8 @@ func (t *blockTree) isNotNull(value term) bool {
 		return false
 	} else if value.item.reference != nil {
 		table := value.item.reference.table
-		return table.Columns[table.FindColumn(value.column)].IsNotNull
+		test, _ := parseExpression(value.formula + " IS NOT NULL") // The formula is a quoted name.
+		return table.Columns[table.FindColumn(value.column)].IsNotNull || slices.Contains(value.item.filters, syntax.FormatExpression(test))
 	}
 	definition := value.getDefinition()
 	if definition == nil {

@@ -39,6 +39,8 @@ var partitioningCases = map[string]string{
 	`DELETE FROM accounts WHERE id IN (SELECT id FROM accounts ORDER BY balance, id LIMIT 3)`:                                                            `id -`,
 	`DELETE FROM accounts WHERE id IN (SELECT id FROM (SELECT id, rank() OVER (ORDER BY balance) FROM accounts) r WHERE rank > 4)`:                       `id -`,
 	`DELETE FROM customers WHERE id NOT IN (SELECT customer_id FROM accounts WHERE balance = 1)`:                                                         `id -`,
+	`DELETE FROM customers WHERE id NOT IN (SELECT a.customer_id FROM accounts a WHERE a.customer_id IS NOT NULL AND balance = 1)`:                       `id customer_id`,
+	`DELETE FROM customers WHERE id NOT IN (SELECT customer_id FROM accounts WHERE customer_id IS NOT NULL OR balance = 1)`:                              `id -`,
 	`DELETE FROM customers WHERE (id IN (SELECT customer_id FROM accounts WHERE balance = 1)) IS NULL`:                                                   `id -`,
 	`DELETE FROM accounts WHERE id NOT IN (SELECT min(id) FILTER (WHERE balance > 0) FROM accounts GROUP BY status)`:                                     `id -`,
 	`DELETE FROM accounts WHERE id IN (SELECT max(id) + 1 FROM accounts GROUP BY status)`:                                                                `id -`,
