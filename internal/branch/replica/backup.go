@@ -196,7 +196,8 @@ func (r *Replica) copyServer(ctx context.Context, source *source, request backup
 	if err := group.Wait(); !errors.Is(err, errComplete) {
 		return nil, err
 	}
-	return result, postgres.GetAccount().TakeOwnership(result.directory + "/") // The slash follows a symbolic link.
+	// The slash follows a symbolic link.
+	return result, errors.Join(resetConfiguration(result.directory), postgres.GetAccount().TakeOwnership(result.directory+"/"))
 }
 
 // supportsZstd returns false after an error, which the next command on connection reports.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net"
 	"os"
@@ -171,7 +172,18 @@ type Server struct {
 	destroyOnce sync.Once
 }
 
-// newServer opens a volume, and replaces its configuration.
+// resetConfiguration replaces the primary's files in a base backup. All other volumes descend from one.
+func resetConfiguration(directory string) (err error) {
+	instance := postgres.Instance{DataDirectory: directory}
+	for name, content := range map[string]string{
+		"postgresql.conf": "", "postgresql.auto.conf": "", "pg_ident.conf": "", "pg_hba.conf": "local all all trust\n",
+	} {
+		err = errors.Join(err, instance.WriteFile(name, content))
+	}
+	return err
+}
+
+// newServer opens a volume, and replaces its settings.
 func (l *launcher) newServer(directory string, extraSettings postgres.Settings) (*Server, error) {
 	profile := l.profile.Load()
 	server := &Server{Superuser: profile.superuser, launcher: l, exited: make(chan struct{})}
@@ -185,15 +197,9 @@ func (l *launcher) newServer(directory string, extraSettings postgres.Settings) 
 			settings[strings.ToLower(name)] = value
 		}
 	}
-	for name, content := range map[string]string{
-		"postgresql.conf": "", "postgresql.auto.conf": "", "pg_ident.conf": "",
-		"pg_hba.conf": "local all all trust\n",
-	} {
-		if err := server.WriteFile(name, content); err != nil {
-			return nil, err
-		}
-	}
-	err := errors.Join(server.Configure(settings), postgres.GetAccount().TakeOwnership(filepath.Join(directory, "pg_wal")))
+	err := errors.Join(
+		os.Truncate(filepath.Join(directory, "postgresql.conf"), 0), server.Configure(settings),
+		postgres.GetAccount().TakeOwnership(filepath.Join(directory, "pg_wal")))
 	if err == nil {
 		server.handle, err = os.Open(directory)
 	}
@@ -257,13 +263,22 @@ func (s *Server) DescribeExit() error {
 
 // waitForStatus waits until postmaster.pid shows "standby" or "ready".
 func (s *Server) waitForStatus(ctx context.Context, status string) error {
+	return s.waitForLockFile(ctx, func(content []byte, _ error) bool { // The file may not exist yet.
+		return strings.HasSuffix(strings.TrimSpace(string(content)), "\n"+status)
+	})
+}
+
+// waitForLockFile waits until matches accepts the result of reading postmaster.pid.
+func (s *Server) waitForLockFile(ctx context.Context, matches func(content []byte, err error) bool) error {
 	for startedAt := time.Now(); ; {
-		content, _ := os.ReadFile(filepath.Join(s.DataDirectory, "postmaster.pid")) // It may not exist yet.
-		if strings.HasSuffix(strings.TrimSpace(string(content)), "\n"+status) {
+		if matches(os.ReadFile(filepath.Join(s.DataDirectory, "postmaster.pid"))) {
 			return nil
 		}
 		select {
 		case <-s.exited:
+			if matches(os.ReadFile(filepath.Join(s.DataDirectory, "postmaster.pid"))) && s.exitErr == nil {
+				return nil
+			}
 			return s.DescribeExit()
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -277,15 +292,12 @@ func (s *Server) shutDown(ctx context.Context) error {
 	if err := s.process.Signal(syscall.SIGINT); err != nil {
 		return err
 	}
-	select {
-	case <-s.exited:
-		if s.exitErr != nil {
-			return s.DescribeExit()
-		}
-		return s.handle.Close()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	// The postmaster deletes the file after its last child has exited, and some
+	// time before its memory is freed. pg_control shows whether it succeeded.
+	if err := s.waitForLockFile(ctx, func(_ []byte, err error) bool { return errors.Is(err, fs.ErrNotExist) }); err != nil {
+		return err
 	}
+	return s.handle.Close()
 }
 
 // Destroy stops the server and deletes its volume, in the background.
