@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
+	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/config/duration"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/model"
@@ -17,13 +18,17 @@ import (
 
 func TestBranchShowsExactlyTheCommitsBeforeItsPoint(t *testing.T) {
 	t.Parallel()
-	for _, spareCount := range []int{0, 1} {
-		t.Run(fmt.Sprintf("%d spares", spareCount), func(t *testing.T) {
+	for _, test := range []struct {
+		kind       string
+		spareCount int
+	}{{storage.Auto, 0}, {storage.Auto, 1}, {storage.Btrfs, 1}, {storage.Reflink, 1}, {storage.Copy, 1}} {
+		t.Run(fmt.Sprintf("%s with %d spares", test.kind, test.spareCount), func(t *testing.T) {
 			t.Parallel()
+			branchtest.OpenStorage(t, test.kind)
 			f := newFixture(t, 0, postgres.Settings{"wal_keep_size": "2GB"})
 			startLSN := f.getFlushLSN()
 			config := f.newConfig()
-			config.SpareCount, config.SnapshotInterval = spareCount, duration.Duration(time.Millisecond)
+			config.Storage, config.SpareCount, config.SnapshotInterval = test.kind, test.spareCount, duration.Duration(time.Millisecond)
 			branchtest.RunHost(t, config)
 			f.waitForHost(config.Name, isReady)
 			f.startTraffic()

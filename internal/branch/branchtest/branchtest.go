@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/branch/host"
+	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/pgtest"
 )
 
@@ -40,6 +41,21 @@ func NewConfig(t testing.TB, serviceURL string) host.Config {
 		t.Cleanup(func() { assert.NoError(t, os.RemoveAll(config.DataDirectory)) })
 	}
 	return config
+}
+
+// OpenStorage returns a driver and its new directory. It skips the test where kind does not work.
+func OpenStorage(t testing.TB, kind string) (storage.Driver, string) {
+	t.Helper()
+	directory, err := os.MkdirTemp(os.Getenv(DirectoryVariable), "storage")
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(directory)) })
+	driver, _, err := storage.Open(t.Context(), kind, directory)
+	if err != nil && kind != storage.Copy && kind != storage.Auto {
+		t.Skipf("%v; %s can name another file system", err, DirectoryVariable)
+	}
+	require.NoError(t, err)
+	t.Cleanup(driver.Close)
+	return driver, directory
 }
 
 // StartHost runs a host with the result of [NewConfig] until the test ends. It

@@ -17,15 +17,7 @@ func TestClonesAreIndependent(t *testing.T) {
 	for _, kind := range []string{storage.Pages, storage.Btrfs, storage.Reflink, storage.Copy} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			directory, err := os.MkdirTemp(os.Getenv(branchtest.DirectoryVariable), "storage")
-			require.NoError(t, err)
-			defer func() { assert.NoError(t, os.RemoveAll(directory)) }()
-			driver, _, err := storage.Open(t.Context(), kind, directory)
-			if err != nil && kind != storage.Copy {
-				t.Skipf("%v; set %s to a file system that supports it", err, branchtest.DirectoryVariable)
-			}
-			require.NoError(t, err)
-			defer driver.Close()
+			driver, directory := branchtest.OpenStorage(t, kind)
 
 			source, target := filepath.Join(directory, "source"), filepath.Join(directory, "target")
 			require.NoError(t, driver.Create(source))
