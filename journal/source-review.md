@@ -83,7 +83,7 @@ Another model continued with the errors that customers can get, every caveat in 
 | | Breaks | Finding | Shown by | Outcome |
 | --- | --- | --- | --- | --- |
 | 17 | Customers' writes | A landing's rollback made a customer's `UPDATE` fail with `XX000`. | gdb | [Fixed](customer-errors.md) for the rehearsal's rows |
-| 18 | A valid proposal | The same error, from a customer's rollback, refused a proposal. | Reading | Fixed, with no test |
+| 18 | A valid proposal | The same error, from a customer's rollback, refused a proposal. | Reading | Fixed |
 | 19 | Customers' transactions | The swap held a lock on a table while it queued for a stronger one, so a holder's `ANALYZE`, `LOCK` or `TRUNCATE` lost a deadlock at once. | Plain SQL | Fixed for one table, and for `ANALYZE`. **Open** for `LOCK` or `TRUNCATE` with several tables. |
 | 20 | Customers' transactions | Enrolment used `ALTER PUBLICATION`, which locks the publication until the commit. All transactions that created tables waited for each other. | `prepared_xacts` hung | Fixed |
 | 21 | Customers' DDL | `SET EXPRESSION` of a virtual column failed, because the table is published. | `generated_virtual` | Fixed |
