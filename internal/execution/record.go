@@ -17,7 +17,7 @@ const maxSampleValueBytes = 1024
 // parseRecord parses record_out's text for a row of table. It returns nil for nil.
 func parseRecord(table *catalog.Table, text *string) (model.Row, error) {
 	if text == nil {
-		return nil, nil //nolint:nilnil // An absent row is a nil map.
+		return nil, nil // An absent row is a nil map.
 	}
 	row := make(model.Row, len(table.Columns))
 	scanner := pgtype.NewCompositeTextScanner(nil, []byte(*text))

@@ -17,7 +17,7 @@ import (
 
 // prober runs queries that may fail without aborting the caller's transaction.
 type prober struct {
-	ctx      context.Context //nolint:containedctx // It lives only for one call of RecordBaseline.
+	ctx      context.Context // It lives only for one call of RecordBaseline.
 	querier  Session
 	limits   Limits
 	deadline time.Time

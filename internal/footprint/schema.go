@@ -29,7 +29,7 @@ var (
 // schema loads, on demand, the definitions that the catalog lacks, and caches
 // them with it. After a failed query it returns empty results, and err is set.
 type schema struct {
-	ctx     context.Context //nolint:containedctx // It lives only for one call of Analyze.
+	ctx     context.Context // It lives only for one call of Analyze.
 	querier catalog.Querier
 	catalog *catalog.Catalog
 	err     error

@@ -154,7 +154,7 @@ func (a *attempt) openRepairs(ctx context.Context) error {
 		case planned.aggregation != nil:
 			repair.checkRepair = &totalRepair{attempt: a, repairPlan: planned, trackers: repair.trackers}
 		default:
-			repair.checkRepair = &rowRepair{attempt: a, step: planned.step, tracker: repair.trackers[0]}
+			repair.checkRepair = &rowRepair{attempt: a, tracker: repair.trackers[0]}
 		}
 		a.repairs = append(a.repairs, repair)
 	}

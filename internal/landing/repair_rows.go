@@ -19,7 +19,6 @@ const maxFailingKeys = 1000
 // the commit if it passed when it was last evaluated and has not changed since.
 type rowRepair struct {
 	*attempt
-	step    execution.Step
 	tracker *changeTracker
 	// restrictedSQL is the check for the keys in its parameter.
 	restrictedSQL string

@@ -51,7 +51,7 @@ func (c columns) formatJSON() string {
 	for index, values := range c {
 		arrays[index] = append([]*string{}, values...)
 	}
-	text, _ := json.Marshal(arrays) //nolint:errchkjson // Strings can always be encoded.
+	text, _ := json.Marshal(arrays) // Strings can always be encoded.
 	return string(text)
 }
 

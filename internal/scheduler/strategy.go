@@ -141,7 +141,7 @@ func (s *strategySwitch) prepare(ctx context.Context, contendedFor time.Duration
 		})
 	}
 	if s.staged == nil {
-		return nil, nil //nolint:nilnil // There is no refusal.
+		return nil, nil // There is no refusal.
 	}
 	startedAt := time.Now()
 	result, err := s.staged.Prepare(ctx)

@@ -11,6 +11,7 @@ import (
 	"text/template"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -25,7 +26,6 @@ const (
 	// interval is divided by fastIntervalDivisor.
 	fastSamplingShare   = 0.6
 	fastIntervalDivisor = 3
-	queryCanceled       = "57014"
 )
 
 //go:embed wait_sampler.sql
@@ -96,7 +96,7 @@ func (s *sampleStream) read(ctx context.Context, connection *pgconn.PgConn, cons
 			s.latest.Store(&streamPosition{connection.PID(), next.SentAt.Add(s.interval), receivedAt})
 			consume(next, receivedAt)
 		case *pgproto3.ErrorResponse:
-			if message.Code != queryCanceled {
+			if message.Code != pgerrcode.QueryCanceled {
 				return pgconn.ErrorResponseToPgError(message)
 			}
 		case *pgproto3.ReadyForQuery:
