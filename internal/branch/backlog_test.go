@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/branch/storage"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/process"
 	"github.com/pgland/pgland/model"
@@ -57,7 +58,7 @@ func TestLaggingHostDoesNotFillItsDisk(t *testing.T) {
 			assert.Greater(t, freeBytes, int64(16<<20))
 
 			require.NoError(t, process.SignalAll(stopped, syscall.SIGCONT))
-			assert.Equal(t, 7, queryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT min(balance) FROM accounts"))
+			assert.Equal(t, 7, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT min(balance) FROM accounts"))
 			assert.Equal(t, test.expectedBackupCount, f.getBaseBackupCount(config.Name))
 		})
 	}

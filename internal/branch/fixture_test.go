@@ -117,18 +117,6 @@ func (f *fixture) connect(opened *branch.Branch) *pgx.Conn {
 	return connection
 }
 
-func queryValue[T any](t *testing.T, connection *pgx.Conn, sql string, arguments ...any) (value T) {
-	t.Helper()
-	require.NoError(t, connection.QueryRow(t.Context(), sql, arguments...).Scan(&value), sql)
-	return value
-}
-
-func execute(t *testing.T, connection *pgx.Conn, sql string) {
-	t.Helper()
-	_, err := connection.Exec(t.Context(), sql)
-	require.NoError(t, err, sql)
-}
-
 // waitUntil polls state that belongs to another process.
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
@@ -194,15 +182,15 @@ func (f *fixture) verifyContents(opened *branch.Branch, startLSN pglogrepl.LSN) 
 	defer onPrimary.Close(f.ctx)
 	defer onBranch.Close(f.ctx)
 	// A commit record precedes the visibility of its transaction.
-	lastID := queryValue[int64](f.t, onPrimary, "SELECT pg_current_xact_id()::text::bigint")
+	lastID := pgtest.QueryValue[int64](f.t, onPrimary, "SELECT pg_current_xact_id()::text::bigint")
 	f.waitUntil("earlier transactions have ended", func() bool {
-		return queryValue[int64](f.t, onPrimary, "SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint") > lastID
+		return pgtest.QueryValue[int64](f.t, onPrimary, "SELECT pg_snapshot_xmin(pg_current_snapshot())::text::bigint") > lastID
 	})
-	expected := queryValue[string](f.t, onPrimary, digestSQL+` WHERE transaction_id NOT IN (
+	expected := pgtest.QueryValue[string](f.t, onPrimary, digestSQL+` WHERE transaction_id NOT IN (
 		SELECT xid::text::bigint FROM pg_get_wal_records_info($1, pg_current_wal_flush_lsn()) WHERE record_type = 'COMMIT' AND end_lsn > $2)
 		AND transaction_id < $3`, startLSN, opened.Point.LSN, lastID)
-	assert.Equal(f.t, expected, queryValue[string](f.t, onBranch, digestSQL), "transfers at %s", opened.Point.LSN)
-	assert.Zero(f.t, queryValue[int](f.t, onBranch, `SELECT count(*) FROM accounts
+	assert.Equal(f.t, expected, pgtest.QueryValue[string](f.t, onBranch, digestSQL), "transfers at %s", opened.Point.LSN)
+	assert.Zero(f.t, pgtest.QueryValue[int](f.t, onBranch, `SELECT count(*) FROM accounts
 		WHERE balance <> (SELECT coalesce(sum(amount), 0) FROM transfers WHERE account_id = id)`), "accounts at %s", opened.Point.LSN)
 }
 

@@ -39,27 +39,27 @@ func TestBranchIsIsolated(t *testing.T) {
 	branchtest.RunHost(t, config)
 	opened := f.openBranch(runnerRole)
 	connection := f.connect(opened)
-	execute(t, connection, "SET ROLE app; SET lock_timeout = '1min'")
+	pgtest.Execute(t, connection, "SET ROLE app; SET lock_timeout = '1min'")
 
 	t.Run("writes stay on the branch", func(t *testing.T) {
-		execute(t, f.connect(f.openBranch(postgres.Superuser)), "UPDATE accounts SET balance = 5 WHERE id = 1")
-		assert.Zero(t, queryValue[int](t, f.Connect(t), "SELECT balance FROM accounts WHERE id = 1"))
-		assert.Zero(t, queryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT balance FROM accounts WHERE id = 1"))
+		pgtest.Execute(t, f.connect(f.openBranch(postgres.Superuser)), "UPDATE accounts SET balance = 5 WHERE id = 1")
+		assert.Zero(t, pgtest.QueryValue[int](t, f.Connect(t), "SELECT balance FROM accounts WHERE id = 1"))
+		assert.Zero(t, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT balance FROM accounts WHERE id = 1"))
 	})
 	t.Run("a prepared transaction is rolled back", func(t *testing.T) {
-		assert.Zero(t, queryValue[int](t, connection, "SELECT balance FROM accounts WHERE id = 7 FOR UPDATE"))
+		assert.Zero(t, pgtest.QueryValue[int](t, connection, "SELECT balance FROM accounts WHERE id = 7 FOR UPDATE"))
 		f.Primary.Exec(t, "COMMIT PREPARED 'o''pen'")
-		assert.Equal(t, 7, queryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT balance FROM accounts WHERE id = 7"))
+		assert.Equal(t, 7, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT balance FROM accounts WHERE id = 7"))
 	})
 	t.Run("settings and the schema version are the primary's", func(t *testing.T) {
 		for name, expected := range map[string]string{
 			"timezone": "Asia/Tokyo", "track_functions": "all", "track_counts": "on",
 			"archive_mode": "off", "max_logical_replication_workers": "0", "listen_addresses": "",
 		} {
-			assert.Equal(t, expected, queryValue[string](t, connection, "SELECT current_setting($1)", name), name)
+			assert.Equal(t, expected, pgtest.QueryValue[string](t, connection, "SELECT current_setting($1)", name), name)
 		}
 		const versionSQL = "SELECT pgland.get_schema_version()::text"
-		assert.Equal(t, queryValue[string](t, f.Connect(t), versionSQL), queryValue[string](t, f.connect(f.openBranch(postgres.Superuser)), versionSQL))
+		assert.Equal(t, pgtest.QueryValue[string](t, f.Connect(t), versionSQL), pgtest.QueryValue[string](t, f.connect(f.openBranch(postgres.Superuser)), versionSQL))
 	})
 	t.Run("foreign servers are unreachable", func(t *testing.T) {
 		onPrimary := pgtest.Connect(t, f.database.AppURL)
@@ -67,7 +67,7 @@ func TestBranchIsIsolated(t *testing.T) {
 			"SELECT count(*) FROM remote_accounts":                            "has no handler",
 			"SELECT * FROM dblink('production', 'SELECT 1') AS t (n integer)": "disabled on a branch",
 		} {
-			execute(t, onPrimary, sql)
+			pgtest.Execute(t, onPrimary, sql)
 			_, err := connection.Exec(f.ctx, sql)
 			assert.ErrorContains(t, err, expected)
 		}
@@ -115,13 +115,13 @@ func TestHostCostsThePrimaryNoQuorumAndNoSlot(t *testing.T) {
 	branchtest.RunHost(t, config)
 	f.openBranch(runnerRole)
 	admin := f.Connect(t)
-	assert.Zero(t, queryValue[int](t, admin, "SELECT count(*) FROM pg_replication_slots"))
+	assert.Zero(t, pgtest.QueryValue[int](t, admin, "SELECT count(*) FROM pg_replication_slots"))
 
-	execute(t, admin, "ALTER SYSTEM SET synchronous_standby_names = '*'")
-	execute(t, admin, "SELECT pg_reload_conf()")
+	pgtest.Execute(t, admin, "ALTER SYSTEM SET synchronous_standby_names = '*'")
+	pgtest.Execute(t, admin, "SELECT pg_reload_conf()")
 	f.waitUntil("the host matches synchronous_standby_names", func() bool {
-		return queryValue[bool](t, admin, "SELECT EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE sync_priority = 0 AND flush_lsn IS NULL AND write_lsn IS NOT NULL)") &&
-			queryValue[string](t, f.Connect(t), "SHOW synchronous_standby_names") == "*"
+		return pgtest.QueryValue[bool](t, admin, "SELECT EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE sync_priority = 0 AND flush_lsn IS NULL AND write_lsn IS NOT NULL)") &&
+			pgtest.QueryValue[string](t, f.Connect(t), "SHOW synchronous_standby_names") == "*"
 	})
 	writer, committed := f.Connect(t), make(chan error, 1)
 	go func() {
@@ -129,20 +129,20 @@ func TestHostCostsThePrimaryNoQuorumAndNoSlot(t *testing.T) {
 		committed <- err
 	}()
 	const waitSQL = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = $1)"
-	f.waitUntil("the commit waits for a standby", func() bool { return queryValue[bool](t, admin, waitSQL, writer.PgConn().PID()) })
+	f.waitUntil("the commit waits for a standby", func() bool { return pgtest.QueryValue[bool](t, admin, waitSQL, writer.PgConn().PID()) })
 	lsn := f.getFlushLSN()
 	f.waitUntil("the host has reported the commit's WAL", func() bool {
-		return queryValue[bool](t, admin, "SELECT write_lsn >= $1 AND backend_xmin IS NULL FROM pg_stat_replication", lsn)
+		return pgtest.QueryValue[bool](t, admin, "SELECT write_lsn >= $1 AND backend_xmin IS NULL FROM pg_stat_replication", lsn)
 	})
-	assert.True(t, queryValue[bool](t, admin, waitSQL, writer.PgConn().PID()), "the host acknowledged a synchronous commit")
-	execute(t, admin, "ALTER SYSTEM RESET synchronous_standby_names")
-	execute(t, admin, "SELECT pg_reload_conf()")
+	assert.True(t, pgtest.QueryValue[bool](t, admin, waitSQL, writer.PgConn().PID()), "the host acknowledged a synchronous commit")
+	pgtest.Execute(t, admin, "ALTER SYSTEM RESET synchronous_standby_names")
+	pgtest.Execute(t, admin, "SELECT pg_reload_conf()")
 	require.NoError(t, <-committed)
 
 	// A clean shutdown waits for each WAL sender's client.
 	f.Primary.Stop(t)
 	f.Primary.Start(t)
-	assert.Equal(t, 1, queryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT balance FROM accounts WHERE id = 1"))
+	assert.Equal(t, 1, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT balance FROM accounts WHERE id = 1"))
 }
 
 func TestHostUsesNoPathOfThePrimary(t *testing.T) {
@@ -160,13 +160,13 @@ func TestHostUsesNoPathOfThePrimary(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(location)) })
 	require.NoError(t, postgres.GetAccount().TakeOwnership(location))
-	execute(t, admin, "CREATE TABLESPACE archive LOCATION '"+location+"'")
-	execute(t, admin, "ALTER TABLE accounts SET TABLESPACE archive")
+	pgtest.Execute(t, admin, "CREATE TABLESPACE archive LOCATION '"+location+"'")
+	pgtest.Execute(t, admin, "ALTER TABLE accounts SET TABLESPACE archive")
 	branchtest.StartHost(t, f.serviceURL)
 
-	execute(t, f.connect(f.openBranch(postgres.Superuser)), "DELETE FROM accounts; CHECKPOINT")
-	execute(t, admin, "INSERT INTO accounts VALUES (201, 0)")
-	assert.Equal(t, 201, queryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT count(*) FROM accounts"))
+	pgtest.Execute(t, f.connect(f.openBranch(postgres.Superuser)), "DELETE FROM accounts; CHECKPOINT")
+	pgtest.Execute(t, admin, "INSERT INTO accounts VALUES (201, 0)")
+	assert.Equal(t, 201, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT count(*) FROM accounts"))
 }
 
 func TestReplayNeverWritesToATablespaceOfThePrimary(t *testing.T) {
@@ -193,7 +193,7 @@ func TestReplayNeverWritesToATablespaceOfThePrimary(t *testing.T) {
 			require.NoError(t, errors.Join(os.Truncate(paths[0], 0), os.Chtimes(paths[0], modifiedAt, modifiedAt)))
 
 			branchtest.RunHost(t, config)
-			assert.True(t, queryValue[bool](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT to_regclass('archived') IS NOT NULL"))
+			assert.True(t, pgtest.QueryValue[bool](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT to_regclass('archived') IS NOT NULL"))
 			info, err := os.Stat(paths[0])
 			require.NoError(t, err)
 			assert.Equal(t, modifiedAt, info.ModTime())
@@ -215,7 +215,7 @@ func TestBranchFollowsAReloadOfThePrimarysSettings(t *testing.T) {
 			time.Sleep(time.Second)
 			opened := f.openBranch(runnerRole)
 			defer opened.Close(f.ctx)
-			return queryValue[string](t, f.connect(opened), "SHOW timezone") == zone
+			return pgtest.QueryValue[string](t, f.connect(opened), "SHOW timezone") == zone
 		})
 	}
 }

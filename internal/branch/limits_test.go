@@ -16,6 +16,7 @@ import (
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/config/duration"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/model"
 )
@@ -65,7 +66,7 @@ func TestOpenWaitsWithAStatus(t *testing.T) {
 	f.openAfterWait("bob", "max_branch_count (2)", func() { require.NoError(t, second.Close(f.ctx)) })
 
 	require.NoError(t, hostapi.SetDraining(f.ctx, f.pool, config.Name, true))
-	execute(t, f.connect(third), "SELECT 'a drained host keeps its branches'")
+	pgtest.Execute(t, f.connect(third), "SELECT 'a drained host keeps its branches'")
 	require.NoError(t, third.Close(f.ctx))
 	f.openAfterWait("eve", "is draining", func() { require.NoError(t, hostapi.SetDraining(f.ctx, f.pool, config.Name, false)) })
 	assert.ErrorContains(t, hostapi.SetDraining(f.ctx, f.pool, "unknown", true), `no branch host has the name "unknown"`)
@@ -95,7 +96,7 @@ func TestRunawayRehearsalHarmsNoOtherBranch(t *testing.T) {
 	_, err = connection.Exec(f.ctx, "CREATE TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 50000); SELECT pg_sleep(1000)")
 	require.Error(t, err)
 	assert.ErrorContains(t, runaway.Err(f.ctx), "max_branch_disk_mb (64)")
-	execute(t, neighbor, "UPDATE accounts SET balance = 1")
+	pgtest.Execute(t, neighbor, "UPDATE accounts SET balance = 1")
 }
 
 func TestHostCollectsExpiredBranches(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/branch/host"
 	"github.com/pgland/pgland/internal/branch/storage"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/process"
 )
@@ -153,7 +154,7 @@ func TestBranchConnectionsUseTLS(t *testing.T) {
 	defer trustingFleet.Close()
 	assert.Contains(t, f.getWaitStatus("certificate"), "unknown authority")
 	f.fleet = trustingFleet
-	assert.Equal(t, runnerRole, queryValue[string](t, f.connect(f.openBranch(runnerRole)), "SELECT session_user"))
+	assert.Equal(t, runnerRole, pgtest.QueryValue[string](t, f.connect(f.openBranch(runnerRole)), "SELECT session_user"))
 }
 
 func TestHostRefusesAForeignDataDirectory(t *testing.T) {

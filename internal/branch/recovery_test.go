@@ -13,6 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/config/duration"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/model"
 )
@@ -71,7 +72,7 @@ func TestHostFollowsFailoverAndDropsAbandonedBranches(t *testing.T) {
 	require.NoError(t, err)
 	defer current.Close(f.ctx)
 	assert.EqualValues(t, 2, current.Point.Timeline)
-	assert.True(t, queryValue[bool](t, f.connect(current), "SELECT to_regclass('lost') IS NULL"))
+	assert.True(t, pgtest.QueryValue[bool](t, f.connect(current), "SELECT to_regclass('lost') IS NULL"))
 	f.waitUntil("the abandoned branch is dropped", func() bool { return abandoned.Err(f.ctx) != nil })
 	assert.ErrorContains(t, abandoned.Err(f.ctx), "a failover abandoned")
 	assert.NoError(t, survivor.Err(f.ctx))
@@ -79,7 +80,7 @@ func TestHostFollowsFailoverAndDropsAbandonedBranches(t *testing.T) {
 
 	f.startTraffic()
 	f.waitForSnapshot(config.Name)
-	execute(t, f.Connect(t), "ALTER TABLE transfers ADD COLUMN serial_number bigserial UNIQUE")
+	pgtest.Execute(t, f.Connect(t), "ALTER TABLE transfers ADD COLUMN serial_number bigserial UNIQUE")
 	f.waitForSnapshot(config.Name)
 	last := f.openBranch(postgres.Superuser)
 	f.verifyContents(last, startLSN)
@@ -112,7 +113,7 @@ func TestHostCatchesUpAfterRestart(t *testing.T) {
 		// No MinLSN: the host must not serve its old snapshot.
 		opened, err := f.fleet.Open(f.ctx, branch.Request{LoginRole: postgres.Superuser})
 		require.NoError(t, err)
-		assert.Equal(t, step.balance, queryValue[string](t, f.connect(opened), "SELECT min(balance)::text FROM accounts"), step.name)
+		assert.Equal(t, step.balance, pgtest.QueryValue[string](t, f.connect(opened), "SELECT min(balance)::text FROM accounts"), step.name)
 		assert.Equal(t, step.expectedBackupCount, f.getBaseBackupCount(config.Name), step.name)
 		require.NoError(t, opened.Close(f.ctx))
 	}
@@ -131,7 +132,7 @@ func TestHostsCascadeAndSurviveTheLossOfTheirUpstream(t *testing.T) {
 	}
 	f.waitForHost("c", func(status model.BranchHost) bool { return status.Upstream == "a" })
 	admin := f.Connect(t)
-	f.waitUntil("one host streams from the primary", func() bool { return queryValue[int](t, admin, "SELECT count(*) FROM pg_stat_replication") == 1 })
+	f.waitUntil("one host streams from the primary", func() bool { return pgtest.QueryValue[int](t, admin, "SELECT count(*) FROM pg_stat_replication") == 1 })
 
 	f.startTraffic()
 	hostNames := map[string]bool{}
@@ -163,7 +164,7 @@ func TestHostSeedsFromAStandbyThatReturns(t *testing.T) {
 	}
 	admin := f.Connect(t)
 	const checkpointSQL = "SELECT checkpoint_lsn::text FROM pg_control_checkpoint()"
-	checkpointLSN := queryValue[string](t, admin, checkpointSQL)
+	checkpointLSN := pgtest.QueryValue[string](t, admin, checkpointSQL)
 	// One statement keeps the primary busy, whatever delays this test.
 	writer, done := f.Connect(t), make(chan error)
 	go func() {
@@ -173,10 +174,10 @@ func TestHostSeedsFromAStandbyThatReturns(t *testing.T) {
 	config := f.newConfig()
 	branchtest.RunHost(t, config)
 	f.waitForHost(config.Name, func(status model.BranchHost) bool { return strings.Contains(status.Detail, "spread checkpoint") })
-	queryValue[bool](t, admin, "SELECT pg_cancel_backend($1)", writer.PgConn().PID())
+	pgtest.QueryValue[bool](t, admin, "SELECT pg_cancel_backend($1)", writer.PgConn().PID())
 	require.ErrorContains(t, <-done, "canceling statement")
 
 	f.Standbys[0].Start(t)
-	assert.Equal(t, 50000, queryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT count(*) FROM filler"))
-	assert.Equal(t, checkpointLSN, queryValue[string](t, admin, checkpointSQL), "the busy primary must not be made to checkpoint quickly")
+	assert.Equal(t, 50000, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT count(*) FROM filler"))
+	assert.Equal(t, checkpointLSN, pgtest.QueryValue[string](t, admin, checkpointSQL), "the busy primary must not be made to checkpoint quickly")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
 )
 
 const serverIdentitySQL = "SELECT pg_postmaster_start_time()::text"
@@ -39,19 +40,19 @@ func TestServerIsReusedOnlyWithoutATrace(t *testing.T) {
 		// A server is also given up if its sessions are slow to exit.
 		f.waitUntil("a server is reused", func() bool {
 			first, connection := f.openRollbackBranch(minLSN)
-			identity := queryValue[string](t, connection, serverIdentitySQL)
-			execute(t, connection, "SELECT pg_advisory_lock(1); BEGIN; "+updateSQL)
+			identity := pgtest.QueryValue[string](t, connection, serverIdentitySQL)
+			pgtest.Execute(t, connection, "SELECT pg_advisory_lock(1); BEGIN; "+updateSQL)
 			require.NoError(t, first.Close(f.ctx))
 
 			second, connection := f.openRollbackBranch(minLSN)
 			defer second.Close(f.ctx)
-			execute(t, connection, "BEGIN")
-			assert.Zero(t, queryValue[int](t, connection, stateSQL))
+			pgtest.Execute(t, connection, "BEGIN")
+			assert.Zero(t, pgtest.QueryValue[int](t, connection, stateSQL))
 			config := second.ConnConfig.Copy()
 			config.Password = first.ConnConfig.Password
 			_, err := pgx.ConnectConfig(f.ctx, config)
 			require.ErrorContains(t, err, "password authentication failed")
-			return queryValue[string](t, connection, serverIdentitySQL) == identity
+			return pgtest.QueryValue[string](t, connection, serverIdentitySQL) == identity
 		})
 	})
 	for name, sql := range map[string]string{
@@ -62,41 +63,41 @@ func TestServerIsReusedOnlyWithoutATrace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			first, connection := f.openRollbackBranch(minLSN)
-			identity := queryValue[string](t, connection, serverIdentitySQL)
-			execute(t, connection, sql)
+			identity := pgtest.QueryValue[string](t, connection, serverIdentitySQL)
+			pgtest.Execute(t, connection, sql)
 			require.NoError(t, first.Close(f.ctx))
 			second, connection := f.openRollbackBranch(minLSN)
 			defer second.Close(f.ctx)
-			assert.NotEqual(t, identity, queryValue[string](t, connection, serverIdentitySQL))
+			assert.NotEqual(t, identity, pgtest.QueryValue[string](t, connection, serverIdentitySQL))
 		})
 	}
 	t.Run("not while a statement runs", func(t *testing.T) {
 		first, connection := f.openRollbackBranch(minLSN)
-		identity := queryValue[string](t, connection, serverIdentitySQL)
+		identity := pgtest.QueryValue[string](t, connection, serverIdentitySQL)
 		observer := f.connect(first)
 		var client sync.WaitGroup
 		client.Go(func() { _, _ = connection.Exec(f.ctx, "SELECT pg_sleep(600)") })
 		f.waitUntil("the statement runs", func() bool {
-			return queryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')")
+			return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')")
 		})
 		require.NoError(t, first.Close(f.ctx))
 		client.Wait()
 		second, connection := f.openRollbackBranch(minLSN)
 		defer second.Close(f.ctx)
-		assert.NotEqual(t, identity, queryValue[string](t, connection, serverIdentitySQL))
+		assert.NotEqual(t, identity, pgtest.QueryValue[string](t, connection, serverIdentitySQL))
 	})
 	t.Run("setval is for unused servers only", func(t *testing.T) {
 		first, connection := f.openRollbackBranch(minLSN)
 		_, err := connection.Exec(f.ctx, "SELECT setval('numbers', 5)")
 		require.ErrorContains(t, err, "permission denied for function setval")
-		execute(t, connection, "BEGIN; SELECT nextval('numbers'); ROLLBACK")
+		pgtest.Execute(t, connection, "BEGIN; SELECT nextval('numbers'); ROLLBACK")
 		require.NoError(t, first.Close(f.ctx))
 		exclusive, err := f.fleet.Open(f.ctx, branch.Request{LoginRole: installtest.AppRole, MinLSN: minLSN})
 		require.NoError(t, err)
 		defer exclusive.Close(f.ctx)
 		connection = f.connect(exclusive)
-		assert.Equal(t, 1, queryValue[int](t, connection, "SELECT nextval('numbers')"))
-		execute(t, connection, "SELECT setval('numbers', 5)")
+		assert.Equal(t, 1, pgtest.QueryValue[int](t, connection, "SELECT nextval('numbers')"))
+		pgtest.Execute(t, connection, "SELECT setval('numbers', 5)")
 	})
 }
 
@@ -106,7 +107,7 @@ func TestQueuedRequestsSeeTheirOwnCommitsAndNoOtherBranch(t *testing.T) {
 	branchtest.RunHost(t, f.newConfig())
 	// A long rehearsal must not hold up the queue.
 	_, holder := f.openRollbackBranch(0)
-	execute(t, holder, "BEGIN; UPDATE accounts SET balance = -1")
+	pgtest.Execute(t, holder, "BEGIN; UPDATE accounts SET balance = -1")
 
 	const clientCount, roundCount = 12, 3
 	var identities sync.Map
@@ -116,12 +117,12 @@ func TestQueuedRequestsSeeTheirOwnCommitsAndNoOtherBranch(t *testing.T) {
 			onPrimary := f.Connect(t)
 			clients.Go(func() {
 				for round := 1; round <= roundCount; round++ {
-					execute(t, onPrimary, fmt.Sprintf("UPDATE accounts SET balance = %d WHERE id = %d", round, id))
+					pgtest.Execute(t, onPrimary, fmt.Sprintf("UPDATE accounts SET balance = %d WHERE id = %d", round, id))
 					opened, connection := f.openRollbackBranch(f.getFlushLSN())
-					execute(t, connection, "BEGIN; SELECT FROM accounts FOR UPDATE NOWAIT")
-					assert.Equal(t, round, queryValue[int](t, connection, "SELECT balance FROM accounts WHERE id = $1", id))
-					assert.Equal(t, 1, queryValue[int](t, connection, "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance"))
-					identities.Store(queryValue[string](t, connection, serverIdentitySQL), true)
+					pgtest.Execute(t, connection, "BEGIN; SELECT FROM accounts FOR UPDATE NOWAIT")
+					assert.Equal(t, round, pgtest.QueryValue[int](t, connection, "SELECT balance FROM accounts WHERE id = $1", id))
+					assert.Equal(t, 1, pgtest.QueryValue[int](t, connection, "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance"))
+					identities.Store(pgtest.QueryValue[string](t, connection, serverIdentitySQL), true)
 					assert.NoError(t, opened.Close(f.ctx))
 				}
 			})

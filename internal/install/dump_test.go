@@ -37,9 +37,9 @@ func TestRolesThatCouldDumpStillCan(t *testing.T) {
 	backup := connectNewRole(t, database, `GRANT SELECT ON ALL TABLES IN SCHEMA public TO %s`)
 	member := connectNewRole(t, database, `GRANT app TO %s`)
 	service := pgtest.Connect(t, database.ServiceURL)
-	execute(t, service, `SELECT pgland.update_dump_members()`)
+	pgtest.Execute(t, service, `SELECT pgland.update_dump_members()`)
 	database.Exec(t, `INSERT INTO pgland.branch_hosts (name, token_seed, status) VALUES ('host', 'seed', '{}')`)
-	key := queryValue[string](t, service, `SELECT encode(key, 'hex') FROM pgland.secret_key`)
+	key := pgtest.QueryValue[string](t, service, `SELECT encode(key, 'hex') FROM pgland.secret_key`)
 	for _, role := range []string{installtest.AppRole, backup.Config().User, member.Config().User} {
 		dump, err := runAs(t, database.Database, role, "pg_dump")
 		require.NoError(t, err, "%.500s", dump)
@@ -57,7 +57,7 @@ func TestRolesThatCouldDumpStillCan(t *testing.T) {
 		`DROP TABLE private.salaries; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY`,
 	} {
 		database.Exec(t, script)
-		execute(t, service, `SELECT pgland.update_dump_members()`)
+		pgtest.Execute(t, service, `SELECT pgland.update_dump_members()`)
 		_, err = backup.Exec(t.Context(), `SELECT FROM pgland.rehearsals`)
 		require.ErrorContains(t, err, "permission denied", script)
 	}
@@ -78,13 +78,13 @@ func TestOwnerRestoresItsDump(t *testing.T) {
 		assert.Contains(t, command, " pgland", "only pgland's own objects need a superuser")
 	}
 	customer := pgtest.Connect(t, restored.GetRoleURL(installtest.AppRole, installtest.Password))
-	execute(t, customer, `UPDATE accounts SET balance = balance + 1; UPDATE history SET note = ''`)
-	assert.Equal(t, 202, queryValue[int](t, customer, `SELECT sum(balance) FROM accounts`))
+	pgtest.Execute(t, customer, `UPDATE accounts SET balance = balance + 1; UPDATE history SET note = ''`)
+	assert.Equal(t, 202, pgtest.QueryValue[int](t, customer, `SELECT sum(balance) FROM accounts`))
 
 	_, err = install.Install(t.Context(), restored.URL, install.Options{})
 	require.ErrorContains(t, err, "run `pgland uninstall --force` first")
 	require.NoError(t, install.Uninstall(t.Context(), restored.URL, true))
-	execute(t, customer, `UPDATE accounts SET balance = 0`)
+	pgtest.Execute(t, customer, `UPDATE accounts SET balance = 0`)
 }
 
 func TestTablesAreRestoredBesidePgland(t *testing.T) {
@@ -95,5 +95,5 @@ func TestTablesAreRestoredBesidePgland(t *testing.T) {
 	database.Exec(t, `DROP TABLE history, ledger`)
 	output, err := runAs(t, database.Database, installtest.AppRole, "pg_restore", "--exit-on-error", dumpPath)
 	require.NoError(t, err, output)
-	assert.Zero(t, queryValue[int](t, database.Connect(t), countUnenrolledSQL))
+	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), countUnenrolledSQL))
 }

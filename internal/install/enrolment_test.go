@@ -29,8 +29,8 @@ func TestNewTablesAreEnrolledByTheirCreation(t *testing.T) {
 		"dynamic":   `DO $$ BEGIN EXECUTE 'CREATE TABLE dynamic (id int)'; END $$`,
 		"own.inner": `CREATE SCHEMA own CREATE TABLE "inner" (id int)`,
 	} {
-		execute(t, customer, script)
-		assert.Zero(t, queryValue[int](t, customer, countUnenrolledSQL), script)
+		pgtest.Execute(t, customer, script)
+		assert.Zero(t, pgtest.QueryValue[int](t, customer, countUnenrolledSQL), script)
 		requireGateOnlyAtCommit(t, customer, landing, `INSERT INTO `+table+` VALUES (7)`)
 	}
 }
@@ -48,10 +48,10 @@ func TestTableCanBecomeUnlogged(t *testing.T) {
 		{`ALTER TABLE sessions SET LOGGED -- not kept SET UNLOGGED`, ""},
 		{`ALTER TABLE IF EXISTS missing.kept SET UNLOGGED`, ""},
 	} {
-		execute(t, customer, test.script)
-		assert.Zero(t, queryValue[int](t, customer, countUnenrolledSQL), test.script)
+		pgtest.Execute(t, customer, test.script)
+		assert.Zero(t, pgtest.QueryValue[int](t, customer, countUnenrolledSQL), test.script)
 		assert.Equal(t, test.expectedUnpublished,
-			queryValue[string](t, customer, `SELECT coalesce(string_agg(table_name, ' '), '') FROM pgland.enrolment WHERE coverage = 'none'`))
+			pgtest.QueryValue[string](t, customer, `SELECT coalesce(string_agg(table_name, ' '), '') FROM pgland.enrolment WHERE coverage = 'none'`))
 	}
 }
 
@@ -83,11 +83,11 @@ func TestWritesWithDisabledTriggersStillPassTheGate(t *testing.T) {
 
 	// Across transactions, proposals cannot use the table meanwhile.
 	before := loadCatalog(t, database.RunnerURL)
-	execute(t, customer, `ALTER TABLE notes DISABLE TRIGGER ALL`)
+	pgtest.Execute(t, customer, `ALTER TABLE notes DISABLE TRIGGER ALL`)
 	disabled := loadCatalog(t, database.RunnerURL)
 	assert.Greater(t, disabled.SchemaVersion, before.SchemaVersion)
 	assert.False(t, disabled.FindTable("", "notes").IsEnrolled)
-	execute(t, customer, `ALTER TABLE notes ENABLE TRIGGER ALL`)
+	pgtest.Execute(t, customer, `ALTER TABLE notes ENABLE TRIGGER ALL`)
 	assert.True(t, loadCatalog(t, database.RunnerURL).FindTable("", "notes").IsEnrolled)
 }
 
@@ -99,16 +99,16 @@ func TestSchemaChangesOfUnrelatedTablesDoNotWaitForEachOther(t *testing.T) {
 		ALTER TABLE keyless_%[1]d ADD PRIMARY KEY (id); ALTER TABLE keyed_%[1]d SET UNLOGGED`
 	database := installtest.NewDatabase(t, `CREATE TABLE old_1 (id int PRIMARY KEY); CREATE TABLE old_2 (id int PRIMARY KEY)`)
 	first, second := pgtest.Connect(t, database.AppURL), pgtest.Connect(t, database.AppURL)
-	execute(t, first, fmt.Sprintf(script, 1))
-	execute(t, second, fmt.Sprintf(script, 2)+`; COMMIT`)
-	execute(t, first, `COMMIT`)
-	assert.Zero(t, queryValue[int](t, first, countUnenrolledSQL))
+	pgtest.Execute(t, first, fmt.Sprintf(script, 1))
+	pgtest.Execute(t, second, fmt.Sprintf(script, 2)+`; COMMIT`)
+	pgtest.Execute(t, first, `COMMIT`)
+	assert.Zero(t, pgtest.QueryValue[int](t, first, countUnenrolledSQL))
 	const membersSQL = `SELECT string_agg(concat(pubname, ' ', tablename), ', ' ORDER BY pubname, tablename) FROM pg_publication_tables`
-	assert.Equal(t, "pgland_keyed keyless_1, pgland_keyed keyless_2, pgland_keyless old_1, pgland_keyless old_2", queryValue[string](t, first, membersSQL))
+	assert.Equal(t, "pgland_keyed keyless_1, pgland_keyed keyless_2, pgland_keyless old_1, pgland_keyless old_2", pgtest.QueryValue[string](t, first, membersSQL))
 
 	// The memberships have their dependencies, and leave none behind.
-	execute(t, first, `DROP TABLE keyless_1, old_1`)
-	assert.Equal(t, "2 4", queryValue[string](t, first, `
+	pgtest.Execute(t, first, `DROP TABLE keyless_1, old_1`)
+	assert.Equal(t, "2 4", pgtest.QueryValue[string](t, first, `
 		SELECT concat((SELECT count(*) FROM pg_publication_rel), ' ', count(*)) FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass`))
 }
 
@@ -116,17 +116,17 @@ func TestExpressionOfAVirtualColumnCanChange(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, "")
 	customer := pgtest.Connect(t, database.AppURL)
-	if queryValue[int](t, customer, `SELECT current_setting('server_version_num')::int`) < 180000 {
+	if pgtest.QueryValue[int](t, customer, `SELECT current_setting('server_version_num')::int`) < 180000 {
 		t.Skip("virtual generated columns need PostgreSQL 18")
 	}
-	execute(t, customer, `CREATE TABLE prices (id int PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (net * 2) VIRTUAL) PARTITION BY HASH (id);
+	pgtest.Execute(t, customer, `CREATE TABLE prices (id int PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (net * 2) VIRTUAL) PARTITION BY HASH (id);
 		CREATE TABLE part PARTITION OF prices FOR VALUES WITH (MODULUS 1, REMAINDER 0); INSERT INTO prices VALUES (1, 10)`)
 	for _, table := range []string{"part", "prices"} {
-		execute(t, customer, `ALTER TABLE `+table+` ALTER gross SET EXPRESSION AS (net * 3)`)
-		assert.Zero(t, queryValue[int](t, customer, countUnenrolledSQL), table)
+		pgtest.Execute(t, customer, `ALTER TABLE `+table+` ALTER gross SET EXPRESSION AS (net * 3)`)
+		assert.Zero(t, pgtest.QueryValue[int](t, customer, countUnenrolledSQL), table)
 	}
-	execute(t, customer, `CREATE TABLE fees (net int); ALTER TABLE fees ADD gross int GENERATED ALWAYS AS (net), ALTER gross SET EXPRESSION AS (net * 3)`)
-	assert.Equal(t, 30, queryValue[int](t, customer, `SELECT gross FROM prices`))
+	pgtest.Execute(t, customer, `CREATE TABLE fees (net int); ALTER TABLE fees ADD gross int GENERATED ALWAYS AS (net), ALTER gross SET EXPRESSION AS (net * 3)`)
+	assert.Equal(t, 30, pgtest.QueryValue[int](t, customer, `SELECT gross FROM prices`))
 }
 
 func TestSchemaChangeFromAnOldSnapshotCannotBreakUpdates(t *testing.T) {
@@ -146,14 +146,14 @@ func TestSchemaChangeFromAnOldSnapshotCannotBreakUpdates(t *testing.T) {
 		{keyed + `ALTER TABLE items REPLICA IDENTITY FULL`, `ALTER TABLE items REPLICA IDENTITY DEFAULT`, dropKey},
 	} {
 		const begin = `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT;`
-		execute(t, other, `DROP TABLE IF EXISTS items;`+test.initial)
-		execute(t, stale, begin)
-		execute(t, other, test.concurrent)
+		pgtest.Execute(t, other, `DROP TABLE IF EXISTS items;`+test.initial)
+		pgtest.Execute(t, stale, begin)
+		pgtest.Execute(t, other, test.concurrent)
 		_, err := stale.Exec(t.Context(), test.command)
 		require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), "%+v: %v", test, err)
-		execute(t, stale, `ROLLBACK`)
-		execute(t, stale, begin+test.command+`COMMIT`)
-		execute(t, other, `UPDATE items SET id = 1`)
-		assert.Zero(t, queryValue[int](t, other, countUnenrolledSQL))
+		pgtest.Execute(t, stale, `ROLLBACK`)
+		pgtest.Execute(t, stale, begin+test.command+`COMMIT`)
+		pgtest.Execute(t, other, `UPDATE items SET id = 1`)
+		assert.Zero(t, pgtest.QueryValue[int](t, other, countUnenrolledSQL))
 	}
 }

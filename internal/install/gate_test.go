@@ -21,11 +21,11 @@ const gateSchemaSQL = `
 // commit then waits for it.
 func requireGateOnlyAtCommit(t *testing.T, customer, landing *pgx.Conn, script string) {
 	t.Helper()
-	execute(t, customer, `BEGIN; `+script+`; SET LOCAL lock_timeout = '20ms'`)
-	execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE NOWAIT`)
+	pgtest.Execute(t, customer, `BEGIN; `+script+`; SET LOCAL lock_timeout = '20ms'`)
+	pgtest.Execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE NOWAIT`)
 	_, err := customer.Exec(t.Context(), `COMMIT`)
 	require.ErrorContains(t, err, "lock timeout", script)
-	execute(t, landing, `ROLLBACK`)
+	pgtest.Execute(t, landing, `ROLLBACK`)
 }
 
 func TestUnusualWritersPassTheGateOnlyAtCommit(t *testing.T) {
@@ -45,25 +45,25 @@ func TestUnusualWritersPassTheGateOnlyAtCommit(t *testing.T) {
 		requireGateOnlyAtCommit(t, customer, landing, script)
 		requireGateOnlyAtCommit(t, customer, landing, script)
 	}
-	assert.Zero(t, queryValue[int](t, database.Connect(t), `SELECT pg_relation_size('pgland.commit_tickets')`))
+	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), `SELECT pg_relation_size('pgland.commit_tickets')`))
 }
 
 func TestPreparedTransactionHoldsTheGate(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, gateSchemaSQL)
 	customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
-	execute(t, customer, `BEGIN; SELECT add_note(); PREPARE TRANSACTION '`+database.Name+`'`)
+	pgtest.Execute(t, customer, `BEGIN; SELECT add_note(); PREPARE TRANSACTION '`+database.Name+`'`)
 	_, err := landing.Exec(t.Context(), `DO $$ BEGIN LOCK pgland.gate IN EXCLUSIVE MODE NOWAIT; END $$`)
-	execute(t, customer, `COMMIT PREPARED '`+database.Name+`'`)
+	pgtest.Execute(t, customer, `COMMIT PREPARED '`+database.Name+`'`)
 	require.ErrorContains(t, err, "could not obtain lock")
 }
 
 func TestRunnerIsCapturedWhateverItSets(t *testing.T) {
 	t.Parallel()
 	runner := pgtest.Connect(t, installtest.NewDatabase(t, gateSchemaSQL).RunnerURL)
-	execute(t, runner, `BEGIN; SELECT pgland.begin_execution('secret', 1); SET ROLE app;
+	pgtest.Execute(t, runner, `BEGIN; SELECT pgland.begin_execution('secret', 1); SET ROLE app;
 		SET pgland.statement_index = 0; SET pgland.has_ticket = 'on'; SELECT add_note(); DISCARD PLANS; SELECT add_note()`)
-	assert.Equal(t, 2, queryValue[int](t, runner, `SELECT inserted FROM pgland.count_captured_rows('secret', 0)`))
+	assert.Equal(t, 2, pgtest.QueryValue[int](t, runner, `SELECT inserted FROM pgland.count_captured_rows('secret', 0)`))
 }
 
 func TestInstallDefersTheGateTriggerInOpenSessions(t *testing.T) {
@@ -72,12 +72,12 @@ func TestInstallDefersTheGateTriggerInOpenSessions(t *testing.T) {
 	// This is the trigger as a dump restores it.
 	database.Exec(t, `CREATE OR REPLACE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.commit_tickets EXECUTE FUNCTION pgland.pass_gate()`)
 	customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
-	execute(t, customer, `BEGIN; SELECT add_note()`)
-	assert.True(t, queryValue[bool](t, landing, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.gate'::regclass
+	pgtest.Execute(t, customer, `BEGIN; SELECT add_note()`)
+	assert.True(t, pgtest.QueryValue[bool](t, landing, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.gate'::regclass
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`))
 
 	database.Install(t)
-	execute(t, customer, `COMMIT`)
+	pgtest.Execute(t, customer, `COMMIT`)
 	requireGateOnlyAtCommit(t, customer, landing, `SELECT add_note()`)
 }
 
@@ -88,7 +88,7 @@ func TestLogicalReplicationWaitsAtTheClosedGate(t *testing.T) {
 	subscriber := installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, gateSchemaSQL)
 	observer, landing := subscriber.Connect(t), subscriber.Connect(t)
 	waitUntil := func(sql string) {
-		for deadline := time.Now().Add(time.Minute); !queryValue[bool](t, observer, sql); time.Sleep(5 * time.Millisecond) {
+		for deadline := time.Now().Add(time.Minute); !pgtest.QueryValue[bool](t, observer, sql); time.Sleep(5 * time.Millisecond) {
 			require.True(t, time.Now().Before(deadline), sql)
 		}
 	}
@@ -96,10 +96,10 @@ func TestLogicalReplicationWaitsAtTheClosedGate(t *testing.T) {
 	subscriber.Exec(t, `CREATE SUBSCRIPTION notes CONNECTION '`+strings.ReplaceAll(publisher.URL, "'", "''")+`' PUBLICATION notes`)
 	waitUntil(`SELECT count(*) = 1 FROM notes`)
 
-	execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE`)
+	pgtest.Execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE`)
 	publisher.Exec(t, `SELECT add_note()`)
 	waitUntil(`SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.gate'::regclass AND NOT granted)`)
-	assert.Equal(t, 1, queryValue[int](t, observer, `SELECT count(*) FROM notes`))
-	execute(t, landing, `COMMIT`)
+	assert.Equal(t, 1, pgtest.QueryValue[int](t, observer, `SELECT count(*) FROM notes`))
+	pgtest.Execute(t, landing, `COMMIT`)
 	waitUntil(`SELECT count(*) = 2 FROM notes`)
 }

@@ -29,8 +29,8 @@ func TestReplicaIdentityWithAGeneratedColumnKeepsWritesWorking(t *testing.T) {
 				t.Parallel()
 				database := installtest.NewDatabase(t, table+scripts[0])
 				customer := pgtest.Connect(t, database.AppURL)
-				execute(t, customer, scripts[1])
-				execute(t, customer, `UPDATE users SET email = 'Bob'; DELETE FROM users`)
+				pgtest.Execute(t, customer, scripts[1])
+				pgtest.Execute(t, customer, `UPDATE users SET email = 'Bob'; DELETE FROM users`)
 				assert.Equal(t, test.expected, loadCatalog(t, database.RunnerURL).FindTable("public", "users").Coverage)
 			})
 		}
@@ -60,7 +60,7 @@ func TestConcurrentDropOfAnIdentityIndexIsRefused(t *testing.T) {
 		`DROP INDEX CONCURRENTLY by_id`,
 		`DROP INDEX "Team's ""key"".1"`,
 	} {
-		execute(t, customer, command)
-		execute(t, customer, `UPDATE users SET email = 'bob'; UPDATE teams SET id = 2`)
+		pgtest.Execute(t, customer, command)
+		pgtest.Execute(t, customer, `UPDATE users SET email = 'bob'; UPDATE teams SET id = 2`)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -36,18 +35,6 @@ func loadCatalog(t *testing.T, url string) *catalog.Catalog {
 	loaded, err := catalog.Load(t.Context(), pgtest.Connect(t, url))
 	require.NoError(t, err)
 	return loaded
-}
-
-func execute(t *testing.T, connection *pgx.Conn, sql string) {
-	t.Helper()
-	_, err := connection.Exec(t.Context(), sql)
-	require.NoError(t, err, sql)
-}
-
-func queryValue[T any](t *testing.T, connection *pgx.Conn, sql string) (value T) {
-	t.Helper()
-	require.NoError(t, connection.QueryRow(t.Context(), sql).Scan(&value), sql)
-	return value
 }
 
 func TestInstallEnrolsEveryLeafOnce(t *testing.T) {
@@ -98,22 +85,22 @@ func TestCustomersStatementsKeepWorking(t *testing.T) {
 		`CREATE MATERIALIZED VIEW balances AS SELECT * FROM accounts; REFRESH MATERIALIZED VIEW balances`,
 		`DROP TABLE ledger`,
 	} {
-		execute(t, customer, script)
+		pgtest.Execute(t, customer, script)
 	}
 	admin := database.Connect(t)
-	assert.Zero(t, queryValue[int](t, admin, `SELECT count(*) FROM pgland.enrolment WHERE NOT is_enrolled OR coverage <> expected_coverage`))
-	assert.Zero(t, queryValue[int](t, admin, `SELECT count(*) FROM pgland.commit_tickets`))
-	assert.Zero(t, queryValue[int](t, admin, `SELECT count(*) FROM pgland.captured_rows`))
+	assert.Zero(t, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM pgland.enrolment WHERE NOT is_enrolled OR coverage <> expected_coverage`))
+	assert.Zero(t, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM pgland.commit_tickets`))
+	assert.Zero(t, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM pgland.captured_rows`))
 }
 
 func TestOnlyPermanentDDLRaisesTheSchemaVersion(t *testing.T) {
 	t.Parallel()
 	customer := pgtest.Connect(t, installtest.NewDatabase(t, schemaSQL).AppURL)
-	getVersion := func() int64 { return queryValue[int64](t, customer, `SELECT pgland.get_schema_version()`) }
+	getVersion := func() int64 { return pgtest.QueryValue[int64](t, customer, `SELECT pgland.get_schema_version()`) }
 	initial := getVersion()
-	execute(t, customer, `CREATE TEMP TABLE scratch (id serial PRIMARY KEY); CREATE INDEX ON scratch (id); DROP TABLE scratch`)
+	pgtest.Execute(t, customer, `CREATE TEMP TABLE scratch (id serial PRIMARY KEY); CREATE INDEX ON scratch (id); DROP TABLE scratch`)
 	assert.Equal(t, initial, getVersion())
-	execute(t, customer, `DROP TABLE cache`)
+	pgtest.Execute(t, customer, `DROP TABLE cache`)
 	assert.Greater(t, getVersion(), initial)
 }
 
@@ -130,11 +117,11 @@ func TestEveryWriterWaitsAtTheClosedGateOnlyToCommit(t *testing.T) {
 		"schema change":          `CREATE FUNCTION get_fee() RETURNS int RETURN 1`,
 	} {
 		customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
-		execute(t, customer, `BEGIN; SET LOCAL lock_timeout = '20ms'; `+script)
-		execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE NOWAIT`)
+		pgtest.Execute(t, customer, `BEGIN; SET LOCAL lock_timeout = '20ms'; `+script)
+		pgtest.Execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE NOWAIT`)
 		_, err := customer.Exec(t.Context(), `COMMIT`)
 		require.ErrorContains(t, err, "lock timeout", name)
-		execute(t, landing, `ROLLBACK`)
+		pgtest.Execute(t, landing, `ROLLBACK`)
 	}
 }
 
@@ -143,14 +130,14 @@ func TestInstallYieldsToCustomersBehindALongTransaction(t *testing.T) {
 	database := installtest.NewDatabase(t, "")
 	longWriter, customer := pgtest.Connect(t, database.AppURL), pgtest.Connect(t, database.AppURL)
 	database.Exec(t, `SET event_triggers = off; SET ROLE app; CREATE TABLE orders (id int)`)
-	execute(t, longWriter, `BEGIN; INSERT INTO orders VALUES (1)`)
+	pgtest.Execute(t, longWriter, `BEGIN; INSERT INTO orders VALUES (1)`)
 
 	finished := make(chan error, 1)
 	go func() {
 		_, err := install.Install(t.Context(), database.AdminURL, install.Options{})
 		finished <- err
 	}()
-	for !queryValue[bool](t, customer, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'orders'::regclass AND NOT granted)`) {
+	for !pgtest.QueryValue[bool](t, customer, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'orders'::regclass AND NOT granted)`) {
 		require.Empty(t, finished)
 	}
 	// The write queues behind the request, and completes although the long transaction is still open.
@@ -158,7 +145,7 @@ func TestInstallYieldsToCustomersBehindALongTransaction(t *testing.T) {
 	defer cancel()
 	_, err := customer.Exec(ctx, `INSERT INTO orders VALUES (2)`)
 	require.NoError(t, err)
-	execute(t, longWriter, `COMMIT`)
+	pgtest.Execute(t, longWriter, `COMMIT`)
 	require.NoError(t, <-finished)
 	assert.True(t, loadCatalog(t, database.AppURL).FindTable("", "orders").IsEnrolled)
 }
@@ -184,7 +171,7 @@ func TestDefaultPrivilegesDoNotReachPglandTables(t *testing.T) {
 	plain.Exec(t, `ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO PUBLIC; ALTER DEFAULT PRIVILEGES REVOKE ALL ON FUNCTIONS FROM PUBLIC`)
 	database := installtest.InstallInto(t, plain, schemaSQL)
 	customer := connectNewRole(t, database, `GRANT SELECT, UPDATE ON accounts TO %s`)
-	execute(t, customer, `UPDATE accounts SET balance = 0`)
+	pgtest.Execute(t, customer, `UPDATE accounts SET balance = 0`)
 	_, err := customer.Exec(t.Context(), `SELECT FROM pgland.proposals`)
 	require.ErrorContains(t, err, "permission denied")
 	_, err = customer.Exec(t.Context(), `SELECT pgland.close_gate('guess')`)
@@ -198,20 +185,20 @@ func TestUninstallRemovesEveryObject(t *testing.T) {
 	const countObjects = `SELECT (SELECT count(*) FROM pg_class) + (SELECT count(*) FROM pg_proc) + (SELECT count(*) FROM pg_trigger)
 		+ (SELECT count(*) FROM pg_namespace) + (SELECT count(*) FROM pg_event_trigger) + (SELECT count(*) FROM pg_publication)
 		+ (SELECT count(*) FROM pg_roles) + (SELECT count(*) FROM pg_db_role_setting)`
-	execute(t, admin, `CREATE ROLE app; `+schemaSQL)
-	expected := queryValue[int](t, admin, countObjects)
+	pgtest.Execute(t, admin, `CREATE ROLE app; `+schemaSQL)
+	expected := pgtest.QueryValue[int](t, admin, countObjects)
 
 	summary, err := install.Install(t.Context(), node.URL, install.Options{Roles: []string{"app"}})
 	require.NoError(t, err)
 	runner := pgtest.Connect(t, node.GetRoleURL("pgland_run_app", summary.GeneratedPassword))
-	execute(t, admin, `INSERT INTO pgland.servers VALUES ('s', 's', now())`)
+	pgtest.Execute(t, admin, `INSERT INTO pgland.servers VALUES ('s', 's', now())`)
 	require.ErrorContains(t, install.Uninstall(t.Context(), node.URL, false), "servers are running")
 
 	require.NoError(t, install.Uninstall(t.Context(), node.URL, true))
 	_, err = runner.Exec(t.Context(), `SELECT pg_sleep(30)`)
 	require.Error(t, err, "the session of a dropped login must end")
-	assert.Equal(t, expected, queryValue[int](t, admin, countObjects))
+	assert.Equal(t, expected, pgtest.QueryValue[int](t, admin, countObjects))
 	require.ErrorIs(t, install.CheckVersion(t.Context(), admin), install.ErrNotInstalled)
 	require.NoError(t, install.Uninstall(t.Context(), node.URL, false))
-	execute(t, admin, `UPDATE accounts SET balance = 0`)
+	pgtest.Execute(t, admin, `UPDATE accounts SET balance = 0`)
 }

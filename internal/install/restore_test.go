@@ -55,11 +55,11 @@ func TestInstallAdoptsADumpRestoredWithoutRolesOrPrivileges(t *testing.T) {
 	assert.Equal(t, &install.Adoption{Cause: "it was loaded from a dump, upgraded or copied", CancelledProposalCount: 1, InDoubtEffectCount: 2}, summary.Adoption)
 	assert.Zero(t, summary.NewTableCount)
 	requireGateOnlyAtCommit(t, admin, restored.Connect(t), `UPDATE accounts SET balance = 0`)
-	assert.Equal(t, "cancelled", queryValue[string](t, admin, `SELECT refusal ->> 'reason' FROM pgland.verdicts WHERE proposal_id = 'open'`))
-	assert.Equal(t, []string{"delivered", "in_doubt", "in_doubt"}, queryValue[[]string](t, admin, `SELECT array_agg(state ORDER BY state) FROM pgland.effects`))
-	assert.Equal(t, queryValue[[]string](t, original.Connect(t), listPrivilegesSQL), queryValue[[]string](t, admin, listPrivilegesSQL))
+	assert.Equal(t, "cancelled", pgtest.QueryValue[string](t, admin, `SELECT refusal ->> 'reason' FROM pgland.verdicts WHERE proposal_id = 'open'`))
+	assert.Equal(t, []string{"delivered", "in_doubt", "in_doubt"}, pgtest.QueryValue[[]string](t, admin, `SELECT array_agg(state ORDER BY state) FROM pgland.effects`))
+	assert.Equal(t, pgtest.QueryValue[[]string](t, original.Connect(t), listPrivilegesSQL), pgtest.QueryValue[[]string](t, admin, listPrivilegesSQL))
 	require.NoError(t, install.CheckReady(t.Context(), pgtest.Connect(t, restored.GetRoleURL(install.ServiceRole, summary.GeneratedPassword))))
-	execute(t, pgtest.Connect(t, restored.GetRoleURL("pgland_run_app", summary.GeneratedPassword)), `SET ROLE app`)
+	pgtest.Execute(t, pgtest.Connect(t, restored.GetRoleURL("pgland_run_app", summary.GeneratedPassword)), `SET ROLE app`)
 }
 
 func TestRestoreOverTheOriginalIsDetected(t *testing.T) {
@@ -78,14 +78,14 @@ func TestAllTablesPublicationNeedsConsent(t *testing.T) {
 	t.Parallel()
 	node := pgtest.NewCluster(t, 0).Primary
 	admin := node.Connect(t)
-	execute(t, admin, `CREATE PUBLICATION everything FOR ALL TABLES`)
+	pgtest.Execute(t, admin, `CREATE PUBLICATION everything FOR ALL TABLES`)
 	_, err := install.Install(t.Context(), node.URL, install.Options{})
 	require.ErrorContains(t, err, "FOR ALL TABLES (everything)")
 	require.ErrorIs(t, install.CheckVersion(t.Context(), admin), install.ErrNotInstalled)
 
 	_, err = install.Install(t.Context(), node.URL, install.Options{AllowsAllTablesPublication: true})
 	require.NoError(t, err)
-	execute(t, admin, `DELETE FROM pgland.schema_changes`)
+	pgtest.Execute(t, admin, `DELETE FROM pgland.schema_changes`)
 	_, err = install.Install(t.Context(), node.URL, install.Options{})
 	require.NoError(t, err)
 }

@@ -63,7 +63,7 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	err := a.runGuarded(ctx, execution.Options{RecordsAccesses: true, RecordsRows: true}, a.executeOptimistically)
 	if a.early != nil && a.plan.program == a.program {
-		a.learnDurations(slices.DeleteFunc(slices.Clone(a.plan.early), func(step execution.Step) bool { return a.plan.appended[step] != nil }))
+		a.updateDurations(slices.DeleteFunc(slices.Clone(a.plan.early), func(step execution.Step) bool { return a.plan.appended[step] != nil }))
 	}
 	return err
 }

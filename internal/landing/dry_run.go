@@ -87,8 +87,8 @@ func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
 	return nil
 }
 
-// learnDurations lowers the estimates of steps to their time in this transaction.
-func (a *attempt) learnDurations(steps []execution.Step) {
+// updateDurations lowers the estimates of steps to their time in this transaction.
+func (a *attempt) updateDurations(steps []execution.Step) {
 	measured := a.transaction.GetOutcome().Durations
 	for index, step := range a.program.ListSteps() {
 		if duration, hasRun := measured[step]; hasRun && slices.Contains(steps, step) {
@@ -141,7 +141,7 @@ func (a *attempt) runDryRun(ctx context.Context) error {
 		err := a.transaction.Send(ctx, batch)
 		if err == nil && a.plan.program == a.program {
 			a.rowLocks = a.transaction.GetOutcome().RowLocks
-			a.learnDurations(a.plan.fenced)
+			a.updateDurations(a.plan.fenced)
 		}
 		if a.activity == activity && sqlstate.GetCode(err) == pgerrcode.QueryCanceled {
 			return &ContentionError{Kind: ContentionTimeout, Detail: "the dry run was cancelled, because a customer was waiting for it"}

@@ -14,10 +14,10 @@ import (
 )
 
 // Rows with hotRowRate writes per second are locked after the others, and those
-// with hottestRowRate last, so that they are held for the shortest time.
+// with veryHotRowRate last, so that they are held for the shortest time.
 const (
 	hotRowRate     = 20
-	hottestRowRate = 500
+	veryHotRowRate = 500
 )
 
 // chargedWriteRate is the number of writes per second at which a fence of 10 ms
@@ -34,7 +34,7 @@ type rowLock struct {
 
 func (l rowLock) getRateClass() int {
 	switch {
-	case l.writeRate >= hottestRowRate:
+	case l.writeRate >= veryHotRowRate:
 		return 2
 	case l.writeRate >= hotRowRate:
 		return 1

@@ -12,6 +12,13 @@ import (
 // waitTimeout is long because tests also run on busy machines.
 const waitTimeout = time.Minute
 
+// Execute runs one or more statements.
+func Execute(t testing.TB, connection *pgx.Conn, sql string) {
+	t.Helper()
+	_, err := connection.Exec(t.Context(), sql)
+	require.NoError(t, err, sql)
+}
+
 // QueryValue returns the only column of a query's first row.
 func QueryValue[T any](t testing.TB, connection *pgx.Conn, sql string, arguments ...any) (value T) {
 	t.Helper()

@@ -96,7 +96,7 @@ func (j *job) stage(ctx context.Context) error {
 	if err := j.fillCopies(ctx); err != nil {
 		return err
 	}
-	return j.timeMirror(ctx)
+	return j.measureMirror(ctx)
 }
 
 // fillCopies does all the bulk work, under the throttle.
@@ -144,7 +144,7 @@ func (j *job) connect(ctx context.Context) (err error) {
 	if j.workers[0], err = connect(ctx); err != nil {
 		return err
 	}
-	if err := j.makePlan(ctx, j.workers[0].GetConnection()); err != nil {
+	if err := j.buildPlan(ctx, j.workers[0].GetConnection()); err != nil {
 		return err
 	}
 	return j.openWorkers(ctx, connect)
@@ -172,7 +172,7 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 	return group.Wait()
 }
 
-func (j *job) makePlan(ctx context.Context, connection *pgx.Conn) error {
+func (j *job) buildPlan(ctx context.Context, connection *pgx.Conn) error {
 	tables, err := catalog.Load(ctx, connection)
 	if err != nil {
 		return err

@@ -131,8 +131,8 @@ func (j *job) findUnboundedLookup(ctx context.Context) (obstacle string, err err
 	return "", nil
 }
 
-// timeMirror runs the mirror for some rows of each table, and sets its obstacle if it is slow.
-func (j *job) timeMirror(ctx context.Context) error {
+// measureMirror runs the mirror for some rows of each table, and sets its obstacle if it is slow.
+func (j *job) measureMirror(ctx context.Context) error {
 	if j.mirror.obstacle != "" {
 		return nil
 	}

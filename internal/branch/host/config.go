@@ -91,7 +91,9 @@ type Config struct {
 	MinFreeDiskMegabytes int64 `toml:"min_free_disk_mb"`
 
 	// AllowSharedNetwork lets a host that cannot create network namespaces serve
-	// a database with code that might reach other machines from a rehearsal.
+	// a database with code that might reach other machines from a rehearsal. It is
+	// off because a proposal could then act outside the database before it lands. Turn
+	// it on if a firewall isolates the host (journal/source-review.md).
 	AllowSharedNetwork bool `toml:"allow_shared_network"`
 
 	// PostgresSettings are extra parameters of each branch, such as the

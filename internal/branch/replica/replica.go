@@ -267,7 +267,7 @@ func (r *Replica) openLog(source *source, from wal.Position) (err error) {
 	if r.log == nil {
 		r.log, err = wal.NewLog(filepath.Join(r.options.Directory, walName), source.history, source.layout, from)
 	} else {
-		r.log, err = r.log.Succeed(source.history, source.layout, from)
+		r.log, err = r.log.CreateSuccessor(source.history, source.layout, from)
 	}
 	return err
 }

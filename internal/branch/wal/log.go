@@ -54,9 +54,9 @@ func NewLog(directory string, history History, layout Layout, start Position) (*
 	return &Log{History: history, Layout: layout, directory: directory, start: start.LSN, end: start, changed: make(chan struct{})}, nil
 }
 
-// Succeed closes l, and returns a Log of history that keeps what the two
+// CreateSuccessor closes l, and returns a Log of history that keeps what the two
 // histories share. The new Log contains from. Nothing may be appending to l.
-func (l *Log) Succeed(history History, layout Layout, from Position) (*Log, error) {
+func (l *Log) CreateSuccessor(history History, layout Layout, from Position) (*Log, error) {
 	l.Close()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -61,7 +61,7 @@ func TestLogKeepsOnlySharedWALAcrossAFailover(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, log.append(bytes.Repeat([]byte("o"), 2*int(testLayout)), time.Now()))
 
-	successor, err := log.Succeed(parseHistory(t, 2, "1 "+fork.String()), testLayout, Position{LSN: start})
+	successor, err := log.CreateSuccessor(parseHistory(t, 2, "1 "+fork.String()), testLayout, Position{LSN: start})
 	require.NoError(t, err)
 	buffer := make([]byte, 4)
 	assert.ErrorIs(t, log.read(buffer, start), ErrClosed)
