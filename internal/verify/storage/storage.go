@@ -210,13 +210,17 @@ func (s *session) queryValue(ctx context.Context, sql string, timeout time.Durat
 	}
 }
 
+// isDroppedSQL also covers DROP INDEX CONCURRENTLY, whose first step makes the index invalid.
+const isDroppedSQL = `SELECT NOT EXISTS (
+	SELECT FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid WHERE c.oid = %d AND indisvalid IS NOT FALSE)`
+
 // runCheck returns no text for a relation that was dropped meanwhile.
 func (s *session) runCheck(ctx context.Context, next check, timeout time.Duration) (text string, err error) {
 	if err = s.queryValue(ctx, next.SQL, timeout, &text); err == nil {
 		return text, nil
 	}
 	var isDropped bool
-	if s.queryValue(ctx, fmt.Sprintf("SELECT NOT EXISTS (SELECT FROM pg_class WHERE oid = %d)", next.OID), timeout, &isDropped) == nil && isDropped {
+	if s.queryValue(ctx, fmt.Sprintf(isDroppedSQL, next.OID), timeout, &isDropped) == nil && isDropped {
 		return "", nil
 	}
 	return "", err

@@ -92,3 +92,18 @@ func TestConnectionTimeoutIsRetried(t *testing.T) {
 	node.Resume(t)
 	require.NoError(t, querying.Wait())
 }
+
+func TestErrorIsIgnoredOnlyForARelationThatIsBeingDropped(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewDatabase(t)
+	database.Exec(t, `CREATE TABLE notes (id integer PRIMARY KEY); CREATE INDEX invalid ON notes (id);
+		UPDATE pg_index SET indisvalid = false WHERE indexrelid = 'invalid'::regclass`)
+	checking := &session{node: nodes.Node{URL: database.URL}}
+	defer checking.close(t.Context())
+	for relation, isIgnored := range map[string]bool{"notes": false, "notes_pkey": false, "invalid": true, "missing": true} {
+		failing := check{SQL: "SELECT (1 / 0)::text"}
+		require.NoError(t, database.Connect(t).QueryRow(t.Context(), "SELECT coalesce(to_regclass($1)::oid, 0)", relation).Scan(&failing.OID))
+		_, err := checking.runCheck(t.Context(), failing, time.Minute)
+		require.Equal(t, isIgnored, err == nil, "%s: %v", relation, err)
+	}
+}
