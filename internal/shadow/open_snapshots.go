@@ -156,9 +156,9 @@ func (g *snapshotGuard) hasStandbyReaders() bool {
 	return slices.ContainsFunc(g.nodes, func(node *guardedNode) bool { return node.hasReaders })
 }
 
-// queueChecks follows the swap's locks, and must be followed by sending batch at once.
-// The standbys' checks start now and wait for those locks, so they add no round trip.
-func (g *snapshotGuard) queueChecks(batch *pgx.Batch) {
+// startStandbyChecks must be followed by sending the fence at once. The checks wait
+// for its locks, so they add no round trip.
+func (g *snapshotGuard) startStandbyChecks() {
 	if g == nil {
 		return
 	}
@@ -172,6 +172,13 @@ func (g *snapshotGuard) queueChecks(batch *pgx.Batch) {
 			_, _ = g.job.stager.Pool.Exec(ctx, flushLocksSQL, g.job.id, g.getReplayTimeout()) // The standbys' checks then time out.
 		})
 	}
+}
+
+// queuePrimaryCheck comes after the swap's locks.
+func (g *snapshotGuard) queuePrimaryCheck(batch *pgx.Batch) {
+	if g == nil {
+		return
+	}
 	batch.Queue(listOpenSnapshotsSQL, g.job.id, g.job.secret, time.Duration(0), g.getWaitTimeout(), g.rules.canTrap).Query(func(rows pgx.Rows) error {
 		snapshots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[openSnapshot])
 		if blocker := g.describeHarmful(snapshots); blocker != "" {
@@ -181,7 +188,7 @@ func (g *snapshotGuard) queueChecks(batch *pgx.Batch) {
 	})
 }
 
-// waitForStandbyChecks returns the outcome of the checks that queueChecks started.
+// waitForStandbyChecks returns the outcome of the checks that startStandbyChecks started.
 func (g *snapshotGuard) waitForStandbyChecks() error {
 	if g == nil {
 		return nil

@@ -66,8 +66,10 @@ func startLeaderOfCluster(t *testing.T, standbyCount int, extraSchemaSQL string)
 func (f *fixture) landBesideReader(node *pgtest.Database, reader releasingReader) map[string]bool {
 	t, seen := f.t, map[string]bool{}
 	onNode := &fixture{Database: &installtest.Database{Database: node}, t: t}
+	// Replay stops at the cleanup's barrier while the reader's snapshot is open.
 	waitForReplay := func() {
-		onNode.waitUntil(`(pg_last_wal_replay_lsn() < '` + f.queryText(`pg_logical_emit_message(false, 'test', '', true)`) + `') IS NOT TRUE`)
+		onNode.waitUntil(`(pg_last_wal_replay_lsn() < '` + f.queryText(`pg_logical_emit_message(false, 'test', '', true)`) + `') IS NOT TRUE
+			OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot')`)
 	}
 	session, pauser := pgtest.Connect(t, node.URL), pgtest.Connect(t, node.URL)
 	send := func(sql string) {
@@ -109,7 +111,6 @@ func (f *fixture) landBesideReader(node *pgtest.Database, reader releasingReader
 	}
 	f.requireLanded(f.newLanding(f.submit(addPoint)))
 	require.True(t, hasFenceEnded.Load())
-	f.waitForCleanup()
 	return seen
 }
 

@@ -237,7 +237,10 @@ func (s *script) buildStores(jobID int64) {
 	for _, leaf := range s.leaves {
 		store := s.buildStore(s.expand(`{work}`), jobID, leaf)
 		if s.storeOwn = append(s.storeOwn, store); s.source == nil {
-			s.overwriteOwn = append(s.overwriteOwn, store+s.buildConflictClause(),
+			// The mirror has usually stored the same row.
+			changed := s.expand(`(SELECT * FROM {work} t WHERE NOT EXISTS (SELECT FROM %s s WHERE ({s.key}) = ({t.key}) AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0)) changed`,
+				getObjectName("copy", jobID, leaf.OID), s.formatCopiedColumns("s"), s.formatCopiedColumns("t"))
+			s.overwriteOwn = append(s.overwriteOwn, s.buildStore(changed, jobID, leaf)+s.buildConflictClause(),
 				buildDeletion(getObjectName("copy", jobID, leaf.OID), s.selectKeysOfLeaf(deletedKeys, leaf), s.expand(`({s.key}) = ({k.key})`)))
 		}
 	}

@@ -204,7 +204,11 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 func (s *swap) QueueLocks(batch *pgx.Batch) {
 	s.queueTableLocks(batch, swapLockMode)
 	batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
-	s.snapshotGuard.queueChecks(batch)
+	// A session that waits at the gate would count as blocked. Without the gate,
+	// snapshots can end during the repair.
+	if s.snapshotGuard.startStandbyChecks(); s.NeedsGate() {
+		s.snapshotGuard.queuePrimaryCheck(batch)
+	}
 }
 
 func (s *swap) VerifyReaders() error { return s.snapshotGuard.waitForStandbyChecks() }
@@ -220,7 +224,10 @@ func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
 	for _, check := range s.sumChecks {
 		s.repair.queueCheck(check)
 	}
-	if batch.Queue(leaveSQL); len(s.fenced) == 0 {
+	if batch.Queue(leaveSQL); !s.NeedsGate() {
+		s.snapshotGuard.queuePrimaryCheck(batch)
+	}
+	if len(s.fenced) == 0 {
 		return
 	}
 	stagedOIDs := append(s.listSwappedOIDs(), s.hiddenOIDs...)

@@ -131,6 +131,7 @@ BEGIN
   EXECUTE (SELECT format('LOCK TABLE %s, %s, pgland_shadow.barrier_%s IN %s MODE',
                          string_agg(live_oid::regclass::text, ', '), string_agg(own_oid::regclass::text, ', '), job, lock_mode)
            FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table');
+  PERFORM set_config('pgland.locked_at', extract(epoch FROM clock_timestamp())::text, true);
 END $$;
 
 -- Exchanges the files of each live table and index with those of its copy. Every

@@ -38,19 +38,21 @@ BEGIN
 END $$;
 
 -- Returns the customers' sessions that hold a snapshot in a transaction that began
--- min_age before this call. It waits up to timeout for those
--- that have neither flag. can_trap means that any statement may roll back a read.
+-- min_age before this call, or before the caller's swap got its locks. From then it
+-- waits up to timeout for those that have neither flag.
+-- can_trap means that any statement may roll back a read.
 CREATE FUNCTION pgland_shadow.list_open_snapshots(job bigint, secret text, min_age interval, timeout interval, can_trap boolean)
 RETURNS SETOF pgland_shadow.open_snapshot
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
-  deadline timestamptz := clock_timestamp() + timeout;
+  started_at timestamptz := coalesce(to_timestamp(nullif(current_setting('pgland.locked_at', true), '')::numeric + 0.000001), clock_timestamp());
+  deadline timestamptz := started_at + timeout;
   database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
   own_roles oid[] := ARRAY(SELECT oid FROM pg_authid WHERE rolname = 'pgland' OR starts_with(rolname, 'pgland_run_'));
   -- A longer text may have been truncated.
   max_length integer := pg_size_bytes(current_setting('track_activity_query_size')) - 5;
   holder_pid integer := pg_backend_pid();
-  began_before timestamptz := clock_timestamp() - min_age;
+  began_before timestamptz := started_at - min_age;
   blocked_pids integer[];
   found_rows pgland_shadow.open_snapshot[];
 BEGIN
