@@ -25,8 +25,9 @@ type Partitioning struct {
 	// Target is the table of an UPDATE, a DELETE or an INSERT, or nil.
 	Target *catalog.Table
 	Writes Writes
-	// IsDivisible means that, apart from triggers and foreign keys, executing the
-	// statement for one set of partitions after another equals executing it once.
+	// IsDivisible means that executing the statement for one set of partitions after
+	// another equals executing it once, apart from triggers and foreign keys. The
+	// caller must verify that the first part writes nothing that the second reads.
 	IsDivisible bool
 	// IsQuery is true for a SELECT. Its rewrites keep only whether it has rows.
 	IsQuery bool
