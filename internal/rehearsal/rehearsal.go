@@ -55,6 +55,8 @@ type ShadowAssessment struct {
 	Obstacle        *model.Refusal `json:"obstacle,omitempty"`
 	CopiedRowCount  int64          `json:"copied_row_count"`
 	WrittenRowCount int64          `json:"written_row_count"`
+	// UnlinkedTables names the tables of which any change restarts the staging.
+	UnlinkedTables []string `json:"unlinked_tables,omitempty"`
 }
 
 // Rehearsal is a completed execution on a branch.

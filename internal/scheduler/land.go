@@ -83,6 +83,7 @@ func (j *landingJob) run(ctx context.Context) error {
 	}
 	current := &strategySwitch{job: j, request: request, inPlace: j.lander.NewLanding(request)}
 	defer current.close(ctx)
+	current.recordConflicts(decision.attempt)
 	return j.attemptUntilVerdict(ctx, current)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -122,6 +123,24 @@ type strategySwitch struct {
 	// lostAttemptCount counts the failures that shadow tables could have avoided.
 	// Their fence needs more locks, so a failure inside one is not among them.
 	lostAttemptCount int
+	// pinnedAttemptCount is the number of coming attempts that stay in place, because
+	// customers have just changed a table that would restart the staging.
+	pinnedAttemptCount int
+}
+
+// recordConflicts keeps the next attempts in place if attempt shows that staging would not finish.
+func (s *strategySwitch) recordConflicts(attempt model.Attempt) {
+	s.pinnedAttemptCount = max(s.pinnedAttemptCount-1, 0)
+	if assessment := s.request.Evidence.Shadow; assessment != nil && slices.ContainsFunc(attempt.Conflicts, func(conflict model.Conflict) bool {
+		return slices.Contains(assessment.UnlinkedTables, conflict.Table)
+	}) {
+		s.pinnedAttemptCount = minInPlaceFailures
+	}
+}
+
+// mustStayInPlace is false for a proposal that only shadow tables can land.
+func (s *strategySwitch) mustStayInPlace(transactionTimeout time.Duration) bool {
+	return s.pinnedAttemptCount > 0 && execution.SumDurations(s.request.Evidence.Durations) <= transactionTimeout
 }
 
 // prepare does the work that precedes an attempt's admission. The result, which
@@ -130,7 +149,7 @@ func (s *strategySwitch) prepare(ctx context.Context, contendedFor time.Duration
 	config, evidence := s.job.Config, s.request.Evidence
 	estimate, fits := shadow.EstimateDuration(evidence, config.Shadow)
 	hasFailed := s.lostAttemptCount >= minInPlaceFailures && contendedFor >= min(estimate, config.ContentionTimeout.Duration()/2)
-	if fits && !s.hasStaged && (hasFailed || shadow.IsPreferred(evidence, config.Shadow, config.TransactionTimeout.Duration())) {
+	if fits && !s.hasStaged && !s.mustStayInPlace(config.TransactionTimeout.Duration()) && (hasFailed || shadow.IsPreferred(evidence, config.Shadow, config.TransactionTimeout.Duration())) {
 		if err := s.job.saveProgress(ctx, store.Update{State: model.StateLanding, Strategy: model.StrategyShadow}); err != nil {
 			return nil, err
 		}
@@ -171,7 +190,7 @@ func (s *strategySwitch) returnToInPlace(ctx context.Context, err error) *model.
 func (s *strategySwitch) attempt(ctx context.Context) (landing.Outcome, error) {
 	if s.staged == nil {
 		outcome, err := s.inPlace.Attempt(ctx, s.job.unsavedAttempts...)
-		if outcome.HasLostEarlySteps {
+		if s.recordConflicts(outcome.Attempt); outcome.HasLostEarlySteps {
 			s.lostAttemptCount++
 		}
 		return outcome, err

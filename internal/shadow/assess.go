@@ -69,6 +69,13 @@ func Assess(ctx context.Context, whole, split *execution.Session, rehearsed *reh
 		for _, counts := range rehearsed.Result.Tables {
 			assessment.WrittenRowCount += counts.Inserted + counts.Updated + counts.Deleted
 		}
+		for _, t := range p.tables {
+			for _, lookup := range t.lookups {
+				if len(lookup.Links) == 0 {
+					assessment.UnlinkedTables = append(assessment.UnlinkedTables, lookup.Table.QualifiedName)
+				}
+			}
+		}
 		return assessment, nil
 	case isRefusal && refusal.Reason == model.ReasonUnsupported:
 		return &rehearsal.ShadowAssessment{Obstacle: refusal}, nil
