@@ -134,6 +134,9 @@ func TestQuorumSettings(t *testing.T) {
 		isUnsafe        bool
 	}{
 		{"ANY 1 (node2, node3)", 3, "", false},
+		{"ANY 1 (Node1, node2, node3)", 3, "", false},
+		{"ANY 2 (node1, node2, node3, a, b)", 5, "", false},
+		{"node1, node2", 3, "", false},
 		{`FIRST 1 ("Node3", a, b, c)`, 5, "", false},
 		{"*", 3, "", false},
 		{"ANY 3 (*)", 3, "needs 3 connected standbys and has 2", false},
@@ -156,6 +159,23 @@ func TestQuorumSettings(t *testing.T) {
 			assert.ErrorIs(t, confirmOnce(t.Context(), pool), primary.ErrUnsafeSettings, test.names)
 		}
 	}
+}
+
+func TestListThatAllNodesShareSurvivesAFailover(t *testing.T) {
+	t.Parallel()
+	cluster, pool := startCluster(t, 2, postgres.Settings{"synchronous_standby_names": "ANY 1 (node1, node2, node3)"})
+	cluster.Primary.Kill(t)
+	cluster.Standbys[0].Promote(t)
+	cluster.Standbys[1].Follow(t, cluster.Standbys[0])
+	require.Eventually(t, func() bool { return confirmOnce(t.Context(), pool) == nil }, time.Minute, 10*time.Millisecond)
+}
+
+func TestStandbyWithThePrimarysClusterNameCounts(t *testing.T) {
+	t.Parallel()
+	_, pool := startCluster(t, 1, postgres.Settings{"cluster_name": "node2", "synchronous_standby_names": "ANY 1 (node2, a, b, c)"})
+	quorum, err := pool.GetQuorum(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, 5, quorum.ClusterSize)
 }
 
 func TestConfirmRejectsUnsuitableConnections(t *testing.T) {

@@ -30,6 +30,7 @@ const quorumQuery = `SELECT (SELECT cluster_size FROM pgland.settings), ` + repl
 // timeline, so it counts only for what it was sent.
 const replicationColumns = `
        current_setting('synchronous_standby_names'),
+       lower(current_setting('cluster_name')),
        pg_current_wal_flush_lsn(),
        (SELECT coalesce(json_agg(standby ORDER BY standby."FlushLSN" DESC), '[]')
         FROM (SELECT DISTINCT ON (1) lower(activity.application_name) AS "Name",
@@ -57,7 +58,7 @@ type Standby struct {
 type Quorum struct {
 	// ClusterSize is the number of database nodes, including the primary: the
 	// greater of pgland.settings.cluster_size and 1 + the number of standbys in
-	// SynchronousStandbyNames.
+	// SynchronousStandbyNames, in which the primary's cluster_name is none.
 	ClusterSize             int
 	SynchronousStandbyNames string
 	// FlushLSN is the flush position of the primary.
@@ -82,7 +83,7 @@ func (p *Pool) GetQuorum(ctx context.Context) (Quorum, error) {
 // It counts every connected standby as a node, as the installation would.
 func (p *Pool) PredictQuorum(ctx context.Context) (Quorum, error) {
 	return scanQuorum(p.QueryRow(ctx, `SELECT 1 + json_array_length(standbys), replication.*
-		FROM (SELECT `+replicationColumns+`) AS replication (setting, flush_lsn, standbys)`))
+		FROM (SELECT `+replicationColumns+`) AS replication (setting, primary_name, flush_lsn, standbys)`))
 }
 
 // CheckQuorum reports, with one read-only query, whether the settings and the
@@ -106,11 +107,14 @@ func (q Quorum) Check() error {
 
 func scanQuorum(row pgx.Row) (Quorum, error) {
 	var quorum Quorum
-	if err := row.Scan(&quorum.ClusterSize, &quorum.SynchronousStandbyNames, &quorum.FlushLSN, &quorum.Standbys); err != nil {
+	var primaryName string
+	if err := row.Scan(&quorum.ClusterSize, &quorum.SynchronousStandbyNames, &primaryName, &quorum.FlushLSN, &quorum.Standbys); err != nil {
 		return Quorum{}, fmt.Errorf("read the replication state: %w", err)
 	}
+	// A list that all nodes share also names the primary. A standby can have the same cluster_name.
+	isPrimaryNameUnique := !slices.ContainsFunc(quorum.Standbys, func(standby Standby) bool { return standby.Name == primaryName })
 	names := slices.DeleteFunc(parseStandbyNames(quorum.SynchronousStandbyNames).names, func(name string) bool {
-		return name == anyStandby || isOwnConnection(name)
+		return name == anyStandby || isOwnConnection(name) || (name == primaryName && isPrimaryNameUnique)
 	})
 	quorum.ClusterSize = max(quorum.ClusterSize, 1+len(names))
 	switch requiredCount := quorum.ClusterSize / 2; {
