@@ -161,6 +161,7 @@ func compareWithPlainExecution(t *testing.T, source string, prepareAttempt func(
 			var writes []string
 			prepareAttempt(current)
 			writes, err = f.attemptUnderWrites(current, random)
+			t.Logf("trial %d, attempt %d: %v", trial, attemptCount, err)
 			execute(strings.Join(writes, ";"))
 		}
 		require.True(t, isRewritten(current), "%v", err)
