@@ -62,6 +62,8 @@ type Options struct {
 	SkipsChecker bool
 	// SkipsStorageCheck is verify.Config.SkipsStorageCheck.
 	SkipsStorageCheck bool
+	// MaxCustomerWait is verify.Config.MaxCustomerWait. No command sets it.
+	MaxCustomerWait time.Duration
 	// ExpectsFaults means that another tool kills servers or database nodes. Customers
 	// may then lose their connections, and Report.Events lists the changes of role.
 	ExpectsFaults bool
@@ -242,7 +244,7 @@ func (r *runner) runPhases(ctx context.Context, report *Report) error {
 func (r *runner) startChecker(ctx context.Context, loadOptions *workload.LoadOptions, submitter *submitter) (*verify.Checker, error) {
 	config := verify.Config{
 		AdminURL: r.target.AdminURL, ServerURLs: strings.Split(r.target.Client.URL, ","), Token: r.target.Client.Token,
-		EffectsPath: r.target.EffectsPath, WorkDirectory: r.WorkDirectory,
+		EffectsPath: r.target.EffectsPath, WorkDirectory: r.WorkDirectory, MaxCustomerWait: r.MaxCustomerWait,
 		MinCustomerWriteRate: minLoadShare * r.scenario.Rate, TagColumn: "tag", SkipsStorageCheck: r.SkipsStorageCheck,
 	}
 	if r.scenario.FailoverDelay > 0 || r.ExpectsFaults {

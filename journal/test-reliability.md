@@ -1,0 +1,45 @@
+# Tests that failed at random
+
+One test of the storage check failed once in CI. We then ran the whole suite repeatedly with
+`-shuffle`, on 2, 8 and 10 cores, on PostgreSQL 17.10 and 18.6, and once with the race detector.
+Few of the failures were timing mistakes in a test.
+
+| Symptom | Cause | At fault |
+| --- | --- | --- |
+| The storage check found no stale page | Its read of the primary logged a page image that repaired the standby ([details](standby-corruption.md)) | Checker |
+| A node "did not follow the primary", in 2 of 3 runs under Patroni | The node was still being rebuilt. The wait for replication accepted a diverged standby, which has the state `streaming` at the end of its old timeline. That this happened in those runs is inferred. | Harness |
+| A rehearsed proposal had no verdict event | The run ended between a probe's rehearsal and its landing request | Checker |
+| `cannot check index` | The cleanup was dropping a guard index concurrently | Checker |
+| `bad magic number in sequence`, only on 17.10 | A replayed unlogged sequence is corrupt after promotion in older minor versions, and the mirror read one | Product |
+| A data race in `Server.Dial` | pgx dials in the background to cancel a query, also after `Destroy` | Product |
+| The defect without deadlines blocked nobody | A new rule of the watchdog ended the landing before the customer's deadlock check | Test |
+| A swap starved for two minutes | The test's two readers nearly always held a snapshot | Test |
+
+Wrong guess: the first reproduction of the storage failure delayed the standby with `post_auth_delay`
+and failed 10 of 10 times, but for another reason. The checker's connection timeout of 1 s had left the
+node unchecked. The test now requires that every node was checked.
+
+## CPU time
+
+Landings keep real deadlines in most tests of `test/`, and a cluster with its checker needs about two
+cores. With two clusters on two cores, swaps were refused after two minutes of missed deadlines in 3 of
+12 tests. With four, an in-place landing was refused too, and a connection to an idle primary took over
+2 s. So `make test` runs one cluster for every four cores.
+
+Nine clusters on 8 cores took 280 to 360 s. Nine on 32 idle cores take 90 to 130 s. A run that seems to
+hang is either short of CPU time, or in a failing wait, which ends after three minutes.
+
+## The 50 ms limit on two cores
+
+One test applies P5's limit to a short benchmark. Its failures on a virtual machine with two cores:
+
+| Arrangement | Failed | Longest wait, lower bound |
+| --- | --- | --- |
+| Not parallel, but beside another package | 1 of 3 | 59 ms |
+| Moved to `test/`, with nothing beside it | 2 of 3 | 62 ms |
+| The same, run by itself | 2 of 10 | 53 ms |
+| With `max_scheduling_delay` at its default | 1 of 3 | 50 ms |
+
+In one failure the watchdog was runnable for 48 ms, and on a CPU for 3 of them. The cluster alone
+saturates such a machine, so P5's condition does not hold there. The test keeps 50 ms on 8 cores or
+more, and uses 1 s below. That is weaker: two cores do not test the 50 ms.
