@@ -187,8 +187,9 @@ func compareWithPlainExecution(t *testing.T, source string, prepareAttempt func(
 }
 
 // preparePartitioned makes the check or else every statement slow, and leaves room in the fence for two rows.
+// A last statement takes the rest of the budget, so it must not be inert.
 func (f *fixture) preparePartitioned(source string, statementCount int) landing.Request {
-	request := f.prepare("-- pgland:drift 1000%\n" + source + "\n-- pgland:change\nSELECT 1;")
+	request := f.prepare("-- pgland:drift 1000%\n" + source + "\n-- pgland:change\nSELECT pg_backend_pid();")
 	durations := request.Evidence.Durations
 	for index := range durations {
 		if len(request.File.Checks) == 0 || index > statementCount {
