@@ -38,7 +38,7 @@ One test applies P5's limit to a short benchmark. Its failures on a virtual mach
 | Not parallel, but beside another package | 1 of 3 | 59 ms |
 | Moved to `test/`, with nothing beside it | 2 of 3 | 62 ms |
 | The same, run by itself | 2 of 10 | 53 ms |
-| With `max_scheduling_delay` at its default | 1 of 3 | 50 ms |
+| With `max_scheduling_delay` at its default | 2 of 5 | 95 ms |
 
 In one failure the watchdog was runnable for 48 ms, and on a CPU for 3 of them. The cluster alone
 saturates such a machine, so P5's condition does not hold there. The test keeps 50 ms on 8 cores or
