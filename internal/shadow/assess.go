@@ -28,6 +28,8 @@ const (
 	// crossCheckKeyCount is the number of a table's first keys, and of its first
 	// written keys, that are compared.
 	crossCheckKeyCount = 500
+	// minCrossCheckTimeout is the least time that one statement may take on those keys.
+	minCrossCheckTimeout = 30 * time.Second
 )
 
 // EstimateDuration returns the time that a shadow landing of a rehearsed proposal
@@ -56,6 +58,16 @@ func IsPreferred(evidence *rehearsal.Evidence, config Config, transactionTimeout
 func Assess(ctx context.Context, whole, split *execution.Session, rehearsed *rehearsal.Rehearsal, config Config) (*rehearsal.ShadowAssessment, error) {
 	var now time.Time
 	if err := whole.GetConnection().QueryRow(ctx, `SELECT now()`).Scan(&now); err != nil {
+		return nil, err
+	}
+	// whole is idle for as long as split works.
+	if _, err := whole.GetConnection().Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = 0`); err != nil {
+		return nil, err
+	}
+	// A statement that is as slow for a few keys as for all, such as a scan of another
+	// table, cannot be staged. Its timeout becomes the obstacle.
+	timeout := max(minCrossCheckTimeout, execution.SumDurations(rehearsed.Evidence.Durations)/2)
+	if _, err := split.GetConnection().Exec(ctx, fmt.Sprintf(`SET statement_timeout = %d`, timeout.Milliseconds())); err != nil {
 		return nil, err
 	}
 	p, err := newPlan(ctx, split.GetConnection(), rehearsed.Program, &rehearsed.Evidence, now, config)
