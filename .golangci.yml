@@ -68,7 +68,7 @@ linters:
             - allowTypesBefore: "*testing.T,testing.TB"
         - name: file-length-limit
           arguments:
-            - max: 600
+            - max: 400
   exclusions:
     rules:
       # A deferred Close runs after the result is decided.

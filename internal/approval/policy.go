@@ -3,7 +3,7 @@
 //
 // The policy is in the database and only an administrator can change it, so all
 // servers apply the same one. The database also evaluates and enforces it; the
-// migration 0010_review.sql states the invariants.
+// migration "review" states the invariants.
 package approval
 
 import (

@@ -1,9 +1,11 @@
 package conventions
 
 import (
+	"fmt"
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -115,5 +117,12 @@ func TestExportedDeclarationsAreUsed(t *testing.T) {
 		if useCounts[name] == 0 && !slices.Contains(interfaceMethods, name) {
 			t.Errorf("%s: %s is never used", filePath, name)
 		}
+	}
+}
+
+func TestMigrationsStartWithTheirVersion(t *testing.T) {
+	t.Parallel()
+	for index, filePath := range slices.Sorted(maps.Keys(readFiles(t, []string{"internal/install/migrations"}))) {
+		assert.Regexp(t, fmt.Sprintf("^%04d_", index+1), path.Base(filePath))
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
-// A migration's version is its position in the order of file names, from 1. A
-// released migration is never edited.
+// A migration's version is its position in the order of file names, from 1, and
+// its name starts with it. A released migration is never edited.
 //
 //go:embed migrations/*.sql
 var migrationFiles embed.FS
