@@ -70,7 +70,7 @@ ZFS, which these kernels lack, or a page store in user space.
 With the second cost fixed, an 8-core host followed 50 GB at 15,000 writes/s for 330 s, but a snapshot
 grew from 3 s to between 15 and 40 s. Old data was served in 22 to 84 ms at p50 throughout. Its p99 was
 2.5 s at first, when the first requests found no prestarted server, and 26 s at the end, when the newest
-snapshot was often older than 25 s. Both 50 GB targets are missed.
+snapshot was often older than 25 s. Both 50 GB targets were missed, until [the page store](page-store.md).
 
 ## Mistakes
 

@@ -18,7 +18,7 @@ A standby flushes only at a restartpoint, and a restartpoint needs a checkpoint 
 | Stock standbys, promoted on demand | Promotion takes about 50 ms, but each replacement replays minutes of WAL. |
 | Recovery target with `shutdown` | Not built. The shutdown's restartpoint is skipped without a new checkpoint record, so nothing is flushed. |
 | **A checkpoint that the host supplies for its own copy** | Built: ready snapshots. |
-| **Spares cloned from those snapshots** | Built, and the default. `spare_count = 0` turns it off. |
+| **Spares cloned from those snapshots** | Built, and the default except with [the page store](page-store.md). |
 
 ## Resuming replay at any record
 

@@ -14,7 +14,6 @@ depends:
 # Only a branch host needs PostgreSQL.
 suggests:
   - postgresql-18 | postgresql-17
-  - btrfs-progs
 contents:
   - {src: bin/pgland, dst: /usr/bin/pgland}
   - {src: lib/systemd/system/*, dst: /usr/lib/systemd/system/}
