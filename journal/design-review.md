@@ -16,7 +16,7 @@ code and true documentation.
 | Duplicates | Runs of six equal or equally shaped lines | 300 pairs, of which 42 remained without import blocks and declarations. Five of those were textually equal. |
 | Dead code | `deadcode`, and a type-checked search for declarations and fields that nothing reads | `deadcode -test` found nothing. The search found the items below. |
 | Tests that assert nothing | The 41 of 465 tests without a direct assertion other than `require.NoError` | None: each asserts through a helper, or success is its claim. |
-| The manual | The README's first proposal on a local cluster; `--help` of every command, `/openapi.json` and `/metrics` against the pages | Three statements were incomplete, and 16 metrics were listed nowhere. |
+| The manual | The README's first proposal on a local cluster; `--help` of every command, `/openapi.json` and `/metrics` against the pages | Four statements were incomplete, and 16 metrics were listed nowhere. |
 | Input files | 130 variants (encodings, line ends, pasted characters) of two proposals and three TOML files | No silent misread and no crash. One message was wrong. |
 
 ## Findings
