@@ -37,6 +37,18 @@ A cycle has a fixed cost of about 0.2 s: a restart, a promotion that copies a 16
 A request for the present moment waits for half a cycle, the promotion and the stop, and then 0.1 s for
 its own server. That is the floor of 0.35 s at p50. As replay nears its limit, cycles lengthen.
 
+## Against btrfs
+
+Three alternating pairs on one host, each kind with its defaults, at 1.5 GB and 15,000 writes/s. The
+hypervisor took much of the CPU time during them, so only the ratios count.
+
+| The present moment | btrfs | Page store |
+| --- | --- | --- |
+| 9 requests a second, p50 | 1.87, 1.75, 1.83 s | 0.93, 1.03, 1.03 s |
+| The same, p99 | 4.06, 2.66, 2.81 s | 1.27, 1.36, 1.31 s |
+| A burst of 50, p99 | 3.18, 7.02, 3.05 s | 1.55, 2.17, 2.14 s |
+| Cores in use | 4.6 to 4.8 | 3.8 to 4.0 |
+
 ## What each change gains
 
 Most pairs were run once, and only large differences mean anything.
