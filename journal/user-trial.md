@@ -146,7 +146,7 @@ The six misses among the further proposals:
 | A slow `SELECT count(*)` after `SET search_path` | Open |
 | A condition on the top 500 customers by revenue | Open |
 
-One message remains unclear. A `contention` refusal joins the last conflict, the slowest step and the obstacle to `shadow` in one long sentence, and its hint begins with that obstacle, which is often not the best remedy.
+A `contention` refusal joined the slowest step and the obstacle to `shadow` in one sentence, and its hint began with that obstacle, which is often not the best remedy. The obstacle now has its own sentence, and its hint comes last.
 
 ### Repair by partition
 

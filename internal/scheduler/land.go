@@ -207,7 +207,7 @@ func (j *landingJob) findRefusal(err error, attempt model.Attempt, attemptCount 
 	if len(attempt.Conflicts) > 0 {
 		refusal.Message += ": " + attempt.Conflicts[0].Cause
 		refusal.Table, refusal.Keys = attempt.Conflicts[0].Table, attempt.Conflicts[0].Keys
-		refusal.Hint = "Add an index so that it fits in the fence, or a condition that excludes the rows that customers write."
+		refusal.Hint = "Make the slowest part fast with an index or a list of keys, or add a condition that excludes the rows that customers write."
 	}
 	if contention, ok := errors.AsType[*landing.ContentionError](err); ok && contention.SlowStep != nil {
 		slow := contention.SlowStep

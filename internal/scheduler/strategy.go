@@ -1,9 +1,9 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -100,10 +100,9 @@ func (s *Scheduler) predictStrategy(rehearsed *rehearsal.Rehearsal) (model.Strat
 func addShadowObstacle(refusal *model.Refusal, evidence *rehearsal.Evidence) {
 	if refusal != nil && evidence.Shadow != nil && evidence.Shadow.Obstacle != nil {
 		obstacle := evidence.Shadow.Obstacle
-		refusal.Message, refusal.Hint = fmt.Sprintf("%s; and %s", refusal.Message, obstacle.Message), obstacle.Hint+" "+refusal.Hint
-		if obstacle.Line != 0 {
-			refusal.Line = obstacle.Line
-		}
+		refusal.Message += ". Shadow tables do not help: " + obstacle.Message
+		refusal.Hint += " For shadow tables instead: " + obstacle.Hint
+		refusal.Line = cmp.Or(obstacle.Line, refusal.Line)
 	}
 }
 
