@@ -118,7 +118,7 @@ Half was the UPDATE. A *projection* applies a plain UPDATE or DELETE while the t
 Three more changes went in with it, and were not measured alone:
 
 - A repair updates the staged row. Deleting and inserting it wrote every index, in two passes. Tables with a second unique index keep the old way.
-- Index builds use zstd. With lz4, one of 10 million rows stalled commits for 1.8 s on machines that are 2 ms apart. A build cannot be throttled otherwise.
+- Index builds use zstd. With lz4, one of 10 million rows stalled commits for 1.8 s on machines that are 2 ms apart. A build cannot be throttled otherwise. One later run on 32 cores still had commits stall at the end of a build.
 - The throttle tolerates 15 ms of commit latency instead of 5, and watches the rate of transaction IDs.
 
 The old throttle was wrong in both directions. With a small pool of connections customers lost 11% while latency stayed within its limit. With three nodes on 8 cores it held staging at 100,000 rows/s, although customers were only 10 ms late. I suspected the temporary tables' truncation again: 400,000 rows/s through them left a commit's latency at 0.86 ms, and storing them raised it to 1.9 ms.
@@ -128,15 +128,18 @@ A rate needs a baseline, and demand changes. If a deficit outlasts a second at t
 | 10 million live rows, one run each | Before | After |
 | --- | --- | --- |
 | 32 cores, 25,000 writes/s: time, and its share of the faster baseline | 43.0 s, 0.59 | 27.3 s, 0.31 |
-| Customers' longest latency in it | 3.8 s | 0.20 s |
+| Another run, with the checker and no baseline | 23.6 s | 28.0 s |
+| Customers' longest latency in those two | 3.8 and 1.5 s | 0.20 and 1.5 s |
 | Separate 8-core machines: staging, at 12,000 and then 10,000 writes/s | 94 s | 49 to 56 s |
 | Repairs after staging there | 10 s | 2 s |
 
-On the separate machines WAL is the limit, not CPU time: each commit crosses the network behind the staged rows. Before these changes a backfill took 433 s there, and a plain UPDATE 93 s. They sustain just under 20,000 writes/s without a landing. At that rate transactions did not drain within a fence's deadline, and the landing was refused after 49 attempts. At 10,000 writes/s it took 5 to 17 attempts. One fence spent 5.6 ms on its lock, 3.7 on snapshots, 5 on the repair, 12 on round trips and the standbys, and 3 on the swap. The standbys' check now runs beside the repair.
+On the separate machines WAL is the limit, not CPU time: each commit crosses the network behind the staged rows. Before these changes a backfill took 433 s there, and a plain UPDATE 93 s. They sustain just under 20,000 writes/s without a landing. At that rate transactions did not drain within a fence's deadline, and the landing was refused after 49 attempts. At 10,000 writes/s it took 11 attempts. One fence spent 5.6 ms on its lock, 3.7 on snapshots, 5 on the repair, 12 on round trips and the standbys, and 3 on the swap. The standbys' check now runs beside the repair, which alone did not help: the next landing took 17 attempts. The primary's check then moved behind the repair, and that repair stopped rewriting rows that the mirror had right. The three landings after that took 2, 2 and 1.
 
-At 43,000 writes/s the hot row went from 82% to 89%. It loses a fifth in the first two seconds, until the throttle has reacted, and a third while the mirror runs, which five attempts made 4 s. I had blamed the log's trigger. Alone, five sessions update one row 14,000 to 20,000 times a second, 13,000 times with the trigger, and 12,000 times beside staging's short transactions, so neither explains a limit of 3,500. Passing the row's lock between processes on a busy machine probably does. Not tried: a cheaper mirror from the projection.
+The checker ran twice on those machines, and found no violation. The first time, with a live update, a cold update and a deletion in 27 attempts, it could not decide 25 waits. The largest upper bound was 68 ms, from a gap of 45 ms between samples in which the landing was runnable and had no CPU. The second time, with the two cold changes, it decided all. Neither run had a wait like that of 685 ms, which supports its attribution to the checker's own scan. That scan starts after the load has stopped and waited for the replaced tables to be dropped, so no customer was involved; the old run cannot prove it.
 
-At 1 million rows the ratio is 0.82. Creating the objects, two fences and two barriers take about 0.9 s whatever the size, and the whole backfill takes 3.3 s.
+At 43,000 writes/s the hot row had 82% before, and then 89% and 75%. It loses a fifth in the first two seconds, until the throttle has reacted, and a third or more while the mirror runs. The first landing needed 5 attempts. The second needed 15, although it had the shorter fence; whether that change or the machine was the cause is not known. I had blamed the log's trigger. Alone, five sessions update one row 14,000 to 20,000 times a second, 13,000 times with the trigger, and 12,000 times beside staging's short transactions, so neither explains a limit of 3,500. Passing the row's lock between processes on a busy machine probably does. Not tried: a cheaper mirror from the projection.
+
+At 1 million rows the ratio is 0.82. Creating the objects, two fences and two barriers take about 0.9 s, and the whole backfill takes 3.3 s.
 
 ## An unlogged sequence after a promotion
 
