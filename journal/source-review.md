@@ -76,7 +76,7 @@ Another model continued with the errors that customers can get, every caveat in 
 | --- | --- | --- |
 | PostgreSQL 18's regression scripts, on a database with pgland and one without; errors and warnings compared, also under SERIALIZABLE | 82 scripts, about 27,800 statements | 20, 21. No difference remains. |
 | Its isolation tests in the same way; whole output compared | 122 specifications, 1,593 permutations | None, after 20 and 21 |
-| Generated SQL against the partitioning of slow steps: each partition alone, and all parts against the whole | 7,541 statements, 20,746 comparisons | 30. No wrong result. |
+| Generated SQL against the partitioning of slow steps: each partition alone, and all parts against the whole | 13,316 statements, 36,898 comparisons | 30. No wrong result. |
 | The README and all of `docs/`, for caveats | 23 pages | 19, 22 to 27 |
 | New code against PostgreSQL's source | The fence's locks, the swap's snapshot check, the page store, partition repair, projections; the recording proxy | 17, 18, 28, 29, 31, 32 |
 
@@ -99,7 +99,10 @@ Another model continued with the errors that customers can get, every caveat in 
 | 31 | A clear refusal | With a disabled event trigger, every claim failed and proposals stayed queued. | Reading | Fixed |
 | 32 | Customers' writes | DDL in REPEATABLE READ saw an old catalog, and could leave a table without a key in the keyed publication. Its updates then failed until `pgland init`. | An isolation test | Fixed: `40001` |
 
-The comparison with PostgreSQL's own tests took four minutes, and found what no reading had. It is not in the repository,
+The generator skips set-returning partition values, and does not run two parts in turn if one writes what the other reads:
+the landing rules that out separately. The page store and the summaries of totals were only read.
+
+The comparison with PostgreSQL's own tests takes a few minutes, and found what no reading had. It is not in the repository,
 because it needs PostgreSQL's source tree. It covers the installed triggers and publications, not a landing.
 
 These caveats remain, because the alternative is worse or does not exist:
