@@ -13,6 +13,7 @@ Few of the failures were timing mistakes in a test.
 | `bad magic number in sequence`, only on 17.10 | A replayed unlogged sequence is corrupt after promotion in older minor versions, and the mirror read one | Product |
 | A data race in `Server.Dial` | pgx dials in the background to cancel a query, also after `Destroy` | Product |
 | The defect without deadlines blocked nobody | A new rule of the watchdog ended the landing before the customer's deadlock check | Test |
+| A shadow landing never reached the failpoint after its commit, twice | It had landed, but the server logged nothing. We infer that the deadline ended its session between the commit and the reply. The test now gives that fault to the next proposal. | Test |
 | A swap starved for two minutes | The test's two readers nearly always held a snapshot | Test |
 
 Wrong guess: the first reproduction of the storage failure delayed the standby with `post_auth_delay`

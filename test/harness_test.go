@@ -193,10 +193,12 @@ func (h *harness) waitForSQL(sql string, arguments ...any) {
 
 func (h *harness) waitForFailpoint() {
 	h.t.Helper()
-	h.waitUntil("the server reaches its failpoint", func() bool {
-		main, isRunning := h.Servers[0].GetMainProcess()
-		return !isRunning || main.IsPaused()
-	})
+	h.waitUntil("the server reaches its failpoint", h.isAtFailpoint)
+}
+
+func (h *harness) isAtFailpoint() bool {
+	main, isRunning := h.Servers[0].GetMainProcess()
+	return !isRunning || main.IsPaused()
 }
 
 // listDeliveries returns "DESTINATION KEY" for each line of the receivers' log.

@@ -81,14 +81,20 @@ func TestShadowLandingSurvivesAFaultInEveryPhase(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h, stopCustomer := newShadowHarness(t, alwaysShadow)
-			for index, phase := range shadowPhases {
+			for index, phases := 0, shadowPhases; len(phases) > 0; index++ {
+				phase := phases[0]
 				source := fmt.Sprintf(addPointsFormat, index)
 				id := h.rehearse(source)
 				h.restartServer(phase + "=stop")
 				_, _ = h.api.RequestLanding(h.ctx, id) // startLanding repeats the request.
 				landing := h.startLanding(source, id)
-				h.waitForFailpoint()
-				injectFault(h)
+				// If the swap's deadline ends its session just after the commit, the server never
+				// learns of that commit and skips landing_after_commit. The next proposal gets the fault.
+				h.waitUntil("the server reaches "+phase, func() bool { return h.isAtFailpoint() || (phase == "landing_after_commit" && landing.isDone()) })
+				if h.isAtFailpoint() {
+					injectFault(h)
+					phases = phases[1:]
+				}
 				h.database.Reset()
 				require.NoError(t, h.Servers[0].Resume())
 				landing.requireOutcome(t, "")
