@@ -2,7 +2,10 @@ package landing
 
 import (
 	"context"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/execution"
 )
@@ -66,4 +69,11 @@ func (l *Landing) CountFencedStatements(ctx context.Context, busyKey string) (in
 // RunClockGuard guards a transaction as if the primary's clock had shown databaseTime.
 func (l *Lander) RunClockGuard(ctx context.Context, pid uint32, watchKey int64, databaseTime time.Time) (hasTerminated bool) {
 	return clockGuard{l.Pool, pid, watchKey}.run(ctx, databaseTime)
+}
+
+// HasLongLockQueues reports whether a fence would wait for customers now.
+func (l *Lander) HasLongLockQueues(t testing.TB) bool {
+	areLong, err := l.hasLongLockQueues(t.Context())
+	require.NoError(t, err)
+	return areLong
 }

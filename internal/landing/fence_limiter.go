@@ -53,13 +53,16 @@ type fenceLimiter struct {
 	// would start together, before the first is charged.
 	starts *semaphore.Weighted
 
+	// waitForCustomers delays a fence that follows another until its queues have drained.
+	waitForCustomers func(context.Context) error
+
 	mutex         sync.Mutex
 	average, peak timeBudget
 }
 
-func newFenceLimiter(share float64) *fenceLimiter {
+func newFenceLimiter(share float64, waitForCustomers func(context.Context) error) *fenceLimiter {
 	return &fenceLimiter{
-		slots: semaphore.NewWeighted(allFences), starts: semaphore.NewWeighted(1),
+		slots: semaphore.NewWeighted(allFences), starts: semaphore.NewWeighted(1), waitForCustomers: waitForCustomers,
 		average: timeBudget{share: share, burst: fenceBurst}, peak: timeBudget{share: peakShareFactor * share, burst: peakBurst},
 	}
 }
@@ -72,11 +75,15 @@ func (l *fenceLimiter) waitForBudget(ctx context.Context) (finish func(), err er
 		return nil, err
 	}
 	finish = sync.OnceFunc(func() { l.starts.Release(1) })
-	for delay := l.getDelay(); delay > 0; delay = l.getDelay() {
-		if err := clock.Sleep(ctx, delay); err != nil {
-			finish()
-			return nil, err
-		}
+	for delay := l.getDelay(); delay > 0 && err == nil; delay = l.getDelay() {
+		err = clock.Sleep(ctx, delay)
+	}
+	if err == nil && l.hasRecentFence() {
+		err = l.waitForCustomers(ctx)
+	}
+	if err != nil {
+		finish()
+		return nil, err
 	}
 	time.AfterFunc(maxCharge, finish)
 	return finish, nil
@@ -86,6 +93,12 @@ func (l *fenceLimiter) getDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return max(l.average.getDelay(), l.peak.getDelay())
+}
+
+func (l *fenceLimiter) hasRecentFence() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.average.paidAt) < maxDrainWait
 }
 
 // fenceTurn is one fence's right to run.

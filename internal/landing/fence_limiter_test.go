@@ -1,6 +1,7 @@
 package landing
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,7 +13,7 @@ import (
 func TestFencesOfABacklogAreEvenlySpaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fenceCount, fenceTime = 100, 10 * time.Millisecond
-		limiter, origin := newFenceLimiter(0.1), time.Now()
+		limiter, origin := newFenceLimiter(0.1, context.Cause), time.Now()
 		var startTimes []time.Duration
 		var attempts sync.WaitGroup
 		for range fenceCount {

@@ -48,6 +48,7 @@ type Lander struct {
 	fences   *fenceLimiter
 	cache    cacheMonitor
 	delay    delayMonitor
+	queues   queueMonitor
 
 	catalogMutex sync.Mutex
 	// catalogs and schemas are by role, because the search path is.
@@ -57,11 +58,12 @@ type Lander struct {
 
 // NewLander returns a Lander for the current primary.
 func NewLander(options Options) *Lander {
-	return &Lander{
+	lander := &Lander{
 		Options: options, sessions: sessionPool{primary: options.Pool},
-		fences:   newFenceLimiter(options.Limits.FenceShare),
 		catalogs: map[string]*catalog.Catalog{}, schemas: map[string]*decompose.Schema{},
 	}
+	lander.fences = newFenceLimiter(options.Limits.FenceShare, lander.waitForLockQueues)
+	return lander
 }
 
 // getWatchdogLimits returns limits that equal the fence's own deadline, which acts

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// DelaySampleInterval is the time between calls of [Lander.ObserveSchedulingDelay].
-	DelaySampleInterval = 250 * time.Millisecond
-	delaySampleCount    = 32
+	// SampleInterval is the time between calls of [Lander.ObserveSchedulingDelay] or [Lander.ObserveLockQueues].
+	SampleInterval   = 250 * time.Millisecond
+	delaySampleCount = 32
 	// toleratedDelay is the scheduling delay that the normal deadline leaves room for.
 	toleratedDelay = 8 * time.Millisecond
 )

@@ -65,8 +65,9 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	})
 	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
 	t.tasks.Go(func() {
-		s.repeat(ctx, "observe the primary's scheduling delay", landing.DelaySampleInterval, nil, t.lander.ObserveSchedulingDelay)
+		s.repeat(ctx, "observe the primary's scheduling delay", landing.SampleInterval, nil, t.lander.ObserveSchedulingDelay)
 	})
+	t.tasks.Go(func() { s.repeat(ctx, "observe lock queues", landing.SampleInterval, nil, t.lander.ObserveLockQueues) })
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {

@@ -40,7 +40,8 @@ END $$;
 -- Returns the customers' sessions that hold a snapshot in a transaction that began
 -- min_age before this call, or before the caller's swap got its locks. From then it
 -- waits up to timeout for those that have neither flag.
--- can_trap means that any statement may roll back a read.
+-- can_trap means that any statement may roll back a read. A transaction from the future
+-- began before the clock was set back.
 CREATE FUNCTION pgland_shadow.list_open_snapshots(job bigint, secret text, min_age interval, timeout interval, can_trap boolean)
 RETURNS SETOF pgland_shadow.open_snapshot
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -75,7 +76,7 @@ BEGIN
                  (state = 'active' AND xact_start = query_start AND NOT can_trap AND octet_length(query) < max_length
                   AND strpos(rtrim(query, E'; \n'), ';') = 0) IS TRUE)::pgland_shadow.open_snapshot
       FROM pg_stat_get_activity(NULL)
-      WHERE datid = database_oid AND backend_xmin IS NOT NULL AND coalesce(xact_start <= began_before, min_age = '0') AND usesysid <> ALL (own_roles)
+      WHERE datid = database_oid AND backend_xmin IS NOT NULL AND coalesce((xact_start <= began_before OR xact_start > clock_timestamp()), min_age = '0') AND usesysid <> ALL (own_roles)
         AND backend_type NOT IN ('autovacuum worker', 'parallel worker', 'walsender')
         AND pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM')));
     EXIT WHEN clock_timestamp() > deadline OR NOT EXISTS (SELECT FROM unnest(found_rows) r WHERE NOT r.is_blocked AND NOT r.is_first);
