@@ -81,6 +81,11 @@ Between machines the same trick needs a buffer near the link's bandwidth-delay p
 The buffer cannot grow much after the handshake, and a round trip can. So the size is a setting there, and off by default.
 That link was a tunnel with large packets; a physical network was not measured.
 
+The small buffer had a defect that two of about ten fault runs met. Linux had chosen a segment size of half the first window,
+7,425 bytes. The window later shrank to 7,406, and a sender does not fill a window that is smaller than one segment. It then sent one
+segment every 200 ms, 37 KB/s, for ever, and `optimistic` landings waited without end. The feed now asks for segments of a quarter
+of its buffer. Capacity did not fall: 195,000 changes per second before and 211,000 after, in one run each on 32 cores.
+
 Not built: the SQL decoding functions buffer their output, but each call reads the WAL again from `restart_lsn`, which is
 15 s or more behind. Two slots would each send most begin and commit messages, for at most 1.5 times the rate.
 

@@ -8,6 +8,7 @@ package changefeed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
@@ -21,7 +22,10 @@ const (
 	// loopbackBufferBytes is small so that the window closes early in a pause. On a
 	// link with latency it would limit the throughput.
 	loopbackBufferBytes = 8 << 10
-	pauseDuration       = 10 * time.Millisecond
+	segmentsPerBuffer   = 4
+	// maxSegmentBytes is the largest value of TCP_MAXSEG.
+	maxSegmentBytes = 32767
+	pauseDuration   = 10 * time.Millisecond
 	// maxUnpacedLag is the age of a commit at its sending above which the feed is behind.
 	maxUnpacedLag = 8 * time.Millisecond
 	// A read below drainedBytes shows that the sender's buffer is empty.
@@ -46,9 +50,14 @@ func (c Config) limitBuffer(dial pgconn.DialFunc) pgconn.DialFunc {
 			return dial(ctx, network, address)
 		}
 		dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-			return socket.Control(func(descriptor uintptr) {
-				_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, bufferBytes) // A failure only costs speed.
+			var optionErr error
+			err := socket.Control(func(descriptor uintptr) {
+				// A sender does not fill a window that is smaller than one segment, except once in 200 ms.
+				optionErr = errors.Join(
+					syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, min(bufferBytes/segmentsPerBuffer, maxSegmentBytes)),
+					syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, bufferBytes))
 			})
+			return errors.Join(err, optionErr)
 		}}
 		return dialer.DialContext(ctx, network, address)
 	}
