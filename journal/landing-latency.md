@@ -156,6 +156,37 @@ timeouts; after, all 94 in 60 s with 88. Afterwards I also stopped a retry from 
 | One scan of 15 s held up every landing | Its footprint wrote "any account", and whatever waited for it held up others in turn. | Whole tables are not reserved on a first attempt, and fast attempts pass. |
 | Fences came in groups | Up to eight attempts saw the budget free at once, and a burst's allowance was spent at half of the time. At 70% load, customers need more than twice a fence's length to catch up. | One attempt starts at a time, and a burst uses at most 20% of the time. I did not measure this alone. |
 
+## Bursts at the database's limit
+
+At 60,000 writes/s the 32-core machine has two states. In one it keeps up. In the other all 128 connections queue on a
+few rows, every update wakes every waiter, and it manages 30,000 to 45,000. It enters the second by itself in some runs, and a
+burst of fences pushed it there in others. Some customers then lost the race for a row until the load's own 10 s timeout, which the
+checker reports under P5. No wait on a landing's lock passed 43 ms. `run burst`, with the checker:
+
+| Commit | Seed | Writes/s before the proposals, and during them | Bursts, s | Customers' timeouts |
+| --- | --- | --- | --- | --- |
+| dcee5ff | 90502 | 38,700, 31,600 | Over 60 | 7 |
+| dcee5ff | 90506 | 60,100, 41,300 | 7, 15, over 38 | 3 |
+| 879bfaf | 90516 | 59,900, 59,300 | 5.8, 6.6, 3.9 | 0 |
+| 879bfaf | 90517 | 59,900, 53,000 | 11, 7.9, over 26 | 1 |
+| 4fb4052 | 90519 | 51,200, 37,800 | 52, over 18 | 0 |
+| 4fb4052 | 90520 | 45,800, 35,100 | Over 70 | 0 |
+
+The first two ran on an overloaded host, and the last two beside test suites. 09cae31 collapsed too, in one unchecked run.
+
+A fixed share of time is too much for a database without spare capacity. So a fence that follows another now waits, for up
+to a second, until the number of sessions that wait for rows is back to its usual level. Three unchecked runs of 32 s in turn, on a busy machine:
+
+| Version | Writes/s before and during | Landed | Lock timeouts |
+| --- | --- | --- | --- |
+| With the wait | 53,400, 55,200 | 81 | 10 |
+| Without | 49,200, 36,500 | 29 | 179 |
+| With the wait | 58,800, 58,700 | 85 | 17 |
+
+It does not help a database that has collapsed by itself, as in the last two rows of the first table, because the long queues
+are then the usual ones. At 42,000 writes/s, bursts took 4.2 to 5.0 s with it, and 2.6 to 6.2 s in three runs without.
+A fourth run without it, beside test suites, took 14 to 20 s.
+
 ## A primary without CPU time
 
 With 8 busy loops on a 4-core primary, the landing and its watchdog were runnable but not running for 28 to 55 ms
