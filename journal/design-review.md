@@ -66,6 +66,15 @@ primary was a 500, which clients do not retry. It is now a 503.
   `docs/configuration.md` and the packaged files.
 - `internal/branch`, `footprint`, `seal` and `recording` were not read line by line.
 
+## Later changes
+
+Most of the later changes to `landing`, `decompose`, `scheduler`, `shadow` and the migrations were read as
+diffs. The page store was not.
+
+- The swap's check of open snapshots skipped a transaction that began before a backward step of the clock.
+  That was found by reading, and fixed in d988de9. It has no regression test.
+- The manual named one of the five direct writes to PostgreSQL's catalogs. It now lists all.
+
 ## Changes to fault tests
 
 Each later change to the checker, the fault suite and the end-to-end tests was read by a model that had
@@ -77,6 +86,7 @@ not written it.
 | Standbys' storage is checked first (5caddac); a diverged standby does not count (a41017f); only deadlines end a stopped server's landing (e39c2d4) | Stricter |
 | Resume limits under another tool's faults (c46fdf5, 1c2c2de); the audit trail (3e81e4a, fd3be83) | New checks |
 | An index that is being dropped is skipped (9749773) | As strict: invalid indexes were never listed. |
+| A swap that skips its failpoint is repeated (3ce325d) | As strict: every phase still gets its fault. |
 | Fewer clusters run at once (57f0768, 6e98a7b) | The same limits, with less competition for CPU time |
 | The `COPY` readers keep short snapshots half of the time (9600c30) | As strict for P3, and adds savepoints. **Easier for liveness**: with the old readers, one swap committed in 13 minutes. |
 | The 50 ms test allows 1 s on fewer than 8 cores (22166b3) | **Looser there**, and unchanged otherwise. A first version allowed 1 s everywhere (d6341e0), and was reverted. |
