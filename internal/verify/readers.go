@@ -119,8 +119,8 @@ func (c *Checker) runCopyReader(ctx context.Context, node nodes.Node) {
 				tokens[index] = slices.Sorted(strings.Lines(output.String()))
 			}
 			if !slices.Equal(tokens[0], tokens[1]) {
-				c.violations.addf(PromiseAtomicity, "COPY in one snapshot on %s returned the first rows of %d probes and the second rows of %d",
-					node.Address, len(tokens[0]), len(tokens[1]))
+				c.violations.addf(PromiseAtomicity, "at %s, COPY in one snapshot on %s (standby: %s; rollback to a savepoint: %t) returned the first rows of %d probes and the second rows of %d",
+					formatTime(time.Now()), node.Address, connection.PgConn().ParameterStatus("in_hot_standby"), suffix != "", len(tokens[0]), len(tokens[1]))
 			}
 			c.readCounts.copy.Add(1)
 			return nil
