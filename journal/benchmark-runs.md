@@ -19,6 +19,12 @@ With the backlog gone and the host's files in memory, the same landing code took
 landings, where it had taken 260 for 177. Customers' p99.9 was 28 ms, where it had been 470 ms and 8 s. I did
 not separate those two changes. Files in memory flatter the time to a branch; a real host has its own disk.
 
+## Earlier figures on 32 cores
+
+With branches on btrfs, at cf28fad and 42,000 writes/s, `day` ended in 232 s and a small proposal took 404 / 1,577 ms from submission to verdict. With
+the page store and the later landing code these are 211 s and 497 / 1,119 ms. A `day` of 734 proposals with a killed leader and a failover landed
+them all, the slowest in 66 s. It was not repeated.
+
 ## Reaching 60,000 writes/s
 
 Ten seconds without proposals, with pgland installed and the branch host running. Latency is the ordinary
@@ -75,8 +81,8 @@ minute or more apart. All submitters share one principal, so `max_branch_count_p
 real users would not meet. The ledger scan was left out, because each execution reads 25 GB.
 
 Three updates by customers failed with XX000, `new multixact has more than one updating member`. In one case a landing
-was terminated in the same millisecond. My guess, which I did not confirm, is a race in PostgreSQL with
-any updater whose abort is recorded while it is still in the process array.
+was terminated in the same millisecond. The cause is a race in PostgreSQL with an updater that
+rolls back ([guarantees](../docs/guarantees.md)). No customer had that error in the later runs at this size.
 
 The checker validated 32 million customers' writes and 1,188 landings in 17 minutes. P1 to P4 held. P5 had 2,786 violations,
 which include the customers' errors. I attribute the long waits to the stalled storage, but did not trace them one by one.
@@ -97,6 +103,82 @@ The next attempt needs a plain file system for the primary, and the branch host 
 I first blamed the cgroup's writeback throttling, but the second run had no cgroup. The landing's backend evicts a dirty buffer or
 extends a file inside the fence, and no signal ends that system call. A dry run does not prevent either.
 
+On plain ext4 none of this recurred. 12 GB, 3 GB of memory, `shared_buffers` of 640 MB, separate machines, one run each:
+
+| Disk | Writes/s | Length | Valid landed | Waits on a landing | Longest |
+| --- | --- | --- | --- | --- | --- |
+| Unthrottled | 5,000 | 7 minutes, checked | 623 of 623 | 4,823 | 28 to 36 ms |
+| 3,000 operations and 125 MiB a second | 2,000 | 3 minutes, only the waits checked | 410 of 410 | 2,072 | 28 to 34 ms |
+
+Backends did evict and write buffers themselves. So the waits of seconds came from btrfs in a loop file, not from the lack of memory. A
+slow read can still break P5, as it did once [at 50 GB](#validation). The scheduler's pause on stalled writes logs nothing, so I cannot say whether it ever acted.
+
+The first of these runs showed another defect: while one scan of the ledger landed, for 14.6 s, every other landing waited.
+A slow scan no longer reserves whole tables.
+
+## 50 GB on separate machines
+
+Each machine had 32 GB of disk, in volumes of 24 and 8 GB.
+
+| Option for a node's files | Result |
+| --- | --- |
+| A compressed base with a block-level overlay | Not built: the kernel has no device mapper. |
+| overlayfs | Not built: PostgreSQL opens each file for writing, which copies it up. |
+| Symbolic links to compressed files | Not built: `pg_basebackup` skips them. |
+| A bind mount for each cold file | Chosen. 32 files of 30 GB take 5.1 GB, and 17 GB are on ext4. |
+
+The cold files must stay writable, because proposals update old ledger entries and cards. To make room for the runs, I later moved the two
+indexes of `customers` to the compressed volume too, and one segment of `accounts` to the second ext4 volume. The script does neither.
+
+Without pgland, 19,600 writes/s were sustained and 22,300 were not. The round trip was 2 ms, and the busiest ordinary account is locked for one
+of them in each commit. Ten minutes at 70% of that rate passed seven checkpoints with full shared buffers. The five
+intervals had a p99.9 of 169, 120, 347, 217 and 790 ms, so customers' tail latency on these machines says little about pgland.
+
+| Mistake | Effect | Remedy |
+| --- | --- | --- |
+| Uncompressed base backups | 183 MB/s, against 416 with lz4 and 996 with four zstd workers | The checker and the script use zstd. Their copies still take 3 to 5 minutes. |
+| `wal_keep_size` below the distance to the last checkpoint | `pg_rewind` failed. | 2.5 GB, with a `max_wal_size` of 2 GB |
+| The primary's own name in `synchronous_standby_names` | pgland took the cluster for four nodes. | The script leaves it out. |
+| The sparse image on a volume that I then filled | btrfs aborted a transaction and became read-only, before the runs. | A remount |
+| The ledger's invariant as a hash aggregate | It would have needed gigabytes of temporary files. | Index scans |
+
+In the 34-minute run `pg_rewind` succeeded, but the new primary had removed the WAL that the old one then needed. So `rejoin` has never
+been seen to end with a streaming standby, and the cluster had one standby after the failover.
+
+### The ledger scan
+
+`UPDATE accounts ... WHERE id IN (SELECT ... FROM ledger ... LIMIT 3)` reads 22 GB, which takes a branch 60 to 95 s. The four-minute trial
+(409 of 409 landed) happened to contain none, so the long runs found this.
+
+| Stage | What happened | Remedy |
+| --- | --- | --- |
+| Rehearsal | The cross-check for shadow tables executed the scan five more times in a second session. The first session's idle timeout ended it after 30 s, so each rehearsal failed after 8 minutes and was repeated. | That timeout is off there, and a cross-check's statement gets half the rehearsal's time. Rehearsals then passed in 93 to 120 s. |
+| Landing | No attempt of four scans committed. They ended with a conflict on an inserted account, at the fence's deadline, with a lock timeout, or at a watchdog's rule. | None |
+
+The fix ran on one of the two servers from minute 17 or 18, so that the leader's memory was observed without a restart. In the run with faults,
+both had it after the leader's kill. On 12 GB the same scan landed 3 times of 3, in 15 s each.
+
+Options not tried: one slow attempt at a time; a pause between slow attempts that depends on customers' latency; and a retry of the fence
+that keeps the slow step's result.
+
+### After the failover
+
+Customers were 10 s behind from the failover until the end, 10 minutes later. I expected the ledger scans' snapshots to be the whole cause,
+and cancelled the two that remained after nine minutes. The rate only rose to 11,200 of 13,700, with no transaction older than 2 s. The new primary
+used 88% of its CPU, where the old one had used about 65%. A slower machine, bloat of the busy rows and the single standby are all possible; I did not
+separate them. Proposals on the five busiest rows cannot get their locks while those rows always have a queue, so I cancelled the last 12 to leave time for the checker.
+
+### Validation
+
+With 4 GB of memory, validation took 24 minutes. It found one violation, of P5: 54 to 62 ms. A `refund` was updating accounts from old ledger entries,
+and was in `DataFileRead` in every sample, 30 ms of it in one uninterruptible period. The watchdog was in `DataFileRead` for the same 30 ms. The ledger's
+files were compressed, which slows a read; the sample does not name the file. The next attempt landed. The storage check was cancelled on a standby by a conflict with
+recovery, and the benchmark then prints only the violations, without the checker's counts. The dataset's invariants held.
+
+The other run's checker had 38 GB on a 45 GB btrfs file system, and its replay stalled in writes until I added a device.
+
+Both runs had fewer than a day's 3,000 proposals, because the checker re-executes every slow scan one after another.
+
 ## Separate machines
 
 At first, at a nominal 1 ms and 10,000 writes/s, 143 attempts failed for 96 that committed, and customers fell 10 s
@@ -110,10 +192,11 @@ outside it. So the fence is 2 round trips, and 12 of the 15 lie in the request, 
 
 | Runs | Commit |
 | --- | --- |
-| 60,000 writes/s | bf9465e |
-| 42,000 writes/s | cf28fad. My own timeout ended the validation of `vacuum`. |
-| `vacuum` on 8 cores | 7d8b436 |
-| 50 GB | 4b8d6ec |
+| 32 cores | dcee5ff, and 879bfaf or later for `burst` |
+| SERIALIZABLE on the hot row | bf9465e |
+| 50 GB on btrfs | 4b8d6ec |
+| 50 GB on separate machines | 623c5fe, and 111b543's change as described |
+| Little memory on ext4 | c41a4fe, and 3536c59 with the throttled disk |
 | Separate machines | 8ac9db6 |
 | `large`, little memory | e2ea47d |
 | Rehearsals left open | 6d02fa9 |
