@@ -3,6 +3,7 @@ package shadow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -27,7 +28,7 @@ const (
 		WHERE lanispl AND provolatile <> 'v' AND pgland.is_user_schema(nspname)`
 	// A check waits for a share of the fence's deadline, up to maxSnapshotWait.
 	snapshotWaitDivisor, maxSnapshotWait = 3, 100 * time.Millisecond
-	// silentNodeDelay is how long a node that did not answer is left out.
+	// silentNodeDelay is how long a node is left out after a timeout.
 	silentNodeDelay = 10 * time.Second
 )
 
@@ -52,6 +53,7 @@ type guardedNode struct {
 	// hasReaders stays true from the first sight of a customer until the node is silent.
 	hasReaders  bool
 	silentUntil time.Time
+	warning     sync.Once
 }
 
 // openSnapshot is a row of pgland_shadow.list_open_snapshots.
@@ -138,8 +140,13 @@ func (g *snapshotGuard) findBlocker(ctx context.Context) (string, error) {
 		}
 		answers, err := queryNode(ctx, &node.nodeSession, pgx.RowTo[bool], hasStandbyReadersSQL)
 		if node.hasReaders = slices.Contains(answers, true); err != nil {
-			node.silentUntil = time.Now().Add(silentNodeDelay)
-			g.job.stager.Logger.Warn("the snapshots on a node are unknown", "host", node.config.Host, "port", node.config.Port, "error", err)
+			// A node that refuses the connection may be starting, and is quick to ask again.
+			if errors.Is(err, context.DeadlineExceeded) {
+				node.silentUntil = time.Now().Add(silentNodeDelay)
+			}
+			node.warning.Do(func() {
+				g.job.stager.Logger.Warn("the snapshots on a node are unknown", "host", node.config.Host, "port", node.config.Port, "error", err)
+			})
 		}
 		return ""
 	})

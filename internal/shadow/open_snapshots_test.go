@@ -200,3 +200,36 @@ func TestStandbyWithReadersDelaysTheSwapOnlyWhileItAnswers(t *testing.T) {
 	f.requireLanded(current)
 	standby.Resume(t)
 }
+
+// The first standby delays the swap until the second, which refused pgland's
+// connection, has started and has a reader too.
+func TestStandbyThatHasJustStartedIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	f, cluster := startLeaderOfCluster(t, 2, "")
+	first, second := cluster.Standbys[0], cluster.Standbys[1]
+	for _, standby := range cluster.Standbys {
+		(&fixture{Database: &installtest.Database{Database: standby.Database}, t: t}).waitUntil(`EXISTS (SELECT FROM pg_roles WHERE rolname = 'pgland')
+			AND to_regproc('pgland_shadow.list_open_snapshots') IS NOT NULL`)
+	}
+	second.Stop(t)
+	callOn := func(standby *pgtest.Node, function string) {
+		_, err := standby.Connect(t).Exec(t.Context(), `SELECT `+function)
+		require.NoError(t, err)
+	}
+	callOn(first, `pg_wal_replay_pause()`)
+	current := f.newLanding(f.submit(addPoint))
+	hasStarted, wasAwaited := false, false
+	f.afterProgress = func(progress string) {
+		if !hasStarted && strings.Contains(progress, "its replay is behind") {
+			hasStarted = true
+			second.Start(t)
+			callOn(second, `pg_wal_replay_pause()`)
+			callOn(first, `pg_wal_replay_resume()`)
+		} else if strings.Contains(progress, fmt.Sprintf(":%d, ", second.Instance.Port)) {
+			wasAwaited = true
+			callOn(second, `pg_wal_replay_resume()`)
+		}
+	}
+	f.requireLanded(current)
+	assert.True(t, wasAwaited)
+}
