@@ -175,7 +175,10 @@ and was in `DataFileRead` in every sample, 30 ms of it in one uninterruptible pe
 files were compressed, which slows a read; the sample does not name the file. The next attempt landed. The storage check was cancelled on a standby by a conflict with
 recovery, and the benchmark then prints only the violations, without the checker's counts. The dataset's invariants held.
 
-The other run's checker had 38 GB on a 45 GB btrfs file system, and its replay stalled in writes until I added a device.
+The other run's checker had 38 GB on a 45 GB btrfs file system, and its replay stalled in writes until I added a device. It took 35 minutes, and its storage
+check ended in the same way. It listed 20 violations, all of P5, of 65 to 163 ms, between 16:10 and 16:13; the failover was at 16:09. The list may be
+truncated. In 14 the landing was seen at a multixact lock, mostly inside `lock_rows`, and in the others it lacked a CPU. Two recent changes may add to that
+contention: each poll of a busy row reads its multixact, and a lock in a subtransaction creates one. Neither was tested alone.
 
 Both runs had fewer than a day's 3,000 proposals, because the checker re-executes every slow scan one after another.
 
