@@ -3,20 +3,31 @@
 ## Method
 
 A model that wrote none of the product listed the promises of the design, the README and `docs/`, and
-checked them against what clients sent and received. [checker.md](checker.md) describes the checker.
-The author of the `shadow` strategy added its fast comparison of swapped tables, which the auditor read.
+checked them against what clients sent and received. [checker.md](checker.md) describes the checker, and
+[fault-audit-first.md](fault-audit-first.md) the runs on earlier code. A second model that did not write
+the changes to the checker read them for strictness. The author of the `shadow` strategy added its fast
+comparison of swapped tables, which the first auditor read.
 
-All runs used PostgreSQL 18.6, default server settings and eight proposal authors, on virtual machines
-(AMD EPYC).
+All runs used PostgreSQL 18.6, Patroni 4.1.4 where noted, default server settings and eight proposal
+authors, on virtual machines (AMD EPYC).
 
-- **One machine:** `pgland-bench faults`, with the whole cluster and the checker on 8 cores, which were
-  often saturated. Unless noted: three nodes, 20,000 accounts and 2,000 writes/s.
-- **Separate machines:** `pgland-bench check` at 4,000 writes/s, with three Patroni nodes, two servers,
-  two branch hosts and a client on eight machines. An outside tool cut power, partitioned the network
-  in one or both directions, stepped clocks by 120 s, and filled the disk of the primary or the
-  synchronous standby. Faults overlapped with recovery, and a full disk was skipped if no node had that
-  role. A script rebuilt any standby that had not streamed for 35 s. The branch hosts' disks kept their
-  unsynced writes.
+- **One machine:** `pgland-bench faults --authors 8 --proposals 0`, with the whole cluster and the checker on
+  8 cores. Unless noted: three nodes, 20,000 accounts and 2,000 writes/s. "Failovers only" is
+  `--kinds failover_after_kill,failover_after_pause,failover_after_partition,failover_after_power_loss,old_primary_running`.
+  The first audit did not record that list for seed 143, so its order may differ.
+- **Separate machines:** `pgland-bench check --authors 8 --rate 4000 --database-faults --resume-limits` on
+  60 MB. Each Patroni node, the branch host and the client with etcd had 4 cores, and each of two servers
+  had 2. An outside tool injected the faults on a fixed schedule. Power loss dropped unsynced writes, also
+  on the branch host. A script rebuilt any standby that had not streamed for 35 s.
+
+The final schedule had 17 faults:
+
+| Target | Faults |
+| --- | --- |
+| Servers | Two power losses, two partitions, a pause, and a partition from the standbys that are not first in line for promotion |
+| Primary, with failover | Two power losses, a partition, and a partition in one direction |
+| Primary, without failover | A partition from all standbys. Twelve steps of the clock by 3 s, back while a landing was open and then forward. A disk at 300 IOPS, then at 2 MiB/s. Eight busy loops on its 4 cores for 60 s. |
+| Others | Power loss of the branch host, and of those standbys |
 
 ## The promises
 
@@ -30,85 +41,127 @@ All runs used PostgreSQL 18.6, default server settings and eight proposal author
 | A landing equals its execution at its commit point, with the verdict's `now()`. Its checks hold there. | Re-execution of every landing |
 | The drift limit holds on every landing. | Logged counts against the rehearsal that the client saw. One kind of proposal drifts on purpose. |
 | No customer write is lost. A stale constant, a failing check or a reused key refuses. | Acknowledged commits in the log. No invalid proposal landed, and one of each exclusive pair at most. |
-| Readers see all or nothing, on every node and across a swap. | Three kinds of readers |
+| Readers see all or nothing, on every node and across a swap. | Three kinds of readers, some of which roll back to a savepoint |
 | Effects follow a majority, match what landed, and never come from a refusal. An email is sent at most once, or is in doubt. | The receivers' log against the effect queries |
 | No customer waits 50 ms for a landing, even with the server paused, or gets an error but 40001. | Samples of lock waits, and the customers' errors |
 | A node or branch host with an old or empty disk catches up. | Those faults, then a landing. At the end `amcheck`, and equal rows on all nodes. |
-| Landings resume 3 s after losing a server, and 2 s after a new primary accepts commits. | One timed proposal for each such fault, on one machine only |
+| Landings resume 3 s after losing a server, and 2 s after a new primary accepts commits. | One timed proposal for each such fault. On separate machines, five timed proposals a second. |
 | No promise needs synchronized clocks. | Clock steps |
 | Shadow objects and slots are removed after any crash. | The catalogs at the end |
+| The audit trail has each submission and each verdict once. (Added in this audit.) | The trail against the proposals, at the end |
+| Customers' transactions depend on no pgland process. (Added.) | Their errors while every server is stopped, before each failpoint |
+| `cancel` returns the verdict that came first. Webhooks are signed. (Added.) | One proposal in twenty is cancelled while it runs. The receiver rejects a wrong signature. |
 
-Not checked under faults, only by their own tests: approval and the audit trail, privileges, recorded
-branches, restores, the web page and MCP, poolers, dumps, upgrades, and PostgreSQL 17.
+These promises have only their own tests, and were not checked under random faults:
 
-## Results
+| Page | Promises |
+| --- | --- |
+| review.md, api.md | Approval, its rules, scopes, redaction, and that a 4xx response changes nothing |
+| proposals.md, architecture.md | Privileges, forbidden calls, and the overwrite rule beyond one stale constant |
+| recorded-branches.md, mcp.md | A record survives a failover. Reads become assertions. |
+| maintenance.md, compatibility.md | Restores, upgrades, poolers, dumps, logical subscribers, schema changes, PostgreSQL 17 |
+| landing.md, replication.md | Fences take at most 10% of the time. The feed's slot retains at most 4 GiB. |
+| branches.md | Isolation of a branch, its limits, `allow_old_data`, several hosts that feed each other |
+| effects.md | Fairness between destinations. `failed` after a 5xx reply. |
 
-The wait is the longest lower bound. P1 to P4 held in every run, no proposal stayed open, and no node
-was corrupt. Unless noted, Patroni is 4.1.4, and each refused valid proposal had `drift none`.
+## The final rounds
 
-| Commit | Seed | Cluster | Faults | Proposals | Valid ones landed | Wait | Resume limits |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| ec4fbcc | 107 | Separate machines, only backward clock steps | 47 | 882 | 758 of 762 | 29 ms | |
-| ec4fbcc | 171 | plain | 42 | 1,304 | 1,133 of 1,136 | 39 ms | met |
-| ec4fbcc | 172 | plain | 42 | 1,210 | 1,023 of 1,024 | 36 ms | **failover 4.2 s** |
-| ec4fbcc | 173 | plain | 42 | 1,442 | 1,211 of 1,213 | 37 ms | met |
-| ec4fbcc | 174 | plain | 42 | 1,377 | 1,156 of 1,158 | 38 ms | met |
-| ec4fbcc | 175 | Patroni; it drew no failover | 28 | 559 | 454 of 458 | 39 ms | met |
-| fe9d087 | 106 | Separate machines | 29 | 2,110 | 1,780 of 1,780 | 32 ms | |
-| fe9d087 | 161 | plain | 70 | 2,375 | 2,028 of 2,031 | 42 ms | met |
-| fe9d087 | 163 | plain | 70 | 2,367 | 1,979 of 1,985 | 36 ms | met |
-| fe9d087 | 141 | plain, 10,000 writes/s | 45 | 1,056 | 899 of 902 | 41 ms | met |
-| fe9d087 | 153 | plain, 200,000 accounts, 4,000 writes/s | 63 | 1,822 | 1,507 of 1,514 | 38 ms | met |
-| fe9d087 | 162 | Patroni | 63 | 2,395 | 2,039 of 2,042 | 37 ms | met |
-| fe9d087 | 154 | Patroni 3.0.2 | 63 | 2,169 | 1,828 of 1,835 | 39 ms | met |
-| fe9d087 | 142 | Patroni, 5 nodes | 40 | 1,181 | 989 of 992 | **55 ms** | met |
-| fe9d087 | 143 | Patroni, failovers only | 20 | 817 | 702 of 703 | 42 ms | **4 of 20 missed, up to 7.7 s** |
-| b3a6acb | 105 | Separate machines | 64 | 3,904 | 3,321 of 3,322 | **10 s** | |
-| b3a6acb | 152 | plain | 70 | 2,034 | 1,712 of 1,715 | 38 ms | met |
-| b3a6acb | 141 | plain, 10,000 writes/s | 45 | 1,091 | 929 of 931 | **61 ms** | met |
-| b3a6acb | 151 | Patroni | 63 | 1,902 | 1,610 of 1,613 | 42 ms | met |
-| b3a6acb | 154 | Patroni 3.0.2 | 63 | 2,328 | 1,983 of 1,986 | 33 ms | **failover 3.2 s** |
-| b3a6acb | 142 | Patroni, 5 nodes | 40 | 1,168 | 981 of 986 | **55 ms** | met |
-| b42621f | 142 | Patroni, 5 nodes | 40 | 1,429 | 1,193 of 1,193 | **57 ms** | **3 of 3 missed, up to 2.7 s** |
-| b42621f | 143 | Patroni, failovers only | 20 | 1,226 | 1,044 of 1,047 | **61 ms** | **most missed, up to 5.4 s** |
-| 274e999 | 104 | Separate machines, Patroni 3.0.2, 8,000 writes/s offered | 21 | 2,391 | 2,033 of 2,034 | 38 ms | |
-| 33fa4e0 | 123 | plain | 63 | 2,167 | 1,862 of 1,863 | 40 ms | met |
-| 33fa4e0 | 124 | Patroni | 63 | 1,989 | 1,731 of 1,735 | 39 ms | **3 of 5 missed, up to 2.4 s** |
-| 907a43e | 103 | Separate machines, with `pg_rewind` | 40 | 2,204 | 1,903 of 1,905 | 41 ms | |
-| e34fde6 | 102 | Separate machines, 2,000 writes/s; one refusal for contention | 37 | 1,458 | 1,235 of 1,237 | 27 ms | |
+There were three, because the first two found defects. 4fb4052 fixed the feed's stall, and also added a
+pause between fences while customers' row queues are long. b1928b5 fixed the violation of P3. "Open" means
+`allow_open_snapshots`, with readers whose snapshots are always long. A wait is given by the greatest lower
+and the greatest upper bound. Every run that was started is listed.
 
-The table leaves out short trials, and runs that ended without a verdict: three whose log could not be
-decoded, two that never reached a failpoint of `shadow`, one under Patroni 3.0.2 that lost a timeline,
-and two on a machine with 55% steal time, in one of which a landing timed out. Between fe9d087 and
-ec4fbcc, the product gained only the guard against clock steps and a change of an error message.
+| Commit | Seed | Cluster | Faults | Proposals | Valid ones landed | `shadow` landings | Wait in ms (undecided) | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b1928b5 | 142 | Patroni, 5 nodes | 29 | | | | | **No verdict:** no swap in 4 minutes |
+| b1928b5 | 143 | Patroni, failovers only | 20 | 1,343 | 1,148 of 1,149 | 9 | 41 to 49 (0) | passed |
+| b1928b5 | 323 | plain, 10,000 writes/s | 45 | 1,715 | 1,441 of 1,444 | 9 | 37 to 42 (0) | passed |
+| b1928b5 | 331 | plain | 60 | 2,827 | 2,379 of 2,383 | 18 | 36 to 42 (0) | passed |
+| b1928b5 | 332 | plain, standbys only | 70 | 2,459 | 2,124 of 2,124 | 17 | 36 to 50 (1) | passed |
+| 4fb4052 | 142 | Patroni, 5 nodes | 29 | | | | | **No verdict:** no swap in 4 minutes |
+| 4fb4052 | 143 | Patroni, failovers only | 20 | 1,416 | 1,209 of 1,211 | 9 | 38 to 44 (0) | passed |
+| 4fb4052 | 305 | plain, 200,000 accounts, 4,000 writes/s | 45 | 1,434 | 1,210 of 1,210 | 15 | 35 to 44 (0) | passed |
+| 4fb4052 | 306 | Patroni, open | 45 | 1,938 | 1,640 of 1,643 | 22 | 45 to 48 (0) | passed |
+| 4fb4052 | 311 | 5 separate nodes | 17 | 922 | 808 of 810 | 0 | 100 to 120 (151) | **P5** (13) |
+| 4fb4052 | 312 | 3 separate nodes, open | 17 | 2,081 | 1,805 of 1,806 | 17 | 54 to 74 (61) | **P5** (1); **leader 4.4 and 4.6 s** |
+| 4fb4052 | 321 | plain | 50 | 2,528 | 2,171 of 2,173 | 24 | 36 to 43 (0) | passed |
+| 4fb4052 | 322 | plain, open | 68 | 2,767 | 2,349 of 2,354 | 33 | 36 to 45 (0) | passed |
+| 4fb4052 | 323 | plain, 10,000 writes/s | 45 | 1,417 | 1,179 of 1,182 | 10 | 38 to 44 (0) | **P3** |
+| 4fb4052 | 324 | Patroni | 45 | 1,681 | 1,433 of 1,435 | 12 | 35 to 44 (0) | passed |
+| 029d097 | 142 | Patroni, 5 nodes | 40 | 1,715 | 1,452 of 1,456 | 7 | 39 to 48 (0) | passed |
+| 029d097 | 143 | Patroni, failovers only | 20 | 1,621 | 1,383 of 1,385 | 13 | 36 to 45 (0) | **P3** |
+| 029d097 | 301 | plain | 50 | 2,641 | 2,308 of 2,310 | 22 | 30 to 37 (0) | passed |
+| 029d097 | 302 | plain, open | 68 | 2,984 | 2,536 of 2,541 | 34 | 37 to 41 (0) | passed |
+| 029d097 | 303 | plain, 10,000 writes/s | 45 | 1,736 | 1,489 of 1,491 | 14 | 39 to 52 (2) | passed |
+| 029d097 | 304 | Patroni | 45 | 1,299 | 1,133 of 1,134 | 12 | 39 to 45 (0) | passed |
+| 029d097 | 305 | plain, 200,000 accounts, 4,000 writes/s | 36 | | | | | **No verdict:** `shadow` starved, then the feed stalled |
+| 029d097 | 306 | Patroni, open | 2 | | | | | **No verdict:** the feed stalled |
+| 029d097 | 311 | 5 separate nodes | 17 | 1,471 | 1,275 of 1,276 | 2 | 61 to 73 (48) | **P5** (2 landings); **leader 3.1 and 3.4 s; failover 2.4 s** |
+| 029d097 | 312 | 3 separate nodes, open | 17 | 2,454 | 2,105 of 2,111 | 23 | 55 to 62 (9) | **P5** (2); **leader 4.2 and 4.8 s** |
+
+Each refused valid proposal had `drift none`, except one refusal for contention in seed 311 on 4fb4052.
+The checker's large probes are not in that column, and at least two of them were refused.
+In seed 311 on 029d097, a third node became the primary, so the later faults that were meant for the
+primary hit standbys, and one partition cut both servers from the primary. The checker reported that as a
+leader's loss of 21.6 s, which it was not. One standby of seed 312 lost two thirds of its CPU time to the host.
+
+## Runs before the final code
+
+P1 to P4 held in each.
+
+| Commit | Seed | Cluster and faults | Proposals | Valid ones landed | Wait in ms (undecided) | Resume limits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 09cae31 | 142 | Patroni, 5 nodes, 40 faults, the old sampler | 1,318 | 1,099 of 1,102 | 38 to 49 (0) | met |
+| df245a5 | 142 | The same, the new sampler | 1,413 | 1,169 of 1,172 | 44 to 52 (1) | met |
+| 42eaee4 | 142 | The same | 1,875 | 1,573 of 1,577 | 38 to 46 (0) | met |
+| 24ed3b7 | 143 | Patroni, 20 failovers | 1,061 | 904 of 905 | 40 to 47 (0) | **2 missed, up to 2.20 s** |
+| 9600c30 | 143 | The same | 1,061 | 914 of 915 | 41 to 47 (0) | **1 missed, 2.003 s** |
+| 42eaee4 | 143 | The same | 1,174 | 1,006 of 1,006 | 38 to 44 (0) | met, at most 0.91 s |
+| df245a5 | 142 | 5 separate nodes, no fault | 451 | 390 of 390 | 34 to 45 (0) | |
+| df245a5 | 201 | The same, 4 to 64 busy loops in one session | 640 | 541 of 541 | 48 to 64 (16) | |
+| df245a5 | 202 | The same, disk at 1,500 and 300 IOPS, 8 and 2 MiB/s | 613 | 509 of 509 | 38 to 47 (0) | |
+| 135c8cd | 203 | The same, 13 faults, the last one 8 busy loops | 798 | 693 of 695 | **58** to 72 (29) | **failover 3.6 s** |
+| 1c2c2de | 201 | The same, 8 busy loops throughout | 105 | 84 of 84 | **57** to 78 (43) | |
+| 42eaee4 | 203 | The same, 9 faults, the last one 8 busy loops | 842 | 725 of 725 | 39 to 49.8 (0) | met |
+
+Two more runs were stopped without a verdict, to change to newer code: seed 142 after about a minute, and
+a run on separate machines whose faults had not been scheduled.
 
 ## Findings
 
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
-| A backward step of the primary's clock stopped the watchdog. | A dozen customers waited 10 s for an `optimistic` landing, and one lost a deadlock. `pg_sleep` and PostgreSQL's timeouts end at a wall-clock time. The simulated clock fault could not show this, and earlier real steps had missed a landing. | The server compares the primary's clock with its own monotonic one, and ends the landing. See below. |
-| Removing a swap's guard index blocked customers for up to 71 ms. | The landing was in `WalSync` under the table's lock. A commit that deletes a file flushes the WAL, whatever `synchronous_commit` says. | The index is moved away first. It did not recur in 271 swaps. |
-| Eight landings opened sessions in the same instant after a failover. | One wait of 61 ms | One session opens at a time. |
-| A 35 ms deadline left no margin. | Waits of at least 44.5 ms | 30 ms |
-| After a failover, nothing landed for 2 s. | Patroni leaves `synchronous_standby_names` at `*` for two loops. | Real standbys that give a majority now suffice. |
-| A change to two busy tables never swapped. | Over 4 minutes of deadlocks with customers | The locks are requested differently. |
-| A large change that left `shadow` never returned to it. | 41 failed attempts in place | The strategies alternate. |
-| A proposal never ended, if `shadow` was chosen for a change faster than the fence. | 190 leases in 2 minutes | Its state is saved before staging. |
-| A one-row change queued behind a paused `shadow` landing. | A slow rehearsal on two cores | `shadow` needs 100 rows. |
-| A customer got XX000 during a `shadow` job, once. | The message was lost. | A race between setup and cleanup was found by reading, and fixed. It did not recur, but the link is not proven. |
+| Long waits come from missing CPU time, not from the lock manager. | Of 35 landings above 40 ms, nearly all were runnable without a CPU, and needed 10 to 25 ms more to act on their deadline. The watchdog was delayed alike. 13 were a bulk `UPDATE` before its fence. | Steps before the fence get two thirds of the wait, and the deadline shrinks with the measured scheduling delay. |
+| No deadline holds 50 ms on an overloaded primary. | With the shorter deadline, 8 waits still exceeded it. One descheduling lasted 28 to 55 ms. | Landings that would block customers wait above `max_scheduling_delay`. |
+| After a failover, a one-row proposal waited behind older ones that kept failing. | 1.6 s on one machine, and 12 s on separate ones | Quiet rows pass landings that wait for `fence_share`, and a retry queues at the back. |
+| Overlapping snapshots starve the swap. | Once it waited for open snapshots, one reader per node with snapshots of up to 200 ms left one `shadow` landing in 790 s. | Not fixed. `allow_open_snapshots` avoids it. The checker's readers now leave gaps, which is an easier workload for progress, and some runs keep the old readers with that setting. |
+| The change feed fell to 37 KB/s, and stayed there. | In two runs, every slow proposal waited for the feed. `ss` showed a window of 7,406 bytes and a segment size of 7,425, so the sender sent one segment per 200 ms timer. I first suspected dropped segments. | The segment size is limited with the 8 KiB buffer. It did not recur. |
+| A reader on a standby saw half of a `shadow` landing, twice. | `COPY`, `ROLLBACK TO SAVEPOINT`, `COPY`. The standby had refused a connection while it started, so the swap ignored it for 10 s, in which it began to serve readers. | Only a timeout excludes a node. Seed 332, with 70 faults of standbys, passed. |
+| A slow disk alone did not break P5. | Customers' commits stall, but the landing's commit is asynchronous and the data was in memory. | Data larger than memory was not tested. |
 
-The guard was tested by setting the primary's clock back by 3 s whenever a bulk landing was running.
-The checker's sampler sleeps with `pg_sleep` too, so it is usually blind after such a step, and the 47
-steps in the table prove only that no customer got an error. With 15 more steps, a second client
-logged its own latencies: the slowest of 25,929 transactions took 225 ms, and p99.9 was 92 ms. That rules
-out the stall, but does not prove 50 ms.
+What was wrong in the tests:
+
+- Busy loops started from one shell made little difference whether there were 16 or 64, probably because Linux
+  schedules a session as one group. With one session each, eight broke P5.
+- A primary that was away for 18 s was not replaced. The schedule assumed a `ttl` of 8 s, but Patroni 4.1.4
+  acted after about 20 s.
+- `--resume-limits` first skipped the request in flight, and timed the next one from before it was sent.
+  It reported 16 s for the miss that the suite's definition puts at 3.6 s.
 
 ## Still open
 
-- **Five nodes on 8 cores broke P5 in each of three runs.** In the last, one landing reached its commit
-  in time and then waited for PostgreSQL's lock manager, and seven customers waited 50 to 64 ms. That
-  machine had too little CPU time, which P5 assumes. It was not repeated on ec4fbcc. With three nodes
-  the longest waits were 36 to 42 ms, so the margin is small.
-- **The backlog after a failover can still miss the 2 s limit.** In the four misses of seed 143,
-  the first landing came within 0.6 s. But the timed proposal waits for older ones on the same table, whose fences keep timing out while
-  customers catch up.
+- **P5 does not hold on a 4-core primary at 4,000 writes/s.** All four runs on separate machines broke it, with
+  18 landings in all. Five were under the busy loops, with the worst wait, and the others were not. Several came
+  within seconds of a change of leader or primary. The landing was runnable without a CPU, or waited for the lock
+  manager. The hold on CPU time needs two bad probes, so it misses short peaks. Such a primary is 60% busy on average,
+  and it also runs the checker's readers, its sampler and the test network's tunnel. A primary with more cores on its own
+  machine was not audited.
+- **A proposal that is being rehearsed again on a lost server resumes after 4.2 to 4.8 s**, because its rehearsal is
+  taken over after 4 s. Other landings resume after 2 s. One more miss, 3.1 s, waited 1.1 s for its first attempt, and one of
+  3.4 s came during clock steps.
+- **`shadow` starves with five nodes that have readers.** Its fences time out, or a standby's replay is behind. Seed 142
+  passed on 029d097 and ended without a verdict on both later commits, so the pause that 4fb4052 added is a suspect.
+  Seed 311 had no `shadow` landing in 17 minutes.
+- The wait for a lagging feed ignores `contention_timeout`, so only the deadline of one hour ends it.
+- A `shadow` attempt sometimes fails with `invalid value for parameter "temp_buffers"`, and is retried.
+- Separate machines were not run on b1928b5.

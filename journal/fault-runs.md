@@ -1,6 +1,6 @@
 # The first fault runs: method, results and findings
 
-[fault-audit.md](fault-audit.md) has the later runs.
+[fault-audit-first.md](fault-audit-first.md) and [fault-audit.md](fault-audit.md) have the later runs.
 
 ## Method
 
