@@ -7,3 +7,6 @@ func Inject(string) {}
 
 // IsEnabled is always false in this build.
 func IsEnabled(string) bool { return false }
+
+// GetForcedPlan is always nil in this build.
+func GetForcedPlan() *ForcedPlan { return nil }

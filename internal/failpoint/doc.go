@@ -8,4 +8,11 @@
 //	kill  sends SIGKILL to the process
 //	stop  sends SIGSTOP to the process
 //	on    makes IsEnabled(NAME) true, which turns on a deliberate defect
+//
+// If PGLAND_FAILPOINT_URL is set, it names a controller: an HTTP server in the
+// test. Every point then waits for the controller's response, so the test can
+// commit transactions there, and [GetForcedPlan] returns the controller's plan.
+// The controller assumes that a landing cannot commit while it is at a point,
+// except those named *_after_commit, *_after_confirm and *_cleanup. Every attempt
+// that commits must pass landing_before_fence and then landing_inside_fence.
 package failpoint

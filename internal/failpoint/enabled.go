@@ -47,6 +47,7 @@ func parseFailpoints(list string) map[string]*failpoint {
 
 // Inject takes the action that is configured for name, if it is due.
 func Inject(name string) {
+	callController(PointPath+name, new(any))
 	point := failpoints[name]
 	if point == nil || point.action == "on" || point.remaining.Add(-1) != 0 {
 		return

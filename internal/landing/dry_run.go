@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
@@ -33,6 +34,10 @@ func (l *Landing) IsUncontended() bool {
 // rows' pages, finds the rows that the steps lock now, and times the steps on
 // the primary, where they are often much faster than on a new branch.
 func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
+	forced := failpoint.GetForcedPlan()
+	if forced != nil {
+		return a.useForcedPlan(ctx, forced)
+	}
 	accessedTables := a.request.Evidence.AccessedTables
 	wholePlan := plan{program: a.program, fenced: a.program.ListSteps(), rowLocks: a.rowLocks}
 	couldBeDirect := a.couldBeDirect()

@@ -12,6 +12,7 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
@@ -74,7 +75,12 @@ func (s *Scheduler) rehearseWholeOrInParts(
 func (s *Scheduler) assessShadow(
 	ctx context.Context, connect func(context.Context) (*execution.Session, error), session *execution.Session, rehearsed *rehearsal.Rehearsal,
 ) error {
-	if !s.Config.Shadow.IsEnabled || rehearsed.FailedCheck != nil || execution.SumDurations(rehearsed.Evidence.Durations) <= s.Config.FenceTimeout.Duration() {
+	isNeeded := execution.SumDurations(rehearsed.Evidence.Durations) > s.Config.FenceTimeout.Duration()
+	forced := failpoint.GetForcedPlan()
+	if forced != nil {
+		isNeeded = model.Strategy(forced.Strategy) == model.StrategyShadow
+	}
+	if !s.Config.Shadow.IsEnabled || rehearsed.FailedCheck != nil || !isNeeded {
 		return nil
 	}
 	split, err := connect(ctx)

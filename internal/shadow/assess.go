@@ -14,6 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
@@ -46,6 +47,10 @@ func EstimateDuration(evidence *rehearsal.Evidence, config Config) (time.Duratio
 // open. Shadow tables cost what the tables do. transactionTimeout limits the former.
 func IsPreferred(evidence *rehearsal.Evidence, config Config, transactionTimeout time.Duration) bool {
 	estimate, fits := EstimateDuration(evidence, config)
+	forced := failpoint.GetForcedPlan()
+	if forced != nil {
+		return fits && model.Strategy(forced.Strategy) == model.StrategyShadow
+	}
 	inPlace := execution.SumDurations(evidence.Durations)
 	return fits && (inPlace > transactionTimeout ||
 		(evidence.Shadow.WrittenRowCount >= minPreferredWrites && inPlace >= config.MinDuration.Duration() && estimate < setupDuration+2*inPlace))

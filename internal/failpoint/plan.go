@@ -1,0 +1,32 @@
+package failpoint
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// ControllerVariable is the environment variable with the controller's base URL.
+	ControllerVariable = "PGLAND_FAILPOINT_URL"
+	// PointPath, followed by a failpoint's name, is requested when that point is reached.
+	PointPath = "/points/"
+	// PlanPath returns the current [ForcedPlan] as JSON.
+	PlanPath = "/plan"
+)
+
+// ForcedPlan replaces the estimates from which a landing's plan is chosen. It
+// must never override a condition that the plan's correctness depends on.
+type ForcedPlan struct {
+	// Strategy is "direct", "optimistic" or "shadow". A proposal to which
+	// "shadow" does not apply lands as under "optimistic".
+	Strategy string `json:"strategy"`
+	// Seed determines the results of [ForcedPlan.DrawBoolean].
+	Seed uint64 `json:"seed"`
+}
+
+// DrawBoolean makes a decision that measurements would otherwise make, such as
+// whether a step is slow or a row is busy. Equal keys give equal results.
+func (p *ForcedPlan) DrawBoolean(keys ...any) bool {
+	return xxhash.Sum64String(fmt.Sprint(p.Seed, keys))%2 == 0
+}
