@@ -10,6 +10,7 @@ import (
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
@@ -147,7 +148,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		j.metrics.attempts.WithLabelValues(outcome.Attempt.Outcome).Inc()
 		outcome.Attempt.Conflicts = redactUnreadableKeys(outcome.Attempt.Conflicts, &j.newest.evidence)
 		update := store.Update{Strategy: outcome.Strategy, Attempts: []model.Attempt{outcome.Attempt}}
-		if update.Refusal = j.findRefusal(err, outcome.Attempt, attemptCount, contendedFor); update.Refusal != nil {
+		if update.Refusal = j.findRefusal(err, current.request.Evidence, outcome.Attempt, attemptCount, contendedFor); update.Refusal != nil {
 			update.Result = outcome.Result
 			return j.saveProgress(ctx, update)
 		}
@@ -192,7 +193,7 @@ func (j *landingJob) waitForFeed(ctx context.Context, current *strategySwitch) e
 }
 
 // findRefusal returns the refusal that a failed attempt leads to, or nil for a retry.
-func (j *landingJob) findRefusal(err error, attempt model.Attempt, attemptCount int, contendedFor time.Duration) *model.Refusal {
+func (j *landingJob) findRefusal(err error, evidence *rehearsal.Evidence, attempt model.Attempt, attemptCount int, contendedFor time.Duration) *model.Refusal {
 	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
 		return refusal
 	}
@@ -215,7 +216,7 @@ func (j *landingJob) findRefusal(err error, attempt model.Attempt, attemptCount 
 		refusal.Message += fmt.Sprintf(". The slowest part, in %s, takes %s. SQL is safe from customers' writes if all of it takes under %s",
 			slow.Description, slow.Duration.Round(time.Millisecond), j.Config.getLandingLimits().GetStepBudget())
 	}
-	addShadowObstacle(refusal, &j.newest.evidence)
+	addShadowObstacle(refusal, evidence)
 	return refusal
 }
 

@@ -188,7 +188,10 @@ func (s *strategySwitch) returnToInPlace(ctx context.Context, err error) *model.
 		return nil
 	}
 	s.close(ctx)
-	s.request.Evidence.Shadow = &rehearsal.ShadowAssessment{Obstacle: refusal}
+	// The watch registry shares the original evidence with later claims of the proposal.
+	evidence := *s.request.Evidence
+	evidence.Shadow = &rehearsal.ShadowAssessment{Obstacle: refusal}
+	s.request.Evidence = &evidence
 	return refusal
 }
 

@@ -26,3 +26,14 @@ func TestConflictOnAnUnlinkedTableKeepsAttemptsInPlace(t *testing.T) {
 	}
 	assert.False(t, current.mustStayInPlace(time.Minute))
 }
+
+func TestShadowObstacleDoesNotModifyTheCachedRehearsal(t *testing.T) {
+	t.Parallel()
+	cached := &rehearsal.Evidence{Durations: []time.Duration{time.Second}, Shadow: &rehearsal.ShadowAssessment{CopiedRowCount: 10}}
+	job := &landingJob{term: &term{Scheduler: &Scheduler{Options: Options{Config: DefaultConfig()}}}}
+	current := &strategySwitch{job: job, request: landing.Request{Evidence: cached}}
+	obstacle := &model.Refusal{Reason: model.ReasonUnsupported, Message: "the disk is full"}
+	assert.Equal(t, obstacle, current.returnToInPlace(t.Context(), obstacle))
+	assert.Equal(t, obstacle, current.request.Evidence.Shadow.Obstacle)
+	assert.Equal(t, &rehearsal.ShadowAssessment{CopiedRowCount: 10}, cached.Shadow)
+}
