@@ -115,7 +115,7 @@ func convertError(err error) *problemError {
 	if versionError, ok := errors.AsType[*install.VersionError](err); ok {
 		return newProblem(model.ErrorUnavailable, "%v", versionError)
 	}
-	for _, cause := range []error{primary.ErrPooler, install.ErrRestored, ErrLoginRejected, install.ErrNotInstalled} {
+	for _, cause := range []error{primary.ErrPooler, install.ErrRestored, ErrLoginRejected, install.ErrNotInstalled, install.ErrOtherFunctions} {
 		if errors.Is(err, cause) {
 			return newProblem(model.ErrorUnavailable, "%v", cause)
 		}

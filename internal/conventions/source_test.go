@@ -123,6 +123,6 @@ func TestExportedDeclarationsAreUsed(t *testing.T) {
 func TestMigrationsStartWithTheirVersion(t *testing.T) {
 	t.Parallel()
 	for index, filePath := range slices.Sorted(maps.Keys(readFiles(t, []string{"internal/install/migrations"}))) {
-		assert.Regexp(t, fmt.Sprintf("^%04d_", index+1), path.Base(filePath))
+		assert.Regexp(t, fmt.Sprintf("^%04d_", index+19), path.Base(filePath))
 	}
 }

@@ -51,6 +51,8 @@ func (i *inspection) checkSchema(ctx context.Context) error {
 	case errors.Is(err, install.ErrRestored):
 		i.addFinding("schema", LevelError, err.Error(),
 			"Run pgland init. It cancels the open proposals and marks the undelivered effects in_doubt.")
+	case errors.Is(err, install.ErrOtherFunctions):
+		i.addFinding("schema", LevelError, "the functions in the schema pgland belong to another build of pgland", "Run pgland init.")
 	case isVersionError:
 		fix := "Run pgland init."
 		if versionError.Installed > versionError.Expected {

@@ -27,6 +27,9 @@ const (
 	minServerVersion = 170000
 	// installLockKey is an advisory lock that serializes Install and Uninstall.
 	installLockKey = 0x70676c616e64
+	// The installation's transaction locks only objects that customers' writes do not
+	// use. Their DDL reads a view, so this transaction must lose a deadlock with it.
+	beginInstallationSQL = `BEGIN; SET LOCAL lock_timeout = '250ms'; SET LOCAL deadlock_timeout = '1ms'`
 )
 
 // Options says what Install adds. The zero value keeps the current settings.
@@ -55,6 +58,8 @@ type Summary struct {
 	AppliedMigrations int      `json:"applied_migrations"`
 	ClusterSize       int      `json:"cluster_size"`
 	Roles             []string `json:"roles"`
+	// HasReplacedFunctions is true if this call installed the database functions.
+	HasReplacedFunctions bool `json:"replaced_functions"`
 	// TableCount counts enrolled leaf tables; NewTableCount those that this call changed.
 	TableCount    int `json:"table_count"`
 	NewTableCount int `json:"new_table_count"`
@@ -76,13 +81,21 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	}
 	defer func() { _ = connection.Close(ctx) }()
 
-	summary := Summary{SchemaVersion: getLatestVersion()}
-	err = pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error { return installSchema(ctx, transaction, options, &summary) })
+	var summary Summary
+	err = retryLockFailures(ctx, func() error {
+		summary = Summary{SchemaVersion: getLatestVersion()}
+		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{BeginQuery: beginInstallationSQL}, func(transaction pgx.Tx) error {
+			return installSchema(ctx, transaction, options, &summary)
+		})
+	})
 	if err != nil {
 		return Summary{}, err
 	}
 	summary.TableCount, summary.NewTableCount, err = enrolTables(ctx, connection)
-	return summary, err
+	if err != nil {
+		return summary, err
+	}
+	return summary, dropRemovedObjects(ctx, connection)
 }
 
 // installSchema does everything but the enrolment of tables.
@@ -98,14 +111,14 @@ func installSchema(ctx context.Context, transaction pgx.Tx, options Options, sum
 	if err := enableEventTriggers(ctx, transaction); err != nil {
 		return err
 	}
-	if summary.AppliedMigrations, err = applyMigrations(ctx, transaction); err != nil {
+	if err := upgradeSchema(ctx, transaction, summary); err != nil {
 		return err
 	}
 	if summary.Adoption, err = adoptRestoredDatabase(ctx, transaction, options.IsRestored); err != nil {
 		return err
 	}
-	if summary.AppliedMigrations > 0 || summary.Adoption != nil {
-		if _, err := transaction.Exec(ctx, resetPrivileges); err != nil {
+	if summary.Adoption != nil {
+		if _, err := transaction.Exec(ctx, readScripts(privilegesPath)[0].sql); err != nil {
 			return fmt.Errorf("set the privileges on the schema pgland: %w", err)
 		}
 	}

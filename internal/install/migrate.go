@@ -2,88 +2,125 @@ package install
 
 import (
 	"context"
+	"crypto/sha256"
 	"embed"
 	"errors"
 	"fmt"
 	"io/fs"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-
-	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/sqlstate"
 )
 
-// A migration's version is its position in the order of file names, from 1, and
-// its name starts with it. A released migration is never edited.
-//
-//go:embed migrations/*.sql
-var migrationFiles embed.FS
+// baselineVersion is the version of the first migration. Each later file, in the
+// order of names, has the next version, and its name starts with that.
+const baselineVersion = 19
 
-// ErrNotInstalled means that the database has no schema pgland.
-var ErrNotInstalled = errors.New("pgland is not installed in this database: run `pgland init`")
+//go:embed migrations/*.sql functions/*.sql
+var sqlFiles embed.FS
 
-// VersionError means that the schema pgland is not of this program's version.
-type VersionError struct{ Installed, Expected int }
+// migrations create and alter tables. A released migration is never edited.
+var migrations = readScripts("migrations/*.sql")
 
-func (e *VersionError) Error() string {
-	remedy := "run `pgland init` to upgrade the schema"
-	if e.Installed > e.Expected {
-		remedy = "upgrade this program"
+type script struct{ path, sql string }
+
+// readScripts returns the embedded files that match pattern, in the order of their names.
+func readScripts(pattern string) (scripts []script) {
+	paths, _ := fs.Glob(sqlFiles, pattern) // The pattern is valid.
+	for _, path := range paths {
+		content, _ := sqlFiles.ReadFile(path) // The file is embedded.
+		scripts = append(scripts, script{path: path, sql: string(content)})
 	}
-	return fmt.Sprintf("the schema pgland has version %d, and this program needs version %d: %s", e.Installed, e.Expected, remedy)
+	return scripts
 }
 
-// CheckVersion returns ErrNotInstalled or a *VersionError unless the database
-// has exactly this program's version of the schema.
-func CheckVersion(ctx context.Context, querier catalog.Querier) error {
-	installed, err := getInstalledVersion(ctx, querier)
-	if sqlstate.GetCode(err) == pgerrcode.UndefinedTable {
-		return ErrNotInstalled
+func computeChecksum(scripts ...script) string {
+	hash := sha256.New()
+	for _, script := range scripts {
+		hash.Write([]byte(script.sql))
 	}
-	if err == nil && installed != getLatestVersion() {
-		return &VersionError{Installed: installed, Expected: getLatestVersion()}
+	return fmt.Sprintf("%x", hash.Sum(nil))
+}
+
+func getLatestVersion() int { return baselineVersion + len(migrations) - 1 }
+
+// upgradeSchema applies the pending migrations, and installs the functions
+// unless the database has this program's.
+func upgradeSchema(ctx context.Context, transaction pgx.Tx, summary *Summary) error {
+	if err := createSchema(ctx, transaction); err != nil {
+		return err
 	}
+	installedVersion, err := getInstalledVersion(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	if err := checkUpgradable(ctx, transaction, installedVersion); err != nil {
+		return err
+	}
+	if installedVersion == getLatestVersion() {
+		err := checkFunctions(ctx, transaction)
+		if !errors.Is(err, ErrOtherFunctions) {
+			return err
+		}
+	}
+	if err := dropOwnTriggers(ctx, transaction); err != nil {
+		return err
+	}
+	for version := max(installedVersion+1, baselineVersion); version <= getLatestVersion(); version++ {
+		if err := applyMigration(ctx, transaction, version); err != nil {
+			return err
+		}
+		summary.AppliedMigrations++
+	}
+	if err := installFunctions(ctx, transaction); err != nil {
+		return err
+	}
+	summary.HasReplacedFunctions = true
+	// The new schema version invalidates the staging jobs that other functions created.
+	finalSQL := `SELECT pgland.defer_gate_trigger(), pgland.record_schema_change()`
+	if installedVersion == 0 {
+		finalSQL = `SELECT pgland.reset_origin()`
+	}
+	if _, err := transaction.Exec(ctx, finalSQL); err != nil {
+		return err
+	}
+	return setReplicaIdentities(ctx, transaction)
+}
+
+// checkUpgradable returns an error unless this program's migrations lead to installedVersion.
+func checkUpgradable(ctx context.Context, transaction pgx.Tx, installedVersion int) error {
+	switch {
+	case installedVersion == 0 || installedVersion == baselineVersion:
+		return nil
+	case installedVersion < baselineVersion:
+		return fmt.Errorf("the schema pgland has version %d, and this program upgrades only version %d or later", installedVersion, baselineVersion)
+	case installedVersion > getLatestVersion():
+		return &VersionError{Installed: installedVersion, Expected: getLatestVersion()}
+	}
+	var version int
+	var checksum string
+	rows, _ := transaction.Query(ctx, `SELECT version, coalesce(checksum, '') FROM pgland.migrations WHERE version > $1`, baselineVersion)
+	_, err := pgx.ForEachRow(rows, []any{&version, &checksum}, func() error {
+		migration := migrations[version-baselineVersion]
+		if checksum != computeChecksum(migration) {
+			return fmt.Errorf("migration %d was applied with checksum %q, but %s has checksum %q: use the build of pgland that applied it",
+				version, checksum, migration.path, computeChecksum(migration))
+		}
+		return nil
+	})
 	return err
 }
 
-func listMigrations() []string {
-	names, _ := fs.Glob(migrationFiles, "migrations/*.sql") // The pattern is valid.
-	return names
-}
-
-func getLatestVersion() int { return len(listMigrations()) }
-
-func getInstalledVersion(ctx context.Context, querier catalog.Querier) (version int, err error) {
-	err = querier.QueryRow(ctx, `SELECT coalesce(max(version), 0) FROM pgland.migrations`).Scan(&version)
-	return version, err
-}
-
-func applyMigrations(ctx context.Context, transaction pgx.Tx) (appliedCount int, err error) {
-	if err := createSchema(ctx, transaction); err != nil {
-		return 0, err
+func applyMigration(ctx context.Context, transaction pgx.Tx, version int) error {
+	migration := migrations[version-baselineVersion]
+	if _, err := transaction.Exec(ctx, migration.sql); err != nil {
+		return fmt.Errorf("apply %s: %w", migration.path, err)
 	}
-	installed, err := getInstalledVersion(ctx, transaction)
-	if err != nil {
-		return 0, err
+	if version == baselineVersion {
+		_, err := transaction.Exec(ctx, `INSERT INTO pgland.migrations (version) VALUES ($1)`, version)
+		return err
 	}
-	if installed > getLatestVersion() {
-		return 0, &VersionError{Installed: installed, Expected: getLatestVersion()}
-	}
-	pending := listMigrations()[installed:]
-	for index, name := range pending {
-		script, err := migrationFiles.ReadFile(name)
-		if err != nil {
-			return 0, err
-		}
-		if _, err := transaction.Exec(ctx, string(script)); err != nil {
-			return 0, fmt.Errorf("apply %s: %w", name, err)
-		}
-		if _, err := transaction.Exec(ctx, `INSERT INTO pgland.migrations (version) VALUES ($1)`, installed+index+1); err != nil {
-			return 0, err
-		}
-	}
-	return len(pending), setReplicaIdentities(ctx, transaction)
+	_, err := transaction.Exec(ctx, `INSERT INTO pgland.migrations (version, checksum) VALUES ($1, $2)`, version, computeChecksum(migration))
+	return err
 }
 
 func createSchema(ctx context.Context, transaction pgx.Tx) error {
@@ -105,55 +142,3 @@ func createSchema(ctx context.Context, transaction pgx.Tx) error {
 		CREATE TABLE pgland.migrations (version integer PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now())`)
 	return err
 }
-
-// resetPrivileges removes whatever the administrator's default privileges gave
-// to other roles on pgland's tables. Functions guard themselves, and customers'
-// triggers call some of them, so everyone may execute all but trigger functions.
-// It repeats the migrations' grants, because a restore can omit them.
-const resetPrivileges = `
-DO $$
-DECLARE
-  statement text;
-BEGIN
-  IF to_regrole(pgland.get_dump_role()) IS NULL THEN
-    EXECUTE format('CREATE ROLE %I', pgland.get_dump_role());
-  END IF;
-  FOR statement IN
-    SELECT DISTINCT format('REVOKE ALL ON %s FROM %s', c.oid::regclass, coalesce(nullif(a.grantee, 0)::regrole::text, 'PUBLIC'))
-    FROM pg_class c, aclexplode(c.relacl) a
-    WHERE c.relnamespace = 'pgland'::regnamespace AND c.relkind IN ('r', 'S', 'm') AND a.grantee <> c.relowner
-    UNION
-    SELECT format('REVOKE ALL ON SCHEMA pgland FROM %s', a.grantee::regrole)
-    FROM pg_namespace n, aclexplode(n.nspacl) a WHERE n.nspname = 'pgland' AND a.grantee NOT IN (0, n.nspowner)
-    UNION
-    SELECT format('REVOKE ALL ON FUNCTION %s FROM %s', p.oid::regprocedure, a.grantee::regrole)
-    FROM pg_proc p, aclexplode(p.proacl) a WHERE p.pronamespace = 'pgland'::regnamespace AND a.grantee NOT IN (0, p.proowner)
-    UNION
-    SELECT format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', oid::regprocedure)
-    FROM pg_proc WHERE pronamespace = 'pgland'::regnamespace AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
-    UNION
-    SELECT format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', oid::regprocedure) FROM pg_proc
-    WHERE prorettype IN ('trigger'::regtype, 'event_trigger'::regtype)
-      AND (pronamespace = 'pgland'::regnamespace OR (pronamespace = 'pgland_shadow'::regnamespace AND prosecdef))
-    UNION
-    -- The tables of a staging job have its number in their names, and other privileges.
-    SELECT format('GRANT SELECT ON %s TO pgland', oid::regclass) FROM pg_class
-    WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind IN ('r', 'v') AND relname !~ '[0-9]'
-  LOOP
-    EXECUTE statement;
-  END LOOP;
-  FOR statement IN
-    SELECT format('GRANT SELECT ON %s TO %I', oid::regclass, pgland.get_dump_role()) FROM pg_class
-    WHERE relnamespace IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace) AND relkind IN ('r', 'S')
-  LOOP
-    EXECUTE statement;
-  END LOOP;
-  -- The dump of a table includes its triggers.
-  EXECUTE format('GRANT EXECUTE ON FUNCTION pgland.capture_row TO %I', pgland.get_dump_role());
-END $$;
-REVOKE CREATE ON SCHEMA pgland FROM PUBLIC;
-GRANT USAGE ON SCHEMA pgland, pgland_shadow, pgland_clock TO PUBLIC;
-GRANT SELECT ON pgland.enrolment TO PUBLIC;
-GRANT SELECT, INSERT, UPDATE, DELETE, MAINTAIN ON ALL TABLES IN SCHEMA pgland TO pgland;
-REVOKE INSERT, UPDATE, DELETE ON pgland.audit_events, pgland.approval_policy, pgland.approval_rules, pgland.origin FROM pgland;
-GRANT USAGE ON ALL SEQUENCES IN SCHEMA pgland TO pgland`

@@ -59,17 +59,27 @@ func alterTables(ctx context.Context, connection *pgx.Conn, listQuery string, bu
 // short deadlock_timeout makes the script lose every deadlock, and cancels an
 // ordinary autovacuum that is in its way.
 func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, script string) error {
-	deadline := time.Now().Add(tableRetryTimeout)
-	for {
+	err := retryLockFailures(ctx, func() error {
 		_, err := connection.Exec(ctx, `SET LOCAL lock_timeout = '`+tableLockTimeout+`'; SET LOCAL deadlock_timeout = '1ms';
 			SET LOCAL synchronous_commit = off; SET LOCAL pgland.is_enrolling = on; `+script)
+		return err
+	})
+	if sqlstate.GetCode(err) == pgerrcode.UndefinedTable {
+		return nil // The table was dropped meanwhile.
+	}
+	return err
+}
+
+// retryLockFailures repeats attempt after a lock timeout or a deadlock, for up to tableRetryTimeout.
+func retryLockFailures(ctx context.Context, attempt func() error) error {
+	deadline := time.Now().Add(tableRetryTimeout)
+	for {
+		err := attempt()
 		switch code := sqlstate.GetCode(err); {
-		case code == pgerrcode.UndefinedTable:
-			return nil // The table was dropped meanwhile.
 		case code != pgerrcode.LockNotAvailable && code != pgerrcode.DeadlockDetected:
 			return err
 		case time.Now().After(deadline):
-			return fmt.Errorf("other sessions held a lock on it for %s: end the long transaction or vacuum, and run the command again", tableRetryTimeout)
+			return fmt.Errorf("other sessions held a conflicting lock for %s: end the long transaction or vacuum, and run the command again", tableRetryTimeout)
 		}
 		if err := clock.Sleep(ctx, minRetryDelay+rand.N(minRetryDelay)); err != nil {
 			return err

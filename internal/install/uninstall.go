@@ -22,7 +22,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	}
 	defer func() { _ = connection.Close(ctx) }()
 
-	switch err := CheckVersion(ctx, connection); {
+	switch err := checkTables(ctx, connection); {
 	case errors.Is(err, ErrNotInstalled):
 		return dropLogins(ctx, connection)
 	case err != nil:

@@ -68,7 +68,8 @@ func watchSchemaVersion(ctx context.Context, pool *primary.Pool) error {
 		case <-ticker.C:
 		}
 		err := install.CheckReady(ctx, pool)
-		if _, isOtherVersion := errors.AsType[*install.VersionError](err); isOtherVersion || errors.Is(err, install.ErrNotInstalled) || errors.Is(err, install.ErrRestored) {
+		if _, isOtherVersion := errors.AsType[*install.VersionError](err); isOtherVersion || errors.Is(err, install.ErrOtherFunctions) ||
+			errors.Is(err, install.ErrNotInstalled) || errors.Is(err, install.ErrRestored) {
 			return err
 		}
 	}

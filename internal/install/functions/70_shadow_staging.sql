@@ -9,51 +9,15 @@
 --   terms_J      the addends of the checks' sums, and totals_J their changes
 --   barrier_J    a table whose all-visible flag proves that old snapshots ended
 --
--- The migration "mirror" describes the others.
+-- 76_shadow_mirror.sql describes the others.
 --
 -- The service role creates and drops them through these functions, but cannot
 -- read or write them. The proposal's role can write them only with the job's secret.
 --
 -- SQLSTATE PL004: the job is no longer valid, and staging must start again.
 
-CREATE SCHEMA pgland_shadow;
-GRANT USAGE ON SCHEMA pgland_shadow TO PUBLIC;
-
--- Unlike a sequence, this survives a failover without a gap.
-CREATE TABLE pgland_shadow.counter AS SELECT 0::bigint AS last_job_id;
-ALTER TABLE pgland_shadow.counter ADD PRIMARY KEY (last_job_id);
-
-CREATE TABLE pgland_shadow.jobs (
-  id bigint PRIMARY KEY,
-  proposal_id text NOT NULL,
-  lease_token bigint NOT NULL,
-  role_name name NOT NULL,
-  secret_hash bytea NOT NULL,
-  schema_version bigint NOT NULL,
-  -- The landing's transaction, once it has swapped the tables.
-  transaction_id xid8
-);
-
-CREATE TABLE pgland_shadow.relations (
-  job_id bigint NOT NULL REFERENCES pgland_shadow.jobs ON DELETE CASCADE,
-  -- A 'table' or an 'index' is swapped. A 'guard' index moves to the live table.
-  -- A 'log' follows the live table.
-  kind text NOT NULL CHECK (kind IN ('table', 'index', 'guard', 'log')),
-  live_oid oid NOT NULL,
-  own_oid oid NOT NULL,
-  -- TRUNCATE fires no row trigger, but it changes this.
-  live_filenode oid NOT NULL,
-  PRIMARY KEY (job_id, kind, live_oid)
-);
-
--- A row here suspends the staging of a proposal.
-CREATE TABLE pgland.paused_proposals (
-  proposal_id text PRIMARY KEY REFERENCES pgland.proposals,
-  principal text NOT NULL
-);
-
 -- Replaces whatever the administrator's default privileges granted.
-CREATE FUNCTION pgland_shadow.set_privileges(target regclass, privileges text, grantee_name name) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.set_privileges(target regclass, privileges text, grantee_name name) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   holder text;
@@ -65,35 +29,31 @@ BEGIN
     EXECUTE format('REVOKE ALL ON %s FROM %s', target, holder);
   END LOOP;
   EXECUTE format('GRANT %s ON %s TO %I', privileges, target, grantee_name);
-  -- pg_dump fails on a table that it cannot read. The role is created after the migrations.
-  IF to_regproc('pgland.get_dump_role') IS NOT NULL THEN
-    EXECUTE coalesce((SELECT format('GRANT SELECT ON %s TO %I', target, rolname) FROM pg_roles WHERE rolname = pgland.get_dump_role()), '');
-  END IF;
+  -- pg_dump fails on a table that it cannot read.
+  EXECUTE coalesce((SELECT format('GRANT SELECT ON %s TO %I', target, rolname) FROM pg_roles WHERE rolname = pgland.get_dump_role()), '');
 END $$;
-SELECT pgland_shadow.set_privileges(own, 'SELECT', 'pgland')
-FROM unnest('{pgland_shadow.counter, pgland_shadow.jobs, pgland_shadow.relations}'::regclass[]) own;
 
-CREATE FUNCTION pgland_shadow.require_service() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.require_service() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF session_user <> 'pgland' THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
 END $$;
 
-CREATE FUNCTION pgland_shadow.require_secret(job bigint, secret text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.require_secret(job bigint, secret text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND secret_hash = sha256(textsend(secret)) AND transaction_id IS NULL) THEN
     RAISE 'shadow job % has ended, or the caller is not pgland', job USING ERRCODE = 'PL004';
   END IF;
 END $$;
 
-CREATE FUNCTION pgland_shadow.authorize_write() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.authorize_write() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_secret(TG_ARGV[0]::bigint, current_setting('pgland.shadow_secret', true));
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION pgland_shadow.allow_staging(job bigint, target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.allow_staging(job bigint, target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.set_privileges(target, 'SELECT, INSERT, UPDATE, DELETE', role_name) FROM pgland_shadow.jobs WHERE id = job;
   EXECUTE format('CREATE TRIGGER authorize_write BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION pgland_shadow.authorize_write(%s)', target, job);
@@ -101,7 +61,7 @@ END $$;
 
 -- Returns why the leaf table target cannot be swapped, or NULL. Rules that depend
 -- on the proposal's statements are checked in Go.
-CREATE FUNCTION pgland_shadow.find_obstacle(target regclass, proposal_role name) RETURNS text
+CREATE OR REPLACE FUNCTION pgland_shadow.find_obstacle(target regclass, proposal_role name) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   lineage oid[] := ARRAY(SELECT relid::oid FROM pg_partition_ancestors(target) UNION SELECT target::oid);
@@ -128,16 +88,16 @@ BEGIN
 END $$;
 
 -- Plugins other than pgoutput decode every table, without a publication.
-CREATE FUNCTION pgland_shadow.find_foreign_slot() RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.find_foreign_slot() RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (SELECT format('the consumer of replication slot %s would not receive the change', slot_name)
           FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput' LIMIT 1);
 END $$;
 
-CREATE FUNCTION pgland_shadow.format_secret_seed(job bigint, proposal text) RETURNS text LANGUAGE sql IMMUTABLE
+CREATE OR REPLACE FUNCTION pgland_shadow.format_secret_seed(job bigint, proposal text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN pg_catalog.format('shadow job %s of %s', job, proposal);
 
-CREATE FUNCTION pgland_shadow.create_job(proposal text, token bigint, planned_version bigint, OUT job bigint, OUT secret text)
+CREATE OR REPLACE FUNCTION pgland_shadow.create_job(proposal text, token bigint, planned_version bigint, OUT job bigint, OUT secret text)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
@@ -164,7 +124,7 @@ END $$;
 -- Returns the role of a job, and keeps the job from ending in this transaction. Whatever
 -- creates an object calls it: the cleanup would miss that object, and PostgreSQL lets a
 -- trigger be created on a function that another transaction is dropping.
-CREATE FUNCTION pgland_shadow.hold_job(job bigint) RETURNS name LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.hold_job(job bigint) RETURNS name LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   proposal_role name;
 BEGIN
@@ -176,7 +136,7 @@ BEGIN
 END $$;
 
 -- Holds a job, whose role must be able to read every row of target, and returns that role.
-CREATE FUNCTION pgland_shadow.get_reading_role(job bigint, target regclass) RETURNS name
+CREATE OR REPLACE FUNCTION pgland_shadow.get_reading_role(job bigint, target regclass) RETURNS name
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   proposal_role name;
@@ -190,12 +150,12 @@ BEGIN
   RETURN proposal_role;
 END $$;
 
-CREATE FUNCTION pgland_shadow.format_collation(collation_oid oid) RETURNS text LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION pgland_shadow.format_collation(collation_oid oid) RETURNS text LANGUAGE sql STABLE
 RETURN CASE WHEN collation_oid = 0 THEN '' ELSE ' COLLATE ' || collation_oid::regcollation::text END;
 
 -- Creates the empty shadow table of a leaf, with the same tuple layout and storage
 -- parameters. It has no constraint that could affect another table.
-CREATE FUNCTION pgland_shadow.create_copy(job bigint, target regclass, key_columns name[]) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.create_copy(job bigint, target regclass, key_columns name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET default_table_access_method = heap AS $$
 DECLARE
   obstacle text := pgland_shadow.find_obstacle(target, pgland_shadow.get_reading_role(job, target));
@@ -238,7 +198,7 @@ BEGIN
 END $$;
 
 -- Index builds, and repairs of scattered keys, log whole pages. This lasts for the session.
-CREATE FUNCTION pgland_shadow.compress_wal(method text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.compress_wal(method text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM set_config(name, method, false) FROM pg_settings WHERE name = 'wal_compression' AND method IN ('lz4', 'zstd') AND method = ANY (enumvals)
     AND (session_user = 'pgland' OR pgland.is_runner());
@@ -246,7 +206,7 @@ END $$;
 
 -- Creates the counterpart of live_index on its table's copy. A build cannot be throttled, and
 -- customers' commits wait for its WAL. zstd, if the server has it, makes that smaller and slower.
-CREATE FUNCTION pgland_shadow.create_index(job bigint, live_index regclass, worker_count integer) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.create_index(job bigint, live_index regclass, worker_count integer) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET maintenance_work_mem = '256MB'
 SET max_parallel_maintenance_workers = 0 AS $$
 DECLARE
@@ -271,7 +231,7 @@ BEGIN
 END $$;
 
 -- Makes the log say which rows of target's copy are updated and deleted, once its key has an index.
-CREATE FUNCTION pgland_shadow.set_replica_identity(job bigint, target regclass, key_columns name[]) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.set_replica_identity(job bigint, target regclass, key_columns name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
@@ -282,7 +242,7 @@ BEGIN
       AND pgland.list_column_names(i.indrelid, i.indkey[0:i.indnkeyatts - 1]) = key_columns LIMIT 1), '');
 END $$;
 
-CREATE FUNCTION pgland_shadow.create_origins(job bigint, target regclass) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.create_origins(job bigint, target regclass) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origins_name text := format('pgland_shadow.origins_%s_%s', job, target::oid);

@@ -1,34 +1,28 @@
 -- What a runner session uses to stage rows and to swap the shadow tables, and
 -- what protects transactions whose snapshot is older than the swap.
-
--- Staging puts this schema first in the search path, so that triggers see one
--- time in all of its transactions. A session's cached plans serve one job only, so
--- now() can be IMMUTABLE, which saves parsing the setting for each row.
-CREATE SCHEMA pgland_clock;
-GRANT USAGE ON SCHEMA pgland_clock TO PUBLIC;
-CREATE FUNCTION pgland_clock.now() RETURNS timestamptz LANGUAGE sql IMMUTABLE RETURN current_setting('pgland.now')::timestamptz;
-CREATE FUNCTION pgland_clock.transaction_timestamp() RETURNS timestamptz LANGUAGE sql STABLE RETURN pgland_clock.now();
+CREATE OR REPLACE FUNCTION pgland_clock.now() RETURNS timestamptz LANGUAGE sql IMMUTABLE RETURN current_setting('pgland.now')::timestamptz;
+CREATE OR REPLACE FUNCTION pgland_clock.transaction_timestamp() RETURNS timestamptz LANGUAGE sql STABLE RETURN pgland_clock.now();
 
 -- The next three functions are a workspace's own triggers. They run as the caller.
-CREATE FUNCTION pgland_shadow.execute_argument() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.execute_argument() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE TG_ARGV[0];
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION pgland_shadow.record_source_row() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.record_source_row() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
   setting text := set_config('pgland.source_row', textin(record_out(OLD)), true);
 BEGIN
   RETURN CASE WHEN TG_OP = 'DELETE' THEN OLD ELSE NEW END;
 END $$;
 
-CREATE FUNCTION pgland_shadow.reject_row() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.reject_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   RAISE '%', TG_ARGV[0] USING ERRCODE = 'PL002', HINT = TG_ARGV[1];
 END $$;
 
-CREATE FUNCTION pgland_shadow.verify_job(job bigint, secret text) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.verify_job(job bigint, secret text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
@@ -43,7 +37,7 @@ END $$;
 --
 -- The mirror makes the rows right for an older snapshot. But such a transaction
 -- would not see the verdict, and its predicate locks are on the old files.
-CREATE FUNCTION pgland_shadow.reject_old_snapshot(job bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION pgland_shadow.reject_old_snapshot(job bigint) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted')
@@ -57,7 +51,7 @@ END $$;
 -- Takes the locks that block no customer, and keeps cleanup away. lock_mode is that of the
 -- fence. Only if there are several roots are they locked, in the weakest mode that
 -- conflicts with it: see lock_queue.go and cancel_vacuum.
-CREATE FUNCTION pgland_shadow.reserve_tables(job bigint, secret text, lock_mode text) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.reserve_tables(job bigint, secret text, lock_mode text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' SET deadlock_timeout = '2ms' AS $$
 DECLARE
   roots regclass[] := pgland_shadow.list_roots(job, lock_mode);
@@ -77,7 +71,7 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION pgland_shadow.list_roots(job bigint, lock_mode text) RETURNS regclass[]
+CREATE OR REPLACE FUNCTION pgland_shadow.list_roots(job bigint, lock_mode text) RETURNS regclass[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF lock_mode NOT IN ('ACCESS SHARE', 'SHARE ROW EXCLUSIVE', 'ACCESS EXCLUSIVE') THEN
@@ -87,7 +81,7 @@ BEGIN
 END $$;
 
 -- Makes new transactions wait for a swapped root table, for at most 22 ms. See lock_queue.go.
-CREATE FUNCTION pgland_shadow.request_lock(job bigint, target regclass, lock_mode text) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.request_lock(job bigint, target regclass, lock_mode text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
@@ -103,7 +97,7 @@ END $$;
 -- partitioned table locks the root first, so with the root's lock those of the
 -- leaves are free. The mirror locks a copy last. The barrier's lock shows
 -- other sessions, also on standbys, that the others have been granted.
-CREATE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' SET deadlock_timeout = '1ms' AS $$
 DECLARE
   roots regclass[] := pgland_shadow.list_roots(job, lock_mode);
@@ -138,7 +132,7 @@ END $$;
 -- object keeps its OID, so whatever refers to it is unaffected. The caller has
 -- called lock_tables, repaired the copies and inserted the verdict. A dry run
 -- executes the same statements for no row, which plans them.
-CREATE FUNCTION pgland_shadow.swap_tables(job bigint, secret text, staged_at timestamptz, is_dry_run boolean)
+CREATE OR REPLACE FUNCTION pgland_shadow.swap_tables(job bigint, secret text, staged_at timestamptz, is_dry_run boolean)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET lock_timeout = '5ms' AS $$
 DECLARE
@@ -198,7 +192,7 @@ BEGIN
 END $$;
 
 -- Removes effects that this landing inserted before its last repair.
-CREATE FUNCTION pgland_shadow.delete_effects(job bigint, secret text, destinations text[], keys text[]) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.delete_effects(job bigint, secret text, destinations text[], keys text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
@@ -206,8 +200,3 @@ BEGIN
     WHERE e.destination = removed.destination AND e.idempotency_key = removed.key
       AND e.proposal_id = (SELECT proposal_id FROM pgland_shadow.jobs WHERE id = job);
 END $$;
-
--- A backend that still has a guard cached must be able to evaluate it, whatever
--- the administrator's default privileges are.
-GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pgland_shadow, pgland_clock TO PUBLIC;
-REVOKE ALL ON FUNCTION pgland_shadow.authorize_write FROM PUBLIC;

@@ -15,55 +15,35 @@
 -- transaction, and they return variables, which need no evaluation. See
 -- journal/commit-gate.md for the measurements.
 
-GRANT USAGE ON SCHEMA pgland TO PUBLIC;
-
-CREATE TABLE pgland.settings (
-  is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
-  -- The number of database nodes, of which a verdict must reach a majority.
-  cluster_size integer NOT NULL CHECK (cluster_size >= 1)
-);
-
--- The roles as which proposals can run, and the login that each one uses.
-CREATE TABLE pgland.roles (
-  role_name name PRIMARY KEY,
-  runner_name name NOT NULL UNIQUE
-);
-
-CREATE TABLE pgland.gate ();
-
--- Always empty. A DELETE that matches no row still queues the statement
--- trigger's event, which is the transaction's ticket. The table is unlogged so
--- that a publication FOR ALL TABLES cannot demand a replica identity.
-CREATE UNLOGGED TABLE pgland.commit_tickets ();
-
 -- A session cannot change session_user, so a proposal cannot hide from this.
-CREATE FUNCTION pgland.is_runner() RETURNS boolean LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION pgland.is_runner() RETURNS boolean LANGUAGE sql STABLE
 RETURN pg_catalog.starts_with(session_user, 'pgland_run_');
 
 -- The next two functions are declared IMMUTABLE so that a session evaluates them
 -- once, when it plans register_write. Only a superuser's session can make the
 -- first result stale, and it is not a runner. The second is safe either way.
-CREATE FUNCTION pgland.is_runner_when_planned() RETURNS boolean LANGUAGE sql IMMUTABLE
+CREATE OR REPLACE FUNCTION pgland.is_runner_when_planned() RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN pgland.is_runner();
 
-CREATE FUNCTION pgland.is_apply_worker_when_planned() RETURNS boolean LANGUAGE sql IMMUTABLE
+CREATE OR REPLACE FUNCTION pgland.is_apply_worker_when_planned() RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN pg_catalog.current_setting('session_replication_role') = 'replica' AND pg_catalog.current_query() IS NULL;
 
-CREATE FUNCTION pgland.pass_gate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+CREATE OR REPLACE FUNCTION pgland.pass_gate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
   RETURN NEW;
 END $$;
-REVOKE ALL ON FUNCTION pgland.pass_gate FROM PUBLIC;
-
-CREATE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.commit_tickets EXECUTE FUNCTION pgland.pass_gate();
 
 -- PostgreSQL can defer a statement trigger, but CREATE TRIGGER has no syntax for
 -- it, so a dump does not keep the two flags. Every installation calls this.
 -- Without the flags a transaction takes the lock at its first write, which is
 -- safe, but makes landings wait for open transactions.
-CREATE FUNCTION pgland.defer_gate_trigger() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland.defer_gate_trigger() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  -- CREATE TRIGGER would block customers' writes, so an upgrade keeps this trigger.
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pgland.commit_tickets'::regclass AND tgname = 'pgland_pass_gate') THEN
+    CREATE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.commit_tickets EXECUTE FUNCTION pgland.pass_gate();
+  END IF;
   UPDATE pg_trigger SET tgdeferrable = true, tginitdeferred = true, tgenabled = 'A'
     WHERE tgrelid = 'pgland.commit_tickets'::regclass AND tgname = 'pgland_pass_gate'
       AND NOT (tginitdeferred AND tgenabled = 'A');
@@ -72,11 +52,10 @@ BEGIN
     REVOKE ALL ON pgland.commit_tickets FROM PUBLIC;
   END IF;
 END $$;
-SELECT pgland.defer_gate_trigger();
 
 -- The WHEN condition of each enrolled table's trigger. It returns true only in
 -- runner sessions, so a customer's statement never queues an event per row.
-CREATE FUNCTION pgland.register_write() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
+CREATE OR REPLACE FUNCTION pgland.register_write() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
   IF pgland.is_runner_when_planned() OR (
     CASE WHEN pg_catalog.current_setting('pgland.has_ticket', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'on' THEN false

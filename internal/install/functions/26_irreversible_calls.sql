@@ -5,7 +5,7 @@
 -- PostgreSQL calls a built-in function by its OID, whatever pg_proc says. So each
 -- function is renamed, and a copy with another body takes its name. The body raises
 -- assert_failure, which EXCEPTION WHEN OTHERS does not catch.
-CREATE FUNCTION pgland.disable_functions(secret text, name_patterns text[]) RETURNS void
+CREATE OR REPLACE FUNCTION pgland.disable_functions(secret text, name_patterns text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   stub pg_proc;

@@ -11,20 +11,8 @@
 -- The mirror never fails or delays a customer for its own sake. It stops instead,
 -- and a job whose mirror has stopped cannot swap until it starts another.
 
-CREATE UNLOGGED TABLE pgland_shadow.mirrors (
-  job_id bigint PRIMARY KEY,
-  start_id bigint NOT NULL,
-  secret_seed text NOT NULL,
-  -- A leader that dies cannot stop its mirror.
-  expires_at timestamptz NOT NULL,
-  -- If set, this is why no write can be mirrored.
-  obstacle text
-);
-CREATE UNLOGGED TABLE pgland_shadow.mirror_failures (job_id bigint NOT NULL, start_id bigint NOT NULL, cause text NOT NULL);
-SELECT pgland_shadow.set_privileges(own, 'SELECT', 'pgland') FROM unnest('{pgland_shadow.mirrors, pgland_shadow.mirror_failures}'::regclass[]) own;
-
 -- The sequences are logged: in PostgreSQL 17.10, an unlogged one is unreadable after a promotion.
-CREATE FUNCTION pgland_shadow.create_mirror_state(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.create_mirror_state(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format($sql$
     CREATE SEQUENCE pgland_shadow.state_%1$s MINVALUE 0;
@@ -38,7 +26,7 @@ END $$;
 
 -- Executes definitions as the job's role, in the job's own schema. Each function
 -- mirror_T gets the calling session's settings, and schema_names as its path.
-CREATE FUNCTION pgland_shadow.create_mirror(job bigint, secret text, definitions text[], schema_names name[]) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.create_mirror(job bigint, secret text, definitions text[], schema_names name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET event_triggers = off SET check_function_bodies = off AS $$
 DECLARE
   proposal_role name := (SELECT role_name FROM pgland_shadow.jobs WHERE id = job);
@@ -68,7 +56,7 @@ END $$;
 
 -- The caller blocks the tables' writers, and has repaired the copies. Once the
 -- barrier has passed, every snapshot sees that repair.
-CREATE FUNCTION pgland_shadow.start_mirror(job bigint, secret text, lifetime interval, mirror_obstacle text, is_dry_run boolean) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.start_mirror(job bigint, secret text, lifetime interval, mirror_obstacle text, is_dry_run boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   own_id bigint := pg_current_xact_id()::text;
@@ -81,14 +69,14 @@ BEGIN
   PERFORM setval(format('pgland_shadow.state_%s', job), own_id) WHERE NOT is_dry_run;
 END $$;
 
-CREATE FUNCTION pgland_shadow.record_mirror_failure(job bigint, failure_cause text) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.record_mirror_failure(job bigint, failure_cause text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM setval(format('pgland_shadow.state_%s', job), 0);
   INSERT INTO pgland_shadow.mirror_failures SELECT job, start_id, failure_cause FROM pgland_shadow.mirrors WHERE job_id = job;
 END $$;
 
-CREATE FUNCTION pgland_shadow.stop_mirror(job bigint, secret text) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.stop_mirror(job bigint, secret text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
@@ -96,7 +84,7 @@ BEGIN
 END $$;
 
 -- Raises an error with the cause unless the mirror has run since its last start.
-CREATE FUNCTION pgland_shadow.require_mirror(job bigint) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.require_mirror(job bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pgland_shadow.mirrors WHERE job_id = job AND start_id = pg_sequence_last_value(format('pgland_shadow.state_%s', job))) THEN
@@ -107,7 +95,7 @@ BEGIN
 END $$;
 
 -- Returns the secret with which the caller mirrors one write, or NULL if it must not.
-CREATE FUNCTION pgland_shadow.admit_write(job bigint, current_start_id bigint, changes_key boolean) RETURNS text
+CREATE OR REPLACE FUNCTION pgland_shadow.admit_write(job bigint, current_start_id bigint, changes_key boolean) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   mirror pgland_shadow.mirrors;
@@ -142,7 +130,7 @@ BEGIN
 END $$;
 
 -- pgland.mirror_cost has the rows that this transaction has mirrored, and their seconds.
-CREATE FUNCTION pgland_shadow.add_mirror_cost(started_at timestamptz) RETURNS text
+CREATE OR REPLACE FUNCTION pgland_shadow.add_mirror_cost(started_at timestamptz) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   cost float8[] := coalesce(nullif(current_setting('pgland.mirror_cost', true), ''), '{0,0}');
@@ -152,7 +140,7 @@ END $$;
 
 -- Returns the part of a log's trigger function that calls the mirror. An error's
 -- message can contain the customer's values, so only its SQLSTATE is recorded.
-CREATE FUNCTION pgland_shadow.format_mirror_call(job bigint, target oid, key_list text, is_same_key text) RETURNS text LANGUAGE sql IMMUTABLE
+CREATE OR REPLACE FUNCTION pgland_shadow.format_mirror_call(job bigint, target oid, key_list text, is_same_key text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN pg_catalog.format($body$
   IF pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s') OPERATOR(pg_catalog.>) 0 THEN
     DECLARE
@@ -170,7 +158,7 @@ RETURN pg_catalog.format($body$
 
 -- Replaces nextval in the mirror, where that would change what currval and lastval
 -- return to the customer. Whoever locks a number while it is the next one takes it.
-CREATE FUNCTION pgland_shadow.take_number(job bigint) RETURNS bigint
+CREATE OR REPLACE FUNCTION pgland_shadow.take_number(job bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   counter regclass := format('pgland_shadow.taken_%s', job);
@@ -188,6 +176,3 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'PL008' THEN
   RETURN number;
 END $$;
-
-GRANT EXECUTE ON FUNCTION pgland_shadow.create_mirror, pgland_shadow.start_mirror, pgland_shadow.stop_mirror, pgland_shadow.require_mirror,
-  pgland_shadow.take_number TO PUBLIC;

@@ -10,43 +10,27 @@
 -- 4. A server that has never confirmed anything here finds open work, and no server
 --    has seen the database since 10 minutes ago or since its last start.
 
-CREATE FUNCTION pgland.get_database_identity() RETURNS text
+CREATE OR REPLACE FUNCTION pgland.get_database_identity() RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (SELECT concat_ws('-', system_identifier, d.oid, 'pgland.proposals'::regclass::oid)
           FROM pg_control_system(), pg_database d WHERE d.datname = current_database());
 END $$;
 
-CREATE FUNCTION pgland.get_timeline() RETURNS bigint LANGUAGE sql
+CREATE OR REPLACE FUNCTION pgland.get_timeline() RETURNS bigint LANGUAGE sql
 RETURN CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END;
-
--- Numbers the confirmations of all servers. Unlike the WAL position, it does not
--- advance while only customers use the database.
-CREATE SEQUENCE pgland.confirmations;
-
-CREATE TABLE pgland.origin (
-  is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
-  -- The state at the installation or the last adoption.
-  database_identity text NOT NULL,
-  timeline bigint NOT NULL,
-  first_confirmation bigint NOT NULL,
-  checked_at timestamptz NOT NULL DEFAULT now(),
-  -- A server's evidence of a restore.
-  restore_cause text
-);
 
 -- Declares the present state the original. The numbers restart at the clock's
 -- microseconds, and so above those of every history that a restore has discarded.
-CREATE FUNCTION pgland.reset_origin() RETURNS void LANGUAGE sql
+CREATE OR REPLACE FUNCTION pgland.reset_origin() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
   DELETE FROM pgland.origin;
   INSERT INTO pgland.origin VALUES (true, pgland.get_database_identity(), pgland.get_timeline(),
     setval('pgland.confirmations', greatest(nextval('pgland.confirmations'), (extract(epoch FROM now()) * 1e6)::bigint)));
 END;
-SELECT pgland.reset_origin();
 
 -- Returns the stored or database-internal evidence of a restore, or NULL.
-CREATE FUNCTION pgland.find_restore_cause() RETURNS text
+CREATE OR REPLACE FUNCTION pgland.find_restore_cause() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin pgland.origin := (SELECT o FROM pgland.origin o);
@@ -66,7 +50,7 @@ END $$;
 -- Compares the database with the highest timeline and number that the calling
 -- server has confirmed, which are 0 if it knows none. It stores evidence of a
 -- restore for the other servers, and returns find_restore_cause.
-CREATE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint) RETURNS text
+CREATE OR REPLACE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin pgland.origin := (SELECT o FROM pgland.origin o);

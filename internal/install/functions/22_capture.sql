@@ -1,87 +1,8 @@
--- What a runner session uses to execute a proposal, on a branch or the primary.
---
--- The proposal's own code runs in the same session, so each privileged function
--- takes the secret that the transaction's first statement registered.
---
--- Most of these functions run inside the fence, where each query costs customers
--- time. They force generic plans, because planning takes longer than executing.
---
--- SQLSTATEs: PL001 the lease is lost; PL002 the proposal did something that is
--- not supported; PL003 an idempotency key has another payload.
-
--- The two tables hold rows only for the transaction that wrote them. Whatever
--- another transaction can see is garbage, which the leader deletes.
-CREATE UNLOGGED TABLE pgland.executions (
-  transaction_id xid8 PRIMARY KEY,
-  secret_hash bytea NOT NULL,
-  role_name name NOT NULL
-) WITH (vacuum_truncate = off);
-
-CREATE UNLOGGED TABLE pgland.captured_rows (
-  transaction_id xid8,
-  statement_index integer,
-  is_from_trigger boolean,
-  leaf_oid oid,
-  -- A tuple ID identifies a row version for the rest of the transaction.
-  old_tid tid,
-  new_tid tid,
-  old_row text,
-  new_row text,
-  -- Grows within a transaction. A sequence is slower, and would change lastval().
-  capture_number bigint
-) WITH (vacuum_truncate = off);
-CREATE INDEX ON pgland.captured_rows (transaction_id, leaf_oid, capture_number);
-
--- watch_key is an advisory lock that tells the watchdog when the transaction ends.
-CREATE FUNCTION pgland.begin_execution(secret text, watch_key bigint) RETURNS xid8
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-  proposal_role name;
-  problem text;
-BEGIN
-  PERFORM pg_advisory_xact_lock(watch_key);
-  proposal_role := (SELECT role_name FROM pgland.roles WHERE runner_name = session_user);
-  problem := pgland.find_role_problem(proposal_role);
-  IF problem IS NOT NULL THEN
-    RAISE 'proposals cannot run as role "%": %', coalesce(proposal_role, session_user), problem USING ERRCODE = 'PL002';
-  ELSIF NOT current_setting('track_counts')::boolean THEN
-    RAISE 'track_counts must be on to execute a proposal' USING ERRCODE = 'PL002';
-  END IF;
-  INSERT INTO pgland.executions VALUES (pg_current_xact_id(), sha256(textsend(secret)), proposal_role);
-  RETURN pg_current_xact_id();
-END $$;
-
--- Returns why a role is too powerful to run proposals, or NULL.
-CREATE FUNCTION pgland.find_role_problem(proposal_role name) RETURNS text
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = proposal_role) THEN
-    RETURN 'it does not exist, or was not given to pgland init --role';
-  END IF;
-  RETURN (
-    SELECT CASE WHEN r.rolsuper THEN format('it is, or can become, the superuser "%s"', r.rolname)
-                WHEN r.rolreplication THEN format('it is, or can become, the replication role "%s"', r.rolname)
-                ELSE format('it is a member of "%s"', r.rolname) END
-    FROM pg_roles r
-    WHERE (r.rolsuper OR r.rolreplication
-           OR r.oid = (SELECT nspowner FROM pg_namespace WHERE nspname = 'pgland')
-           OR r.rolname IN ('pg_signal_backend', 'pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files'))
-      AND pg_has_role(proposal_role, r.oid, 'MEMBER')
-    ORDER BY r.rolname = proposal_role DESC, r.rolname LIMIT 1);
-END $$;
-
-CREATE FUNCTION pgland.require_secret(secret text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
-BEGIN
-  IF NOT EXISTS (SELECT FROM pgland.executions
-                 WHERE transaction_id = pg_current_xact_id() AND secret_hash = sha256(textsend(secret))) THEN
-    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
-  END IF;
-END $$;
+-- The capture of the rows that an execution writes, and the functions that read them.
 
 -- record_out calls no user-defined cast, which would run as this function's owner.
 -- Its text, with these settings, means the same value under any others.
-CREATE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+CREATE OR REPLACE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS $$
 BEGIN
   IF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
@@ -100,10 +21,9 @@ BEGIN
     pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass) OPERATOR(pg_catalog.+) 1);
   RETURN NULL;
 END $$;
-REVOKE ALL ON FUNCTION pgland.capture_row FROM PUBLIC;
 
 -- True if the current proposal's role may see every row and column of a table.
-CREATE FUNCTION pgland.can_read_table(target oid) RETURNS boolean
+CREATE OR REPLACE FUNCTION pgland.can_read_table(target oid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   RETURN EXISTS (
@@ -114,7 +34,7 @@ BEGIN
            OR (NOT c.relforcerowsecurity AND pg_has_role(r.oid, c.relowner, 'USAGE'))));
 END $$;
 
-CREATE FUNCTION pgland.list_readable_tables(candidates oid[]) RETURNS SETOF oid
+CREATE OR REPLACE FUNCTION pgland.list_readable_tables(candidates oid[]) RETURNS SETOF oid
 LANGUAGE sql STABLE SECURITY DEFINER
 BEGIN ATOMIC
   SELECT candidate FROM unnest(candidates) candidate WHERE pgland.can_read_table(candidate);
@@ -122,7 +42,7 @@ END;
 
 -- The next two functions skip the rows up to after_number, so that their cost
 -- inside the fence does not depend on what was written before it.
-CREATE FUNCTION pgland.count_captured_rows(secret text, after_number bigint)
+CREATE OR REPLACE FUNCTION pgland.count_captured_rows(secret text, after_number bigint)
 RETURNS TABLE (leaf oid, inserted bigint, updated bigint, deleted bigint, last_number bigint, is_readable boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
@@ -148,7 +68,7 @@ END $$;
 --
 -- A write of a row that the proposal inserted is never blind. An update that moves
 -- a row to another partition is captured as a delete and an insert.
-CREATE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_limit bigint,
+CREATE OR REPLACE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_limit bigint,
   blind_statements integer[], preceding_statements integer[], trigger_leaves oid[], lists_inserts boolean)
 RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_image text, new_image text,
   is_original boolean, is_blind boolean, is_within_limit boolean)
@@ -176,7 +96,7 @@ BEGIN
     WHERE c.position <= row_limit OR c.is_needed ORDER BY c.capture_number;
 END $$;
 
-CREATE FUNCTION pgland.list_descendants(target oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION pgland.list_descendants(target oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(
     WITH RECURSIVE descendants (oid) AS (
@@ -186,7 +106,7 @@ END $$;
 
 -- An upper bound on the rows of read_rows. As its LIMIT it is evaluated during
 -- planning, which has no other way to learn the size of a function's result.
-CREATE FUNCTION pgland.count_row_writes(target oid, after_number bigint) RETURNS bigint
+CREATE OR REPLACE FUNCTION pgland.count_row_writes(target oid, after_number bigint) RETURNS bigint
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
   tree oid[] := pgland.list_descendants(target);
@@ -198,7 +118,7 @@ END $$;
 -- Returns the row versions that existed before the change (is_old) or exist after
 -- it. A version that the change both created and replaced is in neither. The
 -- planner inlines this function into its callers.
-CREATE FUNCTION pgland.list_net_versions(is_old boolean, after_number bigint) RETURNS TABLE (leaf oid, tid tid, image text)
+CREATE OR REPLACE FUNCTION pgland.list_net_versions(is_old boolean, after_number bigint) RETURNS TABLE (leaf oid, tid tid, image text)
 LANGUAGE sql STABLE
 BEGIN ATOMIC
   SELECT c.leaf_oid, v.tid, min(v.image COLLATE "C") COLLATE "default"
@@ -210,7 +130,7 @@ END;
 
 -- A cheaper read_rows for a small change. The caller casts each value to the
 -- row type of root, so all partitions must have its order of columns.
-CREATE FUNCTION pgland.read_images(root oid, is_old boolean, after_number bigint) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION pgland.read_images(root oid, is_old boolean, after_number bigint) RETURNS SETOF text
 LANGUAGE plpgsql STABLE ROWS 10 SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
@@ -222,7 +142,7 @@ END $$;
 
 -- Returns the versions of each leaf of target. images is NULL unless the role can
 -- read all of target.
-CREATE FUNCTION pgland.list_row_versions(target oid, is_old boolean, after_number bigint)
+CREATE OR REPLACE FUNCTION pgland.list_row_versions(target oid, is_old boolean, after_number bigint)
 RETURNS TABLE (leaf oid, tids tid[], images text[])
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
@@ -239,7 +159,7 @@ END $$;
 
 -- pgland_old.T and pgland_new.T are rewritten to read_rows(NULL::T, is_old).
 -- With after_number, it treats the writes after that one as the whole change.
-CREATE FUNCTION pgland.read_rows(template anyelement, is_old boolean, after_number bigint DEFAULT 0) RETURNS SETOF anyelement
+CREATE OR REPLACE FUNCTION pgland.read_rows(template anyelement, is_old boolean, after_number bigint DEFAULT 0) RETURNS SETOF anyelement
 LANGUAGE plpgsql STABLE ROWS 1000000 AS $$
 DECLARE
   target regclass := (SELECT typrelid FROM pg_type WHERE oid = pg_typeof(template));
@@ -272,84 +192,11 @@ BEGIN
 END $$;
 
 -- Returns the names of the given columns, or of all columns, in order.
-CREATE FUNCTION pgland.list_column_names(target oid, column_numbers smallint[]) RETURNS name[]
+CREATE OR REPLACE FUNCTION pgland.list_column_names(target oid, column_numbers smallint[]) RETURNS name[]
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(
     SELECT attname FROM pg_catalog.pg_attribute
     WHERE attrelid = target AND attnum > 0 AND NOT attisdropped AND (column_numbers IS NULL OR attnum = ANY (column_numbers))
     ORDER BY array_position(column_numbers, attnum), attnum);
-END $$;
-
--- The tables that no trigger guards: pgland's own, and the catalogs of objects
--- that fire no event trigger. It is IMMUTABLE so that a session evaluates it once.
-CREATE FUNCTION pgland.list_protected_tables() RETURNS oid[] LANGUAGE sql IMMUTABLE
-RETURN ARRAY(SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgland') AND relkind = 'r' AND relname <> 'captured_rows')
-  || '{pg_authid, pg_auth_members, pg_db_role_setting, pg_database, pg_parameter_acl, pg_tablespace,
-       pg_shdescription, pg_largeobject, pg_largeobject_metadata}'::regclass[]::oid[];
-
--- Counts this session's writes to those tables. The caller compares the counts
--- from before and after the proposal's code.
-CREATE FUNCTION pgland.count_protected_writes() RETURNS bigint
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN (
-    SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid))
-      + pg_stat_get_xact_tuples_updated('pgland.captured_rows'::regclass) + pg_stat_get_xact_tuples_deleted('pgland.captured_rows'::regclass)
-    FROM unnest(pgland.list_protected_tables()) oid);
-END $$;
-
--- Returns a number for each table in candidates that grows when this session
--- accesses the table, and whether the transaction has locked the table. A lock alone is
--- not enough, because a subtransaction that rolls back releases its locks.
-CREATE FUNCTION pgland.list_table_accesses(candidates oid[]) RETURNS TABLE (table_oid oid, access_count bigint, is_locked boolean)
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN QUERY
-    SELECT * FROM (
-      SELECT candidate,
-             (pg_stat_get_xact_numscans(candidate) + pg_stat_get_xact_blocks_fetched(candidate)
-              + (SELECT coalesce(sum(pg_stat_get_xact_numscans(indexrelid)), 0) FROM pg_index WHERE indrelid = candidate))::bigint AS total,
-             candidate IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation') AS has_lock
-      FROM unnest(candidates) candidate OFFSET 0) accesses
-    WHERE total > 0 OR has_lock;
-END $$;
-
--- Returns the value of the query in the setting pgland.query. It is STABLE, so in
--- a cursor it uses the cursor's snapshot, however much later the row is fetched.
-CREATE FUNCTION pgland.evaluate_stored_query(OUT result jsonb) LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  EXECUTE pg_catalog.current_setting('pgland.query') INTO STRICT result USING pg_catalog.current_setting('pgland.query_argument')::pg_catalog.jsonb;
-END $$;
-
--- Runs the triggers that COMMIT would run. One of them can defer others again,
--- but only by writing a row. There is no SET clause, because they would inherit it.
-CREATE FUNCTION pgland.run_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  write_count bigint;
-BEGIN
-  LOOP
-    write_count := pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass);
-    SET CONSTRAINTS ALL IMMEDIATE;
-    EXIT WHEN write_count OPERATOR(pg_catalog.=) pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass);
-  END LOOP;
-END $$;
-
--- Checks the deferred foreign keys of the rows written so far, so that the fence
--- does not have to. They stay deferred, and a violation is left for a later
--- statement to repair. SET CONSTRAINTS goes by name, so a name that another kind
--- of constraint shares is skipped.
-CREATE FUNCTION pgland.check_deferred_foreign_keys() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  names text := (
-    SELECT string_agg(name, ', ') FROM (
-      SELECT format('%s.%I', connamespace::regnamespace, conname) AS name FROM pg_catalog.pg_constraint
-      GROUP BY connamespace, conname
-      HAVING bool_and(contype = 'f' AND condeferred) AND has_schema_privilege(connamespace, 'USAGE')) deferred);
-BEGIN
-  IF names IS NOT NULL THEN
-    EXECUTE format('SET CONSTRAINTS %1$s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
-  END IF;
-EXCEPTION WHEN foreign_key_violation THEN
-  NULL;
 END $$;

@@ -2,7 +2,7 @@
 -- their indexes. PostgreSQL does not report free space, so this runs stat, which
 -- unlike df needs no access to the data directory's parents. A standby cannot COPY
 -- FROM a program, so the output goes through a scratch file.
-CREATE FUNCTION pgland_shadow.list_volumes(targets oid[])
+CREATE OR REPLACE FUNCTION pgland_shadow.list_volumes(targets oid[])
 RETURNS TABLE (identity text, available_bytes bigint, holds_data boolean, wal_growth_bytes bigint)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -33,4 +33,3 @@ BEGIN
              pg_size_bytes(current_setting('max_wal_size')) + pg_size_bytes(current_setting('wal_keep_size')) - (SELECT sum(size) FROM pg_ls_waldir()))::bigint ELSE 0 END
     FROM unnest(lines[2:]) WITH ORDINALITY listed (line, number), string_to_array(line, ' ') fields GROUP BY 1;
 END $$;
-GRANT EXECUTE ON FUNCTION pgland_shadow.list_volumes TO PUBLIC;

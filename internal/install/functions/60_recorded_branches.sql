@@ -2,38 +2,14 @@
 --
 -- SQLSTATE PL010: a recorded read has another result.
 
-CREATE TABLE pgland.recorded_branches (
-  id text PRIMARY KEY,
-  principal text NOT NULL,
-  name text NOT NULL,
-  role_name name NOT NULL,
-  state text NOT NULL DEFAULT 'opening' CHECK (state IN ('opening', 'open', 'closed')),
-  detail text NOT NULL DEFAULT '',
-  server_name text NOT NULL,
-  -- It lacks the password, which is derive_secret of the ID, and is erased when the branch closes.
-  url text NOT NULL DEFAULT '',
-  branch_point jsonb,
-  statement_count integer NOT NULL DEFAULT 0,
-  created_at timestamptz NOT NULL DEFAULT now(),
-  heartbeat_at timestamptz NOT NULL DEFAULT now(),
-  UNIQUE (principal, role_name, name)
-);
-
-CREATE TABLE pgland.recorded_statements (
-  branch_id text REFERENCES pgland.recorded_branches ON DELETE CASCADE,
-  statement_number integer,
-  entry jsonb NOT NULL,
-  PRIMARY KEY (branch_id, statement_number)
-);
-
 -- Returns the value of each setting in a JSON array of names.
-CREATE FUNCTION pgland.read_settings(names jsonb) RETURNS jsonb LANGUAGE sql
+CREATE OR REPLACE FUNCTION pgland.read_settings(names jsonb) RETURNS jsonb LANGUAGE sql
 RETURN (SELECT jsonb_object_agg(name, coalesce(current_setting(name, true), '')) FROM jsonb_array_elements_text(names) name);
 
 -- Runs on a branch, in the client's session, before each statement that can be
 -- recorded. One transaction at a time holds the advisory lock and may write, so
 -- the order of commits is a serial order.
-CREATE FUNCTION pgland.inspect_statement(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET lock_timeout = '60s' AS $$
+CREATE OR REPLACE FUNCTION pgland.inspect_statement(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET lock_timeout = '60s' AS $$
 DECLARE
   first_user_oid CONSTANT oid := 16384;
   functions record;
@@ -64,7 +40,7 @@ BEGIN
 END $$;
 
 -- Each ascending sequence that fills a column, and its last value.
-CREATE FUNCTION pgland.list_column_sequences() RETURNS TABLE (sequence_oid oid, table_oid oid, number integer, last bigint)
+CREATE OR REPLACE FUNCTION pgland.list_column_sequences() RETURNS TABLE (sequence_oid oid, table_oid oid, number integer, last bigint)
 LANGUAGE sql
 BEGIN ATOMIC
   SELECT seqrelid, table_oid, number, coalesce(pg_sequence_last_value(seqrelid), greatest(seqstart, -9223372036854775807) - 1)
@@ -77,7 +53,7 @@ BEGIN ATOMIC
   WHERE seqincrement > 0 AND relpersistence <> 't';
 END;
 
-CREATE FUNCTION pgland.list_sequence_positions() RETURNS jsonb
+CREATE OR REPLACE FUNCTION pgland.list_sequence_positions() RETURNS jsonb
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
@@ -86,7 +62,7 @@ BEGIN
 END $$;
 
 -- The sequences of the columns that an insert returns and does not supply.
-CREATE FUNCTION pgland.list_returned_sequences(request jsonb) RETURNS jsonb
+CREATE OR REPLACE FUNCTION pgland.list_returned_sequences(request jsonb) RETURNS jsonb
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
@@ -100,7 +76,7 @@ END $$;
 -- Runs on the primary. Takes key_count consecutive values above branch_position out of
 -- a sequence, and returns the first and the last. It returns NULL rather than use up
 -- a noticeable part of the sequence.
-CREATE FUNCTION pgland.reserve_keys(target oid, branch_position bigint, key_count integer) RETURNS jsonb
+CREATE OR REPLACE FUNCTION pgland.reserve_keys(target oid, branch_position bigint, key_count integer) RETURNS jsonb
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   definition pg_sequence := (SELECT s FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE seqrelid = target AND relpersistence = 'p');
@@ -130,7 +106,7 @@ BEGIN
 END $$;
 
 -- Only a branch has no WAL senders.
-CREATE FUNCTION pgland.advance_branch_sequence(target oid, next_key bigint) RETURNS void
+CREATE OR REPLACE FUNCTION pgland.advance_branch_sequence(target oid, next_key bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('max_wal_senders') <> '0' OR pgland.is_runner() THEN
@@ -141,20 +117,20 @@ END $$;
 
 -- The remaining functions run in proposals. A row is given in the text format of a record.
 
-CREATE FUNCTION pgland.raise_stale_read(label text, difference text) RETURNS void LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION pgland.raise_stale_read(label text, difference text) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RAISE 'the result of % changed since the client read it: %', label, difference USING ERRCODE = 'PL010',
     HINT = 'Repeat the work on a new branch. If no written value depends on this result, remove the assertion.';
 END $$;
 
-CREATE FUNCTION pgland.assert_row_count(label text, actual bigint, expected bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION pgland.assert_row_count(label text, actual bigint, expected bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF actual IS DISTINCT FROM expected THEN
     PERFORM pgland.raise_stale_read(label, format('the row count was %s and is now %s', expected, actual));
   END IF;
 END $$;
 
-CREATE FUNCTION pgland.assert_rows(label text, actual text[], expected text[], is_ordered boolean DEFAULT false)
+CREATE OR REPLACE FUNCTION pgland.assert_rows(label text, actual text[], expected text[], is_ordered boolean DEFAULT false)
 RETURNS void LANGUAGE plpgsql STABLE AS $$
 DECLARE
   missing_row text;
@@ -174,7 +150,7 @@ BEGIN
 END $$;
 
 -- expected is the SHA-256 hash of the rows' SHA-256 hashes, which are sorted unless is_ordered.
-CREATE FUNCTION pgland.assert_digest(label text, actual text[], row_count bigint, expected text, is_ordered boolean DEFAULT false)
+CREATE OR REPLACE FUNCTION pgland.assert_digest(label text, actual text[], row_count bigint, expected text, is_ordered boolean DEFAULT false)
 RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   PERFORM pgland.assert_row_count(label, coalesce(cardinality(actual), 0), row_count);

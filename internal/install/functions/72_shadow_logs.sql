@@ -4,7 +4,7 @@
 -- records the old and new values of logged_columns. Unless watched_columns is
 -- NULL, it skips an update that changes none of them. If target has a copy,
 -- logged_columns is its key, and the function also calls the mirror.
-CREATE FUNCTION pgland_shadow.create_log(job bigint, target regclass, logged_columns name[], watched_columns name[]) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.create_log(job bigint, target regclass, logged_columns name[], watched_columns name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   proposal_role name := pgland_shadow.get_reading_role(job, target);
@@ -51,7 +51,7 @@ END $$;
 -- Cancels an ordinary autovacuum of target, for which it waits without blocking anyone.
 -- It keeps no lock: if a session holds one on a table and waits for another, a customer
 -- who does the same on that table gets a deadlock error at once.
-CREATE FUNCTION pgland_shadow.cancel_vacuum(target regclass) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.cancel_vacuum(target regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET deadlock_timeout = '2ms' AS $$
 BEGIN
   EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', target);
@@ -62,7 +62,7 @@ END $$;
 
 -- Takes a lock that blocks customers, or gives up before they have waited long.
 -- The short deadlock_timeout loses every deadlock.
-CREATE FUNCTION pgland_shadow.lock_briefly(target regclass, lock_mode text) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.lock_briefly(target regclass, lock_mode text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET deadlock_timeout = '2ms' AS $$
 BEGIN
   PERFORM pgland_shadow.cancel_vacuum(target);
@@ -71,7 +71,7 @@ BEGIN
 END $$;
 
 -- Every transaction that writes target and commits after this one is logged.
-CREATE FUNCTION pgland_shadow.start_log(job bigint, target regclass) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.start_log(job bigint, target regclass) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.get_reading_role(job, target), pgland_shadow.lock_briefly(target, 'SHARE ROW EXCLUSIVE');
@@ -80,16 +80,15 @@ BEGIN
 END $$;
 
 -- Objects are found by name, which also works in a restored dump.
-CREATE VIEW pgland_shadow.attachments AS
+CREATE OR REPLACE VIEW pgland_shadow.attachments AS
 SELECT j.id AS job_id, t.tgrelid AS table_oid FROM pgland_shadow.jobs j JOIN pg_trigger t ON t.tgname = 'pgland_shadow_' || j.id
 UNION
 SELECT j.id, i.indrelid FROM pgland_shadow.jobs j, pg_index i JOIN pg_class c ON c.oid = i.indexrelid
 WHERE c.relnamespace <> 'pgland_shadow'::regnamespace AND starts_with(c.relname, format('pgland_guard_%s_', j.id));
-SELECT pgland_shadow.set_privileges('pgland_shadow.attachments', 'SELECT', 'pgland');
 
 -- Makes a job that has not swapped unable to. It returns false for one that has.
 -- A swap in progress holds the row.
-CREATE FUNCTION pgland_shadow.abandon_job(job bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION pgland_shadow.abandon_job(job bigint) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
@@ -101,7 +100,7 @@ END $$;
 -- Removes a job's trigger and guard from a live table. A commit that deletes a file
 -- waits for the disk with its locks held, whatever synchronous_commit is. So the guard
 -- moves back to the replaced table, unless a restore has left that out.
-CREATE FUNCTION pgland_shadow.detach_job(job bigint, target regclass) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.detach_job(job bigint, target regclass) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
   guard regclass;
@@ -125,7 +124,7 @@ END $$;
 
 -- Drops the remaining objects of a job that has no attachments. It locks no
 -- live table, so the time to unlink large files delays nobody.
-CREATE FUNCTION pgland_shadow.drop_job(job bigint) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.drop_job(job bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' AS $$
 DECLARE
   statement text;

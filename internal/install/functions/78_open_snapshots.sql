@@ -2,18 +2,9 @@
 -- subtransaction. Nothing shows that it did, so a swap must treat every snapshot that is
 -- older than its locks as one that has seen the old files. See open_snapshots.go.
 
-CREATE TYPE pgland_shadow.open_snapshot AS (
-  description text,
-  statement text,
-  -- The session waits, directly or not, for the caller. On a standby it waits for the replay.
-  is_blocked boolean,
-  -- It runs a single statement that began its transaction.
-  is_first boolean
-);
-
 -- Returns false unless, within timeout, this node has replayed replay_lsn and, if
 -- needs_lock, granted the last lock of the job's swap, which is that of its barrier.
-CREATE FUNCTION pgland_shadow.wait_for_progress(job bigint, replay_lsn pg_lsn, needs_lock boolean, timeout interval) RETURNS boolean
+CREATE OR REPLACE FUNCTION pgland_shadow.wait_for_progress(job bigint, replay_lsn pg_lsn, needs_lock boolean, timeout interval) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   deadline timestamptz := clock_timestamp() + timeout;
@@ -42,7 +33,7 @@ END $$;
 -- waits up to timeout for those that have neither flag.
 -- can_trap means that any statement may roll back a read. A transaction from the future
 -- began before the clock was set back.
-CREATE FUNCTION pgland_shadow.list_open_snapshots(job bigint, secret text, min_age interval, timeout interval, can_trap boolean)
+CREATE OR REPLACE FUNCTION pgland_shadow.list_open_snapshots(job bigint, secret text, min_age interval, timeout interval, can_trap boolean)
 RETURNS SETOF pgland_shadow.open_snapshot
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
@@ -84,4 +75,3 @@ BEGIN
   END LOOP;
   RETURN QUERY SELECT * FROM unnest(found_rows);
 END $$;
-GRANT EXECUTE ON FUNCTION pgland_shadow.wait_for_progress, pgland_shadow.list_open_snapshots TO PUBLIC;

@@ -7,10 +7,10 @@
 
 -- Roles are shared by the databases of a cluster, so each database has its own.
 -- A membership, unlike a privilege, does not keep its holder from being dropped.
-CREATE FUNCTION pgland.get_dump_role() RETURNS name LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION pgland.get_dump_role() RETURNS name LANGUAGE sql STABLE
 RETURN (SELECT 'pgland_dump_' || oid FROM pg_database WHERE datname = current_database());
 
-CREATE FUNCTION pgland.update_dump_members() RETURNS void
+CREATE OR REPLACE FUNCTION pgland.update_dump_members() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
   dump_role regrole := pgland.get_dump_role()::text::regrole;
@@ -44,9 +44,6 @@ BEGIN
   END LOOP;
 END $$;
 
--- pg_dump does not read a materialized view, and a restore computes it again.
-CREATE MATERIALIZED VIEW pgland.secret_key AS SELECT uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()) AS key;
-
 -- The credential for which a table stores seed. The caller must be able to read the key.
-CREATE FUNCTION pgland.derive_secret(seed text) RETURNS text LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION pgland.derive_secret(seed text) RETURNS text LANGUAGE sql STABLE
 RETURN (SELECT encode(sha256(key || sha256(convert_to(seed, 'UTF8'))), 'hex') FROM pgland.secret_key);

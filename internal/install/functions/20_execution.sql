@@ -1,0 +1,130 @@
+-- What a runner session uses to execute a proposal, on a branch or the primary.
+--
+-- The proposal's own code runs in the same session, so each privileged function
+-- takes the secret that the transaction's first statement registered.
+--
+-- Most of these functions run inside the fence, where each query costs customers
+-- time. They force generic plans, because planning takes longer than executing.
+--
+-- SQLSTATEs: PL001 the lease is lost; PL002 the proposal did something that is
+-- not supported; PL003 an idempotency key has another payload.
+
+-- watch_key is an advisory lock that tells the watchdog when the transaction ends.
+CREATE OR REPLACE FUNCTION pgland.begin_execution(secret text, watch_key bigint) RETURNS xid8
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  proposal_role name;
+  problem text;
+BEGIN
+  PERFORM pg_advisory_xact_lock(watch_key);
+  proposal_role := (SELECT role_name FROM pgland.roles WHERE runner_name = session_user);
+  problem := pgland.find_role_problem(proposal_role);
+  IF problem IS NOT NULL THEN
+    RAISE 'proposals cannot run as role "%": %', coalesce(proposal_role, session_user), problem USING ERRCODE = 'PL002';
+  ELSIF NOT current_setting('track_counts')::boolean THEN
+    RAISE 'track_counts must be on to execute a proposal' USING ERRCODE = 'PL002';
+  END IF;
+  INSERT INTO pgland.executions VALUES (pg_current_xact_id(), sha256(textsend(secret)), proposal_role);
+  RETURN pg_current_xact_id();
+END $$;
+
+-- Returns why a role is too powerful to run proposals, or NULL.
+CREATE OR REPLACE FUNCTION pgland.find_role_problem(proposal_role name) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = proposal_role) THEN
+    RETURN 'it does not exist, or was not given to pgland init --role';
+  END IF;
+  RETURN (
+    SELECT CASE WHEN r.rolsuper THEN format('it is, or can become, the superuser "%s"', r.rolname)
+                WHEN r.rolreplication THEN format('it is, or can become, the replication role "%s"', r.rolname)
+                ELSE format('it is a member of "%s"', r.rolname) END
+    FROM pg_roles r
+    WHERE (r.rolsuper OR r.rolreplication
+           OR r.oid = (SELECT nspowner FROM pg_namespace WHERE nspname = 'pgland')
+           OR r.rolname IN ('pg_signal_backend', 'pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files'))
+      AND pg_has_role(proposal_role, r.oid, 'MEMBER')
+    ORDER BY r.rolname = proposal_role DESC, r.rolname LIMIT 1);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.require_secret(secret text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pgland.executions
+                 WHERE transaction_id = pg_current_xact_id() AND secret_hash = sha256(textsend(secret))) THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+END $$;
+
+-- The tables that no trigger guards: pgland's own, and the catalogs of objects
+-- that fire no event trigger. It is IMMUTABLE so that a session evaluates it once.
+CREATE OR REPLACE FUNCTION pgland.list_protected_tables() RETURNS oid[] LANGUAGE sql IMMUTABLE
+RETURN ARRAY(SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgland') AND relkind = 'r' AND relname <> 'captured_rows')
+  || '{pg_authid, pg_auth_members, pg_db_role_setting, pg_database, pg_parameter_acl, pg_tablespace,
+       pg_shdescription, pg_largeobject, pg_largeobject_metadata}'::regclass[]::oid[];
+
+-- Counts this session's writes to those tables. The caller compares the counts
+-- from before and after the proposal's code.
+CREATE OR REPLACE FUNCTION pgland.count_protected_writes() RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid))
+      + pg_stat_get_xact_tuples_updated('pgland.captured_rows'::regclass) + pg_stat_get_xact_tuples_deleted('pgland.captured_rows'::regclass)
+    FROM unnest(pgland.list_protected_tables()) oid);
+END $$;
+
+-- Returns a number for each table in candidates that grows when this session
+-- accesses the table, and whether the transaction has locked the table. A lock alone is
+-- not enough, because a subtransaction that rolls back releases its locks.
+CREATE OR REPLACE FUNCTION pgland.list_table_accesses(candidates oid[]) RETURNS TABLE (table_oid oid, access_count bigint, is_locked boolean)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY
+    SELECT * FROM (
+      SELECT candidate,
+             (pg_stat_get_xact_numscans(candidate) + pg_stat_get_xact_blocks_fetched(candidate)
+              + (SELECT coalesce(sum(pg_stat_get_xact_numscans(indexrelid)), 0) FROM pg_index WHERE indrelid = candidate))::bigint AS total,
+             candidate IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation') AS has_lock
+      FROM unnest(candidates) candidate OFFSET 0) accesses
+    WHERE total > 0 OR has_lock;
+END $$;
+
+-- Returns the value of the query in the setting pgland.query. It is STABLE, so in
+-- a cursor it uses the cursor's snapshot, however much later the row is fetched.
+CREATE OR REPLACE FUNCTION pgland.evaluate_stored_query(OUT result jsonb) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  EXECUTE pg_catalog.current_setting('pgland.query') INTO STRICT result USING pg_catalog.current_setting('pgland.query_argument')::pg_catalog.jsonb;
+END $$;
+
+-- Runs the triggers that COMMIT would run. One of them can defer others again,
+-- but only by writing a row. There is no SET clause, because they would inherit it.
+CREATE OR REPLACE FUNCTION pgland.run_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  write_count bigint;
+BEGIN
+  LOOP
+    write_count := pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass);
+    SET CONSTRAINTS ALL IMMEDIATE;
+    EXIT WHEN write_count OPERATOR(pg_catalog.=) pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass);
+  END LOOP;
+END $$;
+
+-- Checks the deferred foreign keys of the rows written so far, so that the fence
+-- does not have to. They stay deferred, and a violation is left for a later
+-- statement to repair. SET CONSTRAINTS goes by name, so a name that another kind
+-- of constraint shares is skipped.
+CREATE OR REPLACE FUNCTION pgland.check_deferred_foreign_keys() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  names text := (
+    SELECT string_agg(name, ', ') FROM (
+      SELECT format('%s.%I', connamespace::regnamespace, conname) AS name FROM pg_catalog.pg_constraint
+      GROUP BY connamespace, conname
+      HAVING bool_and(contype = 'f' AND condeferred) AND has_schema_privilege(connamespace, 'USAGE')) deferred);
+BEGIN
+  IF names IS NOT NULL THEN
+    EXECUTE format('SET CONSTRAINTS %1$s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
+  END IF;
+EXCEPTION WHEN foreign_key_violation THEN
+  NULL;
+END $$;

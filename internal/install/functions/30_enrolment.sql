@@ -1,0 +1,114 @@
+-- Enrolment of tables.
+--
+-- Triggers and publications are per leaf table. A trigger on a partitioned table
+-- would have to lock every partition at once, and a published partitioned table
+-- makes UPDATE fail on each new partition that has no replica identity.
+
+CREATE OR REPLACE FUNCTION pgland.is_user_schema(schema_name name) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN NOT (pg_catalog.starts_with(schema_name, 'pg_') OR pg_catalog.starts_with(schema_name, 'pgland_shadow') OR schema_name IN ('information_schema', 'pgland'));
+
+-- An index with a generated column does not count. The change feed omits that
+-- column, and PostgreSQL 18 then rejects UPDATE and DELETE on a published table.
+CREATE OR REPLACE FUNCTION pgland.find_identity_index(target oid) RETURNS oid
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (
+    SELECT i.indexrelid FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indrelid
+    WHERE c.oid = target AND i.indisvalid AND i.indimmediate
+      AND CASE c.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END
+      AND NOT EXISTS (
+        SELECT FROM pg_catalog.pg_attribute
+        WHERE attrelid = target AND attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) AND attgenerated <> ''));
+END $$;
+
+-- One row for each leaf table: what it has, and the coverage that it should have.
+CREATE OR REPLACE VIEW pgland.enrolment AS
+SELECT
+  c.oid AS table_oid,
+  format('%I.%I', n.nspname, c.relname) AS table_name,
+  triggers.enabled_count = 2 AS is_enrolled,
+  triggers.total_count > 0 AS has_triggers,
+  triggers.has_disabled_trigger,
+  CASE WHEN publication.pubname = 'pgland_keyed' THEN 'keyed'
+       WHEN publication.pubname = 'pgland_keyless' AND triggers.reports_keyless THEN 'keyless'
+       ELSE 'none' END AS coverage,
+  CASE WHEN c.relpersistence <> 'p' THEN 'none'
+       WHEN pgland.find_identity_index(c.oid) IS NOT NULL THEN 'keyed'
+       -- PostgreSQL 18 rejects UPDATE if a FULL identity has an unpublished generated column.
+       WHEN c.relreplident = 'f' AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '') THEN 'keyed'
+       ELSE 'keyless' END AS expected_coverage,
+  publication.pubname AS publication_name
+FROM pg_class c
+JOIN pg_namespace n ON n.oid = c.relnamespace
+CROSS JOIN LATERAL (
+  SELECT count(*) AS total_count,
+         count(*) FILTER (WHERE tgenabled = 'A' AND tgname <> 'pgland_keyless') AS enabled_count,
+         count(*) FILTER (WHERE tgenabled = 'D') > 0 AS has_disabled_trigger,
+         count(*) FILTER (WHERE tgenabled = 'A' AND tgname = 'pgland_keyless') > 0 AS reports_keyless
+  FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = 'pgland.capture_row'::regproc) triggers
+LEFT JOIN LATERAL (
+  SELECT p.pubname FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
+  WHERE r.prrelid = c.oid AND p.pubname IN ('pgland_keyed', 'pgland_keyless') LIMIT 1) publication ON true
+WHERE c.relkind = 'r' AND pgland.is_user_schema(n.nspname);
+
+CREATE OR REPLACE FUNCTION pgland.create_trigger(target regclass, trigger_name name, events text, condition text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = trigger_name) THEN
+    EXECUTE format('CREATE TRIGGER %I %s ON %s %s EXECUTE FUNCTION pgland.capture_row()', trigger_name, events, target, condition);
+  END IF;
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = trigger_name AND tgenabled <> 'A') THEN
+    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', target, trigger_name);
+  END IF;
+END $$;
+
+-- Makes target a member of publication_name, or of none if that is NULL, instead of
+-- pgland's other publication. It writes the rows that ALTER PUBLICATION would. That
+-- command locks the publication until the commit, so customers' transactions that
+-- create tables would wait for each other, and could deadlock.
+CREATE OR REPLACE FUNCTION pgland.set_publication(target regclass, publication_name name) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on AS $$
+BEGIN
+  -- This changes nothing, but locks the table and makes every session and change feed reload it.
+  EXECUTE format('ALTER TABLE ONLY %s RESET (pgland)', target);
+  WITH removed AS (
+    DELETE FROM pg_publication_rel r USING pg_publication p
+    WHERE prrelid = target AND p.oid = prpubid AND pubname IN ('pgland_keyed', 'pgland_keyless') RETURNING r.oid)
+  DELETE FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass AND objid IN (TABLE removed);
+  IF publication_name IS NOT NULL THEN
+    -- pg_get_object_address takes a shared lock, which keeps the publication from being dropped.
+    WITH added AS (
+      INSERT INTO pg_publication_rel (oid, prpubid, prrelid)
+      SELECT pg_nextoid('pg_publication_rel', 'oid', 'pg_publication_rel_oid_index'), objid, target
+      FROM pg_get_object_address('publication', ARRAY[publication_name::text], '{}') RETURNING oid, prpubid)
+    INSERT INTO pg_depend (classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype)
+    SELECT 'pg_publication_rel'::regclass, added.oid, 0, refclassid, refobjid, 0, 'a'
+    FROM added, LATERAL (VALUES ('pg_publication'::regclass, prpubid), ('pg_class', target::oid)) referenced (refclassid, refobjid);
+  END IF;
+END $$;
+
+-- Gives a leaf table whatever it lacks. With adds_triggers false it only moves
+-- the table out of a publication that would make its UPDATEs fail.
+CREATE OR REPLACE FUNCTION pgland.enrol_table(target regclass, adds_triggers boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on SET client_min_messages = warning AS $$
+DECLARE
+  status pgland.enrolment := (SELECT e FROM pgland.enrolment e WHERE table_oid = target);
+  expected_publication name := nullif('pgland_' || status.expected_coverage, 'pgland_none');
+BEGIN
+  IF status.table_oid IS NULL THEN
+    RETURN;
+  END IF;
+  IF status.publication_name IS DISTINCT FROM expected_publication THEN
+    PERFORM pgland.set_publication(target, expected_publication);
+  END IF;
+  IF adds_triggers THEN
+    PERFORM pgland.create_trigger(target, 'pgland_write', 'AFTER INSERT OR UPDATE OR DELETE', 'FOR EACH ROW WHEN (pgland.register_write())');
+    PERFORM pgland.create_trigger(target, 'pgland_truncate', 'BEFORE TRUNCATE', 'WHEN (pgland.is_runner())');
+    IF status.expected_coverage = 'keyless' THEN
+      PERFORM pgland.create_trigger(target, 'pgland_keyless', 'AFTER UPDATE OR DELETE',
+        $sql$FOR EACH ROW WHEN (pg_logical_emit_message(true, 'pgland.keyless', OLD.tableoid::text) IS NULL)$sql$);
+    ELSIF status.publication_name = 'pgland_keyless' THEN
+      EXECUTE format('DROP TRIGGER IF EXISTS pgland_keyless ON %s', target);
+    END IF;
+  END IF;
+END $$;

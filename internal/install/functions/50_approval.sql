@@ -1,0 +1,114 @@
+-- Approval of proposals.
+--
+-- Invariants:
+--
+-- 1. A proposal enters the states sealing, landing and landed only if
+--    get_approval does not say "pending". A trigger enforces this for every
+--    writer, and the landed verdict needs the state landing.
+-- 2. An approval counts only while its review_hash equals the proposal's, which
+--    covers the role, the file and the first rehearsal's counts.
+-- 3. The policy applies when the landing starts. The rule that allowed a
+--    landing is then stored as an approval, so a later change does not affect it.
+
+-- The counts of a proposal's first rehearsal. kind is an operation, or "effects".
+CREATE OR REPLACE FUNCTION pgland.list_rehearsed_counts(proposal text) RETURNS TABLE (target text, kind text, count bigint)
+LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT summary ->> 'table', operation, (summary -> operation)::bigint
+  FROM pgland.rehearsals, jsonb_path_query(report, '$.result.tables[*] ? (exists(@.table))') summary,
+       unnest(ARRAY['inserted', 'updated', 'deleted']) operation
+  WHERE proposal_id = proposal AND number = 1 AND (summary -> operation)::bigint > 0
+  UNION ALL
+  SELECT summary ->> 'destination', 'effects', (summary -> 'count')::bigint
+  FROM pgland.rehearsals, jsonb_path_query(report, '$.result.effects[*] ? (@.count > 0)') summary
+  WHERE proposal_id = proposal AND number = 1;
+END;
+
+-- What a reviewer approves. It is NULL until the proposal has a rehearsal.
+CREATE OR REPLACE FUNCTION pgland.get_review_subject(proposal text) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT jsonb_build_object(
+      'role', role_name, 'intent_hash', encode(sha256(convert_to(source, 'UTF8')), 'hex'),
+      'counts', ARRAY(SELECT to_jsonb(c) FROM pgland.list_rehearsed_counts(proposal) c ORDER BY target COLLATE "C", kind COLLATE "C"))
+    FROM pgland.proposals WHERE id = proposal AND rehearsal_count > 0);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.get_review_hash(proposal text) RETURNS text LANGUAGE sql STABLE
+RETURN encode(sha256(convert_to(pgland.get_review_subject(proposal)::text, 'UTF8')), 'hex');
+
+-- The first rule that covers everything that the proposal's landing may write and
+-- send. The counts include the drift limit, which the proposal's author chooses.
+CREATE OR REPLACE FUNCTION pgland.find_approval_rule(proposal text) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN (
+    WITH landing AS MATERIALIZED (SELECT submitter, totals.* FROM pgland.proposals p, LATERAL (
+      SELECT coalesce(array_agg(target) FILTER (WHERE kind <> 'effects'), '{}') AS tables,
+             coalesce(array_agg(target) FILTER (WHERE kind = 'effects'), '{}') AS destinations,
+             greatest(sum(max_count) FILTER (WHERE kind <> 'effects'), sum(max_count) FILTER (WHERE kind = 'effects'), 0) AS max_count
+      FROM pgland.list_rehearsed_counts(proposal), floor(count * (100 + p.drift_percent::numeric) / 100) max_count) totals
+      WHERE p.id = proposal AND p.rehearsal_count > 0)
+    SELECT min(r.name) FROM pgland.approval_rules r, landing
+    WHERE r.principals && ARRAY[landing.submitter, '*'] AND landing.max_count <= r.max_rows
+      AND ('*' = ANY (r.tables) OR r.tables @> landing.tables)
+      AND ('*' = ANY (r.destinations) OR r.destinations @> landing.destinations));
+END $$;
+
+-- Decides whether the proposal may start to land now. The result is a model.Approval.
+CREATE OR REPLACE FUNCTION pgland.get_approval(proposal text) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  stored pgland.approvals;
+BEGIN
+  IF EXISTS (SELECT FROM pgland.approvals WHERE proposal_id = proposal) THEN
+    SELECT * INTO stored FROM pgland.approvals WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal);
+  END IF;
+  IF stored.proposal_id IS NULL THEN
+    IF EXISTS (SELECT FROM pgland.approval_policy WHERE NOT is_required) THEN
+      RETURN '{"state": "not_required"}';
+    END IF;
+    stored.rule_name := pgland.find_approval_rule(proposal);
+  END IF;
+  RETURN pgland.describe_approval(stored);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.describe_approval(approval pgland.approvals) RETURNS jsonb LANGUAGE sql STABLE
+RETURN jsonb_build_object(
+  'state', CASE WHEN approval.approver IS NOT NULL THEN 'approved' WHEN approval.rule_name IS NOT NULL THEN 'automatic' ELSE 'pending' END,
+  'approver', approval.approver, 'rule', approval.rule_name, 'approved_at', approval.approved_at);
+
+-- Moves a rehearsed proposal to the state sealing if its landing is both
+-- requested and allowed. The caller has locked the proposal's row, so of a
+-- concurrent request and approval, the later one sees the earlier one.
+CREATE OR REPLACE FUNCTION pgland.start_landing(proposal text, landing_timeout interval) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  approval jsonb;
+BEGIN
+  SELECT pgland.get_approval(id) INTO approval FROM pgland.proposals
+    WHERE id = proposal AND state = 'rehearsed' AND land_requested_by IS NOT NULL;
+  IF NOT FOUND OR approval ->> 'state' = 'pending' THEN
+    RETURN;
+  ELSIF approval ->> 'state' = 'automatic' THEN
+    INSERT INTO pgland.approvals (proposal_id, review_hash, rule_name)
+      VALUES (proposal, pgland.get_review_hash(proposal), approval ->> 'rule') ON CONFLICT DO NOTHING;
+  END IF;
+  UPDATE pgland.proposals SET state = 'sealing', deadline = now() + landing_timeout, version = version + 1
+    WHERE id = proposal AND state = 'rehearsed';
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.require_approval() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pgland.get_approval(NEW.id) ->> 'state' = 'pending' THEN
+    RAISE 'proposal % cannot enter the state % without an approval', NEW.id, NEW.state USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- The condition is false inside a fence, where the old state is sealing or landing.
+CREATE TRIGGER require_approval AFTER UPDATE OF state ON pgland.proposals FOR EACH ROW
+  WHEN (OLD.state NOT IN ('sealing', 'landing') AND NEW.state IN ('sealing', 'landing', 'landed'))
+  EXECUTE FUNCTION pgland.require_approval();

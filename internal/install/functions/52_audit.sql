@@ -1,0 +1,90 @@
+-- The audit trail. Only triggers write it, in the transaction of the action.
+
+CREATE OR REPLACE FUNCTION pgland.reject_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'the table pgland.% is append-only', TG_TABLE_NAME USING ERRCODE = 'insufficient_privilege';
+END $$;
+
+CREATE TRIGGER append_only BEFORE UPDATE OR DELETE OR TRUNCATE ON pgland.audit_events EXECUTE FUNCTION pgland.reject_change();
+CREATE TRIGGER append_only BEFORE UPDATE OR DELETE OR TRUNCATE ON pgland.approvals EXECUTE FUNCTION pgland.reject_change();
+ALTER TABLE pgland.audit_events ENABLE ALWAYS TRIGGER append_only;
+ALTER TABLE pgland.approvals ENABLE ALWAYS TRIGGER append_only;
+
+-- Appends the event for a changed row. The trigger's argument is the action.
+CREATE OR REPLACE FUNCTION pgland.append_audit_event() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  action text := TG_ARGV[0];
+  actor text := session_user;
+  occurred_at timestamptz := clock_timestamp();
+  proposal text;
+  details jsonb := '{}';
+BEGIN
+  CASE action
+  WHEN 'submitted' THEN
+    actor := NEW.submitter;
+    proposal := NEW.id;
+    details := jsonb_build_object(
+      'title', NEW.title, 'role', NEW.role_name, 'intent_hash', encode(sha256(convert_to(NEW.source, 'UTF8')), 'hex'));
+  WHEN 'landing_requested' THEN
+    actor := NEW.land_requested_by;
+    proposal := NEW.id;
+  WHEN 'approved' THEN
+    actor := NEW.approver;
+    proposal := NEW.proposal_id;
+    details := pgland.get_review_subject(proposal) || jsonb_build_object('review_hash', NEW.review_hash, 'rule', NEW.rule_name);
+  WHEN 'verdict' THEN
+    action := NEW.state;
+    proposal := NEW.proposal_id;
+    actor := (SELECT cancelled_by FROM pgland.proposals WHERE id = proposal);
+    occurred_at := NEW.decided_at;
+    details := jsonb_build_object('reason', NEW.refusal -> 'reason', 'transaction_id', NEW.transaction_id);
+  WHEN 'effect_resolved' THEN
+    actor := NEW.resolved_by;
+    proposal := NEW.proposal_id;
+    details := jsonb_build_object(
+      'delivery_id', NEW.sequence_number, 'resolution', CASE NEW.state WHEN 'delivered' THEN 'delivered' ELSE 'resend' END);
+  WHEN 'signed_in' THEN
+    actor := (SELECT principal FROM pgland.tokens WHERE id = NEW.token_id);
+    details := jsonb_build_object('token_id', NEW.token_id, 'method', NEW.method);
+  WHEN 'token_created', 'token_revoked' THEN
+    details := jsonb_build_object('token_id', NEW.id, 'principal', NEW.principal, 'kind', NEW.kind, 'role', NEW.role_name, 'scopes', NEW.scopes);
+  WHEN 'policy_changed' THEN
+    details := jsonb_build_object('approval_required', coalesce(NEW.is_required, true));
+  WHEN 'rule_saved' THEN
+    details := to_jsonb(NEW);
+  WHEN 'rule_removed' THEN
+    details := jsonb_build_object('name', OLD.name);
+  END CASE;
+  INSERT INTO pgland.audit_events (occurred_at, action, actor, proposal_id, details)
+    VALUES (occurred_at, action, coalesce(actor, ''), proposal, jsonb_strip_nulls(details));
+  RETURN NULL;
+END $$;
+
+-- The triggers of one event fire in the order of their names.
+CREATE TRIGGER audit_insert AFTER INSERT ON pgland.proposals FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('submitted');
+CREATE TRIGGER audit_insert_with_request AFTER INSERT ON pgland.proposals FOR EACH ROW
+  WHEN (NEW.land_requested_by IS NOT NULL) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
+CREATE TRIGGER audit_request AFTER UPDATE OF land_requested_by ON pgland.proposals FOR EACH ROW
+  WHEN (OLD.land_requested_by IS DISTINCT FROM NEW.land_requested_by) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
+CREATE TRIGGER audit_insert AFTER INSERT ON pgland.approvals FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('approved');
+-- A verdict's event is written with its confirmation: outside the fence, and not
+-- before the verdict is durable.
+CREATE TRIGGER audit_confirmation AFTER UPDATE OF confirmed ON pgland.verdicts FOR EACH ROW
+  WHEN (NEW.confirmed AND NOT OLD.confirmed) EXECUTE FUNCTION pgland.append_audit_event('verdict');
+CREATE TRIGGER audit_resolution AFTER UPDATE OF resolved_by ON pgland.effects FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('effect_resolved');
+CREATE TRIGGER audit_insert AFTER INSERT ON pgland.browser_sessions FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('signed_in');
+CREATE TRIGGER audit_insert AFTER INSERT ON pgland.tokens FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('token_created');
+CREATE TRIGGER audit_revocation AFTER UPDATE OF revoked_at ON pgland.tokens FOR EACH ROW
+  WHEN (OLD.revoked_at IS NULL AND NEW.revoked_at IS NOT NULL) EXECUTE FUNCTION pgland.append_audit_event('token_revoked');
+CREATE TRIGGER audit_change AFTER INSERT OR UPDATE OR DELETE ON pgland.approval_policy FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('policy_changed');
+CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.approval_rules FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('rule_saved');
+CREATE TRIGGER audit_delete AFTER DELETE ON pgland.approval_rules FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('rule_removed');
