@@ -13,6 +13,8 @@ import (
 	"net/netip"
 	"strconv"
 	"time"
+
+	"github.com/pgland/pgland/internal/config/smallfile"
 )
 
 const (
@@ -68,7 +70,15 @@ func (c Config) LoadTLSConfig() (*tls.Config, error) {
 	if c.TLSCertFile == "" {
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(c.TLSCertFile, c.TLSKeyFile)
+	certificatePEM, err := smallfile.Read(c.TLSCertFile)
+	if err != nil {
+		return nil, fmt.Errorf("load tls_cert_file: %w", err)
+	}
+	keyPEM, err := smallfile.Read(c.TLSKeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load tls_key_file: %w", err)
+	}
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
 	if err != nil {
 		return nil, fmt.Errorf("load tls_cert_file and tls_key_file: %w", err)
 	}

@@ -6,7 +6,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
+
+	"github.com/pgland/pgland/internal/config/smallfile"
 )
 
 // LoadTLSConfig returns a configuration that trusts the authorities in the file
@@ -16,7 +17,7 @@ func LoadTLSConfig(settingName, path string) (*tls.Config, error) {
 	if path == "" {
 		return config, nil
 	}
-	certificates, err := os.ReadFile(path)
+	certificates, err := smallfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", settingName, err)
 	}

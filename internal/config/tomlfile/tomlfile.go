@@ -6,19 +6,20 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/pgland/pgland/internal/config/smallfile"
 )
 
 // Load decodes the file at path into target, a pointer to a struct. Keys that
 // the file omits keep their values, so fill target with defaults first. Errors
 // name the file and the line, and never quote the file, which can hold secrets.
 func Load(path string, target any) error {
-	content, err := os.ReadFile(path)
+	content, err := smallfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}
