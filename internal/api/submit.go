@@ -73,7 +73,7 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	if err != nil {
 		return nil, err
 	}
-	file, err := proposal.Parse([]byte(source))
+	file, err := proposal.ParseShared(ctx, source)
 	if err != nil {
 		return nil, err
 	}

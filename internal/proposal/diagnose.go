@@ -27,7 +27,7 @@ func (p *fileParser) convertError(err error, start int) error {
 		return newError(line, "%v; psql variables are not supported, so write the value itself", err)
 	}
 	for _, candidate := range syntaxHints {
-		if strings.ContainsAny(strings.Split(p.text, "\n")[line-1], candidate.characters) {
+		if strings.ContainsAny(splitLines(p.text)[line-1], candidate.characters) {
 			return newError(line, "%v; %s", err, candidate.hint)
 		}
 	}
@@ -38,7 +38,7 @@ func (p *fileParser) convertError(err error, start int) error {
 // breaks. In such a file the first comment hides all that follows, including a
 // WHERE clause, and the rest can still be valid SQL.
 func (p *fileParser) checkTokens(tokens []*pg.ScanToken) error {
-	isSingleLine := !strings.Contains(strings.TrimSpace(p.text), "\n")
+	isSingleLine := !strings.ContainsAny(strings.TrimSpace(p.text), "\r\n")
 	for _, token := range tokens {
 		switch text, line := p.text[token.Start:], p.getLine(int(token.Start)); {
 		case isSingleLine && token.Token == pg.Token_SQL_COMMENT:

@@ -45,7 +45,7 @@ func parseComment(comment string, line int) (directive, error) {
 			return directive{name: name, argument: strings.TrimSpace(rest[end:]), line: line}, nil
 		}
 	}
-	for index, text := range strings.Split(comment, "\n") {
+	for index, text := range splitLines(comment) {
 		if resemblesDirective(text) {
 			return directive{}, newError(line+index,
 				"the comment %.60q resembles a directive; write it as \"-- pgland:NAME\" in a line comment, or reword it",

@@ -1,7 +1,6 @@
 package proposal
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -33,12 +32,7 @@ func Parse(source []byte) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &fileParser{text: text, file: File{Drift: Drift{Percent: DefaultDriftPercent}}}
-	for offset := range len(text) {
-		if text[offset] == '\n' {
-			p.newlineOffsets = append(p.newlineOffsets, offset)
-		}
-	}
+	p := &fileParser{text: text, newlineOffsets: listNewlineOffsets(text), file: File{Drift: Drift{Percent: DefaultDriftPercent}}}
 	sections, err := p.splitSections()
 	if err != nil {
 		return nil, err
@@ -57,8 +51,8 @@ func Parse(source []byte) (*File, error) {
 	return &p.file, nil
 }
 
-// Decode returns source as UTF-8 text with LF line endings and no byte order
-// mark. Every error is an *[Error].
+// Decode returns source as UTF-8 text without a byte order mark. It keeps line
+// endings, because those in a string literal are data. Every error is an *[Error].
 func Decode(source []byte) (string, error) {
 	if len(source) > MaxFileBytes {
 		return "", newError(0, "the file is larger than the limit of %d bytes", MaxFileBytes)
@@ -67,16 +61,30 @@ func Decode(source []byte) (string, error) {
 	if err != nil {
 		return "", newError(0, "cannot decode the file: %v", err)
 	}
-	text := strings.ReplaceAll(string(decoded), "\r\n", "\n")
-	if !bytes.ContainsRune(decoded, '\n') {
-		text = strings.ReplaceAll(text, "\r", "\n")
-	}
-	for index, line := range strings.Split(text, "\n") {
+	text := string(decoded)
+	for index, line := range splitLines(text) {
 		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
 			return "", newError(index+1, "the line is not valid UTF-8 or contains a NUL byte; save the file as UTF-8")
 		}
 	}
 	return text, nil
+}
+
+var lineEndingReplacer = strings.NewReplacer("\r\n", "\r\n", "\r", "\n")
+
+// splitLines splits text at LF, CR LF and CR. The CR of a CR LF stays in its line.
+func splitLines(text string) []string {
+	return strings.Split(lineEndingReplacer.Replace(text), "\n")
+}
+
+// listNewlineOffsets returns the offset of each line's end.
+func listNewlineOffsets(text string) (offsets []int) {
+	offset := -1
+	for _, line := range splitLines(text) {
+		offset += len(line) + 1
+		offsets = append(offsets, offset)
+	}
+	return offsets
 }
 
 func (p *fileParser) getLine(offset int) int {

@@ -64,7 +64,21 @@ func TestEncodingCaseAndSpacingChangeNothing(t *testing.T) {
 		"upper case": strings.NewReplacer("pgland:check no_n", "PGLAND:Check NO_N", "effect webhook", "EFFECT Webhook",
 			"accounts.status", "Accounts.STATUS").Replace(refundSource),
 	} {
-		assert.Equal(t, parse(t, refundSource), parse(t, variant), name)
+		expected := fmt.Sprintf("%#v", parse(t, refundSource))
+		actual := fmt.Sprintf("%#v", parse(t, variant))
+		assert.Equal(t, expected, strings.NewReplacer(`\r\n`, `\n`, `\r`, `\n`).Replace(actual), name)
+	}
+}
+
+func TestQuotedTextKeepsItsLineEndings(t *testing.T) {
+	t.Parallel()
+	for _, fileEnding := range []string{"\n", "\r\n", "\r"} {
+		for _, ending := range []string{"\n", "\r\n", "\r"} {
+			sql := strings.ReplaceAll(`SELECT 'a|b', E'|', $$|$$ AS "a|"`, "|", ending)
+			file := parse(t, sql+";"+fileEnding+"-- pgland:check a"+fileEnding+sql+fileEnding)
+			assert.Equal(t, sql, file.Statements[0].SQL)
+			assert.Equal(t, sql, file.Checks[0].SQL)
+		}
 	}
 }
 
@@ -276,6 +290,22 @@ func TestLimits(t *testing.T) {
 	} {
 		requireError(t, source, 1, "nests more than")
 	}
+	nestedComment := strings.Repeat("/*", depth) + strings.Repeat("*/", depth)
+	for _, source := range []string{
+		nestedComment + " SELECT 1",
+		"DO $$ BEGIN " + nestedComment + " END $$",
+		"SELECT 1" + strings.Repeat("/**/", depth),
+		"SELECT 1" + strings.Repeat("+-", depth) + "1",
+	} {
+		requireError(t, source, 1, "more than 300 operator characters")
+	}
+	parse(t, "SELECT '"+nestedComment+"';\n--"+nestedComment)
+	nestConditions := func(count int) string {
+		return "DO $$ BEGIN " + strings.Repeat("IF true THEN ", count) + strings.Repeat("END IF; ", count) + "END $$"
+	}
+	parse(t, nestConditions(90))
+	requireError(t, nestConditions(2000), 1, "nest more than 100 levels")
+	requireError(t, "DO $$ DECLARE "+strings.Repeat("a int; ", 2000)+"BEGIN END $$", 1, "more than 1000 variables")
 	// Long lists are flat.
 	parse(t, "INSERT INTO t VALUES (0, 'a')"+strings.Repeat(", (-1, 'a'::text)", depth))
 	parse(t, "SELECT CASE"+strings.Repeat(" WHEN a = 1 THEN 2", 5000)+" END WHERE a = 1"+strings.Repeat(" OR a = 2", 5000))

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -80,6 +81,9 @@ func (v *validator) validateBlock(block *pg.DoStmt, context validationContext) e
 		return newError(line, "DO blocks nest more than %d levels", maxBlockDepth)
 	}
 	procedure, err := syntax.ParseDoBlock(body)
+	if syntaxError, ok := errors.AsType[*syntax.Error](err); ok && syntaxError.ExceedsLimit {
+		return newError(line, "in the DO block, %v", err)
+	}
 	if err != nil {
 		return nil //nolint:nilerr // The body may be valid; the rehearsal decides.
 	}

@@ -178,7 +178,7 @@ func writeRefusal(output io.Writer, refusal *model.Refusal, source string) {
 // GetSourceLine returns line number lineNumber of source, counted from 1, escaped
 // and truncated. It returns "" if there is no such line.
 func GetSourceLine(source string, lineNumber int) string {
-	lines := strings.Split(strings.TrimPrefix(source, "\ufeff"), "\n")
+	lines := splitLines(strings.TrimPrefix(source, "\ufeff"))
 	if lineNumber < 1 || lineNumber > len(lines) {
 		return ""
 	}

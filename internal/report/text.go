@@ -51,11 +51,16 @@ func Escape(text string) string {
 // EscapeLines is [Escape] for multi-line text. It starts each line after the
 // first with indent.
 func EscapeLines(text, indent string) string {
-	lines := strings.Split(strings.TrimRight(text, "\r\n"), "\n")
+	lines := splitLines(strings.TrimRight(text, "\r\n"))
 	for index, line := range lines {
-		lines[index] = Escape(strings.ReplaceAll(strings.TrimSuffix(line, "\r"), "\t", "    "))
+		lines[index] = Escape(strings.ReplaceAll(line, "\t", "    "))
 	}
 	return strings.Join(lines, "\n"+indent)
+}
+
+// splitLines splits text wherever PostgreSQL ends a line comment: at LF, CR LF and CR.
+func splitLines(text string) []string {
+	return strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
 }
 
 // WriteTable writes rows with aligned columns. It escapes every cell.

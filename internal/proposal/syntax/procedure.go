@@ -33,7 +33,15 @@ type Procedure struct {
 	TransactionControlLine int
 
 	branchCount int
+	// depth is the number of statement lists around the node that is being collected.
+	depth int
 }
+
+// Limits of a PL/pgSQL body. The parser searches all declarations for each name.
+const (
+	maxStatementDepth = 100
+	maxDeclarations   = 1000
+)
 
 // Variable is a declared variable.
 type Variable struct {
@@ -121,6 +129,9 @@ func parseBody(definition, body string) (*Procedure, error) {
 	if err != nil {
 		return nil, err
 	}
+	if countDeclarations(tokens) > maxDeclarations {
+		return nil, &Error{ExceedsLimit: true, Message: fmt.Sprintf("more than %d variables are declared", maxDeclarations)}
+	}
 	isWord := func(token *Token, word string) bool {
 		return token.Token == pg.Token_IDENT && strings.EqualFold(strings.Trim(body[token.Start:token.End], `"`), word)
 	}
@@ -147,6 +158,19 @@ func parseBody(definition, body string) (*Procedure, error) {
 		return nil, err
 	}
 	return procedure, nil
+}
+
+func countDeclarations(tokens []*Token) (count int) {
+	isDeclaring := false
+	for _, token := range tokens {
+		switch {
+		case token.Token == pg.Token_DECLARE || token.Token == pg.Token_BEGIN_P:
+			isDeclaring = token.Token == pg.Token_DECLARE
+		case token.Token == pg.Token_ASCII_59 && isDeclaring:
+			count++
+		}
+	}
+	return count
 }
 
 // getField follows a path of keys through decoded JSON objects.
@@ -211,6 +235,13 @@ func (p *Procedure) collectChild(key, childKey string, object map[string]any, li
 	if childKey == "var" || childKey == "target" { // These repeat a declaration.
 		p.recordTarget(object[childKey])
 		return nil
+	}
+	if slices.Contains(statementListKeys, childKey) {
+		p.depth++
+		defer func() { p.depth-- }()
+	}
+	if p.depth > maxStatementDepth {
+		return &Error{ExceedsLimit: true, Message: fmt.Sprintf("blocks, loops and conditions nest more than %d levels", maxStatementDepth)}
 	}
 	fragmentCount := len(p.Fragments)
 	if err := p.collect(childKey, object[childKey], line); err != nil {

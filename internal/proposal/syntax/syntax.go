@@ -23,6 +23,8 @@ type Error struct {
 	// Offset is the byte offset of the error in the parsed text.
 	Offset  int
 	Message string
+	// ExceedsLimit means that the text may be valid, but is beyond a limit of this package.
+	ExceedsLimit bool
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -37,6 +39,9 @@ func IsComment(token *Token) bool {
 
 // ScanWithComments returns all tokens of sql.
 func ScanWithComments(sql string) ([]*Token, error) {
+	if err := checkOperatorRuns(sql); err != nil {
+		return nil, err
+	}
 	result, err := pg.Scan(sql)
 	if err != nil {
 		return nil, convertError(sql, err)
@@ -166,7 +171,7 @@ func convertError(sql string, err error) error {
 	if !errors.As(err, &parseError) {
 		return &Error{Message: err.Error()}
 	}
-	offset, position := len(strings.TrimRight(sql, " \t\n")), 0
+	offset, position := len(strings.TrimRight(sql, " \t\r\n")), 0
 	for index := range sql {
 		if position++; position >= parseError.Cursorpos {
 			offset = index
@@ -235,7 +240,7 @@ func checkNestingDepth(tokens []*Token) error {
 			level.operatorCount++
 		}
 		if len(levels)+levels[len(levels)-1].getDepth() > MaxNestingDepth {
-			return &Error{Offset: int(token.Start), Message: fmt.Sprintf(
+			return &Error{Offset: int(token.Start), ExceedsLimit: true, Message: fmt.Sprintf(
 				"statement nests more than %d levels of brackets, operators, joins and set operations", MaxNestingDepth)}
 		}
 	}

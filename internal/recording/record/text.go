@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -40,9 +39,6 @@ func InlineParameters(sql string, parameters []Parameter) (string, error) {
 	}
 	for index, token := range code {
 		text := sql[token.Start:max(token.Start, token.End)]
-		if strings.Contains(text, "\r\n") {
-			return "", errors.New("a literal contains CRLF, which a proposal file does not preserve; pass it as a parameter")
-		}
 		if token.Token != pg.Token_PARAM {
 			continue
 		}

@@ -40,8 +40,9 @@ func TestInlineParameters(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected, actual)
 	}
-	_, err := InlineParameters("SELECT 'a\r\nb'", nil)
-	assert.ErrorContains(t, err, "CRLF")
+	actual, err := InlineParameters("SELECT 'a\r\nb'", nil)
+	require.NoError(t, err)
+	assert.Equal(t, "SELECT 'a\r\nb'", actual)
 }
 
 func TestSplitWithClause(t *testing.T) {

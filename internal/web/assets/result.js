@@ -34,7 +34,7 @@ export function createSourceCard(proposal) {
   if (proposal.redacted) {
     return createCard("SQL", element("p.empty", `SQL, rows, payloads and error details are hidden: your role is not a member of ${proposal.role}.`));
   }
-  const lines = proposal.source.replace(/\r?\n$/, "").split(/\r?\n/).map((line, index) => {
+  const lines = proposal.source.replace(/(\r\n?|\n)$/, "").split(/\r\n?|\n/).map((line, index) => {
     const node = element("li", line.replaceAll("\r", "\r\n")); // PostgreSQL also ends a comment at a carriage return.
     node.classList.toggle("directive", line.startsWith("-- pgland:"));
     node.classList.toggle("at-fault", index + 1 === proposal.verdict?.refusal?.line);
