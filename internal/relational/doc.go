@@ -1,0 +1,2 @@
+// Package relational binds SQL statements and lowers them to operator trees.
+package relational
