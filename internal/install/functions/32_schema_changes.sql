@@ -155,7 +155,7 @@ BEGIN
     END IF;
     is_permanent := pgland.is_runner() AND TG_TAG NOT IN (
       'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'DROP TABLE',
-      'CREATE VIEW', 'DROP VIEW', 'CREATE INDEX', 'DROP INDEX', 'CREATE TRIGGER');
+      'CREATE VIEW', 'DROP VIEW', 'CREATE INDEX', 'DROP INDEX', 'CREATE TRIGGER', 'CREATE FUNCTION', 'DROP FUNCTION');
   ELSIF TG_EVENT = 'sql_drop' THEN
     is_permanent := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary);
   ELSE
