@@ -6,14 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/model"
 )
 
-// rollbackTimeout bounds the cleanup of an attempt whose context has ended.
-const rollbackTimeout = 2 * time.Second
+// earlyLockWait lets early steps wait out a customer's transaction, because starting them again costs more.
+const earlyLockWait = 2 * time.Second
 
 // attempt is one landing transaction, and the dry run that may precede it.
 type attempt struct {
@@ -24,6 +23,7 @@ type attempt struct {
 	unsavedAttempts []model.Attempt
 
 	transaction *execution.Transaction
+	guard       *fence.Guard
 	// early is set once the early steps have run.
 	early   *earlyExecution
 	repairs []*activeRepair
@@ -36,12 +36,8 @@ type attempt struct {
 	isUncontended bool
 	// finishFence lets the next attempt that waits for the budget start.
 	finishFence func()
-	// isDryRun is true during a transaction that will be rolled back.
-	isDryRun bool
 	// isFenced is true once the fence has been entered.
-	isFenced bool
-	// activity says what the transaction is doing, for an error message.
-	activity   string
+	isFenced   bool
 	blockerPID int32
 	result     *model.Result
 }
@@ -71,59 +67,36 @@ func (a *attempt) run(ctx context.Context) error {
 // waitForBudget returns when fences are within their share. The wait is not part
 // of the attempt's duration.
 func (a *attempt) waitForBudget(ctx context.Context) error {
-	finish, err := a.lander.fences.waitForBudget(ctx)
+	finish, err := a.lander.Fences.WaitForBudget(ctx)
 	if a.startedAt = time.Now(); err == nil {
 		a.finishFence = finish
 	}
 	return err
 }
 
-// runGuarded calls body inside a transaction that the watchdog guards, and
-// rolls back unless body has committed.
-func (a *attempt) runGuarded(ctx context.Context, options execution.Options, body func(context.Context) error) (err error) {
-	if a.session.GetConnection().IsClosed() {
-		return &ContentionError{Kind: ContentionTimeout, Detail: "the watchdog ended the session after " + a.activity}
+// runGuarded calls body inside a guarded transaction, and rolls back unless body has committed.
+func (a *attempt) runGuarded(ctx context.Context, options execution.Options, body func(context.Context) error) error {
+	options.ValidateEffect = a.lander.ValidateEffect
+	transaction := fence.Transaction{
+		Connection: a.session.GetConnection(), UpdatesRows: !a.plan.isStaged,
+		Begin: func(ctx context.Context, watchKey int64) (err error) {
+			options.WatchKey = watchKey
+			a.transaction, err = a.session.Begin(ctx, a.plan.program, options)
+			return err
+		},
 	}
-	options.ValidateEffect, options.WatchKey = a.lander.ValidateEffect, execution.NewWatchKey()
-	a.activity = "beginning the transaction"
-	guardedContext, abort := context.WithCancel(ctx)
-	defer abort()
-	reports := a.session.watchdog.start(guardedContext, a.session.GetConnection().PgConn().PID(), options.WatchKey,
-		a.lander.getWatchdogLimits(a.plan.getStrategy(), a.isDryRun), abort)
-	if a.transaction, err = a.session.Begin(ctx, a.plan.program, options); err == nil {
-		err = a.session.watchdog.waitUntilStarted(reports)
+	if a.plan.getStrategy() != model.StrategyDirect {
+		transaction.LockWait = earlyLockWait
 	}
-	if err != nil {
-		abort()
-		a.session.Close()
-		<-reports
-		return err
+	err := a.lander.Fences.Run(ctx, transaction, func(ctx context.Context, guard *fence.Guard) error {
+		a.guard = guard
+		return body(ctx)
+	})
+	a.blockerPID = 0
+	if fenceError, ok := errors.AsType[*fence.Error](err); ok {
+		a.blockerPID = fenceError.BlockerPID
 	}
-	guard, startedAt := clockGuard{a.lander.Pool, a.session.GetConnection().PgConn().PID(), options.WatchKey}, a.transaction.StartedAt
-	go func() {
-		if guard.run(guardedContext, startedAt) {
-			abort()
-		}
-	}()
-	err = body(guardedContext)
-	a.rollback(ctx)
-	// The session must not be used again while the watchdog can still end it.
-	report := <-reports
-	if report.cause != "" || report.err != nil {
-		a.session.Close()
-	}
-	// The message with which transaction_timeout ends an idle session can be lost.
-	if report.cause == "" && a.isFenced && errors.Is(err, pgconn.ErrConnClosed) {
-		report.cause = "the fence's deadline passed"
-	}
-	a.blockerPID = report.blockerPID
-	return classifyError(err, report, a.activity)
-}
-
-func (a *attempt) rollback(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackTimeout)
-	defer cancel()
-	a.session.Rollback(ctx)
+	return classifyError(err)
 }
 
 // verifyOutcome applies the rules that can refuse a proposal whose steps all ran.

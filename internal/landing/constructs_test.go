@@ -143,7 +143,7 @@ func TestDeferredForeignKeysOfEarlyRowsAreNotCheckedInTheFence(t *testing.T) {
 	for name, timing := range map[string]string{"immediate": "", "deferred": "DEFERRABLE INITIALLY DEFERRED"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, `CREATE TABLE credits (account_id int REFERENCES accounts `+timing+`);`)
-			f.lander.Limits.FenceTimeout = 150 * time.Millisecond
+			f.lander.Fences.Limits.FenceTimeout = 150 * time.Millisecond
 			request := f.prepare(`INSERT INTO credits SELECT a.id FROM accounts a, generate_series(1, 600) WHERE a.id > 1; UPDATE accounts SET balance = balance - 1 WHERE id = 1`, 0)
 			f.startTraffic(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`)
 			assert.NoError(t, f.landWithin(request, 5))
@@ -163,7 +163,7 @@ func TestKeyOfAnExtensionTypeIsLockedWithItsOwnEquality(t *testing.T) {
 
 func TestFenceThatBlocksNobodyMayOutlastItsDeadline(t *testing.T) {
 	f := newFixture(t, "")
-	f.lander.Limits.FenceTimeout = 100 * time.Millisecond
+	f.lander.Fences.Limits.FenceTimeout = 100 * time.Millisecond
 	request := f.prepare(`UPDATE accounts SET balance = balance + 1 FROM pg_sleep(0.15) WHERE id = 1`)
 	assert.Equal(t, model.StrategyDirect, f.requireLanded(request).Strategy)
 }

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
@@ -23,9 +21,9 @@ type ContentionKind string
 // The kinds of contention. Each is also the outcome in the attempt's record.
 const (
 	// ContentionLock means that the fence's locks were not granted in time.
-	ContentionLock ContentionKind = "lock timeout"
+	ContentionLock = ContentionKind(fence.KindLock)
 	// ContentionTimeout means that the deadline or the watchdog ended the session.
-	ContentionTimeout ContentionKind = "timeout"
+	ContentionTimeout = ContentionKind(fence.KindTimeout)
 	// ContentionConflict means that a commit changed what an early step read.
 	ContentionConflict ContentionKind = "conflict"
 	// ContentionPlan means that the steps could not be divided as planned.
@@ -60,26 +58,16 @@ func (e *ContentionError) addBlocker(blocker *Blocker) {
 	}
 }
 
-// classifyError gives the errors of an attempt their types. activity says what
-// the attempt was doing.
-func classifyError(err error, report watchdogReport, activity string) error {
-	if _, isRefusal := errors.AsType[*model.Refusal](err); err == nil || isRefusal {
-		return err
+// classifyError gives the errors of an attempt their types.
+func classifyError(err error) error {
+	if fenceError, ok := errors.AsType[*fence.Error](err); ok {
+		return &ContentionError{Kind: ContentionKind(fenceError.Kind), Detail: fenceError.Detail}
 	}
-	if report.cause != "" {
-		return &ContentionError{Kind: ContentionTimeout, Detail: fmt.Sprintf("rolled back while %s, because %s", activity, report.cause)}
+	if missingRow, ok := errors.AsType[*fence.MissingRowError](err); ok {
+		return &ContentionError{Kind: ContentionMissingRows, Detail: missingRow.Error()}
 	}
-	databaseError, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok {
-		return errors.Join(err, report.err)
-	}
-	switch databaseError.Code {
-	case sqlstate.LeaseLost:
+	if sqlstate.GetCode(err) == sqlstate.LeaseLost {
 		return store.ErrLeaseLost
-	case pgerrcode.LockNotAvailable, pgerrcode.QueryCanceled, pgerrcode.DeadlockDetected, pgerrcode.SerializationFailure:
-		return &ContentionError{Kind: ContentionLock, Detail: fmt.Sprintf("%s while %s", databaseError.Message, activity)}
-	case sqlstate.TransactionTimeout:
-		return &ContentionError{Kind: ContentionTimeout, Detail: "the fence's deadline passed while " + activity}
 	}
 	return err
 }
@@ -98,7 +86,7 @@ func (l *Lander) findBlocker(ctx context.Context, pid int32) *Blocker {
 	blocker := Blocker{PID: pid}
 	if pid == 0 || l.Pool.QueryRow(ctx, `
 		SELECT coalesce(usename, ''), application_name, xact_start FROM pg_stat_activity WHERE pid = $1 AND xact_start < now() - $2::interval`,
-		pid, l.Limits.FenceTimeout/2).Scan(&blocker.User, &blocker.Application, &blocker.TransactionStart) != nil {
+		pid, l.Fences.Limits.FenceTimeout/2).Scan(&blocker.User, &blocker.Application, &blocker.TransactionStart) != nil {
 		return nil
 	}
 	return &blocker

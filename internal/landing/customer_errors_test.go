@@ -2,7 +2,6 @@ package landing_test
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -14,13 +13,16 @@ import (
 	"github.com/pgland/pgland/internal/pgtest"
 )
 
-// exposedRowsQuery lists the accounts on which a customer's UPDATE would fail if it
-// met the landing's rollback: their multixact has an updater, and no locker to wait for.
+// exposedRowsQuery lists the accounts on which a customer's UPDATE could fail if it met the
+// landing's rollback: their updater is not a subtransaction outside the backend's cache.
 const exposedRowsQuery = `
-	SELECT coalesce(array_agg(id ORDER BY id), '{}') FROM accounts WHERE id IN (1, 2) AND NOT (
-	  SELECT bool_or(mode = 'nokeyupd') AND bool_or(mode = 'fornokeyupd') FROM pg_get_multixact_members(xmax))`
+	SELECT coalesce(array_agg(id ORDER BY id), '{}') FROM accounts WHERE id IN (1, 2) AND NOT EXISTS (
+	  SELECT FROM pg_get_multixact_members(xmax) member, pg_stat_get_backend_idset() backend, pg_stat_get_backend_subxact(backend),
+	    pg_stat_get_activity(pg_stat_get_backend_pid(backend)) activity, pg_locks
+	  WHERE member.mode = 'nokeyupd' AND transactionid = member.xid AND pg_locks.pid = activity.pid
+	    AND subxact_overflowed AND age(backend_xid) - age(member.xid) > subxact_count)`
 
-func TestUpdatedRowsKeepALockerThatOutlastsARollback(t *testing.T) {
+func TestRowsAreUpdatedOutsideTheSubtransactionCache(t *testing.T) {
 	const (
 		update     = `UPDATE accounts SET balance = balance + 1 WHERE id IN (1, 2);`
 		longUpdate = `UPDATE accounts SET balance = balance + 1 WHERE id > 2;`
@@ -90,7 +92,7 @@ func TestLandingEndsBeforeACustomersDeadlockCheck(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, pauseSQL)
 			f.Exec(t, `ALTER DATABASE `+f.Name+` SET deadlock_timeout = '200ms'`)
-			f.lander.Limits.FenceTimeout = 20 * time.Second
+			f.lander.Fences.Limits.FenceTimeout = 20 * time.Second
 			request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id < 2; SELECT pause()`)
 			for _, index := range test.slowIndexes {
 				request.Evidence.Durations[index] = time.Minute
@@ -104,43 +106,4 @@ func TestLandingEndsBeforeACustomersDeadlockCheck(t *testing.T) {
 			assert.Contains(t, requireContention(t, <-finished, landing.ContentionTimeout).Detail, "nearly deadlock_timeout")
 		})
 	}
-}
-
-func TestLockingDoesNotBeginJustBeforeADeadlockCheck(t *testing.T) {
-	f := newFixture(t, "")
-	f.write(`BEGIN; SELECT FROM accounts WHERE id = 3 FOR UPDATE`)
-	waiter, admin := pgtest.Connect(t, f.AppURL), f.Connect(t)
-	var wait sync.WaitGroup
-	wait.Go(func() {
-		_, err := waiter.Exec(t.Context(), `UPDATE accounts SET balance = 0 WHERE id = 3`)
-		assert.NoError(t, err)
-	})
-	var waitStart *time.Time
-	for waitStart == nil {
-		require.NoError(t, admin.QueryRow(t.Context(), `SELECT min(waitstart) FROM pg_locks WHERE pid = $1`, waiter.PgConn().PID()).Scan(&waitStart))
-	}
-	var isAfterCheck bool
-	require.NoError(t, admin.QueryRow(t.Context(), `
-		WITH due AS MATERIALIZED (SELECT clock_timestamp() + '40ms' AS check_time)
-		SELECT clock_timestamp() > check_time FROM due, pgland.begin_locking(check_time - $1)`, waitStart).Scan(&isAfterCheck))
-	assert.True(t, isAfterCheck)
-	f.write(`COMMIT`)
-	wait.Wait()
-}
-
-func TestDeadlockCheckInAnotherDatabaseIsIgnored(t *testing.T) {
-	f, other := newFixture(t, ""), pgtest.NewDatabase(t)
-	holder, waiter := other.Connect(t), other.Connect(t)
-	_, err := holder.Exec(t.Context(), `SELECT pg_advisory_lock(1)`)
-	require.NoError(t, err)
-	var wait sync.WaitGroup
-	defer wait.Wait()
-	defer holder.Close(t.Context())
-	waiterPID := waiter.PgConn().PID()
-	wait.Go(func() { _, _ = waiter.Exec(t.Context(), `SELECT pg_advisory_lock(1)`) })
-	require.Eventually(t, func() (isWaiting bool) {
-		err := holder.QueryRow(t.Context(), `SELECT waitstart IS NOT NULL FROM pg_locks WHERE pid = $1 AND NOT granted`, waiterPID).Scan(&isWaiting)
-		return err == nil && isWaiting
-	}, time.Minute, time.Millisecond)
-	assert.NotEqual(t, fmt.Sprint(waiterPID), f.queryText(`SELECT coalesce(pgland.find_due_deadlock_check('1h', '1h')::text, '')`))
 }

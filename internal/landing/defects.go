@@ -1,8 +1,6 @@
 package landing
 
 import (
-	"time"
-
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
@@ -11,14 +9,6 @@ import (
 
 // The functions in this file do nothing unless a test build turns on a
 // deliberate defect, to show that the checker detects it.
-
-// applyDeadlineDefect returns limit, or a limit that is never reached.
-func applyDeadlineDefect(limit time.Duration) time.Duration {
-	if failpoint.IsEnabled("defect_no_deadline") {
-		return time.Hour
-	}
-	return limit
-}
 
 // queueSplitCommitDefect commits the change's first statement on its own.
 func (a *attempt) queueSplitCommitDefect(batch *pgx.Batch) {

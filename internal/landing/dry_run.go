@@ -6,21 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
-	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/model"
 )
 
-// rowLockDuration is about the time that a fence needs to lock one row that nobody holds.
-const rowLockDuration = 10 * time.Microsecond
-
 // couldBeDirect is true if the steps may fit in the fence on the primary.
 func (l *Landing) couldBeDirect() bool {
-	return execution.SumDurations(l.durations) <= 2*l.lander.Limits.FenceTimeout
+	return execution.SumDurations(l.durations) <= 2*l.lander.Fences.Limits.FenceTimeout
 }
 
 // IsUncontended reports whether the next attempt will be fast, and lock only rows
@@ -56,7 +52,7 @@ func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
 		isCold := !a.session.isWarm(accessedTables)
 		a.plan = a.newPlanner(nil).buildPlan()
 		needsTiming := a.plan.getStrategy() != model.StrategyDirect && couldBeDirect && !a.wasTimed &&
-			time.Duration(len(a.rowLocks))*rowLockDuration <= a.lander.Limits.GetStepBudget()
+			time.Duration(len(a.rowLocks))*fence.RowLockDuration <= a.lander.Fences.Limits.GetStepBudget()
 		if needsTiming {
 			a.plan = wholePlan
 		} else if a.plan.getStrategy() != model.StrategyDirect {
@@ -111,9 +107,11 @@ func (a *attempt) warmSession(ctx context.Context) error {
 	a.result = &model.Result{}
 	defer func() { a.result = nil }()
 	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
-		a.activity = "preparing a new session"
+		a.guard.SetActivity("preparing a new session")
 		batch := &pgx.Batch{}
-		a.session.watchdog.queueBeginLocking(batch)
+		if err := a.guard.BeginLocking(ctx, batch, 0); err != nil {
+			return err
+		}
 		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
 		batch.Queue(`SELECT pgland.lock_rows($1, 'pgland.proposals', '{id}', '{}', 'KEY SHARE', '0'), pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
 		a.queueVerdictPreparation(batch)
@@ -130,26 +128,22 @@ func (a *attempt) runDryRun(ctx context.Context) error {
 	if a.request.Evidence.Footprint.DefinesSettings {
 		return nil // The real execution could see that the settings exist.
 	}
-	const activity = "executing a dry run"
-	a.isDryRun = true
-	defer func() { a.isDryRun = false }()
 	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
-		a.activity = "preparing a dry run"
+		a.guard.SetActivity("preparing a dry run")
 		batch := &pgx.Batch{}
-		a.session.watchdog.queueBeginLocking(batch)
+		if err := a.guard.BeginLocking(ctx, batch, 0); err != nil {
+			return err
+		}
 		// Waits for rows must not count as the steps' time, and the busy rows should
 		// not be held while the others are read from disk.
 		locks, _ := a.planLocks()
 		a.queueLocks(batch, locks, false)
-		a.queueActivity(batch, activity, `SELECT`)
+		a.guard.QueueActivity(batch, "executing a dry run")
 		a.transaction.QueueSteps(batch, a.plan.fenced)
 		err := a.transaction.Send(ctx, batch)
 		if err == nil && a.plan.program == a.program {
 			a.rowLocks = a.transaction.GetOutcome().RowLocks
 			a.updateDurations(a.plan.fenced)
-		}
-		if a.activity == activity && sqlstate.GetCode(err) == pgerrcode.QueryCanceled {
-			return &ContentionError{Kind: ContentionTimeout, Detail: "the dry run was cancelled, because a customer was waiting for it"}
 		}
 		return err
 	})

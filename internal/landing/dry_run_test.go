@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/landing"
 )
 
@@ -19,9 +20,9 @@ func TestDryRunWhoseLocksAreTooSlowDoesNotRepeatForever(t *testing.T) {
 		  RETURN true;
 		END $$;
 		CREATE INDEX ON accounts (id) WHERE delay_locks();`)
-	f.lander.Limits = landing.Limits{FenceTimeout: generousLimits.FenceTimeout / 2, FenceShare: 1, TransactionTimeout: generousLimits.TransactionTimeout}
+	f.lander.Fences.Limits = fence.Limits{FenceTimeout: generousLimits.FenceTimeout / 2, FenceShare: 1, TransactionTimeout: generousLimits.TransactionTimeout}
 	request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id < 2`)
-	request.Evidence.Durations[0] = f.lander.Limits.FenceTimeout
+	request.Evidence.Durations[0] = f.lander.Fences.Limits.FenceTimeout
 	_, err := f.lander.NewLanding(request).Attempt(t.Context())
 	require.ErrorContains(t, err, "locking rows of public.accounts")
 	_, err = f.land(request)
@@ -31,14 +32,14 @@ func TestDryRunWhoseLocksAreTooSlowDoesNotRepeatForever(t *testing.T) {
 // A new session's dry run is slower still, so losing the session could repeat forever.
 func TestDryRunThatBlocksACustomerKeepsItsSession(t *testing.T) {
 	f := newFixture(t, pauseSQL)
-	f.lander.Limits.FenceTimeout = 800 * time.Millisecond // The customer's deadlock check must not come first.
+	f.lander.Fences.Limits.FenceTimeout = 800 * time.Millisecond // The customer's deadlock check must not come first.
 	const landingSQL = `SELECT array_agg(pid) FROM pg_stat_activity WHERE datname = current_database() AND application_name = '` + landing.ApplicationName + `'`
 	request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id < 2; SELECT pause()`)
 	pauser := f.Connect(t)
 	finished := f.startPausedAttempt(request, pauser)
 	pids := f.queryText(landingSQL)
 	f.write(`UPDATE accounts SET balance = balance * 2 WHERE id = 1`)
-	require.Contains(t, requireContention(t, <-finished, landing.ContentionTimeout).Detail, "the dry run was cancelled")
+	require.Contains(t, requireContention(t, <-finished, landing.ContentionTimeout).Detail, "while executing a dry run")
 	require.NoError(t, pauser.Close(t.Context()))
 	f.lander.WaitForSessionResets()
 	f.requireLanded(request)

@@ -2,10 +2,6 @@ package landing
 
 import (
 	"context"
-	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/execution"
 )
@@ -64,16 +60,4 @@ func (l *Landing) CountFencedStatements(ctx context.Context, busyKey string) (in
 	rewrites := l.newRewriter()
 	rewrites.getWriteRate = func(_ uint32, _, key []string) float64 { return map[string]float64{busyKey: 1000}[key[0]] }
 	return len(l.newPlanner(rewrites).buildPlan().fenced), nil
-}
-
-// RunClockGuard guards a transaction as if the primary's clock had shown databaseTime.
-func (l *Lander) RunClockGuard(ctx context.Context, pid uint32, watchKey int64, databaseTime time.Time) (hasTerminated bool) {
-	return clockGuard{l.Pool, pid, watchKey}.run(ctx, databaseTime)
-}
-
-// HasLongLockQueues reports whether a fence would wait for customers now.
-func (l *Lander) HasLongLockQueues(t testing.TB) bool {
-	areLong, err := l.hasLongLockQueues(t.Context())
-	require.NoError(t, err)
-	return areLong
 }

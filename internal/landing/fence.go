@@ -4,36 +4,28 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/changefeed"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/fence"
 )
 
 // executeFence runs the fenced steps and commits, in two round trips.
 func (a *attempt) executeFence(ctx context.Context) error {
 	locks, closesGate := a.planLocks()
 	isExclusive := closesGate || a.plan.isStaged
-	turn, err := a.lander.fences.enter(ctx, isExclusive, isCharged(locks, isExclusive))
+	batch := &pgx.Batch{}
+	a.queueSplitCommitDefect(batch)
+	a.queueVerdictPreparation(batch)
+	err := a.guard.StartFence(ctx, batch, fence.Fence{IsExclusive: isExclusive, IsCharged: isCharged(locks, isExclusive), IsRelaxed: a.isRelaxed()})
 	if err != nil {
 		return err
 	}
-	defer turn.leave()
-	defer a.lander.ObserveFence()()
-	defer a.rollback(ctx)
 	a.isFenced = true
 	failpoint.Inject("landing_before_fence")
-
-	var startedAt time.Time
-	batch := &pgx.Batch{}
-	a.queueSplitCommitDefect(batch)
-	a.session.watchdog.queueBeginLocking(batch)
-	a.queueVerdictPreparation(batch)
-	batch.Queue(`SELECT pgland.start_fence($1)`, applyDeadlineDefect(a.getFenceTimeout()).Milliseconds()).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&startedAt) })
 	if !failpoint.IsEnabled("defect_no_fence") {
 		// Rows come first: their holders may be about to commit, and could not
 		// once the gate is closed.
@@ -58,7 +50,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		}
 		batch = &pgx.Batch{}
 	}
-	a.queueActivity(batch, "executing inside the fence", `SELECT`)
+	a.guard.QueueActivity(batch, "executing inside the fence")
 	a.queueFencedSteps(batch)
 	if err := a.transaction.Send(ctx, batch); err != nil {
 		return err
@@ -77,7 +69,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	if err := a.verifyOutcome(); err != nil {
 		return err
 	}
-	return a.commit(ctx, startedAt, turn)
+	return a.commit(ctx)
 }
 
 func (a *attempt) queueFencedSteps(batch *pgx.Batch) {
@@ -92,23 +84,9 @@ func (a *attempt) queueFencedSteps(batch *pgx.Batch) {
 	}
 }
 
-// getFenceTimeout returns the fence's deadline. The normal one is not needed for
-// quiet rows, and a machine can be too slow for it. The watchdog still ends a
-// fence for which anyone waits.
-func (a *attempt) getFenceTimeout() time.Duration {
-	if a.isUncontended || a.overrunCount >= maxStrictOverruns {
-		return relaxedFenceFactor * a.lander.Limits.FenceTimeout
-	}
-	return a.lander.delay.shorten(a.lander.Limits.FenceTimeout)
-}
-
-// queueActivity queues a query of pgland's own, and names it for error messages.
-func (a *attempt) queueActivity(batch *pgx.Batch, activity, sql string, arguments ...any) {
-	batch.Queue(sql, arguments...).Query(func(pgx.Rows) error {
-		a.activity = activity
-		return nil
-	})
-}
+// isRelaxed reports whether the fence gets a longer deadline. The normal one is not
+// needed for quiet rows, and a machine can be too slow for it.
+func (a *attempt) isRelaxed() bool { return a.isUncontended || a.overrunCount >= maxStrictOverruns }
 
 // queueMarker has another session write a marker for the change feed as soon as
 // the gate is closed. The function waits for the context for seals inside the fence.
@@ -119,7 +97,7 @@ func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) func() cont
 	key, marked := execution.NewWatchKey(), make(chan context.Context, 1)
 	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1)`, key)
 	go func() {
-		marked <- changefeed.WriteMarkerWhenLocked(ctx, a.lander.Pool, key, a.lander.Limits.FenceTimeout)
+		marked <- changefeed.WriteMarkerWhenLocked(ctx, a.lander.Pool, key, a.lander.Fences.GetWaitLimit())
 	}()
 	return sync.OnceValue(func() context.Context {
 		select {
@@ -134,8 +112,8 @@ func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) func() cont
 // validateReads runs the validations that need the change feed. The gate is
 // closed, so the feed's present is the state at the commit.
 func (a *attempt) validateReads(ctx context.Context) error {
-	a.activity = "waiting for the change feed"
-	ctx, cancel := context.WithTimeout(ctx, a.getFenceTimeout())
+	a.guard.SetActivity("waiting for the change feed")
+	ctx, cancel := context.WithTimeout(ctx, a.guard.GetFenceTimeout())
 	defer cancel()
 	var err error
 	if a.early != nil {
@@ -150,8 +128,8 @@ func (a *attempt) validateReads(ctx context.Context) error {
 	return err
 }
 
-func (a *attempt) commit(ctx context.Context, fenceStartedAt time.Time, turn *fenceTurn) error {
-	a.activity = "committing"
+func (a *attempt) commit(ctx context.Context) error {
+	a.guard.SetActivity("committing")
 	if len(execution.ChunkEffects(a.listPendingEffects())) > len(a.result.Effects) {
 		if err := a.insertEffects(ctx); err != nil {
 			return err
@@ -160,19 +138,12 @@ func (a *attempt) commit(ctx context.Context, fenceStartedAt time.Time, turn *fe
 	batch := &pgx.Batch{}
 	// A cursor WITH HOLD would run the proposal's code during COMMIT.
 	batch.Queue(`CLOSE ALL`)
-	batch.Queue(`SET LOCAL synchronous_commit = off`)
-	if err := a.queueVerdict(batch, fenceStartedAt); err != nil {
+	if err := a.queueVerdict(batch, a.guard.GetFenceStart()); err != nil {
 		return err
 	}
 	if a.plan.isStaged {
 		a.request.Staged.QueueSwap(batch, a.transaction)
 	}
-	batch.Queue(`SELECT pg_catalog.clock_timestamp()`).QueryRow(func(row pgx.Row) error {
-		var endedAt time.Time
-		err := row.Scan(&endedAt)
-		turn.measuredDuration = endedAt.Sub(fenceStartedAt)
-		return err
-	})
-	batch.Queue(`COMMIT`)
+	a.guard.QueueCommit(batch)
 	return a.transaction.Send(ctx, batch)
 }

@@ -211,23 +211,6 @@ func TestDryRunPrecedesTheFenceWhileTheCacheMisses(t *testing.T) {
 	assert.Equal(t, "2", countRuns())
 }
 
-func TestLandingEndsWhenThePrimarysClockIsSetBack(t *testing.T) {
-	f := newFixture(t, "")
-	runner := pgtest.Connect(t, f.RunnerURL)
-	guard := func(watchKey int64, step time.Duration) bool {
-		var now time.Time
-		require.NoError(t, runner.QueryRow(t.Context(), `SELECT now() FROM pg_advisory_lock(5)`).Scan(&now))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		return f.lander.RunClockGuard(ctx, runner.PgConn().PID(), watchKey, now.Add(step))
-	}
-	assert.False(t, guard(5, 0), "the clock is steady")
-	assert.False(t, guard(6, time.Minute), "the transaction has ended")
-	assert.True(t, guard(5, time.Minute))
-	_, err := runner.Exec(t.Context(), `SELECT pg_sleep(10)`)
-	assert.Error(t, err)
-}
-
 // Each customer holds the row for 10 ms and queues again at once, so the queue
 // is always much longer than the fence's 25 ms wait for a lock.
 func TestFenceGetsARowThatHasALongQueue(t *testing.T) {

@@ -17,7 +17,7 @@ func (a *attempt) useForcedPlan(ctx context.Context, forced *failpoint.ForcedPla
 	}
 	for index := range a.durations {
 		if uint64(index) == forced.Seed%uint64(len(a.durations)) || forced.DrawBoolean("slow step", index) {
-			a.durations[index] = 2 * a.lander.Limits.GetStepBudget()
+			a.durations[index] = 2 * a.lander.Fences.Limits.GetStepBudget()
 		}
 	}
 	if forced.DrawBoolean("earlier conflict") {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pgland/pgland/internal/changefeed"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/keylog"
 	"github.com/pgland/pgland/internal/landing"
@@ -41,7 +42,7 @@ const schemaSQL = `
 
 // generousLimits keeps a busy test machine from ending fences. Tests of the
 // deadline rely only on it passing at all.
-var generousLimits = landing.Limits{FenceTimeout: time.Second, FenceShare: 1, TransactionTimeout: time.Minute}
+var generousLimits = fence.Limits{FenceTimeout: time.Second, FenceShare: 1, TransactionTimeout: time.Minute}
 
 // fixture is one database with a leader's landing machinery.
 type fixture struct {
@@ -88,16 +89,18 @@ func newFixture(t testing.TB, extraSchemaSQL string) *fixture {
 	_, err = feed.WaitForCoverage(t.Context())
 	require.NoError(t, err)
 	f := &fixture{Database: database, t: t, store: store.New(pool, logger), customer: pgtest.Connect(t, database.AppURL), beforeFence: func() {}, feedPause: &consumer.pause}
-	f.lander = landing.NewLander(landing.Options{
-		Limits: generousLimits, Pool: pool, Index: index, Keys: keys, ValidateEffect: acceptEffect,
+	fences := fence.NewRunner(fence.Options{
+		Limits: generousLimits, Database: pool,
 		ObserveFence: func() func() {
 			f.beforeFence()
 			return func() {}
 		},
 	})
+	f.lander = landing.NewLander(landing.Options{Fences: fences, Pool: pool, Index: index, Keys: keys, ValidateEffect: acceptEffect})
 	t.Cleanup(func() {
 		feedTask.Wait()
 		f.lander.Close()
+		fences.Close()
 		pool.Close()
 	})
 	return f

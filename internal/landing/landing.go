@@ -10,6 +10,7 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/store"
@@ -90,7 +91,7 @@ func (l *Lander) NewLanding(request Request) *Landing {
 
 // PredictStrategy returns the strategy of a rehearsed proposal's first attempt,
 // or the refusal if no strategy fits.
-func PredictStrategy(program *execution.Program, evidence *rehearsal.Evidence, limits Limits) (model.Strategy, *model.Refusal) {
+func PredictStrategy(program *execution.Program, evidence *rehearsal.Evidence, limits fence.Limits) (model.Strategy, *model.Refusal) {
 	if total := execution.SumDurations(evidence.Durations); total > limits.TransactionTimeout {
 		slowest := findSlowestStep(program, evidence.Durations)
 		return "", &model.Refusal{
@@ -240,6 +241,6 @@ func (l *Landing) newPlanner(rewrites *rewriter) planner {
 	return planner{
 		program: l.program, durations: l.durations, footprint: l.request.Evidence.Footprint, rowLocks: l.rowLocks, rewriter: rewrites,
 		keepsOrder: l.mustKeepOrder(),
-		budget:     time.Duration(float64(l.lander.Limits.GetStepBudget()) * budgetFactors[l.budgetLevel]),
+		budget:     time.Duration(float64(l.lander.Fences.Limits.GetStepBudget()) * budgetFactors[l.budgetLevel]),
 	}
 }

@@ -40,7 +40,7 @@ type earlyExecution struct {
 }
 
 func (a *attempt) executeOptimistically(ctx context.Context) error {
-	a.activity = "executing before the fence"
+	a.guard.SetActivity("executing before the fence")
 	defer a.closeRepairs()
 	if err := a.openRepairs(ctx); err != nil {
 		return err
@@ -82,10 +82,11 @@ func (a *attempt) executeEarlySteps(ctx context.Context, since seal.Since) error
 	// The index's history has neither long values nor much more than half a minute.
 	early.footprint = analysis.Complete(nil, nil)
 	a.watchEarlyReads(since)
-	a.prepareEarlyLocks()
 	batch := &pgx.Batch{}
 	if a.plan.hasEarlyStatement() {
-		a.session.watchdog.queueBeginLocking(batch)
+		if err := a.guard.BeginLocking(ctx, batch, 0); err != nil {
+			return err
+		}
 	}
 	a.transaction.QueueSteps(batch, a.plan.early)
 	for _, statement := range a.statements {
@@ -148,7 +149,7 @@ func (e *earlyExecution) closeWatch() {
 // catchUp repeats what the fence will do until that is fast, so that the fence
 // has only the last milliseconds of the feed to process.
 func (a *attempt) catchUp(ctx context.Context) error {
-	a.activity = "waiting for the change feed"
+	a.guard.SetActivity("waiting for the change feed")
 	for range maxCatchUpRounds {
 		startedAt := time.Now()
 		if err := a.waitForFeed(ctx); err != nil {
@@ -157,7 +158,7 @@ func (a *attempt) catchUp(ctx context.Context) error {
 		if err := a.catchUpRepairs(ctx); err != nil {
 			return err
 		}
-		if time.Since(startedAt) < a.lander.Limits.GetStepBudget() {
+		if time.Since(startedAt) < a.lander.Fences.Limits.GetStepBudget() {
 			break
 		}
 	}
@@ -167,7 +168,7 @@ func (a *attempt) catchUp(ctx context.Context) error {
 // waitForFeed seals the early steps before the fence. The open transaction slows
 // busy rows, so it waits no longer than it has worked.
 func (a *attempt) waitForFeed(ctx context.Context) error {
-	timeout := max(minFeedTimeoutFactor*a.lander.Limits.FenceTimeout, time.Since(a.startedAt))
+	timeout := max(minFeedTimeoutFactor*a.lander.Fences.Limits.FenceTimeout, time.Since(a.startedAt))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := a.sealEarlySteps(ctx)

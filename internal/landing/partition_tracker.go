@@ -181,7 +181,7 @@ func (t *partitionTracker) listChanged(ctx context.Context, next *snapshotCursor
 	}
 	updateIndex()
 	// A route can lack an index too.
-	if t.roundsTimeout -= time.Since(startedAt); t.roundsTimeout < 0 && time.Since(startedAt) > t.lander.Limits.FenceTimeout {
+	if t.roundsTimeout -= time.Since(startedAt); t.roundsTimeout < 0 && time.Since(startedAt) > t.lander.Fences.Limits.FenceTimeout {
 		return nil, t.newSlowPartitionConflict(time.Since(startedAt))
 	}
 	for index, source := range t.partitioning.Sources {
@@ -248,7 +248,7 @@ func (t *partitionTracker) evaluateOutput(ctx context.Context, cursor *snapshotC
 
 // verifyEvaluationFits ends an attempt whose rounds do not converge, and a fence that would run out of time.
 func (t *partitionTracker) verifyEvaluationFits(changed partitionSet) error {
-	if len(changed) > 0 && (t.roundsTimeout < 0 || (t.isFenced && t.fastestEvaluation > t.lander.Limits.FenceTimeout*2/3)) {
+	if len(changed) > 0 && (t.roundsTimeout < 0 || (t.isFenced && t.fastestEvaluation > t.lander.Fences.Limits.FenceTimeout*2/3)) {
 		return t.newSlowPartitionConflict(t.fastestEvaluation)
 	}
 	return nil

@@ -230,7 +230,7 @@ func (a *attempt) replaceRepairedSteps(ctx context.Context, kind execution.StepK
 		if repair.step.Kind != kind {
 			continue
 		}
-		a.activity = "repairing a " + string(kind) + " inside the fence"
+		a.guard.SetActivity("repairing a " + string(kind) + " inside the fence")
 		for _, tracker := range repair.trackers {
 			if err := tracker.drain(nil); err != nil {
 				return nil, err

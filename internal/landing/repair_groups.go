@@ -171,7 +171,7 @@ func (r *groupRepair) evaluatePending(ctx context.Context) error {
 	if r.state, err = next.evaluate(ctx, connection, r.roundQueries[argument.containsValue(isNull)], argument); err != nil {
 		return err
 	}
-	if time.Since(startedAt) > max(r.scanDuration/2, r.lander.Limits.FenceTimeout) {
+	if time.Since(startedAt) > max(r.scanDuration/2, r.lander.Fences.Limits.FenceTimeout) {
 		r.slowRoundCount++
 	}
 	if r.slowRoundCount > maxSlowRounds {

@@ -254,7 +254,7 @@ func (s *partitionedStatement) finish(ctx context.Context) error {
 // finishStatements gives the fenced statements their final SQL. The gate is closed
 // and the feed is current.
 func (a *attempt) finishStatements(ctx context.Context) error {
-	a.activity = "finding the changed partitions inside the fence"
+	a.guard.SetActivity("finding the changed partitions inside the fence")
 	for _, statement := range a.statements {
 		if err := statement.finish(ctx); err != nil {
 			return a.program.TranslateError(statement.step, err)

@@ -36,7 +36,7 @@ func TestLandingReexecutesOnCurrentRows(t *testing.T) {
 			assert.Equal(t, "105", *result.Tables[0].Samples[0].Before["balance"])
 			assert.Equal(t, model.TableResult{Table: "public.ledger", Inserted: 2, Columns: result.Tables[1].Columns, Samples: result.Tables[1].Samples}, result.Tables[1])
 			assert.EqualValues(t, 2, result.Effects[0].Count)
-			assert.Equal(t, f.queryText(`SELECT xmin FROM accounts WHERE id = 1`), f.queryText(`SELECT transaction_id FROM pgland.verdicts`))
+			assert.Equal(t, f.queryText(`SELECT xmin FROM pgland.executions`), f.queryText(`SELECT transaction_id FROM pgland.verdicts`))
 		})
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install"
@@ -26,11 +24,10 @@ const (
 	resetTimeout     = 5 * time.Second
 )
 
-// guardedSession is a runner's session with its watchdog.
+// guardedSession is a runner's session.
 type guardedSession struct {
 	*execution.Session
-	role     string
-	watchdog *watchdog
+	role string
 	// warmTables are the tables whose catalog entries and trigger functions the
 	// backend has loaded. Loading them takes longer than most proposals do.
 	warmTables map[uint32]bool
@@ -46,15 +43,6 @@ func (s *guardedSession) markWarm(tableOIDs []uint32) {
 	}
 	for _, oid := range tableOIDs {
 		s.warmTables[oid] = true
-	}
-}
-
-func (s *guardedSession) close() {
-	if s.Session != nil {
-		s.Close()
-	}
-	if s.watchdog != nil {
-		s.watchdog.close()
 	}
 }
 
@@ -106,21 +94,11 @@ func (p *sessionPool) connect(ctx context.Context, role string) (*guardedSession
 		return nil, err
 	}
 	config.User = install.RunnerPrefix + role
-	session := &guardedSession{role: role}
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		session.Session, err = execution.Connect(ctx, config, role, ApplicationName)
-		return err
-	})
-	group.Go(func() (err error) {
-		session.watchdog, err = connectWatchdog(ctx, p.primary)
-		return err
-	})
-	if err := group.Wait(); err != nil {
-		session.close()
+	session, err := execution.Connect(ctx, config, role, ApplicationName)
+	if err != nil {
 		return nil, err
 	}
-	return session, nil
+	return &guardedSession{Session: session, role: role}, nil
 }
 
 // release resets session in the background and keeps it if it still works.
@@ -128,8 +106,8 @@ func (p *sessionPool) release(session *guardedSession) {
 	p.resets.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
 		defer cancel()
-		if session.watchdog.connection.IsClosed() || session.Reset(ctx) != nil {
-			session.close()
+		if session.Reset(ctx) != nil {
+			session.Close()
 			return
 		}
 		p.mutex.Lock()
@@ -138,7 +116,7 @@ func (p *sessionPool) release(session *guardedSession) {
 		p.idle = p.idle[len(evicted):]
 		p.mutex.Unlock()
 		for _, oldest := range evicted {
-			oldest.close()
+			oldest.Close()
 		}
 	})
 }
@@ -147,7 +125,7 @@ func (p *sessionPool) release(session *guardedSession) {
 func (p *sessionPool) close() {
 	p.resets.Wait()
 	for _, session := range p.idle {
-		session.close()
+		session.Close()
 	}
 	p.idle = nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/model"
 )
 
@@ -67,7 +68,7 @@ func (a *attempt) runStaged(ctx context.Context) error {
 		return err
 	}
 	for tryCount := 1; ; tryCount++ {
-		finishFence, err := a.lander.fences.waitForBudget(ctx)
+		finishFence, err := a.lander.Fences.WaitForBudget(ctx)
 		if err != nil {
 			return err
 		}
@@ -75,7 +76,7 @@ func (a *attempt) runStaged(ctx context.Context) error {
 		err = staged.PrepareTransaction(ctx, a.session.Session, a.runEarlyFence)
 		if err == nil {
 			err = a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
-				a.activity = "repairing before the fence"
+				a.guard.SetActivity("repairing before the fence")
 				if err := staged.PrepareFence(ctx, a.transaction); err != nil {
 					return err
 				}
@@ -89,29 +90,26 @@ func (a *attempt) runStaged(ctx context.Context) error {
 	}
 }
 
-func (a *attempt) runEarlyFence(ctx context.Context, fence EarlyFence) error {
+func (a *attempt) runEarlyFence(ctx context.Context, early EarlyFence) error {
 	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
-		if err := fence.Prepare(ctx); err != nil {
+		if err := early.Prepare(ctx); err != nil {
 			return err
 		}
-		turn, err := a.lander.fences.enter(ctx, true, true)
+		batch := &pgx.Batch{}
+		err := a.guard.StartFence(ctx, batch, fence.Fence{IsExclusive: true, IsCharged: true, IsRelaxed: a.isRelaxed()})
 		if err != nil {
 			return err
 		}
-		defer turn.leave()
-		defer a.lander.ObserveFence()()
-		defer a.rollback(ctx)
 		a.isFenced = true
-		batch := &pgx.Batch{}
-		a.session.watchdog.queueBeginLocking(batch)
-		a.queueActivity(batch, "locking the tables to mirror", `SELECT pgland.start_fence($1)`, a.getFenceTimeout().Milliseconds())
-		fence.QueueLocks(batch)
+		a.guard.SetActivity("locking the tables to mirror")
+		early.QueueLocks(batch)
 		if a.request.Staged.NeedsGate() {
-			a.queueActivity(batch, "closing the gate", `SELECT pgland.close_gate($1)`, a.transaction.Secret)
+			a.guard.QueueActivity(batch, "closing the gate")
+			batch.Queue(`SELECT pgland.close_gate($1)`, a.transaction.Secret)
 		}
-		a.queueActivity(batch, "starting the mirror", `SELECT`)
-		fence.QueueWork(batch)
-		batch.Queue(`COMMIT`)
+		a.guard.QueueActivity(batch, "starting the mirror")
+		early.QueueWork(batch)
+		a.guard.QueueCommit(batch)
 		return a.transaction.Send(ctx, batch)
 	})
 }
@@ -120,13 +118,13 @@ func (a *attempt) verifyReaders() error {
 	if !a.plan.isStaged {
 		return nil
 	}
-	a.activity = "looking for open snapshots"
+	a.guard.SetActivity("looking for open snapshots")
 	return a.request.Staged.VerifyReaders()
 }
 
 func (a *attempt) queueTableLocks(batch *pgx.Batch) {
 	if a.plan.isStaged {
-		a.queueActivity(batch, "locking the tables to swap", `SELECT`)
+		a.guard.QueueActivity(batch, "locking the tables to swap")
 		a.request.Staged.QueueLocks(batch)
 	}
 }

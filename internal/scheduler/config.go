@@ -7,7 +7,7 @@ import (
 
 	"github.com/pgland/pgland/internal/config/duration"
 	"github.com/pgland/pgland/internal/failpoint"
-	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/shadow"
 )
 
@@ -26,7 +26,7 @@ const (
 
 	minFenceTimeout = 5 * time.Millisecond
 	// maxFenceTimeout leaves the watchdog time to act before a customer has waited 50 ms.
-	maxFenceTimeout = 30 * time.Millisecond
+	maxFenceTimeout = fence.DefaultTimeout
 )
 
 // Config holds a scheduler's limits.
@@ -108,6 +108,6 @@ func (c Config) Validate() error {
 	return errors.Join(append(problems, c.Shadow.Validate())...)
 }
 
-func (c Config) getLandingLimits() landing.Limits {
-	return landing.Limits{FenceTimeout: c.FenceTimeout.Duration(), FenceShare: c.FenceShare, TransactionTimeout: c.TransactionTimeout.Duration()}
+func (c Config) getLandingLimits() fence.Limits {
+	return fence.Limits{FenceTimeout: c.FenceTimeout.Duration(), FenceShare: c.FenceShare, TransactionTimeout: c.TransactionTimeout.Duration()}
 }

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/shadow"
 	"github.com/pgland/pgland/internal/store"
 )
@@ -26,6 +28,8 @@ const (
 // term is a period in which this server is the leader on one primary.
 type term struct {
 	*Scheduler
+	load      *load.Monitor
+	fences    *fence.Runner
 	lander    *landing.Lander
 	stager    *shadow.Stager
 	watches   *watchRegistry
@@ -47,11 +51,10 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	t := &term{
 		Scheduler: s, done: ctx.Done(), cancel: cancel,
 		watches: newWatchRegistry(s.Store, s.index), admission: &admissionQueue[*footprint.Footprint]{capacity: s.Config.MaxLandings},
-		lander: landing.NewLander(landing.Options{
-			Limits: s.Config.getLandingLimits(), Pool: s.Pool, Index: s.index, Keys: s.keys, ValidateEffect: s.Effects.ValidateEffect,
-			ObserveFence: s.metrics.startFenceTimer,
-		}),
+		load: &load.Monitor{Pool: s.Pool},
 	}
+	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
+	t.lander = landing.NewLander(landing.Options{Fences: t.fences, Pool: s.Pool, Index: s.index, Keys: s.keys, ValidateEffect: s.Effects.ValidateEffect})
 	t.stager = shadow.Start(ctx, shadow.Options{Config: s.Config.Shadow, Pool: s.Pool, Lander: t.lander, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger})
 	t.databaseProblem.Store("checking the database nodes")
 	s.Logger.Info("this server is the leader")
@@ -65,9 +68,9 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	})
 	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
 	t.tasks.Go(func() {
-		s.repeat(ctx, "observe the primary's scheduling delay", landing.SampleInterval, nil, t.lander.ObserveSchedulingDelay)
+		s.repeat(ctx, "observe the primary's scheduling delay", load.SampleInterval, nil, t.load.ObserveSchedulingDelay)
 	})
-	t.tasks.Go(func() { s.repeat(ctx, "observe lock queues", landing.SampleInterval, nil, t.lander.ObserveLockQueues) })
+	t.tasks.Go(func() { s.repeat(ctx, "observe lock queues", load.SampleInterval, nil, t.load.ObserveLockQueues) })
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {
@@ -101,6 +104,7 @@ func (t *term) stop() {
 	t.stager.Wait()
 	t.watches.close()
 	t.lander.Close()
+	t.fences.Close()
 	t.metrics.isLeader.Set(0)
 	t.Logger.Info("this server's term as the leader has ended")
 }
@@ -126,7 +130,7 @@ func (t *term) checkDatabase(ctx context.Context) error {
 func (t *term) waitForDatabase(ctx context.Context, lease store.Lease, class attemptClass) error {
 	for reported := ""; ; {
 		problem, _ := t.databaseProblem.Load().(string)
-		if problem == "" && class != attemptUncontended && t.lander.GetSchedulingDelay() > t.Config.MaxSchedulingDelay.Duration() {
+		if problem == "" && class != attemptUncontended && t.load.GetSchedulingDelay() > t.Config.MaxSchedulingDelay.Duration() {
 			problem = fmt.Sprintf("processes on the primary wait for a CPU for more than max_scheduling_delay (%s)", t.Config.MaxSchedulingDelay)
 		}
 		if problem == "" {

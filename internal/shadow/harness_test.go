@@ -17,6 +17,7 @@ import (
 
 	"github.com/pgland/pgland/internal/config/duration"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/pgtest"
@@ -109,8 +110,8 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 	f := &fixture{Database: database, t: t, config: shadow.DefaultConfig(), store: store.New(pool, logger)}
 	f.pool, f.logger = pool, logger
 	lander := landing.NewLander(landing.Options{
-		Limits: landing.Limits{FenceTimeout: 20 * time.Second, FenceShare: 1, TransactionTimeout: time.Minute},
-		Pool:   pool, Index: seal.NewIndex(seal.Options{}), ValidateEffect: acceptEffect, ObserveFence: f.observeFence,
+		Fences: fence.NewRunner(fence.Options{Limits: fence.Limits{FenceTimeout: 20 * time.Second, FenceShare: 1, TransactionTimeout: time.Minute}, Database: pool, ObserveFence: f.observeFence}),
+		Pool:   pool, Index: seal.NewIndex(seal.Options{}), ValidateEffect: acceptEffect,
 	})
 	f.config.MaxCommitDelay = duration.Duration(time.Minute)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -119,6 +120,7 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 	t.Cleanup(func() {
 		f.stop()
 		lander.Close()
+		lander.Fences.Close()
 		pool.Close()
 	})
 	return f

@@ -106,7 +106,7 @@ func (g *snapshotGuard) visitNodes(visit func(*guardedNode) string) string {
 }
 
 func (g *snapshotGuard) getWaitTimeout() time.Duration {
-	return min(g.job.stager.Lander.Limits.FenceTimeout/snapshotWaitDivisor, maxSnapshotWait)
+	return min(g.job.stager.Lander.Fences.Limits.FenceTimeout/snapshotWaitDivisor, maxSnapshotWait)
 }
 
 func (g *snapshotGuard) getReplayTimeout() time.Duration {

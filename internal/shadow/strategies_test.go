@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/changefeed"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/keylog"
 	"github.com/pgland/pgland/internal/landing"
@@ -30,12 +31,13 @@ func (f *fixture) startInPlaceLander() *landing.Lander {
 	_, err := feed.WaitForCoverage(f.t.Context())
 	require.NoError(f.t, err)
 	lander := landing.NewLander(landing.Options{
-		Limits: landing.Limits{FenceTimeout: 5 * time.Second, FenceShare: 1, TransactionTimeout: time.Minute},
-		Pool:   f.pool, Index: index, Keys: keys, ValidateEffect: acceptEffect, ObserveFence: func() func() { return func() {} },
+		Fences: fence.NewRunner(fence.Options{Limits: fence.Limits{FenceTimeout: 5 * time.Second, FenceShare: 1, TransactionTimeout: time.Minute}, Database: f.pool}),
+		Pool:   f.pool, Index: index, Keys: keys, ValidateEffect: acceptEffect,
 	})
 	f.t.Cleanup(func() {
 		feedTask.Wait()
 		lander.Close()
+		lander.Fences.Close()
 	})
 	return lander
 }

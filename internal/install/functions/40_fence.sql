@@ -1,4 +1,74 @@
--- The fence: its deadline and the closing of the gate.
+-- The guard of a transaction that can block customers. See internal/fence.
+--
+-- The transaction and its watchdog communicate through advisory locks:
+--   watch_key               The transaction holds it until it ends.
+--   -watch_key              The watchdog holds it from an interrupt until end_try asks for it.
+--   (1885826146, end_time)  The transaction holds it while it can hold customers' locks.
+
+-- The clock in milliseconds, reduced to fit an advisory lock's key.
+CREATE OR REPLACE FUNCTION pgland.get_clock_milliseconds() RETURNS integer LANGUAGE sql
+RETURN (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp()) * 1000)::bigint % 1000000000;
+
+-- Precedes a transaction's first lock on customers' data, and each fence. It returns when
+-- no deadlock check is due during a fence. Its advisory lock tells the watchdog to
+-- interrupt before a later check, and when the commit is expected.
+CREATE OR REPLACE FUNCTION pgland.begin_locking(deadlock_timeout interval, expected_milliseconds integer) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  FOR poll IN 1 .. 100 LOOP
+    IF pgland.find_due_deadlock_check(deadlock_timeout, '50ms') IS NULL THEN
+      PERFORM pg_advisory_xact_lock_shared(1885826146, pgland.get_clock_milliseconds() + expected_milliseconds);
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.002), pg_stat_clear_snapshot();
+  END LOOP;
+  RAISE 'customers'' lock waits kept reaching deadlock_timeout (%)', deadlock_timeout USING ERRCODE = 'lock_not_available';
+END $$;
+
+-- Precedes COMMIT, and returns the time. A synchronous commit would keep the locks
+-- while it waits for standbys, and no timer could end that wait.
+CREATE OR REPLACE FUNCTION pgland.finish_fence(watch_key bigint) RETURNS timestamptz LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(OPERATOR(pg_catalog.-) watch_key) THEN
+    RAISE 'the watchdog interrupted the transaction' USING ERRCODE = 'query_canceled';
+  END IF;
+  SET LOCAL synchronous_commit = off;
+  RETURN pg_catalog.clock_timestamp();
+END $$;
+
+-- Follows the rollback to a try's savepoint. The watchdog sends no further cancellation
+-- for an interrupt once this has returned. is_blocking is true if a session still waits
+-- for the transaction.
+CREATE OR REPLACE FUNCTION pgland.end_try(watch_key bigint, OUT was_interrupted boolean, OUT is_blocking boolean)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  BEGIN
+    was_interrupted := NOT pg_try_advisory_xact_lock_shared(-watch_key);
+    PERFORM pg_advisory_xact_lock_shared(-watch_key);
+    RAISE SQLSTATE 'PL008'; -- This releases the lock.
+  EXCEPTION WHEN SQLSTATE 'PL008' THEN
+    is_blocking := (pgland.inspect_locks(pg_backend_pid(), watch_key)).waiter_pid IS NOT NULL;
+  END;
+END $$;
+
+-- Gives transaction IDs to depth nested subtransactions and commits them, which fills the
+-- backend's cache of 64. For any later subtransaction, other backends then read "in
+-- progress" from the commit log, so they never see it both aborted and in progress. An
+-- UPDATE that does fails with "new multixact has more than one updating member".
+CREATE OR REPLACE FUNCTION pgland.fill_subtransaction_cache(depth integer DEFAULT 64) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  IF depth OPERATOR(pg_catalog.>) 1 THEN
+    RETURN pgland.fill_subtransaction_cache(depth OPERATOR(pg_catalog.-) 1);
+  END IF;
+  PERFORM FROM pgland.executions WHERE transaction_id OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id() FOR KEY SHARE;
+  IF NOT FOUND THEN
+    RAISE 'fill_subtransaction_cache must follow begin_execution';
+  END IF;
+  RETURN true;
+EXCEPTION WHEN SQLSTATE 'PL008' THEN -- The handler makes the block a subtransaction.
+  RAISE;
+END $$;
 
 -- Starts the fence's deadline. A timer that is already running ignores a new
 -- value, so it is stopped first.

@@ -30,22 +30,6 @@ BEGIN
     LIMIT 1);
 END $$;
 
--- Precedes a landing's first lock on customers' data, and each fence. It returns when
--- no deadlock check is due during a fence. Its advisory lock tells the watchdog to
--- end the transaction before a later check.
-CREATE OR REPLACE FUNCTION pgland.begin_locking(deadlock_timeout interval) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  FOR poll IN 1 .. 100 LOOP
-    IF pgland.find_due_deadlock_check(deadlock_timeout, '50ms') IS NULL THEN
-      PERFORM pg_advisory_xact_lock_shared(1885826146, 0);
-      RETURN;
-    END IF;
-    PERFORM pg_sleep(0.002), pg_stat_clear_snapshot();
-  END LOOP;
-  RAISE 'customers'' lock waits kept reaching deadlock_timeout (%)', deadlock_timeout USING ERRCODE = 'lock_not_available';
-END $$;
-
 -- Computes for longer than the kernel's time slice, and returns the longest
 -- interruption. A process that sleeps instead would be preferred when it wakes up.
 CREATE OR REPLACE FUNCTION pgland.measure_scheduling_delay(OUT delay interval) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -61,108 +45,151 @@ BEGIN
   END LOOP;
 END $$;
 
--- The watchdog. It runs in a service session beside a landing, until the
--- landing's transaction releases watch_key. It terminates the landing's backend,
--- and returns the cause, when other sessions may have waited on the landing for
--- wait_limit (early_wait_limit until the landing asks for the gate), when the landing
--- has waited for one lock for lock_limit, in a deadlock, before a customer's deadlock
--- check, or after time_limit. It needs nothing more from its client, so it works while
--- the pgland server is paused, and the proposal's code cannot affect it. blocker_pid is
--- the last process for which the landing was seen waiting. Its first notice has the
--- database's deadlock_timeout.
+-- One poll of the watchdog, from one reading of the lock table.
+CREATE OR REPLACE FUNCTION pgland.inspect_locks(guarded_pid integer, watch_key bigint,
+  -- A session that waits for guarded_pid, preferably for a row.
+  OUT waiter_pid integer, OUT is_row_wait boolean,
+  -- The wait of guarded_pid itself. is_ending_try is true if that is in end_try.
+  OUT waiting_since timestamptz, OUT blocker_pid integer, OUT is_ending_try boolean,
+  -- The time until the expected commit. It is NULL before begin_locking.
+  OUT remaining_time interval,
+  OUT is_deadlock_check_near boolean)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  WITH locks AS MATERIALIZED (
+    SELECT pid, granted, waitstart, locktype, classid, objid, objsubid,
+      (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag
+    FROM pg_locks
+    WHERE locktype <> 'virtualxid' AND (pid = guarded_pid OR NOT granted)
+      AND NOT (locktype = 'advisory' AND classid::bigint << 32 | objid::bigint = watch_key)),
+  waiters AS MATERIALIZED (
+    SELECT * FROM (SELECT * FROM locks WHERE pid <> guarded_pid AND tag IN (SELECT tag FROM locks WHERE pid = guarded_pid)
+                   ORDER BY locktype <> 'transactionid' OFFSET 0) candidates
+    WHERE guarded_pid = ANY (pg_blocking_pids(pid))
+      -- The creation of a logical replication slot waits for every open transaction.
+      AND NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pid) LIMIT 1),
+  own_wait AS MATERIALIZED (
+    SELECT waitstart, (locktype = 'advisory' AND classid::bigint << 32 | objid::bigint = -watch_key) AS is_for_interrupt
+    FROM locks WHERE pid = guarded_pid AND NOT granted)
+  SELECT
+    (SELECT pid FROM waiters),
+    EXISTS (SELECT FROM waiters WHERE locktype = 'transactionid'),
+    (SELECT waitstart FROM own_wait WHERE NOT is_for_interrupt),
+    (SELECT (pg_blocking_pids(guarded_pid))[1] FROM own_wait WHERE NOT is_for_interrupt),
+    EXISTS (SELECT FROM own_wait WHERE is_for_interrupt),
+    (SELECT (max(objid::bigint) - pgland.get_clock_milliseconds()) * interval '1ms' FROM locks
+     WHERE pid = guarded_pid AND (locktype, classid, objsubid) = ('advisory', 1885826146, 2)),
+    EXISTS (SELECT FROM locks
+            WHERE waitstart + current_setting('deadlock_timeout')::interval - clock_timestamp() BETWEEN interval '-10ms' AND interval '25ms')
+  INTO waiter_pid, is_row_wait, waiting_since, blocker_pid, is_ending_try, remaining_time, is_deadlock_check_near;
+END $$;
+
+-- The watchdog. It runs in a service session until the transaction of guarded_pid
+-- releases watch_key. It needs nothing more from its client, so it works while the pgland
+-- server is paused, and a proposal's code cannot affect it.
 --
--- A dry run never commits, so it does not matter if its code catches an error. It
--- is first cancelled, shortly before wait_limit, which keeps the session and its caches.
-CREATE OR REPLACE FUNCTION pgland.watch_landing(
-  landing_pid integer, watch_key bigint, wait_limit interval, early_wait_limit interval, lock_limit interval, time_limit interval,
-  is_dry_run boolean, OUT cause text, OUT blocker_pid integer)
+-- It interrupts the transaction when other sessions may have waited on it for
+-- interrupt_limit or will before the expected commit, when the transaction has waited for
+-- one lock for lock_limit, in a deadlock, before a customer's deadlock check, or after
+-- time_limit. It terminates the session when a wait reaches wait_limit, or when an
+-- interrupt has no effect.
+--
+-- Its first notice has the database's deadlock_timeout, and each later one the cause of an
+-- interrupt. cause is NULL unless end_try has not followed the last interrupt. blocker_pid
+-- is the last process for which the transaction was seen waiting.
+CREATE OR REPLACE FUNCTION pgland.watch_transaction(
+  guarded_pid integer, watch_key bigint, interrupt_limit interval, wait_limit interval, lock_limit interval, time_limit interval,
+  OUT cause text, OUT has_terminated boolean, OUT blocker_pid integer)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '4ms' SET jit = off AS $$
 DECLARE
   started_at timestamptz := clock_timestamp();
-  unblocked_at timestamptz := started_at;
-  -- Counting polls as well keeps the limit if the clock is set back.
-  blocked_poll_count integer := 0;
+  unblocked_at timestamptz;
   polled_at timestamptz;
-  waiter_pid integer;
-  waiting_since timestamptz;
-  -- A session that gives up before wait_limit would fail for as long as the
-  -- landing keeps its row, so that wait is taken to continue.
+  interrupted_at timestamptz;
+  state record;
+  -- A session that gives up before interrupt_limit would fail for as long as the
+  -- transaction keeps its row, so that wait is taken to continue.
   row_waiter_pid integer;
-  deadlock_timeout interval := current_setting('deadlock_timeout');
-  has_gate boolean;
-  remaining_wait interval;
-  may_cancel boolean := is_dry_run;
-  is_check_near boolean;
+  waiter_pid integer;
+  waited interval;
   checker_pid integer;
+  may_cancel boolean;
 BEGIN
-  -- The landing's transaction begins at the same time as this call.
+  has_terminated := false;
+  -- The transaction begins at the same time as this call.
   IF NOT pgland.wait_until_locked(watch_key, '5s') THEN
     RETURN;
   END IF;
+  unblocked_at := clock_timestamp();
   RAISE INFO '%', current_setting('deadlock_timeout');
-  WHILE cause IS NULL LOOP
+  LOOP
     BEGIN
       PERFORM pg_advisory_xact_lock_shared(watch_key);
-      RETURN;
+      EXIT;
     EXCEPTION WHEN lock_not_available THEN
       polled_at := clock_timestamp();
     END;
-    WITH locks AS MATERIALIZED (
-      SELECT pid, granted, waitstart, locktype, relation, (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag,
-        (locktype, classid, objid, objsubid) = ('advisory', 1885826146, 0, 2) AS is_locking_marker
-      FROM pg_locks
-      WHERE locktype <> 'virtualxid' AND pid <> pg_backend_pid() AND (pid = landing_pid OR NOT granted)),
-    waiters AS MATERIALIZED (
-      SELECT * FROM (SELECT * FROM locks WHERE pid <> landing_pid AND tag IN (SELECT tag FROM locks WHERE pid = landing_pid)
-                     ORDER BY locktype <> 'transactionid' OFFSET 0) candidates
-      WHERE landing_pid = ANY (pg_blocking_pids(pid))
-        -- The creation of a logical replication slot waits for every open transaction.
-        AND NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pid) LIMIT 1)
-    SELECT
-      coalesce((SELECT pid FROM waiters), row_waiter_pid),
-      coalesce(row_waiter_pid, (SELECT pid FROM waiters WHERE locktype = 'transactionid')),
-      (SELECT waitstart FROM locks WHERE pid = landing_pid AND NOT granted),
-      coalesce((SELECT (pg_blocking_pids(pid))[1] FROM locks WHERE pid = landing_pid AND NOT granted), blocker_pid),
-      EXISTS (SELECT FROM locks WHERE pid = landing_pid AND relation = 'pgland.gate'::regclass),
-      (EXISTS (SELECT FROM waiters) OR EXISTS (SELECT FROM locks WHERE pid = landing_pid AND is_locking_marker))
-        AND EXISTS (SELECT FROM locks WHERE waitstart + deadlock_timeout - polled_at BETWEEN interval '-10ms' AND interval '25ms')
-    INTO waiter_pid, row_waiter_pid, waiting_since, blocker_pid, has_gate, is_check_near;
-    IF is_check_near THEN
-      PERFORM pg_stat_clear_snapshot();
-      checker_pid := pgland.find_due_deadlock_check(deadlock_timeout, '20ms');
+    state := pgland.inspect_locks(guarded_pid, watch_key);
+    blocker_pid := coalesce(state.blocker_pid, blocker_pid);
+    IF cause IS NOT NULL AND state.is_ending_try THEN
+      cause := NULL;
+      checker_pid := NULL;
+      PERFORM pg_advisory_unlock(-watch_key);
     END IF;
+    row_waiter_pid := CASE WHEN cause IS NOT NULL OR state.remaining_time IS NULL THEN NULL
+                           WHEN state.is_row_wait THEN state.waiter_pid ELSE row_waiter_pid END;
+    waiter_pid := coalesce(state.waiter_pid, row_waiter_pid);
     IF waiter_pid IS NULL THEN
       unblocked_at := polled_at;
-      blocked_poll_count := 0;
-    ELSE
-      blocked_poll_count := blocked_poll_count + 1;
-      remaining_wait := CASE WHEN has_gate THEN wait_limit ELSE early_wait_limit END
-        - greatest(clock_timestamp() - unblocked_at, blocked_poll_count * interval '4ms');
-      IF may_cancel AND remaining_wait <= wait_limit / 5 THEN
-        PERFORM pg_cancel_backend(landing_pid);
-        may_cancel := false;
-      ELSIF remaining_wait <= interval '0' THEN
+    END IF;
+    waited := CASE WHEN waiter_pid IS NULL THEN '0' ELSE clock_timestamp() - unblocked_at END;
+
+    IF cause IS NULL THEN
+      IF state.is_deadlock_check_near AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL) THEN
+        PERFORM pg_stat_clear_snapshot();
+        checker_pid := pgland.find_due_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms');
+      END IF;
+      IF waiter_pid IS NOT NULL AND waited + greatest(state.remaining_time, '0') >= interrupt_limit THEN
         cause := format('process %s was waiting for a lock that the landing held', waiter_pid);
+      ELSIF checker_pid IS NOT NULL THEN
+        cause := format('process %s had waited for nearly deadlock_timeout, and could have lost a deadlock', checker_pid);
+      ELSIF polled_at - state.waiting_since > lock_limit THEN
+        cause := 'another transaction held a lock that it needed';
+      ELSIF polled_at - started_at > time_limit THEN
+        cause := format('the transaction ran for longer than %s', time_limit);
       -- Sessions that move on between the calls can look like a cycle, but not
-      -- while the landing stays in one wait for two polls.
-      ELSIF polled_at - waiting_since > interval '8ms' AND EXISTS (
+      -- while the transaction stays in one wait for two polls.
+      ELSIF waiter_pid IS NOT NULL AND polled_at - state.waiting_since > interval '8ms' THEN
         WITH RECURSIVE blockers (pid) AS (
-          SELECT unnest(pg_blocking_pids(landing_pid)) UNION SELECT unnest(pg_blocking_pids(pid)) FROM blockers)
-        SELECT FROM blockers WHERE pid = landing_pid)
-      THEN
-        cause := format('it was in a deadlock with process %s', waiter_pid);
+          SELECT unnest(pg_blocking_pids(guarded_pid)) UNION SELECT unnest(pg_blocking_pids(pid)) FROM blockers)
+        SELECT format('it was in a deadlock with process %s', waiter_pid) INTO cause FROM blockers WHERE pid = guarded_pid;
+      END IF;
+      IF cause IS NOT NULL THEN
+        interrupted_at := polled_at;
+        RAISE INFO '%', cause USING DETAIL = extract(epoch FROM waited) || 's';
+        -- This fails once finish_fence has passed.
+        may_cancel := pg_try_advisory_lock(-watch_key);
+        PERFORM pg_cancel_backend(guarded_pid) WHERE may_cancel;
+      END IF;
+    ELSE
+      has_terminated := waited >= wait_limit OR polled_at - interrupted_at > CASE
+        WHEN checker_pid IS NOT NULL AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL) THEN interval '8ms'
+        ELSE greatest(wait_limit, '250ms') END;
+      EXIT WHEN has_terminated;
+      -- A backend ignores a cancellation between two statements.
+      IF may_cancel AND (state.remaining_time IS NOT NULL OR waiter_pid IS NOT NULL OR state.waiting_since IS NOT NULL) THEN
+        PERFORM pg_cancel_backend(guarded_pid);
       END IF;
     END IF;
-    IF checker_pid IS NOT NULL THEN
-      cause := coalesce(cause, format('process %s had waited for nearly deadlock_timeout, and could have lost a deadlock', checker_pid));
-    ELSIF polled_at - waiting_since > lock_limit THEN
-      cause := 'another transaction held a lock that it needed';
-    ELSIF polled_at - started_at > time_limit THEN
-      cause := format('the transaction ran for longer than %s', time_limit);
-    END IF;
+    PERFORM set_config('lock_timeout', CASE WHEN cause IS NOT NULL THEN 1
+      ELSE greatest(1, least(4, ceil(date_part('epoch', interrupt_limit - waited) * 1000))) END::text, true);
   END LOOP;
-  PERFORM pg_terminate_backend(landing_pid);
+  IF has_terminated THEN
+    PERFORM pg_terminate_backend(guarded_pid);
+  END IF;
+  PERFORM pg_advisory_unlock_all();
 EXCEPTION WHEN query_canceled OR OTHERS THEN
-  PERFORM pg_terminate_backend(landing_pid);
+  PERFORM pg_terminate_backend(guarded_pid), pg_advisory_unlock_all();
+  has_terminated := true;
   cause := 'the watchdog failed: ' || SQLERRM;
 END $$;

@@ -1,4 +1,4 @@
-package landing
+package load
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// SampleInterval is the time between calls of [Lander.ObserveSchedulingDelay] or [Lander.ObserveLockQueues].
+	// SampleInterval is the time between calls of [Monitor.ObserveSchedulingDelay] or [Monitor.ObserveLockQueues].
 	SampleInterval   = 250 * time.Millisecond
 	delaySampleCount = 32
 	// toleratedDelay is the scheduling delay that the normal deadline leaves room for.
@@ -25,7 +25,7 @@ type delayMonitor struct {
 
 // ObserveSchedulingDelay takes one sample, which keeps a backend busy for 5 ms.
 // One goroutine calls it.
-func (l *Lander) ObserveSchedulingDelay(ctx context.Context) error {
+func (l *Monitor) ObserveSchedulingDelay(ctx context.Context) error {
 	var sample time.Duration
 	err := l.Pool.QueryRow(ctx, `SELECT pgland.measure_scheduling_delay()`).Scan(&sample)
 	if err == nil {
@@ -35,7 +35,7 @@ func (l *Lander) ObserveSchedulingDelay(ctx context.Context) error {
 }
 
 // GetSchedulingDelay returns about the 95th percentile of the recent samples.
-func (l *Lander) GetSchedulingDelay() time.Duration { return time.Duration(l.delay.delay.Load()) }
+func (l *Monitor) GetSchedulingDelay() time.Duration { return time.Duration(l.delay.delay.Load()) }
 
 func (m *delayMonitor) addSample(sample time.Duration) {
 	m.samples = append(m.samples[max(len(m.samples)-delaySampleCount+1, 0):], sample)

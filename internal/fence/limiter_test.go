@@ -1,4 +1,4 @@
-package landing
+package fence
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 func TestFencesOfABacklogAreEvenlySpaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fenceCount, fenceTime = 100, 10 * time.Millisecond
-		limiter, origin := newFenceLimiter(0.1, context.Cause), time.Now()
+		limiter, origin := newLimiter(0.1, context.Cause), time.Now()
 		var startTimes []time.Duration
 		var attempts sync.WaitGroup
 		for range fenceCount {

@@ -1,4 +1,4 @@
-package landing
+package fence
 
 import (
 	"context"
@@ -21,7 +21,9 @@ const (
 	// maxCharge is about the longest time that a fence can block customers. It is also
 	// how long an attempt that has not left its fence delays the next one.
 	maxCharge = 35 * time.Millisecond
-	allFences = math.MaxInt32
+	// backlogLifetime is how long customers can still be catching up after a fence.
+	backlogLifetime = time.Second
+	allFences       = math.MaxInt32
 )
 
 // timeBudget is a token bucket of fence time, which is charged after the fence.
@@ -45,9 +47,9 @@ func (b *timeBudget) charge(startedAt time.Time, duration time.Duration) {
 
 func (b *timeBudget) getDelay() time.Duration { return time.Until(b.paidAt.Add(-b.scale(b.burst))) }
 
-// fenceLimiter keeps a fence that closes the gate from overlapping any other,
+// limiter keeps an exclusive fence from overlapping any other,
 // and limits the share of time that fences take.
-type fenceLimiter struct {
+type limiter struct {
 	slots *semaphore.Weighted
 	// starts admits one attempt at a time to the budget. Otherwise all that wait
 	// would start together, before the first is charged.
@@ -60,8 +62,8 @@ type fenceLimiter struct {
 	average, peak timeBudget
 }
 
-func newFenceLimiter(share float64, waitForCustomers func(context.Context) error) *fenceLimiter {
-	return &fenceLimiter{
+func newLimiter(share float64, waitForCustomers func(context.Context) error) *limiter {
+	return &limiter{
 		slots: semaphore.NewWeighted(allFences), starts: semaphore.NewWeighted(1), waitForCustomers: waitForCustomers,
 		average: timeBudget{share: share, burst: fenceBurst}, peak: timeBudget{share: peakShareFactor * share, burst: peakBurst},
 	}
@@ -70,7 +72,7 @@ func newFenceLimiter(share float64, waitForCustomers func(context.Context) error
 // waitForBudget returns when fences are within their share. It is called before
 // the transaction begins, so no lock is held meanwhile. The caller calls finish
 // after its fence.
-func (l *fenceLimiter) waitForBudget(ctx context.Context) (finish func(), err error) {
+func (l *limiter) waitForBudget(ctx context.Context) (finish func(), err error) {
 	if err := l.starts.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -89,21 +91,21 @@ func (l *fenceLimiter) waitForBudget(ctx context.Context) (finish func(), err er
 	return finish, nil
 }
 
-func (l *fenceLimiter) getDelay() time.Duration {
+func (l *limiter) getDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return max(l.average.getDelay(), l.peak.getDelay())
 }
 
-func (l *fenceLimiter) hasRecentFence() bool {
+func (l *limiter) hasRecentFence() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return time.Since(l.average.paidAt) < maxDrainWait
+	return time.Since(l.average.paidAt) < backlogLifetime
 }
 
 // fenceTurn is one fence's right to run.
 type fenceTurn struct {
-	limiter   *fenceLimiter
+	limiter   *limiter
 	weight    int64
 	isCharged bool
 	enteredAt time.Time
@@ -113,9 +115,9 @@ type fenceTurn struct {
 }
 
 // enter waits for a fence's turn. The caller calls leave once its locks are released.
-func (l *fenceLimiter) enter(ctx context.Context, closesGate, isCharged bool) (*fenceTurn, error) {
+func (l *limiter) enter(ctx context.Context, isExclusive, isCharged bool) (*fenceTurn, error) {
 	turn := &fenceTurn{limiter: l, weight: 1, isCharged: isCharged}
-	if closesGate {
+	if isExclusive {
 		turn.weight = allFences
 	}
 	err := l.slots.Acquire(ctx, turn.weight)

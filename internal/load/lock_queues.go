@@ -1,4 +1,4 @@
-package landing
+package load
 
 import (
 	"context"
@@ -37,7 +37,7 @@ func countRowWaiters(ctx context.Context, querier catalog.Querier) (count int64,
 }
 
 // ObserveLockQueues takes one sample. One goroutine calls it every [SampleInterval].
-func (l *Lander) ObserveLockQueues(ctx context.Context) error {
+func (l *Monitor) ObserveLockQueues(ctx context.Context) error {
 	count, err := countRowWaiters(ctx, l.Pool)
 	if m := &l.queues; err == nil {
 		m.samples = append(m.samples[max(len(m.samples)-queueSampleCount+1, 0):], count)
@@ -46,13 +46,13 @@ func (l *Lander) ObserveLockQueues(ctx context.Context) error {
 	return err
 }
 
-func (l *Lander) hasLongLockQueues(ctx context.Context) (bool, error) {
+func (l *Monitor) hasLongLockQueues(ctx context.Context) (bool, error) {
 	count, err := countRowWaiters(ctx, l.Pool)
 	return count > 2*l.queues.usualCount.Load()+toleratedWaiterCount, err
 }
 
-// waitForLockQueues returns when the queues have their usual length, or after maxDrainWait.
-func (l *Lander) waitForLockQueues(ctx context.Context) error {
+// WaitForDrain returns when the queues have their usual length, or after maxDrainWait.
+func (l *Monitor) WaitForDrain(ctx context.Context) error {
 	for startedAt := time.Now(); time.Since(startedAt) < maxDrainWait; {
 		if areLong, err := l.hasLongLockQueues(ctx); err != nil || !areLong {
 			return err

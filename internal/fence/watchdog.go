@@ -1,0 +1,187 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// WatchdogApplicationName identifies watchdog sessions in pg_stat_activity.
+const WatchdogApplicationName = "pgland_watchdog"
+
+// watchdog is a service session that runs pgland.watch_transaction beside one
+// guarded transaction at a time.
+type watchdog struct {
+	connection *pgx.Conn
+	// started receives the notice that the function sends first.
+	started chan string
+	// deadlockTimeout is the text of that notice. A runner's own setting differs.
+	deadlockTimeout string
+
+	mutex sync.Mutex
+	// interruptContext ends when the notice of lastInterrupt arrives.
+	interruptContext context.Context
+	signalInterrupt  context.CancelFunc
+	lastInterrupt    interrupt
+}
+
+// interrupt is a cancellation of the guarded transaction by the watchdog.
+type interrupt struct {
+	cause        string
+	customerWait time.Duration
+}
+
+// watchdogLimits are the times after which the watchdog ends a transaction.
+type watchdogLimits struct {
+	// wait limits another session's wait for the transaction.
+	wait time.Duration
+	// lock limits the transaction's own wait for one lock.
+	lock        time.Duration
+	transaction time.Duration
+}
+
+// watchdogReport is the result of pgland.watch_transaction.
+type watchdogReport struct {
+	// cause is empty unless the transaction ended after an interrupt that no try handled.
+	cause         string
+	hasTerminated bool
+	// blockerPID is the last process for which the transaction waited, or 0.
+	blockerPID int32
+	err        error
+}
+
+func connectWatchdog(ctx context.Context, database Database) (*watchdog, error) {
+	config, err := database.GetConnConfig()
+	if err != nil {
+		return nil, err
+	}
+	w := &watchdog{started: make(chan string, 1)}
+	w.resetInterrupt()
+	config.OnNotice = w.handleNotice
+	config.RuntimeParams["application_name"] = WatchdogApplicationName
+	for _, name := range []string{"statement_timeout", "transaction_timeout", "idle_session_timeout", "client_connection_check_interval"} {
+		config.RuntimeParams[name] = "0"
+	}
+	w.connection, err = pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("connect the watchdog: %w", err)
+	}
+	// The first poll compiles and plans, which must not happen while a customer waits.
+	_, err = w.connection.Exec(ctx, `SELECT pgland.inspect_locks(0, 0), pgland.find_due_deadlock_check('1s', '0')`)
+	if err != nil {
+		closeConnection(w.connection)
+		return nil, fmt.Errorf("prepare the watchdog: %w", err)
+	}
+	return w, nil
+}
+
+// handleNotice takes the notice of an interrupt, whose detail is the customer's wait, or that of the start.
+func (w *watchdog) handleNotice(_ *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.SeverityUnlocalized != "INFO" {
+		return
+	}
+	if notice.Detail == "" {
+		w.started <- notice.Message
+		return
+	}
+	customerWait, _ := time.ParseDuration(notice.Detail) // The function formats a valid duration.
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.lastInterrupt = interrupt{cause: notice.Message, customerWait: customerWait}
+	w.signalInterrupt()
+}
+
+func (w *watchdog) getInterruptContext() context.Context {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.interruptContext
+}
+
+// resetInterrupt returns the last interrupt, and prepares for the next.
+func (w *watchdog) resetInterrupt() interrupt {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.interruptContext, w.signalInterrupt = context.WithCancel(context.Background())
+	return w.lastInterrupt
+}
+
+// takeInterrupt waits for the notice of an interrupt that the database has reported.
+func (w *watchdog) takeInterrupt(ctx context.Context) (interrupt, error) {
+	select {
+	case <-w.getInterruptContext().Done():
+		return w.resetInterrupt(), nil
+	case <-ctx.Done():
+		return interrupt{}, ctx.Err()
+	}
+}
+
+// start calls the watchdog for the transaction that holds watchKey or is about to.
+// Its report arrives when that ends. If the watchdog's own session fails, abort
+// is called.
+func (w *watchdog) start(ctx context.Context, guardedPID uint32, watchKey int64, limits watchdogLimits, abort func()) <-chan watchdogReport {
+	w.resetInterrupt()
+	w.started = make(chan string, 1)
+	finished := make(chan watchdogReport, 1)
+	go func() {
+		var report watchdogReport
+		report.err = w.connection.QueryRow(ctx, `
+			SELECT coalesce(cause, ''), has_terminated, coalesce(blocker_pid, 0) FROM pgland.watch_transaction($1, $2, $3, $4, $5, $6)`,
+			guardedPID, watchKey, getInterruptTime(limits.wait), limits.wait, limits.lock, limits.transaction,
+		).Scan(&report.cause, &report.hasTerminated, &report.blockerPID)
+		if report.err != nil {
+			abort()
+		}
+		finished <- report
+		close(finished)
+	}()
+	return finished
+}
+
+// waitUntilStarted returns nil once the watchdog is running inside the database.
+func (w *watchdog) waitUntilStarted(reports <-chan watchdogReport) error {
+	select {
+	case w.deadlockTimeout = <-w.started:
+		return nil
+	case report := <-reports:
+		return errors.Join(errors.New("the watchdog ended before the transaction started"), report.err)
+	}
+}
+
+// watchdogPool keeps watchdogs between transactions.
+type watchdogPool struct {
+	mutex sync.Mutex
+	idle  []*watchdog
+}
+
+// acquire returns the most recently used watchdog, or a new one.
+func (p *watchdogPool) acquire(ctx context.Context, database Database) (*watchdog, error) {
+	p.mutex.Lock()
+	if len(p.idle) == 0 {
+		p.mutex.Unlock()
+		return connectWatchdog(ctx, database)
+	}
+	defer p.mutex.Unlock()
+	last := p.idle[len(p.idle)-1]
+	p.idle = p.idle[:len(p.idle)-1]
+	return last, nil
+}
+
+func (p *watchdogPool) release(w *watchdog) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !w.connection.IsClosed() {
+		p.idle = append(p.idle, w)
+	}
+}
+
+func (p *watchdogPool) close() {
+	for _, w := range p.idle {
+		closeConnection(w.connection)
+	}
+	p.idle = nil
+}
