@@ -56,10 +56,9 @@ func TestOnlyLandingsThatBlockCustomersWaitForCPUTime(t *testing.T) {
 	}
 	_, err := h.api.RequestLanding(h.ctx, gated.ID)
 	require.NoError(t, err)
-	const isWaitingSQL = "SELECT progress LIKE '%max_scheduling_delay%' FROM pgland.proposals WHERE id = $1"
-	h.waitForSQL(isWaitingSQL, gated.ID)
+	h.waitForProgress(gated.ID, "max_scheduling_delay")
 	landed, err := h.api.Land(h.ctx, keyed.ID, nil)
 	require.NoError(t, err)
 	require.Equal(t, model.StateLanded, landed.State)
-	h.waitForSQL(isWaitingSQL, gated.ID)
+	h.waitForProgress(gated.ID, "max_scheduling_delay")
 }

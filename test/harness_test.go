@@ -6,6 +6,8 @@ package test
 
 import (
 	"context"
+	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -101,12 +103,34 @@ func (h *harness) logProposalsOnFailure() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
-	rows, _ := h.database.Query(ctx, `
-		SELECT concat_ws(E'\n', id, state, progress,
-			(SELECT string_agg(left(attempt::text, 400), E'\n' ORDER BY sequence_number) FROM pgland.attempts WHERE proposal_id = id))
-		FROM pgland.proposals WHERE state <> 'landed' ORDER BY sequence_number DESC LIMIT 3`)
-	proposals, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	h.t.Logf("proposals that did not land (error: %v):\n%s", err, strings.Join(proposals, "\n\n"))
+	rows, _ := h.database.Query(ctx, `SELECT id FROM pgland.proposals WHERE state <> 'landed' ORDER BY sequence_number DESC LIMIT 3`)
+	ids, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	h.t.Logf("proposals that did not land (error: %v):", err)
+	for _, id := range ids {
+		proposal, err := h.api.GetProposal(ctx, id)
+		if err != nil {
+			h.t.Log(id, err)
+			continue
+		}
+		h.t.Log(id, proposal.State, proposal.Progress)
+		for _, attempt := range proposal.Attempts {
+			h.t.Logf("%.400s", fmt.Sprint(attempt))
+		}
+	}
+}
+
+func (h *harness) getProgress(id string) string {
+	h.t.Helper()
+	proposal, err := h.api.GetProposal(h.ctx, id)
+	require.NoError(h.t, err)
+	return proposal.Progress
+}
+
+func (h *harness) waitForProgress(id, pattern string) {
+	h.t.Helper()
+	for expected := regexp.MustCompile(pattern); !expected.MatchString(h.getProgress(id)); {
+		time.Sleep(pollInterval)
+	}
 }
 
 func (h *harness) restartServer(failpoints ...string) {

@@ -121,7 +121,7 @@ func TestPausedShadowLandingLetsSmallProposalsLand(t *testing.T) {
 		_, err := h.api.Pause(h.ctx, id)
 		require.NoError(t, err)
 		landing := h.startLanding(source, id)
-		h.waitForSQL("SELECT progress LIKE 'staged 0% of about % rows; paused by %' FROM pgland.proposals WHERE id = $1", id)
+		h.waitForProgress(id, "^staged 0% of about .* rows; paused by ")
 		return id, landing
 	}
 	id, landing := startPaused(fmt.Sprintf(addPointsFormat, 1))

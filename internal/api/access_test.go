@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -33,14 +34,17 @@ func (f *fixture) storeVerdict(t *testing.T, refusal *model.Refusal) (id string)
 	if refusal != nil {
 		state = model.StateRefused
 	}
-	_, err := f.Connect(t).Exec(t.Context(), `
+	cipher, err := vault.LoadCipher(t.Context(), f.Connect(t))
+	require.NoError(t, err)
+	content := cipher.EncryptEffects(result.Effects[0].Samples).Contents[0]
+	_, err = f.Connect(t).Exec(t.Context(), `
 		WITH proposal AS (UPDATE pgland.proposals SET state = $2, progress = $7 WHERE id = $1),
 		rehearsal AS (INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence, confirmed) VALUES ($1, 1, $3, '{}', true)),
 		attempt AS (INSERT INTO pgland.attempts (proposal_id, attempt) VALUES ($1, $4)),
 		verdict AS (INSERT INTO pgland.verdicts (proposal_id, state, refusal, result, confirmed) VALUES ($1, $2, $5, $6, true))
-		INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, state, ordinal, attempt_count, last_error)
-		SELECT 'email', $7, to_jsonb($7::text), $1, 'in_doubt', 1, 1, $7 WHERE $2 = 'landed'`,
-		id, state, model.Rehearsal{Result: result}, attempt, refusal, result, privateText)
+		INSERT INTO pgland.effects (destination, key_digest, content, proposal_id, state, ordinal, attempt_count, last_error)
+		SELECT 'email', $7, $8, $1, 'in_doubt', 1, 1, $7 WHERE $2 = 'landed'`,
+		id, state, model.Rehearsal{Result: result}, attempt, refusal, result, privateText, content)
 	require.NoError(t, err)
 	return id
 }

@@ -184,7 +184,7 @@ func TestApprovalIsBoundToTheFileAndTheCounts(t *testing.T) {
 	}
 
 	for _, update := range []string{
-		`UPDATE pgland.proposals SET source = source || ' ' WHERE id = '%s'`,
+		`UPDATE pgland.proposals SET source_hash = reverse(source_hash) WHERE id = '%s'`,
 		`UPDATE pgland.rehearsals SET report = jsonb_set(report, '{result,tables,0,updated}', '9') WHERE proposal_id = '%s'`,
 	} {
 		proposal := f.rehearse(t, client.Submission{Source: validSource}, newResult(1))

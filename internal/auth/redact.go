@@ -1,6 +1,9 @@
 package auth
 
-import "github.com/pgland/pgland/model"
+import (
+	"github.com/pgland/pgland/internal/vault"
+	"github.com/pgland/pgland/model"
+)
 
 // redactedMessage replaces a refusal's message, which can quote row values.
 const redactedMessage = "the details are visible only to members of the proposal's role"
@@ -19,47 +22,20 @@ func (p *Principal) FilterProposal(proposal *model.Proposal) *model.Proposal {
 		Version: proposal.Version, Submitter: proposal.Submitter, Role: proposal.Role, LandRequested: proposal.LandRequested,
 		SubmittedAt: proposal.SubmittedAt, Deadline: proposal.Deadline, Approval: proposal.Approval, Redacted: true,
 	}
-	if rehearsal := proposal.Rehearsal; rehearsal != nil {
-		redacted.Rehearsal = &model.Rehearsal{
-			BranchPoint: rehearsal.BranchPoint, BranchHost: rehearsal.BranchHost,
-			ReadTables: rehearsal.ReadTables, Result: *redactResult(&rehearsal.Result),
-		}
+	if proposal.Rehearsal != nil {
+		redacted.Rehearsal = new(vault.RedactRehearsal(*proposal.Rehearsal))
 	}
 	for _, attempt := range proposal.Attempts {
-		redacted.Attempts = append(redacted.Attempts, model.Attempt{
-			Stage: attempt.Stage, StartedAt: attempt.StartedAt, DurationMilliseconds: attempt.DurationMilliseconds, Outcome: attempt.Outcome,
-		})
+		redacted.Attempts = append(redacted.Attempts, vault.RedactAttempt(attempt))
 	}
 	if verdict := proposal.Verdict; verdict != nil {
 		redacted.Verdict = &model.Verdict{
 			DecidedAt: verdict.DecidedAt, ExecutedAt: verdict.ExecutedAt, TransactionID: verdict.TransactionID,
-			FenceMilliseconds: verdict.FenceMilliseconds, Result: redactResult(verdict.Result),
+			FenceMilliseconds: verdict.FenceMilliseconds, Result: vault.RedactResult(verdict.Result),
 		}
 		if verdict.Refusal != nil {
 			redacted.Verdict.Refusal = &model.Refusal{Reason: verdict.Refusal.Reason, Message: redactedMessage}
 		}
-	}
-	return redacted
-}
-
-func redactResult(result *model.Result) *model.Result {
-	if result == nil {
-		return nil
-	}
-	redacted := &model.Result{
-		Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: []model.EffectResult{},
-		DurationMilliseconds: result.DurationMilliseconds,
-	}
-	for _, table := range result.Tables {
-		redacted.Tables = append(redacted.Tables, model.TableResult{Table: table.Table, Inserted: table.Inserted, Updated: table.Updated, Deleted: table.Deleted})
-	}
-	for _, check := range result.Checks {
-		redacted.Checks = append(redacted.Checks, model.CheckResult{Name: check.Name, Passed: check.Passed})
-	}
-	for _, effects := range result.Effects {
-		redacted.Effects = append(redacted.Effects, model.EffectResult{
-			Destination: effects.Destination, Count: effects.Count, ReusedCount: effects.ReusedCount, ConflictCount: effects.ConflictCount,
-		})
 	}
 	return redacted
 }

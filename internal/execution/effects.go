@@ -2,13 +2,17 @@ package execution
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -135,9 +139,10 @@ func ChunkEffects(effects []model.Effect) (chunks [][]model.Effect) {
 // destination, the number that earlier proposals have released.
 func (t *Transaction) QueueEffects(batch *pgx.Batch, proposalID string, effects []model.Effect, reusedCounts map[string]int64) {
 	for _, chunk := range ChunkEffects(effects) {
-		columns, destination := SplitEffects(chunk), chunk[0].Destination
+		columns := t.options.Cipher.EncryptEffects(chunk)
+		destination := chunk[0].Destination
 		batch.Queue(`SELECT pgland.insert_effects($1, $2, $3, $4, $5, $6)`,
-			t.Secret, proposalID, destination, columns.Keys, columns.Payloads, t.queuedEffectCounts[destination],
+			t.Secret, proposalID, destination, columns.KeyDigests, columns.Contents, t.queuedEffectCounts[destination],
 		).QueryRow(func(row pgx.Row) error {
 			var reusedCount int64
 			err := row.Scan(&reusedCount)
@@ -148,16 +153,18 @@ func (t *Transaction) QueueEffects(batch *pgx.Batch, proposalID string, effects 
 	}
 }
 
-// EffectColumns holds effects as parallel arrays, for a query's parameters.
-type EffectColumns struct{ Destinations, Keys, Payloads []string }
+// GetCipher returns Options.Cipher.
+func (t *Transaction) GetCipher() *vault.Cipher { return t.options.Cipher }
 
-// SplitEffects returns the fields of effects as columns.
-func SplitEffects(effects []model.Effect) EffectColumns {
-	var columns EffectColumns
-	for _, effect := range effects {
-		columns.Destinations = append(columns.Destinations, effect.Destination)
-		columns.Keys = append(columns.Keys, effect.IdempotencyKey)
-		columns.Payloads = append(columns.Payloads, string(effect.Payload))
+// translateEffectConflict turns the error of pgland.insert_effects into a refusal.
+func (t *Transaction) translateEffectConflict(err error) error {
+	databaseError, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || databaseError.Code != sqlstate.EffectConflict {
+		return err
 	}
-	return columns
+	var effect model.Effect
+	if err := t.options.Cipher.DecryptEffect([]byte(databaseError.Detail), &effect); err != nil {
+		return err
+	}
+	return NewEffectConflict(databaseError.TableName, effect.IdempotencyKey)
 }

@@ -19,8 +19,6 @@ func translateError(err error) error {
 	switch {
 	case ok && databaseError.Code == sqlstate.Unsupported:
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
-	case ok && databaseError.Code == sqlstate.EffectConflict:
-		return NewEffectConflict(databaseError.TableName, databaseError.Detail)
 	}
 	return err
 }

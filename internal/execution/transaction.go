@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -27,6 +28,8 @@ type Options struct {
 	WatchKey int64
 	// ValidateEffect returns an error for an effect that cannot be delivered.
 	ValidateEffect func(model.Effect) error
+	// Cipher encrypts what a landing stores. A rehearsal needs none.
+	Cipher *vault.Cipher
 }
 
 // NewWatchKey returns a value for Options.WatchKey.
@@ -146,7 +149,7 @@ func (t *Transaction) GetCaptureNumber() int64 { return t.capture.lastNumber }
 
 // Send executes batch in one round trip, up to its first error.
 func (t *Transaction) Send(ctx context.Context, batch *pgx.Batch) error {
-	return translateError(t.session.connection.SendBatch(ctx, batch).Close())
+	return translateError(t.translateEffectConflict(t.session.connection.SendBatch(ctx, batch).Close()))
 }
 
 func (t *Transaction) queueStep(batch *pgx.Batch, step Step, readRows func(pgx.Rows) error) {

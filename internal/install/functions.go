@@ -27,10 +27,10 @@ const (
 
 // functionScripts define the functions, views, triggers and privileges. All of them
 // run again, in the order of their names, when one has changed.
-var (
-	functionScripts  = readScripts("functions/*.sql")
-	functionChecksum = computeChecksum(functionScripts...)
-)
+var functionScripts = readScripts("functions/*.sql")
+
+// FunctionChecksum identifies this build's functions in the table pgland.function_set.
+var FunctionChecksum = computeChecksum(functionScripts...)
 
 // definition is one statement of a function file.
 type definition struct {
@@ -95,8 +95,12 @@ func installFunctions(ctx context.Context, transaction pgx.Tx) error {
 			return fmt.Errorf("apply %s %s: %w", definition.path, definition.objectName, err)
 		}
 	}
-	_, err = transaction.Exec(ctx, `INSERT INTO pgland.function_set (checksum) VALUES ($1)
-		ON CONFLICT (is_singleton) DO UPDATE SET checksum = excluded.checksum`, functionChecksum)
+	return nil
+}
+
+// saveFunctionChecksum lets the servers of this build work. It is an installation's last step.
+func saveFunctionChecksum(ctx context.Context, connection *pgx.Conn) error {
+	_, err := connection.Exec(ctx, `INSERT INTO pgland.function_set (checksum) VALUES ($1) ON CONFLICT DO NOTHING`, FunctionChecksum)
 	return err
 }
 

@@ -95,7 +95,13 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	if err != nil {
 		return summary, err
 	}
-	return summary, dropRemovedObjects(ctx, connection)
+	if err := dropRemovedObjects(ctx, connection); err != nil {
+		return summary, err
+	}
+	if err := encryptStoredValues(ctx, connection); err != nil {
+		return summary, err
+	}
+	return summary, saveFunctionChecksum(ctx, connection)
 }
 
 // installSchema does everything but the enrolment of tables.

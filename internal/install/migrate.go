@@ -21,6 +21,14 @@ var sqlFiles embed.FS
 // migrations create and alter tables. A released migration is never edited.
 var migrations = readScripts("migrations/*.sql")
 
+// fenceOldServersSQL ends the work of servers of another build, which exit only after
+// a moment. They lose their leases and can claim no others. The new schema version
+// invalidates the staging jobs that their functions created.
+const fenceOldServersSQL = `
+	DELETE FROM pgland.function_set;
+	UPDATE pgland.proposals SET lease_owner = NULL, lease_token = lease_token + 1 WHERE state IN ('rehearsing', 'sealing', 'landing');
+	SELECT pgland.defer_gate_trigger(), pgland.record_schema_change()`
+
 type script struct{ path, sql string }
 
 // readScripts returns the embedded files that match pattern, in the order of their names.
@@ -75,8 +83,7 @@ func upgradeSchema(ctx context.Context, transaction pgx.Tx, summary *Summary) er
 		return err
 	}
 	summary.HasReplacedFunctions = true
-	// The new schema version invalidates the staging jobs that other functions created.
-	finalSQL := `SELECT pgland.defer_gate_trigger(), pgland.record_schema_change()`
+	finalSQL := fenceOldServersSQL
 	if installedVersion == 0 {
 		finalSQL = `SELECT pgland.reset_origin()`
 	}

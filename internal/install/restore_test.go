@@ -16,9 +16,9 @@ import (
 const (
 	// openWorkSQL adds one open proposal, and one effect in each of three states.
 	openWorkSQL = `
-		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, source, min_lsn, deadline)
+		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline)
 		VALUES ('open', 'author', 'key', 'app', '', 'SELECT', 'FF/0', 'infinity');
-		INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal, state)
+		INSERT INTO pgland.effects (destination, key_digest, content, proposal_id, ordinal, state)
 		SELECT 'email', state, '{}', 'earlier', 1, state FROM unnest('{pending, submitting, delivered}'::text[]) state`
 
 	listPrivilegesSQL = `

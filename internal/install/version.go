@@ -12,7 +12,7 @@ import (
 )
 
 // ErrOtherFunctions means that another build of pgland installed the database functions.
-var ErrOtherFunctions = errors.New("the functions in the schema pgland belong to another build of pgland: run this program's `pgland init`")
+var ErrOtherFunctions = errors.New("the functions in the schema pgland belong to another build, or their installation has not finished: run this program's `pgland init`")
 
 // ErrNotInstalled means that the database has no schema pgland.
 var ErrNotInstalled = errors.New("pgland is not installed in this database: run `pgland init`")
@@ -50,7 +50,7 @@ func checkTables(ctx context.Context, querier catalog.Querier) error {
 
 func checkFunctions(ctx context.Context, querier catalog.Querier) error {
 	var isCurrent bool
-	err := querier.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.function_set WHERE checksum = $1)`, functionChecksum).Scan(&isCurrent)
+	err := querier.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.function_set WHERE checksum = $1)`, FunctionChecksum).Scan(&isCurrent)
 	if err == nil && !isCurrent {
 		return ErrOtherFunctions
 	}

@@ -81,6 +81,10 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 		Connection: a.session.GetConnection(), UpdatesRows: !a.plan.isStaged,
 		Begin: func(ctx context.Context, watchKey int64) (err error) {
 			options.WatchKey = watchKey
+			options.Cipher, err = a.lander.Pool.GetCipher(ctx)
+			if err != nil {
+				return err
+			}
 			a.transaction, err = a.session.Begin(ctx, a.plan.program, options)
 			return err
 		},

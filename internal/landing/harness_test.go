@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -200,6 +201,9 @@ func (f *fixture) write(sql string) {
 func (f *fixture) queryText(sql string) (text string) {
 	f.t.Helper()
 	connection := f.Connect(f.t)
+	if strings.Contains(sql, "decrypted_effects") {
+		installtest.DecryptEffects(f.t, connection)
+	}
 	require.NoError(f.t, connection.QueryRow(f.t.Context(), `SELECT (`+sql+`)::text`).Scan(&text))
 	require.NoError(f.t, connection.Close(f.t.Context()))
 	return text

@@ -141,7 +141,7 @@ func TestBusyRowsAreDeferredIntoTheFence(t *testing.T) {
 			require.NoError(t, f.attemptOnce(request))
 			stop()
 			assert.Equal(t, f.queryText(`SELECT 100 * 1000100 + count(*) FROM notes WHERE account_id = 0`), f.queryText(`SELECT sum(balance) FROM accounts`))
-			assert.Equal(t, "100", f.queryText(`SELECT count(*) FROM accounts a JOIN pgland.effects e
+			assert.Equal(t, "100", f.queryText(`SELECT count(*) FROM accounts a JOIN decrypted_effects e
 				ON e.idempotency_key = 'credit-' || a.id AND e.payload = to_jsonb(a.status) WHERE status = (SELECT status FROM accounts WHERE id = 2)`))
 		})
 	}

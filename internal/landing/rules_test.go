@@ -29,7 +29,7 @@ func TestLandingReexecutesOnCurrentRows(t *testing.T) {
 
 			assert.Equal(t, slowIndexes == nil, landed.Strategy == model.StrategyDirect)
 			assert.Equal(t, "75", f.queryText(`SELECT balance FROM accounts WHERE id = 1`))
-			assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM ledger l FULL JOIN pgland.effects e ON e.idempotency_key = 'refund-' || l.id
+			assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM ledger l FULL JOIN decrypted_effects e ON e.idempotency_key = 'refund-' || l.id
 				WHERE coalesce(l.amount, -1) < 0 AND (e.payload ->> 'amount')::int IS DISTINCT FROM l.amount`))
 			result := landed.Verdict.Result
 			require.Len(t, result.Tables, 2)
@@ -170,7 +170,7 @@ func TestManyEffectsAreInsertedInOrder(t *testing.T) {
 			f.requireLanded(f.prepare(fmt.Sprintf(source, 991), slowIndexes...))
 			landed := f.requireLanded(f.prepare(fmt.Sprintf(source, 1), slowIndexes...))
 			assert.EqualValues(t, 10, landed.Verdict.Result.Effects[0].ReusedCount)
-			assert.Equal(t, "990", f.queryText(`SELECT count(*) FROM pgland.effects WHERE idempotency_key = 'k' || ordinal`))
+			assert.Equal(t, "990", f.queryText(`SELECT count(*) FROM decrypted_effects WHERE idempotency_key = 'k' || ordinal`))
 		})
 	}
 }

@@ -49,7 +49,7 @@ func TestRowImagesIgnoreOutputSettings(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, schema)
 			f.requireLanded(f.prepare(test.change + ";\n-- pgland:effect webhook\nSELECT 'k' AS idempotency_key, to_jsonb(" + test.column + ") AS payload FROM pgland_new.invoices"))
-			assert.Equal(t, f.queryText(`SELECT to_jsonb(`+test.column+`) FROM invoices`), f.queryText(`SELECT payload FROM pgland.effects`))
+			assert.Equal(t, f.queryText(`SELECT to_jsonb(`+test.column+`) FROM invoices`), f.queryText(`SELECT payload FROM decrypted_effects`))
 		})
 	}
 }
@@ -64,7 +64,7 @@ func TestLastvalIsThatOfTheProposalsOwnSequence(t *testing.T) {
 				-- pgland:effect webhook
 				SELECT 'second' AS idempotency_key, to_jsonb(lastval()) AS payload`, slowIndexes...))
 			assert.Equal(t, f.queryText(`SELECT id FROM ledger WHERE account_id = 9`), f.queryText(`SELECT string_agg(value, ' ') FROM (
-				SELECT note FROM notes WHERE account_id = 9 UNION SELECT payload::text FROM pgland.effects) landed (value)`))
+				SELECT note FROM notes WHERE account_id = 9 UNION SELECT payload::text FROM decrypted_effects) landed (value)`))
 		})
 	}
 }

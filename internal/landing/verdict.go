@@ -2,7 +2,6 @@ package landing
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/model"
 )
 
@@ -45,23 +43,23 @@ func (a *attempt) queueVerdict(batch *pgx.Batch, fenceStartedAt time.Time) error
 	for index, summary := range result.Effects {
 		result.Effects[index].ReusedCount += a.reusedCounts[summary.Destination]
 	}
-	resultJSON, err := json.Marshal(result)
+	resultJSON, err := a.transaction.GetCipher().EncryptResult(result)
 	if err != nil {
 		return err
 	}
-	attemptsJSON, err := json.Marshal(append(slices.Clip(a.unsavedAttempts), a.describe(nil)))
+	attemptsJSON, err := a.transaction.GetCipher().EncryptAttempts(append(slices.Clip(a.unsavedAttempts), a.describe(nil)))
 	if err != nil {
 		return err
 	}
 	arguments := []any{a.transaction.Secret, a.request.Lease.ProposalID, string(resultJSON), string(attemptsJSON), fenceStartedAt}
 	var reusedCounts []string
 	for _, summary := range result.Effects {
-		columns := execution.SplitEffects(slices.DeleteFunc(slices.Clone(effects), func(effect model.Effect) bool {
+		columns := a.transaction.GetCipher().EncryptEffects(slices.DeleteFunc(slices.Clone(effects), func(effect model.Effect) bool {
 			return effect.Destination != summary.Destination
 		}))
 		count := len(arguments)
 		reusedCounts = append(reusedCounts, fmt.Sprintf("coalesce(pgland.insert_effects($1, $2, $%d, $%d, $%d), 0)", count+1, count+2, count+3))
-		arguments = append(arguments, summary.Destination, columns.Keys, columns.Payloads)
+		arguments = append(arguments, summary.Destination, columns.KeyDigests, columns.Contents)
 	}
 	batch.Queue(`SELECT pgland.insert_landed_verdict($1, $2, $3, $4, $5, ARRAY[`+strings.Join(reusedCounts, ", ")+`]::pg_catalog.int8[])`, arguments...)
 	return nil

@@ -30,7 +30,7 @@ var (
 // The queries show only effects with a confirmed verdict. Any other would reveal
 // a landing that a failover can still remove.
 const selectDeliveriesQuery = `
-SELECT sequence_number, proposal_id, destination, idempotency_key, payload,
+SELECT sequence_number, proposal_id, destination, content,
        CASE state WHEN 'submitting' THEN 'pending' ELSE state END, attempt_count, last_error, created_at,
        CASE state WHEN 'pending' THEN greatest(next_attempt_at, created_at) END, delivered_at, resolved_by
 FROM pgland.effects e WHERE ` + isConfirmedCondition
@@ -74,11 +74,10 @@ func (o *Outbox) ListDeliveries(ctx context.Context, filter Filter) (model.Deliv
 		return model.DeliveryPage{}, fmt.Errorf("%w: limit %d is not between 1 and %d", ErrInvalidArgument, limit, MaxPageSize)
 	}
 	// An unnamed statement is planned for its values, which removes unused filters.
-	rows, _ := o.pool.Query(ctx, selectDeliveriesQuery+` AND `+stateCondition+`
+	deliveries, err := o.queryDeliveries(ctx, stateCondition+`
 		AND ($1 = '' OR proposal_id = $1)
 		AND sequence_number > $2 ORDER BY sequence_number LIMIT $3`,
 		pgx.QueryExecModeCacheDescribe, filter.ProposalID, filter.AfterID, limit+1)
-	deliveries, err := pgx.CollectRows(rows, scanDelivery)
 	if err != nil {
 		return model.DeliveryPage{}, fmt.Errorf("list deliveries: %w", err)
 	}
@@ -90,21 +89,31 @@ func (o *Outbox) ListDeliveries(ctx context.Context, filter Filter) (model.Deliv
 
 // GetDelivery returns one delivery, or [ErrDeliveryNotFound].
 func (o *Outbox) GetDelivery(ctx context.Context, id int64) (model.Delivery, error) {
-	rows, _ := o.pool.Query(ctx, selectDeliveriesQuery+` AND sequence_number = $1`, id)
-	delivery, err := pgx.CollectOneRow(rows, scanDelivery)
-	if errors.Is(err, pgx.ErrNoRows) {
+	deliveries, err := o.queryDeliveries(ctx, `sequence_number = $1`, id)
+	if err == nil && len(deliveries) == 0 {
 		err = ErrDeliveryNotFound
 	}
 	if err != nil {
 		return model.Delivery{}, fmt.Errorf("get delivery %d: %w", id, err)
 	}
-	return delivery, nil
+	return deliveries[0], nil
 }
 
-func scanDelivery(row pgx.CollectableRow) (d model.Delivery, err error) {
-	err = row.Scan(&d.ID, &d.ProposalID, &d.Destination, &d.IdempotencyKey, &d.Payload, &d.State, &d.AttemptCount, &d.LastError,
-		&d.CreatedAt, (*zeronull.Timestamptz)(&d.NextAttemptAt), (*zeronull.Timestamptz)(&d.DeliveredAt), &d.ResolvedBy)
-	return d, err
+func (o *Outbox) queryDeliveries(ctx context.Context, condition string, arguments ...any) ([]model.Delivery, error) {
+	cipher, err := o.pool.GetCipher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rows, _ := o.pool.Query(ctx, selectDeliveriesQuery+` AND `+condition, arguments...)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (d model.Delivery, err error) {
+		var content []byte
+		err = row.Scan(&d.ID, &d.ProposalID, &d.Destination, &content, &d.State, &d.AttemptCount, &d.LastError,
+			&d.CreatedAt, (*zeronull.Timestamptz)(&d.NextAttemptAt), (*zeronull.Timestamptz)(&d.DeliveredAt), &d.ResolvedBy)
+		if err == nil {
+			err = errors.Join(cipher.DecryptEffect(content, &d.Effect), cipher.DecryptText(&d.LastError))
+		}
+		return d, err
+	})
 }
 
 // CountDeliveries counts the deliveries of one proposal. With an empty

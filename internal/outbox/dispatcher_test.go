@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -219,7 +220,8 @@ func BenchmarkLatency(b *testing.B) {
 				defer func() { _ = landing.Rollback(b.Context()) }()
 				_, err = landing.Exec(b.Context(), `SET LOCAL idle_in_transaction_session_timeout = 0`)
 				require.NoError(b, err)
-				_, err = landing.Exec(b.Context(), landingSQL, "large", "webhook", emailPayload, backlogCount)
+				columns := f.encryptEffects(b, "large", emailPayload, backlogCount)
+				_, err = landing.Exec(b.Context(), landingSQL, "large", "webhook", columns.KeyDigests, columns.Contents)
 				require.NoError(b, err)
 			case "unconfirmed":
 				f.commitLanding(b, "large", "webhook", emailPayload, backlogCount)
@@ -256,11 +258,12 @@ func TestEveryEffectOfLargeLandingsIsDelivered(t *testing.T) {
 	for _, proposalID := range []string{"a", "b"} {
 		f.commitLanding(t, proposalID, "webhook", `{}`, 0)
 		// A landing adds its effects in parts, of which only the last passes 100.
-		_, err := pgtest.Connect(t, database.RunnerURL).Exec(t.Context(), fmt.Sprintf(`
-			SELECT pgland.begin_execution('secret', 1);
-			SELECT pgland.insert_effects('secret', '%[1]s', 'webhook', array_agg('%[1]s' || n), array_agg('{}'::jsonb), min(n) - 1)
-			FROM generate_series(1, 140) n GROUP BY n > 70`, proposalID))
-		require.NoError(t, err)
+		columns := f.encryptEffects(t, proposalID, `{}`, 140)
+		batch := &pgx.Batch{}
+		batch.Queue(`SELECT pgland.begin_execution('secret', 1)`)
+		batch.Queue(`SELECT pgland.insert_effects('secret', $1, 'webhook', array_agg(key), array_agg(content), min(n)::int - 1)
+			FROM unnest($2::text[], $3::jsonb[]) WITH ORDINALITY e (key, content, n) GROUP BY n > 70`, proposalID, columns.KeyDigests, columns.Contents)
+		require.NoError(t, pgtest.Connect(t, database.RunnerURL).SendBatch(t.Context(), batch).Close())
 		f.confirmLanding(t, proposalID)
 	}
 	waitForCounts(t, outbox, "a", model.DeliveryCounts{Delivered: 140})

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -82,20 +84,33 @@ func (f *fixture) startOutbox(t testing.TB) *Outbox {
 
 const landingSQL = `
 	WITH proposal AS (
-	  INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, source, min_lsn, deadline, state)
+	  INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline, state)
 	  VALUES ($1::text, 'test', $1, 'app', '', '', '0/0', now(), 'landed')
 	), verdict AS (
 	  INSERT INTO pgland.verdicts (proposal_id, state) VALUES ($1, 'landed')
 	), backlog AS (
-	  INSERT INTO pgland.effect_backlogs SELECT $2, $1 WHERE $4::int > 100)
-	INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal)
-	SELECT $2, $1 || '-' || ordinal, $3::text::jsonb, $1, ordinal FROM generate_series(1, $4::int) AS ordinal`
+	  INSERT INTO pgland.effect_backlogs SELECT $2, $1 WHERE cardinality($3::text[]) > 100)
+	INSERT INTO pgland.effects (destination, key_digest, content, proposal_id, ordinal)
+	SELECT $2, key, content, $1, ordinal FROM unnest($3::text[], $4::jsonb[]) WITH ORDINALITY e (key, content, ordinal)`
+
+func (f *fixture) encryptEffects(t testing.TB, proposalID, payload string, effectCount int) vault.EffectColumns {
+	t.Helper()
+	cipher, err := f.pool.GetCipher(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, f.pool.QueryRow(t.Context(), `SELECT $1::text::jsonb::text`, payload).Scan(&payload))
+	var effects []model.Effect
+	for index := range effectCount {
+		effects = append(effects, model.Effect{IdempotencyKey: fmt.Sprintf("%s-%d", proposalID, index+1), Payload: []byte(payload)})
+	}
+	return cipher.EncryptEffects(effects)
+}
 
 // commitLanding commits a landed proposal whose verdict is not yet confirmed.
 // Its effects have the keys proposalID-1 to proposalID-effectCount.
 func (f *fixture) commitLanding(t testing.TB, proposalID, destination, payload string, effectCount int) {
 	t.Helper()
-	_, err := f.pool.Exec(t.Context(), landingSQL, proposalID, destination, payload, effectCount)
+	columns := f.encryptEffects(t, proposalID, payload, effectCount)
+	_, err := f.pool.Exec(t.Context(), landingSQL, proposalID, destination, columns.KeyDigests, columns.Contents)
 	require.NoError(t, err)
 }
 

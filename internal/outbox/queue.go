@@ -30,6 +30,7 @@ import (
 
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -79,7 +80,7 @@ WITH first_range AS MATERIALIZED (%s), second_range AS MATERIALIZED (%s), third_
 UPDATE pgland.effects
 SET claim_token = gen_random_uuid(), attempt_count = attempt_count + 1, next_attempt_at = now() + $3::interval
 WHERE sequence_number = ANY (ARRAY(TABLE first_range UNION ALL TABLE second_range UNION ALL TABLE third_range))
-RETURNING sequence_number, claim_token, attempt_count, proposal_id, destination, idempotency_key, payload::text`
+RETURNING sequence_number, claim_token, attempt_count, proposal_id, destination, content`
 
 const recordResultQuery = `
 UPDATE pgland.effects
@@ -136,10 +137,14 @@ type queueUpdate struct {
 
 // applyUpdate executes update in one round trip and returns the new claims.
 func applyUpdate(ctx context.Context, pool *primary.Pool, update queueUpdate) (claims []*claim, err error) {
+	cipher, err := pool.GetCipher(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var batch pgx.Batch
 	batch.Queue(transactionSettingsQuery)
 	for _, result := range update.results {
-		batch.Queue(recordResultQuery, result.claim.id, result.claim.token, result.state, formatError(result.err), result.retryDelay)
+		batch.Queue(recordResultQuery, result.claim.id, result.claim.token, result.state, cipher.EncryptText(formatError(result.err)), result.retryDelay)
 	}
 	for _, claim := range update.renewals {
 		batch.Queue(renewLeaseQuery, claim.id, claim.token, update.leaseDuration)
@@ -151,7 +156,7 @@ func applyUpdate(ctx context.Context, pool *primary.Pool, update queueUpdate) (c
 	if update.claimLimit > 0 {
 		query := buildClaimQuery(update.prefersRetries)
 		batch.Queue(query, update.destination, update.claimLimit, update.leaseDuration, update.reservedCount).Query(func(rows pgx.Rows) (err error) {
-			claims, err = pgx.CollectRows(rows, scanClaim)
+			claims, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*claim, error) { return scanClaim(cipher, row) })
 			return err
 		})
 	}
@@ -176,10 +181,14 @@ func buildClaimQuery(prefersRetries bool) string {
 		fmt.Sprintf(third, isReleased, `greatest(0, `+remainder+` - (SELECT count(*) FROM second_range))`))
 }
 
-func scanClaim(row pgx.CollectableRow) (*claim, error) {
+func scanClaim(cipher *vault.Cipher, row pgx.CollectableRow) (*claim, error) {
 	var c claim
-	err := row.Scan(&c.id, &c.token, &c.attemptCount, &c.proposalID, &c.effect.Destination, &c.effect.IdempotencyKey, (*[]byte)(&c.effect.Payload))
-	return &c, err
+	var content []byte
+	err := row.Scan(&c.id, &c.token, &c.attemptCount, &c.proposalID, &c.effect.Destination, &content)
+	if err != nil {
+		return nil, err
+	}
+	return &c, cipher.DecryptEffect(content, &c.effect)
 }
 
 // executeConfirmed runs an UPDATE and returns nil only when

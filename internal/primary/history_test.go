@@ -17,7 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/primary"
 )
 
-const pendingEffectSQL = `INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal) VALUES ('email', 'key', '{}', 'p', 1)`
+const pendingEffectSQL = `INSERT INTO pgland.effects (destination, key_digest, content, proposal_id, ordinal) VALUES ('email', 'key', '{}', 'p', 1)`
 
 // historyFixture is a cluster, and the state directory of one server.
 type historyFixture struct {

@@ -7,11 +7,14 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/pgland/pgland/internal/vault"
 )
 
 // primaryWaitTimeout is how long a statement waits for a primary to appear.
@@ -45,6 +48,7 @@ type Pool struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	history    *history // nil without WithHistory
+	cipher     atomic.Pointer[vault.Cipher]
 
 	mutex   sync.Mutex
 	hosts   []*host

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -14,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/recording/proxy"
 	"github.com/pgland/pgland/internal/recording/record"
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -128,19 +130,40 @@ func (s branchStore) ReserveKeys(ctx context.Context, request proxy.KeyRequest) 
 // AppendEntries retries, and each attempt is idempotent.
 func (s branchStore) AppendEntries(ctx context.Context, entries []*record.Entry) error {
 	return retry(ctx, func(ctx context.Context) error {
+		contents, err := s.encryptEntries(ctx, entries)
+		if err != nil {
+			return err
+		}
 		var exists bool
-		err := s.writeDurably(ctx, &exists, `
+		err = s.writeDurably(ctx, &exists, `
 			WITH branch AS (
 			  UPDATE pgland.recorded_branches SET statement_count = greatest(statement_count, $3) WHERE id = $1 RETURNING id
 			), inserted AS (
 			  INSERT INTO pgland.recorded_statements
-			  SELECT id, (entry ->> 'number')::integer, entry FROM branch, jsonb_array_elements($2) entry ON CONFLICT DO NOTHING)
-			SELECT EXISTS (TABLE branch)`, s.id, entries, entries[len(entries)-1].Number)
+			  SELECT id, key::integer, value FROM branch, jsonb_each($2) ON CONFLICT DO NOTHING)
+			SELECT EXISTS (TABLE branch)`, s.id, contents, entries[len(entries)-1].Number)
 		if err == nil && !exists {
 			return errDropped
 		}
 		return err
 	})
+}
+
+// encryptEntries returns the documents for entries, by statement number.
+func (s store) encryptEntries(ctx context.Context, entries []*record.Entry) (map[int]json.RawMessage, error) {
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	contents := map[int]json.RawMessage{}
+	for _, entry := range entries {
+		plaintext, err := json.Marshal(entry)
+		if err != nil {
+			return nil, err
+		}
+		contents[entry.Number] = cipher.EncryptJSON(plaintext)
+	}
+	return contents, nil
 }
 
 // list returns all of owner's branches if name is empty.
@@ -173,16 +196,28 @@ func (s store) derivePassword(ctx context.Context, id string) (password string, 
 }
 
 func (s store) readEntries(ctx context.Context, owner Owner, name string) (entries []*record.Entry, err error) {
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var expectedCount int
+	var contents [][]byte
 	err = s.pool.QueryRow(ctx, `
-		SELECT statement_count, ARRAY(SELECT entry FROM pgland.recorded_statements WHERE branch_id = id ORDER BY statement_number)
+		SELECT statement_count, ARRAY(SELECT content FROM pgland.recorded_statements WHERE branch_id = id ORDER BY statement_number)
 		FROM pgland.recorded_branches WHERE principal = $1 AND role_name = $2 AND name = $3`,
-		owner.Principal, owner.Role, name).Scan(&expectedCount, &entries)
+		owner.Principal, owner.Role, name).Scan(&expectedCount, &contents)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil, ErrNotFound
-	case err == nil && len(entries) != expectedCount:
-		return nil, fmt.Errorf("%w: it has %d of %d statements", ErrIncompleteRecord, len(entries), expectedCount)
+	case err == nil && len(contents) != expectedCount:
+		return nil, fmt.Errorf("%w: it has %d of %d statements", ErrIncompleteRecord, len(contents), expectedCount)
+	}
+	for _, content := range contents {
+		entry, err := vault.DecryptDocument[record.Entry](cipher, content)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
 	}
 	return entries, err
 }

@@ -70,6 +70,10 @@ func (j *landingJob) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if j.newest.hasOtherFormat {
+		attempt := model.Attempt{Stage: model.StageSeal, StartedAt: time.Now(), Outcome: "conflict", Detail: "pgland was upgraded: rehearsing again"}
+		return j.saveProgress(ctx, store.Update{State: model.StateQueued, Attempts: []model.Attempt{attempt}})
+	}
 	decision := j.sealRehearsal(ctx, j.newest, j.Job)
 	j.unsavedAttempts = []model.Attempt{decision.attempt}
 	if decision.rehearsesAgain {

@@ -142,8 +142,7 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, reh
 		update.Strategy, update.Refusal = s.predictStrategy(rehearsed)
 	}
 	if len(rehearsed.Effects) > 0 {
-		columns := execution.SplitEffects(rehearsed.Effects)
-		reuses, err := s.Store.FindEffectReuses(ctx, columns.Destinations, columns.Keys, columns.Payloads)
+		reuses, err := s.Store.FindEffectReuses(ctx, rehearsed.Effects)
 		if err != nil {
 			return store.Update{}, err
 		}
@@ -158,7 +157,7 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, reh
 	evidence, err := json.Marshal(rehearsed.Evidence)
 	update.Rehearsal = &store.Rehearsal{
 		Report:   model.Rehearsal{BranchPoint: opened.Point, BranchHost: opened.Host, ReadTables: rehearsed.ReadTables, Result: rehearsed.Result},
-		Evidence: evidence,
+		Evidence: evidence, EvidenceFormat: rehearsal.EvidenceFormat,
 	}
 	return update, err
 }

@@ -53,9 +53,11 @@ type watchEntry struct {
 
 // watchedRehearsal is a stored rehearsal and its watch. It is immutable.
 type watchedRehearsal struct {
-	report   model.Rehearsal
-	evidence rehearsal.Evidence
-	watch    *seal.Watch
+	// hasOtherFormat means that another release stored evidence, which has only its before-images.
+	hasOtherFormat bool
+	report         model.Rehearsal
+	evidence       rehearsal.Evidence
+	watch          *seal.Watch
 }
 
 func newWatchRegistry(proposals *store.Store, index *seal.Index) *watchRegistry {
@@ -82,9 +84,11 @@ func (r *watchRegistry) load(ctx context.Context, id store.RehearsalID) (*watche
 	if err != nil {
 		return nil, fmt.Errorf("read rehearsal %d of proposal %s: %w", id.Number, id.ProposalID, err)
 	}
-	loaded := &watchedRehearsal{report: stored.Report}
+	loaded := &watchedRehearsal{report: stored.Report, hasOtherFormat: stored.EvidenceFormat != rehearsal.EvidenceFormat}
+	var decodingError error
+	loaded.evidence, decodingError = rehearsal.DecodeEvidence(stored.EvidenceFormat, stored.Evidence)
 	since, err := convertBranchPoint(stored.Report.BranchPoint)
-	if err := errors.Join(err, json.Unmarshal(stored.Evidence, &loaded.evidence)); err != nil {
+	if err := errors.Join(err, decodingError); err != nil {
 		return nil, fmt.Errorf("decode rehearsal %d of proposal %s: %w", id.Number, id.ProposalID, err)
 	}
 	r.mutex.Lock()

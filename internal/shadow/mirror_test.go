@@ -66,7 +66,7 @@ func TestMirrorLeavesTheCustomersSessionAlone(t *testing.T) {
 	f.requireLanded(f.newLanding(f.submit(creditChange + `
 		-- pgland:effect email
 		SELECT 'entry-' || id AS idempotency_key, to_jsonb(amount) AS payload FROM pgland_new.ledger WHERE account_id <= 2`)))
-	assert.Equal(t, "{12,105}", f.queryText(`SELECT array_agg(amount ORDER BY amount) FROM ledger JOIN pgland.effects ON idempotency_key = 'entry-' || id AND payload = to_jsonb(amount)`))
+	assert.Equal(t, "{12,105}", f.queryText(`SELECT array_agg(amount ORDER BY amount) FROM ledger JOIN decrypted_effects ON idempotency_key = 'entry-' || id AND payload = to_jsonb(amount)`))
 	assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM pgland.effects`))
 }
 

@@ -180,7 +180,7 @@ func TestChecksAndEffectsFollowTheLastWrites(t *testing.T) {
 	assert.Equal(t,
 		f.queryText(`SELECT md5(array_agg(e ORDER BY e)::text) FROM (SELECT 'balance-' || id, jsonb_build_object('balance', balance) FROM accounts WHERE id <> 3
 			UNION ALL SELECT 'entry-' || id, to_jsonb(account_id) FROM ledger WHERE kind = 'credit' AND account_id <= 10) e`),
-		f.queryText(`SELECT md5(array_agg(e ORDER BY e)::text) FROM (SELECT idempotency_key COLLATE "default", payload FROM pgland.effects) e`))
+		f.queryText(`SELECT md5(array_agg(e ORDER BY e)::text) FROM (SELECT idempotency_key COLLATE "default", payload FROM decrypted_effects) e`))
 }
 
 func TestRulesRefuseAfterCustomersWrites(t *testing.T) {

@@ -187,11 +187,12 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction, isFirst bool) int {
 	keys, effects := s.tally.takeEffects(isFirst)
 	if !isFirst && len(keys) > 0 {
-		var destinations, idempotencyKeys []string
+		var destinations, keyDigests []string
 		for _, key := range keys {
-			destinations, idempotencyKeys = append(destinations, key.destination), append(idempotencyKeys, key.idempotencyKey)
+			destinations = append(destinations, key.destination)
+			keyDigests = append(keyDigests, transaction.GetCipher().ComputeKeyDigest(key.idempotencyKey))
 		}
-		batch.Queue(`SELECT pgland_shadow.delete_effects($1, $2, $3, $4)`, s.id, s.secret, destinations, idempotencyKeys)
+		batch.Queue(`SELECT pgland_shadow.delete_effects($1, $2, $3, $4)`, s.id, s.secret, destinations, keyDigests)
 	}
 	reusedCounts := s.reusedCounts
 	if !isFirst {

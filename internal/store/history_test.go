@@ -28,7 +28,7 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 // verdict, an effect and an audit event. 50 more are open.
 const historySQL = `
 	SET session_replication_role = replica;
-	INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, source, min_lsn, deadline, rehearsal_count, state, landed_lsn)
+	INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline, rehearsal_count, state, landed_lsn)
 	SELECT lpad(reverse(n::text), 12, 'x'), 'author' || n %% 200, n, 'app', 'Title', repeat('x', 200), '0/0',
 	       now() + CASE WHEN n > %[1]d THEN interval '1 day' ELSE interval '-1 day' END, 1,
 	       CASE WHEN n > %[1]d THEN 'rehearsed' WHEN n %% 10 = 0 THEN 'refused' ELSE 'landed' END, '0/0'::pg_lsn + n
@@ -38,7 +38,7 @@ const historySQL = `
 	INSERT INTO pgland.audit_events (occurred_at, action, actor, proposal_id, details) SELECT now(), 'submitted', submitter, id, '{}' FROM pgland.proposals;
 	INSERT INTO pgland.verdicts (proposal_id, state, refusal, fence_milliseconds, confirmed)
 	SELECT id, state, CASE state WHEN 'refused' THEN '{"reason": "drift"}'::jsonb END, 1, true FROM pgland.proposals WHERE state <> 'rehearsed';
-	INSERT INTO pgland.effects (destination, idempotency_key, payload, proposal_id, ordinal, state)
+	INSERT INTO pgland.effects (destination, key_digest, content, proposal_id, ordinal, state)
 	SELECT 'webhook', id, '{}', id, 1, 'delivered' FROM pgland.proposals WHERE state = 'landed';
 	INSERT INTO pgland.leader VALUES (true, 'server', now());
 	ANALYZE;

@@ -3,10 +3,13 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -33,8 +36,11 @@ type Job struct {
 }
 
 const returnJobs = `
-	RETURNING id, lease_token, submitter, role_name, source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
-	  pgland.count_schema_changes()`
+	RETURNING id, lease_token, submitter, role_name, encrypted_source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
+	  pgland.count_schema_changes(), source_hash`
+
+// isOwnBuild is false once another build has replaced the database functions.
+var isOwnBuild = `EXISTS (SELECT FROM pgland.function_set WHERE checksum = '` + install.FunctionChecksum + `')`
 
 // ClaimRehearsals leases up to limit proposals that need a rehearsal and have no
 // live worker. activeIDs are those on which this server is working. Repeated
@@ -44,7 +50,7 @@ func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs 
 		UPDATE pgland.proposals
 		SET state = 'rehearsing', lease_owner = $1, lease_token = lease_token + 1, version = version + 1,
 		    deadline = CASE state WHEN 'queued' THEN now() + $4 ELSE deadline END
-		WHERE id = ANY (ARRAY(
+		WHERE `+isOwnBuild+` AND id = ANY (ARRAY(
 		  SELECT id FROM pgland.proposals p
 		  WHERE state IN ('queued', 'rehearsing') AND id <> ALL (coalesce($2::text[], '{}'))
 		    AND NOT EXISTS (SELECT FROM pgland.servers s WHERE s.id = p.lease_owner AND s.id <> $1 AND `+isRecent("$5")+`)
@@ -65,17 +71,37 @@ func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn st
 func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []string, limit int) ([]Job, error) {
 	return s.claim(ctx, `
 		UPDATE pgland.proposals SET lease_owner = $1, lease_token = lease_token + 1
-		WHERE EXISTS (SELECT FROM pgland.leader WHERE server_id = $1) AND id = ANY (ARRAY(
+		WHERE `+isOwnBuild+` AND EXISTS (SELECT FROM pgland.leader WHERE server_id = $1) AND id = ANY (ARRAY(
 		  SELECT id FROM pgland.proposals WHERE state IN ('sealing', 'landing') AND id <> ALL (coalesce($2::text[], '{}'))
 		  ORDER BY land_requested_at, sequence_number LIMIT $3 FOR NO KEY UPDATE SKIP LOCKED))`,
 		serverID, activeIDs, limit)
 }
 
+type claimedRow struct {
+	Job
+	SourceHash string
+}
+
 func (s *Store) claim(ctx context.Context, update string, arguments ...any) (jobs []Job, err error) {
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var rows []claimedRow
 	batch := newWrite()
-	batch.Queue(update+returnJobs, arguments...).Query(collectInto(&jobs, pgx.RowToStructByPos[Job]))
+	batch.Queue(update+returnJobs, arguments...).Query(collectInto(&rows, pgx.RowToStructByPos[claimedRow]))
 	if err := s.sendWrite(ctx, s.pool, batch); err != nil {
 		return nil, err
+	}
+	for _, row := range rows {
+		// An approval covers source_hash, so no other file may run.
+		err := cipher.DecryptText(&row.Source)
+		if err == nil && computeSourceHash(row.Source) == row.SourceHash {
+			jobs = append(jobs, row.Job)
+			continue
+		}
+		refusal := &model.Refusal{Reason: model.ReasonUnsupported, Message: "the stored file is not the one that was submitted", Hint: "Submit it again."}
+		s.logger.Error(refusal.Message, "proposal", row.ProposalID, "error", errors.Join(err, s.Update(ctx, row.Lease, Update{Refusal: refusal})))
 	}
 	return jobs, nil
 }
@@ -84,6 +110,8 @@ func (s *Store) claim(ctx context.Context, update string, arguments ...any) (job
 type Rehearsal struct {
 	Report   model.Rehearsal
 	Evidence json.RawMessage
+	// EvidenceFormat is the version of the format of Evidence.
+	EvidenceFormat int
 }
 
 // Update is one atomic change of a leased proposal. Zero fields change nothing,
@@ -106,10 +134,17 @@ type Update struct {
 // Update applies update if the lease is still held, and otherwise returns
 // ErrLeaseLost. A rehearsal or a refusal still needs [Store.Confirm].
 func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
-	var report *model.Rehearsal
-	var evidence json.RawMessage
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return err
+	}
+	encrypted, err := encryptUpdate(cipher, update)
+	if err != nil {
+		return err
+	}
+	var evidenceFormat int
 	if update.Rehearsal != nil {
-		report, evidence = &update.Rehearsal.Report, update.Rehearsal.Evidence
+		evidenceFormat = update.Rehearsal.EvidenceFormat
 	}
 	var isHeld bool
 	batch := newWrite()
@@ -125,19 +160,19 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 		  WHERE id = $1 AND lease_token = $2 AND lease_owner IS NOT NULL AND state IN `+openStates+`
 		  RETURNING id, rehearsal_count),
 		new_attempts AS (
-		  INSERT INTO pgland.attempts (proposal_id, attempt) SELECT id, attempt FROM updated, unnest($5::jsonb[]) attempt),
+		  INSERT INTO pgland.attempts (proposal_id, attempt) SELECT id, attempt FROM updated, jsonb_array_elements($5) attempt),
 		new_rehearsal AS (
-		  INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence)
-		  SELECT id, rehearsal_count, $6, $7 FROM updated WHERE $6 IS NOT NULL)
+		  INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence, evidence_format)
+		  SELECT id, rehearsal_count, $6, $7, $10 FROM updated WHERE $6 IS NOT NULL)
 		SELECT EXISTS (SELECT FROM updated)`,
-		lease.ProposalID, lease.Token, update.Progress, update.Strategy, update.Attempts, report, evidence,
-		update.State, update.RehearsedTimeout,
+		lease.ProposalID, lease.Token, cipher.EncryptText(update.Progress), update.Strategy, encrypted.attempts, encrypted.report, encrypted.evidence,
+		update.State, update.RehearsedTimeout, evidenceFormat,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(&isHeld) })
 
 	var signals []string
 	switch {
 	case update.Refusal != nil:
-		queueRefusal(batch, `id = $3 AND lease_token = $4 AND lease_owner IS NOT NULL`, update.Refusal, update.Result, lease.ProposalID, lease.Token)
+		queueRefusal(batch, `id = $3 AND lease_token = $4 AND lease_owner IS NOT NULL`, encrypted.refusal, encrypted.result, lease.ProposalID, lease.Token)
 	case update.State == model.StateRehearsed:
 		queueLandingStart(batch, lease.ProposalID)
 		signals = []string{SignalLandingWork}
@@ -157,8 +192,22 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 
 // GetRehearsal returns a proposal's rehearsal by number, counted from 1.
 func (s *Store) GetRehearsal(ctx context.Context, id string, number int) (rehearsal Rehearsal, err error) {
-	err = s.pool.QueryRow(ctx, `SELECT report, evidence FROM pgland.rehearsals WHERE proposal_id = $1 AND number = $2`, id, number).
-		Scan(&rehearsal.Report, &rehearsal.Evidence)
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return Rehearsal{}, err
+	}
+	var document, evidence []byte
+	err = s.pool.QueryRow(ctx, `SELECT report, evidence, evidence_format FROM pgland.rehearsals WHERE proposal_id = $1 AND number = $2`, id, number).
+		Scan(&document, &evidence, &rehearsal.EvidenceFormat)
+	if err != nil {
+		return Rehearsal{}, err
+	}
+	report, err := vault.DecryptDocument[model.Rehearsal](cipher, document)
+	if err != nil {
+		return Rehearsal{}, err
+	}
+	rehearsal.Report = *report
+	rehearsal.Evidence, err = cipher.DecryptJSON(evidence)
 	return rehearsal, err
 }
 

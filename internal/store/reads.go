@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -42,7 +44,7 @@ type proposalRow struct {
 }
 
 // scanProposal reads summaryColumns, then extraColumns, and hides what is not confirmed.
-func (p *proposalRow) scanProposal(row pgx.Row, extraColumns ...any) error {
+func (p *proposalRow) scanProposal(cipher *vault.Cipher, row pgx.Row, extraColumns ...any) error {
 	var hasUnconfirmedRehearsal bool
 	err := row.Scan(append([]any{
 		&p.sequenceNumber, &p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
@@ -59,7 +61,7 @@ func (p *proposalRow) scanProposal(row pgx.Row, extraColumns ...any) error {
 	case p.LandRequested && p.NeedsApproval():
 		p.Progress = approvalProgress
 	}
-	return err
+	return cmp.Or(err, cipher.DecryptText(&p.Progress))
 }
 
 // GetProposal returns the whole record. If there is a verdict that is not yet
@@ -107,18 +109,26 @@ func (s *Store) waitForProposal(ctx context.Context, id string, timeout time.Dur
 }
 
 func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, err error) {
-	err = row.scanProposal(s.pool.QueryRow(ctx, `
-		SELECT `+summaryColumns+`, p.source, p.drift_percent, r.report,
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return proposalRow{}, err
+	}
+	var details encryptedDetails
+	err = row.scanProposal(cipher, s.pool.QueryRow(ctx, `
+		SELECT `+summaryColumns+`, p.encrypted_source, p.drift_percent, r.report - 'encrypted', r.report, v.refusal, v.result,
 		  coalesce(CASE p.state WHEN 'rehearsed' THEN pgland.get_review_hash(p.id) END, ''),
 		  coalesce((SELECT jsonb_agg(attempt ORDER BY sequence_number) FROM pgland.attempts WHERE proposal_id = p.id), '[]')
 		    || coalesce(CASE WHEN v.confirmed THEN v.attempts END, '[]'),
 		  CASE WHEN v.confirmed THEN jsonb_build_object(
-		    'refusal', v.refusal, 'result', v.result, 'decided_at', v.decided_at, 'executed_at', v.executed_at,
+		    'decided_at', v.decided_at, 'executed_at', v.executed_at,
 		    'transaction_id', v.transaction_id::text::numeric, 'fence_ms', v.fence_milliseconds) END
 		FROM pgland.proposals p`+summaryJoins+`WHERE p.id = $1`, id),
-		&row.Source, &row.DriftPercent, &row.Rehearsal, &row.ReviewHash, &row.Attempts, &row.Verdict)
+		&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return proposalRow{}, ErrNotFound
+	}
+	if err == nil {
+		err = details.decryptInto(cipher, &row.Proposal)
 	}
 	return row, err
 }
@@ -133,6 +143,10 @@ func (s *Store) ListProposals(ctx context.Context, states []model.State, limit i
 			return model.ProposalPage{}, ErrInvalidCursor
 		}
 	}
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return model.ProposalPage{}, err
+	}
 	// One index scan per state keeps the cost independent of the table's size.
 	rows, _ := s.pool.Query(ctx, `
 		SELECT `+summaryColumns+`
@@ -142,7 +156,7 @@ func (s *Store) ListProposals(ctx context.Context, states []model.State, limit i
 		                 ORDER BY sequence_number DESC LIMIT $3) p
 		      ORDER BY sequence_number DESC LIMIT $3) p`+summaryJoins+`ORDER BY p.sequence_number DESC`, states, before, limit+1)
 	found, err := pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
-		err = row.scanProposal(source)
+		err = row.scanProposal(cipher, source)
 		return row, err
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -41,20 +42,26 @@ type Submission struct {
 // Submit stores a proposal durably. If the submitter has used the idempotency
 // key before, it returns that proposal.
 func (s *Store) Submit(ctx context.Context, submission Submission) (model.Proposal, error) {
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return model.Proposal{}, err
+	}
+	sourceHash := computeSourceHash(submission.Source)
 	var id string
 	var isSame bool
 	batch := newWrite()
 	batch.Queue(`
-		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, source, min_lsn, deadline, land_requested_by, land_requested_at, drift_percent)
-		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10
+		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline,
+		  land_requested_by, land_requested_at, drift_percent, source_hash)
+		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11
 		WHERE $9 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+`) < $9
 		ON CONFLICT (submitter, idempotency_key) DO NOTHING`,
 		strings.ToLower(rand.Text()[:idLength]), submission.Submitter, submission.IdempotencyKey, submission.Role,
-		submission.Title, submission.Source, submissionTimeout, submission.Land, submission.MaxOpenProposals, submission.DriftPercent)
+		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals, submission.DriftPercent, sourceHash)
 	batch.Queue(`
-		SELECT coalesce(min(id), ''), coalesce(bool_and(source = $3 AND role_name = $4 AND (land_requested_by IS NOT NULL OR NOT $5)), false)
+		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND (land_requested_by IS NOT NULL OR NOT $5)), false)
 		FROM pgland.proposals WHERE submitter = $1 AND idempotency_key = $2`,
-		submission.Submitter, submission.IdempotencyKey, submission.Source, submission.Role, submission.Land,
+		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.Land,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(&id, &isSame) })
 	switch err := s.sendDurableWrite(ctx, batch, SignalRehearsalWork); {
 	case err != nil:
@@ -102,8 +109,9 @@ func (s *Store) Cancel(ctx context.Context, id, principal string) (model.Proposa
 }
 
 // queueRefusal refuses the open proposals that satisfy condition, whose
-// parameters start at $3. The query returns their IDs.
-func queueRefusal(batch *pgx.Batch, condition string, refusal *model.Refusal, result *model.Result, arguments ...any) *pgx.QueuedQuery {
+// parameters start at $3. The query returns their IDs. refusal is an encrypted
+// document, or a *model.Refusal without row values.
+func queueRefusal(batch *pgx.Batch, condition string, refusal any, result json.RawMessage, arguments ...any) *pgx.QueuedQuery {
 	return batch.Queue(`
 		WITH refused AS (
 		  UPDATE pgland.proposals SET state = 'refused', progress = '', lease_owner = NULL, version = version + 1

@@ -30,7 +30,7 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
     SELECT jsonb_build_object(
-      'role', role_name, 'intent_hash', encode(sha256(convert_to(source, 'UTF8')), 'hex'),
+      'role', role_name, 'intent_hash', source_hash,
       'counts', ARRAY(SELECT to_jsonb(c) FROM pgland.list_rehearsed_counts(proposal) c ORDER BY target COLLATE "C", kind COLLATE "C"))
     FROM pgland.proposals WHERE id = proposal AND rehearsal_count > 0);
 END $$;

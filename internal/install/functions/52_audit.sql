@@ -25,7 +25,7 @@ BEGIN
     actor := NEW.submitter;
     proposal := NEW.id;
     details := jsonb_build_object(
-      'title', NEW.title, 'role', NEW.role_name, 'intent_hash', encode(sha256(convert_to(NEW.source, 'UTF8')), 'hex'));
+      'title', NEW.title, 'role', NEW.role_name, 'intent_hash', NEW.source_hash);
   WHEN 'landing_requested' THEN
     actor := NEW.land_requested_by;
     proposal := NEW.id;

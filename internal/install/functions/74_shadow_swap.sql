@@ -197,6 +197,6 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enab
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
   DELETE FROM pgland.effects e USING unnest(destinations, keys) AS removed (destination, key)
-    WHERE e.destination = removed.destination AND e.idempotency_key = removed.key
+    WHERE e.destination = removed.destination AND e.key_digest = removed.key
       AND e.proposal_id = (SELECT proposal_id FROM pgland_shadow.jobs WHERE id = job);
 END $$;

@@ -1,0 +1,19 @@
+-- The row values that pgland stores. The package vault describes their encryption.
+
+-- The caller must be able to read the sequences.
+CREATE OR REPLACE FUNCTION pgland.get_encryption_key() RETURNS bytea LANGUAGE sql STABLE
+RETURN (
+  SELECT int8send(a.last_value >> 32) || int8send(b.last_value >> 32) || int8send(c.last_value >> 32) || int8send(d.last_value >> 32)
+  FROM pgland.encryption_key_a a, pgland.encryption_key_b b, pgland.encryption_key_c c, pgland.encryption_key_d d);
+
+-- Removes the row values of finished proposals, apart from those in their effects and files.
+CREATE OR REPLACE FUNCTION pgland.remove_row_values(proposal_ids text[]) RETURNS void LANGUAGE sql
+BEGIN ATOMIC
+  UPDATE pgland.proposals SET version = version + 1 WHERE id = ANY (proposal_ids);
+  UPDATE pgland.verdicts
+    SET retained_since = NULL, refusal = refusal - 'encrypted', result = result - 'encrypted',
+        attempts = (SELECT jsonb_agg(attempt - 'encrypted') FROM jsonb_array_elements(attempts) attempt)
+    WHERE proposal_id = ANY (proposal_ids);
+  UPDATE pgland.rehearsals SET report = report - 'encrypted', evidence = '{}' WHERE proposal_id = ANY (proposal_ids);
+  UPDATE pgland.attempts SET attempt = attempt - 'encrypted' WHERE proposal_id = ANY (proposal_ids);
+END;

@@ -1,0 +1,21 @@
+package primary
+
+import (
+	"context"
+
+	"github.com/pgland/pgland/internal/vault"
+)
+
+// GetCipher returns the cipher for stored row values. Only the first call queries
+// the database, whose key never changes.
+func (p *Pool) GetCipher(ctx context.Context) (*vault.Cipher, error) {
+	if cached := p.cipher.Load(); cached != nil {
+		return cached, nil
+	}
+	loaded, err := vault.LoadCipher(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	p.cipher.Store(loaded)
+	return loaded, nil
+}
