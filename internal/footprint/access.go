@@ -53,6 +53,8 @@ type access struct {
 	hasOtherCondition, callsFunctions bool
 	// isPlainTarget is true for the target of an UPDATE or a DELETE.
 	isPlainTarget bool
+	// isEnforcedByIndex is true for an accessAbsence whose index makes a conflicting writer wait.
+	isEnforcedByIndex bool
 	// firstRows is set if only the first rows in some order are read.
 	firstRows *rowLimit
 	// tupleSource is an access whose tuple IDs select the rows.
@@ -110,3 +112,10 @@ func (a *access) hasQueries() (isFound bool) {
 }
 
 func (a *access) isScanned() bool { return a.kind == accessScan || a.kind == accessCascade }
+
+// isLocked reports whether the executing transaction's locks keep the rows current.
+// The lock on a parent row does not protect its children: a writer under
+// session_replication_role = replica, such as an apply worker, checks no foreign key.
+func (a *access) isLocked() bool {
+	return (a.kind == accessImage || a.kind == accessPresence || a.isEnforcedByIndex) && !a.site.catchesErrors
+}

@@ -46,8 +46,9 @@ type Analysis struct {
 	// expectedTables holds the leaves that the analysis accounts for.
 	expectedTables map[uint32]bool
 	// opaqueOrigins lists the parts of the file whose reads must be table-wide.
-	opaqueOrigins []Origin
-	opaqueReason  string
+	opaqueOrigins  []Origin
+	opaqueReason   string
+	untrackedReads []UntrackedRead
 
 	isTimeDependent bool
 	// changesSettings is true if the execution can change a setting on which the
@@ -97,6 +98,14 @@ type analyzer struct {
 	columnCount    int
 	// irreversibleFunction is one that stored code calls and that no proposal may.
 	irreversibleFunction string
+	// callsUnrepeatable is true after a call whose result can differ for equal arguments.
+	callsUnrepeatable bool
+	// hasUnrepeatableOperator is true if an operator or a cast can make such a call.
+	hasUnrepeatableOperator bool
+	// eventTriggers lists the functions that DDL on a temporary table runs.
+	eventTriggers []*functionDefinition
+	// isSummary is true in the analysis for a codeSummary, which needs no residuals.
+	isSummary bool
 }
 
 // environment is the context in which a node is analyzed.
@@ -145,7 +154,7 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 		return nil, err
 	}
 	a := newAnalyzer(ctx, querier, tables)
-	implicit := a.analyzeImplicitFunctions()
+	implicit := a.analyzeImplicitCode()
 	var origins []Origin
 	var roots []*site
 	analyzePart := func(origin Origin, sql string) {
@@ -179,6 +188,7 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 		}
 	}
 	a.propagateSiteProperties(origins)
+	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()
 	a.BlindWrites = a.listBlindWrites(allowedColumns)
 	a.addWrittenRowReads()
@@ -225,6 +235,7 @@ func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relati
 	case *pg.SelectStmt:
 		output := a.analyzeSelect(node, env)
 		if node.IntoClause != nil {
+			a.analyzeEventTriggers(env)
 			a.declareTemporaryTable(node.IntoClause, output, false, env)
 		}
 		return output

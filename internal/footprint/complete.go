@@ -46,6 +46,7 @@ func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenR
 			Tables: map[uint32]Table{}, IsTimeDependent: a.isTimeDependent || a.IsOpaque(),
 			DefinesSettings:  a.definesSettings || a.IsOpaque(),
 			ChangesSettings:  a.changesAnySetting || a.IsOpaque(),
+			UntrackedReads:   a.untrackedReads,
 			CallsLastval:     a.callsLastval,
 			UsesSessionState: a.usesSessionState || a.IsOpaque(),
 		},
@@ -228,6 +229,9 @@ func (a *Analysis) listKeyedRows() ([]KeyedRows, bool) {
 	// The strongest mode comes first, so that no lock is ever upgraded.
 	for _, mode := range []string{lockModeUpdate, lockModeNoKeyUpdate, lockModeShare} {
 		for _, current := range a.accesses {
+			if current.kind != accessScan && current.kind != accessNone && !current.isLocked() {
+				return nil, false
+			}
 			if current.kind != accessScan || cmp.Or(current.lockMode, lockModeShare) != mode {
 				continue
 			}

@@ -50,9 +50,7 @@ func (a *analyzer) addWrite(current *write, env environment) {
 	if current.operation == operationDelete {
 		current.target.lockMode = lockModeUpdate
 	} else {
-		for _, name := range table.FunctionNames {
-			a.analyzeCall(name, nil, env)
-		}
+		a.analyzeTableExpressions(table, env)
 		a.addUniqueChecks(current, env)
 	}
 	for _, constraint := range a.schema.listForeignKeys(table.RootOID) {
@@ -66,6 +64,16 @@ func (a *analyzer) addWrite(current *write, env environment) {
 		}
 	}
 	a.addTriggers(current, env)
+}
+
+func (a *analyzer) analyzeTableExpressions(table *tableDefinition, env environment) {
+	_, inner, isNew := a.enterSharedSite(fmt.Sprint("expressions ", table.OID), env)
+	if !isNew {
+		return
+	}
+	for _, expression := range table.expressionTrees {
+		a.analyzeStoredCalls(expression, inner)
+	}
 }
 
 func (w *write) changesAny(columns []string) bool {
@@ -100,6 +108,7 @@ func (a *analyzer) addUniqueChecks(current *write, env environment) {
 		}
 		if _, inner, isNew := a.enterSharedSite(fmt.Sprintf("unique %d %d", root.OID, position), env); isNew {
 			check := a.newAccess(accessAbsence, root, inner)
+			check.isEnforcedByIndex = !index.IsDeferrable
 			if check.columns = columns; !index.HasCustomEquality {
 				check.conjuncts = newWrittenTerms(root, index.Columns, root, index.Columns, writtenColumn{changedColumns: columns})
 			}
@@ -138,15 +147,16 @@ func (a *analyzer) addReferentialAction(constraint foreignKey, cause *write, env
 	const actionNone, actionRestrict, actionCascade = "a", "r", "c"
 	shared.cascade = a.newAccess(accessAbsence, child, inner)
 	shared.cascade.columns, shared.cascade.conjuncts = constraint.Columns, conjuncts
-	if action == actionNone || action == actionRestrict {
-		return
-	}
-	shared.cascade.kind = accessCascade
 	for index, name := range constraint.Columns {
 		source := &column{access: parent, attribute: parent.table.Attributes[constraint.ReferencedColumns[index]]}
 		source.mark(inner)
 		shared.cascade.conjuncts = append(shared.cascade.conjuncts, newJoinTerm(child.Attributes[name], source))
 	}
+	if action == actionNone || action == actionRestrict {
+		return
+	}
+	shared.cascade.kind = accessCascade
+	shared.cascade.isPlainTarget = true
 	effect := &write{operation: operationUpdate, target: shared.cascade, columns: slices.Clone(constraint.Columns)}
 	if cause.operation == operationDelete && action == actionCascade {
 		effect.operation, effect.columns = operationDelete, nil

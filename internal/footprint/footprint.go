@@ -51,9 +51,10 @@ type Origin struct {
 // immutable, and its JSON form is bounded by about [MaxBytes].
 type Footprint struct {
 	// Tables describes every table that Reads and Writes name, by OID.
-	Tables map[uint32]Table `json:"tables"`
-	Reads  []Read           `json:"reads"`
-	Writes []Write          `json:"writes"`
+	Tables         map[uint32]Table `json:"tables"`
+	Reads          []Read           `json:"reads"`
+	Writes         []Write          `json:"writes"`
+	UntrackedReads []UntrackedRead  `json:"untracked_reads,omitempty"`
 	// IsTimeDependent is true if a predicate may use the current time. Another
 	// execution can then differ although nothing was committed.
 	IsTimeDependent bool `json:"is_time_dependent,omitempty"`
@@ -96,8 +97,8 @@ type Read struct {
 	Columns       []string      `json:"columns,omitempty"`
 	HasAllColumns bool          `json:"has_all_columns,omitempty"`
 	// IsLocked is true if the executing transaction's own row and index locks
-	// keep the read current until it commits: constraint checks, cascades, and
-	// the rows that it wrote.
+	// keep the read current until it commits: immediate unique checks, the
+	// parents of foreign keys, and the rows that it wrote.
 	IsLocked bool `json:"is_locked,omitempty"`
 	// IgnoresInserts is true for a foreign key check, which only needs its rows to remain.
 	IgnoresInserts bool `json:"ignores_inserts,omitempty"`
@@ -148,6 +149,7 @@ func (f *Footprint) Select(isSelected func(Origin) bool) *Footprint {
 		Tables:          f.Tables,
 		Reads:           slices.DeleteFunc(slices.Clone(f.Reads), func(read Read) bool { return isExcluded(read.Origins) }),
 		Writes:          slices.DeleteFunc(slices.Clone(f.Writes), func(write Write) bool { return isExcluded(write.Origins) }),
+		UntrackedReads:  slices.DeleteFunc(slices.Clone(f.UntrackedReads), func(read UntrackedRead) bool { return isExcluded(read.Origins) }),
 		IsTimeDependent: f.IsTimeDependent,
 	}
 }
@@ -157,6 +159,7 @@ func (f *Footprint) Select(isSelected func(Origin) bool) *Footprint {
 func (f *Footprint) WithoutLockedReads() *Footprint {
 	result := *f
 	result.Reads = slices.DeleteFunc(slices.Clone(f.Reads), func(read Read) bool { return read.IsLocked })
+	result.UntrackedReads = slices.DeleteFunc(slices.Clone(f.UntrackedReads), func(read UntrackedRead) bool { return read.IsLocked })
 	return &result
 }
 

@@ -198,7 +198,12 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 	} else if table := a.schema.getTable(definition.OID); table != nil {
 		opened = a.openTable(table, env)
 	} else { // a system catalog or a sequence
-		a.readsSystemTables, opened = true, newOpenRelation()
+		a.readsSystemTables = true
+		opened = newOpenRelation()
+		env.site.addUntrackedRead(classifySystemRelation(name.Relname, definition))
+		if isTarget { // An update of pg_settings calls set_config.
+			a.recordSetting("", env)
+		}
 	}
 	opened.schema = cmp.Or(name.Schemaname, candidates[index].Schema)
 	return opened

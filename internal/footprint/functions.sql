@@ -1,6 +1,7 @@
 -- Every function with the name $1, in any schema.
 SELECT coalesce(json_agg(json_build_object(
   'oid', p.oid::bigint,
+  'name', p.proname,
   'is_builtin', p.oid < 16384,
   'language', l.lanname,
   'volatility', p.provolatile,
@@ -11,6 +12,10 @@ SELECT coalesce(json_agg(json_build_object(
   'changes_settings', p.prosecdef OR p.proconfig IS NOT NULL,
   'definition', CASE WHEN p.oid >= 16384 AND p.prokind <> 'a' AND l.lanname IN ('sql', 'plpgsql')
     THEN pg_get_functiondef(p.oid) END,
+  -- The functions that an aggregate runs.
+  'component_names', ARRAY(SELECT c.proname FROM pg_aggregate g JOIN pg_proc c ON c.oid IN (
+    aggtransfn, aggfinalfn, aggcombinefn, aggserialfn, aggdeserialfn, aggmtransfn, aggminvtransfn, aggmfinalfn)
+    WHERE g.aggfnoid = p.oid AND p.oid >= 16384),
   'is_aggregate', p.prokind = 'a') ORDER BY p.oid), '[]')
 FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
 WHERE p.proname = $1::name

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/relational"
 )
 
 // classesByTypeName holds the types to which a literal can be cast without a change of value.
@@ -97,7 +98,7 @@ func (a *analyzer) buildValueQuery(node *pg.Node, target *attribute, isArray boo
 	if !isEvaluable {
 		return "", false
 	}
-	text := syntax.FormatExpression(node)
+	text := formatExpression(node)
 	if isArray {
 		return "SELECT pg_catalog.unnest(COALESCE(" + text + ", NULL::" + target.BaseTypeName + "[]))", text != ""
 	}
@@ -110,4 +111,13 @@ func isLiteral(node *pg.Node) bool {
 
 func newCast(value *pg.Node, typeName *pg.TypeName) *pg.Node {
 	return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: value, TypeName: typeName}}}
+}
+
+// formatExpression returns SQL that parses back to expression, or "" if there is none.
+func formatExpression(expression *pg.Node) string {
+	text, err := relational.DeparseExpression(expression)
+	if err != nil {
+		return ""
+	}
+	return text
 }

@@ -43,7 +43,7 @@ func (a *Analysis) planReads() {
 		if read == nil {
 			read = &plannedRead{first: current, pendingTerms: pendingTerms, isLockedOnMatch: a.IsLivePart != nil, Read: Read{
 				Number: len(a.reads) + 1, Table: current.table.OID, Columns: current.columns,
-				IsLocked:       current.kind != accessScan && !current.site.catchesErrors,
+				IsLocked:       current.isLocked(),
 				IgnoresInserts: current.kind == accessPresence && !current.site.catchesErrors,
 			}}
 			readsBySignature[signature], a.reads = read, append(a.reads, read)

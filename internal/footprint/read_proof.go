@@ -102,7 +102,7 @@ func recordSoleTable(sole *access, condition *pg.Node, env environment) {
 	if sole.isSoleTable = true; condition == nil || !sole.hasInexactCondition && !sole.hasQueries() {
 		return
 	}
-	if sole.conditionText = syntax.FormatExpression(condition); sole.conditionText == "" {
+	if sole.conditionText = formatExpression(condition); sole.conditionText == "" {
 		return
 	}
 	syntax.Walk(condition, func(node any) bool {

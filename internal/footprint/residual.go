@@ -17,9 +17,6 @@ import (
 // maxResiduals limits the reads with a residual. Each costs the seal a query.
 const maxResiduals = 32
 
-// unrepeatableFunctions are not volatile, but can change within a transaction.
-var unrepeatableFunctions = []string{"statement_timestamp", "current_setting"}
-
 // Residual is the part of a read's condition that a filter cannot express, but that
 // depends on the row alone. The database evaluates it on the rows of the change feed.
 type Residual struct {
@@ -85,7 +82,7 @@ func (t translator) recordInexactCondition(condition *pg.Node) {
 		}
 		return true
 	})
-	if residual.sql = syntax.FormatExpression(condition); residual.sql == "" || len(residual.columns) == 0 {
+	if residual.sql = formatExpression(condition); residual.sql == "" || len(residual.columns) == 0 {
 		t.target.hasOtherCondition = true
 		return
 	}
@@ -95,15 +92,16 @@ func (t translator) recordInexactCondition(condition *pg.Node) {
 // isRowCondition reports whether condition has the same result, throughout the
 // transaction, for the same values of the target's row.
 func (t translator) isRowCondition(condition *pg.Node) bool {
-	return !syntax.Contains(condition, func(node any) bool {
+	return !t.isSummary && !t.hasUnrepeatableOperator && !syntax.Contains(condition, func(node any) bool {
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			current := t.resolveAttribute(node)
 			return current == nil || current.IsGenerated
 		case *pg.FuncCall:
-			_, name := syntax.SplitName(node.Funcname)
-			return slices.Contains(unrepeatableFunctions, name) || t.canCall(node, func(function *functionDefinition) bool {
-				return function.Volatility == "v" || function.Volatility != "i" && !function.IsBuiltin
+			return t.canCall(node, func(function *functionDefinition) bool { return !t.summarizeFunction(function).isRepeatable })
+		case *pg.A_Indirection: // (value).name can call the function name.
+			return slices.ContainsFunc(syntax.GetNames(node.Indirection), func(name string) bool {
+				return name != "" && slices.ContainsFunc(t.schema.listFunctions(name), func(function *functionDefinition) bool { return !function.IsBuiltin })
 			})
 		case *pg.SelectStmt, *pg.ParamRef, *pg.CurrentOfExpr:
 			return true

@@ -20,59 +20,87 @@ const maxBoundCalls = 1000
 var dynamicFunctions = []string{
 	"query_to_xml", "query_to_xml_and_xmlschema", "table_to_xml", "table_to_xml_and_xmlschema", "cursor_to_xml",
 	"schema_to_xml", "schema_to_xml_and_xmlschema", "database_to_xml", "database_to_xml_and_xmlschema",
-	"ts_stat", "ts_rewrite", "currtid2", "lo_get", "lo_open",
+	"ts_stat", "ts_rewrite", "currtid2",
 }
 
 // tableFreeExtensions have C functions that are not immutable but read no table.
 var tableFreeExtensions = []string{"pgcrypto", "uuid-ossp", "pg_trgm", "unaccent", "hstore", "citext"}
+
+// unrepeatableFunctions are built in and not volatile, but can change within a transaction.
+var unrepeatableFunctions = []string{"statement_timestamp", "current_setting", "pg_trigger_depth", "pg_current_snapshot", "txid_current_snapshot"}
 
 // analyzeCall analyzes every function that a call by this name can invoke.
 func (a *analyzer) analyzeCall(name string, arguments []*pg.Node, env environment) {
 	if name == "" || name == "*" {
 		return
 	}
-	a.callsLastval = a.callsLastval || name == "lastval"
-	a.usesSessionState = a.usesSessionState || name == "currval" || name == "lastval"
 	if proposal.IsIrreversibleFunction(name) {
 		a.irreversibleFunction = name
 	}
-	if name == "set_config" && len(arguments) > 0 {
-		setting, _ := syntax.GetStringConstant(arguments[0])
-		a.recordSetting(setting)
-	}
 	for _, function := range a.schema.listFunctions(name) {
-		a.hasFunctionSettings = a.hasFunctionSettings || function.ChangesSettings && !function.IsBuiltin
-		a.definesSettings = a.definesSettings || function.DefinesSettings
-		isCompiled := function.Language == "c" || function.Language == "internal"
-		switch {
-		case function.IsTrigger:
-		case function.body != nil:
-			a.analyzeFunction(function, arguments, env)
-		case function.IsBuiltin && !slices.Contains(dynamicFunctions, name):
-		case isCompiled && !function.IsBuiltin && !function.IsAggregate &&
-			(function.Volatility == "i" || slices.Contains(tableFreeExtensions, function.Extension)):
-		case function.Volatility == "v":
-			env.markOpaque("the function %s is not analyzed", name)
-		default:
-			env.markUnknownReads("the function %s is not analyzed", name)
+		if !function.IsTrigger {
+			a.analyzeOverload(function, arguments, env)
 		}
 	}
 }
 
-// analyzeImplicitFunctions returns what any statement can do by invoking a function
-// without naming it: through an operator, a cast or a domain.
-func (a *analyzer) analyzeImplicitFunctions() (result site) {
-	for _, name := range a.schema.listImplicitFunctions() {
-		inner := newAnalyzer(a.schema.ctx, a.schema.querier, a.catalog)
-		inner.schema = a.schema
-		inner.analyzeCall(name, nil, environment{site: inner.newSite(), scope: &scope{}})
-		isOpaque := slices.ContainsFunc(inner.sites, func(current *site) bool { return current.opaqueReason != "" })
-		if isOpaque || len(inner.accesses) > 0 || inner.readsSystemTables || inner.usesSessionState || inner.definesSettings || inner.isTimeDependent {
-			environment{site: &result}.markUnknownReads("an operator, cast or domain calls the function %s", name)
-		}
-		result.hidesWrites = result.hidesWrites || len(inner.writes) > 0 || slices.ContainsFunc(inner.sites, (*site).isHidingWrites)
+// analyzeStoredCalls analyzes the calls in an expression from the catalog, which
+// is nil if it could not be parsed.
+func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
+	if expression == nil {
+		env.markOpaque("a default, a constraint or an index expression cannot be parsed")
 	}
-	return result
+	syntax.Walk(expression, func(node any) bool {
+		if call, isCall := node.(*pg.FuncCall); isCall {
+			_, name := syntax.SplitName(call.Funcname)
+			a.analyzeCall(name, nil, env)
+		}
+		return true
+	})
+}
+
+func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg.Node, env environment) {
+	a.hasFunctionSettings = a.hasFunctionSettings || function.ChangesSettings && !function.IsBuiltin
+	a.definesSettings = a.definesSettings || function.DefinesSettings
+	isCompiled := function.Language == "c" || function.Language == "internal"
+	a.callsUnrepeatable = a.callsUnrepeatable || isCompiled && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
+	switch {
+	case function.body != nil:
+		a.analyzeFunction(function, arguments, env)
+	case function.IsBuiltin && !slices.Contains(dynamicFunctions, function.Name):
+		a.analyzeBuiltinCall(function.Name, arguments, env)
+	case function.IsAggregate:
+		a.analyzeAggregate(function, env)
+	case isCompiled && function.Extension != "" && (function.Volatility == "i" || slices.Contains(tableFreeExtensions, function.Extension)):
+	case function.Volatility == "v":
+		env.markOpaque("the function %s is not analyzed", function.Name)
+	default:
+		env.markUnknownReads("the function %s is not analyzed", function.Name)
+	}
+}
+
+func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env environment) {
+	a.callsLastval = a.callsLastval || name == "lastval"
+	a.usesSessionState = a.usesSessionState || name == "currval" || name == "lastval"
+	env.site.addUntrackedRead(classifyBuiltinFunction(name))
+	if name != "set_config" {
+		return
+	}
+	var setting string
+	if len(arguments) > 0 {
+		setting, _ = syntax.GetStringConstant(arguments[0])
+	}
+	a.recordSetting(setting, env)
+}
+
+func (a *analyzer) analyzeAggregate(aggregate *functionDefinition, env environment) {
+	_, inner, isNew := a.enterSharedSite(fmt.Sprint("aggregate ", aggregate.OID), env)
+	if !isNew {
+		return
+	}
+	for _, name := range aggregate.ComponentNames {
+		a.analyzeCall(name, nil, inner)
+	}
 }
 
 func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg.Node, env environment) {

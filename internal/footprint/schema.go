@@ -22,8 +22,8 @@ var (
 	tableQuery string
 	//go:embed functions.sql
 	functionsQuery string
-	//go:embed implicit_functions.sql
-	implicitFunctionsQuery string
+	//go:embed implicit_code.sql
+	implicitCodeQuery string
 )
 
 // schema loads, on demand, the definitions that the catalog lacks, and caches
@@ -103,7 +103,7 @@ type relationDefinition struct {
 	OID            uint32 `json:"oid"`
 	Schema         string `json:"schema"`
 	IsVisible      bool   `json:"is_visible"`
-	IsSystem       bool   `json:"is_system"`
+	IsSequence     bool   `json:"is_sequence"`
 	ViewDefinition string `json:"view_definition"`
 	// InterceptsWrites is true for a view with triggers, rules or defaults.
 	InterceptsWrites bool `json:"intercepts_writes"`
@@ -121,9 +121,11 @@ type tableDefinition struct {
 	PartitionColumns  []string              `json:"partition_columns"`
 	Triggers          []*triggerDefinition  `json:"triggers"`
 	UniqueIndexes     []uniqueIndex         `json:"unique_indexes"`
-	FunctionNames     []string              `json:"function_names"`
+	Expressions       []string              `json:"expressions"`
 
-	description Table
+	// expressionTrees has a nil entry for each of Expressions that cannot be parsed.
+	expressionTrees []*pg.Node
+	description     Table
 }
 
 type attribute struct {
@@ -155,19 +157,22 @@ type uniqueIndex struct {
 	// ExpressionColumns lists the columns that expressions and the predicate use.
 	ExpressionColumns []string `json:"expression_columns"`
 	HasCustomEquality bool     `json:"has_custom_equality"`
+	IsDeferrable      bool     `json:"is_deferrable"`
 }
 
 type functionDefinition struct {
-	OID             uint32 `json:"oid"`
-	IsBuiltin       bool   `json:"is_builtin"`
-	Language        string `json:"language"`
-	Volatility      string `json:"volatility"`
-	Extension       string `json:"extension"`
-	IsTrigger       bool   `json:"is_trigger"`
-	ChangesSettings bool   `json:"changes_settings"`
-	DefinesSettings bool   `json:"defines_settings"`
-	Definition      string `json:"definition"`
-	IsAggregate     bool   `json:"is_aggregate"`
+	OID             uint32   `json:"oid"`
+	IsBuiltin       bool     `json:"is_builtin"`
+	Language        string   `json:"language"`
+	Volatility      string   `json:"volatility"`
+	Extension       string   `json:"extension"`
+	IsTrigger       bool     `json:"is_trigger"`
+	ChangesSettings bool     `json:"changes_settings"`
+	DefinesSettings bool     `json:"defines_settings"`
+	Definition      string   `json:"definition"`
+	IsAggregate     bool     `json:"is_aggregate"`
+	Name            string   `json:"name"`
+	ComponentNames  []string `json:"component_names"`
 
 	// body is nil unless the function is in SQL or PL/pgSQL and could be parsed.
 	body       *syntax.Procedure
@@ -194,8 +199,18 @@ func (s *schema) listFunctions(name string) []*functionDefinition {
 	})
 }
 
-func (s *schema) listImplicitFunctions() []string {
-	return loadDefinition[[]string](s, &implicitFunctionsQuery, nil, nil)
+// findFunction returns nil if the function has been dropped.
+func (s *schema) findFunction(name string, oid uint32) *functionDefinition {
+	for _, function := range s.listFunctions(name) {
+		if function.OID == oid {
+			return function
+		}
+	}
+	return nil
+}
+
+func (s *schema) getImplicitCode() implicitCode {
+	return loadDefinition[implicitCode](s, &implicitCodeQuery, nil, nil)
 }
 
 func (f *functionDefinition) parseBody() {
@@ -212,13 +227,15 @@ func (f *functionDefinition) parseBody() {
 // getTable returns nil if the catalog has no table with this OID.
 func (s *schema) getTable(oid uint32) *tableDefinition {
 	if s.tables[oid] == nil && s.catalog.GetTable(oid) != nil {
-		s.tables[oid] = loadDefinition(s, &tableQuery, oid, func(table *tableDefinition) error { return table.complete(s.catalog, oid) })
+		s.tables[oid] = loadDefinition(s, &tableQuery, oid, func(table *tableDefinition) error { return table.complete(s, oid) })
 	}
 	return s.tables[oid]
 }
 
-func (t *tableDefinition) complete(tables *catalog.Catalog, oid uint32) error {
-	t.Table, t.description = tables.GetTable(oid), describeTable(tables, oid)
+func (t *tableDefinition) complete(s *schema, oid uint32) error {
+	t.Table = s.catalog.GetTable(oid)
+	t.description = describeTable(s.catalog, oid)
+	implicit := s.getImplicitCode()
 	for _, column := range t.Columns {
 		current := t.Attributes[column.Name]
 		if current == nil {
@@ -230,11 +247,17 @@ func (t *tableDefinition) complete(tables *catalog.Catalog, oid uint32) error {
 				current.class = filter.ClassEnum
 			}
 		}
+		if implicit.overloadsComparison(current) {
+			current.class = ""
+		}
+	}
+	for _, text := range t.Expressions {
+		t.expressionTrees = append(t.expressionTrees, syntax.ParseExpression(text))
 	}
 	for _, trigger := range t.Triggers {
 		trigger.statement = parseStatement(trigger.Definition).GetCreateTrigStmt()
 	}
-	return nil
+	return s.err
 }
 
 func describeTable(tables *catalog.Catalog, oid uint32) Table {

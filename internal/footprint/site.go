@@ -22,7 +22,8 @@ type site struct {
 	// opaqueReason is set if the site can read or write what the analysis does not see.
 	opaqueReason string
 	// hidesWrites is true if that can be a write.
-	hidesWrites bool
+	hidesWrites    bool
+	untrackedKinds []UntrackedKind
 	// isReadOnly is true for a function that is not volatile.
 	isReadOnly bool
 	isTrigger  bool

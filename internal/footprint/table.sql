@@ -47,15 +47,18 @@ SELECT json_build_object(
         WHERE (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL) AND deptype IN ('a', 'n')
           AND classid = 'pg_class'::regclass AND objid = i.indexrelid AND refobjid = i.indrelid
           AND (refobjsubid > 0 OR strpos(concat(i.indexprs, i.indpred), ':varattno 0 ') > 0) ORDER BY 1),
+      'is_deferrable', NOT i.indimmediate,
       -- Another collation or operator class can consider different values equal.
       'has_custom_equality', i.indisexclusion OR i.indnullsnotdistinct
         OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND NOT collisdeterministic)
         OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (i.indclass) AND NOT opcdefault))
     FROM pg_index i WHERE i.indrelid IN (TABLE tree) AND (i.indisunique OR i.indisexclusion)),
-  -- The user's functions that defaults, generated columns and CHECK constraints call.
-  'function_names', ARRAY(
-    SELECT DISTINCT p.proname
-    FROM (SELECT tableoid, oid FROM pg_attrdef WHERE adrelid IN (TABLE tree)
-          UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid IN (TABLE tree) AND contype = 'c') owners
-    JOIN pg_depend d ON d.classid = owners.tableoid AND d.objid = owners.oid AND d.refclassid = 'pg_proc'::regclass
-    JOIN pg_proc p ON p.oid = d.refobjid))
+  -- What a write of a row evaluates.
+  'expressions', ARRAY(
+    SELECT DISTINCT 'ROW(' || pg_get_expr(tree, owner_oid) || ')'
+    FROM (SELECT adbin, adrelid FROM pg_attrdef WHERE adrelid IN (TABLE tree)
+          UNION ALL SELECT conbin, conrelid FROM pg_constraint WHERE conrelid IN (TABLE tree)
+          UNION ALL SELECT indexprs, indrelid FROM pg_index WHERE indrelid IN (TABLE tree)
+          UNION ALL SELECT indpred, indrelid FROM pg_index WHERE indrelid IN (TABLE tree)
+          UNION ALL SELECT partexprs, partrelid FROM pg_partitioned_table WHERE partrelid IN (TABLE tree)) stored (tree, owner_oid)
+    WHERE tree IS NOT NULL))

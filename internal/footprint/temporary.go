@@ -116,6 +116,8 @@ func canChangeValues(node any) bool {
 	switch node := node.(type) {
 	case *pg.CreateStmt:
 		return len(node.InhRelations) > 0 || node.Partspec != nil
+	case *pg.ColumnDef: // Under a nondeterministic collation, a value equals other values.
+		return node.CollClause != nil
 	case *pg.AlterTableCmd:
 		return node.Subtype != pg.AlterTableType_AT_AddConstraint
 	case *pg.Constraint:

@@ -8,6 +8,10 @@ import (
 )
 
 func (a *analyzer) analyzeUtility(statement any, env environment) {
+	switch statement.(type) {
+	case *pg.CreateTableAsStmt, *pg.CreateStmt, *pg.AlterTableStmt, *pg.IndexStmt, *pg.DropStmt:
+		a.analyzeEventTriggers(env)
+	}
 	switch node := statement.(type) {
 	case *pg.DoStmt:
 		a.analyzeDoBlock(node, env)
@@ -25,7 +29,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.AlterTableStmt, *pg.IndexStmt:
 		a.checkTemporaryDefinition(node, env)
 	case *pg.VariableSetStmt:
-		a.recordSetting(node.Name)
+		a.recordSetting(node.Name, env)
 	case *pg.DeclareCursorStmt:
 		a.analyzeStatement(node.Query, env).markAll(env)
 	case *pg.ConstraintsSetStmt:
@@ -37,14 +41,29 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	}
 }
 
-// interpretationSettings can change what a name or a constant expression means.
-var interpretationSettings = []string{
-	"search_path", "role", "timezone", "timezone_abbreviations", "datestyle", "intervalstyle", "array_nulls", "extra_float_digits",
+func (a *analyzer) analyzeEventTriggers(env environment) {
+	for _, function := range a.eventTriggers {
+		a.analyzeOverload(function, nil, env)
+	}
+}
+
+// neutralSettings change the result of no expression, except through current_setting.
+var neutralSettings = []string{
+	"application_name", "client_min_messages", "idle_in_transaction_session_timeout", "jit", "lock_timeout", "maintenance_work_mem",
+	"max_parallel_workers_per_gather", "random_page_cost", "statement_timeout", "synchronous_commit", "temp_buffers", "transaction_timeout", "work_mem",
 }
 
 // recordSetting notes a change of the named setting, or of an unknown one if name is empty.
-func (a *analyzer) recordSetting(name string) {
-	a.usesSessionState, a.changesAnySetting = true, true
-	a.definesSettings = a.definesSettings || name == "" || strings.Contains(name, ".")
-	a.changesSettings = a.changesSettings || name == "" || slices.Contains(interpretationSettings, strings.ToLower(name))
+func (a *analyzer) recordSetting(name string, env environment) {
+	name = strings.ToLower(name)
+	prefix, _, isCustom := strings.Cut(name, ".")
+	a.usesSessionState = true
+	a.changesAnySetting = true
+	a.definesSettings = a.definesSettings || name == "" || isCustom
+	isNeutral := slices.Contains(neutralSettings, name) || strings.HasPrefix(name, "enable_") ||
+		isCustom && !slices.Contains(a.schema.getImplicitCode().ExtensionNames, prefix) && prefix != "plpgsql"
+	a.changesSettings = a.changesSettings || !isNeutral
+	if name == "" || name == "standard_conforming_strings" {
+		env.markUnknownReads("a setting can change how SQL is parsed")
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -89,6 +90,11 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 			declared.text, _ = syntax.GetStringConstant(argument)
 		} else if isKnown && !isParameter && variable.Type != "" {
 			declared.literals = []*pg.Node{}
+		}
+		// A variable can be declared with a collation, and a parameter takes that of any argument.
+		if a.schema.getImplicitCode().HasNondeterministicCollation && isPlainCast(declared.parseType(), &attribute{class: filter.ClassText}) {
+			declared.literals = nil
+			declared.assignmentCount = 1
 		}
 		variables[variable.Name] = declared
 	}

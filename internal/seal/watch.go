@@ -33,8 +33,9 @@ type Result struct {
 
 // Watch tests one footprint against every commit since one state.
 type Watch struct {
-	index *Index
-	since Since
+	index          *Index
+	since          Since
+	untrackedReads []footprint.UntrackedRead
 
 	// The index's mutex guards the remaining fields.
 	reads           []*watchedRead
@@ -56,7 +57,7 @@ func (x *Index) Watch(target *footprint.Footprint, since Since) *Watch {
 // been watched since the same state. Both footprints must be from one analysis.
 // What that watch has seen replaces the past. preliminary may be nil or closed, and stays open.
 func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, since Since) *Watch {
-	watch := &Watch{index: x, since: since}
+	watch := &Watch{index: x, since: since, untrackedReads: target.UntrackedReads}
 	for _, read := range target.Reads {
 		watch.reads = append(watch.reads, newWatchedRead(read, target.Tables[read.Table], &watch.since))
 	}
@@ -229,6 +230,10 @@ func (w *Watch) buildResult(gapCause string, now time.Time) Result {
 	}
 	if w.hasSchemaChange {
 		result.Conflicts = append(result.Conflicts, model.Conflict{Cause: "the schema changed"})
+	}
+	for _, read := range w.untrackedReads {
+		result.IsGap = true
+		result.Conflicts = append(result.Conflicts, model.Conflict{Cause: fmt.Sprintf("the proposal reads %s, which the change feed does not cover", read.Kind)})
 	}
 	var tables []string
 	tallies := map[string]*tally{}

@@ -1,0 +1,101 @@
+package footprint
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// UntrackedKind names data whose changes are not in the change feed and do not pass the gate.
+type UntrackedKind string
+
+// The kinds of untracked data.
+const (
+	UntrackedLargeObjects UntrackedKind = "large objects"
+	UntrackedRoles        UntrackedKind = "roles and databases"
+	UntrackedSequences    UntrackedKind = "the state of a sequence"
+)
+
+// catalogsByKind lists the system catalogs that every writer of a kind locks until
+// it commits. No lock can keep a sequence unchanged without stopping customers' inserts.
+var catalogsByKind = map[UntrackedKind][]string{
+	UntrackedLargeObjects: {"pg_largeobject_metadata", "pg_largeobject"},
+	UntrackedRoles:        {"pg_authid", "pg_auth_members", "pg_db_role_setting", "pg_database", "pg_shdescription", "pg_tablespace", "pg_parameter_acl"},
+}
+
+// kindsByViewName has the system views of untracked data.
+var kindsByViewName = map[string]UntrackedKind{
+	"pg_sequences": UntrackedSequences,
+	"pg_roles":     UntrackedRoles, "pg_user": UntrackedRoles, "pg_group": UntrackedRoles, "pg_shadow": UntrackedRoles,
+	"applicable_roles": UntrackedRoles, "enabled_roles": UntrackedRoles, "administrable_role_authorizations": UntrackedRoles,
+}
+
+// UntrackedRead says that the execution may depend on data that no seal can vouch for.
+type UntrackedRead struct {
+	// Origins is empty if any part of the file may have caused the read.
+	Origins []Origin      `json:"origins,omitempty"`
+	Kind    UntrackedKind `json:"kind"`
+	// IsLocked is true if [Footprint.QueueCatalogLocks] keeps the data unchanged.
+	IsLocked bool `json:"is_locked,omitempty"`
+}
+
+// QueueCatalogLocks adds to batch the locks that keep f's untracked reads current
+// until the commit. Every landing must send it before its first step, with the
+// secret of its transaction. It fails with lock_not_available instead of waiting.
+func (f *Footprint) QueueCatalogLocks(batch *pgx.Batch, secret string) {
+	var names []string
+	for _, read := range f.UntrackedReads {
+		names = addNames(names, catalogsByKind[read.Kind]...)
+	}
+	if len(names) > 0 {
+		batch.Queue(`SELECT pgland.lock_catalogs($1, $2)`, secret, names)
+	}
+}
+
+// classifySystemRelation returns "" for a relation that only DDL changes, and for statistics.
+func classifySystemRelation(name string, definition relationDefinition) UntrackedKind {
+	if definition.IsSequence {
+		return UntrackedSequences
+	}
+	for kind, names := range catalogsByKind {
+		if slices.Contains(names, name) {
+			return kind
+		}
+	}
+	return kindsByViewName[name]
+}
+
+// classifyBuiltinFunction returns "" for a function that reads no untracked data.
+func classifyBuiltinFunction(name string) UntrackedKind {
+	switch {
+	case strings.HasPrefix(name, "lo_") || name == "loread":
+		return UntrackedLargeObjects
+	case strings.HasSuffix(name, "_privilege") || name == "pg_has_role" || name == "to_regrole" || name == "shobj_description":
+		return UntrackedRoles
+	case name == "pg_sequence_last_value" || name == "pg_get_sequence_data":
+		return UntrackedSequences
+	}
+	return ""
+}
+
+func (s *site) addUntrackedRead(kind UntrackedKind) {
+	if kind != "" && !slices.Contains(s.untrackedKinds, kind) {
+		s.untrackedKinds = append(s.untrackedKinds, kind)
+	}
+}
+
+func (a *analyzer) listUntrackedReads() (reads []UntrackedRead) {
+	for _, kind := range []UntrackedKind{UntrackedLargeObjects, UntrackedRoles, UntrackedSequences} {
+		var origins []Origin
+		for _, current := range a.sites {
+			if slices.Contains(current.untrackedKinds, kind) {
+				origins = append(origins, current.origins...)
+			}
+		}
+		if len(origins) > 0 {
+			reads = append(reads, UntrackedRead{Origins: compactOrigins(origins), Kind: kind, IsLocked: catalogsByKind[kind] != nil})
+		}
+	}
+	return reads
+}
