@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/model"
@@ -94,6 +96,9 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	}
 	err := a.lander.Fences.Run(ctx, transaction, func(ctx context.Context, guard *fence.Guard) error {
 		a.guard = guard
+		if err := a.lockCatalogs(ctx); err != nil {
+			return err
+		}
 		return body(ctx)
 	})
 	a.blockerPID = 0
@@ -101,6 +106,16 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 		a.blockerPID = fenceError.BlockerPID
 	}
 	return classifyError(err)
+}
+
+// lockCatalogs protects the reads of data whose writers do not pass the gate.
+func (a *attempt) lockCatalogs(ctx context.Context) error {
+	batch := &pgx.Batch{}
+	a.request.Evidence.Footprint.QueueCatalogLocks(batch, a.transaction.Secret)
+	if batch.Len() == 0 {
+		return nil
+	}
+	return a.transaction.Send(ctx, batch)
 }
 
 // verifyOutcome applies the rules that can refuse a proposal whose steps all ran.
