@@ -27,7 +27,8 @@ type TableResult struct {
 	Deleted  int64  `json:"deleted"`
 	// Columns gives the order of the columns in Samples.
 	Columns []string `json:"columns,omitempty"`
-	// Samples is empty if the proposal's role cannot read all of the table.
+	// Samples includes each operation that occurs, with excerpts of long values. It
+	// is empty if the proposal's role cannot read all of the table.
 	Samples []RowChange `json:"samples,omitempty"`
 }
 
@@ -35,6 +36,27 @@ type TableResult struct {
 type RowChange struct {
 	Before Row `json:"before,omitempty"`
 	After  Row `json:"after,omitempty"`
+}
+
+// Operation is the kind of a row write.
+type Operation string
+
+// The operations.
+const (
+	OperationInsert Operation = "insert"
+	OperationUpdate Operation = "update"
+	OperationDelete Operation = "delete"
+)
+
+// GetOperation returns the kind of the write.
+func (c RowChange) GetOperation() Operation {
+	switch {
+	case c.Before == nil:
+		return OperationInsert
+	case c.After == nil:
+		return OperationDelete
+	}
+	return OperationUpdate
 }
 
 // CheckResult is the outcome of one check.

@@ -34,6 +34,9 @@ type Refusal struct {
 	SQLState string   `json:"sqlstate,omitempty"`
 	Table    string   `json:"table,omitempty"`
 	Keys     []string `json:"keys,omitempty"`
+	// KeyCount is the number of keys at fault, of which Keys has the first. If it
+	// is 0, that number is unknown and Keys has examples.
+	KeyCount int64 `json:"key_count,omitempty"`
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Reason, r.Message) }

@@ -124,10 +124,3 @@ func (t *Transaction) recordChange(statementIndex int, leaf, root *catalog.Table
 		t.capture.updatedKeys = addUpdatedKey(t.capture.updatedKeys, statementIndex, root.OID, key)
 	}
 }
-
-func (t *Transaction) recordSample(root *catalog.Table, change model.RowChange) {
-	if result := t.capture.tables[root.OID]; t.capture.isReadable[root.OID] && len(result.Samples) < maxSampleRows {
-		result.Columns = root.ListColumnNames()
-		result.Samples = append(result.Samples, model.RowChange{Before: truncateValues(change.Before), After: truncateValues(change.After)})
-	}
-}

@@ -155,6 +155,7 @@ func (t *TableImages) buildRefusal(table string) *model.Refusal {
 	if t.IsReadable && keys[0] != keylessRow {
 		refusal.Message += fmt.Sprintf(": row %s had %s and now has %s", keys[0], first.rehearsed.describe(), first.current.describe())
 		refusal.Keys = keys[:min(len(keys), maxReportedKeys)]
+		refusal.KeyCount = int64(len(keys))
 	}
 	return refusal
 }

@@ -3,16 +3,12 @@ package execution
 import (
 	"fmt"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/model"
 )
-
-// maxSampleValueBytes is the length at which a value in a report is cut.
-const maxSampleValueBytes = 1024
 
 // parseRecord parses record_out's text for a row of table. It returns nil for nil.
 func parseRecord(table *catalog.Table, text *string) (model.Row, error) {
@@ -44,25 +40,6 @@ func copyValue(value []byte) *string {
 		return nil
 	}
 	return new(string(value))
-}
-
-// truncateValues returns a copy of row whose values fit in a report.
-func truncateValues(row model.Row) model.Row {
-	if row == nil {
-		return nil
-	}
-	truncated := make(model.Row, len(row))
-	for name, value := range row {
-		if value != nil && len(*value) > maxSampleValueBytes {
-			end := maxSampleValueBytes
-			for !utf8.RuneStart((*value)[end]) {
-				end--
-			}
-			value = new(fmt.Sprintf("%s… (%d bytes)", (*value)[:end], len(*value)))
-		}
-		truncated[name] = value
-	}
-	return truncated
 }
 
 // getValues returns the named values of row, and false if one is NULL.

@@ -114,11 +114,16 @@ func hasSameCause(first, second model.Attempt) bool {
 		})
 }
 
-func formatKeys(keys []string) string {
-	if len(keys) > maxKeyCount {
-		keys = append(slices.Clone(keys[:maxKeyCount]), ellipsis)
+// formatKeys shows whether keys is complete. keyCount is the number of all keys, or 0 if that is unknown.
+func formatKeys(keys []string, keyCount int64) string {
+	text := strings.Join(keys, "; ")
+	switch {
+	case len(keys) > 0 && keyCount == 0:
+		return "for example " + text
+	case keyCount > int64(len(keys)):
+		return text + "; and " + formatQuantity(keyCount-int64(len(keys)), "more key")
 	}
-	return strings.Join(keys, "; ")
+	return text
 }
 
 func formatConflict(conflict model.Conflict) string {
@@ -133,7 +138,7 @@ func formatConflict(conflict model.Conflict) string {
 		text += ", " + formatQuantity(conflict.ChangeCount, "row change")
 	}
 	if len(conflict.Keys) > 0 {
-		text += ", keys: " + formatKeys(conflict.Keys)
+		text += ", keys: " + formatKeys(conflict.Keys[:min(len(conflict.Keys), maxKeyCount)], 0)
 	}
 	return text
 }
@@ -171,7 +176,7 @@ func writeRefusal(output io.Writer, refusal *model.Refusal, source string) {
 		writeField("Line "+strconv.Itoa(refusal.Line), cmp.Or(GetSourceLine(source, refusal.Line), "-"))
 	}
 	writeField("Table", refusal.Table)
-	writeField("Keys", strings.Join(refusal.Keys, "; "))
+	writeField("Keys", formatKeys(refusal.Keys, refusal.KeyCount))
 	writeField("Hint", refusal.Hint)
 }
 

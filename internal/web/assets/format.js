@@ -10,6 +10,12 @@ export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+// formatKeys shows whether keys is complete. keyCount is the number of all keys, if that is known.
+export function formatKeys(keys, keyCount) {
+  const remainder = keyCount > keys.length ? `; and ${formatQuantity(keyCount - keys.length, "more key")}` : "";
+  return `${keyCount ? "" : "for example "}${keys.join("; ")}${remainder}`;
+}
+
 export function formatDuration(milliseconds) {
   return milliseconds < 1000 ? `${milliseconds.toFixed(1)} ms` : `${(milliseconds / 1000).toFixed(1)} s`;
 }

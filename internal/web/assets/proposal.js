@@ -3,7 +3,7 @@
 import { callAPI, poll } from "./api.js";
 import { confirmAction, createCard, element, replaceContent, setPageTitle } from "./dom.js";
 import { createDeliveryTable } from "./effects.js";
-import { createStateBadge, createTime, describeApproval, formatDuration, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
+import { createStateBadge, createTime, describeApproval, formatDuration, formatKeys, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
 import { createTimelineCard } from "./timeline.js";
 
@@ -48,8 +48,8 @@ function createOutcome(proposal, identity) {
   const createBanner = (tone, heading, ...lines) =>
     element(`div.banner.${tone}`, { id: "outcome" }, element("strong", heading), lines.map((line) => Boolean(line) && element("p", line)));
   if (verdict?.refusal) {
-    const { reason, message, hint, line, sqlstate, table, keys } = verdict.refusal;
-    const facts = [line && `line ${line}`, sqlstate && `SQLSTATE ${sqlstate}`, table, keys?.join("; ")].filter(Boolean);
+    const { reason, message, hint, line, sqlstate, table, keys, key_count: keyCount } = verdict.refusal;
+    const facts = [line && `line ${line}`, sqlstate && `SQLSTATE ${sqlstate}`, table, keys && formatKeys(keys, keyCount)].filter(Boolean);
     return createBanner(reason === "cancelled" ? "neutral" : "danger", `Refused: ${formatName(reason)}. Nothing was written and no effect was sent.`, message, facts.join(" · "), hint);
   }
   if (verdict) {

@@ -1,7 +1,7 @@
 // A proposal's history: its audit events and its attempts, with their conflicts.
 
 import { createCard, element } from "./dom.js";
-import { createTime, formatDuration, formatName, formatQuantity } from "./format.js";
+import { createTime, formatDuration, formatKeys, formatName, formatQuantity } from "./format.js";
 
 const eventTones = new Map([["approved", "success"], ["landed", "success"], ["refused", "danger"]]);
 
@@ -9,7 +9,7 @@ function createConflict({ table, columns, keys, change_count: changeCount, cause
   return element("div.conflict",
     table && element("code", table, columns && ` (${columns.join(", ")})`),
     element("div", cause, changeCount && `, ${formatQuantity(changeCount, "row change")}`),
-    keys && element("div", element("code", keys.join("; "))));
+    keys && element("div", element("code", formatKeys(keys))));
 }
 
 function describeAttempt(attempt) {
