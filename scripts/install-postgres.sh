@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes PostgreSQL 17 or later available: uses one that is present, or installs
+# Makes PostgreSQL 17 or 18 available: uses one that is present, or installs
 # one from conda-forge, or says what to install.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -20,7 +20,7 @@ fi
 
 if ! command -v micromamba >/dev/null; then
 	cat >&2 <<'MESSAGE'
-PostgreSQL 17 or later was not found. Do one of these, then run make again:
+PostgreSQL 17 or 18 was not found. Do one of these, then run make again:
   - install micromamba, with which this script installs PostgreSQL 18 from conda-forge
   - install the package postgresql-18 (Debian, Ubuntu) or postgresql18-server (RHEL, Fedora)
   - set PGLAND_POSTGRES_BIN to the directory that contains postgres and initdb

@@ -15,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/outbox"
+	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -115,7 +116,9 @@ func convertError(err error) *problemError {
 	if versionError, ok := errors.AsType[*install.VersionError](err); ok {
 		return newProblem(model.ErrorUnavailable, "%v", versionError)
 	}
-	for _, cause := range []error{primary.ErrPooler, install.ErrRestored, ErrLoginRejected, install.ErrNotInstalled, install.ErrOtherFunctions} {
+	for _, cause := range []error{
+		primary.ErrPooler, postgres.ErrUnsupportedVersion, install.ErrRestored, ErrLoginRejected, install.ErrNotInstalled, install.ErrOtherFunctions,
+	} {
 		if errors.Is(err, cause) {
 			return newProblem(model.ErrorUnavailable, "%v", cause)
 		}

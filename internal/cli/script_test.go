@@ -47,6 +47,7 @@ func TestScripts(t *testing.T) {
 		RequireExplicitExec: true,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"start-database": func(script *testscript.TestScript, _ bool, _ []string) { startDatabase(t, script) },
+			"report-version": reportVersion,
 			"expect-exit":    expectExit,
 			"expect-json":    expectJSON,
 			"save-json":      saveJSON,

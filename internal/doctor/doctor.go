@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/primary"
 )
 
@@ -60,8 +61,8 @@ type inspection struct {
 // inspected.
 func Run(ctx context.Context, url string) ([]Finding, error) {
 	pool, err := primary.Connect(ctx, url, slog.New(slog.DiscardHandler))
-	if errors.Is(err, primary.ErrUnsupportedVersion) {
-		return []Finding{{Check: "version", Level: LevelError, Message: err.Error(), Fix: "Upgrade to PostgreSQL 17 or 18."}}, nil
+	if errors.Is(err, postgres.ErrUnsupportedVersion) {
+		return []Finding{{Check: "version", Level: LevelError, Message: err.Error(), Fix: "Use PostgreSQL 17 or 18, or a release of pgland that supports this version."}}, nil
 	}
 	if err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ var settingRules = []struct {
 	level   Level
 	fix     string
 }{
-	{"server_version", func(string) bool { return true }, LevelError, ""}, // An older server rejects the connection.
+	{"server_version", func(string) bool { return true }, LevelError, ""}, // Connecting has checked it.
 	{"wal_level", isEqualTo("logical"), LevelError,
 		"The change feed needs logical decoding. On every node run ALTER SYSTEM SET wal_level = logical, then restart it."},
 	{"fsync", isEqualTo("on"), LevelError,

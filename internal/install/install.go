@@ -16,6 +16,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/postgres"
 )
 
 const (
@@ -24,7 +26,6 @@ const (
 	// RunnerPrefix followed by a proposal role is that role's runner login.
 	RunnerPrefix = "pgland_run_"
 
-	minServerVersion = 170000
 	// installLockKey is an advisory lock that serializes Install and Uninstall.
 	installLockKey = 0x70676c616e64
 	// The installation's transaction locks only objects that customers' writes do not
@@ -81,6 +82,9 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	}
 	defer func() { _ = connection.Close(ctx) }()
 
+	if _, err := postgres.ParseSupportedVersion(connection.PgConn().ParameterStatus("server_version")); err != nil {
+		return Summary{}, err
+	}
 	var summary Summary
 	err = retryLockFailures(ctx, func() error {
 		summary = Summary{SchemaVersion: getLatestVersion()}
@@ -168,16 +172,13 @@ func connectAdmin(ctx context.Context, adminURL string) (*pgx.Conn, error) {
 }
 
 func prepareAdminSession(ctx context.Context, connection *pgx.Conn) error {
-	var version int
 	var isSuperuser, isStandby bool
 	err := connection.QueryRow(ctx,
-		`SELECT current_setting('server_version_num')::int, current_setting('is_superuser')::boolean, pg_is_in_recovery()`,
-	).Scan(&version, &isSuperuser, &isStandby)
+		`SELECT current_setting('is_superuser')::boolean, pg_is_in_recovery()`,
+	).Scan(&isSuperuser, &isStandby)
 	switch {
 	case err != nil:
-		return fmt.Errorf("read the server's version: %w", err)
-	case version < minServerVersion:
-		return fmt.Errorf("the server runs PostgreSQL %d, and pgland needs 17 or later", version/10000)
+		return fmt.Errorf("read the session's privileges: %w", err)
 	case isStandby:
 		return errors.New("the database URL leads to a standby: name the primary, or add target_session_attrs=primary")
 	case !isSuperuser:

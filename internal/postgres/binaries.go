@@ -21,15 +21,11 @@ import (
 	"syscall"
 )
 
-const (
-	// MinMajorVersion is the oldest supported release.
-	MinMajorVersion = 17
-	// BinariesVariable is the environment variable that overrides the search.
-	BinariesVariable = "PGLAND_POSTGRES_BIN"
-)
+// BinariesVariable is the environment variable that overrides the search.
+const BinariesVariable = "PGLAND_POSTGRES_BIN"
 
 // ErrNotInstalled means that the search found no usable installation.
-var ErrNotInstalled = errors.New("PostgreSQL 17 or later was not found. Run `make build` in the pgland checkout, " +
+var ErrNotInstalled = errors.New("PostgreSQL 17 or 18 was not found. Run `make build` in the pgland checkout, " +
 	"or install the package postgresql-18 (Debian, Ubuntu) or postgresql18-server (RHEL, Fedora), " +
 	"or set " + BinariesVariable + " to the directory that contains postgres and initdb")
 
@@ -93,13 +89,8 @@ func InspectBinaries(directory string) (Binaries, error) {
 	if err != nil {
 		return Binaries{}, fmt.Errorf("run postgres --version as user %s: %w", account.Name, err)
 	}
-	if _, err := fmt.Sscanf(string(output), "postgres (PostgreSQL) %d", &binaries.MajorVersion); err != nil {
-		return Binaries{}, fmt.Errorf("parse version %q: %w", strings.TrimSpace(string(output)), err)
-	}
-	if binaries.MajorVersion < MinMajorVersion {
-		return Binaries{}, fmt.Errorf("major version %d is older than %d", binaries.MajorVersion, MinMajorVersion)
-	}
-	return binaries, nil
+	binaries.MajorVersion, err = ParseSupportedVersion(strings.TrimSpace(strings.TrimPrefix(string(output), "postgres (PostgreSQL)")))
+	return binaries, err
 }
 
 // listCandidateDirectories begins with the two prefixes of

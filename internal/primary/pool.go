@@ -27,8 +27,6 @@ var (
 	// ErrPrimaryLost is the cause of a context from [Pool.WatchPrimary] whose
 	// primary was replaced or stopped answering.
 	ErrPrimaryLost = errors.New("the primary changed or stopped answering")
-	// ErrUnsupportedVersion means that a host is older than PostgreSQL 17.
-	ErrUnsupportedVersion = errors.New("the server is older than PostgreSQL 17")
 	// ErrPooler means that a host is a connection pooler, which shares sessions
 	// and can drop their startup parameters.
 	ErrPooler = errors.New("the host is a connection pooler such as PgBouncer: connect to the PostgreSQL nodes directly")

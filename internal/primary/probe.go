@@ -15,6 +15,7 @@ import (
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/postgres"
 )
 
 const (
@@ -80,6 +81,9 @@ func (p *prober) probeHost(ctx context.Context) (state hostState, err error) {
 	err = p.conn.QueryRow(ctx, probeQuery).Scan(&state.timeline, &state.startedAt, &state.hasSynchronousStandby, &backendPID)
 	if err == nil && backendPID != p.conn.PgConn().PID() {
 		err = ErrPooler // A pooler sends a process ID of its own at startup.
+	}
+	if err == nil {
+		_, err = postgres.ParseSupportedVersion(p.conn.PgConn().ParameterStatus("server_version"))
 	}
 	if err == nil && state.timeline != 0 && p.history != nil {
 		state.restoreCause, err = p.history.findRestoreCause(ctx, p.conn)
@@ -203,10 +207,12 @@ func getPermanentError(probeError error) error {
 	switch {
 	case errors.Is(probeError, ErrPooler):
 		return probeError
+	case errors.Is(probeError, postgres.ErrUnsupportedVersion):
+		return probeError
 	case !isPgError:
 		return nil
 	case pgError.Code == pgerrcode.UndefinedObject && strings.Contains(pgError.Message, "transaction_timeout"):
-		return ErrUnsupportedVersion // This setting is new in version 17.
+		return postgres.ErrUnsupportedVersion // This setting is new in version 17.
 	case strings.HasPrefix(pgError.Code, classInvalidAuthorization), pgError.Code == pgerrcode.InvalidCatalogName, pgError.Code == pgerrcode.InsufficientPrivilege:
 		return probeError
 	}

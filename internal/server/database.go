@@ -9,6 +9,7 @@ import (
 	"github.com/pgland/pgland/internal/api"
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/primary"
 )
 
@@ -42,7 +43,7 @@ func (s *Server) waitForDatabase(ctx context.Context) *primary.Pool {
 
 func (s *Server) connectToDatabase(ctx context.Context) (*primary.Pool, error) {
 	pool, err := primary.Connect(ctx, s.config.DatabaseURL, s.logger, primary.WithHistory(s.config.StateDirectory))
-	if err != nil && !errors.Is(err, primary.ErrNoPrimary) && !errors.Is(err, primary.ErrPooler) {
+	if err != nil && !errors.Is(err, primary.ErrNoPrimary) && !errors.Is(err, primary.ErrPooler) && !errors.Is(err, postgres.ErrUnsupportedVersion) {
 		err = fmt.Errorf("%w: %w", api.ErrLoginRejected, err)
 	}
 	if err != nil {
