@@ -31,12 +31,10 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 	if len(names) == 0 {
 		return nil
 	}
-	// The condition is that of pgland.can_read_table, which works only in an execution.
 	err := database.QueryRow(ctx, `
 		SELECT array_agg(name) FROM unnest((SELECT $1::text[])) name
 		WHERE (
-		  SELECT has_table_privilege(r.oid, c.oid, 'SELECT')
-		    AND (NOT c.relrowsecurity OR r.rolbypassrls OR (NOT c.relforcerowsecurity AND pg_has_role(r.oid, c.relowner, 'USAGE')))
+		  SELECT pgland.can_role_read_table(r.oid, c.oid)
 		  FROM pg_catalog.pg_class c, pg_catalog.pg_roles r
 		  WHERE c.relname = (parse_ident(name))[2]::name AND c.relnamespace = to_regnamespace(quote_ident((parse_ident(name))[1])) AND r.rolname = $2)`,
 		names, proposal.Role).Scan(&readableNames)

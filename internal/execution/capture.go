@@ -1,6 +1,13 @@
 package execution
 
 import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/catalog"
@@ -16,50 +23,113 @@ const (
 	maxRowLocks = 50_000
 	// maxRecordedKeys, per leaf table, covers a change of medium size.
 	maxRecordedKeys = 100_000
+	// recordSeparator is pgland.get_record_separator().
+	recordSeparator = "\n\\\n"
+	// severalWriters is count_captured_rows.sole_statement if there is no such statement.
+	severalWriters = -1
 )
+
+// WriteLimit bounds a list of row writes.
+type WriteLimit struct{ Count, Bytes int }
 
 // capture accumulates what the triggers of the enrolled tables recorded.
 type capture struct {
 	// lastNumber is the capture_number of the last row that was counted.
 	lastNumber int64
-	// tables and isReadable are by the OID of the root table.
+	// tables, isReadable and rowChanges are by the OID of the root table.
 	tables      map[uint32]*model.TableResult
 	isReadable  map[uint32]bool
 	rowChanges  map[uint32][]model.RowChange
-	rowCounts   map[uint32]int
+	leaves      map[uint32]*leafCapture
 	rowLocks    []RowLock
 	updatedKeys []UpdatedKeys
-	// statementIndex and statementRowCounts, which is by leaf table, are of the
-	// statement whose rows were recorded last.
-	statementIndex     int
-	statementRowCounts map[uint32]int
+
+	writeCount    int64
+	keptWrites    []RowWrite
+	keptByteCount int
+}
+
+// leafCapture counts what was recorded of one leaf table.
+type leafCapture struct {
+	// operationCounts has the number of listed inserts, updates and deletes.
+	operationCounts [3]int
+	rowCount        int
+	keyCount        int
+	// statementRowCount is of statementIndex, whose rows were recorded last.
+	statementIndex    int
+	statementRowCount int
+	// soleStatement is the index of the statement that made all writes, or severalWriters.
+	soleStatement int
+	hasChunks     bool
+}
+
+func newCapture() capture {
+	return capture{
+		tables: map[uint32]*model.TableResult{}, isReadable: map[uint32]bool{},
+		rowChanges: map[uint32][]model.RowChange{}, leaves: map[uint32]*leafCapture{},
+	}
+}
+
+func (c capture) clone() capture {
+	c.tables = cloneValues(c.tables, func(table *model.TableResult) *model.TableResult {
+		copied := *table
+		copied.Samples = slices.Clone(table.Samples)
+		return &copied
+	})
+	c.isReadable = maps.Clone(c.isReadable)
+	c.rowChanges = cloneValues(c.rowChanges, slices.Clip)
+	c.leaves = cloneValues(c.leaves, func(leaf *leafCapture) *leafCapture { return new(*leaf) })
+	c.rowLocks = slices.Clip(c.rowLocks)
+	c.keptWrites = slices.Clip(c.keptWrites)
+	c.updatedKeys = slices.Clone(c.updatedKeys)
+	for index, updated := range c.updatedKeys {
+		c.updatedKeys[index].Keys = slices.Clip(updated.Keys)
+	}
+	return c
+}
+
+// keepsWrites is true while all writes fit in Options.KeptWriteLimit.
+func (t *Transaction) keepsWrites() bool {
+	limit := t.options.KeptWriteLimit
+	return t.capture.writeCount <= int64(limit.Count) && t.capture.keptByteCount <= limit.Bytes
 }
 
 func (t *Transaction) queueCapture(batch *pgx.Batch) {
-	if t.capture.tables == nil {
-		t.capture = capture{
-			tables: map[uint32]*model.TableResult{}, isReadable: map[uint32]bool{},
-			rowChanges: map[uint32][]model.RowChange{},
-			rowCounts:  map[uint32]int{}, statementRowCounts: map[uint32]int{},
-		}
-	}
 	rowLimit := maxSampleRows
 	if t.options.RecordsKeys {
 		rowLimit = maxRecordedKeys
 	} else if t.options.RecordsRows {
 		rowLimit = maxRecordedRows
 	}
-	batch.Queue(`SELECT * FROM pgland.count_captured_rows($1, $2)`, t.Secret, t.capture.lastNumber).Query(t.readCounts)
+	if t.keepsWrites() {
+		rowLimit = max(rowLimit, t.options.KeptWriteLimit.Count)
+	}
+	afterNumber := t.capture.lastNumber
+	batch.Queue(`SELECT * FROM pgland.count_captured_rows($1, $2)`, t.Secret, afterNumber).Query(func(rows pgx.Rows) error {
+		if t.capture.lastNumber != afterNumber {
+			return errors.New("one batch has statements from two calls of QueueParts")
+		}
+		return t.readCounts(rows)
+	})
 	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, $4, $5, $6, $7)`,
-		append([]any{t.Secret, t.capture.lastNumber, rowLimit}, t.images.listCaptureFilter()...)...).Query(t.readCapturedRows)
+		append([]any{t.Secret, afterNumber, rowLimit}, t.images.listCaptureFilter()...)...,
+	).Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, t.recordWrite) })
 }
 
 func (t *Transaction) readCounts(rows pgx.Rows) error {
-	var leafOID uint32
-	var inserted, updated, deleted, lastNumber int64
-	var isReadable bool
-	_, err := pgx.ForEachRow(rows, []any{&leafOID, &inserted, &updated, &deleted, &lastNumber, &isReadable}, func() error {
-		root := t.program.Catalog.GetRoot(leafOID)
+	var counts struct {
+		model.TableResult
+		leafOID       uint32
+		lastNumber    int64
+		isReadable    bool
+		hasChunks     bool
+		soleStatement int
+	}
+	destinations := []any{
+		&counts.leafOID, &counts.Inserted, &counts.Updated, &counts.Deleted, &counts.lastNumber, &counts.isReadable, &counts.hasChunks, &counts.soleStatement,
+	}
+	_, err := pgx.ForEachRow(rows, destinations, func() error {
+		root := t.program.Catalog.GetRoot(counts.leafOID)
 		if root == nil {
 			return ErrSchemaChanged
 		}
@@ -68,59 +138,154 @@ func (t *Transaction) readCounts(rows pgx.Rows) error {
 			result = &model.TableResult{Table: root.QualifiedName}
 			t.capture.tables[root.OID] = result
 		}
-		result.Inserted += inserted
-		result.Updated += updated
-		result.Deleted += deleted
-		t.capture.isReadable[root.OID] = isReadable
-		t.capture.lastNumber = max(t.capture.lastNumber, lastNumber)
+		result.Inserted += counts.Inserted
+		result.Updated += counts.Updated
+		result.Deleted += counts.Deleted
+		t.capture.writeCount += counts.Inserted + counts.Updated + counts.Deleted
+		t.capture.isReadable[root.OID] = counts.isReadable
+		t.capture.lastNumber = max(t.capture.lastNumber, counts.lastNumber)
+
+		leaf := t.capture.leaves[counts.leafOID]
+		if leaf == nil {
+			leaf = &leafCapture{soleStatement: counts.soleStatement}
+			t.capture.leaves[counts.leafOID] = leaf
+		}
+		if leaf.soleStatement != counts.soleStatement {
+			leaf.soleStatement = severalWriters
+		}
+		leaf.hasChunks = leaf.hasChunks || counts.hasChunks
+		if leaf.hasChunks && leaf.soleStatement == severalWriters {
+			return fmt.Errorf("%w: table %s has more than the one writer that the analysis found", ErrSchemaChanged, root.QualifiedName)
+		}
 		return nil
 	})
 	return err
 }
 
-func (t *Transaction) readCapturedRows(rows pgx.Rows) error {
-	var write RowWrite
-	var statementIndex int
+// capturedWrite is one write from pgland.list_captured_rows.
+type capturedWrite struct {
+	RowWrite
+	// topStatementIndex is that of the file's statement, also for a trigger's write.
+	topStatementIndex int
+	isBlind           bool
+}
+
+func (t *Transaction) readCapturedWrites(rows pgx.Rows, visit func(capturedWrite) error) error {
+	var write capturedWrite
 	var leafOID uint32
-	var isFromTrigger, isBlind, isWithinLimit bool
-	destinations := []any{&statementIndex, &isFromTrigger, &leafOID, &write.Before, &write.After, &write.IsOriginal, &isBlind, &isWithinLimit}
+	var isFromTrigger bool
+	var oldImages *string
+	var newImages *string
+	destinations := []any{&write.topStatementIndex, &isFromTrigger, &leafOID, &oldImages, &newImages, &write.IsOriginal, &write.isBlind}
 	_, err := pgx.ForEachRow(rows, destinations, func() error {
-		root := t.program.Catalog.GetRoot(leafOID)
-		if write.Table, write.StatementIndex = t.program.Catalog.GetTable(leafOID), statementIndex; isFromTrigger {
+		write.Table = t.program.Catalog.GetTable(leafOID)
+		if write.Table == nil {
+			return ErrSchemaChanged
+		}
+		write.StatementIndex = write.topStatementIndex
+		if isFromTrigger {
 			write.StatementIndex = footprint.InTrigger
 		}
-		if isBlind {
-			if err := t.images.Record(write, t.capture.isReadable[root.OID]); err != nil {
+		oldRecords := splitRecords(oldImages)
+		newRecords := splitRecords(newImages)
+		for index := range max(len(oldRecords), len(newRecords)) {
+			write.Before = getRecord(oldRecords, index)
+			write.After = getRecord(newRecords, index)
+			err := visit(write)
+			if err != nil {
 				return err
 			}
 		}
-		if !isWithinLimit {
-			return nil
-		}
-		before, after, err := write.parseRows()
-		if err == nil {
-			t.recordChange(statementIndex, write.Table, root, model.RowChange{Before: before, After: after})
-		}
-		return err
+		return nil
 	})
 	return err
 }
 
-func (t *Transaction) recordChange(statementIndex int, leaf, root *catalog.Table, change model.RowChange) {
-	t.recordSample(root, change)
-	if t.capture.rowCounts[leaf.OID]++; t.options.RecordsRows && t.capture.rowCounts[leaf.OID] <= maxRecordedRows {
+func splitRecords(images *string) []string {
+	if images == nil {
+		return nil
+	}
+	return strings.Split(*images, recordSeparator)
+}
+
+func getRecord(records []string, index int) *string {
+	if records == nil {
+		return nil
+	}
+	return &records[index]
+}
+
+func (t *Transaction) recordWrite(write capturedWrite) error {
+	root := t.program.Catalog.GetTable(write.Table.RootOID)
+	if t.keepsWrites() {
+		t.capture.keptWrites = append(t.capture.keptWrites, write.RowWrite)
+		t.capture.keptByteCount += write.countBytes()
+	}
+	if write.isBlind {
+		err := t.images.Record(write.RowWrite, t.capture.isReadable[root.OID])
+		if err != nil {
+			return err
+		}
+	}
+	leaf := t.capture.leaves[write.Table.OID]
+	// A short statement can be fenced after a long one on the same table.
+	if leaf.statementIndex != write.topStatementIndex {
+		leaf.statementIndex = write.topStatementIndex
+		leaf.statementRowCount = 0
+	}
+	leaf.statementRowCount++
+	leaf.rowCount++
+	leaf.operationCounts[write.getOperationIndex()]++
+	isSample := leaf.operationCounts[write.getOperationIndex()] <= maxSampleRows
+	recordsRow := t.options.RecordsRows && leaf.statementRowCount <= maxRecordedRows
+	recordsKey := t.options.RecordsKeys && write.Before != nil && len(root.Key) > 0 && leaf.keyCount < maxRecordedKeys
+	if !isSample && !recordsRow && !recordsKey {
+		return nil
+	}
+	before, after, err := write.parseRows()
+	if err != nil {
+		return err
+	}
+	change := model.RowChange{Before: before, After: after}
+	if isSample {
+		t.recordSample(root, change)
+	}
+	if recordsRow && leaf.rowCount <= maxRecordedRows && !t.session.isEscaped(write.Before, write.After) {
 		t.capture.rowChanges[root.OID] = append(t.capture.rowChanges[root.OID], change)
 	}
-	if statementIndex != t.capture.statementIndex {
-		t.capture.statementIndex = statementIndex
-		clear(t.capture.statementRowCounts)
+	if recordsRow && len(t.capture.rowLocks) < maxRowLocks {
+		t.capture.rowLocks = append(t.capture.rowLocks, listRowLocks(write.topStatementIndex, write.Table, root, change)...)
 	}
-	// A short statement can be fenced after a long one on the same table.
-	t.capture.statementRowCounts[leaf.OID]++
-	if t.options.RecordsRows && t.capture.statementRowCounts[leaf.OID] <= maxRecordedRows && len(t.capture.rowLocks) < maxRowLocks {
-		t.capture.rowLocks = append(t.capture.rowLocks, listRowLocks(statementIndex, leaf, root, change)...)
+	if key, ok := t.getExactKey(root, before); recordsKey && ok {
+		leaf.keyCount++
+		t.capture.updatedKeys = addUpdatedKey(t.capture.updatedKeys, write.topStatementIndex, root.OID, key)
 	}
-	if key, ok := getValues(change.Before, root.Key); t.options.RecordsKeys && ok && len(key) > 0 && change.After != nil {
-		t.capture.updatedKeys = addUpdatedKey(t.capture.updatedKeys, statementIndex, root.OID, key)
+	return nil
+}
+
+// getExactKey returns the key of row, and false if it is absent or has escaped text.
+func (t *Transaction) getExactKey(root *catalog.Table, row model.Row) ([]string, bool) {
+	if slices.ContainsFunc(root.Key, func(column string) bool { return t.session.isEscaped(row[column]) }) {
+		return nil, false
 	}
+	return getValues(row, root.Key)
+}
+
+// QueueWrittenKeys calls visit with the old and the new key of each write after
+// capture number afterNumber. A key can repeat. It is empty if the table has
+// none, or if it has no UTF-8 form.
+func (t *Transaction) QueueWrittenKeys(batch *pgx.Batch, afterNumber int64, visit func(rootOID uint32, key []string)) {
+	visitWrite := func(write capturedWrite) error {
+		root := t.program.Catalog.GetTable(write.Table.RootOID)
+		before, after, err := write.parseRows()
+		for _, row := range []model.Row{before, after} {
+			if row != nil {
+				key, _ := t.getExactKey(root, row)
+				visit(root.OID, key)
+			}
+		}
+		return err
+	}
+	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, '{}', '{}', '{}', false)`, t.Secret, afterNumber, math.MaxInt64).
+		Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, visitWrite) })
 }

@@ -13,6 +13,12 @@ import (
 // multixactRoutine raises XX000 if an UPDATE meets another transaction's rollback.
 const multixactRoutine = "MultiXactIdCreateFromMembers"
 
+// RewriteError is an error of SQL that pgland derived from a step. Only the step as
+// written can show whether the author caused it, so it does not unwrap to its Refusal.
+type RewriteError struct{ Refusal *model.Refusal }
+
+func (e *RewriteError) Error() string { return "pgland's rewrite of " + e.Refusal.Message }
+
 // translateError turns the errors of pgland's own SQL functions into refusals.
 func translateError(err error) error {
 	databaseError, ok := errors.AsType[*pgconn.PgError](err)
@@ -56,6 +62,9 @@ func translateStepError(err error, step boundStep) error {
 	}
 	if refusal.Hint == "" {
 		refusal.Hint = "Correct the SQL and submit it again."
+	}
+	if step.isRewritten && refusal.Reason == model.ReasonSQLError {
+		return &RewriteError{refusal}
 	}
 	return refusal
 }

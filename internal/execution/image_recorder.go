@@ -134,6 +134,26 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 	return r.recordUpdate(source, deleted, before, after, isReadable)
 }
 
+func (w RowWrite) countBytes() (byteCount int) {
+	for _, record := range []*string{w.Before, w.After} {
+		if record != nil {
+			byteCount += len(*record)
+		}
+	}
+	return byteCount
+}
+
+// getOperationIndex returns 0 for an insert, 1 for an update and 2 for a delete.
+func (w RowWrite) getOperationIndex() int {
+	switch {
+	case w.Before == nil:
+		return 0
+	case w.After != nil:
+		return 1
+	}
+	return 2
+}
+
 func (w RowWrite) parseRows() (before, after model.Row, err error) {
 	if before, err = parseRecord(w.Table, w.Before); err == nil {
 		after, err = parseRecord(w.Table, w.After)

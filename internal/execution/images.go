@@ -11,9 +11,10 @@ import (
 
 const maxSmallImageRows = 100
 
-// UseSmallImages selects cheaper SQL for the old and new rows of each table
-// that the role can read in full, if expected has few writes to it.
+// UseSmallImages selects the SQL for the old and new rows of each table by its
+// number of writes in expected. readableTables names those that the role can read in full.
 func (p *Program) UseSmallImages(readableTables []string, expected model.Result) error {
+	p.expectedTables = expected.Tables
 	p.smallImageTables = slices.DeleteFunc(slices.Clone(readableTables), func(name string) bool {
 		return CountWrites(expected.Tables, name) > maxSmallImageRows
 	})

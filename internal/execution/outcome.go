@@ -28,8 +28,15 @@ type Outcome struct {
 	AccessedTables []uint32
 	// RowLocks has the locks of each statement's first rows in each table. A row can repeat.
 	RowLocks []RowLock
-	// UpdatedKeys has the keys of each table's first updated rows.
+	// UpdatedKeys has the keys of each table's first updated or deleted rows, except
+	// keys without a UTF-8 form. The counts in Result tell whether it is complete.
 	UpdatedKeys []UpdatedKeys
+	// RowWrites has every write, in the order of capture, if HasAllRowWrites. That
+	// is false beyond Options.KeptWriteLimit.
+	RowWrites       []RowWrite
+	HasAllRowWrites bool
+	// IsReadable says, by the OID of a written root table, whether the role can read all of it.
+	IsReadable map[uint32]bool
 	// Writes has an entry for the OID of each root table that was written.
 	Writes map[uint32]footprint.WrittenRows
 }
@@ -50,10 +57,15 @@ func (t *Transaction) GetOutcome() Outcome {
 	for _, duration := range t.durations {
 		result.DurationMilliseconds += model.ToMilliseconds(duration)
 	}
-	return Outcome{
+	outcome := Outcome{
 		Result: result, Effects: t.effects.effects, BeforeImages: t.images.Images, Durations: t.durations,
 		AccessedTables: t.audit.accessedTables, RowLocks: t.capture.rowLocks, UpdatedKeys: t.capture.updatedKeys, Writes: writes,
+		HasAllRowWrites: t.keepsWrites(), IsReadable: t.capture.isReadable,
 	}
+	if outcome.HasAllRowWrites {
+		outcome.RowWrites = t.capture.keptWrites
+	}
+	return outcome
 }
 
 func (t *Transaction) readCheck(index int, rows pgx.Rows) error {
@@ -79,9 +91,10 @@ func ReadCheck(check proposal.Check, rows pgx.Rows) model.CheckResult {
 	return result
 }
 
-// WrapCheck limits a check's query to the rows that a report shows.
+// WrapCheck limits a check's query to the rows that a report shows. A check
+// usually returns none, so MATERIALIZED keeps the planner from optimizing for the first rows.
 func WrapCheck(sql string) string {
-	return fmt.Sprintf("SELECT * FROM (%s\n) failing LIMIT %d", sql, maxFailingRows)
+	return fmt.Sprintf("WITH failing AS MATERIALIZED (SELECT * FROM (%s\n) failing) SELECT * FROM failing LIMIT %d", sql, maxFailingRows)
 }
 
 // listDistinctNames returns the names of the columns, numbering repeated ones.

@@ -2,9 +2,11 @@ package execution
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/model"
 )
 
 // StepKind says which part of a proposal file a Step is.
@@ -29,10 +31,13 @@ type Program struct {
 	File        *proposal.File
 	Catalog     *catalog.Catalog
 	BlindWrites []BlindWrite
+	// Dependencies is nil if no analysis of the current schema exists.
+	Dependencies *Dependencies
 
 	steps map[Step]boundStep
-	// smallImageTables is set by UseSmallImages.
+	// smallImageTables and expectedTables are set by UseSmallImages.
 	smallImageTables []string
+	expectedTables   []model.TableResult
 }
 
 // boundStep is a step's SQL, and what is needed to locate an error in the file.
@@ -41,6 +46,10 @@ type boundStep struct {
 	line        int
 	description string
 	arguments   []any
+	// isRewritten is true if sql is not the author's.
+	isRewritten bool
+	// imageTables lists the temporary tables that sql reads.
+	imageTables []imageTable
 }
 
 // NewProgram binds file to tables. Every error is a *model.Refusal.
@@ -62,12 +71,47 @@ func NewProgram(file *proposal.File, tables *catalog.Catalog, blindWrites []Blin
 func (p *Program) bindQueries() (err error) {
 	for _, step := range p.ListSteps()[len(p.File.Statements):] {
 		bound := p.steps[step]
-		if bound.sql, err = p.BindQuery(step, 0); err != nil {
+		bound.imageTables = nil
+		bound.sql, err = p.formatQuery(step, func(table *catalog.Table, isOld bool) string {
+			if p.isSmall(table.OID) || !hasSeveralRelations(p.GetQuery(step)) {
+				return p.FormatImage(table, isOld, 0)
+			}
+			image := imageTable{table, isOld}
+			if !slices.Contains(bound.imageTables, image) {
+				bound.imageTables = append(bound.imageTables, image)
+			}
+			return fmt.Sprintf("(SELECT * FROM pg_temp.%s)", image.getName())
+		})
+		if err != nil {
 			return err
 		}
 		p.steps[step] = bound
 	}
 	return nil
+}
+
+// listBulkTables returns the tables whose writes by step a statement trigger captures.
+func (p *Program) listBulkTables(step Step) (oids []uint32) {
+	if p.Dependencies == nil || step.Kind != StepStatement {
+		return nil
+	}
+	for oid, index := range p.Dependencies.SoleWriters {
+		if index == step.Index && (p.expectedTables == nil || !p.isSmall(oid)) {
+			oids = append(oids, oid)
+		}
+	}
+	return oids
+}
+
+// isSmall reports whether few writes are expected in the partition tree of a table.
+func (p *Program) isSmall(tableOID uint32) bool {
+	writeCount := CountWrites(p.expectedTables, p.Catalog.GetRoot(tableOID).QualifiedName)
+	for _, leaf := range p.Catalog.ListLeaves(tableOID) {
+		if leaf.OID != tableOID {
+			writeCount += CountWrites(p.expectedTables, leaf.QualifiedName) // Inheritance children have their own counts.
+		}
+	}
+	return writeCount <= maxSmallImageRows
 }
 
 // GetQuery returns a check or an effect query as the file has it.
@@ -81,8 +125,11 @@ func (p *Program) GetQuery(step Step) proposal.Query {
 // BindQuery returns the SQL that executes a check or an effect query. Its
 // pgland_old and pgland_new cover the writes after capture number afterNumber.
 func (p *Program) BindQuery(step Step, afterNumber int64) (string, error) {
-	query := p.GetQuery(step)
-	rewritten, err := query.Rewrite(func(reference proposal.ImageReference) (string, error) {
+	return p.formatQuery(step, func(table *catalog.Table, isOld bool) string { return p.FormatImage(table, isOld, afterNumber) })
+}
+
+func (p *Program) formatQuery(step Step, formatImage func(table *catalog.Table, isOld bool) string) (string, error) {
+	rewritten, err := p.GetQuery(step).Rewrite(func(reference proposal.ImageReference) (string, error) {
 		name := reference.Table
 		if reference.Schema != "" {
 			name = reference.Schema + "." + name
@@ -91,7 +138,7 @@ func (p *Program) BindQuery(step Step, afterNumber int64) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		return p.FormatImage(table, reference.IsOld, afterNumber), nil
+		return formatImage(table, reference.IsOld), nil
 	})
 	if err != nil {
 		return "", p.newImageRefusal(step, err)

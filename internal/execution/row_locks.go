@@ -35,7 +35,8 @@ type RowLock struct {
 // FormatKey returns the row's key for a message.
 func (l RowLock) FormatKey() string { return formatKey(l.Columns, l.Values) }
 
-// UpdatedKeys has the keys of the rows that one statement updated in one root table.
+// UpdatedKeys has the keys of the rows that one statement, with its triggers,
+// updated or deleted in one root table.
 type UpdatedKeys struct {
 	StatementIndex int        `json:"statement"`
 	TableOID       uint32     `json:"table"`

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,6 +22,7 @@ const closeTimeout = time.Second
 var startupSettings = map[string]string{
 	"client_encoding":                     "UTF8",
 	"client_min_messages":                 "error",
+	"default_transaction_isolation":       "read committed",
 	"default_transaction_read_only":       "off",
 	"extra_float_digits":                  "1",
 	"idle_in_transaction_session_timeout": "30s",
@@ -99,4 +102,10 @@ func (s *Session) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	_ = s.connection.Close(ctx) // The socket is closed even if this fails.
+}
+
+// isEscaped reports whether pgland.escape_text may have changed one of values.
+func (s *Session) isEscaped(values ...*string) bool {
+	return s.connection.PgConn().ParameterStatus("server_encoding") != "UTF8" &&
+		slices.ContainsFunc(values, func(value *string) bool { return value != nil && strings.Contains(*value, "<0x") })
 }

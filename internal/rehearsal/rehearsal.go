@@ -113,6 +113,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		return nil, err
 	}
 	program.BlindWrites = analysis.BlindWrites
+	program.Dependencies = &execution.Dependencies{SoleWriters: analysis.ListSoleWriters()}
 	outcome, err := hooks.Sample.execute(ctx, transaction, program)
 	if err != nil {
 		return nil, err
@@ -193,6 +194,21 @@ func exemptDerivedColumns(ctx context.Context, connection *pgx.Conn, program *ex
 		}
 	}
 	return nil
+}
+
+// executeProgram executes the statements, and then the queries with the SQL that suits the number of writes.
+func executeProgram(ctx context.Context, transaction *execution.Transaction, program *execution.Program) (execution.Outcome, error) {
+	statementCount := len(program.File.Statements)
+	steps := program.ListSteps()
+	outcome, err := executeSteps(ctx, transaction, steps[:statementCount])
+	if err != nil {
+		return outcome, err
+	}
+	err = program.UseSmallImages(nil, outcome.Result)
+	if err != nil || len(steps) == statementCount {
+		return outcome, err
+	}
+	return executeSteps(ctx, transaction, steps[statementCount:])
 }
 
 func executeSteps(ctx context.Context, transaction *execution.Transaction, steps []execution.Step) (execution.Outcome, error) {

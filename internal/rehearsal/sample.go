@@ -25,7 +25,7 @@ type Sample struct {
 // execute accepts a nil Sample, which means every row.
 func (s *Sample) execute(ctx context.Context, transaction *execution.Transaction, program *execution.Program) (execution.Outcome, error) {
 	if s == nil {
-		return executeSteps(ctx, transaction, program.ListSteps())
+		return executeProgram(ctx, transaction, program)
 	}
 	for index, sql := range s.Statements {
 		transaction.ReplaceQuery(execution.Step{Kind: execution.StepStatement, Index: index}, sql)

@@ -1,0 +1,87 @@
+package execution
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pgland/pgland/model"
+)
+
+// observations is the part of a Transaction that a rollback to a savepoint invalidates.
+type observations struct {
+	capture   capture
+	images    *ImageRecorder
+	effects   effectSet
+	checks    map[int]model.CheckResult
+	durations map[Step]time.Duration
+	// queuedEffectCounts is by destination.
+	queuedEffectCounts map[string]int
+	// filledImages has the image tables that were filled since the last statement.
+	filledImages map[imageTable]bool
+}
+
+func newObservations(program *Program) observations {
+	return observations{
+		capture: newCapture(), images: NewImageRecorder(program), checks: map[int]model.CheckResult{},
+		durations: map[Step]time.Duration{}, queuedEffectCounts: map[string]int{}, filledImages: map[imageTable]bool{},
+	}
+}
+
+func (o observations) clone() observations {
+	return observations{
+		capture: o.capture.clone(), images: o.images.clone(), effects: o.effects.clone(), checks: maps.Clone(o.checks),
+		durations: maps.Clone(o.durations), queuedEffectCounts: maps.Clone(o.queuedEffectCounts), filledImages: maps.Clone(o.filledImages),
+	}
+}
+
+// Checkpoint is the state of a Transaction at a savepoint.
+type Checkpoint struct{ observations observations }
+
+// Checkpoint returns the state after the batches that were sent. The caller
+// creates a savepoint before it sends another step.
+func (t *Transaction) Checkpoint() *Checkpoint {
+	return &Checkpoint{t.clone()}
+}
+
+// Restore forgets the steps since checkpoint, which can be restored again. The
+// caller rolls back to the savepoint. Earlier results of GetOutcome no longer change.
+func (t *Transaction) Restore(checkpoint *Checkpoint) {
+	t.observations = checkpoint.observations.clone()
+	t.isRestored = true
+}
+
+func (r *ImageRecorder) clone() *ImageRecorder {
+	copied := *r
+	copied.Images = cloneValues(r.Images, func(images *TableImages) *TableImages {
+		return &TableImages{
+			IsReadable: images.IsReadable, Columns: slices.Clip(images.Columns), Rows: cloneValues(images.Rows, slices.Clip),
+			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites),
+		}
+	})
+	copied.deletedRows = maps.Clone(r.deletedRows)
+	copied.hasDroppedDeletes = maps.Clone(r.hasDroppedDeletes)
+	copied.lastDeletes = maps.Clone(r.lastDeletes)
+	return &copied
+}
+
+func (s *effectSet) clone() effectSet {
+	copied := *s
+	copied.effects = slices.Clip(s.effects)
+	copied.indexes = maps.Clone(s.indexes)
+	copied.summaries = cloneValues(s.summaries, func(summary *model.EffectResult) *model.EffectResult {
+		result := *summary
+		result.Samples = slices.Clip(summary.Samples)
+		return &result
+	})
+	return copied
+}
+
+// cloneValues returns a map with the keys of source, and cloneValue of each value.
+func cloneValues[K comparable, V any](source map[K]V, cloneValue func(V) V) map[K]V {
+	copied := make(map[K]V, len(source))
+	for key, value := range source {
+		copied[key] = cloneValue(value)
+	}
+	return copied
+}

@@ -1,0 +1,164 @@
+-- pgland_old and pgland_new. The proposal's own code can call these functions, so
+-- they return only what its role can read.
+
+-- An upper bound on the rows of read_rows. As its LIMIT it is evaluated during
+-- planning, which has no other way to learn the size of a function's result.
+CREATE OR REPLACE FUNCTION pgland.count_row_writes(target oid, after_number bigint) RETURNS bigint
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+  tree oid[] := pgland.list_descendants(target);
+BEGIN
+  RETURN (SELECT coalesce(sum(row_count), 0) FROM pgland.captured_rows
+          WHERE transaction_id = pg_current_xact_id() AND leaf_oid = ANY (tree) AND capture_number > after_number);
+END $$;
+
+-- Returns the row versions that existed before the change (is_old) or exist after
+-- it. A version that the change both created and replaced is in neither. tid is
+-- NULL for the rows of a chunk. The planner inlines this function into its callers.
+CREATE OR REPLACE FUNCTION pgland.list_net_versions(is_old boolean, after_number bigint) RETURNS TABLE (leaf oid, tid tid, image text)
+LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT c.leaf_oid, v.tid, any_value(v.image)
+  FROM pgland.captured_rows c, LATERAL (VALUES (c.old_tid, c.old_row, true), (c.new_tid, c.new_row, false)) v (tid, image, was_replaced)
+  WHERE c.transaction_id = pg_current_xact_id() AND c.capture_number > after_number AND v.tid IS NOT NULL
+  GROUP BY c.leaf_oid, v.tid
+  HAVING count(*) = 1 AND bool_and(v.was_replaced) = is_old
+  UNION ALL
+  SELECT c.leaf_oid, NULL, string_to_table(CASE WHEN is_old THEN c.old_row ELSE c.new_row END, pgland.get_record_separator())
+  FROM pgland.captured_rows c
+  WHERE c.transaction_id = pg_current_xact_id() AND c.capture_number > after_number AND c.old_tid IS NULL AND c.new_tid IS NULL;
+END;
+
+-- A cheaper read_rows for a small change. The caller casts each value to the
+-- row type of root, so all partitions must have its order of columns.
+CREATE OR REPLACE FUNCTION pgland.read_images(root oid, is_old boolean, after_number bigint) RETURNS SETOF text
+LANGUAGE plpgsql STABLE ROWS 10 SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  IF NOT pgland.can_read_table(root) THEN
+    RAISE 'the proposal''s role cannot read every row of %', root::regclass USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  RETURN QUERY SELECT image FROM pgland.list_net_versions(is_old, after_number) WHERE coalesce(pg_partition_root(leaf)::oid, leaf) = root;
+END $$;
+
+-- Returns the text of a record with the fields of image that are at positions. A
+-- cast to the record's type would run the constraints of its domains.
+CREATE OR REPLACE FUNCTION pgland.project_record(image text, positions integer[]) RETURNS text
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  segments text[] := string_to_array(left(right(image, -1), -1), '"');
+  fields text[];
+  projected_fields text[] := '{}';
+BEGIN
+  -- Every other segment is outside quotes.
+  FOR index IN 1 .. cardinality(segments) BY 2 LOOP
+    segments[index] := replace(segments[index], ',', pgland.get_record_separator());
+  END LOOP;
+  fields := string_to_array(array_to_string(segments, '"'), pgland.get_record_separator());
+  FOR index IN 1 .. cardinality(positions) LOOP
+    projected_fields[index] := fields[positions[index]];
+  END LOOP;
+  RETURN '(' || array_to_string(projected_fields, ',') || ')';
+END $$;
+
+-- Returns the versions of each leaf of target. images has only target's columns, in
+-- its order, and is NULL unless the role can read all of target.
+CREATE OR REPLACE FUNCTION pgland.list_row_versions(target oid, is_old boolean, after_number bigint)
+RETURNS TABLE (leaf oid, tids tid[], images text[])
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET work_mem = '64MB' AS $$
+DECLARE
+  is_readable boolean := pgland.can_read_table(target);
+  tree oid[] := pgland.list_descendants(target);
+  target_columns name[] := pgland.list_column_names(target, NULL);
+  positions integer[];
+  version record;
+  byte_count integer := 0;
+BEGIN
+  FOR leaf IN
+    SELECT DISTINCT leaf_oid FROM pgland.captured_rows
+    WHERE transaction_id = pg_current_xact_id() AND leaf_oid = ANY (tree) AND capture_number > after_number
+  LOOP
+    SELECT array_agg(array_position(leaf_columns, name) ORDER BY position) FILTER (WHERE leaf_columns <> target_columns) INTO positions
+      FROM pgland.list_column_names(leaf, NULL) leaf_columns, unnest(target_columns) WITH ORDINALITY columns (name, position);
+    -- The row of NULLs at the end returns the last arrays.
+    FOR version IN
+      SELECT v.tid, v.image FROM pgland.list_net_versions(is_old, after_number) v WHERE v.leaf = list_row_versions.leaf UNION ALL SELECT NULL, NULL
+    LOOP
+      -- The watchdog cannot interrupt an operation on one array.
+      IF byte_count > (CASE WHEN version.image IS NULL THEN 0 ELSE 500000 END) THEN
+        RETURN NEXT;
+        tids := NULL;
+        images := NULL;
+        byte_count := 0;
+      END IF;
+      EXIT WHEN version.image IS NULL;
+      byte_count := byte_count + octet_length(version.image) + 32;
+      IF is_readable THEN
+        images := array_append(images, CASE WHEN positions IS NULL THEN version.image ELSE pgland.project_record(version.image, positions) END);
+      ELSIF version.tid IS NULL THEN
+        RAISE 'the proposal''s role can no longer read every row of %', target::regclass USING ERRCODE = 'serialization_failure';
+      ELSE
+        tids := array_append(tids, version.tid);
+      END IF;
+    END LOOP;
+  END LOOP;
+END $$;
+
+-- pgland_old.T and pgland_new.T are rewritten to read_rows(NULL::T, is_old).
+-- With after_number, it treats the writes after that one as the whole change.
+CREATE OR REPLACE FUNCTION pgland.read_rows(template anyelement, is_old boolean, after_number bigint DEFAULT 0) RETURNS SETOF anyelement
+LANGUAGE plpgsql STABLE ROWS 1000000 SET array_nulls = on SET xmloption = content AS $$
+DECLARE
+  target regclass := (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = pg_typeof(template));
+  versions record;
+  select_list text;
+BEGIN
+  -- A captured row has no value for a virtual generated column.
+  SELECT string_agg(CASE WHEN attgenerated = 'v'
+                         THEN format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
+                         ELSE quote_ident(attname) END, ', ' ORDER BY attnum)
+    INTO select_list
+    FROM pg_catalog.pg_attribute LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    WHERE attrelid = target AND attnum > 0 AND NOT attisdropped;
+  FOR versions IN SELECT * FROM pgland.list_row_versions(target, is_old, after_number) LOOP
+    IF versions.images IS NOT NULL THEN
+      RETURN QUERY EXECUTE format('SELECT %s FROM (SELECT (image).* FROM (SELECT unnest($1)::%s AS image) images) captured', select_list, target)
+        USING versions.images;
+    ELSIF is_old THEN
+      RAISE 'role "%" cannot read every row of %, so it cannot read the table''s old rows', current_user, target
+        USING ERRCODE = 'insufficient_privilege';
+    ELSE
+      -- Reading the table itself applies the role's privileges and policies.
+      RETURN QUERY EXECUTE format('SELECT * FROM %s WHERE tableoid = $1 AND ctid = ANY ($2)', target)
+        USING versions.leaf, versions.tids;
+    END IF;
+  END LOOP;
+END $$;
+
+-- An image table is a temporary copy of read_rows, with statistics and an index on
+-- key_columns, for queries that join it. The role needs no TEMPORARY privilege.
+CREATE OR REPLACE FUNCTION pgland.create_image_table(secret text, table_name name, target regclass, key_columns name[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+  owner_name name := (SELECT pg_get_userbyid(relowner) FROM pg_class WHERE relname = table_name AND relnamespace = pg_my_temp_schema());
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  IF owner_name <> current_user THEN
+    RAISE 'the name of the temporary table % is reserved', table_name USING ERRCODE = 'PL002';
+  ELSIF owner_name IS NULL THEN
+    EXECUTE format('CREATE TEMPORARY TABLE %1$I USING heap AS SELECT (NULL::%2$s).* WITH NO DATA;
+                    GRANT SELECT, INSERT, DELETE, MAINTAIN ON pg_temp.%1$I TO PUBLIC', table_name, target);
+    IF key_columns <> '{}' THEN
+      EXECUTE format('CREATE INDEX ON pg_temp.%I (%s)', table_name, (SELECT string_agg(quote_ident(name), ', ') FROM unnest(key_columns) name));
+    END IF;
+  END IF;
+END $$;
+
+-- The statistics target limits ANALYZE to a sample of 600 rows.
+CREATE OR REPLACE FUNCTION pgland.fill_image_table(table_name name, target regclass) RETURNS void
+LANGUAGE plpgsql SET default_statistics_target = 2 AS $$
+BEGIN
+  EXECUTE pg_catalog.format('DELETE FROM pg_temp.%1$I WHERE true;
+    INSERT INTO pg_temp.%1$I SELECT * FROM pgland.read_rows(NULL::%2$s, %3$L);
+    ANALYZE pg_temp.%1$I', table_name, target, pg_catalog.starts_with(table_name, 'pgland_old'));
+END $$;
