@@ -65,6 +65,11 @@ func (c *Client) Cancel(ctx context.Context, id string) (*model.Proposal, error)
 	return c.callProposal(ctx, id, request{method: http.MethodPost, path: "/cancel"})
 }
 
+// Forget removes the stored row values and the file of a finished proposal.
+func (c *Client) Forget(ctx context.Context, id string) (*model.Proposal, error) {
+	return c.callProposal(ctx, id, request{method: http.MethodPost, path: "/forget"})
+}
+
 // callProposal sends a request whose path is relative to the proposal's.
 func (c *Client) callProposal(ctx context.Context, id string, request request) (*model.Proposal, error) {
 	if strings.Trim(id, ".") == "" { // Such a path would address the collection.
@@ -88,6 +93,11 @@ func describeMissingProposal(id string) string {
 type ListOptions struct {
 	// States restricts the list. Empty means all states.
 	States []model.State
+	// Title is a part of the title, and Submitter a whole name. Letter case is ignored.
+	Title     string
+	Submitter string
+	// Table is a table that the rehearsal wrote, with or without its schema.
+	Table string
 	// Limit is the page size. Zero means the server's default.
 	Limit int
 	// Cursor is the NextCursor of the previous page.
@@ -97,6 +107,9 @@ type ListOptions struct {
 // ListProposals returns one page of proposals, newest first.
 func (c *Client) ListProposals(ctx context.Context, options ListOptions) (*model.ProposalPage, error) {
 	query := buildListQuery(options.States, options.Limit)
+	query.Set("title", options.Title)
+	query.Set("submitter", options.Submitter)
+	query.Set("table", options.Table)
 	query.Set("cursor", options.Cursor)
 	return call[model.ProposalPage](ctx, c, request{method: http.MethodGet, path: proposalsPath, query: query})
 }

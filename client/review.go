@@ -16,6 +16,12 @@ func (c *Client) Approve(ctx context.Context, id, reviewHash string) (*model.Pro
 	return c.callProposal(ctx, id, request{method: http.MethodPost, path: "/approve", query: url.Values{"review_hash": {reviewHash}}})
 }
 
+// Reject refuses an open proposal with [model.ReasonRejected]. A proposal that got
+// another verdict first is returned with that verdict, so check its Reason.
+func (c *Client) Reject(ctx context.Context, id, reason string) (*model.Proposal, error) {
+	return c.callProposal(ctx, id, request{method: http.MethodPost, path: "/reject", query: url.Values{"reason": {reason}}})
+}
+
 // AuditOptions selects a page of the audit trail. A zero field selects all.
 type AuditOptions struct {
 	ProposalID string

@@ -67,10 +67,19 @@ type Proposal struct {
 	// because the reader's role is not a member of Role.
 	Redacted bool `json:"redacted,omitempty"`
 
+	// ValuesRemoved is true once rows, payloads and error details have expired or
+	// were forgotten. Source is then empty if it was forgotten or generated from rows.
+	ValuesRemoved bool `json:"values_removed,omitempty"`
+	// Paused is true while a principal has suspended the landing.
+	Paused bool `json:"paused,omitempty"`
+
 	Source string `json:"source,omitempty"`
 	// DriftPercent is the file's limit on the difference between the counts of
 	// the landing and those of Rehearsal.
 	DriftPercent float64 `json:"drift_percent,omitempty"`
+	// DriftMaxCount, unless it is 0, replaces DriftPercent: each count of the landing
+	// can be anything up to it.
+	DriftMaxCount int64 `json:"drift_max_count,omitempty"`
 	// ReviewHash identifies what an approval applies to: Role, Source and the
 	// counts of Rehearsal. It is set in StateRehearsed.
 	ReviewHash string `json:"review_hash,omitempty"`

@@ -19,6 +19,7 @@ const (
 	ReasonContention     Reason = "contention"
 	ReasonUnsupported    Reason = "unsupported"
 	ReasonCancelled      Reason = "cancelled"
+	ReasonRejected       Reason = "rejected"
 	ReasonExpired        Reason = "expired"
 )
 

@@ -18,7 +18,7 @@ func (c *call) checkScope(scope auth.Scope) error {
 	case c.principal.HasScope(scope):
 		return nil
 	case scope == auth.ScopeApprove && c.principal.Kind == auth.KindAgent:
-		return newProblem(model.ErrorForbidden, "an agent cannot approve a proposal").setHint(approvalHint)
+		return newProblem(model.ErrorForbidden, "an agent cannot approve or reject a proposal").setHint(approvalHint)
 	}
 	return newProblem(model.ErrorForbidden, "the operation needs the scope %q, and the token has %q", scope, c.principal.Scopes)
 }

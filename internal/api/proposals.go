@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/pgland/pgland/internal/auth"
+	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
 
@@ -29,9 +31,12 @@ func (i *getProposalInput) getWait() time.Duration {
 }
 
 type listProposalsInput struct {
-	States []model.State `query:"state,explode" enum:"queued,rehearsing,rehearsed,sealing,landing,landed,refused" doc:"Repeatable. The default is every state."`
-	Limit  int           `query:"limit" minimum:"1" maximum:"1000" default:"50"`
-	Cursor string        `query:"cursor" doc:"The next_cursor of the previous page."`
+	States    []model.State `query:"state,explode" enum:"queued,rehearsing,rehearsed,sealing,landing,landed,refused" doc:"Repeatable. The default is every state."`
+	Title     string        `query:"title" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A part of the title, in any letter case."`
+	Submitter string        `query:"submitter" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200"`
+	Table     string        `query:"table" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A table that the rehearsal wrote."`
+	Limit     int           `query:"limit" minimum:"1" maximum:"1000" default:"50"`
+	Cursor    string        `query:"cursor" doc:"The next_cursor of the previous page."`
 }
 
 func (a *API) addProposalOperations() {
@@ -53,10 +58,16 @@ func (a *API) addProposalOperations() {
 		Description: "Returns the proposal with its verdict, which is another one if that came first.",
 		Metadata:    requireScope(auth.ScopeCancel),
 	}, cancelProposal)
+	addOperation(a, huma.Operation{
+		OperationID: "forget-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/forget", Summary: "Remove a finished proposal's row values and file",
+		Metadata: requireScope(auth.ScopeForget),
+	}, forgetProposal)
 }
 
 func listProposals(ctx context.Context, current *call, input *listProposalsInput) (*model.ProposalPage, error) {
-	page, err := current.Store.ListProposals(ctx, input.States, input.Limit, input.Cursor)
+	page, err := current.Store.ListProposals(ctx, store.ProposalFilter{
+		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, Limit: input.Limit, Cursor: input.Cursor,
+	})
 	for index := range page.Proposals {
 		page.Proposals[index] = *current.principal.FilterProposal(&page.Proposals[index])
 	}
@@ -91,5 +102,19 @@ func cancelProposal(ctx context.Context, current *call, input *proposalInput) (*
 		return nil, err
 	}
 	stored, err := current.Store.Cancel(ctx, input.ID, current.principal.Name)
+	return current.filterProposal(ctx, stored, err)
+}
+
+func forgetProposal(ctx context.Context, current *call, input *proposalInput) (*model.Proposal, error) {
+	if err := current.checkAccess(ctx, input.ID); err != nil {
+		return nil, err
+	}
+	stored, err := current.Store.Forget(ctx, input.ID, current.principal.Name)
+	switch {
+	case errors.Is(err, store.ErrNotFinished):
+		return nil, newProblem(model.ErrorInvalidState, "%v", err).setHint("Land or cancel it first.")
+	case errors.Is(err, store.ErrUndeliveredEffects):
+		return nil, newProblem(model.ErrorInvalidState, "%v", err).setHint("Wait for them or resolve them: `pgland effects list --proposal " + input.ID + "`.")
+	}
 	return current.filterProposal(ctx, stored, err)
 }

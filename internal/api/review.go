@@ -19,6 +19,11 @@ type approveInput struct {
 	ReviewHash string `query:"review_hash" required:"true" pattern:"^[0-9a-f]{64}$" patternDescription:"64 hexadecimal digits" doc:"The review_hash of the record that the approver read."`
 }
 
+type rejectInput struct {
+	ID     string `path:"id"`
+	Reason string `query:"reason" required:"true" maxLength:"1000" pattern:"^[^\\x00]*[^\\x00\\s][^\\x00]*$" patternDescription:"text that is not blank"`
+}
+
 type listAuditEventsInput struct {
 	ProposalID string `query:"proposal_id" pattern:"^[a-z0-9]*$" patternDescription:"a proposal ID"`
 	Actor      string `query:"actor" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text"`
@@ -36,6 +41,11 @@ func (a *API) addReviewOperations() {
 		Description: "Starts the landing if that has been requested, and does not wait for it.",
 		Metadata:    requireScope(auth.ScopeApprove),
 	}, approveProposal)
+	addOperation(a, huma.Operation{
+		OperationID: "reject-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/reject", Summary: "Refuse a proposal as its reviewer",
+		Description: "Returns the proposal with its verdict, which is another one if that came first.",
+		Metadata:    requireScope(auth.ScopeApprove),
+	}, rejectProposal)
 	addOperation(a, huma.Operation{
 		OperationID: "list-audit-events", Method: http.MethodGet, Path: "/v1/audit-events", Summary: "List the audit trail, newest first",
 	}, listAuditEvents)
@@ -59,6 +69,14 @@ func approveProposal(ctx context.Context, current *call, input *approveInput) (*
 		return nil, newProblem(model.ErrorInvalidState, "%v", err).setHint("Read the proposal again: `pgland show --source " + input.ID + "`.")
 	}
 	return current.filterProposal(ctx, approved, err)
+}
+
+func rejectProposal(ctx context.Context, current *call, input *rejectInput) (*model.Proposal, error) {
+	if err := current.checkAccess(ctx, input.ID); err != nil {
+		return nil, err
+	}
+	rejected, err := current.Store.Reject(ctx, input.ID, current.principal.Name, input.Reason)
+	return current.filterProposal(ctx, rejected, err)
 }
 
 func listAuditEvents(ctx context.Context, current *call, input *listAuditEventsInput) (*model.AuditPage, error) {

@@ -83,6 +83,7 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	stored, err := current.Store.Submit(ctx, store.Submission{
 		Submitter: current.principal.Name, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
 		Title: file.Title, Source: source, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
+		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(source),
 	})
 	switch {
 	case errors.Is(err, store.ErrTooManyOpen):
@@ -108,4 +109,9 @@ func (a *API) checkDestinations(file *proposal.File) error {
 		return problem.setHint("The server's configuration defines: " + strings.Join(a.options.Destinations, ", ") + ".")
 	}
 	return nil
+}
+
+// isGeneratedFromRows recognizes the assertions of a recorded branch.
+func isGeneratedFromRows(source string) bool {
+	return strings.Contains(source, "pgland.assert_")
 }

@@ -16,10 +16,11 @@ const (
 	ScopeCancel  Scope = "cancel"
 	ScopeApprove Scope = "approve"
 	ScopeResolve Scope = "resolve"
+	ScopeForget  Scope = "forget"
 )
 
 var (
-	allScopes          = []Scope{ScopeRead, ScopeSubmit, ScopeLand, ScopeCancel, ScopeApprove, ScopeResolve}
+	allScopes          = []Scope{ScopeRead, ScopeSubmit, ScopeLand, ScopeCancel, ScopeApprove, ScopeResolve, ScopeForget}
 	defaultAgentScopes = []Scope{ScopeRead, ScopeSubmit, ScopeLand, ScopeCancel}
 )
 

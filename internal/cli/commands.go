@@ -7,7 +7,7 @@ func addCommands(root *cobra.Command) {
 	root.AddCommand(
 		newSubmitCommand(), newLandCommand(), newRunCommand(),
 		newShowCommand(), newListCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand(), newStatusCommand(), newEffectsCommand(),
-		newApproveCommand(), newAuditCommand(), newPolicyCommand(),
+		newApproveCommand(), newRejectCommand(), newForgetCommand(), newAuditCommand(), newPolicyCommand(),
 		newBranchCommand(), newMCPCommand(),
 		newInitCommand(), newDoctorCommand(), newUninstallCommand(), newTokenCommand(),
 		newDevCommand(), newBranchHostCommand(),

@@ -20,7 +20,7 @@ func newShowCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, proposal, func(output io.Writer) {
-			if *showSource && !proposal.Redacted {
+			if *showSource && proposal.Source != "" {
 				const prefix = "| "
 				fmt.Fprint(output, prefix, report.EscapeLines(proposal.Source, prefix), "\n\n")
 			}
@@ -33,6 +33,9 @@ func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List proposals, newest first"}
 	var options client.ListOptions
 	states := command.Flags().StringSlice("state", nil, "list only these states: queued, rehearsing, rehearsed, sealing, landing, landed, refused")
+	command.Flags().StringVar(&options.Title, "title", "", "list only proposals whose title contains this text")
+	command.Flags().StringVar(&options.Submitter, "submitter", "", "list only this principal's proposals")
+	command.Flags().StringVar(&options.Table, "table", "", "list only proposals whose rehearsal wrote this table")
 	command.Flags().IntVar(&options.Limit, "limit", 0, "page size, at most 1000 (default 50)")
 	command.Flags().StringVar(&options.Cursor, "cursor", "", "continue after the page that printed this cursor")
 	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, _ []string) error {

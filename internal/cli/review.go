@@ -15,7 +15,7 @@ import (
 const approveDescription = `Approve another principal's rehearsed proposal. Read it first with "pgland show --source ID".
 
 The approval applies to the file and to the counts of its rehearsal, within the file's
-drift limit. If the landing has been requested, it starts now. To reject a proposal, cancel it.`
+drift limit. If the landing has been requested, it starts now.`
 
 func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve ID", Short: "Approve another principal's rehearsed proposal", Long: approveDescription}

@@ -27,12 +27,22 @@ func listCounts(result model.Result) map[countName]int64 {
 }
 
 // CheckDrift returns a *model.Refusal unless current has the tables and
-// operations of rehearsed, with each count within the limit, rounded down.
+// operations of rehearsed, with each count within the limit, rounded down. With
+// limit.MaxCount, only that bounds the counts.
 func CheckDrift(rehearsed, current model.Result, limit proposal.Drift) error {
 	expected, actual := listCounts(rehearsed), listCounts(current)
 	names := slices.AppendSeq(slices.Collect(maps.Keys(expected)), maps.Keys(actual))
 	slices.SortFunc(names, func(a, b countName) int { return strings.Compare(a.description, b.description) })
 	for _, name := range names {
+		if limit.MaxCount > 0 && actual[name] <= limit.MaxCount {
+			continue
+		} else if limit.MaxCount > 0 {
+			return &model.Refusal{
+				Reason: model.ReasonDrift, Table: name.table,
+				Message: fmt.Sprintf("%s: %d, more than the drift limit of max %d", name.description, actual[name], limit.MaxCount),
+				Hint:    "Narrow the change, or raise the limit in `-- pgland:drift max N`.",
+			}
+		}
 		allowance := int64(float64(expected[name]) * limit.Percent / 100)
 		difference := max(actual[name]-expected[name], expected[name]-actual[name])
 		if difference <= allowance && (actual[name] == 0) == (expected[name] == 0) {

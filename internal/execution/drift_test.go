@@ -32,3 +32,23 @@ func TestDriftLimitMatchesIntegerArithmetic(t *testing.T) {
 		require.Equal(t, isAllowed, err == nil, err)
 	})
 }
+
+func TestDriftMaxAllowsAnyCountUpToIt(t *testing.T) {
+	t.Parallel()
+	file, err := proposal.Parse([]byte("-- pgland:drift MAX 10\nDELETE FROM t"))
+	require.NoError(t, err)
+	rehearsed := model.Result{Tables: []model.TableResult{{Table: "public.t", Deleted: 3}}}
+	for count := range int64(13) {
+		for _, current := range []model.Result{
+			{Tables: []model.TableResult{{Table: "public.t", Deleted: count}}},
+			{Tables: []model.TableResult{{Table: "public.other", Inserted: count}}},
+			{Effects: []model.EffectResult{{Destination: "webhook", Count: count}}},
+		} {
+			require.Equal(t, count <= 10, execution.CheckDrift(rehearsed, current, file.Drift) == nil, current)
+		}
+	}
+	for _, argument := range []string{"max", "max 0", "max -1", "max 1.5", "max 10%"} {
+		_, err := proposal.Parse([]byte("-- pgland:drift " + argument + "\nDELETE FROM t"))
+		require.ErrorContains(t, err, "positive integer")
+	}
+}

@@ -14,8 +14,9 @@ import (
 
 const (
 	// defaultWait is below the minute after which many MCP clients abandon a call.
-	defaultWait = 45 * time.Second
-	maxWait     = 10 * time.Minute
+	defaultWait  = 45 * time.Second
+	maxWait      = 10 * time.Minute
+	listPageSize = 20
 )
 
 type waitInput struct {
@@ -32,6 +33,14 @@ type submitInput struct {
 
 type proposalInput struct {
 	ID string `json:"id" jsonschema:"The proposal's ID."`
+}
+
+type listInput struct {
+	States    []model.State `json:"states,omitempty" jsonschema:"Any of queued, rehearsing, rehearsed, sealing, landing, landed, refused."`
+	Title     string        `json:"title,omitempty" jsonschema:"A part of the title."`
+	Submitter string        `json:"submitter,omitempty"`
+	Table     string        `json:"table,omitempty" jsonschema:"A table that the proposal writes."`
+	Cursor    string        `json:"cursor,omitempty" jsonschema:"The next_cursor of the previous page."`
 }
 
 type waitingProposalInput struct {
@@ -65,6 +74,12 @@ func (s *Server) addProposalTools(protocol *sdk.Server) {
 			}
 			return s.waitUntil(ctx, proposal, input.waitInput, needsLandingRequest)
 		})
+	addTool(protocol, "forget_proposal", impactDestructive,
+		"Remove a finished proposal's stored row values and its file for good. It can then no longer be undone. Needs the scope forget.",
+		func(ctx context.Context, input proposalInput) (*proposalReport, error) {
+			return buildReport(s.api.Forget(ctx, input.ID))
+		})
+	addTool(protocol, "list_proposals", impactNone, "Search the proposals, newest first.", s.listProposals)
 	addTool(protocol, "cancel_proposal", impactDestructive, "Cancel a proposal. One that already has a verdict keeps it, so check the state.",
 		func(ctx context.Context, input proposalInput) (*proposalReport, error) {
 			return buildReport(s.api.Cancel(ctx, input.ID))
@@ -89,6 +104,12 @@ func (s *Server) submitProposal(ctx context.Context, input submitInput) (*propos
 		return nil, failure
 	}
 	return s.waitUntil(ctx, proposal, input.waitInput, needsLandingRequest)
+}
+
+func (s *Server) listProposals(ctx context.Context, input listInput) (*model.ProposalPage, error) {
+	return s.api.ListProposals(ctx, client.ListOptions{
+		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, Cursor: input.Cursor, Limit: listPageSize,
+	})
 }
 
 func needsLandingRequest(proposal *model.Proposal) bool {

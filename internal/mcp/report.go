@@ -21,9 +21,10 @@ type proposalReport struct {
 	// Result is that of the landing if there is one, otherwise of the rehearsal.
 	Result *model.Result `json:"result,omitempty"`
 	// IsTruncated is true if Result lacks entries that the API has.
-	IsTruncated bool   `json:"truncated,omitempty"`
-	IsRedacted  bool   `json:"redacted,omitempty"`
-	NextStep    string `json:"next_step"`
+	IsTruncated   bool   `json:"truncated,omitempty"`
+	IsRedacted    bool   `json:"redacted,omitempty"`
+	ValuesRemoved bool   `json:"values_removed,omitempty"`
+	NextStep      string `json:"next_step"`
 }
 
 type refusal struct {
@@ -44,6 +45,7 @@ func buildReport(proposal *model.Proposal, err error) (*proposalReport, error) {
 	output := &proposalReport{
 		ID: proposal.ID, Title: proposal.Title, State: proposal.State, Strategy: proposal.Strategy, Progress: truncateText(proposal.Progress, maxValueLength),
 		LandRequested: proposal.LandRequested, Approval: proposal.Approval, IsRedacted: proposal.Redacted, NextStep: describeNextStep(proposal),
+		ValuesRemoved: proposal.ValuesRemoved,
 	}
 	var result *model.Result
 	if proposal.Rehearsal != nil {

@@ -126,10 +126,18 @@ func (p *fileParser) setDrift(found directive) error {
 		p.file.Drift = Drift{None: true}
 		return nil
 	}
+	if count, isMax := strings.CutPrefix(strings.ToLower(found.argument), "max"); isMax {
+		maxCount, err := strconv.ParseInt(strings.TrimSpace(count), 10, 64)
+		if err != nil || maxCount < 1 {
+			return newError(found.line, "pgland:drift max needs a positive integer, found %.60q", strings.TrimSpace(count))
+		}
+		p.file.Drift = Drift{MaxCount: maxCount}
+		return nil
+	}
 	number, hasPercentSign := strings.CutSuffix(found.argument, "%")
 	percent, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 	if !hasPercentSign || err != nil || percent < 0 || math.IsNaN(percent) || math.IsInf(percent, 0) {
-		return newError(found.line, "pgland:drift needs \"none\" or a percentage such as \"25%%\", found %.60q", found.argument)
+		return newError(found.line, "pgland:drift needs \"none\", \"max N\" or a percentage such as \"25%%\", found %.60q", found.argument)
 	}
 	p.file.Drift = Drift{Percent: percent}
 	return nil

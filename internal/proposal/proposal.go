@@ -88,6 +88,8 @@ type Drift struct {
 	// None refuses the proposal on any conflict. Percent is then 0.
 	None    bool
 	Percent float64
+	// MaxCount, unless it is 0, allows each count of rows or effects to be anything up to it.
+	MaxCount int64
 }
 
 // Overwrite allows the change to overwrite concurrent writes to one column.

@@ -72,6 +72,9 @@ func writeHeader(output io.Writer, proposal *model.Proposal) {
 		fields = append(fields, []string{"Expires", FormatTime(proposal.Deadline)})
 	}
 	WriteTable(output, "  ", fields)
+	if proposal.ValuesRemoved {
+		fmt.Fprintln(output, "  Rows, payloads and error details have expired or were forgotten.")
+	}
 	if proposal.Redacted {
 		fmt.Fprintf(output, "  SQL, rows, payloads and error details are hidden: your role is not a member of %s.\n", Escape(proposal.Role))
 	}

@@ -23,11 +23,18 @@ func listApprovalFields(proposal *model.Proposal) [][]string {
 		return [][]string{{"Approved", "by rule " + approval.Rule}}
 	case approval.State == model.ApprovalPending && !proposal.Redacted:
 		return [][]string{
-			{"Drift limit", fmt.Sprintf("each count may differ by %g%% at the landing", proposal.DriftPercent)},
+			{"Drift limit", describeDriftLimit(proposal)},
 			{"Review hash", proposal.ReviewHash},
 		}
 	}
 	return nil
+}
+
+func describeDriftLimit(proposal *model.Proposal) string {
+	if proposal.DriftMaxCount > 0 {
+		return fmt.Sprintf("each count, in any table, may be up to %d at the landing", proposal.DriftMaxCount)
+	}
+	return fmt.Sprintf("each count may differ by %g%% at the landing", proposal.DriftPercent)
 }
 
 func writeApprovalRequest(output io.Writer, proposal *model.Proposal) {

@@ -17,6 +17,7 @@ const (
 	DefaultMaxLandings        = 8
 	DefaultRehearsalTimeout   = 12 * time.Hour
 	DefaultRehearsedTimeout   = 7 * 24 * time.Hour
+	DefaultValueRetention     = 14 * 24 * time.Hour
 	DefaultContentionTimeout  = 2 * time.Minute
 	DefaultTransactionTimeout = 2 * time.Minute
 	DefaultFenceTimeout       = maxFenceTimeout
@@ -45,6 +46,8 @@ type Config struct {
 	RehearsalTimeout duration.Duration `toml:"rehearsal_timeout"`
 	// RehearsedTimeout is how long a rehearsed proposal waits to be landed.
 	RehearsedTimeout duration.Duration `toml:"rehearsed_timeout"`
+	// ValueRetention is how long the row values of a finished proposal are stored.
+	ValueRetention duration.Duration `toml:"value_retention"`
 	// ContentionTimeout is how long attempts may fail on contention before the refusal.
 	ContentionTimeout duration.Duration `toml:"contention_timeout"`
 	// TransactionTimeout bounds one landing transaction. While it is open,
@@ -75,6 +78,7 @@ func DefaultConfig() Config {
 		MaxLandings:        DefaultMaxLandings,
 		RehearsalTimeout:   duration.Duration(DefaultRehearsalTimeout),
 		RehearsedTimeout:   duration.Duration(DefaultRehearsedTimeout),
+		ValueRetention:     duration.Duration(DefaultValueRetention),
 		ContentionTimeout:  duration.Duration(DefaultContentionTimeout),
 		TransactionTimeout: duration.Duration(DefaultTransactionTimeout),
 		FenceTimeout:       duration.Duration(DefaultFenceTimeout),
@@ -98,6 +102,7 @@ func (c Config) Validate() error {
 	require(c.MaxLandings > 0, "max_landings", c.MaxLandings, "positive")
 	require(c.RehearsalTimeout > 0, "rehearsal_timeout", c.RehearsalTimeout, "positive")
 	require(c.RehearsedTimeout > 0, "rehearsed_timeout", c.RehearsedTimeout, "positive")
+	require(c.ValueRetention > 0, "value_retention", c.ValueRetention, "positive")
 	require(c.ContentionTimeout > 0, "contention_timeout", c.ContentionTimeout, "positive")
 	require(c.TransactionTimeout > 0, "transaction_timeout", c.TransactionTimeout, "positive")
 	require(c.MaxReplicationLag > 0, "max_replication_lag", c.MaxReplicationLag, "positive")

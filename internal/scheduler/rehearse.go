@@ -138,6 +138,9 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 
 func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, rehearsed *rehearsal.Rehearsal, opened *branch.Branch) (store.Update, error) {
 	update := store.Update{State: model.StateRehearsed, RehearsedTimeout: s.Config.RehearsedTimeout.Duration(), Refusal: rehearsed.FailedCheck}
+	if update.Refusal == nil { // A rehearsal can itself exceed "drift max".
+		update.Refusal, _ = errors.AsType[*model.Refusal](execution.CheckDrift(rehearsed.Result, rehearsed.Result, rehearsed.Program.File.Drift))
+	}
 	if update.Refusal == nil {
 		update.Strategy, update.Refusal = s.predictStrategy(rehearsed)
 	}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -157,5 +158,5 @@ func (t *term) maintain(ctx context.Context) error {
 		t.metrics.verdicts.WithLabelValues("expired").Inc()
 		t.Logger.Info("proposal refused", "proposal", id, "reason", "expired")
 	}
-	return t.Store.DeleteGarbage(ctx)
+	return errors.Join(t.Store.DeleteGarbage(ctx), t.Store.ExpireValues(ctx, t.Config.ValueRetention.Duration()))
 }

@@ -82,12 +82,14 @@ var operations = []struct {
 	name string
 	run  func(context.Context, *history) error
 }{
-	{"list", func(ctx context.Context, h *history) error { return getError(h.ListProposals(ctx, nil, 50, "")) }},
+	{"list", func(ctx context.Context, h *history) error {
+		return getError(h.ListProposals(ctx, store.ProposalFilter{Limit: 50}))
+	}},
 	{"list_refused", func(ctx context.Context, h *history) error {
-		return getError(h.ListProposals(ctx, []model.State{model.StateRefused}, 50, ""))
+		return getError(h.ListProposals(ctx, store.ProposalFilter{States: []model.State{model.StateRefused}, Limit: 50}))
 	}},
 	{"list_open", func(ctx context.Context, h *history) error {
-		return getError(h.ListProposals(ctx, []model.State{model.StateQueued, model.StateRehearsed}, 100, ""))
+		return getError(h.ListProposals(ctx, store.ProposalFilter{States: []model.State{model.StateQueued, model.StateRehearsed}, Limit: 100}))
 	}},
 	{"show", func(ctx context.Context, h *history) error {
 		id := h.chooseID()
@@ -102,6 +104,7 @@ var operations = []struct {
 	{"maintain", func(ctx context.Context, h *history) error {
 		return errors.Join(getError(h.ExpireProposals(ctx)), getError(h.ConfirmAbandoned(ctx)), getError(h.ListOpenRehearsals(ctx)))
 	}},
+	{"expire_values", func(ctx context.Context, h *history) error { return h.ExpireValues(ctx, time.Hour) }},
 	{"author_position", func(ctx context.Context, h *history) error {
 		_, _, err := h.GetAuthorPosition(ctx, "author1")
 		return err

@@ -17,6 +17,8 @@ func (s *Store) SetPaused(ctx context.Context, id, principal string, isPaused bo
 	if isPaused {
 		batch.Queue(`INSERT INTO pgland.paused_proposals SELECT id, $2 FROM pgland.proposals WHERE id = $1 AND state IN `+openStates+` ON CONFLICT DO NOTHING`, id, principal)
 	} else {
+		// The audit trail takes its actor from the deleted row.
+		batch.Queue(`UPDATE pgland.paused_proposals SET principal = $2 WHERE proposal_id = $1`, id, principal)
 		batch.Queue(`DELETE FROM pgland.paused_proposals WHERE proposal_id = $1`, id)
 	}
 	if err := s.sendDurableWrite(ctx, batch, SignalLandingWork, id); err != nil {

@@ -4,10 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -23,9 +19,6 @@ const (
 	unconfirmedProgress = "waiting for a majority of the database nodes"
 	approvalProgress    = "waiting for approval by another person"
 )
-
-// ErrInvalidCursor means that a cursor did not come from ListProposals.
-var ErrInvalidCursor = errors.New("the cursor is not valid")
 
 const (
 	summaryColumns = `p.sequence_number, p.id, p.title, p.state, coalesce(v.refusal ->> 'reason', ''), p.strategy, p.progress, p.version,
@@ -115,7 +108,9 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 	}
 	var details encryptedDetails
 	err = row.scanProposal(cipher, s.pool.QueryRow(ctx, `
-		SELECT `+summaryColumns+`, p.encrypted_source, p.drift_percent, r.report - 'encrypted', r.report, v.refusal, v.result,
+		SELECT `+summaryColumns+`, p.drift_max_count, v.confirmed IS TRUE AND v.retained_since IS NULL,
+		  v.proposal_id IS NULL AND EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.id),
+		  p.encrypted_source, p.drift_percent, r.report - 'encrypted', r.report, v.refusal, v.result,
 		  coalesce(CASE p.state WHEN 'rehearsed' THEN pgland.get_review_hash(p.id) END, ''),
 		  coalesce((SELECT jsonb_agg(attempt ORDER BY sequence_number) FROM pgland.attempts WHERE proposal_id = p.id), '[]')
 		    || coalesce(CASE WHEN v.confirmed THEN v.attempts END, '[]'),
@@ -123,6 +118,7 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		    'decided_at', v.decided_at, 'executed_at', v.executed_at,
 		    'transaction_id', v.transaction_id::text::numeric, 'fence_ms', v.fence_milliseconds) END
 		FROM pgland.proposals p`+summaryJoins+`WHERE p.id = $1`, id),
+		&row.DriftMaxCount, &row.ValuesRemoved, &row.Paused,
 		&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return proposalRow{}, ErrNotFound
@@ -131,46 +127,4 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		err = details.decryptInto(cipher, &row.Proposal)
 	}
 	return row, err
-}
-
-// ListProposals returns up to limit proposals, newest first, without their
-// details. Empty states means every state, and an empty cursor the first page.
-func (s *Store) ListProposals(ctx context.Context, states []model.State, limit int, cursor string) (model.ProposalPage, error) {
-	before := int64(math.MaxInt64)
-	if cursor != "" {
-		var err error
-		if before, err = strconv.ParseInt(cursor, 10, 64); err != nil {
-			return model.ProposalPage{}, ErrInvalidCursor
-		}
-	}
-	cipher, err := s.pool.GetCipher(ctx)
-	if err != nil {
-		return model.ProposalPage{}, err
-	}
-	// One index scan per state keeps the cost independent of the table's size.
-	rows, _ := s.pool.Query(ctx, `
-		SELECT `+summaryColumns+`
-		FROM (SELECT p.* FROM (SELECT DISTINCT unnest(coalesce(nullif($1::text[], '{}'),
-		                         '{queued, rehearsing, rehearsed, sealing, landing, landed, refused}'))) s (state),
-		        LATERAL (SELECT * FROM pgland.proposals WHERE state = s.state AND sequence_number < $2
-		                 ORDER BY sequence_number DESC LIMIT $3) p
-		      ORDER BY sequence_number DESC LIMIT $3) p`+summaryJoins+`ORDER BY p.sequence_number DESC`, states, before, limit+1)
-	found, err := pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
-		err = row.scanProposal(cipher, source)
-		return row, err
-	})
-	if err != nil {
-		return model.ProposalPage{}, fmt.Errorf("list proposals: %w", err)
-	}
-	page := model.ProposalPage{Proposals: []model.Proposal{}}
-	if len(found) > limit {
-		found = found[:limit]
-		page.NextCursor = strconv.FormatInt(found[limit-1].sequenceNumber, 10)
-	}
-	for _, row := range found {
-		if len(states) == 0 || slices.Contains(states, row.State) {
-			page.Proposals = append(page.Proposals, row.Proposal)
-		}
-	}
-	return page, nil
 }

@@ -33,6 +33,10 @@ type Submission struct {
 	Source string
 	// DriftPercent is the file's drift limit.
 	DriftPercent float64
+	// DriftMaxCount is the N of the directive "drift max N", or 0.
+	DriftMaxCount int64
+	// HasRowValues makes Source expire with the proposal's other row values.
+	HasRowValues bool
 	// Land requests the landing as soon as the rehearsal passes.
 	Land bool
 	// MaxOpenProposals limits the open proposals of all submitters. 0 is no limit.
@@ -52,12 +56,13 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	batch := newWrite()
 	batch.Queue(`
 		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline,
-		  land_requested_by, land_requested_at, drift_percent, source_hash)
-		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11
+		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values)
+		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11, $12, $13
 		WHERE $9 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+`) < $9
 		ON CONFLICT (submitter, idempotency_key) DO NOTHING`,
 		strings.ToLower(rand.Text()[:idLength]), submission.Submitter, submission.IdempotencyKey, submission.Role,
-		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals, submission.DriftPercent, sourceHash)
+		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals,
+		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues)
 	batch.Queue(`
 		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND (land_requested_by IS NOT NULL OR NOT $5)), false)
 		FROM pgland.proposals WHERE submitter = $1 AND idempotency_key = $2`,
@@ -93,14 +98,33 @@ func (s *Store) RequestLanding(ctx context.Context, id, principal string) (model
 
 // Cancel refuses an open proposal. It changes nothing if there is a verdict.
 func (s *Store) Cancel(ctx context.Context, id, principal string) (model.Proposal, error) {
+	return s.refuseOnRequest(ctx, id, principal, &model.Refusal{Reason: model.ReasonCancelled, Message: "cancelled by " + principal})
+}
+
+// Reject is Cancel for a reviewer, who gives a reason.
+func (s *Store) Reject(ctx context.Context, id, principal, reason string) (model.Proposal, error) {
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return model.Proposal{}, err
+	}
+	refusal, err := cipher.EncryptRefusal(model.Refusal{
+		Reason: model.ReasonRejected, Message: "rejected by " + principal + ": " + reason, Hint: "Address the reviewer's reason, and submit the file again.",
+	})
+	if err != nil {
+		return model.Proposal{}, err
+	}
+	return s.refuseOnRequest(ctx, id, principal, refusal)
+}
+
+func (s *Store) refuseOnRequest(ctx context.Context, id, principal string, refusal any) (model.Proposal, error) {
 	if !isValidID(id) {
 		return model.Proposal{}, ErrNotFound
 	}
 	batch := newWrite()
 	batch.Queue(`UPDATE pgland.proposals SET cancelled_by = $2 WHERE id = $1 AND state IN `+openStates, id, principal)
-	queueRefusal(batch, `id = $3`, &model.Refusal{Reason: model.ReasonCancelled, Message: "cancelled by " + principal}, nil, id)
+	queueRefusal(batch, `id = $3`, refusal, nil, id)
 	if err := s.sendWrite(ctx, s.pool, batch); err != nil {
-		return model.Proposal{}, fmt.Errorf("store the cancellation: %w", err)
+		return model.Proposal{}, fmt.Errorf("store the refusal: %w", err)
 	}
 	if _, err := s.confirmRecords(ctx, false, `proposal_id = $1`, `proposal_id = $1`, id); err != nil {
 		return model.Proposal{}, errors.Join(ErrUnconfirmed, err)

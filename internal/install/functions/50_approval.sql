@@ -40,6 +40,7 @@ RETURN encode(sha256(convert_to(pgland.get_review_subject(proposal)::text, 'UTF8
 
 -- The first rule that covers everything that the proposal's landing may write and
 -- send. The counts include the drift limit, which the proposal's author chooses.
+-- With "drift max" the landing can write other tables than the rehearsal, so no rule covers it.
 CREATE OR REPLACE FUNCTION pgland.find_approval_rule(proposal text) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
@@ -49,7 +50,7 @@ BEGIN
              coalesce(array_agg(target) FILTER (WHERE kind = 'effects'), '{}') AS destinations,
              greatest(sum(max_count) FILTER (WHERE kind <> 'effects'), sum(max_count) FILTER (WHERE kind = 'effects'), 0) AS max_count
       FROM pgland.list_rehearsed_counts(proposal), floor(count * (100 + p.drift_percent::numeric) / 100) max_count) totals
-      WHERE p.id = proposal AND p.rehearsal_count > 0)
+      WHERE p.id = proposal AND p.rehearsal_count > 0 AND p.drift_max_count = 0)
     SELECT min(r.name) FROM pgland.approval_rules r, landing
     WHERE r.principals && ARRAY[landing.submitter, '*'] AND landing.max_count <= r.max_rows
       AND ('*' = ANY (r.tables) OR r.tables @> landing.tables)

@@ -39,6 +39,12 @@ BEGIN
     actor := (SELECT cancelled_by FROM pgland.proposals WHERE id = proposal);
     occurred_at := NEW.decided_at;
     details := jsonb_build_object('reason', NEW.refusal -> 'reason', 'transaction_id', NEW.transaction_id);
+  WHEN 'forgotten' THEN
+    actor := NEW.forgotten_by;
+    proposal := NEW.id;
+  WHEN 'paused', 'resumed' THEN
+    actor := coalesce(NEW.principal, OLD.principal);
+    proposal := coalesce(NEW.proposal_id, OLD.proposal_id);
   WHEN 'effect_resolved' THEN
     actor := NEW.resolved_by;
     proposal := NEW.proposal_id;
@@ -68,6 +74,12 @@ CREATE TRIGGER audit_insert_with_request AFTER INSERT ON pgland.proposals FOR EA
   WHEN (NEW.land_requested_by IS NOT NULL) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
 CREATE TRIGGER audit_request AFTER UPDATE OF land_requested_by ON pgland.proposals FOR EACH ROW
   WHEN (OLD.land_requested_by IS DISTINCT FROM NEW.land_requested_by) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
+CREATE TRIGGER audit_removal AFTER UPDATE OF forgotten_by ON pgland.proposals FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('forgotten');
+CREATE TRIGGER audit_insert AFTER INSERT ON pgland.paused_proposals FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('paused');
+CREATE TRIGGER audit_delete AFTER DELETE ON pgland.paused_proposals FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('resumed');
 CREATE TRIGGER audit_insert AFTER INSERT ON pgland.approvals FOR EACH ROW
   EXECUTE FUNCTION pgland.append_audit_event('approved');
 -- A verdict's event is written with its confirmation: outside the fence, and not

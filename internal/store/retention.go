@@ -1,0 +1,79 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/model"
+)
+
+// One transaction removes the row values of at most this many proposals and effects.
+const (
+	removalProposalCount = 100
+	removalEffectCount   = 5000
+)
+
+var (
+	// ErrNotFinished means that the proposal has no verdict.
+	ErrNotFinished = errors.New("only a proposal with a verdict can be forgotten")
+	// ErrUndeliveredEffects means that the payload of an effect is still needed.
+	ErrUndeliveredEffects = errors.New("the proposal has effects that are not delivered")
+)
+
+// ExpireValues removes some of the row values that are older than retention. An
+// effect keeps its payload until it is delivered.
+func (s *Store) ExpireValues(ctx context.Context, retention time.Duration) error {
+	batch := newWrite()
+	batch.Queue(`SELECT pgland.remove_row_values(ids) FROM (SELECT array_agg(proposal_id) AS ids FROM (
+		  SELECT proposal_id FROM pgland.verdicts WHERE confirmed AND retained_since < now() - $1::interval ORDER BY retained_since LIMIT $2))
+		WHERE ids IS NOT NULL`, retention, removalProposalCount)
+	queueEffectRemoval(batch, `retained_since < now() - $1::interval ORDER BY retained_since`, retention)
+	return s.sendWrite(ctx, s.pool, batch)
+}
+
+// queueEffectRemoval removes the keys and payloads of delivered effects that satisfy
+// condition. Their digests stay, so an idempotency key is still released only once.
+func queueEffectRemoval(batch *pgx.Batch, condition string, argument any) *pgx.QueuedQuery {
+	return batch.Queue(`
+		UPDATE pgland.effects SET content = content - 'encrypted', last_error = '', retained_since = NULL
+		WHERE sequence_number = ANY (ARRAY(
+		  SELECT sequence_number FROM pgland.effects WHERE state = 'delivered' AND retained_since IS NOT NULL AND `+condition+`
+		  LIMIT $2 FOR NO KEY UPDATE))`, argument, removalEffectCount)
+}
+
+// Forget durably removes the row values and the file of a finished proposal. If it
+// fails, another call continues the removal.
+func (s *Store) Forget(ctx context.Context, id, principal string) (model.Proposal, error) {
+	proposal, err := s.GetProposal(ctx, id)
+	if err != nil {
+		return model.Proposal{}, err
+	}
+	var hasUndeliveredEffects bool
+	err = s.pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.effects WHERE proposal_id = $1 AND state <> 'delivered')`, id).Scan(&hasUndeliveredEffects)
+	switch {
+	case err != nil:
+		return model.Proposal{}, err
+	case !proposal.State.IsFinal():
+		return model.Proposal{}, ErrNotFinished
+	case hasUndeliveredEffects:
+		return model.Proposal{}, ErrUndeliveredEffects
+	}
+	batch := newWrite()
+	batch.Queue(`UPDATE pgland.proposals SET forgotten_by = $2, encrypted_source = '' WHERE id = $1 AND forgotten_by IS NULL`, id, principal)
+	batch.Queue(`SELECT pgland.remove_row_values(ARRAY[$1])`, id)
+	for hasMoreEffects := true; hasMoreEffects; batch = newWrite() {
+		queueEffectRemoval(batch, `proposal_id = $1`, id).Exec(func(tag pgconn.CommandTag) error {
+			hasMoreEffects = tag.RowsAffected() == removalEffectCount
+			return nil
+		})
+		if err := s.sendDurableWrite(ctx, batch, id); err != nil {
+			return model.Proposal{}, fmt.Errorf("remove the row values: %w", err)
+		}
+	}
+	return s.GetProposal(ctx, id)
+}
