@@ -61,6 +61,9 @@ type Function struct {
 	Definition string `json:"definition,omitempty"`
 }
 
+// catalogSettings make PostgreSQL print names and constants so that any session reads them alike.
+const catalogSettings = "SET LOCAL search_path = ''; SET LOCAL extra_float_digits = 1; SET LOCAL DateStyle = ISO; SET LOCAL jit = off"
+
 //go:embed bind.sql
 var bindQuery string
 
@@ -111,7 +114,7 @@ func bindOnce(ctx context.Context, connection *pgx.Conn, sql string) (*Bound, er
 	bound := &Bound{}
 	err := runAndRollBack(ctx, connection, func() error {
 		definition := "CREATE FUNCTION pg_temp.pgland_bound() RETURNS pg_catalog.void BEGIN ATOMIC " + sql + "\n; END"
-		_, err := connection.Exec(ctx, definition+"; SET LOCAL search_path = ''; SET LOCAL extra_float_digits = 1; SET LOCAL DateStyle = ISO")
+		_, err := connection.Exec(ctx, definition+"; "+catalogSettings)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package relational
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +13,7 @@ import (
 )
 
 // ErrNotDeparsable means that no SQL was found that parses back to the given tree.
-var ErrNotDeparsable = errors.New("the generated SQL does not parse back to its tree")
+var ErrNotDeparsable = newUnsupportedError("SQL that does not parse back to its tree")
 
 // parenthesesMarker names a function whose calls become plain parentheses.
 const parenthesesMarker = "pgland_parentheses"
@@ -113,18 +112,23 @@ func visitBottomUp(message protoreflect.Message, visit func(protoreflect.Message
 	visit(message)
 }
 
-// visitChildren calls visit for the messages in the fields of message, in no particular order.
+// visitChildren calls visit for the messages in the fields of message, in the order of the fields.
 func visitChildren(message protoreflect.Message, visit func(protoreflect.Message)) {
-	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		switch {
-		case field.Kind() != protoreflect.MessageKind:
-		case field.IsList():
-			for index := range value.List().Len() {
-				visit(value.List().Get(index).Message())
-			}
-		default:
-			visit(value.Message())
+	var fields []protoreflect.FieldDescriptor
+	for field := range message.Range {
+		if field.Kind() == protoreflect.MessageKind {
+			fields = append(fields, field)
 		}
-		return true
-	})
+	}
+	slices.SortFunc(fields, func(left, right protoreflect.FieldDescriptor) int { return left.Index() - right.Index() })
+	for _, field := range fields {
+		value := message.Get(field)
+		if !field.IsList() {
+			visit(value.Message())
+			continue
+		}
+		for index := range value.List().Len() {
+			visit(value.List().Get(index).Message())
+		}
+	}
 }

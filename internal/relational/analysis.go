@@ -1,0 +1,300 @@
+package relational
+
+import (
+	"cmp"
+	"context"
+	_ "embed" // The catalog queries are embedded files.
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// Analysis has everything that [Lower] needs to know from the database. It can be stored as JSON.
+type Analysis struct {
+	// SQL is the bound statement.
+	SQL         string `json:"sql"`
+	Preparation string `json:"preparation,omitempty"`
+	IsCheck     bool   `json:"is_check,omitempty"`
+	// Functions and Relations include those of views.
+	Functions []Function  `json:"functions"`
+	Relations []*relation `json:"relations"`
+	// PureFunctionOIDs lists users' functions whose bodies depend only on their arguments.
+	PureFunctionOIDs []uint32 `json:"pure_function_oids,omitempty"`
+	// ColumnTypes has the types of computed columns, from the queries that TypeQueryHash identifies.
+	ColumnTypes   []*dataType `json:"column_types"`
+	TypeQueryHash string      `json:"type_query_hash"`
+}
+
+// systemColumns follow the other columns of a relation.
+var systemColumns = []string{"ctid", "tableoid"}
+
+// relation is a result of relation.sql.
+type relation struct {
+	OID uint32 `json:"oid"`
+	// Schema and BoundName are those in bound SQL, and Source is both, quoted.
+	Schema    string    `json:"schema"`
+	BoundName string    `json:"bound_name"`
+	Source    string    `json:"source"`
+	Name      string    `json:"name"`
+	Kind      InputKind `json:"kind"`
+	LeafOIDs  []uint32  `json:"leaf_oids"`
+	// Obstacle says why changes of the relation cannot be followed.
+	Obstacle string `json:"obstacle,omitempty"`
+	// Definition is the bound query of a view.
+	Definition     string      `json:"definition,omitempty"`
+	HasRules       bool        `json:"has_rules,omitempty"`
+	HasRowSecurity bool        `json:"has_row_security,omitempty"`
+	Policies       []string    `json:"policies,omitempty"`
+	Key            []string    `json:"key"`
+	IsKeyUnique    bool        `json:"is_key_unique"`
+	IndexedColumns []string    `json:"indexed_columns"`
+	Columns        []attribute `json:"columns"`
+}
+
+type attribute struct {
+	Name string `json:"name"`
+	// TypeOIDs has the OIDs of the type and of the collation.
+	TypeOIDs []uint32  `json:"type_oids"`
+	Type     *dataType `json:"type"`
+	IsInFeed bool      `json:"is_in_feed"`
+}
+
+func (r *relation) findColumn(name string) int {
+	return slices.IndexFunc(r.Columns, func(column attribute) bool { return column.Name == name })
+}
+
+func (r *relation) countUserColumns() int { return len(r.Columns) - len(systemColumns) }
+
+func (a *Analysis) findRelation(table *pg.RangeVar) *relation {
+	for _, candidate := range a.Relations {
+		if candidate.BoundName == table.Relname && candidate.Schema == cmp.Or(table.Schemaname, "pg_temp") {
+			return candidate
+		}
+	}
+	return nil
+}
+
+var (
+	//go:embed relation.sql
+	relationQuery string
+	//go:embed types.sql
+	typesQuery string
+)
+
+// Analyze binds and describes a statement of a change or an effect query: SELECT,
+// INSERT, UPDATE, DELETE, MERGE or CREATE TEMPORARY TABLE AS. connection must have the
+// temporary tables that it reads. Like [Bind], Analyze leaves a transaction as it was.
+// The error is an [*UnsupportedError] if the statement cannot be lowered.
+func Analyze(ctx context.Context, connection *pgx.Conn, sql string) (*Analysis, error) {
+	return (&analyzer{connection: connection, result: &Analysis{}}).run(ctx, sql)
+}
+
+// AnalyzeCheck is [Analyze] for a query of which it matters only whether it returns a row.
+func AnalyzeCheck(ctx context.Context, connection *pgx.Conn, sql string) (*Analysis, error) {
+	return (&analyzer{connection: connection, result: &Analysis{IsCheck: true}}).run(ctx, sql)
+}
+
+type analyzer struct {
+	connection *pgx.Conn
+	result     *Analysis
+	// describedOIDs lists the relations in result, with the views that stand for row images.
+	describedOIDs []uint32
+}
+
+func (a *analyzer) run(ctx context.Context, sql string) (*Analysis, error) {
+	err := runAndRollBack(ctx, a.connection, func() error {
+		bindable, err := a.prepareStatement(ctx, sql)
+		if err != nil {
+			return err
+		}
+		a.result.SQL, err = a.bind(ctx, bindable)
+		if err != nil {
+			return err
+		}
+		return a.describeColumns(ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return a.result, nil
+}
+
+// prepareStatement returns sql in a form that Bind accepts, and creates the relations that this needs.
+func (a *analyzer) prepareStatement(ctx context.Context, sql string) (string, error) {
+	statement, err := parseStatement(sql)
+	if err != nil {
+		return "", err
+	}
+	creation := statement.Node.GetCreateTableAsStmt()
+	query := statement.Node.GetSelectStmt()
+	if query.GetIntoClause() != nil {
+		creation = &pg.CreateTableAsStmt{Query: statement.Node, Into: query.IntoClause, Objtype: pg.ObjectType_OBJECT_TABLE}
+		query.IntoClause = nil
+	}
+	if creation == nil {
+		return proposal.Query{SQL: sql}.Rewrite(func(image proposal.ImageReference) (string, error) { return a.addImage(ctx, image) })
+	}
+	if creation.IfNotExists || creation.Into.SkipData || creation.Query.GetSelectStmt() == nil || creation.Into.Rel.Relpersistence != "t" {
+		return "", newUnsupportedError("this form of CREATE TABLE AS")
+	}
+	rows := proto.CloneOf(creation.Query)
+	creation.Into.SkipData = true
+	a.result.Preparation, err = DeparseStatement(&pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: creation}})
+	if err != nil {
+		return "", err
+	}
+	_, err = a.connection.Exec(ctx, a.result.Preparation)
+	if err != nil {
+		return "", err
+	}
+	table := &pg.RangeVar{Schemaname: "pg_temp", Relname: creation.Into.Rel.Relname, Inh: true}
+	return DeparseStatement(&pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{Relation: table, WithClause: removeWithClause(rows), SelectStmt: rows}}})
+}
+
+// addImage returns a FROM item on a temporary view that stands for a row image.
+func (a *analyzer) addImage(ctx context.Context, image proposal.ImageReference) (string, error) {
+	name := syntax.QuoteIdentifier(image.Table)
+	if image.Schema != "" {
+		name = syntax.QuoteIdentifier(image.Schema) + "." + name
+	}
+	kind := InputNewImage
+	if image.IsOld {
+		kind = InputOldImage
+	}
+	tableOID, err := a.getRelationOID(ctx, name)
+	if err != nil {
+		return "", err
+	}
+	viewName := fmt.Sprintf("pgland_%s_%d", kind, tableOID)
+	fromItem := "(SELECT * FROM pg_temp." + viewName + ")"
+	if a.result.findRelation(&pg.RangeVar{Relname: viewName}) != nil {
+		return fromItem, nil
+	}
+	_, err = a.connection.Exec(ctx, "CREATE TEMPORARY VIEW "+viewName+" AS SELECT * FROM "+name)
+	if err != nil {
+		return "", err
+	}
+	viewOID, err := a.getRelationOID(ctx, "pg_temp."+viewName)
+	if err != nil {
+		return "", err
+	}
+	table, err := a.describeRelation(ctx, tableOID)
+	if err != nil {
+		return "", err
+	}
+	a.describedOIDs = append(a.describedOIDs, viewOID)
+	a.result.Relations = append(a.result.Relations, &relation{
+		OID: tableOID, Schema: "pg_temp", BoundName: viewName, Source: viewName, Name: table.Name, Kind: kind,
+		LeafOIDs: table.LeafOIDs, Key: table.Key, IsKeyUnique: table.IsKeyUnique, Columns: table.Columns,
+	})
+	return fromItem, nil
+}
+
+func (a *analyzer) getRelationOID(ctx context.Context, name string) (oid uint32, err error) {
+	err = a.connection.QueryRow(ctx, "SELECT $1::pg_catalog.text::pg_catalog.regclass::pg_catalog.oid", pgx.QueryExecModeExec, name).Scan(&oid)
+	return oid, err
+}
+
+// bind returns the bound form of sql, and adds its functions and relations to the result.
+func (a *analyzer) bind(ctx context.Context, sql string) (string, error) {
+	bound, err := Bind(ctx, a.connection, sql)
+	if err != nil {
+		return "", err
+	}
+	for _, function := range bound.Functions {
+		if !slices.Contains(a.result.Functions, function) {
+			a.result.Functions = append(a.result.Functions, function)
+		}
+	}
+	for _, oid := range bound.RelationOIDs {
+		err = a.addRelation(ctx, oid)
+		if err != nil {
+			return "", err
+		}
+	}
+	return bound.SQL, nil
+}
+
+func (a *analyzer) addRelation(ctx context.Context, oid uint32) error {
+	if slices.Contains(a.describedOIDs, oid) {
+		return nil
+	}
+	a.describedOIDs = append(a.describedOIDs, oid)
+	described, err := a.describeRelation(ctx, oid)
+	if err != nil {
+		return err
+	}
+	a.result.Relations = append(a.result.Relations, described)
+	for _, policy := range described.Policies {
+		bound, err := Bind(ctx, a.connection, "SELECT FROM "+described.Source+" WHERE "+policy)
+		if err != nil {
+			return err
+		}
+		if !isRowFunction(syntax.ParseExpression(policy), bound.Functions) {
+			described.Obstacle = "subject to a policy that reads more than the row"
+		}
+	}
+	if described.Definition != "" {
+		described.Definition, err = a.bind(ctx, described.Definition)
+	}
+	return err
+}
+
+// isRowFunction reports whether condition, which calls functions, depends only on its columns and on settings.
+func isRowFunction(condition *pg.Node, functions []Function) bool {
+	readsClock := syntax.Contains(condition, func(node any) bool {
+		function, isValueFunction := node.(*pg.SQLValueFunction)
+		return isValueFunction && lowerValueFunction(function) != nil
+	})
+	return condition != nil && !readsClock && !hasNode[*pg.RangeVar](condition) && len(filterSlice(functions, Function.isPure)) == len(functions)
+}
+
+// queryCatalog scans the one value of a query that must not see the user's search path.
+func (a *analyzer) queryCatalog(ctx context.Context, destination any, sql string, argument any) error {
+	return runAndRollBack(ctx, a.connection, func() error {
+		_, err := a.connection.Exec(ctx, catalogSettings)
+		if err != nil {
+			return err
+		}
+		return a.connection.QueryRow(ctx, sql, pgx.QueryExecModeExec, argument).Scan(destination)
+	})
+}
+
+func (a *analyzer) describeRelation(ctx context.Context, oid uint32) (*relation, error) {
+	described := &relation{}
+	err := a.queryCatalog(ctx, described, relationQuery, oid)
+	if err != nil {
+		return nil, err
+	}
+	var types []*dataType
+	err = a.queryCatalog(ctx, &types, typesQuery, slices.Concat(mapSlice(described.Columns, func(column attribute) []uint32 { return column.TypeOIDs })...))
+	for index, columnType := range types {
+		described.Columns[index].Type = columnType
+	}
+	return described, err
+}
+
+func (a *analyzer) describeColumns(ctx context.Context) error {
+	tree, err := lowerWithoutTypes(a.result)
+	if err != nil {
+		return err
+	}
+	queries, _ := tree.listTypeQueries()
+	a.result.TypeQueryHash = hashTypeQueries(queries)
+	var typeOIDs []uint32
+	for _, query := range queries {
+		var oids []uint32
+		err = a.connection.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&oids)
+		if err != nil {
+			return err
+		}
+		typeOIDs = append(typeOIDs, oids...)
+	}
+	return a.queryCatalog(ctx, &a.result.ColumnTypes, typesQuery, typeOIDs)
+}

@@ -1,0 +1,221 @@
+package relational
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// Row holds values in PostgreSQL's text format. A nil element is NULL.
+type Row []*string
+
+// Encode returns a string that is equal for two rows if and only if their texts are.
+func (r Row) Encode() string {
+	var text strings.Builder
+	for _, value := range r {
+		if value != nil {
+			text.WriteByte('=')
+			text.WriteString(*value)
+		}
+		text.WriteByte(0)
+	}
+	return text.String()
+}
+
+// subtractRows returns the multiset difference of rows and subtrahend.
+func subtractRows(rows, subtrahend []Row) []Row {
+	counts := make(map[string]int, len(subtrahend))
+	for _, row := range subtrahend {
+		counts[row.Encode()]++
+	}
+	var difference []Row
+	for _, row := range rows {
+		encoded := row.Encode()
+		if counts[encoded] > 0 {
+			counts[encoded]--
+		} else {
+			difference = append(difference, row)
+		}
+	}
+	return difference
+}
+
+// listDifferentRows returns the rows that occur more often in one of before and after than in the other.
+func listDifferentRows(before, after []Row) []Row {
+	return append(subtractRows(before, after), subtractRows(after, before)...)
+}
+
+func removeDuplicateRows(rows []Row) []Row {
+	isSeen := make(map[string]bool, len(rows))
+	var distinct []Row
+	for _, row := range rows {
+		encoded := row.Encode()
+		if !isSeen[encoded] {
+			isSeen[encoded] = true
+			distinct = append(distinct, row)
+		}
+	}
+	return distinct
+}
+
+// dataType describes a column's type, with domains replaced by their base types.
+type dataType struct {
+	Name string `json:"name"`
+	// Collation is empty for the default collation.
+	Collation string `json:"collation,omitempty"`
+	// Equality is the equality operator of the default B-tree operator class, or empty.
+	Equality string `json:"equality,omitempty"`
+	// IsCanonical is true if equal values have equal text.
+	IsCanonical bool `json:"is_canonical,omitempty"`
+	IsArray     bool `json:"is_array,omitempty"`
+}
+
+func (t *dataType) formatCast(value string) string {
+	if t.Collation != "" {
+		return fmt.Sprintf("(%s)::%s COLLATE %s", value, t.Name, t.Collation)
+	}
+	return fmt.Sprintf("(%s)::%s", value, t.Name)
+}
+
+// getEquality falls back on the operators for arrays, ranges and records.
+func (t *dataType) getEquality() string {
+	if t.Equality == "" {
+		return "OPERATOR(pg_catalog.=)"
+	}
+	return t.Equality
+}
+
+// column is an output column of an operator. Its name is unique in the tree, so
+// generated SQL never qualifies it.
+type column struct {
+	name     string
+	dataType *dataType
+	// isUsed is true if the result depends on the column. Others are not computed.
+	isUsed bool
+	// inputs lists the columns from which this one is computed.
+	inputs []*column
+	// origin is the column of which this one is a copy, or the column itself.
+	origin *column
+	// locatesTarget is true if the statement needs the column to find the row that it writes.
+	locatesTarget bool
+}
+
+// columnFactory names the columns of one tree.
+type columnFactory struct{ count int }
+
+// create returns a column whose type is not yet known.
+func (f *columnFactory) create() *column {
+	f.count++
+	created := &column{name: fmt.Sprintf("pgland_%d", f.count), dataType: &dataType{}}
+	created.origin = created
+	return created
+}
+
+func (f *columnFactory) define(value expression) definition {
+	defined := f.create()
+	defined.inputs = listDependencies(value)
+	source := value.getColumn()
+	if source != nil {
+		defined.dataType = source.dataType
+		defined.origin = source.origin
+	}
+	if value.returnsSet() {
+		markUsed(defined)
+	}
+	return definition{column: defined, value: value}
+}
+
+func markUsed(columns ...*column) {
+	for _, column := range columns {
+		if !column.isUsed {
+			column.isUsed = true
+			markUsed(column.inputs...)
+		}
+	}
+}
+
+func listUsed(columns []*column) []*column {
+	return filterSlice(columns, func(column *column) bool { return column.isUsed })
+}
+
+func containsAll(columns, subset []*column) bool {
+	return !slices.ContainsFunc(subset, func(column *column) bool { return !slices.Contains(columns, column) })
+}
+
+func containsAny(columns, candidates []*column) bool {
+	return slices.ContainsFunc(candidates, func(column *column) bool { return slices.Contains(columns, column) })
+}
+
+func areCanonical(columns []*column) bool {
+	return !slices.ContainsFunc(columns, func(column *column) bool { return !column.dataType.IsCanonical })
+}
+
+// unite returns the distinct columns of lists, in order.
+func unite(lists ...[]*column) []*column {
+	var united []*column
+	for _, column := range slices.Concat(lists...) {
+		if !slices.Contains(united, column) {
+			united = append(united, column)
+		}
+	}
+	return united
+}
+
+func listNames(columns []*column) []string {
+	return mapSlice(columns, func(column *column) string { return column.name })
+}
+
+// listTextValues returns expressions for the columns as their types' output
+// functions print them. A cast to text would differ for character(n).
+func listTextValues(columns []*column) []string {
+	return mapSlice(columns, func(column *column) string {
+		return fmt.Sprintf("CASE WHEN %[1]s IS DISTINCT FROM NULL THEN pg_catalog.concat(%[1]s) END COLLATE pg_catalog.\"C\"", column.name)
+	})
+}
+
+var arrayElementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+// formatTextArray returns a text[] literal of the values at index in rows.
+func formatTextArray(rows []Row, index int) string {
+	return formatArrayLiteral(rows, index) + "::pg_catalog.text[]"
+}
+
+func formatArrayLiteral(rows []Row, index int) string {
+	elements := mapSlice(rows, func(row Row) string {
+		if row[index] == nil {
+			return "NULL"
+		}
+		return `"` + arrayElementEscaper.Replace(*row[index]) + `"`
+	})
+	return syntax.QuoteLiteral("{" + strings.Join(elements, ",") + "}")
+}
+
+// formatRows returns a selection of literal rows, which have the given columns.
+func formatRows(columns []*column, rows []Row) selection {
+	if len(columns) == 0 {
+		return selection{from: fmt.Sprintf("(SELECT FROM pg_catalog.generate_series(1, %d))", len(rows))}
+	}
+	var arrays []string
+	var values []string
+	for index, column := range columns {
+		arrays = append(arrays, "pg_catalog.unnest("+formatTextArray(rows, index)+")")
+		values = append(values, column.dataType.formatCast(column.name)+" AS "+column.name)
+	}
+	return selection{from: fmt.Sprintf("(SELECT %s FROM ROWS FROM (%s) pgland_rows (%s))", joinList(values), joinList(arrays), joinList(listNames(columns)))}
+}
+
+func joinList(elements []string) string { return strings.Join(elements, ", ") }
+
+func mapSlice[T, U any](elements []T, convert func(T) U) []U {
+	converted := make([]U, len(elements))
+	for index, element := range elements {
+		converted[index] = convert(element)
+	}
+	return converted
+}
+
+func filterSlice[T any](elements []T, isKept func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(elements), func(element T) bool { return !isKept(element) })
+}

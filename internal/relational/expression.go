@@ -1,0 +1,189 @@
+package relational
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// expression is SQL with references. Each element is a string of SQL, a *column,
+// a *subquery, a clockValue, or one of the markers impureCall and setCall.
+type expression []any
+
+// impureCall marks a call of the named function, whose result may depend on more than its arguments.
+type impureCall string
+
+// setCall marks a call of a set-returning function.
+type setCall struct{}
+
+func (e expression) returnsSet() bool { return len(listParts[setCall](e)) > 0 }
+
+// listDependencies returns the columns whose values expressions use.
+func listDependencies(expressions ...expression) []*column {
+	dependencies := listParts[*column](expressions...)
+	for _, subquery := range listParts[*subquery](expressions...) {
+		dependencies = append(dependencies, subquery.outputs...)
+	}
+	return dependencies
+}
+
+// concatenate joins elements of expressions, and whole expressions in parentheses.
+func concatenate(parts ...any) expression {
+	var joined expression
+	for _, part := range parts {
+		nested, isNested := part.(expression)
+		if isNested {
+			joined = append(append(append(joined, "("), nested...), ")")
+		} else {
+			joined = append(joined, part)
+		}
+	}
+	return joined
+}
+
+func listParts[T any](expressions ...expression) []T {
+	var parts []T
+	for _, part := range slices.Concat(expressions...) {
+		typed, hasType := part.(T)
+		if hasType {
+			parts = append(parts, typed)
+		}
+	}
+	return parts
+}
+
+// listReferences returns the columns that expressions need from the enclosing operators.
+func listReferences(expressions ...expression) []*column {
+	references := listParts[*column](expressions...)
+	for _, subquery := range listParts[*subquery](expressions...) {
+		references = append(references, subquery.plan.getNode().outerColumns...)
+	}
+	return unite(references)
+}
+
+// getColumn returns the column that e consists of, or nil.
+func (e expression) getColumn() *column {
+	if len(e) != 1 {
+		return nil
+	}
+	column, _ := e[0].(*column)
+	return column
+}
+
+// isPlain reports whether e is a function of its columns alone.
+func (e expression) isPlain() bool {
+	return len(listParts[*subquery](e)) == 0 && len(listParts[clockValue](e)) == 0
+}
+
+func (e expression) format(state *State) string { return e.formatFor(state, outerRows{}) }
+
+// formatFor returns SQL that is correct only for the given rows.
+func (e expression) formatFor(state *State, rows outerRows) string {
+	var text strings.Builder
+	for _, part := range e {
+		switch part := part.(type) {
+		case string:
+			text.WriteString(part)
+		case *column:
+			text.WriteString("(" + part.name + ")")
+		case *subquery:
+			text.WriteString("(" + part.format(state, rows) + ")")
+		case clockValue:
+			text.WriteString("(" + part.format(state) + ")")
+		}
+	}
+	return text.String()
+}
+
+// clockValue is the transaction's start time, cast to the type that it names.
+type clockValue string
+
+func (c clockValue) format(state *State) string {
+	if state.isExecuting {
+		return "pg_catalog.now()::" + string(c)
+	}
+	return fmt.Sprintf("%s::pg_catalog.timestamptz::%s", syntax.QuoteLiteral(state.Now.UTC().Format("2006-01-02 15:04:05.999999Z07:00")), c)
+}
+
+// The keywords that precede a subquery.
+const (
+	scalarKeyword = ""
+	existsKeyword = "EXISTS"
+	arrayKeyword  = "ARRAY"
+)
+
+// subquery is a query inside an expression. IN, ANY and ALL are lowered to EXISTS.
+// An uncorrelated subquery is a parameter: its plan is a *stored.
+type subquery struct {
+	keyword string
+	plan    operator
+	// outputs is empty for EXISTS, and otherwise has one column.
+	outputs []*column
+}
+
+func (s *subquery) isParameter() bool { return !isCorrelated(s.plan) }
+
+func (s *subquery) format(state *State, rows outerRows) string {
+	var restrictions []restriction
+	// PostgreSQL passes the outer row's values into other kinds of subquery by itself.
+	if s.keyword == existsKeyword {
+		inner, predicates := removeCorrelatedFilters(s.plan)
+		restrictions = rows.restrictPartners(state, inner, predicates)
+	}
+	return s.keyword + "(" + s.plan.restrict(state, restrictions).formatQuery(listNames(s.outputs)) + ")"
+}
+
+// predicate is one conjunct of a condition.
+type predicate struct {
+	value expression
+	// operands and operator are set if value applies =, <, <=, > or >= to two scalars.
+	operands   []expression
+	operator   string
+	isEquality bool
+}
+
+func listPredicateValues(predicates []predicate) []expression {
+	return mapSlice(predicates, func(predicate predicate) expression { return predicate.value })
+}
+
+// splitEquality returns the operands of an equality between an expression over
+// innerColumns and one that has none of them, or nil.
+func (p predicate) splitEquality(innerColumns []*column) (inner, outer expression) {
+	if !p.isEquality || !p.value.isPlain() {
+		return nil, nil
+	}
+	for index, operand := range p.operands {
+		other := p.operands[1-index]
+		references := listReferences(operand)
+		if len(references) > 0 && containsAll(innerColumns, references) && !containsAny(innerColumns, listReferences(other)) {
+			return operand, other
+		}
+	}
+	return nil, nil
+}
+
+// definition computes a column.
+type definition struct {
+	column *column
+	value  expression
+}
+
+func listDefinedColumns(definitions []definition) []*column {
+	return mapSlice(definitions, func(definition definition) *column { return definition.column })
+}
+
+func listUsedDefinitions(definitions []definition) []definition {
+	return filterSlice(definitions, func(definition definition) bool { return definition.column.isUsed })
+}
+
+func listUsedValues(definitions []definition) []expression {
+	return mapSlice(listUsedDefinitions(definitions), func(definition definition) expression { return definition.value })
+}
+
+func formatDefinitions(state *State, definitions []definition) []string {
+	return mapSlice(listUsedDefinitions(definitions), func(definition definition) string {
+		return definition.value.format(state) + " AS " + definition.column.name
+	})
+}

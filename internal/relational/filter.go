@@ -1,0 +1,114 @@
+package relational
+
+import "slices"
+
+// filter keeps the rows that satisfy one predicate. With EXISTS or NOT EXISTS it
+// is a semi-join or an anti-join.
+type filter struct {
+	node
+	child     operator
+	predicate predicate
+}
+
+func newFilter(child operator, condition predicate) operator {
+	markUsed(listDependencies(condition.value)...)
+	return &filter{node: newNode([]operator{child}, condition.value), child: child, predicate: condition}
+}
+
+// addFilters applies predicates to source, each as low in its joins as possible.
+// Those that refer to an enclosing query come last, so that the operators below
+// them are not correlated.
+func addFilters(source operator, predicates []predicate) operator {
+	source, correlated := removeCorrelatedFilters(source)
+	var withSubqueries []predicate
+	for _, condition := range predicates {
+		switch {
+		case !containsAll(source.listColumns(), listReferences(condition.value)):
+			correlated = append(correlated, condition)
+		case len(listParts[*subquery](condition.value)) > 0:
+			withSubqueries = append(withSubqueries, condition)
+		default:
+			source = pushFilter(source, condition)
+		}
+	}
+	for _, condition := range withSubqueries {
+		source = pushFilter(source, condition)
+	}
+	for _, condition := range correlated {
+		source = newFilter(source, condition)
+	}
+	return source
+}
+
+func pushFilter(source operator, condition predicate) operator {
+	joined, isJoin := source.(*join)
+	references := listReferences(condition.value)
+	switch {
+	case !isJoin || joined.kind == fullJoin:
+	case containsAll(joined.left.listColumns(), references):
+		return newJoin(joined.kind, pushFilter(joined.left, condition), joined.right, joined.predicates)
+	case joined.kind == leftJoin || isCorrelated(joined.right):
+	case containsAll(joined.right.listColumns(), references):
+		return newJoin(innerJoin, joined.left, pushFilter(joined.right, condition), joined.predicates)
+	case condition.value.isPlain():
+		return newJoin(innerJoin, joined.left, joined.right, append(slices.Clip(joined.predicates), condition))
+	}
+	return newFilter(source, condition)
+}
+
+// removeCorrelatedFilters returns what is below the correlated filters at the top of source, and their predicates.
+func removeCorrelatedFilters(source operator) (operator, []predicate) {
+	top, isFilter := source.(*filter)
+	if !isFilter || !isCorrelated(top) {
+		return source, nil
+	}
+	inner, predicates := removeCorrelatedFilters(top.child)
+	return inner, append(predicates, top.predicate)
+}
+
+func (f *filter) listColumns() []*column        { return f.child.listColumns() }
+func (f *filter) listExpressions() []expression { return []expression{f.predicate.value} }
+func (f *filter) chooseKey() key                { return f.child.chooseKey() }
+
+func (f *filter) restrict(state *State, restrictions []restriction) selection {
+	rows := f.child.restrict(state, restrictions)
+	if len(restrictions) == 0 {
+		return rows.addPredicates(state, nil, []predicate{f.predicate})
+	}
+	return f.apply(state, rows)
+}
+
+func (f *filter) apply(state *State, rows selection) selection {
+	return rows.addPredicates(state, f.listColumns(), []predicate{f.predicate})
+}
+
+func (f *filter) listAffectedRows(t *transition) change {
+	affected := t.getChange(f.child).add(t.listRowsWithAffectedSubqueries(f.child, f.predicate.value))
+	if t.hasChangedParameter(f.predicate.value) {
+		affected = affected.add(f.listRowsRejectedInOtherState(t))
+	}
+	return t.mapChange(affected, f.apply)
+}
+
+// listRowsRejectedInOtherState returns a superset of each state's input rows that
+// fail the predicate with the other state's parameters.
+func (f *filter) listRowsRejectedInOtherState(t *transition) change {
+	value := f.predicate.value
+	rejections := []expression{concatenate(value, " IS NOT TRUE")}
+	for index, operand := range f.predicate.operands {
+		if len(listReferences(operand)) == 0 && f.predicate.operands[1-index].isPlain() {
+			// Together with the predicate itself, NOT gives a range for an index scan.
+			rejections = []expression{concatenate("NOT ", value), concatenate(operand, " IS NOT DISTINCT FROM NULL")}
+		}
+	}
+	if slices.ContainsFunc(listParts[*subquery](value), func(subquery *subquery) bool { return !subquery.isParameter() }) {
+		rejections = []expression{{"true"}}
+	}
+	var rejected change
+	for _, rejection := range rejections {
+		rejected = rejected.add(t.newChange(func(state *State) selection {
+			return f.child.restrict(state, nil).addConditions(rejection.format(t.getOtherState(state)))
+		}))
+	}
+	return rejected
+}

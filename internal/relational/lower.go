@@ -1,0 +1,222 @@
+package relational
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const (
+	// maxOperatorCount limits a tree, in which views and common table expressions count once for each reference.
+	maxOperatorCount = 1000
+	// maxValueKeyLength limits a key that is chosen among columns which identify nothing.
+	maxValueKeyLength = 3
+)
+
+// lowerer holds what all scopes of one statement share.
+type lowerer struct {
+	analysis *Analysis
+	columns  columnFactory
+	inputs   map[*relation]*Input
+}
+
+// reject ends the lowering with an [*UnsupportedError], which catchRejection returns.
+func reject(format string, arguments ...any) { panic(newUnsupportedError(format, arguments...)) }
+
+func catchRejection(err *error) {
+	recovered := recover()
+	unsupported, isRejection := recovered.(*UnsupportedError)
+	if isRejection {
+		*err = unsupported
+	} else if recovered != nil {
+		panic(recovered)
+	}
+}
+
+// mustParse returns the tree of sql without locations, so that equal expressions have equal trees.
+func mustParse(sql string) *pg.Node {
+	statement, err := parseStatement(sql)
+	if err != nil {
+		panic(err)
+	}
+	visitBottomUp(statement.Node.ProtoReflect(), func(message protoreflect.Message) {
+		location := message.Descriptor().Fields().ByName("location")
+		if location != nil {
+			message.Clear(location)
+		}
+	})
+	return statement.Node
+}
+
+// Lower returns the operator tree of an analyzed statement. Its error is an [*UnsupportedError].
+func Lower(analysis *Analysis) (tree *Tree, err error) {
+	defer catchRejection(&err)
+	lowered, err := lowerWithoutTypes(analysis)
+	if err != nil {
+		return nil, err
+	}
+	queries, types := lowered.listTypeQueries()
+	if hashTypeQueries(queries) != analysis.TypeQueryHash {
+		reject("an analysis by another version of pgland")
+	}
+	for index, unknown := range types {
+		*unknown = *analysis.ColumnTypes[index]
+	}
+	lowered.chooseKeys()
+	return lowered, nil
+}
+
+func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
+	defer catchRejection(&err)
+	l := &lowerer{analysis: analysis, inputs: map[*relation]*Input{}}
+	for _, function := range analysis.Functions {
+		if function.IsOperatorOrCast && !l.isPure(function) {
+			reject("an operator or a cast that calls the function %s", function.Name)
+		}
+	}
+	statement := mustParse(analysis.SQL)
+	first, reads, rest := l.splitWrites(statement)
+	plan := (&scope{lowerer: l}).addCommonTables(reads, statement).lowerStatement(first)
+	markUsed(plan.inputs...)
+	tree = &Tree{analysis: analysis, plan: plan, followers: rest, rows: extend(plan.source, plan.subqueries.definitions)}
+	if plan.target != nil && !plan.isMerge && len(reads.GetCtes()) == 0 {
+		tree.prefix, tree.suffix, tree.targetAlias = splitAtCondition(first)
+	}
+	for _, source := range tree.listScans() {
+		if source.input.ScanCount == 0 {
+			tree.inputs = append(tree.inputs, source.input)
+		}
+		source.input.ScanCount++
+	}
+	return tree, nil
+}
+
+func (l *lowerer) isPure(function Function) bool {
+	return function.isPure() || slices.Contains(l.analysis.PureFunctionOIDs, function.OID)
+}
+
+func (l *lowerer) newScan(described *relation, includesChildren bool) relationPlan {
+	if l.inputs[described] == nil {
+		l.inputs[described] = &Input{Kind: described.Kind, Name: described.Name, OID: described.OID, LeafOIDs: described.LeafOIDs, relation: described}
+	}
+	// ONLY changes nothing for a table without children.
+	created := &scan{node: newNode(nil), input: l.inputs[described], includesChildren: includesChildren || slices.Equal(described.LeafOIDs, []uint32{described.OID})}
+	if !created.includesChildren && described.Kind != InputTable {
+		reject("ONLY on a temporary table")
+	}
+	result := relationPlan{plan: created}
+	for _, attribute := range described.Columns {
+		scanned := l.columns.create()
+		scanned.dataType = attribute.Type
+		created.columns = append(created.columns, scanned)
+		if !slices.Contains(systemColumns, attribute.Name) {
+			result.names = append(result.names, attribute.Name)
+			result.columns = append(result.columns, scanned)
+		}
+	}
+	return result
+}
+
+func (t *Tree) listScans() []*scan {
+	var scans []*scan
+	for _, candidate := range listOperators(t.rows) {
+		source, isScan := candidate.(*scan)
+		if isScan {
+			scans = append(scans, source)
+		}
+	}
+	return scans
+}
+
+// listTypeQueries returns queries that read no table, and that together return the
+// OID and the collation of each of types, in order.
+func (t *Tree) listTypeQueries() (queries []string, types []*dataType) {
+	state := &State{Locals: map[*Input][]Row{}}
+	for _, input := range t.inputs {
+		state.Locals[input] = nil
+	}
+	for _, source := range listOperators(t.rows) {
+		var values []string
+		for _, column := range listUsed(source.listColumns()) {
+			if !isCorrelated(source) && column.dataType.Name == "" && !slices.Contains(types, column.dataType) {
+				types = append(types, column.dataType)
+				values = append(values, "pg_catalog.pg_typeof("+column.name+")::pg_catalog.oid",
+					"COALESCE(pg_catalog.to_regcollation(pg_catalog.pg_collation_for("+column.name+"::pg_catalog.text))::pg_catalog.oid, 0)")
+			}
+		}
+		if len(values) > 0 {
+			noRows := source.restrict(state, nil).nest(state.listOutputNames(source), " LIMIT 0")
+			queries = append(queries, "SELECT ARRAY["+joinList(values)+"] FROM (SELECT) LEFT JOIN "+noRows.from+" ON false")
+		}
+	}
+	return queries, types
+}
+
+func hashTypeQueries(queries []string) string {
+	hash := sha256.Sum256([]byte(strings.Join(queries, ";")))
+	return hex.EncodeToString(hash[:])
+}
+
+// chooseKeys completes a tree whose columns have types.
+func (t *Tree) chooseKeys() {
+	t.key = t.plan.keySource.chooseKey().columns
+	markUsed(t.key...)
+	t.addKeepers(t.rows, nil)
+	isRead := map[*Input]map[string]bool{}
+	for _, source := range t.listScans() {
+		if isRead[source.input] == nil {
+			isRead[source.input] = map[string]bool{}
+		}
+		for _, column := range listUsed(source.columns) {
+			isRead[source.input][source.getColumnName(column)] = true
+		}
+	}
+	for _, input := range t.inputs {
+		input.KeyColumns = input.relation.Key
+		for _, attribute := range input.relation.Columns {
+			if !isRead[input][attribute.Name] {
+				continue
+			}
+			input.ReadColumns = append(input.ReadColumns, attribute.Name)
+			if len(input.relation.Key) == 0 && attribute.IsInFeed {
+				input.KeyColumns = append(input.KeyColumns, attribute.Name)
+			}
+		}
+	}
+}
+
+// addKeepers adds those of source's subtree to t.keepers, operands first. demand
+// returns the rows for which source is evaluated, if it is correlated.
+func (t *Tree) addKeepers(source, demand operator) {
+	for _, operand := range listOperands(source) {
+		if !isCorrelated(source) && isCorrelated(operand) {
+			t.addKeepers(operand, source.getNode().children[0])
+		} else {
+			t.addKeepers(operand, demand)
+		}
+	}
+	switch source := source.(type) {
+	case *aggregate:
+		if source.totals != nil || isCorrelated(source) && !containsAll(demand.listColumns(), source.outerColumns) {
+			return
+		}
+		source.totals = newTotals(source, demand)
+		if source.totals != nil {
+			t.keepers = append(t.keepers, source.totals)
+		}
+	case *stored:
+		if slices.Contains(t.keepers, keeper(source)) {
+			return
+		}
+		t.keepers = append(t.keepers, source)
+		top, isSort := source.child.(*sort)
+		if isSort {
+			source.topKey = top.child.chooseKey().columns
+			markUsed(source.topKey...)
+		}
+	}
+}

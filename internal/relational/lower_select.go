@@ -1,0 +1,183 @@
+package relational
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// queryPlan is a query before its ORDER BY, its LIMIT and its select list are applied.
+type queryPlan struct {
+	source operator
+	names  []string
+	values []expression
+	// The remaining fields are those of a sort.
+	order    expression
+	limit    expression
+	rowLimit int
+}
+
+// applyLimit returns the rows from which the select list is computed, in any order.
+func (q queryPlan) applyLimit() operator {
+	if len(q.limit) == 0 {
+		return q.source
+	}
+	return store(newSort(q.source, q.order, q.limit, q.rowLimit))
+}
+
+func (s *scope) lowerRelation(query *pg.SelectStmt) relationPlan {
+	lowered := s.lowerQuery(query)
+	source := lowered.applyLimit()
+	if len(lowered.limit) == 0 && len(lowered.order) > 0 {
+		source = newSort(source, lowered.order, nil, 0)
+	}
+	return s.lowerer.project(source, lowered.names, lowered.values)
+}
+
+func (l *lowerer) project(source operator, names []string, values []expression) relationPlan {
+	definitions := mapSlice(values, l.columns.define)
+	return relationPlan{plan: newProject(&l.columns, source, definitions), names: names, columns: listDefinedColumns(definitions)}
+}
+
+// lowerQuery ignores FOR UPDATE, which changes no result of a transaction that runs alone.
+func (s *scope) lowerQuery(query *pg.SelectStmt) queryPlan {
+	hasGroupingSets := slices.ContainsFunc(query.GroupClause, func(node *pg.Node) bool { return node.GetGroupingSet() != nil })
+	if hasGroupingSets || len(query.ValuesLists) > 0 {
+		whole := s.lowerOpaque(query, listOutputNames(query))
+		return queryPlan{source: whole.plan, names: whole.names, values: listColumnValues(whole.columns)}
+	}
+	inner := s.addCommonTables(query.WithClause, query)
+	var lowered queryPlan
+	if query.Larg != nil {
+		lowered = inner.lowerSetOperation(query)
+	} else {
+		lowered = inner.lowerBlock(query)
+	}
+	lowered.names = listOutputNames(query)
+	if query.LimitOffset != nil {
+		lowered.limit = concatenate(" OFFSET ", inner.lowerExpression(query.LimitOffset))
+	}
+	switch {
+	case query.LimitCount == nil:
+	case query.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES:
+		lowered.limit = append(lowered.limit, concatenate(" FETCH FIRST ", inner.lowerExpression(query.LimitCount), " ROWS WITH TIES")...)
+	default:
+		lowered.limit = append(lowered.limit, concatenate(" LIMIT ", inner.lowerExpression(query.LimitCount))...)
+		if query.LimitOffset == nil {
+			lowered.rowLimit = max(0, int(query.LimitCount.GetAConst().GetIval().GetIval()))
+		}
+	}
+	return lowered
+}
+
+func (s *scope) lowerSetOperation(query *pg.SelectStmt) queryPlan {
+	left := s.lowerRelation(query.Larg)
+	right := s.lowerRelation(query.Rarg)
+	operation := &setOperation{
+		node:    newNode([]operator{left.plan, right.plan}),
+		keyword: strings.TrimPrefix(query.Op.String(), "SETOP_"),
+		columns: mapSlice(left.columns, func(*column) *column { return s.lowerer.columns.create() }),
+		inputs:  [][]*column{left.columns, right.columns},
+	}
+	operation.hasGroups = true
+	if query.All {
+		operation.keyword += " ALL"
+	}
+	markUsed(slices.Concat(operation.columns, left.columns, right.columns)...)
+	order := lowerOrder(query.SortClause, func(node *pg.Node) *column {
+		position := int(node.GetAConst().GetIval().GetIval())
+		if position < 1 || position > len(operation.columns) {
+			reject("a set operation that is ordered by an expression")
+		}
+		return operation.columns[position-1]
+	})
+	return queryPlan{source: operation, values: listColumnValues(operation.columns), order: order}
+}
+
+// lowerOrder returns an ORDER BY clause on the columns that getColumn returns for the sort expressions.
+func lowerOrder(clause []*pg.Node, getColumn func(*pg.Node) *column) expression {
+	var order expression
+	separator := " ORDER BY "
+	for _, node := range clause {
+		element := node.GetSortBy()
+		order = append(order, separator, getColumn(element.Node))
+		separator = ", "
+		if element.SortbyDir == pg.SortByDir_SORTBY_DESC {
+			order = append(order, " DESC")
+		}
+		if element.SortbyDir == pg.SortByDir_SORTBY_USING {
+			order = append(order, " USING "+formatOperator(element.UseOp))
+		}
+		if element.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_DEFAULT {
+			order = append(order, " NULLS "+strings.TrimPrefix(element.SortbyNulls.String(), "SORTBY_NULLS_"))
+		}
+	}
+	return order
+}
+
+func (s *scope) lowerBlock(query *pg.SelectStmt) queryPlan {
+	source := s.lowerFromClause(nil, query.FromClause)
+	source = addFilters(source, s.lowerCondition(query.WhereClause))
+	current := &block{inputColumns: source.listColumns(), windowClause: query.WindowClause}
+	groupColumns := unite(mapSlice(query.GroupClause, func(node *pg.Node) *column { return current.groupInputs.addNode(s, node, current.inputColumns) }))
+
+	s.block = current
+	having := s.lowerCondition(query.HavingClause)
+	var outputs layer
+	addOutput := func(node *pg.Node) *column { return outputs.addNode(s, node, current.listLocalColumns()) }
+	isDistinct := len(query.DistinctClause) == 1 && query.DistinctClause[0].Node == nil
+	var lowered queryPlan
+	var distinctColumns []*column
+	for _, target := range query.TargetList {
+		node := target.GetResTarget().Val
+		value := s.lowerExpression(node)
+		isConstant := len(listReferences(value)) == 0 && len(listParts[impureCall](value)) == 0 && len(distinctColumns) > 0
+		if value.returnsSet() || isDistinct && !isConstant {
+			value = expression{addOutput(node)}
+			distinctColumns = append(distinctColumns, value.getColumn())
+		}
+		lowered.values = append(lowered.values, value)
+	}
+	lowered.order = lowerOrder(query.SortClause, addOutput)
+	if !isDistinct {
+		distinctColumns = mapSlice(query.DistinctClause, addOutput)
+	}
+	s.block = nil
+
+	source = extend(source, current.groupInputs.definitions)
+	if len(groupColumns) > 0 || len(current.aggregateCalls) > 0 || len(having) > 0 {
+		// PostgreSQL also accepts a column that depends on a grouped primary key.
+		references := listReferences(slices.Concat(
+			lowered.values, listPredicateValues(having), []expression{lowered.order}, listColumnValues(distinctColumns),
+			listValues(outputs.definitions, current.windowInputs.definitions, current.windowCalls))...)
+		dependent := filterSlice(references, func(column *column) bool { return slices.Contains(current.inputColumns, column) })
+		source = newAggregate(source, unite(groupColumns, dependent), current.aggregateCalls)
+		if len(groupColumns) == 0 {
+			source = store(source)
+		}
+		source = addFilters(source, having)
+	}
+	if len(current.windowCalls) > 0 {
+		source = newWindow(extend(source, current.windowInputs.definitions), current.partitionColumns, current.windowCalls)
+	}
+	lowered.source = extend(source, outputs.definitions)
+	if isDistinct {
+		lowered.source = newAggregate(lowered.source, unite(distinctColumns, listReferences(lowered.order)), nil)
+	} else if len(distinctColumns) > 0 {
+		lowered.source = s.lowerer.selectFirstRows(lowered.source, unite(distinctColumns), lowered.order)
+	}
+	return lowered
+}
+
+func listValues(lists ...[]definition) []expression {
+	return mapSlice(slices.Concat(lists...), func(definition definition) expression { return definition.value })
+}
+
+// selectFirstRows implements DISTINCT ON.
+func (l *lowerer) selectFirstRows(source operator, partitionColumns []*column, order expression) operator {
+	partition := joinExpressions(listColumnValues(partitionColumns))
+	position := l.columns.define(slices.Concat(expression{"pg_catalog.row_number() OVER (PARTITION BY "}, partition, order, expression{")"}))
+	isFirst := expression{position.column, " OPERATOR(pg_catalog.=) 1"}
+	return newFilter(newWindow(source, partitionColumns, []definition{position}), predicate{value: isFirst})
+}

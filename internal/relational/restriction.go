@@ -1,0 +1,212 @@
+package relational
+
+import (
+	"fmt"
+	"slices"
+)
+
+// restriction matches the rows for which some key satisfies all terms. The keys
+// are the rows of query, or else keys.
+type restriction struct {
+	terms []term
+	keys  []Row
+	// query returns the columns k0, k1 and so on.
+	query string
+}
+
+// term compares a value of the restricted row with one column of a key.
+type term struct {
+	value    expression
+	operator string
+	// index is that of the key's column.
+	index int
+	// dataType is set if value is a column of this type, and operator is its equality.
+	dataType *dataType
+	// matchesNull is true if a NULL value matches a NULL in the key.
+	matchesNull bool
+}
+
+func newKeyTerms(columns []*column) []term {
+	terms := make([]term, len(columns))
+	for index, column := range columns {
+		terms[index] = term{value: expression{column}, operator: column.dataType.getEquality(), index: index, dataType: column.dataType}
+	}
+	return terms
+}
+
+// restrictToKeys matches the rows whose columns are not distinct from one of keys.
+func restrictToKeys(columns []*column, keys []Row) []restriction {
+	terms := newKeyTerms(columns)
+	for index := range terms {
+		terms[index].matchesNull = slices.ContainsFunc(keys, func(key Row) bool { return key[index] == nil })
+	}
+	return []restriction{{terms: terms, keys: keys}}
+}
+
+func formatKeyQuery(rows selection, values []string) string {
+	var named []string
+	for index, value := range values {
+		named = append(named, fmt.Sprintf("%s AS k%d", value, index))
+	}
+	return rows.formatQuery(named)
+}
+
+func (r restriction) format(state *State) string {
+	if r.query == "" {
+		return r.formatLiteral(state)
+	}
+	comparisons := mapSlice(r.terms, func(term term) string {
+		value := term.value.format(state)
+		comparison := fmt.Sprintf("(%s) %s k%d", value, term.operator, term.index)
+		if term.matchesNull {
+			comparison += fmt.Sprintf(" OR (%s) IS NOT DISTINCT FROM NULL AND k%d IS NOT DISTINCT FROM NULL", value, term.index)
+		}
+		return comparison
+	})
+	return fmt.Sprintf("EXISTS (SELECT FROM (%s) WHERE %s)", r.query, formatConjunction(comparisons))
+}
+
+// formatLiteral uses only conditions that PostgreSQL evaluates with an index or a
+// hash table. A join with the keys could become a nested loop over them.
+func (r restriction) formatLiteral(state *State) string {
+	if len(r.keys) == 0 {
+		return "false"
+	}
+	var conditions []string
+	var values []string
+	var keyValues []string
+	var arrays []string
+	for _, term := range r.terms {
+		value := "(" + term.value.format(state) + ")::" + term.dataType.Name
+		keyValue := fmt.Sprintf("k%d::%s", term.index, term.dataType.Name)
+		// Array equality uses the element type's own operator, and NULL elements are equal.
+		values = append(values, fmt.Sprintf("ARRAY[%[1]s], %[1]s IS DISTINCT FROM NULL", value))
+		keyValues = append(keyValues, fmt.Sprintf("ARRAY[%[1]s], %[1]s IS DISTINCT FROM NULL", keyValue))
+		literal := formatArrayLiteral(r.keys, term.index)
+		arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest(%s::pg_catalog.text[]) AS k%d", literal, term.index))
+		if term.dataType.IsArray {
+			continue
+		}
+		condition := fmt.Sprintf("%s %s ANY (%s::%s[])", value, term.operator, literal, term.dataType.Name)
+		if term.matchesNull {
+			condition += " OR " + value + " IS NOT DISTINCT FROM NULL"
+		}
+		conditions = append(conditions, condition)
+	}
+	if len(r.terms) > 1 || len(conditions) < len(r.terms) {
+		conditions = append(conditions, fmt.Sprintf("((%s) OPERATOR(pg_catalog.=) ANY (SELECT %s FROM (SELECT %s))) IS TRUE",
+			joinList(values), joinList(keyValues), joinList(arrays)))
+	}
+	return formatConjunction(conditions)
+}
+
+func (s selection) addRestrictions(state *State, restrictions []restriction) selection {
+	for _, restriction := range restrictions {
+		s = s.addConditions(restriction.format(state))
+		s.readsTables = s.readsTables || restriction.query != ""
+	}
+	return s
+}
+
+// splitRestrictions returns weaker restrictions for an operator's input, with the
+// terms for which convert returns a value over that input. It also returns the
+// restrictions that those do not imply.
+func splitRestrictions(restrictions []restriction, convert func(term) expression) (pushed, remaining []restriction) {
+	for _, original := range restrictions {
+		weaker := restriction{keys: original.keys, query: original.query}
+		for _, term := range original.terms {
+			term.value = convert(term)
+			if term.value != nil {
+				weaker.terms = append(weaker.terms, term)
+			}
+		}
+		if len(weaker.terms) > 0 {
+			pushed = append(pushed, weaker)
+		}
+		if len(weaker.terms) == 0 || len(weaker.terms) < len(original.terms) {
+			remaining = append(remaining, original)
+		}
+	}
+	return pushed, remaining
+}
+
+// getValueOver returns the term's value if it needs no column outside columns.
+func (t term) getValueOver(columns []*column) expression {
+	if !containsAll(columns, listReferences(t.value)) {
+		return nil
+	}
+	return t.value
+}
+
+// getValueOverGroups returns the term's value if the term matches either all or
+// none of the rows that are equal in groupColumns.
+func (t term) getValueOverGroups(groupColumns []*column) expression {
+	column := t.value.getColumn()
+	if column != nil && t.dataType != nil && *t.dataType == *column.dataType || areCanonical(listReferences(t.value)) {
+		return t.getValueOver(groupColumns)
+	}
+	return nil
+}
+
+// outerRows is the rows for which a join's other side or a subquery is evaluated.
+type outerRows struct {
+	selection
+	columns []*column
+}
+
+// restrictPartners returns restrictions that keep each row of partner that
+// satisfies predicates with one of o. It returns none if PostgreSQL's planner can
+// derive them.
+func (o outerRows) restrictPartners(state *State, partner operator, predicates []predicate) []restriction {
+	if o.from == "" || !partner.getNode().hasGroups {
+		return nil
+	}
+	var terms []term
+	var keyValues []string
+	for _, predicate := range predicates {
+		inner, outer := predicate.splitEquality(partner.listColumns())
+		if inner == nil || !containsAll(o.columns, listReferences(outer)) {
+			continue
+		}
+		link := term{value: inner, operator: predicate.operator, index: len(terms)}
+		if isOwnEquality(inner, outer, predicate.operator) {
+			link.dataType = inner.getColumn().dataType
+		}
+		terms = append(terms, link)
+		keyValues = append(keyValues, outer.format(state))
+	}
+	if len(terms) == 0 {
+		return nil
+	}
+	return []restriction{{terms: terms, query: formatKeyQuery(o.selection, keyValues)}}
+}
+
+// isOwnEquality reports whether left and right are columns of one type, whose equality is operator.
+func isOwnEquality(left, right expression, operator string) bool {
+	leftColumn := left.getColumn()
+	rightColumn := right.getColumn()
+	if leftColumn == nil || rightColumn == nil || *leftColumn.dataType != *rightColumn.dataType {
+		return false
+	}
+	return operator == leftColumn.dataType.Equality || operator == usingOperator && leftColumn.dataType.IsCanonical
+}
+
+// restrictToGroupsOf returns the rows of source that match restrictions, and whose
+// groups have a row that matches members.
+func restrictToGroupsOf(state *State, source operator, groupColumns []*column, restrictions, members []restriction) selection {
+	if len(members) == 0 || len(groupColumns) == 0 || len(restrictions) > 0 || isCorrelated(source) {
+		return source.restrict(state, restrictions)
+	}
+	names := listNames(groupColumns)
+	memberRows := source.restrict(state, members)
+	withoutNulls := restriction{terms: newKeyTerms(groupColumns), query: formatKeyQuery(memberRows, names)}
+	// A comparison that matches NULL cannot be hashed, so only the groups that need it get it.
+	memberRows = memberRows.addConditions("pg_catalog.num_nulls(" + joinList(names) + ") OPERATOR(pg_catalog.>) 0")
+	withNulls := restriction{terms: newKeyTerms(groupColumns), query: formatKeyQuery(memberRows, names)}
+	for index := range withNulls.terms {
+		withNulls.terms[index].matchesNull = true
+	}
+	return uniteSelections(source.listColumns(),
+		source.restrict(state, []restriction{withoutNulls}),
+		source.restrict(state, []restriction{withNulls}).addConditions("EXISTS ("+withNulls.query+")"))
+}

@@ -1,0 +1,137 @@
+package relational
+
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// InputKind says where the rows of an [Input] are.
+type InputKind string
+
+// The kinds of input. Temporary tables and row images are local: only the
+// proposal's own session can read them.
+const (
+	InputTable     InputKind = "table"
+	InputTemporary InputKind = "temporary"
+	InputOldImage  InputKind = "old_image"
+	InputNewImage  InputKind = "new_image"
+)
+
+// Input is a relation that a tree reads.
+type Input struct {
+	Kind InputKind
+	// Name is qualified and quoted. For a row image, Name and OID are those of its table.
+	Name string
+	OID  uint32
+	// LeafOIDs lists the table and its descendants, except partitioned tables.
+	LeafOIDs []uint32
+	// ReadColumns lists the columns on which the tree's result depends.
+	ReadColumns []string
+	// KeyColumns lists the columns by which changed rows are reported: the replica
+	// identity, or for a table without one, those of ReadColumns that the change feed carries.
+	KeyColumns []string
+	// ScanCount is the number of references to the input.
+	ScanCount int
+
+	relation *relation
+}
+
+// getSource returns the FROM item for the input's rows.
+func (i *Input) getSource(state *State, includesChildren bool) string {
+	switch {
+	case state.Sources[i] != "":
+		return state.Sources[i]
+	case includesChildren:
+		return i.relation.Source
+	default:
+		return "ONLY " + i.relation.Source
+	}
+}
+
+// listNamedColumns returns columns that have their names in the table.
+func (i *Input) listNamedColumns(names []string) []*column {
+	return mapSlice(names, func(name string) *column {
+		return &column{name: syntax.QuoteIdentifier(name), dataType: i.relation.Columns[i.relation.findColumn(name)].Type}
+	})
+}
+
+// FormatContents returns a query for the rows of a local input in [State.Locals].
+// source is the FROM item that has them.
+func (i *Input) FormatContents(source string) Query {
+	query := newQuery(selection{from: source + " pgland_table"}, i.listNamedColumns(i.ReadColumns))
+	query.SQL += formatRowLimit()
+	return query
+}
+
+// scan reads an input.
+type scan struct {
+	node
+	input            *Input
+	includesChildren bool
+	// columns corresponds to input.relation.Columns.
+	columns []*column
+}
+
+func (s *scan) listColumns() []*column        { return s.columns }
+func (s *scan) listExpressions() []expression { return nil }
+
+func (s *scan) findColumns(names []string) []*column {
+	return mapSlice(names, func(name string) *column { return s.columns[s.input.relation.findColumn(name)] })
+}
+
+func (s *scan) getColumnName(column *column) string {
+	return s.input.relation.Columns[slices.Index(s.columns, column)].Name
+}
+
+func (s *scan) chooseKey() key {
+	table := s.input.relation
+	if len(table.Key) > 0 {
+		return key{columns: s.findColumns(table.Key), isUnique: table.IsKeyUnique}
+	}
+	if len(table.IndexedColumns) > 0 {
+		return key{columns: s.findColumns(table.IndexedColumns)}
+	}
+	candidates := filterSlice(s.columns[:table.countUserColumns()], func(column *column) bool { return column.dataType.Equality != "" })
+	used := listUsed(candidates)
+	if len(used) == 0 {
+		used = candidates[:min(1, len(candidates))]
+	}
+	return key{columns: used[:min(maxValueKeyLength, len(used))]}
+}
+
+func (s *scan) restrict(state *State, restrictions []restriction) selection {
+	columns := state.listOutputColumns(s)
+	rows, isCopied := state.getCopy(s.input)
+	if isCopied {
+		return formatRows(columns, s.selectUsedValues(rows)).addRestrictions(state, restrictions)
+	}
+	values := mapSlice(columns, func(column *column) string {
+		return "pgland_table." + syntax.QuoteIdentifier(s.getColumnName(column)) + " AS " + column.name
+	})
+	table := selection{from: s.input.getSource(state, s.includesChildren) + " pgland_table", readsTables: true}
+	return table.nest(values, "").addRestrictions(state, restrictions)
+}
+
+// selectUsedValues reduces rows of the input's ReadColumns to the columns that this scan uses.
+func (s *scan) selectUsedValues(rows []Row) []Row {
+	indexes := mapSlice(listUsed(s.columns), func(column *column) int { return slices.Index(s.input.ReadColumns, s.getColumnName(column)) })
+	if len(indexes) == len(s.input.ReadColumns) {
+		return rows
+	}
+	return mapSlice(rows, func(row Row) Row { return mapSlice(indexes, func(index int) *string { return row[index] }) })
+}
+
+func (s *scan) listAffectedRows(t *transition) change {
+	versions := t.inputs[s.input]
+	if versions.isUnknown {
+		return change{isTotal: true}
+	}
+	before := s.selectUsedValues(versions.rows[0])
+	after := s.selectUsedValues(versions.rows[1])
+	if !s.includesChildren {
+		// A row can move between the table and a child without a change of its values.
+		return newLiteralChange(listUsed(s.columns), slices.Concat(before, after))
+	}
+	return newLiteralChange(listUsed(s.columns), listDifferentRows(before, after))
+}

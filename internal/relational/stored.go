@@ -1,0 +1,74 @@
+package relational
+
+import (
+	"slices"
+)
+
+// stored keeps the rows of its child in the [State]. It encloses each uncorrelated
+// subtree that cannot be computed for only some keys: a global aggregate, a top-N,
+// a subquery that is a parameter, or an opaque query. Operators above it read the
+// kept rows, and are affected only if those differ.
+type stored struct {
+	node
+	child operator
+	// topKey is the key of the rows from which child, a top-N, selects.
+	topKey []*column
+	// isOrdered is true if the order of the rows matters and does not follow from their values.
+	isOrdered bool
+}
+
+// store returns source with its rows kept, unless it is correlated.
+func store(source operator) operator {
+	_, isStored := source.(*stored)
+	if isStored || isCorrelated(source) {
+		return source
+	}
+	created := &stored{node: newNode([]operator{source}), child: source}
+	created.hasGroups = false
+	return created
+}
+
+func (s *stored) listColumns() []*column        { return s.child.listColumns() }
+func (s *stored) listExpressions() []expression { return nil }
+func (s *stored) chooseKey() key                { return s.child.chooseKey() }
+
+func (s *stored) restrict(state *State, restrictions []restriction) selection {
+	rows, isKept := state.kept[s]
+	if !isKept {
+		return s.child.restrict(state, restrictions)
+	}
+	return formatRows(listUsed(s.listColumns()), rows).addRestrictions(state, restrictions)
+}
+
+func (s *stored) listAffectedRows(t *transition) change {
+	before := t.states[0].kept[s]
+	after := t.states[1].kept[s]
+	if s.isOrdered && !slices.Equal(mapSlice(before, Row.Encode), mapSlice(after, Row.Encode)) {
+		return newLiteralChange(listUsed(s.listColumns()), slices.Concat(before, after))
+	}
+	return newLiteralChange(listUsed(s.listColumns()), listDifferentRows(before, after))
+}
+
+func (s *stored) computeRows(t *transition) []Row {
+	columns := listUsed(s.listColumns())
+	limited := s.child.restrict(t.states[1], nil).nest(listNames(columns), formatRowLimit())
+	return t.readAfter(newQuery(limited, columns))[0]
+}
+
+func (s *stored) advanceRows(t *transition, rows []Row) []Row {
+	top, isSort := s.child.(*sort)
+	if isSort {
+		advanced, isKnown := top.advanceTopRows(t, rows, s.topKey)
+		if isKnown {
+			return advanced
+		}
+	}
+	summary, isAggregate := s.child.(*aggregate)
+	if isAggregate && summary.totals != nil && t.hasKeptRowsChanged(summary.totals) {
+		return s.computeRows(t)
+	}
+	if isAggregate && summary.totals != nil || !t.isAnyOperandAffected(s.child) {
+		return rows
+	}
+	return s.computeRows(t)
+}

@@ -1,0 +1,184 @@
+package relational
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Tree is a lowered statement. It is immutable, and safe for concurrent use.
+//
+// Each row that the statement returns or writes has a key: the primary key of the
+// written row, a group, a partition, or no column at all for a global sum.
+type Tree struct {
+	analysis *Analysis
+	plan     *statementPlan
+	// followers is nil unless a common table expression writes.
+	followers *followers
+	// rows is the plan's source with the subqueries of its output values.
+	rows    operator
+	key     []*column
+	inputs  []*Input
+	keepers []keeper
+	// An UPDATE or a DELETE with one more condition on targetAlias is prefix, that condition, and suffix.
+	prefix      string
+	suffix      string
+	targetAlias string
+}
+
+// Keys selects keys of a tree.
+type Keys struct {
+	Rows []Row
+	// Query, unless it is empty, returns the keys in place of Rows. They must have no NULL.
+	Query string
+	// IsComplement selects all other keys.
+	IsComplement bool
+}
+
+// ListInputs returns the relations that the statement's own text reads. It omits what is
+// read by triggers, constraints, defaults, ON CONFLICT and functions in output values.
+func (t *Tree) ListInputs() []*Input { return t.inputs }
+
+// GetTarget returns the input whose unique key, [Input.KeyColumns], is the tree's key, or nil.
+func (t *Tree) GetTarget() *Input {
+	origins := mapSlice(t.key, func(column *column) *column { return column.origin })
+	for _, source := range t.listScans() {
+		if source.input.relation.IsKeyUnique && slices.Equal(origins, source.listLocators()) {
+			return source.input
+		}
+	}
+	return nil
+}
+
+// IsDivisible reports whether executing the statement once for each part of a
+// partition of the keys equals executing it once, provided that no part reads what
+// another has written. Triggers and constraints are not considered.
+func (t *Tree) IsDivisible() bool {
+	return t.plan.isDivisible && (t.followers == nil || t.followers.isRowwise)
+}
+
+// IsWrite reports whether the statement writes rows.
+func (t *Tree) IsWrite() bool { return t.plan.returningSQL != nil }
+
+// DependsOnClock reports whether now() affects anything but the output values.
+func (t *Tree) DependsOnClock() bool {
+	return slices.ContainsFunc(listOperators(t.rows), func(source operator) bool {
+		return len(listParts[clockValue](source.listExpressions()...)) > 0
+	})
+}
+
+// GetPreparation returns a statement that must run once before the SQL of
+// [Tree.Restrict] or [Tree.FormatExecution], or "". CREATE TABLE AS becomes such a
+// statement, which creates the empty table, and an INSERT.
+func (t *Tree) GetPreparation() string { return t.analysis.Preparation }
+
+func (t *Tree) listRestrictions(keys Keys) []restriction {
+	if keys.Query == "" {
+		return restrictToKeys(t.key, keys.Rows)
+	}
+	names := make([]string, len(t.key))
+	for index := range names {
+		names[index] = fmt.Sprintf("k%d", index)
+	}
+	return []restriction{{terms: newKeyTerms(t.key), query: "SELECT * FROM (" + keys.Query + ") pgland_keys (" + joinList(names) + ")"}}
+}
+
+func (t *Tree) formatSource(state *State, keys Keys) string {
+	restrictions := t.listRestrictions(keys)
+	var rows selection
+	if keys.IsComplement {
+		rows = t.rows.restrict(state, nil).addConditions("(" + restrictions[0].format(state) + ") IS NOT TRUE")
+	} else {
+		rows = t.rows.restrict(state, restrictions)
+	}
+	columns := filterSlice(t.rows.listColumns(), func(column *column) bool { return column.locatesTarget })
+	query := rows.formatQuery(listNames(unite(columns, t.key, t.plan.inputs)))
+	if t.IsWrite() {
+		return sourceName + " AS MATERIALIZED (" + query + ")"
+	}
+	return sourceName + " AS (" + query + ")"
+}
+
+// Restrict returns the statement for only the given keys, to run in the proposal's
+// own session. It uses the totals and other results that state keeps.
+func (t *Tree) Restrict(state State, keys Keys) string {
+	state.isExecuting = true
+	var commonTables []string
+	var sql string
+	if t.prefix != "" && len(state.Sources) == 0 && len(state.kept) == 0 && (keys.IsComplement || !t.rows.getNode().hasGroups) {
+		sql = t.prefix + t.formatTargetCondition(&state, keys) + t.suffix
+	} else {
+		commonTables = []string{t.formatSource(&state, keys)}
+		sql = t.plan.sql.format(&state)
+	}
+	if t.followers != nil {
+		commonTables = slices.Concat(commonTables, []string{t.followers.declaration + " AS (" + sql + ")"}, t.followers.commonTables)
+		sql = t.followers.main
+	}
+	if len(commonTables) == 0 {
+		return sql
+	}
+	return "WITH " + joinList(commonTables) + " " + sql
+}
+
+func (t *Tree) formatTargetCondition(state *State, keys Keys) string {
+	onTarget := t.listRestrictions(keys)[0]
+	for index, term := range onTarget.terms {
+		onTarget.terms[index].value = readFromTarget(t.plan.target, t.targetAlias, term.value)
+	}
+	switch {
+	case !keys.IsComplement:
+		return onTarget.format(state)
+	case t.plan.target.input.relation.IsKeyUnique:
+		return "NOT (" + onTarget.format(state) + ")"
+	default:
+		return "(" + onTarget.format(state) + ") IS NOT TRUE"
+	}
+}
+
+// FormatExecution is [Tree.Restrict] for a write, as a query that also returns the
+// entries of the rows from which it computed its writes. If a customer's commit made it
+// skip one of them, the digests are NULL.
+func (t *Tree) FormatExecution(state State, keys Keys) string {
+	state.isExecuting = true
+	rest := t.followers
+	if rest == nil {
+		rest = &followers{declaration: writeName, name: writeName}
+	}
+	commonTables := append([]string{t.formatSource(&state, keys), rest.declaration + " AS (" + t.plan.returningSQL.format(&state) + ")"}, rest.commonTables...)
+	values := append(listTextValues(t.key), "CASE WHEN "+t.formatIsComplete(rest.name)+" THEN "+t.formatDigest()+" END")
+	query := "SELECT " + joinList(values) + " FROM " + sourceName
+	if rest.main != "" {
+		commonTables = append(commonTables, "pgland_main AS MATERIALIZED ("+rest.main+")")
+	}
+	if rest.isMainQuery {
+		// The query's rows are discarded, but its errors and side effects are not.
+		query += " UNION ALL SELECT " + joinList(slices.Repeat([]string{"NULL"}, len(values))) + " FROM pgland_main HAVING pg_catalog.count(*) IS NULL"
+	}
+	return "WITH " + joinList(commonTables) + " " + query
+}
+
+// formatIsComplete returns the condition that the write named name has found every target row of the source.
+func (t *Tree) formatIsComplete(name string) string {
+	target := t.plan.target
+	if target == nil {
+		return "true"
+	}
+	locators := target.listLocators()
+	if t.plan.isMerge {
+		// MERGE need not write each matched row. It runs last, because nothing reads its result.
+		matches := mapSlice(locators, func(locator *column) string {
+			return readFromTarget(target, targetName, expression{locator, " " + locator.dataType.getEquality() + " " + locator.name}).format(nil)
+		})
+		name = fmt.Sprintf("(SELECT FROM %s %s WHERE EXISTS (SELECT FROM %s WHERE %s) FOR KEY SHARE)",
+			target.input.relation.Source, targetName, sourceName, formatConjunction(matches))
+	}
+	return fmt.Sprintf("(SELECT pg_catalog.count(*) FROM %s) OPERATOR(pg_catalog.=) (SELECT pg_catalog.count(%s) FROM (SELECT DISTINCT %s FROM %s))",
+		name, locators[0].name, joinList(listNames(locators)), sourceName)
+}
+
+func (t *Tree) formatDigest() string {
+	if t.analysis.IsCheck {
+		return "''::pg_catalog.text"
+	}
+	return "ROW(" + joinList(listNames(t.plan.inputs)) + ")::pg_catalog.text"
+}

@@ -1,0 +1,170 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/pgland/pgland/internal/relational"
+)
+
+// defaultMinTotalledRows is about the size of a group that can be read in 1 ms.
+const defaultMinTotalledRows = 1000
+
+// Locals has copies of the temporary tables and row images that a view reads.
+type Locals map[*relational.Input][]relational.Row
+
+// Changes covers the differences between two states.
+type Changes struct {
+	// Tables is by [relational.Input.OID]. A table without an entry is unchanged.
+	Tables map[uint32]relational.TableChanges
+	// Now is the later state's now(). The zero value means that it is unchanged.
+	Now time.Time
+	// Locals has the later state's local inputs. One without an entry is unchanged.
+	Locals Locals
+}
+
+// View is the result of a tree in one database state. It is not safe for concurrent use.
+type View struct {
+	tree   *relational.Tree
+	state  relational.State
+	result Result
+}
+
+// NewView returns a view that has not been scanned. Its local inputs are empty,
+// and now is its value of now().
+func NewView(tree *relational.Tree, now time.Time) *View {
+	view := &View{tree: tree, state: relational.State{Now: now, Locals: Locals{}, MinTotalledRows: defaultMinTotalledRows}}
+	for _, input := range tree.ListInputs() {
+		if input.Kind != relational.InputTable {
+			view.state.Locals[input] = nil
+		}
+	}
+	return view
+}
+
+// Clone returns a view that advances independently of v.
+func (v *View) Clone() *View {
+	return &View{tree: v.tree, state: v.state, result: Result{groups: maps.Clone(v.result.groups)}}
+}
+
+// ReadLocals copies the view's local inputs from reader, which is in the proposal's
+// session. formatImage returns the FROM item, without an alias, for a row image.
+func (v *View) ReadLocals(ctx context.Context, reader Reader, formatImage func(*relational.Input) string) (Locals, error) {
+	var inputs []*relational.Input
+	var queries []relational.Query
+	for input := range v.state.Locals {
+		source := input.Name
+		if input.Kind != relational.InputTemporary {
+			source = formatImage(input)
+		}
+		inputs = append(inputs, input)
+		queries = append(queries, input.FormatContents(source))
+	}
+	results, err := readStates(ctx, [2]Reader{nil, reader}, [2][]relational.Query{nil, queries})
+	if err != nil {
+		return nil, err
+	}
+	locals := Locals{}
+	for index, input := range inputs {
+		if len(results[1][index]) > relational.MaxKeptRows {
+			return nil, relational.ErrTooManyRows
+		}
+		locals[input] = results[1][index]
+	}
+	return locals, nil
+}
+
+// SetLocals sets the local inputs with which the view is scanned. Any contents are
+// correct, but the closer they are to the landing's, the less is left for Advance.
+func (v *View) SetLocals(locals Locals) { v.state.Locals = v.mergeLocals(locals) }
+
+func (v *View) mergeLocals(locals Locals) Locals {
+	merged := maps.Clone(v.state.Locals)
+	maps.Copy(merged, locals)
+	return merged
+}
+
+// Scan computes the view from the state of reader.
+func (v *View) Scan(ctx context.Context, reader Reader) error {
+	state := v.state
+	state.Sources = listSources(reader)
+	entries, err := v.tree.Scan(&state, newReadFunction(ctx, nil, reader))
+	if err != nil {
+		return err
+	}
+	v.setState(state, relational.Update{IsReplacement: true, Entries: entries})
+	return nil
+}
+
+// Advance brings the view from the state of before, in which it is, to that of after.
+func (v *View) Advance(ctx context.Context, before, after Reader, changes Changes) error {
+	earlier := v.state
+	earlier.Sources = listSources(before)
+	later := v.state
+	later.Sources = listSources(after)
+	later.Locals = v.mergeLocals(changes.Locals)
+	if !changes.Now.IsZero() {
+		later.Now = changes.Now
+	}
+	update, err := v.tree.Advance(&earlier, &later, changes.Tables, v.ListKeys, newReadFunction(ctx, before, after))
+	if err != nil {
+		return err
+	}
+	v.setState(later, update)
+	return nil
+}
+
+func (v *View) setState(state relational.State, update relational.Update) {
+	state.Sources = nil
+	v.state = state
+	v.result.applyUpdate(update)
+}
+
+// SubstitutingReader is a Reader in whose state some tables have the rows of other FROM items.
+type SubstitutingReader struct {
+	Reader
+	Sources map[*relational.Input]string
+}
+
+func listSources(reader Reader) map[*relational.Input]string {
+	substituting, _ := reader.(SubstitutingReader)
+	return substituting.Sources
+}
+
+func newReadFunction(ctx context.Context, before, after Reader) relational.ReadFunction {
+	return func(queries [2][]relational.Query) ([2][][]relational.Row, error) {
+		return readStates(ctx, [2]Reader{before, after}, queries)
+	}
+}
+
+// ListKeys returns the keys that have output. A check passes if there are none.
+func (v *View) ListKeys() []relational.Row { return v.result.listKeys() }
+
+// Restrict returns the statement for only the given keys. See [relational.Tree.Restrict].
+func (v *View) Restrict(keys []relational.Row) string {
+	return v.tree.Restrict(v.state, relational.Keys{Rows: keys})
+}
+
+// FormatExecution is [View.Restrict] for a write, as a query whose rows go to [Result.Add].
+func (v *View) FormatExecution(keys []relational.Row) string {
+	return v.tree.FormatExecution(v.state, relational.Keys{Rows: keys})
+}
+
+// Compare returns the keys that have output and that executed lacks, and those for
+// which executed has used other values than the view has. The view's state must not
+// include the writes of that execution.
+func (v *View) Compare(executed Result) (missing, stale []relational.Row) {
+	for encoded, current := range v.result.groups {
+		_, isExecuted := executed.groups[encoded]
+		if !isExecuted {
+			missing = append(missing, current.key)
+		}
+	}
+	for encoded, used := range executed.groups {
+		if !used.hasDigestsOf(v.result.groups[encoded]) {
+			stale = append(stale, used.key)
+		}
+	}
+	return missing, stale
+}
