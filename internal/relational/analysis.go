@@ -208,8 +208,9 @@ func (a *analyzer) bind(ctx context.Context, sql string) (string, error) {
 		return "", err
 	}
 	for _, function := range bound.Functions {
-		if !slices.Contains(a.result.Functions, function) {
-			a.result.Functions = append(a.result.Functions, function)
+		err = a.addFunction(ctx, function)
+		if err != nil {
+			return "", err
 		}
 	}
 	for _, oid := range bound.RelationOIDs {
@@ -236,7 +237,7 @@ func (a *analyzer) addRelation(ctx context.Context, oid uint32) error {
 		if err != nil {
 			return err
 		}
-		if !isRowFunction(syntax.ParseExpression(policy), bound.Functions) {
+		if !isSelfContained(syntax.ParseExpression(policy)) || len(filterSlice(bound.Functions, Function.isPure)) < len(bound.Functions) {
 			described.Obstacle = "subject to a policy that reads more than the row"
 		}
 	}
@@ -244,15 +245,6 @@ func (a *analyzer) addRelation(ctx context.Context, oid uint32) error {
 		described.Definition, err = a.bind(ctx, described.Definition)
 	}
 	return err
-}
-
-// isRowFunction reports whether condition, which calls functions, depends only on its columns and on settings.
-func isRowFunction(condition *pg.Node, functions []Function) bool {
-	readsClock := syntax.Contains(condition, func(node any) bool {
-		function, isValueFunction := node.(*pg.SQLValueFunction)
-		return isValueFunction && lowerValueFunction(function) != nil
-	})
-	return condition != nil && !readsClock && !hasNode[*pg.RangeVar](condition) && len(filterSlice(functions, Function.isPure)) == len(functions)
 }
 
 // queryCatalog scans the one value of a query that must not see the user's search path.

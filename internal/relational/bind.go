@@ -118,7 +118,12 @@ func bindOnce(ctx context.Context, connection *pgx.Conn, sql string) (*Bound, er
 		if err != nil {
 			return err
 		}
-		return connection.QueryRow(ctx, bindQuery, pgx.QueryExecModeExec).Scan(bound)
+		var functionOIDs []uint32
+		err = connection.QueryRow(ctx, bindQuery, pgx.QueryExecModeExec).Scan(bound, &functionOIDs)
+		if err != nil {
+			return err
+		}
+		return connection.QueryRow(ctx, functionsQuery, pgx.QueryExecModeExec, functionOIDs).Scan(&bound.Functions)
 	})
 	bound.SQL = strings.TrimSpace(strings.TrimSuffix(strings.TrimPrefix(bound.SQL, "BEGIN ATOMIC"), ";\nEND"))
 	return bound, err

@@ -24,6 +24,14 @@ func (r Row) Encode() string {
 	return text.String()
 }
 
+func (r Row) selectValues(indexes []int) Row {
+	return mapSlice(indexes, func(index int) *string { return r[index] })
+}
+
+func selectValues(rows []Row, indexes []int) []Row {
+	return mapSlice(rows, func(row Row) Row { return row.selectValues(indexes) })
+}
+
 // subtractRows returns the multiset difference of rows and subtrahend.
 func subtractRows(rows, subtrahend []Row) []Row {
 	counts := make(map[string]int, len(subtrahend))

@@ -1,9 +1,26 @@
 package relational
 
 import (
+	"context"
+	_ "embed" // The catalog query is an embedded file.
 	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
+
+//go:embed functions.sql
+var functionsQuery string
+
+// calleesQuery returns every function that a body can call if it uses the function
+// and operator names in $1, whatever its search path and the types of its values.
+const calleesQuery = `
+	SELECT ARRAY(
+		SELECT oid FROM pg_proc WHERE proname = ANY ($1::name[])
+		UNION SELECT oprcode FROM pg_operator WHERE oid >= 16384 AND oprname = ANY ($1::name[])
+		UNION SELECT castfunc FROM pg_cast WHERE oid >= 16384)`
 
 // pureStablePrefixes begin the names of the built-in STABLE functions that depend
 // only on their arguments, on settings and on the definitions of types.
@@ -29,3 +46,75 @@ func (f Function) isClock() bool {
 }
 
 func (f Function) isAggregate() bool { return f.Kind == "a" }
+
+// isSelfContained reports whether tree, which may be nil, names no relation and no clock value.
+func isSelfContained(tree *pg.Node) bool {
+	readsClock := syntax.Contains(tree, func(node any) bool {
+		function, isValueFunction := node.(*pg.SQLValueFunction)
+		return isValueFunction && lowerValueFunction(function) != nil
+	})
+	return tree != nil && !readsClock && countClockLiterals(tree) == 0 && !hasNode[*pg.RangeVar](tree)
+}
+
+// listCalledNames returns the names of the functions and operators in the function's
+// body. It returns nil unless the body does nothing but compute with them.
+func (f Function) listCalledNames() []string {
+	statement, err := parseStatement(f.Definition)
+	if err != nil {
+		return nil
+	}
+	body, err := syntax.ParseFunction(f.Definition, statement.Node.GetCreateFunctionStmt())
+	if err != nil || body.HasDynamicSQL || len(body.UntracedTargets) > 0 {
+		return nil
+	}
+	// CASE, BETWEEN and other constructs use these without naming them.
+	names := []string{"=", "<>", "<", "<=", ">", ">="}
+	for _, fragment := range body.Fragments {
+		if fragment.Node.GetSelectStmt() == nil && fragment.Node.GetReturnStmt() == nil || !isSelfContained(fragment.Node) {
+			return nil
+		}
+		syntax.Walk(fragment.Node, func(node any) bool {
+			switch node := node.(type) {
+			case *pg.FuncCall:
+				names = append(names, syntax.GetNames(node.Funcname)...)
+			case *pg.A_Expr:
+				names = append(names, syntax.GetNames(node.Name)...)
+			case *pg.SubLink:
+				names = append(names, syntax.GetNames(node.OperName)...)
+			case *pg.A_Indirection: // (value).name can call name(value).
+				names = append(names, syntax.GetNames(node.Indirection)...)
+			case *pg.ColumnRef:
+				names = append(names, syntax.GetNames(node.Fields[1:])...)
+			}
+			return true
+		})
+	}
+	return names
+}
+
+func (a *analyzer) addFunction(ctx context.Context, function Function) error {
+	if slices.Contains(a.result.Functions, function) {
+		return nil
+	}
+	a.result.Functions = append(a.result.Functions, function)
+	reachable := []Function{function}
+	for index := 0; index < len(reachable); index++ {
+		names := reachable[index].listCalledNames()
+		if names == nil {
+			return nil
+		}
+		var oids []uint32
+		err := a.queryCatalog(ctx, &oids, calleesQuery, names)
+		if err != nil {
+			return err
+		}
+		var callees []Function
+		err = a.queryCatalog(ctx, &callees, functionsQuery, oids)
+		if err != nil {
+			return err
+		}
+		reachable = append(reachable, filterSlice(callees, func(callee Function) bool { return !callee.isPure() && !slices.Contains(reachable, callee) })...)
+	}
+	a.result.PureFunctionOIDs = append(a.result.PureFunctionOIDs, function.OID)
+	return nil
+}

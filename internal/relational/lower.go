@@ -140,6 +140,11 @@ func (t *Tree) listTypeQueries() (queries []string, types []*dataType) {
 		state.Locals[input] = nil
 	}
 	for _, source := range listOperators(t.rows) {
+		summary, isAggregate := source.(*aggregate)
+		if isAggregate && isCorrelated(summary) {
+			input, _ := removeCorrelatedFilters(summary.child)
+			source = newAggregate(input, summary.groupColumns, summary.calls)
+		}
 		var values []string
 		for _, column := range listUsed(source.listColumns()) {
 			if !isCorrelated(source) && column.dataType.Name == "" && !slices.Contains(types, column.dataType) {

@@ -152,7 +152,7 @@ func (s *scope) lowerBlock(query *pg.SelectStmt) queryPlan {
 			lowered.values, listPredicateValues(having), []expression{lowered.order}, listColumnValues(distinctColumns),
 			listValues(outputs.definitions, current.windowInputs.definitions, current.windowCalls))...)
 		dependent := filterSlice(references, func(column *column) bool { return slices.Contains(current.inputColumns, column) })
-		source = newAggregate(source, unite(groupColumns, dependent), current.aggregateCalls)
+		source = s.lowerer.aggregateEarly(source, unite(groupColumns, dependent), current.aggregateCalls)
 		if len(groupColumns) == 0 {
 			source = store(source)
 		}

@@ -119,7 +119,7 @@ func (s *scan) selectUsedValues(rows []Row) []Row {
 	if len(indexes) == len(s.input.ReadColumns) {
 		return rows
 	}
-	return mapSlice(rows, func(row Row) Row { return mapSlice(indexes, func(index int) *string { return row[index] }) })
+	return selectValues(rows, indexes)
 }
 
 func (s *scan) listAffectedRows(t *transition) change {

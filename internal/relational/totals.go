@@ -8,7 +8,7 @@ import (
 // maxTotalledGroups limits the groups of one aggregate whose totals are kept.
 const maxTotalledGroups = 500
 
-var numericType = &dataType{Name: "pg_catalog.numeric"}
+var numericType = &dataType{Name: `pg_catalog."numeric"`}
 
 // totals keeps the sums and counts of an aggregate's largest groups, and corrects
 // them for changed rows, so that those groups are never read again.
@@ -36,7 +36,7 @@ func newTotals(summary *aggregate, demand operator) *totals {
 		return nil
 	}
 	for _, call := range created.listCalls() {
-		isExact := call.column.dataType.Name == "bigint" || call.column.dataType.Name == "numeric"
+		isExact := call.column.dataType.Name == "pg_catalog.int8" || call.column.dataType.Name == numericType.Name
 		isLocal := call.value.isPlain() && containsAll(created.input.listColumns(), listReferences(call.value))
 		if !isExact || !isLocal || !slices.Contains([]string{"sum", "count", "avg"}, call.function) {
 			return nil
@@ -212,9 +212,7 @@ func (t *totals) removeKeptGroups(state *State, original restriction) restrictio
 	for _, group := range isKept.keys {
 		isKeptGroup[group.Encode()] = true
 	}
-	original.keys = filterSlice(original.keys, func(key Row) bool {
-		return !isKeptGroup[Row(mapSlice(indexes, func(index int) *string { return key[index] })).Encode()]
-	})
+	original.keys = filterSlice(original.keys, func(key Row) bool { return !isKeptGroup[key.selectValues(indexes).Encode()] })
 	return original
 }
 

@@ -34,14 +34,18 @@ type change struct {
 	selections [][2]selection
 	// isTotal is true if any row can differ.
 	isTotal bool
+	// rows and columns are set if the only selection is these literal rows.
+	rows    []Row
+	columns []*column
 }
 
 func newLiteralChange(columns []*column, rows []Row) change {
 	if len(rows) == 0 {
 		return change{}
 	}
-	literal := formatRows(columns, removeDuplicateRows(rows))
-	return change{selections: [][2]selection{{literal, literal}}}
+	rows = removeDuplicateRows(rows)
+	literal := formatRows(columns, rows)
+	return change{selections: [][2]selection{{literal, literal}}, rows: rows, columns: columns}
 }
 
 func (c change) add(other change) change {
@@ -147,10 +151,9 @@ func (t *transition) newChange(format func(*State) selection) change {
 }
 
 func (t *transition) mapChange(original change, convert func(*State, selection) selection) change {
-	original.selections = mapSlice(original.selections, func(rows [2]selection) [2]selection {
+	return change{isTotal: original.isTotal, selections: mapSlice(original.selections, func(rows [2]selection) [2]selection {
 		return [2]selection{convert(t.states[0], rows[0]), convert(t.states[1], rows[1])}
-	})
-	return original
+	})}
 }
 
 // isSymmetric reports whether a pair of selections returns the same rows in both states.
@@ -162,6 +165,10 @@ func isSymmetric(rows [2]selection) bool {
 func (t *transition) readDistinctValues(affected change, columns []*column) []Row {
 	if len(affected.selections) == 0 {
 		return nil
+	}
+	if affected.rows != nil {
+		indexes := mapSlice(columns, func(column *column) int { return slices.Index(affected.columns, column) })
+		return removeDuplicateRows(selectValues(affected.rows, indexes))
 	}
 	var queries [2][]Query
 	for _, pair := range affected.selections {

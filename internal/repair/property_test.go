@@ -42,7 +42,9 @@ type generator struct {
 	aliasCount int
 }
 
-func newGenerator(seed int) *generator { return &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))} }
+func newGenerator(seed int) *generator {
+	return &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
+}
 
 func (g *generator) choose(options ...string) string { return options[g.IntN(len(options))] }
 

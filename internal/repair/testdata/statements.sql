@@ -14,6 +14,8 @@ SELECT color, sum(amount) FILTER (WHERE amount < 100), avg(amount), count(tags) 
 SELECT id, (SELECT sum(amount) FROM typed o WHERE o.color = t.color) FROM typed t;
 SELECT 1 WHERE (SELECT sum(a) FROM plain) <> (SELECT sum(b) FROM keyless);
 SELECT p.id, p.b FROM plain p LEFT JOIN composite c ON c.a = p.id GROUP BY p.id HAVING coalesce(sum(c.b), 0) <> p.b;
+SELECT p.id, p.b, count(*), sum(coalesce(k.b, 5)), array_agg(k.b ORDER BY k.b) FROM plain p LEFT JOIN keyless k ON k.a = p.a AND k.id > 1 WHERE p.id > 1 GROUP BY p.id;
+SELECT p.id, count(*), avg(k.b) FROM keyless k JOIN plain p ON k.a = p.id GROUP BY p.id, p.b HAVING sum(k.b) <> p.b;
 SELECT a, array_agg(b ORDER BY id), count(DISTINCT b), percentile_disc(0.5) WITHIN GROUP (ORDER BY b) FROM plain GROUP BY a;
 SELECT a % 2, sum((SELECT count(*) FROM keyless k WHERE k.a = p.b)) FROM plain p GROUP BY a % 2 ORDER BY 2;
 -- The clock.
@@ -22,7 +24,8 @@ SELECT id FROM typed WHERE created_at::date = current_date OR localtimestamp(0) 
 SELECT color, count(*) FILTER (WHERE created_at > now() - interval '2 days') FROM typed GROUP BY color;
 SELECT DISTINCT color, now() FROM typed t WHERE NOT EXISTS (SELECT FROM typed o WHERE o.name = t.name AND o.created_at > now() - interval '1 day');
 SELECT day::date, count(t.id) FROM generate_series(now() - interval '2 days', now(), '1 day') day LEFT JOIN typed t ON t.created_at::date = day::date GROUP BY 1;
--- Names, views and functions in FROM.
+-- Names, views and functions.
+SELECT id FROM plain WHERE is_even(halve(a));
 SELECT * FROM plain FULL JOIN keyless USING (id) FULL JOIN partitioned USING (id);
 SELECT * FROM plain NATURAL JOIN keyless;
 SELECT j.x FROM (plain p (x, y, z) RIGHT JOIN keyless ON y = a) j;

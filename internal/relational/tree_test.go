@@ -1,0 +1,107 @@
+package relational_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/relational"
+)
+
+func connectToAccounts(t *testing.T) *pgx.Conn {
+	connection := pgtest.NewDatabase(t).Connect(t)
+	pgtest.Execute(t, connection, `
+		CREATE TABLE accounts (id int PRIMARY KEY, balance bigint, updated_at timestamptz);
+		CREATE TABLE ledger (id serial PRIMARY KEY, account_id int, amount bigint)`)
+	return connection
+}
+
+func describeTree(tree *relational.Tree) string {
+	var description string
+	for _, input := range tree.ListInputs() {
+		description += fmt.Sprintf("%s %s%v; ", input.Kind, input.Name, input.ReadColumns)
+	}
+	if tree.GetTarget() != nil {
+		description += "by " + tree.GetTarget().Name + "; "
+	}
+	for index, hasProperty := range []bool{tree.IsDivisible(), tree.DependsOnClock(), tree.GetImageTarget() != nil} {
+		if hasProperty {
+			description += []string{"divisible; ", "clock; ", "by image; "}[index]
+		}
+	}
+	return description
+}
+
+func TestTreeProperties(t *testing.T) {
+	t.Parallel()
+	connection := connectToAccounts(t)
+	const bothImages = "new_image public.accounts[id]; old_image public.accounts"
+	for sql, expected := range map[string]string{
+		`UPDATE accounts SET balance = balance + 1, updated_at = now()`:                                        "table public.accounts[id]; by public.accounts; divisible; ",
+		`DELETE FROM accounts WHERE updated_at < current_date`:                                                 "table public.accounts[id updated_at]; by public.accounts; divisible; clock; ",
+		`INSERT INTO ledger (account_id) SELECT id FROM accounts ORDER BY balance`:                             "table public.accounts[id balance]; by public.accounts; ",
+		`SELECT sum(amount) FROM ledger GROUP BY account_id`:                                                   "table public.ledger[id account_id amount]; divisible; ",
+		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT balance FROM d`:       "table public.accounts[id]; by public.accounts; divisible; ",
+		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT count(*) FROM d`:      "table public.accounts[id]; by public.accounts; ",
+		`SELECT FROM pgland_new.accounts JOIN pgland_old.accounts USING (id)`:                                  bothImages + "[id]; by public.accounts; divisible; by image; ",
+		`SELECT FROM pgland_new.accounts n WHERE NOT EXISTS (SELECT FROM pgland_old.accounts WHERE id = n.id)`: bothImages + "[id]; by public.accounts; divisible; by image; ",
+		`SELECT FROM pgland_new.accounts WHERE id IN (SELECT balance FROM pgland_old.accounts)`:                bothImages + "[balance]; by public.accounts; divisible; ",
+		`SELECT max(balance) FROM pgland_new.public.accounts`:                                                  "new_image public.accounts[balance]; divisible; ",
+	} {
+		analysis, err := relational.Analyze(t.Context(), connection, sql)
+		require.NoError(t, err, sql)
+		tree, err := relational.Lower(analysis)
+		require.NoError(t, err, sql)
+		assert.Equal(t, expected, describeTree(tree), sql)
+	}
+}
+
+func TestLimitOfCheckIsNotPartOfItsTree(t *testing.T) {
+	t.Parallel()
+	analysis, err := relational.AnalyzeCheck(t.Context(), connectToAccounts(t), `SELECT id FROM pgland_new.accounts WHERE balance < 0 LIMIT 10`)
+	require.NoError(t, err)
+	tree, err := relational.Lower(analysis)
+	require.NoError(t, err)
+	require.NotNil(t, tree.GetImageTarget())
+	require.Contains(t, tree.Restrict(relational.State{}, relational.Keys{}), "LIMIT")
+}
+
+func TestAnalyzeNamesWhatItCannotFollow(t *testing.T) {
+	t.Parallel()
+	connection := connectToAccounts(t)
+	role := pgtest.NewName("reader")
+	pgtest.Execute(t, connection, `
+		CREATE FUNCTION has_entries(int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT EXISTS (SELECT FROM ledger WHERE account_id = $1)';
+		CREATE OPERATOR ? (RIGHTARG = int, FUNCTION = has_entries);
+		CREATE FUNCTION is_used(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN ? $1; END';
+		CREATE FUNCTION is_old(timestamptz) RETURNS bool LANGUAGE sql IMMUTABLE RETURN $1 < now();
+		CREATE UNLOGGED TABLE sessions (id int);
+		CREATE TABLE notes (id int); ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY visible ON notes USING (id IN (SELECT id FROM accounts));
+		CREATE VIEW balances AS SELECT id, balance FROM accounts;
+		CREATE ROLE `+role+`; SET ROLE `+role)
+	for sql, expected := range map[string]string{
+		`SELECT id FROM accounts WHERE has_entries(id)`:                      "function has_entries",
+		`SELECT id FROM accounts WHERE ? id`:                                 "function has_entries",
+		`SELECT id FROM accounts WHERE is_used(id)`:                          "function is_used",
+		`SELECT id FROM accounts WHERE is_old(updated_at)`:                   "function is_old",
+		`SELECT id FROM accounts WHERE age(updated_at) > '1 day'`:            "function age",
+		`SELECT id FROM accounts ORDER BY random() LIMIT 1`:                  "function random",
+		`SELECT id FROM (SELECT id, nextval('ledger_id_seq') FROM ledger) l`: "function nextval",
+		`SELECT id FROM accounts TABLESAMPLE SYSTEM (1)`:                     "TABLESAMPLE",
+		`SELECT id FROM sessions`:                                            "unlogged",
+		`SELECT id FROM notes`:                                               "policy",
+		`SELECT last_value FROM ledger_id_seq`:                               "sequence",
+		`SELECT oid FROM pg_class`:                                           "system relation",
+		`UPDATE balances SET balance = 0`:                                    "view",
+	} {
+		_, err := relational.Analyze(t.Context(), connection, sql)
+		var unsupported *relational.UnsupportedError
+		require.ErrorAs(t, err, &unsupported, sql)
+		assert.ErrorContains(t, err, expected, sql)
+	}
+}
