@@ -29,8 +29,10 @@ type access struct {
 	site  *site
 	// isNested is true if the access can see the writes of its own statement,
 	// because it is in a function, a trigger or a DO block.
-	isNested  bool
-	conjuncts []*term
+	isNested bool
+	// isImplicit is true if a policy or an ON CONFLICT clause reads the rows.
+	isImplicit bool
+	conjuncts  []*term
 	// columns lists the columns whose values matter. A column that only an exact
 	// conjunct tests is not listed: the set of matching rows accounts for it.
 	columns []string
@@ -86,7 +88,7 @@ type access struct {
 }
 
 func (a *analyzer) newAccess(kind accessKind, table *tableDefinition, env environment) *access {
-	created := &access{kind: kind, table: table, site: env.site, isNested: env.isNested, branch: env.branch, provenReads: a.provenReads}
+	created := &access{kind: kind, table: table, site: env.site, isNested: env.isNested, isImplicit: env.isImplicit, branch: env.branch, provenReads: a.provenReads}
 	a.accesses = append(a.accesses, created)
 	a.expectTable(table.OID)
 	return created
@@ -118,4 +120,12 @@ func (a *access) isScanned() bool { return a.kind == accessScan || a.kind == acc
 // session_replication_role = replica, such as an apply worker, checks no foreign key.
 func (a *access) isLocked() bool {
 	return (a.kind == accessImage || a.kind == accessPresence || a.isEnforcedByIndex) && !a.site.catchesErrors
+}
+
+// isOwn has the meaning of [TableUse.IsOwn].
+func (a *access) isOwn() bool { return !a.isNested && !a.isImplicit }
+
+// isSkipped reports whether the footprint omits current. See [Analysis.SkipsOwnReads].
+func (a *Analysis) isSkipped(current *access) bool {
+	return a.SkipsOwnReads != nil && current.kind == accessScan && current.isOwn() && a.SkipsOwnReads(current.site.origins[0])
 }

@@ -38,6 +38,9 @@ type Analysis struct {
 	// commit. It selects the parts that are to be sealed. Their footprint then
 	// relies on the execution's row locks, and can have a [Residual].
 	IsLivePart func(Origin) bool
+	// SkipsOwnReads, if it is set before RecordBaseline, selects the parts whose own
+	// reads the caller validates. See [TableUse.IsOwn]. The footprint omits them.
+	SkipsOwnReads func(Origin) bool
 
 	catalog   *catalog.Catalog
 	accesses  []*access
@@ -49,6 +52,9 @@ type Analysis struct {
 	opaqueOrigins  []Origin
 	opaqueReason   string
 	untrackedReads []UntrackedRead
+	uses           []UseGroup
+	// schemaObjects holds the OIDs of the relations and functions that were consulted.
+	schemaObjects map[uint32]bool
 
 	isTimeDependent bool
 	// changesSettings is true if the execution can change a setting on which the
@@ -113,8 +119,8 @@ type environment struct {
 	site  *site
 	scope *scope
 	depth int
-	// isNested has the meaning of access.isNested.
-	isNested bool
+	// isNested and isImplicit have the meaning that they have in an access.
+	isNested, isImplicit bool
 	// provesReads is true where a column reference is certain to be evaluated for
 	// each row, and is not part of a view, a policy or a default.
 	provesReads bool
@@ -142,7 +148,7 @@ func (e environment) markUnknownReads(format string, arguments ...any) {
 
 // enterDefinition returns the environment for SQL that is stored in the catalog.
 func (e environment) enterDefinition() environment {
-	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, branch: e.branch}
+	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, branch: e.branch}
 }
 
 // Analyze determines what file can read and write. querier must be the session
@@ -191,6 +197,9 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()
 	a.BlindWrites = a.listBlindWrites(allowedColumns)
+	a.widenRecoverableWrites()
+	a.uses = a.listUseGroups()
+	a.schemaObjects = a.schema.objects
 	a.addWrittenRowReads()
 	return a.Analysis, nil
 }
@@ -201,7 +210,7 @@ func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.C
 			Limits: DefaultLimits(), catalog: tables,
 			writeSets: map[uint32]*writeSet{}, expectedTables: map[uint32]bool{},
 		},
-		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}},
+		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}, objects: map[uint32]bool{}},
 		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]*temporaryTable{}, inserts: map[uint32][]*write{},
 		provenReads: map[tableColumn][]*access{}, blindColumns: map[tableColumn]bool{}, subLinkOutputs: map[*pg.SubLink]*relation{},
 	}

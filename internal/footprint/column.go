@@ -33,6 +33,8 @@ type column struct {
 	isGenerated bool
 	// isDefault is true for the keyword DEFAULT in every row of an INSERT.
 	isDefault bool
+	// mayBeDefault is true if that is so in some row.
+	mayBeDefault bool
 	// versionName is set for one of versionColumns of the rows of inputs.
 	versionName string
 	// fields has the columns of a record variable, if they are known.

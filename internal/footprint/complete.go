@@ -46,6 +46,8 @@ func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenR
 			Tables: map[uint32]Table{}, IsTimeDependent: a.isTimeDependent || a.IsOpaque(),
 			DefinesSettings:  a.definesSettings || a.IsOpaque(),
 			ChangesSettings:  a.changesAnySetting || a.IsOpaque(),
+			Uses:             a.uses,
+			IsOpaque:         a.IsOpaque(),
 			UntrackedReads:   a.untrackedReads,
 			CallsLastval:     a.callsLastval,
 			UsesSessionState: a.usesSessionState || a.IsOpaque(),
@@ -55,7 +57,13 @@ func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenR
 		c.addRead(planned)
 	}
 	c.addWrites()
-	if !c.addTableWideReads(observedTables) && !a.readsSystemTables && !a.catchesErrors {
+	if c.addTableWideReads(observedTables) || a.readsSystemTables {
+		return c.result
+	}
+	objects := maps.Clone(a.schemaObjects)
+	maps.Copy(objects, a.expectedTables)
+	c.result.SchemaObjects = append([]uint32{}, slices.Sorted(maps.Keys(objects))...)
+	if !a.catchesErrors {
 		c.result.KeyedRows, c.result.IsKeyed = a.listKeyedRows()
 	}
 	return c.result
@@ -175,7 +183,7 @@ func (c *completion) addWrites() {
 		}
 		rows := target.rows
 		if isInsert {
-			rows = combineTerms(filter.OperatorAnd, current.insertedRows...).resolve(resolveNoValues)
+			rows = current.getInsertedRows()
 		}
 		parts[index] = append(parts[index], rows)
 		c.result.Writes[index].Origins = append(c.result.Writes[index].Origins, target.site.origins...)

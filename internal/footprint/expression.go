@@ -44,6 +44,9 @@ func (a *analyzer) readExpression(root any, env environment) {
 		case *pg.FuncCall:
 			_, name := syntax.SplitName(node.Funcname)
 			a.analyzeCall(name, node.Args, env)
+			if name == "nextval" {
+				env.site.addSequences(node)
+			}
 		case *pg.A_Indirection: // (value).name can call the function name.
 			for _, name := range syntax.GetNames(node.Indirection) {
 				a.analyzeCall(name, nil, env)

@@ -55,6 +55,16 @@ type Footprint struct {
 	Reads          []Read           `json:"reads"`
 	Writes         []Write          `json:"writes"`
 	UntrackedReads []UntrackedRead  `json:"untracked_reads,omitempty"`
+	// Uses is for [Footprint.IndexUses].
+	Uses []UseGroup `json:"uses,omitempty"`
+	// SchemaObjects has the sorted OIDs of the relations and functions whose
+	// definitions the execution may depend on. If it is nil, that can be any object.
+	SchemaObjects []uint32 `json:"schema_objects"`
+	// IsOpaque is true if the proposal can run code that the analysis does not see.
+	IsOpaque bool `json:"is_opaque,omitempty"`
+	// TrackedTables lists leaf tables whose changed keys a watch of the footprint
+	// retains. The caller may set it before the footprint is watched.
+	TrackedTables []uint32 `json:"tracked_tables,omitempty"`
 	// IsTimeDependent is true if a predicate may use the current time. Another
 	// execution can then differ although nothing was committed.
 	IsTimeDependent bool `json:"is_time_dependent,omitempty"`
@@ -150,6 +160,7 @@ func (f *Footprint) Select(isSelected func(Origin) bool) *Footprint {
 		Reads:           slices.DeleteFunc(slices.Clone(f.Reads), func(read Read) bool { return isExcluded(read.Origins) }),
 		Writes:          slices.DeleteFunc(slices.Clone(f.Writes), func(write Write) bool { return isExcluded(write.Origins) }),
 		UntrackedReads:  slices.DeleteFunc(slices.Clone(f.UntrackedReads), func(read UntrackedRead) bool { return isExcluded(read.Origins) }),
+		SchemaObjects:   f.SchemaObjects,
 		IsTimeDependent: f.IsTimeDependent,
 	}
 }
@@ -161,6 +172,13 @@ func (f *Footprint) WithoutLockedReads() *Footprint {
 	result.Reads = slices.DeleteFunc(slices.Clone(f.Reads), func(read Read) bool { return read.IsLocked })
 	result.UntrackedReads = slices.DeleteFunc(slices.Clone(f.UntrackedReads), func(read UntrackedRead) bool { return read.IsLocked })
 	return &result
+}
+
+// DependsOnObject reports whether a change of the definition of a relation or a
+// function can affect the execution. The OID 0 stands for all objects.
+func (f *Footprint) DependsOnObject(oid uint32) bool {
+	_, isListed := slices.BinarySearch(f.SchemaObjects, oid)
+	return isListed || oid == 0 || f.SchemaObjects == nil
 }
 
 // ListReadTables returns the sorted root OIDs of the tables that are read,

@@ -242,6 +242,8 @@ func (a *analyzer) readPolicies(opened *relation, env environment) {
 		return
 	}
 	env = env.enterDefinition()
+	env.isImplicit = true
+	opened.base.isImplicit = true
 	// WITH CHECK sees the new row, so the values do not come from the access.
 	row := &relation{name: table.Name}
 	for _, current := range opened.columns {

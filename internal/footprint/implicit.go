@@ -5,6 +5,7 @@ package footprint
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
@@ -43,6 +44,7 @@ type codeSummary struct {
 	// isRepeatable is true if equal arguments give equal results throughout a
 	// transaction whose settings do not change.
 	isRepeatable bool
+	objects      map[uint32]bool
 }
 
 // summaryKey identifies a cached codeSummary by a function's OID or an expression's text.
@@ -55,9 +57,9 @@ type summaryKey struct {
 func (a *analyzer) summarizeCode(key summaryKey, analyzeCode func(*analyzer, environment)) codeSummary {
 	summary, _ := catalog.LoadOnce(a.catalog, key, func() (codeSummary, error) {
 		inner := newAnalyzer(a.schema.ctx, a.schema.querier, a.catalog)
-		inner.schema = a.schema
 		inner.isSummary = true
 		analyzeCode(inner, environment{site: inner.newSite(), scope: &scope{}})
+		a.schema.err = cmp.Or(a.schema.err, inner.schema.err, a.schema.ctx.Err())
 		isOpaque := slices.ContainsFunc(inner.sites, func(current *site) bool { return current.opaqueReason != "" || len(current.untrackedKinds) > 0 })
 		usesDatabase := isOpaque || len(inner.accesses) > 0 || inner.readsSystemTables || inner.usesSessionState || inner.definesSettings ||
 			inner.irreversibleFunction != ""
@@ -66,8 +68,10 @@ func (a *analyzer) summarizeCode(key summaryKey, analyzeCode func(*analyzer, env
 			writes:          len(inner.writes) > 0 || slices.ContainsFunc(inner.sites, (*site).isHidingWrites),
 			isTimeDependent: inner.isTimeDependent,
 			isRepeatable:    !usesDatabase && !inner.callsUnrepeatable,
-		}, cmp.Or(a.schema.err, a.schema.ctx.Err())
+			objects:         inner.schema.objects,
+		}, a.schema.err
 	})
+	maps.Copy(a.schema.objects, summary.objects)
 	return summary
 }
 

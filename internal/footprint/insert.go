@@ -53,7 +53,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		switch {
 		case !target.isWritable(current):
 		case source.hasUnknownWidth || len(names) > 0 && len(names[index].GetResTarget().Indirection) > 0:
-			values[current.attribute.Name] = &column{isConstant: source.isConstant()}
+			values[current.attribute.Name] = &column{isConstant: source.isConstant(), mayBeDefault: true}
 		case index < len(source.columns):
 			values[current.attribute.Name] = source.columns[index]
 		}
@@ -64,10 +64,14 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		current := table.Attributes[name]
 		if values[name] == nil || values[name].isDefault || current.IsIdentity && override == pg.OverridingKind_OVERRIDING_USER_VALUE {
 			values[name] = &column{
-				isGenerated: current.IsIdentity || isGeneratorCall(current.defaultExpression),
-				isConstant:  !current.IsIdentity && a.isConstant(current.defaultExpression, env.enterDefinition()),
-				isCurrent:   current.IsIdentity || a.isCurrent(current.defaultExpression, env.enterDefinition()),
+				mayBeDefault: true,
+				isGenerated:  current.IsIdentity || isGeneratorCall(current.defaultExpression),
+				isConstant:   !current.IsIdentity && a.isConstant(current.defaultExpression, env.enterDefinition()),
+				isCurrent:    current.IsIdentity || a.isCurrent(current.defaultExpression, env.enterDefinition()),
 			}
+		}
+		if values[name].mayBeDefault {
+			env.site.addDefaultSequences(current)
 		}
 		if slices.Contains(triggerColumns, name) {
 			values[name] = &column{}
@@ -95,6 +99,7 @@ func newInsertedTerm(target *attribute, value *column) *term {
 
 func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *relation, values map[string]*column, env environment) {
 	a.hasUpsert = true
+	env.isImplicit = true
 	excluded := &relation{name: "excluded", hasUnknownWidth: target.hasUnknownWidth}
 	for _, current := range target.columns {
 		if target.isWritable(current) {
@@ -104,6 +109,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	}
 	if arbiter := target.base; arbiter != nil {
 		arbiter.hasInexactCondition = true
+		arbiter.isImplicit = true
 		arbiter.conjuncts = []*term{findCollidingRows(arbiter, conflict.Infer, target, values)}
 	}
 	env.scope.relations = append(env.scope.relations, excluded)

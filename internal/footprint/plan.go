@@ -28,7 +28,7 @@ type plannedRead struct {
 func (a *Analysis) planReads() {
 	readsBySignature := map[string]*plannedRead{}
 	for _, current := range a.accesses {
-		if current.kind == accessNone {
+		if current.kind == accessNone || a.isSkipped(current) {
 			continue
 		}
 		pendingTerms := a.listPendingTerms(current)

@@ -115,6 +115,7 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 			result.isCurrent = result.isCurrent && value.isCurrent
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
+			result.mayBeDefault = result.mayBeDefault || cell.GetSetToDefault() != nil
 			if value.literals == nil || result.literals == nil && rowIndex > 0 || len(result.literals) > maxLiterals {
 				result.literals = nil
 			} else {

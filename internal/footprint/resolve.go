@@ -97,7 +97,7 @@ func (r resolver) getRank(current *access) int {
 // It reports whether there is a probe.
 func (r resolver) resolveSource(current *access, dependents []*access) bool {
 	r.resolveRows(current)
-	if r.prober == nil {
+	if r.prober == nil || r.isSkipped(current) {
 		return false
 	}
 	var joined []string
@@ -190,7 +190,7 @@ func (r resolver) getSourceRows(current *access) filter.Filter {
 }
 
 func (r resolver) resolveResidual(current *access) {
-	if r.prober == nil || len(current.residuals) == 0 {
+	if r.prober == nil || len(current.residuals) == 0 || r.isSkipped(current) {
 		return
 	}
 	conditions := slices.DeleteFunc(slices.Clone(current.residuals), func(condition rowCondition) bool {

@@ -82,7 +82,9 @@ func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg
 func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env environment) {
 	a.callsLastval = a.callsLastval || name == "lastval"
 	a.usesSessionState = a.usesSessionState || name == "currval" || name == "lastval"
+	env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || name == "currval" || name == "lastval" || name == "setseed"
 	env.site.addUntrackedRead(classifyBuiltinFunction(name))
+	a.readsSystemTables = a.readsSystemTables || readsDefinitions(name)
 	if name != "set_config" {
 		return
 	}

@@ -35,6 +35,8 @@ type schema struct {
 	err     error
 	// tables makes each definition unique within one analysis.
 	tables map[uint32]*tableDefinition
+	// objects holds the OIDs of the definitions that were returned.
+	objects map[uint32]bool
 }
 
 // definitionKey identifies the result of one query.
@@ -135,6 +137,8 @@ type attribute struct {
 	IsEnum         bool   `json:"is_enum"`
 	IsIdentity     bool   `json:"is_identity"`
 	Default        string `json:"default"`
+	// IdentitySequence names the sequence of one of the table's identity columns.
+	IdentitySequence string `json:"identity_sequence"`
 	// Collation is a qualified name, or empty.
 	Collation string `json:"collation"`
 
@@ -180,7 +184,7 @@ type functionDefinition struct {
 }
 
 func (s *schema) listRelations(name string) []relationDefinition {
-	return loadDefinition(s, &relationsQuery, name, func(relations []relationDefinition) error {
+	relations := loadDefinition(s, &relationsQuery, name, func(relations []relationDefinition) error {
 		for index, relation := range relations {
 			if relation.ViewDefinition != "" {
 				relations[index].viewQuery = parseStatement(relation.ViewDefinition)
@@ -188,15 +192,23 @@ func (s *schema) listRelations(name string) []relationDefinition {
 		}
 		return nil
 	})
+	for _, relation := range relations {
+		s.objects[relation.OID] = true
+	}
+	return relations
 }
 
 func (s *schema) listFunctions(name string) []*functionDefinition {
-	return loadDefinition(s, &functionsQuery, name, func(functions []*functionDefinition) error {
+	functions := loadDefinition(s, &functionsQuery, name, func(functions []*functionDefinition) error {
 		for _, function := range functions {
 			function.parseBody()
 		}
 		return nil
 	})
+	for _, function := range functions {
+		s.objects[function.OID] = true
+	}
+	return functions
 }
 
 // findFunction returns nil if the function has been dropped.

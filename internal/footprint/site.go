@@ -24,6 +24,7 @@ type site struct {
 	// hidesWrites is true if that can be a write.
 	hidesWrites    bool
 	untrackedKinds []UntrackedKind
+	sessionUse     SessionUse
 	// isReadOnly is true for a function that is not volatile.
 	isReadOnly bool
 	isTrigger  bool

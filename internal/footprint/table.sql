@@ -18,6 +18,8 @@ SELECT json_build_object(
       'base_type_name', format_type(t.oid, -1),
       'is_enum', t.typtype = 'e' AND t.oid = a.atttypid,
       'is_identity', a.attidentity <> '',
+      'identity_sequence', (SELECT objid::regclass::text FROM pg_depend WHERE a.attidentity <> '' AND classid = 'pg_class'::regclass
+        AND refclassid = 'pg_class'::regclass AND refobjid = coalesce(pg_partition_root(a.attrelid), a.attrelid) AND deptype = 'i' AND refobjsubid > 0 LIMIT 1),
       'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation),
       'default', pg_get_expr(d.adbin, d.adrelid)))
     FROM pg_attribute a

@@ -28,6 +28,7 @@ type temporaryTable struct {
 // isOptional stands for IF NOT EXISTS.
 func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, isOptional bool, env environment) *temporaryTable {
 	name := into.Rel.Relname
+	env.site.addTemporaryWrite(name)
 	previous := a.temporaryTables[name]
 	declared := &temporaryTable{isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
 	declared.contents = &relation{hasUnknownWidth: source.hasUnknownWidth, areUnknownConstant: source.areUnknownConstant}
@@ -96,6 +97,12 @@ func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environmen
 		opened = table.contents.copyRelation()
 	}
 	opened.temporaryName = name
+	env.site.sessionUse.TemporaryReads = addNames(env.site.sessionUse.TemporaryReads, name)
+	if isTarget && a.hasComplexTemporaryTable {
+		env.site.addTemporaryWrite(anyName)
+	} else if isTarget {
+		env.site.addTemporaryWrite(name)
+	}
 	return opened
 }
 
@@ -104,7 +111,11 @@ func (a *analyzer) checkTemporaryDefinition(statement any, env environment) {
 	a.hasComplexTemporaryTable = a.hasComplexTemporaryTable || syntax.Contains(statement, canChangeValues)
 	if syntax.Contains(statement, func(node any) bool {
 		like, isLike := node.(*pg.TableLikeClause)
-		return a.isUserCall(node) || isLike && like.Options != 0
+		call, _ := node.(*pg.FuncCall)
+		usesDatabase := call != nil && a.canCall(call, func(function *functionDefinition) bool {
+			return !function.IsBuiltin || function.Name == "nextval" || a.summarizeFunction(function).usesDatabase
+		})
+		return usesDatabase || isLike && like.Options != 0
 	}) {
 		env.markOpaque("a temporary table has defaults or constraints that are not analyzed")
 	}

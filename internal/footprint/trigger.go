@@ -137,6 +137,7 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		env.markOpaque("the trigger function %s is not analyzed", trigger.FunctionName)
 		return
 	}
+	shared.sessionUse.HasStatementTrigger = !trigger.statement.Row || len(trigger.statement.TransitionRels) > 0
 	shared.isDeferred = trigger.statement.Deferrable
 	assignedFields := listAssignedFields(body, table)
 	if trigger.isBeforeRow() {

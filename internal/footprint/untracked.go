@@ -79,6 +79,11 @@ func classifyBuiltinFunction(name string) UntrackedKind {
 	return ""
 }
 
+// readsDefinitions reports whether a built-in function looks up objects that its arguments name.
+func readsDefinitions(name string) bool {
+	return strings.HasPrefix(name, "to_reg") || strings.HasPrefix(name, "pg_get_") || strings.HasSuffix(name, "_description") || strings.HasSuffix(name, "_privilege")
+}
+
 func (s *site) addUntrackedRead(kind UntrackedKind) {
 	if kind != "" && !slices.Contains(s.untrackedKinds, kind) {
 		s.untrackedKinds = append(s.untrackedKinds, kind)

@@ -11,6 +11,8 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	switch statement.(type) {
 	case *pg.CreateTableAsStmt, *pg.CreateStmt, *pg.AlterTableStmt, *pg.IndexStmt, *pg.DropStmt:
 		a.analyzeEventTriggers(env)
+	case *pg.DeclareCursorStmt, *pg.FetchStmt, *pg.ClosePortalStmt, *pg.ConstraintsSetStmt, *pg.LockStmt:
+		env.site.sessionUse.IsBarrier = true
 	}
 	switch node := statement.(type) {
 	case *pg.DoStmt:
@@ -27,6 +29,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		a.declareEmptyTable(node, env)
 		a.checkTemporaryDefinition(node, env)
 	case *pg.AlterTableStmt, *pg.IndexStmt:
+		env.site.addTemporaryWrite(anyName)
 		a.checkTemporaryDefinition(node, env)
 	case *pg.VariableSetStmt:
 		a.recordSetting(node.Name, env)
@@ -34,8 +37,9 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		a.analyzeStatement(node.Query, env).markAll(env)
 	case *pg.ConstraintsSetStmt:
 		a.usesSessionState = true
-	case *pg.DropStmt, *pg.TruncateStmt, *pg.VacuumStmt, *pg.FetchStmt,
-		*pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.NotifyStmt, *pg.LockStmt:
+	case *pg.DropStmt, *pg.TruncateStmt, *pg.VacuumStmt:
+		env.site.addTemporaryWrite(anyName)
+	case *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.NotifyStmt, *pg.LockStmt:
 	default:
 		env.markOpaque("a statement of type %T is not analyzed", node)
 	}
@@ -59,6 +63,7 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	prefix, _, isCustom := strings.Cut(name, ".")
 	a.usesSessionState = true
 	a.changesAnySetting = true
+	env.site.sessionUse.IsBarrier = true
 	a.definesSettings = a.definesSettings || name == "" || isCustom
 	isNeutral := slices.Contains(neutralSettings, name) || strings.HasPrefix(name, "enable_") ||
 		isCustom && !slices.Contains(a.schema.getImplicitCode().ExtensionNames, prefix) && prefix != "plpgsql"

@@ -3,6 +3,8 @@ package footprint
 import (
 	"cmp"
 	"slices"
+
+	"github.com/pgland/pgland/internal/footprint/filter"
 )
 
 // operation is a bit set with the values of pg_trigger.tgtype.
@@ -36,6 +38,10 @@ type write struct {
 	insertedRows []*term
 	// insertedValues has the values of an insert by column. It may be nil.
 	insertedValues map[string]*column
+}
+
+func (w *write) getInsertedRows() filter.Filter {
+	return combineTerms(filter.OperatorAnd, w.insertedRows...).resolve(resolveNoValues)
 }
 
 // precedes reports whether reader can see the rows that w writes.
@@ -118,6 +124,18 @@ func (a *analyzer) indexWrites() {
 	}
 }
 
+// widenRecoverableWrites handles the writes that an EXCEPTION clause can undo. Any
+// column can make them fail, and their locks may be released.
+func (a *analyzer) widenRecoverableWrites() {
+	for _, current := range a.writes {
+		target := current.target
+		if target.site.catchesErrors && target.isScanned() {
+			target.columns = target.table.ListColumnNames()
+			target.isPlainTarget = false
+		}
+	}
+}
+
 // addWrittenRowReads makes write-write conflicts visible: discarding a value
 // that a customer changed is a conflict although the value is never read.
 func (a *analyzer) addWrittenRowReads() {
@@ -125,9 +143,6 @@ func (a *analyzer) addWrittenRowReads() {
 		columns, target := current.replacedColumns, current.target
 		if current.operation == operationDelete {
 			columns = target.table.ListColumnNames()
-		}
-		if target.site.catchesErrors && target.isScanned() {
-			target.columns, target.isPlainTarget = target.table.ListColumnNames(), false
 		}
 		if !containsAll(target.columns, columns) {
 			image := a.newAccess(accessImage, target.table, environment{site: target.site, isNested: target.isNested})

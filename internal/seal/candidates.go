@@ -92,11 +92,7 @@ func (r *watchedRead) evaluateCandidates(ctx context.Context, querier catalog.Qu
 		values := make([][]*string, len(r.Residual.Columns))
 		for len(reader.data) > 0 && len(values[0]) < candidateBatchSize {
 			for index, value := range reader.readTuple(&buffer) {
-				var text *string
-				if value.Kind == changefeed.ValueText {
-					text = new(string(value.Text))
-				}
-				values[index] = append(values[index], text)
+				values[index] = append(values[index], copyText(value))
 			}
 		}
 		isMatch, err = r.Residual.MatchesAny(ctx, querier, values)

@@ -28,6 +28,8 @@ type history struct {
 	chunkBytes int
 	summary    summary
 	buffer     []byte
+	// observeEviction receives each chunk that leaves the history.
+	observeEviction func(chunk)
 }
 
 // chunk is a sequence of records that can be read by itself. A copy of a chunk
@@ -44,10 +46,11 @@ type chunk struct {
 	last         transaction
 }
 
-func newHistory(options Options) history {
+func newHistory(options Options, observeEviction func(chunk)) history {
 	return history{
-		byteLimit: options.HistoryBytes, chunkBytes: min(maxChunkBytes, options.HistoryBytes),
-		summary: summary{bucketCount: options.KeyBucketCount, keys: keyIndexCache{}},
+		observeEviction: observeEviction,
+		byteLimit:       options.HistoryBytes, chunkBytes: min(maxChunkBytes, options.HistoryBytes),
+		summary: summary{bucketCount: options.KeyBucketCount, keys: keyIndexCache{}, changedObjects: map[uint32]changefeed.LSN{}},
 	}
 }
 
@@ -78,6 +81,7 @@ func (h *history) appendChange(commit transaction, change *changefeed.Change) {
 func (h *history) addChunk(commit transaction, capacity int) {
 	for h.byteCount += capacity; h.byteCount > h.byteLimit && len(h.chunks) > 0; h.chunks = h.chunks[1:] {
 		h.summary.addChunk(h.chunks[0])
+		h.observeEviction(h.chunks[0])
 		h.byteCount -= cap(h.chunks[0].data)
 		h.chunks[0] = chunk{}
 	}
@@ -105,7 +109,7 @@ func appendValue(data []byte, value changefeed.Value) []byte {
 // listChunks returns copies of the chunks that can hold a commit after since.
 func (h *history) listChunks(since *Since) (chunks []chunk) {
 	for _, current := range h.chunks {
-		if since.Snapshot == nil && current.last.commitLSN >= since.LSN || since.Snapshot != nil && since.Snapshot.hidesAny(current.minID, current.maxID) {
+		if since.includesAny(current.minID, current.maxID, current.last.commitLSN) {
 			chunks = append(chunks, current)
 		}
 	}

@@ -24,6 +24,8 @@ package seal
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -35,6 +37,7 @@ const (
 	DefaultHistoryBytes   = 128 << 20
 	DefaultKeyBucketCount = 4 << 20
 	DefaultMaxWatchBytes  = 128 << 20
+	DefaultMaxKeyLogBytes = 256 << 20
 )
 
 // Options bounds the memory of an [Index]. A zero field selects its default.
@@ -48,6 +51,9 @@ type Options struct {
 	// MaxWatchBytes limits the filters and baselines of all open watches. Past
 	// it, the large reads of a new watch become coarser.
 	MaxWatchBytes int
+	// MaxKeyLogBytes limits the changed keys that are retained beyond the history.
+	// Past it, the table with the most keys loses its oldest ones.
+	MaxKeyLogBytes int
 }
 
 // Feed is the part of *changefeed.Feed that the index uses.
@@ -76,6 +82,8 @@ type Index struct {
 type coverage struct {
 	start   changefeed.Position
 	history history
+	// keyLogs is by leaf OID.
+	keyLogs map[uint32]*keyLog
 	// isSettled is true once every commit before start is known to be visible.
 	isSettled bool
 }
@@ -95,6 +103,7 @@ func NewIndex(options Options) *Index {
 	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
 	options.KeyBucketCount = cmp.Or(options.KeyBucketCount, DefaultKeyBucketCount)
 	options.MaxWatchBytes = cmp.Or(options.MaxWatchBytes, DefaultMaxWatchBytes)
+	options.MaxKeyLogBytes = cmp.Or(options.MaxKeyLogBytes, DefaultMaxKeyLogBytes)
 	return &Index{options: options, getTime: time.Now, watches: map[*Watch]bool{}, router: newRouter(liveBucketBits), rates: newRateTracker()}
 }
 
@@ -105,11 +114,40 @@ func (x *Index) SetFeed(feed Feed) {
 	x.feed = feed
 }
 
+// WaitForFeed returns once the feed has delivered every earlier commit. The error
+// is [changefeed.ErrNotStreaming] if the feed does not continue the state since.
+func (x *Index) WaitForFeed(ctx context.Context, since Since) error {
+	gapCause, err := x.syncFeed(ctx, since)
+	if gapCause != "" {
+		return fmt.Errorf("%w: %s", changefeed.ErrNotStreaming, gapCause)
+	}
+	return err
+}
+
+// syncFeed returns the cause of a gap that it has found, or "".
+func (x *Index) syncFeed(ctx context.Context, since Since) (gapCause string, err error) {
+	x.mutex.Lock()
+	feed := x.feed
+	x.mutex.Unlock()
+	if feed == nil {
+		return "", errors.New("the seal index has no feed: call Index.SetFeed")
+	}
+	position, err := feed.Sync(ctx)
+	switch {
+	case errors.Is(err, changefeed.ErrNotStreaming):
+		return err.Error(), nil
+	case err == nil && (position.Timeline != since.Timeline || position.LSN < since.LSN):
+		return fmt.Sprintf("the primary is at %s on timeline %d, which does not follow %s on timeline %d",
+			position.LSN, position.Timeline, since.LSN, since.Timeline), nil
+	}
+	return "", err
+}
+
 // StartCoverage implements [changefeed.Consumer].
 func (x *Index) StartCoverage(start changefeed.Position) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.coverage = &coverage{start: start, history: newHistory(x.options)}
+	x.coverage = &coverage{start: start, history: newHistory(x.options, x.logKeys), keyLogs: map[uint32]*keyLog{}}
 }
 
 // BeginTransaction implements [changefeed.Consumer].
@@ -133,7 +171,7 @@ func (x *Index) ApplyChange(change *changefeed.Change) {
 		return
 	}
 	for watch := range x.watches {
-		watch.hasSchemaChange = watch.hasSchemaChange || watch.since.includes(x.transaction)
+		watch.hasSchemaChange = watch.hasSchemaChange || watch.since.includes(x.transaction) && watch.schema.DependsOnObject(change.RelationOID)
 	}
 }
 
@@ -146,6 +184,8 @@ func (x *Index) EndCoverage(cause error) {
 	defer x.mutex.Unlock()
 	x.coverage, x.router = nil, newRouter(liveBucketBits)
 	for watch := range x.watches {
+		watch.coverage = nil
+		watch.trackedTables = nil
 		watch.gapCause = cmp.Or(watch.gapCause, "the change feed was interrupted: "+cause.Error())
 	}
 }

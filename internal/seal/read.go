@@ -48,7 +48,6 @@ type binding struct {
 }
 
 func newWatchedRead(read footprint.Read, table footprint.Table, since *Since) *watchedRead {
-	read.Origins = nil
 	watched := &watchedRead{Read: read, table: table, since: since, route: chooseRoute(read, table.Identity)}
 	if read.Baseline != nil {
 		const rowsPerWord = 4

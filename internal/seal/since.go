@@ -36,10 +36,15 @@ type Snapshot struct {
 
 // includes reports whether a commit came after the state.
 func (s *Since) includes(commit transaction) bool {
+	return s.includesAny(commit.id, commit.id, commit.commitLSN)
+}
+
+// includesAny reports whether that can be so for a commit up to lastLSN with an ID from minID to maxID.
+func (s *Since) includesAny(minID, maxID uint64, lastLSN changefeed.LSN) bool {
 	if s.Snapshot == nil {
-		return commit.commitLSN >= s.LSN
+		return lastLSN >= s.LSN
 	}
-	return s.Snapshot.hidesAny(commit.id, commit.id)
+	return s.Snapshot.hidesAny(minID, maxID)
 }
 
 // IsVisible reports whether the snapshot shows a committed transaction.

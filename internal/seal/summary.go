@@ -15,7 +15,8 @@ const (
 	maxSegments        = 64
 	minSegmentDuration = time.Second
 	// maxSummaryKeys limits the keys of one read that are looked up under the mutex.
-	maxSummaryKeys = 4096
+	maxSummaryKeys    = 4096
+	maxChangedObjects = 100_000
 	// idWindow is the number of most recent transaction IDs of which the summary
 	// knows whether they have committed.
 	idWindow = 1 << 24
@@ -34,6 +35,9 @@ type summary struct {
 	// mostly ascend, so their zone map is enough.
 	updatedKeys, movedKeys []changefeed.LSN
 	bucketCount            int
+
+	// changedObjects has, by OID, the last commit that changed an object's definition.
+	changedObjects map[uint32]changefeed.LSN
 
 	// committedIDs is a bit set over the idWindow IDs up to maxID.
 	committedIDs []uint64
@@ -58,7 +62,7 @@ const (
 	kindInsert changeKind = iota
 	kindUpdate
 	kindDelete
-	// kindUnknown has neither rows nor keys. Schema changes have the OID 0.
+	// kindUnknown has neither rows nor keys.
 	kindUnknown
 )
 
@@ -81,6 +85,8 @@ func (s *summary) addChunk(source chunk) {
 		s.markCommitted(commit.id)
 		row := s.keys.newRowChange(change)
 		switch {
+		case change.Operation == changefeed.OperationSchemaChange:
+			s.addSchemaChange(change.RelationOID, commit.commitLSN)
 		case change.Relation == nil:
 			current.getZone(zoneKey{change.RelationOID, kindUnknown}, commit.commitLSN)
 		case change.Operation == changefeed.OperationUpdate && !row.changesKey:
@@ -209,8 +215,30 @@ func (s *summary) listZones(key zoneKey, startLSN changefeed.LSN) (zones []*zone
 	return zones
 }
 
-func (s *summary) hasSchemaChange(startLSN changefeed.LSN) bool {
-	return len(s.listZones(zoneKey{kind: kindUnknown}, startLSN)) > 0
+// getEndLSN returns the LSN of the last summarized commit, or 0.
+func (s *summary) getEndLSN() changefeed.LSN {
+	if len(s.segments) == 0 {
+		return 0
+	}
+	return s.segments[len(s.segments)-1].endLSN
+}
+
+// addSchemaChange replaces all entries by one for the OID 0 once there are maxChangedObjects.
+func (s *summary) addSchemaChange(oid uint32, commitLSN changefeed.LSN) {
+	if len(s.changedObjects) >= maxChangedObjects {
+		clear(s.changedObjects)
+		oid = 0
+	}
+	s.changedObjects[oid] = commitLSN
+}
+
+func (s *summary) hasSchemaChange(target *footprint.Footprint, startLSN changefeed.LSN) bool {
+	for oid, commitLSN := range s.changedObjects {
+		if commitLSN >= startLSN && target.DependsOnObject(oid) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayConflict reports whether a summarized commit at or after startLSN can conflict with read.

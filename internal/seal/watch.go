@@ -26,9 +26,21 @@ type Result struct {
 	// ConflictRate estimates the conflicting transactions per second. A single
 	// one is no evidence of a rate, so it yields 0.
 	ConflictRate float64
+	// Origins has that rate for each part of the file that is known to have a conflict.
+	Origins map[footprint.Origin]float64
 	// IsGap is true if some commits are unknown, because the feed was interrupted
 	// or does not cover a table. Conflicts is then not empty.
 	IsGap bool
+}
+
+func (r *Result) addRate(origins []footprint.Origin, rate float64) {
+	r.ConflictRate = max(r.ConflictRate, rate)
+	if r.Origins == nil {
+		r.Origins = map[footprint.Origin]float64{}
+	}
+	for _, origin := range origins {
+		r.Origins[origin] = max(r.Origins[origin], rate)
+	}
 }
 
 // Watch tests one footprint against every commit since one state.
@@ -36,12 +48,17 @@ type Watch struct {
 	index          *Index
 	since          Since
 	untrackedReads []footprint.UntrackedRead
+	// schema has only the footprint's SchemaObjects.
+	schema footprint.Footprint
 
 	// The index's mutex guards the remaining fields.
 	reads           []*watchedRead
 	byteCount       int
 	gapCause        string
 	hasSchemaChange bool
+	// coverage retains the keys of trackedTables.
+	coverage      *coverage
+	trackedTables []uint32
 	// isReplayed is true once the tallies include the history.
 	isReplayed bool
 }
@@ -57,7 +74,7 @@ func (x *Index) Watch(target *footprint.Footprint, since Since) *Watch {
 // been watched since the same state. Both footprints must be from one analysis.
 // What that watch has seen replaces the past. preliminary may be nil or closed, and stays open.
 func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, since Since) *Watch {
-	watch := &Watch{index: x, since: since, untrackedReads: target.UntrackedReads}
+	watch := &Watch{index: x, since: since, untrackedReads: target.UntrackedReads, schema: footprint.Footprint{SchemaObjects: target.SchemaObjects}}
 	for _, read := range target.Reads {
 		watch.reads = append(watch.reads, newWatchedRead(read, target.Tables[read.Table], &watch.since))
 	}
@@ -72,7 +89,7 @@ func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, s
 		reader.readChanges(current, replayRouter.hasLeaf, func(commit transaction, change *changefeed.Change) {
 			if change.Operation != changefeed.OperationSchemaChange {
 				replayRouter.routeChange(commit, change)
-			} else if since.includes(commit) {
+			} else if since.includes(commit) && target.DependsOnObject(change.RelationOID) {
 				hasSchemaChange = true
 			}
 		})
@@ -104,9 +121,12 @@ func (x *Index) register(watch *Watch, target *footprint.Footprint, preliminary 
 		watch.reads = nil
 		return nil, nil
 	}
+	watch.coverage = x.coverage
+	watch.trackedTables = target.TrackedTables
+	x.coverage.retainKeys(watch.trackedTables)
 	past := &x.coverage.history
 	startLSN, needsSummary := past.summary.findStart(&watch.since)
-	watch.hasSchemaChange = needsSummary && past.summary.hasSchemaChange(startLSN)
+	watch.hasSchemaChange = needsSummary && past.summary.hasSchemaChange(target, startLSN)
 	earlierReads := preliminary.indexCompleteReads()
 	for index, read := range watch.reads {
 		earlier := earlierReads[read.Number]
@@ -186,25 +206,16 @@ func (w *Watch) Seal(ctx context.Context) (Result, error) {
 func (w *Watch) waitForFeed(ctx context.Context) (gapCause string, err error) {
 	x := w.index
 	x.mutex.Lock()
-	feed, gapCause, isOpen := x.feed, w.gapCause, x.watches[w]
+	gapCause = w.gapCause
+	isOpen := x.watches[w]
 	x.mutex.Unlock()
-	switch {
-	case !isOpen:
+	if !isOpen {
 		return "", ErrClosed
-	case feed == nil:
-		return "", errors.New("the seal index has no feed: call Index.SetFeed")
-	case gapCause != "":
+	}
+	if gapCause != "" {
 		return gapCause, nil
 	}
-	position, err := feed.Sync(ctx)
-	switch {
-	case errors.Is(err, changefeed.ErrNotStreaming):
-		return err.Error(), nil
-	case err == nil && (position.Timeline != w.since.Timeline || position.LSN < w.since.LSN):
-		return fmt.Sprintf("the primary is at %s on timeline %d, which does not follow %s on timeline %d",
-			position.LSN, position.Timeline, w.since.LSN, w.since.Timeline), nil
-	}
-	return "", err
+	return x.syncFeed(ctx, w.since)
 }
 
 // getOpenResult needs the index's mutex.
@@ -248,7 +259,7 @@ func (w *Watch) buildResult(gapCause string, now time.Time) Result {
 		if read.tally.causes == 0 {
 			continue
 		}
-		result.ConflictRate = max(result.ConflictRate, read.tally.getRate(w.since.Time, now))
+		result.addRate(read.Origins, read.tally.getRate(w.since.Time, now))
 		if tallies[read.table.Name] == nil {
 			tables, tallies[read.table.Name] = append(tables, read.table.Name), &tally{}
 		}
@@ -271,6 +282,9 @@ func (w *Watch) Close() {
 	for _, read := range w.reads {
 		x.router.removeRead(read)
 	}
+	w.coverage.releaseKeys(w.trackedTables)
+	w.coverage = nil
+	w.trackedTables = nil
 	x.watchBytes -= w.byteCount
 	w.reads, w.byteCount = nil, 0
 	delete(x.watches, w)

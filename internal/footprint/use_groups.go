@@ -1,0 +1,122 @@
+package footprint
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/footprint/filter"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// maxUseKeyBytes limits the key filters of all uses. Further uses cover all rows.
+const maxUseKeyBytes = 2 << 20
+
+// useGroups merges the uses of the sites that have the same origins.
+type useGroups struct {
+	groups       []UseGroup
+	indexes      map[*site]int
+	isListed     map[string]bool
+	keyByteCount int
+}
+
+func (a *analyzer) listUseGroups() []UseGroup {
+	result := useGroups{indexes: map[*site]int{}, isListed: map[string]bool{}}
+	indexesByOrigins := map[string]int{}
+	for _, current := range a.sites {
+		key := fmt.Sprint(current.origins)
+		index, isKnown := indexesByOrigins[key]
+		if !isKnown {
+			index = len(result.groups)
+			indexesByOrigins[key] = index
+			result.groups = append(result.groups, UseGroup{Origins: current.origins})
+		}
+		result.indexes[current] = index
+		result.groups[index].add(current.sessionUse)
+	}
+	for _, current := range a.accesses {
+		columns := addNames(current.columns, current.getCondition().listColumns()...)
+		if current.readsVersion {
+			columns = current.table.ListColumnNames()
+		}
+		if current.kind != accessNone {
+			result.addUse(current, TableUse{Kind: current.getUseKind(), IsOwn: current.isOwn(), Columns: columns}, current.getLiteralFilter())
+		}
+	}
+	kinds := map[operation]UseKind{operationInsert: UseInsert, operationUpdate: UseUpdate, operationDelete: UseDelete}
+	for _, current := range a.writes {
+		rows := current.target.getLiteralFilter()
+		if current.operation == operationInsert {
+			rows = current.getInsertedRows()
+		}
+		result.addUse(current.target, TableUse{Kind: kinds[current.operation], IsOwn: !current.target.isNested, Columns: current.columns}, rows)
+	}
+	if a.IsOpaque() {
+		result.groups = append(result.groups, UseGroup{Origins: a.opaqueOrigins, SessionUse: SessionUse{IsOpaque: true}})
+	}
+	return result.groups
+}
+
+func (g *useGroups) addUse(source *access, use TableUse, rows filter.Filter) {
+	use.RootOID = source.table.RootOID
+	keys := rows.Project(func(name string) bool { return slices.Contains(source.table.Key, name) })
+	if g.keyByteCount+keys.EstimateBytes() <= maxUseKeyBytes {
+		g.keyByteCount += keys.EstimateBytes()
+		use.Keys = keys
+	}
+	index := g.indexes[source.site]
+	signature := fmt.Sprintf("%d %#v", index, use)
+	if !g.isListed[signature] {
+		g.isListed[signature] = true
+		g.groups[index].Tables = append(g.groups[index].Tables, use)
+	}
+}
+
+func (a *access) getUseKind() UseKind {
+	switch {
+	case a.isScanned() || a.site.catchesErrors:
+		return UseScan
+	case a.kind == accessImage:
+		return UseImage
+	case a.isEnforcedByIndex:
+		return UseUniqueCheck
+	}
+	return UseForeignKeyCheck
+}
+
+// addSequences records the sequences that the calls of nextval in root advance.
+func (s *site) addSequences(root any) {
+	syntax.Walk(root, func(node any) bool {
+		call, _ := node.(*pg.FuncCall)
+		_, function := syntax.SplitName(call.GetFuncname())
+		if function != "nextval" || len(call.Args) != 1 {
+			return true
+		}
+		argument := call.Args[0]
+		for argument.GetTypeCast() != nil {
+			argument = argument.GetTypeCast().Arg
+		}
+		name, _ := syntax.GetStringConstant(argument) // A computed name is anyName.
+		s.addSequence(name)
+		return true
+	})
+}
+
+func (s *site) addDefaultSequences(target *attribute) {
+	s.addSequences(target.defaultExpression)
+	if target.IsIdentity {
+		s.addSequence(target.IdentitySequence)
+	}
+}
+
+// addSequence counts names that differ only in schema, case or quotes as one.
+func (s *site) addSequence(name string) {
+	name = strings.ToLower(strings.Trim(name[strings.LastIndex(name, ".")+1:], `" `))
+	s.sessionUse.Sequences = addNames(s.sessionUse.Sequences, name)
+}
+
+func (s *site) addTemporaryWrite(name string) {
+	s.sessionUse.TemporaryWrites = addNames(s.sessionUse.TemporaryWrites, name)
+}

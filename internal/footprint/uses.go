@@ -1,0 +1,203 @@
+package footprint
+
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/footprint/filter"
+)
+
+// UseKind says what a [TableUse] does.
+type UseKind string
+
+// The kinds of use.
+const (
+	UseScan UseKind = "scan"
+	// UseImage reads written rows: pgland_old, pgland_new, or a trigger's OLD and NEW.
+	UseImage           UseKind = "image"
+	UseForeignKeyCheck UseKind = "foreign_key"
+	UseUniqueCheck     UseKind = "unique"
+	UseInsert          UseKind = "insert"
+	UseUpdate          UseKind = "update"
+	UseDelete          UseKind = "delete"
+)
+
+// anyName stands for every temporary table, or every sequence.
+const anyName = ""
+
+// UseGroup lists what some parts of the file can use in any execution. Unlike a
+// [Read], it follows from the SQL and the catalog alone.
+type UseGroup struct {
+	Origins []Origin   `json:"origins"`
+	Tables  []TableUse `json:"tables,omitempty"`
+	SessionUse
+}
+
+// SessionUse describes the use of anything but permanent tables.
+type SessionUse struct {
+	TemporaryReads  []string `json:"temporary_reads,omitempty"`
+	TemporaryWrites []string `json:"temporary_writes,omitempty"`
+	// Sequences has the names, without a schema, of the sequences that are advanced.
+	Sequences []string `json:"sequences,omitempty"`
+	// IsBarrier is true for a use of settings, cursors, constraint timing or currval.
+	IsBarrier bool `json:"is_barrier,omitempty"`
+	// IsOpaque is true for code that the analysis does not see.
+	IsOpaque            bool `json:"is_opaque,omitempty"`
+	HasStatementTrigger bool `json:"has_statement_trigger,omitempty"`
+}
+
+// TableUse is a read or a write of the partition tree RootOID.
+type TableUse struct {
+	RootOID uint32  `json:"root_oid"`
+	Kind    UseKind `json:"kind"`
+	// IsOwn is true for a use by a statement's own text or its views, as opposed to
+	// functions, triggers, constraints, policies and ON CONFLICT.
+	IsOwn bool `json:"is_own,omitempty"`
+	// Columns lists what a read tests or returns, and what an update can change.
+	Columns []string `json:"columns,omitempty"`
+	// Keys restricts the rows by the literal values of the table's key.
+	Keys filter.Filter `json:"keys,omitzero"`
+}
+
+func (u TableUse) isWrite() bool {
+	return u.Kind == UseInsert || u.Kind == UseUpdate || u.Kind == UseDelete
+}
+
+// affects reports whether u is a write that can change what other reads or does.
+func (u TableUse) affects(other TableUse) bool {
+	if !u.isWrite() {
+		return false
+	}
+	// After an update, a row can have any value in the assigned columns.
+	keys := u.Keys.Project(func(name string) bool { return !slices.Contains(u.Columns, name) })
+	switch {
+	case keys.IsDisjoint(other.Keys):
+		return false
+	case u.Kind == UseInsert: // Two equal keys are an error in either order.
+		return !other.isWrite() && other.Kind != UseUniqueCheck
+	case u.Kind == UseUpdate: // A CHECK constraint can relate the columns of two updates.
+		return other.Kind == UseUpdate || containsAny(u.Columns, other.Columns)
+	}
+	return other.Kind != UseInsert
+}
+
+// Dependency says why the order of two parts of a file can matter.
+type Dependency struct {
+	// OwnTables has the root OIDs of the tables in which their own uses overlap, and
+	// NestedTables those of all other overlaps. See [TableUse.IsOwn].
+	OwnTables, NestedTables []uint32
+	SharesSequence          bool
+	// SharesSessionState covers temporary tables, [SessionUse.IsBarrier] and opaque code.
+	SharesSessionState bool
+}
+
+// UseIndex answers which parts of a file can be reordered or divided.
+type UseIndex struct {
+	groups map[Origin][]*indexedGroup
+}
+
+type indexedGroup struct {
+	*SessionUse
+	tables map[uint32][]TableUse
+}
+
+// IndexUses returns an index of f.Uses. Its cost is linear in their size.
+func (f *Footprint) IndexUses() *UseIndex {
+	result := &UseIndex{groups: map[Origin][]*indexedGroup{}}
+	for _, group := range f.Uses {
+		indexed := &indexedGroup{SessionUse: &group.SessionUse, tables: map[uint32][]TableUse{}}
+		for _, use := range group.Tables {
+			indexed.tables[use.RootOID] = append(indexed.tables[use.RootOID], use)
+		}
+		for _, origin := range group.Origins {
+			result.groups[origin] = append(result.groups[origin], indexed)
+		}
+	}
+	return result
+}
+
+// visitPairs calls visit for each use by left and each use of the same table by right.
+func (x *UseIndex) visitPairs(left, right Origin, visit func(left, right TableUse)) {
+	for _, leftGroup := range x.groups[left] {
+		for _, rightGroup := range x.groups[right] {
+			for rootOID, leftUses := range leftGroup.tables {
+				for _, rightUse := range rightGroup.tables[rootOID] {
+					for _, leftUse := range leftUses {
+						visit(leftUse, rightUse)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (x *UseIndex) getSessionUse(origin Origin) (total SessionUse) {
+	for _, group := range x.groups[origin] {
+		total.add(*group.SessionUse)
+	}
+	return total
+}
+
+func (u *SessionUse) add(other SessionUse) {
+	u.TemporaryReads = addNames(u.TemporaryReads, other.TemporaryReads...)
+	u.TemporaryWrites = addNames(u.TemporaryWrites, other.TemporaryWrites...)
+	u.Sequences = addNames(u.Sequences, other.Sequences...)
+	u.IsBarrier = u.IsBarrier || other.IsBarrier
+	u.IsOpaque = u.IsOpaque || other.IsOpaque
+	u.HasStatementTrigger = u.HasStatementTrigger || other.HasStatementTrigger
+}
+
+func (u *SessionUse) affects(other SessionUse) bool {
+	return u.IsBarrier || u.IsOpaque || sharesName(u.TemporaryWrites, slices.Concat(other.TemporaryReads, other.TemporaryWrites))
+}
+
+func sharesName(left, right []string) bool {
+	return containsAny(left, right) || len(left) > 0 && len(right) > 0 && slices.Contains(slices.Concat(left, right), anyName)
+}
+
+// GetDependency compares two different parts of the file.
+func (x *UseIndex) GetDependency(left, right Origin) Dependency {
+	leftSession := x.getSessionUse(left)
+	rightSession := x.getSessionUse(right)
+	result := Dependency{
+		SharesSequence:     sharesName(leftSession.Sequences, rightSession.Sequences),
+		SharesSessionState: leftSession.affects(rightSession) || rightSession.affects(leftSession),
+	}
+	x.visitPairs(left, right, func(left, right TableUse) {
+		tables := &result.NestedTables
+		if left.IsOwn && right.IsOwn {
+			tables = &result.OwnTables
+		}
+		if !slices.Contains(*tables, left.RootOID) && (left.affects(right) || right.affects(left)) {
+			*tables = append(*tables, left.RootOID)
+		}
+	})
+	slices.Sort(result.OwnTables)
+	slices.Sort(result.NestedTables)
+	return result
+}
+
+// AreIndependent reports whether two parts of the file give the same result in either order.
+func (x *UseIndex) AreIndependent(left, right Origin) bool {
+	dependency := x.GetDependency(left, right)
+	return len(dependency.OwnTables)+len(dependency.NestedTables) == 0 && !dependency.SharesSequence && !dependency.SharesSessionState
+}
+
+// IsDivisible reports whether the code that a statement invokes does the same for
+// each row if the statement runs several times, on disjoint sets of rows.
+func (x *UseIndex) IsDivisible(origin Origin) bool {
+	session := x.getSessionUse(origin)
+	isDivisible := !session.IsBarrier && !session.IsOpaque && !session.HasStatementTrigger && !sharesName(session.TemporaryWrites, session.TemporaryReads)
+	x.visitPairs(origin, origin, func(writer, reader TableUse) {
+		if writer.IsOwn != reader.IsOwn && reader.Kind == UseScan && writer.affects(reader) {
+			isDivisible = false
+		}
+	})
+	return isDivisible
+}
+
+// MayWrite reports whether a part of the file can write the partition tree rootOID.
+func (x *UseIndex) MayWrite(origin Origin, rootOID uint32) bool {
+	return slices.ContainsFunc(x.groups[origin], func(group *indexedGroup) bool {
+		return group.IsOpaque || slices.ContainsFunc(group.tables[rootOID], TableUse.isWrite)
+	})
+}
