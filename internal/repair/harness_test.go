@@ -133,9 +133,15 @@ func (h *harness) advance() {
 	next := h.openCursor()
 	locals, err := h.view.ReadLocals(h.t.Context(), next, nil)
 	require.NoError(h.t, err)
+	earlier := h.view.Clone().result
+	h.view.Compare(earlier)
 	require.NoError(h.t, h.view.Advance(h.t.Context(), h.cursor, next, Changes{Tables: tables, Now: h.now, Locals: locals}), h.sql)
 	require.NoError(h.t, h.cursor.Close(h.t.Context()))
 	h.cursor = next
+	missing, stale := h.view.CompareChanges(earlier)
+	expectedMissing, expectedStale := h.view.Compare(earlier)
+	require.ElementsMatch(h.t, expectedMissing, missing, h.sql)
+	require.ElementsMatch(h.t, expectedStale, stale, h.sql)
 }
 
 // getOutcome returns the sorted rows of sql, or of contentsQuery after sql if the tree writes, and rolls sql back.

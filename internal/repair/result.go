@@ -39,16 +39,6 @@ func (r *Result) listKeys() []relational.Row {
 	return keys
 }
 
-func (r *Result) applyUpdate(update relational.Update) {
-	if update.IsReplacement {
-		r.groups = nil
-	}
-	for _, key := range update.RemovedKeys {
-		delete(r.groups, key.Encode())
-	}
-	r.Add(update.Entries)
-}
-
 func (g group) hasDigestsOf(other group) bool {
 	return slices.Equal(g.digests, other.digests) || slices.Equal(slices.Sorted(slices.Values(g.digests)), slices.Sorted(slices.Values(other.digests)))
 }

@@ -29,6 +29,8 @@ type View struct {
 	tree   *relational.Tree
 	state  relational.State
 	result Result
+	// uncertainKeys has the keys that differed in the last comparison or have changed since. nil means all.
+	uncertainKeys map[string]bool
 }
 
 // NewView returns a view that has not been scanned. Its local inputs are empty,
@@ -118,7 +120,23 @@ func (v *View) Advance(ctx context.Context, before, after Reader, changes Change
 func (v *View) setState(state relational.State, update relational.Update) {
 	state.Sources = nil
 	v.state = state
-	v.result.applyUpdate(update)
+	if update.IsReplacement {
+		v.result = Result{}
+		v.uncertainKeys = nil
+	}
+	for _, key := range update.RemovedKeys {
+		delete(v.result.groups, key.Encode())
+	}
+	v.result.Add(update.Entries)
+	if v.uncertainKeys == nil {
+		return
+	}
+	for _, key := range update.RemovedKeys {
+		v.uncertainKeys[key.Encode()] = true
+	}
+	for _, entry := range update.Entries {
+		v.uncertainKeys[entry[:len(entry)-1].Encode()] = true
+	}
 }
 
 // SubstitutingReader is a Reader in whose state some tables have the rows of other FROM items.
@@ -155,16 +173,35 @@ func (v *View) FormatExecution(keys []relational.Row) string {
 // which executed has used other values than the view has. The view's state must not
 // include the writes of that execution.
 func (v *View) Compare(executed Result) (missing, stale []relational.Row) {
-	for encoded, current := range v.result.groups {
-		_, isExecuted := executed.groups[encoded]
-		if !isExecuted {
+	v.uncertainKeys = make(map[string]bool, len(v.result.groups))
+	for _, groups := range []map[string]group{v.result.groups, executed.groups} {
+		for encoded := range groups {
+			v.uncertainKeys[encoded] = true
+		}
+	}
+	return v.CompareChanges(executed)
+}
+
+// CompareChanges returns what [View.Compare] would, in time that follows the changes
+// since the last comparison. Since then, executed may have gained only missing keys.
+func (v *View) CompareChanges(executed Result) (missing, stale []relational.Row) {
+	if v.uncertainKeys == nil {
+		return v.Compare(executed)
+	}
+	differentKeys := map[string]bool{}
+	for encoded := range v.uncertainKeys {
+		current := v.result.groups[encoded]
+		used, isExecuted := executed.groups[encoded]
+		if used.hasDigestsOf(current) {
+			continue
+		}
+		differentKeys[encoded] = true
+		if isExecuted {
+			stale = append(stale, used.key)
+		} else {
 			missing = append(missing, current.key)
 		}
 	}
-	for encoded, used := range executed.groups {
-		if !used.hasDigestsOf(v.result.groups[encoded]) {
-			stale = append(stale, used.key)
-		}
-	}
+	v.uncertainKeys = differentKeys
 	return missing, stale
 }
