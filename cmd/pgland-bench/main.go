@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as one JSON object")
 	root.AddCommand(newRunCommand())
+	root.AddCommand(newCorpusCommand())
 	root.AddCommand(newLargeChangeCommand())
 	root.AddCommand(newDatasetCommand())
 	root.AddCommand(newLoadCommand())

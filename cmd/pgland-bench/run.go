@@ -88,7 +88,7 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
-func (f *runFlags) saveReport(report *bench.Report) error {
+func (f *runFlags) saveReport(report any) error {
 	if f.outputPath == "" {
 		return nil
 	}

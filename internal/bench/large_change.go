@@ -145,7 +145,7 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	}
 	defer r.api.Close()
 	submitter, loadOptions := &submitter{api: r.api, scenario: r.scenario, logger: r.Logger}, r.getLoadOptions()
-	if err := submitter.waitForFirstBranch(ctx); err != nil {
+	if err := waitForFirstBranch(ctx, submitter.api, datasetWarmUpSQL, submitter.scenario.ProposalTimeout); err != nil {
 		return nil, err
 	}
 	finishChecking, err := r.startChecking(ctx, &loadOptions, submitter)

@@ -138,19 +138,19 @@ func (r *runner) prepareDatabase(ctx context.Context) (err error) {
 			return fmt.Errorf("create the checker's tables: %w", err)
 		}
 	}
-	if err := r.enrolTables(ctx); err != nil {
+	if err := r.target.enrolTables(ctx); err != nil {
 		return fmt.Errorf("enrol the dataset: %w", err)
 	}
 	return nil
 }
 
-func (r *runner) enrolTables(ctx context.Context) error {
-	if r.target.Executable == "" {
-		_, err := install.Install(ctx, r.target.AdminURL, install.Options{})
+func (t Target) enrolTables(ctx context.Context) error {
+	if t.Executable == "" {
+		_, err := install.Install(ctx, t.AdminURL, install.Options{})
 		return err
 	}
-	command := exec.CommandContext(ctx, r.target.Executable, "init")
-	command.Env = append(os.Environ(), "DATABASE_URL="+r.target.AdminURL)
+	command := exec.CommandContext(ctx, t.Executable, "init")
+	command.Env = append(os.Environ(), "DATABASE_URL="+t.AdminURL)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
@@ -195,7 +195,7 @@ func (r *runner) runPhases(ctx context.Context, report *Report) error {
 	defer api.Close()
 	submitter := &submitter{api: api, scenario: r.scenario, logger: r.Logger}
 	r.Logger.InfoContext(ctx, "waiting for the first branch")
-	if err := submitter.waitForFirstBranch(ctx); err != nil {
+	if err := waitForFirstBranch(ctx, api, datasetWarmUpSQL, r.scenario.ProposalTimeout); err != nil {
 		return err
 	}
 	// The baselines precede the checker, because plain transactions can block and

@@ -75,19 +75,21 @@ func (s *submitter) takeProgress() (progress ProposalProgress) {
 	return progress
 }
 
-// waitForFirstBranch returns once a rehearsal has seen the complete dataset, so
+const datasetWarmUpSQL = "UPDATE dataset_info SET seed = seed"
+
+// waitForFirstBranch lands statement. It returns once a rehearsal has seen the complete dataset, so
 // that no measurement includes a branch host's first copy of it.
-func (s *submitter) waitForFirstBranch(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, s.scenario.ProposalTimeout)
+func waitForFirstBranch(ctx context.Context, api *client.Client, statement string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	source := "-- pgland:title Benchmark warm-up\nUPDATE dataset_info SET seed = seed;\n"
-	response, err := s.api.Rehearse(ctx, client.Submission{Source: source}, nil)
+	source := "-- pgland:title Benchmark warm-up\n" + statement
+	response, err := api.Rehearse(ctx, client.Submission{Source: source}, nil)
 	if err == nil && response.NeedsApproval() {
-		_, err = s.api.Cancel(ctx, response.ID)
+		_, err = api.Cancel(ctx, response.ID)
 		return errors.Join(errors.New("the cluster requires approval of each proposal: run `pgland policy set --approval off`"), err)
 	}
 	if err == nil {
-		response, err = s.api.Land(ctx, response.ID, nil)
+		response, err = api.Land(ctx, response.ID, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("run the warm-up proposal: %w", err)

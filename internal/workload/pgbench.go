@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -34,7 +36,7 @@ type ScriptOptions struct {
 
 // RunScripts drives any schema with pgbench as an open loop. pgbench does not
 // report row counts, so the result counts each transaction as one row write. It
-// does not reconnect either: a failover is an error.
+// does not reconnect either: a failover is an error. The end of ctx ends the load early.
 func RunScripts(ctx context.Context, options ScriptOptions) (LoadResult, error) {
 	if _, err := parsePrimaryConfig(options.DatabaseURL); err != nil {
 		return LoadResult{}, err
@@ -59,12 +61,15 @@ func RunScripts(ctx context.Context, options ScriptOptions) (LoadResult, error) 
 	command := exec.CommandContext(ctx, options.PgbenchPath, arguments...)
 	// pgbench expands a URL in PGDATABASE, which keeps the password out of the process list.
 	command.Env = append(os.Environ(), "PGDATABASE="+options.DatabaseURL, "PGAPPNAME="+ApplicationName, "PGTARGETSESSIONATTRS=primary")
-	if output, err := command.CombinedOutput(); err != nil {
+	// SIGALRM is pgbench's own timer for --time.
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGALRM) }
+	startedAt := time.Now()
+	if output, err := command.CombinedOutput(); err != nil && !errors.Is(err, ctx.Err()) {
 		return LoadResult{}, fmt.Errorf("pgbench: %w: %s", err, strings.TrimSpace(string(output)))
 	}
 
 	result := newLoadResult(options.Rate)
-	result.DurationSeconds = float64(seconds)
+	result.DurationSeconds = min(float64(seconds), time.Since(startedAt).Seconds())
 	logs, err := os.ReadDir(directory)
 	if err != nil {
 		return LoadResult{}, err

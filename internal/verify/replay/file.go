@@ -19,7 +19,7 @@ type section struct {
 // splitFile is the checker's own reading of a file that pgland accepted, so it
 // validates nothing.
 func splitFile(source string) ([]section, error) {
-	source = strings.ReplaceAll(strings.TrimPrefix(source, "\ufeff"), "\r\n", "\n")
+	source = strings.TrimPrefix(source, "\ufeff")
 	scanned, err := pgquery.Scan(source)
 	if err != nil {
 		return nil, err

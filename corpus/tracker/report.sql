@@ -1,0 +1,1 @@
+SELECT count(*), pg_sleep(5) FROM countries
