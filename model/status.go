@@ -11,13 +11,25 @@ type Status struct {
 	// an election.
 	Leader string `json:"leader"`
 	// FeedStreaming is true while the leader's change feed has coverage.
-	FeedStreaming bool           `json:"feed_streaming"`
-	Servers       []ServerStatus `json:"servers"`
-	Quorum        QuorumStatus   `json:"quorum"`
-	BranchHosts   []BranchHost   `json:"branch_hosts"`
+	FeedStreaming bool            `json:"feed_streaming"`
+	Servers       []ServerStatus  `json:"servers"`
+	Quorum        QuorumStatus    `json:"quorum"`
+	BranchHosts   []BranchHost    `json:"branch_hosts"`
+	NodeAgent     NodeAgentStatus `json:"node_agent"`
 	// OpenProposals counts the proposals in each open state that has any.
 	OpenProposals map[State]int64 `json:"open_proposals"`
 	Effects       DeliveryCounts  `json:"effects"`
+}
+
+// NodeAgentStatus is the state of the node agent on the primary.
+type NodeAgentStatus struct {
+	// Active is true if fences get a real-time priority. Otherwise Problem says why not.
+	Active  bool   `json:"active"`
+	Problem string `json:"problem,omitempty"`
+	// CPUPressurePercent and IOPressurePercent are the shares of the last 0.2 s in which
+	// some process on the primary waited for that resource.
+	CPUPressurePercent int `json:"cpu_pressure_percent"`
+	IOPressurePercent  int `json:"io_pressure_percent"`
 }
 
 // ServerStatus is the last heartbeat of one server.

@@ -13,6 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/branch/host"
 	"github.com/pgland/pgland/internal/config"
 	"github.com/pgland/pgland/internal/config/tomlfile"
+	"github.com/pgland/pgland/internal/nodeagent"
 )
 
 // commentedKeyPattern matches the "#" of a commented key or section. Prose has a space after it.
@@ -52,4 +53,12 @@ func TestBranchHostFileHasOnlyKnownKeysAndCurrentDefaults(t *testing.T) {
 	expected.AdvertiseURL, expected.TLSCAFile = loaded.AdvertiseURL, loaded.TLSCAFile
 	expected.TLSCertFile, expected.TLSKeyFile = loaded.TLSCertFile, loaded.TLSKeyFile
 	assert.Equal(t, expected, loaded)
+}
+
+func TestNodeAgentFileHasOnlyKnownKeysAndCurrentDefaults(t *testing.T) {
+	t.Parallel()
+	var loaded nodeagent.Config
+	require.NoError(t, tomlfile.Load(writeUncommentedCopy(t, "config/node-agent.toml"), &loaded))
+	require.NoError(t, loaded.Validate())
+	assert.Equal(t, nodeagent.Config{DatabaseURL: loaded.DatabaseURL}, loaded)
 }

@@ -7,7 +7,7 @@ maintainer: ${PACKAGE_MAINTAINER}
 section: database
 description: |-
   Rehearse PostgreSQL data changes on a branch, then land them
-  Contains the command line client, the server and the branch host.
+  Contains the command line client, the server, the branch host and the node agent.
 depends:
   - libc6 (>= ${PACKAGE_LIBC_VERSION})
   - systemd | systemd-standalone-sysusers | systemd-sysusers

@@ -45,6 +45,9 @@ func TestBlockedProposalsDoNotDelayOthers(t *testing.T) {
 func TestOnlyLandingsThatBlockCustomersWaitForCPUTime(t *testing.T) {
 	t.Parallel()
 	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.max_scheduling_delay = '1ns'")
+	for _, agent := range h.NodeAgents {
+		require.NoError(t, agent.Stop(h.ctx))
+	}
 	rehearse := func(condition string) *model.Proposal {
 		proposal, err := h.api.Rehearse(h.ctx, client.Submission{Source: "UPDATE accounts SET balance = balance + 1 WHERE " + condition}, nil)
 		require.NoError(t, err)

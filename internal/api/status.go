@@ -9,6 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/pgland/pgland/internal/nodeagent"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/model"
 )
@@ -42,6 +43,10 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 	if status.Effects, err = current.Outbox.CountDeliveries(ctx, ""); err != nil {
 		return nil, err
 	}
+	status.NodeAgent, err = readNodeAgent(ctx, current.Pool)
+	if err != nil {
+		return nil, err
+	}
 	status.Problems = append(status.Problems, listProblems(status)...)
 	return status, nil
 }
@@ -63,6 +68,16 @@ func readQuorum(ctx context.Context, pool *primary.Pool, status *model.Status) e
 		status.Quorum.Standbys = append(status.Quorum.Standbys, model.StandbyStatus{Name: standby.Name, LagBytes: lagBytes})
 	}
 	return err
+}
+
+func readNodeAgent(ctx context.Context, pool *primary.Pool) (model.NodeAgentStatus, error) {
+	report, err := nodeagent.GetReport(ctx, pool)
+	status := model.NodeAgentStatus{Active: report.GetProblem() == "", Problem: report.GetProblem()}
+	if report != nil {
+		status.CPUPressurePercent = report.CPUPressure
+		status.IOPressurePercent = report.IOPressure
+	}
+	return status, err
 }
 
 func listProblems(status *model.Status) (problems []string) {

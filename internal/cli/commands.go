@@ -10,7 +10,7 @@ func addCommands(root *cobra.Command) {
 		newApproveCommand(), newRejectCommand(), newForgetCommand(), newAuditCommand(), newPolicyCommand(),
 		newBranchCommand(), newMCPCommand(),
 		newInitCommand(), newDoctorCommand(), newUninstallCommand(), newTokenCommand(),
-		newDevCommand(), newBranchHostCommand(),
+		newDevCommand(), newBranchHostCommand(), newNodeAgentCommand(),
 		newServerCommand(), newVersionCommand(),
 	)
 }

@@ -59,6 +59,7 @@ func newDevUpCommand(directory *string) *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&options.Detached, "detach", false, "return when the cluster is ready, and leave it running")
 	flags.BoolVar(&options.Patroni, "patroni", false, "run the database under Patroni and a three-member etcd")
+	flags.BoolVar(&options.NoNodeAgents, "no-node-agents", false, "run no agent beside the database nodes")
 	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of database nodes, the primary included")
 	flags.IntVar(&options.ServerCount, "servers", options.ServerCount, "number of pgland servers")
 	flags.IntVar(&options.BranchHostCount, "branch-hosts", options.BranchHostCount, "number of branch hosts")
@@ -87,8 +88,12 @@ func printDevCluster(command *cobra.Command, cluster *devcluster.Cluster) error 
 	rows := [][]string{{"PROCESS", "PID", "ADDRESS"}}
 	for _, p := range cluster.ListProcesses() {
 		main, _ := p.GetMainProcess()
-		processes = append(processes, processDescription{p.Name, main.PID, p.GetAddress(), p.LogPath})
-		rows = append(rows, []string{p.Name, fmt.Sprint(main.PID), p.GetAddress()})
+		address := p.GetAddress()
+		if p.Kind == devcluster.KindNodeAgent {
+			address = "" // It listens on no socket.
+		}
+		processes = append(processes, processDescription{p.Name, main.PID, address, p.LogPath})
+		rows = append(rows, []string{p.Name, fmt.Sprint(main.PID), address})
 	}
 	result := map[string]any{"directory": cluster.Directory, "storage": cluster.GetStorageDescription(), "processes": processes}
 	return printResult(command, result, func(output io.Writer) {

@@ -36,7 +36,9 @@ type Cluster struct {
 	// Directory is absolute, with symbolic links resolved.
 	Directory string
 
-	Nodes       []*Process
+	Nodes []*Process
+	// NodeAgents has the agent of each of Nodes, or is empty.
+	NodeAgents  []*Process
 	Servers     []*Process
 	BranchHosts []*Process
 	// EtcdMembers is empty without Patroni.
@@ -86,6 +88,9 @@ func newCluster(directory string, initial state) *Cluster {
 		return processes
 	}
 	c.Nodes = newProcesses(KindNode, initial.Options.NodeCount)
+	if !initial.Options.NoNodeAgents {
+		c.NodeAgents = newProcesses(KindNodeAgent, initial.Options.NodeCount)
+	}
 	c.Servers = newProcesses(KindServer, initial.Options.ServerCount)
 	c.BranchHosts = newProcesses(KindBranchHost, initial.Options.BranchHostCount)
 	c.Receiver = c.newProcess(KindReceiver, string(KindReceiver))
@@ -97,7 +102,7 @@ func newCluster(directory string, initial state) *Cluster {
 
 // ListProcesses returns every process of the cluster, running or not.
 func (c *Cluster) ListProcesses() []*Process {
-	return slices.Concat(c.EtcdMembers, c.Nodes, []*Process{c.Receiver}, c.BranchHosts, c.Servers)
+	return slices.Concat(c.EtcdMembers, c.Nodes, c.NodeAgents, []*Process{c.Receiver}, c.BranchHosts, c.Servers)
 }
 
 // GetProcess returns the process called name, or nil.

@@ -57,7 +57,7 @@ func (c *Cluster) stop(ctx context.Context) error {
 	if c.state.Options.Patroni {
 		slices.Reverse(nodeStages)
 	}
-	stages := slices.Concat([][]*Process{c.Servers, append([]*Process{c.Receiver}, c.BranchHosts...)}, nodeStages, [][]*Process{c.EtcdMembers})
+	stages := slices.Concat([][]*Process{c.Servers, slices.Concat([]*Process{c.Receiver}, c.NodeAgents, c.BranchHosts)}, nodeStages, [][]*Process{c.EtcdMembers})
 	for _, stage := range stages {
 		errs = append(errs, applyToProcesses(stage, func(p *Process) error { return p.Stop(ctx) }))
 	}

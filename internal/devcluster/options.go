@@ -29,6 +29,8 @@ type Options struct {
 	// Patroni runs the nodes under Patroni and three etcd members, which fail
 	// over by themselves.
 	Patroni bool `json:"patroni"`
+	// NoNodeAgents leaves out the agent that otherwise runs beside each node.
+	NoNodeAgents bool `json:"no_node_agents"`
 	// Detached lets the processes outlive the caller.
 	Detached bool `json:"detached"`
 	// Partitionable puts a TCP proxy on every link, for [Cluster.Partition].

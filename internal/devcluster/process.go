@@ -24,6 +24,7 @@ type Kind string
 // The kinds of processes. Each is also the prefix of their names.
 const (
 	KindNode       Kind = "node"
+	KindNodeAgent  Kind = "node-agent"
 	KindServer     Kind = "server"
 	KindBranchHost Kind = "branch-host"
 	KindReceiver   Kind = "receiver"
@@ -251,6 +252,9 @@ func (p *Process) probe(ctx context.Context) error {
 	if p.Kind == KindNode {
 		_, err := p.getNodeStatus(ctx)
 		return err
+	}
+	if p.Kind == KindNodeAgent {
+		return p.probeNodeAgent(ctx)
 	}
 	path := map[Kind]string{KindReceiver: "/healthz", KindEtcd: "/health"}[p.Kind]
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.GetURL()+cmp.Or(path, "/readyz"), nil)

@@ -2,15 +2,18 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/nodeagent"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/receiver"
 )
@@ -18,7 +21,7 @@ import (
 // table is a table of a configuration file.
 type table = map[string]any
 
-// GetConfigPath returns the file that Start generates for a server, a branch
+// GetConfigPath returns the file that Start generates for a server, an agent, a branch
 // host or the receiver.
 func (p *Process) GetConfigPath() string { return filepath.Join(p.Directory, "config.toml") }
 
@@ -35,6 +38,8 @@ func (p *Process) startService(ctx context.Context, environment []string) error 
 	switch p.Kind {
 	case KindServer:
 		config, err = mergeTOML(p.getServerConfig(), c.state.Options.ServerTOML)
+	case KindNodeAgent:
+		config = table{"database_url": p.getAgentDatabaseURL()}
 	case KindBranchHost:
 		if _, err := p.prepareStorage(ctx); err != nil {
 			return err
@@ -97,6 +102,26 @@ func (p *Process) getBranchHostConfig() table {
 		"database_url":   c.formatDatabaseURL(p, install.ServiceRole, c.state.ServicePassword),
 		"data_directory": p.GetDataDirectory(),
 	}
+}
+
+// getAgentDatabaseURL returns the URL of the agent's node, from which no partition separates it.
+func (p *Process) getAgentDatabaseURL() string {
+	c := p.cluster
+	node := c.Nodes[slices.Index(c.NodeAgents, p)]
+	return postgres.FormatURL(install.ServiceRole, c.state.ServicePassword, DatabaseName, node.GetAddress())
+}
+
+func (p *Process) probeNodeAgent(ctx context.Context) error {
+	connection, err := pgx.Connect(ctx, p.getAgentDatabaseURL())
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	report, err := nodeagent.GetReport(ctx, connection)
+	if err == nil && report == nil {
+		return errors.New("it has published no report")
+	}
+	return err
 }
 
 func (c *Cluster) getReceiverConfig() receiver.Config {

@@ -156,7 +156,7 @@ func (c *Cluster) start(ctx context.Context) error {
 		}
 	}
 	c.logger.Info("starting pgland", "servers", len(c.Servers), "branch_hosts", len(c.BranchHosts))
-	if err := c.startAll(ctx, slices.Concat([]*Process{c.Receiver}, c.BranchHosts, c.Servers)); err != nil {
+	if err := c.startAll(ctx, slices.Concat([]*Process{c.Receiver}, c.NodeAgents, c.BranchHosts, c.Servers)); err != nil {
 		return err
 	}
 	if c.network != nil && c.network.err != nil {

@@ -147,6 +147,7 @@ func TestDownIgnoresAReusedProcessID(t *testing.T) {
 	cluster := devclustertest.Up(t, options)
 	require.NoError(t, cluster.Receiver.Kill(t.Context()))
 	require.NoError(t, cluster.Nodes[0].Kill(t.Context()))
+	require.NoError(t, cluster.NodeAgents[0].Kill(t.Context()))
 
 	unrelated := exec.CommandContext(t.Context(), "sleep", "600")
 	unrelated.Dir = cluster.Nodes[0].GetDataDirectory()

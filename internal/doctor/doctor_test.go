@@ -40,8 +40,13 @@ func TestClusterBeforeAndAfterInstallation(t *testing.T) {
 	assert.Equal(t, map[string]string{"schema": "error: pgland is not installed in this database"}, findProblems(t, cluster.URL))
 
 	database := installtest.InstallInto(t, cluster.Primary.Database, itemsSchema)
-	assert.Empty(t, findProblems(t, cluster.URL))
-	assert.Empty(t, findProblems(t, database.ServiceURL))
+	assertOnlyAgentIsMissing := func(url string) {
+		problems := findProblems(t, url)
+		assert.Len(t, problems, 1)
+		assert.Regexp(t, "^warning: .*no node agent is running", problems["node_agent"])
+	}
+	assertOnlyAgentIsMissing(cluster.URL)
+	assertOnlyAgentIsMissing(database.ServiceURL)
 	database.Exec(t, `CREATE ROLE visitor LOGIN PASSWORD 'visitor'`)
 	assert.Contains(t, findProblems(t, database.GetRoleURL("visitor", "visitor"))["schema"], "error: not checked: permission denied")
 
@@ -49,7 +54,7 @@ func TestClusterBeforeAndAfterInstallation(t *testing.T) {
 	require.NoError(t, err)
 	assert.Contains(t, findProblems(t, cluster.URL)["patroni"], "warning: a power loss")
 	database.Exec(t, `ALTER SYSTEM SET wal_level = logical`)
-	assert.Empty(t, findProblems(t, cluster.URL))
+	assertOnlyAgentIsMissing(cluster.URL)
 
 	database.Exec(t, `ALTER ROLE pgland NOREPLICATION; ALTER ROLE pgland_run_app NOLOGIN; ALTER ROLE app SUPERUSER`)
 	problems := findProblems(t, cluster.URL)

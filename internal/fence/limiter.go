@@ -20,7 +20,7 @@ const (
 	peakShareFactor = 2
 	// maxCharge is about the longest time that a fence can block customers. It is also
 	// how long an attempt that has not left its fence delays the next one.
-	maxCharge = 35 * time.Millisecond
+	maxCharge = DefaultTimeout + 4*time.Millisecond
 	// backlogLifetime is how long customers can still be catching up after a fence.
 	backlogLifetime = time.Second
 	allFences       = math.MaxInt32

@@ -13,8 +13,9 @@ import (
 	"github.com/pgland/pgland/internal/failpoint"
 )
 
-// DefaultTimeout leaves the watchdog time to act before a customer has waited 50 ms.
-const DefaultTimeout = 30 * time.Millisecond
+// DefaultTimeout leaves a backend with real-time priority time to release its locks, and a
+// customer time to wake up, before that has waited 50 ms.
+const DefaultTimeout = 36 * time.Millisecond
 
 // Limits bounds what guarded transactions cost customers.
 type Limits struct {

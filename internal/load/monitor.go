@@ -1,20 +1,110 @@
-// Package load observes the primary, and decides how much work pgland may give it.
 package load
 
 import (
+	"context"
+	"sync"
 	"time"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/primary"
 )
 
-// Monitor holds the recent samples of one primary.
+const (
+	// SampleInterval is the time between the leader's calls of [Monitor.Observe].
+	SampleInterval = 100 * time.Millisecond
+	// followerInterval gives a server that becomes the leader at a failover the earlier rate.
+	followerInterval = time.Second
+	delayInterval    = 250 * time.Millisecond
+	// maxDrainWait keeps a lasting queue from starving landings.
+	maxDrainWait      = time.Second
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// Monitor samples the primary, across failovers. It is safe for concurrent use.
 type Monitor struct {
-	Pool   *primary.Pool
-	delay  delayMonitor
-	queues queueMonitor
+	pool   *primary.Pool
+	limits Limits
+
+	// observation serializes Observe, and guards the next two fields.
+	observation     sync.Mutex
+	delayMeasuredAt time.Time
+	// arePrioritiesReset is true if no backend can have kept the priority of a stopped agent.
+	arePrioritiesReset bool
+
+	mutex     sync.Mutex
+	history   History
+	lastError error
 }
 
-// ShortenTimeout returns timeout less the time that a backend may wait for a CPU.
-func (l *Monitor) ShortenTimeout(timeout time.Duration) time.Duration {
-	return l.delay.shorten(timeout)
+// NewMonitor returns a Monitor without samples.
+func NewMonitor(pool *primary.Pool, limits Limits) *Monitor {
+	return &Monitor{pool: pool, limits: limits}
+}
+
+// Observe takes one sample. A server that is not the leader skips most.
+func (m *Monitor) Observe(ctx context.Context, isLeader bool) error {
+	m.observation.Lock()
+	defer m.observation.Unlock()
+	last := m.getHistory().getLastSample()
+	if !isLeader && time.Since(last.TakenAt) < followerInterval {
+		return nil
+	}
+	measuresDelay := isLeader && !last.hasPriority() && time.Since(m.delayMeasuredAt) >= delayInterval
+	if measuresDelay {
+		m.delayMeasuredAt = time.Now()
+	}
+	sample, err := readSample(ctx, m.pool, measuresDelay)
+	m.mutex.Lock()
+	m.lastError = err
+	if err == nil {
+		m.history.AddSample(sample)
+	}
+	m.mutex.Unlock()
+	if err != nil || !isLeader || sample.hasPriority() {
+		m.arePrioritiesReset = false
+		return err
+	}
+	if !m.arePrioritiesReset {
+		_, err = m.pool.Exec(ctx, `SELECT pgland.terminate_realtime_runners()`)
+		m.arePrioritiesReset = err == nil
+	}
+	return err
+}
+
+// getHistory returns a copy that later samples do not change.
+func (m *Monitor) getHistory() *History {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return new(m.history)
+}
+
+// FindObstacle returns why work must not start now, or "".
+func (m *Monitor) FindObstacle(work Work) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lastError != nil {
+		return m.lastError.Error()
+	}
+	return m.history.FindObstacle(work, m.limits)
+}
+
+// ShortenTimeout returns the current deadline of a fence whose configured one is timeout.
+func (m *Monitor) ShortenTimeout(timeout time.Duration) time.Duration {
+	return m.getHistory().GetFenceTimeout(timeout)
+}
+
+// WaitForDrain returns when customers have no backlog, or after maxDrainWait.
+func (m *Monitor) WaitForDrain(ctx context.Context) error {
+	startedAt := time.Now()
+	for time.Since(startedAt) < maxDrainWait {
+		sample, err := readSample(ctx, m.pool, false)
+		if err != nil || m.getHistory().IsDrained(sample) {
+			return err
+		}
+		err = clock.Sleep(ctx, drainPollInterval)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

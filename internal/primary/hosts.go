@@ -1,10 +1,13 @@
 package primary
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
@@ -39,6 +42,23 @@ var serviceSettings = map[string]string{
 	"synchronous_commit":                  "on",
 	"TimeZone":                            "UTC",
 	"transaction_timeout":                 "0",
+}
+
+// ConnectNode opens a session with the settings of a [Pool] on the one host of url,
+// whatever its role.
+func ConnectNode(ctx context.Context, url, applicationName string) (*pgx.Conn, error) {
+	hosts, err := parseHosts(url)
+	if err != nil {
+		return nil, err
+	}
+	return pgx.ConnectConfig(ctx, hosts[0].getSessionConfig(applicationName))
+}
+
+func (h *host) getSessionConfig(applicationName string) *pgx.ConnConfig {
+	config := h.config.ConnConfig.Copy()
+	maps.Copy(config.RuntimeParams, serviceSettings)
+	config.RuntimeParams["application_name"] = applicationName
+	return config
 }
 
 // host is one entry of the connection string.

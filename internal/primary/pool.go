@@ -206,9 +206,7 @@ func (p *Pool) GetConnConfig() (*pgx.ConnConfig, error) {
 func (p *Pool) ListNodeConfigs(applicationName string) []*pgx.ConnConfig {
 	configs := make([]*pgx.ConnConfig, len(p.hosts))
 	for index, host := range p.hosts {
-		configs[index] = host.config.ConnConfig.Copy()
-		maps.Copy(configs[index].RuntimeParams, serviceSettings)
-		configs[index].RuntimeParams["application_name"] = applicationName
+		configs[index] = host.getSessionConfig(applicationName)
 	}
 	return configs
 }

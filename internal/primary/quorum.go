@@ -79,6 +79,14 @@ func (p *Pool) GetQuorum(ctx context.Context) (Quorum, error) {
 	return scanQuorum(p.QueryRow(ctx, quorumQuery))
 }
 
+// QueueQuorum is GetQuorum as a part of batch.
+func QueueQuorum(batch *pgx.Batch, quorum *Quorum) {
+	batch.Queue(quorumQuery).QueryRow(func(row pgx.Row) (err error) {
+		*quorum, err = scanQuorum(row)
+		return err
+	})
+}
+
 // PredictQuorum is GetQuorum for a database in which pgland is not installed.
 // It counts every connected standby as a node, as the installation would.
 func (p *Pool) PredictQuorum(ctx context.Context) (Quorum, error) {

@@ -25,6 +25,7 @@ func WriteStatus(output io.Writer, status *model.Status) {
 		{"Primary", fmt.Sprintf("%s, timeline %d", quorum.Primary, quorum.Timeline)},
 		{"Majority", fmt.Sprintf("%s, %d of %s connected",
 			chooseText(quorum.Available, "available", "UNAVAILABLE"), 1+len(quorum.Standbys), formatQuantity(int64(quorum.ClusterSize), "node"))},
+		{"Node agent", describeNodeAgent(status.NodeAgent)},
 		{"Leader", cmp.Or(status.Leader, "NONE")},
 		{"Change feed", chooseText(status.FeedStreaming, "streaming", "NOT STREAMING")},
 		{"Proposals", strings.Join(openCounts, ", ")},
@@ -43,6 +44,13 @@ func WriteStatus(output io.Writer, status *model.Status) {
 		}
 	})
 	writeSection(output, []string{"PROBLEMS"}, status.Problems, func(problem string) []string { return []string{problem} })
+}
+
+func describeNodeAgent(agent model.NodeAgentStatus) string {
+	if !agent.Active {
+		return "inactive, so fences are shorter and need spare CPU time: " + cmp.Or(agent.Problem, "unknown")
+	}
+	return fmt.Sprintf("active, CPU pressure %d%%, I/O pressure %d%%", agent.CPUPressurePercent, agent.IOPressurePercent)
 }
 
 // WriteDeliveries writes one line per delivery.

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,7 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/changefeed"
 	"github.com/pgland/pgland/internal/keylog"
+	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/outbox"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/rehearsal"
@@ -61,6 +63,8 @@ type Scheduler struct {
 	feed       *changefeed.Feed
 	index      *seal.Index
 	keys       *keylog.Recorder
+	load       *load.Monitor
+	isLeader   atomic.Bool
 	catalogs   rehearsal.CatalogCache
 	rehearsals workerSet
 	landings   workerSet
@@ -73,6 +77,9 @@ func New(options Options) *Scheduler {
 	scheduler.keys = keylog.NewRecorder(scheduler.index)
 	scheduler.feed = changefeed.New(options.Pool, scheduler.keys, changefeed.Config{ReceiveBufferBytes: options.Config.FeedBufferKilobytes << 10}, options.Logger, options.Registerer)
 	scheduler.index.SetFeed(scheduler.feed)
+	scheduler.load = load.NewMonitor(options.Pool, load.Limits{
+		MaxReplicationLag: options.Config.MaxReplicationLag.Duration(), MaxSchedulingDelay: options.Config.MaxSchedulingDelay.Duration(),
+	})
 	return scheduler
 }
 
@@ -82,6 +89,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	group.Go(func() { s.sendHeartbeats(ctx) })
 	group.Go(func() { s.runRehearsals(ctx) })
 	group.Go(func() { s.repeat(ctx, "confirm abandoned records", pollInterval, nil, s.confirmAbandoned) })
+	group.Go(func() { s.repeat(ctx, "observe the primary", load.SampleInterval, nil, s.observePrimary) })
 	group.Wait()
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
@@ -120,6 +128,10 @@ func (s *Scheduler) sendHeartbeats(ctx context.Context) {
 		}
 		return err
 	})
+}
+
+func (s *Scheduler) observePrimary(ctx context.Context) error {
+	return s.load.Observe(ctx, s.isLeader.Load())
 }
 
 func (s *Scheduler) confirmAbandoned(ctx context.Context) error {

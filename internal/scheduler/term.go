@@ -3,9 +3,7 @@ package scheduler
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pgland/pgland/internal/clock"
@@ -20,24 +18,19 @@ import (
 const (
 	// maxLandingJobs is the number of proposals that wait for admission or land
 	// at once. Later requests stay in the database, in order.
-	maxLandingJobs       = 256
-	maintenanceInterval  = time.Second
-	dumpMembersInterval  = 10 * time.Second
-	databasePollInterval = 100 * time.Millisecond
+	maxLandingJobs      = 256
+	maintenanceInterval = time.Second
+	dumpMembersInterval = 10 * time.Second
 )
 
 // term is a period in which this server is the leader on one primary.
 type term struct {
 	*Scheduler
-	load      *load.Monitor
 	fences    *fence.Runner
 	lander    *landing.Lander
 	stager    *shadow.Stager
 	watches   *watchRegistry
 	admission *admissionQueue[*footprint.Footprint]
-	// databaseProblem says why landings must wait, or is empty.
-	databaseProblem atomic.Value
-	disk            diskMonitor
 
 	done   <-chan struct{}
 	cancel context.CancelFunc
@@ -52,29 +45,24 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	t := &term{
 		Scheduler: s, done: ctx.Done(), cancel: cancel,
 		watches: newWatchRegistry(s.Store, s.index), admission: &admissionQueue[*footprint.Footprint]{capacity: s.Config.MaxLandings},
-		load: &load.Monitor{Pool: s.Pool},
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
 	t.lander = landing.NewLander(landing.Options{Fences: t.fences, Pool: s.Pool, Index: s.index, Keys: s.keys, ValidateEffect: s.Effects.ValidateEffect})
-	t.stager = shadow.Start(ctx, shadow.Options{Config: s.Config.Shadow, Pool: s.Pool, Lander: t.lander, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger})
-	t.databaseProblem.Store("checking the database nodes")
+	t.stager = shadow.Start(ctx, shadow.Options{Config: s.Config.Shadow, Pool: s.Pool, Lander: t.lander, Load: s.load, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger})
 	s.Logger.Info("this server is the leader")
 	s.metrics.isLeader.Set(1)
+	s.isLeader.Store(true)
 	t.tasks.Go(func() { _ = s.feed.Run(ctx) }) // It returns nil.
-	t.tasks.Go(func() { s.repeat(ctx, "check the database", databasePollInterval, nil, t.checkDatabase) })
 	t.tasks.Go(func() {
 		rehearsed, unsubscribe := s.Store.Subscribe(store.SignalLandingWork)
 		defer unsubscribe()
 		s.repeat(ctx, "watch open rehearsals", pollInterval, rehearsed, t.watches.refresh)
 	})
 	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
-	t.tasks.Go(func() {
-		s.repeat(ctx, "observe the primary's scheduling delay", load.SampleInterval, nil, t.load.ObserveSchedulingDelay)
-	})
-	t.tasks.Go(func() { s.repeat(ctx, "observe lock queues", load.SampleInterval, nil, t.load.ObserveLockQueues) })
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {
+		_ = s.load.Observe(ctx, true) // An error becomes the obstacle of every landing.
 		s.runQueue(ctx, jobQueue{
 			name: "landing", signal: store.SignalLandingWork, workers: &s.landings, maxWorkers: maxLandingJobs,
 			claim: func(ctx context.Context, activeIDs []string, limit int) ([]store.Job, error) {
@@ -107,33 +95,15 @@ func (t *term) stop() {
 	t.lander.Close()
 	t.fences.Close()
 	t.metrics.isLeader.Set(0)
+	t.isLeader.Store(false)
 	t.Logger.Info("this server's term as the leader has ended")
-}
-
-func (t *term) checkDatabase(ctx context.Context) error {
-	quorum, err := t.Pool.CheckQuorum(ctx)
-	if err == nil && quorum.Lag > t.Config.MaxReplicationLag.Duration() && quorum.LagBytes > 0 {
-		err = fmt.Errorf("the standbys lag by more than %s", t.Config.MaxReplicationLag)
-	}
-	if err == nil {
-		err = t.disk.check(ctx, t.Pool)
-	}
-	if err != nil {
-		t.databaseProblem.Store(err.Error())
-		return err
-	}
-	t.databaseProblem.Store("")
-	return nil
 }
 
 // waitForDatabase returns when a commit can be expected to reach a majority, and
 // the primary's disk to answer. An attempt that blocks customers also needs CPU time there.
 func (t *term) waitForDatabase(ctx context.Context, lease store.Lease, class attemptClass) error {
 	for reported := ""; ; {
-		problem, _ := t.databaseProblem.Load().(string)
-		if problem == "" && class != attemptUncontended && t.load.GetSchedulingDelay() > t.Config.MaxSchedulingDelay.Duration() {
-			problem = fmt.Sprintf("processes on the primary wait for a CPU for more than max_scheduling_delay (%s)", t.Config.MaxSchedulingDelay)
-		}
+		problem := t.load.FindObstacle(load.Work{BlocksCustomers: class != attemptUncontended, IsSlow: class == attemptSlow})
 		if problem == "" {
 			return nil
 		}
@@ -143,7 +113,7 @@ func (t *term) waitForDatabase(ctx context.Context, lease store.Lease, class att
 			}
 			reported = problem
 		}
-		if err := clock.Sleep(ctx, databasePollInterval/4); err != nil {
+		if err := clock.Sleep(ctx, load.SampleInterval/4); err != nil {
 			return err
 		}
 	}

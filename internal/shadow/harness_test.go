@@ -20,6 +20,7 @@ import (
 	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/proposal"
@@ -115,7 +116,7 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 	})
 	f.config.MaxCommitDelay = duration.Duration(time.Minute)
 	ctx, cancel := context.WithCancel(t.Context())
-	f.stager = shadow.Start(ctx, shadow.Options{Config: f.config, Pool: pool, Lander: lander, ValidateEffect: acceptEffect, Logger: logger})
+	f.stager = shadow.Start(ctx, shadow.Options{Config: f.config, Pool: pool, Lander: lander, Load: load.NewMonitor(pool, load.Limits{}), ValidateEffect: acceptEffect, Logger: logger})
 	f.stop = func() { cancel(); f.stager.Wait() }
 	t.Cleanup(func() {
 		f.stop()

@@ -57,8 +57,6 @@ type job struct {
 	space            *spaceMonitor
 	lockQueue        lockQueue
 	snapshotGuard    *snapshotGuard
-	// baselineRate is customers' transactions per second before the job.
-	baselineRate float64
 	// limiter paces large repairs.
 	limiter pacer
 	// hasPassedBarrier is true if every snapshot sees the barrier's last row.

@@ -73,7 +73,7 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 				Message: fmt.Sprintf("the rows were staged %d times in vain, the last time because %v", maxJobCount, l.restartCause),
 			}
 		}
-		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportProgress, baselineRate: l.stager.history.getRate()}
+		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportProgress}
 		if err := l.job.stage(ctx); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
@@ -31,6 +32,7 @@ type Options struct {
 	Config         Config
 	Pool           *primary.Pool
 	Lander         *landing.Lander
+	Load           *load.Monitor
 	ValidateEffect func(model.Effect) error
 	Logger         *slog.Logger
 }
@@ -39,10 +41,9 @@ type Options struct {
 // objects of every job that has ended, whichever server started it.
 type Stager struct {
 	Options
-	tasks   sync.WaitGroup
-	turn    *semaphore.Weighted
-	wake    chan struct{}
-	history rateHistory
+	tasks sync.WaitGroup
+	turn  *semaphore.Weighted
+	wake  chan struct{}
 }
 
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.
@@ -50,9 +51,6 @@ func Start(ctx context.Context, options Options) *Stager {
 	s := &Stager{Options: options, turn: semaphore.NewWeighted(1), wake: make(chan struct{}, 1)}
 	s.tasks.Go(func() {
 		for lastMessage := ""; ctx.Err() == nil; {
-			if sample := (transactionSample{takenAt: time.Now()}); s.Pool.QueryRow(ctx, `SELECT `+countTransactionsSQL).Scan(&sample.count) == nil {
-				s.history.addSample(sample)
-			}
 			if err := s.cleanUp(ctx); err != nil && ctx.Err() == nil && err.Error() != lastMessage {
 				lastMessage = err.Error()
 				s.Logger.Warn("shadow tables are not removed yet", "error", err)

@@ -114,6 +114,7 @@ DECLARE
   waited interval;
   checker_pid integer;
   may_cancel boolean;
+  is_announced boolean := pgland.announce_guard(guarded_pid, wait_limit);
 BEGIN
   has_terminated := false;
   -- The transaction begins at the same time as this call.
@@ -129,6 +130,7 @@ BEGIN
     EXCEPTION WHEN lock_not_available THEN
       polled_at := clock_timestamp();
     END;
+    is_announced := is_announced OR pgland.announce_guard(guarded_pid, wait_limit);
     state := pgland.inspect_locks(guarded_pid, watch_key);
     blocker_pid := coalesce(state.blocker_pid, blocker_pid);
     IF cause IS NOT NULL AND state.is_ending_try THEN

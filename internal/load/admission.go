@@ -1,0 +1,75 @@
+package load
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// diskRecoveryTime is how long landings wait after the last stall. A landing's backend
+	// could stall too, with its locks held and out of every timer's reach.
+	diskRecoveryTime = 5 * time.Second
+	// toleratedDelay is the scheduling delay that a fence without priority leaves room for.
+	toleratedDelay = 8 * time.Millisecond
+)
+
+// Limits are the thresholds of admission.
+type Limits struct {
+	// MaxReplicationLag is the majority's lag above which landings wait.
+	MaxReplicationLag time.Duration
+	// MaxSchedulingDelay is the time that a backend may wait for a CPU. Above it, work that
+	// blocks customers waits, unless a node agent gives it priority.
+	MaxSchedulingDelay time.Duration
+}
+
+// Work describes a landing attempt.
+type Work struct {
+	// BlocksCustomers is true if customers are likely to wait for the attempt.
+	BlocksCustomers bool
+	// IsSlow is true if the attempt has steps before its fence.
+	IsSlow bool
+}
+
+// FindObstacle returns why work must not start now, or "".
+func (h *History) FindObstacle(work Work, limits Limits) string {
+	if len(h.samples) == 0 {
+		return "checking the database nodes"
+	}
+	sample := h.getLastSample()
+	quorumError := sample.Quorum.Check()
+	switch {
+	case quorumError != nil:
+		return quorumError.Error()
+	case sample.Quorum.Lag > limits.MaxReplicationLag && sample.Quorum.LagBytes > 0:
+		return fmt.Sprintf("the standbys lag by more than %s", limits.MaxReplicationLag)
+	case sample.TakenAt.Sub(h.diskStalledAt) < diskRecoveryTime:
+		return "the primary's disk is stalling customers' writes"
+	case work.BlocksCustomers && h.getSchedulingDelay() > limits.MaxSchedulingDelay:
+		return fmt.Sprintf("processes on the primary wait for a CPU for more than max_scheduling_delay (%s), and fences have no priority: %s",
+			limits.MaxSchedulingDelay, sample.Agent.GetProblem())
+	case work.IsSlow && h.recovery != nil:
+		return recoveryObstacle
+	}
+	return ""
+}
+
+const recoveryObstacle = "customers have not regained their rate since the failover"
+
+// getSchedulingDelay leaves out the longest recent delay, because a single pause predicts nothing.
+func (h *History) getSchedulingDelay() time.Duration { return getQuantile(h.delays, 0.999) }
+
+// GetFenceTimeout returns the deadline of a fence whose configured one is timeout. Without
+// priority, a backend's wait for a CPU adds to the deadline, so that is shorter by a sixth
+// and by the measured delay. Most fences need more than half of timeout.
+func (h *History) GetFenceTimeout(timeout time.Duration) time.Duration {
+	if h.getLastSample().hasPriority() {
+		return timeout
+	}
+	timeout = timeout * 5 / 6
+	return timeout - min(max(h.getSchedulingDelay()-toleratedDelay, 0), timeout/3)
+}
+
+// IsDrained reports whether customers have no backlog in sample. Every waiter for a row
+// wakes up at each of its updates, so long queues lower the throughput, and near its
+// limit they never drain.
+func (h *History) IsDrained(sample Sample) bool { return !h.getBaseline().isQueueing(sample) }

@@ -1,0 +1,156 @@
+package load
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// historyWindow is the period from which customers' usual state is taken.
+	historyWindow = time.Minute
+	// rateWindow is the period over which their rate is measured.
+	rateWindow       = 5 * time.Second
+	delaySampleCount = 32
+	// minStalledStatements is the number of stalled statements that one bulk load
+	// cannot cause by chance.
+	minStalledStatements = 2
+	// Customers are queueing if a count of their sessions exceeds queueFactor times the usual one plus queueMargin.
+	queueFactor = 2
+	queueMargin = 8
+
+	// After a failover, customers have recovered when they are not queueing, and have had
+	// recoveredShare of their earlier rate for recoveryWindow.
+	recoveredShare = 0.9
+	recoveryWindow = time.Second
+	// After reconnectTimeout, a lower rate without a queue is taken to be lower demand.
+	reconnectTimeout = 10 * time.Second
+	// recoveryTimeout keeps a lasting queue from starving slow work.
+	recoveryTimeout = 5 * time.Minute
+	// minProtectedRate is the number of transactions per second below which a failover delays nothing.
+	minProtectedRate = 200
+)
+
+// History has the recent samples of a cluster's primaries.
+type History struct {
+	samples []Sample
+	delays  []time.Duration
+	// diskStalledAt is when the kernel was last seen to delay writes to data files.
+	diskStalledAt time.Time
+	// recovery is nil unless customers are recovering from a failover.
+	recovery *recovery
+}
+
+// baseline is customers' usual state.
+type baseline struct {
+	// rate is in transactions per second.
+	rate               float64
+	activeSessionCount int
+	rowWaiterCount     int
+}
+
+type recovery struct {
+	startedAt time.Time
+	before    baseline
+}
+
+func (b baseline) isQueueing(sample Sample) bool {
+	return sample.RowWaiterCount > queueFactor*b.rowWaiterCount+queueMargin || sample.ActiveSessionCount > queueFactor*b.activeSessionCount+queueMargin
+}
+
+// AddSample takes the next sample.
+func (h *History) AddSample(sample Sample) {
+	previous := h.getLastSample()
+	if previous.Timeline != sample.Timeline {
+		h.startTimeline(sample.TakenAt)
+	}
+	stalledCount := 0
+	for _, statement := range sample.WritingStatements {
+		if slices.Contains(previous.WritingStatements, statement) {
+			stalledCount++
+		}
+	}
+	if stalledCount >= minStalledStatements {
+		h.diskStalledAt = sample.TakenAt
+	}
+	if sample.hasPriority() {
+		h.delays = nil
+	} else if sample.SchedulingDelay != nil {
+		h.delays = appendBounded(h.delays, *sample.SchedulingDelay, delaySampleCount)
+	}
+	h.samples = append(h.samples, sample)
+	h.samples = h.listRecentSamples(historyWindow)
+	if h.recovery != nil && h.hasRecovered() {
+		h.recovery = nil
+	}
+}
+
+func (h *History) startTimeline(now time.Time) {
+	before := h.getBaseline()
+	*h = History{}
+	if before.rate >= minProtectedRate {
+		h.recovery = &recovery{startedAt: now, before: before}
+	}
+}
+
+func (h *History) hasRecovered() bool {
+	before := h.recovery.before
+	elapsed := h.getLastSample().TakenAt.Sub(h.recovery.startedAt)
+	recent := h.listRecentSamples(recoveryWindow)
+	current := summarizeSamples(recent, 0.5)
+	if elapsed < recoveryWindow || before.isQueueing(Sample{ActiveSessionCount: current.activeSessionCount, RowWaiterCount: current.rowWaiterCount}) {
+		return elapsed >= recoveryTimeout
+	}
+	return getRate(recent, 1) >= recoveredShare*before.rate || elapsed >= reconnectTimeout
+}
+
+// getLastSample returns the zero Sample if there is none.
+func (h *History) getLastSample() Sample {
+	if len(h.samples) == 0 {
+		return Sample{}
+	}
+	return h.samples[len(h.samples)-1]
+}
+
+// listRecentSamples returns the samples that are at most window older than the last.
+func (h *History) listRecentSamples(window time.Duration) []Sample {
+	index, _ := slices.BinarySearchFunc(h.samples, h.getLastSample().TakenAt.Add(-window), func(sample Sample, start time.Time) int {
+		return sample.TakenAt.Compare(start)
+	})
+	return h.samples[index:]
+}
+
+// getBaseline returns the state before the failover for as long as customers recover from one.
+func (h *History) getBaseline() baseline {
+	if h.recovery != nil {
+		return h.recovery.before
+	}
+	// A low quantile keeps the queues that fences cause from becoming usual.
+	usual := summarizeSamples(h.samples, 0.25)
+	usual.rate = getRate(h.listRecentSamples(rateWindow), -1)
+	return usual
+}
+
+// summarizeSamples returns a quantile of each count of sessions.
+func summarizeSamples(samples []Sample, quantile float64) baseline {
+	var activeCounts []int
+	var waiterCounts []int
+	for _, sample := range samples {
+		activeCounts = append(activeCounts, sample.ActiveSessionCount)
+		waiterCounts = append(waiterCounts, sample.RowWaiterCount)
+	}
+	return baseline{activeSessionCount: getQuantile(activeCounts, quantile), rowWaiterCount: getQuantile(waiterCounts, quantile)}
+}
+
+// getQuantile returns the zero value if values is empty.
+func getQuantile[T cmp.Ordered](values []T, quantile float64) (value T) {
+	if len(values) == 0 {
+		return value
+	}
+	return slices.Sorted(slices.Values(values))[int(quantile*float64(len(values)-1))]
+}
+
+// appendBounded appends value, and keeps the last maxCount values.
+func appendBounded[T any](values []T, value T, maxCount int) []T {
+	return append(values[max(len(values)-maxCount+1, 0):], value)
+}

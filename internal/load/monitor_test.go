@@ -1,0 +1,52 @@
+package load
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/fence"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/primary"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+func TestFenceWaitsForAnUnusualQueueButNotForever(t *testing.T) {
+	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 0)`)
+	pool, err := primary.Connect(t.Context(), database.ServiceURL, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer pool.Close()
+	monitor := NewMonitor(pool, testLimits)
+	require.NoError(t, monitor.Observe(t.Context(), true))
+	assert.Empty(t, monitor.FindObstacle(Work{}))
+
+	const waiterCount = 10
+	var customers sync.WaitGroup
+	defer customers.Wait()
+	customerContext, stopCustomers := context.WithCancel(t.Context())
+	defer stopCustomers()
+	for range waiterCount + 1 {
+		connection := pgtest.Connect(t, database.AppURL)
+		customers.Go(func() { _, _ = connection.Exec(customerContext, `BEGIN; UPDATE accounts SET balance = balance + 1`) })
+	}
+	require.Eventually(t, func() bool {
+		sample, err := readSample(t.Context(), pool, false)
+		return err == nil && sample.RowWaiterCount == waiterCount
+	}, time.Minute, drainPollInterval)
+
+	runner := fence.NewRunner(fence.Options{Limits: fence.Limits{FenceTimeout: time.Minute, FenceShare: 1, TransactionTimeout: time.Minute}, Database: pool, Load: monitor})
+	defer runner.Close()
+	database.Exec(t, `ALTER DATABASE `+database.Name+` SET deadlock_timeout = '1h'`)
+	connection := pgtest.Connect(t, database.ServiceURL)
+	require.NoError(t, runner.RunStatement(t.Context(), connection, "testing", `SELECT`))
+	startedAt := time.Now()
+	require.NoError(t, runner.RunStatement(t.Context(), connection, "testing", `SELECT`))
+	assert.GreaterOrEqual(t, time.Since(startedAt), maxDrainWait)
+}
