@@ -52,6 +52,9 @@ func subtractRows(rows, subtrahend []Row) []Row {
 
 // listDifferentRows returns the rows that occur more often in one of before and after than in the other.
 func listDifferentRows(before, after []Row) []Row {
+	if isSameSlice(before, after) {
+		return nil
+	}
 	return append(subtractRows(before, after), subtractRows(after, before)...)
 }
 
@@ -152,8 +155,8 @@ func containsAll(columns, subset []*column) bool {
 	return !slices.ContainsFunc(subset, func(column *column) bool { return !slices.Contains(columns, column) })
 }
 
-func containsAny(columns, candidates []*column) bool {
-	return slices.ContainsFunc(candidates, func(column *column) bool { return slices.Contains(columns, column) })
+func containsAny[T comparable](elements, candidates []T) bool {
+	return slices.ContainsFunc(candidates, func(candidate T) bool { return slices.Contains(elements, candidate) })
 }
 
 func areCanonical(columns []*column) bool {

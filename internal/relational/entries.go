@@ -36,6 +36,7 @@ func (t *Tree) Scan(state *State, read ReadFunction) ([]Row, error) {
 func (t *Tree) Advance(before, after *State, tables map[uint32]TableChanges, listKeys func() []Row, read ReadFunction) (Update, error) {
 	after.kept = map[keeper][]Row{}
 	step := &transition{states: [2]*State{before, after}, reader: read, inputs: map[*Input]inputVersions{}, changes: map[operator]change{}}
+	step.readClock(t.rows)
 	step.readInputs(t.inputs, tables)
 	for _, part := range t.keepers {
 		after.kept[part] = part.advanceRows(step, before.kept[part])

@@ -1,15 +1,12 @@
 package relational
 
 import (
-	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // expression is SQL with references. Each element is a string of SQL, a *column,
-// a *subquery, a clockValue, or one of the markers impureCall and setCall.
+// a *subquery, a *clockValue, or one of the markers impureCall and setCall.
 type expression []any
 
 // impureCall marks a call of the named function, whose result may depend on more than its arguments.
@@ -74,7 +71,7 @@ func (e expression) getColumn() *column {
 
 // isPlain reports whether e is a function of its columns alone.
 func (e expression) isPlain() bool {
-	return len(listParts[*subquery](e)) == 0 && len(listParts[clockValue](e)) == 0
+	return len(listParts[*subquery](e)) == 0 && len(listParts[*clockValue](e)) == 0
 }
 
 func (e expression) format(state *State) string { return e.formatFor(state, outerRows{}) }
@@ -90,21 +87,13 @@ func (e expression) formatFor(state *State, rows outerRows) string {
 			text.WriteString("(" + part.name + ")")
 		case *subquery:
 			text.WriteString("(" + part.format(state, rows) + ")")
-		case clockValue:
-			text.WriteString("(" + part.format(state) + ")")
+		case *clockValue:
+			text.WriteString("(" + part.value.format(state) + ")")
+		case transactionTime:
+			text.WriteString(formatTransactionTime(state))
 		}
 	}
 	return text.String()
-}
-
-// clockValue is the transaction's start time, cast to the type that it names.
-type clockValue string
-
-func (c clockValue) format(state *State) string {
-	if state.isExecuting {
-		return "pg_catalog.now()::" + string(c)
-	}
-	return fmt.Sprintf("%s::pg_catalog.timestamptz::%s", syntax.QuoteLiteral(state.Now.UTC().Format("2006-01-02 15:04:05.999999Z07:00")), c)
 }
 
 // The keywords that precede a subquery.

@@ -13,6 +13,8 @@ import (
 const (
 	// maxOperatorCount limits a tree, in which views and common table expressions count once for each reference.
 	maxOperatorCount = 1000
+	// maxDriverCount limits the common table expressions that are tried as the driver of a statement.
+	maxDriverCount = 10
 	// maxValueKeyLength limits a key that is chosen among columns which identify nothing.
 	maxValueKeyLength = 3
 )
@@ -79,13 +81,12 @@ func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
 		}
 	}
 	statement := mustParse(analysis.SQL)
-	first, reads, rest := l.splitWrites(statement)
-	plan := (&scope{lowerer: l}).addCommonTables(reads, statement).lowerStatement(first)
+	plan, rest, err := l.lowerLargestPart(statement)
+	if err != nil {
+		return nil, err
+	}
 	markUsed(plan.inputs...)
 	tree = &Tree{analysis: analysis, plan: plan, followers: rest, rows: extend(plan.source, plan.subqueries.definitions)}
-	if plan.target != nil && !plan.isMerge && len(reads.GetCtes()) == 0 {
-		tree.prefix, tree.suffix, tree.targetAlias = splitAtCondition(first)
-	}
 	for _, source := range tree.listScans() {
 		if source.input.ScanCount == 0 {
 			tree.inputs = append(tree.inputs, source.input)
@@ -213,15 +214,12 @@ func (t *Tree) addKeepers(source, demand operator) {
 		if source.totals != nil {
 			t.keepers = append(t.keepers, source.totals)
 		}
-	case *stored:
-		if slices.Contains(t.keepers, keeper(source)) {
-			return
-		}
-		t.keepers = append(t.keepers, source)
-		top, isSort := source.child.(*sort)
-		if isSort {
-			source.topKey = top.child.chooseKey().columns
-			markUsed(source.topKey...)
-		}
+	case *top:
+		source.childKey = source.child.chooseKey().columns
+		markUsed(source.childKey...)
+	}
+	kept, isKept := source.(keptOperator)
+	if isKept && !slices.Contains(t.keepers, keeper(kept)) {
+		t.keepers = append(t.keepers, kept)
 	}
 }

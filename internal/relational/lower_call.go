@@ -60,7 +60,7 @@ func extractParts[T any](s *scope, inputs *layer, value expression) expression {
 }
 
 func (l *layer) makePlain(s *scope, value expression) expression {
-	return extractParts[clockValue](s, l, extractParts[*subquery](s, l, value))
+	return extractParts[*clockValue](s, l, extractParts[*subquery](s, l, value))
 }
 
 // block collects the aggregate and window calls of one SELECT.

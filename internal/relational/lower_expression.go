@@ -41,7 +41,9 @@ func (t *template) visit(message protoreflect.Message) {
 			return
 		}
 	}
+	firstValue := len(t.values)
 	visitChildren(message, t.visit)
+	t.mergeClockValues(node, firstValue)
 }
 
 // lowerNode returns the value of a node that refers to something, or else nil.
@@ -79,7 +81,7 @@ func (t *template) lowerNode(node *pg.Node) expression {
 func (t *template) lowerCall(call *pg.FuncCall) expression {
 	for _, function := range t.scope.lowerer.findFunctions(call) {
 		if function.isClock() {
-			return expression{clockValue("pg_catalog.timestamptz")}
+			return newClockValue("timestamptz")
 		}
 		if !t.scope.lowerer.isPure(function) {
 			t.markers = append(t.markers, impureCall(function.Name))
@@ -89,21 +91,6 @@ func (t *template) lowerCall(call *pg.FuncCall) expression {
 		}
 	}
 	return nil
-}
-
-func lowerValueFunction(function *pg.SQLValueFunction) expression {
-	typeNames := map[string]string{
-		"CURRENT_DATE": "date", "CURRENT_TIME": "timetz", "CURRENT_TIMESTAMP": "timestamptz", "LOCALTIME": "time", "LOCALTIMESTAMP": "timestamp",
-	}
-	keyword, hasPrecision := strings.CutSuffix(strings.TrimPrefix(function.Op.String(), "SVFOP_"), "_N")
-	switch {
-	case typeNames[keyword] == "":
-		return nil
-	case hasPrecision:
-		return expression{clockValue(fmt.Sprintf("pg_catalog.%s(%d)", typeNames[keyword], function.Typmod))}
-	default:
-		return expression{clockValue("pg_catalog." + typeNames[keyword])}
-	}
 }
 
 // split returns the expression for sql, the deparsed tree, or rejects it with err.

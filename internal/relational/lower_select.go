@@ -12,9 +12,10 @@ type queryPlan struct {
 	source operator
 	names  []string
 	values []expression
-	// The remaining fields are those of a sort.
-	order    expression
-	limit    expression
+	// order and limit are those of a sort.
+	order expression
+	limit expression
+	// rowLimit is the LIMIT if that is a constant without OFFSET or WITH TIES, or else 0.
 	rowLimit int
 }
 
@@ -23,14 +24,14 @@ func (q queryPlan) applyLimit() operator {
 	if len(q.limit) == 0 {
 		return q.source
 	}
-	return store(newSort(q.source, q.order, q.limit, q.rowLimit))
+	return newLimit(q.source, q.order, q.limit, q.rowLimit)
 }
 
 func (s *scope) lowerRelation(query *pg.SelectStmt) relationPlan {
 	lowered := s.lowerQuery(query)
 	source := lowered.applyLimit()
 	if len(lowered.limit) == 0 && len(lowered.order) > 0 {
-		source = newSort(source, lowered.order, nil, 0)
+		source = newSort(source, lowered.order, nil)
 	}
 	return s.lowerer.project(source, lowered.names, lowered.values)
 }

@@ -36,7 +36,12 @@ type statementPlan struct {
 	// target is the scan of the rows that an UPDATE, a DELETE or a MERGE writes.
 	target      *scan
 	isMerge     bool
+	isWrite     bool
 	isDivisible bool
+	// An UPDATE or a DELETE with one more condition on targetAlias is prefix, that condition, and suffix.
+	prefix      string
+	suffix      string
+	targetAlias string
 }
 
 // addOutput makes what value reads part of the source, and returns the value over the source.
@@ -111,15 +116,23 @@ func (s *scope) lowerSelectStatement(statement *pg.SelectStmt) *statementPlan {
 	}
 	plan.keySource = plan.source
 	plan.sql = slices.Concat(concatenate(parts...), expression{" FROM " + sourceName}, plan.addOutput(query.order), query.limit)
+	plan.returningSQL = plan.sql
 	plan.isDivisible = len(query.order) == 0 && !isOrdered(plan.source)
 	return plan
 }
 
 // isOrdered reports whether the order of source's rows can follow from an ORDER BY.
 func isOrdered(source operator) bool {
-	sorted, isSort := source.(*sort)
-	kept, isStored := source.(*stored)
-	return isSort && len(sorted.order) > 0 || isStored && kept.isOrdered || slices.ContainsFunc(source.getNode().children, isOrdered)
+	hasOrder := false
+	switch source := source.(type) {
+	case *sort:
+		hasOrder = len(source.order) > 0
+	case *top:
+		hasOrder = len(source.order) > 0
+	case *stored:
+		hasOrder = source.isOrdered
+	}
+	return hasOrder || slices.ContainsFunc(source.getNode().children, isOrdered)
 }
 
 func (s *scope) findWrittenTable(table *pg.RangeVar) *relation {
@@ -131,6 +144,7 @@ func (s *scope) findWrittenTable(table *pg.RangeVar) *relation {
 }
 
 func (p *statementPlan) setWriteSQL(node *pg.Node, sql expression) {
+	p.isWrite = true
 	p.sql = sql
 	p.returningSQL = sql
 	write, _ := syntax.Unwrap(node).(interface{ GetReturningList() []*pg.Node })

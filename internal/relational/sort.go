@@ -10,13 +10,11 @@ type sort struct {
 	order expression
 	// limit holds the LIMIT and OFFSET clauses, or is empty.
 	limit expression
-	// rowLimit is the LIMIT if that is a constant without OFFSET or WITH TIES, or else 0.
-	rowLimit int
 }
 
-func newSort(child operator, order, limit expression, rowLimit int) *sort {
+func newSort(child operator, order, limit expression) *sort {
 	markUsed(listDependencies(order, limit)...)
-	return &sort{node: newNode([]operator{child}, order, limit), child: child, order: order, limit: limit, rowLimit: rowLimit}
+	return &sort{node: newNode([]operator{child}, order, limit), child: child, order: order, limit: limit}
 }
 
 func (s *sort) listColumns() []*column        { return s.child.listColumns() }
@@ -40,39 +38,5 @@ func (s *sort) apply(state *State, rows selection) selection {
 	return rows.nest(state.listOutputNames(s), slices.Concat(s.order, s.limit).format(state))
 }
 
-// listAffectedRows is not called for a sort with a limit, which is the child of a *stored.
+// listAffectedRows is not called for a sort with a limit, which is part of a *top or the child of a *stored.
 func (s *sort) listAffectedRows(t *transition) change { return t.getChange(s.child) }
-
-// advanceTopRows returns the rows of a top-N after the transition, given those
-// before it and the key of the child. isKnown is false if a row may have left the
-// top N, because its successor is unknown.
-func (s *sort) advanceTopRows(t *transition, rows []Row, keyColumns []*column) (advanced []Row, isKnown bool) {
-	affected := t.getChange(s.child)
-	if s.rowLimit == 0 || affected.isTotal {
-		return nil, false
-	}
-	keys := t.readDistinctValues(affected, keyColumns)
-	if len(keys) == 0 {
-		return rows, true
-	}
-	after := t.states[1]
-	columns := listUsed(s.listColumns())
-	restrictions := restrictToKeys(keyColumns, keys)
-	previous := formatRows(columns, rows)
-	results := t.readAfter(
-		newQuery(previous.addRestrictions(after, restrictions), columns),
-		newQuery(s.child.restrict(after, restrictions), columns))
-	removed := subtractRows(results[0], results[1])
-	added := subtractRows(results[1], results[0])
-	if len(removed) > 0 && len(rows) == s.rowLimit {
-		return nil, false
-	}
-	candidates := append(subtractRows(rows, removed), added...)
-	if len(added) == 0 || len(s.order) == 0 {
-		return candidates[:min(s.rowLimit, len(candidates))], true
-	}
-	// Among ties, the rows that were chosen before stay.
-	numbered := formatRows(columns, candidates).nest([]string{"*", "pg_catalog.row_number() OVER () AS pgland_position"}, "")
-	top := numbered.nest(listNames(columns), s.order.format(after)+", pgland_position"+s.limit.format(after))
-	return t.readAfter(newQuery(top, columns))[0], true
-}

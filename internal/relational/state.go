@@ -16,6 +16,8 @@ type State struct {
 	Sources map[*Input]string
 	// MinTotalledRows is the size from which a group's sums and counts are kept and corrected.
 	MinTotalledRows int
+	// SpareCandidateCount is the number of rows that a top-N keeps beyond its limit.
+	SpareCandidateCount int
 
 	// kept is never modified after a transition, so copies of a State share it.
 	kept map[keeper][]Row

@@ -5,21 +5,28 @@ import (
 )
 
 // stored keeps the rows of its child in the [State]. It encloses each uncorrelated
-// subtree that cannot be computed for only some keys: a global aggregate, a top-N,
+// subtree that cannot be computed for only some keys: a global aggregate,
 // a subquery that is a parameter, or an opaque query. Operators above it read the
 // kept rows, and are affected only if those differ.
 type stored struct {
 	node
 	child operator
-	// topKey is the key of the rows from which child, a top-N, selects.
-	topKey []*column
 	// isOrdered is true if the order of the rows matters and does not follow from their values.
 	isOrdered bool
 }
 
+// keptOperator is an operator whose output a State has.
+type keptOperator interface {
+	operator
+	keeper
+	listKeptOutput(state *State) []Row
+}
+
+func (s *stored) listKeptOutput(state *State) []Row { return state.kept[s] }
+
 // store returns source with its rows kept, unless it is correlated.
 func store(source operator) operator {
-	_, isStored := source.(*stored)
+	_, isStored := source.(keptOperator)
 	if isStored || isCorrelated(source) {
 		return source
 	}
@@ -56,13 +63,6 @@ func (s *stored) computeRows(t *transition) []Row {
 }
 
 func (s *stored) advanceRows(t *transition, rows []Row) []Row {
-	top, isSort := s.child.(*sort)
-	if isSort {
-		advanced, isKnown := top.advanceTopRows(t, rows, s.topKey)
-		if isKnown {
-			return advanced
-		}
-	}
 	summary, isAggregate := s.child.(*aggregate)
 	if isAggregate && summary.totals != nil && t.hasKeptRowsChanged(summary.totals) {
 		return s.computeRows(t)

@@ -64,10 +64,11 @@ type inputVersions struct {
 // transition propagates changes of the inputs through a tree.
 type transition struct {
 	// states has the earlier and the later state.
-	states  [2]*State
-	reader  ReadFunction
-	inputs  map[*Input]inputVersions
-	changes map[operator]change
+	states             [2]*State
+	reader             ReadFunction
+	inputs             map[*Input]inputVersions
+	changes            map[operator]change
+	changedClockValues []*clockValue
 	// err is the first error. After it, every query returns no rows.
 	err error
 }
@@ -260,11 +261,11 @@ func (t *transition) listRowsWithAffectedSubqueries(outer operator, expressions 
 
 // hasChangedParameter reports whether the clock or an uncorrelated subquery in expressions differs between the states.
 func (t *transition) hasChangedParameter(expressions ...expression) bool {
-	if len(listParts[clockValue](expressions...)) > 0 && !t.states[0].Now.Equal(t.states[1].Now) {
+	if containsAny(t.changedClockValues, listParts[*clockValue](expressions...)) {
 		return true
 	}
 	return slices.ContainsFunc(listParts[*subquery](expressions...), func(subquery *subquery) bool {
-		plan, isStored := subquery.plan.(*stored)
+		plan, isStored := subquery.plan.(keptOperator)
 		if !isStored {
 			return false
 		}
@@ -272,7 +273,7 @@ func (t *transition) hasChangedParameter(expressions ...expression) bool {
 		encodeOutputs := func(row Row) string {
 			return Row(mapSlice(subquery.outputs, func(output *column) *string { return row[slices.Index(columns, output)] })).Encode()
 		}
-		return !slices.Equal(mapSlice(t.states[0].kept[plan], encodeOutputs), mapSlice(t.states[1].kept[plan], encodeOutputs))
+		return !slices.Equal(mapSlice(plan.listKeptOutput(t.states[0]), encodeOutputs), mapSlice(plan.listKeptOutput(t.states[1]), encodeOutputs))
 	})
 }
 

@@ -19,10 +19,6 @@ type Tree struct {
 	key     []*column
 	inputs  []*Input
 	keepers []keeper
-	// An UPDATE or a DELETE with one more condition on targetAlias is prefix, that condition, and suffix.
-	prefix      string
-	suffix      string
-	targetAlias string
 }
 
 // Keys selects keys of a tree.
@@ -37,6 +33,16 @@ type Keys struct {
 // ListInputs returns the relations that the statement's own text reads. It omits what is
 // read by triggers, constraints, defaults, ON CONFLICT and functions in output values.
 func (t *Tree) ListInputs() []*Input { return t.inputs }
+
+// ListUntrackedOIDs returns the tables that the statement's text reads outside the tree,
+// as the UPDATE does in "WITH added AS (INSERT ... RETURNING ...) UPDATE ... FROM added".
+// Restrict is exact for such a statement too, but its entries say nothing about those reads.
+func (t *Tree) ListUntrackedOIDs() []uint32 {
+	if t.followers == nil {
+		return nil
+	}
+	return t.followers.tableOIDs
+}
 
 // GetTarget returns the input whose unique key, [Input.KeyColumns], is the tree's key, or nil.
 func (t *Tree) GetTarget() *Input {
@@ -57,14 +63,10 @@ func (t *Tree) IsDivisible() bool {
 }
 
 // IsWrite reports whether the statement writes rows.
-func (t *Tree) IsWrite() bool { return t.plan.returningSQL != nil }
+func (t *Tree) IsWrite() bool { return t.plan.isWrite || t.followers != nil }
 
 // DependsOnClock reports whether now() affects anything but the output values.
-func (t *Tree) DependsOnClock() bool {
-	return slices.ContainsFunc(listOperators(t.rows), func(source operator) bool {
-		return len(listParts[clockValue](source.listExpressions()...)) > 0
-	})
-}
+func (t *Tree) DependsOnClock() bool { return len(listClockValues(t.rows)) > 0 }
 
 // GetPreparation returns a statement that must run once before the SQL of
 // [Tree.Restrict] or [Tree.FormatExecution], or "". CREATE TABLE AS becomes such a
@@ -104,8 +106,8 @@ func (t *Tree) Restrict(state State, keys Keys) string {
 	state.isExecuting = true
 	var commonTables []string
 	var sql string
-	if t.prefix != "" && len(state.Sources) == 0 && len(state.kept) == 0 && (keys.IsComplement || !t.rows.getNode().hasGroups) {
-		sql = t.prefix + t.formatTargetCondition(&state, keys) + t.suffix
+	if t.plan.prefix != "" && len(state.Sources) == 0 && len(state.kept) == 0 && (keys.IsComplement || !t.rows.getNode().hasGroups) {
+		sql = t.plan.prefix + t.formatTargetCondition(&state, keys) + t.plan.suffix
 	} else {
 		commonTables = []string{t.formatSource(&state, keys)}
 		sql = t.plan.sql.format(&state)
@@ -123,7 +125,7 @@ func (t *Tree) Restrict(state State, keys Keys) string {
 func (t *Tree) formatTargetCondition(state *State, keys Keys) string {
 	onTarget := t.listRestrictions(keys)[0]
 	for index, term := range onTarget.terms {
-		onTarget.terms[index].value = readFromTarget(t.plan.target, t.targetAlias, term.value)
+		onTarget.terms[index].value = readFromTarget(t.plan.target, t.plan.targetAlias, term.value)
 	}
 	switch {
 	case !keys.IsComplement:

@@ -25,6 +25,9 @@ func describeTree(tree *relational.Tree) string {
 	for _, input := range tree.ListInputs() {
 		description += fmt.Sprintf("%s %s%v; ", input.Kind, input.Name, input.ReadColumns)
 	}
+	if len(tree.ListUntrackedOIDs()) > 0 {
+		description += "untracked; "
+	}
 	if tree.GetTarget() != nil {
 		description += "by " + tree.GetTarget().Name + "; "
 	}
@@ -41,16 +44,17 @@ func TestTreeProperties(t *testing.T) {
 	connection := connectToAccounts(t)
 	const bothImages = "new_image public.accounts[id]; old_image public.accounts"
 	for sql, expected := range map[string]string{
-		`UPDATE accounts SET balance = balance + 1, updated_at = now()`:                                        "table public.accounts[id]; by public.accounts; divisible; ",
-		`DELETE FROM accounts WHERE updated_at < current_date`:                                                 "table public.accounts[id updated_at]; by public.accounts; divisible; clock; ",
-		`INSERT INTO ledger (account_id) SELECT id FROM accounts ORDER BY balance`:                             "table public.accounts[id balance]; by public.accounts; ",
-		`SELECT sum(amount) FROM ledger GROUP BY account_id`:                                                   "table public.ledger[id account_id amount]; divisible; ",
-		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT balance FROM d`:       "table public.accounts[id]; by public.accounts; divisible; ",
-		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT count(*) FROM d`:      "table public.accounts[id]; by public.accounts; ",
-		`SELECT FROM pgland_new.accounts JOIN pgland_old.accounts USING (id)`:                                  bothImages + "[id]; by public.accounts; divisible; by image; ",
-		`SELECT FROM pgland_new.accounts n WHERE NOT EXISTS (SELECT FROM pgland_old.accounts WHERE id = n.id)`: bothImages + "[id]; by public.accounts; divisible; by image; ",
-		`SELECT FROM pgland_new.accounts WHERE id IN (SELECT balance FROM pgland_old.accounts)`:                bothImages + "[balance]; by public.accounts; divisible; ",
-		`SELECT max(balance) FROM pgland_new.public.accounts`:                                                  "new_image public.accounts[balance]; divisible; ",
+		`UPDATE accounts SET balance = balance + 1, updated_at = now()`:                                               "table public.accounts[id]; by public.accounts; divisible; ",
+		`DELETE FROM accounts WHERE updated_at < current_date`:                                                        "table public.accounts[id updated_at]; by public.accounts; divisible; clock; ",
+		`INSERT INTO ledger (account_id) SELECT id FROM accounts ORDER BY balance`:                                    "table public.accounts[id balance]; by public.accounts; ",
+		`SELECT sum(amount) FROM ledger GROUP BY account_id`:                                                          "table public.ledger[id account_id amount]; divisible; ",
+		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT balance FROM d`:              "table public.accounts[id]; by public.accounts; divisible; ",
+		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT count(*) FROM d`:             "table public.accounts[id]; by public.accounts; ",
+		`SELECT FROM pgland_new.accounts JOIN pgland_old.accounts USING (id)`:                                         bothImages + "[id]; by public.accounts; divisible; by image; ",
+		`SELECT FROM pgland_new.accounts n WHERE NOT EXISTS (SELECT FROM pgland_old.accounts WHERE id = n.id)`:        bothImages + "[id]; by public.accounts; divisible; by image; ",
+		`SELECT FROM pgland_new.accounts WHERE id IN (SELECT balance FROM pgland_old.accounts)`:                       bothImages + "[balance]; by public.accounts; divisible; ",
+		`WITH d AS (DELETE FROM ledger RETURNING *) UPDATE accounts a SET balance = 0 FROM d WHERE account_id = a.id`: "table public.ledger[id]; untracked; by public.ledger; ",
+		`SELECT max(balance) FROM pgland_new.public.accounts`:                                                         "new_image public.accounts[balance]; divisible; ",
 	} {
 		analysis, err := relational.Analyze(t.Context(), connection, sql)
 		require.NoError(t, err, sql)

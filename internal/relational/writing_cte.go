@@ -1,8 +1,8 @@
 package relational
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -10,42 +10,83 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-// followers is the rest of a statement whose first write is in a common table
-// expression. The followers read only what that write returns.
+// followers is the rest of a statement of which only one common table expression, the
+// driver, is lowered. They run as they are written, on what the driver returns.
 type followers struct {
-	// declaration is the name and the column names of the first write.
+	// declaration is the name and the column names of the driver.
 	declaration string
 	name        string
-	// commonTables has the later writes, as "name AS (statement)".
+	// commonTables has the later ones, as "name AS (statement)".
 	commonTables []string
 	main         string
 	isMainQuery  bool
 	// isRowwise is true if the followers treat each returned row on its own.
 	isRowwise bool
+	// tableOIDs lists the permanent tables that the followers read.
+	tableOIDs []uint32
 }
 
-// splitWrites returns the first write of statement with the read-only common table
-// expressions before it, and its followers. It returns statement and nil if no
-// common table expression writes.
-func (l *lowerer) splitWrites(statement *pg.Node) (first *pg.Node, reads *pg.WithClause, rest *followers) {
+// lowerLargestPart lowers a whole statement. If that fails for a statement that writes,
+// it lowers the last common table expression that can be the driver.
+func (l *lowerer) lowerLargestPart(statement *pg.Node) (*statementPlan, *followers, error) {
 	main := proto.CloneOf(statement)
 	clause := removeWithClause(main)
-	index := slices.IndexFunc(clause.GetCtes(), func(node *pg.Node) bool { return node.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil })
-	if index < 0 {
-		return statement, nil, nil
+	lastIndex := slices.IndexFunc(clause.GetCtes(), func(node *pg.Node) bool { return node.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil })
+	var firstError error
+	if lastIndex < 0 {
+		plan, err := l.lowerPart(nil, statement, statement)
+		if err == nil || main.GetSelectStmt() != nil {
+			return plan, nil, err
+		}
+		firstError = err
+		lastIndex = len(clause.GetCtes()) - 1
 	}
-	write := clause.Ctes[index].GetCommonTableExpr()
+	for index := min(lastIndex, maxDriverCount); index >= 0; index-- {
+		earlier := &pg.WithClause{Ctes: clause.Ctes[:index], Recursive: clause.Recursive}
+		plan, planError := l.lowerPart(earlier, clause.Ctes[index].GetCommonTableExpr().Ctequery, statement)
+		rest, restError := l.newFollowers(earlier.Ctes, clause.Ctes[index:], main)
+		if planError == nil && restError == nil {
+			return plan, rest, nil
+		}
+		firstError = cmp.Or(firstError, planError, restError)
+	}
+	return nil, nil, firstError
+}
+
+// lowerPart lowers part of statement, which sees the common table expressions in earlier.
+func (l *lowerer) lowerPart(earlier *pg.WithClause, part, statement *pg.Node) (plan *statementPlan, err error) {
+	defer catchRejection(&err)
+	if earlier.GetRecursive() {
+		reject("WITH RECURSIVE beside a writing common table expression")
+	}
+	plan = (&scope{lowerer: l}).addCommonTables(earlier, statement).lowerStatement(part)
+	if plan.target != nil && !plan.isMerge && len(earlier.GetCtes()) == 0 {
+		plan.prefix, plan.suffix, plan.targetAlias = splitAtCondition(part)
+	}
+	return plan, nil
+}
+
+// newFollowers describes main and the elements of commonTables after the first, which is the driver.
+func (l *lowerer) newFollowers(earlier, commonTables []*pg.Node, main *pg.Node) (rest *followers, err error) {
+	defer catchRejection(&err)
+	for _, node := range earlier {
+		name := node.GetCommonTableExpr().Ctename
+		if countReferences(commonTables[1:], name)+countReferences(main, name) > 0 {
+			reject("several writes that read the common table expression %s", name)
+		}
+	}
+	driver := commonTables[0].GetCommonTableExpr()
 	rest = &followers{
-		declaration: formatDeclaration(write), name: syntax.QuoteIdentifier(write.Ctename), isMainQuery: main.GetSelectStmt() != nil, isRowwise: true,
+		declaration: formatDeclaration(driver), name: syntax.QuoteIdentifier(driver.Ctename), isMainQuery: main.GetSelectStmt() != nil, isRowwise: true,
 	}
-	readable := []string{write.Ctename}
-	for _, node := range clause.Ctes[index+1:] {
+	readable := []string{driver.Ctename}
+	for _, node := range commonTables[1:] {
 		table := node.GetCommonTableExpr()
 		rest.commonTables = append(rest.commonTables, formatDeclaration(table)+" AS ("+l.addFollower(rest, table.Ctequery, readable)+")")
 		readable = append(readable, table.Ctename)
 	}
 	rest.main = l.addFollower(rest, main, readable)
-	return write.Ctequery, &pg.WithClause{Ctes: clause.Ctes[:index], Recursive: clause.Recursive}, rest
+	return rest, nil
 }
 
 func formatDeclaration(table *pg.CommonTableExpr) string {
@@ -56,7 +97,7 @@ func formatDeclaration(table *pg.CommonTableExpr) string {
 	return declaration
 }
 
-// addFollower returns the SQL of statement, which may read only the relations named in readable.
+// addFollower returns the SQL of statement, which may read tables and the common table expressions named in readable.
 func (l *lowerer) addFollower(rest *followers, statement *pg.Node, readable []string) string {
 	insert := statement.GetInsertStmt()
 	if insert != nil {
@@ -72,7 +113,7 @@ func (l *lowerer) addFollower(rest *followers, statement *pg.Node, readable []st
 			}
 			readCount++
 			if node.Schemaname != "" || !slices.Contains(readable, node.Relname) {
-				reject("a statement that reads %s beside a writing common table expression", node.Relname)
+				rest.addTable(l.analysis.findRelation(node), node.Relname)
 			}
 		case *pg.FuncCall:
 			combinesRows = combinesRows || node.Over != nil || l.isAggregate(node)
@@ -87,5 +128,15 @@ func (l *lowerer) addFollower(rest *followers, statement *pg.Node, readable []st
 		return true
 	})
 	rest.isRowwise = rest.isRowwise && readCount == 1 && !combinesRows
-	return strings.TrimSpace((&template{}).split(DeparseStatement(statement)).format(nil))
+	return (&template{}).split(DeparseStatement(statement)).format(nil)
+}
+
+func (f *followers) addTable(table *relation, name string) {
+	if table == nil || table.Definition != "" || table.Obstacle != "" || table.HasRules {
+		reject("a statement that reads %s beside a writing common table expression", name)
+	}
+	f.isRowwise = false
+	if table.Kind == InputTable && !slices.Contains(f.tableOIDs, table.OID) {
+		f.tableOIDs = append(f.tableOIDs, table.OID)
+	}
 }

@@ -41,6 +41,8 @@ func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 		`SELECT id FROM ledger WHERE account_id NOT IN (SELECT id FROM accounts)`,
 		`SELECT l.id FROM ledger l LEFT JOIN accounts a ON a.id = l.account_id WHERE a.id IS NULL`,
 		`SELECT id FROM ledger ORDER BY amount, id LIMIT 5`,
+		`SELECT id FROM accounts ORDER BY balance DESC, id LIMIT 10`,
+		`SELECT id, created_at < date_trunc('century', now()) FROM accounts WHERE balance < 0`,
 		`UPDATE accounts a SET balance = s.total FROM sums s WHERE s.account_id = a.id AND a.balance <> s.total`,
 		`DELETE FROM accounts WHERE id NOT IN (SELECT min(id) FROM accounts GROUP BY lower(email))`,
 		`DELETE FROM accounts WHERE id IN (SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY lower(email) ORDER BY id) n FROM accounts) x WHERE n > 1)`,

@@ -8,8 +8,11 @@ import (
 	"github.com/pgland/pgland/internal/relational"
 )
 
-// defaultMinTotalledRows is about the size of a group that can be read in 1 ms.
-const defaultMinTotalledRows = 1000
+const (
+	// defaultMinTotalledRows is about the size of a group that can be read in 1 ms.
+	defaultMinTotalledRows     = 1000
+	defaultSpareCandidateCount = 100
+)
 
 // Locals has copies of the temporary tables and row images that a view reads.
 type Locals map[*relational.Input][]relational.Row
@@ -36,7 +39,9 @@ type View struct {
 // NewView returns a view that has not been scanned. Its local inputs are empty,
 // and now is its value of now().
 func NewView(tree *relational.Tree, now time.Time) *View {
-	view := &View{tree: tree, state: relational.State{Now: now, Locals: Locals{}, MinTotalledRows: defaultMinTotalledRows}}
+	view := &View{tree: tree, state: relational.State{
+		Now: now, Locals: Locals{}, MinTotalledRows: defaultMinTotalledRows, SpareCandidateCount: defaultSpareCandidateCount,
+	}}
 	for _, input := range tree.ListInputs() {
 		if input.Kind != relational.InputTable {
 			view.state.Locals[input] = nil

@@ -65,6 +65,11 @@ INSERT INTO plain SELECT id, a, b FROM partitioned ON CONFLICT (id) DO UPDATE SE
 WITH moved AS (DELETE FROM plain WHERE a < 2 RETURNING *) INSERT INTO sink SELECT * FROM moved;
 WITH chosen AS (SELECT a FROM keyless), changed AS (UPDATE plain SET b = 9 WHERE id IN (TABLE chosen) RETURNING id, a),
   logged AS (INSERT INTO sink SELECT id, a, 0 FROM changed RETURNING 1) SELECT count(*) FROM logged;
+WITH added AS (INSERT INTO sink SELECT * FROM keyless WHERE b > 1 RETURNING a, b)
+  UPDATE plain p SET b = p.b + s.total FROM (SELECT a, sum(b) total FROM added GROUP BY a) s WHERE s.a = p.id;
+WITH owed AS (SELECT a, sum(b) total FROM composite GROUP BY a), added AS (INSERT INTO sink SELECT 0, a, total FROM owed)
+  UPDATE plain p SET b = total FROM owed WHERE owed.a = p.id;
+WITH drawn AS (SELECT id, random() AS fraction FROM plain WHERE a > 0) INSERT INTO sink SELECT id, floor(fraction), fraction - fraction FROM drawn;
 MERGE INTO plain p USING (SELECT a, sum(b) total FROM composite GROUP BY a) s ON p.id = s.a
   WHEN MATCHED AND p.b > 2 THEN DELETE WHEN MATCHED THEN UPDATE SET b = p.b + s.total WHEN NOT MATCHED THEN INSERT VALUES (s.a, 0, s.total);
 CREATE TEMPORARY TABLE sink (x, y) ON COMMIT DROP AS SELECT id, max(id) OVER (PARTITION BY a), b FROM plain;

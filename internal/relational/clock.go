@@ -1,0 +1,81 @@
+package relational
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// transactionTime is now(). It occurs only inside a *clockValue.
+type transactionTime struct{}
+
+func formatTransactionTime(state *State) string {
+	if state.isExecuting {
+		return "pg_catalog.now()"
+	}
+	return syntax.QuoteLiteral(state.Now.UTC().Format("2006-01-02 15:04:05.999999Z07:00")) + "::pg_catalog.timestamptz"
+}
+
+// clockValue is a largest expression that depends only on the transaction's time.
+// One such as date_trunc('month', now()) is usually the same on a branch and in the landing.
+type clockValue struct{ value expression }
+
+func newClockValue(typeName string) expression {
+	return expression{&clockValue{expression{transactionTime{}, "::pg_catalog." + typeName}}}
+}
+
+// lowerValueFunction returns the value of CURRENT_DATE and its relatives, and nil for others such as CURRENT_USER.
+func lowerValueFunction(function *pg.SQLValueFunction) expression {
+	typeNames := map[string]string{
+		"CURRENT_DATE": "date", "CURRENT_TIME": "timetz", "CURRENT_TIMESTAMP": "timestamptz", "LOCALTIME": "time", "LOCALTIMESTAMP": "timestamp",
+	}
+	keyword, hasPrecision := strings.CutSuffix(strings.TrimPrefix(function.Op.String(), "SVFOP_"), "_N")
+	switch {
+	case typeNames[keyword] == "":
+		return nil
+	case hasPrecision:
+		return newClockValue(fmt.Sprintf("%s(%d)", typeNames[keyword], function.Typmod))
+	default:
+		return newClockValue(typeNames[keyword])
+	}
+}
+
+// mergeClockValues replaces node by one clock value if it is a call, a cast or an
+// operation whose references, those of t from firstValue on, are all clock values.
+func (t *template) mergeClockValues(node *pg.Node, firstValue int) {
+	references := slices.Concat(t.values[firstValue:]...)
+	isOperation := node.GetFuncCall() != nil || node.GetTypeCast() != nil || node.GetAExpr() != nil
+	// With t.convert, column references can remain in node.
+	if t.convert != nil || !isOperation || len(references) == 0 || len(listParts[*clockValue](references)) < len(references) {
+		return
+	}
+	merged := t.split(DeparseExpression(node))
+	if len(listParts[string](merged))+len(listParts[*clockValue](merged)) == len(merged) {
+		node.Node = t.newParameter(expression{&clockValue{merged}}).Node
+	}
+}
+
+// readClock fills t.changedClockValues for the operators below root, in at most one round trip.
+func (t *transition) readClock(root operator) {
+	if t.states[0].Now.Equal(t.states[1].Now) {
+		return
+	}
+	values := listClockValues(root)
+	queries := mapSlice(values, func(clock *clockValue) Query {
+		return Query{SQL: fmt.Sprintf(`SELECT WHERE ROW(%s)::pg_catalog.text OPERATOR(pg_catalog.<>) ROW(%s)::pg_catalog.text COLLATE pg_catalog."C"`,
+			clock.value.format(t.states[0]), clock.value.format(t.states[1]))}
+	})
+	for index, rows := range t.readAfter(queries...) {
+		if len(rows) > 0 {
+			t.changedClockValues = append(t.changedClockValues, values[index])
+		}
+	}
+}
+
+func listClockValues(root operator) []*clockValue {
+	return listParts[*clockValue](slices.Concat(mapSlice(listOperators(root), operator.listExpressions)...)...)
+}

@@ -1,0 +1,76 @@
+package repair
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/relational"
+)
+
+// A customer's transaction commits after the execution has taken its snapshot, while it waits for a row.
+func TestCommitDuringExecutionIsStaleOnlyIfItChangesTheResult(t *testing.T) {
+	t.Parallel()
+	const (
+		credit     = `UPDATE accounts a SET balance = balance + r.rate FROM rates r WHERE r.tier = a.tier AND a.balance > 0`
+		bySubquery = `UPDATE accounts a SET balance = balance + (SELECT rate FROM rates r WHERE r.tier = a.tier)`
+		merge      = `MERGE INTO accounts a USING rates r ON r.tier = a.tier WHEN MATCHED THEN UPDATE SET balance = balance + r.rate`
+		deposit    = `UPDATE accounts SET balance = 200`
+		reinsert   = `DELETE FROM accounts; INSERT INTO accounts VALUES (1, 1, 100)`
+	)
+	for name, testCase := range map[string]struct {
+		sql         string
+		customerSQL string
+		isStale     bool
+	}{
+		"relative update":          {credit, deposit, false},
+		"relative merge":           {merge, deposit, false},
+		"relative subquery":        {bySubquery, deposit, false},
+		"row stops qualifying":     {credit, `UPDATE accounts SET balance = 0`, true},
+		"row joins another":        {credit, `UPDATE accounts SET tier = 2`, true},
+		"subquery finds another":   {bySubquery, `UPDATE accounts SET tier = 2`, true},
+		"joined value changes":     {credit, deposit + `; UPDATE rates SET rate = 7`, true},
+		"row is replaced":          {credit, reinsert, true},
+		"row is replaced in merge": {merge, reinsert, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database := pgtest.NewDatabase(t)
+			database.Exec(t, `
+				CREATE TABLE accounts (id int PRIMARY KEY, tier int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+				CREATE TABLE rates (tier int PRIMARY KEY, rate int); INSERT INTO rates VALUES (1, 5), (2, 6)`)
+			landing := database.Connect(t)
+			customer := database.Connect(t)
+			analysis, err := relational.Analyze(t.Context(), landing, testCase.sql)
+			require.NoError(t, err)
+			view := NewView(lowerStored(t, analysis), time.Now())
+			require.NoError(t, view.Scan(t.Context(), NewSessionReader(customer)))
+
+			pgtest.Execute(t, customer, "BEGIN; "+testCase.customerSQL)
+			pgtest.Execute(t, landing, "BEGIN")
+			isWaitingQuery := fmt.Sprintf("SELECT pg_blocking_pids(%d) <> '{}'", landing.PgConn().PID())
+			var executed Result
+			finished := make(chan error, 1)
+			go func() {
+				rows, _ := landing.Query(t.Context(), view.FormatExecution(view.ListKeys()))
+				entries, err := CollectRows(rows)
+				executed.Add(entries)
+				finished <- err
+			}()
+			pgtest.WaitUntilTrue(t, customer, isWaitingQuery)
+			pgtest.Execute(t, customer, "COMMIT")
+			require.NoError(t, pgtest.ReceiveValue(t, finished))
+
+			require.NoError(t, view.Scan(t.Context(), NewSessionReader(customer)))
+			missing, stale := view.Compare(executed)
+			require.Empty(t, missing)
+			require.Equal(t, testCase.isStale, len(stale) > 0)
+			if !testCase.isStale {
+				require.Equal(t, 205, pgtest.QueryValue[int](t, landing, "SELECT balance FROM accounts"))
+			}
+		})
+	}
+}
