@@ -11,6 +11,9 @@ const (
 	probeInterval = 25 * time.Millisecond
 	// probeWindow is the number of probes whose median is a level.
 	probeWindow = 9
+	// lastingDelayDivisor lowers MaxCommitDelay for the median. A lasting delay exhausts a
+	// pool of connections, whose clients then queue where no sample sees them.
+	lastingDelayDivisor = 3
 	// Bulk work stops while the majority's flush is further behind than maxFlushLagBytes,
 	// and slows down while a replay is behind by maxReplayLagBytes.
 	maxFlushLagBytes  = 64 << 20
@@ -133,7 +136,7 @@ func (c *paceControl) findSlowCause(current probe) string {
 	walMegabytes := (float64(current.Quorum.FlushLSN) - float64(first.Quorum.FlushLSN)) / 1e6
 	isBehind := c.backlog.isBehind(current.Sample, c.concurrency <= slowConcurrency)
 	switch {
-	case current.commitLatency > c.getLatencyLimit():
+	case current.commitLatency > c.getLatencyLimit(), getQuantile(c.latencies, 0.5) > c.usualLatency+c.limits.MaxCommitDelay/lastingDelayDivisor:
 		return "commit latency"
 	case c.usual.isQueueing(Sample{ActiveSessionCount: level.activeSessionCount, RowWaiterCount: level.rowWaiterCount}):
 		return "customers' latency"

@@ -57,6 +57,10 @@ func (p *Pacer) Stop() {
 // GetPace returns the current pace.
 func (p *Pacer) GetPace() Pace { return *p.pace.Load() }
 
+// GetUnpacedConcurrency returns the number of processes for work that cannot pause, such
+// as an index build. It is half of what paced work has reached.
+func (p *Pacer) GetUnpacedConcurrency() int { return max(int(p.GetPace().Concurrency/2), 1) }
+
 // Wait returns when a session whose last batch took elapsed may start the next. elapsed
 // is 0 before its first.
 func (p *Pacer) Wait(ctx context.Context, elapsed time.Duration) error {

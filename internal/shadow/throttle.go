@@ -61,6 +61,8 @@ func (t *throttle) wait(ctx context.Context, rowCount int, elapsed time.Duration
 	return t.job.space.getRefusal()
 }
 
+func (t *throttle) countBuildProcesses() int { return t.pacer.GetUnpacedConcurrency() }
+
 func (t *throttle) run(ctx context.Context) {
 	reportedAt := time.Now()
 	polledAt := time.Now()
