@@ -70,14 +70,18 @@ func (c *Client) Forget(ctx context.Context, id string) (*model.Proposal, error)
 	return c.callProposal(ctx, id, request{method: http.MethodPost, path: "/forget"})
 }
 
-// callProposal sends a request whose path is relative to the proposal's.
 func (c *Client) callProposal(ctx context.Context, id string, request request) (*model.Proposal, error) {
+	return callOnProposal[model.Proposal](ctx, c, id, request)
+}
+
+// callOnProposal sends a request whose path is relative to the proposal's.
+func callOnProposal[Response any](ctx context.Context, c *Client, id string, request request) (*Response, error) {
 	if strings.Trim(id, ".") == "" { // Such a path would address the collection.
 		return nil, &Error{Problem: model.Problem{Code: model.ErrorNotFound, Detail: describeMissingProposal(id)}}
 	}
 	request.path = proposalsPath + "/" + url.PathEscape(id) + request.path
-	proposal, err := call[model.Proposal](ctx, c, request)
-	return proposal, updateError(err, func(failure *Error) {
+	response, err := call[Response](ctx, c, request)
+	return response, updateError(err, func(failure *Error) {
 		failure.ProposalID = id
 		if failure.Code == model.ErrorNotFound {
 			failure.Detail = describeMissingProposal(id)

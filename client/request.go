@@ -156,6 +156,10 @@ func (c *Client) exchangeMessages(ctx context.Context, server *url.URL, request 
 		if err != nil {
 			return nil, err
 		}
+		if file, isRaw := response.(*[]byte); isRaw {
+			*file = body
+			return nil, nil
+		}
 		return nil, json.Unmarshal(body, response)
 	}
 	isServerError := status >= http.StatusInternalServerError

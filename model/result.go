@@ -14,6 +14,16 @@ type Result struct {
 	Checks               []CheckResult  `json:"checks"`
 	Effects              []EffectResult `json:"effects"`
 	DurationMilliseconds float64        `json:"duration_ms"`
+	// HasAllRows is true if every written row was stored, for review and for undo.
+	HasAllRows bool `json:"has_all_rows,omitempty"`
+}
+
+// CountWrites returns the number of row writes to all tables.
+func (r *Result) CountWrites() (count int64) {
+	for _, table := range r.Tables {
+		count += table.Inserted + table.Updated + table.Deleted
+	}
+	return count
 }
 
 // TableResult counts the row writes to one table, including those of triggers

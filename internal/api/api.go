@@ -111,6 +111,8 @@ type API struct {
 	metrics *metrics
 	// writeSlots admits maxConcurrentWrites requests that change something.
 	writeSlots *semaphore.Weighted
+	// rowLogSlots admits maxRowLogReaders requests.
+	rowLogSlots *semaphore.Weighted
 	// availability holds either a backend or the reason why there is none.
 	availability atomic.Pointer[availability]
 	// draining ends when the server starts to shut down.
@@ -126,6 +128,7 @@ type availability struct {
 // New returns an API without a backend.
 func New(options Options) *API {
 	api := &API{options: options, mux: http.NewServeMux(), metrics: newMetrics(options.Registry), writeSlots: semaphore.NewWeighted(maxConcurrentWrites)}
+	api.rowLogSlots = semaphore.NewWeighted(maxRowLogReaders)
 	api.draining, api.startDraining = context.WithCancel(context.Background())
 	api.SetUnavailable(errors.New("the server is starting"))
 
@@ -139,6 +142,7 @@ func New(options Options) *API {
 
 	api.addProposalOperations()
 	api.addReviewOperations()
+	api.addRowOperations()
 	api.addBranchOperations()
 	api.addDeliveryOperations()
 	api.addStatusOperation()

@@ -55,11 +55,21 @@ func getScope(operation *huma.Operation) auth.Scope {
 	return auth.ScopeSubmit
 }
 
-// addOperation registers an operation that requires a token.
-func addOperation[Input, Body any](a *API, operation huma.Operation, handle func(context.Context, *call, *Input) (*Body, error)) {
+type handler[Input, Output any] = func(context.Context, *call, *Input) (*Output, error)
+
+// addOperation registers an operation that requires a token and answers with JSON.
+func addOperation[Input, Body any](a *API, operation huma.Operation, handle handler[Input, Body]) {
+	addRawOperation(a, operation, func(ctx context.Context, current *call, input *Input) (*output[Body], error) {
+		body, err := handle(ctx, current, input)
+		return &output[Body]{Body: body}, err
+	})
+}
+
+// addRawOperation is addOperation for a handler that returns the whole response.
+func addRawOperation[Input, Output any](a *API, operation huma.Operation, handle handler[Input, Output]) {
 	operation.Security = []map[string][]string{{securitySchemeName: {}}}
 	operation.Middlewares = huma.Middlewares{a.serveCall}
-	huma.Register(a.huma, operation, func(ctx context.Context, input *Input) (*output[Body], error) {
+	huma.Register(a.huma, operation, func(ctx context.Context, input *Input) (*Output, error) {
 		timeout := a.options.Config.DatabaseTimeout.Duration()
 		if waiting, ok := any(input).(waitingInput); ok {
 			timeout += waiting.getWait()
@@ -74,11 +84,12 @@ func addOperation[Input, Body any](a *API, operation huma.Operation, handle func
 			}
 			defer a.writeSlots.Release(1)
 		}
-		var body *Body
-		if body, current.err = handle(ctx, current, input); current.err != nil {
+		var response *Output
+		response, current.err = handle(ctx, current, input)
+		if current.err != nil {
 			return nil, convertError(current.err)
 		}
-		return &output[Body]{Body: body}, nil
+		return response, nil
 	})
 }
 

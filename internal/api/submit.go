@@ -14,6 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/store"
+	"github.com/pgland/pgland/internal/undo"
 	"github.com/pgland/pgland/model"
 )
 
@@ -111,7 +112,7 @@ func (a *API) checkDestinations(file *proposal.File) error {
 	return nil
 }
 
-// isGeneratedFromRows recognizes the assertions of a recorded branch.
+// isGeneratedFromRows recognizes an undo, and the assertions of a recorded branch.
 func isGeneratedFromRows(source string) bool {
-	return strings.Contains(source, "pgland.assert_")
+	return undo.IsUndoFile(source) || strings.Contains(source, "pgland.assert_")
 }

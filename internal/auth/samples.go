@@ -20,7 +20,7 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 	if proposal.Verdict != nil && proposal.Verdict.Result != nil {
 		results = append(results, proposal.Verdict.Result)
 	}
-	var names, readableNames []string
+	var names []string
 	for _, result := range results {
 		for _, table := range result.Tables {
 			if len(table.Samples) > 0 {
@@ -31,15 +31,9 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 	if len(names) == 0 {
 		return nil
 	}
-	err := database.QueryRow(ctx, `
-		SELECT array_agg(name) FROM unnest((SELECT $1::text[])) name
-		WHERE (
-		  SELECT pgland.can_role_read_table(r.oid, c.oid)
-		  FROM pg_catalog.pg_class c, pg_catalog.pg_roles r
-		  WHERE c.relname = (parse_ident(name))[2]::name AND c.relnamespace = to_regnamespace(quote_ident((parse_ident(name))[1])) AND r.rolname = $2)`,
-		names, proposal.Role).Scan(&readableNames)
+	readableNames, err := ListReadableTables(ctx, database, proposal.Role, names)
 	if err != nil {
-		return fmt.Errorf("check the privileges on sampled tables: %w", err)
+		return err
 	}
 	for _, result := range results {
 		for index, table := range result.Tables {
@@ -49,4 +43,19 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 		}
 	}
 	return nil
+}
+
+// ListReadableTables returns those of the qualified names of which role can now read every row and column.
+func ListReadableTables(ctx context.Context, database catalog.Querier, role string, names []string) (readableNames []string, err error) {
+	err = database.QueryRow(ctx, `
+		SELECT array_agg(name) FROM unnest((SELECT $1::text[])) name
+		WHERE (
+		  SELECT pgland.can_role_read_table(r.oid, c.oid)
+		  FROM pg_catalog.pg_class c, pg_catalog.pg_roles r
+		  WHERE c.relname = (parse_ident(name))[2]::name AND c.relnamespace = to_regnamespace(quote_ident((parse_ident(name))[1])) AND r.rolname = $2)`,
+		names, role).Scan(&readableNames)
+	if err != nil {
+		return nil, fmt.Errorf("check the privileges on sampled tables: %w", err)
+	}
+	return readableNames, nil
 }

@@ -7,7 +7,8 @@ func addCommands(root *cobra.Command) {
 	root.AddCommand(
 		newSubmitCommand(), newLandCommand(), newRunCommand(),
 		newShowCommand(), newListCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand(), newStatusCommand(), newEffectsCommand(),
-		newApproveCommand(), newRejectCommand(), newForgetCommand(), newAuditCommand(), newPolicyCommand(),
+		newRowsCommand(), newUndoCommand(), newForgetCommand(),
+		newApproveCommand(), newRejectCommand(), newAuditCommand(), newPolicyCommand(),
 		newBranchCommand(), newMCPCommand(),
 		newInitCommand(), newDoctorCommand(), newUninstallCommand(), newTokenCommand(),
 		newDevCommand(), newBranchHostCommand(), newNodeAgentCommand(),

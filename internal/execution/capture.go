@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -47,6 +48,9 @@ type capture struct {
 	writeCount    int64
 	keptWrites    []RowWrite
 	keptByteCount int
+	// QueueRowLog has stored the first storedWriteCount of keptWrites.
+	storedWriteCount int
+	storedChunkCount int
 }
 
 // leafCapture counts what was recorded of one leaf table.
@@ -268,7 +272,7 @@ func (t *Transaction) getExactKey(root *catalog.Table, row model.Row) ([]string,
 	if slices.ContainsFunc(root.Key, func(column string) bool { return t.session.isEscaped(row[column]) }) {
 		return nil, false
 	}
-	return getValues(row, root.Key)
+	return rowlog.GetValues(row, root.Key)
 }
 
 // QueueWrittenKeys calls visit with the old and the new key of each write after

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -214,8 +215,8 @@ func (r *ImageRecorder) recordUpdate(source writeSource, first RowWrite, before,
 }
 
 func formatRowKey(root *catalog.Table, row model.Row) string {
-	values, _ := getValues(row, root.Key)
-	return formatKey(root.Key, values)
+	values, _ := rowlog.GetValues(row, root.Key)
+	return rowlog.FormatKey(root.Key, values)
 }
 
 func newImageLimitRefusal(root *catalog.Table) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -64,6 +65,7 @@ func (t *Transaction) GetOutcome() Outcome {
 	}
 	if outcome.HasAllRowWrites {
 		outcome.RowWrites = t.capture.keptWrites
+		outcome.Result.HasAllRows = t.options.KeptWriteLimit == RowLogLimit
 	}
 	return outcome
 }
@@ -86,7 +88,7 @@ func ReadCheck(check proposal.Check, rows pgx.Rows) model.CheckResult {
 		for position, value := range rows.RawValues() {
 			row[result.Columns[position]] = copyValue(value)
 		}
-		result.FailingRows = append(result.FailingRows, truncateValues(row))
+		result.FailingRows = append(result.FailingRows, rowlog.TruncateValues(row))
 	}
 	return result
 }

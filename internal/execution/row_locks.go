@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -33,7 +34,7 @@ type RowLock struct {
 }
 
 // FormatKey returns the row's key for a message.
-func (l RowLock) FormatKey() string { return formatKey(l.Columns, l.Values) }
+func (l RowLock) FormatKey() string { return rowlog.FormatKey(l.Columns, l.Values) }
 
 // UpdatedKeys has the keys of the rows that one statement, with its triggers,
 // updated or deleted in one root table.
@@ -71,16 +72,16 @@ func listRowLocks(statementIndex int, leaf, root *catalog.Table, change model.Ro
 	if len(keyed.Key) == 0 {
 		keyed = leaf
 	}
-	if oldKey, ok := getValues(change.Before, keyed.Key); ok && len(oldKey) > 0 {
+	if oldKey, ok := rowlog.GetValues(change.Before, keyed.Key); ok && len(oldKey) > 0 {
 		mode := LockUpdate
-		if newKey, _ := getValues(change.After, keyed.Key); slices.Equal(oldKey, newKey) {
+		if newKey, _ := rowlog.GetValues(change.After, keyed.Key); slices.Equal(oldKey, newKey) {
 			mode = LockNoKeyUpdate
 		}
 		locks = append(locks, RowLock{statementIndex, keyed.OID, keyed.Key, oldKey, mode})
 	}
 	for _, foreignKey := range leaf.ForeignKeys {
-		oldReference, _ := getValues(change.Before, foreignKey.Columns)
-		if reference, ok := getValues(change.After, foreignKey.Columns); ok && !slices.Equal(oldReference, reference) {
+		oldReference, _ := rowlog.GetValues(change.Before, foreignKey.Columns)
+		if reference, ok := rowlog.GetValues(change.After, foreignKey.Columns); ok && !slices.Equal(oldReference, reference) {
 			locks = append(locks, RowLock{statementIndex, foreignKey.ReferencedOID, foreignKey.ReferencedColumns, reference, LockKeyShare})
 		}
 	}

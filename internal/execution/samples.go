@@ -1,20 +1,11 @@
 package execution
 
 import (
-	"fmt"
-	"maps"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
-)
-
-const (
-	// maxSampleValueBytes is the length of the excerpt of a long value in a report.
-	maxSampleValueBytes = 1024
-	// differenceContextBytes precede the first difference in the excerpts of an updated value.
-	differenceContextBytes = 100
 )
 
 func (t *Transaction) recordSample(root *catalog.Table, change model.RowChange) {
@@ -31,7 +22,7 @@ func (t *Transaction) recordSample(root *catalog.Table, change model.RowChange) 
 // addSample returns at most maxSampleRows samples, shared evenly among the operations that occur.
 func addSample(samples []model.RowChange, change model.RowChange) []model.RowChange {
 	if len(samples) < maxSampleRows {
-		return append(samples, truncateChange(change))
+		return append(samples, rowlog.TruncateChange(change))
 	}
 	countOperation := func(change model.RowChange) (count int) {
 		for _, sample := range samples {
@@ -43,59 +34,8 @@ func addSample(samples []model.RowChange, change model.RowChange) []model.RowCha
 	}
 	for index, sample := range slices.Backward(samples) {
 		if countOperation(sample) > countOperation(change)+1 {
-			return append(slices.Concat(samples[:index], samples[index+1:]), truncateChange(change))
+			return append(slices.Concat(samples[:index], samples[index+1:]), rowlog.TruncateChange(change))
 		}
 	}
 	return samples
-}
-
-// truncateChange returns a copy of change whose values fit in a report. The
-// excerpts of an updated value include its first difference.
-func truncateChange(change model.RowChange) model.RowChange {
-	truncated := model.RowChange{Before: truncateValues(change.Before), After: truncateValues(change.After)}
-	for column, before := range change.Before {
-		after := change.After[column]
-		if before == nil || after == nil || *before == *after || max(len(*before), len(*after)) <= maxSampleValueBytes {
-			continue
-		}
-		commonLength := 0
-		for commonLength < min(len(*before), len(*after)) && (*before)[commonLength] == (*after)[commonLength] {
-			commonLength++
-		}
-		start := findRuneStart(*before, max(commonLength-differenceContextBytes, 0))
-		truncated.Before[column] = new(formatExcerpt(*before, start))
-		truncated.After[column] = new(formatExcerpt(*after, start))
-	}
-	return truncated
-}
-
-// truncateValues returns a copy of row whose values fit in a report.
-func truncateValues(row model.Row) model.Row {
-	truncated := maps.Clone(row)
-	for column, value := range row {
-		if value != nil {
-			truncated[column] = new(formatExcerpt(*value, 0))
-		}
-	}
-	return truncated
-}
-
-// formatExcerpt returns up to maxSampleValueBytes of value from the offset start, and marks what it omits.
-func formatExcerpt(value string, start int) string {
-	end := max(start, findRuneStart(value, min(start+maxSampleValueBytes, len(value))))
-	excerpt := value[start:end]
-	if start > 0 {
-		excerpt = fmt.Sprintf("(%d equal bytes) ...%s", start, excerpt)
-	}
-	if end < len(value) {
-		excerpt = fmt.Sprintf("%s... (%d bytes)", excerpt, len(value))
-	}
-	return excerpt
-}
-
-func findRuneStart(value string, offset int) int {
-	for offset > 0 && offset < len(value) && !utf8.RuneStart(value[offset]) {
-		offset--
-	}
-	return offset
 }

@@ -79,6 +79,9 @@ func (a *attempt) waitForBudget(ctx context.Context) error {
 // runGuarded calls body inside a guarded transaction, and rolls back unless body has committed.
 func (a *attempt) runGuarded(ctx context.Context, options execution.Options, body func(context.Context) error) error {
 	options.ValidateEffect = a.lander.ValidateEffect
+	if !a.plan.isStaged && a.request.AuthorResult.HasAllRows {
+		options.KeptWriteLimit = execution.RowLogLimit
+	}
 	transaction := fence.Transaction{
 		Connection: a.session.GetConnection(), UpdatesRows: !a.plan.isStaged,
 		Begin: func(ctx context.Context, watchKey int64) (err error) {

@@ -24,15 +24,13 @@ func (a *attempt) listPendingEffects() []model.Effect {
 	return a.transaction.GetOutcome().Effects[a.insertedEffectCount:]
 }
 
-// insertEffects inserts the pending effects, in a round trip of their own.
+// insertEffects inserts the pending effects and the written rows, in a round trip of their own.
 func (a *attempt) insertEffects(ctx context.Context) error {
 	effects := a.listPendingEffects()
-	if len(effects) == 0 {
-		return nil
-	}
 	a.insertedEffectCount += len(effects)
 	batch := &pgx.Batch{}
 	a.transaction.QueueEffects(batch, a.request.Lease.ProposalID, effects, a.reusedCounts)
+	a.transaction.QueueRowLog(batch, a.request.Lease.ProposalID)
 	a.transaction.QueueOwnWrites(batch)
 	return a.transaction.Send(ctx, batch)
 }
@@ -61,6 +59,7 @@ func (a *attempt) queueVerdict(batch *pgx.Batch, fenceStartedAt time.Time) error
 		reusedCounts = append(reusedCounts, fmt.Sprintf("coalesce(pgland.insert_effects($1, $2, $%d, $%d, $%d), 0)", count+1, count+2, count+3))
 		arguments = append(arguments, summary.Destination, columns.KeyDigests, columns.Contents)
 	}
+	a.transaction.QueueRowLog(batch, a.request.Lease.ProposalID)
 	batch.Queue(`SELECT pgland.insert_landed_verdict($1, $2, $3, $4, $5, ARRAY[`+strings.Join(reusedCounts, ", ")+`]::pg_catalog.int8[])`, arguments...)
 	return nil
 }

@@ -66,6 +66,7 @@ func Run(ctx context.Context, transport sdk.Transport, api *client.Client, caFil
 	protocol := sdk.NewServer(&sdk.Implementation{Name: "pgland", Version: version.GetVersion()}, &sdk.ServerOptions{Instructions: instructions})
 	s.addBranchTools(protocol)
 	s.addProposalTools(protocol)
+	s.addRowTools(protocol)
 	return protocol.Run(ctx, transport)
 }
 

@@ -66,6 +66,8 @@ type Rehearsal struct {
 	ReadTables []string
 	Effects    []model.Effect
 	Evidence   Evidence
+	// outcome has the written rows.
+	outcome execution.Outcome
 	// FailedCheck is the refusal for the first check that failed, or nil.
 	FailedCheck *model.Refusal
 }
@@ -101,7 +103,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		return nil, err
 	}
 	defer session.Rollback(ctx)
-	transaction, err := session.Begin(ctx, program, execution.Options{RecordsAccesses: true, RecordsRows: true, RecordsKeys: true, ValidateEffect: hooks.ValidateEffect})
+	transaction, err := session.Begin(ctx, program, execution.Options{
+		RecordsAccesses: true, RecordsRows: true, RecordsKeys: true, ValidateEffect: hooks.ValidateEffect, KeptWriteLimit: execution.RowLogLimit,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +128,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := exemptDerivedColumns(ctx, connection, program, outcome); err != nil {
 		return nil, err
 	}
-	rehearsal := &Rehearsal{Program: program, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{
+	rehearsal := &Rehearsal{Program: program, outcome: outcome, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{
 		SchemaVersion: tables.SchemaVersion, Footprint: analysis.Complete(outcome.AccessedTables, outcome.Writes),
 		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),
 		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, AccessedTables: outcome.AccessedTables,

@@ -39,6 +39,7 @@ func WriteProposal(output io.Writer, proposal *model.Proposal) {
 	case rehearsed != nil:
 		writeResult(output, resultHeadings{"Rows in the rehearsal", "Effects that would be sent"}, rehearsed, nil)
 	}
+	writeUndoWarning(output, proposal)
 	writeAttempts(output, proposal.Attempts)
 	fmt.Fprintln(output)
 	writeOutcome(output, proposal)

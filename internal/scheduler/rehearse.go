@@ -157,10 +157,18 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, reh
 	if update.Refusal != nil && job.RehearsalCount > 0 {
 		update.Result = &rehearsed.Result // The report shows only the first rehearsal.
 	}
+	var rowLog [][]byte
+	if job.RehearsalCount == 0 {
+		cipher, err := s.Pool.GetCipher(ctx)
+		if err != nil {
+			return store.Update{}, err
+		}
+		rowLog = rehearsed.EncryptRowLog(cipher)
+	}
 	evidence, err := json.Marshal(rehearsed.Evidence)
 	update.Rehearsal = &store.Rehearsal{
 		Report:   model.Rehearsal{BranchPoint: opened.Point, BranchHost: opened.Host, ReadTables: rehearsed.ReadTables, Result: rehearsed.Result},
-		Evidence: evidence, EvidenceFormat: rehearsal.EvidenceFormat,
+		Evidence: evidence, EvidenceFormat: rehearsal.EvidenceFormat, RowLog: rowLog,
 	}
 	return update, err
 }

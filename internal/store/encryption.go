@@ -35,7 +35,9 @@ func encryptUpdate(cipher *vault.Cipher, update Update) (encrypted encryptedUpda
 		encrypted.refusal = collectError(cipher.EncryptRefusal(*update.Refusal))
 	}
 	if update.Result != nil {
-		encrypted.result = collectError(cipher.EncryptResult(*update.Result))
+		result := *update.Result
+		result.HasAllRows = false // They were rolled back.
+		encrypted.result = collectError(cipher.EncryptResult(result))
 	}
 	return encrypted, err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -112,6 +113,8 @@ type Rehearsal struct {
 	Evidence json.RawMessage
 	// EvidenceFormat is the version of the format of Evidence.
 	EvidenceFormat int
+	// RowLog has the encrypted chunks of the written rows. GetRehearsal omits it.
+	RowLog [][]byte
 }
 
 // Update is one atomic change of a leased proposal. Zero fields change nothing,
@@ -142,10 +145,7 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 	if err != nil {
 		return err
 	}
-	var evidenceFormat int
-	if update.Rehearsal != nil {
-		evidenceFormat = update.Rehearsal.EvidenceFormat
-	}
+	rehearsal := cmp.Or(update.Rehearsal, &Rehearsal{})
 	var isHeld bool
 	batch := newWrite()
 	batch.Queue(`
@@ -161,12 +161,14 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 		  RETURNING id, rehearsal_count),
 		new_attempts AS (
 		  INSERT INTO pgland.attempts (proposal_id, attempt) SELECT id, attempt FROM updated, jsonb_array_elements($5) attempt),
+		new_rows AS (
+		  INSERT INTO pgland.row_chunks SELECT id, 'rehearsal', number, chunk FROM updated, unnest($11::bytea[]) WITH ORDINALITY chunks (chunk, number)),
 		new_rehearsal AS (
 		  INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence, evidence_format)
 		  SELECT id, rehearsal_count, $6, $7, $10 FROM updated WHERE $6 IS NOT NULL)
 		SELECT EXISTS (SELECT FROM updated)`,
 		lease.ProposalID, lease.Token, cipher.EncryptText(update.Progress), update.Strategy, encrypted.attempts, encrypted.report, encrypted.evidence,
-		update.State, update.RehearsedTimeout, evidenceFormat,
+		update.State, update.RehearsedTimeout, rehearsal.EvidenceFormat, rehearsal.RowLog,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(&isHeld) })
 
 	var signals []string

@@ -17,7 +17,7 @@ func RedactResult(result *model.Result) *model.Result {
 	}
 	redacted := &model.Result{
 		Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: []model.EffectResult{},
-		DurationMilliseconds: result.DurationMilliseconds,
+		DurationMilliseconds: result.DurationMilliseconds, HasAllRows: result.HasAllRows,
 	}
 	for _, table := range result.Tables {
 		redacted.Tables = append(redacted.Tables, model.TableResult{Table: table.Table, Inserted: table.Inserted, Updated: table.Updated, Deleted: table.Deleted})

@@ -17,4 +17,12 @@ BEGIN ATOMIC
     WHERE proposal_id = ANY (proposal_ids);
   UPDATE pgland.rehearsals SET report = report - 'encrypted', evidence = '{}' WHERE proposal_id = ANY (proposal_ids);
   UPDATE pgland.attempts SET attempt = attempt - 'encrypted' WHERE proposal_id = ANY (proposal_ids);
+  DELETE FROM pgland.row_chunks WHERE proposal_id = ANY (proposal_ids);
 END;
+
+CREATE OR REPLACE FUNCTION pgland.insert_row_chunk(secret text, proposal text, chunk_number integer, chunk bytea) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  INSERT INTO pgland.row_chunks VALUES (proposal, 'landing', chunk_number, chunk);
+END $$;

@@ -1,0 +1,61 @@
+package report
+
+import (
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/pgland/pgland/model"
+)
+
+// formulaCharacters start a formula in a spreadsheet, also in their full-width forms.
+const formulaCharacters = "=+-@＝＋－＠"
+
+// WriteRowsCSV writes one line for each row write. A NULL, and a column that the
+// row does not have, is an empty field without quotes.
+func WriteRowsCSV(output io.Writer, page *model.RowPage) {
+	var columns []string
+	header := []*string{new("table"), new("operation"), new("key")}
+	for _, table := range slices.Sorted(maps.Keys(page.Columns)) {
+		for _, column := range page.Columns[table] {
+			if !slices.Contains(columns, column) {
+				columns = append(columns, column)
+				header = append(header, new("before."+column), new("after."+column))
+			}
+		}
+	}
+	writeCSVLine(output, header)
+	for _, row := range page.Rows {
+		fields := []*string{&row.Table, new(string(row.Operation)), &row.Key}
+		for _, column := range columns {
+			fields = append(fields, row.Before[column], row.After[column])
+		}
+		writeCSVLine(output, fields)
+	}
+}
+
+// writeCSVLine quotes every value, unlike encoding/csv, which distinguishes an empty text from NULL.
+func writeCSVLine(output io.Writer, fields []*string) {
+	cells := make([]string, len(fields))
+	for index, field := range fields {
+		if field != nil {
+			cells[index] = `"` + strings.ReplaceAll(disableFormula(*field), `"`, `""`) + `"`
+		}
+	}
+	_, _ = io.WriteString(output, strings.Join(cells, ",")+"\r\n")
+}
+
+// disableFormula puts an apostrophe before a value that a spreadsheet would evaluate. A negative number stays a number.
+func disableFormula(value string) string {
+	visible := strings.TrimLeftFunc(value, func(character rune) bool { return unicode.IsSpace(character) || !unicode.IsGraphic(character) })
+	if strings.IndexAny(visible, formulaCharacters) != 0 && strings.IndexAny(value, "\t\r") != 0 {
+		return value
+	}
+	if _, err := strconv.ParseFloat(value, 64); err == nil && strings.Trim(value, "-.0123456789") == "" {
+		return value
+	}
+	return "'" + value
+}

@@ -1,0 +1,39 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/pgland/pgland/model"
+)
+
+// StoredRowsRule says when pgland stores every written row.
+var StoredRowsRule = fmt.Sprintf("Rows are stored up to %s writes and %d MiB, and not by a shadow landing.",
+	humanize.Comma(model.MaxStoredWrites), model.MaxStoredRowBytes>>20)
+
+// writeUndoWarning warns if the proposal cannot be undone after its landing.
+func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
+	switch {
+	case proposal.Verdict != nil && proposal.Verdict.Refusal == nil && proposal.Verdict.Result != nil && !proposal.Verdict.Result.HasAllRows:
+		fmt.Fprintln(output, "\nThis landing cannot be undone.", StoredRowsRule)
+	case proposal.Verdict == nil && proposal.Rehearsal != nil && (!proposal.Rehearsal.Result.HasAllRows || proposal.Strategy == model.StrategyShadow):
+		fmt.Fprintln(output, "\nWARNING: no undo will be possible.", StoredRowsRule)
+	}
+}
+
+// WriteRowPage writes the row writes of page, table by table.
+func WriteRowPage(output io.Writer, page *model.RowPage) {
+	changesByTable := map[string][]model.RowChange{}
+	for _, row := range page.Rows {
+		changesByTable[row.Table] = append(changesByTable[row.Table], row.RowChange)
+	}
+	fmt.Fprintf(output, "%s of the %s\n", formatQuantity(int64(len(page.Rows)), "row write"), Escape(string(page.Stage)))
+	for _, table := range slices.Sorted(maps.Keys(changesByTable)) {
+		fmt.Fprintf(output, "\n%s\n", Escape(table))
+		writeSamples(output, "  ", page.Columns[table], changesByTable[table])
+	}
+}

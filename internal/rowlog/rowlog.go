@@ -1,0 +1,106 @@
+// Package rowlog encodes every row write of one execution, for review and for undo.
+//
+// A log is a sequence of chunks. Encoding copies the text that PostgreSQL produced
+// and does not parse it, because a landing encodes while it holds locks.
+package rowlog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgland/pgland/model"
+)
+
+// Table describes the records of one leaf table.
+type Table struct {
+	// Name is the qualified name of the root table.
+	Name string
+	// Columns is in the order of the leaf's records.
+	Columns []string
+	// Key is empty for a keyless table.
+	Key []string
+	// IsReadable is false if the proposal's role could not read all of the table.
+	// Its records are then empty.
+	IsReadable bool
+}
+
+// Write is one insert, update or delete.
+type Write struct {
+	Table         *Table
+	IsFromTrigger bool
+	// Before and After are in record_out's text, or nil.
+	Before *string
+	After  *string
+}
+
+// Parse returns the rows of the write.
+func (w Write) Parse() (change model.RowChange, err error) {
+	change.Before, err = ParseRecord(w.Table.Columns, w.Before)
+	if err == nil {
+		change.After, err = ParseRecord(w.Table.Columns, w.After)
+	}
+	return change, err
+}
+
+// ParseRecord parses record_out's text for a row with these columns. It returns nil for nil.
+func ParseRecord(columns []string, text *string) (model.Row, error) {
+	if text == nil {
+		return nil, nil // An absent row is a nil map.
+	}
+	row := make(model.Row, len(columns))
+	scanner := pgtype.NewCompositeTextScanner(nil, []byte(*text))
+	for _, column := range columns {
+		if !scanner.Next() {
+			return nil, fmt.Errorf("a captured row has no value for column %s", column)
+		}
+		row[column] = nil
+		if scanner.Bytes() != nil {
+			row[column] = new(string(scanner.Bytes()))
+		}
+	}
+	return row, nil
+}
+
+// GetValues returns the named values of row, and false if one is NULL.
+func GetValues(row model.Row, columns []string) ([]string, bool) {
+	values := make([]string, len(columns))
+	for index, column := range columns {
+		if row[column] == nil {
+			return nil, false
+		}
+		values[index] = *row[column]
+	}
+	return values, true
+}
+
+// FormatKey returns "a=1, b=x". Different values give different results.
+func FormatKey(columns, values []string) string {
+	parts := make([]string, len(columns))
+	for index, value := range values {
+		if value == "" || strings.ContainsAny(value, `,"`) {
+			value = fmt.Sprintf("%q", value)
+		}
+		parts[index] = columns[index] + "=" + value
+	}
+	return strings.Join(parts, ", ")
+}
+
+// FormatRowKey is FormatKey for a row of the table. It returns "" for a nil row or a keyless table.
+func (t *Table) FormatRowKey(row model.Row) string {
+	values, hasKey := GetValues(row, t.Key)
+	if !hasKey {
+		return ""
+	}
+	return FormatKey(t.Key, values)
+}
+
+// MatchesKey reports whether key is that of row, as "a=1, b=x" or as "1, x". The spaces are optional.
+func (t *Table) MatchesKey(row model.Row, key string) bool {
+	values, hasKey := GetValues(row, t.Key)
+	return hasKey && slices.ContainsFunc([]string{FormatKey(t.Key, values), strings.Join(values, ", ")}, func(text string) bool {
+		return key == text || len(values) > 1 && key == strings.ReplaceAll(text, ", ", ",")
+	})
+}

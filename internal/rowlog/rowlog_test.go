@@ -1,0 +1,49 @@
+package rowlog_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pgland/pgland/internal/rowlog"
+	"github.com/pgland/pgland/model"
+)
+
+func TestChunksKeepEveryWriteAndNoUnreadableValue(t *testing.T) {
+	t.Parallel()
+	tables := []*rowlog.Table{{Name: "public.a", Columns: []string{"id"}, Key: []string{"id"}, IsReadable: true}, {Name: "public.b"}}
+	rapid.Check(t, func(t *rapid.T) {
+		var encoder rowlog.Encoder
+		var expected []rowlog.Write
+		var actual []rowlog.Write
+		for range rapid.IntRange(1, 3).Draw(t, "chunkCount") {
+			for range rapid.IntRange(0, 5).Draw(t, "writeCount") {
+				write := rowlog.Write{
+					Table: rapid.SampledFrom(tables).Draw(t, "table"), IsFromTrigger: rapid.Bool().Draw(t, "isFromTrigger"),
+					Before: rapid.Ptr(rapid.String(), true).Draw(t, "before"), After: rapid.Ptr(rapid.String(), true).Draw(t, "after"),
+				}
+				encoder.Append(write)
+				for _, record := range []*string{write.Before, write.After} {
+					if record != nil && !write.Table.IsReadable {
+						*record = ""
+					}
+				}
+				expected = append(expected, write)
+			}
+			var err error
+			actual, err = rowlog.DecodeChunk(actual, encoder.TakeChunk())
+			require.NoError(t, err)
+		}
+		require.Equal(t, expected, actual)
+	})
+}
+
+func TestKeyMatchesWithOrWithoutColumnNames(t *testing.T) {
+	t.Parallel()
+	table := rowlog.Table{Key: []string{"a", "b"}}
+	for key, expected := range map[string]bool{"a=1, b=x": true, "a=1,b=x": true, "1,x": true, "1, x": true, "1": false, "x,1": false} {
+		assert.Equal(t, expected, table.MatchesKey(model.Row{"a": new("1"), "b": new("x")}, key), key)
+	}
+}

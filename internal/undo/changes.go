@@ -1,0 +1,195 @@
+package undo
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pgland/pgland/internal/rowlog"
+	"github.com/pgland/pgland/model"
+)
+
+// change is what the undo does to one row.
+type change struct {
+	table *table
+	// landed is the row as the landing left it, and original as it found it. Either can be nil.
+	landed   model.Row
+	original model.Row
+	// columns are those to restore and to check. None is generated.
+	columns []string
+	// isFromTrigger is true if a trigger made one of the landing's writes to the row.
+	isFromTrigger bool
+	// mayBeRecreated is true for a deleted, keyed row that a trigger of the undo can insert.
+	mayBeRecreated bool
+	// cascadedColumns get their original values from the update of a referenced key.
+	cascadedColumns []string
+}
+
+func (c *change) getOperation() model.Operation {
+	return model.RowChange{Before: c.landed, After: c.original}.GetOperation()
+}
+
+func (c *change) changesAny(columns []string) bool {
+	return slices.ContainsFunc(columns, func(column string) bool { return slices.Contains(c.columns, column) })
+}
+
+// version identifies a row version by its content. Equal rows are interchangeable.
+type version struct {
+	table string
+	text  string
+}
+
+// listNetChanges combines the writes to each row.
+func listNetChanges(schema *Schema, writes []rowlog.Write) (changes []*change, err error) {
+	// unpaired has the inserts and deletes by key. One of each makes an update.
+	unpaired := map[version]*change{}
+	for _, chain := range listChains(writes) {
+		next, err := combineChain(schema, chain)
+		if err != nil {
+			return nil, err
+		}
+		stored := chain[0].Table
+		key := version{stored.Name, cmp.Or(stored.FormatRowKey(next.landed), stored.FormatRowKey(next.original))}
+		other := unpaired[key]
+		isUpdate := next.getOperation() == model.OperationUpdate
+		switch {
+		case len(next.columns) == 0:
+		case isUpdate && len(stored.Key) == 0: // Only its whole content identifies the row.
+			columns := listWritableColumns(next.table, stored)
+			changes = append(changes,
+				&change{table: next.table, landed: next.landed, columns: columns, isFromTrigger: next.isFromTrigger},
+				&change{table: next.table, original: next.original, columns: columns, isFromTrigger: next.isFromTrigger})
+		case isUpdate || len(stored.Key) == 0:
+			changes = append(changes, next)
+		case other == nil:
+			unpaired[key] = next
+			changes = append(changes, next)
+		default:
+			other.mergeOpposite(next)
+		}
+	}
+	markRecreatedRows(changes)
+	return slices.DeleteFunc(changes, func(c *change) bool { return len(c.columns) == 0 }), nil
+}
+
+func listTablesWithTriggers(changes []*change) (tables []*table) {
+	for _, c := range changes {
+		if len(c.table.triggerTypes) > 0 && !slices.Contains(tables, c.table) {
+			tables = append(tables, c.table)
+		}
+	}
+	return tables
+}
+
+func markRecreatedRows(changes []*change) {
+	tablesWithTriggers := listTablesWithTriggers(changes)
+	for _, c := range changes {
+		c.mayBeRecreated = c.landed == nil && len(c.table.Key) > 0 && c.isExposedToTriggers(tablesWithTriggers)
+	}
+}
+
+// isExposedToTriggers reports whether a trigger that the undo fires is likely to write the row.
+func (c *change) isExposedToTriggers(tablesWithTriggers []*table) bool {
+	return slices.ContainsFunc(tablesWithTriggers, func(t *table) bool { return t != c.table || c.isFromTrigger || t.referencesItself() })
+}
+
+// mergeOpposite turns an insert and a delete of one key into an update.
+func (c *change) mergeOpposite(other *change) {
+	if c.landed == nil {
+		c.landed = other.landed
+	} else {
+		c.original = other.original
+	}
+	c.isFromTrigger = c.isFromTrigger || other.isFromTrigger
+	c.columns = slices.DeleteFunc(c.columns, func(column string) bool { return isEqualValue(c.landed[column], c.original[column]) })
+}
+
+// listChains groups writes into sequences in which each one replaces the version
+// that the previous one created. It does not rely on their order, because a trigger's
+// write can be captured before the write that fired it.
+func listChains(writes []rowlog.Write) (chains [][]rowlog.Write) {
+	successors := map[version][]int{}
+	// surplus counts the versions that existed before the landing.
+	surplus := map[version]int{}
+	for index, write := range writes {
+		if write.Before != nil {
+			key := version{write.Table.Name, *write.Before}
+			successors[key] = append(successors[key], index)
+			surplus[key]++
+		}
+		if write.After != nil {
+			surplus[version{write.Table.Name, *write.After}]--
+		}
+	}
+	extendChain := func(chain []rowlog.Write, table string, record *string) []rowlog.Write {
+		for record != nil && len(successors[version{table, *record}]) > 0 {
+			key := version{table, *record}
+			chain = append(chain, writes[successors[key][0]])
+			successors[key] = successors[key][1:]
+			record = chain[len(chain)-1].After
+		}
+		return chain
+	}
+	for _, write := range writes {
+		if write.Before == nil {
+			chains = append(chains, extendChain([]rowlog.Write{write}, write.Table.Name, write.After))
+		} else if key := (version{write.Table.Name, *write.Before}); surplus[key] > 0 {
+			surplus[key]--
+			chains = append(chains, extendChain(nil, write.Table.Name, write.Before))
+		}
+	}
+	// The remaining chains end with the version with which they start.
+	for _, write := range writes {
+		chains = append(chains, extendChain(nil, write.Table.Name, write.Before))
+	}
+	return slices.DeleteFunc(chains, func(chain []rowlog.Write) bool { return len(chain) == 0 })
+}
+
+// combineChain returns the change that reverts chain. It has no columns if there is nothing to revert.
+func combineChain(schema *Schema, chain []rowlog.Write) (*change, error) {
+	stored := chain[0].Table
+	if !stored.IsReadable {
+		return nil, newError("its role cannot read every row of table %s, which it wrote", stored.Name)
+	}
+	combined := &change{table: schema.tables[stored.Name]}
+	hasDirectWrite := false
+	var versions []model.Row
+	for _, write := range chain {
+		rows, err := write.Parse()
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, rows.Before, rows.After)
+		combined.isFromTrigger = combined.isFromTrigger || write.IsFromTrigger
+		hasDirectWrite = hasDirectWrite || !write.IsFromTrigger
+	}
+	combined.original = versions[0]
+	combined.landed = versions[len(versions)-1]
+	if combined.original != nil || combined.landed != nil {
+		combined.columns = listWritableColumns(combined.table, stored)
+	}
+	if combined.getOperation() != model.OperationUpdate {
+		return combined, nil
+	}
+	// If a statement cancelled a trigger's write, the undo must cancel that trigger's next one.
+	if !hasDirectWrite || !combined.isFromTrigger {
+		versions = []model.Row{combined.landed}
+	}
+	combined.columns = slices.DeleteFunc(combined.columns, func(column string) bool {
+		return !slices.ContainsFunc(versions, func(row model.Row) bool { return !isEqualValue(row[column], combined.original[column]) })
+	})
+	return combined, nil
+}
+
+// listWritableColumns omits generated columns, and those that were added after the landing.
+func listWritableColumns(target *table, stored *rowlog.Table) (columns []string) {
+	for _, column := range target.Columns {
+		if !column.IsGenerated && (len(stored.Columns) == len(target.Columns) || slices.Contains(stored.Columns, column.Name)) {
+			columns = append(columns, column.Name)
+		}
+	}
+	return columns
+}
+
+func isEqualValue(first, second *string) bool {
+	return first == second || first != nil && second != nil && *first == *second
+}

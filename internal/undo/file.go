@@ -1,0 +1,160 @@
+package undo
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/report"
+)
+
+const (
+	dataTablePrefix       = "undo_"
+	createDataTablePrefix = "CREATE TEMP TABLE " + dataTablePrefix
+	maxIdentifierBytes    = 63
+)
+
+// A column of a data table is named by one of these prefixes and a column of the user's table.
+const (
+	prefixLanded   = "new_"
+	prefixOriginal = "old_"
+	// prefixKey has the key of a row at the time of its statement.
+	prefixKey = "key_"
+	// prefixChanged is a boolean, for a column that only some of the rows change.
+	prefixChanged = "changed_"
+)
+
+// fileWriter builds a proposal file.
+type fileWriter struct {
+	strings.Builder
+	dataTableCount int
+}
+
+func (f *fileWriter) writeHeader(landing Landing, notes []string) {
+	fmt.Fprintf(f, "-- pgland:title %.*s\n", proposal.MaxTitleLength, report.Escape(strings.TrimSuffix("Undo "+landing.ID+": "+landing.Title, ": ")))
+	for _, note := range notes {
+		fmt.Fprintf(f, "-- %s\n", report.Escape(note))
+	}
+	f.WriteString("-- A column old_X has the value before the landing, and new_X the value after it.\n")
+}
+
+// dataColumn is a column of a temporary table that has one row for each change.
+type dataColumn struct {
+	name string
+	// template is an expression with the column's type and collation.
+	template string
+	getValue func(*change) *string
+}
+
+func (t *table) formatDataName(prefix, column string) string {
+	if len(prefix+column) > maxIdentifierBytes {
+		return quoteName(strconv.Itoa(t.FindColumn(column)) + "_" + prefix)
+	}
+	return quoteName(prefix + column)
+}
+
+func (t *table) listDataColumns(prefix string, columns []string) (dataColumns []dataColumn) {
+	for _, column := range columns {
+		next := dataColumn{name: t.formatDataName(prefix, column), template: quoteName(column)}
+		switch prefix {
+		case prefixLanded:
+			next.getValue = func(c *change) *string { return c.landed[column] }
+		case prefixOriginal:
+			next.getValue = func(c *change) *string { return c.original[column] }
+		case prefixKey:
+			next.getValue = func(c *change) *string {
+				if slices.Contains(c.cascadedColumns, column) {
+					return c.original[column]
+				}
+				return c.landed[column]
+			}
+		case prefixChanged:
+			next.template = "true"
+			next.getValue = func(c *change) *string { return new(strconv.FormatBool(slices.Contains(c.columns, column))[:1]) }
+		}
+		dataColumns = append(dataColumns, next)
+	}
+	return dataColumns
+}
+
+// formatColumns formats each of columns and joins the results. In format, {column} is
+// its name, and {new}, {old}, {key} and {changed} are its counterparts in the data table u.
+func (t *table) formatColumns(columns []string, separator, format string) string {
+	parts := make([]string, len(columns))
+	for index, column := range columns {
+		parts[index] = strings.NewReplacer(
+			"{column}", quoteName(column), "{label}", quoteLiteral(new(column+"=")), "{new}", "u."+t.formatDataName(prefixLanded, column),
+			"{old}", "u."+t.formatDataName(prefixOriginal, column), "{changed}", "u."+t.formatDataName(prefixChanged, column),
+			"{key}", "u."+t.formatDataName(prefixKey, column),
+		).Replace(format)
+	}
+	return strings.Join(parts, separator)
+}
+
+// listChangedColumns returns the columns that all of changes have, and those that only some have.
+func listChangedColumns(changes []*change) (common, partial []string) {
+	counts := map[string]int{}
+	for _, change := range changes {
+		for _, column := range change.columns {
+			counts[column]++
+		}
+	}
+	for _, column := range changes[0].table.ListColumnNames() {
+		if counts[column] == len(changes) {
+			common = append(common, column)
+		} else if counts[column] > 0 {
+			partial = append(partial, column)
+		}
+	}
+	return common, partial
+}
+
+// writeDataTable creates and fills a temporary table, and returns its name.
+func (f *fileWriter) writeDataTable(target *table, columns []dataColumn, changes []*change) string {
+	f.dataTableCount++
+	name := dataTablePrefix + strconv.Itoa(f.dataTableCount)
+	fields := make([]string, len(columns))
+	for index, column := range columns {
+		fields[index] = column.template + " AS " + column.name
+	}
+	fmt.Fprintf(f, "\n%s%d AS\nSELECT %s FROM %s WITH NO DATA;\n", createDataTablePrefix, f.dataTableCount, strings.Join(fields, ", "), target.QualifiedName)
+	separator := "INSERT INTO " + name + " VALUES"
+	for _, change := range changes {
+		for index, column := range columns {
+			fields[index] = quoteLiteral(column.getValue(change))
+		}
+		fmt.Fprintf(f, "%s\n(%s)", separator, strings.Join(fields, ", "))
+		separator = ","
+	}
+	f.WriteString(";\n")
+	return name
+}
+
+func quoteName(name string) string { return pgx.Identifier{name}.Sanitize() }
+
+// quoteLiteral returns a literal without invisible characters, which a reviewer would not see.
+func quoteLiteral(value *string) string {
+	if value == nil {
+		return "NULL"
+	}
+	var literal strings.Builder
+	prefix := "'"
+	for _, character := range strings.ReplaceAll(*value, "'", "''") {
+		if character == '\\' || !unicode.IsGraphic(character) {
+			prefix = "E'"
+			fmt.Fprintf(&literal, `\U%08x`, character)
+		} else {
+			literal.WriteRune(character)
+		}
+	}
+	return prefix + literal.String() + "'"
+}
+
+func joinNonEmpty(separator string, parts ...string) string {
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), separator)
+}

@@ -1,0 +1,97 @@
+package undo_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/rowlog"
+	"github.com/pgland/pgland/internal/undo"
+	"github.com/pgland/pgland/internal/vault"
+	"github.com/pgland/pgland/model"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+// fixture executes proposals in a runner's session, with no concurrent transaction.
+type fixture struct {
+	t        *testing.T
+	admin    *pgx.Conn
+	service  *pgx.Conn
+	customer *pgx.Conn
+	session  *execution.Session
+	cipher   *vault.Cipher
+}
+
+func newFixture(t *testing.T, schemaSQL string) *fixture {
+	t.Helper()
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL)
+	f := &fixture{t: t, admin: database.Connect(t), service: pgtest.Connect(t, database.ServiceURL), customer: pgtest.Connect(t, database.AppURL)}
+	config, err := pgx.ParseConfig(database.RunnerURL)
+	require.NoError(t, err)
+	f.session, err = execution.Connect(t.Context(), config, installtest.AppRole, "test")
+	require.NoError(t, err)
+	t.Cleanup(f.session.Close)
+	f.cipher, err = vault.LoadCipher(t.Context(), f.service)
+	require.NoError(t, err)
+	return f
+}
+
+// commit rehearses source and, unless that is refused, executes and commits it. It
+// returns the failing rows of the checks, as "table key".
+func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Write, failingKeys []string, refusal error) {
+	ctx := f.t.Context()
+	file, err := proposal.Parse([]byte(source))
+	require.NoError(t, err, source)
+	rehearsed, err := rehearsal.Run(ctx, f.session, file, func(model.Effect) error { return nil })
+	if err != nil {
+		require.ErrorAs(t, err, new(*model.Refusal), source)
+		return nil, nil, err
+	}
+	for _, check := range rehearsed.Result.Checks {
+		for _, row := range check.FailingRows {
+			failingKeys = append(failingKeys, *row["table"]+" "+*row["key"])
+		}
+	}
+	if rehearsed.FailedCheck != nil {
+		return nil, failingKeys, rehearsed.FailedCheck
+	}
+	defer f.session.Rollback(ctx)
+	transaction, err := f.session.Begin(ctx, rehearsed.Program, execution.Options{KeptWriteLimit: execution.RowLogLimit})
+	require.NoError(t, err)
+	batch := &pgx.Batch{}
+	transaction.QueueSteps(batch, rehearsed.Program.ListSteps())
+	batch.Queue(`COMMIT`)
+	batch.Queue(`DISCARD TEMP`)
+	require.NoError(t, transaction.Send(ctx, batch))
+	outcome := transaction.GetOutcome()
+	for _, ciphertext := range rehearsed.Program.EncryptRowLog(f.cipher, outcome.RowWrites, outcome.IsReadable) {
+		chunk, err := f.cipher.Decrypt(ciphertext)
+		require.NoError(t, err)
+		writes, err = rowlog.DecodeChunk(writes, chunk)
+		require.NoError(t, err)
+	}
+	return writes, nil, nil
+}
+
+func (f *fixture) buildUndo(t require.TestingT, writes []rowlog.Write) (model.Undo, error) {
+	schema, err := undo.LoadSchema(f.t.Context(), f.service)
+	require.NoError(t, err)
+	return undo.Build(schema, undo.Landing{ID: "landed", Title: "A mistake", Writes: writes})
+}
+
+// dumpTables returns the text of every row.
+func (f *fixture) dumpTables() (rows []string) {
+	for _, table := range pgtest.QueryValue[[]string](f.t, f.admin, `SELECT array_agg(table_name ORDER BY table_name) FROM pgland.enrolment`) {
+		rows = append(rows, table)
+		rows = append(rows, pgtest.QueryValue[[]string](f.t, f.admin, `SELECT array_agg((r.*)::text ORDER BY (r.*)::text) FROM ONLY `+table+` r`)...)
+	}
+	return rows
+}

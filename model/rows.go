@@ -1,0 +1,37 @@
+package model
+
+// pgland stores every row that an execution writes, up to these limits.
+const (
+	MaxStoredWrites = 100_000
+	// MaxStoredRowBytes limits the text of the old and the new rows together.
+	MaxStoredRowBytes = 32 << 20
+)
+
+// RowWrite is one insert, update or delete, with whole values.
+type RowWrite struct {
+	Table     string    `json:"table"`
+	Operation Operation `json:"operation" enum:"insert,update,delete"`
+	// Key is formatted as "id=4", from Before unless that is nil. It is empty for a keyless table.
+	Key string `json:"key,omitempty"`
+	RowChange
+}
+
+// RowPage is one page of the row writes of an execution, in their order.
+type RowPage struct {
+	// Stage is StageLanding for a landed proposal, and otherwise StageRehearsal.
+	Stage Stage      `json:"stage" enum:"rehearsal,landing"`
+	Rows  []RowWrite `json:"rows"`
+	// Columns gives the order of the columns of each table in Rows.
+	Columns map[string][]string `json:"columns"`
+	// HiddenTables are left out, because the proposal's role cannot read all of them.
+	HiddenTables []string `json:"hidden_tables,omitempty"`
+	// NextCursor requests the following page. It is empty on the last page.
+	NextCursor string `json:"next_cursor,omitempty"`
+}
+
+// Undo is a proposal file that reverts a landing.
+type Undo struct {
+	Source string `json:"source"`
+	// Notes say what the file does not revert, such as effects. They are also comments in Source.
+	Notes []string `json:"notes,omitempty"`
+}
