@@ -88,6 +88,9 @@ var operations = []struct {
 	{"list_refused", func(ctx context.Context, h *history) error {
 		return getError(h.ListProposals(ctx, store.ProposalFilter{States: []model.State{model.StateRefused}, Limit: 50}))
 	}},
+	{"list_verdicts", func(ctx context.Context, h *history) error {
+		return getError(h.ListProposals(ctx, store.ProposalFilter{IsByVerdict: true, Limit: 25}))
+	}},
 	{"list_open", func(ctx context.Context, h *history) error {
 		return getError(h.ListProposals(ctx, store.ProposalFilter{States: []model.State{model.StateQueued, model.StateRehearsed}, Limit: 100}))
 	}},

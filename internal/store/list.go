@@ -23,22 +23,41 @@ type ProposalFilter struct {
 	Title     string
 	Submitter string
 	// Table is a table that the first rehearsal wrote, with or without its schema.
-	Table  string
-	Cursor string
-	Limit  int
+	Table string
+	// IsByVerdict lists only finished proposals, in the order of their verdicts.
+	IsByVerdict bool
+	Cursor      string
+	Limit       int
 }
 
-// tableCondition matches the name in $6 as it is, and as a table of each schema.
-const tableCondition = `id = ANY (ARRAY(
-	SELECT proposal_id FROM pgland.rehearsals WHERE number = 1 AND jsonb_path_query_array(report, '$.result.tables[*].table')
-	  ?| ($6::text || ARRAY(SELECT format('%I.%I', nspname, $6) FROM pg_catalog.pg_namespace))))`
+// searchCondition matches the table name in $6 as it is, and in each schema.
+const searchCondition = `($4 = '' OR strpos(lower(title), lower($4)) > 0) AND ($5 = '' OR lower(submitter) = lower($5))
+	AND ($6 = '' OR id = ANY (ARRAY(
+	  SELECT proposal_id FROM pgland.rehearsals WHERE number = 1 AND jsonb_path_query_array(report, '$.result.tables[*].table')
+	    ?| ($6::text || ARRAY(SELECT format('%I.%I', nspname, $6) FROM pg_catalog.pg_namespace)))))`
+
+// Each of these queries returns the $3 proposals with the highest position below $2.
+const (
+	// One index scan per state keeps the cost of an unfiltered list independent of the table's size.
+	bySubmissionQuery = `
+		SELECT p.*, sequence_number AS position
+		FROM (SELECT DISTINCT unnest(coalesce(nullif($1::text[], '{}'), '{queued, rehearsing, rehearsed, sealing, landing, landed, refused}'))) s (state),
+		  LATERAL (SELECT * FROM pgland.proposals WHERE state = s.state AND sequence_number < $2 AND ` + searchCondition + `
+		           ORDER BY sequence_number DESC LIMIT $3) p
+		ORDER BY sequence_number DESC LIMIT $3`
+	byVerdictQuery = `
+		SELECT p.*, (extract(epoch FROM decided_at) * 1e6)::bigint AS position FROM pgland.verdicts v JOIN pgland.proposals p ON id = proposal_id
+		WHERE confirmed AND decided_at < 'epoch'::timestamptz + least($2::bigint, 1e17) * interval '1 microsecond'
+		  AND (coalesce($1::text[], '{}') = '{}' OR v.state = ANY ($1)) AND ` + searchCondition + `
+		ORDER BY decided_at DESC LIMIT $3`
+)
 
 // ListProposals returns up to filter.Limit proposals, newest first, without their details.
 func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model.ProposalPage, error) {
 	before := int64(math.MaxInt64)
 	if filter.Cursor != "" {
 		var err error
-		if before, err = strconv.ParseInt(filter.Cursor, 10, 64); err != nil {
+		if before, err = strconv.ParseInt(filter.Cursor, 10, 64); err != nil || before < 0 {
 			return model.ProposalPage{}, ErrInvalidCursor
 		}
 	}
@@ -46,19 +65,14 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 	if err != nil {
 		return model.ProposalPage{}, err
 	}
-	// One index scan per state keeps the cost of an unfiltered list independent of the table's size.
-	rows, _ := s.pool.Query(ctx, `
-		SELECT `+summaryColumns+`
-		FROM (SELECT p.* FROM (SELECT DISTINCT unnest(coalesce(nullif($1::text[], '{}'),
-		                         '{queued, rehearsing, rehearsed, sealing, landing, landed, refused}'))) s (state),
-		        LATERAL (SELECT * FROM pgland.proposals WHERE state = s.state AND sequence_number < $2
-		                   AND ($4 = '' OR strpos(lower(title), lower($4)) > 0) AND ($5 = '' OR lower(submitter) = lower($5))
-		                   AND ($6 = '' OR `+tableCondition+`)
-		                 ORDER BY sequence_number DESC LIMIT $3) p
-		      ORDER BY sequence_number DESC LIMIT $3) p`+summaryJoins+`ORDER BY p.sequence_number DESC`,
+	source := bySubmissionQuery
+	if filter.IsByVerdict {
+		source = byVerdictQuery
+	}
+	rows, _ := s.pool.Query(ctx, `SELECT `+summaryColumns+`, p.position FROM (`+source+`) p`+summaryJoins+`ORDER BY p.position DESC`,
 		pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit+1, filter.Title, filter.Submitter, filter.Table)
 	found, err := pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
-		err = row.scanProposal(cipher, source)
+		err = row.scanProposal(cipher, source, &row.position)
 		return row, err
 	})
 	if err != nil {
@@ -67,7 +81,7 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 	page := model.ProposalPage{Proposals: []model.Proposal{}}
 	if len(found) > filter.Limit {
 		found = found[:filter.Limit]
-		page.NextCursor = strconv.FormatInt(found[filter.Limit-1].sequenceNumber, 10)
+		page.NextCursor = strconv.FormatInt(found[filter.Limit-1].position, 10)
 	}
 	for _, row := range found {
 		if len(filter.States) == 0 || slices.Contains(filter.States, row.State) {

@@ -14,6 +14,7 @@ func (s *Store) SetPaused(ctx context.Context, id, principal string, isPaused bo
 		return model.Proposal{}, ErrNotFound
 	}
 	batch := newWrite()
+	batch.Queue(`UPDATE pgland.proposals SET version = version + 1 WHERE id = $1 AND state IN `+openStates, id)
 	if isPaused {
 		batch.Queue(`INSERT INTO pgland.paused_proposals SELECT id, $2 FROM pgland.proposals WHERE id = $1 AND state IN `+openStates+` ON CONFLICT DO NOTHING`, id, principal)
 	} else {

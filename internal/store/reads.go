@@ -21,7 +21,7 @@ const (
 )
 
 const (
-	summaryColumns = `p.sequence_number, p.id, p.title, p.state, coalesce(v.refusal ->> 'reason', ''), p.strategy, p.progress, p.version,
+	summaryColumns = `p.id, p.title, p.state, coalesce(v.refusal ->> 'reason', ''), p.strategy, p.progress, p.version,
 		p.submitter, p.role_name, p.land_requested_by IS NOT NULL, p.submitted_at, p.deadline,
 		CASE p.state WHEN 'rehearsed' THEN pgland.get_approval(p.id)
 		  ELSE (SELECT pgland.describe_approval(a) FROM pgland.approvals a WHERE proposal_id = p.id ORDER BY approved_at DESC LIMIT 1) END,
@@ -32,7 +32,8 @@ const (
 
 type proposalRow struct {
 	model.Proposal
-	sequenceNumber        int64
+	// position is the cursor in a list.
+	position              int64
 	hasUnconfirmedVerdict bool
 }
 
@@ -40,7 +41,7 @@ type proposalRow struct {
 func (p *proposalRow) scanProposal(cipher *vault.Cipher, row pgx.Row, extraColumns ...any) error {
 	var hasUnconfirmedRehearsal bool
 	err := row.Scan(append([]any{
-		&p.sequenceNumber, &p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
+		&p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
 		&p.Submitter, &p.Role, &p.LandRequested, &p.SubmittedAt, &p.Deadline, &p.Approval, &p.hasUnconfirmedVerdict, &hasUnconfirmedRehearsal,
 	}, extraColumns...)...)
 	switch {

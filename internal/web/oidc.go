@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +40,7 @@ const (
 )
 
 // returnPathPattern admits only this origin's pages as the target after a sign-in.
-var returnPathPattern = regexp.MustCompile(`^(/[a-z0-9]{1,20}){1,2}$`)
+var returnPathPattern = regexp.MustCompile(`^(/[a-z0-9]{1,20}){0,3}/?(\?[\w%+*.=&-]{1,1000})?$`)
 
 // oidcFlow implements the authorization code flow with PKCE.
 type oidcFlow struct {
@@ -154,7 +155,7 @@ func (f *oidcFlow) rejectSignIn(writer http.ResponseWriter, request *http.Reques
 }
 
 func getReturnPath(values url.Values) string {
-	if path := values.Get("return"); returnPathPattern.MatchString(path) {
+	if path := values.Get("return"); strings.HasPrefix(path, "/") && returnPathPattern.MatchString(path) {
 		return path
 	}
 	return "/"

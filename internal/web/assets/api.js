@@ -2,7 +2,7 @@
 
 import { element, replaceContent } from "./dom.js";
 
-const requestTimeoutMilliseconds = 20_000;
+const requestTimeoutMilliseconds = 30_000;
 const retryDelayMilliseconds = 1000;
 
 export class APIError extends Error {
@@ -18,18 +18,19 @@ function preserveNumber(_key, value, context) {
   return isChanged ? JSON.rawJSON(context.source) : value;
 }
 
-// callAPI returns the response's JSON, or throws an APIError. An array in query repeats its parameter.
-export async function callAPI(method, path, query = {}, headers = {}) {
+// callAPI returns the response's JSON or text, or throws an APIError. An array in query repeats its parameter.
+export async function callAPI(method, path, query = {}, headers = {}, requestBody = undefined) {
   const parameters = Object.entries(query).flatMap(([name, values]) => [values ?? []].flat().map((value) => [name, value]));
   let response, body;
   try {
     response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
       method,
+      body: requestBody,
       headers: { "Pgland-Page": "1", ...headers },
       signal: AbortSignal.timeout(requestTimeoutMilliseconds),
     });
     const text = await response.text();
-    body = /json/.test(response.headers.get("Content-Type")) ? JSON.parse(text, preserveNumber) : undefined;
+    body = /json/.test(response.headers.get("Content-Type")) ? JSON.parse(text, preserveNumber) : text;
   } catch {
     throw new APIError(0, "The server did not answer.");
   }

@@ -49,12 +49,33 @@ export function element(selector, ...children) {
 }
 
 // replaceContent replaces the children of container. If the new content is equal
-// it does nothing, which keeps the focus and the selection during polling.
+// it does nothing, which keeps the focus and the selection during polling. Otherwise
+// the focus moves to the new element with the same id or link.
 export function replaceContent(container, ...children) {
   const next = appendChildren(container.cloneNode(false), children);
   if (!next.isEqualNode(container)) {
+    const focusKey = container.contains(document.activeElement) && getFocusKey(document.activeElement);
     container.replaceChildren(...next.childNodes);
+    [...container.querySelectorAll("a, button")].find((node) => getFocusKey(node) === focusKey)?.focus({ preventScroll: true });
   }
+}
+
+function getFocusKey(node) {
+  return node.id || node.getAttribute("href") || JSON.stringify(node.dataset);
+}
+
+// createFilterForm edits query parameters of the page. Each field is a name, a label and, for a list, its choices.
+export function createFilterForm(fields) {
+  const query = new URLSearchParams(location.search);
+  const createField = ([name, label, choices]) => (choices
+    ? element("select", { name, "aria-label": label }, element("option", { value: "" }, label),
+      choices.map((choice) => element("option", { selected: choice === query.get(name) && "" }, choice)))
+    : element("input", { name, type: "search", placeholder: label, "aria-label": label, value: query.get(name) ?? "" }));
+  const applyFilter = (event) => {
+    event.preventDefault();
+    location.search = new URLSearchParams([...new FormData(event.currentTarget)].filter(([, value]) => value));
+  };
+  return element("form.filter", { role: "search", submit: applyFilter }, fields.map(createField), element("button", { id: "search" }, "Search"));
 }
 
 // createCard returns a titled section. heading is any content.
@@ -99,7 +120,7 @@ export function setPageTitle(title) {
 
 // confirmAction asks for confirmation in a modal dialog, and then runs action. The
 // dialog stays open, with the error, if action fails.
-export function confirmAction({ title, text, label, tone = "primary", action }) {
+export function confirmAction({ title, text, label, tone = "primary", input, action }) {
   const errorText = element("p.error", { role: "alert" });
   const runAction = async ({ currentTarget: button }) => {
     button.disabled = true;
@@ -112,7 +133,7 @@ export function confirmAction({ title, text, label, tone = "primary", action }) 
     }
   };
   const dialog = element("dialog", { close: () => dialog.remove(), "aria-label": title },
-    element("h2", title), element("p", text), errorText,
+    element("h2", title), element("p", text), input, errorText,
     element("div.actions",
       element("button", { click: () => dialog.close() }, "Back"),
       element(`button.${tone}`, { id: "confirm", click: runAction }, label)));

@@ -8,6 +8,7 @@ import { showEffects } from "./effects.js";
 import { showFences } from "./fences.js";
 import { showProposal } from "./proposal.js";
 import { showQueue } from "./queue.js";
+import { showRows } from "./rows.js";
 import { showSignIn } from "./sign_in.js";
 
 const statusIntervalMilliseconds = 5000;
@@ -27,8 +28,9 @@ function showNavigation(unresolvedCount) {
 }
 
 function showIdentity(identity) {
-  const signOut = () => callAPI("DELETE", "/session").finally(() => location.assign("/"));
-  replaceContent(document.getElementById("identity"),
+  const errorText = element("span.error", { role: "alert" });
+  const signOut = () => callAPI("DELETE", "/session").then(() => location.assign("/"), (error) => replaceContent(errorText, `You are still signed in: ${error.message}`));
+  replaceContent(document.getElementById("identity"), errorText,
     element("span", identity.principal, element("span.muted", ` · role ${identity.role}`)),
     element("button.small", { id: "sign-out", click: signOut }, "Sign out"));
 }
@@ -45,7 +47,7 @@ try {
   identity = await retryTransient(() => callAPI("GET", "/v1/identity"));
   showIdentity(identity);
   showNavigation(0);
-  const show = pages.find(({ path }) => path === location.pathname)?.show ?? showProposal;
+  const show = pages.find(({ path }) => path === location.pathname)?.show ?? (location.pathname.endsWith("/rows") ? showRows : showProposal);
   await Promise.all([show(content, identity), poll(statusIntervalMilliseconds, refreshStatus)]);
 } catch (error) {
   if (error.status === undefined) {
@@ -53,6 +55,7 @@ try {
   } else if (error.status !== 401) {
     replaceContent(content, element("p.banner.danger", error.message));
   } else if (identity) {
+    sessionStorage.signInNotice = `Your session has ended: ${error.message}`;
     location.reload(); // The session has ended. A new document shows the sign-in form.
   } else {
     await showSignIn(content);

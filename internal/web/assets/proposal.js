@@ -1,7 +1,8 @@
-// One proposal: its outcome, the reviewer's actions, its file and its report.
+// One proposal: its outcome, its file and its report.
 
+import { createActions, findApprovalObstacle } from "./actions.js";
 import { callAPI, poll } from "./api.js";
-import { confirmAction, createCard, element, replaceContent, setPageTitle } from "./dom.js";
+import { createCard, element, replaceContent, setPageTitle } from "./dom.js";
 import { createDeliveryTable } from "./effects.js";
 import { createStateBadge, createTime, describeApproval, formatDuration, formatKeys, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
@@ -12,36 +13,6 @@ const longPollMilliseconds = 5000;
 const minPollIntervalMilliseconds = 100;
 const deliveryIntervalMilliseconds = 2000;
 const deliveryLimit = 20;
-
-function createActions(proposal, identity) {
-  if (hasVerdict(proposal) || proposal.redacted) {
-    return [];
-  }
-  // The long poll shows the result of an action.
-  const createButton = (name, label, tone, dialog, query) => {
-    const action = () => callAPI("POST", `/v1/proposals/${proposal.id}/${name}`, query);
-    // The query is an attribute too, so that replaceContent never keeps an outdated listener.
-    return identity.scopes.includes(name) && element(`button.${tone}`,
-      { id: name, "data-query": JSON.stringify([query, dialog]), click: () => confirmAction({ ...dialog, label, tone, action }) }, label);
-  };
-  const isPending = needsApproval(proposal);
-  const summary = summarizeResult(proposal);
-  return [
-    createButton("cancel", "Cancel proposal", "danger", { title: "Cancel this proposal?", text: "It is refused, and can never land. Its author can submit the file again." }),
-    !proposal.land_requested && createButton("land", isPending || !proposal.rehearsal ? "Request landing" : "Land", isPending ? "plain" : "primary", {
-      title: "Land this proposal?",
-      text: `${summary} It is executed on the primary ${isPending || !proposal.rehearsal ? "as soon as it is rehearsed and approved" : "now"}.`,
-    }),
-    isPending && !isSubmitter(proposal, identity) && createButton("approve", proposal.land_requested ? "Approve and land" : "Approve", "primary", {
-      title: "Approve this proposal?",
-      text: `${summary} ${proposal.land_requested ? "Its landing is requested, and starts now." : "It lands when that is requested, which may be at once."}`,
-    }, { review_hash: proposal.review_hash }),
-  ];
-}
-
-function isSubmitter(proposal, identity) {
-  return proposal.submitter.toLowerCase() === identity.principal.toLowerCase();
-}
 
 function createOutcome(proposal, identity) {
   const { verdict } = proposal;
@@ -58,9 +29,10 @@ function createOutcome(proposal, identity) {
       verdict.fence_ms > limitMilliseconds && `The limit of ${limitMilliseconds} ms applies to a customer's wait. A fence may last longer while nobody waits for it.`);
   }
   if (needsApproval(proposal)) {
-    const canApprove = identity.scopes.includes("approve") && !isSubmitter(proposal, identity) && !proposal.redacted;
-    return createBanner("warning", `Waiting for ${canApprove ? "your approval" : "approval by another person"}. Nothing is written yet.`,
-      `${summarizeResult(proposal)}${proposal.land_requested ? " It lands as soon as it is approved." : ""}`);
+    const obstacle = findApprovalObstacle(proposal, identity);
+    return createBanner("warning", `Waiting for ${obstacle ? "approval by another person" : "your approval"}. Nothing is written yet.`,
+      `${summarizeResult(proposal)}${proposal.land_requested ? " It lands as soon as it is approved." : ""}`,
+      obstacle && `You cannot approve it, because ${obstacle}.`);
   }
   if (proposal.state === "rehearsed") {
     return createBanner("active", "Ready to land. Nothing is written yet.", summarizeResult(proposal));
@@ -75,7 +47,7 @@ function createFactsCard(proposal) {
     ["Role", proposal.role],
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
     ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" ? "" : " (predicted)"}`],
-    ["Drift limit", !proposal.redacted && `${proposal.drift_percent ?? 0}% of each count`],
+    ["Drift limit", !proposal.redacted && (proposal.drift_max_count ? `each count up to ${proposal.drift_max_count}` : `${proposal.drift_percent ?? 0}% of each count`)],
     ["Data as of", rehearsal && [createTime(rehearsal.branch_point.time), ` on ${rehearsal.branch_host}`]],
     ["Reads", rehearsal?.read_tables?.map((table) => element("div", table))],
     ["Expires", proposal.deadline && createTime(proposal.deadline)],

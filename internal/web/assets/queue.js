@@ -1,7 +1,7 @@
 // The open proposals, and those with a verdict.
 
 import { callAPI, poll } from "./api.js";
-import { createCard, createPageLinks, createProposalLink, createTable, element, replaceContent, setPageTitle } from "./dom.js";
+import { createCard, createFilterForm, createPageLinks, createProposalLink, createTable, element, replaceContent, setPageTitle } from "./dom.js";
 import { createStateBadge, createTime, describeApproval, getTitle, needsApproval } from "./format.js";
 
 const intervalMilliseconds = 2000;
@@ -10,7 +10,7 @@ const intervalMilliseconds = 2000;
 const sections = [
   { name: "review", heading: "Waiting for a decision", states: ["rehearsed"], limit: 100, emptyText: "No proposal is waiting." },
   { name: "running", heading: "In progress", states: ["queued", "rehearsing", "sealing", "landing"], limit: 50, emptyText: "No proposal is in progress." },
-  { name: "finished", heading: "Verdicts", states: ["landed", "refused"], limit: 25, emptyText: "No proposal has a verdict yet." },
+  { name: "finished", heading: "Verdicts", states: ["landed", "refused"], order: "verdict", limit: 25, emptyText: "No proposal has a verdict yet." },
 ];
 
 function createRow(proposal) {
@@ -22,8 +22,14 @@ function createRow(proposal) {
     element("td", createTime(proposal.submitted_at)));
 }
 
-async function loadSection({ name, heading, states, limit, emptyText }) {
-  const page = await callAPI("GET", "/v1/proposals", { state: states, limit, cursor: new URLSearchParams(location.search).get(name) });
+async function loadSection({ name, heading, states, order, limit, emptyText }) {
+  const query = new URLSearchParams(location.search);
+  const state = states.filter((candidate) => candidate === (query.get("state") ?? candidate));
+  if (state.length === 0) {
+    return undefined;
+  }
+  const filter = { title: query.get("title"), table: query.get("table"), submitter: query.get("submitter") };
+  const page = await callAPI("GET", "/v1/proposals", { ...filter, state, order, limit, cursor: query.get(name) });
   const rows = page.proposals.toSorted((a, b) => needsApproval(b) - needsApproval(a)).map(createRow);
   return createCard(heading, createTable(["Proposal", "State", "Submitter", "Strategy", "Submitted"], rows, emptyText), createPageLinks(name, page.next_cursor));
 }
@@ -31,6 +37,7 @@ async function loadSection({ name, heading, states, limit, emptyText }) {
 export function showQueue(content) {
   setPageTitle("Queue");
   const list = element("div.queue");
-  replaceContent(content, element("h1", "Queue"), list);
+  replaceContent(content, element("h1", "Queue"),
+    createFilterForm([["title", "Title"], ["table", "Table"], ["submitter", "Submitter"], ["state", "Any state", sections.flatMap(({ states }) => states)]]), list);
   return poll(intervalMilliseconds, async () => replaceContent(list, await Promise.all(sections.map(loadSection))));
 }

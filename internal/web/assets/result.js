@@ -25,14 +25,19 @@ export function summarizeResult(proposal) {
   const { tables, effects } = proposal.rehearsal.result;
   const rowCount = (tables ?? []).reduce((sum, table) => sum + countWrites(table), 0);
   const effectCount = (effects ?? []).reduce((sum, { count }) => sum + count, 0);
-  const drift = proposal.drift_percent ? `; each count may differ by ${proposal.drift_percent}% at the landing` : "";
-  return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.`;
+  const drift = proposal.drift_max_count ? `; each count, in any table, may be up to ${formatCount(proposal.drift_max_count)} at the landing`
+    : proposal.drift_percent ? `; each count may differ by ${proposal.drift_percent}% at the landing` : "";
+  const undoWarning = proposal.rehearsal.result.has_all_rows && proposal.strategy !== "shadow" ? "" : " No undo will be possible, because its rows will not be stored.";
+  return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${undoWarning}`;
 }
 
 // The SQL has no syntax colours: a mistake in them could show a statement as a comment.
 export function createSourceCard(proposal) {
   if (proposal.redacted) {
     return createCard("SQL", element("p.empty", `SQL, rows, payloads and error details are hidden: your role is not a member of ${proposal.role}.`));
+  }
+  if (!proposal.source) {
+    return createCard("SQL", element("p.empty", "The file was removed with the row values."));
   }
   const lines = proposal.source.replace(/(\r\n?|\n)$/, "").split(/\r\n?|\n/).map((line, index) => {
     const node = element("li", line.replaceAll("\r", "\r\n")); // PostgreSQL also ends a comment at a carriage return.
@@ -53,7 +58,7 @@ function createValueTable(headings, rows) {
 
 // Changed columns follow the first one, which usually identifies the row, so that
 // they are visible without scrolling in a wide table.
-function createSampleTable({ columns: [firstColumn, ...otherColumns], samples }) {
+export function createSampleTable({ columns: [firstColumn, ...otherColumns], samples }) {
   const isChanged = (column) => samples.some(({ before, after }) => before && after && before[column] !== after[column]);
   const columns = [firstColumn, ...otherColumns.filter(isChanged), ...otherColumns.filter((column) => !isChanged(column))];
   return createValueTable(["", ...columns], samples.map(({ before, after }) => [
@@ -62,14 +67,28 @@ function createSampleTable({ columns: [firstColumn, ...otherColumns], samples })
   ]));
 }
 
-function createTableReport(table, rehearsed, isRedacted) {
+function describeMissingSamples(proposal, rehearsed) {
+  if (proposal.values_removed) {
+    return "The rows have expired or were forgotten.";
+  }
+  return proposal.strategy === "shadow" && rehearsed?.samples
+    ? ["A shadow landing records no rows. These are from the rehearsal:", createSampleTable(rehearsed)]
+    : "No sample rows. They are shown only if the proposal's role can read all of the table.";
+}
+
+function createTableReport(table, rehearsed, proposal) {
   const counts = operations.filter((operation) => table[operation] > 0 || rehearsed?.[operation] > 0).map((operation) =>
     createBadge(operation === "deleted" ? "danger" : "neutral", `${formatCount(table[operation])} ${operation}` +
       (rehearsed && rehearsed[operation] !== table[operation] ? ` (rehearsed: ${formatCount(rehearsed[operation])})` : "")));
   const sampleCount = table.samples?.length ?? 0;
   return element("div.item",
     element("h3", element("code", table.table), counts, sampleCount > 0 && sampleCount < countWrites(table) && createSubtitle(`sample of ${sampleCount}`)),
-    sampleCount > 0 ? createSampleTable(table) : !isRedacted && element("p.muted", "No sample rows. They are shown only if the proposal's role can read all of the table."));
+    sampleCount > 0 ? createSampleTable(table) : !proposal.redacted && element("div.muted", describeMissingSamples(proposal, rehearsed)));
+}
+
+export function hasStoredRows(proposal) {
+  const result = proposal.state === "landed" ? proposal.verdict.result : proposal.rehearsal?.result;
+  return Boolean(result?.has_all_rows && result.tables?.length) && !proposal.values_removed && !proposal.redacted;
 }
 
 export function createRowsCard(proposal) {
@@ -77,7 +96,8 @@ export function createRowsCard(proposal) {
   const origin = proposal.state === "landed" ? "written on the primary" : proposal.verdict?.result ? "in the last execution, rolled back" : "in the rehearsal";
   const findRehearsed = ({ table }) => proposal.rehearsal?.result.tables?.find((rehearsed) => rehearsed.table === table);
   return result && createCard(["Rows", createSubtitle(origin)],
-    result.tables?.length ? result.tables.map((table) => createTableReport(table, findRehearsed(table), proposal.redacted)) : element("p.empty", "No row is written."));
+    result.tables?.length ? result.tables.map((table) => createTableReport(table, findRehearsed(table), proposal)) : element("p.empty", "No row is written."),
+    hasStoredRows(proposal) && element("p.page-links", element("a", { id: "all-rows", href: `/proposals/${proposal.id}/rows` }, "All rows")));
 }
 
 export function createChecksCard(proposal) {
@@ -89,6 +109,11 @@ export function createChecksCard(proposal) {
 }
 
 export function createPayload(payload) {
+  if (typeof payload?.subject === "string" && typeof payload.body === "string") { // An email.
+    const { body, ...headers } = payload;
+    const createHeader = ([name, value]) => element("div", element("span.muted", `${name}: `), typeof value === "string" ? value : JSON.stringify(value));
+    return [Object.entries(headers).map(createHeader), element("div.email-body", body)];
+  }
   return payload !== undefined && element("code.payload", JSON.stringify(payload, null, 1).replace(/\n */g, " "));
 }
 

@@ -1,4 +1,4 @@
-// The sign-in form. It keeps the path, so a link to a proposal survives it.
+// The sign-in form. It keeps the path and the query, so a link to a proposal survives it.
 
 import { callAPI, retryTransient } from "./api.js";
 import { element, replaceContent, setPageTitle } from "./dom.js";
@@ -14,13 +14,16 @@ const oidcErrors = new Map([
 export async function showSignIn(content) {
   setPageTitle("Sign in");
   const methods = await retryTransient(() => callAPI("GET", "/session/methods"));
-  const errorText = element("p.error", { role: "alert" }, oidcErrors.get(new URLSearchParams(location.search).get("sign_in_error")));
+  const target = new URL(location);
+  const errorText = element("p.error", { role: "alert" }, oidcErrors.get(target.searchParams.get("sign_in_error")) ?? sessionStorage.signInNotice);
+  delete sessionStorage.signInNotice;
+  target.searchParams.delete("sign_in_error");
   const input = element("input", { id: "token", type: "password", required: "", pattern: "\\s*[!-~]+\\s*", autocomplete: "current-password" });
   const signIn = async (event) => {
     event.preventDefault();
     try {
       await callAPI("POST", "/session", {}, { Authorization: `Bearer ${input.value.trim()}` });
-      location.replace(location.pathname);
+      location.replace(target.pathname + target.search);
     } catch (error) {
       replaceContent(errorText, error.message);
     }
@@ -29,7 +32,7 @@ export async function showSignIn(content) {
     element("h1", "Sign in"),
     errorText,
     methods.oidc_url && [
-      element("a.button.primary", { id: "oidc", href: `${methods.oidc_url}?${new URLSearchParams({ return: location.pathname })}` }, "Use single sign-on"),
+      element("a.button.primary", { id: "oidc", href: `${methods.oidc_url}?${new URLSearchParams({ return: target.pathname + target.search })}` }, "Use single sign-on"),
       element("p.muted.separator", "or"),
     ],
     element("label", { for: "token" }, "Token"), input,

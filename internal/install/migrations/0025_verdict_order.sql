@@ -1,0 +1,2 @@
+-- For the list of the newest verdicts.
+CREATE INDEX ON pgland.verdicts (decided_at) WHERE confirmed;

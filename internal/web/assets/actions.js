@@ -1,0 +1,85 @@
+// The buttons of a proposal's page.
+
+import { callAPI } from "./api.js";
+import { confirmAction, element } from "./dom.js";
+import { hasVerdict, needsApproval } from "./format.js";
+import { hasStoredRows, summarizeResult } from "./result.js";
+
+// actionScopes has the actions whose scope has another name.
+const actionScopes = { reject: "approve", pause: "cancel", resume: "land", undo: "submit" };
+
+async function submitUndo(id) {
+  const { source } = await callAPI("GET", `/v1/proposals/${id}/undo`);
+  const headers = { "Content-Type": "application/sql", "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const submitted = await callAPI("POST", "/v1/proposals", {}, headers, source);
+  location.assign(`/proposals/${submitted.id}`);
+}
+
+async function runAction(id, name, query) {
+  if (name === "undo") {
+    return submitUndo(id);
+  }
+  const { state } = await callAPI("POST", `/v1/proposals/${id}/${name}`, query);
+  if (name === "forget") {
+    location.reload(); // The long poll has ended with the verdict.
+  } else if (state === "landed" && (name === "cancel" || name === "reject")) {
+    throw new Error("The proposal has already landed.");
+  }
+}
+
+export function createActions(proposal, identity) {
+  if (proposal.redacted) {
+    return [];
+  }
+  // The long poll shows the result of an action.
+  const createButton = (name, label, tone, dialog, query) => {
+    const openDialog = () => {
+      const input = name === "reject" && element("textarea", { id: "reason", "aria-label": "Reason", placeholder: "Reason", maxlength: 1000 });
+      confirmAction({ ...dialog, label, tone, input, action: () => runAction(proposal.id, name, input ? { reason: input.value } : query) });
+    };
+    // The query is an attribute too, so that replaceContent never keeps an outdated listener.
+    return identity.scopes.includes(actionScopes[name] ?? name) &&
+      element(`button.${tone}`, { id: name, "data-query": JSON.stringify([query, dialog]), click: openDialog }, label);
+  };
+  if (hasVerdict(proposal)) {
+    return [
+      Boolean(proposal.source) && createButton("forget", "Forget", "danger", {
+        title: "Remove this proposal's row values and file?", text: "This is permanent, and the proposal can no longer be undone. Its counts, verdict and audit trail stay.",
+      }),
+      proposal.state === "landed" && hasStoredRows(proposal) && createButton("undo", "Propose an undo", "plain", {
+        title: "Submit a proposal that reverts this one?", text: "It is rehearsed and reviewed like any other. Effects are not reverted.",
+      }),
+    ];
+  }
+  const isPending = needsApproval(proposal);
+  const summary = summarizeResult(proposal);
+  return [
+    createButton("cancel", "Cancel proposal", "danger", { title: "Cancel this proposal?", text: "It is refused, and can never land. Its author can submit the file again." }),
+    !isSubmitter(proposal, identity) && createButton("reject", "Reject", "danger", { title: "Reject this proposal?", text: "It is refused, and its author sees your reason." }),
+    proposal.paused
+      ? createButton("resume", "Resume", "plain", { title: "Resume this landing?", text: "Staging continues." })
+      : proposal.strategy === "shadow" && proposal.land_requested &&
+        createButton("pause", "Pause", "plain", { title: "Pause this landing?", text: "Staging stops. The proposal's deadline keeps running." }),
+    !proposal.land_requested && createButton("land", isPending || !proposal.rehearsal ? "Request landing" : "Land", isPending ? "plain" : "primary", {
+      title: "Land this proposal?",
+      text: `${summary} It is executed on the primary ${isPending || !proposal.rehearsal ? "as soon as it is rehearsed and approved" : "now"}.`,
+    }),
+    isPending && !isSubmitter(proposal, identity) && createButton("approve", proposal.land_requested ? "Approve and land" : "Approve", "primary", {
+      title: "Approve this proposal?",
+      text: `${summary} ${proposal.land_requested ? "Its landing is requested, and starts now." : "It lands when that is requested, which may be at once."}`,
+    }, { review_hash: proposal.review_hash }),
+  ];
+}
+
+function isSubmitter(proposal, identity) {
+  return proposal.submitter.toLowerCase() === identity.principal.toLowerCase();
+}
+
+// findApprovalObstacle says why identity cannot approve proposal, or returns undefined.
+export function findApprovalObstacle(proposal, identity) {
+  return [
+    [isSubmitter(proposal, identity), "you submitted it"],
+    [!identity.scopes.includes("approve"), "your token lacks the scope approve"],
+    [proposal.redacted, `your role is not a member of ${proposal.role}`],
+  ].find(([applies]) => applies)?.[1];
+}
