@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	_ "embed" // The catalog queries are embedded files.
+	"errors"
 	"fmt"
 	"slices"
 
@@ -131,6 +132,9 @@ func (a *analyzer) prepareStatement(ctx context.Context, sql string) (string, er
 	if err != nil {
 		return "", err
 	}
+	if len(statement.Node.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetValuesLists()) > 1 {
+		return "", newUnsupportedError(severalValuesConstruct) // Binding a long list takes time.
+	}
 	creation := statement.Node.GetCreateTableAsStmt()
 	query := statement.Node.GetSelectStmt()
 	if query.GetIntoClause() != nil {
@@ -157,17 +161,23 @@ func (a *analyzer) prepareStatement(ctx context.Context, sql string) (string, er
 	return DeparseStatement(&pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{Relation: table, WithClause: removeWithClause(rows), SelectStmt: rows}}})
 }
 
+// imageTableQuery finds the permanent table named $2: in the schema $1, else first in the search path, else anywhere.
+const imageTableQuery = `
+	SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid OPERATOR(pg_catalog.=) c.relnamespace
+	WHERE c.relname OPERATOR(pg_catalog.=) $2 AND $1::pg_catalog.name IN ('', n.nspname) AND c.relkind IN ('r', 'p') AND c.relpersistence IN ('p', 'u')
+	ORDER BY pg_catalog.starts_with(n.nspname, 'pgland'), pg_catalog.array_position(pg_catalog.current_schemas(false), n.nspname) LIMIT 1`
+
 // addImage returns a FROM item on a temporary view that stands for a row image.
 func (a *analyzer) addImage(ctx context.Context, image proposal.ImageReference) (string, error) {
-	name := syntax.QuoteIdentifier(image.Table)
-	if image.Schema != "" {
-		name = syntax.QuoteIdentifier(image.Schema) + "." + name
-	}
 	kind := InputNewImage
 	if image.IsOld {
 		kind = InputOldImage
 	}
-	tableOID, err := a.getRelationOID(ctx, name)
+	var tableOID uint32
+	err := a.connection.QueryRow(ctx, imageTableQuery, pgx.QueryExecModeExec, image.Schema, image.Table).Scan(&tableOID)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return "", newUnsupportedError("the row image of the unknown table %s", image.Table)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -176,15 +186,16 @@ func (a *analyzer) addImage(ctx context.Context, image proposal.ImageReference) 
 	if a.result.findRelation(&pg.RangeVar{Relname: viewName}) != nil {
 		return fromItem, nil
 	}
-	_, err = a.connection.Exec(ctx, "CREATE TEMPORARY VIEW "+viewName+" AS SELECT * FROM "+name)
-	if err != nil {
-		return "", err
-	}
-	viewOID, err := a.getRelationOID(ctx, "pg_temp."+viewName)
-	if err != nil {
-		return "", err
-	}
 	table, err := a.describeRelation(ctx, tableOID)
+	if err != nil {
+		return "", err
+	}
+	_, err = a.connection.Exec(ctx, "CREATE TEMPORARY VIEW "+viewName+" AS SELECT * FROM "+table.Source)
+	if err != nil {
+		return "", err
+	}
+	var viewOID uint32
+	err = a.queryCatalog(ctx, &viewOID, "SELECT $1::text::regclass::oid", "pg_temp."+viewName)
 	if err != nil {
 		return "", err
 	}
@@ -194,11 +205,6 @@ func (a *analyzer) addImage(ctx context.Context, image proposal.ImageReference) 
 		LeafOIDs: table.LeafOIDs, Key: table.Key, IsKeyUnique: table.IsKeyUnique, Columns: table.Columns,
 	})
 	return fromItem, nil
-}
-
-func (a *analyzer) getRelationOID(ctx context.Context, name string) (oid uint32, err error) {
-	err = a.connection.QueryRow(ctx, "SELECT $1::pg_catalog.text::pg_catalog.regclass::pg_catalog.oid", pgx.QueryExecModeExec, name).Scan(&oid)
-	return oid, err
 }
 
 // bind returns the bound form of sql, and adds its functions and relations to the result.

@@ -159,6 +159,10 @@ func containsAny[T comparable](elements, candidates []T) bool {
 	return slices.ContainsFunc(candidates, func(candidate T) bool { return slices.Contains(elements, candidate) })
 }
 
+func listComparable(columns []*column) []*column {
+	return filterSlice(columns, func(column *column) bool { return column.dataType.Equality != "" })
+}
+
 func areCanonical(columns []*column) bool {
 	return !slices.ContainsFunc(columns, func(column *column) bool { return !column.dataType.IsCanonical })
 }

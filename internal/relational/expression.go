@@ -6,7 +6,7 @@ import (
 )
 
 // expression is SQL with references. Each element is a string of SQL, a *column,
-// a *subquery, a *clockValue, or one of the markers impureCall and setCall.
+// a *subquery, a *clockValue, a *tieBreaker, or one of the markers impureCall and setCall.
 type expression []any
 
 // impureCall marks a call of the named function, whose result may depend on more than its arguments.
@@ -89,6 +89,8 @@ func (e expression) formatFor(state *State, rows outerRows) string {
 			text.WriteString("(" + part.format(state, rows) + ")")
 		case *clockValue:
 			text.WriteString("(" + part.value.format(state) + ")")
+		case *tieBreaker:
+			text.WriteString(part.format())
 		case transactionTime:
 			text.WriteString(formatTransactionTime(state))
 		}

@@ -172,6 +172,12 @@ func (t *Tree) chooseKeys() {
 	t.key = t.plan.keySource.chooseKey().columns
 	markUsed(t.key...)
 	t.addKeepers(t.rows, nil)
+	for _, source := range listOperators(t.rows) {
+		for _, breaker := range listParts[*tieBreaker](source.listExpressions()...) {
+			breaker.chooseColumns(source.getNode().children[0])
+			t.plan.prefix = "" // The original text has no tie-breaker.
+		}
+	}
 	isRead := map[*Input]map[string]bool{}
 	for _, source := range t.listScans() {
 		if isRead[source.input] == nil {

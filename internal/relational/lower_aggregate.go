@@ -16,9 +16,11 @@ func (l *lowerer) aggregateEarly(source operator, groupColumns []*column, calls 
 	}
 	members := joined.getPartner(owner)
 	links := mapSlice(joined.predicates, func(condition predicate) *column { return getLinkColumn(condition, members) })
-	references := listReferences(mapSlice(calls, func(call aggregateCall) expression { return call.value })...)
+	values := mapSlice(calls, func(call aggregateCall) expression { return call.value })
+	references := listReferences(values...)
 	hasUnknownType := slices.ContainsFunc(references, func(column *column) bool { return column.dataType.Name == "" })
-	if !isGroupedByRow(owner, groupColumns) || len(links) == 0 || slices.Contains(links, nil) || !containsAll(members.listColumns(), references) || hasUnknownType {
+	needsOnlyMembers := containsAll(members.listColumns(), references) && !hasUnknownType && len(listParts[*tieBreaker](values...)) == 0
+	if !isGroupedByRow(owner, groupColumns) || len(links) == 0 || slices.Contains(links, nil) || !needsOnlyMembers {
 		return newAggregate(source, groupColumns, calls)
 	}
 	nulls := mapSlice(references, func(column *column) definition {

@@ -65,6 +65,7 @@ func (l *layer) makePlain(s *scope, value expression) expression {
 
 // block collects the aggregate and window calls of one SELECT.
 type block struct {
+	input            operator
 	inputColumns     []*column
 	windowClause     []*pg.Node
 	groupInputs      layer
@@ -116,6 +117,9 @@ func (s *scope) lowerAggregateCall(node *pg.FuncCall) expression {
 			converted.AggFilter = converter.newParameter(call.condition)
 		}
 	}
+	if dependsOnOrder(node) {
+		converted.AggOrder = converter.breakTiesInClause(converted.AggOrder, current.input)
+	}
 	value := current.groupInputs.makePlain(s, converter.lowerCallArguments(converted))
 	references := listReferences(substituteAll(value, current.groupInputs.definitions))
 	if len(references) > 0 && !containsAny(current.inputColumns, references) {
@@ -153,6 +157,9 @@ func (s *scope) lowerWindowCall(node *pg.FuncCall) expression {
 		if len(current.windowCalls) == 0 || slices.Contains(current.partitionColumns, partitionColumn) {
 			partitionColumns = append(partitionColumns, partitionColumn)
 		}
+	}
+	if needsTieBreaker(converted) {
+		converted.Over.OrderClause = converter.breakTiesInClause(converted.Over.OrderClause, current.input)
 	}
 	current.partitionColumns = unite(partitionColumns)
 	call := s.lowerer.columns.define(current.windowInputs.makePlain(s, converter.lowerCallArguments(converted)))

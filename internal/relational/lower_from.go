@@ -155,8 +155,7 @@ func joinLeft(left, right operator, predicates []predicate) operator {
 }
 
 // addCommonTables declares the common table expressions of clause, which may be nil.
-// statement is the tree that can refer to them.
-func (s *scope) addCommonTables(clause *pg.WithClause, statement any) *scope {
+func (s *scope) addCommonTables(clause *pg.WithClause) *scope {
 	current := s
 	for _, node := range clause.GetCtes() {
 		table := node.GetCommonTableExpr()
@@ -168,7 +167,7 @@ func (s *scope) addCommonTables(clause *pg.WithClause, statement any) *scope {
 		}
 		current = current.newChild()
 		current.commonTables[table.Ctename] = sync.OnceValue(func() relationPlan {
-			return definitionScope.lowerCommonTable(node, clause.Recursive, countReferences(statement, table.Ctename) > 1)
+			return definitionScope.lowerCommonTable(node, clause.Recursive)
 		})
 	}
 	return current.newChild()
@@ -186,27 +185,20 @@ func countReferences(tree any, name string) int {
 	return count
 }
 
-func (s *scope) lowerCommonTable(node *pg.Node, mayBeRecursive, isShared bool) relationPlan {
+func (s *scope) lowerCommonTable(node *pg.Node, mayBeRecursive bool) relationPlan {
 	table := node.GetCommonTableExpr()
 	query := table.Ctequery.GetSelectStmt()
-	if query == nil || table.SearchClause != nil || table.CycleClause != nil {
+	if query == nil {
 		reject("this use of the common table expression %s", table.Ctename)
 	}
 	if mayBeRecursive && countReferences(query, table.Ctename) > 0 {
 		whole := newSelectAll(pg.MakeSimpleRangeVarNode(table.Ctename, 0))
 		whole.WithClause = &pg.WithClause{Ctes: []*pg.Node{node}, Recursive: true}
-		return s.lowerOpaque(whole, applyAliases(listOutputNames(query), table.Aliascolnames))
+		added := []string{table.SearchClause.GetSearchSeqColumn(), table.CycleClause.GetCycleMarkColumn(), table.CycleClause.GetCyclePathColumn()}
+		added = filterSlice(added, func(name string) bool { return name != "" })
+		return s.lowerOpaque(whole, append(applyAliases(listOutputNames(query), table.Aliascolnames), added...))
 	}
 	result := s.lowerRelation(query)
 	result.names = applyAliases(result.names, table.Aliascolnames)
-	// Two evaluations of a window can break ties differently.
-	if isShared && slices.ContainsFunc(listOperators(result.plan), isOperator[*window]) {
-		result.plan = store(result.plan)
-	}
 	return result
-}
-
-func isOperator[T operator](candidate operator) bool {
-	_, hasType := candidate.(T)
-	return hasType
 }

@@ -66,7 +66,8 @@ func (s *scope) lowerOpaque(query *pg.SelectStmt, names []string) relationPlan {
 	result.query = builder.split(DeparseStatement(wrapSelect(query)))
 	result.node = newNode(builder.children, result.query)
 	result.columns = mapSlice(names, func(string) *column { return s.lowerer.columns.create() })
-	markUsed(slices.Concat(result.columns, listDependencies(result.query))...)
+	// The first column is the candidate for the key.
+	markUsed(slices.Concat(result.columns[:min(1, len(names))], listDependencies(result.query))...)
 	if len(builder.children) == 0 && result.query.isPlain() || isCorrelated(result) {
 		return relationPlan{plan: result, names: names, columns: result.columns}
 	}

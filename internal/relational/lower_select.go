@@ -16,13 +16,18 @@ type queryPlan struct {
 	order expression
 	limit expression
 	// rowLimit is the LIMIT if that is a constant without OFFSET or WITH TIES, or else 0.
-	rowLimit int
+	rowLimit  int
+	keepsTies bool
 }
 
 // applyLimit returns the rows from which the select list is computed, in any order.
 func (q queryPlan) applyLimit() operator {
 	if len(q.limit) == 0 {
 		return q.source
+	}
+	// An uncorrelated LIMIT keeps its choice of rows, and need not sort all of them for it.
+	if !q.keepsTies && (len(q.order) > 0 || isCorrelated(q.source)) {
+		q.order = breakTies(q.order, q.source)
 	}
 	return newLimit(q.source, q.order, q.limit, q.rowLimit)
 }
@@ -31,7 +36,7 @@ func (s *scope) lowerRelation(query *pg.SelectStmt) relationPlan {
 	lowered := s.lowerQuery(query)
 	source := lowered.applyLimit()
 	if len(lowered.limit) == 0 && len(lowered.order) > 0 {
-		source = newSort(source, lowered.order, nil)
+		source = newSort(source, breakTies(lowered.order, source), nil)
 	}
 	return s.lowerer.project(source, lowered.names, lowered.values)
 }
@@ -48,7 +53,7 @@ func (s *scope) lowerQuery(query *pg.SelectStmt) queryPlan {
 		whole := s.lowerOpaque(query, listOutputNames(query))
 		return queryPlan{source: whole.plan, names: whole.names, values: listColumnValues(whole.columns)}
 	}
-	inner := s.addCommonTables(query.WithClause, query)
+	inner := s.addCommonTables(query.WithClause)
 	var lowered queryPlan
 	if query.Larg != nil {
 		lowered = inner.lowerSetOperation(query)
@@ -62,6 +67,10 @@ func (s *scope) lowerQuery(query *pg.SelectStmt) queryPlan {
 	switch {
 	case query.LimitCount == nil:
 	case query.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES:
+		if query.LimitOffset != nil {
+			reject("OFFSET together with WITH TIES")
+		}
+		lowered.keepsTies = true
 		lowered.limit = append(lowered.limit, concatenate(" FETCH FIRST ", inner.lowerExpression(query.LimitCount), " ROWS WITH TIES")...)
 	default:
 		lowered.limit = append(lowered.limit, concatenate(" LIMIT ", inner.lowerExpression(query.LimitCount))...)
@@ -120,7 +129,7 @@ func lowerOrder(clause []*pg.Node, getColumn func(*pg.Node) *column) expression 
 func (s *scope) lowerBlock(query *pg.SelectStmt) queryPlan {
 	source := s.lowerFromClause(nil, query.FromClause)
 	source = addFilters(source, s.lowerCondition(query.WhereClause))
-	current := &block{inputColumns: source.listColumns(), windowClause: query.WindowClause}
+	current := &block{input: source, inputColumns: source.listColumns(), windowClause: query.WindowClause}
 	groupColumns := unite(mapSlice(query.GroupClause, func(node *pg.Node) *column { return current.groupInputs.addNode(s, node, current.inputColumns) }))
 
 	s.block = current
@@ -178,7 +187,7 @@ func listValues(lists ...[]definition) []expression {
 // selectFirstRows implements DISTINCT ON.
 func (l *lowerer) selectFirstRows(source operator, partitionColumns []*column, order expression) operator {
 	partition := joinExpressions(listColumnValues(partitionColumns))
-	position := l.columns.define(slices.Concat(expression{"pg_catalog.row_number() OVER (PARTITION BY "}, partition, order, expression{")"}))
+	position := l.columns.define(slices.Concat(expression{"pg_catalog.row_number() OVER (PARTITION BY "}, partition, breakTies(order, source), expression{")"}))
 	isFirst := expression{position.column, " OPERATOR(pg_catalog.=) 1"}
 	return newFilter(newWindow(source, partitionColumns, []definition{position}), predicate{value: isFirst})
 }

@@ -19,6 +19,8 @@ const (
 	writeName  = "pgland_write"
 )
 
+const severalValuesConstruct = "INSERT ... VALUES of several rows"
+
 // statementPlan is one SELECT, INSERT, UPDATE, DELETE or MERGE.
 type statementPlan struct {
 	scope *scope
@@ -46,18 +48,18 @@ type statementPlan struct {
 
 // addOutput makes what value reads part of the source, and returns the value over the source.
 func (p *statementPlan) addOutput(value expression) expression {
-	p.addTargetInputs(listPlans(value)...)
+	for _, plan := range listPlans(value) {
+		p.addTargetInputs(plan.getNode().outerColumns)
+	}
 	value = extractParts[*subquery](p.scope, &p.subqueries, value)
 	p.inputs = unite(p.inputs, listReferences(value))
 	return value
 }
 
-// addTargetInputs makes inputs of the target's columns that plans refer to.
-func (p *statementPlan) addTargetInputs(plans ...operator) {
-	for _, plan := range plans {
-		isOfTarget := func(column *column) bool { return p.target != nil && slices.Contains(p.target.columns, column) }
-		p.inputs = unite(p.inputs, filterSlice(plan.getNode().outerColumns, isOfTarget))
-	}
+// addTargetInputs makes inputs of those of columns that belong to the target.
+func (p *statementPlan) addTargetInputs(columns []*column) {
+	isOfTarget := func(column *column) bool { return p.target != nil && slices.Contains(p.target.columns, column) }
+	p.inputs = unite(p.inputs, filterSlice(columns, isOfTarget))
 }
 
 func (s *scope) lowerStatement(node *pg.Node) *statementPlan {
@@ -81,8 +83,7 @@ func (s *scope) lowerStatement(node *pg.Node) *statementPlan {
 
 // takeCommonTables removes the WITH clause from statement, and returns a scope that has it.
 func (s *scope) takeCommonTables(statement *pg.Node) *scope {
-	whole := proto.CloneOf(statement)
-	return s.addCommonTables(removeWithClause(statement), whole)
+	return s.addCommonTables(removeWithClause(statement))
 }
 
 func removeWithClause(statement *pg.Node) *pg.WithClause {
@@ -161,7 +162,7 @@ func (s *scope) lowerInsert(node *pg.Node) *statementPlan {
 		reject("DEFAULT in an INSERT")
 	}
 	if len(query.ValuesLists) > 1 {
-		reject("INSERT ... VALUES of several rows")
+		reject(severalValuesConstruct)
 	}
 	if len(query.ValuesLists) == 1 {
 		query.TargetList = mapSlice(query.ValuesLists[0].GetList().Items, func(value *pg.Node) *pg.Node { return pg.MakeResTargetNodeWithVal(value, 0) })
@@ -233,7 +234,7 @@ func (s *scope) lowerModification(node *pg.Node, table *pg.RangeVar, fromClause 
 	for _, conjunct := range predicates {
 		references := listReferences(conjunct.value)
 		if len(listParts[*subquery](conjunct.value)) > 0 {
-			plan.inputs = unite(plan.inputs, filterSlice(references, func(column *column) bool { return slices.Contains(target.columns, column) }))
+			plan.addTargetInputs(references)
 		} else if containsAny(target.columns, references) {
 			condition = append(condition, concatenate(" AND ", conjunct.value)...)
 		}
@@ -273,16 +274,6 @@ func (p *statementPlan) lowerRowAssignments(converter *template, assignments []*
 
 func (p *statementPlan) lowerAssignedRow(query *pg.SelectStmt) []expression {
 	row := p.scope.lowerRelation(query)
-	if query.LimitCount.GetAConst().GetIval().GetIval() == 1 && query.LimitOption == pg.LimitOption_LIMIT_OPTION_COUNT {
-		p.addTargetInputs(row.plan)
-		p.source = newJoin(leftJoin, p.source, row.plan, nil)
-		return listColumnValues(row.columns)
-	}
-	// Each column's subquery could break ties differently.
-	operators := listOperators(row.plan)
-	if slices.ContainsFunc(operators, isOperator[*sort]) || slices.ContainsFunc(operators, isOperator[*window]) {
-		reject("an assignment of several columns from a subquery that orders rows")
-	}
 	plan := store(row.plan)
 	return mapSlice(row.columns, func(column *column) expression { return newSubquery(scalarKeyword, plan, column) })
 }

@@ -7,7 +7,7 @@ import (
 // newSubquery returns the value of a subquery. An uncorrelated one is stored.
 func newSubquery(keyword string, plan operator, outputs ...*column) expression {
 	if keyword == existsKeyword && !isCorrelated(plan) {
-		plan = newLimit(plan, nil, expression{" LIMIT 1"}, 1)
+		plan = newLimit(plan, nil, expression{existenceLimit}, 1)
 	}
 	return expression{&subquery{keyword: keyword, plan: store(plan), outputs: outputs}}
 }

@@ -21,8 +21,7 @@ func (o *opaque) listColumns() []*column        { return o.columns }
 func (o *opaque) listExpressions() []expression { return []expression{o.query} }
 
 func (o *opaque) chooseKey() key {
-	columns := filterSlice(o.columns, func(column *column) bool { return column.dataType.Equality != "" })
-	return key{columns: columns[:min(1, len(columns))]}
+	return key{columns: listComparable(o.columns[:min(1, len(o.columns))])}
 }
 
 func (o *opaque) restrict(state *State, restrictions []restriction) selection {

@@ -26,7 +26,7 @@ type operator interface {
 // key is a list of columns that partition an operator's output.
 type key struct {
 	columns []*column
-	// isUnique is true if no two rows have equal, non-NULL keys. It affects only efficiency.
+	// isUnique is true if no two rows have equal, non-NULL keys.
 	isUnique bool
 }
 

@@ -39,10 +39,10 @@ func (p *project) listExpressions() []expression { return listUsedValues(p.defin
 // chooseKey adds the columns of the child's key that the output lacks.
 func (p *project) chooseKey() key {
 	chosen := p.child.chooseKey()
+	chosen.isUnique = chosen.isUnique && !slices.ContainsFunc(p.definitions, func(definition definition) bool { return definition.value.returnsSet() })
 	if p.keepsInput {
 		return chosen
 	}
-	chosen.isUnique = chosen.isUnique && !slices.ContainsFunc(p.definitions, func(definition definition) bool { return definition.value.returnsSet() })
 	chosen.columns = mapSlice(chosen.columns, func(input *column) *column {
 		index := slices.IndexFunc(p.definitions, func(definition definition) bool { return definition.value.getColumn() == input })
 		if index < 0 {

@@ -3,7 +3,12 @@ package relational
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
+
+// maxHashedKeys keeps a subquery's keys within the default work_mem. PostgreSQL
+// searches a larger one linearly for each row.
+const maxHashedKeys = 20_000
 
 // restriction matches the rows for which some key satisfies all terms. The keys
 // are the rows of query, or else keys.
@@ -73,31 +78,50 @@ func (r restriction) formatLiteral(state *State) string {
 		return "false"
 	}
 	var conditions []string
-	var values []string
-	var keyValues []string
-	var arrays []string
 	for _, term := range r.terms {
-		value := "(" + term.value.format(state) + ")::" + term.dataType.Name
-		keyValue := fmt.Sprintf("k%d::%s", term.index, term.dataType.Name)
-		// Array equality uses the element type's own operator, and NULL elements are equal.
-		values = append(values, fmt.Sprintf("ARRAY[%[1]s], %[1]s IS DISTINCT FROM NULL", value))
-		keyValues = append(keyValues, fmt.Sprintf("ARRAY[%[1]s], %[1]s IS DISTINCT FROM NULL", keyValue))
-		literal := formatArrayLiteral(r.keys, term.index)
-		arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest(%s::pg_catalog.text[]) AS k%d", literal, term.index))
 		if term.dataType.IsArray {
 			continue
 		}
-		condition := fmt.Sprintf("%s %s ANY (%s::%s[])", value, term.operator, literal, term.dataType.Name)
+		value := term.formatValue(state)
+		distinctValues := r.keys
+		index := term.index
+		if len(r.keys[0]) > 1 {
+			distinctValues = removeDuplicateRows(selectValues(r.keys, []int{index}))
+			index = 0
+		}
+		condition := fmt.Sprintf("%s %s ANY (%s::%s[])", value, term.operator, formatArrayLiteral(distinctValues, index), term.dataType.Name)
 		if term.matchesNull {
 			condition += " OR " + value + " IS NOT DISTINCT FROM NULL"
 		}
 		conditions = append(conditions, condition)
 	}
-	if len(r.terms) > 1 || len(conditions) < len(r.terms) {
-		conditions = append(conditions, fmt.Sprintf("((%s) OPERATOR(pg_catalog.=) ANY (SELECT %s FROM (SELECT %s))) IS TRUE",
-			joinList(values), joinList(keyValues), joinList(arrays)))
+	if len(r.terms) > 1 && len(r.keys) > 1 || len(conditions) < len(r.terms) {
+		var alternatives []string
+		for keys := range slices.Chunk(r.keys, maxHashedKeys) {
+			alternatives = append(alternatives, r.formatCombinations(state, keys))
+		}
+		conditions = append(conditions, "("+strings.Join(alternatives, " OR ")+") IS TRUE")
 	}
 	return formatConjunction(conditions)
+}
+
+func (t term) formatValue(state *State) string {
+	return "(" + t.value.format(state) + ")::" + t.dataType.Name
+}
+
+// formatCombinations compares all terms at once. Array equality uses the element
+// type's own operator, and treats NULL elements as equal.
+func (r restriction) formatCombinations(state *State, keys []Row) string {
+	const comparedValues = "ARRAY[%[1]s], %[1]s IS DISTINCT FROM NULL"
+	var values []string
+	var keyValues []string
+	var arrays []string
+	for _, term := range r.terms {
+		values = append(values, fmt.Sprintf(comparedValues, term.formatValue(state)))
+		keyValues = append(keyValues, fmt.Sprintf(comparedValues, fmt.Sprintf("k%d::%s", term.index, term.dataType.Name)))
+		arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest(%s) AS k%d", formatTextArray(keys, term.index), term.index))
+	}
+	return fmt.Sprintf("(%s) OPERATOR(pg_catalog.=) ANY (SELECT %s FROM (SELECT %s))", joinList(values), joinList(keyValues), joinList(arrays))
 }
 
 func (s selection) addRestrictions(state *State, restrictions []restriction) selection {

@@ -92,7 +92,7 @@ func (s *scan) chooseKey() key {
 	if len(table.IndexedColumns) > 0 {
 		return key{columns: s.findColumns(table.IndexedColumns)}
 	}
-	candidates := filterSlice(s.columns[:table.countUserColumns()], func(column *column) bool { return column.dataType.Equality != "" })
+	candidates := listComparable(s.columns[:table.countUserColumns()])
 	used := listUsed(candidates)
 	if len(used) == 0 {
 		used = candidates[:min(1, len(candidates))]

@@ -17,7 +17,7 @@ func (s *setOperation) listColumns() []*column        { return s.columns }
 func (s *setOperation) listExpressions() []expression { return nil }
 
 func (s *setOperation) chooseKey() key {
-	columns := filterSlice(s.columns, func(column *column) bool { return column.dataType.Equality != "" })
+	columns := listComparable(s.columns)
 	return key{columns: columns[:min(maxValueKeyLength, len(columns))]}
 }
 

@@ -18,7 +18,7 @@ func newSort(child operator, order, limit expression) *sort {
 }
 
 func (s *sort) listColumns() []*column        { return s.child.listColumns() }
-func (s *sort) listExpressions() []expression { return []expression{s.limit} }
+func (s *sort) listExpressions() []expression { return []expression{s.order, s.limit} }
 
 // chooseKey includes the sort columns, so that a row whose position changes has another key.
 func (s *sort) chooseKey() key {
@@ -40,3 +40,9 @@ func (s *sort) apply(state *State, rows selection) selection {
 
 // listAffectedRows is not called for a sort with a limit, which is part of a *top or the child of a *stored.
 func (s *sort) listAffectedRows(t *transition) change { return t.getChange(s.child) }
+
+// existenceLimit is the limit of an EXISTS subquery, for which any row is as good as another.
+const existenceLimit = " LIMIT 1"
+
+// isArbitrary reports whether two evaluations can give different results.
+func (s *sort) isArbitrary() bool { return len(s.order) == 0 && s.limit[0] != existenceLimit }

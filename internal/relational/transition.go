@@ -189,7 +189,7 @@ func (t *transition) readDistinctValues(affected change, columns []*column) []Ro
 	return removeDuplicateRows(slices.Concat(slices.Concat(results[:]...)...))
 }
 
-// listAffectedGroups returns the rows of source in the groups to which the rows in inputs belong.
+// listAffectedGroups returns the rows of source that differ in the groups to which the rows in inputs belong.
 func (t *transition) listAffectedGroups(source operator, groupColumns []*column, inputs change) change {
 	if inputs.isTotal {
 		return inputs
@@ -198,11 +198,13 @@ func (t *transition) listAffectedGroups(source operator, groupColumns []*column,
 	if len(groups) == 0 || len(groupColumns) == 0 {
 		return change{isTotal: len(groups) > 0}
 	}
-	return t.newChange(func(state *State) selection {
-		rows := source.restrict(state, restrictToKeys(groupColumns, groups))
-		rows.readsTables = true
-		return rows
-	})
+	columns := listUsed(source.listColumns())
+	var queries [2][]Query
+	for side, state := range t.states {
+		queries[side] = []Query{newQuery(source.restrict(state, restrictToKeys(groupColumns, groups)), columns)}
+	}
+	results := t.read(queries)
+	return newLiteralChange(columns, listDifferentRows(results[0][0], results[1][0]))
 }
 
 // listMatchingRows returns a superset of the rows of outer for which inner, filtered

@@ -59,7 +59,11 @@ func (t *Tree) GetTarget() *Input {
 // partition of the keys equals executing it once, provided that no part reads what
 // another has written. Triggers and constraints are not considered.
 func (t *Tree) IsDivisible() bool {
-	return t.plan.isDivisible && (t.followers == nil || t.followers.isRowwise)
+	choosesArbitraryRows := slices.ContainsFunc(listOperators(t.rows), func(source operator) bool {
+		limited, isSort := source.(interface{ isArbitrary() bool })
+		return isSort && limited.isArbitrary()
+	})
+	return t.plan.isDivisible && !choosesArbitraryRows && (t.followers == nil || t.followers.isRowwise)
 }
 
 // IsWrite reports whether the statement writes rows.

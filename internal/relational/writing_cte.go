@@ -34,7 +34,7 @@ func (l *lowerer) lowerLargestPart(statement *pg.Node) (*statementPlan, *followe
 	lastIndex := slices.IndexFunc(clause.GetCtes(), func(node *pg.Node) bool { return node.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil })
 	var firstError error
 	if lastIndex < 0 {
-		plan, err := l.lowerPart(nil, statement, statement)
+		plan, err := l.lowerPart(nil, statement)
 		if err == nil || main.GetSelectStmt() != nil {
 			return plan, nil, err
 		}
@@ -43,7 +43,7 @@ func (l *lowerer) lowerLargestPart(statement *pg.Node) (*statementPlan, *followe
 	}
 	for index := min(lastIndex, maxDriverCount); index >= 0; index-- {
 		earlier := &pg.WithClause{Ctes: clause.Ctes[:index], Recursive: clause.Recursive}
-		plan, planError := l.lowerPart(earlier, clause.Ctes[index].GetCommonTableExpr().Ctequery, statement)
+		plan, planError := l.lowerPart(earlier, clause.Ctes[index].GetCommonTableExpr().Ctequery)
 		rest, restError := l.newFollowers(earlier.Ctes, clause.Ctes[index:], main)
 		if planError == nil && restError == nil {
 			return plan, rest, nil
@@ -53,13 +53,13 @@ func (l *lowerer) lowerLargestPart(statement *pg.Node) (*statementPlan, *followe
 	return nil, nil, firstError
 }
 
-// lowerPart lowers part of statement, which sees the common table expressions in earlier.
-func (l *lowerer) lowerPart(earlier *pg.WithClause, part, statement *pg.Node) (plan *statementPlan, err error) {
+// lowerPart lowers part of a statement, which sees the common table expressions in earlier.
+func (l *lowerer) lowerPart(earlier *pg.WithClause, part *pg.Node) (plan *statementPlan, err error) {
 	defer catchRejection(&err)
 	if earlier.GetRecursive() {
 		reject("WITH RECURSIVE beside a writing common table expression")
 	}
-	plan = (&scope{lowerer: l}).addCommonTables(earlier, statement).lowerStatement(part)
+	plan = (&scope{lowerer: l}).addCommonTables(earlier).lowerStatement(part)
 	if plan.target != nil && !plan.isMerge && len(earlier.GetCtes()) == 0 {
 		plan.prefix, plan.suffix, plan.targetAlias = splitAtCondition(part)
 	}

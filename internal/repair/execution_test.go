@@ -74,3 +74,23 @@ func TestCommitDuringExecutionIsStaleOnlyIfItChangesTheResult(t *testing.T) {
 		})
 	}
 }
+
+// An update of an unread column reorders the tied rows, but must not make the restricted statement spare all of them.
+func TestTiesAreBrokenAlikeInEveryEvaluation(t *testing.T) {
+	t.Parallel()
+	connection := connectWithChangeLog(t, `CREATE TABLE users (id int PRIMARY KEY, email text, score int, note text); INSERT INTO users VALUES (1, 'a', 0), (2, 'a', 0)`)
+	for name, condition := range map[string]string{
+		"window":    `id IN (SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY email ORDER BY score) n FROM users) ranked WHERE n > 1)`,
+		"distinct":  `id NOT IN (SELECT DISTINCT ON (email) id FROM users)`,
+		"limit":     `id <> (SELECT id FROM users WHERE email = u.email LIMIT 1)`,
+		"aggregate": `id IN (SELECT unnest((array_agg(id))[2:]) FROM users GROUP BY email)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t, connection, "DELETE FROM users u WHERE "+condition, defaultMinTotalledRows)
+			pgtest.Execute(t, connection, "UPDATE users SET note = 'moved' WHERE id = 1")
+			h.advance()
+			pgtest.Execute(t, connection, h.view.Restrict(h.view.ListKeys()))
+			require.Equal(t, 1, pgtest.QueryValue[int](t, connection, "SELECT count(*) FROM users"))
+		})
+	}
+}

@@ -171,8 +171,8 @@ func (h *harness) requireOutcomeOfOriginal(contentsQuery string) {
 	fresh := NewView(h.tree, h.now)
 	fresh.SetLocals(h.view.state.Locals)
 	require.NoError(h.t, fresh.Scan(h.t.Context(), h.cursor))
-	// Two evaluations may choose other rows among ties, or another text among equal keys.
-	if strings.Contains(h.sql, "LIMIT 3") || strings.Contains(h.sql, "/* Any member gives the key its text. */") {
+	// Two evaluations may choose another text among equal keys.
+	if strings.Contains(h.sql, "/* Any member gives the key its text. */") {
 		require.Equal(h.t, countEntries(fresh.result), countEntries(h.view.result), h.sql)
 	} else {
 		h.requireEqualResult(fresh.result)

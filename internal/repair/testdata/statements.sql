@@ -14,7 +14,7 @@ SELECT color, sum(amount) FILTER (WHERE amount < 100), avg(amount), count(tags) 
 SELECT id, (SELECT sum(amount) FROM typed o WHERE o.color = t.color) FROM typed t;
 SELECT 1 WHERE (SELECT sum(a) FROM plain) <> (SELECT sum(b) FROM keyless);
 SELECT p.id, p.b FROM plain p LEFT JOIN composite c ON c.a = p.id GROUP BY p.id HAVING coalesce(sum(c.b), 0) <> p.b;
-SELECT p.id, p.b, count(*), sum(coalesce(k.b, 5)), array_agg(k.b ORDER BY k.b) FROM plain p LEFT JOIN keyless k ON k.a = p.a AND k.id > 1 WHERE p.id > 1 GROUP BY p.id;
+SELECT p.id, p.b, count(*), sum(coalesce(k.b, 5)), array_agg(DISTINCT k.b) FROM plain p LEFT JOIN keyless k ON k.a = p.a AND k.id > 1 WHERE p.id > 1 GROUP BY p.id;
 SELECT p.id, count(*), avg(k.b) FROM keyless k JOIN plain p ON k.a = p.id GROUP BY p.id, p.b HAVING sum(k.b) <> p.b;
 SELECT a, array_agg(b ORDER BY id), count(DISTINCT b), percentile_disc(0.5) WITHIN GROUP (ORDER BY b) FROM plain GROUP BY a;
 SELECT a % 2, sum((SELECT count(*) FROM keyless k WHERE k.a = p.b)) FROM plain p GROUP BY a % 2 ORDER BY 2;
@@ -37,13 +37,16 @@ SELECT id, tableoid::regclass FROM partitioned WHERE a = ANY (ARRAY(SELECT b FRO
 SELECT id, ARRAY(SELECT b FROM composite c WHERE c.a = p.a ORDER BY c.id DESC) FROM plain p FOR UPDATE;
 SELECT id, lag(b) OVER w, sum(b) OVER (w ROWS 1 PRECEDING), count(*) OVER (PARTITION BY a, b) FROM plain WINDOW w AS (PARTITION BY a ORDER BY id);
 SELECT a, rank() OVER (ORDER BY sum(b)) FROM plain GROUP BY a;
-SELECT a FROM plain ORDER BY a DESC NULLS LAST OFFSET 1 FETCH FIRST 2 ROWS WITH TIES;
+SELECT a FROM plain ORDER BY a OFFSET 1 LIMIT 2;
+SELECT a FROM plain ORDER BY a DESC NULLS LAST FETCH FIRST 2 ROWS WITH TIES;
 SELECT id::bigint, 'plain' FROM plain UNION SELECT a, 'keyless' FROM keyless ORDER BY 1, 2 LIMIT 5;
 SELECT id FROM plain WHERE (a, b) NOT IN (SELECT a, b FROM keyless);
 SELECT id FROM plain p WHERE EXISTS (SELECT FROM keyless k WHERE k.a = p.a AND NOT EXISTS (SELECT FROM composite c WHERE c.b = k.b AND c.id = p.id));
 -- Operators without a rule.
 SELECT p.id, g.total FROM plain p JOIN (SELECT a, sum(b) total FROM keyless GROUP BY ROLLUP (a)) g ON g.a IS NOT DISTINCT FROM p.a;
 WITH RECURSIVE reachable (id) AS (SELECT 1 UNION SELECT p.a FROM plain p JOIN reachable r ON p.id = r.id) SELECT k.* FROM keyless k JOIN reachable USING (id);
+WITH RECURSIVE chain AS (SELECT id, a FROM plain UNION ALL SELECT p.id, p.a FROM plain p JOIN chain c ON p.id = c.a) CYCLE id SET is_cycle USING path
+  SELECT id FROM chain WHERE is_cycle;
 -- Writes.
 UPDATE plain SET b = b + 1 WHERE a > 1;
 UPDATE plain SET b = DEFAULT, id = id + 100 WHERE a IS NULL RETURNING id;

@@ -1,0 +1,90 @@
+package relational
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// tieBreaker is a last sort key that makes an operator deterministic. Without it, a
+// scan could find that one of two tied rows is the duplicate, and the statement that
+// is restricted to that row could then find that the other one is.
+type tieBreaker struct{ columns []*column }
+
+func (b *tieBreaker) format() string {
+	if len(b.columns) == 1 {
+		return b.columns[0].name
+	}
+	return "ROW(" + joinList(listNames(b.columns)) + ")"
+}
+
+// chooseColumns selects columns of source that tell apart any rows whose difference matters.
+func (b *tieBreaker) chooseColumns(source operator) {
+	chosen := source.chooseKey()
+	b.columns = chosen.columns
+	if !chosen.isUnique {
+		b.columns = unite(b.columns, listComparable(listUsed(source.listColumns())))
+	}
+	markUsed(b.columns...)
+}
+
+// breakTies returns order, an ORDER BY clause or nil, with a tie-breaker. Without a
+// clause, the order that source already has is kept.
+func breakTies(order expression, source operator) expression {
+	switch {
+	case len(order) > 0:
+		return append(slices.Clip(order), ", ", &tieBreaker{})
+	case isOrdered(source):
+		return nil
+	default:
+		return expression{" ORDER BY ", &tieBreaker{}}
+	}
+}
+
+// breakTiesInClause is breakTies for the ORDER BY clause of a call.
+func (t *template) breakTiesInClause(clause []*pg.Node, source operator) []*pg.Node {
+	if len(clause) == 0 && isOrdered(source) {
+		return nil
+	}
+	return append(clause, &pg.Node{Node: &pg.Node_SortBy{SortBy: &pg.SortBy{Node: t.newParameter(expression{&tieBreaker{}})}}})
+}
+
+// dependsOnOrder reports whether the result of an aggregate or a window function can depend on the order of peers.
+func dependsOnOrder(call *pg.FuncCall) bool {
+	_, name := syntax.SplitName(call.Funcname)
+	return !call.AggDistinct && slices.Contains([]string{
+		"any_value", "array_agg", "first_value", "json_agg", "json_agg_strict", "json_object_agg", "json_object_agg_strict", "jsonb_agg",
+		"jsonb_agg_strict", "jsonb_object_agg", "jsonb_object_agg_strict", "last_value", "nth_value", "string_agg", "xmlagg",
+	}, name)
+}
+
+// The bits of WindowDef.FrameOptions, from PostgreSQL's parsenodes.h.
+const (
+	frameRows           = 0x4
+	frameUnboundedStart = 0x20
+	frameUnboundedEnd   = 0x100
+	frameExcludesPeers  = 0x10000 | 0x20000
+)
+
+// needsTieBreaker reports whether a window call depends on the order of peers. It
+// rejects one that also depends on which rows are peers.
+func needsTieBreaker(call *pg.FuncCall) bool {
+	_, name := syntax.SplitName(call.Funcname)
+	if slices.Contains([]string{"cume_dist", "dense_rank", "percent_rank", "rank"}, name) {
+		return false
+	}
+	if slices.Contains([]string{"lag", "lead", "ntile", "row_number"}, name) {
+		return true
+	}
+	hasOption := func(bits int32) bool { return call.Over.FrameOptions&bits != 0 }
+	if !hasOption(frameRows) && !dependsOnOrder(call) {
+		return false
+	}
+	isUnbounded := hasOption(frameUnboundedStart) && (hasOption(frameUnboundedEnd) || name == "first_value" && call.Over.EndOffset == nil)
+	if hasOption(frameExcludesPeers) || !hasOption(frameRows) && !isUnbounded {
+		reject("the window function %s with a frame that depends on peers", name)
+	}
+	return true
+}
