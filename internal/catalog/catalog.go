@@ -27,6 +27,10 @@ type Querier interface {
 // Catalog holds every table outside the system schemas and the schema pgland.
 type Catalog struct {
 	SchemaVersion int64 `json:"schema_version"`
+	// SettingsDigest is that of the loading session, if it is a runner's.
+	SettingsDigest string `json:"settings_digest"`
+	// HasStandardSettings is pgland.has_standard_settings() in that session.
+	HasStandardSettings bool `json:"has_standard_settings"`
 	// SearchPath is the loading session's effective search path.
 	SearchPath []string `json:"search_path"`
 	// Tables is ordered by OID.

@@ -1,5 +1,7 @@
-SELECT json_build_object(
+SELECT pgland.escape_text(json_build_object(
   'schema_version', pgland.get_schema_version(),
+  'settings_digest', current_setting('pgland.settings_digest', true),
+  'has_standard_settings', pgland.has_standard_settings(),
   'search_path', current_schemas(false),
   'tables', (SELECT json_agg(described ORDER BY described.oid) FROM (
     SELECT
@@ -50,4 +52,4 @@ SELECT json_build_object(
     LEFT JOIN pgland.enrolment e ON e.table_oid = c.oid
     WHERE c.relkind IN ('r', 'p', 'f', 'm') AND pgland.is_user_schema(n.nspname)
   ) described)
-)
+)::text)::json

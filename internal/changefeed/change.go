@@ -56,10 +56,11 @@ const (
 	OperationDelete
 	// OperationTruncate removed every row of the table.
 	OperationTruncate
-	// OperationKeyless wrote unknown rows: the table has no replica identity, or
-	// the transaction is too large for its rows to be kept.
+	// OperationKeyless wrote unknown rows: the table has no replica identity, the
+	// key has no UTF-8 form, or the transaction is too large for its rows to be kept.
 	OperationKeyless
-	// OperationSchemaChange is a DDL command. Its RelationOID is 0.
+	// OperationSchemaChange is a DDL command. Its RelationOID is that of a relation
+	// or a function that it affects, or 0 if it can affect any.
 	OperationSchemaChange
 )
 
@@ -76,6 +77,8 @@ type Change struct {
 	Old Tuple
 	// New is set for an insert and an update.
 	New Tuple
+	// IsDeleteOnly is true for an OperationKeyless that stands for deleted rows.
+	IsDeleteOnly bool
 }
 
 // GetOldKey returns a tuple whose replica identity columns have the values from
@@ -98,6 +101,9 @@ type Relation struct {
 	// Columns omits dropped and generated columns, and its order can differ
 	// between the partitions of one table. Match columns by name.
 	Columns []Column
+
+	// hasUnknownNames is true if a name has no UTF-8 form.
+	hasUnknownNames bool
 }
 
 // Column is one column of a [Relation].
@@ -115,7 +121,7 @@ type Tuple []Value
 type ValueKind uint8
 
 const (
-	// ValueAbsent is an unknown value.
+	// ValueAbsent is an unknown value, or one without a UTF-8 form.
 	ValueAbsent ValueKind = iota
 	// ValueNull is SQL's NULL.
 	ValueNull

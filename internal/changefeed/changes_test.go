@@ -70,7 +70,7 @@ func TestChanges(t *testing.T) {
 			"insert audited full new(*id=1 *note=<null>)", "update audited full old(*id=1 *note=<null>) new(*id=1 *note=b)",
 		}},
 		{"keyless", `INSERT INTO history VALUES ('a'); UPDATE history SET note = 'b'; DELETE FROM history`, []string{
-			"insert history new(note=a)", formatTableChange("keyless", "history"), formatTableChange("keyless", "history"),
+			"insert history new(note=a)", formatTableChange("keyless", "history"), formatTableChange("keyless delete", "history"),
 		}},
 		{"no columns", `INSERT INTO no_columns DEFAULT VALUES`, []string{"insert no_columns new()"}},
 		{"generated column", `INSERT INTO derived (id, note) VALUES (1, 'a')`, []string{"insert derived new(*id=1 note=a)"}},
@@ -86,7 +86,7 @@ func TestChanges(t *testing.T) {
 		},
 		{
 			"schema change", `ALTER TABLE items ADD size int DEFAULT 1; INSERT INTO items VALUES (9)`,
-			[]string{"schema 0", "insert items new(*id=9 note=<null> size=1)"},
+			[]string{formatTableChange("schema", "items"), "insert items new(*id=9 note=<null> size=1)"},
 		},
 		{"temporary table", `CREATE TEMPORARY TABLE scratch AS SELECT 1`, nil},
 		{"unrelated messages", `SELECT pg_logical_emit_message(true, 'other', 'a'), pg_logical_emit_message(false, 'pgland.schema', '')`, nil},

@@ -13,8 +13,9 @@ import (
 
 // The prefixes of the transactional messages that pgland's triggers emit.
 const (
-	keylessPrefix = "pgland.keyless"
-	schemaPrefix  = "pgland.schema"
+	keylessPrefix       = "pgland.keyless"
+	keylessDeletePrefix = "pgland.keyless_delete"
+	schemaPrefix        = "pgland.schema"
 )
 
 // decoder turns pgoutput messages of protocol version 2 into Consumer calls.
@@ -24,6 +25,8 @@ type decoder struct {
 	recentTransactionID *atomic.Uint64
 	changeCounter       prometheus.Counter
 	relations           map[uint32]*Relation
+	// transcoder is nil if the database's encoding is UTF-8.
+	transcoder *transcoder
 
 	reader      reader
 	transaction Transaction
@@ -163,6 +166,9 @@ func (d *decoder) decodeRelation() {
 		}
 		d.reader.readBytes(4) // type modifier
 	}
+	if d.transcoder != nil {
+		d.transcoder.convertRelation(relation)
+	}
 	d.relations[relation.OID] = relation
 }
 
@@ -187,6 +193,9 @@ func (d *decoder) decodeRowChange(operation Operation) {
 	}
 	if (change.New == nil) != (operation == OperationDelete) || change.GetOldKey() == nil {
 		d.reader.isInvalid = true
+	}
+	if d.transcoder != nil && !d.reader.isInvalid {
+		change = d.transcoder.convertChange(change)
 	}
 	d.deliverChange(change)
 }
@@ -240,19 +249,22 @@ func (d *decoder) decodeEmittedMessage() (completeLSN LSN) {
 
 // parseTriggerMessage returns the zero value for a message that is not from pgland's triggers.
 func parseTriggerMessage(prefix, content []byte) tableChange {
-	if string(prefix) == keylessPrefix {
-		if oid, err := strconv.ParseUint(string(content), 10, 32); err == nil {
-			return tableChange{OperationKeyless, uint32(oid)}
-		}
-	} else if string(prefix) != schemaPrefix {
+	operation := OperationKeyless
+	if string(prefix) == schemaPrefix {
+		operation = OperationSchemaChange
+	} else if string(prefix) != keylessPrefix && string(prefix) != keylessDeletePrefix {
 		return tableChange{}
 	}
-	return tableChange{operation: OperationSchemaChange} // Also the conservative reading of an unknown table.
+	oid, err := strconv.ParseUint(string(content), 10, 32)
+	if err != nil {
+		return tableChange{operation: OperationSchemaChange} // The conservative reading of an unknown object.
+	}
+	return tableChange{operation, uint32(oid), string(prefix) == keylessDeletePrefix}
 }
 
 func (d *decoder) deliverTableChange(change tableChange) {
 	if change.operation != 0 {
-		d.deliverChange(Change{Operation: change.operation, RelationOID: change.relationOID})
+		d.deliverChange(Change{Operation: change.operation, RelationOID: change.relationOID, IsDeleteOnly: change.isDeleteOnly})
 	}
 }
 

@@ -74,6 +74,9 @@ var operationNames = map[changefeed.Operation]string{
 
 // formatChange marks the columns of the replica identity with "*".
 func formatChange(change *changefeed.Change) string {
+	if change.IsDeleteOnly {
+		return fmt.Sprintf("keyless delete %d", change.RelationOID)
+	}
 	if change.Relation == nil {
 		return fmt.Sprintf("%s %d", operationNames[change.Operation], change.RelationOID)
 	}

@@ -23,8 +23,9 @@ type pendingTransaction struct {
 
 // tableChange is a change without rows.
 type tableChange struct {
-	operation   Operation
-	relationOID uint32
+	operation    Operation
+	relationOID  uint32
+	isDeleteOnly bool
 }
 
 // addMessage stores a message, or adds it to the summary. body follows the message's type and ID.
@@ -32,7 +33,7 @@ func (p *pendingTransaction) addMessage(subtransactionID uint32, kind pglogrepl.
 	if p.summary != nil {
 		switch source := (reader{data: body}); kind {
 		case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
-			p.summary[tableChange{OperationKeyless, source.readUint32()}] = true
+			p.summary[tableChange{operation: OperationKeyless, relationOID: source.readUint32()}] = true
 			return
 		case pglogrepl.MessageTypeMessage:
 			source.readBytes(9) // flags and LSN

@@ -57,8 +57,9 @@ func TestOversizedTransactionIsReducedToItsTables(t *testing.T) {
 	f := startFixture(t, installCluster(t, 0, itemsSchema+`; CREATE TABLE early (id int PRIMARY KEY); CREATE TABLE keyless AS SELECT 1 AS id`))
 	f.cluster.Primary.Exec(t, `INSERT INTO early VALUES (1); INSERT INTO items SELECT generate_series(1, 1000), repeat('x', 100000);
 		DELETE FROM keyless; TRUNCATE keyless; CREATE SEQUENCE added; SELECT pg_logical_emit_message(true, 'unrelated', '')`)
-	assert.ElementsMatch(t, pgtest.QueryValue[[]string](t, f.cluster.Primary.Connect(t), `SELECT ARRAY['schema 0', 'truncate ' || 'keyless'::regclass::oid] ||
-		ARRAY(SELECT 'keyless ' || unnest('{early, items, keyless}'::regclass[])::oid)`), f.syncChanges(t))
+	assert.ElementsMatch(t, pgtest.QueryValue[[]string](t, f.cluster.Primary.Connect(t), `
+		SELECT ARRAY['schema ' || 'added'::regclass::oid, 'truncate ' || 'keyless'::regclass::oid, 'keyless delete ' || 'keyless'::regclass::oid] ||
+		ARRAY(SELECT 'keyless ' || unnest('{early, items}'::regclass[])::oid)`), f.syncChanges(t))
 
 	f.cluster.Primary.Exec(t, `INSERT INTO early VALUES (2)`)
 	assert.Equal(t, []string{"insert early new(*id=2)"}, f.syncChanges(t))

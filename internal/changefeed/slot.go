@@ -76,6 +76,7 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Confi
 	config := sessionConfig.Config.Copy()
 	timeout := strconv.FormatInt(limits.ServerTimeout.Milliseconds(), 10)
 	maps.Copy(config.RuntimeParams, map[string]string{
+		"client_encoding":           "SQL_ASCII", // no conversion
 		"replication":               "database",
 		"logical_decoding_work_mem": blockSize,
 		"lock_timeout":              slotLockTimeout,

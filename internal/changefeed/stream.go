@@ -63,6 +63,10 @@ func (f *Feed) runStream(ctx context.Context) error {
 	if err := checkPublications(ctx, markerConn); err != nil {
 		return err
 	}
+	transcoder, err := loadTranscoder(ctx, markerConn)
+	if err != nil {
+		return err
+	}
 
 	f.setState(nil, errCreatingSlot)
 	slot, err := createSlot(ctx, config, f.config)
@@ -80,6 +84,7 @@ func (f *Feed) runStream(ctx context.Context) error {
 		return err
 	}
 	decoder := newDecoder(f.consumer, &stream.recentTransactionID, f.metrics.changes)
+	decoder.transcoder = transcoder
 	frontend := pgproto3.NewFrontend(bufio.NewReaderSize(newPacedReader(stream, decoder), readBufferSize), slot.socket)
 	if err := startReplication(frontend, slot); err != nil {
 		return err

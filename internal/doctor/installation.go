@@ -163,7 +163,8 @@ func (i *inspection) checkProposalRoles(ctx context.Context) error {
 		        LEFT JOIN pg_roles proposal_role ON proposal_role.rolname = role_name
 		        WHERE (runner.rolcanlogin AND coalesce(runner.rolvaliduntil > now(), true)
 		               AND pg_has_role(runner.oid, proposal_role.oid, 'SET')
-		               AND pg_has_role(to_regrole('pgland')::oid, runner.oid, 'USAGE')
+		               AND pg_has_role(runner.oid, proposal_role.oid, 'USAGE')
+		               AND pg_has_role(to_regrole('pgland')::oid, 'pg_signal_backend', 'USAGE')
 		               AND has_database_privilege(runner.oid, current_database(), 'CONNECT')) IS NOT TRUE ORDER BY 1`,
 		problem: "runner logins are missing, locked or without their memberships",
 		success: "every registered role has a working runner login",

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +13,7 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// ErrSchemaChanged means that the Program's catalog is outdated.
+// ErrSchemaChanged means that the Program's catalog or dependencies are outdated.
 var ErrSchemaChanged = errors.New("the schema changed")
 
 // audit detects what a proposal did out of sight of the capture triggers.
@@ -51,12 +52,46 @@ func (t *Transaction) queueAuditBaseline(batch *pgx.Batch) {
 // QueueOwnWrites tells the audit that the writes to the schema pgland since the
 // last QueueSteps were the caller's.
 func (t *Transaction) QueueOwnWrites(batch *pgx.Batch) {
-	batch.Queue(`SELECT pgland.count_protected_writes(), pgland.get_schema_version()`).QueryRow(func(row pgx.Row) error {
-		var schemaVersion int64
-		if err := row.Scan(&t.audit.protectedWriteCount, &schemaVersion); err != nil {
-			return err
+	t.queueState(batch, func(protectedWriteCount int64, _ string) error {
+		t.audit.protectedWriteCount = protectedWriteCount
+		return nil
+	})
+}
+
+// queueState reads the session's state for verify, and then checks the schema.
+func (t *Transaction) queueState(batch *pgx.Batch, verify func(protectedWriteCount int64, role string) error) {
+	dependencies := cmp.Or(t.program.Dependencies, &Dependencies{})
+	batch.Queue(`SELECT pgland.count_protected_writes(), current_user, pgland.audit_schema($1, $2, $3)`,
+		t.program.Catalog.SchemaVersion, dependencies.ObjectOIDs, dependencies.ObjectVersion,
+	).QueryRow(func(row pgx.Row) error {
+		var protectedWriteCount int64
+		var role string
+		var isSchemaCurrent bool
+		err := row.Scan(&protectedWriteCount, &role, &isSchemaCurrent)
+		if err == nil {
+			err = verify(protectedWriteCount, role)
 		}
-		return t.checkSchemaVersion(schemaVersion)
+		if err == nil && !isSchemaCurrent {
+			return ErrSchemaChanged
+		}
+		return err
+	})
+}
+
+// queueDependencyCheck detects a catalog or dependencies from a session with other
+// settings, and dependencies that are older than the catalog.
+func (t *Transaction) queueDependencyCheck(batch *pgx.Batch) {
+	dependencies := cmp.Or(t.program.Dependencies, &Dependencies{})
+	batch.Queue(`SELECT pgland.get_object_version($1)`, dependencies.ObjectOIDs).QueryRow(func(row pgx.Row) error {
+		var version int64
+		err := row.Scan(&version)
+		hasOtherSettings := slices.ContainsFunc([]string{t.program.Catalog.SettingsDigest, dependencies.SettingsDigest}, func(digest string) bool {
+			return digest != "" && digest != t.session.settingsDigest
+		})
+		if err == nil && (hasOtherSettings || dependencies.ObjectOIDs != nil && version != dependencies.ObjectVersion) {
+			return ErrSchemaChanged
+		}
+		return err
 	})
 }
 
@@ -70,27 +105,16 @@ func (t *Transaction) QueueCountedWrites(batch *pgx.Batch, rowCount int, sql str
 }
 
 func (t *Transaction) queueAudit(batch *pgx.Batch) {
-	batch.Queue(`SELECT pgland.count_protected_writes(), pgland.get_schema_version(), current_user`).QueryRow(func(row pgx.Row) error {
-		var protectedWriteCount, schemaVersion int64
-		var role string
-		switch err := row.Scan(&protectedWriteCount, &schemaVersion, &role); {
-		case err != nil:
-			return err
+	t.queueState(batch, func(protectedWriteCount int64, role string) error {
+		switch {
 		case protectedWriteCount != t.audit.protectedWriteCount:
 			return &model.Refusal{Reason: model.ReasonUnsupported, Message: "a proposal cannot write roles, databases, large objects or the schema pgland"}
 		case role != t.session.role:
 			return &model.Refusal{Reason: model.ReasonUnsupported, Message: fmt.Sprintf("a proposal cannot change its role from %q to %q", t.session.role, role)}
 		}
-		return t.checkSchemaVersion(schemaVersion)
+		return nil
 	})
 	t.queueAccesses(batch, t.recordAccess)
-}
-
-func (t *Transaction) checkSchemaVersion(version int64) error {
-	if version != t.program.Catalog.SchemaVersion {
-		return ErrSchemaChanged
-	}
-	return nil
 }
 
 func (t *Transaction) queueAccesses(batch *pgx.Batch, visit func(tableAccess) error) {

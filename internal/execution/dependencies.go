@@ -1,7 +1,72 @@
 package execution
 
-// Dependencies is what an execution takes over from the analysis of a rehearsal.
+import (
+	"context"
+	"fmt"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/footprint"
+)
+
+// Dependencies has the definitions on which the analysis of a rehearsal depends,
+// and the results of it that an execution uses while they are unchanged.
 type Dependencies struct {
+	// ObjectOIDs lists relations and functions. nil stands for all.
+	ObjectOIDs []uint32 `json:"object_oids"`
+	// ObjectVersion is pgland.get_object_version(ObjectOIDs).
+	ObjectVersion int64 `json:"object_version"`
+	// SettingsDigest covers the session's settings and the role's memberships.
+	SettingsDigest string `json:"settings_digest"`
+
+	// IsOpaque is true if the proposal can run SQL that the analysis has not seen.
+	IsOpaque bool `json:"is_opaque,omitempty"`
+	// ChangesSettings is true if it can change or define a setting.
+	ChangesSettings bool `json:"changes_settings,omitempty"`
+	// CallsImmutableFunction is true if it can call a user's IMMUTABLE function. A
+	// session caches the result, although such a function can read a table.
+	CallsImmutableFunction bool `json:"calls_immutable_function,omitempty"`
 	// SoleWriters is the result of footprint.Analysis.ListSoleWriters.
 	SoleWriters map[uint32]int `json:"sole_writers,omitempty"`
+}
+
+// LoadDependencies returns the dependencies of an execution in this session.
+func (s *Session) LoadDependencies(ctx context.Context, executed *footprint.Footprint, soleWriters map[uint32]int) (*Dependencies, error) {
+	dependencies := &Dependencies{
+		ObjectOIDs: executed.SchemaObjects, SettingsDigest: s.settingsDigest, IsOpaque: executed.IsOpaque,
+		ChangesSettings: executed.ChangesSettings || executed.DefinesSettings, SoleWriters: soleWriters,
+	}
+	err := s.connection.QueryRow(ctx, `SELECT pgland.get_object_version($1), pgland.has_immutable_function($1)`, dependencies.ObjectOIDs).
+		Scan(&dependencies.ObjectVersion, &dependencies.CallsImmutableFunction)
+	if err != nil {
+		return nil, fmt.Errorf("read the version of the proposal's tables and functions: %w", err)
+	}
+	return dependencies, nil
+}
+
+// HasSchemaChanged reports whether DDL may have affected one of the objects. It is true for nil.
+func (d *Dependencies) HasSchemaChanged(ctx context.Context, querier catalog.Querier) (hasChanged bool, err error) {
+	if d == nil {
+		return true, nil
+	}
+	err = querier.QueryRow(ctx, `SELECT pgland.get_object_version($1) <> $2`, d.ObjectOIDs, d.ObjectVersion).Scan(&hasChanged)
+	return hasChanged, err
+}
+
+// Matches reports whether the proposal's SQL means in this session what it meant
+// in the rehearsal. Otherwise neither dependencies nor the footprint hold. Call it
+// before running any of that SQL outside an execution, or Reset fails afterwards.
+func (s *Session) Matches(ctx context.Context, dependencies *Dependencies) (bool, error) {
+	hasChanged, err := dependencies.HasSchemaChanged(ctx, s.connection)
+	if err != nil || hasChanged || dependencies.SettingsDigest != s.settingsDigest {
+		return false, err
+	}
+	s.recordUse(dependencies)
+	return true, nil
+}
+
+// leavesSessionState reports whether a session can keep something of the proposal
+// that no command removes: a custom setting's name, a function that was compiled
+// under another search path, or a constant in a domain's cached constraint.
+func (d *Dependencies) leavesSessionState() bool {
+	return d == nil || d.IsOpaque || d.ChangesSettings || d.CallsImmutableFunction
 }

@@ -2,8 +2,11 @@ package execution
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -12,6 +15,9 @@ import (
 
 // multixactRoutine raises XX000 if an UPDATE meets another transaction's rollback.
 const multixactRoutine = "MultiXactIdCreateFromMembers"
+
+// triggerFunctions run inside the proposal's statements.
+var triggerFunctions = []string{"pgland.register_write(", "pgland.report_keyless_write(", "pgland.capture_row(", "pgland.capture_statement("}
 
 // RewriteError is an error of SQL that pgland derived from a step. Only the step as
 // written can show whether the author caused it, so it does not unwrap to its Refusal.
@@ -41,6 +47,9 @@ func translateStepError(err error, step boundStep) error {
 	if !ok || databaseError.SeverityUnlocalized != "ERROR" || sqlstate.IsTransient(databaseError.Code) || databaseError.Routine == multixactRoutine {
 		return err
 	}
+	if isInternal(databaseError) {
+		return fmt.Errorf("pgland or PostgreSQL failed during %s: %w", step.description, err)
+	}
 	refusal := &model.Refusal{
 		Reason:   model.ReasonSQLError,
 		Message:  step.description + " failed: " + databaseError.Message,
@@ -53,6 +62,10 @@ func translateStepError(err error, step boundStep) error {
 		refusal.Reason, refusal.Message = model.ReasonUnsupported, databaseError.Message
 	case sqlstate.StaleRead:
 		refusal.Reason, refusal.Message = model.ReasonStaleRead, databaseError.Message
+	case pgerrcode.InsufficientPrivilege:
+		if strings.Contains(databaseError.Message, "pgland_disabled_") {
+			refusal.Message = step.description + " failed: a proposal cannot call a function such as setval, whose effect a refusal could not undo"
+		}
 	}
 	if databaseError.Detail != "" {
 		refusal.Message += ": " + databaseError.Detail
@@ -67,6 +80,18 @@ func translateStepError(err error, step boundStep) error {
 		return &RewriteError{refusal}
 	}
 	return refusal
+}
+
+// isInternal reports whether an error comes from pgland's triggers, which run none
+// of the proposal's code, or from damaged files.
+func isInternal(databaseError *pgconn.PgError) bool {
+	switch databaseError.Code {
+	case sqlstate.Unsupported, pgerrcode.StatementTooComplex: // Any function can be the last that fits on the stack.
+		return false
+	case pgerrcode.DataCorrupted, pgerrcode.IndexCorrupted:
+		return true
+	}
+	return slices.ContainsFunc(triggerFunctions, func(name string) bool { return strings.Contains(databaseError.Where, name) })
 }
 
 // countLinesBefore counts the line breaks before a character position, which

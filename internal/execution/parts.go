@@ -42,6 +42,7 @@ func (t *Transaction) QueueSteps(batch *pgx.Batch, steps []Step) {
 func (t *Transaction) QueueParts(batch *pgx.Batch, parts []Part, isEndOfChange bool) {
 	if t.isRestored {
 		t.isRestored = false
+		t.session.queuePlanDiscard(batch)
 		t.QueueOwnWrites(batch)
 	}
 	statements := slices.DeleteFunc(slices.Clone(parts), func(part Part) bool { return part.Step.Kind != StepStatement })

@@ -1,99 +1,163 @@
 package execution
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// closeTimeout bounds the goodbye to a server that may not be answering.
-const closeTimeout = time.Second
+const (
+	// closeTimeout bounds the goodbye to a server that may not be answering.
+	closeTimeout = time.Second
+	// maxLoginCount allows for one change of the role's settings between the two logins of Connect.
+	maxLoginCount = 3
+)
 
-// startupSettings override the defaults of the database. No timer may raise an
-// error inside the proposal's code, which could catch it; the timers that are
-// used end the session.
-var startupSettings = map[string]string{
+// ErrSessionNotReusable means that only a new session is free of a proposal's state.
+var ErrSessionNotReusable = errors.New("the session has state that a reset does not remove")
+
+// reservedSettings override those of the role and the database, and change no
+// statement's result. No timer may raise an error inside the proposal's code,
+// which could catch it; the timers that are used end the session.
+var reservedSettings = map[string]string{
 	"client_encoding":                     "UTF8",
 	"client_min_messages":                 "error",
 	"default_transaction_isolation":       "read committed",
 	"default_transaction_read_only":       "off",
-	"extra_float_digits":                  "1",
 	"idle_in_transaction_session_timeout": "30s",
 	"idle_session_timeout":                "0",
 	"jit":                                 "off",
 	"lock_timeout":                        "0",
-	"standard_conforming_strings":         "on",
 	"statement_timeout":                   "0",
 	"synchronous_commit":                  "off",
 	"transaction_timeout":                 "0",
 }
 
-// applyRoleSettings gives the session the settings that affect the meaning of
-// SQL and that a login as the proposal's role would have. SET ROLE does not.
-const applyRoleSettings = `
-	SELECT pg_catalog.set_config(name, value, false)
-	FROM (SELECT split_part(setting, '=', 1) AS name, substr(setting, strpos(setting, '=') + 1) AS value
-	      FROM pg_catalog.pg_db_role_setting, unnest(setconfig) setting
-	      WHERE setrole = (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = current_user)
-	        AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
-	      ORDER BY setdatabase) settings
-	WHERE lower(name) IN ('search_path', 'timezone', 'datestyle', 'intervalstyle')
-	   OR (name LIKE '%.%' AND name NOT LIKE 'pgland.%' AND name NOT IN (SELECT s.name FROM pg_catalog.pg_settings s));
-	SET DateStyle = ISO`
-
-// Session is a runner's connection. It is not safe for concurrent use.
+// Session is a runner's connection, with the settings of a new session of the
+// proposal's role. It is not safe for concurrent use.
 type Session struct {
 	connection *pgx.Conn
-	role       string
+	// role is the session's current_user.
+	role           string
+	settingsDigest string
+	// version is pgland.get_session_version() at the login.
+	version string
+
+	// isUseKnown is true if Begin or Matches was called since the last Reset.
+	isUseKnown    bool
+	hasState      bool
+	hasStalePlans bool
 }
 
-// Connect opens a session with config, whose user is the runner of role.
+// Connect opens a session with config, whose user is the runner of role. Every
+// session that runs a proposal's SQL as a runner comes from here.
+//
+// The role's settings must be startup parameters, and only a session can list
+// them, so a role that has any needs a second login.
 func Connect(ctx context.Context, config *pgx.ConnConfig, role, applicationName string) (*Session, error) {
+	var settings map[string]string
+	for range maxLoginCount {
+		session, err := logIn(ctx, config, role, applicationName, settings)
+		if err != nil {
+			return nil, fmt.Errorf("log in as %s: %w", config.User, err)
+		}
+		currentSettings, err := session.initialize(ctx)
+		if err == nil && maps.Equal(currentSettings, settings) {
+			return session, nil
+		}
+		session.Close()
+		if err != nil {
+			return nil, fmt.Errorf("apply the settings of role %s: %w", role, err)
+		}
+		settings = currentSettings
+	}
+	return nil, fmt.Errorf("the settings of role %s changed during each of %d logins", role, maxLoginCount)
+}
+
+func logIn(ctx context.Context, config *pgx.ConnConfig, role, applicationName string, settings map[string]string) (*Session, error) {
 	config = config.Copy()
 	// Unnamed statements cost no extra round trip, and a proposal cannot replace them.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
-	maps.Copy(config.RuntimeParams, startupSettings)
+	// The parameters of the server's URL and environment, such as PGTZ, are not the role's.
+	config.RuntimeParams = maps.Clone(reservedSettings)
+	maps.Copy(config.RuntimeParams, settings)
+	if settings["role"] != "none" {
+		role = cmp.Or(settings["role"], role)
+	}
 	config.RuntimeParams["role"] = role
 	config.RuntimeParams["application_name"] = applicationName
 	connection, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return nil, fmt.Errorf("log in as %s: %w", config.User, err)
-	}
-	session := &Session{connection: connection, role: role}
-	if _, err := connection.Exec(ctx, applyRoleSettings); err != nil {
-		session.Close()
-		return nil, fmt.Errorf("apply the settings of role %s: %w", role, err)
-	}
-	return session, nil
+	return &Session{connection: connection, role: role}, err
+}
+
+// initialize returns the role's settings that can be startup parameters.
+func (s *Session) initialize(ctx context.Context) (settings map[string]string, err error) {
+	batch := &pgx.Batch{}
+	batch.Queue(`SELECT pgland.get_session_version()`).QueryRow(func(row pgx.Row) error { return row.Scan(&s.version) })
+	batch.Queue(`SELECT pg_catalog.json_object_agg(name, value) FROM pgland.apply_login_settings()`).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&settings) })
+	batch.Queue(`SELECT pg_catalog.set_config('pgland.settings_digest', pgland.compute_settings_digest(pg_catalog.current_setting('search_path')), false)`).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&s.settingsDigest) })
+	err = s.connection.SendBatch(ctx, batch).Close()
+	return settings, err
 }
 
 // GetConnection returns the underlying connection.
 func (s *Session) GetConnection() *pgx.Conn { return s.connection }
+
+// IsCurrent reports whether a new or reset session works, and still equals one
+// that Connect would return now.
+func (s *Session) IsCurrent(ctx context.Context) bool {
+	var version string
+	err := s.connection.QueryRow(ctx, `SELECT pgland.get_session_version()`).Scan(&version)
+	return err == nil && version == s.version
+}
+
+// recordUse notes that the session runs the SQL of a proposal with dependencies.
+func (s *Session) recordUse(dependencies *Dependencies) {
+	s.isUseKnown = true
+	s.hasState = s.hasState || dependencies.leavesSessionState()
+	s.hasStalePlans = s.hasStalePlans || dependencies == nil || dependencies.CallsImmutableFunction
+}
+
+// queuePlanDiscard removes the results of IMMUTABLE functions from the session's plans.
+func (s *Session) queuePlanDiscard(batch *pgx.Batch) {
+	if s.hasStalePlans {
+		batch.Queue(`DISCARD PLANS`)
+	}
+}
 
 // Rollback ends the open transaction, if any. It closes the session if it fails.
 func (s *Session) Rollback(ctx context.Context) {
 	if s.connection.IsClosed() || s.connection.PgConn().TxStatus() == 'I' {
 		return
 	}
-	if _, err := s.connection.Exec(ctx, `ROLLBACK`); err != nil {
+	_, err := s.connection.Exec(ctx, `ROLLBACK`)
+	if err != nil {
 		s.Close()
 	}
 }
 
-// Reset removes the state that a proposal can leave in a session, except the
-// names of custom settings, and keeps the caches. After an error the session must be closed.
+// Reset prepares the session for another proposal, and keeps its caches. After an
+// error, such as ErrSessionNotReusable, the session must be closed.
 func (s *Session) Reset(ctx context.Context) error {
 	s.Rollback(ctx)
-	seed := strconv.FormatFloat(rand.Float64(), 'f', -1, 64)
-	_, err := s.connection.Exec(ctx, `RESET ROLE; RESET ALL; CLOSE ALL; DEALLOCATE ALL; UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES;
-		SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed(`+seed+`); `+applyRoleSettings)
+	if s.hasState || !s.isUseKnown {
+		return ErrSessionNotReusable
+	}
+	s.isUseKnown = false
+	_, err := s.connection.Exec(ctx, fmt.Sprintf(`
+		RESET ROLE; RESET ALL; CLOSE ALL; DEALLOCATE ALL; UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES;
+		SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed(%.17f), pg_catalog.set_config('pgland.settings_digest', '%s', false);
+		SELECT pgland.apply_login_settings()`, rand.Float64(), s.settingsDigest))
 	return err
 }
 

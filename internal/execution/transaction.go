@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
@@ -61,8 +62,9 @@ type Transaction struct {
 	markWriteCount int64
 }
 
-// Begin starts an execution, and a transaction unless the caller has. It returns ErrSchemaChanged if
-// program's catalog is outdated. The caller ends the transaction in any case.
+// Begin starts an execution, and a transaction unless the caller has. It returns
+// ErrSchemaChanged if program's catalog or dependencies are outdated. The caller
+// ends the transaction in any case.
 func (s *Session) Begin(ctx context.Context, program *Program, options Options) (*Transaction, error) {
 	transaction := &Transaction{
 		Secret: rand.Text(), session: s, program: program, options: options, observations: newObservations(program),
@@ -72,13 +74,29 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 	if s.connection.PgConn().TxStatus() == 'I' {
 		batch.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
 	}
+	s.queuePlanDiscard(batch)
+	s.recordUse(program.Dependencies)
+	isOpaque := program.Dependencies == nil || program.Dependencies.IsOpaque
+	if isOpaque {
+		batch.Queue(`SELECT pgland.lock_function_catalog()`)
+	}
 	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.to_json(pg_catalog.now())`, transaction.Secret, cmp.Or(options.WatchKey, NewWatchKey())).
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &transaction.StartedAt) })
+	if isOpaque {
+		transaction.QueueFunctionDisabling(batch)
+	}
+	transaction.queueDependencyCheck(batch)
 	transaction.queueAuditBaseline(batch)
 	for _, step := range program.ListSteps() {
 		transaction.queueImageTableCreation(batch, program.steps[step])
 	}
 	return transaction, transaction.Send(ctx, batch)
+}
+
+// QueueFunctionDisabling makes calls that no rollback undoes fail until the verdict.
+// Begin calls it unless Program.Dependencies shows that the proposal has none.
+func (t *Transaction) QueueFunctionDisabling(batch *pgx.Batch) {
+	batch.Queue(`SELECT pgland.disable_functions($1, $2)`, t.Secret, proposal.ListIrreversiblePatterns())
 }
 
 // QueueWarmUp loads the caches that steps on these tables will need, and runs

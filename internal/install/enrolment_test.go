@@ -4,14 +4,12 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const countUnenrolledSQL = `SELECT count(*) FROM pgland.enrolment WHERE NOT is_enrolled OR coverage <> expected_coverage`
@@ -141,6 +139,8 @@ func TestSchemaChangeFromAnOldSnapshotCannotBreakUpdates(t *testing.T) {
 	for _, test := range []struct{ initial, concurrent, command string }{
 		{``, keyed, dropKey},
 		{``, keyed, `ALTER TABLE items ADD note text;`},
+		{``, keyed, `ALTER TABLE items SET UNLOGGED;`},
+		{``, keyed, `ALTER TABLE items REPLICA IDENTITY NOTHING;`},
 		{keyed + dropKey, addKey, dropKey},
 		{keyed, dropKey + addKey, dropKey},
 		{keyed + `ALTER TABLE items REPLICA IDENTITY FULL`, `ALTER TABLE items REPLICA IDENTITY DEFAULT`, dropKey},
@@ -149,11 +149,50 @@ func TestSchemaChangeFromAnOldSnapshotCannotBreakUpdates(t *testing.T) {
 		pgtest.Execute(t, other, `DROP TABLE IF EXISTS items;`+test.initial)
 		pgtest.Execute(t, stale, begin)
 		pgtest.Execute(t, other, test.concurrent)
-		_, err := stale.Exec(t.Context(), test.command)
-		require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), "%+v: %v", test, err)
-		pgtest.Execute(t, stale, `ROLLBACK`)
-		pgtest.Execute(t, stale, begin+test.command+`COMMIT`)
+		pgtest.Execute(t, stale, test.command+`UPDATE items SET id = 1; COMMIT`)
 		pgtest.Execute(t, other, `UPDATE items SET id = 1`)
-		assert.Zero(t, pgtest.QueryValue[int](t, other, countUnenrolledSQL))
+		assert.Zero(t, pgtest.QueryValue[int](t, other, countUnenrolledSQL), "%+v", test)
+	}
+}
+
+func TestInstallReplacesOutdatedTriggerConditions(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, gateSchemaSQL)
+	database.Exec(t, `SET event_triggers = off;
+		CREATE OR REPLACE TRIGGER pgland_truncate BEFORE TRUNCATE ON notes WHEN (pgland.is_runner()) EXECUTE FUNCTION pgland.capture_row();
+		ALTER TABLE notes ENABLE ALWAYS TRIGGER pgland_truncate`)
+	assert.Equal(t, 1, database.Install(t).NewTableCount)
+	requireGateOnlyAtCommit(t, database.Connect(t), database.Connect(t), `TRUNCATE notes`)
+}
+
+func TestEveryFormOfSetUnloggedWorks(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `
+		CREATE SCHEMA app; CREATE TABLE app.staging (id int PRIMARY KEY); CREATE TABLE public.staging (id int PRIMARY KEY);
+		CREATE FUNCTION alter_in_sql() RETURNS void LANGUAGE sql AS 'ALTER TABLE staging SET UNLOGGED';
+		RESET ROLE;
+		CREATE TABLE private (id int);
+		CREATE FUNCTION alter_as_owner() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN ALTER TABLE private SET UNLOGGED; END'`)
+	// A table of the same name in another schema must not be locked.
+	pgtest.Execute(t, database.Connect(t), `BEGIN; LOCK public.staging`)
+	customer := pgtest.Connect(t, database.AppURL)
+	for _, command := range []string{
+		`ALTER TABLE staging SET (autovacuum_enabled = off), SET UNLOGGED`,
+		`ALTER TABLE ONLY (app . "staging") SET/* a /* nested; */ alter table public.staging */UNLOGGED, ADD note text`,
+		"ALTER TABLE staging * SET -- it's; a comment\n UNLOGGED",
+		`ALTER TABLE staging ADD "a;b" text DEFAULT 'c'';' || E'\';' || $tag$;'$$$tag$ || '', ALTER id SET DEFAULT 1, SET UNLOGGED`,
+		`ALTER TABLE U&"st\0061ging" SET UNLOGGED`,
+		`ALTER TABLE U&"st!0061ging" UESCAPE '!' SET UNLOGGED`,
+		`ALTER TABLE ` + database.Name + `.app.staging SET UNLOGGED`,
+		`SELECT 'é'; ALTER TABLE staging RENAME TO "altered É"; ALTER TABLE "altered É" SET UNLOGGED`,
+		`DO $$ BEGIN EXECUTE 'ALTER TABLE sta' || 'ging SET UNLOG' || 'GED'; END $$`,
+		`SELECT alter_in_sql()`,
+		`SELECT alter_as_owner()`,
+	} {
+		pgtest.Execute(t, customer, `BEGIN; SET LOCAL lock_timeout = '10s'`)
+		pgtest.Execute(t, customer, command)
+		assert.Equal(t, 1, pgtest.QueryValue[int](t, customer, `SELECT count(*) FROM pgland.enrolment WHERE coverage = 'none'`), command)
+		assert.Zero(t, pgtest.QueryValue[int](t, customer, countUnenrolledSQL), command)
+		pgtest.Execute(t, customer, `ROLLBACK`)
 	}
 }

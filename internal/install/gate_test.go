@@ -34,6 +34,8 @@ func TestUnusualWritersPassTheGateOnlyAtCommit(t *testing.T) {
 	database.Exec(t, `CREATE MATERIALIZED VIEW added AS SELECT add_note()`)
 	for _, script := range []string{
 		`REFRESH MATERIALIZED VIEW added`,
+		`TRUNCATE notes`,
+		`SET session_replication_role = replica; TRUNCATE notes`,
 		`SET session_replication_role = replica; SELECT add_note()`,
 		`SELECT add_note(); RESET ALL; SELECT add_note()`,
 		`DO $$ BEGIN PERFORM add_note(); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN PERFORM add_note(); END $$`,

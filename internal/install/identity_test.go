@@ -37,7 +37,7 @@ func TestReplicaIdentityWithAGeneratedColumnKeepsWritesWorking(t *testing.T) {
 	}
 }
 
-func TestConcurrentDropOfAnIdentityIndexIsRefused(t *testing.T) {
+func TestConcurrentDropOfAnIdentityIndexNeedsAServer(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, `
 		CREATE TABLE users (id int NOT NULL, email text); INSERT INTO users VALUES (1, 'ann');
@@ -52,7 +52,7 @@ func TestConcurrentDropOfAnIdentityIndexIsRefused(t *testing.T) {
 		`DROP INDEX CONCURRENTLY "Team's ""key"".1";`,
 	} {
 		_, err := customer.Exec(t.Context(), command)
-		require.ErrorContains(t, err, "because it is the replica identity", command)
+		require.ErrorContains(t, err, "while no pgland server runs", command)
 	}
 	for _, command := range []string{
 		`DROP INDEX CONCURRENTLY by_id_2`,
@@ -63,4 +63,33 @@ func TestConcurrentDropOfAnIdentityIndexIsRefused(t *testing.T) {
 		pgtest.Execute(t, customer, command)
 		pgtest.Execute(t, customer, `UPDATE users SET email = 'bob'; UPDATE teams SET id = 2`)
 	}
+}
+
+func TestUpdatesWorkDuringAConcurrentDropOfAnIdentityIndex(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE users (id int NOT NULL); INSERT INTO users VALUES (1);
+		CREATE UNIQUE INDEX by_id ON users (id); ALTER TABLE users REPLICA IDENTITY USING INDEX by_id`)
+	leader := pgtest.Connect(t, database.ServiceURL)
+	pgtest.Execute(t, leader, `INSERT INTO pgland.servers (id, name, heartbeat_at) VALUES ('leader', 'leader', now())`)
+	reader := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, reader, `BEGIN; TABLE users`)
+	dropper := pgtest.Connect(t, database.AppURL)
+	dropErrors := make(chan error, 1)
+	go func() {
+		_, err := dropper.Exec(t.Context(), `DROP INDEX CONCURRENTLY by_id`)
+		dropErrors <- err
+	}()
+	pgtest.WaitUntilTrue(t, leader, `SELECT NOT indisvalid FROM pgland.unpublish_requested_tables(), pg_index WHERE indexrelid = 'public.by_id'::regclass`)
+	database.Exec(t, `UPDATE users SET id = 2`)
+	pgtest.Execute(t, reader, `COMMIT`)
+	require.NoError(t, pgtest.ReceiveValue(t, dropErrors))
+	database.Exec(t, `UPDATE users SET id = 3`)
+	assert.NotEqual(t, catalog.CoverageKeyed, loadCatalog(t, database.RunnerURL).FindTable("public", "users").Coverage)
+}
+
+func TestKeylessWritesNeedNoPrivilegeOnBuiltinFunctions(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE tags (id int); INSERT INTO tags VALUES (1)`)
+	database.Exec(t, `REVOKE EXECUTE ON FUNCTION set_config, pg_logical_emit_message(boolean, text, text, boolean) FROM PUBLIC`)
+	pgtest.Execute(t, pgtest.Connect(t, database.AppURL), `UPDATE tags SET id = 2; DELETE FROM tags; TRUNCATE tags; ALTER TABLE tags SET UNLOGGED`)
 }

@@ -13,6 +13,17 @@ import (
 // maxIdentifierBytes is PostgreSQL's limit on the length of a role name.
 const maxIdentifierBytes = 63
 
+// membershipsSQL lets the service role $1 end sessions, and makes each runner, whose name
+// starts with $2, inherit from its role. The service role must not inherit from a runner.
+const membershipsSQL = `
+	SELECT format('GRANT pg_signal_backend TO %I', $1::text) WHERE NOT pg_has_role($1, 'pg_signal_backend', 'USAGE')
+	UNION ALL
+	SELECT format('REVOKE %s FROM %s GRANTED BY %s', roleid::regrole, member::regrole, grantor::regrole)
+	FROM pg_auth_members WHERE pg_get_userbyid(member) = $1 AND starts_with(pg_get_userbyid(roleid), $2)
+	UNION ALL
+	SELECT format('GRANT %s TO %s WITH INHERIT TRUE', roleid::regrole, member::regrole)
+	FROM pg_auth_members WHERE pg_get_userbyid(member) = $2 || pg_get_userbyid(roleid) AND NOT pg_has_role(member, roleid, 'USAGE')`
+
 // createServiceRole creates or updates ServiceRole, and returns its password if
 // it had to generate one.
 func createServiceRole(ctx context.Context, transaction pgx.Tx, password string) (generatedPassword string, err error) {
@@ -28,6 +39,10 @@ func createServiceRole(ctx context.Context, transaction pgx.Tx, password string)
 		if _, err := transaction.Exec(ctx, `CREATE ROLE pgland LOGIN REPLICATION IN ROLE pg_read_all_stats, pg_read_all_settings`); err != nil {
 			return "", fmt.Errorf("create role %s: %w", ServiceRole, err)
 		}
+	}
+	err = executeGenerated(ctx, transaction, membershipsSQL, ServiceRole, RunnerPrefix)
+	if err != nil {
+		return "", fmt.Errorf("update the memberships of pgland's logins: %w", err)
 	}
 	if password != "" {
 		// A verifier keeps the password itself out of the server's log.
@@ -84,16 +99,14 @@ func createRunner(ctx context.Context, transaction pgx.Tx, role string) error {
 	if problem != nil {
 		return fmt.Errorf("%s", *problem)
 	}
-	// The service role inherits the runner's privileges, which lets the watchdog
-	// terminate its sessions. The runner does not inherit the role's, so neither
-	// does the service role. The watchdog resolves a runner's deadlocks, because
-	// a proposal could catch the deadlock detector's error.
+	// A proposal can become the runner with SET ROLE NONE. The runner therefore inherits
+	// from the role, so that the role's restrictive policies apply to it too. The watchdog
+	// resolves a runner's deadlocks, because a proposal could catch the deadlock detector's error.
 	err := executeGenerated(ctx, transaction, `
-		SELECT format('CREATE ROLE %1$I LOGIN NOINHERIT; ALTER ROLE %1$I SET deadlock_timeout = ''1d'';
-		               GRANT %1$I TO pgland WITH INHERIT TRUE, SET FALSE', $1::text)
+		SELECT format('CREATE ROLE %1$I LOGIN; ALTER ROLE %1$I SET deadlock_timeout = ''1d''', $1::text)
 		WHERE NOT EXISTS (SELECT FROM pg_roles WHERE rolname = $1)
 		UNION ALL
-		SELECT format('GRANT %I TO %I WITH INHERIT FALSE, SET TRUE', $2::text, $1::text)
+		SELECT format('GRANT %I TO %I WITH INHERIT TRUE, SET TRUE', $2::text, $1::text)
 		WHERE NOT EXISTS (SELECT FROM pg_auth_members WHERE member = to_regrole(quote_ident($1)) AND roleid = to_regrole(quote_ident($2)))`,
 		runner, role)
 	if err != nil {

@@ -22,7 +22,8 @@ const (
 	minRetryDelay     = 100 * time.Millisecond
 
 	listEnrolledTablesSQL   = `SELECT table_name FROM pgland.enrolment WHERE has_triggers OR publication_name IS NOT NULL`
-	listUnenrolledTablesSQL = `SELECT table_name FROM pgland.enrolment WHERE NOT is_enrolled OR coverage <> expected_coverage`
+	listUnenrolledTablesSQL = `SELECT table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
+		OR NOT pgland.list_expected_triggers(expected_coverage) <@ pgland.list_current_triggers(table_oid)`
 )
 
 func enrolTables(ctx context.Context, connection *pgx.Conn) (totalCount, newCount int, err error) {
@@ -90,5 +91,5 @@ func retryLockFailures(ctx context.Context, attempt func() error) error {
 // buildRegclassLiteral returns an expression for the named table that is valid
 // whatever characters the name contains.
 func buildRegclassLiteral(table string) string {
-	return fmt.Sprintf("convert_from(decode('%x', 'hex'), 'UTF8')::regclass", table)
+	return fmt.Sprintf("convert_from(decode('%x', 'hex'), pg_client_encoding())::regclass", table)
 }

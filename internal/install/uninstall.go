@@ -35,12 +35,14 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	}
 	// Without the event triggers no new partition is enrolled.
 	if _, err := connection.Exec(ctx, `DROP EVENT TRIGGER IF EXISTS pgland_ddl_start; DROP EVENT TRIGGER IF EXISTS pgland_ddl_end;
-		DROP EVENT TRIGGER IF EXISTS pgland_drop; DROP PUBLICATION IF EXISTS pgland_keyed, pgland_keyless`); err != nil {
+		DROP EVENT TRIGGER IF EXISTS pgland_drop; DROP EVENT TRIGGER IF EXISTS pgland_ddl_names;
+		DROP PUBLICATION IF EXISTS pgland_keyed, pgland_keyless`); err != nil {
 		return fmt.Errorf("drop the event triggers and publications: %w", err)
 	}
 	_, err = alterTables(ctx, connection, listEnrolledTablesSQL, func(table string) string {
 		return fmt.Sprintf(`LOCK TABLE ONLY %[1]s; DROP TRIGGER IF EXISTS pgland_write ON %[1]s;
-			DROP TRIGGER IF EXISTS pgland_truncate ON %[1]s; DROP TRIGGER IF EXISTS pgland_keyless ON %[1]s`, table)
+			DROP TRIGGER IF EXISTS pgland_truncate ON %[1]s; DROP TRIGGER IF EXISTS pgland_keyless ON %[1]s;
+			DROP TRIGGER IF EXISTS pgland_keyless_delete ON %[1]s`, table)
 	})
 	if err != nil {
 		return err

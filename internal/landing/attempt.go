@@ -82,6 +82,10 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	if !a.plan.isStaged && a.request.AuthorResult.HasAllRows {
 		options.KeptWriteLimit = execution.RowLogLimit
 	}
+	if a.plan.program != a.program && a.program.Dependencies != nil {
+		a.plan.program.Dependencies = new(*a.program.Dependencies)
+		a.plan.program.Dependencies.SoleWriters = nil
+	}
 	transaction := fence.Transaction{
 		Connection: a.session.GetConnection(), UpdatesRows: !a.plan.isStaged,
 		Begin: func(ctx context.Context, watchKey int64) (err error) {

@@ -134,9 +134,6 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 		return Outcome{}, err
 	}
 	defer l.lander.sessions.release(session)
-	if l.request.Evidence.Footprint.DefinesSettings {
-		defer session.Close()
-	}
 
 	current := &attempt{Landing: l, session: session, startedAt: time.Now(), unsavedAttempts: unsavedAttempts, reusedCounts: map[string]int64{}}
 	err = l.reviewError(current.run(ctx), current.plan)
@@ -219,12 +216,19 @@ func (l *Landing) bindProgram(ctx context.Context, session *guardedSession) erro
 	if err != nil {
 		return err
 	}
-	if tables.SchemaVersion != evidence.SchemaVersion {
+	isEvidenceCurrent, err := session.Matches(ctx, evidence.Dependencies)
+	if err != nil {
+		return err
+	}
+	if !isEvidenceCurrent {
 		l.rowLocks, l.updatedKeys, l.needsGate, l.needsDryRun = nil, nil, true, true
 	}
 	program, err := execution.NewProgram(l.request.File, tables, l.request.AuthorEvidence.BlindWrites)
 	if err != nil {
 		return err
+	}
+	if isEvidenceCurrent {
+		program.Dependencies = evidence.Dependencies
 	}
 	// An estimate for another program can be that of an omitted statement.
 	l.program, l.durations = program, slices.Clone(evidence.Durations)
@@ -234,7 +238,7 @@ func (l *Landing) bindProgram(ctx context.Context, session *guardedSession) erro
 // mustKeepOrder is true if steps may depend on each other in ways that no
 // footprint shows, or if the footprint is of another schema.
 func (l *Landing) mustKeepOrder() bool {
-	return l.request.Evidence.Footprint.UsesSessionState || l.request.Evidence.SchemaVersion != l.program.Catalog.SchemaVersion
+	return l.request.Evidence.Footprint.UsesSessionState || l.program.Dependencies == nil
 }
 
 func (l *Landing) newPlanner(rewrites *rewriter) planner {

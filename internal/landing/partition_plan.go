@@ -111,7 +111,7 @@ func (h *partitionHistory) getRecord(step execution.Step, partitioning *decompos
 
 // canPartition reports whether a statement means the same before and after the others.
 func (l *Landing) canPartition() bool {
-	return !l.request.Evidence.Footprint.ChangesSettings && l.request.Evidence.SchemaVersion == l.program.Catalog.SchemaVersion
+	return !l.request.Evidence.Footprint.ChangesSettings && l.program.Dependencies != nil
 }
 
 // planPartitions returns the slow statements before firstFenced that read a busy

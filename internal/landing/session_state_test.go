@@ -68,3 +68,19 @@ func TestLastvalIsThatOfTheProposalsOwnSequence(t *testing.T) {
 		})
 	}
 }
+
+func TestLandingHasTheCurrentSettingsOfItsRole(t *testing.T) {
+	f := newFixture(t, "")
+	f.landInOrder(`INSERT INTO notes VALUES (7, '')`)
+	f.Database.Exec(t, `ALTER ROLE app IN DATABASE `+f.Database.Name+` SET DateStyle = German`)
+	f.landInOrder(`INSERT INTO notes VALUES (8, date '2027-03-04')`)
+	assert.Equal(t, "04.03.2027", f.queryText(`SELECT note FROM notes WHERE account_id = 8`))
+}
+
+func TestLandingWithDynamicSQLLeavesTheFunctionsAsTheyWere(t *testing.T) {
+	f := newFixture(t, "")
+	const functionsSQL = `SELECT md5(string_agg(p::text, '' ORDER BY oid)) FROM pg_proc p`
+	expected := f.queryText(functionsSQL)
+	f.landInOrder(`INSERT INTO notes VALUES (8, 'DELETE FROM notes'); DO $$ BEGIN EXECUTE (SELECT note FROM notes WHERE account_id = 8); END $$`)
+	assert.Equal(t, expected, f.queryText(functionsSQL))
+}

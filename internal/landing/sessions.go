@@ -77,10 +77,15 @@ func (p *sessionPool) takeIdle(role string) (session *guardedSession, mayConnect
 // acquire returns an idle session of role, or a new one.
 func (p *sessionPool) acquire(ctx context.Context, role string) (*guardedSession, error) {
 	for {
-		if session, mayConnect := p.takeIdle(role); mayConnect {
+		session, mayConnect := p.takeIdle(role)
+		switch {
+		case mayConnect:
 			return p.connect(ctx, role)
-		} else if session != nil {
+		case session != nil && session.IsCurrent(ctx):
 			return session, nil
+		case session != nil:
+			session.Close()
+			continue
 		}
 		if err := clock.Sleep(ctx, idlePollInterval); err != nil {
 			return nil, err

@@ -89,10 +89,21 @@ type Database struct {
 // with its replication slots, when the test ends.
 func NewDatabase(t testing.TB) *Database {
 	t.Helper()
+	return createDatabase(t, "")
+}
+
+// NewEncodedDatabase is NewDatabase with another server encoding.
+func NewEncodedDatabase(t testing.TB, encoding string) *Database {
+	t.Helper()
+	return createDatabase(t, " ENCODING '"+encoding+"' LOCALE_PROVIDER libc LOCALE 'C'")
+}
+
+func createDatabase(t testing.TB, options string) *Database {
+	t.Helper()
 	instance, err := getSharedServer()
 	require.NoError(t, err)
 	name := NewName("test")
-	require.NoError(t, execute(instance, "CREATE DATABASE "+name+" TEMPLATE template0"))
+	require.NoError(t, execute(instance, "CREATE DATABASE "+name+" TEMPLATE template0"+options))
 	t.Cleanup(func() {
 		// A slot that a leaked connection holds active prevents the drop. The
 		// database then goes with the server.

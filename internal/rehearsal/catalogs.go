@@ -31,10 +31,13 @@ func (c *CatalogCache) Load(ctx context.Context, connection *pgx.Conn, role stri
 	if cached, isCached := entry.(cachedCatalog); isCached && cached.timelineID == timelineID && time.Since(cached.loadedAt) < maxCatalogAge {
 		var version int64
 		var searchPath []string
-		if err := connection.QueryRow(ctx, `SELECT pgland.get_schema_version(), pg_catalog.current_schemas(false)`).Scan(&version, &searchPath); err != nil {
+		var settingsDigest string
+		err := connection.QueryRow(ctx, `SELECT pgland.get_schema_version(), pg_catalog.current_schemas(false),
+			coalesce(pg_catalog.current_setting('pgland.settings_digest', true), '')`).Scan(&version, &searchPath, &settingsDigest)
+		if err != nil {
 			return nil, err
 		}
-		if version == cached.SchemaVersion && slices.Equal(searchPath, cached.SearchPath) {
+		if version == cached.SchemaVersion && slices.Equal(searchPath, cached.SearchPath) && settingsDigest == cached.SettingsDigest {
 			return cached.Catalog, nil
 		}
 	}

@@ -30,10 +30,11 @@ const (
 
 // Evidence is what a landing needs to know about a rehearsal.
 type Evidence struct {
-	SchemaVersion int64                  `json:"schema_version"`
-	Footprint     *footprint.Footprint   `json:"footprint"`
-	BlindWrites   []execution.BlindWrite `json:"blind_writes"`
-	BeforeImages  execution.BeforeImages `json:"before_images"`
+	SchemaVersion int64                   `json:"schema_version"`
+	Dependencies  *execution.Dependencies `json:"dependencies"`
+	Footprint     *footprint.Footprint    `json:"footprint"`
+	BlindWrites   []execution.BlindWrite  `json:"blind_writes"`
+	BeforeImages  execution.BeforeImages  `json:"before_images"`
 	// Durations has the time of each step, in the order of Program.ListSteps.
 	Durations      []time.Duration         `json:"durations"`
 	RowLocks       []execution.RowLock     `json:"row_locks"`
@@ -102,6 +103,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
+	program.Dependencies = &execution.Dependencies{} // The analysis completes them.
 	defer session.Rollback(ctx)
 	transaction, err := session.Begin(ctx, program, execution.Options{
 		RecordsAccesses: true, RecordsRows: true, RecordsKeys: true, ValidateEffect: hooks.ValidateEffect, KeptWriteLimit: execution.RowLogLimit,
@@ -117,7 +119,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		return nil, err
 	}
 	program.BlindWrites = analysis.BlindWrites
-	program.Dependencies = &execution.Dependencies{SoleWriters: analysis.ListSoleWriters()}
+	program.Dependencies.SoleWriters = analysis.ListSoleWriters()
 	outcome, err := hooks.Sample.execute(ctx, transaction, program)
 	if err != nil {
 		return nil, err
@@ -133,6 +135,11 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),
 		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, AccessedTables: outcome.AccessedTables,
 	}}
+	program.Dependencies, err = session.LoadDependencies(ctx, rehearsal.Evidence.Footprint, program.Dependencies.SoleWriters)
+	if err != nil {
+		return nil, err
+	}
+	rehearsal.Evidence.Dependencies = program.Dependencies
 	if err := rehearsal.refuseUnloggedReads(ctx, connection); err != nil {
 		return nil, err
 	}
@@ -176,7 +183,7 @@ func prepareSteps(ctx context.Context, transaction *execution.Transaction, analy
 		return nil
 	}
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT pgland.disable_functions($1, $2)`, transaction.Secret, proposal.ListIrreversiblePatterns())
+	transaction.QueueFunctionDisabling(batch)
 	return transaction.Send(ctx, batch)
 }
 

@@ -28,9 +28,7 @@ func (s *Store) DeleteGarbage(ctx context.Context) error {
 	batch.Queue(`DELETE FROM pgland.executions e WHERE NOT EXISTS (SELECT FROM pgland.captured_rows c WHERE c.transaction_id = e.transaction_id)`)
 	batch.Queue(`DELETE FROM pgland.running_rehearsals r WHERE NOT ` + hasLease)
 	batch.Queue(`DELETE FROM pgland.servers WHERE NOT `+isRecent("$1"), serverRetention)
-	batch.Queue(`
-		WITH merged AS (DELETE FROM pgland.schema_changes WHERE (SELECT count(*) FROM pgland.schema_changes) > 1 RETURNING change_count)
-		INSERT INTO pgland.schema_changes SELECT sum(change_count) FROM merged HAVING count(*) > 0`)
+	batch.Queue(`SELECT pgland.merge_schema_changes(), pgland.unpublish_requested_tables()`)
 	return s.sendWrite(ctx, s.pool, batch)
 }
 

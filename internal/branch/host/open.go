@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -39,7 +40,8 @@ func (h *host) openBranch(ctx context.Context, request hostapi.OpenRequest) (_ *
 		ID: rand.Text(), Database: acquired.database, Password: rand.Text(), LeaseDuration: h.config.LeaseDuration.Duration(),
 		Point: model.BranchPoint{LSN: point.LSN.String(), Timeline: point.Timeline.ID, Time: requirement.GetTime(acquired.Clone)},
 	}
-	if err := acquired.grantLogin(ctx, request, response.Password); err != nil {
+	err = errors.Join(h.replica.UpdateSettings(ctx, acquired.Clone), acquired.grantLogin(ctx, request, response.Password))
+	if err != nil {
 		h.servers.discard(acquired)
 		return nil, fmt.Errorf("configure the branch: %w", err)
 	}

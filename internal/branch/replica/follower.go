@@ -219,7 +219,6 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 func (f *follower) runMaintenance(ctx context.Context) {
 	var majorityLSN wal.LSN
 	neededLSNs := make([]wal.LSN, trimDelay/maintenanceInterval)
-	var profileVersion string
 	for profileCheckedAt := time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, maintenanceInterval) {
 		var quorumErr error
 		// The primary is asked only while the answer can release a snapshot.
@@ -237,7 +236,7 @@ func (f *follower) runMaintenance(ctx context.Context) {
 		}
 		err := errors.Join(quorumErr, f.log.Trim(trimLSN))
 		if time.Since(profileCheckedAt) > profileInterval {
-			err, profileCheckedAt = errors.Join(err, f.refreshProfile(ctx, &profileVersion)), time.Now()
+			err, profileCheckedAt = errors.Join(err, f.refreshProfile(ctx)), time.Now()
 		}
 		if err != nil && ctx.Err() == nil {
 			f.options.Logger.Warn("maintenance failed", "error", err)

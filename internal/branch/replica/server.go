@@ -163,6 +163,9 @@ type Server struct {
 	Superuser string
 
 	launcher *launcher
+	// profile and extraSettings are those in the server's configuration file.
+	profile       *profile
+	extraSettings postgres.Settings
 	// handle is the open data directory. Socket paths go through it, because
 	// they are limited to 107 bytes.
 	handle      *os.File
@@ -185,25 +188,30 @@ func resetConfiguration(directory string) (err error) {
 
 // newServer opens a volume, and replaces its settings.
 func (l *launcher) newServer(directory string, extraSettings postgres.Settings) (*Server, error) {
-	profile := l.profile.Load()
-	server := &Server{Superuser: profile.superuser, launcher: l, exited: make(chan struct{})}
-	server.DataDirectory, server.LogPath = directory, filepath.Join(directory, logName)
-	settings := postgres.Settings{"shared_buffers": fmt.Sprintf("%dB", l.options.BranchBufferBytes)}
-	if l.options.Binaries.MajorVersion >= 18 {
-		settings["io_method"] = "sync" // The default adds three processes to each branch.
-	}
-	for _, layer := range []postgres.Settings{profile.settings, defaultSettings, l.options.Settings, requiredSettings, extraSettings} {
-		for name, value := range maps.All(layer) {
-			settings[strings.ToLower(name)] = value
-		}
-	}
-	err := errors.Join(
-		os.Truncate(filepath.Join(directory, "postgresql.conf"), 0), server.Configure(settings),
-		postgres.GetAccount().TakeOwnership(filepath.Join(directory, "pg_wal")))
+	server := &Server{Superuser: l.profile.Load().superuser, launcher: l, extraSettings: extraSettings, exited: make(chan struct{})}
+	server.DataDirectory = directory
+	server.LogPath = filepath.Join(directory, logName)
+	err := errors.Join(server.writeSettings(), postgres.GetAccount().TakeOwnership(filepath.Join(directory, "pg_wal")))
 	if err == nil {
 		server.handle, err = os.Open(directory)
 	}
 	return server, err
+}
+
+// writeSettings replaces the configuration file by one for the current profile.
+func (s *Server) writeSettings() error {
+	options := s.launcher.options
+	s.profile = s.launcher.profile.Load()
+	settings := postgres.Settings{"shared_buffers": fmt.Sprintf("%dB", options.BranchBufferBytes)}
+	if options.Binaries.MajorVersion >= 18 {
+		settings["io_method"] = "sync" // The default adds three processes to each branch.
+	}
+	for _, layer := range []postgres.Settings{s.profile.settings, defaultSettings, options.Settings, requiredSettings, s.extraSettings} {
+		for name, value := range maps.All(layer) {
+			settings[strings.ToLower(name)] = value
+		}
+	}
+	return errors.Join(os.Truncate(filepath.Join(s.DataDirectory, "postgresql.conf"), 0), s.Configure(settings))
 }
 
 func (s *Server) start(arguments ...string) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strconv"
 	"time"
 
@@ -14,7 +15,11 @@ import (
 	"github.com/pgland/pgland/internal/postgres"
 )
 
-const inspectionTimeout = 10 * time.Second
+const (
+	inspectionTimeout = 10 * time.Second
+	// settingsTimeout bounds the delay of a new branch by an unresponsive primary.
+	settingsTimeout = 2 * time.Second
+)
 
 // source is the primary, as it was when a follower started.
 type source struct {
@@ -29,21 +34,36 @@ type profile struct {
 	settings postgres.Settings
 	// superuser is a role as which the host can log in to a branch.
 	superuser string
+	// loadedAt is the start of the session that read the profile, on the primary's clock.
+	loadedAt time.Time
 }
 
 // profileQuery selects the parameters that recovery depends on, and those of
 // the primary's configuration that can affect a statement. They are not read
 // from files, which may lie outside the data directory or name the primary's paths.
+//
+// The lock table has max_locks_per_transaction entries for each process, and a branch
+// has at least 30 processes. It gets the primary's size, up to a million entries.
 const profileQuery = `
-SELECT (SELECT pg_catalog.json_object_agg(name, setting) FROM pg_catalog.pg_settings
-        WHERE name IN ('max_prepared_transactions', 'max_locks_per_transaction', 'max_pred_locks_per_transaction',
-                       'max_replication_slots', 'max_active_replication_origins', 'track_commit_timestamp')
-           OR source IN ('configuration file', 'command line', 'environment variable')
-              AND (context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges'))),
+SELECT (SELECT pg_catalog.jsonb_object_agg(name, setting) FROM (
+          SELECT name, setting FROM pg_catalog.pg_settings
+          WHERE name IN ('max_prepared_transactions', 'max_pred_locks_per_transaction',
+                         'max_replication_slots', 'max_active_replication_origins', 'track_commit_timestamp')
+             OR source IN ('configuration file', 'command line', 'environment variable')
+                AND (context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges'))
+          UNION ALL
+          -- A configuration file accepts only one dot in a name.
+          SELECT * FROM pg_catalog.jsonb_each_text(pgland.get_custom_settings()) WHERE key NOT LIKE '%.%.%'
+          UNION ALL
+          SELECT 'max_locks_per_transaction',
+                 (least(pg_catalog.current_setting('max_locks_per_transaction')::bigint * greatest(pg_catalog.sum(setting::integer), 30), 1000000) / 30)::text
+          FROM pg_catalog.pg_settings
+          WHERE name IN ('max_connections', 'autovacuum_max_workers', 'max_worker_processes', 'max_wal_senders', 'max_prepared_transactions')) settings),
        (SELECT rolname FROM pg_catalog.pg_roles WHERE rolsuper AND rolcanlogin ORDER BY oid LIMIT 1),
        pg_catalog.current_setting('server_version_num')::integer / 10000,
        pg_catalog.current_setting('wal_block_size'),
-       pg_catalog.pg_size_bytes(pg_catalog.current_setting('wal_segment_size'))`
+       pg_catalog.pg_size_bytes(pg_catalog.current_setting('wal_segment_size')),
+       (SELECT pg_catalog.to_json(backend_start) FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid()))`
 
 func (r *Replica) inspectPrimary(ctx context.Context) (*source, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
@@ -70,22 +90,36 @@ func (r *Replica) inspectPrimary(ctx context.Context) (*source, error) {
 	return &source{config: &config.Config, history: history, layout: layout, flushLSN: identity.FlushLSN}, err
 }
 
-// refreshProfile calls loadProfile, whose new session is expensive for the primary,
-// only if the configuration or the superusers differ from those of *version.
-func (r *Replica) refreshProfile(ctx context.Context, version *string) error {
+// refreshProfile calls loadProfile, whose new session is expensive for the primary, only
+// if the configuration was reloaded or the profile's superuser can no longer log in.
+func (r *Replica) refreshProfile(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	var current string
+	current := r.launcher.profile.Load()
+	var isCurrent bool
 	err := r.options.Pool.QueryRow(ctx, `
-		SELECT pg_catalog.concat(pg_catalog.pg_conf_load_time(), pg_catalog.array_agg(rolname ORDER BY oid))
-		FROM pg_catalog.pg_roles WHERE rolsuper AND rolcanlogin`).Scan(&current)
-	if err != nil || current == *version {
+		SELECT pg_catalog.pg_conf_load_time() < $1 AND EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = $2 AND rolsuper AND rolcanlogin)`,
+		current.loadedAt, current.superuser).Scan(&isCurrent)
+	if err != nil || isCurrent {
 		return err
 	}
-	if _, err = r.loadProfile(ctx); err == nil {
-		*version = current
-	}
+	_, err = r.loadProfile(ctx)
 	return err
+}
+
+// UpdateSettings gives the later sessions of clone the primary's current settings,
+// or the last known ones if the primary does not answer.
+func (r *Replica) UpdateSettings(ctx context.Context, clone *Clone) error {
+	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
+	defer cancel()
+	err := r.refreshProfile(ctx)
+	if err != nil {
+		r.options.Logger.Warn("a branch gets the primary's last known settings", "error", err)
+	}
+	if maps.Equal(clone.profile.settings, r.launcher.profile.Load().settings) {
+		return nil
+	}
+	return errors.Join(clone.writeSettings(), clone.Reload())
 }
 
 // loadProfile updates the profile with which servers start. It uses a session
@@ -109,8 +143,9 @@ func (r *Replica) loadProfile(ctx context.Context) (wal.Layout, error) {
 		majorVersion int
 		pageSize     string
 		segmentSize  uint64
+		loadedAt     time.Time
 	)
-	if err := connection.QueryRow(ctx, profileQuery).Scan(&settings, &superuser, &majorVersion, &pageSize, &segmentSize); err != nil {
+	if err := connection.QueryRow(ctx, profileQuery).Scan(&settings, &superuser, &majorVersion, &pageSize, &segmentSize, &loadedAt); err != nil {
 		return 0, fmt.Errorf("read the primary's settings: %w", err)
 	}
 	switch binaries := r.options.Binaries; {
@@ -122,6 +157,6 @@ func (r *Replica) loadProfile(ctx context.Context) (wal.Layout, error) {
 	case superuser == nil:
 		return 0, errors.New("the primary has no superuser with the LOGIN attribute, which the host needs to configure a branch")
 	}
-	r.launcher.profile.Store(&profile{settings: settings, superuser: *superuser})
+	r.launcher.profile.Store(&profile{settings: settings, superuser: *superuser, loadedAt: loadedAt})
 	return wal.Layout(segmentSize), nil
 }

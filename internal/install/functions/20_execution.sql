@@ -23,8 +23,11 @@ BEGIN
     RAISE 'proposals cannot run as role "%": %', coalesce(proposal_role, session_user), problem USING ERRCODE = 'PL002';
   ELSIF NOT current_setting('track_counts')::boolean THEN
     RAISE 'track_counts must be on to execute a proposal' USING ERRCODE = 'PL002';
+  ELSIF (SELECT value FROM pgland.list_login_settings() WHERE name = 'default_transaction_read_only')::boolean THEN
+    RAISE 'sessions of role "%" are read-only, because default_transaction_read_only is set for it or for the database', proposal_role
+      USING ERRCODE = 'PL002';
   END IF;
-  INSERT INTO pgland.executions VALUES (pg_current_xact_id(), sha256(textsend(secret)), proposal_role);
+  INSERT INTO pgland.executions VALUES (pg_current_xact_id(), sha256(textsend(secret)), coalesce(nullif(current_setting('role'), 'none'), proposal_role));
   RETURN pg_current_xact_id();
 END $$;
 
@@ -61,7 +64,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.list_protected_tables() RETURNS oid[] LANGUAGE sql IMMUTABLE
 RETURN ARRAY(SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgland') AND relkind = 'r' AND relname <> 'captured_rows')
   || '{pg_authid, pg_auth_members, pg_db_role_setting, pg_database, pg_parameter_acl, pg_tablespace,
-       pg_shdescription, pg_largeobject, pg_largeobject_metadata}'::regclass[]::oid[];
+       pg_shdescription, pg_shseclabel, pg_event_trigger, pg_largeobject, pg_largeobject_metadata}'::regclass[]::oid[];
 
 -- Counts this session's writes to those tables. The caller compares the counts
 -- from before and after the proposal's code.
@@ -71,7 +74,49 @@ BEGIN
   RETURN (
     SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid))
       + pg_stat_get_xact_tuples_updated('pgland.captured_rows'::regclass) + pg_stat_get_xact_tuples_deleted('pgland.captured_rows'::regclass)
+      + pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass) -- REASSIGN OWNED
     FROM unnest(pgland.list_protected_tables()) oid);
+END $$;
+
+-- True if the current transaction, or one of its subtransactions, created a visible row version.
+CREATE OR REPLACE FUNCTION pgland.is_own_version(row_xmin xid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  own_id bigint := pg_current_xact_id()::text::bigint;
+  distance bigint := (row_xmin::text::bigint - own_id) & 0xffffffff;
+BEGIN
+  RETURN distance < 0x80000000 AND pg_xact_status((own_id + distance)::text::xid8) = 'in progress';
+EXCEPTION WHEN invalid_parameter_value THEN
+  RETURN false; -- The xmin of a frozen row can look like a future ID.
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.list_locked_tables() RETURNS TABLE (table_oid oid, row_xmin xid) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY
+    SELECT c.oid, c.xmin FROM pg_class c
+    WHERE c.oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'))
+      AND c.relkind IN ('r', 'p', 'f', 'm') AND pgland.is_user_schema((SELECT nspname FROM pg_namespace n WHERE n.oid = c.relnamespace));
+END $$;
+
+-- Raises an error if the transaction has created or rebuilt a permanent table. EXPLAIN
+-- ANALYZE and CLUSTER do that without an event trigger.
+--
+-- Returns false if the schema is no longer that of catalog_version. With objects, only
+-- their changes count, provided that the transaction has used no other table.
+CREATE OR REPLACE FUNCTION pgland.audit_schema(catalog_version bigint, objects oid[], object_version bigint) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  created_table regclass;
+BEGIN
+  IF pg_stat_get_xact_tuples_inserted('pg_class'::regclass) > 0 THEN
+    created_table := (SELECT table_oid FROM pgland.list_locked_tables() WHERE pgland.is_own_version(row_xmin) LIMIT 1);
+  END IF;
+  IF created_table IS NOT NULL THEN
+    RAISE 'a proposal cannot change the schema, but it created or rebuilt %', created_table USING ERRCODE = 'PL002';
+  ELSIF pgland.get_schema_version() = catalog_version THEN
+    RETURN true;
+  END IF;
+  RETURN objects IS NOT NULL AND pgland.get_object_version(objects) = object_version
+    AND NOT EXISTS (SELECT table_oid FROM pgland.list_locked_tables() EXCEPT SELECT unnest(objects));
 END $$;
 
 -- Returns a number for each table in candidates that grows when this session

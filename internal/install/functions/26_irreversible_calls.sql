@@ -1,23 +1,43 @@
--- Makes the functions whose names are LIKE one of name_patterns fail for the rest
--- of a rehearsal. A proposal that calls one from dynamic SQL is then refused
--- before it reaches the primary, where nothing could undo the call.
+-- Keeps SQL that no analysis has seen from calling a function whose effect a rollback cannot undo.
+--
+-- PostgreSQL cannot deny a function to one session of a role. But a catalog change is
+-- private until its commit, so an execution disables the functions when it begins, and
+-- enables them again with its verdict. journal/irreversible-calls.md has the options.
+
+-- Two such executions would wait for each other's catalog rows. This waits earlier,
+-- while the transaction holds nothing and has no watchdog.
+CREATE OR REPLACE FUNCTION pgland.lock_function_catalog() RETURNS void LANGUAGE sql SET lock_timeout = '1s'
+BEGIN ATOMIC
+  SELECT pg_advisory_xact_lock(1885826148, 0);
+END;
+
+-- Disables the functions whose names are LIKE one of name_patterns.
 --
 -- PostgreSQL calls a built-in function by its OID, whatever pg_proc says. So each
 -- function is renamed, and a copy with another body takes its name. The body raises
--- assert_failure, which EXCEPTION WHEN OTHERS does not catch.
+-- assert_failure, which EXCEPTION WHEN OTHERS does not catch. Views, defaults and SQL
+-- bodies refer to the OID, so the original also loses its privileges. Those do not bind a
+-- superuser, so a SECURITY DEFINER function with such a reference is disabled as well.
 CREATE OR REPLACE FUNCTION pgland.disable_functions(secret text, name_patterns text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+  targets oid[] := ARRAY(SELECT oid FROM pg_proc WHERE proname LIKE ANY (name_patterns) AND prokind IN ('f', 'p')
+    AND pronamespace <> pg_my_temp_schema() AND NOT pg_is_other_temp_schema(pronamespace));
   stub pg_proc;
+  original_oid oid;
 BEGIN
   PERFORM pgland.require_secret(secret);
-  -- A holdable cursor runs at commit, so this transaction can only roll back.
+  -- A holdable cursor runs at commit, so this transaction cannot commit by accident.
   EXECUTE $sql$DECLARE pgland_rollback_only CURSOR WITH HOLD FOR SELECT ('must roll back: ' || pg_current_xact_id())::integer$sql$;
   FOR stub IN
-    SELECT * FROM pg_proc WHERE proname::text LIKE ANY (name_patterns) AND prokind IN ('f', 'p') ORDER BY oid
+    SELECT * FROM pg_proc
+    WHERE oid = ANY (targets) OR prosecdef AND prosqlbody IS NOT NULL
+      AND EXISTS (SELECT FROM unnest(targets) target WHERE strpos(prosqlbody::text, ':funcid ' || target || ' ') > 0)
+    ORDER BY oid
   LOOP
-    UPDATE pg_proc SET proname = 'pgland_disabled_' || oid WHERE oid = stub.oid;
+    original_oid := stub.oid;
     stub.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');
+    UPDATE pg_proc SET proname = 'pgland_disabled_' || stub.oid, proacl = ARRAY[makeaclitem(10, 10, 'EXECUTE', false)] WHERE oid = original_oid;
     stub.prolang := (SELECT oid FROM pg_language WHERE lanname = 'plpgsql');
     stub.prosrc := format('BEGIN RAISE assert_failure USING MESSAGE = %L, HINT = %L; END',
       format('a proposal cannot call %s, whose effect a refusal could not undo', stub.proname),
@@ -27,4 +47,24 @@ BEGIN
     stub.prosupport := 0;
     INSERT INTO pg_proc VALUES (stub.*);
   END LOOP;
+END $$;
+
+-- Undoes disable_functions, if it was called. The caller is a SECURITY DEFINER function.
+CREATE OR REPLACE FUNCTION pgland.enable_functions() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  original record;
+  stub record;
+BEGIN
+  -- Anyone can give a function such a name, but this transaction creates no permanent one.
+  FOR original IN
+    SELECT oid, split_part(proname, '_', 3)::oid AS stub_oid FROM pg_proc
+    WHERE proname BETWEEN 'pgland_disabled_1' AND 'pgland_disabled_:' AND pronamespace <> pg_my_temp_schema() AND pgland.is_own_version(xmin)
+  LOOP
+    DELETE FROM pg_proc WHERE oid = original.stub_oid RETURNING proname, proacl INTO STRICT stub;
+    UPDATE pg_proc SET proname = stub.proname, proacl = stub.proacl WHERE oid = original.oid;
+  END LOOP;
+  IF FOUND THEN
+    EXECUTE 'CLOSE ALL';
+  END IF;
 END $$;

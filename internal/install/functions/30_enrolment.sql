@@ -42,25 +42,45 @@ FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
 CROSS JOIN LATERAL (
   SELECT count(*) AS total_count,
-         count(*) FILTER (WHERE tgenabled = 'A' AND tgname <> 'pgland_keyless') AS enabled_count,
+         count(*) FILTER (WHERE tgenabled = 'A' AND NOT starts_with(tgname, 'pgland_keyless')) AS enabled_count,
          count(*) FILTER (WHERE tgenabled = 'D') > 0 AS has_disabled_trigger,
-         count(*) FILTER (WHERE tgenabled = 'A' AND tgname = 'pgland_keyless') > 0 AS reports_keyless
+         count(*) FILTER (WHERE tgenabled = 'A' AND starts_with(tgname, 'pgland_keyless')) = 2 AS reports_keyless
   FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = 'pgland.capture_row'::regproc) triggers
 LEFT JOIN LATERAL (
   SELECT p.pubname FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
   WHERE r.prrelid = c.oid AND p.pubname IN ('pgland_keyed', 'pgland_keyless') LIMIT 1) publication ON true
 WHERE c.relkind = 'r' AND pgland.is_user_schema(n.nspname);
 
-CREATE OR REPLACE FUNCTION pgland.create_trigger(target regclass, trigger_name name, events text, condition text) RETURNS void
+-- Refers to pg_logical_emit_message by its OID, which disable_functions leaves to superusers.
+CREATE OR REPLACE FUNCTION pgland.emit_keyless_message(table_oid oid, is_delete boolean) RETURNS pg_lsn LANGUAGE sql
+RETURN pg_logical_emit_message(true, CASE WHEN is_delete THEN 'pgland.keyless_delete' ELSE 'pgland.keyless' END, table_oid::text);
+
+-- The WHEN condition of a keyless table's triggers. Customers may lack the privilege to emit a message.
+CREATE OR REPLACE FUNCTION pgland.report_keyless_write(table_oid oid, is_delete boolean) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  RETURN pgland.emit_keyless_message(table_oid, is_delete) IS NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.create_trigger(target regclass, trigger_name name) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = trigger_name) THEN
-    EXECUTE format('CREATE TRIGGER %I %s ON %s %s EXECUTE FUNCTION pgland.capture_row()', trigger_name, events, target, condition);
-  END IF;
-  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = trigger_name AND tgenabled <> 'A') THEN
-    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', target, trigger_name);
-  END IF;
+  EXECUTE format('CREATE OR REPLACE TRIGGER %1$I ' || CASE trigger_name
+    WHEN 'pgland_write' THEN 'AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW WHEN (pgland.register_write())'
+    WHEN 'pgland_truncate' THEN 'BEFORE TRUNCATE ON %2$s WHEN (pgland.register_write())'
+    WHEN 'pgland_keyless' THEN 'AFTER UPDATE ON %2$s FOR EACH ROW WHEN (pgland.report_keyless_write(OLD.tableoid, false))'
+    WHEN 'pgland_keyless_delete' THEN 'AFTER DELETE ON %2$s FOR EACH ROW WHEN (pgland.report_keyless_write(OLD.tableoid, true))'
+    END || ' EXECUTE FUNCTION pgland.capture_row(); ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$I', trigger_name, target);
 END $$;
+
+-- Returns the triggers of target that always fire and have a condition of create_trigger's.
+CREATE OR REPLACE FUNCTION pgland.list_current_triggers(target oid) RETURNS name[] LANGUAGE sql STABLE
+RETURN ARRAY(
+  SELECT tgname FROM pg_trigger t WHERE tgrelid = target AND tgenabled = 'A' AND EXISTS (
+    SELECT FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = t.oid
+      AND ARRAY[refobjid] <@ ARRAY[to_regproc('pgland.register_write'), to_regproc('pgland.report_keyless_write')]::oid[] OFFSET 0));
+
+CREATE OR REPLACE FUNCTION pgland.list_expected_triggers(coverage text) RETURNS name[] LANGUAGE sql IMMUTABLE
+RETURN '{pgland_write, pgland_truncate}'::name[] || CASE WHEN coverage = 'keyless' THEN '{pgland_keyless, pgland_keyless_delete}'::name[] END;
 
 -- Makes target a member of publication_name, or of none if that is NULL, instead of
 -- pgland's other publication. It writes the rows that ALTER PUBLICATION would. That
@@ -102,13 +122,10 @@ BEGIN
     PERFORM pgland.set_publication(target, expected_publication);
   END IF;
   IF adds_triggers THEN
-    PERFORM pgland.create_trigger(target, 'pgland_write', 'AFTER INSERT OR UPDATE OR DELETE', 'FOR EACH ROW WHEN (pgland.register_write())');
-    PERFORM pgland.create_trigger(target, 'pgland_truncate', 'BEFORE TRUNCATE', 'WHEN (pgland.is_runner())');
-    IF status.expected_coverage = 'keyless' THEN
-      PERFORM pgland.create_trigger(target, 'pgland_keyless', 'AFTER UPDATE OR DELETE',
-        $sql$FOR EACH ROW WHEN (pg_logical_emit_message(true, 'pgland.keyless', OLD.tableoid::text) IS NULL)$sql$);
-    ELSIF status.publication_name = 'pgland_keyless' THEN
-      EXECUTE format('DROP TRIGGER IF EXISTS pgland_keyless ON %s', target);
+    PERFORM pgland.create_trigger(target, name) FROM unnest(pgland.list_expected_triggers(status.expected_coverage)) name
+    WHERE name <> ALL (pgland.list_current_triggers(target));
+    IF status.expected_coverage <> 'keyless' AND status.publication_name = 'pgland_keyless' THEN
+      EXECUTE format('DROP TRIGGER IF EXISTS pgland_keyless ON %1$s; DROP TRIGGER IF EXISTS pgland_keyless_delete ON %1$s', target);
     END IF;
   END IF;
 END $$;

@@ -31,6 +31,7 @@ BEGIN
       landed_result := jsonb_set(landed_result, path, to_jsonb(coalesce((landed_result #> path)::bigint, 0) + reused_counts[position]));
     END LOOP;
   END IF;
+  PERFORM pgland.enable_functions();
   -- A landing that did not close the gate passes it like any other writer.
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
   INSERT INTO pgland.verdicts (proposal_id, state, result, executed_at, transaction_id, fence_milliseconds, attempts)

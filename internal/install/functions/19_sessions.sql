@@ -1,0 +1,121 @@
+-- Makes a runner's session equal a new session of its proposal role. SET ROLE alone
+-- applies none of the role's settings.
+
+-- Returns the settings that a login as the session's proposal role gets from ALTER ROLE and ALTER DATABASE.
+CREATE OR REPLACE FUNCTION pgland.list_login_settings() RETURNS TABLE (name text, value text)
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT DISTINCT ON (1) lower(split_part(setting, '=', 1)), substr(setting, strpos(setting, '=') + 1)
+  FROM pg_db_role_setting, unnest(setconfig) setting
+  WHERE setrole IN (0, (SELECT to_regrole(quote_ident(role_name))::oid FROM pgland.roles WHERE runner_name = session_user))
+    AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+  ORDER BY 1, setrole DESC, setdatabase DESC;
+END $$;
+
+-- True for a setting on which a landing's time limit, durability or audit depends.
+CREATE OR REPLACE FUNCTION pgland.is_reserved_setting(name text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN starts_with(name, 'pgland.') OR name NOT LIKE '%.%' AND name LIKE ANY ('{
+  %timeout, application_name, client%, commit%, default_transaction%, event_triggers, exit_on_error, jit,
+  session_authorization, stats_fetch_consistency, synchronous_commit, tcp%, track%, transaction%}');
+
+-- Applies one login setting as a superuser, which some need, also once a library defines them.
+CREATE OR REPLACE FUNCTION pgland.apply_privileged_setting(setting_name text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  library text;
+BEGIN
+  PERFORM set_config(name, value, false) FROM pgland.list_login_settings()
+  WHERE name = setting_name AND name <> 'search_path' AND NOT pgland.is_reserved_setting(name) AND pgland.is_runner();
+  IF FOUND AND setting_name = 'session_preload_libraries' THEN
+    FOREACH library IN ARRAY string_to_array(current_setting(setting_name), ',') LOOP
+      EXECUTE format('LOAD %L', btrim(library, ' "'));
+    END LOOP;
+  END IF;
+END $$;
+
+-- Applies the login settings, and returns those that a client may set. The caller passes
+-- them as startup parameters, which makes them the values that RESET restores. An invalid
+-- value is skipped, as it is at a login. The loop's body runs under the role's search_path.
+CREATE OR REPLACE FUNCTION pgland.apply_login_settings() RETURNS TABLE (name text, value text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  FOR name, value IN
+    SELECT * FROM pgland.list_login_settings() s WHERE NOT pgland.is_reserved_setting(s.name) ORDER BY s.name <> 'session_preload_libraries'
+  LOOP
+    BEGIN
+      BEGIN
+        PERFORM pg_catalog.set_config(name, value, false);
+        RETURN NEXT;
+      EXCEPTION WHEN insufficient_privilege THEN
+        NULL;
+      END;
+      PERFORM pgland.apply_privileged_setting(name);
+    EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation OR object_not_in_prerequisite_state OR feature_not_supported OR undefined_file THEN
+      NULL;
+    END;
+  END LOOP;
+END $$;
+
+-- Returns the custom settings of the server's configuration files and command line, which
+-- pg_settings omits. Settings that a loaded library protects are left out.
+CREATE OR REPLACE FUNCTION pgland.find_custom_settings() RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  names text[] := ARRAY(
+    SELECT DISTINCT lower(name COLLATE "C") FROM (
+      SELECT name FROM pg_file_settings
+      UNION ALL
+      -- The file has each argument in double quotes. A setting follows -c or --, or is an argument of its own.
+      SELECT unnest(ARRAY[argument, substr(argument, 3)])
+      FROM string_to_table(pg_read_file('postmaster.opts', true), '"') option, replace(split_part(option, '=', 1), '-', '_') argument) configured
+    WHERE name LIKE '%.%' AND current_setting(name, true) IS NOT NULL);
+BEGIN
+  IF names = '{}' THEN
+    RETURN '{}';
+  END IF;
+  RETURN (SELECT coalesce(jsonb_object_agg(name, current_setting(name)), '{}') FROM unnest(names) name
+          WHERE starts_with(name, 'plpgsql.') OR name NOT IN (SELECT lower(s.name COLLATE "C") FROM pg_settings s WHERE context <> 'user'));
+END $$;
+
+-- find_custom_settings for a branch host.
+CREATE OR REPLACE FUNCTION pgland.get_custom_settings() RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT pg_has_role(session_user, 'pgland', 'USAGE') THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  RETURN pgland.find_custom_settings();
+END $$;
+
+-- Describes the role as far as that can change the meaning of SQL. No event trigger sees it change.
+CREATE OR REPLACE FUNCTION pgland.describe_login() RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  role_oid oid := to_regrole(quote_ident(current_setting('role')));
+BEGIN
+  RETURN concat(
+    ARRAY(SELECT s FROM pgland.list_login_settings() s),
+    ARRAY(SELECT (oid, rolbypassrls) FROM pg_roles WHERE pg_has_role(role_oid, oid, 'USAGE') AND NOT starts_with(rolname, 'pgland_dump_') ORDER BY oid));
+END $$;
+
+-- Changes when a new session could differ from this one. PL/pgSQL keeps the types that
+-- it resolved when it compiled a function, so that includes every schema change.
+CREATE OR REPLACE FUNCTION pgland.get_session_version() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN concat_ws(' ', extract(epoch FROM pg_conf_load_time()), pgland.count_schema_changes(), hashtextextended(pgland.describe_login(), 0));
+END $$;
+
+-- Equal in two new sessions, on a branch or the primary, in which SQL means the same.
+CREATE OR REPLACE FUNCTION pgland.compute_settings_digest(session_search_path text) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN encode(sha256(convert_to(concat(session_search_path, pgland.describe_login(), pgland.find_custom_settings(), ARRAY(
+    SELECT current_setting(unnest('{
+      array_nulls, backslash_quote, bytea_output, DateStyle, default_text_search_config, extra_float_digits, gin_fuzzy_search_limit,
+      IntervalStyle, lc_monetary, lc_numeric, lc_time, lo_compat_privileges, quote_all_identifiers, row_security, session_replication_role,
+      standard_conforming_strings, TimeZone, timezone_abbreviations, transform_null_equals, xmlbinary, xmloption}'::text[])))),
+    getdatabaseencoding())), 'hex');
+END $$;
+
+-- False if the session parses SQL, prints values or fires triggers otherwise than pgland's analysis assumes.
+CREATE OR REPLACE FUNCTION pgland.has_standard_settings() RETURNS boolean LANGUAGE sql STABLE
+RETURN starts_with(current_setting('DateStyle'), 'ISO') AND current_setting('extra_float_digits')::integer > 0
+  AND current_setting('standard_conforming_strings') = 'on' AND current_setting('transform_null_equals') = 'off'
+  AND current_setting('array_nulls') = 'on' AND current_setting('session_replication_role') <> 'replica';

@@ -1,0 +1,202 @@
+-- The event triggers that count schema changes and keep each table in the right publication.
+
+-- Returns the publication of pgland that has target now, whatever the transaction's snapshot shows.
+CREATE OR REPLACE FUNCTION pgland.find_current_publication(target oid, OUT publication_name text, OUT membership_oid oid)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  table_name text[] := (SELECT object_names FROM pg_identify_object_as_address('pg_class'::regclass, target, 0) WHERE type = 'table');
+BEGIN
+  FOREACH publication_name IN ARRAY CASE WHEN table_name IS NULL THEN '{}' ELSE '{pgland_keyed, pgland_keyless}'::text[] END LOOP
+    BEGIN
+      membership_oid := objid FROM pg_get_object_address('publication relation', table_name, ARRAY[publication_name]);
+      RETURN;
+    EXCEPTION WHEN undefined_object THEN
+      NULL;
+    END;
+  END LOOP;
+  publication_name := NULL;
+END $$;
+
+-- Queries of the catalogs use the transaction's snapshot, but commands act on the current
+-- schema. This returns true if the two differ for target, which needs REPEATABLE READ.
+CREATE OR REPLACE FUNCTION pgland.has_outdated_catalog(target oid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  identity_index oid;
+BEGIN
+  IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable')
+    OR (pg_identify_object('pg_class'::regclass, target, 0)).type <> 'table'
+  THEN
+    RETURN false;
+  END IF;
+  -- The locks fail on rows that were changed since the snapshot. The condition finds added ones.
+  BEGIN
+    PERFORM FROM pg_class WHERE oid = target FOR SHARE;
+    PERFORM FROM pg_index WHERE indrelid = target AND (indisprimary OR indisreplident) FOR SHARE;
+  EXCEPTION WHEN serialization_failure THEN
+    RETURN true;
+  END;
+  identity_index := pg_get_replica_identity_index(target);
+  RETURN identity_index IS NOT NULL AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = identity_index)
+    OR array_remove(ARRAY[(pgland.find_current_publication(target)).membership_oid], NULL) <> ARRAY(
+      SELECT r.oid FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
+      WHERE prrelid = target AND pubname IN ('pgland_keyed', 'pgland_keyless'));
+END $$;
+
+-- enrol_table for a table that has_outdated_catalog, and that the transaction has locked
+-- exclusively. It uses only commands. Unless the identity is provably usable, it treats
+-- the table as keyless, which is always safe. A later command corrects that.
+CREATE OR REPLACE FUNCTION pgland.enrol_outdated_table(target regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+  identity_index oid := pg_get_replica_identity_index(target);
+BEGIN
+  -- The transaction that created an invisible index has checked its columns.
+  IF (pgland.find_current_publication(target)).publication_name = 'pgland_keyed' AND (identity_index IS NULL OR EXISTS (
+    SELECT FROM pg_index, unnest(indkey) column_number
+    WHERE indexrelid = identity_index AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attnum = column_number AND attgenerated = '')))
+  THEN
+    EXECUTE format('ALTER PUBLICATION pgland_keyed DROP TABLE ONLY %1$s; ALTER PUBLICATION pgland_keyless ADD TABLE ONLY %1$s', target);
+    PERFORM pgland.create_trigger(target, 'pgland_keyless'), pgland.create_trigger(target, 'pgland_keyless_delete');
+  END IF;
+END $$;
+
+-- Enrols new tables and follows changed replica identities, among candidates or, if
+-- that is NULL, all tables. It touches only those that the transaction has locked, so
+-- it waits for nobody.
+CREATE OR REPLACE FUNCTION pgland.enrol_locked_tables(candidates oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- pg_dump's scripts set both, and create pgland's triggers themselves.
+  is_restoring boolean := NOT (current_setting('row_security')::boolean OR current_setting('check_function_bodies')::boolean);
+  locked record;
+BEGIN
+  FOR locked IN
+    SELECT relation, bool_or(mode <> 'ShareUpdateExclusiveLock') AS blocks_writers, bool_or(mode = 'AccessExclusiveLock') AS is_exclusive
+    FROM pg_locks
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND (candidates IS NULL OR relation = ANY (candidates))
+      AND mode IN ('ShareUpdateExclusiveLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')
+    GROUP BY relation
+  LOOP
+    IF NOT pgland.has_outdated_catalog(locked.relation) THEN
+      PERFORM pgland.enrol_table(table_oid, locked.blocks_writers AND NOT has_disabled_trigger AND NOT is_restoring)
+      FROM pgland.enrolment
+      WHERE table_oid = locked.relation AND NOT (is_enrolled AND coverage = expected_coverage)
+        AND (publication_name IS NOT NULL OR has_triggers
+             -- The triggers of an extension's tables would become members of it.
+             OR locked.is_exclusive AND NOT is_restoring AND NOT EXISTS (
+               SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = table_oid AND deptype = 'e'));
+    ELSIF locked.is_exclusive THEN
+      PERFORM pgland.enrol_outdated_table(locked.relation);
+    END IF;
+  END LOOP;
+END $$;
+
+-- Takes target out of its publication before an ALTER TABLE. The end of the command
+-- publishes it again, unless it has become unlogged.
+CREATE OR REPLACE FUNCTION pgland.unpublish_table(target regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on AS $$
+DECLARE
+  publication_name text := (pgland.find_current_publication(target)).publication_name;
+BEGIN
+  IF publication_name IS NOT NULL AND pgland.has_outdated_catalog(target) THEN
+    EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication_name, target);
+  ELSIF publication_name IS NOT NULL THEN
+    PERFORM pgland.set_publication(target, NULL);
+  END IF;
+END $$;
+
+-- DROP INDEX CONCURRENTLY fails if its transaction has written. It therefore asks the
+-- leader, through an advisory lock, to take target out of pgland_keyed.
+CREATE OR REPLACE FUNCTION pgland.wait_until_unpublished(target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1885826147, target::oid::integer);
+  FOR poll IN 1 .. 150 LOOP
+    IF (pgland.find_current_publication(target)).publication_name IS DISTINCT FROM 'pgland_keyed' THEN
+      RETURN;
+    END IF;
+    EXIT WHEN NOT EXISTS (SELECT FROM pgland.servers WHERE heartbeat_at > now() - interval '1 minute');
+    PERFORM pg_sleep(0.1);
+  END LOOP;
+  RAISE 'cannot drop the replica identity index of table % concurrently while no pgland server runs', target
+    USING ERRCODE = 'object_in_use', DETAIL = 'pgland publishes the table, so UPDATE and DELETE would fail until the command ends.',
+          HINT = format('Run ALTER TABLE %s REPLICA IDENTITY DEFAULT first, or omit CONCURRENTLY.', target);
+END $$;
+
+-- The leader's side of wait_until_unpublished. Its lock blocks no reader or writer.
+CREATE OR REPLACE FUNCTION pgland.unpublish_requested_tables() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '15ms' SET deadlock_timeout = '1ms' AS $$
+DECLARE
+  target oid;
+BEGIN
+  IF session_user <> 'pgland' THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  FOR target IN
+    SELECT DISTINCT c.oid FROM pg_locks l JOIN pg_class c ON c.oid = l.objid, pg_stat_get_activity(l.pid) a
+    WHERE (l.locktype, l.classid, l.objsubid) = ('advisory', 1885826147, 2) AND c.relreplident = 'i'
+      AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pg_has_role(a.usesysid, c.relowner, 'MEMBER')
+  LOOP
+    CONTINUE WHEN NOT EXISTS (SELECT FROM pgland.enrolment WHERE table_oid = target AND publication_name = 'pgland_keyed');
+    BEGIN
+      PERFORM pgland.set_publication(target, 'pgland_keyless'), pgland.record_schema_change(ARRAY[target]);
+    EXCEPTION WHEN lock_not_available THEN
+      NULL; -- The next call tries again.
+    END;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.handle_ddl_event() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+  is_enrolling boolean := current_setting('pgland.is_enrolling', true) IS NOT DISTINCT FROM 'on';
+  command_tables oid[] := '{}';
+  is_permanent boolean;
+  objects oid[];
+BEGIN
+  IF session_user = 'pgland' THEN
+    RETURN; -- The service role's only DDL is for shadow tables, which affect no proposal.
+  ELSIF TG_TAG IN ('ALTER TABLE', 'DROP INDEX') AND NOT is_enrolling AND NOT pgland.is_runner() THEN
+    command_tables := coalesce(nullif(current_setting('pgland.command_tables', true), ''), '{}');
+  END IF;
+  IF TG_EVENT = 'ddl_command_start' THEN
+    IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
+      -- The view's query may write, in a security-restricted operation that cannot take a ticket.
+      PERFORM pgland.register_write();
+    ELSIF TG_TAG = 'DROP INDEX' THEN
+      PERFORM pgland.wait_until_unpublished(unnest(command_tables));
+    ELSE
+      PERFORM pgland.unpublish_table(unnest(command_tables));
+    END IF;
+    is_permanent := pgland.is_runner() AND TG_TAG NOT IN (
+      'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'DROP TABLE',
+      'CREATE VIEW', 'DROP VIEW', 'CREATE INDEX', 'DROP INDEX', 'CREATE TRIGGER', 'CREATE FUNCTION', 'DROP FUNCTION');
+  ELSIF TG_EVENT = 'sql_drop' THEN
+    is_permanent := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary);
+  ELSE
+    is_permanent := command_tables <> '{}' OR EXISTS (
+      SELECT FROM pg_event_trigger_ddl_commands()
+      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND NOT (classid = 'pg_trigger'::regclass AND EXISTS (
+        SELECT FROM pg_trigger t JOIN pg_class c ON c.oid = t.tgrelid WHERE t.oid = objid AND c.relpersistence = 't' OFFSET 0)));
+  END IF;
+  IF NOT is_permanent THEN
+    RETURN;
+  ELSIF pgland.is_runner() THEN
+    RAISE 'a proposal cannot change the schema (%)', TG_TAG USING ERRCODE = 'PL002';
+  END IF;
+  objects := CASE WHEN TG_EVENT = 'sql_drop' THEN pgland.list_dropped_objects() ELSE pgland.list_altered_objects() END;
+  PERFORM pgland.record_schema_change(objects);
+  IF is_enrolling THEN
+    RETURN;
+  ELSIF TG_TAG = 'ALTER PUBLICATION' THEN
+    PERFORM pgland.enrol_locked_tables(NULL);
+  ELSIF objects || command_tables <> '{}' THEN
+    -- Examining every locked table would make a long migration take quadratic time.
+    PERFORM pgland.enrol_locked_tables(objects || command_tables);
+  END IF;
+END $$;
+
+CREATE EVENT TRIGGER pgland_ddl_start ON ddl_command_start EXECUTE FUNCTION pgland.handle_ddl_event();
+CREATE EVENT TRIGGER pgland_ddl_end ON ddl_command_end EXECUTE FUNCTION pgland.handle_ddl_event();
+CREATE EVENT TRIGGER pgland_drop ON sql_drop EXECUTE FUNCTION pgland.handle_ddl_event();
+ALTER EVENT TRIGGER pgland_ddl_start ENABLE ALWAYS;
+ALTER EVENT TRIGGER pgland_ddl_end ENABLE ALWAYS;
+ALTER EVENT TRIGGER pgland_drop ENABLE ALWAYS;
