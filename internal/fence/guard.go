@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -27,6 +28,8 @@ type Guard struct {
 	timeout time.Duration
 	// activity says what the transaction is doing, for an error message.
 	activity string
+	// firstLocking is the query after which locks can be held. It is nil while none is.
+	firstLocking *pgx.QueuedQuery
 	// fence is nil outside a fence.
 	fence           *openFence
 	hasStartedFence bool
@@ -92,8 +95,9 @@ func (g *Guard) QueueActivity(batch *pgx.Batch, activity string) {
 // customer waits and the rest of that time exceeds its limit, the watchdog interrupts
 // without waiting for the limit.
 func (g *Guard) BeginLocking(_ context.Context, batch *pgx.Batch, expectedDuration time.Duration) error {
-	batch.Queue(`SELECT pgland.begin_locking($1::pg_catalog.text::pg_catalog.interval, $2::pg_catalog.int4)`,
+	query := batch.Queue(`SELECT pgland.begin_locking($1::pg_catalog.text::pg_catalog.interval, $2::pg_catalog.int4)`,
 		g.watchdog.deadlockTimeout, expectedDuration.Milliseconds())
+	g.firstLocking = cmp.Or(g.firstLocking, query)
 	return nil
 }
 

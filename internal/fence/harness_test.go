@@ -45,12 +45,20 @@ func newFixture(t testing.TB) *fixture {
 	t.Cleanup(pool.Close)
 	runner := fence.NewRunner(fence.Options{Limits: fence.Limits{FenceTimeout: 3 * time.Second, FenceShare: 1, TransactionTimeout: time.Minute}, Database: pool})
 	t.Cleanup(runner.Close)
-	config, err := pgx.ParseConfig(database.RunnerURL)
+	f := &fixture{Database: database, t: t, runner: runner, admin: database.Connect(t)}
+	f.connect()
+	return f
+}
+
+// connect opens f.connection.
+func (f *fixture) connect() {
+	t := f.t
+	config, err := pgx.ParseConfig(f.RunnerURL)
 	require.NoError(t, err)
 	session, err := execution.Connect(t.Context(), config, installtest.AppRole, "pgland_landing")
 	require.NoError(t, err)
 	t.Cleanup(session.Close)
-	return &fixture{Database: database, t: t, runner: runner, connection: session.GetConnection(), admin: database.Connect(t)}
+	f.connection = session.GetConnection()
 }
 
 // run guards a transaction like that of a landing.

@@ -2,25 +2,29 @@ package fence
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// Rows with HotRowRate writes per second are locked after the others, and those
-// with veryHotRowRate last, so that they are held for the shortest time.
-const (
-	HotRowRate     = 20
-	veryHotRowRate = 500
-)
+// HotRowRate is the number of writes per second from which a row counts towards [IsBusy].
+const HotRowRate = 20
 
 // chargedWriteRate is the number of writes per second at which a fence of 10 ms
 // delays one of them.
 const chargedWriteRate = 100
+
+// A fence waits up to holderWaitTimeout for the holders of its maxAwaitedRowCount busiest
+// rows, among those with minAwaitedRate writes per second.
+const (
+	holderWaitTimeout  = 200 * time.Millisecond
+	maxAwaitedRowCount = 200
+	minAwaitedRate     = 1
+)
 
 // RowLockDuration is about the time that a fence needs to lock one row that nobody holds.
 const RowLockDuration = 10 * time.Microsecond
@@ -61,15 +65,7 @@ func (e *MissingRowError) Error() string {
 	return "one of the rows of " + e.TableName + " does not exist, so it cannot be locked"
 }
 
-func (l RowLock) getRateClass() int {
-	switch {
-	case l.WriteRate >= veryHotRowRate:
-		return 2
-	case l.WriteRate >= HotRowRate:
-		return 1
-	}
-	return 0
-}
+func (l RowLock) isQuiet() bool { return l.WriteRate < minAwaitedRate }
 
 // IsBusy reports whether customers are likely to wait for a fence that locks rows.
 func IsBusy(rows []RowLock) bool {
@@ -80,18 +76,6 @@ func IsBusy(rows []RowLock) bool {
 		}
 	}
 	return writeRate >= chargedWriteRate
-}
-
-// compareLockGroups returns 0 for locks that one query can take.
-func compareLockGroups(a, b RowLock) int {
-	return cmp.Or(cmp.Compare(a.getRateClass(), b.getRateClass()), cmp.Compare(a.TableOID, b.TableOID), slices.Compare(a.Columns, b.Columns),
-		cmp.Compare(a.Mode, b.Mode), strings.Compare(strconv.FormatBool(a.IsRequired), strconv.FormatBool(b.IsRequired)))
-}
-
-// compareNumerically orders natural numbers by value, which is the order in
-// which applications usually lock them.
-func compareNumerically(a, b string) int {
-	return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
 }
 
 // getLockTimeout returns the time for all waits for locks. After a longer wait the
@@ -108,46 +92,55 @@ func (g *Guard) getLockTimeout(locks Locks) time.Duration {
 	return timeout*9/10 - min(locks.WorkDuration, g.runner.Limits.GetStepBudget()/2)
 }
 
-// concatenateColumns returns the argument key_values of lock_rows.
-func concatenateColumns(rows []RowLock) (values []string) {
-	for columnIndex := range rows[0].Columns {
+// rowGroup is an element of the argument row_groups of pgland.lock_rows.
+type rowGroup struct {
+	TableOID uint32     `json:"table"`
+	Columns  []string   `json:"columns"`
+	Keys     [][]string `json:"keys"`
+	Mode     string     `json:"mode"`
+}
+
+func formatRowGroups(groups [][]RowLock) string {
+	rowGroups := []rowGroup{}
+	for _, rows := range groups {
+		group := rowGroup{TableOID: rows[0].TableOID, Columns: rows[0].Columns, Mode: rows[0].Mode}
 		for _, row := range rows {
-			values = append(values, row.Values[columnIndex])
+			group.Keys = append(group.Keys, row.Values)
 		}
+		rowGroups = append(rowGroups, group)
 	}
-	return values
+	text, _ := json.Marshal(rowGroups) // These types cannot fail.
+	return string(text)
 }
 
 // QueueLocks takes locks in one statement, so that one timeout covers every wait. The
 // batch can fail with a *MissingRowError.
 func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
-	groups := groupLocks(locks.Rows)
+	order := lockOrder(g.runner.lockOrder.Load())
+	groups := order.groupLocks(locks.Rows)
+	var subjects []string
+	for _, group := range groups {
+		subjects = append(subjects, "rows of "+group[0].TableName)
+	}
+	sql := `SELECT pgland.lock_rows($1, $2, $3), NULL`
+	if locks.ClosesGate {
+		sql = `SELECT pgland.lock_rows($1, $2, $3), pgland.close_gate($1)`
+		subjects = append(subjects, "the gate")
+	}
+	if len(subjects) == 0 {
+		return
+	}
+	g.insertHolderWait(batch, locks)
 	timeout := g.getLockTimeout(locks)
 	// A real wait must follow the polling before the timeout.
 	spinTime := min(timeout*3/4, g.runner.Limits.FenceTimeout*2/3)
-	var calls []string
-	var subjects []string
-	arguments := []any{locks.Secret}
-	for _, group := range groups {
-		count := len(arguments)
-		calls = append(calls, fmt.Sprintf("pgland.lock_rows($1, $%d::pg_catalog.oid, $%d, $%d, $%d, $%d)", count+1, count+2, count+3, count+4, count+5))
-		arguments = append(arguments, group[0].TableOID, group[0].Columns, concatenateColumns(group), group[0].Mode, spinTime)
-		subjects = append(subjects, "rows of "+group[0].TableName)
-	}
-	if locks.ClosesGate {
-		calls = append(calls, "pg_catalog.num_nulls(pgland.close_gate($1))")
-		subjects = append(subjects, "the gate")
-	}
-	if len(calls) == 0 {
-		return
-	}
 	g.QueueActivity(batch, "locking "+strings.Join(slices.Compact(subjects), " and "))
 	batch.Queue(fmt.Sprintf("SET LOCAL statement_timeout = %d", timeout.Milliseconds()))
-	// PostgreSQL evaluates an array's elements in order.
-	batch.Queue("SELECT ARRAY["+strings.Join(calls, ", ")+"]::pg_catalog.int8[]", arguments...).QueryRow(func(row pgx.Row) error {
+	batch.Queue(sql, locks.Secret, formatRowGroups(groups), spinTime).QueryRow(func(row pgx.Row) error {
 		var lockedCounts []int
-		err := row.Scan(&lockedCounts)
+		err := row.Scan(&lockedCounts, nil)
 		if err != nil {
+			g.runner.lockOrder.Store(uint32(order) + 1)
 			return err
 		}
 		for index, group := range groups {
@@ -160,18 +153,24 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 	batch.Queue(`SET LOCAL statement_timeout = 0`)
 }
 
-// groupLocks orders rows, and divides them into the runs that one call of lock_rows can take.
-func groupLocks(rows []RowLock) (groups [][]RowLock) {
-	sorted := slices.SortedFunc(slices.Values(rows), func(a, b RowLock) int {
-		return cmp.Or(compareLockGroups(a, b), slices.CompareFunc(a.Values, b.Values, compareNumerically))
-	})
-	for _, row := range sorted {
-		lastIndex := len(groups) - 1
-		if lastIndex >= 0 && compareLockGroups(groups[lastIndex][0], row) == 0 {
-			groups[lastIndex] = append(groups[lastIndex], row)
-		} else {
-			groups = append(groups, []RowLock{row})
-		}
+// insertHolderWait makes batch wait, before its first lock and its deadline, for a moment
+// at which no holder of a busy row can need another. It does nothing if locks can already be held.
+func (g *Guard) insertHolderWait(batch *pgx.Batch, locks Locks) {
+	index := slices.Index(batch.QueuedQueries, g.firstLocking)
+	busyRows := slices.DeleteFunc(slices.Clone(locks.Rows), RowLock.isQuiet)
+	if index < 0 || len(busyRows) < 2 {
+		return
 	}
-	return groups
+	slices.SortFunc(busyRows, func(a, b RowLock) int { return cmp.Compare(b.WriteRate, a.WriteRate) })
+	busyRows = busyRows[:min(len(busyRows), maxAwaitedRowCount)]
+	batch.QueuedQueries = slices.Insert(batch.QueuedQueries, index, &pgx.QueuedQuery{
+		SQL:       `SELECT pgland.wait_for_committing_holders($1, $2, $3)`,
+		Arguments: []any{locks.Secret, formatRowGroups(lockOrder(0).groupLocks(busyRows)), holderWaitTimeout},
+	})
+}
+
+// QueueWarmUp makes a new session compile and plan the functions of a fence. It locks nothing.
+func (g *Guard) QueueWarmUp(batch *pgx.Batch, secret string) {
+	batch.Queue(`SELECT pgland.start_fence(0), pgland.finish_fence(0), pgland.lock_rows($1, pg_catalog.format(
+		'[{"table": %s, "columns": ["id"], "keys": [], "mode": "KEY SHARE"}]', 'pgland.proposals'::pg_catalog.regclass::pg_catalog.oid)::pg_catalog.jsonb, '0')`, secret)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -62,6 +63,8 @@ type Runner struct {
 	Options
 	limiter   *limiter
 	watchdogs watchdogPool
+	// lockOrder holds the lockOrder of the next fence.
+	lockOrder atomic.Uint32
 }
 
 // NewRunner returns a Runner. The caller closes it.

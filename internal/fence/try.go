@@ -33,10 +33,12 @@ func (g *Guard) Try(ctx context.Context, body func(context.Context) error) error
 	if err != nil {
 		return err
 	}
+	firstLocking := g.firstLocking
 	err = body(ctx)
 	if err == nil || !g.isInTransaction() {
 		return err
 	}
+	g.firstLocking = firstLocking
 	return g.restoreSavepoint(ctx, err)
 }
 

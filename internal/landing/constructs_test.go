@@ -157,7 +157,8 @@ func TestKeyOfAnExtensionTypeIsLockedWithItsOwnEquality(t *testing.T) {
 	_, err := runner.Exec(t.Context(), `BEGIN; SELECT pgland.begin_execution('secret', 1)`)
 	require.NoError(t, err)
 	var lockedCount int
-	require.NoError(t, runner.QueryRow(t.Context(), `SELECT pgland.lock_rows('secret', 'public.users', '{email}', '{aNN}', 'UPDATE', '1s')`).Scan(&lockedCount))
+	require.NoError(t, runner.QueryRow(t.Context(), `SELECT (pgland.lock_rows('secret',
+		format('[{"table": %s, "columns": ["email"], "keys": [["aNN"]], "mode": "UPDATE"}]', 'public.users'::regclass::oid)::jsonb, '1s'))[1]`).Scan(&lockedCount))
 	assert.Equal(t, 1, lockedCount)
 }
 

@@ -113,7 +113,8 @@ func (a *attempt) warmSession(ctx context.Context) error {
 			return err
 		}
 		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
-		batch.Queue(`SELECT pgland.lock_rows($1, 'pgland.proposals', '{id}', '{}', 'KEY SHARE', '0'), pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
+		a.guard.QueueWarmUp(batch, a.transaction.Secret)
+		batch.Queue(`SELECT pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
 		a.queueVerdictPreparation(batch)
 		if err := a.queueVerdict(batch, time.Now()); err != nil {
 			return err
