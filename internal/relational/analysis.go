@@ -48,14 +48,19 @@ type relation struct {
 	// Obstacle says why changes of the relation cannot be followed.
 	Obstacle string `json:"obstacle,omitempty"`
 	// Definition is the bound query of a view.
-	Definition     string      `json:"definition,omitempty"`
-	HasRules       bool        `json:"has_rules,omitempty"`
-	HasRowSecurity bool        `json:"has_row_security,omitempty"`
-	Policies       []string    `json:"policies,omitempty"`
-	Key            []string    `json:"key"`
-	IsKeyUnique    bool        `json:"is_key_unique"`
-	IndexedColumns []string    `json:"indexed_columns"`
-	Columns        []attribute `json:"columns"`
+	Definition     string   `json:"definition,omitempty"`
+	HasRules       bool     `json:"has_rules,omitempty"`
+	HasRowSecurity bool     `json:"has_row_security,omitempty"`
+	Policies       []string `json:"policies,omitempty"`
+	Key            []string `json:"key"`
+	IsKeyUnique    bool     `json:"is_key_unique"`
+	IndexedColumns []string `json:"indexed_columns"`
+	// LeadingColumns lists the first column of each index, and ExpressionColumns those that indexes use otherwise.
+	LeadingColumns    []string `json:"leading_columns"`
+	ExpressionColumns []string `json:"expression_columns"`
+	// RowCount is the planner's estimate.
+	RowCount int         `json:"row_count"`
+	Columns  []attribute `json:"columns"`
 }
 
 type attribute struct {

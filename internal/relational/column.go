@@ -93,7 +93,7 @@ func (t *dataType) formatCast(value string) string {
 // getEquality falls back on the operators for arrays, ranges and records.
 func (t *dataType) getEquality() string {
 	if t.Equality == "" {
-		return "OPERATOR(pg_catalog.=)"
+		return builtInEquality
 	}
 	return t.Equality
 }

@@ -1,6 +1,9 @@
 package relational
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // An entry describes one row of a statement's source. It has the row's key, and then
 // a digest: the text of the values from which the statement computes its output.
@@ -22,6 +25,7 @@ func (t *Tree) newEntryQuery(state *State, restrictions []restriction) Query {
 // Scan computes what state keeps, and returns all entries. It gives read no queries for an earlier state.
 func (t *Tree) Scan(state *State, read ReadFunction) ([]Row, error) {
 	state.kept = map[keeper][]Row{}
+	state.indexes = nil
 	scan := &transition{states: [2]*State{nil, state}, reader: read}
 	for _, part := range t.keepers {
 		state.kept[part] = part.computeRows(scan)
@@ -35,9 +39,15 @@ func (t *Tree) Scan(state *State, read ReadFunction) ([]Row, error) {
 // that have entries in the earlier state.
 func (t *Tree) Advance(before, after *State, tables map[uint32]TableChanges, listKeys func() []Row, read ReadFunction) (Update, error) {
 	after.kept = map[keeper][]Row{}
-	step := &transition{states: [2]*State{before, after}, reader: read, inputs: map[*Input]inputVersions{}, changes: map[operator]change{}}
+	step := &transition{states: [2]*State{before, after}, reader: read, tables: tables, inputs: map[*Input]inputVersions{}, changes: map[operator]change{}}
+	after.indexes = map[string]*valueIndex{}
+	maps.Copy(after.indexes, before.indexes)
+	for _, state := range step.states {
+		state.transition = step
+		defer func() { state.transition = nil }()
+	}
 	step.readClock(t.rows)
-	step.readInputs(t.inputs, tables)
+	step.readInputs(t.inputs)
 	for _, part := range t.keepers {
 		after.kept[part] = part.advanceRows(step, before.kept[part])
 	}

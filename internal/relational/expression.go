@@ -69,6 +69,13 @@ func (e expression) getColumn() *column {
 	return column
 }
 
+// isColumnOrItsText reports whether e is a column, or a varchar column that is cast to text.
+func (e expression) isColumnOrItsText() bool {
+	columns := listParts[*column](e)
+	text := strings.Trim(strings.Join(listParts[string](e), ""), "()")
+	return len(columns) == 1 && (text == "" || text == "::text" && columns[0].dataType.Name == `pg_catalog."varchar"`)
+}
+
 // isPlain reports whether e is a function of its columns alone.
 func (e expression) isPlain() bool {
 	return len(listParts[*subquery](e)) == 0 && len(listParts[*clockValue](e)) == 0

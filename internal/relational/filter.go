@@ -79,7 +79,7 @@ func (f *filter) restrict(state *State, restrictions []restriction) selection {
 }
 
 func (f *filter) apply(state *State, rows selection) selection {
-	return rows.addPredicates(state, f.listColumns(), []predicate{f.predicate})
+	return rows.addPredicates(state, f.child, []predicate{f.predicate})
 }
 
 func (f *filter) listAffectedRows(t *transition) change {

@@ -66,7 +66,7 @@ func (j *join) equatesKey(side operator, sideKey key) bool {
 func (j *join) combine(state *State, kind joinKind, side operator, rows selection, restrictions []restriction) selection {
 	partner := j.getPartner(side)
 	if !j.isLateral() {
-		outer := outerRows{selection: rows, columns: side.listColumns()}
+		outer := outerRows{selection: rows, source: side}
 		restrictions = slices.Concat(restrictions, outer.restrictPartners(state, partner, j.predicates))
 	}
 	return j.format(state, kind, rows, partner, partner.restrict(state, restrictions))
@@ -118,7 +118,7 @@ func (j *join) restrict(state *State, restrictions []restriction) selection {
 		return rows
 	}
 	unmatched := j.right.restrict(state, onRight)
-	partners := j.left.restrict(state, outerRows{selection: unmatched, columns: rightColumns}.restrictPartners(state, j.left, j.predicates))
+	partners := j.left.restrict(state, outerRows{selection: unmatched, source: j.right}.restrictPartners(state, j.left, j.predicates))
 	unmatched = unmatched.addConditions("NOT EXISTS (" + partners.addPredicates(state, nil, j.predicates).formatQuery(nil) + ")")
 	return uniteSelections(j.listColumns(), rows, j.extendWithNulls(j.right, unmatched).addRestrictions(state, notOnRight))
 }

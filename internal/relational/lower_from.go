@@ -13,6 +13,8 @@ import (
 // usingOperator is resolved through the search path, as PostgreSQL does for USING.
 const usingOperator = "="
 
+const builtInEquality = `OPERATOR("pg_catalog".=)`
+
 // lowerFromClause joins source, which may be nil, with the elements of a FROM clause.
 func (s *scope) lowerFromClause(source operator, elements []*pg.Node) operator {
 	for _, element := range elements {

@@ -47,7 +47,7 @@ func (s *scope) lowerQuantifier(link *pg.SubLink) quantifier {
 	if link.Testexpr.GetRowExpr() != nil {
 		operands = link.Testexpr.GetRowExpr().Args
 	}
-	operator := formatOperator([]*pg.Node{pg.MakeStrNode("=")})
+	operator := builtInEquality
 	if len(link.OperName) > 0 {
 		operator = formatOperator(link.OperName)
 	}

@@ -104,9 +104,10 @@ func (s selection) addConditions(conditions ...string) selection {
 	return s
 }
 
-// addPredicates adds predicates over the columns of s.
-func (s selection) addPredicates(state *State, columns []*column, predicates []predicate) selection {
-	rows := outerRows{selection: s, columns: columns}
+// addPredicates adds predicates over the columns of s. source, unless it is nil, is the
+// operator of whose rows s selects few.
+func (s selection) addPredicates(state *State, source operator, predicates []predicate) selection {
+	rows := outerRows{selection: s, source: source}
 	for _, predicate := range predicates {
 		s = s.addConditions(predicate.value.formatFor(state, rows))
 		s.readsTables = s.readsTables || !predicate.value.isPlain()

@@ -17,6 +17,10 @@ type restriction struct {
 	keys  []Row
 	// query returns the columns k0, k1 and so on.
 	query string
+	// isHint is true if the consumer ignores rows that do not match, so only scans apply the restriction.
+	isHint bool
+	// isOnlyForLookup is true for a hint that PostgreSQL's planner derives by itself.
+	isOnlyForLookup bool
 }
 
 // term compares a value of the restricted row with one column of a key.
@@ -126,8 +130,10 @@ func (r restriction) formatCombinations(state *State, keys []Row) string {
 
 func (s selection) addRestrictions(state *State, restrictions []restriction) selection {
 	for _, restriction := range restrictions {
-		s = s.addConditions(restriction.format(state))
-		s.readsTables = s.readsTables || restriction.query != ""
+		if !restriction.isHint {
+			s = s.addConditions(restriction.format(state))
+			s.readsTables = s.readsTables || restriction.query != ""
+		}
 	}
 	return s
 }
@@ -137,7 +143,8 @@ func (s selection) addRestrictions(state *State, restrictions []restriction) sel
 // restrictions that those do not imply.
 func splitRestrictions(restrictions []restriction, convert func(term) expression) (pushed, remaining []restriction) {
 	for _, original := range restrictions {
-		weaker := restriction{keys: original.keys, query: original.query}
+		weaker := original
+		weaker.terms = nil
 		for _, term := range original.terms {
 			term.value = convert(term)
 			if term.value != nil {
@@ -175,26 +182,27 @@ func (t term) getValueOverGroups(groupColumns []*column) expression {
 // outerRows is the rows for which a join's other side or a subquery is evaluated.
 type outerRows struct {
 	selection
-	columns []*column
+	// source is the operator whose rows they are.
+	source operator
 }
 
-// restrictPartners returns restrictions that keep each row of partner that
-// satisfies predicates with one of o. It returns none if PostgreSQL's planner can
-// derive them.
+// restrictPartners returns hints that keep each row of partner that
+// satisfies predicates with one of o.
 func (o outerRows) restrictPartners(state *State, partner operator, predicates []predicate) []restriction {
-	if o.from == "" || !partner.getNode().hasGroups {
+	if o.source == nil || isCorrelated(o.source) || !partner.getNode().hasGroups && state.transition == nil {
 		return nil
 	}
 	var terms []term
 	var keyValues []string
 	for _, predicate := range predicates {
 		inner, outer := predicate.splitEquality(partner.listColumns())
-		if inner == nil || !containsAll(o.columns, listReferences(outer)) {
+		if inner == nil || !containsAll(o.source.listColumns(), listReferences(outer)) {
 			continue
 		}
 		link := term{value: inner, operator: predicate.operator, index: len(terms)}
 		if isOwnEquality(inner, outer, predicate.operator) {
 			link.dataType = inner.getColumn().dataType
+			link.operator = link.dataType.Equality
 		}
 		terms = append(terms, link)
 		keyValues = append(keyValues, outer.format(state))
@@ -202,7 +210,10 @@ func (o outerRows) restrictPartners(state *State, partner operator, predicates [
 	if len(terms) == 0 {
 		return nil
 	}
-	return []restriction{{terms: terms, query: formatKeyQuery(o.selection, keyValues)}}
+	return []restriction{{
+		terms: terms, query: formatKeyQuery(o.selection, keyValues),
+		isHint: true, isOnlyForLookup: !partner.getNode().hasGroups,
+	}}
 }
 
 // isOwnEquality reports whether left and right are columns of one type, whose equality is operator.

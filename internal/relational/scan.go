@@ -106,11 +106,26 @@ func (s *scan) restrict(state *State, restrictions []restriction) selection {
 	if isCopied {
 		return formatRows(columns, s.selectUsedValues(rows)).addRestrictions(state, restrictions)
 	}
+	if s.canIndex(state) {
+		columns = unite(columns, s.listLocators())
+	}
+	table := s.selectColumns(state, columns).addRestrictions(state, restrictions)
+	for _, original := range restrictions {
+		byKey := s.lookUp(state, original)
+		table = table.addRestrictions(state, byKey)
+		if byKey == nil && original.isHint && !original.isOnlyForLookup {
+			table = table.addConditions(original.format(state))
+		}
+	}
+	return table
+}
+
+func (s *scan) selectColumns(state *State, columns []*column) selection {
 	values := mapSlice(columns, func(column *column) string {
 		return "pgland_table." + syntax.QuoteIdentifier(s.getColumnName(column)) + " AS " + column.name
 	})
 	table := selection{from: s.input.getSource(state, s.includesChildren) + " pgland_table", readsTables: true}
-	return table.nest(values, "").addRestrictions(state, restrictions)
+	return table.nest(values, "")
 }
 
 // selectUsedValues reduces rows of the input's ReadColumns to the columns that this scan uses.

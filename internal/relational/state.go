@@ -18,9 +18,17 @@ type State struct {
 	MinTotalledRows int
 	// SpareCandidateCount is the number of rows that a top-N keeps beyond its limit.
 	SpareCandidateCount int
+	// MinIndexedRows is the size from which a table that lacks an index gets one in memory.
+	MinIndexedRows int
+	// IsUrgent prevents work that only speeds up later calls of [Tree.Advance].
+	IsUrgent bool
 
 	// kept is never modified after a transition, so copies of a State share it.
 	kept map[keeper][]Row
+	// indexes is by the text of the indexed values. It has nil for one that was needed once.
+	indexes map[string]*valueIndex
+	// transition is set during [Tree.Advance].
+	transition *transition
 	// isExecuting is true for SQL that the proposal's own transaction runs.
 	isExecuting bool
 }

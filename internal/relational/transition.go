@@ -65,6 +65,7 @@ type inputVersions struct {
 type transition struct {
 	// states has the earlier and the later state.
 	states             [2]*State
+	tables             map[uint32]TableChanges
 	reader             ReadFunction
 	inputs             map[*Input]inputVersions
 	changes            map[operator]change
@@ -89,12 +90,19 @@ func (t *transition) read(queries [2][]Query) [2][][]Row {
 
 func (t *transition) readAfter(queries ...Query) [][]Row { return t.read([2][]Query{nil, queries})[1] }
 
-// readInputs fills t.inputs in at most one round trip.
-func (t *transition) readInputs(inputs []*Input, tables map[uint32]TableChanges) {
+func (t *transition) readState(state *State, query Query) []Row {
+	var queries [2][]Query
+	side := slices.Index(t.states[:], state)
+	queries[side] = []Query{query}
+	return t.read(queries)[side][0]
+}
+
+// readInputs fills t.inputs and updates the value indexes, in at most one round trip.
+func (t *transition) readInputs(inputs []*Input) {
 	var queried []*Input
 	var queries [2][]Query
 	for _, input := range inputs {
-		changes := tables[input.OID]
+		changes := t.tables[input.OID]
 		switch {
 		case input.Kind != InputTable:
 			before := t.states[0].Locals[input]
@@ -117,10 +125,17 @@ func (t *transition) readInputs(inputs []*Input, tables map[uint32]TableChanges)
 			}
 		}
 	}
-	if len(queried) == 0 {
-		return
+	var updated []*valueIndex
+	for _, index := range t.states[1].indexes {
+		if index != nil && (slices.Contains(queried, index.scan.input) || t.inputs[index.scan.input].isUnknown) {
+			updated = append(updated, index)
+			queries[1] = append(queries[1], t.newIndexUpdate(index))
+		}
 	}
 	results := t.read(queries)
+	for position, index := range updated {
+		index.add(results[1][len(queried)+position])
+	}
 	for index, input := range queried {
 		t.inputs[input] = inputVersions{rows: [2][]Row{results[0][index], results[1][index]}}
 	}
@@ -225,7 +240,7 @@ func (t *transition) listMatchingRows(outer, inner operator, predicates []predic
 		return len(listParts[*subquery](condition.value)) == 0 && !t.hasChangedParameter(condition.value) && containsAll(available, listReferences(condition.value))
 	})
 	return t.mapChange(affected, func(state *State, rows selection) selection {
-		restrictions := outerRows{selection: rows, columns: inner.listColumns()}.restrictPartners(state, outer, predicates)
+		restrictions := outerRows{selection: rows, source: inner}.restrictPartners(state, outer, predicates)
 		return outer.restrict(state, restrictions).addConditions("EXISTS (" + rows.addPredicates(state, nil, predicates).formatQuery(nil) + ")")
 	})
 }

@@ -2,7 +2,9 @@ package repair
 
 import (
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,9 +13,10 @@ import (
 
 // bankSchema has 20,000 accounts, of which the first has a third of the 60,000 ledger rows.
 const bankSchema = `
-	CREATE TABLE accounts (id int PRIMARY KEY, email varchar NOT NULL, balance bigint, created_at timestamp);
+	CREATE TABLE accounts (id int PRIMARY KEY, email varchar NOT NULL, balance bigint, created_at timestamp, phone varchar);
 	CREATE TABLE ledger (id serial PRIMARY KEY, account_id int, amount bigint);
-	INSERT INTO accounts SELECT n, 'user' || least(n, 19995), CASE n WHEN 1 THEN 20002 ELSE 2 END, now() - n * interval '1 hour' FROM generate_series(1, 20000) n;
+	INSERT INTO accounts SELECT n, 'user' || least(n, 19995), CASE n WHEN 1 THEN 20002 ELSE 2 END, now() - n * interval '1 hour', least(n, 19998)
+	FROM generate_series(1, 20000) n;
 	INSERT INTO ledger (account_id, amount) SELECT CASE WHEN n > 40000 THEN 1 ELSE 1 + n % 20000 END, 1 FROM generate_series(1, 60000) n;
 	CREATE INDEX ON ledger (account_id); CREATE INDEX ON accounts (lower(email)); CREATE INDEX ON accounts (created_at);
 	CREATE VIEW sums AS SELECT account_id, sum(amount) AS total FROM ledger GROUP BY account_id;
@@ -43,6 +46,8 @@ func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 		`SELECT id FROM ledger ORDER BY amount, id LIMIT 5`,
 		`SELECT id FROM accounts ORDER BY balance DESC, id LIMIT 10`,
 		`SELECT id, created_at < date_trunc('century', now()) FROM accounts WHERE balance < 0`,
+		`SELECT phone FROM accounts GROUP BY phone HAVING count(*) > 1`,
+		`SELECT a.id FROM accounts a JOIN accounts b ON a.phone = b.phone AND a.id > b.id`,
 		`UPDATE accounts a SET balance = s.total FROM sums s WHERE s.account_id = a.id AND a.balance <> s.total`,
 		`DELETE FROM accounts WHERE id NOT IN (SELECT min(id) FROM accounts GROUP BY lower(email))`,
 		`DELETE FROM accounts WHERE id IN (SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY lower(email) ORDER BY id) n FROM accounts) x WHERE n > 1)`,
@@ -50,15 +55,24 @@ func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 	} {
 		t.Run(strconv.Itoa(index), func(t *testing.T) {
 			h := startHarness(t, connection, sql, defaultMinTotalledRows)
+			for range 2 {
+				pgtest.Execute(t, connection, `UPDATE accounts SET phone = phone || '0' WHERE id = 20`)
+				h.now = h.view.state.Now
+				h.advance()
+			}
+			h.now = h.now.Add(24 * time.Hour)
 			pgtest.Execute(t, connection, `
 				INSERT INTO ledger (account_id, amount) VALUES (1, -5), (7, -5), (30000, 1);
 				DELETE FROM ledger WHERE id IN (500, 20500);
 				UPDATE accounts SET balance = balance - 4 WHERE id IN (1, 7);
-				UPDATE accounts SET email = 'USER9' WHERE id = 10`)
+				UPDATE accounts SET email = 'USER9', phone = '9' WHERE id = 10`)
 			readCount := pgtest.QueryValue[int64](t, connection, readCountQuery)
 			h.advance()
 			require.NotEmpty(t, h.view.ListKeys(), sql)
-			h.queryRows(h.view.Restrict(h.view.ListKeys()))
+			// The statement itself can use only the table's own indexes.
+			if !strings.Contains(sql, "phone") {
+				h.queryRows(h.view.Restrict(h.view.ListKeys()))
+			}
 			require.Less(t, pgtest.QueryValue[int64](t, connection, readCountQuery)-readCount, int64(1000), sql)
 		})
 	}

@@ -39,13 +39,14 @@ const changeLog = `
 
 // harness follows a statement through the states of one transaction, whose own writes stand for customers' commits.
 type harness struct {
-	t          *testing.T
-	connection *pgx.Conn
-	sql        string
-	tree       *relational.Tree
-	view       *View
-	cursor     *Cursor
-	now        time.Time
+	t            *testing.T
+	connection   *pgx.Conn
+	sql          string
+	tree         *relational.Tree
+	view         *View
+	cursor       *Cursor
+	now          time.Time
+	advanceCount int
 }
 
 func connectWithChangeLog(t *testing.T, schema string) *pgx.Conn {
@@ -80,6 +81,7 @@ func startHarness(t *testing.T, connection *pgx.Conn, sql string, minTotalledRow
 	h.view = NewView(h.tree, h.now.Add(-24*time.Hour))
 	h.view.state.MinTotalledRows = minTotalledRows
 	h.view.state.SpareCandidateCount = min(minTotalledRows-1, defaultSpareCandidateCount)
+	h.view.state.MinIndexedRows = minTotalledRows / 3
 	h.cursor = h.openCursor()
 	require.NoError(t, h.view.Scan(t.Context(), NewSessionReader(connection)), sql)
 	return h
@@ -136,7 +138,12 @@ func (h *harness) advance() {
 	require.NoError(h.t, err)
 	earlier := h.view.Clone().result
 	h.view.Compare(earlier)
-	require.NoError(h.t, h.view.Advance(h.t.Context(), h.cursor, next, Changes{Tables: tables, Now: h.now, Locals: locals}), h.sql)
+	advance := h.view.Advance
+	h.advanceCount++
+	if h.advanceCount%3 == 0 {
+		advance = h.view.Finish
+	}
+	require.NoError(h.t, advance(h.t.Context(), h.cursor, next, Changes{Tables: tables, Now: h.now, Locals: locals}), h.sql)
 	require.NoError(h.t, h.cursor.Close(h.t.Context()))
 	h.cursor = next
 	missing, stale := h.view.CompareChanges(earlier)

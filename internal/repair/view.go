@@ -11,6 +11,7 @@ import (
 const (
 	// defaultMinTotalledRows is about the size of a group that can be read in 1 ms.
 	defaultMinTotalledRows     = 1000
+	defaultMinIndexedRows      = 10_000
 	defaultSpareCandidateCount = 100
 )
 
@@ -40,7 +41,7 @@ type View struct {
 // and now is its value of now().
 func NewView(tree *relational.Tree, now time.Time) *View {
 	view := &View{tree: tree, state: relational.State{
-		Now: now, Locals: Locals{}, MinTotalledRows: defaultMinTotalledRows, SpareCandidateCount: defaultSpareCandidateCount,
+		Now: now, Locals: Locals{}, MinTotalledRows: defaultMinTotalledRows, SpareCandidateCount: defaultSpareCandidateCount, MinIndexedRows: defaultMinIndexedRows,
 	}}
 	for _, input := range tree.ListInputs() {
 		if input.Kind != relational.InputTable {
@@ -120,6 +121,13 @@ func (v *View) Advance(ctx context.Context, before, after Reader, changes Change
 	}
 	v.setState(later, update)
 	return nil
+}
+
+// Finish is [View.Advance] for a fence. It does nothing that only speeds up later calls.
+func (v *View) Finish(ctx context.Context, before, after Reader, changes Changes) error {
+	v.state.IsUrgent = true
+	defer func() { v.state.IsUrgent = false }()
+	return v.Advance(ctx, before, after, changes)
 }
 
 func (v *View) setState(state relational.State, update relational.Update) {

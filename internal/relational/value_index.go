@@ -1,0 +1,164 @@
+package relational
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// maxIndexedRows limits a table that gets a valueIndex, which takes about 150 bytes a row.
+	maxIndexedRows = 1_000_000
+	// maxLookedUpRows is the number of rows beyond which a lookup is no faster than a scan.
+	maxLookedUpRows = 5000
+
+	textComparableTypes = "smallint,integer,bigint,pg_catalog.text,pg_catalog.varchar,pg_catalog.uuid"
+)
+
+// valueIndex stands in for an index that a table lacks. It finds the keys of the rows
+// that have, or since its creation have had, given values of some expressions.
+// Without it, each changed row that is joined or grouped by them would cost a scan.
+type valueIndex struct {
+	scan   *scan
+	values []string
+
+	// mutex protects keys, which copies of a State share. keys is nil if the
+	// expressions have types whose equality is not that of their text.
+	mutex sync.Mutex
+	keys  map[uint64][]Row
+}
+
+// newIndexQuery returns, for each of rows, the comparable texts of values and then
+// columns. A text is empty for NULL, and NULL if its type's equality is not that of text.
+func newIndexQuery(rows selection, values []string, columns []*column) Query {
+	texts := mapSlice(values, func(value string) string {
+		return fmt.Sprintf(`CASE WHEN pg_catalog.pg_typeof(COALESCE(%[1]s, NULL)) OPERATOR(pg_catalog.=) ANY ('{%[2]s}'::pg_catalog.regtype[])
+			AND pg_catalog.pg_collation_for((%[1]s)::pg_catalog.text) OPERATOR(pg_catalog.=) '"default"' THEN pg_catalog.concat(%[1]s) END`, value, textComparableTypes)
+	})
+	return Query{SQL: rows.formatQuery(append(texts, listTextValues(columns)...)) + formatRowLimit(), ColumnCount: len(values) + len(columns)}
+}
+
+func (x *valueIndex) newQuery(state *State, restrictions []restriction) Query {
+	keyColumns := x.scan.listLocators()
+	rows := x.scan.selectColumns(state, unite(listUsed(x.scan.columns), keyColumns))
+	return newIndexQuery(rows.addRestrictions(state, restrictions), x.values, keyColumns)
+}
+
+func hashValues(values Row) uint64 {
+	return xxhash.Sum64String(Row(mapSlice(values, func(value *string) *string {
+		if value == nil {
+			return new("")
+		}
+		return value
+	})).Encode())
+}
+
+// add adds rows of newQuery.
+func (x *valueIndex) add(rows []Row) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, row := range rows {
+		values := row[:len(x.values)]
+		if x.keys == nil || slices.Contains(values, nil) {
+			x.keys = nil
+			return
+		}
+		hash := hashValues(values)
+		// A longer list is never used.
+		if len(x.keys[hash]) <= maxLookedUpRows {
+			x.keys[hash] = append(x.keys[hash], row[len(values):])
+		}
+	}
+}
+
+// findKeys returns a superset of the keys of the rows that have one of values.
+func (x *valueIndex) findKeys(values []Row) (keys []Row, isFound bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, row := range removeDuplicateRows(values) {
+		hash := hashValues(row)
+		if len(keys)+len(x.keys[hash]) > maxLookedUpRows {
+			return nil, false
+		}
+		if len(x.keys[hash]) > 1 {
+			x.keys[hash] = removeDuplicateRows(x.keys[hash])
+		}
+		keys = append(keys, x.keys[hash]...)
+	}
+	return keys, x.keys != nil
+}
+
+// canIndex reports whether a valueIndex may serve the scan in state.
+func (s *scan) canIndex(state *State) bool {
+	table := s.input.relation
+	return state.transition != nil && s.input.Kind == InputTable && table.IsKeyUnique && table.RowCount >= state.MinIndexedRows && table.RowCount <= maxIndexedRows
+}
+
+// lookUp returns restrictions on the scan's key that original implies, or nil if the
+// table has an index for it or no valueIndex helps.
+func (s *scan) lookUp(state *State, original restriction) []restriction {
+	if !s.canIndex(state) || slices.ContainsFunc(original.terms, s.hasIndexFor) {
+		return nil
+	}
+	terms := filterSlice(original.terms, func(term term) bool { return term.operator == builtInEquality && len(listReferences(term.value)) > 0 })
+	if len(terms) == 0 {
+		return nil
+	}
+	index := state.transition.getIndex(s, mapSlice(terms, func(term term) string { return term.value.format(state) }))
+	if index == nil {
+		return nil
+	}
+	values := selectValues(original.keys, mapSlice(terms, func(term term) int { return term.index }))
+	if original.query != "" {
+		names := mapSlice(terms, func(term term) string { return fmt.Sprintf("k%d", term.index) })
+		values = state.transition.readState(state, newIndexQuery(selection{from: "(" + original.query + ")"}, names, nil))
+		if slices.ContainsFunc(values, func(row Row) bool { return slices.Contains(row, nil) }) {
+			return nil
+		}
+	}
+	keys, isFound := index.findKeys(values)
+	if !isFound {
+		return nil
+	}
+	return restrictToKeys(s.listLocators(), keys)
+}
+
+// hasIndexFor reports whether an index of the table begins with the term's column,
+// or has an expression on it. A cast of varchar to text needs no index of its own.
+func (s *scan) hasIndexFor(condition term) bool {
+	return slices.ContainsFunc(listReferences(condition.value), func(reference *column) bool {
+		name := s.getColumnName(reference)
+		if condition.value.isColumnOrItsText() {
+			return slices.Contains(s.input.relation.LeadingColumns, name)
+		}
+		return slices.Contains(s.input.relation.ExpressionColumns, name)
+	})
+}
+
+// getIndex returns the index of source by values, or nil. Creating one costs several
+// scans, so that happens in the second transition that needs it.
+func (t *transition) getIndex(source *scan, values []string) *valueIndex {
+	name := joinList(values)
+	indexes := t.states[1].indexes
+	_, wasNeeded := t.states[0].indexes[name]
+	index := indexes[name]
+	if index == nil && wasNeeded && !t.states[1].IsUrgent {
+		index = &valueIndex{scan: source, values: values, keys: map[uint64][]Row{}}
+		results := t.read([2][]Query{{index.newQuery(t.states[0], nil)}, {t.newIndexUpdate(index)}})
+		index.add(results[0][0])
+		index.add(results[1][0])
+	}
+	indexes[name] = index
+	return index
+}
+
+// newIndexUpdate returns the query for the rows that index lacks in the later state.
+func (t *transition) newIndexUpdate(index *valueIndex) Query {
+	changes := t.tables[index.scan.input.OID]
+	if changes.IsUnknown {
+		return index.newQuery(t.states[1], nil)
+	}
+	return index.newQuery(t.states[1], restrictToKeys(index.scan.listLocators(), changes.Keys))
+}
