@@ -14,7 +14,7 @@ GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 NFPM_VERSION := v2.48.0
 NFPM := .tools/nfpm-$(NFPM_VERSION)/nfpm
 
-.PHONY: build archive dist test faults demo lint format prerequisites clean
+.PHONY: build archive dist test differential faults demo lint format prerequisites clean
 
 build: prerequisites
 	go build -o bin/ ./cmd/pgland ./cmd/pgland-bench
@@ -23,11 +23,17 @@ test: prerequisites
 	@scripts/install-packages.sh patroni etcd chromium
 	go build ./...
 ifeq ($(PACKAGES),./...)
-	$(GO_TEST) $$(go list ./... | grep -v '/test$$')
+	$(GO_TEST) $$(go list ./... | grep -v '/test$$\|/differential$$')
+	scripts/test-differential.sh $(TEST_FLAGS)
 	$(GO_TEST) -parallel $(TEST_CLUSTER_CONCURRENCY) ./test
 else
 	$(GO_TEST) $(PACKAGES)
 endif
+
+# The long differential run. Example: make differential DIFFERENTIAL_FLAGS=-differential.plan=shadow
+differential: prerequisites
+	go test -count 1 -v -timeout 12h ./internal/differential -differential.cases=20000 -differential.seed=$$(date +%s)000 \
+		-differential.workers=$$((($$(nproc) * 3 + 3) / 4)) $(DIFFERENTIAL_FLAGS)
 
 # The long fault run, about half an hour. Example: make faults FAULT_FLAGS="--seed 2 --patroni"
 faults: build

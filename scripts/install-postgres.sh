@@ -28,25 +28,5 @@ MESSAGE
 	exit 1
 fi
 
-# postgres.FindBinaries searches both prefixes. Root's is outside its home
-# directory, because the unprivileged PostgreSQL account must execute from it.
-if ((EUID == 0)); then
-	cache_directory=/var/cache/pgland
-else
-	cache_directory=${XDG_CACHE_HOME:-$HOME/.cache}/pgland
-fi
-umask 022
-mkdir -p "$cache_directory"
-exec 9>"$cache_directory/install.lock"
-flock 9
-if .tools/find-postgres &>/dev/null; then
-	exit 0
-fi
-
-echo "Installing PostgreSQL 18 from conda-forge in $cache_directory/postgres"
-rm -rf "$cache_directory/postgres"
-trap 'rm -rf "$cache_directory/postgres"' EXIT
-micromamba create --yes --quiet --root-prefix "$cache_directory/micromamba" --prefix "$cache_directory/postgres" \
-	--override-channels --channel conda-forge 'postgresql=18' 9>&-
+scripts/install-conda-postgres.sh 18 postgres >/dev/null
 .tools/find-postgres >/dev/null
-trap - EXIT

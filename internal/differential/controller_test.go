@@ -1,0 +1,136 @@
+package differential
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"github.com/pgland/pgland/internal/differential/grammartest"
+	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/model"
+)
+
+const (
+	beforeFencePoint = "landing_before_fence"
+	insideFencePoint = "landing_inside_fence"
+	// pausedLockTimeout ends a wait for a landing that is paused at a failpoint.
+	pausedLockTimeout = 3 * time.Millisecond
+	// maxOpenDuration is how long an open transaction waits for the landing's next failpoint.
+	maxOpenDuration = 40 * time.Millisecond
+)
+
+// controller is the server's failpoint controller.
+type controller struct {
+	plan atomic.Pointer[failpoint.ForcedPlan]
+	// interleaving is nil unless a landing is in progress.
+	interleaving atomic.Pointer[interleaving]
+}
+
+// precedesCommit reports whether a landing that is paused at the failpoint called name is still uncommitted.
+func precedesCommit(name string) bool {
+	stage, _, _ := strings.Cut(name, "_")
+	isAfterCommit := slices.ContainsFunc([]string{"_after_commit", "_after_confirm", "_cleanup"}, func(suffix string) bool { return strings.HasSuffix(name, suffix) })
+	return slices.Contains([]string{"landing", "repair", "shadow"}, stage) && !isAfterCommit
+}
+
+func (c *controller) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	name, isPoint := strings.CutPrefix(request.URL.Path, failpoint.PointPath)
+	current := c.interleaving.Load()
+	if isPoint && current != nil && precedesCommit(name) {
+		select {
+		case current.reachedPoints <- name:
+			<-current.resumed
+		case <-current.ended:
+		}
+	}
+	_ = json.NewEncoder(writer).Encode(c.plan.Load()) // The server logs a failed request.
+}
+
+// interleaving runs a case's transactions one at a time, at the failpoints of its landing.
+// None is open when the landing leaves insideFencePoint, so all precede its commit.
+type interleaving struct {
+	database *database
+	strategy model.Strategy
+	caseName string
+	pending  []grammartest.Transaction
+	// open has run its statements, and is not yet committed.
+	open       *transactionRecord
+	pointCount int
+	// records is in commit order. It omits the transactions that the landing blocked.
+	records []*transactionRecord
+
+	reachedPoints chan string
+	resumed       chan struct{}
+	// ended is closed once the landing has a verdict or has timed out.
+	ended chan struct{}
+}
+
+// runUntilEnd serves the landing's failpoints.
+func (i *interleaving) runUntilEnd() {
+	defer close(i.resumed)
+	defer i.commitOpen()
+	for {
+		select {
+		case name := <-i.reachedPoints:
+			i.runPending(name, func(candidate grammartest.Transaction) bool {
+				if name == insideFencePoint {
+					return candidate.Phase == grammartest.PhaseInsideFence
+				}
+				return candidate.Phase == grammartest.PhaseBeforeFence && (candidate.PointIndex <= i.pointCount || name == beforeFencePoint)
+			})
+			i.pointCount++
+			i.resumed <- struct{}{}
+		case <-time.After(maxOpenDuration):
+			i.commitOpen()
+		case <-i.ended:
+			return
+		}
+	}
+}
+
+func (i *interleaving) runPhase(phase grammartest.Phase) {
+	i.runPending("", func(candidate grammartest.Transaction) bool { return candidate.Phase == phase })
+}
+
+// runPending runs the transactions that isDue accepts. pointName is empty outside a landing.
+func (i *interleaving) runPending(pointName string, isDue func(grammartest.Transaction) bool) {
+	i.commitOpen()
+	for _, transaction := range i.pending {
+		if !isDue(transaction) {
+			continue
+		}
+		i.commitOpen()
+		var lockTimeout time.Duration
+		if pointName != "" || transaction.StaysOpen {
+			lockTimeout = pausedLockTimeout
+		}
+		i.open = i.database.beginTransaction(transaction, fmt.Sprintf("transaction %d of %s", len(i.records)+1, i.caseName), lockTimeout)
+		i.open.failpoint = pointName
+		if !transaction.StaysOpen {
+			i.commitOpen()
+		}
+	}
+	i.pending = slices.DeleteFunc(i.pending, isDue)
+}
+
+func (i *interleaving) commitOpen() {
+	record := i.open
+	if record == nil {
+		return
+	}
+	i.open = nil
+	i.database.endTransaction(record)
+	code := sqlstate.GetCode(record.err)
+	// docs/large-changes.md allows this error for a snapshot that is older than the mirror or the swap.
+	hasOldSnapshot := code == pgerrcode.SerializationFailure && i.strategy == model.StrategyShadow && record.StaysOpen && record.Isolation != ""
+	if code != pgerrcode.LockNotAvailable && !hasOldSnapshot {
+		i.records = append(i.records, record)
+	}
+}
