@@ -58,9 +58,10 @@ type relation struct {
 	// LeadingColumns lists the first column of each index, and ExpressionColumns those that indexes use otherwise.
 	LeadingColumns    []string `json:"leading_columns"`
 	ExpressionColumns []string `json:"expression_columns"`
-	// RowCount is the planner's estimate.
-	RowCount int         `json:"row_count"`
-	Columns  []attribute `json:"columns"`
+	// PageCount, of the largest partition, and RowCount are the planner's estimates.
+	PageCount int         `json:"page_count"`
+	RowCount  int         `json:"row_count"`
+	Columns   []attribute `json:"columns"`
 }
 
 type attribute struct {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -78,4 +79,62 @@ func (t *transition) readClock(root operator) {
 
 func listClockValues(root operator) []*clockValue {
 	return listParts[*clockValue](slices.Concat(mapSlice(listOperators(root), operator.listExpressions)...)...)
+}
+
+// A clock range covers the times from clockRangeStart to clockRangeEnd after a scan's.
+const (
+	clockRangeStart = -time.Minute
+	clockRangeEnd   = time.Hour
+)
+
+// indexClockRange creates an index of the rows for which a comparison with the clock
+// will soon have another result, unless the table has an index that finds them.
+func (f *filter) indexClockRange(t *transition) {
+	state := t.states[1]
+	value, bound := f.predicate.splitBound()
+	source := findFilteredScan(f)
+	isInequality := !f.predicate.isEquality && strings.HasPrefix(f.predicate.operator, `OPERATOR("pg_catalog".`)
+	isClock := len(listParts[*clockValue](bound)) > 0 && len(listParts[*subquery](bound)) == 0
+	if !isInequality || !isClock || isCorrelated(f) || source == nil || !source.isIndexable(state) || source.hasIndexFor(term{value: value}) {
+		return
+	}
+	first := &State{Now: state.Now.Add(clockRangeStart)}
+	last := &State{Now: state.Now.Add(clockRangeEnd)}
+	index := newValueIndex(source, nil, []string{"(" + f.predicate.value.format(first) + ") IS DISTINCT FROM (" + f.predicate.value.format(last) + ")"})
+	index.bounds = []string{bound.format(first), bound.format(last)}
+	index.add(slices.Concat(t.readAfter(index.listQueries(state)...)...))
+	state.indexes[f.getIndexName()] = index
+}
+
+func (f *filter) getIndexName() string { return "clock range of " + f.predicate.value.format(&State{}) }
+
+// findFilteredScan returns the scan below the filters at the top of source, or nil.
+func findFilteredScan(source operator) *scan {
+	top, isFilter := source.(*filter)
+	if isFilter {
+		return findFilteredScan(top.child)
+	}
+	table, _ := source.(*scan)
+	return table
+}
+
+// restrictToClockRange returns the keys of the clock range's index, if that covers both states.
+func (f *filter) restrictToClockRange(t *transition) []restriction {
+	index := t.states[1].indexes[f.getIndexName()]
+	if index == nil {
+		return nil
+	}
+	value, bound := f.predicate.splitBound()
+	isCovered := mapSlice(t.states[:], func(state *State) string {
+		return fmt.Sprintf("(%s) BETWEEN SYMMETRIC (%s) AND (%s)", bound.format(state), index.bounds[0], index.bounds[1])
+	})
+	// A timestamp's conversion to timestamptz is not monotonic where daylight saving time starts.
+	if value.getColumn() == nil || value.getColumn().dataType.Name == "pg_catalog.timestamptz" {
+		isCovered = append(isCovered, "pg_catalog.pg_typeof("+index.bounds[0]+") OPERATOR(pg_catalog.<>) 'timestamp'::pg_catalog.regtype")
+	}
+	keys, isFound := index.findKeys([]Row{{}})
+	if !isFound || len(t.readAfter(Query{SQL: "SELECT WHERE " + formatConjunction(isCovered)})[0]) == 0 {
+		return nil
+	}
+	return restrictToKeys(index.scan.listLocators(), keys)
 }

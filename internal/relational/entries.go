@@ -1,9 +1,6 @@
 package relational
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // An entry describes one row of a statement's source. It has the row's key, and then
 // a digest: the text of the values from which the statement computes its output.
@@ -25,10 +22,16 @@ func (t *Tree) newEntryQuery(state *State, restrictions []restriction) Query {
 // Scan computes what state keeps, and returns all entries. It gives read no queries for an earlier state.
 func (t *Tree) Scan(state *State, read ReadFunction) ([]Row, error) {
 	state.kept = map[keeper][]Row{}
-	state.indexes = nil
+	state.indexes = map[string]*valueIndex{}
 	scan := &transition{states: [2]*State{nil, state}, reader: read}
 	for _, part := range t.keepers {
 		state.kept[part] = part.computeRows(scan)
+	}
+	for _, source := range listOperators(t.rows) {
+		candidate, isFilter := source.(*filter)
+		if isFilter {
+			candidate.indexClockRange(scan)
+		}
 	}
 	entries := scan.readAfter(t.newEntryQuery(state, nil))[0]
 	return entries, scan.err
@@ -41,7 +44,6 @@ func (t *Tree) Advance(before, after *State, tables map[uint32]TableChanges, lis
 	after.kept = map[keeper][]Row{}
 	step := &transition{states: [2]*State{before, after}, reader: read, tables: tables, inputs: map[*Input]inputVersions{}, changes: map[operator]change{}}
 	after.indexes = map[string]*valueIndex{}
-	maps.Copy(after.indexes, before.indexes)
 	for _, state := range step.states {
 		state.transition = step
 		defer func() { state.transition = nil }()

@@ -162,6 +162,16 @@ func (p predicate) splitEquality(innerColumns []*column) (inner, outer expressio
 	return nil, nil
 }
 
+// splitBound returns the operands of a comparison of a plain value with a bound that has no columns, or nil.
+func (p predicate) splitBound() (value, bound expression) {
+	for index, operand := range p.operands {
+		if len(listReferences(operand)) == 0 && p.operands[1-index].isPlain() {
+			return p.operands[1-index], operand
+		}
+	}
+	return nil, nil
+}
+
 // definition computes a column.
 type definition struct {
 	column *column

@@ -95,19 +95,19 @@ func (f *filter) listAffectedRows(t *transition) change {
 func (f *filter) listRowsRejectedInOtherState(t *transition) change {
 	value := f.predicate.value
 	rejections := []expression{concatenate(value, " IS NOT TRUE")}
-	for index, operand := range f.predicate.operands {
-		if len(listReferences(operand)) == 0 && f.predicate.operands[1-index].isPlain() {
-			// Together with the predicate itself, NOT gives a range for an index scan.
-			rejections = []expression{concatenate("NOT ", value), concatenate(operand, " IS NOT DISTINCT FROM NULL")}
-		}
+	_, bound := f.predicate.splitBound()
+	if bound != nil {
+		// Together with the predicate itself, NOT gives a range for an index scan.
+		rejections = []expression{concatenate("NOT ", value), concatenate(bound, " IS NOT DISTINCT FROM NULL")}
 	}
 	if slices.ContainsFunc(listParts[*subquery](value), func(subquery *subquery) bool { return !subquery.isParameter() }) {
 		rejections = []expression{{"true"}}
 	}
+	restrictions := f.restrictToClockRange(t)
 	var rejected change
 	for _, rejection := range rejections {
 		rejected = rejected.add(t.newChange(func(state *State) selection {
-			return f.child.restrict(state, nil).addConditions(rejection.format(t.getOtherState(state)))
+			return f.child.restrict(state, restrictions).addConditions(rejection.format(t.getOtherState(state)))
 		}))
 	}
 	return rejected

@@ -40,15 +40,9 @@ func (l *lowerer) aggregateEarly(source operator, groupColumns []*column, calls 
 
 // isGroupedByRow reports whether source filters one table, and groupColumns are columns of it that include its key.
 func isGroupedByRow(source operator, groupColumns []*column) bool {
-	switch source := source.(type) {
-	case *filter:
-		return isGroupedByRow(source.child, groupColumns)
-	case *scan:
-		isTable := source.input.Kind == InputTable && source.input.relation.IsKeyUnique
-		return isTable && containsAll(groupColumns, source.listLocators()) && containsAll(source.columns, groupColumns)
-	default:
-		return false
-	}
+	table := findFilteredScan(source)
+	return table != nil && table.input.Kind == InputTable && table.input.relation.IsKeyUnique &&
+		containsAll(groupColumns, table.listLocators()) && containsAll(table.columns, groupColumns)
 }
 
 // getLinkColumn returns the column of members of which condition matches at most one group, or nil.

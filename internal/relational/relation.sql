@@ -2,7 +2,7 @@
 WITH RECURSIVE family (oid) AS (
   SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = family.oid
 ), members AS (
-  SELECT oid, relkind, relpersistence, reltuples FROM pg_class WHERE oid = ANY (ARRAY(SELECT oid FROM family))
+  SELECT oid, relkind, relpersistence, reltuples, relpages FROM pg_class WHERE oid = ANY (ARRAY(SELECT oid FROM family))
 ), indexes AS (
   SELECT i.*, ARRAY(
       SELECT attname FROM unnest(i.indkey[0:i.indnkeyatts - 1]) WITH ORDINALITY k (number, position)
@@ -37,6 +37,7 @@ SELECT json_build_object(
     JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = indexrelid AND refobjid = indrelid
     JOIN pg_attribute ON attrelid = indrelid AND attnum = refobjsubid
     WHERE indrelid = c.oid AND indisvalid AND indkey[0] = 0),
+  'page_count', (SELECT greatest(max(relpages), 0) FROM members),
   'row_count', (SELECT coalesce(sum(greatest(reltuples, 0)), 0)::bigint FROM members WHERE relkind <> 'p'),
   'columns', (
     SELECT json_agg(json_build_object(

@@ -126,10 +126,15 @@ func (t *transition) readInputs(inputs []*Input) {
 		}
 	}
 	var updated []*valueIndex
-	for _, index := range t.states[1].indexes {
-		if index != nil && (slices.Contains(queried, index.scan.input) || t.inputs[index.scan.input].isUnknown) {
-			updated = append(updated, index)
-			queries[1] = append(queries[1], t.newIndexUpdate(index))
+	for name, index := range t.states[0].indexes {
+		if index != nil && !index.scan.canIndex(t.states[1]) {
+			continue
+		}
+		t.states[1].indexes[name] = index
+		if index != nil {
+			updates := t.listIndexUpdates(index)
+			updated = append(updated, slices.Repeat([]*valueIndex{index}, len(updates))...)
+			queries[1] = append(queries[1], updates...)
 		}
 	}
 	results := t.read(queries)

@@ -11,8 +11,11 @@ import (
 const (
 	// maxIndexedRows limits a table that gets a valueIndex, which takes about 150 bytes a row.
 	maxIndexedRows = 1_000_000
-	// maxLookedUpRows is the number of rows beyond which a lookup is no faster than a scan.
-	maxLookedUpRows = 5000
+	// scannedRowsPerLookup is about the number of rows that a scan reads in the time of one lookup by key.
+	scannedRowsPerLookup = 50
+	minLookupLimit       = 1000
+	// pagesPerQuery keeps each query that creates an index short.
+	pagesPerQuery = 1000
 
 	textComparableTypes = "smallint,integer,bigint,pg_catalog.text,pg_catalog.varchar,pg_catalog.uuid"
 )
@@ -23,6 +26,12 @@ const (
 type valueIndex struct {
 	scan   *scan
 	values []string
+	// conditions selects the indexed rows.
+	conditions []string
+	// bounds has the first and the last value of a clock range.
+	bounds []string
+	// maxKeyCount limits the result of a lookup.
+	maxKeyCount int
 
 	// mutex protects keys, which copies of a State share. keys is nil if the
 	// expressions have types whose equality is not that of their text.
@@ -40,10 +49,38 @@ func newIndexQuery(rows selection, values []string, columns []*column) Query {
 	return Query{SQL: rows.formatQuery(append(texts, listTextValues(columns)...)) + formatRowLimit(), ColumnCount: len(values) + len(columns)}
 }
 
-func (x *valueIndex) newQuery(state *State, restrictions []restriction) Query {
+func newValueIndex(source *scan, values, conditions []string) *valueIndex {
+	return &valueIndex{
+		scan: source, values: values, conditions: conditions, keys: map[uint64][]Row{},
+		maxKeyCount: min(maxIndexedRows, max(minLookupLimit, source.input.relation.RowCount/scannedRowsPerLookup)),
+	}
+}
+
+// newQuery returns the index entries of the rows that satisfy condition.
+func (x *valueIndex) newQuery(state *State, condition string) Query {
 	keyColumns := x.scan.listLocators()
-	rows := x.scan.selectColumns(state, unite(listUsed(x.scan.columns), keyColumns))
-	return newIndexQuery(rows.addRestrictions(state, restrictions), x.values, keyColumns)
+	rows := x.scan.selectColumns(state, unite(listUsed(x.scan.columns), keyColumns, x.scan.findColumns(systemColumns)))
+	return newIndexQuery(rows.addConditions(condition).addConditions(x.conditions...), x.values, keyColumns)
+}
+
+// listQueries returns queries for all entries.
+func (x *valueIndex) listQueries(state *State) []Query {
+	if len(x.values) == 0 {
+		query := x.newQuery(state, "true")
+		query.SQL = fmt.Sprintf("SELECT * FROM (%s) LIMIT %d", query.SQL, x.maxKeyCount+1)
+		return []Query{query}
+	}
+	var queries []Query
+	location := x.scan.findColumns(systemColumns)[0].name
+	pageCount := x.scan.input.relation.PageCount
+	for page := 0; page <= pageCount; page += pagesPerQuery {
+		condition := fmt.Sprintf("%s OPERATOR(pg_catalog.>=) '(%d,0)'", location, page)
+		if page+pagesPerQuery <= pageCount {
+			condition += fmt.Sprintf(" AND %s OPERATOR(pg_catalog.<) '(%d,0)'", location, page+pagesPerQuery)
+		}
+		queries = append(queries, x.newQuery(state, condition))
+	}
+	return queries
 }
 
 func hashValues(values Row) uint64 {
@@ -67,7 +104,7 @@ func (x *valueIndex) add(rows []Row) {
 		}
 		hash := hashValues(values)
 		// A longer list is never used.
-		if len(x.keys[hash]) <= maxLookedUpRows {
+		if len(x.keys[hash]) <= x.maxKeyCount {
 			x.keys[hash] = append(x.keys[hash], row[len(values):])
 		}
 	}
@@ -79,7 +116,7 @@ func (x *valueIndex) findKeys(values []Row) (keys []Row, isFound bool) {
 	defer x.mutex.Unlock()
 	for _, row := range removeDuplicateRows(values) {
 		hash := hashValues(row)
-		if len(keys)+len(x.keys[hash]) > maxLookedUpRows {
+		if len(keys)+len(x.keys[hash]) > x.maxKeyCount {
 			return nil, false
 		}
 		if len(x.keys[hash]) > 1 {
@@ -92,14 +129,18 @@ func (x *valueIndex) findKeys(values []Row) (keys []Row, isFound bool) {
 
 // canIndex reports whether a valueIndex may serve the scan in state.
 func (s *scan) canIndex(state *State) bool {
+	return state.transition != nil && s.isIndexable(state.transition.states[0]) && s.isIndexable(state.transition.states[1])
+}
+
+func (s *scan) isIndexable(state *State) bool {
 	table := s.input.relation
-	return state.transition != nil && s.input.Kind == InputTable && table.IsKeyUnique && table.RowCount >= state.MinIndexedRows && table.RowCount <= maxIndexedRows
+	return s.input.Kind == InputTable && state.Sources[s.input] == "" && table.IsKeyUnique && table.RowCount >= state.MinIndexedRows
 }
 
 // lookUp returns restrictions on the scan's key that original implies, or nil if the
 // table has an index for it or no valueIndex helps.
 func (s *scan) lookUp(state *State, original restriction) []restriction {
-	if !s.canIndex(state) || slices.ContainsFunc(original.terms, s.hasIndexFor) {
+	if !s.canIndex(state) || s.input.relation.RowCount > maxIndexedRows || slices.ContainsFunc(original.terms, s.hasIndexFor) {
 		return nil
 	}
 	terms := filterSlice(original.terms, func(term term) bool { return term.operator == builtInEquality && len(listReferences(term.value)) > 0 })
@@ -145,20 +186,24 @@ func (t *transition) getIndex(source *scan, values []string) *valueIndex {
 	_, wasNeeded := t.states[0].indexes[name]
 	index := indexes[name]
 	if index == nil && wasNeeded && !t.states[1].IsUrgent {
-		index = &valueIndex{scan: source, values: values, keys: map[uint64][]Row{}}
-		results := t.read([2][]Query{{index.newQuery(t.states[0], nil)}, {t.newIndexUpdate(index)}})
-		index.add(results[0][0])
-		index.add(results[1][0])
+		index = newValueIndex(source, values, nil)
+		results := t.read([2][]Query{index.listQueries(t.states[0]), t.listIndexUpdates(index)})
+		index.add(slices.Concat(slices.Concat(results[:]...)...))
 	}
 	indexes[name] = index
 	return index
 }
 
-// newIndexUpdate returns the query for the rows that index lacks in the later state.
-func (t *transition) newIndexUpdate(index *valueIndex) Query {
+// listIndexUpdates returns the queries for the entries that index lacks in the later state.
+func (t *transition) listIndexUpdates(index *valueIndex) []Query {
+	state := t.states[1]
 	changes := t.tables[index.scan.input.OID]
-	if changes.IsUnknown {
-		return index.newQuery(t.states[1], nil)
+	switch {
+	case changes.IsUnknown:
+		return index.listQueries(state)
+	case len(changes.Keys) == 0:
+		return nil
+	default:
+		return []Query{index.newQuery(state, restrictToKeys(index.scan.listLocators(), changes.Keys)[0].format(state))}
 	}
-	return index.newQuery(t.states[1], restrictToKeys(index.scan.listLocators(), changes.Keys))
 }

@@ -31,6 +31,7 @@ func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 	for index, sql := range []string{
 		`SELECT id FROM accounts WHERE balance < 0`,
 		`DELETE FROM accounts WHERE created_at < now() - interval '19950 hours'`,
+		`DELETE FROM accounts WHERE created_at + interval '19950 hours' < now()`,
 		`SELECT 1 WHERE (SELECT sum(balance) FROM accounts) <> (SELECT sum(amount) FROM ledger)`,
 		`SELECT a.id FROM accounts a JOIN sums s ON s.account_id = a.id WHERE a.balance <> s.total`,
 		`SELECT a.id FROM accounts a LEFT JOIN sums s ON s.account_id = a.id WHERE a.balance <> coalesce(s.total, 0)`,
@@ -60,7 +61,7 @@ func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 				h.now = h.view.state.Now
 				h.advance()
 			}
-			h.now = h.now.Add(24 * time.Hour)
+			h.now = h.now.Add(45 * time.Minute)
 			pgtest.Execute(t, connection, `
 				INSERT INTO ledger (account_id, amount) VALUES (1, -5), (7, -5), (30000, 1);
 				DELETE FROM ledger WHERE id IN (500, 20500);

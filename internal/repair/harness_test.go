@@ -71,14 +71,14 @@ func lowerStored(t *testing.T, analysis *relational.Analysis) *relational.Tree {
 	return tree
 }
 
-// startHarness begins a transaction that ends with t, and scans sql as of one day before its now().
+// startHarness begins a transaction that ends with t, and scans sql as of some time before its now().
 func startHarness(t *testing.T, connection *pgx.Conn, sql string, minTotalledRows int) *harness {
 	pgtest.Execute(t, connection, "BEGIN; DELETE FROM change_log")
 	t.Cleanup(func() { _, _ = connection.Exec(context.Background(), "ROLLBACK") })
 	analysis, err := relational.Analyze(t.Context(), connection, sql)
 	require.NoError(t, err, sql)
 	h := &harness{t: t, connection: connection, sql: sql, tree: lowerStored(t, analysis), now: pgtest.QueryValue[time.Time](t, connection, "SELECT now()")}
-	h.view = NewView(h.tree, h.now.Add(-24*time.Hour))
+	h.view = NewView(h.tree, h.now.Add(-[]time.Duration{50 * time.Minute, 24 * time.Hour}[minTotalledRows%2]))
 	h.view.state.MinTotalledRows = minTotalledRows
 	h.view.state.SpareCandidateCount = min(minTotalledRows-1, defaultSpareCandidateCount)
 	h.view.state.MinIndexedRows = minTotalledRows / 3

@@ -52,10 +52,10 @@ func (g *generator) drawValue() string { return g.choose("NULL", "0", "1", "1", 
 
 func (g *generator) drawInsert(table string) string {
 	if table == "typed" {
-		return fmt.Sprintf("INSERT INTO typed VALUES ('%s', %s, %s, %s, %s, %s, %s, '{}', now() - interval '%d hours') ON CONFLICT DO NOTHING;",
+		return fmt.Sprintf("INSERT INTO typed VALUES ('%s', %s, %s, %s, %s, %s, %s, '{}', now() - interval '%s hours') ON CONFLICT DO NOTHING;",
 			g.choose("a", "A", "b", "B", "c", "D", "e", "F", `g"\`, "NULL"), g.choose("'x'", "'X'", "'y'", "NULL"), g.choose("'a'", "'a b'", "NULL"),
 			g.choose("'m'", "''", "NULL"), g.choose("1", "1.0", "1.50", "2", "2.125", "3", "NULL", "'NaN'", "'Infinity'"), g.choose("'red'", "'blue'", "NULL"),
-			g.choose("'{}'", "'{1,2}'", "'{NULL}'", "NULL"), g.IntN(72))
+			g.choose("'{}'", "'{1,2}'", "'{NULL}'", "NULL"), g.choose("0", "1", "23", "24.5", "25", "30", "49", "71"))
 	}
 	a := g.drawValue()
 	if table == "composite" {
