@@ -61,6 +61,7 @@ func (t *Transaction) QueueParts(batch *pgx.Batch, parts []Part, isEndOfChange b
 		}
 		t.queueMark(batch, func() Step { return part.Step }, -1)
 	}
+	t.tracer.QueueStop(batch)
 	t.queueAudit(batch)
 }
 
@@ -83,6 +84,7 @@ func (t *Transaction) queueStatements(batch *pgx.Batch, statements []Part, isEnd
 		// The statement that wrote the most has probably queued the most.
 		t.queueMark(batch, t.findSlowestStatement, -1)
 	}
+	t.tracer.QueueStop(batch)
 	t.queueCapture(batch)
 }
 
@@ -109,6 +111,7 @@ func (t *Transaction) queuePart(batch *pgx.Batch, part Part, readRows func(pgx.R
 		batch.Queue(setLevel, t.Secret, bulkTableOIDs, true)
 		defer batch.Queue(setLevel, t.Secret, bulkTableOIDs, false)
 	}
+	t.tracer.QueueStep(batch, part.Step.GetOrigin(), bound.sql)
 	queueStep(batch, bound, readRows)
 }
 
@@ -125,6 +128,7 @@ func queueStep(batch *pgx.Batch, bound boundStep, readRows func(pgx.Rows) error)
 // queueDeferredTriggers runs now what COMMIT would run, so that the checks see
 // its writes and nothing of the proposal's is left to run after them.
 func (t *Transaction) queueDeferredTriggers(batch *pgx.Batch) {
+	t.tracer.QueueDeferredTriggers(batch)
 	queueStep(batch, boundStep{sql: `SELECT pgland.run_deferred_triggers()`, description: "a deferred constraint or trigger"}, discardRows)
 }
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/footprint/trace"
 )
 
 const (
@@ -86,6 +88,7 @@ func logIn(ctx context.Context, config *pgx.ConnConfig, role, applicationName st
 	config = config.Copy()
 	// Unnamed statements cost no extra round trip, and a proposal cannot replace them.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
+	config.OnNotice = trace.HandleNotice
 	// The parameters of the server's URL and environment, such as PGTZ, are not the role's.
 	config.RuntimeParams = maps.Clone(reservedSettings)
 	maps.Copy(config.RuntimeParams, settings)

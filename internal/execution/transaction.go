@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
@@ -49,6 +50,7 @@ type Transaction struct {
 	session *Session
 	program *Program
 	options Options
+	tracer  *footprint.Tracer
 
 	observations
 	// isRestored is true from Restore to the next QueueParts.
@@ -129,7 +131,8 @@ func (t *Transaction) Send(ctx context.Context, batch *pgx.Batch) error {
 	return translateError(t.translateEffectConflict(t.session.connection.SendBatch(ctx, batch).Close()))
 }
 
-// StopRecording turns off RecordsAccesses and RecordsRows for later steps.
+// StopRecording turns off RecordsAccesses, RecordsRows and the trace for later steps.
 func (t *Transaction) StopRecording() {
+	t.tracer = nil
 	t.options.RecordsAccesses, t.options.RecordsRows = false, false
 }

@@ -53,8 +53,16 @@ type access struct {
 	// that can run the user's code.
 	residuals                         []rowCondition
 	hasOtherCondition, callsFunctions bool
-	// isPlainTarget is true for the target of an UPDATE or a DELETE.
-	isPlainTarget bool
+	// isPlainTarget is true for the target of an UPDATE or a DELETE. With isUnwritten,
+	// it is true for that of FOR UPDATE.
+	isPlainTarget, isUnwritten bool
+	// selectingColumns lists the columns that such an access reads before it locks a row.
+	selectingColumns []string
+	// isInline is true if the access is in the plan of the file's own statement.
+	isInline bool
+	// For a traced access: it returned no row; its columns also stand for those of other
+	// accesses; its rows only need to remain.
+	isEmpty, hasMixedValues, needsOnlyPresence bool
 	// isEnforcedByIndex is true for an accessAbsence whose index makes a conflicting writer wait.
 	isEnforcedByIndex bool
 	// firstRows is set if only the first rows in some order are read.
@@ -76,6 +84,8 @@ type access struct {
 
 	// The remaining fields are set while the access is resolved.
 	isResolved bool
+	// ignoresOwnWrites is true if the rows that earlier writes have changed need no validation.
+	ignoresOwnWrites bool
 	// stableConjuncts lists the conjuncts that no earlier write affects.
 	stableConjuncts []*term
 	rows            filter.Filter
@@ -88,7 +98,11 @@ type access struct {
 }
 
 func (a *analyzer) newAccess(kind accessKind, table *tableDefinition, env environment) *access {
-	created := &access{kind: kind, table: table, site: env.site, isNested: env.isNested, isImplicit: env.isImplicit, branch: env.branch, provenReads: a.provenReads}
+	created := &access{
+		kind: kind, table: table, site: env.site, isNested: env.isNested, isImplicit: env.isImplicit, isInline: env.isInline,
+		branch: env.branch, provenReads: a.provenReads,
+	}
+	env.site.inlinesNestedCode = env.site.inlinesNestedCode || env.isNested && env.isInline
 	a.accesses = append(a.accesses, created)
 	a.expectTable(table.OID)
 	return created
@@ -108,10 +122,7 @@ func (a *access) getCondition() *term { return combineTerms(filter.OperatorAnd, 
 // getLiteralFilter returns the rows that the literals of the SQL text allow.
 func (a *access) getLiteralFilter() filter.Filter { return a.getCondition().resolve(resolveNoValues) }
 
-func (a *access) hasQueries() (isFound bool) {
-	a.getCondition().visit(func(comparison *term) { isFound = isFound || comparison.query != "" })
-	return isFound
-}
+func (a *access) hasQueries() bool { return a.getCondition().hasQueries() }
 
 func (a *access) isScanned() bool { return a.kind == accessScan || a.kind == accessCascade }
 
@@ -128,4 +139,16 @@ func (a *access) isOwn() bool { return !a.isNested && !a.isImplicit }
 // isSkipped reports whether the footprint omits current. See [Analysis.SkipsOwnReads].
 func (a *Analysis) isSkipped(current *access) bool {
 	return a.SkipsOwnReads != nil && current.kind == accessScan && current.isOwn() && a.SkipsOwnReads(current.site.origins[0])
+}
+
+func (a *access) listUsedColumns() []string {
+	if a.readsVersion {
+		return a.table.ListColumnNames()
+	}
+	return addNames(a.columns, a.getCondition().listColumns()...)
+}
+
+// locksMatchingRows reports whether each row that has an effect stays locked until the commit.
+func (a *access) locksMatchingRows() bool {
+	return a.isPlainTarget && !a.callsFunctions && !a.site.catchesErrors
 }

@@ -69,7 +69,15 @@ type Analysis struct {
 	readsSystemTables   bool
 	catchesErrors       bool
 	hasUpsert           bool
+	// forbidsResiduals is true if a condition's text does not determine its result.
+	forbidsResiduals     bool
+	hasExplicitCollation bool
+	// canRunUnknownBlock is true if a DO block can run that the analysis does not see.
+	canRunUnknownBlock bool
+	analyzedBodies     map[*syntax.Procedure]bool
+	rootSites          map[Origin]*site
 
+	tracer    *Tracer
 	isPlanned bool
 	reads     []*plannedRead
 }
@@ -106,8 +114,6 @@ type analyzer struct {
 	irreversibleFunction string
 	// callsUnrepeatable is true after a call whose result can differ for equal arguments.
 	callsUnrepeatable bool
-	// hasUnrepeatableOperator is true if an operator or a cast can make such a call.
-	hasUnrepeatableOperator bool
 	// eventTriggers lists the functions that DDL on a temporary table runs.
 	eventTriggers []*functionDefinition
 	// isSummary is true in the analysis for a codeSummary, which needs no residuals.
@@ -119,14 +125,16 @@ type environment struct {
 	site  *site
 	scope *scope
 	depth int
-	// isNested and isImplicit have the meaning that they have in an access.
-	isNested, isImplicit bool
+	// These have the meaning that they have in an access.
+	isNested, isImplicit, isInline bool
 	// provesReads is true where a column reference is certain to be evaluated for
 	// each row, and is not part of a view, a policy or a default.
 	provesReads bool
 	// branch names the conditional code around the node. An earlier access has
 	// certainly run if its branch is a prefix of this one.
 	branch string
+	// statement is the current statement of a function or a DO block, if it is a query.
+	statement *pg.SelectStmt
 	// isSessionCurrent makes the session's user and settings count as current data.
 	isSessionCurrent bool
 	// isOutput is true where the current time can only become a stored value.
@@ -148,7 +156,7 @@ func (e environment) markUnknownReads(format string, arguments ...any) {
 
 // enterDefinition returns the environment for SQL that is stored in the catalog.
 func (e environment) enterDefinition() environment {
-	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, branch: e.branch}
+	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, isInline: e.isInline, branch: e.branch}
 }
 
 // Analyze determines what file can read and write. querier must be the session
@@ -162,12 +170,12 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 	a := newAnalyzer(ctx, querier, tables)
 	implicit := a.analyzeImplicitCode()
 	var origins []Origin
-	var roots []*site
 	analyzePart := func(origin Origin, sql string) {
 		siteCount := len(a.sites)
-		env := environment{site: a.newSite(), scope: &scope{}, provesReads: true, branch: "file/"}
+		env := environment{site: a.newSite(), scope: &scope{}, provesReads: true, isInline: true, branch: "file/"}
 		*env.site = implicit
-		origins, roots = append(origins, origin), append(roots, env.site)
+		origins = append(origins, origin)
+		a.rootSites[origin] = env.site
 		a.analyzeFileText(origin.Part, sql, env)
 		a.hasHiddenWrites = a.hasHiddenWrites || slices.ContainsFunc(a.sites[siteCount:], (*site).isHidingWrites)
 	}
@@ -187,10 +195,10 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 		return nil, &proposal.Error{Message: fmt.Sprintf(
 			"a function, a trigger or dynamic SQL that the proposal invokes can call %s, whose effect a refusal could not undo", a.irreversibleFunction)}
 	}
-	for index, root := range roots {
-		root.addOrigin(origins[index])
-		if origins[index].Part == PartChange {
-			root.markDepth(false)
+	for _, origin := range origins {
+		a.rootSites[origin].addOrigin(origin)
+		if origin.Part == PartChange {
+			a.rootSites[origin].markDepth(false)
 		}
 	}
 	a.propagateSiteProperties(origins)
@@ -208,6 +216,7 @@ func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.C
 	return &analyzer{
 		Analysis: &Analysis{
 			Limits: DefaultLimits(), catalog: tables,
+			analyzedBodies: map[*syntax.Procedure]bool{}, rootSites: map[Origin]*site{},
 			writeSets: map[uint32]*writeSet{}, expectedTables: map[uint32]bool{},
 		},
 		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}, objects: map[uint32]bool{}},
@@ -237,6 +246,7 @@ func (a *analyzer) isTooComplex(env environment) bool {
 // marks if it reads them.
 func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relation {
 	if a.isTooComplex(env) {
+		a.canRunUnknownBlock = true
 		env.markOpaque(tooComplexReason)
 		return newOpenRelation()
 	}

@@ -39,9 +39,39 @@ type completion struct {
 // nil if that is unknown, which makes constraint checks, the reads of triggers
 // and joins with pgland_old and pgland_new table-wide.
 func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenRows) *Footprint {
+	return a.complete(observedTables, written, maxFilterBytes)
+}
+
+// UsesWrittenRows reports whether the rows written to a partition tree can narrow a read that is to be sealed.
+func (a *Analysis) UsesWrittenRows(rootOID uint32) (isUsed bool) {
+	for _, read := range a.reads {
+		if a.IsLivePart != nil && (read.IsLocked || !slices.ContainsFunc(read.Origins, a.IsLivePart)) {
+			continue
+		}
+		combineTerms(filter.OperatorAnd, read.pendingTerms...).visit(func(comparison *term) {
+			selector := a.getWrittenColumn(comparison)
+			isUsed = isUsed || selector != nil && selector.rootOID == rootOID
+		})
+	}
+	return isUsed || a.tracer != nil
+}
+
+// listSchemaObjects returns the objects that the analysis consulted, the tables of result, and others.
+func (a *Analysis) listSchemaObjects(result *Footprint, others []uint32) []uint32 {
+	objects := append([]uint32{}, others...)
+	objects = slices.AppendSeq(objects, maps.Keys(a.schemaObjects))
+	objects = slices.AppendSeq(objects, maps.Keys(a.expectedTables))
+	for _, table := range result.Tables {
+		objects = append(append(objects, table.RootOID), table.Leaves...)
+	}
+	slices.Sort(objects)
+	return slices.Compact(objects)
+}
+
+func (a *Analysis) complete(observedTables []uint32, written map[uint32]WrittenRows, filterBytes int) *Footprint {
 	a.plan(nil)
 	c := &completion{
-		Analysis: a, written: written, writtenValues: map[string][]string{}, remainingBytes: maxFilterBytes,
+		Analysis: a, written: written, writtenValues: map[string][]string{}, remainingBytes: filterBytes,
 		result: &Footprint{
 			Tables: map[uint32]Table{}, IsTimeDependent: a.isTimeDependent || a.IsOpaque(),
 			DefinesSettings:  a.definesSettings || a.IsOpaque(),
@@ -60,9 +90,7 @@ func (a *Analysis) Complete(observedTables []uint32, written map[uint32]WrittenR
 	if c.addTableWideReads(observedTables) || a.readsSystemTables {
 		return c.result
 	}
-	objects := maps.Clone(a.schemaObjects)
-	maps.Copy(objects, a.expectedTables)
-	c.result.SchemaObjects = append([]uint32{}, slices.Sorted(maps.Keys(objects))...)
+	c.result.SchemaObjects = a.listSchemaObjects(c.result, nil)
 	if !a.catchesErrors {
 		c.result.KeyedRows, c.result.IsKeyed = a.listKeyedRows()
 	}
@@ -115,16 +143,23 @@ func (c *completion) addRead(planned *plannedRead) {
 		read.Columns = addNames(read.Columns, read.Filter.ListColumns()...)
 		read.Filter, read.Baseline, read.FallbackReason = filter.All(), nil, "its predicate has too many values"
 	}
+	read.IsNarrowerWhenLive = read.IsNarrowerWhenLive || c.IsLivePart == nil && planned.first.locksMatchingRows() && planned.FallbackReason != ""
 	read.Origins = c.reserveOriginBytes(read.Origins)
 	c.addTable(read.Table)
 	c.result.Reads = append(c.result.Reads, read)
 }
 
-func (c *completion) resolveWrittenValues(comparison *term) ([]string, bool) {
-	selector := comparison.written
-	if source := comparison.source; source != nil && c.hasWrittenValues(source.access) {
-		selector = &writtenColumn{rootOID: source.access.table.RootOID, name: source.attribute.Name, isOld: source.access.isOld}
+// getWrittenColumn returns nil unless the values of comparison are those of written rows.
+func (a *Analysis) getWrittenColumn(comparison *term) *writtenColumn {
+	source := comparison.source
+	if source != nil && a.hasWrittenValues(source.access) {
+		return &writtenColumn{rootOID: source.access.table.RootOID, name: source.attribute.Name, isOld: source.access.isOld}
 	}
+	return comparison.written
+}
+
+func (c *completion) resolveWrittenValues(comparison *term) ([]string, bool) {
+	selector := c.getWrittenColumn(comparison)
 	if selector == nil || c.written == nil {
 		return nil, false
 	}

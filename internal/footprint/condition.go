@@ -46,6 +46,9 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 			continue
 		}
 		isAccountedFor = true
+		if conjunct.hasQueries() {
+			conjunct.residual = t.buildRowCondition(condition)
+		}
 		a.isTimeDependent = a.isTimeDependent || containsTime(condition)
 	}
 	if isAccountedFor {
@@ -124,8 +127,13 @@ func getConnective(isAnd, isNegated bool) filter.Operator {
 // getAttribute returns the attribute of target that node references, or nil.
 func (t translator) getAttribute(node *pg.Node) *attribute {
 	reference := node.GetColumnRef()
-	if cast := node.GetTypeCast(); cast != nil { // Views show a comparison of varchar as one of text.
-		if inner := t.getAttribute(cast.Arg); inner != nil && inner.class == filter.ClassText && isPlainCast(cast.TypeName, inner) {
+	if cast := node.GetTypeCast(); cast != nil { // Views and plans show the cast of a varchar or a domain.
+		inner := t.getAttribute(cast.Arg)
+		if inner == nil || !isPlainCast(cast.TypeName, inner) {
+			return nil
+		}
+		// A plan shows COLLATE as such a cast too.
+		if inner.isInteger() || inner.class == filter.ClassText && !t.schema.getImplicitCode().HasNondeterministicCollation {
 			return inner
 		}
 	}
@@ -202,8 +210,9 @@ func (t translator) translateOperator(expression *pg.A_Expr, isNegated bool) *te
 	case pg.A_Expr_Kind_AEXPR_IN:
 		return t.translateList(left, operator, right.GetList().GetItems())
 	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
-		if isAny := (expression.Kind == pg.A_Expr_Kind_AEXPR_OP_ANY) != isNegated; isAny && operator == "=" {
-			return t.translateArray(left, right)
+		isAny := (expression.Kind == pg.A_Expr_Kind_AEXPR_OP_ANY) != isNegated
+		if isAny && operator == "=" || !isAny && operator == "<>" {
+			return t.translateArray(left, operator, right)
 		}
 	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN:
 		bounds := right.GetList().GetItems()
@@ -272,6 +281,7 @@ func (t translator) newComparison(target *attribute, operator filter.Operator, v
 	}
 	if query, ok := t.buildValueQuery(value, target, false); ok {
 		result.query = query
+		result.isClockOffset = isClockOffset(value)
 		return result
 	}
 	return &term{}
@@ -280,35 +290,45 @@ func (t translator) newComparison(target *attribute, operator filter.Operator, v
 // translateList handles IN, for which operator is "=", and NOT IN.
 func (t translator) translateList(left *pg.Node, operator string, items []*pg.Node) *term {
 	result := combineTerms(getConnective(operator == "<>", false))
-	literals := &term{operator: filter.OperatorIn, isExact: true}
+	// A list can have 100,000 literals. They become one comparison.
+	target := t.getAttribute(left)
+	literals := &term{operator: filter.OperatorIn, attribute: target, isExact: true}
+	if operator != "=" {
+		literals.operator = filter.OperatorNotIn
+	}
 	for _, item := range items {
+		if target != nil {
+			values, ok := convertLiteral(item, target)
+			if ok && len(values) > 0 {
+				literals.values = append(literals.values, values...)
+				continue
+			}
+		}
 		comparison := t.translateComparison(left, operator, item)
 		if comparison.operator == filter.OperatorAll && left.GetRowExpr() == nil {
 			return comparison // The item's type can change how the others are compared.
 		}
-		if operator == "=" && comparison.isExact && comparison.query == "" && left.GetColumnRef() != nil && item.GetColumnRef() == nil {
-			literals.attribute, literals.values = comparison.attribute, append(literals.values, comparison.values...)
-		} else {
-			result.operands = append(result.operands, comparison)
-		}
+		result.operands = append(result.operands, comparison)
 	}
-	if literals.attribute != nil {
+	if len(literals.values) > 0 {
 		result.operands = append(result.operands, literals)
 	}
 	return result
 }
 
-// translateArray handles "left = ANY (array)".
-func (t translator) translateArray(left, array *pg.Node) *term {
+// translateArray handles "left = ANY (array)", for which operator is "=", and "left <> ALL (array)".
+func (t translator) translateArray(left *pg.Node, operator string, array *pg.Node) *term {
 	target := t.getAttribute(left)
 	if target == nil {
 		return &term{}
 	}
 	// ARRAY['a'] is text[], so it is not compared like a list of untyped literals.
-	if elements := array.GetAArrayExpr().GetElements(); len(elements) > 0 && target.class != filter.ClassPaddedText {
-		return t.translateList(left, "=", elements)
+	elements := listArrayElements(array)
+	if len(elements) > 0 && target.class != filter.ClassPaddedText {
+		return t.translateList(left, operator, elements)
 	}
-	if query, ok := t.buildValueQuery(array, target, true); ok {
+	query, ok := t.buildValueQuery(array, target, true)
+	if ok && operator == "=" {
 		return &term{operator: filter.OperatorIn, attribute: target, query: query, isExact: true}
 	}
 	return &term{}

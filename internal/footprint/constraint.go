@@ -15,6 +15,13 @@ const (
 	lockModeUpdate      = "UPDATE"
 )
 
+// Values of pg_constraint.confupdtype and confdeltype.
+const (
+	actionNone     = "a"
+	actionRestrict = "r"
+	actionCascade  = "c"
+)
+
 // addWrite records a write and analyzes everything that it invokes: defaults,
 // constraints, referential actions and triggers. It extends current.columns by
 // the columns that change indirectly.
@@ -51,6 +58,15 @@ func (a *analyzer) addWrite(current *write, env environment) {
 		current.target.lockMode = lockModeUpdate
 	} else {
 		a.analyzeTableExpressions(table, env)
+	}
+	a.addConstraintChecks(current, env, a.addReferentialAction)
+	a.addTriggers(current, env)
+}
+
+// addConstraintChecks calls addAction for each foreign key whose referenced row current can change.
+func (a *analyzer) addConstraintChecks(current *write, env environment, addAction func(foreignKey, *write, environment)) {
+	table := current.target.table
+	if current.operation != operationDelete {
 		a.addUniqueChecks(current, env)
 	}
 	for _, constraint := range a.schema.listForeignKeys(table.RootOID) {
@@ -60,10 +76,9 @@ func (a *analyzer) addWrite(current *write, env environment) {
 			a.addParentCheck(constraint, table, env)
 		}
 		if constraint.ReferencedOID == table.RootOID && current.operation != operationInsert && current.changesAny(constraint.ReferencedColumns) {
-			a.addReferentialAction(constraint, current, env)
+			addAction(constraint, current, env)
 		}
 	}
-	a.addTriggers(current, env)
 }
 
 func (a *analyzer) analyzeTableExpressions(table *tableDefinition, env environment) {
@@ -144,7 +159,6 @@ func (a *analyzer) addReferentialAction(constraint foreignKey, cause *write, env
 		shared.cascade.conjuncts = conjuncts
 		return
 	}
-	const actionNone, actionRestrict, actionCascade = "a", "r", "c"
 	shared.cascade = a.newAccess(accessAbsence, child, inner)
 	shared.cascade.columns, shared.cascade.conjuncts = constraint.Columns, conjuncts
 	for index, name := range constraint.Columns {
@@ -157,6 +171,7 @@ func (a *analyzer) addReferentialAction(constraint foreignKey, cause *write, env
 	}
 	shared.cascade.kind = accessCascade
 	shared.cascade.isPlainTarget = true
+	shared.cascade.selectingColumns = constraint.Columns
 	effect := &write{operation: operationUpdate, target: shared.cascade, columns: slices.Clone(constraint.Columns)}
 	if cause.operation == operationDelete && action == actionCascade {
 		effect.operation, effect.columns = operationDelete, nil

@@ -51,6 +51,8 @@ func (a *analyzer) readExpression(root any, env environment) {
 			for _, name := range syntax.GetNames(node.Indirection) {
 				a.analyzeCall(name, nil, env)
 			}
+		case *pg.CollateClause:
+			a.hasExplicitCollation = true
 		case *pg.CurrentOfExpr:
 			env.markUnknownReads("WHERE CURRENT OF is not analyzed")
 		}

@@ -95,6 +95,16 @@ type Table struct {
 	IsCovered bool `json:"is_covered"`
 }
 
+// Method says how the reads of procedural code were found. The reads of either
+// method are complete, so a commit conflicts only if it conflicts with both sets.
+type Method string
+
+// The methods.
+const (
+	MethodPredicted Method = "predicted"
+	MethodObserved  Method = "observed"
+)
+
 // Read says that the execution may depend on which rows of Table match Filter,
 // and on the values of Columns in those rows.
 type Read struct {
@@ -116,6 +126,10 @@ type Read struct {
 	Residual *Residual `json:"-"`
 	// Baseline is nil if the rows were not recorded.
 	Baseline *Baseline `json:"baseline,omitempty"`
+	// Method is empty unless the read belongs to one of two alternative sets.
+	Method Method `json:"method,omitempty"`
+	// IsNarrowerWhenLive is true if a landing has far fewer conflicts with this read than a rehearsal has.
+	IsNarrowerWhenLive bool `json:"is_narrower_when_live,omitempty"`
 	// FallbackReason says why the read is wider than the SQL, if that is known.
 	FallbackReason string `json:"fallback_reason,omitempty"`
 }
@@ -174,6 +188,11 @@ func (f *Footprint) WithoutLockedReads() *Footprint {
 	return &result
 }
 
+// IsTraced reports whether a trace has replaced some of the predicted reads.
+func (f *Footprint) IsTraced() bool {
+	return slices.ContainsFunc(f.Reads, func(read Read) bool { return read.Method == MethodPredicted })
+}
+
 // DependsOnObject reports whether a change of the definition of a relation or a
 // function can affect the execution. The OID 0 stands for all objects.
 func (f *Footprint) DependsOnObject(oid uint32) bool {
@@ -224,7 +243,7 @@ func (f *Footprint) writesReadRows(reader *Footprint) bool {
 			table := reader.Tables[read.Table]
 			isSameTable := table.RootOID == written.RootOID || len(written.Leaves) > 0 && slices.Contains(table.Leaves, written.Leaves[0]) ||
 				len(table.Leaves) > 0 && slices.Contains(written.Leaves, table.Leaves[0])
-			if !isSameTable || read.IgnoresInserts && (write.IsInsert || len(write.Columns) > 0 && !containsAny(write.Columns, read.Columns)) {
+			if !isSameTable || read.Method == MethodPredicted || read.IgnoresInserts && (write.IsInsert || len(write.Columns) > 0 && !containsAny(write.Columns, read.Columns)) {
 				continue
 			}
 			if !rows.IsDisjoint(read.Filter) {

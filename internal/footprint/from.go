@@ -43,9 +43,14 @@ func (a *analyzer) analyzeFromItem(item *pg.Node, lateral *scope, env environmen
 		return sampled
 	case *pg.RangeFunction:
 		a.readExpression(node.Functions, inner)
+		env.site.inlinesNestedCode = env.site.inlinesNestedCode || syntax.Contains(node.Functions, a.isUserCall)
 		output := &relation{hasUnknownWidth: true, areUnknownConstant: a.isConstant(node.Functions, inner)}
 		call := node.Functions[0].GetList().GetItems()[0].GetFuncCall()
 		_, output.name = syntax.SplitName(call.GetFuncname())
+		if literals := a.listUnnestedLiterals(node); literals != nil {
+			output.hasUnknownWidth = false
+			output.columns = []*column{{name: cmp.Or(node.Alias.GetAliasname(), output.name), literals: literals, isConstant: true}}
+		}
 		return newItemScope(output.applyAlias(node.Alias, env))
 	default: // XMLTABLE and JSON_TABLE
 		a.readExpression(node, inner)
@@ -243,6 +248,7 @@ func (a *analyzer) readPolicies(opened *relation, env environment) {
 	}
 	env = env.enterDefinition()
 	env.isImplicit = true
+	env.site.hasImplicitAccess = true
 	opened.base.isImplicit = true
 	// WITH CHECK sees the new row, so the values do not come from the access.
 	row := &relation{name: table.Name}

@@ -43,8 +43,9 @@ type codeSummary struct {
 	isTimeDependent bool
 	// isRepeatable is true if equal arguments give equal results throughout a
 	// transaction whose settings do not change.
-	isRepeatable bool
-	objects      map[uint32]bool
+	isRepeatable   bool
+	canCatchErrors bool
+	objects        map[uint32]bool
 }
 
 // summaryKey identifies a cached codeSummary by a function's OID or an expression's text.
@@ -68,6 +69,7 @@ func (a *analyzer) summarizeCode(key summaryKey, analyzeCode func(*analyzer, env
 			writes:          len(inner.writes) > 0 || slices.ContainsFunc(inner.sites, (*site).isHidingWrites),
 			isTimeDependent: inner.isTimeDependent,
 			isRepeatable:    !usesDatabase && !inner.callsUnrepeatable,
+			canCatchErrors:  inner.catchesErrors || inner.canRunUnknownBlock,
 			objects:         inner.schema.objects,
 		}, a.schema.err
 	})
@@ -80,7 +82,7 @@ func (a *analyzer) summarizeFunction(function *functionDefinition) codeSummary {
 }
 
 // analyzeImplicitCode returns what any statement can do through implicit code, and
-// sets hasUnrepeatableOperator and eventTriggers.
+// sets forbidsResiduals and eventTriggers.
 func (a *analyzer) analyzeImplicitCode() (result site) {
 	addSummary := func(summary codeSummary, description string) {
 		if summary.usesDatabase {
@@ -98,7 +100,7 @@ func (a *analyzer) analyzeImplicitCode() (result site) {
 		summary := a.summarizeFunction(function)
 		if !implicit.IsEventTrigger {
 			addSummary(summary, "the function "+function.Name)
-			a.hasUnrepeatableOperator = a.hasUnrepeatableOperator || !summary.isRepeatable
+			a.forbidsResiduals = a.forbidsResiduals || !summary.isRepeatable
 		} else if summary.usesDatabase {
 			a.eventTriggers = append(a.eventTriggers, function)
 		}

@@ -100,6 +100,7 @@ func newInsertedTerm(target *attribute, value *column) *term {
 func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *relation, values map[string]*column, env environment) {
 	a.hasUpsert = true
 	env.isImplicit = true
+	env.site.hasImplicitAccess = true
 	excluded := &relation{name: "excluded", hasUnknownWidth: target.hasUnknownWidth}
 	for _, current := range target.columns {
 		if target.isWritable(current) {

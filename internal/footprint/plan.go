@@ -22,6 +22,8 @@ type plannedRead struct {
 	pendingTerms []*term
 	// isLockedOnMatch is true if a live execution writes the rows that it depends on.
 	isLockedOnMatch bool
+	// isEmpty is true if a trace shows that no row matched.
+	isEmpty bool
 }
 
 // planReads merges similar accesses into reads.
@@ -32,8 +34,9 @@ func (a *Analysis) planReads() {
 			continue
 		}
 		pendingTerms := a.listPendingTerms(current)
-		signature := fmt.Sprintf("%d %d %t %t %t %q",
-			current.table.OID, current.kind, len(pendingTerms) > 0, current.readsVersion, current.site.catchesErrors, slices.Sorted(slices.Values(current.columns)))
+		flags := []bool{len(pendingTerms) > 0, current.readsVersion, current.site.catchesErrors, current.isNested, current.isEmpty, current.needsOnlyPresence, current.locksMatchingRows()}
+		signature := fmt.Sprintf("%d %d %t %q",
+			current.table.OID, current.kind, flags, slices.Sorted(slices.Values(current.columns)))
 		if current.probe != nil || current.probeFailure != "" || a.IsLivePart != nil && current.residual != nil || len(pendingTerms) > 0 && current.kind != accessImage {
 			signature = fmt.Sprintf("%p", current)
 		} else if len(a.accesses) <= maxSeparateAccesses || current.site.origins[0].Part != PartChange {
@@ -41,17 +44,18 @@ func (a *Analysis) planReads() {
 		}
 		read := readsBySignature[signature]
 		if read == nil {
-			read = &plannedRead{first: current, pendingTerms: pendingTerms, isLockedOnMatch: a.IsLivePart != nil, Read: Read{
+			read = &plannedRead{first: current, pendingTerms: pendingTerms, isLockedOnMatch: a.IsLivePart != nil && current.locksMatchingRows(), Read: Read{
 				Number: len(a.reads) + 1, Table: current.table.OID, Columns: current.columns,
 				IsLocked:       current.isLocked(),
-				IgnoresInserts: current.kind == accessPresence && !current.site.catchesErrors,
+				IgnoresInserts: current.kind == accessPresence && !current.site.catchesErrors || current.needsOnlyPresence,
 			}}
 			readsBySignature[signature], a.reads = read, append(a.reads, read)
 		}
 		if a.IsLivePart != nil {
 			read.Residual = current.residual
 		}
-		read.isLockedOnMatch = read.isLockedOnMatch && current.isPlainTarget && !current.callsFunctions
+		read.isEmpty = current.isEmpty && (len(read.parts) == 0 || read.isEmpty) && !current.hasInexactCondition && !current.isWidened
+		read.IsNarrowerWhenLive = read.IsNarrowerWhenLive || a.IsLivePart == nil && (current.residual != nil || current.locksMatchingRows() && !containsAll(current.selectingColumns, current.columns))
 		read.Origins, read.parts = append(read.Origins, current.site.origins...), append(read.parts, current.rows)
 	}
 	for _, read := range a.reads {
@@ -87,10 +91,13 @@ func (r *plannedRead) mergeParts() {
 const maxComparedColumns = 4
 
 func compactOrigins(origins []Origin) []Origin {
-	slices.SortFunc(origins, func(left, right Origin) int {
-		return cmp.Or(cmp.Compare(left.Part, right.Part), left.Index-right.Index)
-	})
+	slices.SortFunc(origins, compareOrigins)
 	return slices.Compact(origins)
+}
+
+// compareOrigins gives the order of the file, in which the names of the parts are alphabetical.
+func compareOrigins(left, right Origin) int {
+	return cmp.Or(cmp.Compare(left.Part, right.Part), left.Index-right.Index)
 }
 
 // listValueColumns returns the read columns outside the replica identity.

@@ -23,7 +23,9 @@ import (
 const (
 	maxBaselineBytes = 6 << 20
 	maxFilterBytes   = 6 << 20
-	// MaxBytes is the approximate limit of a footprint's JSON form.
+	// maxObservedBytes limits both the baselines and the filters of a trace.
+	maxObservedBytes = 3 << 20
+	// MaxBytes is the approximate limit of a footprint's JSON form. A trace can add half as much.
 	MaxBytes = 16 << 20
 	// maxSourceValueBytes limits the values that one join takes from one column.
 	maxSourceValueBytes = 2 << 20
@@ -56,6 +58,8 @@ type probe struct {
 type queryResult struct {
 	class  filter.Class
 	values []string
+	// isWider is true for a bound that more rows satisfy than the comparison itself.
+	isWider bool
 }
 
 // RecordBaseline evaluates the constants of the predicates, follows joins, and
@@ -68,15 +72,17 @@ func (a *Analysis) RecordBaseline(ctx context.Context, querier Session) error {
 	if a.isPlanned {
 		return errors.New("RecordBaseline was called twice or after Complete")
 	}
-	p := &prober{
-		ctx: ctx, querier: querier, limits: a.Limits, deadline: time.Now().Add(a.Limits.TotalTimeout),
-		queryResults: map[string]queryResult{}, remainingBytes: maxBaselineBytes, isLivePart: a.IsLivePart,
-	}
+	return a.runProbes(&prober{ctx: ctx, querier: querier, remainingBytes: maxBaselineBytes})
+}
+
+func (a *Analysis) runProbes(p *prober) error {
+	p.limits = a.Limits
+	p.deadline = time.Now().Add(a.Limits.TotalTimeout)
+	p.queryResults = map[string]queryResult{}
+	p.isLivePart = a.IsLivePart
 	p.start()
 	for _, current := range a.accesses {
-		if a.hasSessionSettings(current) {
-			p.evaluateQueries(current)
-		}
+		current.getCondition().visit(func(comparison *term) { p.evaluateQueries(comparison, a.hasSessionSettings(current)) })
 	}
 	p.queueSettings(changefeed.GetOutputSettings())
 	a.plan(p)
@@ -102,31 +108,44 @@ func (a *Analysis) plan(p *prober) {
 
 // evaluateQueries runs under the session's own settings, which give a literal
 // such as '2027-01-06' the meaning that it has in the proposal.
-func (p *prober) evaluateQueries(current *access) {
-	current.getCondition().visit(func(comparison *term) {
-		if _, isKnown := p.queryResults[comparison.query]; isKnown || comparison.query == "" {
-			return
-		}
-		result, isValid := queryResult{class: comparison.attribute.class}, true
-		failure := p.tryQuery(comparison.query, func(rows pgx.Rows) bool {
-			typeOID, text := rows.FieldDescriptions()[0].DataTypeOID, rows.RawValues()[0]
-			isValid = typeOID == comparison.attribute.BaseTypeOID || filter.GetClass(typeOID) == result.class
-			if text != nil && isValid {
-				text, isValid = result.class.Canonicalize(text)
-				result.values = append(result.values, string(text))
-			}
-			return isValid
-		})
-		if failure != "" || !isValid {
-			result = queryResult{}
-		}
-		p.queryResults[comparison.query] = result
-	})
+func (p *prober) evaluateQueries(comparison *term, hasSessionSettings bool) {
+	if comparison.query == "" {
+		return
+	}
+	class := comparison.attribute.class
+	if hasSessionSettings && p.evaluateQuery(comparison.query, comparison.attribute).class == class {
+		comparison.result = new(p.queryResults[comparison.query])
+		return
+	}
+	query := comparison.buildBoundQuery(hasSessionSettings)
+	if query != "" && p.evaluateQuery(query, comparison.attribute).class == class {
+		comparison.result = &queryResult{class: class, values: p.queryResults[query].values, isWider: true}
+	}
 }
 
-func (p *prober) getQueryValues(comparison *term) ([]string, bool) {
-	result := p.queryResults[comparison.query]
-	return result.values, result.class == comparison.attribute.class
+// evaluateQuery returns a result without a class unless the values have the type of target.
+func (p *prober) evaluateQuery(query string, target *attribute) queryResult {
+	result, isKnown := p.queryResults[query]
+	if isKnown {
+		return result
+	}
+	result.class = target.class
+	isValid := true
+	failure := p.tryQuery(query, func(rows pgx.Rows) bool {
+		typeOID := rows.FieldDescriptions()[0].DataTypeOID
+		text := rows.RawValues()[0]
+		isValid = typeOID == target.BaseTypeOID || filter.GetClass(typeOID) == result.class
+		if text != nil && isValid {
+			text, isValid = result.class.Canonicalize(text)
+			result.values = append(result.values, string(text))
+		}
+		return isValid
+	})
+	if failure != "" || !isValid {
+		result = queryResult{}
+	}
+	p.queryResults[query] = result
+	return result
 }
 
 // probeSource sets the probe of an access from whose columns joined others take values.
@@ -141,14 +160,18 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual 
 	identity := table.description.Identity
 	rowLimit := min(p.limits.MaxProbeRows, p.remainingBytes/hashBytes)
 	tooManyRows := fmt.Sprintf("it matches more than %d rows", rowLimit)
-	condition, isSource, query := rows.FormatSQL(), "true", p.tryQuery
+	condition := rows.FormatSQL()
+	isSource := "true"
+	query := p.readRows
 	switch {
 	case residual != nil && p.isLivePart != nil:
-		condition, query = condition+" AND "+residual.condition, p.tryOutputQuery
+		condition += " AND " + residual.condition
+		query = p.readRowsInSession
 	case rows.IsAll() && table.EstimatedRowCount > float64(rowLimit):
 		return nil, tooManyRows
 	case residual != nil && len(joined) > 0:
-		isSource, query = residual.condition, p.tryOutputQuery
+		isSource = residual.condition
+		query = p.readRowsInSession
 	}
 	selected := []string{"tableoid"}
 	for _, name := range slices.Concat(identity, columns) {
@@ -166,8 +189,7 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual 
 		}
 	}
 	sql := fmt.Sprintf("SELECT %s, %s FROM %s WHERE %s LIMIT %d", strings.Join(selected, ", "), isSource, table.QualifiedName, condition, rowLimit+1)
-	failure := query(sql, func(current pgx.Rows) bool {
-		values := current.RawValues()
+	failure := query(sql, func(values [][]byte) {
 		for index, text := range values[:len(tuple)] {
 			if tuple[index] = (changefeed.Value{Kind: changefeed.ValueText, Text: text}); text == nil {
 				tuple[index].Kind = changefeed.ValueNull
@@ -182,7 +204,6 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual 
 			collectors[index].addValue(tuple)
 		}
 		result.rowCount++
-		return true
 	})
 	if failure != "" {
 		return nil, failure

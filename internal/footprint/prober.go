@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/changefeed"
@@ -28,6 +29,8 @@ type prober struct {
 	residualCount  int
 	// isLivePart is that of the analysis.
 	isLivePart func(Origin) bool
+	// cursorNames, unless it is nil, lists the remaining cursors in whose snapshots rows are read.
+	cursorNames *[]string
 	// pendingStatements run before the next query. isStarted is true once any has run.
 	pendingStatements []string
 	isStarted         bool
@@ -103,13 +106,49 @@ func (p *prober) tryQuery(sql string, visit func(rows pgx.Rows) bool) (failure s
 	return ""
 }
 
-// tryOutputQuery is tryQuery for a query that is evaluated under the session's own
+// readRows calls visit with the text values of each row. It returns why the query gave no complete result, or "".
+func (p *prober) readRows(sql string, visit func(values [][]byte)) (failure string) {
+	if p.cursorNames != nil {
+		return p.readSnapshotRows(sql, visit)
+	}
+	return p.tryQuery(sql, func(rows pgx.Rows) bool {
+		visit(rows.RawValues())
+		return true
+	})
+}
+
+func (p *prober) readSnapshotRows(sql string, visit func(values [][]byte)) (failure string) {
+	names := *p.cursorNames
+	if len(names) == 0 {
+		return "too many probes have failed"
+	}
+	p.pendingStatements = append(p.pendingStatements, "SELECT "+formatSettings(map[string]string{
+		"pgland.query":          "SELECT pg_catalog.jsonb_agg(pg_catalog.textin(pg_catalog.record_out(probed.*))) FROM (" + sql + ") probed",
+		"pgland.query_argument": "0",
+	}))
+	var records []string
+	failure = p.tryQuery("FETCH "+names[0], func(rows pgx.Rows) bool { return rows.Scan(&records) == nil })
+	if failure != "" {
+		*p.cursorNames = names[1:]
+	}
+	var values [][]byte
+	for _, record := range records {
+		values = values[:0]
+		for fields := pgtype.NewCompositeTextScanner(nil, []byte(record)); fields.Next(); {
+			values = append(values, fields.Bytes())
+		}
+		visit(values)
+	}
+	return failure
+}
+
+// readRowsInSession is readRows for a query that is evaluated under the session's own
 // settings, but whose values must have the text that they have in the change feed.
-func (p *prober) tryOutputQuery(sql string, visit func(rows pgx.Rows) bool) (failure string) {
+func (p *prober) readRowsInSession(sql string, visit func(values [][]byte)) (failure string) {
 	p.pendingStatements = append(p.pendingStatements, "ROLLBACK TO SAVEPOINT pgland_baseline")
 	p.queueLimits()
 	// The subquery reads all rows before it changes the settings and the first one is sent.
-	failure = p.tryQuery("WITH probed AS MATERIALIZED ("+sql+") SELECT * FROM probed WHERE (SELECT pg_catalog.num_nulls("+
+	failure = p.readRows("WITH probed AS MATERIALIZED ("+sql+") SELECT * FROM probed WHERE (SELECT pg_catalog.num_nulls("+
 		formatSettings(changefeed.GetOutputSettings())+") FROM (SELECT pg_catalog.count(*) FROM probed) total WHERE total.count >= 0) = 0", visit)
 	p.queueSettings(changefeed.GetOutputSettings())
 	return failure

@@ -59,7 +59,15 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		if !isLimited {
 			recordSoleTable(sole, query.WhereClause, env)
 		}
+		if query == env.statement { // An outer query's conditions can be evaluated before the lock.
+			recordRowLocks(query, env.scope)
+		}
 		output = a.analyzeTargets(query.TargetList, outputEnv)
+		if len(query.LockingClause) > 0 {
+			for _, item := range env.scope.relations {
+				a.recordRechecks(item.base, query)
+			}
+		}
 		output.base = sole
 		recordRowLimit(query, output, env.scope)
 	}
@@ -77,6 +85,20 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		a.readExpression(clause, env)
 	}
 	return output, env
+}
+
+// recordRowLocks notes that query locks all the rows that it selects from its one table.
+func recordRowLocks(query *pg.SelectStmt, level *scope) {
+	sole := getSoleRelation(level, query.FromClause)
+	if sole == nil || !level.relations[0].isTable || len(query.LockingClause) != 1 || len(query.SortClause) > 0 || query.LimitCount != nil {
+		return
+	}
+	clause := query.LockingClause[0].GetLockingClause()
+	if clause.Strength != pg.LockClauseStrength_LCS_FORKEYSHARE && clause.WaitPolicy != pg.LockWaitPolicy_LockWaitSkip {
+		sole.isPlainTarget = true
+		sole.isUnwritten = true
+		sole.selectingColumns = sole.columns
+	}
 }
 
 // getSoleRelation returns the table behind a FROM clause that is one table or simple view.

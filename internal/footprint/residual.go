@@ -68,10 +68,19 @@ func newResidual(table *tableDefinition, conditions []rowCondition) *Residual {
 // recordInexactCondition records a conjunct that the target's terms only approximate.
 func (t translator) recordInexactCondition(condition *pg.Node) {
 	t.target.hasInexactCondition = true
-	if !t.isRowCondition(condition) {
-		t.target.hasOtherCondition = true
-		t.target.callsFunctions = t.target.callsFunctions || syntax.Contains(condition, t.isUserCall)
+	residual := t.buildRowCondition(condition)
+	if residual != nil {
+		t.target.residuals = append(t.target.residuals, *residual)
 		return
+	}
+	t.target.hasOtherCondition = true
+	t.target.callsFunctions = t.target.callsFunctions || syntax.Contains(condition, t.isUserCall)
+}
+
+// buildRowCondition returns nil unless condition depends on the target's row alone.
+func (t translator) buildRowCondition(condition *pg.Node) *rowCondition {
+	if !t.isRowCondition(condition) {
+		return nil
 	}
 	var residual rowCondition
 	condition = proto.CloneOf(condition)
@@ -82,17 +91,17 @@ func (t translator) recordInexactCondition(condition *pg.Node) {
 		}
 		return true
 	})
-	if residual.sql = formatExpression(condition); residual.sql == "" || len(residual.columns) == 0 {
-		t.target.hasOtherCondition = true
-		return
+	residual.sql = formatExpression(condition)
+	if residual.sql == "" || len(residual.columns) == 0 {
+		return nil
 	}
-	t.target.residuals = append(t.target.residuals, residual)
+	return &residual
 }
 
 // isRowCondition reports whether condition has the same result, throughout the
 // transaction, for the same values of the target's row.
 func (t translator) isRowCondition(condition *pg.Node) bool {
-	return !t.isSummary && !t.hasUnrepeatableOperator && !syntax.Contains(condition, func(node any) bool {
+	return !t.isSummary && !t.forbidsResiduals && !syntax.Contains(condition, func(node any) bool {
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			current := t.resolveAttribute(node)

@@ -11,7 +11,8 @@ package footprint
 //     hold, or the source has a conflict. By induction there is no circularity.
 //  3. If an earlier write of the proposal can change a tested column, the test is
 //     widened by the rows of the earlier writes, because those rows can match
-//     although their previous versions do not.
+//     although their previous versions do not. A live execution has locked those rows,
+//     so it needs them only as the source of a join.
 //  4. A tested column is added to access.columns whenever its test is widened.
 
 import (
@@ -47,6 +48,13 @@ func (r resolver) resolveAccesses() {
 		if len(sources) == 0 && current.kind != accessImage {
 			independent = append(independent, current)
 		}
+	}
+	for _, current := range r.accesses {
+		// Once a live execution has locked a row, it sees that row's final version.
+		if r.IsLivePart != nil && current.locksMatchingRows() {
+			current.columns = intersectNames(current.columns, current.selectingColumns)
+		}
+		current.ignoresOwnWrites = r.IsLivePart != nil && !r.catchesErrors && len(dependents[current]) == 0
 	}
 	for _, current := range independent {
 		r.resolveSource(current, dependents[current])
@@ -135,9 +143,9 @@ func (r resolver) newValueResolver(reader *access, hasFailed *bool) valueResolve
 		source := comparison.source
 		switch {
 		case r.prober == nil:
-		case comparison.query != "":
-			values, ok = r.prober.getQueryValues(comparison)
-			ok = ok && r.hasSessionSettings(reader)
+		case comparison.result != nil:
+			*hasFailed = *hasFailed || comparison.result.isWider
+			return comparison.result.values, true
 		case source != nil && source.access.probe != nil && r.isStableSource(comparison, reader):
 			values, ok = source.access.probe.sourceValues[source.attribute.Name]
 		}
@@ -152,8 +160,10 @@ func (r resolver) resolveRows(current *access) {
 	for _, conjunct := range current.conjuncts {
 		isWidened, columns := false, conjunct.listColumns()
 		rows := conjunct.resolve(r.newValueResolver(current, &isWidened))
-		// A constraint check follows the written rows, so it needs no widening.
-		if current.isScanned() && writes.changesAnyColumnBefore(columns, current) {
+		if isWidened && conjunct.residual != nil {
+			current.residuals = append(current.residuals, *conjunct.residual)
+		}
+		if r.testsWrittenColumns(current, columns) {
 			affected, isWidened = append(affected, rows), true
 		} else {
 			stable = append(stable, rows)
@@ -177,6 +187,12 @@ func (r resolver) resolveRows(current *access) {
 	current.isResolved = true
 }
 
+// testsWrittenColumns reports whether invariant 3 applies to a test of columns. A
+// constraint check follows the written rows, so it needs no widening.
+func (r resolver) testsWrittenColumns(current *access, columns []string) bool {
+	return current.isScanned() && !current.ignoresOwnWrites && r.getWriteSet(current.table).changesAnyColumnBefore(columns, current)
+}
+
 // getSourceRows returns the rows of an access to the same table from whose keys or
 // tuple IDs current selects its own. They are known even if there are too many to probe.
 func (r resolver) getSourceRows(current *access) filter.Filter {
@@ -194,7 +210,7 @@ func (r resolver) resolveResidual(current *access) {
 		return
 	}
 	conditions := slices.DeleteFunc(slices.Clone(current.residuals), func(condition rowCondition) bool {
-		return r.getWriteSet(current.table).changesAnyColumnBefore(condition.columns, current)
+		return r.testsWrittenColumns(current, condition.columns)
 	})
 	current.isWidened = current.isWidened || len(conditions) < len(current.residuals)
 	if len(conditions) > 0 && r.hasSessionSettings(current) && !isBoundedByKey(current.rows, current.table) && r.prober.residualCount < maxResiduals {

@@ -62,8 +62,7 @@ func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
 func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg.Node, env environment) {
 	a.hasFunctionSettings = a.hasFunctionSettings || function.ChangesSettings && !function.IsBuiltin
 	a.definesSettings = a.definesSettings || function.DefinesSettings
-	isCompiled := function.Language == "c" || function.Language == "internal"
-	a.callsUnrepeatable = a.callsUnrepeatable || isCompiled && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
+	a.callsUnrepeatable = a.callsUnrepeatable || function.isCompiled() && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
 	switch {
 	case function.body != nil:
 		a.analyzeFunction(function, arguments, env)
@@ -71,7 +70,7 @@ func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg
 		a.analyzeBuiltinCall(function.Name, arguments, env)
 	case function.IsAggregate:
 		a.analyzeAggregate(function, env)
-	case isCompiled && function.Extension != "" && (function.Volatility == "i" || slices.Contains(tableFreeExtensions, function.Extension)):
+	case function.isTableFree():
 	case function.Volatility == "v":
 		env.markOpaque("the function %s is not analyzed", function.Name)
 	default:
@@ -147,15 +146,19 @@ func bindParameters(function *functionDefinition, arguments []*pg.Node, isAllowe
 func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 	text, language := syntax.GetDoBlock(block)
 	if language != "plpgsql" {
+		a.canRunUnknownBlock = true
 		env.markOpaque("a DO block in %s is not analyzed", language)
 		return
 	}
 	body, err := syntax.ParseDoBlock(text)
 	if err != nil {
+		a.canRunUnknownBlock = true
 		env.markOpaque("a DO block is not analyzed: %v", err)
 		return
 	}
-	env.scope, env.isNested = &scope{}, true
+	env.scope = &scope{}
+	env.isNested = true
+	env.isInline = false
 	env.depth++
 	a.analyzeProcedure(body, nil, env)
 }
@@ -166,6 +169,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	if body.HasExceptionHandler {
 		env.site.catchesErrors, a.catchesErrors, a.usesSessionState = true, true, true
 	}
+	a.analyzedBodies[body] = true
 	a.declareVariables(body, parameters, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
@@ -177,6 +181,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 			env.branch += fmt.Sprint(blockNumber, ":", fragment.Branch)
 		}
 		env.isOutput = strings.HasPrefix(fragment.Target, "new.")
+		env.statement = fragment.Node.GetSelectStmt()
 		output := a.analyzeStatement(fragment.Node, env)
 		output.markAll(env)
 		env.scope.assignVariables(fragment, output)

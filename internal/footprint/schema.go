@@ -24,6 +24,7 @@ var (
 	functionsQuery string
 	//go:embed implicit_code.sql
 	implicitCodeQuery string
+	codeObjectsQuery  = `SELECT ARRAY(SELECT oid FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c', 'S'))`
 )
 
 // schema loads, on demand, the definitions that the catalog lacks, and caches
@@ -124,6 +125,8 @@ type tableDefinition struct {
 	Triggers          []*triggerDefinition  `json:"triggers"`
 	UniqueIndexes     []uniqueIndex         `json:"unique_indexes"`
 	Expressions       []string              `json:"expressions"`
+	// Indexes has, by name, the indexes of the table itself.
+	Indexes map[string]indexDefinition `json:"indexes"`
 
 	// expressionTrees has a nil entry for each of Expressions that cannot be parsed.
 	expressionTrees []*pg.Node
@@ -153,6 +156,12 @@ type triggerDefinition struct {
 
 	// statement is nil if the definition cannot be parsed.
 	statement *pg.CreateTrigStmt
+}
+
+type indexDefinition struct {
+	// Columns lists the columns of the key, its expressions and the predicate.
+	Columns   []string `json:"columns"`
+	Predicate string   `json:"predicate"`
 }
 
 type uniqueIndex struct {
@@ -223,6 +232,18 @@ func (s *schema) findFunction(name string, oid uint32) *functionDefinition {
 
 func (s *schema) getImplicitCode() implicitCode {
 	return loadDefinition[implicitCode](s, &implicitCodeQuery, nil, nil)
+}
+
+// listCodeObjects returns the objects that an execution can use without a plan that names them.
+func (s *schema) listCodeObjects() []uint32 {
+	return loadDefinition[[]uint32](s, &codeObjectsQuery, nil, nil)
+}
+
+func (f *functionDefinition) isCompiled() bool { return f.Language == "c" || f.Language == "internal" }
+
+// isTableFree reports whether f is an extension's compiled function that reads no table.
+func (f *functionDefinition) isTableFree() bool {
+	return f.isCompiled() && f.Extension != "" && (f.Volatility == "i" || slices.Contains(tableFreeExtensions, f.Extension))
 }
 
 func (f *functionDefinition) parseBody() {

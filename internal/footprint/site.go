@@ -25,6 +25,9 @@ type site struct {
 	hidesWrites    bool
 	untrackedKinds []UntrackedKind
 	sessionUse     SessionUse
+	// inlinesNestedCode is true if the plan of the site's own statement can have a nested access.
+	inlinesNestedCode bool
+	hasImplicitAccess bool
 	// isReadOnly is true for a function that is not volatile.
 	isReadOnly bool
 	isTrigger  bool
@@ -106,6 +109,7 @@ func (a *analyzer) enterSharedSite(key string, env environment) (shared *sharedS
 	}
 	inner = env.enterDefinition()
 	inner.site, inner.isNested, inner.branch = shared.site, true, key+"/"
+	inner.isInline = false
 	return shared, inner, isNew
 }
 

@@ -41,6 +41,8 @@ func (a *analyzer) openFilteredTarget(name *pg.RangeVar, from []*pg.Node, condit
 	a.applyCondition(condition, env.scope.listColumns(), env)
 	if target.base != nil {
 		target.base.isPlainTarget = true
+		target.base.selectingColumns = target.base.columns
+		a.recordRechecks(target.base, condition)
 	}
 	if len(from) == 0 {
 		recordSoleTable(target.base, condition, env)
@@ -48,10 +50,19 @@ func (a *analyzer) openFilteredTarget(name *pg.RangeVar, from []*pg.Node, condit
 	return target
 }
 
+// recordRechecks handles expressions that PostgreSQL evaluates a second time if a row
+// of target was updated after the statement began. A function would repeat its writes.
+func (a *analyzer) recordRechecks(target *access, expressions any) {
+	if target != nil && a.callsWriter(expressions) {
+		target.readsVersion = true
+	}
+}
+
 // analyzeAssignments analyzes a SET list and returns the columns that can change.
 func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, env environment) []string {
 	update := &write{operation: operationUpdate, target: target.base}
 	env.isOutput = true
+	a.recordRechecks(target.base, assignments)
 	conditionColumns := target.listProvenColumns()
 	for _, node := range assignments {
 		assignment := node.GetResTarget()

@@ -55,6 +55,13 @@ SELECT json_build_object(
         OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND NOT collisdeterministic)
         OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (i.indclass) AND NOT opcdefault))
     FROM pg_index i WHERE i.indrelid IN (TABLE tree) AND (i.indisunique OR i.indisexclusion)),
+  'indexes', (
+    SELECT json_object_agg(c.relname, json_build_object(
+      'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = i.indrelid AND attnum > 0 AND NOT attisdropped
+        AND (attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) OR strpos(concat(i.indexprs, i.indpred), ':varattno 0 ') > 0
+             OR strpos(concat(i.indexprs, i.indpred), format(':varattno %s ', attnum)) > 0)),
+      'predicate', pg_get_expr(i.indpred, i.indrelid)))
+    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid WHERE i.indrelid = $1::oid),
   -- What a write of a row evaluates.
   'expressions', ARRAY(
     SELECT DISTINCT 'ROW(' || pg_get_expr(tree, owner_oid) || ')'

@@ -20,10 +20,16 @@ type term struct {
 	// isExact is true for a comparison that equals the SQL that it stands for.
 	isExact bool
 
+	// residual, if it is set for a conjunct, replaces it if one of its queries fails.
+	residual *rowCondition
+
 	// The values come from one of the following.
 	values []string
-	// query is evaluated by the database.
-	query string
+	// query is evaluated by the database, which gives result.
+	query  string
+	result *queryResult
+	// isClockOffset is true if query adds only constants to the current time.
+	isClockOffset bool
 	// source is a column of another access.
 	source *column
 	// followedInserts lists the inserts into the table of source whose values other terms cover.
@@ -95,6 +101,11 @@ func (t *term) listColumns() (columns []string) {
 	return columns
 }
 
+func (t *term) hasQueries() (isFound bool) {
+	t.visit(func(comparison *term) { isFound = isFound || comparison.query != "" })
+	return isFound
+}
+
 func (t *term) isFullyExact() bool {
 	isExact := true
 	t.visit(func(comparison *term) { isExact = isExact && comparison.isExact })
@@ -110,7 +121,7 @@ func newJoinTerm(target *attribute, source *column) *term {
 		for _, literal := range source.literals {
 			// An intermediate type could round a fraction or trim trailing spaces.
 			values, ok := convertLiteral(literal, target)
-			if !ok || len(values) > 0 && (target.class == filter.ClassNumber && strings.Contains(values[0], ".") || strings.HasSuffix(values[0], " ")) {
+			if !ok || layoutsByClass[target.class] != "" && literal.GetTypeCast() == nil || len(values) > 0 && (target.class.IsOrdered() && strings.Contains(values[0], ".") || strings.HasSuffix(values[0], " ")) {
 				return &term{}
 			}
 			result.values = append(result.values, values...)

@@ -1,6 +1,7 @@
 package footprint
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -51,6 +52,34 @@ func (f *Footprint) QueueCatalogLocks(batch *pgx.Batch, secret string) {
 	if len(names) > 0 {
 		batch.Queue(`SELECT pgland.lock_catalogs($1, $2)`, secret, names)
 	}
+}
+
+// catalogLocksQuery returns the catalogs that the session has locked to read a large
+// object, and those that it has locked against writers.
+const catalogLocksQuery = `
+	SELECT relname, pg_catalog.bool_or(mode <> 'RowExclusiveLock') FROM pg_catalog.pg_locks JOIN pg_catalog.pg_class ON oid = relation
+	WHERE pid = pg_catalog.pg_backend_pid() AND relation < 16384 AND mode IN ('RowExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock') GROUP BY 1`
+
+// addHiddenUntrackedReads adds kinds, and large objects if the session has opened one. In
+// a live execution, they are locked only if the rehearsal has found them too.
+func (a *Analysis) addHiddenUntrackedReads(ctx context.Context, session Session, result *Footprint, kinds []UntrackedKind) error {
+	var name string
+	var excludesWriters bool
+	isLocked := map[string]bool{}
+	rows, _ := session.Query(ctx, catalogLocksQuery)
+	_, err := pgx.ForEachRow(rows, []any{&name, &excludesWriters}, func() error {
+		isLocked[name] = excludesWriters
+		if name == "pg_largeobject" {
+			kinds = append(kinds, UntrackedLargeObjects)
+		}
+		return nil
+	})
+	for _, kind := range kinds {
+		names := catalogsByKind[kind]
+		read := UntrackedRead{Origins: a.opaqueOrigins, Kind: kind, IsLocked: names != nil && (a.IsLivePart == nil || isLocked[names[0]])}
+		result.UntrackedReads = append(slices.Clip(result.UntrackedReads), read)
+	}
+	return err
 }
 
 // classifySystemRelation returns "" for a relation that only DDL changes, and for statistics.

@@ -37,12 +37,8 @@ func (a *analyzer) listUseGroups() []UseGroup {
 		result.groups[index].add(current.sessionUse)
 	}
 	for _, current := range a.accesses {
-		columns := addNames(current.columns, current.getCondition().listColumns()...)
-		if current.readsVersion {
-			columns = current.table.ListColumnNames()
-		}
 		if current.kind != accessNone {
-			result.addUse(current, TableUse{Kind: current.getUseKind(), IsOwn: current.isOwn(), Columns: columns}, current.getLiteralFilter())
+			result.addUse(current, TableUse{Kind: current.getUseKind(), IsOwn: current.isOwn(), Columns: current.listUsedColumns()}, current.getLiteralFilter())
 		}
 	}
 	kinds := map[operation]UseKind{operationInsert: UseInsert, operationUpdate: UseUpdate, operationDelete: UseDelete}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/changefeed"
+	"github.com/pgland/pgland/internal/footprint"
 )
 
 const (
@@ -64,7 +65,10 @@ func (w *Watch) SealInSession(ctx context.Context, querier catalog.Querier) (Res
 	w.index.mutex.Lock()
 	reads, versions := slices.Clone(w.reads), make([][]byte, len(w.reads))
 	for index, read := range reads {
-		versions[index], read.candidates.data = read.candidates.data, nil
+		if read.Method != footprint.MethodPredicted { // Its candidates count as conflicts, so the observed reads decide.
+			versions[index] = read.candidates.data
+			read.candidates.data = nil
+		}
 	}
 	result, err := w.getOpenResult(gapCause)
 	w.index.mutex.Unlock()

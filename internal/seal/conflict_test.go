@@ -68,6 +68,22 @@ var conflictCases = map[string]struct {
 		"SET LOCAL timezone = 'Asia/Tokyo'; DELETE FROM accounts WHERE expires_at = '2020-01-01 09:00'",
 		"UPDATE accounts SET balance = 1", "UPDATE accounts SET expires_at = '2020-01-01 00:00+00' WHERE id = 3",
 	},
+	"timestamp compared with the time": {
+		"DELETE FROM visits WHERE at < now() - interval '1 day'",
+		"INSERT INTO visits VALUES (2, now() - interval '22 hours')", "INSERT INTO visits VALUES (3, now() - interval '25 hours')",
+	},
+	"date compared with the time": {
+		"DELETE FROM visits WHERE day < now() - interval '7 days'",
+		"INSERT INTO visits VALUES (2, NULL, current_date - 4)", "INSERT INTO visits VALUES (3, NULL, now() - interval '7 days 1 hour')",
+	},
+	"unnested literals": {
+		"DELETE FROM ledger WHERE account_id IN (SELECT id FROM unnest('{3, 4}'::int[]) listed (id))",
+		"INSERT INTO ledger (account_id, amount) VALUES (5, 1)", "INSERT INTO ledger (account_id, amount) VALUES (3, 1)",
+	},
+	"excluded literals": {
+		"UPDATE ledger SET amount = amount + 1 WHERE NOT account_id = ANY ('{4,5}')",
+		"INSERT INTO ledger (account_id, amount) VALUES (5, 1)", "INSERT INTO ledger (account_id, amount) VALUES (3, 1)",
+	},
 	"array literal": {
 		"UPDATE accounts SET balance = balance * 2 WHERE id = ANY ('{1, 2}')",
 		"UPDATE accounts SET balance = 1 WHERE id > 2", "UPDATE accounts SET balance = 1 WHERE id = 2",

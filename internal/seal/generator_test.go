@@ -3,6 +3,8 @@ package seal_test
 import (
 	"fmt"
 	"strings"
+
+	"github.com/pgland/pgland/internal/footprint"
 )
 
 // generator produces SQL for testdata/oracle.sql.
@@ -148,6 +150,11 @@ func (g *generator) generateQuery() string {
 		"WITH c AS (SELECT * FROM {table} WHERE {condition}) SELECT x.id, y.b FROM c x JOIN c y ON y.id = x.a WHERE {condition:x}",
 		"SELECT x.id, y.a FROM {table} x LEFT JOIN LATERAL (SELECT x.a, b FROM {other} WHERE id = x.b) y ON y.a = {small} WHERE {condition:x}",
 		"SELECT a FROM {table} WHERE {condition} EXCEPT SELECT b FROM {other} WHERE {condition}",
+		"SELECT y.id, y.b FROM (SELECT a FROM {table} WHERE {key} UNION ALL SELECT id FROM {other} WHERE {range}) x JOIN {other} y ON y.id = x.a",
+		"SELECT array_agg(id) FROM (SELECT * FROM {table} WHERE {range} ORDER BY a, id) x",
+		"SELECT a, s, count(*) FROM {table} WHERE {condition} GROUP BY ROLLUP (a, s)",
+		"SELECT id, (SELECT max(v) FROM (VALUES (x.a), (x.b)) t (v)) FROM {table} x WHERE {key:x}",
+		"SELECT id FROM {table} x WHERE s = 'ab' AND b {compare} {small}",
 		"SELECT id, b FROM pgland_new.{table}",
 		"SELECT o.id, n.s FROM pgland_old.{table} o JOIN pgland_new.{table} n USING (id) WHERE {condition:o}",
 		"SELECT n.id, y.b FROM pgland_new.{table} n JOIN {other} y ON y.id = n.a",
@@ -190,13 +197,26 @@ func (g *generator) generateStatement() string {
 		"DO $$ DECLARE k int := {id}; v int; BEGIN SELECT max(a) INTO v FROM {table} WHERE id = k; "+
 			"IF v > 3 THEN UPDATE {other} SET {assignment} WHERE id = v; END IF; END $$",
 		"DO $$ BEGIN FOR i IN 1..3 LOOP UPDATE {table} SET a = a + 1, b = b + length(s || 'x') WHERE a IN ({small}, {small}) AND s <> ''; END LOOP; END $$",
+		"DO $$ DECLARE v int; BEGIN FOR i IN 1..4 LOOP UPDATE {table} SET {assignment} WHERE id = i + {small} AND {condition}; "+
+			"SELECT a INTO v FROM by_integer WHERE id = i * 2 FOR UPDATE; DELETE FROM {other} WHERE a = v AND b > i; END LOOP; END $$",
+		"DO $$ BEGIN FOR i IN 1..3 LOOP UPDATE {table} x SET b = x.b + 1 WHERE id IN (SELECT a FROM {source} WHERE id BETWEEN i * 5 AND i * 5 + 2); END LOOP; END $$",
+		"SELECT add_to_b(a, 1) FROM {other} WHERE {condition}",
+		"UPDATE {table} x SET {assignment:x} FROM unnest(ARRAY[{small}, 1{small}]) listed WHERE x.id = listed",
 		"DO $$ BEGIN EXECUTE 'UPDATE {table} SET b = b * 2 WHERE id = ' || {id}; END $$",
 		"CREATE TEMP TABLE picked ON COMMIT DROP AS SELECT a FROM {other} WHERE {condition}; DELETE FROM {table} WHERE id IN (TABLE picked); DROP TABLE picked",
 	)
 }
 
-func (g *generator) generateProposal() string {
+func (g *generator) generateProposal(method footprint.Method) string {
 	var source strings.Builder
+	if method == footprint.MethodObserved {
+		for range g.drawIndex(4) {
+			source.WriteString("SET LOCAL enable_" + g.choose("seqscan", "seqscan", "indexscan", "bitmapscan", "hashjoin", "nestloop", "sort", "hashagg") + " = off;\n")
+		}
+		if g.drawIndex(3) > 0 { // Only a trace can describe what follows hidden SQL.
+			source.WriteString(hideSQL(g.generateStatement()) + ";\n")
+		}
+	}
 	for range 1 + g.drawIndex(3) {
 		source.WriteString(g.generateStatement() + ";\n")
 	}

@@ -3,6 +3,7 @@ package seal_test
 import (
 	"encoding/json"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -68,6 +69,10 @@ type fixture struct {
 	tables              *catalog.Catalog
 	// preliminary is the footprint from the start of the latest rehearsal.
 	preliminary *footprint.Footprint
+	latest      *footprint.Footprint
+	// method is MethodObserved if executions are traced. tracedCount counts the complete traces.
+	method      footprint.Method
+	tracedCount int
 }
 
 func newFixture(t testing.TB, schemaSQL string) *fixture {
@@ -117,7 +122,7 @@ func (f *fixture) getBranchPoint(t require.TestingT) seal.Since {
 }
 
 // execute runs source and rolls it back. The error is that of the proposal's SQL.
-func (f *fixture) execute(t require.TestingT, source string, beforeChange func(*proposal.File)) (execution.Outcome, error) {
+func (f *fixture) execute(t require.TestingT, source string, beforeChange func(*proposal.File, *execution.Transaction) (afterChange func())) (execution.Outcome, error) {
 	ctx := f.t.Context()
 	file, err := proposal.Parse([]byte(source))
 	require.NoError(t, err, source)
@@ -128,32 +133,51 @@ func (f *fixture) execute(t require.TestingT, source string, beforeChange func(*
 		RecordsAccesses: beforeChange != nil, RecordsRows: true, ValidateEffect: func(model.Effect) error { return nil },
 	})
 	require.NoError(t, err)
+	afterChange := func() {}
 	if beforeChange != nil {
-		beforeChange(file)
+		afterChange = beforeChange(file, transaction)
 	}
 	batch := &pgx.Batch{}
 	transaction.QueueSteps(batch, program.ListSteps())
 	err = transaction.Send(ctx, batch)
+	if err == nil {
+		afterChange()
+	}
 	return transaction.GetOutcome(), err
 }
 
 // rehearse returns the footprint as it is after storage in JSON.
 func (f *fixture) rehearse(t require.TestingT, source string, maxProbeRows int) (*footprint.Footprint, execution.Outcome, error) {
-	var analysis *footprint.Analysis
-	outcome, err := f.execute(t, source, func(file *proposal.File) {
-		var err error
-		analysis, err = footprint.Analyze(f.t.Context(), f.session.GetConnection(), file, f.tables)
+	var stored footprint.Footprint
+	outcome, err := f.execute(t, source, func(file *proposal.File, transaction *execution.Transaction) func() {
+		analysis, err := footprint.Analyze(f.t.Context(), f.session.GetConnection(), file, f.tables)
 		require.NoError(t, err, source)
 		analysis.Limits = footprint.Limits{MaxProbeRows: maxProbeRows, ProbeTimeout: time.Hour, TotalTimeout: time.Hour}
 		require.NoError(t, analysis.RecordBaseline(f.t.Context(), f.session.GetConnection()), source)
 		f.preliminary = analysis.Complete(nil, nil)
+		if f.method == footprint.MethodObserved {
+			require.NoError(t, transaction.StartTrace(f.t.Context(), analysis))
+		}
+		return func() {
+			require.NoError(t, json.Unmarshal([]byte(formatJSON(t, f.finishFootprint(t, transaction, analysis))), &stored))
+		}
 	})
-	if err != nil {
-		return nil, outcome, err
+	return &stored, outcome, err
+}
+
+// finishFootprint lets the observed reads decide alone, if there are any.
+func (f *fixture) finishFootprint(t require.TestingT, transaction *execution.Transaction, analysis *footprint.Analysis) *footprint.Footprint {
+	result, err := transaction.FinishFootprint(f.t.Context(), analysis)
+	require.NoError(t, err)
+	if result.IsTraced() {
+		f.tracedCount++
 	}
-	var stored footprint.Footprint
-	require.NoError(t, json.Unmarshal([]byte(formatJSON(t, analysis.Complete(outcome.AccessedTables, outcome.Writes))), &stored))
-	return &stored, outcome, nil
+	result.Reads = slices.DeleteFunc(result.Reads, func(read footprint.Read) bool { return read.Method == footprint.MethodPredicted })
+	for index := range result.Reads {
+		result.Reads[index].Method = ""
+	}
+	f.latest = result
+	return result
 }
 
 func (f *fixture) requireFootprint(source string) *footprint.Footprint {

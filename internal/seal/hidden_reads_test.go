@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 )
 
 // In hiddenReadSchema, prices references rates, so that an access to rates is expected in any update of prices.
@@ -107,15 +106,9 @@ func TestLiveSealFindsHiddenReads(t *testing.T) {
 	t.Parallel()
 	for name, current := range hiddenReadCases {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFixture(t, hiddenReadSchema+current.schemaSQL)
-			_, conflicts, err := f.sealLive(t, current.source, defaultProbeRows, func(moment int) {
-				if moment == beforeSeal {
-					f.Exec(t, current.write)
-				}
+			runForEachMethod(t, hiddenReadSchema+current.schemaSQL, func(t *testing.T, f *fixture) {
+				assert.NotEmpty(t, f.sealAfterWrite(t, current.source, current.write, beforeSeal))
 			})
-			require.NoError(t, err)
-			assert.NotEmpty(t, conflicts)
 		})
 	}
 }

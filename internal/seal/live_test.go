@@ -43,6 +43,9 @@ func (f *fixture) sealLive(t require.TestingT, source string, maxProbeRows int, 
 	analysis.Limits = footprint.Limits{MaxProbeRows: maxProbeRows, ProbeTimeout: time.Hour, TotalTimeout: time.Hour}
 	analysis.IsLivePart = func(footprint.Origin) bool { return true }
 	require.NoError(t, analysis.RecordBaseline(ctx, connection), source)
+	if f.method == footprint.MethodObserved {
+		require.NoError(t, transaction.StartTrace(ctx, analysis))
+	}
 	preliminary := f.index.Watch(analysis.Complete(nil, nil).WithoutLockedReads(), since)
 	defer preliminary.Close()
 	commitWrites(beforeChange)
@@ -52,7 +55,7 @@ func (f *fixture) sealLive(t require.TestingT, source string, maxProbeRows int, 
 		return execution.Outcome{}, nil, err
 	}
 	outcome := transaction.GetOutcome()
-	watch := f.index.ContinueWatch(preliminary, analysis.Complete(outcome.AccessedTables, outcome.Writes).WithoutLockedReads(), since)
+	watch := f.index.ContinueWatch(preliminary, f.finishFootprint(t, transaction, analysis).WithoutLockedReads(), since)
 	defer watch.Close()
 	commitWrites(beforeSeal)
 	result, err := watch.SealInSession(ctx, connection)
@@ -62,13 +65,15 @@ func (f *fixture) sealLive(t require.TestingT, source string, maxProbeRows int, 
 
 // If the seal passes, the execution must equal one that runs after all the commits.
 func TestLiveSealMissesNoConflict(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, oracleSchema)
+	runForEachMethod(t, oracleSchema, checkLiveSeals)
+}
+
+func checkLiveSeals(t *testing.T, f *fixture) {
 	f.commit(t, "SET synchronous_commit = off; SET lock_timeout = '5ms'")
 	var counts trialCounts
 	rapid.Check(t, func(t *rapid.T) {
 		g, maxProbeRows := drawGenerator(t)
-		source := g.generateProposal()
+		source := g.generateProposal(f.method)
 		f.commit(t, "SET LOCAL lock_timeout = 0; CALL reset_tables()")
 		for range 5 {
 			var history []string
@@ -86,13 +91,14 @@ func TestLiveSealMissesNoConflict(t *testing.T) {
 			}
 			if actual, expected := f.describeOutcome(outcome, nil), f.describeOutcome(f.execute(t, source, nil)); !isSameOutcome(actual, expected) {
 				counts.conflicting++
-				require.NotEmpty(t, conflicts, "%s\n%s\nexecuted: %q\nserial: %q", source, strings.Join(history, "\n"), actual, expected)
+				require.NotEmpty(t, conflicts, "%s\n%s\nexecuted: %q\nserial: %q\n%s", source, strings.Join(history, "\n"), actual, expected, formatJSON(t, f.latest.Reads))
 			} else if counts.independent++; len(conflicts) > 0 {
 				counts.falseConflicts++
 			}
 		}
 	})
 	t.Log(counts)
+	f.requireTraces(t)
 	require.Greater(t, counts.conflicting, 5, "too few conflicts to prove anything")
 }
 

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/model"
 )
 
@@ -180,15 +181,25 @@ func drawGenerator(t *rapid.T) (g *generator, maxProbeRows int) {
 }
 
 func TestSealMissesNoConflict(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, oracleSchema)
+	runForEachMethod(t, oracleSchema, checkRehearsalSeals)
+}
+
+func (f *fixture) requireTraces(t *testing.T) {
+	t.Log(f.tracedCount, "complete traces")
+	if f.method == footprint.MethodObserved {
+		require.Greater(t, f.tracedCount, 20, "too few traces to prove anything")
+	}
+}
+
+func checkRehearsalSeals(t *testing.T, f *fixture) {
 	f.commit(t, "SET synchronous_commit = off")
 	var counts trialCounts
 	rapid.Check(t, func(t *rapid.T) {
 		g, maxProbeRows := drawGenerator(t)
-		f.runTrial(t, g, g.generateProposal(), maxProbeRows, &counts)
+		f.runTrial(t, g, g.generateProposal(f.method), maxProbeRows, &counts)
 	})
 	t.Log(counts)
+	f.requireTraces(t)
 	require.Greater(t, counts.conflicting, 10, "too few conflicts to prove anything")
 }
 

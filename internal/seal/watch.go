@@ -26,21 +26,14 @@ type Result struct {
 	// ConflictRate estimates the conflicting transactions per second. A single
 	// one is no evidence of a rate, so it yields 0.
 	ConflictRate float64
-	// Origins has that rate for each part of the file that is known to have a conflict.
+	// Origins has that rate for each part of the file with a conflict that a landing's
+	// own locks and residuals would not prevent.
 	Origins map[footprint.Origin]float64
+	// UntracedConflictRate is the rate that a landing would have in addition without a trace.
+	UntracedConflictRate float64
 	// IsGap is true if some commits are unknown, because the feed was interrupted
 	// or does not cover a table. Conflicts is then not empty.
 	IsGap bool
-}
-
-func (r *Result) addRate(origins []footprint.Origin, rate float64) {
-	r.ConflictRate = max(r.ConflictRate, rate)
-	if r.Origins == nil {
-		r.Origins = map[footprint.Origin]float64{}
-	}
-	for _, origin := range origins {
-		r.Origins[origin] = max(r.Origins[origin], rate)
-	}
 }
 
 // Watch tests one footprint against every commit since one state.
@@ -246,32 +239,71 @@ func (w *Watch) buildResult(gapCause string, now time.Time) Result {
 		result.IsGap = true
 		result.Conflicts = append(result.Conflicts, model.Conflict{Cause: fmt.Sprintf("the proposal reads %s, which the change feed does not cover", read.Kind)})
 	}
+	w.addReadConflicts(&result, now)
+	return result
+}
+
+func (w *Watch) addReadConflicts(result *Result, now time.Time) {
+	hasPredictedConflict := false
+	for _, read := range w.reads {
+		if !read.table.IsCovered && !read.Filter.IsNone() {
+			read.tally.causes |= causeUncovered
+		}
+		hasPredictedConflict = hasPredictedConflict || read.Method == footprint.MethodPredicted && read.getCauses() != 0
+	}
 	var tables []string
 	tallies := map[string]*tally{}
 	for _, read := range w.reads {
-		if !read.table.IsCovered && !read.Filter.IsNone() {
-			result.IsGap = true
-			read.tally.causes |= causeUncovered
-		}
-		if len(read.candidates.data) > 0 { // Only SealInSession can clear them.
-			read.tally.causes |= causeUnknownUpdate
-		}
-		if read.tally.causes == 0 {
+		if read.getCauses() == 0 || read.Method == footprint.MethodObserved && !hasPredictedConflict {
 			continue
 		}
-		result.addRate(read.Origins, read.tally.getRate(w.since.Time, now))
+		result.addRate(read.Read, read.tally.getRate(w.since.Time, now))
+		if read.Method == footprint.MethodPredicted {
+			continue
+		}
+		result.IsGap = result.IsGap || !read.table.IsCovered
 		if tallies[read.table.Name] == nil {
-			tables, tallies[read.table.Name] = append(tables, read.table.Name), &tally{}
+			tables = append(tables, read.table.Name)
+			tallies[read.table.Name] = &tally{}
 		}
 		total := tallies[read.table.Name]
 		changeCount := max(total.changeCount, read.tally.changeCount) // One change can conflict with several reads.
 		total.merge(&read.tally)
-		total.changeCount, total.fallbackReason = changeCount, cmp.Or(total.fallbackReason, read.FallbackReason)
+		total.causes |= read.getCauses()
+		total.changeCount = changeCount
+		total.fallbackReason = cmp.Or(total.fallbackReason, read.FallbackReason)
 	}
 	for _, name := range tables {
 		result.Conflicts = append(result.Conflicts, tallies[name].describe(name))
 	}
-	return result
+}
+
+// getCauses counts the candidates as conflicts. Only SealInSession can clear them.
+func (r *watchedRead) getCauses() cause {
+	if len(r.candidates.data) > 0 {
+		return r.tally.causes | causeUnknownUpdate
+	}
+	return r.tally.causes
+}
+
+func (r *Result) addRate(read footprint.Read, rate float64) {
+	affectsLanding := !read.IsLocked && !read.IsNarrowerWhenLive
+	if read.Method == footprint.MethodPredicted {
+		if affectsLanding {
+			r.UntracedConflictRate = max(r.UntracedConflictRate, rate)
+		}
+		return
+	}
+	r.ConflictRate = max(r.ConflictRate, rate)
+	if !affectsLanding {
+		return
+	}
+	if r.Origins == nil {
+		r.Origins = map[footprint.Origin]float64{}
+	}
+	for _, origin := range read.Origins {
+		r.Origins[origin] = max(r.Origins[origin], rate)
+	}
 }
 
 // Close ends the watch and frees its memory. It can be called more than once.

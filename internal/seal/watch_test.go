@@ -31,7 +31,7 @@ func TestConflictNamesTableKeysAndColumns(t *testing.T) {
 	assert.Equal(t, seal.Result{}, f.seal(t, watch))
 
 	f.commit(t, "UPDATE accounts SET balance = 1, status = 'x' WHERE id IN (2, 3)")
-	assert.Equal(t, seal.Result{Origins: map[footprint.Origin]float64{{Part: footprint.PartChange}: 0}, Conflicts: []model.Conflict{{
+	assert.Equal(t, seal.Result{Conflicts: []model.Conflict{{
 		Table: "public.accounts", Columns: []string{"balance"}, Keys: []string{"id=2"}, ChangeCount: 1,
 		Cause: "a value that the proposal uses changed",
 	}}}, f.seal(t, watch))

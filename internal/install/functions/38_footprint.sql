@@ -13,3 +13,56 @@ BEGIN
                    CASE catalog_name WHEN 'pg_largeobject' THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE' END);
   END LOOP;
 END $$;
+
+-- Turns on or off, for the rest of the transaction, the reports that package trace
+-- reads: auto_explain sends the client the plan of every statement, with the values of
+-- its variables. It returns false if the module is not installed.
+CREATE OR REPLACE FUNCTION pgland.set_tracing(secret text, is_enabled boolean) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  setting text[];
+BEGIN
+  PERFORM set_config('auto_explain.log_min_duration', '-1', true);
+  PERFORM pgland.require_secret(secret);
+  IF is_enabled THEN
+    LOAD 'auto_explain';
+    -- A cached plan can hold the result of a function that is declared IMMUTABLE but reads a table.
+    DISCARD PLANS;
+  END IF;
+  FOREACH setting SLICE 1 IN ARRAY ARRAY[
+    ['plan_cache_mode', 'force_custom_plan'], ['max_parallel_workers_per_gather', '0'], ['track_functions', 'all'],
+    -- INFO always reaches the client. The plans hold row values, which must not reach the server's log.
+    ['log_min_messages', 'warning'], ['auto_explain.log_level', 'info'],
+    ['auto_explain.log_format', 'json'], ['auto_explain.log_verbose', 'on'], ['auto_explain.log_nested_statements', 'on'],
+    ['auto_explain.log_analyze', 'on'], ['auto_explain.log_timing', 'off'], ['auto_explain.log_buffers', 'off'],
+    ['auto_explain.log_parameter_max_length', '-1'], ['auto_explain.sample_rate', '1'], ['auto_explain.log_min_duration', '0']]
+  LOOP
+    -- An assignment, unlike PERFORM, starts no statement. NULL restores the default.
+    setting[2] := set_config(setting[1], CASE WHEN is_enabled THEN setting[2] END, true);
+  END LOOP;
+  RETURN true;
+EXCEPTION WHEN undefined_file THEN
+  RETURN false;
+END $$;
+
+-- Returns the session's counters: the scans of each table and its indexes, the rows
+-- written, including those rolled back, the writes that remain, and the open cursors.
+CREATE OR REPLACE FUNCTION pgland.get_trace_counters(secret text, counts_scans boolean) RETURNS json
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  RETURN json_build_object(
+    'cursors', ARRAY(SELECT name || creation_time FROM pg_cursors WHERE name <> ''),
+    'scan_counts', (
+      SELECT json_object_agg(table_oid, total) FROM (
+        SELECT table_oid, sum(scan_count) AS total
+        FROM (SELECT oid, pg_stat_get_xact_numscans(oid) FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence <> 't'
+              UNION ALL SELECT indrelid, pg_stat_get_xact_numscans(indexrelid) FROM pg_index WHERE indrelid >= 16384) scans (table_oid, scan_count)
+        WHERE counts_scans AND scan_count > 0 GROUP BY table_oid) totals),
+    'write_count', (
+      SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid))
+      FROM pg_class WHERE counts_scans AND oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'pgland'::regnamespace),
+    'remaining_write_count', (
+      SELECT sum(coalesce(row_count, 1)) FROM pgland.captured_rows
+      WHERE counts_scans AND transaction_id = pg_current_xact_id()));
+END $$;

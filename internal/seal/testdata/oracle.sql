@@ -20,6 +20,11 @@ CREATE TABLE with_unique (LIKE seed, PRIMARY KEY (id), UNIQUE (code));
 CREATE TABLE parent (LIKE seed, PRIMARY KEY (id));
 CREATE TABLE child (LIKE seed, PRIMARY KEY (id), FOREIGN KEY (a) REFERENCES parent ON DELETE CASCADE ON UPDATE SET NULL);
 CREATE TABLE with_trigger (LIKE seed, PRIMARY KEY (id));
+CREATE INDEX ON by_integer (a, id);
+CREATE INDEX ON by_text (b) WHERE s = 'ab';
+CREATE INDEX ON by_uuid (id) INCLUDE (a);
+CREATE INDEX ON partitioned (a, id);
+CREATE INDEX ON child (a);
 
 CREATE VIEW simple_view AS SELECT * FROM by_integer WHERE b > 1;
 CREATE VIEW joined_view AS

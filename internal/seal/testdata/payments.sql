@@ -62,3 +62,5 @@ BEGIN
   RETURN NULL;
 END $$;
 CREATE TRIGGER copy_row AFTER UPDATE ON vouchers FOR EACH ROW EXECUTE FUNCTION copy_row('history');
+
+CREATE TABLE visits (id int PRIMARY KEY, at timestamp, day date);
