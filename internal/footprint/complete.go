@@ -143,7 +143,8 @@ func (c *completion) addRead(planned *plannedRead) {
 		read.Columns = addNames(read.Columns, read.Filter.ListColumns()...)
 		read.Filter, read.Baseline, read.FallbackReason = filter.All(), nil, "its predicate has too many values"
 	}
-	read.IsNarrowerWhenLive = read.IsNarrowerWhenLive || c.IsLivePart == nil && planned.first.locksMatchingRows() && planned.FallbackReason != ""
+	read.IsNarrowerWhenLive = read.IsNarrowerWhenLive || c.IsLivePart == nil && planned.first.locksMatchingRows() && planned.FallbackReason != "" ||
+		c.IsLivePart == nil && planned.first.table.Coverage == catalog.CoverageKeyless
 	read.Origins = c.reserveOriginBytes(read.Origins)
 	c.addTable(read.Table)
 	c.result.Reads = append(c.result.Reads, read)

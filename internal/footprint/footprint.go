@@ -122,6 +122,10 @@ type Read struct {
 	IsLocked bool `json:"is_locked,omitempty"`
 	// IgnoresInserts is true for a foreign key check, which only needs its rows to remain.
 	IgnoresInserts bool `json:"ignores_inserts,omitempty"`
+	// IgnoresDeletes is true if no delete can matter: the read has no rows, or a live execution has locked them.
+	IgnoresDeletes bool `json:"ignores_deletes,omitempty"`
+	// Tuples can be set in a live execution.
+	Tuples *TupleSet `json:"-"`
 	// Residual, in a live execution, narrows Filter further. Baseline has only its rows.
 	Residual *Residual `json:"-"`
 	// Baseline is nil if the rows were not recorded.

@@ -91,6 +91,10 @@ func (a *analyzer) analyzeImplicitCode() (result site) {
 		result.hidesWrites = result.hidesWrites || summary.writes
 		a.isTimeDependent = a.isTimeDependent || summary.isTimeDependent
 	}
+	if !a.catalog.HasStandardSettings {
+		a.changesSettings = true
+		environment{site: &result}.markUnknownReads("the role has a setting that changes how SQL is parsed, values are printed or triggers fire")
+	}
 	code := a.schema.getImplicitCode()
 	for _, implicit := range code.Functions {
 		function := a.schema.findFunction(implicit.Name, implicit.OID)

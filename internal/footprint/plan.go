@@ -60,6 +60,7 @@ func (a *Analysis) planReads() {
 	}
 	for _, read := range a.reads {
 		read.mergeParts()
+		read.IgnoresDeletes = read.isLockedOnMatch && !read.first.readsVersion || read.first.isEmpty || read.first.kind == accessAbsence && !read.first.site.catchesErrors
 	}
 }
 

@@ -87,6 +87,11 @@ func (a *Analysis) runProbes(p *prober) error {
 	p.queueSettings(changefeed.GetOutputSettings())
 	a.plan(p)
 	p.recordBaselines(a.reads)
+	for _, read := range a.reads {
+		if a.IsLivePart != nil && slices.ContainsFunc(read.Origins, a.IsLivePart) && a.canRecordTuples(read) {
+			p.recordTuples(read)
+		}
+	}
 	if p.finish(); p.err != nil {
 		return fmt.Errorf("record the baseline: %w", p.err)
 	}
@@ -247,6 +252,10 @@ func (p *prober) recordBaselines(reads []*plannedRead) {
 	groups, keys := map[string][]*plannedRead{}, make([][]string, 2)
 	for _, read := range reads {
 		if !read.needsBaseline() || p.isLivePart != nil && (read.IsLocked || !slices.ContainsFunc(read.Origins, p.isLivePart)) {
+			continue
+		}
+		if read.isEmpty && read.first.probe == nil {
+			read.Baseline = &Baseline{}
 			continue
 		}
 		// A slow scan for a few rows would take as long again as a probe.

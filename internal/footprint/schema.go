@@ -24,7 +24,7 @@ var (
 	functionsQuery string
 	//go:embed implicit_code.sql
 	implicitCodeQuery string
-	codeObjectsQuery  = `SELECT ARRAY(SELECT oid FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c', 'S'))`
+	codeObjectsQuery  = `SELECT json_agg(oid::bigint) FROM (SELECT oid FROM pg_proc UNION ALL SELECT oid FROM pg_class WHERE relkind IN ('v', 'c', 'S')) objects WHERE oid >= 16384`
 )
 
 // schema loads, on demand, the definitions that the catalog lacks, and caches
@@ -54,7 +54,7 @@ func loadDefinition[T any](s *schema, query *string, argument any, complete func
 	}
 	definition, err := catalog.LoadOnce(s.catalog, definitionKey{query, argument}, func() (loaded T, err error) {
 		arguments := slices.DeleteFunc([]any{argument}, func(value any) bool { return value == nil })
-		if err = s.querier.QueryRow(s.ctx, *query, arguments...).Scan(&loaded); err == nil && complete != nil {
+		if err = s.querier.QueryRow(s.ctx, "SELECT pgland.escape_text(("+*query+")::text)::json", arguments...).Scan(&loaded); err == nil && complete != nil {
 			err = complete(loaded)
 		}
 		return loaded, err
@@ -293,12 +293,15 @@ func (t *tableDefinition) complete(s *schema, oid uint32) error {
 	return s.err
 }
 
+// kindMaterializedView is covered by the change feed, because a refresh is a schema change of the view.
+const kindMaterializedView catalog.Kind = "m"
+
 func describeTable(tables *catalog.Catalog, oid uint32) Table {
 	table := tables.GetTable(oid)
 	description := Table{Name: table.QualifiedName, RootOID: table.RootOID, IsCovered: true}
 	for index, leaf := range tables.ListLeaves(oid) {
 		description.Leaves = append(description.Leaves, leaf.OID)
-		description.IsCovered = description.IsCovered && leaf.Coverage != catalog.CoverageNone
+		description.IsCovered = description.IsCovered && (leaf.Coverage != catalog.CoverageNone || leaf.Kind == kindMaterializedView)
 		identity := slices.Sorted(slices.Values(leaf.ReplicaIdentity))
 		if index == 0 {
 			description.Identity = identity

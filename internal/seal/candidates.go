@@ -29,6 +29,22 @@ type candidates struct {
 	// data has, for each version, a tuple of the residual's columns in the history's format.
 	data         []byte
 	recentHashes []uint64
+	// hasDeletes is true if unknown rows were deleted, which conflict if they are in the read's Tuples.
+	hasDeletes bool
+}
+
+func (c *candidates) isEmpty() bool { return len(c.data) == 0 && !c.hasDeletes }
+
+func (c *candidates) merge(other candidates) {
+	c.data = append(c.data, other.data...)
+	c.hasDeletes = c.hasDeletes || other.hasDeletes
+}
+
+// removeAll returns the candidates that it removes.
+func (c *candidates) removeAll() candidates {
+	removed := candidates{data: c.data, hasDeletes: c.hasDeletes}
+	*c = candidates{recentHashes: c.recentHashes}
+	return removed
 }
 
 // add returns false if the version cannot be evaluated.
@@ -63,11 +79,15 @@ func (w *Watch) SealInSession(ctx context.Context, querier catalog.Querier) (Res
 	}
 	// The result is that of this moment. Later changes are left for the next seal.
 	w.index.mutex.Lock()
-	reads, versions := slices.Clone(w.reads), make([][]byte, len(w.reads))
+	reads, versions := slices.Clone(w.reads), make([]candidates, len(w.reads))
+	// The candidates of the set that does not decide stay for a later seal.
+	ignoredMethod := footprint.MethodObserved
+	if w.hasPredictedConflict() {
+		ignoredMethod = footprint.MethodPredicted
+	}
 	for index, read := range reads {
-		if read.Method != footprint.MethodPredicted { // Its candidates count as conflicts, so the observed reads decide.
-			versions[index] = read.candidates.data
-			read.candidates.data = nil
+		if read.Method != ignoredMethod {
+			versions[index] = read.candidates.removeAll()
 		}
 	}
 	result, err := w.getOpenResult(gapCause)
@@ -79,8 +99,10 @@ func (w *Watch) SealInSession(ctx context.Context, querier catalog.Querier) (Res
 		}
 		if isMatch || evaluationError != nil {
 			w.index.mutex.Lock()
-			for _, read := range reads { // After a conflict they no longer matter.
-				read.candidates.data = nil
+			for _, read := range reads {
+				if read.Method != ignoredMethod { // After a conflict they no longer matter.
+					read.candidates.removeAll()
+				}
 			}
 			reads[index].tally.countChange(causeAdded, transaction{receivedAt: w.index.getTime()})
 			result = w.buildResult(gapCause, w.index.getTime())
@@ -90,9 +112,12 @@ func (w *Watch) SealInSession(ctx context.Context, querier catalog.Querier) (Res
 	return result, err
 }
 
-func (r *watchedRead) evaluateCandidates(ctx context.Context, querier catalog.Querier, data []byte) (isMatch bool, err error) {
+func (r *watchedRead) evaluateCandidates(ctx context.Context, querier catalog.Querier, pending candidates) (isMatch bool, err error) {
+	if pending.hasDeletes {
+		isMatch, err = r.Tuples.HasLostRows(ctx, querier)
+	}
 	var buffer changefeed.Tuple
-	for reader := (chunkReader{data: data}); len(reader.data) > 0 && !isMatch && err == nil; {
+	for reader := (chunkReader{data: pending.data}); len(reader.data) > 0 && !isMatch && err == nil; {
 		values := make([][]*string, len(r.Residual.Columns))
 		for len(reader.data) > 0 && len(values[0]) < candidateBatchSize {
 			for index, value := range reader.readTuple(&buffer) {

@@ -293,7 +293,7 @@ var conflictCases = map[string]struct {
 		"WITH u AS (UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING *) INSERT INTO history SELECT id, balance FROM u",
 		"UPDATE accounts SET status = 'x'", "UPDATE accounts SET balance = 1 WHERE id = 1",
 	},
-	"schema change": {"INSERT INTO history VALUES (1, 1)", "CREATE TEMP TABLE scratch ()", "ALTER TABLE members ADD age int"},
+	"schema change": {"INSERT INTO history VALUES (1, 1)", "CREATE TEMP TABLE scratch (); ALTER TABLE members ADD age int", "ALTER TABLE history ADD age int"},
 }
 
 func TestConflicts(t *testing.T) {

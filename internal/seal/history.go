@@ -16,6 +16,8 @@ const (
 	maxStoredValueBytes = 512
 	// operationTransaction marks the record that precedes a transaction's changes.
 	operationTransaction changefeed.Operation = 0
+	// deleteOnlyFlag, in a record's operation, is Change.IsDeleteOnly.
+	deleteOnlyFlag changefeed.Operation = 64
 )
 
 // history holds the recent changes in full, and summarizes them as they age.
@@ -73,7 +75,11 @@ func (h *history) appendChange(commit transaction, change *changefeed.Change) {
 	if relationIndex < 0 {
 		relationIndex, current.relations = len(current.relations), append(current.relations, change.Relation)
 	}
-	data = binary.AppendUvarint(append(data, byte(change.Operation)), uint64(change.RelationOID))
+	operation := change.Operation
+	if change.IsDeleteOnly {
+		operation |= deleteOnlyFlag
+	}
+	data = binary.AppendUvarint(append(data, byte(operation)), uint64(change.RelationOID))
 	data = binary.AppendUvarint(data, uint64(relationIndex))
 	current.data = append(binary.AppendUvarint(data, uint64(len(h.buffer))), h.buffer...)
 }
@@ -138,7 +144,7 @@ func (r *chunkReader) readChanges(source chunk, isRelevant func(oid uint32) bool
 			r.data = r.data[length:]
 			continue
 		}
-		r.change = changefeed.Change{Operation: operation, RelationOID: oid, Relation: relation}
+		r.change = changefeed.Change{Operation: operation &^ deleteOnlyFlag, IsDeleteOnly: operation&deleteOnlyFlag != 0, RelationOID: oid, Relation: relation}
 		r.change.Old = r.readTuple(&r.oldBuffer)
 		r.change.New = r.readTuple(&r.newBuffer)
 		visit(commit, &r.change)

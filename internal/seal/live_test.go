@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal"
@@ -106,6 +107,8 @@ func checkLiveSeals(t *testing.T, f *fixture) {
 func TestLiveConflicts(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, paymentsSchema+`;
+		CREATE MATERIALIZED VIEW totals AS SELECT sum(balance) AS total FROM accounts; CREATE UNIQUE INDEX ON totals (total);
+		CREATE MATERIALIZED VIEW kinds AS SELECT kind FROM ledger;
 		CREATE TABLE profiles (id int PRIMARY KEY, settings jsonb, name text COLLATE "C", seen_at timestamptz);
 		ALTER TABLE profiles ALTER settings SET STORAGE EXTERNAL;
 		INSERT INTO profiles SELECT id, jsonb_build_object('plan', id, 'text', repeat('x', 9000)), 'n', '2027-01-01 20:00+00' FROM generate_series(1, 20) id`)
@@ -113,6 +116,7 @@ func TestLiveConflicts(t *testing.T) {
 	require.NoError(t, err)
 	const busyAccounts = "UPDATE accounts SET balance = balance + 1 WHERE id > 10; INSERT INTO accounts (id, email) SELECT max(id) + 1, max(id) + 1 FROM accounts;" +
 		"INSERT INTO ledger (account_id, amount) VALUES (15, 1)"
+	const otherHistory = "INSERT INTO history VALUES (9); DELETE FROM history WHERE account_id = 9"
 	for _, test := range []struct{ source, independent, conflicting string }{
 		{"UPDATE accounts SET credit = 1 WHERE email ILIKE '3@%'", busyAccounts, "UPDATE accounts SET email = '3@other' WHERE id = 20"},
 		{
@@ -130,6 +134,13 @@ func TestLiveConflicts(t *testing.T) {
 			`UPDATE profiles SET name = 'o' WHERE id > 1; INSERT INTO profiles VALUES (30, jsonb_build_object('plan', repeat('y', 900)))`,
 			`INSERT INTO profiles VALUES (31, '{"plan": 1}')`,
 		},
+		{"INSERT INTO members SELECT delta FROM history WHERE account_id = 1", otherHistory, "DELETE FROM history WHERE account_id = 1"},
+		{"DELETE FROM history WHERE account_id = 1", otherHistory, "INSERT INTO history VALUES (2); UPDATE history SET account_id = 1"},
+		{"INSERT INTO members SELECT total FROM totals", busyAccounts + "; REFRESH MATERIALIZED VIEW kinds", "REFRESH MATERIALIZED VIEW CONCURRENTLY totals"},
+		{
+			"DELETE FROM visits WHERE at = timestamptz '2027-01-01 00:00+00'",
+			"INSERT INTO visits VALUES (1, '2027-01-01 00:00')", "INSERT INTO visits VALUES (2, '2027-01-01 09:00')",
+		},
 		{"DELETE FROM profiles WHERE name < 'a'", "UPDATE profiles SET name = 'b'", "UPDATE profiles SET name = 'Z' WHERE id = 5"},
 		{"DELETE FROM profiles WHERE name::int = 1 AND name ~ '^1' AND id > 90", "INSERT INTO profiles VALUES (91, NULL, '2')", "INSERT INTO profiles VALUES (92, NULL, '1')"},
 		{
@@ -138,6 +149,8 @@ func TestLiveConflicts(t *testing.T) {
 		},
 	} {
 		for _, write := range []string{test.independent, test.conflicting} {
+			f.tables, err = catalog.Load(t.Context(), f.session.GetConnection())
+			require.NoError(t, err)
 			_, conflicts, err := f.sealLive(t, test.source, 5, func(moment int) {
 				if moment == beforeSeal {
 					f.commit(t, write)

@@ -150,6 +150,13 @@ func (r *watchedRead) evaluateChange(commit transaction, row *rowChange) {
 	if !r.since.includes(commit) {
 		return
 	}
+	if r.IgnoresDeletes && (row.IsDeleteOnly || row.Operation == changefeed.OperationDelete) {
+		return
+	}
+	if row.IsDeleteOnly && r.Tuples != nil {
+		r.candidates.hasDeletes = true
+		return
+	}
 	found := causeUnknownRows
 	if row.Relation != nil {
 		found = r.findCause(r.getBinding(row), row)

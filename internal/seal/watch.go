@@ -92,7 +92,7 @@ func (x *Index) ContinueWatch(preliminary *Watch, target *footprint.Footprint, s
 	watch.hasSchemaChange, watch.isReplayed = watch.hasSchemaChange || hasSchemaChange, true
 	for index, read := range watch.reads {
 		read.tally.merge(&replayed[index].tally)
-		read.candidates.data = append(read.candidates.data, replayed[index].candidates.data...)
+		read.candidates.merge(replayed[index].candidates)
 		if read.tally.isSaturated() {
 			x.router.removeRead(read)
 		}
@@ -123,10 +123,10 @@ func (x *Index) register(watch *Watch, target *footprint.Footprint, preliminary 
 	earlierReads := preliminary.indexCompleteReads()
 	for index, read := range watch.reads {
 		earlier := earlierReads[read.Number]
-		isSettled := earlier != nil && (earlier.tally.causes == 0 && len(earlier.candidates.data) == 0 || earlier.hasSameRows(read))
+		isSettled := earlier != nil && (earlier.tally.causes == 0 && earlier.candidates.isEmpty() || earlier.hasSameRows(read))
 		if isSettled {
 			read.tally.merge(&earlier.tally)
-			read.candidates.data = slices.Clip(earlier.candidates.data)
+			read.candidates.merge(earlier.candidates)
 		} else if needsSummary && past.summary.mayConflict(read, startLSN) {
 			read.tally.causes |= causeSummary
 		}
@@ -244,13 +244,7 @@ func (w *Watch) buildResult(gapCause string, now time.Time) Result {
 }
 
 func (w *Watch) addReadConflicts(result *Result, now time.Time) {
-	hasPredictedConflict := false
-	for _, read := range w.reads {
-		if !read.table.IsCovered && !read.Filter.IsNone() {
-			read.tally.causes |= causeUncovered
-		}
-		hasPredictedConflict = hasPredictedConflict || read.Method == footprint.MethodPredicted && read.getCauses() != 0
-	}
+	hasPredictedConflict := w.hasPredictedConflict()
 	var tables []string
 	tallies := map[string]*tally{}
 	for _, read := range w.reads {
@@ -278,9 +272,16 @@ func (w *Watch) addReadConflicts(result *Result, now time.Time) {
 	}
 }
 
+func (w *Watch) hasPredictedConflict() bool {
+	return slices.ContainsFunc(w.reads, func(read *watchedRead) bool { return read.Method == footprint.MethodPredicted && read.getCauses() != 0 })
+}
+
 // getCauses counts the candidates as conflicts. Only SealInSession can clear them.
 func (r *watchedRead) getCauses() cause {
-	if len(r.candidates.data) > 0 {
+	if !r.table.IsCovered && !r.Filter.IsNone() {
+		return r.tally.causes | causeUncovered
+	}
+	if !r.candidates.isEmpty() {
 		return r.tally.causes | causeUnknownUpdate
 	}
 	return r.tally.causes
