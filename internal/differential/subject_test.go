@@ -25,7 +25,7 @@ const serverTOML = `
 log_level = "warn"
 scheduler.fence_timeout = "2s"
 scheduler.fence_share = 1.0
-scheduler.contention_timeout = "20s"
+scheduler.contention_timeout = "15s"
 scheduler.shadow.workers = 2
 scheduler.shadow.min_free_gigabytes = 0.1
 `

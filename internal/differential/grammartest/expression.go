@@ -169,7 +169,7 @@ func (g *generator) generateScalarSubquery(f *family, s scope) string {
 		{"", 4, len(inner.key) > 0, func() string {
 			return fmt.Sprintf("SELECT %s FROM %s WHERE %s", g.generateExpression(f, innerScope, 1), inner.sql, g.generateKeyLookup(inner, s))
 		}},
-		{"", 4, len(f.aggregates) > 0, func() string {
+		{"", 4, len(f.aggregates) > 0 && (!g.isRowWise || g.hasFeature("global aggregate")), func() string {
 			return fmt.Sprintf("SELECT %s FROM %s%s", g.generateAggregate(f, innerScope, ""), inner.sql, g.generateCorrelation(s.values, inner, s))
 		}},
 		{"", 1, true, func() string {

@@ -10,7 +10,7 @@ import (
 // shadowObstacles are the features that keep most proposals of a scenario from the plan "shadow".
 var shadowObstacles = []string{
 	"keyless table", "unusual key", "inheritance", "column privileges", "schema without usage", "row security", "reading function",
-	"constraint trigger", "statement trigger", "transition table", "counter trigger", "rule",
+	"constraint trigger", "statement trigger", "transition table", "counter trigger", "rule", "replica identity", "assigned default", "global aggregate", largeObjectRead,
 }
 
 // generator holds the state of one scenario's generation.
@@ -46,7 +46,7 @@ func newGenerator(seed uint64) *generator {
 	g.featurePercent = pickItem(g, []int{25, 40, 60, 85})
 	g.favorsShadow = g.drawPercent(40)
 	for _, name := range shadowObstacles {
-		if g.favorsShadow && g.drawPercent(85) {
+		if g.favorsShadow && g.drawPercent(90) {
 			g.features[name] = false
 		}
 	}

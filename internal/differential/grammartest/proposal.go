@@ -15,7 +15,7 @@ func (g *generator) generateCase() Case {
 	g.usedTables = nil
 	g.writtenTables = nil
 	for range pickItem(g, []int{0, 0, 1, 1, 2, 3}) {
-		if !g.isRowWise || g.drawPercent(40) {
+		if !g.isRowWise || g.drawPercent(25) {
 			g.addStatement()
 		}
 	}
@@ -38,7 +38,7 @@ func (g *generator) generateCase() Case {
 
 func (g *generator) drawScanBudget() int {
 	if g.isRowWise {
-		return g.drawInteger(0, 2)
+		return pickItem(g, []int{0, 0, 0, 1, 1, 2})
 	}
 	return g.drawInteger(1, 4)
 }

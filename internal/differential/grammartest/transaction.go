@@ -39,7 +39,7 @@ func (g *generator) generateTransaction(targets []*table) Transaction {
 		transaction.IsSuperuser = true
 		transaction.Statements = []string{g.generateSchemaChange(t)}
 		return transaction
-	case g.drawFeature("large object write", 8) && transaction.Phase != PhaseInsideFence:
+	case g.drawFeature(largeObjectRead, 12) && transaction.Phase != PhaseInsideFence:
 		// No trigger or lock can delay this write, so only those before the fence have a defined order.
 		transaction.StaysOpen = false
 		transaction.Statements = []string{fmt.Sprintf(`SELECT lo_put(4000, 0, '\x%02x')`, g.drawInteger(0, maxInitialKey))}

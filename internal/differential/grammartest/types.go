@@ -23,6 +23,9 @@ const ServerSetting = "app.region"
 // maxInitialKey is the greatest number from which the keys of the first rows are made.
 const maxInitialKey = 10
 
+// largeObjectRead is a template and, like every stable template, the name of its feature.
+const largeObjectRead = "get_byte(lo_get(4000), 0)"
+
 // family is a set of types whose values can be assigned to and compared with each other.
 //
 // In a template, $NAME stands for an expression of the family NAME, $any for one of
@@ -62,7 +65,7 @@ var (
 		},
 		stable: []string{
 			"NULLIF(current_setting('app.tenant', true), '')::integer", "extract(hour FROM $timestamp)::integer",
-			"get_byte(lo_get(4000), 0)", "current_setting('" + ServerSetting + "', true)::integer",
+			largeObjectRead, "current_setting('" + ServerSetting + "', true)::integer",
 		},
 		aggregates: []string{"count(*)", "count(*)", "sum($integer::integer)", "sum($integer::integer)", "count($any)", "count(DISTINCT $same)", "min($integer)", "max($integer)", "bit_or($integer)"},
 	}
