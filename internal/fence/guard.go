@@ -20,10 +20,11 @@ const (
 
 // Guard is the interface of one guarded transaction. It is not safe for concurrent use.
 type Guard struct {
-	runner     *Runner
-	connection *pgx.Conn
-	watchdog   *watchdog
-	watchKey   int64
+	runner      *Runner
+	connection  *pgx.Conn
+	watchdog    *watchdog
+	watchKey    int64
+	updatesRows bool
 	// timeout bounds a customer's wait.
 	timeout time.Duration
 	// activity says what the transaction is doing, for an error message.
@@ -71,11 +72,18 @@ func (g *Guard) begin(ctx context.Context, transaction Transaction) (startedAt t
 	}
 	if transaction.UpdatesRows {
 		batch.Queue(`SELECT pgland.fill_subtransaction_cache()`)
-		batch.Queue(`SAVEPOINT pgland_writes`)
+		g.queueSavepoint(batch, "pgland_writes")
 	}
 	batch.Queue(`SELECT pg_catalog.to_json(pg_catalog.clock_timestamp())`).QueryRow(func(row pgx.Row) error { return row.Scan(&startedAt) })
 	err = g.connection.SendBatch(ctx, batch).Close()
 	return startedAt, err
+}
+
+func (g *Guard) queueSavepoint(batch *pgx.Batch, name string) {
+	batch.Queue(`SAVEPOINT ` + name)
+	if g.updatesRows {
+		batch.Queue(`SELECT pgland.end_later_subtransaction()`)
+	}
 }
 
 // SetActivity names what the transaction is doing, for error messages.

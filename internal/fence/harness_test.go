@@ -20,6 +20,11 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 
 const secret = "secret"
 
+const schemaSQL = `
+	CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL);
+	CREATE TABLE ledger (account_id int NOT NULL REFERENCES accounts);
+	INSERT INTO accounts SELECT id, 100 FROM generate_series(1, 2000) id`
+
 // fixture is a database with a Runner, and the session of a proposal's role.
 type fixture struct {
 	*installtest.Database
@@ -35,10 +40,10 @@ func newFixture(t testing.TB) *fixture {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}
-	database := installtest.NewDatabase(t, `
-		CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL);
-		CREATE TABLE ledger (account_id int NOT NULL REFERENCES accounts);
-		INSERT INTO accounts SELECT id, 100 FROM generate_series(1, 2000) id`)
+	return newFixtureOn(t, installtest.NewDatabase(t, schemaSQL))
+}
+
+func newFixtureOn(t testing.TB, database *installtest.Database) *fixture {
 	database.Exec(t, `ALTER DATABASE `+database.Name+` SET deadlock_timeout = '1h'`)
 	pool, err := primary.Connect(t.Context(), database.ServiceURL, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)

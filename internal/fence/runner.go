@@ -128,7 +128,7 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 	}
 	defer r.watchdogs.release(watchdog)
 	guard := &Guard{
-		runner: r, connection: transaction.Connection, watchdog: watchdog,
+		runner: r, connection: transaction.Connection, watchdog: watchdog, updatesRows: transaction.UpdatesRows,
 		watchKey: 1 + rand.Int64N(math.MaxInt64), timeout: r.GetTimeout(), activity: "beginning the transaction",
 	}
 	guardedContext, abort := context.WithCancel(ctx)

@@ -29,7 +29,9 @@ func (g *Guard) Try(ctx context.Context, body func(context.Context) error) error
 		return err
 	}
 	defer finish()
-	_, err = g.connection.Exec(ctx, `SAVEPOINT pgland_try`)
+	batch := &pgx.Batch{}
+	g.queueSavepoint(batch, "pgland_try")
+	err = g.connection.SendBatch(ctx, batch).Close()
 	if err != nil {
 		return err
 	}

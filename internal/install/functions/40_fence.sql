@@ -89,3 +89,15 @@ BEGIN
   PERFORM pgland.require_secret(secret);
   LOCK TABLE pgland.gate IN EXCLUSIVE MODE;
 END $$;
+
+-- Follows each savepoint in which rows are updated. Other backends take a transaction ID
+-- to be in progress, whatever the commit log says, until a later one has ended. This
+-- assigns the savepoint's ID, and ends the next.
+CREATE OR REPLACE FUNCTION pgland.end_later_subtransaction() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM FROM pgland.executions WHERE transaction_id = pg_current_xact_id() FOR SHARE;
+  RAISE SQLSTATE 'PL008';
+EXCEPTION WHEN SQLSTATE 'PL008' THEN
+  NULL;
+END $$;
