@@ -75,7 +75,11 @@ func newHarness(t *testing.T, failpoints ...string) *harness {
 
 func newConfiguredHarness(t *testing.T, serverTOML string, failpoints ...string) *harness {
 	t.Helper()
-	options := devclustertest.NewOptions(t)
+	return startHarness(t, devclustertest.NewOptions(t), serverTOML, failpoints...)
+}
+
+func startHarness(t *testing.T, options devcluster.Options, serverTOML string, failpoints ...string) *harness {
+	t.Helper()
 	options.Partitionable = true
 	// One test needs a landing to commit after the standbys are cut off.
 	options.ServerTOML = "scheduler.max_replication_lag = '1h'\n" + serverTOML

@@ -30,6 +30,7 @@ func (t *Transaction) QueueRowLog(batch *pgx.Batch, proposalID string) {
 func (p *Program) EncryptRowLog(cipher *vault.Cipher, writes []RowWrite, isReadable map[uint32]bool) (chunks [][]byte) {
 	var encoder rowlog.Encoder
 	tables := map[uint32]*rowlog.Table{}
+	statementIndex := footprint.InTrigger
 	for index, write := range writes {
 		table := tables[write.Table.OID]
 		if table == nil {
@@ -37,7 +38,12 @@ func (p *Program) EncryptRowLog(cipher *vault.Cipher, writes []RowWrite, isReada
 			table = &rowlog.Table{Name: root.QualifiedName, Columns: write.Table.ListColumnNames(), Key: root.Key, IsReadable: isReadable[root.OID]}
 			tables[write.Table.OID] = table
 		}
-		isFull := encoder.Append(rowlog.Write{Table: table, IsFromTrigger: write.StatementIndex == footprint.InTrigger, Before: write.Before, After: write.After})
+		stored := rowlog.Write{Table: table, IsFromTrigger: write.StatementIndex == footprint.InTrigger, Before: write.Before, After: write.After}
+		if !stored.IsFromTrigger {
+			stored.StartsStatement = write.StatementIndex != statementIndex
+			statementIndex = write.StatementIndex
+		}
+		isFull := encoder.Append(stored)
 		if isFull || index == len(writes)-1 {
 			chunks = append(chunks, cipher.Encrypt(encoder.TakeChunk()))
 		}

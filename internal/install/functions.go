@@ -141,18 +141,18 @@ func dropRemovedObjects(ctx context.Context, connection *pgx.Conn) error {
 	}
 	rows, _ := connection.Query(ctx, `
 		WITH removed AS (SELECT * FROM `+installedObjectsSQL+` WHERE name <> ALL ($1))
-		SELECT unnest(
-		  ARRAY(SELECT format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger WHERE oid IN (
-		    SELECT objid FROM pg_depend JOIN removed ON refobjid = removed.oid
-		    WHERE classid = 'pg_trigger'::regclass AND refclassid = 'pg_proc'::regclass))
-		  || ARRAY(SELECT drop_sql FROM removed))`, names)
-	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		SELECT table_name, statement FROM (
+		  SELECT 1, tgrelid::regclass::text, format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger WHERE oid IN (
+		    SELECT objid FROM pg_depend JOIN removed ON refobjid = removed.oid WHERE classid = 'pg_trigger'::regclass AND refclassid = 'pg_proc'::regclass)
+		  UNION ALL SELECT 2, $2, drop_sql FROM removed) drops (phase, table_name, statement)
+		ORDER BY phase`, names, ownTables)
+	drops, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Table, Statement string }])
 	if err != nil {
 		return fmt.Errorf("list the removed functions: %w", err)
 	}
-	for _, statement := range statements {
-		if err := executeWithLockRetry(ctx, connection, statement); err != nil {
-			return fmt.Errorf("%s: %w", statement, err)
+	for _, drop := range drops {
+		if err := executeWithLockRetry(ctx, connection, drop.Table, drop.Statement); err != nil {
+			return fmt.Errorf("%s: %w", drop.Statement, err)
 		}
 	}
 	return nil

@@ -86,7 +86,7 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 		return Summary{}, err
 	}
 	var summary Summary
-	err = retryLockFailures(ctx, func() error {
+	err = retryLockFailures(ctx, connection, ownTables, func() error {
 		summary = Summary{SchemaVersion: getLatestVersion()}
 		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{BeginQuery: beginInstallationSQL}, func(transaction pgx.Tx) error {
 			return installSchema(ctx, transaction, options, &summary)

@@ -3,13 +3,10 @@ package install
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
@@ -17,9 +14,6 @@ const (
 	// tableLockTimeout bounds the wait of customers who queue behind the lock
 	// request. The commands that follow take about a millisecond.
 	tableLockTimeout = "15ms"
-	// tableRetryTimeout is how long one table may stay locked by other sessions.
-	tableRetryTimeout = 2 * time.Minute
-	minRetryDelay     = 100 * time.Millisecond
 
 	listEnrolledTablesSQL   = `SELECT table_name FROM pgland.enrolment WHERE has_triggers OR publication_name IS NOT NULL`
 	listUnenrolledTablesSQL = `SELECT table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
@@ -45,7 +39,7 @@ func alterTables(ctx context.Context, connection *pgx.Conn, listQuery string, bu
 		return 0, fmt.Errorf("list the tables: %w", err)
 	}
 	for _, table := range tables {
-		if err := executeWithLockRetry(ctx, connection, buildScript(table)); err != nil {
+		if err := executeWithLockRetry(ctx, connection, table, buildScript(table)); err != nil {
 			return 0, fmt.Errorf("alter table %s: %w", table, err)
 		}
 	}
@@ -59,8 +53,8 @@ func alterTables(ctx context.Context, connection *pgx.Conn, listQuery string, bu
 // because a synchronous one holds the locks while it waits for standbys. The
 // short deadlock_timeout makes the script lose every deadlock, and cancels an
 // ordinary autovacuum that is in its way.
-func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, script string) error {
-	err := retryLockFailures(ctx, func() error {
+func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, table, script string) error {
+	err := retryLockFailures(ctx, connection, table, func() error {
 		_, err := connection.Exec(ctx, `SET LOCAL lock_timeout = '`+tableLockTimeout+`'; SET LOCAL deadlock_timeout = '1ms';
 			SET LOCAL synchronous_commit = off; SET LOCAL pgland.is_enrolling = on; `+script)
 		return err
@@ -69,23 +63,6 @@ func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, script stri
 		return nil // The table was dropped meanwhile.
 	}
 	return err
-}
-
-// retryLockFailures repeats attempt after a lock timeout or a deadlock, for up to tableRetryTimeout.
-func retryLockFailures(ctx context.Context, attempt func() error) error {
-	deadline := time.Now().Add(tableRetryTimeout)
-	for {
-		err := attempt()
-		switch code := sqlstate.GetCode(err); {
-		case code != pgerrcode.LockNotAvailable && code != pgerrcode.DeadlockDetected:
-			return err
-		case time.Now().After(deadline):
-			return fmt.Errorf("other sessions held a conflicting lock for %s: end the long transaction or vacuum, and run the command again", tableRetryTimeout)
-		}
-		if err := clock.Sleep(ctx, minRetryDelay+rand.N(minRetryDelay)); err != nil {
-			return err
-		}
-	}
 }
 
 // buildRegclassLiteral returns an expression for the named table that is valid

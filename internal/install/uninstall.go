@@ -51,7 +51,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err := connection.QueryRow(ctx, `SELECT string_agg(quote_ident(nspname), ', ') FROM pg_namespace WHERE nspname ~ '^pgland(_clock|_shadow(_[0-9]+)?)?$'`).Scan(&schemas); err != nil {
 		return err
 	}
-	if err := executeWithLockRetry(ctx, connection, `DROP SCHEMA `+schemas+` CASCADE`); err != nil {
+	if err := executeWithLockRetry(ctx, connection, ownTables, `DROP SCHEMA `+schemas+` CASCADE`); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
 	return dropLogins(ctx, connection)

@@ -1,9 +1,6 @@
 package install_test
 
 import (
-	"compress/gzip"
-	"io"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -33,15 +30,8 @@ const describeSchemaSQL = `
 // newVersion19Database returns a database with the schema that the first release installed.
 func newVersion19Database(t *testing.T) *pgtest.Database {
 	t.Helper()
-	file, err := os.Open("testdata/schema_19.sql.gz")
-	require.NoError(t, err)
-	defer func() { _ = file.Close() }()
-	reader, err := gzip.NewReader(file)
-	require.NoError(t, err)
-	script, err := io.ReadAll(reader)
-	require.NoError(t, err)
 	database := pgtest.NewDatabase(t)
-	database.Exec(t, string(script))
+	database.Exec(t, installtest.ReadVersion19Schema(t))
 	database.Exec(t, `GRANT ALL ON SCHEMA public TO app; GRANT ALL ON DATABASE `+database.Name+` TO app; SET ROLE app; `+schemaSQL)
 	return database
 }

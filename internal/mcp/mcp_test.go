@@ -33,6 +33,9 @@ type output struct {
 	ID, Name, State, URL, Source, Transaction string
 	Truncated                                 bool
 	NextStep                                  string `json:"next_step"`
+	Rows                                      []model.RowWrite
+	Proposals                                 []model.Proposal
+	NextCursor                                string `json:"next_cursor"`
 	Approval                                  *model.Approval
 	Result                                    model.Result
 	Results                                   []struct {
@@ -173,4 +176,27 @@ func TestErrorsAreStructuredAndOutputsBounded(t *testing.T) {
 
 	open := f.call("submit_proposal", arguments{"source": "DELETE FROM accounts WHERE id = 2", "wait_seconds": 600})
 	assert.Equal(t, "cancelled", f.call("cancel_proposal", arguments{"id": open.ID}).Refusal.Reason)
+}
+
+func TestAgentReadsAllRowsAndProposesAnUndo(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	require.NoError(t, approval.SetPolicy(t.Context(), f.Connect(t), approval.Change{IsRequired: new(false)}))
+	id := f.call("submit_proposal", arguments{"source": "UPDATE accounts SET balance = 0, note = repeat('x', id * 5000) WHERE id <= 8"}).ID
+	require.Equal(t, "landed", f.call("land_proposal", arguments{"id": id}).State)
+	page := f.call("list_rows", arguments{"id": id})
+	rows := page.Rows
+	for page.NextCursor != "" {
+		page = f.call("list_rows", arguments{"id": id, "cursor": page.NextCursor})
+		rows = append(rows, page.Rows...)
+	}
+	assert.Len(t, rows, 8)
+	assert.True(t, f.call("list_rows", arguments{"id": id, "key": "8"}).Truncated)
+
+	undo := f.call("undo_proposal", arguments{"id": id})
+	assert.Zero(t, f.getBalance(8))
+	require.Equal(t, "landed", f.call("land_proposal", arguments{"id": undo.ID}).State)
+	assert.EqualValues(t, 100, f.getBalance(8))
+	assert.Len(t, f.call("list_proposals", arguments{"title": "undo"}).Proposals, 1)
+	assert.Equal(t, "forbidden", f.callTool("forget_proposal", arguments{"id": id}, true).Error.Code)
 }

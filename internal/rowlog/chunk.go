@@ -17,6 +17,7 @@ const (
 	flagBefore = 1 << iota
 	flagAfter
 	flagFromTrigger
+	flagStartsStatement
 	tableIndexShift = iota
 )
 
@@ -39,7 +40,7 @@ func (e *Encoder) Append(write Write) (isFull bool) {
 		e.tableIndexes[write.Table] = index
 	}
 	header := index << tableIndexShift
-	for bit, isSet := range []bool{write.Before != nil, write.After != nil, write.IsFromTrigger} {
+	for bit, isSet := range []bool{write.Before != nil, write.After != nil, write.IsFromTrigger, write.StartsStatement} {
 		if isSet {
 			header |= 1 << bit
 		}
@@ -103,7 +104,7 @@ func DecodeChunk(writes []Write, chunk []byte) ([]Write, error) {
 	d := decoder{remainder: chunk}
 	for len(d.remainder) > 0 && d.err == nil {
 		header := d.readNumber()
-		write := Write{Table: tables[header>>tableIndexShift], IsFromTrigger: header&flagFromTrigger != 0}
+		write := Write{Table: tables[header>>tableIndexShift], IsFromTrigger: header&flagFromTrigger != 0, StartsStatement: header&flagStartsStatement != 0}
 		if write.Table == nil {
 			write.Table = &Table{}
 			tables[header>>tableIndexShift] = write.Table

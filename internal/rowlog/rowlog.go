@@ -31,6 +31,8 @@ type Table struct {
 type Write struct {
 	Table         *Table
 	IsFromTrigger bool
+	// StartsStatement is true for the first direct write of a statement of the file.
+	StartsStatement bool
 	// Before and After are in record_out's text, or nil.
 	Before *string
 	After  *string

@@ -23,6 +23,7 @@ func TestChunksKeepEveryWriteAndNoUnreadableValue(t *testing.T) {
 				write := rowlog.Write{
 					Table: rapid.SampledFrom(tables).Draw(t, "table"), IsFromTrigger: rapid.Bool().Draw(t, "isFromTrigger"),
 					Before: rapid.Ptr(rapid.String(), true).Draw(t, "before"), After: rapid.Ptr(rapid.String(), true).Draw(t, "after"),
+					StartsStatement: rapid.Bool().Draw(t, "startsStatement"),
 				}
 				encoder.Append(write)
 				for _, record := range []*string{write.Before, write.After} {

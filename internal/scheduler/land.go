@@ -64,6 +64,9 @@ func (j *landingJob) run(ctx context.Context) error {
 		Lease: j.Lease, Role: j.Role, File: file,
 		AuthorResult: j.first.report.Result, AuthorEvidence: &j.first.evidence, Evidence: &j.newest.evidence,
 	}
+	if j.first.hasOtherFormat {
+		request.AuthorEvidence = &rehearsal.Evidence{BeforeImages: j.first.evidence.BeforeImages, BlindWrites: j.newest.evidence.BlindWrites}
+	}
 	if file.Drift.None {
 		request.VerifyInFence = func(ctx context.Context) error { return requireNoConflict(ctx, j.first) }
 		if err := request.VerifyInFence(ctx); err != nil {

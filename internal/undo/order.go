@@ -197,38 +197,3 @@ func newGroupComparison(nodes []*node) func(a, b group) int {
 			cmp.Compare(a.table.QualifiedName, b.table.QualifiedName))
 	}
 }
-
-// orderStepsByPhase reverts writes through the intermediate values with which the
-// landing avoided a cycle, as in a swap of two unique values. A phase ends before the
-// second write to a row, if either of the two updates a constrained column.
-func orderStepsByPhase(schema *Schema, writes []rowlog.Write) (steps []step, err error) {
-	phases := [][]rowlog.Write{nil}
-	isFromConstrainedUpdate := map[version]bool{}
-	for _, write := range writes {
-		single, err := combineChain(schema, []rowlog.Write{write})
-		if err != nil {
-			return nil, err
-		}
-		isConstrainedUpdate := single.getOperation() == model.OperationUpdate && slices.ContainsFunc(single.columns, single.table.isConstrained)
-		if write.Before != nil {
-			wasConstrainedUpdate, isInPhase := isFromConstrainedUpdate[version{write.Table.Name, *write.Before}]
-			if wasConstrainedUpdate || isInPhase && isConstrainedUpdate {
-				phases = append(phases, nil)
-				clear(isFromConstrainedUpdate)
-			}
-		}
-		if write.After != nil {
-			isFromConstrainedUpdate[version{write.Table.Name, *write.After}] = isConstrainedUpdate
-		}
-		phases[len(phases)-1] = append(phases[len(phases)-1], write)
-	}
-	for _, phase := range slices.Backward(phases) {
-		changes, err := listNetChanges(schema, phase)
-		if err != nil {
-			return nil, err
-		}
-		phaseSteps, _ := orderSteps(changes)
-		steps = append(steps, phaseSteps...)
-	}
-	return steps, nil
-}
