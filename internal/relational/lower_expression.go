@@ -83,6 +83,13 @@ func (t *template) lowerCall(call *pg.FuncCall) expression {
 		if function.isClock() {
 			return newClockValue("timestamptz")
 		}
+		if function.IsBuiltIn && function.Name == "age" && function.Language == "sql" {
+			// PostgreSQL defines age(time) as age(current_date, time).
+			if len(call.Args) == 1 {
+				call.Args = []*pg.Node{t.newParameter(newClockValue("date")), call.Args[0]}
+			}
+			continue
+		}
 		if !t.scope.lowerer.isPure(function) {
 			t.markers = append(t.markers, impureCall(function.Name))
 		}

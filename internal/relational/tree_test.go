@@ -93,7 +93,7 @@ func TestAnalyzeNamesWhatItCannotFollow(t *testing.T) {
 		`SELECT id FROM accounts WHERE ? id`:                                 "function has_entries",
 		`SELECT id FROM accounts WHERE is_used(id)`:                          "function is_used",
 		`SELECT id FROM accounts WHERE is_old(updated_at)`:                   "function is_old",
-		`SELECT id FROM accounts WHERE age(updated_at) > '1 day'`:            "function age",
+		`SELECT id FROM accounts WHERE updated_at > clock_timestamp()`:       "function clock_timestamp",
 		`SELECT id FROM accounts ORDER BY random() LIMIT 1`:                  "function random",
 		`SELECT id FROM (SELECT id, nextval('ledger_id_seq') FROM ledger) l`: "function nextval",
 		`SELECT id FROM accounts TABLESAMPLE SYSTEM (1)`:                     "TABLESAMPLE",

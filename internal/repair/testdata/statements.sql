@@ -19,6 +19,7 @@ SELECT p.id, count(*), avg(k.b) FROM keyless k JOIN plain p ON k.a = p.id GROUP 
 SELECT a, array_agg(b ORDER BY id), count(DISTINCT b), percentile_disc(0.5) WITHIN GROUP (ORDER BY b) FROM plain GROUP BY a;
 SELECT a % 2, sum((SELECT count(*) FROM keyless k WHERE k.a = p.b)) FROM plain p GROUP BY a % 2 ORDER BY 2;
 -- The clock.
+SELECT id, age(created_at::date) FROM typed WHERE age(created_at) > interval '1 day';
 SELECT id FROM typed WHERE created_at < now() - interval '1 day';
 SELECT id FROM typed WHERE created_at::date = current_date OR localtimestamp(0) - created_at > interval '2 days';
 SELECT color, count(*) FILTER (WHERE created_at > now() - interval '2 days') FROM typed GROUP BY color;
