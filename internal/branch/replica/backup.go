@@ -21,9 +21,11 @@ import (
 )
 
 const (
-	// A primary is busy if it writes more than busyBytesPerSecond of WAL during busySampleDuration.
+	// A primary is busy if it writes more than busyBytesPerSecond of WAL in most of
+	// busySampleCount samples. One sample can have the burst of a starting server.
 	busyBytesPerSecond = 2 << 20
 	busySampleDuration = 250 * time.Millisecond
+	busySampleCount    = 5
 	// maxStandbyLagBytes is the lag above which a standby is not used for a base backup.
 	maxStandbyLagBytes = 1 << 30
 	// maxStandbyFailureCount consecutive failures of a standby select the primary.
@@ -84,19 +86,33 @@ func (r *Replica) takeBaseBackup(ctx context.Context, source *source) (*backup, 
 
 // copyPrimary never makes a busy primary checkpoint faster than usual.
 func (r *Replica) copyPrimary(ctx context.Context, source *source, onStart func()) (*backup, error) {
-	var before, after wal.LSN
-	const query = `SELECT pg_current_wal_lsn() FROM pg_sleep($1)`
-	if err := errors.Join(
-		r.options.Pool.QueryRow(ctx, query, 0).Scan(&before),
-		r.options.Pool.QueryRow(ctx, query, busySampleDuration.Seconds()).Scan(&after)); err != nil {
+	isBusy, err := r.isPrimaryBusy(ctx)
+	if err != nil {
 		return nil, fmt.Errorf("measure the primary's WAL rate: %w", err)
 	}
 	request := backupRequest{config: source.config, checkpointMode: "fast", timeout: spreadCheckpointTimeout, onStart: onStart}
-	if float64(after-before) > busyBytesPerSecond*busySampleDuration.Seconds() {
+	if isBusy {
 		request.checkpointMode = "spread"
 		r.setStatus(model.BranchHostSeeding, "waiting for a spread checkpoint, because the primary is busy and no standby is usable")
 	}
 	return r.copyServer(ctx, source, request)
+}
+
+func (r *Replica) isPrimaryBusy(ctx context.Context) (bool, error) {
+	const query = `SELECT pg_current_wal_insert_lsn() FROM pg_sleep($1)`
+	sampleCounts := map[bool]int{}
+	for {
+		var before wal.LSN
+		var after wal.LSN
+		err := errors.Join(
+			r.options.Pool.QueryRow(ctx, query, 0).Scan(&before),
+			r.options.Pool.QueryRow(ctx, query, busySampleDuration.Seconds()).Scan(&after))
+		isBusy := float64(after-before) > busyBytesPerSecond*busySampleDuration.Seconds()
+		sampleCounts[isBusy]++
+		if err != nil || sampleCounts[isBusy] > busySampleCount/2 {
+			return isBusy, err
+		}
+	}
 }
 
 func (r *Replica) findStandby(ctx context.Context, source *source) (*pgconn.Config, error) {
