@@ -18,6 +18,8 @@ const proposalsPath = "v1/proposals"
 type Submission struct {
 	// Source is the content of the file.
 	Source string
+	// Variables sets psql variables, each as NAME=VALUE.
+	Variables []string
 	// Land requests the landing as soon as the rehearsal passes.
 	Land bool
 	// IdempotencyKey makes repeated submissions by one principal return the same
@@ -37,7 +39,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (*model.Prop
 	proposal, err := call[model.Proposal](ctx, c, request{
 		method: http.MethodPost,
 		path:   proposalsPath,
-		query:  url.Values{"land": {strconv.FormatBool(submission.Land)}},
+		query:  url.Values{"land": {strconv.FormatBool(submission.Land)}, "set": submission.Variables},
 		header: http.Header{"Content-Type": {"application/sql"}, "Idempotency-Key": {key}},
 		body:   []byte(submission.Source),
 	})

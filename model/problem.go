@@ -40,6 +40,15 @@ type Problem struct {
 	Hint string `json:"hint,omitempty"`
 	// Line is the line of the proposal file at fault, counted from 1.
 	Line int `json:"line,omitempty"`
+	// OtherErrors lists the later defects of an invalid file.
+	OtherErrors []LineMessage `json:"other_errors,omitempty"`
+}
+
+// LineMessage is a message about one line of a proposal file.
+type LineMessage struct {
+	// Line is counted from 1.
+	Line    int    `json:"line"`
+	Message string `json:"message"`
 }
 
 func (p *Problem) Error() string { return p.Detail }

@@ -14,6 +14,8 @@ type Result struct {
 	Checks               []CheckResult  `json:"checks"`
 	Effects              []EffectResult `json:"effects"`
 	DurationMilliseconds float64        `json:"duration_ms"`
+	// Notes says which parts of the file were ignored or translated.
+	Notes []LineMessage `json:"notes,omitempty"`
 	// HasAllRows is true if every written row was stored, for review and for undo.
 	HasAllRows bool `json:"has_all_rows,omitempty"`
 }

@@ -50,7 +50,7 @@ func TestBadInputGetsAClearErrorAndChangesNothing(t *testing.T) {
 		{"syntax error", update + "UPDAT accounts SET balance = 0;", nil, 2, []string{"proposal.sql:2", `syntax error at or near "UPDAT"`}},
 		{"unknown directive", update + "-- pgland:chek positive\nSELECT 1;", nil, 2, []string{"proposal.sql:2", "chek"}},
 		{"unknown destination", update + "-- pgland:effect pager\nSELECT 'k' AS idempotency_key, '{}'::jsonb AS payload;", nil, 2, []string{"proposal.sql:3", `unknown effect destination "pager"`, "webhook"}},
-		{"transaction control", update + "COMMIT;", nil, 2, []string{"proposal.sql:2", "COMMIT"}},
+		{"transaction control", update + "ROLLBACK;", nil, 2, []string{"proposal.sql:2", "ROLLBACK"}},
 		{"oversized file", strings.Repeat(update, 300_000), nil, 2, []string{"proposal.sql", "bytes"}},
 		{"bad token", update, []string{"PGLAND_TOKEN=wrong"}, 1, []string{"token"}},
 		{"unknown column", creditSource[:len(update)] + "UPDATE accounts SET missing = 0;\n" + creditSource[len(update):], nil, 3, []string{"sql_error", `"missing"`}},

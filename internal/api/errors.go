@@ -106,8 +106,14 @@ func convertError(err error) *problemError {
 		return problem
 	}
 	if fileError, ok := errors.AsType[*proposal.Error](err); ok {
+		if fileError.IsTooLarge {
+			return newProblem(model.ErrorFileTooLarge, "%s", fileError.Message)
+		}
 		problem := newProblem(model.ErrorInvalidFile, "%s", fileError.Message)
 		problem.Line = fileError.Line
+		for _, other := range fileError.Others {
+			problem.OtherErrors = append(problem.OtherErrors, model.LineMessage{Line: other.Line, Message: other.Message})
+		}
 		return problem
 	}
 	if tokenError, ok := errors.AsType[*auth.TokenError](err); ok {

@@ -32,7 +32,7 @@ func TestInvalidFilesGetAnErrorWithTheirLineAndChangeNothing(t *testing.T) {
 		"schema change":       {validSource + "DROP TABLE accounts;", model.ErrorInvalidFile, 3, "schema changes"},
 		"Latin-1":             {validSource + "UPDATE accounts SET note = 'caf\xe9';", model.ErrorInvalidFile, 3, "UTF-8"},
 		"empty":               {"", model.ErrorInvalidFile, 0, "statement"},
-		"one byte too large":  {validSource + strings.Repeat(" ", api.DefaultMaxFileBytes+1-len(validSource)), model.ErrorFileTooLarge, 0, "1048576 bytes"},
+		"one byte too large":  {validSource + strings.Repeat(" ", api.DefaultMaxFileBytes+1-len(validSource)), model.ErrorFileTooLarge, 0, "67108864 bytes"},
 		"far too large":       {strings.Repeat(validSource, 300_000), model.ErrorFileTooLarge, 0, "1048576 bytes"},
 	} {
 		_, err := f.client.Submit(t.Context(), client.Submission{Source: test.source, Land: true})
@@ -41,7 +41,7 @@ func TestInvalidFilesGetAnErrorWithTheirLineAndChangeNothing(t *testing.T) {
 		assert.Contains(t, failure.Detail, test.expectedDetail, name)
 	}
 	assert.Zero(t, f.countProposals(t))
-	f.submitProposal(t, validSource+strings.Repeat(" ", api.DefaultMaxFileBytes-len(validSource)))
+	f.submitProposal(t, validSource+strings.Repeat(" ", 1<<20-len(validSource)))
 }
 
 func TestMalformedRequestsAreClientErrors(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/psql"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/internal/undo"
 	"github.com/pgland/pgland/model"
@@ -25,8 +26,9 @@ const maxDiscardedBytes = 32 << 20
 // submitInput takes the file as the raw body. A JSON string would silently replace
 // bytes that are not valid UTF-8.
 type submitInput struct {
-	IdempotencyKey string `header:"Idempotency-Key" required:"true" maxLength:"200" pattern:"^[ -~]+$" patternDescription:"printable ASCII" doc:"Unique per principal. Repeating a submission with the same key returns the same proposal."`
-	Land           bool   `query:"land" doc:"Land the proposal as soon as its rehearsal passes."`
+	IdempotencyKey string   `header:"Idempotency-Key" required:"true" maxLength:"200" pattern:"^[ -~]+$" patternDescription:"printable ASCII" doc:"Unique per principal. Repeating a submission with the same key returns the same proposal."`
+	Land           bool     `query:"land" doc:"Land the proposal as soon as its rehearsal passes."`
+	Variables      []string `query:"set,explode" doc:"A psql variable, as NAME=VALUE. Repeat it for more."`
 
 	mediaType string
 	content   []byte
@@ -70,11 +72,11 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 		return nil, newProblem(model.ErrorFileTooLarge, "the file is too large: the limit is %d bytes", limits.MaxFileBytes).
 			setHint("Select the rows with a query instead of listing them, or split the file into several proposals.")
 	}
-	source, err := proposal.Decode(input.content)
+	script, err := proposal.Resolve(input.content, psql.Options{Assignments: input.Variables})
 	if err != nil {
 		return nil, err
 	}
-	file, err := proposal.ParseShared(ctx, source)
+	file, err := proposal.ParseShared(ctx, script.Text)
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +85,8 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	}
 	stored, err := current.Store.Submit(ctx, store.Submission{
 		Submitter: current.principal.Name, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
-		Title: file.Title, Source: source, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
-		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(source),
+		Title: file.Title, Source: script.Text, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
+		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text),
 	})
 	switch {
 	case errors.Is(err, store.ErrTooManyOpen):

@@ -43,6 +43,7 @@ SELECT pgland.escape_text(json_build_object(
           -- A reference to a partitioned table has one more row per referenced partition.
           AND NOT EXISTS (SELECT FROM pg_constraint p WHERE p.oid = k.conparentid AND p.conrelid = c.oid)) AS foreign_keys,
       c.relrowsecurity AS has_row_security,
+      c.relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '3') AS has_insert_rule,
       c.relkind IN ('p', 'm') OR coalesce(e.is_enrolled, false) AS is_enrolled,
       coalesce(e.coverage, 'none') AS coverage
     FROM pg_class c

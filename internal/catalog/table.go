@@ -48,6 +48,7 @@ type Table struct {
 	HasFullIdentity bool         `json:"has_full_identity"`
 	ForeignKeys     []ForeignKey `json:"foreign_keys"`
 	HasRowSecurity  bool         `json:"has_row_security"`
+	HasInsertRule   bool         `json:"has_insert_rule"`
 	// IsEnrolled is true if every write passes the gate. That is always so for
 	// a partitioned table, which has no rows, and for a materialized view.
 	IsEnrolled bool     `json:"is_enrolled"`

@@ -5,19 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/report"
 	"github.com/pgland/pgland/model"
 )
-
-// maxReadBytes bounds the memory used for a file. The server's limit is lower.
-const maxReadBytes = 32 << 20
 
 // submitFunc is [client.Client.Rehearse] or [client.Client.Run].
 type submitFunc func(*client.Client, context.Context, client.Submission, client.ProgressFunc) (*model.Proposal, error)
@@ -40,16 +35,19 @@ func newRunCommand() *cobra.Command {
 
 func setSubmitFunc(command *cobra.Command, submit submitFunc) *cobra.Command {
 	idempotencyKey := command.Flags().String("idempotency-key", "", "repeating the command with the same key and file returns the same proposal (default: a new key)")
+	assignments := command.Flags().StringArray("set", nil, "psql variable as NAME=VALUE; repeat it for more")
 	return setClientFunc(command, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
-		path := arguments[0]
-		source, err := readSource(path, command.InOrStdin())
+		source, err := loadSource(arguments[0], command.InOrStdin(), *assignments)
 		if err != nil {
 			return err
 		}
-		submission := client.Submission{Source: source, IdempotencyKey: *idempotencyKey}
+		submission := client.Submission{Source: source.script.Text, IdempotencyKey: *idempotencyKey}
 		proposal, err := submit(api, command.Context(), submission, newProgressPrinter(command.ErrOrStderr()))
+		if failure, ok := errors.AsType[*client.Error](err); ok {
+			source.locateErrors(&failure.Problem, !isJSONOutput(command))
+		}
 		if err != nil {
-			return addFileLocation(command, err, path, source)
+			return err
 		}
 		return printOutcome(command, proposal)
 	})
@@ -67,49 +65,6 @@ func newLandCommand() *cobra.Command {
 		}
 		return printOutcome(command, proposal)
 	})
-}
-
-func readSource(path string, stdin io.Reader) (string, error) {
-	input := stdin
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return "", &model.Problem{Code: model.ErrorInvalidFile, Detail: err.Error()}
-		}
-		defer file.Close()
-		input = file
-	}
-	content, err := io.ReadAll(io.LimitReader(input, maxReadBytes+1))
-	if err != nil {
-		return "", &model.Problem{Code: model.ErrorInvalidFile, Detail: err.Error()}
-	}
-	if len(content) > maxReadBytes {
-		return "", &model.Problem{Code: model.ErrorFileTooLarge, Detail: fmt.Sprintf("%s is too large for a proposal file: it has more than %d bytes", path, maxReadBytes)}
-	}
-	return string(content), nil
-}
-
-// addFileLocation prefixes the error for an invalid file with "path:line". For a
-// terminal it also quotes the line.
-func addFileLocation(command *cobra.Command, err error, path, source string) error {
-	failure, ok := errors.AsType[*client.Error](err)
-	if !ok || (failure.Code != model.ErrorInvalidFile && failure.Code != model.ErrorFileTooLarge) {
-		return err
-	}
-	if path == "-" {
-		path = "<stdin>"
-	}
-	if failure.Line > 0 {
-		path = fmt.Sprintf("%s:%d", path, failure.Line)
-	}
-	failure.Detail = path + ": " + failure.Detail
-	if decoded, err := proposal.Decode([]byte(source)); err == nil { // The file may be UTF-16.
-		source = decoded
-	}
-	if line := report.GetSourceLine(source, failure.Line); line != "" && !isJSONOutput(command) {
-		failure.Detail += fmt.Sprintf("\n%d | %s", failure.Line, line)
-	}
-	return failure
 }
 
 // newProgressPrinter prints a line whenever the state or progress of a proposal

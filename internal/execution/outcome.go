@@ -44,7 +44,7 @@ type Outcome struct {
 
 // GetOutcome returns the outcome so far. Later steps can change its maps.
 func (t *Transaction) GetOutcome() Outcome {
-	result := model.Result{Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: t.effects.summarize()}
+	result := model.Result{Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: t.effects.summarize(), Notes: t.program.File.Notes}
 	writes := map[uint32]footprint.WrittenRows{}
 	for oid, table := range t.capture.tables {
 		result.Tables = append(result.Tables, *table)
@@ -112,8 +112,11 @@ func listDistinctNames(rows pgx.Rows) []string {
 	return names
 }
 
-// VerifyChecks returns a *model.Refusal if a check has failed.
+// VerifyChecks returns a *model.Refusal if a check has failed, or COPY has fired a rule.
 func (t *Transaction) VerifyChecks() error {
+	if err := t.program.checkCopyTargets(); err != nil {
+		return err
+	}
 	for index, check := range t.program.File.Checks {
 		if result, hasRun := t.checks[index]; hasRun && !result.Passed {
 			return NewCheckRefusal(check, result)

@@ -27,7 +27,8 @@ type submitInput struct {
 	Source string `json:"source,omitempty" jsonschema:"The proposal file. With branch, the checks and effects to append to that branch's file."`
 	Branch string `json:"branch,omitempty" jsonschema:"Submit what propose_branch returns for this branch, title, omit and literal."`
 	draftInput
-	IdempotencyKey string `json:"idempotency_key,omitempty" jsonschema:"Repeating a call with the same key and file returns the same proposal. A corrected file needs a new key."`
+	Variables      []string `json:"variables,omitempty" jsonschema:"psql variables for source, each as NAME=VALUE."`
+	IdempotencyKey string   `json:"idempotency_key,omitempty" jsonschema:"Repeating a call with the same key and file returns the same proposal. A corrected file needs a new key."`
 	waitInput
 }
 
@@ -97,7 +98,7 @@ func (s *Server) submitProposal(ctx context.Context, input submitInput) (*propos
 	} else if input.Title != "" || len(input.Omit)+len(input.Literal) > 0 {
 		return nil, newToolError(model.ErrorInvalidRequest, "title, omit and literal apply only with branch", "Write the title in source: -- pgland:title TEXT")
 	}
-	proposal, err := s.api.Submit(ctx, client.Submission{Source: source, IdempotencyKey: input.IdempotencyKey})
+	proposal, err := s.api.Submit(ctx, client.Submission{Source: source, Variables: input.Variables, IdempotencyKey: input.IdempotencyKey})
 	if err != nil {
 		failure := describeError(err)
 		failure.SourceLine = getSourceLine(source, failure.Line)

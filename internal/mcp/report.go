@@ -73,6 +73,7 @@ func (r *proposalReport) setResult(result *model.Result, rowCount, entryCount in
 	slices.SortStableFunc(checks, func(a, b model.CheckResult) int { return len(b.FailingRows) - len(a.FailingRows) })
 	r.Result = &model.Result{
 		DurationMilliseconds: result.DurationMilliseconds,
+		Notes:                limitList(result.Notes, entryCount, &r.IsTruncated, func(*model.LineMessage) {}),
 		Tables: limitList(result.Tables, entryCount, &r.IsTruncated, func(table *model.TableResult) {
 			table.Columns, table.Samples = nil, limitList(table.Samples, rowCount, &r.IsTruncated, nil)
 		}),

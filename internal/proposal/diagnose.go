@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/proposal/psql"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -24,30 +25,26 @@ func (p *fileParser) convertError(err error, start int) error {
 	}
 	line := p.getLine(start)
 	if strings.HasPrefix(p.text[start:], ":") {
-		return newError(line, "%v; psql variables are not supported, so write the value itself", err)
+		return newError(line, "%v; if that is a psql variable, give it a value with \\set or --set", err)
 	}
+	lineText := splitLines(p.text)[psql.CountLineEndings(p.text[:start])]
 	for _, candidate := range syntaxHints {
-		if strings.ContainsAny(splitLines(p.text)[line-1], candidate.characters) {
+		if strings.ContainsAny(lineText, candidate.characters) {
 			return newError(line, "%v; %s", err, candidate.hint)
 		}
 	}
 	return newError(line, "%v", err)
 }
 
-// checkTokens rejects psql's own syntax, and a file that may have lost its line
+// checkTokens rejects a file that may have lost its line
 // breaks. In such a file the first comment hides all that follows, including a
 // WHERE clause, and the rest can still be valid SQL.
 func (p *fileParser) checkTokens(tokens []*pg.ScanToken) error {
-	isSingleLine := !strings.ContainsAny(strings.TrimSpace(p.text), "\r\n")
+	isSingleLine := !strings.ContainsAny(strings.TrimRight(p.text, " \t\r\n"), "\r\n")
 	for _, token := range tokens {
-		switch text, line := p.text[token.Start:], p.getLine(int(token.Start)); {
-		case isSingleLine && token.Token == pg.Token_SQL_COMMENT:
-			return newError(line, "the file is a single line with a -- comment, which hides the rest of that line; "+
+		if isSingleLine && token.Token == pg.Token_SQL_COMMENT {
+			return newError(1, "the file is a single line with a -- comment, which hides the rest of that line; "+
 				"delete the comment, or restore the line breaks that `curl -d` or an unquoted shell variable removed")
-		case strings.HasPrefix(text, `\.`), strings.HasPrefix(text, `\copy`):
-			return newError(line, copyMessage)
-		case text[0] == '\\':
-			return newError(line, "psql meta-commands are not allowed: a proposal is plain SQL, so delete this one")
 		}
 	}
 	return nil

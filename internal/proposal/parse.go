@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -9,7 +10,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/pgland/pgland/internal/proposal/psql"
 	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/model"
 )
 
 // section is the text from a change, check or effect directive to the next one.
@@ -19,36 +22,78 @@ type section struct {
 }
 
 type fileParser struct {
+	// text is the file's SQL, without meta-commands and data.
 	text           string
 	newlineOffsets []int
-	file           File
-	hasDrift       bool
-	validator      validator
+	// dataSegments holds the data of the COPY statements that are not parsed yet.
+	dataSegments []psql.Segment
+	file         File
+	errors       []*Error
+	hasDrift     bool
+	validator    validator
+	// statefulCommitLine is the line of a COMMIT that would end some state of its transaction, or 0.
+	statefulCommitLine int
 }
 
 // Parse parses and validates a proposal file. Every error is an *[Error].
 func Parse(source []byte) (*File, error) {
+	script, err := Resolve(source, psql.Options{})
+	if err != nil {
+		return nil, err
+	}
+	p := &fileParser{file: File{Drift: Drift{Percent: DefaultDriftPercent}}}
+	p.addError(p.parseScript(script.Text))
+	if len(p.errors) == 0 && len(p.file.Statements) == 0 {
+		p.addError(newError(0, "the file has no change statement"))
+	}
+	if len(p.errors) > 0 {
+		slices.SortStableFunc(p.errors, func(left, right *Error) int { return left.Line - right.Line })
+		p.errors[0].Others = p.errors[1:]
+		return nil, p.errors[0]
+	}
+	slices.SortStableFunc(p.file.Notes, func(left, right model.LineMessage) int { return left.Line - right.Line })
+	return &p.file, nil
+}
+
+func (p *fileParser) parseScript(script string) error {
+	if err := p.extractSQL(script); err != nil {
+		return err
+	}
+	sections, err := p.splitSections()
+	if err != nil {
+		return err
+	}
+	for _, current := range sections {
+		p.addError(p.parseSection(current))
+	}
+	return p.validator.checkPendingDrops()
+}
+
+func (p *fileParser) addError(err error) {
+	if fileError, ok := errors.AsType[*Error](err); ok && len(p.errors) < maxMessages {
+		p.errors = append(p.errors, fileError)
+	}
+}
+
+// addNote omits a repeated message once the file has maxMessages notes.
+func (p *fileParser) addNote(line int, message string) {
+	isRepeated := func(note model.LineMessage) bool { return note.Message == message }
+	if len(p.file.Notes) < maxMessages || !slices.ContainsFunc(p.file.Notes, isRepeated) {
+		p.file.Notes = append(p.file.Notes, model.LineMessage{Line: line, Message: message})
+	}
+}
+
+// Resolve decodes source and makes it complete; see [psql.Resolve]. Every error is an *[Error].
+func Resolve(source []byte, options psql.Options) (*psql.Script, error) {
 	text, err := Decode(source)
 	if err != nil {
 		return nil, err
 	}
-	p := &fileParser{text: text, newlineOffsets: listNewlineOffsets(text), file: File{Drift: Drift{Percent: DefaultDriftPercent}}}
-	sections, err := p.splitSections()
-	if err != nil {
-		return nil, err
+	script, err := psql.Resolve(text, options)
+	if scriptError, ok := errors.AsType[*psql.Error](err); ok {
+		return nil, newError(scriptError.Line, "%v", scriptError)
 	}
-	for _, current := range sections {
-		if err := p.parseSection(current); err != nil {
-			return nil, err
-		}
-	}
-	if len(p.file.Statements) == 0 {
-		return nil, newError(0, "the file has no change statement")
-	}
-	if err := p.validator.checkPendingDrops(); err != nil {
-		return nil, err
-	}
-	return &p.file, nil
+	return script, err
 }
 
 // Decode returns source as UTF-8 text without a byte order mark. It keeps line
@@ -109,9 +154,6 @@ func (p *fileParser) splitSections() ([]section, error) {
 			continue
 		}
 		found, err := parseComment(p.text[token.Start:token.End], line)
-		if err != nil {
-			return nil, err
-		}
 		switch found.name {
 		case directiveChange, directiveCheck, directiveEffect:
 			sections[len(sections)-1].end = int(token.Start)
@@ -123,54 +165,42 @@ func (p *fileParser) splitSections() ([]section, error) {
 		case directiveOverwrite:
 			err = p.addOverwrite(found)
 		}
-		if err != nil {
-			return nil, err
-		}
+		p.addError(err)
 	}
 	sections[len(sections)-1].end = len(p.text)
 	return sections, nil
 }
 
 func (p *fileParser) parseSection(current section) error {
-	text := p.text[current.start:current.end]
-	statements, err := syntax.Parse(text)
-	if err != nil {
-		return p.convertError(err, current.start)
+	if current.name == directiveChange && current.argument != "" {
+		p.addError(newError(current.line, "pgland:change takes no argument, found %.60q; start the SQL on the next line", current.argument))
 	}
-	queries := make([]Query, len(statements))
-	for index, statement := range statements {
-		queries[index] = Query{SQL: text[statement.Start:statement.End], Line: p.getLine(current.start + statement.Start)}
-		err := p.validator.validate(statement.Node, validationContext{
-			isQuery: current.name != directiveChange,
-			getLine: func(location int32) int { return p.getLine(current.start + max(int(location), statement.Start)) },
-		})
-		if err != nil {
-			return err
+	statements, isComplete := p.parseStatements(current.start, current.end)
+	switch {
+	case current.name == directiveChange:
+		for _, statement := range statements {
+			if len(p.file.Statements) >= MaxStatements {
+				return newError(p.getLine(statement.start), "the change has more than %d statements; use multi-row statements", MaxStatements)
+			}
+			p.addError(p.addStatement(statement))
 		}
-	}
-	if current.name == directiveChange {
-		return p.addStatements(current.directive, queries)
-	}
-	if len(queries) == 0 {
+		return nil
+	case !isComplete:
+		return nil
+	case len(statements) == 0:
 		return newError(current.line, "pgland:%s has no query", current.name)
 	}
-	if len(queries) > 1 {
-		return newError(queries[1].Line, "pgland:%s takes one query; give this one its own directive", current.name)
-	}
-	return p.addQuery(current.directive, queries[0], statements[0].Node.GetSelectStmt())
-}
-
-func (p *fileParser) addStatements(found directive, statements []Query) error {
-	if found.argument != "" {
-		return newError(found.line, "pgland:change takes no argument, found %.60q; start the SQL on the next line", found.argument)
-	}
-	for _, statement := range statements {
-		if len(p.file.Statements) == MaxStatements {
-			return newError(statement.Line, "the change has more than %d statements; use multi-row statements", MaxStatements)
+	// A script's COMMIT can follow its checks.
+	for _, statement := range statements[1:] {
+		if p.explainOmission(statement.node) != commitNote {
+			return newError(p.getLine(statement.start), "pgland:%s takes one query; give this one its own directive", current.name)
 		}
-		p.file.Statements = append(p.file.Statements, Statement(statement))
+		p.addNote(p.getLine(statement.start), commitNote)
 	}
-	return nil
+	if err := p.validateStatement(statements[0], true); err != nil {
+		return err
+	}
+	return p.addQuery(current.directive, Query{SQL: statements[0].sql, Line: p.getLine(statements[0].start)}, statements[0].node.GetSelectStmt())
 }
 
 func (p *fileParser) addQuery(found directive, query Query, tree *pg.SelectStmt) error {

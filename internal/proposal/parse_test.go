@@ -176,19 +176,13 @@ func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 		"SELECT 'open\nrest":                                   "unterminated quoted string",
 		"SELECT '\xff'":                                        "UTF-8",
 		"SELECT 1\x00; DROP TABLE t":                           "NUL",
-		"\\set x 1":                                            "psql meta-commands",
 		"DELETE\u00a0FROM t":                                   "no-break",
-		"COPY t FROM stdin; \\.":                               "use INSERT",
-		"\\copy t from 'rows.csv'":                             "use INSERT",
-		"DELETE FROM t WHERE id = :id":                         "psql variables",
+		"DELETE FROM t WHERE id = :id":                         "psql variable",
 		"UPDATE t SET a = ‘b c’":                               "typographic quotes",
 		"UPDATE `t` SET a = 1":                                 "backtick",
 		"CREATE TEMP VIEW v AS SELECT 1":                       "use a CTE",
 		"REFRESH MATERIALIZED VIEW v":                          "after the landing",
-		"BEGIN":                                                "transaction control",
-		"SAVEPOINT a":                                          "transaction control",
 		"SET TRANSACTION READ ONLY":                            "transaction control",
-		"DO $$ BEGIN COMMIT; END $$":                           "transaction control",
 		"CREATE TABLE t (a int)":                               "schema changes",
 		"CREATE TABLE t AS SELECT 1":                           "schema changes",
 		"SELECT 1 INTO t":                                      "schema changes",
@@ -200,21 +194,16 @@ func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 		"DO $$ BEGIN EXECUTE 'DROP TABLE t'; END $$":           "schema changes",
 		"DO LANGUAGE plperl 'x'":                               "plpgsql",
 		"TRUNCATE t":                                           "use DELETE",
-		"ANALYZE":                                              "ANALYZE only",
 		"COPY t FROM STDIN":                                    "COPY",
 		"SET ROLE admin":                                       "role changes",
 		"RESET ROLE":                                           "role changes",
 		"SET SESSION AUTHORIZATION admin":                      "role changes",
 		"GRANT ALL ON t TO PUBLIC":                             "privileges",
 		"RESET ALL":                                            "RESET ALL",
-		"SET LOCAL statement_timeout = 0":                      "statement_timeout",
-		"SET \"Synchronous_Commit\" = off":                     "synchronous_commit",
 		"SET pgland.statement_index = 1":                       "pgland.statement_index",
 		"SELECT set_config('transaction_timeout', '0', true)":  "transaction_timeout",
 		"SELECT set_config('a' || 'b', '0', true)":             "string literal",
 		"UPDATE pg_settings SET setting = '0'":                 "system catalogs",
-		"LOCK t":                                               "LOCK",
-		"SELECT FROM t FOR UPDATE SKIP LOCKED":                 "SKIP LOCKED",
 		"LISTEN a":                                             "LISTEN",
 		"DECLARE c CURSOR WITH HOLD FOR SELECT 1":              "WITH HOLD",
 		"PREPARE p AS SELECT 1":                                "PREPARE",
@@ -240,7 +229,7 @@ func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 		requireError(t, "SELECT 1;\n-- pgland:effect a\n"+text, 3, message)
 	}
 	requireError(t, "SELECT 1;\n-- pgland:check a\nSELECT 1;\n-- pgland:check A\nSELECT 1", 4, "duplicate check")
-	requireError(t, "DO\n$$ BEGIN\n  PERFORM 1;\n  LOCK t;\nEND $$", 4, "LOCK")
+	requireError(t, "DO\n$$ BEGIN\n  PERFORM 1;\n  LISTEN t;\nEND $$", 4, "LISTEN")
 	requireError(t, "SELECT 1,\n  setval('s', 1)", 2, "setval")
 	requireError(t, "-- pgland:check a\nSELECT 1", 0, "no change statement")
 	requireError(t, "", 0, "no change statement")
@@ -270,7 +259,7 @@ func TestOrdinarySQLIsAccepted(t *testing.T) {
 
 func TestLimits(t *testing.T) {
 	t.Parallel()
-	requireError(t, strings.Repeat(" ", proposal.MaxFileBytes+1), 0, "larger than the limit")
+	requireError(t, strings.Repeat(" ", proposal.MaxSQLBytes+1), 0, "larger than the limit")
 	requireError(t, strings.Repeat("SELECT 1;\n", proposal.MaxStatements+1), proposal.MaxStatements+1, "more than 10000 statements")
 	checks := "SELECT 1;"
 	for index := range proposal.MaxQueries + 1 {

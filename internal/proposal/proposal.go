@@ -9,7 +9,8 @@
 //	SELECT id FROM pgland_new.accounts WHERE balance < 0;
 //
 // [Parse] finds the directives with PostgreSQL's scanner, so text inside a
-// string is never one. It then parses each section and rejects what cannot be
+// string is never one. It then parses each section, omits or translates what
+// a script needs only outside pgland, and rejects what cannot be
 // part of a landing transaction. That rejection gives authors an early error
 // with a line number. It is not the security boundary: dynamic SQL and stored
 // functions are invisible here, so the database enforces the rules again.
@@ -17,11 +18,17 @@ package proposal
 
 import (
 	"fmt"
+
+	"github.com/pgland/pgland/model"
 )
 
 // Limits of a proposal file.
 const (
-	MaxFileBytes = 1 << 20
+	// MaxFileBytes includes the data of COPY, and MaxSQLBytes does not.
+	MaxFileBytes = 64 << 20
+	MaxSQLBytes  = 1 << 20
+	// maxMessages limits the errors that are reported for one file.
+	maxMessages = 50
 	// MaxStatements limits the statements of the change.
 	MaxStatements = 10_000
 	// MaxQueries limits the checks and effect queries together.
@@ -51,6 +58,16 @@ type File struct {
 	Effects    []Effect
 	Drift      Drift
 	Overwrites []Overwrite
+	// Notes says what was ignored or translated, in the order of the file.
+	Notes       []model.LineMessage
+	CopyTargets []CopyTarget
+}
+
+// CopyTarget is the table of a COPY statement, which Statements has as an INSERT.
+// That is equivalent only if the table has no rule.
+type CopyTarget struct {
+	Table string
+	Line  int
 }
 
 // Statement is one statement of the change.
@@ -105,6 +122,10 @@ type Error struct {
 	// Line is counted from 1. It is 0 if the error concerns the whole file.
 	Line    int
 	Message string
+	// IsTooLarge means that the SQL exceeds MaxSQLBytes.
+	IsTooLarge bool
+	// Others lists the later defects of the same file.
+	Others []*Error
 }
 
 func (e *Error) Error() string {

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,8 +19,9 @@ const (
 	maxBlockDepth = 8
 
 	schemaChangeMessage = "schema changes are not allowed, except on temporary tables that the file creates"
-	copyMessage         = "COPY is not allowed; use INSERT ... VALUES or INSERT ... SELECT"
-	transactionMessage  = "transaction control is not allowed: pgland runs the whole proposal in one transaction, so delete this statement"
+	copyMessage         = "COPY is not allowed in a DO block"
+	transactionMessage  = "this form of transaction control is not allowed: pgland runs the whole proposal in one read-write transaction"
+	rollbackMessage     = "a file with ROLLBACK never lands: delete it, and use `pgland submit` to see the result without landing it"
 )
 
 // assertionFunctions are the only objects of the schema pgland that a file may name.
@@ -32,6 +34,8 @@ type validator struct {
 	temporaryNames map[string]bool
 	// pendingDrops holds DROP TABLE IF EXISTS targets that must be created later.
 	pendingDrops []pendingDrop
+	// hasTransactionState is true once a statement has set something that a COMMIT would end.
+	hasTransactionState bool
 }
 
 type pendingDrop struct {
@@ -60,6 +64,7 @@ func (v *validator) validate(statement *pg.Node, context validationContext) erro
 	}
 	var err error
 	syntax.Walk(statement, func(node any) bool {
+		v.hasTransactionState = v.hasTransactionState || endsAtCommit(node)
 		if message := v.checkNode(node, context); message != "" && err == nil {
 			if located, ok := node.(interface{ GetLocation() int32 }); ok {
 				line = context.getLine(located.GetLocation())
@@ -121,9 +126,9 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 		return checkSetting(node.Name)
 	case *pg.DeclareCursorStmt:
 		const cursorOptionHold = 0x20
-		return rejectIf(node.Options&cursorOptionHold != 0, "cursors WITH HOLD are not allowed: they run at commit")
+		return selectMessage(node.Options&cursorOptionHold != 0, "cursors WITH HOLD are not allowed: they run at commit")
 	case *pg.TransactionStmt:
-		return transactionMessage
+		return cmp.Or(selectMessage(node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK, rollbackMessage), transactionMessage)
 	case *pg.CopyStmt:
 		return copyMessage
 	case *pg.LockStmt:
@@ -147,16 +152,16 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 func (v *validator) checkDefinition(statement any, line int) string {
 	switch node := statement.(type) {
 	case *pg.CreateStmt:
-		return rejectIf(len(node.InhRelations) > 0 || !v.declareTable(node.Relation), schemaChangeMessage)
+		return selectMessage(len(node.InhRelations) > 0 || !v.declareTable(node.Relation), schemaChangeMessage)
 	case *pg.CreateTableAsStmt:
-		return rejectIf(node.Objtype != pg.ObjectType_OBJECT_TABLE || node.Query.GetSelectStmt() == nil, schemaChangeMessage)
+		return selectMessage(node.Objtype != pg.ObjectType_OBJECT_TABLE || node.Query.GetSelectStmt() == nil, schemaChangeMessage)
 	case *pg.ViewStmt, *pg.CreateFunctionStmt:
 		return "schema changes are not allowed, which includes temporary views and functions; use a CTE, a temporary table or a DO block"
 	case *pg.IndexStmt:
 		v.declareName(node.Idxname)
-		return rejectIf(node.Concurrent || !v.isTemporaryRelation(node.Relation), schemaChangeMessage)
+		return selectMessage(node.Concurrent || !v.isTemporaryRelation(node.Relation), schemaChangeMessage)
 	case *pg.AlterTableStmt:
-		return rejectIf(!v.isTemporaryRelation(node.Relation), schemaChangeMessage)
+		return selectMessage(!v.isTemporaryRelation(node.Relation), schemaChangeMessage)
 	case *pg.DropStmt:
 		return v.checkDrop(node, line)
 	case *pg.TruncateStmt:
@@ -167,13 +172,16 @@ func (v *validator) checkDefinition(statement any, line int) string {
 		}
 		return ""
 	case *pg.VacuumStmt:
-		isAllowed := !node.IsVacuumcmd && len(node.Rels) > 0
-		for _, relation := range node.Rels {
-			isAllowed = isAllowed && v.isTemporaryRelation(relation.GetVacuumRelation().GetRelation())
-		}
-		return rejectIf(!isAllowed, "VACUUM is not allowed, and ANALYZE only of temporary tables that the file creates; run it after the landing")
+		return selectMessage(!v.analyzesTemporaryTables(node), "VACUUM is not allowed, and ANALYZE only of temporary tables that the file creates; run it after the landing")
 	}
 	return schemaChangeMessage
+}
+
+func (v *validator) analyzesTemporaryTables(statement *pg.VacuumStmt) bool {
+	isPermanent := func(relation *pg.Node) bool {
+		return !v.isTemporaryRelation(relation.GetVacuumRelation().GetRelation())
+	}
+	return !statement.IsVacuumcmd && len(statement.Rels) > 0 && !slices.ContainsFunc(statement.Rels, isPermanent)
 }
 
 func (v *validator) checkDrop(statement *pg.DropStmt, line int) string {
@@ -224,17 +232,17 @@ func (v *validator) isTemporaryRelation(relation *pg.RangeVar) bool {
 func (v *validator) checkNode(node any, context validationContext) string {
 	switch node := node.(type) {
 	case *pg.ParamRef:
-		return rejectIf(context.blockDepth == 0, fmt.Sprintf("parameter $%d has no value; write the value in the file", node.Number))
+		return selectMessage(context.blockDepth == 0, fmt.Sprintf("parameter $%d has no value; write the value in the file", node.Number))
 	case *pg.IntoClause:
-		return rejectIf(context.isQuery || !v.declareTable(node.Rel), schemaChangeMessage)
+		return selectMessage(context.isQuery || !v.declareTable(node.Rel), schemaChangeMessage)
 	case *pg.LockingClause:
 		if node.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock {
 			return "SKIP LOCKED and NOWAIT are not allowed: their result depends on other open transactions"
 		}
-		return rejectIf(context.isQuery, "a check or an effect must be read-only, so it cannot lock rows")
+		return selectMessage(context.isQuery, "a check or an effect must be read-only, so it cannot lock rows")
 	case *pg.RangeVar:
 		if isImageSchema(node.Schemaname) || isImageSchema(node.Catalogname) {
-			return rejectIf(!context.isQuery, "pgland_old and pgland_new exist only in checks and effects; use RETURNING in the change")
+			return selectMessage(!context.isQuery, "pgland_old and pgland_new exist only in checks and effects; use RETURNING in the change")
 		}
 		return checkSchema(node.Schemaname)
 	case *pg.TypeName:
@@ -250,13 +258,13 @@ func (v *validator) checkNode(node any, context validationContext) string {
 		}
 		write, _ := node.(interface{ GetRelation() *pg.RangeVar })
 		target := write.GetRelation()
-		return rejectIf(target.Schemaname == "pg_catalog" || target.Relname == "pg_settings", "writes to system catalogs are not allowed")
+		return selectMessage(target.Schemaname == "pg_catalog" || target.Relname == "pg_settings", "writes to system catalogs are not allowed")
 	}
 	return ""
 }
 
 func checkSchema(schema string) string {
-	return rejectIf(schema == serviceSchema, "references to the schema pgland are not allowed")
+	return selectMessage(schema == serviceSchema, "references to the schema pgland are not allowed")
 }
 
 func checkFunction(call *pg.FuncCall) string {
@@ -282,10 +290,10 @@ func checkSetting(name string) string {
 	if name == "role" || name == "session_authorization" {
 		return "role changes are not allowed: a proposal runs as its submitter's role"
 	}
-	return rejectIf(isForbiddenSetting(name), fmt.Sprintf("changing the setting %.80q is not allowed: pgland controls it, so delete this statement", name))
+	return selectMessage(isForbiddenSetting(name), fmt.Sprintf("changing the setting %.80q is not allowed: pgland controls it, so delete this statement", name))
 }
 
-func rejectIf(condition bool, message string) string {
+func selectMessage(condition bool, message string) string {
 	if condition {
 		return message
 	}

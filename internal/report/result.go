@@ -39,6 +39,12 @@ func writeResult(output io.Writer, headings resultHeadings, result, baseline *mo
 	}
 	writeChecks(output, result.Checks)
 	writeEffects(output, headings.effects, result, baseline)
+	if len(result.Notes) > 0 {
+		fmt.Fprint(output, "\nIgnored or translated\n")
+	}
+	for _, note := range result.Notes {
+		fmt.Fprintf(output, "  line %d: %s\n", note.Line, Escape(note.Message))
+	}
 }
 
 func writeRowCounts(output io.Writer, result, baseline *model.Result) {

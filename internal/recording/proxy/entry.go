@@ -108,8 +108,8 @@ func (s *session) recordPortal(bound *portal) error {
 	if err := s.readFinalSettings(entry); err != nil {
 		return err
 	}
-	if len(entry.SQL) > proposal.MaxFileBytes {
-		entry.SQL, entry.Problem = fmt.Sprintf("%.1000s", entry.SQL), fmt.Sprintf("it is longer than a proposal file may be (%d bytes)", proposal.MaxFileBytes)
+	if len(entry.SQL) > proposal.MaxSQLBytes {
+		entry.SQL, entry.Problem = fmt.Sprintf("%.1000s", entry.SQL), fmt.Sprintf("it is longer than a proposal file may be (%d bytes)", proposal.MaxSQLBytes)
 	}
 	if entry.Problem != "" {
 		s.client.Send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: pgerrcode.Warning, Message: "pgland cannot replay this statement: " + entry.Problem})

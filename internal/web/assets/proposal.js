@@ -84,7 +84,7 @@ export async function showProposal(content, identity) {
       element("div", element("h1", getTitle(proposal)), element("p", createStateBadge(proposal), element("span.muted.identifier", proposal.id))),
       element("div.actions", createActions(proposal, identity)));
     replaceContent(outcome, createOutcome(proposal, identity));
-    if (!shown || hasVerdict(proposal)) { // The file can have a megabyte, and only a refusal marks a line.
+    if (!shown?.rehearsal || hasVerdict(proposal)) { // The file can be large, and only the rehearsal and a refusal mark lines.
       replaceContent(source, createSourceCard(proposal));
     }
     replaceContent(report, createRowsCard(proposal), createChecksCard(proposal), createEffectsCard(proposal));

@@ -32,6 +32,8 @@ export function summarizeResult(proposal) {
 }
 
 // The SQL has no syntax colours: a mistake in them could show a statement as a comment.
+const sourcePageLineCount = 20000;
+
 export function createSourceCard(proposal) {
   if (proposal.redacted) {
     return createCard("SQL", element("p.empty", `SQL, rows, payloads and error details are hidden: your role is not a member of ${proposal.role}.`));
@@ -39,13 +41,28 @@ export function createSourceCard(proposal) {
   if (!proposal.source) {
     return createCard("SQL", element("p.empty", "The file was removed with the row values."));
   }
-  const lines = proposal.source.replace(/(\r\n?|\n)$/, "").split(/\r\n?|\n/).map((line, index) => {
-    const node = element("li", line.replaceAll("\r", "\r\n")); // PostgreSQL also ends a comment at a carriage return.
-    node.classList.toggle("directive", line.startsWith("-- pgland:"));
-    node.classList.toggle("at-fault", index + 1 === proposal.verdict?.refusal?.line);
-    return node;
-  });
-  return createCard(["SQL", createSubtitle(formatQuantity(lines.length, "line"))], element("ol.source", lines));
+  const lines = proposal.source.replace(/(\r\n?|\n)$/, "").split(/\r\n?|\n/);
+  const notes = Map.groupBy(proposal.rehearsal?.result.notes ?? [], (note) => note.line);
+  const list = element("ol.source");
+  const button = element("button");
+  const showMoreLines = () => {
+    const start = list.childElementCount;
+    list.append(...lines.slice(start, start + sourcePageLineCount).map((line, index) => {
+      const lineNumber = start + index + 1;
+      const node = element("li", line, notes.get(lineNumber)?.map((note) => element("div.line-note", note.message)));
+      node.classList.toggle("directive", line.startsWith("-- pgland:"));
+      node.classList.toggle("at-fault", lineNumber === proposal.verdict?.refusal?.line);
+      return node;
+    }));
+    button.textContent = `Show more (${formatQuantity(lines.length - list.childElementCount, "line")} not shown)`;
+    if (list.childElementCount === lines.length) {
+      button.remove();
+    }
+  };
+  const card = createCard(["SQL", createSubtitle(formatQuantity(lines.length, "line"))], list, button);
+  button.addEventListener("click", showMoreLines);
+  showMoreLines();
+  return card;
 }
 
 function createCells(columns, row, otherRow) {

@@ -1,0 +1,218 @@
+package proposal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/copydata"
+	"github.com/pgland/pgland/internal/proposal/psql"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// fieldEscaper escapes a quoted field of a record, inside a quoted element of an array.
+var fieldEscaper = strings.NewReplacer(`\`, `\\\\`, `"`, `\"\"`)
+
+// copyOptions is the meaning of a COPY statement's column list and options.
+type copyOptions struct {
+	format  copydata.Format
+	columns []string
+	// header is "true", "false" or "match".
+	header                  string
+	forceNull, forceNotNull []string
+}
+
+// translateCopy returns the SQL that replaces a COPY statement. All rows are one
+// literal, which is quick to parse at any size. Its type is that of an empty
+// temporary table with the target's columns, so PostgreSQL converts each field with
+// the input function and the type modifier that COPY would use.
+func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, error) {
+	if !statement.IsFrom || statement.Filename != "" || statement.WhereClause != nil {
+		return nil, newError(line, `COPY can only read rows FROM STDIN, without WHERE; use \copy for a file`)
+	}
+	index := slices.IndexFunc(p.dataSegments, func(segment psql.Segment) bool { return segment.Line > line })
+	if index < 0 {
+		return nil, newError(line, `COPY has no data; put its rows on the following lines, and then the line \.`)
+	}
+	segment := p.dataSegments[index]
+	p.dataSegments = p.dataSegments[index+1:]
+	options, err := parseCopyOptions(statement)
+	if err != nil {
+		return nil, newError(line, "%v", err)
+	}
+	rows, rowCount, err := options.formatRows(segment)
+	if err != nil {
+		return nil, err
+	}
+	target := joinIdentifiers([]string{statement.Relation.Catalogname, statement.Relation.Schemaname, statement.Relation.Relname}, ".")
+	rowType := fmt.Sprintf("pg_temp.pgland_copy_%d", line)
+	selectList := "*"
+	columnList := ""
+	if len(options.columns) > 0 {
+		selectList = joinIdentifiers(options.columns, ", ")
+		columnList = " (" + selectList + ")"
+	}
+	p.file.CopyTargets = append(p.file.CopyTargets, CopyTarget{Table: statement.Relation.Relname, Line: line})
+	p.addNote(line, fmt.Sprintf("COPY runs as one INSERT (row count: %d).", rowCount))
+	return []string{
+		fmt.Sprintf("CREATE TEMP TABLE %s AS SELECT %s FROM %s WITH NO DATA", rowType, selectList, target),
+		fmt.Sprintf("INSERT INTO %s%s OVERRIDING SYSTEM VALUE SELECT * FROM pg_catalog.unnest(%s::%s[])", target, columnList, syntax.QuoteLiteral(rows), rowType),
+	}, nil
+}
+
+// joinIdentifiers quotes the names that are not empty.
+func joinIdentifiers(names []string, separator string) string {
+	var quoted []string
+	for _, name := range names {
+		if name != "" {
+			quoted = append(quoted, syntax.QuoteIdentifier(name))
+		}
+	}
+	return strings.Join(quoted, separator)
+}
+
+func parseCopyOptions(statement *pg.CopyStmt) (options copyOptions, err error) {
+	options.columns = syntax.GetNames(statement.Attlist)
+	values := map[string]string{}
+	for _, node := range statement.Options {
+		switch option := node.GetDefElem(); option.Defname {
+		case "force_null":
+			options.forceNull, err = options.listColumns(option)
+		case "force_not_null":
+			options.forceNotNull, err = options.listColumns(option)
+		case "format", "delimiter", "null", "header", "quote", "escape", "encoding", "freeze":
+			values[option.Defname] = getOptionValue(option.Arg)
+		default:
+			err = fmt.Errorf("the COPY option %.60s is not supported", strings.ToUpper(option.Defname))
+		}
+		if err != nil {
+			return options, err
+		}
+	}
+	getValue := func(name, defaultValue string) string {
+		if value, isSet := values[name]; isSet {
+			return value
+		}
+		return defaultValue
+	}
+	delimiter := getValue("delimiter", "\t")
+	options.format.Null = getValue("null", `\N`)
+	options.format.IsCSV = values["format"] == "csv"
+	if options.format.IsCSV {
+		delimiter = getValue("delimiter", ",")
+		options.format.Null = getValue("null", "")
+	}
+	quote := getValue("quote", `"`)
+	escape := getValue("escape", quote)
+	options.header = strings.NewReplacer("on", "true", "1", "true", "off", "false", "0", "false").Replace(strings.ToLower(getValue("header", "false")))
+	switch {
+	case !options.format.IsCSV && getValue("format", "text") != "text":
+		return options, fmt.Errorf("the COPY format is %.60q, expected text or csv", values["format"])
+	case !isUTF8(getValue("encoding", "utf8")):
+		return options, errors.New("COPY reads only UTF-8; save the data as UTF-8 and delete the option ENCODING")
+	case len(delimiter) != 1 || len(quote) != 1 || len(escape) != 1:
+		return options, errors.New("the COPY options DELIMITER, QUOTE and ESCAPE must each be one ASCII character")
+	case !slices.Contains([]string{"true", "false", "match"}, options.header):
+		return options, fmt.Errorf("the COPY option HEADER is %.60q, expected true, false or match", values["header"])
+	case options.header == "match" && len(options.columns) == 0:
+		return options, errors.New("HEADER MATCH needs a list of columns after the table's name")
+	}
+	options.format.Delimiter = delimiter[0]
+	options.format.Quote = quote[0]
+	options.format.Escape = escape[0]
+	return options, nil
+}
+
+func isUTF8(encoding string) bool {
+	return slices.Contains([]string{"utf8", "utf-8", "unicode"}, strings.ToLower(encoding))
+}
+
+func getOptionValue(argument *pg.Node) string {
+	switch value := syntax.Unwrap(argument).(type) {
+	case *pg.String:
+		return value.Sval
+	case *pg.Integer:
+		return strconv.Itoa(int(value.Ival))
+	case *pg.Boolean:
+		return strconv.FormatBool(value.Boolval)
+	}
+	return "true"
+}
+
+func (o copyOptions) listColumns(option *pg.DefElem) ([]string, error) {
+	names := o.columns // The argument is *.
+	if list := option.Arg.GetList(); list != nil {
+		names = syntax.GetNames(list.Items)
+	}
+	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(o.columns, name) }) {
+		return nil, fmt.Errorf("the columns of %s must also be listed after the table's name", strings.ToUpper(option.Defname))
+	}
+	return names, nil
+}
+
+// formatRows returns the rows of a data segment as an array of records.
+func (o copyOptions) formatRows(segment psql.Segment) (array string, rowCount int, err error) {
+	data, isTerminated := segment.GetData()
+	if !isTerminated {
+		return "", 0, newError(segment.Line, `the data of COPY has no line \. after it, so the rest of the file would be read as rows`)
+	}
+	reader := copydata.Reader{Format: o.format, Rest: data}
+	var output strings.Builder
+	fieldCount := len(o.columns)
+	for isHeader := o.header != "false"; reader.Rest != ""; isHeader = false {
+		offset := len(data) - len(reader.Rest)
+		row, err := reader.ReadRow()
+		if fieldCount == 0 && !isHeader {
+			fieldCount = len(row)
+		}
+		if err == nil {
+			err = o.checkRow(row, fieldCount, isHeader)
+		}
+		if err != nil {
+			return "", 0, newError(segment.Line+psql.CountLineEndings(data[:offset]), "in the data of COPY, %v", err)
+		}
+		if !isHeader {
+			o.writeRecord(&output, row)
+			rowCount++
+		}
+	}
+	return "{" + strings.TrimSuffix(output.String(), ",") + "}", rowCount, nil
+}
+
+func (o copyOptions) checkRow(row []copydata.Field, fieldCount int, isHeader bool) error {
+	hasName := func(field copydata.Field, name string) bool { return !field.IsNull && field.Value == name }
+	switch {
+	case isHeader && o.header == "match" && !slices.EqualFunc(row, o.columns, hasName):
+		return fmt.Errorf("the header does not name the columns %.200q", o.columns)
+	case isHeader || len(row) == fieldCount:
+		return nil
+	case len(row) == 1 && row[0].Value == "":
+		return errors.New("the line is empty; delete it")
+	}
+	if index := strings.IndexAny(row[0].Value, ";,\t|"); index >= 0 {
+		return fmt.Errorf("the row has %d fields, expected %d; if %[3]q separates them, add the options (FORMAT csv, DELIMITER E%[3]q)", len(row), fieldCount, row[0].Value[index])
+	}
+	return fmt.Errorf("the row has %d fields, expected %d", len(row), fieldCount)
+}
+
+func (o copyOptions) writeRecord(output *strings.Builder, row []copydata.Field) {
+	output.WriteString(`"(`)
+	for index, field := range row {
+		if index > 0 {
+			output.WriteByte(',')
+		}
+		isListed := func(names []string) bool { return len(names) > 0 && slices.Contains(names, o.columns[index]) }
+		switch {
+		case field.IsNull && !isListed(o.forceNotNull), !field.IsNull && field.Value == o.format.Null && isListed(o.forceNull):
+		case field.Value == "" || strings.ContainsAny(field.Value, `"\(),`):
+			output.WriteString(`\"` + fieldEscaper.Replace(field.Value) + `\"`)
+		default:
+			output.WriteString(field.Value)
+		}
+	}
+	output.WriteString(`)",`)
+}

@@ -1,0 +1,247 @@
+package psql
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// maxVariableDepth limits references inside the values of variables.
+const maxVariableDepth = 20
+
+// Options has what a script may refer to.
+type Options struct {
+	// Assignments sets variables as psql's option --set does: NAME=VALUE.
+	Assignments []string
+	// ReadFile returns the text of a file that \copy names. If it is nil, that is an error.
+	ReadFile func(path string) (string, error)
+}
+
+// Error is a defect in a script.
+type Error struct {
+	// Line is counted from 1. It is 0 for an error in Options.Assignments.
+	Line  int
+	Cause error
+}
+
+func (e *Error) Error() string { return e.Cause.Error() }
+
+// Script is the result of Resolve.
+type Script struct {
+	Text string
+	// insertions is in the order of the script.
+	insertions []insertion
+}
+
+// insertion is the lines that follow one line of the original script in Script.Text.
+type insertion struct {
+	line, lineCount int
+	// path is the file that they come from, or empty for a variable.
+	path string
+}
+
+// LocateLine converts a line of Text to a line of the original script, for which
+// path is empty, or of a file that \copy read.
+func (s *Script) LocateLine(line int) (path string, originalLine int) {
+	for _, inserted := range s.insertions {
+		switch {
+		case line <= inserted.line:
+			return "", line
+		case line > inserted.line+inserted.lineCount:
+			line -= inserted.lineCount
+		case inserted.path == "":
+			return "", inserted.line
+		default:
+			return inserted.path, line - inserted.line
+		}
+	}
+	return "", line
+}
+
+// condition is an open \if.
+type condition struct {
+	line     int
+	isActive bool
+	// isDecided means that no later branch can be active.
+	isDecided, hasElse bool
+}
+
+type resolver struct {
+	options    Options
+	variables  variables
+	output     strings.Builder
+	insertions []insertion
+	conditions []condition
+	// expandedBytes counts toward maxValueBytes.
+	expandedBytes int
+	hasQuit       bool
+}
+
+// Resolve substitutes the variables of source, keeps only the active branches of
+// its \if commands, and replaces each \copy by COPY with the file's rows. It leaves
+// other meta-commands in the text. Every error is an *[Error].
+func Resolve(source string, options Options) (*Script, error) {
+	assigned, err := parseAssignments(options.Assignments)
+	if err != nil {
+		return nil, &Error{Cause: err}
+	}
+	r := &resolver{options: options, variables: assigned}
+	for segment := range NewScanner(source).ListSegments {
+		if err := r.addSegment(segment, 0); err != nil {
+			return nil, &Error{Line: segment.Line, Cause: err}
+		}
+	}
+	if len(r.conditions) > 0 {
+		return nil, &Error{Line: r.conditions[0].line, Cause: errors.New(`\if has no \endif`)}
+	}
+	return &Script{Text: r.output.String(), insertions: r.insertions}, nil
+}
+
+func (r *resolver) isActive() bool {
+	return !r.hasQuit && (len(r.conditions) == 0 || r.conditions[len(r.conditions)-1].isActive)
+}
+
+func (r *resolver) addSegment(segment Segment, variableDepth int) error {
+	if segment.Kind == SegmentCommand {
+		name, arguments := segment.GetCommand()
+		if slices.Contains([]string{"if", "elif", "else", "endif"}, name) {
+			return r.applyCondition(name, arguments, segment.Line)
+		}
+	}
+	switch {
+	case r.hasQuit && strings.HasPrefix(segment.Text, "--") && strings.Contains(strings.ToLower(segment.Text), "pgland"):
+		return errors.New(`this comment follows \quit, which would skip a check or an effect; delete one of them`)
+	case !r.isActive() && segment.Text != "\r":
+		r.output.WriteString(strings.Repeat("\n", CountLineEndings(segment.Text)))
+	case segment.Kind == SegmentCommand:
+		return r.addCommand(segment)
+	case segment.Kind == SegmentVariable:
+		return r.addVariable(segment, variableDepth)
+	default:
+		r.output.WriteString(segment.Text)
+	}
+	return nil
+}
+
+func (r *resolver) addVariable(reference Segment, depth int) error {
+	text, isRaw := r.variables.substitute(reference.Text)
+	if err := r.countExpansion(text); err != nil {
+		return err
+	}
+	if lineCount := CountLineEndings(text); lineCount > 0 {
+		r.insertions = append(r.insertions, insertion{line: reference.Line, lineCount: lineCount})
+	}
+	if !isRaw {
+		r.output.WriteString(text)
+		return nil
+	}
+	if depth == maxVariableDepth {
+		return fmt.Errorf("the variable %.60s refers to itself, or through more than %d others", reference.Text, maxVariableDepth)
+	}
+	for segment := range NewScanner(text).ListSegments {
+		segment.Line = reference.Line
+		if err := r.addSegment(segment, depth+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *resolver) countExpansion(text string) error {
+	r.expandedBytes += len(text)
+	if r.expandedBytes > maxValueBytes {
+		return errLongValue
+	}
+	return nil
+}
+
+func (r *resolver) addCommand(command Segment) error {
+	name, text := command.GetCommand()
+	if strings.EqualFold(name, "copy") {
+		return r.addCopy(command, text)
+	}
+	arguments, err := r.variables.splitArguments(text)
+	if err != nil {
+		return err
+	}
+	switch {
+	case name == "q" || name == "quit":
+		r.hasQuit = true
+		return nil
+	case name == "unset" && len(arguments) > 0:
+		delete(r.variables, arguments[0])
+	case name == "set" && len(arguments) > 0:
+		value := strings.Join(arguments[1:], "")
+		err = errors.Join(r.countExpansion(value), r.variables.setValue(arguments[0], value))
+	}
+	r.output.WriteString(command.Text)
+	return err
+}
+
+func (r *resolver) addCopy(command Segment, arguments string) error {
+	target, source, options := splitCopyArguments(arguments)
+	if source == "" || strings.EqualFold(source, "program") || strings.EqualFold(source, "pstdin") {
+		return errors.New(`\copy can only read rows, FROM 'file' or FROM STDIN`)
+	}
+	r.output.WriteString("COPY " + target + "FROM STDIN")
+	for segment := range NewScanner(options).ListSegments {
+		if segment.Text == ";" || strings.HasPrefix(segment.Text, "--") {
+			break
+		}
+		r.output.WriteString(segment.Text)
+	}
+	r.output.WriteString(";")
+	if strings.EqualFold(source, "stdin") {
+		return nil
+	}
+	if r.options.ReadFile == nil {
+		return errors.New("\\copy reads a file, which only `pgland submit` and `pgland run` can do; put the rows after COPY ... FROM STDIN instead")
+	}
+	path := source
+	if quoted, isQuoted := strings.CutPrefix(source, "'"); isQuoted {
+		path = strings.ReplaceAll(strings.TrimSuffix(quoted, "'"), "''", "'")
+	}
+	text, err := r.options.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	// What follows that line would otherwise become SQL.
+	dataLength, length := measureData(text)
+	if length < len(text) {
+		return fmt.Errorf(`line %d of %s is \., which would end the data`, CountLineEndings(text[:dataLength])+1, path)
+	}
+	data := text[:dataLength]
+	if data != "" && !strings.HasSuffix(data, "\n") {
+		data += "\n"
+	}
+	r.output.WriteString("\n" + data + endOfDataMarker)
+	r.insertions = append(r.insertions, insertion{line: command.Line, lineCount: CountLineEndings(data) + 1, path: path})
+	return nil
+}
+
+func (r *resolver) applyCondition(name, text string, line int) error {
+	arguments, err := r.variables.splitArguments(text)
+	if err != nil {
+		return err
+	}
+	if name == "if" {
+		r.conditions = append(r.conditions, condition{line: line, isDecided: !r.isActive()})
+	}
+	lastIndex := len(r.conditions) - 1
+	if lastIndex < 0 || name != "endif" && r.conditions[lastIndex].hasElse {
+		return fmt.Errorf(`\%s has no matching \if`, name)
+	}
+	current := &r.conditions[lastIndex]
+	switch {
+	case name == "endif":
+		r.conditions = r.conditions[:lastIndex]
+	case name == "else" || current.isDecided:
+		current.isActive = !current.isDecided
+	default:
+		current.isActive, err = parseCondition(strings.Join(arguments, " "))
+	}
+	current.isDecided = current.isDecided || current.isActive
+	current.hasElse = name == "else"
+	return err
+}
