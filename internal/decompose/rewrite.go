@@ -207,36 +207,6 @@ func (a *analysis) listInsertColumns() error {
 	return nil
 }
 
-// BindExpression proves that an expression, such as a column's default, reads no
-// table, and returns it with now in place of the transaction's time.
-func (s *Schema) BindExpression(sql string, now time.Time) (string, Traits, error) {
-	statements, err := syntax.Parse("SELECT " + sql)
-	if err != nil {
-		return "", Traits{}, NewObstacle(rewriteInline, "the expression %s cannot be parsed", sql)
-	}
-	root := statements[0].Node
-	traits, err := s.newPurityChecker().checkTree(root)
-	if err = cmp.Or(err, checkDeparsing(root), replaceTime(root, now)); err != nil {
-		return "", traits, err
-	}
-	bound, err := syntax.FormatStatement(root)
-	return strings.TrimPrefix(bound, "SELECT "), traits, err
-}
-
-// HasTimeKeyword reports whether sql may contain CURRENT_TIMESTAMP or a similar
-// keyword, whose value no search path can replace.
-func HasTimeKeyword(sql string) bool {
-	statements, err := syntax.Parse(sql)
-	return err != nil || slices.ContainsFunc(statements, func(statement syntax.Statement) (found bool) {
-		syntax.Walk(statement.Node, func(node any) bool {
-			keyword, _ := node.(*pg.SQLValueFunction)
-			found = found || timeKeywords[keyword.GetOp()] != ""
-			return !found
-		})
-		return found
-	})
-}
-
 func formatTime(now time.Time) string {
 	return syntax.QuoteLiteral(now.UTC().Format(time.RFC3339Nano)) + "::pg_catalog.timestamptz"
 }

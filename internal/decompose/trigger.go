@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -106,11 +105,4 @@ func (s *Schema) analyzeTrigger(record triggerRecord, statement *pg.CreateTrigSt
 	trigger.Add(traits)
 	trigger.TimestampColumns = listTimestampColumns(statement, called)
 	return trigger, checkDeparsing(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
-}
-
-// BuildDefinition returns CREATE TRIGGER for a copy on another table.
-func (t Trigger) BuildDefinition(triggerName, schemaName, relationName string) (string, error) {
-	statement := proto.CloneOf(t.statement)
-	statement.Trigname, statement.Relation.Schemaname, statement.Relation.Relname = triggerName, schemaName, relationName
-	return syntax.FormatStatement(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
 }

@@ -57,11 +57,6 @@ func (s *Schema) Analyze(sql string, isWritten func(*catalog.Table) bool) (*Unit
 	return (&Unit{schema: s, sql: sql, isWritten: isWritten}).prove()
 }
 
-// AnalyzeWithConstants is like Analyze, but also accepts an INSERT without FROM.
-func (s *Schema) AnalyzeWithConstants(sql string, isWritten func(*catalog.Table) bool) (*Unit, error) {
-	return (&Unit{schema: s, sql: sql, isWritten: isWritten, allowsConstants: true}).prove()
-}
-
 func (u *Unit) prove() (*Unit, error) {
 	a, err := u.analyze()
 	if err != nil {

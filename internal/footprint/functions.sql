@@ -20,4 +20,3 @@ SELECT coalesce(json_agg(json_build_object(
 FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
 WHERE p.proname = $1::name
   -- These stand in for the built-in functions of the same name.
-  AND p.pronamespace IS DISTINCT FROM to_regnamespace('pgland_clock')

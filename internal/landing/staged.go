@@ -14,6 +14,8 @@ import (
 // Staged is the part of a proposal that was executed ahead of the landing's
 // transaction, on shadow tables. An attempt calls the methods in this order.
 type Staged interface {
+	// GetProgram returns the program for the schema on which the rows were staged.
+	GetProgram() *execution.Program
 	// ListFencedSteps returns the queries that remain to be executed.
 	ListFencedSteps() []execution.Step
 	// NeedsGate is true if the proposal reads a table that QueueLocks does not lock.
@@ -55,6 +57,7 @@ const maxStagedTries = 8
 
 func (a *attempt) runStaged(ctx context.Context) error {
 	staged := a.request.Staged
+	a.program = staged.GetProgram()
 	a.plan = plan{program: a.program, fenced: staged.ListFencedSteps(), isStaged: true}
 	// The pool does not expect the prepared statements that the session gets.
 	defer a.session.Close()

@@ -56,6 +56,10 @@ type ShadowAssessment struct {
 	Obstacle        *model.Refusal `json:"obstacle,omitempty"`
 	CopiedRowCount  int64          `json:"copied_row_count"`
 	WrittenRowCount int64          `json:"written_row_count"`
+	// WrittenTables names the tables in which the rehearsal wrote a row.
+	WrittenTables []string `json:"written_tables,omitempty"`
+	// IsCompared is true if staging every row gave the rehearsal's result.
+	IsCompared bool `json:"is_compared"`
 	// UnlinkedTables names the tables of which any change restarts the staging.
 	UnlinkedTables []string `json:"unlinked_tables,omitempty"`
 }
@@ -88,8 +92,6 @@ func Run(
 
 // Hooks are the caller's parts of a rehearsal. Each is optional.
 type Hooks struct {
-	// Sample, if set, limits the execution. An inspector must add what the other rows do.
-	Sample         *Sample
 	ValidateEffect func(model.Effect) error
 	// ObserveStart receives, before the first statement, the footprint as far as it is known.
 	ObserveStart func(preliminary *footprint.Footprint)
@@ -120,7 +122,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	}
 	program.BlindWrites = analysis.BlindWrites
 	program.Dependencies.SoleWriters = analysis.ListSoleWriters()
-	outcome, err := hooks.Sample.execute(ctx, transaction, program)
+	outcome, err := executeProgram(ctx, transaction, program)
 	if err != nil {
 		return nil, err
 	}
@@ -152,9 +154,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 			return nil, err
 		}
 	}
-	if session.Rollback(ctx); hooks.Sample != nil {
-		return rehearsal, nil
-	}
+	session.Rollback(ctx)
 	return rehearsal, rehearsal.remeasureSteps(ctx, session, hooks.ValidateEffect)
 }
 

@@ -122,7 +122,10 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	}
 	var announcer rehearsalAnnouncer
 	defer announcer.stop()
-	rehearsed, err := s.rehearseWholeOrInParts(ctx, opened, job.Role, session, tables, file, rehearsal.Hooks{
+	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{
+		Inspectors: []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error {
+			return s.assessShadow(ctx, s.newAssessor(opened, job.Role), session, rehearsed)
+		}},
 		ValidateEffect: s.Effects.ValidateEffect,
 		ObserveStart:   func(preliminary *footprint.Footprint) { announcer.start(ctx, s, job.Lease, opened.Point, preliminary) },
 	})

@@ -5,16 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/pgland/pgland/internal/branch"
-	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
-	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/shadow"
 	"github.com/pgland/pgland/internal/store"
@@ -26,71 +20,7 @@ const (
 	minInPlaceFailures = 3
 	// maxFallbackAttempts is the number of that fallback's attempts before a return.
 	maxFallbackAttempts = 5
-	// splitRehearsalDelay keeps the cost of planning a rehearsal in parts from fast proposals.
-	splitRehearsalDelay = 500 * time.Millisecond
 )
-
-// rehearseWholeOrInParts starts a rehearsal in session, and abandons it for one in
-// parts if it is slow and the proposal turns out to be large.
-func (s *Scheduler) rehearseWholeOrInParts(
-	ctx context.Context, opened *branch.Branch, role string, session *execution.Session, tables *catalog.Catalog, file *proposal.File, hooks rehearsal.Hooks,
-) (*rehearsal.Rehearsal, error) {
-	connect := func(ctx context.Context) (*execution.Session, error) {
-		return execution.Connect(ctx, opened.ConnConfig, role, "pgland_rehearsal")
-	}
-	rehearseWhole := func(ctx context.Context, session *execution.Session) (*rehearsal.Rehearsal, error) {
-		hooks.Inspectors = []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error { return s.assessShadow(ctx, connect, session, rehearsed) }}
-		return rehearsal.RunWithCatalog(ctx, session, tables, file, hooks)
-	}
-	wholeContext, endWhole := context.WithCancel(ctx)
-	var split *shadow.SplitRehearsal
-	var planning sync.WaitGroup
-	planning.Go(func() {
-		if s.Config.Shadow.IsEnabled && clock.Sleep(wholeContext, splitRehearsalDelay) == nil {
-			// The whole rehearsal reports any error that matters.
-			if split, _ = shadow.PlanSplitRehearsal(wholeContext, connect, tables, file, s.Effects.ValidateEffect, s.Config.Shadow); split != nil {
-				endWhole()
-			}
-		}
-	})
-	rehearsed, err := rehearseWhole(wholeContext, session)
-	endWhole()
-	if planning.Wait(); split == nil || err == nil {
-		return rehearsed, err
-	}
-	session.Close()
-	if rehearsed, err = split.Run(ctx); !errors.Is(err, shadow.ErrNotSplit) {
-		return rehearsed, err
-	}
-	if session, err = connect(ctx); err != nil {
-		return nil, err
-	}
-	defer session.Close()
-	hooks.ObserveStart = nil
-	return rehearseWhole(ctx, session)
-}
-
-// assessShadow records whether the shadow strategy fits a proposal that is too slow
-// for the fence. session is still in the rehearsal's transaction.
-func (s *Scheduler) assessShadow(
-	ctx context.Context, connect func(context.Context) (*execution.Session, error), session *execution.Session, rehearsed *rehearsal.Rehearsal,
-) error {
-	isNeeded := execution.SumDurations(rehearsed.Evidence.Durations) > s.Config.FenceTimeout.Duration()
-	forced := failpoint.GetForcedPlan()
-	if forced != nil {
-		isNeeded = model.Strategy(forced.Strategy) == model.StrategyShadow
-	}
-	if !s.Config.Shadow.IsEnabled || rehearsed.FailedCheck != nil || !isNeeded {
-		return nil
-	}
-	split, err := connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer split.Close()
-	rehearsed.Evidence.Shadow, err = shadow.Assess(ctx, session, split, rehearsed, s.Config.Shadow)
-	return err
-}
 
 // predictStrategy returns the first attempt's strategy, or the refusal if none fits.
 func (s *Scheduler) predictStrategy(rehearsed *rehearsal.Rehearsal) (model.Strategy, *model.Refusal) {

@@ -48,7 +48,9 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
 	t.lander = landing.NewLander(landing.Options{Fences: t.fences, Pool: s.Pool, Index: s.index, Keys: s.keys, ValidateEffect: s.Effects.ValidateEffect})
-	t.stager = shadow.Start(ctx, shadow.Options{Config: s.Config.Shadow, Pool: s.Pool, Lander: t.lander, Load: s.load, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger})
+	t.stager = shadow.Start(ctx, shadow.Options{
+		Config: s.Config.Shadow, Compare: s.compareShadow, Pool: s.Pool, Lander: t.lander, Load: s.load, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger,
+	})
 	s.Logger.Info("this server is the leader")
 	s.metrics.isLeader.Set(1)
 	s.isLeader.Store(true)

@@ -6,17 +6,47 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/decompose"
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/shadow/keyed"
+	"github.com/pgland/pgland/internal/shadow/obstacle"
+	"github.com/pgland/pgland/model"
 )
 
-func (p *plan) getTerm(number int) decompose.Term {
+// aggregation is a check or an effect query whose terms are numbered from firstTerm.
+type aggregation struct {
+	execution.Step
+	*keyed.Aggregation
+	firstTerm int
+}
+
+// totalsSource is the source of the effects of aggregations. Its only key is "".
+var totalsSource = &table{Table: &catalog.Table{}}
+
+func (p *plan) getTerm(number int) keyed.Term {
 	for _, sums := range p.aggregations {
-		if index := number - sums.firstTerm; index < len(sums.Terms) {
+		index := number - sums.firstTerm
+		if index < len(sums.Terms) {
 			return sums.Terms[index]
 		}
 	}
-	return decompose.Term{}
+	return keyed.Term{}
+}
+
+// formatTermStore returns SQL that records the addends of a term in rows, a FROM item. Job 0, a
+// comparison, only returns their totals. A sum has the largest scale of its addends, which no
+// subtraction would lower again, so there is one total for each scale.
+func (p *plan) formatTermStore(number int, rows, source string, jobID int64) string {
+	addend := "q." + keyed.TermColumn
+	if p.getTerm(number).Function == "count" {
+		addend = "1"
+	}
+	addends := fmt.Sprintf(`SELECT %s, %d, %s::numeric AS value FROM %s WHERE num_nonnulls(q.%s) = 1`, source, number, addend, rows, keyed.TermColumn)
+	if jobID == 0 {
+		return fmt.Sprintf(`SELECT format('(%d, %%L, %%s)', sum(value), count(*)) FROM (%s) addends GROUP BY scale(value)`, number, addends)
+	}
+	return fmt.Sprintf(`WITH stored AS (INSERT INTO pgland_shadow.terms_%d %s RETURNING value)
+		INSERT INTO pgland_shadow.totals_%[1]d SELECT %[3]d, sum(value), count(*) FROM stored GROUP BY scale(value)`, jobID, addends, number)
 }
 
 // findTermTypes returns the result type of each term, by number. It needs a
@@ -24,42 +54,51 @@ func (p *plan) getTerm(number int) decompose.Term {
 func (p *plan) findTermTypes(ctx context.Context, connection *pgx.Conn) (map[int]string, error) {
 	types := map[int]string{}
 	for _, anchor := range p.tables {
-		for _, step := range anchor.steps {
-			if step.term == 0 {
-				continue
-			}
+		for _, step := range anchor.listSteps(func(step stagedStep) bool { return step.term > 0 }) {
 			sql, err := p.retargetStep(anchor, step)
 			if err != nil {
 				return nil, err
 			}
 			var typeName string
-			if err := connection.QueryRow(ctx, fmt.Sprintf(`SELECT pg_typeof(%s(%s))::text FROM (%s) q WHERE false`,
-				p.getTerm(step.term).Function, decompose.TermColumn, sql)).Scan(&typeName); err != nil {
+			err = connection.QueryRow(ctx, fmt.Sprintf(`SELECT pg_typeof(pg_catalog.%s(%s))::text FROM (%s) q WHERE false`,
+				p.getTerm(step.term).Function, keyed.TermColumn, sql)).Scan(&typeName)
+			if err != nil {
 				return nil, p.program.TranslateError(step.Step, err)
 			}
-			if types[step.term] = typeName; typeName != "bigint" && typeName != "numeric" {
-				return nil, p.explain(decompose.NewObstacle("Cast the addend to numeric.", "it has a sum of type %s", typeName), &step.Step)
+			if typeName != "bigint" && typeName != "numeric" {
+				return nil, p.explain(obstacle.New("Cast the addend to numeric.", "it has a sum of type %s", typeName), &step.Step)
 			}
+			types[step.term] = typeName
 		}
 	}
 	return types, nil
 }
 
-// bindAggregations returns each check that reads totals, a FROM item, instead of tables.
-func (j *job) bindAggregations(totals string) (checks []boundStep, err error) {
+// bindAggregations returns each aggregation as a query that reads totals, a FROM item, instead of tables.
+func (j *job) bindAggregations(totals string) ([]boundStep, error) {
+	var steps []boundStep
 	for _, sums := range j.aggregations {
-		sql, err := sums.Combine(j.now, func(index int) string {
-			total := `CASE WHEN sum(row_count) > 0 THEN sum(value) END`
+		sql, err := sums.Combine(func(index int) string {
+			total := `sum(value)`
 			if sums.Terms[index].Function == "count" {
-				total = `coalesce(sum(row_count), 0)`
+				total = `coalesce(sum(value), 0)`
 			}
-			return fmt.Sprintf(`(SELECT %s AS %s FROM %s WHERE term = %d)::pg_catalog.%s`, total, sums.Terms[index].Function, totals, sums.firstTerm+index,
-				map[string]string{"bigint": "int8", "numeric": "numeric"}[j.termTypes[sums.firstTerm+index]])
+			return fmt.Sprintf(`(SELECT %s FROM (SELECT sum(value) AS value FROM %s WHERE term = %d GROUP BY scale(value) HAVING sum(row_count) > 0) scales)::%s`,
+				total, totals, sums.firstTerm+index, j.termTypes[sums.firstTerm+index])
 		})
 		if err != nil {
-			return nil, err
+			return nil, j.explain(err, &sums.Step)
 		}
-		checks = append(checks, boundStep{stagedStep{Step: sums.Step}, execution.WrapCheck(sql)})
+		steps = append(steps, boundStep{stagedStep: stagedStep{Step: sums.Step}, sql: wrapQuery(sums.Step, j.routines.Rewrite(sql, temporarySchema))})
 	}
-	return checks, nil
+	return steps, nil
+}
+
+// queueAggregations evaluates steps, a result of bindAggregations.
+func (b *stagingBatch) queueAggregations(steps []boundStep) {
+	result := &batchResult{source: totalsSource, keys: []string{""}, effects: map[string][]model.Effect{}}
+	b.results = append(b.results, result)
+	for _, step := range steps {
+		b.queueQuery(step, result)
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
-	"github.com/pgland/pgland/internal/shadow"
 )
 
 // A lock request that waits for the rehearsal's session delays the cross-check.
@@ -26,9 +25,8 @@ func TestSlowCrossCheckKeepsTheRehearsalOpen(t *testing.T) {
 			f := newFixture(t, "")
 			file, err := proposal.Parse([]byte(`UPDATE customers SET risk = risk + 1`))
 			require.NoError(t, err)
-			whole, split := f.connectRunner(), f.connectRunner()
+			whole := f.connectRunner()
 			defer whole.Close()
-			defer split.Close()
 			blocker := pgtest.Connect(t, f.AdminURL)
 			var blocking sync.WaitGroup
 
@@ -39,7 +37,7 @@ func TestSlowCrossCheckKeepsTheRehearsalOpen(t *testing.T) {
 				})
 				f.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation')`)
 				pgtest.Execute(t, whole.GetConnection(), `SET idle_in_transaction_session_timeout = '3s'`)
-				if assessment, err = shadow.Assess(t.Context(), whole, split, rehearsed, f.config); err != nil {
+				if assessment, err = f.newAssessor().Assess(t.Context(), whole, rehearsed); err != nil {
 					return err
 				}
 				return whole.GetConnection().Ping(t.Context())

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/model"
 )
@@ -23,7 +21,8 @@ const (
 	leaveSQL = `SELECT set_config(name, NULL, true)
 		FROM unnest('{pgland.shadow_secret, pgland.statement_index, plan_cache_mode, random_page_cost, max_parallel_workers_per_gather, work_mem}'::text[]) name`
 	// With 'off', pgland's own statements use indexes whatever the estimates are.
-	allowScansSQL   = `SELECT set_config('enable_seqscan', $1, true), set_config('enable_bitmapscan', $1, true)`
+	allowScansSQL = `SELECT set_config('enable_seqscan', $1, true), set_config('enable_bitmapscan', $1, true),
+		set_config('enable_hashjoin', $1, true), set_config('enable_mergejoin', $1, true)`
 	labelRowsSQL    = `SELECT set_config('pgland.staged_statement', $1, true)`
 	beginStagingSQL = `BEGIN ISOLATION LEVEL REPEATABLE READ`
 	// futureSnapshot sees every transaction.
@@ -77,9 +76,10 @@ func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn) error
 	statements := []string{enterSQL, leaveSQL, allowScansSQL, labelRowsSQL}
 	for _, s := range j.scripts {
 		statements = slices.Concat(statements, s.findNextKey[:], s.fillRange[:], s.removeOwn, s.removeDerived, s.removeTerms, s.storeOwn, s.overwriteOwn, s.storeAdded,
-			[]string{s.loadLoggedKeys, s.loadKeys, s.listKeys, s.fillKeys, s.listWrites, s.compare})
+			[]string{s.loadLoggedKeys, s.loadKeys, s.listKeys, s.fillKeys, s.listWrites, s.compare},
+			s.deletions.listChildren, []string{s.deletions.removeKeys, s.deletions.storeKeys})
 		for _, step := range s.steps {
-			if !step.isCheck() {
+			if !step.isCheck() || step.violation != nil {
 				statements = append(statements, step.sql)
 			}
 		}
@@ -103,7 +103,6 @@ func (j *job) beginBatch() *stagingBatch {
 
 func (b *stagingBatch) queueEntry() {
 	b.Queue(enterSQL, b.job.id, b.job.secret)
-	b.job.queueClock(b.Batch)
 	b.Queue(allowScansSQL, "off")
 }
 
@@ -116,11 +115,11 @@ func (b *stagingBatch) listScripts() []*script {
 // queueLoggedKeys loads the keys whose changes snapshot does not see.
 func (b *stagingBatch) queueLoggedKeys(snapshot string) {
 	for _, s := range b.listScripts() {
-		var differingKeys []string
+		furtherKeys := b.job.roundKeys.listKeys(s.OID)
 		if b.mode == modeFinal {
-			differingKeys = b.job.mirror.listDifferingKeys(s.OID)
+			furtherKeys = b.job.mirror.differingKeys.listKeys(s.OID)
 		}
-		b.Queue(s.loadLoggedKeys, snapshot, differingKeys).Query(func(rows pgx.Rows) error {
+		b.Queue(s.loadLoggedKeys, snapshot, furtherKeys).Query(func(rows pgx.Rows) error {
 			rows.Close()
 			if b.loadedKeyCount += rows.CommandTag().RowsAffected(); b.loadedKeyCount > maxLoggedKeys {
 				return &restartError{fmt.Sprintf("more than %d staged rows changed at once", maxLoggedKeys)}
@@ -195,6 +194,7 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 	result := &batchResult{source: s.table, writes: map[counterName][]int64{}, effects: map[string][]model.Effect{}}
 	b.results = append(b.results, result)
 	b.queueStatements(s)
+	b.queueDeletedKeys(s)
 	if b.mode != modeStart {
 		b.queueQueries(s, result)
 	}
@@ -204,7 +204,7 @@ func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
 
 // queueQueries applies the rules to the workspace, and fills result.
 func (b *stagingBatch) queueQueries(s *script, result *batchResult) {
-	if b.job.hasBlindWrites(s.table) {
+	if b.job.hasBlindWrites(s.table) && b.mode != modeRehearse {
 		b.queueOverwriteRule(s)
 	}
 	if b.compares(s) {
@@ -216,16 +216,7 @@ func (b *stagingBatch) queueQueries(s *script, result *batchResult) {
 		b.Queue(allowScansSQL, "on")
 	}
 	for _, step := range s.steps {
-		switch {
-		case step.term > 0 && b.mode == modeRehearse:
-			b.queueStep(step, b.job.findings.readTotal)
-		case step.term > 0:
-			b.queueStep(step, nil)
-		case step.isCheck():
-			b.queueCheck(step)
-		case step.Kind == execution.StepEffect:
-			b.queueStep(step, func(rows pgx.Rows) error { return b.readEffects(step, rows, result) })
-		}
+		b.queueQuery(step, result)
 	}
 	if s.listWrites != "" {
 		b.Queue(s.listWrites).Query(func(rows pgx.Rows) error {
@@ -240,6 +231,25 @@ func (b *stagingBatch) queueQueries(s *script, result *batchResult) {
 	}
 }
 
+// queueQuery queues step, unless queueStatements does.
+func (b *stagingBatch) queueQuery(step boundStep, result *batchResult) {
+	switch {
+	case step.dependency != nil || (step.isForRepairs && b.isRange):
+	case step.term > 0 && b.mode == modeRehearse:
+		b.queueStep(step, b.job.findings.readTotal)
+	case step.term > 0:
+		b.queueStep(step, nil)
+	case step.isForRepairs:
+		b.Queue(allowScansSQL, "off")
+		b.queueCheck(step)
+		b.Queue(allowScansSQL, "on")
+	case step.isCheck():
+		b.queueCheck(step)
+	case step.Kind == execution.StepEffect:
+		b.queueStep(step, func(rows pgx.Rows) error { return b.readEffects(step, rows, result) })
+	}
+}
+
 func (b *stagingBatch) queueStores(s *script) {
 	switch {
 	case b.overwrites():
@@ -249,7 +259,7 @@ func (b *stagingBatch) queueStores(s *script) {
 	case b.mode.replacesRows():
 		b.queueAll(s.storeOwn)
 	case b.mode == modeRehearse:
-		b.job.findings.queueWrittenKeys(b.Batch, s.table)
+		b.job.findings.queueWorkspaceDigests(b.Batch, s.table)
 		return
 	}
 	if !b.compares(s) {
@@ -262,91 +272,8 @@ func (b *stagingBatch) queueStatements(s *script) {
 		if step.isStatement() {
 			b.Queue(labelRowsSQL, strconv.Itoa(step.Index))
 			b.queueStep(step, nil)
+		} else if step.dependency != nil {
+			b.queueCheck(step)
 		}
 	}
-}
-
-func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, arguments ...any) {
-	b.Queue(step.sql, arguments...).Query(func(rows pgx.Rows) error {
-		if readRows != nil {
-			if err := readRows(rows); err != nil {
-				return err
-			}
-		}
-		rows.Close()
-		err := b.job.program.TranslateError(step.Step, rows.Err())
-		if refusal, ok := errors.AsType[*model.Refusal](err); ok {
-			b.job.restoreTableNames(refusal)
-		}
-		return err
-	})
-}
-
-// restoreTableNames replaces the names of temporary tables in an error's text.
-func (p *plan) restoreTableNames(refusal *model.Refusal) {
-	for _, t := range p.tables {
-		for _, name := range []string{t.getName(relationWork), t.getName(relationAdded)} {
-			if refusal.Message = strings.ReplaceAll(refusal.Message, name, t.Name); strings.HasSuffix(refusal.Table, "."+name) {
-				refusal.Table = t.QualifiedName
-			}
-		}
-	}
-}
-
-func (b *stagingBatch) queueCheck(step boundStep) {
-	b.queueStep(step, func(rows pgx.Rows) error {
-		if step.violation != nil {
-			return findViolation(step, rows)
-		}
-		check := b.job.program.File.Checks[step.Index]
-		if result := execution.ReadCheck(check, rows); b.mode == modeRehearse {
-			b.job.findings.addFailedCheck(step.Index, result)
-		} else if !result.Passed {
-			return &failedCheckError{execution.NewCheckRefusal(check, result), result}
-		}
-		return nil
-	})
-}
-
-// failedCheckError is a refusal with the rows for the report.
-type failedCheckError struct {
-	*model.Refusal
-	result model.CheckResult
-}
-
-func (e *failedCheckError) Unwrap() error { return e.Refusal }
-
-func (b *stagingBatch) readEffects(step boundStep, rows pgx.Rows, result *batchResult) error {
-	for rowCount, byteCount := 1, 0; rows.Next(); rowCount++ {
-		values := rows.RawValues()
-		effect, err := execution.ParseEffect(b.job.program.File.Effects[step.Index], values[0], values[1], b.job.stager.ValidateEffect)
-		if err != nil {
-			return err
-		}
-		byteCount += len(values[0]) + len(values[1])
-		if err := execution.CheckEffectLimits(rowCount, byteCount); err != nil {
-			return err
-		}
-		result.effects[string(values[2])] = append(result.effects[string(values[2])], effect)
-	}
-	return nil
-}
-
-// queueOverwriteRule compares the updates of the batch with those that the author saw.
-// A row's version after a statement is the one that the next statement replaced.
-func (b *stagingBatch) queueOverwriteRule(s *script) {
-	b.Queue(s.expand(`SELECT pgland_statement, old_row, new_row, is_original FROM (
-		SELECT s.pgland_statement, s.pgland_is_deleted, ROW(%[1]s)::text AS old_row, row_number() OVER versions = 1 AS is_original,
-		       coalesce(lead(ROW(%[1]s)::text) OVER versions, ROW(%[2]s)::text) AS new_row
-		FROM {replaced} s LEFT JOIN {work} t USING ({key})
-		WINDOW versions AS (PARTITION BY {s.key} ORDER BY s.pgland_statement)) updates
-		WHERE NOT pgland_is_deleted ORDER BY pgland_statement`,
-		decompose.JoinColumns("s", s.ListColumnNames()), decompose.JoinColumns("t", s.ListColumnNames()))).Query(func(rows pgx.Rows) error {
-		recorder, write := execution.NewImageRecorder(b.job.program), execution.RowWrite{Table: s.Table}
-		_, err := pgx.ForEachRow(rows, []any{&write.StatementIndex, &write.Before, &write.After, &write.IsOriginal}, func() error { return recorder.Record(write, true) })
-		if err != nil {
-			return err
-		}
-		return recorder.Images.CheckOverwrites(b.job.request.AuthorEvidence.BeforeImages)
-	})
 }

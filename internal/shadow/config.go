@@ -14,7 +14,6 @@ const (
 	DefaultMinDuration              = 2 * time.Second
 	DefaultMaxCopyGigabytes         = 50
 	DefaultMinFreeGigabytes         = 2
-	DefaultMinSplitRehearsalRows    = 200_000
 	DefaultMaxWALMegabytesPerSecond = 400
 	DefaultMaxCommitDelay           = 15 * time.Millisecond
 	DefaultSnapshotTimeout          = 10 * time.Minute
@@ -34,8 +33,6 @@ type Config struct {
 	MaxCopyGigabytes float64 `toml:"max_copy_gigabytes"`
 	// MinFreeGigabytes is the disk space that staging leaves free on each node.
 	MinFreeGigabytes float64 `toml:"min_free_gigabytes"`
-	// MinSplitRehearsalRows is the estimated number of writes from which a slow change is rehearsed in parts.
-	MinSplitRehearsalRows int64 `toml:"min_split_rehearsal_rows"`
 	// MaxWALMegabytesPerSecond is the primary's WAL rate above which staging slows down.
 	MaxWALMegabytesPerSecond float64 `toml:"max_wal_megabytes_per_second"`
 	// MaxCommitDelay is the rise in commit latency above which staging slows down.
@@ -57,7 +54,6 @@ func DefaultConfig() Config {
 		MinDuration:              duration.Duration(DefaultMinDuration),
 		MaxCopyGigabytes:         DefaultMaxCopyGigabytes,
 		MinFreeGigabytes:         DefaultMinFreeGigabytes,
-		MinSplitRehearsalRows:    DefaultMinSplitRehearsalRows,
 		MaxWALMegabytesPerSecond: DefaultMaxWALMegabytesPerSecond,
 		MaxCommitDelay:           duration.Duration(DefaultMaxCommitDelay),
 		SnapshotTimeout:          duration.Duration(DefaultSnapshotTimeout),
@@ -76,7 +72,6 @@ func (c Config) Validate() error {
 	require(c.MinDuration >= 0, "min_duration", c.MinDuration, "at least 0")
 	require(c.MaxCopyGigabytes > 0, "max_copy_gigabytes", c.MaxCopyGigabytes, "positive")
 	require(c.MinFreeGigabytes > 0, "min_free_gigabytes", c.MinFreeGigabytes, "positive")
-	require(c.MinSplitRehearsalRows >= 0, "min_split_rehearsal_rows", c.MinSplitRehearsalRows, "at least 0")
 	require(c.MaxWALMegabytesPerSecond > 0, "max_wal_megabytes_per_second", c.MaxWALMegabytesPerSecond, "positive")
 	require(c.MaxCommitDelay > 0, "max_commit_delay", c.MaxCommitDelay, "positive")
 	require(c.SnapshotTimeout > 0, "snapshot_timeout", c.SnapshotTimeout, "positive")

@@ -1,5 +1,21 @@
+-- Describes root table $1, whose key has the columns $2. See tableFacts.
 WITH tree AS (SELECT relid::oid AS oid, isleaf FROM pg_partition_tree($1::oid) UNION SELECT oid, relkind <> 'p' FROM pg_class WHERE oid = $1::oid),
-columns AS (SELECT a.* FROM pg_attribute a JOIN tree ON tree.oid = a.attrelid WHERE a.attnum > 0 AND NOT a.attisdropped)
+columns AS NOT MATERIALIZED (SELECT a.* FROM pg_attribute a JOIN tree ON tree.oid = a.attrelid WHERE a.attnum > 0 AND NOT a.attisdropped),
+-- PostgreSQL neither maintains nor reads an index that is not ready.
+indexes AS (
+  SELECT i.*, pgland.list_column_names(indrelid, indkey[0:indnkeyatts - 1]) AS plain_columns,
+         indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+           AND pgland.list_column_names(indrelid, indkey[0:indnkeyatts - 1]) = $2::text[]::name[] AS is_key
+  FROM pg_index i JOIN tree ON tree.oid = indrelid JOIN pg_class c ON c.oid = indexrelid
+  WHERE indisready AND NOT starts_with(c.relname, 'pgland_guard_')),
+entries AS (
+  SELECT indexrelid, position, oprnamespace::regnamespace::text AS operator_schema,
+         opcdefault AND oprname = '=' AND indcollation[position] = coalesce(a.attcollation, indcollation[position]) AS is_standard,
+         format('(%s)%s', pg_get_indexdef(indexrelid, position + 1, false), pgland_shadow.format_collation(indcollation[position])) AS expression
+  FROM indexes CROSS JOIN generate_series(0, indnkeyatts - 1) position JOIN pg_opclass c ON c.oid = indclass[position]
+    JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype AND amopstrategy = 3
+    JOIN pg_operator o ON o.oid = amopopr LEFT JOIN pg_attribute a ON attrelid = indrelid AND attnum = indkey[position]
+  WHERE indisunique AND indrelid = $1::oid)
 SELECT json_build_object(
   'leaves', (
     SELECT json_object_agg(c.oid, json_build_object(
@@ -7,47 +23,84 @@ SELECT json_build_object(
         'byte_count', pg_total_relation_size(c.oid),
         -- A table that was never analysed is assumed to have 60 rows on a page.
         'row_count', (pg_relation_size(c.oid) / 8192 * CASE WHEN c.relpages > 0 AND c.reltuples > 0 THEN c.reltuples / c.relpages ELSE 60 END)::bigint,
-        'indexes', (SELECT json_agg(json_build_object('oid', indexrelid::bigint, 'is_unique', indisunique)) FROM pg_index JOIN pg_class i ON i.oid = indexrelid
-                    WHERE indrelid = c.oid AND NOT starts_with(i.relname, 'pgland_guard_')),
         'obstacle', pgland_shadow.find_obstacle(c.oid, current_user)))
     FROM tree JOIN pg_class c USING (oid) WHERE isleaf),
-  'constrained_columns', ARRAY(
-    SELECT DISTINCT attname FROM columns a
-    WHERE EXISTS (SELECT FROM pg_constraint WHERE (conrelid = a.attrelid AND contype = 'f' AND a.attnum = ANY (conkey)))
-       OR EXISTS (SELECT FROM pg_index i WHERE indrelid = a.attrelid AND (indisunique OR indisexclusion) AND (
-            a.attnum = ANY (indkey[0:indnkeyatts - 1]) OR (indisexclusion AND (indexprs IS NOT NULL OR indpred IS NOT NULL)) OR
-            (indexprs IS NOT NULL OR indpred IS NOT NULL) AND EXISTS (
-              SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = i.indexrelid AND refobjid = a.attrelid AND refobjsubid = a.attnum)))),
-  'unique_columns', (
-    SELECT json_agg(ARRAY(SELECT attname FROM columns WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])))
-    FROM pg_index JOIN tree ON tree.oid = indrelid WHERE indisunique),
-  'indexed_columns', ARRAY(
-    SELECT attname FROM columns JOIN pg_index ON indrelid = attrelid AND indkey[0] = attnum WHERE attrelid = $1::oid AND indisvalid AND indpred IS NULL),
-  'virtual_columns', ARRAY(SELECT attname FROM columns WHERE attrelid = $1::oid AND attgenerated = 'v'),
-  'has_exclusion', EXISTS (SELECT FROM pg_index JOIN tree ON tree.oid = indrelid WHERE indisexclusion),
-  'can_insert', has_table_privilege($1::oid, 'INSERT'),
-  'defaults', (
-    SELECT json_object_agg(attname, CASE WHEN attidentity = '' THEN pg_get_expr(adbin, adrelid)
-                                         ELSE format('nextval(%L::regclass)', pg_get_serial_sequence(attrelid::regclass::text, attname)) END)
-    FROM columns LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-    WHERE attrelid = $1::oid AND attgenerated = '' AND (attidentity <> '' OR atthasdef)),
-  'sequences', (
-    SELECT json_object_agg(attname, s.oid::bigint)
-    FROM columns LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum, LATERAL (
-      SELECT refobjid AS oid FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid
-        AND pg_get_expr(adbin, adrelid) = format('nextval(%L::regclass)', refobjid::regclass)
-      UNION SELECT pg_get_serial_sequence(attrelid::regclass::text, attname)::regclass WHERE attidentity <> '') s
+  'columns', (
+    SELECT json_object_agg(attname, json_build_object(
+        'type_name', typname,
+        'is_virtual', attgenerated = 'v',
+        'forbids_toast', attstorage = 'p' AND typstorage <> 'p',
+        'generation', CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END,
+        'inputs', pgland.list_column_names(attrelid, ARRAY(
+          SELECT refobjsubid::smallint FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refobjid = attrelid)),
+        'default', CASE WHEN attidentity <> '' THEN format('nextval(%L::regclass)', serial.name)
+                        WHEN attgenerated = '' THEN coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0), quote_literal(typdefault)) END,
+        'sequence_oid', coalesce(serial.name::regclass::oid, (
+          SELECT refobjid FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid
+            AND pg_get_expr(adbin, adrelid) = format('nextval(%L::regclass)', refobjid::regclass)))::bigint,
+        'unusable_sequence', CASE WHEN NOT has_sequence_privilege(serial.name, 'USAGE, UPDATE') THEN serial.name END))
+    FROM columns JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum,
+      LATERAL (SELECT CASE WHEN attidentity <> '' THEN pg_get_serial_sequence(attrelid::regclass::text, attname) END) serial (name)
     WHERE attrelid = $1::oid),
-  'unusable_sequence', (
-    SELECT sequence_name FROM columns, pg_get_serial_sequence(attrelid::regclass::text, attname) sequence_name
-    WHERE attrelid = $1::oid AND attidentity <> '' AND NOT has_sequence_privilege(sequence_name, 'USAGE, UPDATE') LIMIT 1),
+  'indexes', (
+    SELECT json_agg(json_build_object(
+        'oid', indexrelid::bigint,
+        'table_oid', indrelid::bigint,
+        'is_key', is_key,
+        'is_unique', indisunique,
+        'is_exclusion', indisexclusion,
+        'is_deferrable', NOT indimmediate,
+        'is_inherited', EXISTS (SELECT FROM pg_inherits WHERE inhrelid = indexrelid),
+        'predicate', coalesce(pg_get_expr(indpred, indrelid), 'true'),
+        -- An expression can read the whole row, which leaves no dependency on a column.
+        'columns', CASE WHEN strpos(concat(indexprs, indpred), ':varattno 0 ') > 0 THEN pgland.list_column_names(indrelid, NULL)
+                        ELSE plain_columns || pgland.list_column_names(indrelid, ARRAY(
+                          SELECT refobjsubid::smallint FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refobjid = indrelid
+                            AND (indexprs IS NOT NULL OR indpred IS NOT NULL))) END,
+        'entries', (SELECT json_agg(e ORDER BY position) FROM entries e WHERE e.indexrelid = i.indexrelid
+                    HAVING bool_and(is_standard) AND count(*) = indnkeyatts AND (is_key OR NOT indnullsnotdistinct))) ORDER BY indexrelid)
+    FROM indexes i),
+  'constraints', (
+    SELECT json_agg(json_build_object(
+        'name', conname,
+        'table_oid', conrelid::bigint,
+        'not_null_column', CASE WHEN contype = 'n' THEN (pgland.list_column_names(conrelid, conkey))[1] END,
+        'condition', coalesce(pg_get_expr(conbin, conrelid), format('num_nulls(%I) = 0', coalesce((pgland.list_column_names(conrelid, conkey))[1], ''))),
+        'scope', coalesce(pg_get_partition_constraintdef(conrelid), 'true'),
+        'is_valid', convalidated))
+    FROM pg_constraint k JOIN tree ON tree.oid = conrelid
+    WHERE (contype = 'c' OR (contype = 'n' AND NOT convalidated)) AND (conrelid = $1::oid OR coninhcount = 0)
+      AND (to_jsonb(k) ->> 'conenforced')::boolean IS NOT FALSE),
+  'foreign_keys', (
+    SELECT json_agg(json_build_object(
+        'name', conname,
+        'child_oid', conrelid::bigint,
+        'child_columns', pgland.list_column_names(conrelid, conkey),
+        'parent_oid', confrelid::bigint,
+        'parent_columns', pgland.list_column_names(confrelid, confkey),
+        'cleared_columns', pgland.list_column_names(conrelid, coalesce(confdelsetcols, conkey)),
+        'on_delete', confdeltype,
+        'is_match_full', confmatchtype = 'f',
+        'condition', conditions[1],
+        'parent_condition', conditions[2]) ORDER BY k.oid)
+    FROM pg_constraint k, LATERAL (SELECT ARRAY(
+      -- These are the comparisons that PostgreSQL's own triggers make.
+      SELECT CASE WHEN bool_and(p.attcollation = c.attcollation) THEN string_agg(format('parent.%I%s OPERATOR(%s.%s) %s.%I%s',
+               p.attname, '::' || format_type(nullif(oprleft, p.atttypid), -1), oprnamespace::regnamespace, oprname,
+               alias, c.attname, '::' || format_type(nullif(oprright, c.atttypid), -1)), ' AND ') END
+      FROM (VALUES ('child', conrelid, conkey, conpfeqop), ('logged', confrelid, confkey, conppeqop)) side (alias, table_oid, numbers, operator_oids),
+        unnest(confkey, numbers, operator_oids) pair (parent_number, number, operator_oid), pg_operator o, pg_attribute p, pg_attribute c
+      WHERE o.oid = operator_oid AND p.attrelid = confrelid AND p.attnum = parent_number AND c.attrelid = table_oid AND c.attnum = number
+      GROUP BY alias ORDER BY alias)) formatted (conditions)
+    WHERE contype = 'f' AND conparentid = 0 AND (conrelid IN (SELECT oid FROM tree) OR confrelid IN (SELECT oid FROM tree))
+      AND (to_jsonb(k) ->> 'conenforced')::boolean IS NOT FALSE),
+  'triggers', (
+    SELECT json_agg(json_build_object('table_oid', tgrelid::bigint, 'function_oid', tgfoid::bigint, 'definition', pg_get_triggerdef(t.oid)) ORDER BY tgname)
+    FROM pg_trigger t JOIN tree ON tree.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
+    WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace)),
+  'can_insert', has_table_privilege($1::oid, 'INSERT'),
   'obstacle', coalesce(
-    (SELECT format('role "%s" cannot read all of it', current_user) FROM pg_class WHERE oid = $1::oid AND (relrowsecurity OR NOT has_table_privilege(oid, 'SELECT'))),
-    (SELECT format('role "%s" cannot create temporary tables', current_user) WHERE NOT has_database_privilege(current_database(), 'TEMPORARY')),
-    (SELECT 'it is part of an inheritance tree' FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
-     WHERE $1::oid IN (inhrelid, inhparent) AND (NOT c.relispartition OR inhdetachpending) LIMIT 1),
-    (SELECT format('its constraint %I is NOT VALID, NOT ENFORCED or on only one partition', conname) FROM pg_constraint JOIN tree ON tree.oid = conrelid
-     WHERE contype IN ('c', 'n') AND (NOT convalidated OR (contype = 'c' AND conrelid <> $1::oid AND conislocal)) LIMIT 1),
+    (SELECT format('role "%s" cannot read all of it', current_user) WHERE NOT has_table_privilege($1::oid, 'SELECT')),
     (SELECT format('its partitions generate column %I differently', attname) FROM columns JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
      WHERE attgenerated <> '' GROUP BY attname HAVING count(DISTINCT pg_get_expr(adbin, adrelid)) > 1 LIMIT 1),
     (SELECT format('the name of its column %I is reserved', attname) FROM columns WHERE starts_with(attname, 'pgland_') LIMIT 1))

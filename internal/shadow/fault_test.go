@@ -46,13 +46,23 @@ func TestStagingStartsAgainWhenItsPremisesChange(t *testing.T) {
 	}
 }
 
-func TestFailedConcurrentIndexPreventsTheSwap(t *testing.T) {
+// The first index fails before PostgreSQL maintains it, and the second after.
+func TestFailedConcurrentIndexesSurviveTheSwap(t *testing.T) {
 	f := newFixture(t, "")
 	current := f.stage(f.submit(addPoint))
-	_, err := pgtest.Connect(t, f.AppURL).Exec(t.Context(), `CREATE UNIQUE INDEX CONCURRENTLY broken ON accounts (balance)`)
+	customer := pgtest.Connect(t, f.AppURL)
+	_, err := customer.Exec(t.Context(), `CREATE UNIQUE INDEX CONCURRENTLY unready ON accounts (balance)`)
 	require.Equal(t, "23505", sqlstate.GetCode(err))
-	refusal, _ := f.requireRefused(current, model.ReasonUnsupported)
-	assert.Contains(t, refusal.Message, "index public.broken is invalid")
+	reader := beginBareSnapshot(t, f.AppURL)
+	pgtest.Execute(t, customer, `SET lock_timeout = '2s'`)
+	_, err = customer.Exec(t.Context(), `CREATE INDEX CONCURRENTLY ready ON accounts (points)`)
+	require.Equal(t, "55P03", sqlstate.GetCode(err))
+	require.NoError(t, reader.Close(t.Context()))
+
+	f.requireLanded(current)
+	f.waitForCleanup()
+	f.Exec(t, `DROP INDEX unready; UPDATE pg_index SET indisvalid = true WHERE indexrelid = 'ready'::regclass AND indisready`)
+	f.requireValidIndexes()
 }
 
 func TestUnreadColumnOfALookupCausesNoRepair(t *testing.T) {
@@ -108,7 +118,7 @@ func TestCommitThatIsNotYetVisibleIsRepaired(t *testing.T) {
 // a row beyond the last key.
 func TestMovingUniqueValuesAndNewRowsDuringStaging(t *testing.T) {
 	f := newFixture(t, `INSERT INTO accounts (id, customer_id, balance, handle) SELECT i, 1, 0, i FROM generate_series(5001, 45000) i; ANALYZE accounts;`)
-	request := f.submit("-- pgland:drift 100%\n" + addPoint)
+	request := f.submit("-- pgland:drift 100%\nUPDATE accounts SET points = points + 1, handle = -handle")
 	lastID := 45000
 	stop := f.startCustomers(func(connection *pgx.Conn, random *rand.Rand) error {
 		lastID++
@@ -223,8 +233,8 @@ func TestEndedJobGetsNoNewObjects(t *testing.T) {
 	_, err := service.Exec(t.Context(), `SELECT pgland_shadow.detach_job(1, 'accounts')`)
 	require.NoError(t, err)
 	for _, call := range []string{
-		`start_log(1, 'accounts')`, `create_log(1, 'markers', '{name}', NULL)`, `create_copy(1, 'markers', '{name}')`,
-		`create_origins(1, 'markers')`, `create_index(1, 'accounts_pkey', 0)`,
+		`start_log(1, 'accounts')`, `create_log(1, 'markers', '{name}')`, `create_copy(1, 'markers', '{name}')`,
+		`create_origins(1, 'markers')`, `create_index(1, 'accounts_pkey', true, 0)`,
 	} {
 		_, err := service.Exec(t.Context(), `SELECT pgland_shadow.`+call)
 		assert.Equal(t, "PL004", sqlstate.GetCode(err), "%s: %v", call, err)

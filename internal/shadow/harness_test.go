@@ -80,6 +80,8 @@ type fixture struct {
 	// stop ends the leader's background tasks.
 	stop     func()
 	progress atomic.Value
+	// comparisonCount is the number of comparisons that landings have requested.
+	comparisonCount atomic.Int32
 	// onFence, if set, is called inside each fence, after the last repair.
 	onFence func()
 	// afterMirrorStart and beforeSwap, if set, are called once while the mirror runs:
@@ -117,6 +119,10 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 	f.config.MaxCommitDelay = duration.Duration(time.Minute)
 	ctx, cancel := context.WithCancel(t.Context())
 	f.stager = shadow.Start(ctx, shadow.Options{Config: f.config, Pool: pool, Lander: lander, Load: load.NewMonitor(pool, load.Limits{}), ValidateEffect: acceptEffect, Logger: logger})
+	f.stager.Compare = func(context.Context, landing.Request) error {
+		f.comparisonCount.Add(1)
+		return nil
+	}
 	f.stop = func() { cancel(); f.stager.Wait() }
 	t.Cleanup(func() {
 		f.stop()
@@ -154,20 +160,23 @@ func (f *fixture) connectRunner() *execution.Session {
 	return session
 }
 
+func (f *fixture) newAssessor() shadow.Assessor {
+	return shadow.Assessor{Config: f.config, MustCompare: true, Connect: func(context.Context) (*execution.Session, error) { return f.connectRunner(), nil }}
+}
+
 // rehearse runs source on the database itself, which a rehearsal leaves unchanged.
 // Steps that mention the table markers are made to look fast, and all others slow.
 func (f *fixture) rehearse(source string) *rehearsal.Rehearsal {
 	f.t.Helper()
 	file, err := proposal.Parse([]byte(source))
 	require.NoError(f.t, err)
-	whole, split := f.connectRunner(), f.connectRunner()
+	whole := f.connectRunner()
 	defer whole.Close()
-	defer split.Close()
 	var durations []time.Duration
 	rehearsed, err := rehearsal.Run(f.t.Context(), whole, file, acceptEffect, func(rehearsed *rehearsal.Rehearsal) (err error) {
 		durations = listDurations(file)
 		rehearsed.Evidence.Durations = listDurations(file)
-		rehearsed.Evidence.Shadow, err = shadow.Assess(f.t.Context(), whole, split, rehearsed, f.config)
+		rehearsed.Evidence.Shadow, err = f.newAssessor().Assess(f.t.Context(), whole, rehearsed)
 		return err
 	})
 	require.NoError(f.t, err)

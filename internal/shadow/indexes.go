@@ -2,19 +2,18 @@ package shadow
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/catalog"
 )
 
 const (
-	createIndexSQL     = `SELECT pgland_shadow.create_index($1, $2::oid, $3)`
-	replicaIdentitySQL = `SELECT pgland_shadow.set_replica_identity($1, $2::oid, $3)`
+	createIndexSQL = `SELECT pgland_shadow.create_index($1, $2::oid, $3, $4)`
+	completeKeySQL = `SELECT pgland_shadow.complete_key($1, $2::oid)`
 	// maxBuiltRows is the size of a leaf up to which its indexes are built from the
 	// staged rows. That is much cheaper than filling them row by row, but holds a
 	// snapshot for a few seconds at this size, which slows a hot row.
@@ -22,83 +21,84 @@ const (
 	vacuumInterval = time.Second
 )
 
+// indexFacts describes an index that PostgreSQL maintains, of a table or one of its partitions.
 type indexFacts struct {
-	OID      uint32 `json:"oid"`
-	IsUnique bool   `json:"is_unique"`
+	OID          uint32 `json:"oid"`
+	TableOID     uint32 `json:"table_oid"`
+	IsKey        bool   `json:"is_key"`
+	IsUnique     bool   `json:"is_unique"`
+	IsExclusion  bool   `json:"is_exclusion"`
+	IsDeferrable bool   `json:"is_deferrable"`
+	// IsInherited is true for a partition of another index.
+	IsInherited bool   `json:"is_inherited"`
+	Predicate   string `json:"predicate"`
+	// Columns are those that decide whether two rows conflict.
+	Columns []string `json:"columns"`
+	// Entries is empty unless the index is the root's, is unique, treats NULLs as distinct, and has the default operators.
+	Entries []indexEntry `json:"entries"`
 }
 
-// canConflict reports whether staging a row can violate a unique index. Only the key
-// of a table that gets no new rows is unique by construction.
+// indexEntry is a column or an expression of an index.
+type indexEntry struct {
+	Expression     string `json:"expression"`
+	OperatorSchema string `json:"operator_schema"`
+}
+
+func (e indexEntry) formatComparison(left, operator, right string) string {
+	return left + " OPERATOR(" + e.OperatorSchema + "." + operator + ") " + right
+}
+
+// enforcesIndex reports whether the copy's counterpart of an index is unique. Where the change
+// cannot cause a duplicate, only an outdated staged row or an unfinished transaction could.
+func (t *table) enforcesIndex(oid uint32) bool {
+	return slices.ContainsFunc(t.facts.Indexes, func(index indexFacts) bool { return index.OID == oid && (index.IsKey || t.canViolate(index)) })
+}
+
+func (t *table) canViolate(index indexFacts) bool {
+	return index.IsUnique && (t.source != nil || t.isAssigned(index.Columns...))
+}
+
+// canConflict reports whether staging a row can violate a unique index.
 func (p *plan) canConflict() bool {
-	for _, t := range p.tables {
-		for _, leaf := range t.leaves {
-			indexes := slices.DeleteFunc(slices.Clone(t.facts.Leaves[leaf.OID].Indexes), func(index indexFacts) bool { return !index.IsUnique })
-			if t.source != nil || (t.isSwapped() && len(indexes) > 1) {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(p.tables, func(t *table) bool { return slices.ContainsFunc(t.facts.Indexes, t.canViolate) })
 }
 
-// listIndexes returns the indexes of leaf that staging fills, and those that are built
+// listIndexes returns the indexes of t's leaves that staging fills, and those that are built
 // afterwards. A conflict is resolved by key, so it needs every unique index.
-func (p *plan) listIndexes(t *table, leaf *catalog.Table) (filled, built []uint32) {
-	facts := t.facts.Leaves[leaf.OID]
-	for _, index := range facts.Indexes {
-		if facts.RowCount > maxBuiltRows || (index.IsUnique && p.canConflict()) {
-			filled = append(filled, index.OID)
-		} else {
-			built = append(built, index.OID)
+func (p *plan) listIndexes(t *table) (filledOIDs, builtOIDs []uint32) {
+	canConflict := p.canConflict()
+	for _, index := range t.facts.Indexes {
+		switch {
+		case !slices.ContainsFunc(t.leaves, func(leaf *catalog.Table) bool { return leaf.OID == index.TableOID }):
+		case t.facts.Leaves[index.TableOID].RowCount > maxBuiltRows || (canConflict && t.enforcesIndex(index.OID)):
+			filledOIDs = append(filledOIDs, index.OID)
+		default:
+			builtOIDs = append(builtOIDs, index.OID)
 		}
 	}
-	return filled, built
+	return filledOIDs, builtOIDs
 }
 
-// buildIndexes creates the remaining indexes, with as many processes as staging had.
-func (j *job) buildIndexes(ctx context.Context, limiter pacer) error {
-	var indexOIDs []uint32
-	for _, t := range j.tables {
-		for _, leaf := range t.leaves {
-			if _, built := j.listIndexes(t, leaf); t.isSwapped() {
-				indexOIDs = append(indexOIDs, built...)
-			}
-		}
-	}
-	sessionCount := max(min(len(indexOIDs), len(j.workers)/2), 1)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(sessionCount)
-	for _, oid := range indexOIDs {
-		group.Go(func() error {
-			if err := limiter.wait(groupContext, 0, 0); err != nil {
+// buildIndexes creates the remaining indexes, one at a time.
+func (j *job) buildIndexes(ctx context.Context, limiter *throttle) error {
+	keys := &pgx.Batch{}
+	for _, t := range j.listSwappedTables() {
+		_, builtOIDs := j.listIndexes(t)
+		for _, oid := range builtOIDs {
+			err := limiter.wait(ctx, 0, 0)
+			if err != nil {
 				return err
 			}
-			return j.executeInNewSession(groupContext, createIndexSQL, j.id, oid, len(j.workers)/sessionCount-1)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("build the indexes: %w", err)
-	}
-	for _, t := range j.tables {
-		for _, leaf := range t.leaves {
-			if !t.isSwapped() {
-				continue
-			}
-			if _, err := j.control.Exec(ctx, replicaIdentitySQL, j.id, leaf.OID, t.Key); err != nil {
-				return err
+			_, err = j.control.Exec(ctx, createIndexSQL, j.id, oid, t.enforcesIndex(oid), limiter.countBuildProcesses()-1)
+			if err != nil {
+				return fmt.Errorf("build the indexes: %w", err)
 			}
 		}
+		if !j.canConflict() {
+			keys.Queue(completeKeySQL, j.id, t.getKeyIndex().OID)
+		}
 	}
-	return nil
-}
-
-func (j *job) executeInNewSession(ctx context.Context, sql string, arguments ...any) error {
-	session, err := j.stager.openControl(ctx)
-	if err != nil {
-		return err
-	}
-	_, err = session.Exec(ctx, sql, arguments...)
-	return errors.Join(err, session.Close(ctx))
+	return j.control.SendBatch(ctx, keys).Close()
 }
 
 // vacuumUntil sets hint bits, the visibility map and BRIN summaries, which customers
@@ -113,8 +113,8 @@ func (j *job) vacuumUntil(ctx context.Context, isStaged <-chan struct{}) error {
 			cleanup = "auto"
 		case <-time.After(vacuumInterval):
 		}
-		for _, oid := range j.listSwappedOIDs() {
-			sql := fmt.Sprintf(`VACUUM (PARALLEL 0, TRUNCATE off, INDEX_CLEANUP %s, SKIP_DATABASE_STATS) %s`, cleanup, getObjectName("copy", j.id, oid))
+		for _, t := range j.listSwappedTables() {
+			sql := fmt.Sprintf(`VACUUM (PARALLEL 0, TRUNCATE off, INDEX_CLEANUP %s, SKIP_DATABASE_STATS) %s`, cleanup, getObjectName("copy", j.id, t.OID))
 			if _, err := j.control.Exec(ctx, sql); err != nil {
 				return err
 			}

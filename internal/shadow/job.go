@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -32,6 +31,9 @@ type restartError struct{ cause string }
 
 func (e *restartError) Error() string { return e.cause }
 
+// errMissingLeaf ends a job that has copied only the partitions that the rehearsal inserted into.
+var errMissingLeaf = &restartError{"a row belongs in a partition that the rehearsal did not write"}
+
 // job is one attempt to stage a proposal, from its first object to its swap.
 type job struct {
 	*plan
@@ -48,9 +50,21 @@ type job struct {
 	scripts []*script
 	// termTypes has the type of each term of the sums, by number.
 	termTypes map[int]string
-	// sumChecks are evaluated only inside the fence.
-	sumChecks []boundStep
-	tally     *tally
+	// aggregationSteps are evaluated only inside the fence.
+	aggregationSteps []boundStep
+	// findings is nil unless the job is a comparison on a branch. Its id is then 0.
+	findings *findings
+	// pendingKeys are children whose parent's fate has changed. A round moves them to
+	// roundKeys, which it repairs with the logged keys.
+	pendingKeys keySets
+	roundKeys   keySets
+	// dependencies has the objects on which the plan depends, and their version before it was made.
+	dependencies execution.Dependencies
+	// startComparison is called if the rehearsal has not compared this plan.
+	startComparison func()
+	// needsAllLeaves is true if a target can get rows in other partitions than in the rehearsal.
+	needsAllLeaves bool
+	tally          *tally
 	// repairedSnapshot sees only transactions whose changes are in the shadow tables.
 	repairedSnapshot string
 	mirror           mirror
@@ -82,6 +96,7 @@ func (j *job) stage(ctx context.Context) error {
 	}
 	failpoint.Inject("shadow_after_setup")
 	var group errgroup.Group
+	group.SetLimit(maxStartingWorkers)
 	for _, worker := range j.workers {
 		group.Go(func() error { return j.prepareStatements(ctx, worker.GetConnection()) })
 	}
@@ -142,7 +157,7 @@ func (j *job) connect(ctx context.Context) (err error) {
 	if j.workers[0], err = connect(ctx); err != nil {
 		return err
 	}
-	if err := j.buildPlan(ctx, j.workers[0].GetConnection()); err != nil {
+	if err := j.buildPlan(ctx, j.workers[0]); err != nil {
 		return err
 	}
 	return j.openWorkers(ctx, connect)
@@ -153,6 +168,7 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 	// A small table is not worth more sessions.
 	j.workers = j.workers[:min(int64(len(j.workers)), 1+j.countCopiedRows()/rowsPerWorker)]
 	var group errgroup.Group
+	group.SetLimit(maxStartingWorkers)
 	for index := range j.workers {
 		group.Go(func() (err error) {
 			if j.workers[index] == nil {
@@ -161,7 +177,7 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 				}
 			}
 			connection := j.workers[index].GetConnection()
-			if _, err := connection.Exec(ctx, `SET lock_timeout = '1s'; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal('lz4')`); err != nil {
+			if _, err := connection.Exec(ctx, `SET lock_timeout = '500ms'; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal('lz4')`); err != nil {
 				return err
 			}
 			return j.createWorkspace(ctx, connection, "DELETE ROWS")
@@ -170,20 +186,54 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 	return group.Wait()
 }
 
-func (j *job) buildPlan(ctx context.Context, connection *pgx.Conn) error {
+// buildPlan makes the plan for the primary's schema, and sets j.dependencies.
+func (j *job) buildPlan(ctx context.Context, session *execution.Session) error {
+	evidence := j.request.Evidence
+	j.dependencies = execution.Dependencies{ObjectOIDs: slices.Clone(evidence.Dependencies.ObjectOIDs)}
+	// The objects are known only after planning, and their version must be read before it.
+	for objectCount := -1; objectCount != len(j.dependencies.ObjectOIDs); {
+		objectCount = len(j.dependencies.ObjectOIDs)
+		err := j.control.QueryRow(ctx, `SELECT pgland.get_object_version($1)`, j.dependencies.ObjectOIDs).Scan(&j.dependencies.ObjectVersion)
+		if err != nil {
+			return err
+		}
+		err = j.planOnce(ctx, session)
+		if err != nil {
+			return err
+		}
+		j.dependencies.ObjectOIDs = addDistinct(j.dependencies.ObjectOIDs, j.listObjectOIDs()...)
+	}
+	if !evidence.Shadow.IsCompared || j.expected.isOutdated {
+		j.startComparison()
+	}
+	return nil
+}
+
+func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
+	connection := session.GetConnection()
 	tables, err := catalog.Load(ctx, connection)
 	if err != nil {
 		return err
 	}
-	program, err := execution.NewProgram(j.request.File, tables, j.request.AuthorEvidence.BlindWrites)
+	evidence := j.request.Evidence
+	program, err := execution.NewProgram(j.request.File, tables, evidence.BlindWrites)
 	if err != nil {
 		return err
 	}
 	var now time.Time
-	if err := connection.QueryRow(ctx, `SELECT now()`).Scan(&now); err != nil {
+	err = connection.QueryRow(ctx, selectNowSQL).Scan(&now)
+	if err != nil {
 		return err
 	}
-	j.plan, err = newPlan(ctx, connection, program, j.request.Evidence, now, j.stager.Config)
+	isCurrent, err := session.Matches(ctx, evidence.Dependencies)
+	if err != nil {
+		return err
+	}
+	expected := expectation{Evidence: evidence, writtenTables: evidence.Shadow.WrittenTables, isOutdated: !isCurrent}
+	if !j.needsAllLeaves {
+		expected.accessedOIDs = evidence.AccessedTables
+	}
+	j.plan, err = newPlan(ctx, connection, program, expected, now, j.stager.Config)
 	return err
 }
 
@@ -199,90 +249,8 @@ func (j *job) bindScripts(ctx context.Context, connection *pgx.Conn) (err error)
 	if j.termTypes, err = j.findTermTypes(ctx, connection); err != nil {
 		return err
 	}
-	j.sumChecks, err = j.bindAggregations(fmt.Sprintf("pgland_shadow.totals_%d", j.id))
+	j.aggregationSteps, err = j.bindAggregations(fmt.Sprintf("pgland_shadow.totals_%d", j.id))
 	return err
-}
-
-// changeLog says what the log of one leaf table records.
-type changeLog struct {
-	// watched is nil if every update is logged.
-	logged, watched []string
-}
-
-// listLogs returns the logs that the plan needs, by leaf.
-func (p *plan) listLogs() map[uint32]changeLog {
-	logs := map[uint32]changeLog{}
-	for _, t := range p.tables {
-		for _, leaf := range t.leaves {
-			logs[leaf.OID] = changeLog{logged: t.Key}
-		}
-		for _, lookup := range t.lookups {
-			for _, leaf := range p.program.Catalog.ListLeaves(lookup.Table.OID) {
-				log := logs[leaf.OID]
-				log.watched = append(append([]string{}, log.watched...), lookup.Columns...)
-				for _, link := range lookup.Links {
-					log.logged = append(log.logged, link.Column)
-				}
-				logs[leaf.OID] = log
-			}
-		}
-	}
-	return logs
-}
-
-func (j *job) createObjects(ctx context.Context) error {
-	j.tally = newTally(j.plan)
-	if err := j.control.QueryRow(ctx, `SELECT * FROM pgland_shadow.create_job($1, $2, $3)`,
-		j.request.Lease.ProposalID, j.request.Lease.Token, j.program.Catalog.SchemaVersion).Scan(&j.id, &j.secret); err != nil {
-		return err
-	}
-	if err := j.bindScripts(ctx, j.workers[0].GetConnection()); err != nil {
-		return err
-	}
-	batch, logs := &pgx.Batch{}, j.listLogs()
-	for _, t := range j.tables {
-		for _, leaf := range t.leaves {
-			if t.isSwapped() {
-				batch.Queue(`SELECT pgland_shadow.create_copy($1, $2::oid, $3)`, j.id, leaf.OID, t.Key)
-				filled, _ := j.listIndexes(t, leaf)
-				for _, oid := range filled {
-					batch.Queue(createIndexSQL, j.id, oid, 0)
-				}
-				batch.Queue(replicaIdentitySQL, j.id, leaf.OID, t.Key)
-			}
-		}
-		if t.source != nil {
-			batch.Queue(`SELECT pgland_shadow.create_origins($1, $2::oid)`, j.id, t.OID)
-		}
-	}
-	for oid, log := range logs {
-		batch.Queue(`SELECT pgland_shadow.create_log($1, $2::oid, $3, $4)`, j.id, oid, log.logged, log.watched)
-	}
-	if err := j.control.SendBatch(ctx, batch).Close(); err != nil {
-		return fmt.Errorf("create the shadow tables: %w", err)
-	}
-	if err := j.createMirror(ctx); err != nil {
-		return err
-	}
-	for _, oid := range slices.Sorted(maps.Keys(logs)) {
-		if err := j.waitForBlockers(ctx, lockRetryDelay, func() (string, error) {
-			return j.stager.tryLocking(ctx, &j.control, `SELECT pgland_shadow.start_log($1, $2::oid)`, j.id, oid)
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *plan) listSwappedOIDs() (oids []uint32) {
-	for _, t := range p.tables {
-		for _, leaf := range t.leaves {
-			if t.isSwapped() {
-				oids = append(oids, leaf.OID)
-			}
-		}
-	}
-	return oids
 }
 
 // waitForBlockers calls try until it names no blocker, or refuses the proposal.
@@ -320,7 +288,7 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 			return &restartError{verifyError.Error()}
 		}
 		return err
-	case isRefusal:
+	case isRefusal || errors.Is(err, errMissingLeaf):
 		return err
 	case code == sqlstate.LeaseLost:
 		return store.ErrLeaseLost
@@ -328,7 +296,7 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
 	case code == pgerrcode.DiskFull:
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: "the shadow tables filled the disk", Hint: "Free disk space, or lower shadow.max_copy_gigabytes."}
-	case code == pgerrcode.NotNullViolation || (code == pgerrcode.UniqueViolation && slices.ContainsFunc(j.tables, func(t *table) bool { return t.source != nil })):
+	case code == pgerrcode.NotNullViolation || (code == pgerrcode.UniqueViolation && j.plan != nil && j.canConflict()):
 		return &model.Refusal{
 			Reason: model.ReasonSQLError, SQLState: code, Hint: "Correct the SQL and submit it again.",
 			Message: "the change failed: a staged row violates a constraint: " + databaseError.Detail,

@@ -28,8 +28,12 @@ type Landing struct {
 	jobCount int
 	// restartCause is why the last job ended.
 	restartCause error
-	job          *job
-	fence        *landing.Landing
+	// needsAllLeaves is true once a job has ended with errMissingLeaf.
+	needsAllLeaves bool
+	// comparison is nil unless the rehearsal left that to the landing.
+	comparison *lateComparison
+	job        *job
+	fence      *landing.Landing
 }
 
 // NewLanding prepares the landing of request. The caller closes it.
@@ -65,6 +69,50 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 	}
 }
 
+// lateComparison is a rehearsal on a new branch, which runs beside the staging.
+type lateComparison struct {
+	cancel context.CancelFunc
+	isDone chan struct{}
+	err    error
+}
+
+func (l *Landing) stopComparison() {
+	if l.comparison != nil {
+		l.comparison.cancel()
+		<-l.comparison.isDone
+	}
+}
+
+func (l *Landing) startComparison(ctx context.Context) {
+	l.stopComparison()
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	started := &lateComparison{cancel: cancel, isDone: make(chan struct{})}
+	l.comparison = started
+	go func() {
+		defer close(started.isDone)
+		started.err = l.stager.Compare(ctx, l.request)
+		_, isRefusal := errors.AsType[*model.Refusal](started.err)
+		if started.err != nil && !isRefusal {
+			started.err = newDeclination("its result could not be compared on a branch: %v", started.err)
+		}
+	}()
+}
+
+// findDelay says why the staged job must not swap yet, or returns "".
+func (l *Landing) findDelay(ctx context.Context) (string, error) {
+	if l.comparison != nil {
+		select {
+		case <-l.comparison.isDone:
+		default:
+			return "comparing the result with the file's on a branch", nil
+		}
+		if l.comparison.err != nil {
+			return "", l.comparison.err
+		}
+	}
+	return l.job.findPause(ctx)
+}
+
 func (l *Landing) prepareJob(ctx context.Context) error {
 	if l.job == nil {
 		if l.jobCount++; l.jobCount > maxJobCount {
@@ -73,14 +121,15 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 				Message: fmt.Sprintf("the rows were staged %d times in vain, the last time because %v", maxJobCount, l.restartCause),
 			}
 		}
-		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportProgress}
+		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportProgress, needsAllLeaves: l.needsAllLeaves}
+		l.job.startComparison = func() { l.startComparison(ctx) }
 		if err := l.job.stage(ctx); err != nil {
 			return err
 		}
 		l.fence = l.stager.Lander.NewLanding(l.job.buildFenceRequest())
 	}
 	for reported := ""; ; {
-		cause, err := l.job.findPause(ctx)
+		cause, err := l.findDelay(ctx)
 		if err != nil {
 			return err
 		}
@@ -105,7 +154,9 @@ func (l *Landing) handleError(ctx context.Context, err error) error {
 	if _, isRestart := errors.AsType[*restartError](err); isRestart {
 		l.stager.Logger.Warn("a shadow landing starts again", "proposal", l.request.Lease.ProposalID, "cause", err)
 		l.job.close(ctx)
-		l.job, l.restartCause = nil, err
+		l.job = nil
+		l.restartCause = err
+		l.needsAllLeaves = l.needsAllLeaves || errors.Is(err, errMissingLeaf)
 	}
 	return err
 }
@@ -148,6 +199,7 @@ func (l *Landing) Close(ctx context.Context) {
 	if l.job != nil {
 		l.job.close(ctx)
 	}
+	l.stopComparison()
 	if l.hasTurn {
 		l.stager.turn.Release(1)
 	}

@@ -5,9 +5,8 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -15,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
@@ -46,32 +46,17 @@ type mirror struct {
 	// while the mirror is off.
 	startSnapshot string
 
-	mutex sync.Mutex
 	// differingKeys are left to the landing's fence, by table.
-	differingKeys map[uint32]map[string]bool
+	differingKeys keySets
 }
 
 func (m *mirror) isRunning() bool { return m.startSnapshot != "" }
 
 func (m *mirror) addDifferingKeys(tableOID uint32, keys []string) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.differingKeys[tableOID] == nil {
-		m.differingKeys[tableOID] = map[string]bool{}
-	}
-	for _, key := range keys {
-		m.differingKeys[tableOID][key] = true
-	}
-	if len(m.differingKeys[tableOID]) > maxDifferingKeys {
+	if m.differingKeys.addKeys(tableOID, keys) > maxDifferingKeys {
 		return newLockContention("too many rows changed since the mirror started")
 	}
 	return nil
-}
-
-func (m *mirror) listDifferingKeys(tableOID uint32) []string {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.Collect(maps.Keys(m.differingKeys[tableOID]))
 }
 
 func newLockContention(detail string) error {
@@ -92,11 +77,10 @@ func (j *job) createMirror(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	batch := &pgx.Batch{}
-	j.queueClock(batch)
-	batch.Queue(`SELECT pgland_shadow.create_mirror($1, $2, $3, ARRAY(SELECT s FROM unnest(current_schemas(true)) s WHERE NOT starts_with(s, 'pg_temp_')))`,
+	_, err = j.workers[0].GetConnection().Exec(ctx,
+		`SELECT pgland_shadow.create_mirror($1, $2, $3, ARRAY(SELECT s FROM unnest(current_schemas(true)) s WHERE NOT starts_with(s, 'pg_temp_')))`,
 		j.id, j.secret, definitions)
-	if err := j.workers[0].GetConnection().SendBatch(ctx, batch).Close(); err != nil {
+	if err != nil {
 		return fmt.Errorf("create the mirror: %w", err)
 	}
 	return nil
@@ -115,8 +99,8 @@ func (j *job) findUnboundedLookup(ctx context.Context) (obstacle string, err err
 			}
 			for _, lookup := range step.Lookups {
 				columns := []string{}
-				for _, link := range lookup.Links {
-					columns = append(columns, link.Column)
+				if len(lookup.Path) > 0 {
+					columns = lookup.Path[0].SourceColumns
 				}
 				var rowCount int64
 				if err := j.workers[0].GetConnection().QueryRow(ctx, lookupRowsQuery, lookup.Table.OID, columns).Scan(&rowCount); err != nil {
@@ -140,10 +124,10 @@ func (j *job) measureMirror(ctx context.Context) error {
 		return err
 	}
 	for _, t := range j.tables {
-		if !t.isSwapped() || t.source != nil {
+		if !t.isModified() {
 			continue
 		}
-		keys, err := listSampleKeys(ctx, j.workers[0].GetConnection(), t, j.request.Evidence.RowLocks, mirrorTrialKeyCount)
+		keys, err := j.listTrialKeys(ctx, t)
 		if err != nil {
 			return err
 		}
@@ -163,21 +147,39 @@ func (j *job) measureMirror(ctx context.Context) error {
 	return nil
 }
 
+// listTrialKeys returns the first keys of t, and as many that the rehearsal wrote.
+func (j *job) listTrialKeys(ctx context.Context, t *table) ([]string, error) {
+	queries := []string{t.expand(`(SELECT {key} FROM {table} WHERE %s ORDER BY {key} LIMIT %d)`, t.getScopeCondition(), mirrorTrialKeyCount)}
+	for _, lock := range j.request.Evidence.RowLocks {
+		if lock.TableOID != t.OID || !slices.Equal(lock.Columns, t.Key) || len(queries) > mirrorTrialKeyCount {
+			continue
+		}
+		literals := make([]string, len(t.Key))
+		for index, value := range lock.Values {
+			literals[index] = syntax.QuoteLiteral(value)
+		}
+		queries = append(queries, `SELECT `+strings.Join(literals, ", "))
+	}
+	rows, _ := j.workers[0].GetConnection().Query(ctx,
+		t.expand(`SELECT ROW({key})::text FROM (%s) k WHERE %s`, strings.Join(queries, " UNION ALL "), t.getScopeCondition()))
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
 // runMirrorTrial returns the longest time for one of keys.
 func (j *job) runMirrorTrial(ctx context.Context, t *table, keys []string) (elapsed time.Duration, err error) {
 	defer j.workers[0].Rollback(ctx)
 	batch := j.beginBatch()
-	for _, leaf := range t.leaves {
-		batch.Queue(t.expand(`SELECT clock_timestamp(), %s($2, false, {k.key}), clock_timestamp() FROM %s k`,
-			getMirrorName(j.id, leaf.OID), t.selectKeysOfLeaf("(SELECT k.* FROM "+t.selectSampleKeys()+")", leaf)), keys, j.secret).Query(func(rows pgx.Rows) error {
-			var start, end time.Time
-			_, err := pgx.ForEachRow(rows, []any{&start, nil, &end}, func() error {
-				elapsed = max(elapsed, end.Sub(start))
-				return nil
-			})
-			return err
+	sql := t.expand(`SELECT date_part('epoch', clock_timestamp()), %s($2, false, {k.key}), date_part('epoch', clock_timestamp())
+		FROM unnest($1::text[]::{keys}[]) k`, getMirrorName(j.id, t.OID))
+	batch.Queue(sql, keys, j.secret).Query(func(rows pgx.Rows) error {
+		var startSeconds float64
+		var endSeconds float64
+		_, err := pgx.ForEachRow(rows, []any{&startSeconds, nil, &endSeconds}, func() error {
+			elapsed = max(elapsed, time.Duration((endSeconds-startSeconds)*float64(time.Second)))
+			return nil
 		})
-	}
+		return err
+	})
 	err = j.workers[0].GetConnection().SendBatch(ctx, batch.Batch).Close()
 	return elapsed, err
 }
@@ -187,10 +189,10 @@ func (j *job) reserveValues(ctx context.Context) error {
 	var sequenceOIDs []uint32
 	for _, t := range j.tables {
 		if t.source != nil && t.source.isSwapped() {
-			sequenceOIDs = slices.AppendSeq(sequenceOIDs, maps.Values(t.facts.Sequences))
+			sequenceOIDs = append(sequenceOIDs, t.sequenceOIDs...)
 		}
 	}
-	if len(sequenceOIDs) == 0 {
+	if len(sequenceOIDs) == 0 || j.callsNextval {
 		return nil
 	}
 	batch := j.beginBatch()

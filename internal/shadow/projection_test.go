@@ -9,7 +9,7 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const itemsSQL = `
+const projectedItemsSQL = `
 	CREATE DOMAIN percent AS int CHECK (VALUE <= 100);
 	CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, "a%s" int, code varchar(3), price numeric(6, 1), share percent, tags int[],
 	  twice numeric GENERATED ALWAYS AS (price * 2) STORED, updated_at timestamp);
@@ -18,8 +18,8 @@ const itemsSQL = `
 
 // Customers write before each fence, so ranges, repairs and the mirror must all agree.
 func TestProjectedStatementEqualsTheStatement(t *testing.T) {
-	f := newFixture(t, itemsSQL)
-	serial := &fixture{Database: installtest.NewDatabase(t, schemaSQL+itemsSQL), t: t}
+	f := newFixture(t, projectedItemsSQL)
+	serial := &fixture{Database: installtest.NewDatabase(t, schemaSQL+projectedItemsSQL), t: t}
 	const dumpSQL = `SELECT md5(array_agg((to_jsonb(i) - 'updated_at', updated_at IS NULL) ORDER BY id)::text) FROM items i`
 	for _, change := range []string{
 		`UPDATE items SET price = price / 7.0, code = code || 'x   ' WHERE "a%s" = 1 AND length(code) = 2`,
@@ -40,7 +40,7 @@ func TestProjectedStatementEqualsTheStatement(t *testing.T) {
 }
 
 func TestErrorOfAProjectedStatementIsARefusal(t *testing.T) {
-	f := newFixture(t, itemsSQL)
+	f := newFixture(t, projectedItemsSQL)
 	request := f.submit("\nUPDATE items SET share = share * 2")
 	f.write(`UPDATE items SET share = 51 WHERE id = 2999`)
 	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonSQLError)

@@ -1,76 +1,169 @@
 package shadow
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/decompose"
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/shadow/keyed"
+	"github.com/pgland/pgland/internal/shadow/obstacle"
 	"github.com/pgland/pgland/model"
 )
 
-// addReferenceChecks does for staged deletions what foreign keys would. Each one
-// that references t becomes a check, whose lookup follows the referencing table.
-func (p *plan) addReferenceChecks(t *table) error {
-	index := slices.IndexFunc(t.steps, func(step stagedStep) bool { return step.Deletes })
-	if index < 0 {
-		return nil
-	}
-	tables, deletion, isAdded := p.program.Catalog, t.steps[index].Step, map[string]bool{}
-	rootsFirst := slices.Clone(tables.Tables)
-	slices.SortStableFunc(rootsFirst, func(a, b *catalog.Table) int { return cmp.Compare(a.OID^a.RootOID, b.OID^b.RootOID) })
-	for _, referencing := range rootsFirst {
-		for _, foreignKey := range referencing.ForeignKeys {
-			root := tables.GetRoot(referencing.OID)
-			sql := buildReferenceCheck(t, root, foreignKey)
-			if tables.GetRoot(foreignKey.ReferencedOID) != t.Table || isAdded[sql+foreignKey.OnDelete] {
-				continue
-			}
-			isAdded[sql+foreignKey.OnDelete] = true
-			unit, err := p.schema.Analyze(sql, func(*catalog.Table) bool { return false })
-			// A partition repeats its root's foreign keys, which come first.
-			if err != nil || root == t.Table || referencing != root || foreignKey.ReferencedOID != t.OID || p.findTable(root.OID) != nil {
-				return decompose.NewObstacle("Delete from the referencing table with an earlier proposal, or use smaller key ranges.",
-					"it deletes from %s, and the foreign key of %s cannot be checked by key", t.QualifiedName, referencing.QualifiedName)
-			}
-			_, line := p.program.Describe(deletion)
-			violation := &model.Refusal{
-				Reason: model.ReasonSQLError, SQLState: pgerrcode.ForeignKeyViolation, Line: line, Table: root.QualifiedName,
-				Message: fmt.Sprintf("the change deletes a row of %s that %s references", t.QualifiedName, root.QualifiedName),
-				Hint:    "Delete or update the referencing rows with an earlier proposal.",
-			}
-			if foreignKey.OnDelete != "a" && foreignKey.OnDelete != "r" {
-				violation.Reason, violation.SQLState, violation.Message = model.ReasonUnsupported, "", violation.Message+", and a cascade cannot be staged"
-			}
-			t.steps = append(t.steps, stagedStep{Step: deletion, Unit: unit, violation: violation})
+// The values of pg_constraint.confdeltype that staging distinguishes.
+const (
+	actionNone     = "a"
+	actionRestrict = "r"
+	actionCascade  = "c"
+	actionSetNull  = "n"
+)
+
+// foreignKey describes an enforced foreign key from a child table to a parent table.
+type foreignKey struct {
+	Name          string   `json:"name"`
+	ChildOID      uint32   `json:"child_oid"`
+	ChildColumns  []string `json:"child_columns"`
+	ParentOID     uint32   `json:"parent_oid"`
+	ParentColumns []string `json:"parent_columns"`
+	// ClearedColumns are those of ON DELETE SET NULL.
+	ClearedColumns []string `json:"cleared_columns"`
+	OnDelete       string   `json:"on_delete"`
+	IsMatchFull    bool     `json:"is_match_full"`
+	// Condition is true if the row "child" references the row "parent". It has the
+	// constraint's own operators, and is empty if the columns' collations differ.
+	Condition string `json:"condition"`
+	// ParentCondition is true if the rows "parent" and "logged" are equal in ParentColumns.
+	ParentCondition string `json:"parent_condition"`
+}
+
+func (k foreignKey) forbidsDeletion() bool {
+	return k.OnDelete == actionNone || k.OnDelete == actionRestrict
+}
+
+// checkForeignKey returns an *obstacle.Error unless queries on root tables can check key.
+func (p *plan) checkForeignKey(key foreignKey) error {
+	for _, oid := range []uint32{key.ChildOID, key.ParentOID} {
+		root := p.program.Catalog.GetRoot(oid)
+		if key.Condition == "" || root == nil || root.OID != oid {
+			return obstacle.New(obstacle.UseRanges, "foreign key %s concerns a single partition, or columns with different collations", key.Name)
 		}
 	}
 	return nil
 }
 
-// buildReferenceCheck returns the keys of the deleted rows of t that referencing references.
-func buildReferenceCheck(t *table, referencing *catalog.Table, foreignKey catalog.ForeignKey) string {
-	equate := func(alias string, columns, ownColumns []string) string {
-		conditions := make([]string, len(columns))
-		for index := range columns {
-			conditions[index] = decompose.JoinColumns(alias, columns[index:index+1]) + " = " + decompose.JoinColumns("t", ownColumns[index:index+1])
+// addForeignKeyRules takes a key of which t is the parent, the child or both.
+func (p *plan) addForeignKeyRules(t *table, key foreignKey) error {
+	if p.program.Catalog.GetRoot(key.ParentOID) == t.Table && t.isModified() {
+		err := p.addParentRule(t, key)
+		if err != nil {
+			return err
 		}
-		return strings.Join(conditions, " AND ")
 	}
-	return t.expand(`SELECT ROW({t.key})::text FROM pgland_old.{table} t WHERE NOT EXISTS (SELECT FROM pgland_new.{table} n WHERE %s)
-		AND EXISTS (SELECT FROM %s r WHERE %s)`, equate("n", t.Key, t.Key), referencing.QualifiedName, equate("r", foreignKey.Columns, foreignKey.ReferencedColumns))
-}
-
-func findViolation(step boundStep, rows pgx.Rows) error {
-	if !rows.Next() {
+	if p.program.Catalog.GetRoot(key.ChildOID) != t.Table {
 		return nil
 	}
-	violation := *step.violation
-	violation.Keys = []string{string(rows.RawValues()[0])}
-	return &violation
+	if t.source == nil && !t.isAssigned(key.ChildColumns...) {
+		t.protectColumns(key.ChildColumns)
+		return nil
+	}
+	return p.addChildRule(t, key)
+}
+
+// newReferenceViolation returns the error that PostgreSQL would raise for a write of t. If other,
+// the other table of the foreign key, is also written, a rule on its live rows cannot be sure.
+func (p *plan) newReferenceViolation(t *table, other *catalog.Table, child *catalog.Table, description string) *model.Refusal {
+	staged := p.findTable(other.OID)
+	if staged != nil && staged.isSwapped() {
+		return newDeclination("it %s", description)
+	}
+	_, line := p.program.Describe(execution.Step{Kind: execution.StepStatement, Index: t.firstWriteIndex})
+	return &model.Refusal{
+		Reason: model.ReasonSQLError, SQLState: pgerrcode.ForeignKeyViolation, Line: line, Table: child.QualifiedName,
+		Message: "the change " + description, Hint: "Correct the SQL or the rows, and submit it again.",
+	}
+}
+
+// addParentRule requires that no live row references a row that is deleted from t.
+func (p *plan) addParentRule(t *table, key foreignKey) error {
+	if t.isAssigned(key.ParentColumns...) {
+		return obstacle.New(obstacle.UseRanges, "it changes a column of %s that foreign key %s references", t.QualifiedName, key.Name)
+	}
+	t.protectColumns(key.ParentColumns)
+	if !t.writes.Deletes || t.findDependent(key) != nil {
+		return nil
+	}
+	err := p.checkForeignKey(key)
+	if err != nil {
+		return err
+	}
+	child := p.program.Catalog.GetTable(key.ChildOID)
+	description := fmt.Sprintf("deletes a row of %s that %s references", t.QualifiedName, child.QualifiedName)
+	violation := newDeclination("it %s", description)
+	if key.forbidsDeletion() {
+		violation = p.newReferenceViolation(t, child, child, description)
+	}
+	t.rules = append(t.rules, rule{violation: violation, formatQuery: func(int64) string {
+		deleted := t.expand(`SELECT t.* FROM {replaced} k, LATERAL (SELECT * FROM {table} t WHERE {t=k} OFFSET 0) t WHERE pgland_is_deleted`)
+		if slices.Equal(key.ParentColumns, t.Key) {
+			deleted = t.expand(`SELECT {key} FROM {replaced} WHERE pgland_is_deleted`)
+		}
+		return t.expand(`SELECT ROW({key})::text FROM (%s) parent WHERE EXISTS (SELECT FROM %s child WHERE %s)`, deleted, child.QualifiedName, key.Condition)
+	}})
+	t.lookups = append(t.lookups, lookup{child, key.ChildColumns, key.ChildColumns, func(changes string, _ int64) string {
+		return t.expand(`SELECT t.* FROM (%s) child, LATERAL (SELECT {key} FROM {table} parent WHERE %s OFFSET 0) t`, changes, key.Condition)
+	}})
+	return nil
+}
+
+// addChildRule requires a live parent for each row of t that is inserted, or whose reference changes.
+func (p *plan) addChildRule(t *table, key foreignKey) error {
+	err := p.checkForeignKey(key)
+	if err != nil {
+		return err
+	}
+	parent := p.program.Catalog.GetTable(key.ParentOID)
+	staged := p.findTable(parent.OID)
+	isOnlyCleared := slices.ContainsFunc(t.steps, func(step stagedStep) bool { return step.Updates && step.dependency != nil })
+	if (t.isModified() && !t.hasOneWrite()) || (staged != nil && staged.writes.Deletes && !isOnlyCleared) {
+		return obstacle.New(obstacle.UseProposals, "it writes references from %s to %s, and also writes the former again or deletes from the latter",
+			t.QualifiedName, parent.QualifiedName)
+	}
+	written := t.expand(`{new}`)
+	if t.source == nil {
+		written = t.expand(`(SELECT * FROM {new} t WHERE NOT EXISTS (SELECT FROM {table} s WHERE {s=t} AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0))`,
+			keyed.JoinColumns("s", key.ChildColumns), keyed.JoinColumns("t", key.ChildColumns))
+	}
+	needsParent := `num_nulls(` + keyed.JoinColumns("child", key.ChildColumns) + `) = 0`
+	if key.IsMatchFull {
+		needsParent = `num_nonnulls(` + keyed.JoinColumns("child", key.ChildColumns) + `) > 0`
+	}
+	isOrphan := fmt.Sprintf(`NOT EXISTS (SELECT FROM %s parent WHERE %s OFFSET 0)`, parent.QualifiedName, key.Condition)
+	description := fmt.Sprintf("writes a row of %s whose row in %s does not exist", t.QualifiedName, parent.QualifiedName)
+	owner := t.getOwner()
+	owner.rules = append(owner.rules, rule{violation: p.newReferenceViolation(t, parent, t.Table, description), formatQuery: func(int64) string {
+		return t.expand(`SELECT ROW({key})::text FROM %s child WHERE %s AND %s`, written, needsParent, isOrphan)
+	}})
+	read := lookup{root: parent, readColumns: key.ParentColumns}
+	if !owner.isConstant() {
+		read.loggedColumns = key.ParentColumns
+		read.formatKeys = func(changes string, jobID int64) string { return t.formatOrphanedKeys(key, parent, changes, jobID) }
+	}
+	owner.lookups = append(owner.lookups, read)
+	return nil
+}
+
+// formatOrphanedKeys returns a query for the keys of t's owner whose staged rows in t reference
+// a row among changes that parent no longer has.
+func (t *table) formatOrphanedKeys(key foreignKey, parent *catalog.Table, changes string, jobID int64) string {
+	orphans := t.expand(`SELECT t.* FROM (SELECT * FROM (%s) logged WHERE NOT EXISTS (SELECT FROM %s parent WHERE %s OFFSET 0) OFFSET 0) parent,
+		LATERAL (SELECT {key} FROM %s child WHERE %s OFFSET 0) t`,
+		changes, parent.QualifiedName, key.ParentCondition, getObjectName("copy", jobID, t.OID), key.Condition)
+	if t.source == nil {
+		return orphans
+	}
+	return t.expand(`SELECT (s.source::%s).* FROM (%s) k, LATERAL (SELECT source FROM %s WHERE added_key = ROW({k.key})::text COLLATE "C" OFFSET 0) s`,
+		t.source.expand(`{keys}`), orphans, getObjectName("origins", jobID, t.OID))
 }

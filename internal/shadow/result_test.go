@@ -244,60 +244,38 @@ func TestDeletionRespectsForeignKeys(t *testing.T) {
 }
 
 func TestEveryRowHasTheTimeOfTheVerdict(t *testing.T) {
-	f := newFixture(t, "")
-	current := f.stage(f.submit(`UPDATE accounts SET status = status || ' ' || current_timestamp; INSERT INTO markers VALUES (now())`))
+	f := newFixture(t, `
+		CREATE FUNCTION read_bound_clock() RETURNS timestamptz STABLE RETURN now();
+		CREATE FUNCTION read_clock(value timestamptz DEFAULT localtimestamp(6)) RETURNS timestamptz LANGUAGE plpgsql
+		  AS 'BEGIN RETURN greatest(value, pg_catalog.transaction_timestamp(), read_bound_clock()); END';
+		CREATE DOMAIN stamp AS timestamptz DEFAULT CURRENT_TIMESTAMP;
+		CREATE TABLE history (id serial PRIMARY KEY, by_trigger timestamptz, by_function timestamptz DEFAULT read_clock(), by_domain stamp);
+		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO history (by_trigger) VALUES (CURRENT_TIMESTAMP); RETURN NULL; END';
+		CREATE TRIGGER keep AFTER UPDATE OF status ON accounts FOR EACH ROW WHEN (NEW.updated_at = now()) EXECUTE FUNCTION keep();`)
+	current := f.stage(f.submit(`UPDATE accounts SET status = status || ' ' || current_timestamp; INSERT INTO markers VALUES (read_clock());
+		-- pgland:effect webhook
+		SELECT 'markers' AS idempotency_key, to_jsonb(CURRENT_TIMESTAMP) AS payload`))
 	f.write(`UPDATE accounts SET balance = 1 WHERE id = 77`)
-	f.requireLanded(current)
-	assert.Equal(t, "1", f.queryText(`SELECT count(DISTINCT time) FROM (
-		SELECT updated_at FROM accounts UNION ALL SELECT substr(status, 6)::timestamptz FROM accounts UNION ALL SELECT created_at FROM audit_log
-		UNION ALL SELECT name::timestamptz FROM markers UNION ALL SELECT executed_at FROM pgland.verdicts) times (time)`))
+	f.beforeSwap = func() { f.write(`UPDATE accounts SET balance = 1 WHERE id = 78`) }
+	result := f.requireLanded(current)
+	assert.Equal(t, "1 25003", f.queryText(`SELECT count(DISTINCT time) || ' ' || count(time) FROM (
+		SELECT updated_at FROM accounts UNION ALL SELECT substr(status, 6)::timestamptz FROM accounts WHERE id = 77
+		UNION ALL SELECT created_at FROM audit_log WHERE account_id > 1 UNION ALL SELECT unnest(ARRAY[by_trigger, by_function, by_domain]) FROM history
+		UNION ALL SELECT name::timestamptz FROM markers UNION ALL SELECT executed_at FROM pgland.verdicts
+		UNION ALL SELECT '`+string(result.Effects[0].Samples[0].Payload)+`') times (time)`))
 }
 
-func TestObstaclesAreReportedByTheRehearsal(t *testing.T) {
-	f := newFixture(t, `
-		CREATE TABLE published (id int PRIMARY KEY, value int); INSERT INTO published VALUES (1, 1);
-		CREATE PUBLICATION warehouse FOR TABLE published;
-		CREATE TABLE slugs (id int PRIMARY KEY, title text, slug text UNIQUE); INSERT INTO slugs VALUES (1, 'a', 'a');
-		CREATE FUNCTION set_slug() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.slug := NEW.title; RETURN NEW; END';
-		CREATE TRIGGER set_slug BEFORE UPDATE ON slugs FOR EACH ROW EXECUTE FUNCTION set_slug();
-		CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int REFERENCES parents ON DELETE CASCADE);
-		INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1);
-		CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
-		CREATE TRIGGER skip AFTER UPDATE ON ledger FOR EACH ROW EXECUTE FUNCTION skip();
-		CREATE TABLE secrets (id int PRIMARY KEY, value int); ALTER TABLE secrets ENABLE ROW LEVEL SECURITY`)
-	for source, expected := range map[string]string{
-		`UPDATE accounts a SET points = (SELECT count(*) FROM accounts b WHERE b.id < 9)`: "reads other rows of public.accounts",
-		`UPDATE accounts SET handle = -handle`:                                            "sets public.accounts.handle, which is part of a unique",
-		`UPDATE accounts SET customer_id = 1`:                                             "sets public.accounts.customer_id",
-		`DELETE FROM ledger WHERE id < 0; DELETE FROM accounts WHERE id < 0`:              "the foreign key of public.ledger cannot be checked",
-		`SELECT set_config('TimeZone', 'Asia/Tokyo', true) AS markers; UPDATE accounts SET status = updated_at::text WHERE updated_at IS NOT NULL`: "reads no table",
-		`SET LOCAL TimeZone = 'Asia/Tokyo';` + addPoint:                                                                                                         "a utility statement",
-		`UPDATE accounts SET status = set_config('TimeZone', 'Asia/Tokyo', true)`:                                                                               "function set_config",
-		`INSERT INTO markers VALUES (nextval('ledger_id_seq')); UPDATE accounts SET points = currval('ledger_id_seq')`:                                          "function currval",
-		`INSERT INTO markers VALUES (nextval('ledger_id_seq'));` + addPoint + "-- pgland:check markers\nSELECT 1 AS markers WHERE currval('ledger_id_seq') = 0": "it uses SET, a temporary table, currval",
-		`CREATE TEMP TABLE markers_2 AS SELECT 1 AS id; UPDATE accounts SET points = points + 1 WHERE id IN (TABLE markers_2)`:                                  "a utility statement",
-		`UPDATE ledger SET amount = amount + 1`:                                                                                                                 "another column order",
-		`UPDATE accounts SET status = status || current_schema`:                                                                                                 "CURRENT_SCHEMA",
-		`UPDATE accounts SET status = status || current_schemas(true)::text`:                                                                                    "may read the search path",
-		`UPDATE accounts SET status = status || current_setting('Search_Path')`:                                                                                 "may read the search path",
-		`UPDATE accounts SET status = current_setting(status, true) || 'a' WHERE id < 0`:                                                                        "may read the search path",
-		`DELETE FROM parents`:                                                                                                     "a cascade cannot be staged",
-		`UPDATE published SET value = value + 1`:                                                                                  "subscribers of publication warehouse",
-		`UPDATE slugs SET title = title || 'b'`:                                                                                   "a trigger changes a column of public.slugs",
-		`UPDATE secrets SET value = value + 1`:                                                                                    "row security",
-		`INSERT INTO ledger (account_id, amount) SELECT 1, balance FROM accounts`:                                                 "references another row",
-		addPoint + "-- pgland:check top\nSELECT max(balance) FROM accounts HAVING max(balance) < 0":                               "check top cannot be staged",
-		addPoint + "-- pgland:check mean\nSELECT 1 FROM accounts HAVING sum(balance::float8) < 0":                                 "sum of type double precision",
-		addPoint + "INSERT INTO markers SELECT max(points) FROM accounts":                                                         "aggregates",
-		`UPDATE customers SET risk = risk + 1; UPDATE accounts a SET points = c.risk FROM customers c WHERE c.id = a.customer_id`: "also changes",
-	} {
-		obstacle := f.rehearse(source).Evidence.Shadow.Obstacle
-		if assert.NotNil(t, obstacle, source) {
-			assert.Equal(t, model.ReasonUnsupported, obstacle.Reason)
-			assert.Contains(t, obstacle.Message, expected)
-			assert.NotEmpty(t, obstacle.Hint)
-		}
-	}
+func TestAggregateEffectFollowsTheLastWrites(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint + `-- pgland:check limited
+		SELECT id FROM pgland_new.accounts WHERE points < 1 ORDER BY id LIMIT 10;
+		-- pgland:effect webhook
+		SELECT 'summary' AS idempotency_key, jsonb_build_array(count(*), sum(CASE WHEN id = 1 AND balance = 100 THEN 0.125 ELSE balance END)) AS payload
+		FROM pgland_new.accounts`))
+	f.beforeSwap = func() { f.write(`UPDATE accounts SET balance = 101 WHERE id = 1`) }
+	result := f.requireLanded(current)
+	assert.Equal(t, "public.accounts 0 5000 0\nwebhook 1\n", formatCounts(result))
+	assert.Equal(t, "[5000, 500001]", f.queryText(`SELECT payload FROM decrypted_effects`))
 }
 
 func TestSwapChangesNoDefinition(t *testing.T) {

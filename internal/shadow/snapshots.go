@@ -29,7 +29,7 @@ func isBarrierPassed(ctx context.Context, control *pgx.Conn, jobID int64) (isPas
 }
 
 // findLongHolder describes a session for which a lock on the tables would wait in vain.
-func findLongHolder(ctx context.Context, control *pgx.Conn, tableOIDs ...uint32) (holder string, err error) {
+func findLongHolder(ctx context.Context, control *pgx.Conn, blocksReaders bool, tableOIDs ...uint32) (holder string, err error) {
 	err = control.QueryRow(ctx, `
 		SELECT coalesce((
 		  SELECT format('process %s (user %s, application "%s") has held a lock on %s since %s',
@@ -37,7 +37,8 @@ func findLongHolder(ctx context.Context, control *pgx.Conn, tableOIDs ...uint32)
 		  FROM pg_stat_activity a JOIN pg_locks l USING (pid)
 		  WHERE EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now() - $2::interval)
 		    AND a.datname = current_database() AND a.xact_start < now() - $2::interval AND l.relation = ANY ($1)
-		    AND (a.backend_type <> 'autovacuum worker' OR a.query LIKE '%wraparound%') LIMIT 1), '')`, tableOIDs, longHolderAge).Scan(&holder)
+		    AND ($3 OR l.mode NOT IN ('AccessShareLock', 'RowShareLock')) AND l.mode <> 'SIReadLock'
+		    AND (a.backend_type <> 'autovacuum worker' OR a.query LIKE '%wraparound%') LIMIT 1), '')`, tableOIDs, longHolderAge, blocksReaders).Scan(&holder)
 	return holder, err
 }
 
@@ -69,7 +70,7 @@ func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
 			return describeOldSnapshot(ctx, j.control)
 		}
 	}
-	if blocker, err = findLongHolder(ctx, j.control, j.listSwappedOIDs()...); err != nil || blocker != "" {
+	if blocker, err = findLongHolder(ctx, j.control, true, j.listSwappedOIDs()...); err != nil || blocker != "" {
 		return blocker, err
 	}
 	return j.snapshotGuard.findBlocker(ctx)

@@ -24,6 +24,8 @@ const (
 	batchDuration              = 25 * time.Millisecond
 	minBatchRows, maxBatchRows = 200, 20_000
 	rowsPerWorker              = 20_000
+	// maxStartingWorkers limits the CPU time that cold sessions take from customers at once.
+	maxStartingWorkers = 2
 	// maxRoundKeys is the number of keys that one transaction repairs.
 	maxRoundKeys = 2000
 	// maxChunkKeys is that number in a larger round, whose pages are mostly not cached.
@@ -92,6 +94,10 @@ func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
 			}); err != nil {
 				return err
 			}
+			continue
+		}
+		// A comparison has no use for the rows that a target already has.
+		if s.source != nil && j.findings != nil {
 			continue
 		}
 		cursor, batch := &rangeCursor{}, &pgx.Batch{}
@@ -198,8 +204,14 @@ func (j *job) repairUntilFewKeys(ctx context.Context) error {
 			stalledCount++
 			continue
 		}
-		if err != nil || keyCount < fewKeys {
+		if err != nil {
 			return err
+		}
+		if !j.pendingKeys.isEmpty() {
+			continue
+		}
+		if keyCount < fewKeys {
+			return nil
 		}
 		if keyCount >= previousCount {
 			if stalledCount++; keyCount <= maxRoundKeys || stalledCount >= maxBatchFailures {
@@ -213,6 +225,7 @@ func (j *job) repairUntilFewKeys(ctx context.Context) error {
 // repairRound repairs the keys that are in the logs now, and returns their number.
 func (j *job) repairRound(ctx context.Context) (int64, error) {
 	worker, snapshot := j.workers[0], ""
+	j.pendingKeys.moveKeysTo(&j.roundKeys)
 	loading := j.beginBatch()
 	loading.Queue(`SELECT pg_current_snapshot()::text`).QueryRow(func(row pgx.Row) error { return row.Scan(&snapshot) })
 	loading.queueLoggedKeys(j.repairedSnapshot)
@@ -227,6 +240,7 @@ func (j *job) repairRound(ctx context.Context) (int64, error) {
 	}
 	if err == nil {
 		j.repairedSnapshot = snapshot
+		j.roundKeys.moveKeysTo(nil)
 	}
 	return loading.loadedKeyCount, err
 }
@@ -267,17 +281,21 @@ func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch, snapsho
 		var group sync.WaitGroup
 		for index, worker := range j.workers {
 			group.Go(func() {
+				var elapsed time.Duration
 				for next := range pending {
+					failures[index] = j.limiter.wait(ctx, 0, elapsed)
+					if failures[index] != nil {
+						return
+					}
 					startedAt := time.Now()
-					if failures[index] = j.commitBatch(ctx, worker, snapshot, func(batch *stagingBatch) {
+					failures[index] = j.commitBatch(ctx, worker, snapshot, func(batch *stagingBatch) {
 						batch.Queue(next.script.loadKeys, next.keys)
 						queue(batch, next.script)
-					}); failures[index] != nil {
+					})
+					if failures[index] != nil {
 						return
 					}
-					if failures[index] = j.limiter.wait(ctx, 0, time.Since(startedAt)); failures[index] != nil {
-						return
-					}
+					elapsed = time.Since(startedAt)
 				}
 			})
 		}

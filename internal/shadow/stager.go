@@ -4,19 +4,17 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/primary"
-	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -25,6 +23,9 @@ const (
 	lockRetryDelay  = 200 * time.Millisecond
 	cleanupInterval = 500 * time.Millisecond
 	closeTimeout    = 2 * time.Second
+
+	startLogSQL  = `SELECT pgland_shadow.start_log($1, $2::oid)`
+	detachJobSQL = `SELECT pgland_shadow.detach_job($1, $2::oid)`
 )
 
 // Options has a Stager's configuration and dependencies.
@@ -35,6 +36,9 @@ type Options struct {
 	Load           *load.Monitor
 	ValidateEffect func(model.Effect) error
 	Logger         *slog.Logger
+	// Compare rehearses a request on a new branch, with an Assessor that must compare. It
+	// returns the obstacle, or the rehearsal's own refusal or error.
+	Compare func(context.Context, landing.Request) error
 }
 
 // Stager runs the shadow landings on one primary, one at a time, and removes the
@@ -88,26 +92,41 @@ func (s *Stager) openControl(ctx context.Context) (*pgx.Conn, error) {
 	return control, nil
 }
 
-// tryLocking executes sql, which briefly locks a live table, unless that would be
-// in vain. It returns what was in the way. The deadline of sql ends the session,
-// which is then replaced.
-func (s *Stager) tryLocking(ctx context.Context, control **pgx.Conn, sql string, jobID int64, tableOID uint32) (blocker string, err error) {
-	if blocker, err = findLongHolder(ctx, *control, tableOID); err != nil || blocker != "" {
+// tableOperation is a statement that briefly locks a live table. sql takes jobID and tableOID.
+type tableOperation struct {
+	sql      string
+	jobID    int64
+	tableOID uint32
+	// blocksReaders is false if the lock conflicts only with writers.
+	blocksReaders bool
+}
+
+// tryLocking executes operation in a fence, unless that would be in vain. It returns
+// what was in the way. The fence's deadline ends the session, which is then replaced.
+func (s *Stager) tryLocking(ctx context.Context, control **pgx.Conn, operation tableOperation) (blocker string, err error) {
+	blocker, err = findLongHolder(ctx, *control, operation.blocksReaders, operation.tableOID)
+	if err != nil || blocker != "" {
 		return blocker, err
 	}
-	_, err = (*control).Exec(ctx, sql, jobID, tableOID)
-	code := sqlstate.GetCode(err)
-	if !slices.Contains([]string{pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected, sqlstate.TransactionTimeout}, code) {
+	_, err = (*control).Exec(ctx, `SELECT pgland_shadow.interrupt_vacuum($1::oid)`, operation.tableOID)
+	if err == nil {
+		err = s.Lander.Fences.RunStatement(ctx, *control, "changing a table's trigger", operation.sql, operation.jobID, operation.tableOID)
+	}
+	_, isInterrupted := errors.AsType[*fence.Error](err)
+	if err != nil && !isInterrupted && !isConflict(err) {
 		return "", err
 	}
-	if code == sqlstate.TransactionTimeout {
+	if err != nil {
+		blocker = "a table's lock was not granted in time"
+	}
+	if (*control).IsClosed() {
 		replacement, err := s.openControl(ctx)
 		if err != nil {
 			return "", err
 		}
 		*control = replacement
 	}
-	return "a table's lock was not granted in time", nil
+	return blocker, nil
 }
 
 // cleanUp removes what it can of the jobs that have swapped, were abandoned or
@@ -143,16 +162,27 @@ func (s *Stager) removeJob(ctx context.Context, control **pgx.Conn, jobID int64)
 			return err
 		}
 	}
-	rows, _ := (*control).Query(ctx, `SELECT table_oid FROM pgland_shadow.attachments WHERE job_id = $1`, jobID)
-	tableOIDs, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
+	var operations []tableOperation
+	next := tableOperation{sql: detachJobSQL, jobID: jobID}
+	rows, _ := (*control).Query(ctx, `SELECT table_oid, has_guard FROM pgland_shadow.attachments WHERE job_id = $1`, jobID)
+	_, err := pgx.ForEachRow(rows, []any{&next.tableOID, &next.blocksReaders}, func() error {
+		operations = append(operations, next)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	for _, oid := range tableOIDs {
-		if blocker, err := s.tryLocking(ctx, control, `SELECT pgland_shadow.detach_job($1, $2::oid)`, jobID, oid); err != nil || blocker != "" {
+	isDetached := true
+	for _, operation := range operations {
+		blocker, err := s.tryLocking(ctx, control, operation)
+		if err != nil {
 			return err
 		}
+		isDetached = isDetached && blocker == ""
 		failpoint.Inject("shadow_during_cleanup")
+	}
+	if !isDetached {
+		return nil
 	}
 	_, err = (*control).Exec(ctx, `SELECT pgland_shadow.drop_job($1)`, jobID)
 	return err

@@ -37,13 +37,17 @@ type swap struct {
 	repair *stagingBatch
 	// reusedCounts is by destination.
 	reusedCounts map[string]int64
-	// hiddenOIDs are the temporary tables, some of which hide a real one by name.
-	hiddenOIDs []uint32
-	// clearSQL empties them.
+	// clearSQL empties the temporary tables.
 	clearSQL string
 }
 
 func (s *swap) ListFencedSteps() []execution.Step { return s.fenced }
+
+func (s *swap) GetProgram() *execution.Program {
+	program := *s.program
+	program.Dependencies = &s.dependencies
+	return &program
+}
 
 func (s *swap) NeedsGate() bool {
 	return len(s.fenced) > 0 || slices.ContainsFunc(s.tables, func(t *table) bool { return (!t.isSwapped() && !t.isConstant()) || len(t.lookups) > 0 })
@@ -56,8 +60,8 @@ func (s *swap) PrepareSession(ctx context.Context, session *execution.Session) e
 	if err := s.createWorkspace(ctx, connection, "PRESERVE ROWS"); err != nil {
 		return err
 	}
-	if err := connection.QueryRow(ctx, `SELECT array_agg(oid), 'TRUNCATE ' || string_agg(oid::regclass::text, ', ')
-		FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'`).Scan(&s.hiddenOIDs, &s.clearSQL); err != nil {
+	if err := connection.QueryRow(ctx, `SELECT 'TRUNCATE ' || string_agg(oid::regclass::text, ', ')
+		FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'`).Scan(&s.clearSQL); err != nil {
 		return err
 	}
 	if err := errors.Join(s.prepareStatements(ctx, connection), s.openLockQueue(ctx)); err != nil {
@@ -84,8 +88,8 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 		batch.queueLoggedKeys(futureSnapshot)
 	}
 	batch.queueRepair()
-	for _, check := range s.sumChecks {
-		batch.queueStep(check, nil)
+	for _, step := range s.aggregationSteps {
+		batch.queueStep(step, nil)
 	}
 	batch.Queue(leaveSQL)
 	batch.Queue(listOpenSnapshotsSQL, s.id, s.secret, time.Duration(0), time.Duration(0), false)
@@ -153,7 +157,8 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 			batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, s.mirror.obstacle, false)
 		},
 	})
-	s.mirror.startSnapshot, s.mirror.differingKeys = s.repairedSnapshot, map[uint32]map[string]bool{}
+	s.mirror.startSnapshot = s.repairedSnapshot
+	s.mirror.differingKeys.moveKeysTo(nil)
 	if err != nil {
 		// The fence may have committed all the same.
 		return errors.Join(err, s.stopMirror(ctx))
@@ -167,6 +172,9 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 // first here and then by QueueSwap.
 func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transaction) error {
 	s.reusedCounts = map[string]int64{}
+	for step, sql := range s.fencedSQL {
+		transaction.ReplaceQuery(step, sql)
+	}
 	batch := &pgx.Batch{}
 	batch.Queue(reserveSQL, s.id, s.secret, swapLockMode)
 	for round := range 2 {
@@ -222,16 +230,14 @@ func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
 	s.repair.queueEntry()
 	s.repair.queueLoggedKeys(s.repairedSnapshot)
 	s.repair.queueRepair()
-	for _, check := range s.sumChecks {
-		s.repair.queueCheck(check)
-	}
+	s.repair.queueAggregations(s.aggregationSteps)
 	if batch.Queue(leaveSQL); !s.NeedsGate() {
 		s.snapshotGuard.queuePrimaryCheck(batch)
 	}
 	if len(s.fenced) == 0 {
 		return
 	}
-	stagedOIDs := append(s.listSwappedOIDs(), s.hiddenOIDs...)
+	stagedOIDs := s.listSwappedOIDs()
 	var before, after int64
 	batch.Queue(countReadsSQL, stagedOIDs).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
 	queueFencedSteps()

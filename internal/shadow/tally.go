@@ -231,7 +231,8 @@ func (t *tally) takeEffects(isFirst bool) (keys []effectKey, effects []model.Eff
 	for _, key := range keys {
 		if uses := t.payloads[key]; len(uses) > 0 {
 			effects = append(effects, model.Effect{Destination: key.destination, IdempotencyKey: key.idempotencyKey, Payload: []byte(uses[0].payload)})
-			if isFirst && len(t.samples[key.destination]) < maxSampleEffects {
+			isSampled := slices.ContainsFunc(t.samples[key.destination], func(sample model.Effect) bool { return sample.IdempotencyKey == key.idempotencyKey })
+			if !isSampled && len(t.samples[key.destination]) < maxSampleEffects {
 				t.samples[key.destination] = append(t.samples[key.destination], effects[len(effects)-1])
 			}
 		}

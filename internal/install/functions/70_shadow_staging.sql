@@ -3,9 +3,10 @@
 -- One attempt to stage a proposal is a job. Its objects are in the schema
 -- pgland_shadow, and have the job's ID and a table's OID in their names:
 --
---   copy_J_T     the shadow table: the rows that table T will have
---   log_J_T      the keys that transactions wrote in T, by transaction ID
---   origins_J_T  which key of the source caused each row that is added to T
+--   copy_J_T     the shadow table: the rows that table or partition T will have
+--   log_J_T      the keys that transactions wrote in root table T, by transaction ID
+--   origins_J_T  which key of the source caused each row that is added to T or, if
+--                deletions from T cascade, the deleted keys
 --   terms_J      the addends of the checks' sums, and totals_J their changes
 --   barrier_J    a table whose all-visible flag proves that old snapshots ended
 --
@@ -66,7 +67,7 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   lineage oid[] := ARRAY(SELECT relid::oid FROM pg_partition_ancestors(target) UNION SELECT target::oid);
   own_indexes oid[] := ARRAY(SELECT indexrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-                             WHERE indrelid = target AND NOT starts_with(c.relname, 'pgland_guard_'));
+                             WHERE indrelid = target AND indisready AND NOT starts_with(c.relname, 'pgland_guard_'));
 BEGIN
   RETURN coalesce(
     (SELECT 'it is unlogged, or not a heap table' FROM pg_class c LEFT JOIN pg_am a ON a.oid = c.relam
@@ -79,9 +80,14 @@ BEGIN
        OR EXISTS (SELECT FROM pg_publication_namespace, pg_class c
                   WHERE pnpubid = p.oid AND (c.oid = ANY (lineage) AND pnnspid = c.relnamespace OR pnnspid = 'pgland_shadow'::regnamespace))) LIMIT 1),
     pgland_shadow.find_foreign_slot(),
-    (SELECT format('index %s is invalid, or enforces WITHOUT OVERLAPS', indexrelid::regclass) FROM pg_index
-     WHERE indexrelid = ANY (own_indexes) AND (NOT indisvalid OR (indisunique AND indisexclusion)) LIMIT 1),
-    -- Parsing such a definition could run user-defined code as this function's caller.
+    -- It lacks entries for existing duplicates, so a complete one would reject their updates.
+    (SELECT format('index %s is invalid, but enforces uniqueness', indexrelid::regclass) FROM pg_index
+     WHERE indexrelid = ANY (own_indexes) AND NOT indisvalid AND (indisunique OR indisexclusion) LIMIT 1),
+    -- Parsing the next two kinds of definition could run user-defined code as this function's caller.
+    (SELECT format('the partition key of %s has an expression or a user-defined type', partrelid::regclass)
+     FROM pg_partitioned_table CROSS JOIN unnest(partattrs) number LEFT JOIN pg_attribute ON attrelid = partrelid AND attnum = number
+       LEFT JOIN pg_type t ON t.oid = atttypid
+     WHERE partrelid = ANY (lineage) AND (typtype IN ('e', 'b') AND typcategory <> 'A') IS NOT TRUE LIMIT 1),
     (SELECT format('index %s has an expression or a condition that uses a user-defined type', objid::regclass) FROM pg_depend
      WHERE classid = 'pg_class'::regclass AND objid = ANY (own_indexes) AND refclassid = 'pg_type'::regclass
        AND (SELECT typtype NOT IN ('e', 'b') OR typcategory = 'A' FROM pg_type WHERE oid = refobjid) LIMIT 1));
@@ -97,14 +103,14 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland_shadow.format_secret_seed(job bigint, proposal text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN pg_catalog.format('shadow job %s of %s', job, proposal);
 
-CREATE OR REPLACE FUNCTION pgland_shadow.create_job(proposal text, token bigint, planned_version bigint, OUT job bigint, OUT secret text)
+CREATE OR REPLACE FUNCTION pgland_shadow.create_job(proposal text, token bigint, planned_version bigint, planned_oids oid[], OUT job bigint, OUT secret text)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
   UPDATE pgland_shadow.counter SET last_job_id = last_job_id + 1 RETURNING last_job_id INTO job;
   secret := pgland.derive_secret(pgland_shadow.format_secret_seed(job, proposal));
   INSERT INTO pgland_shadow.jobs
-    SELECT job, id, token, role_name, sha256(textsend(secret)), planned_version FROM pgland.proposals
+    SELECT job, id, token, role_name, sha256(textsend(secret)), planned_version, NULL, planned_oids FROM pgland.proposals
     WHERE id = proposal AND lease_token = token AND state = 'landing';
   IF NOT FOUND THEN
     RAISE 'lease % on proposal % is no longer held', token, proposal USING ERRCODE = 'PL001';
@@ -153,48 +159,67 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland_shadow.format_collation(collation_oid oid) RETURNS text LANGUAGE sql STABLE
 RETURN CASE WHEN collation_oid = 0 THEN '' ELSE ' COLLATE ' || collation_oid::regcollation::text END;
 
--- Creates the empty shadow table of a leaf, with the same tuple layout and storage
--- parameters. It has no constraint that could affect another table.
-CREATE OR REPLACE FUNCTION pgland_shadow.create_copy(job bigint, target regclass, key_columns name[]) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET default_table_access_method = heap AS $$
+-- Creates the empty counterpart of target, with the same tuple layout and storage parameters,
+-- and those of its ancestors that are missing. It has no constraint that could affect another table.
+CREATE OR REPLACE FUNCTION pgland_shadow.create_table_like(job bigint, target regclass) RETURNS regclass
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET default_table_access_method = heap AS $$
 DECLARE
-  obstacle text := pgland_shadow.find_obstacle(target, pgland_shadow.get_reading_role(job, target));
   copy_name text := format('pgland_shadow.copy_%s_%s', job, target::oid);
   live pg_class := (SELECT c FROM pg_class c WHERE oid = target);
-  item record;
-  index_name text;
+  dropped_name name;
 BEGIN
-  IF obstacle IS NOT NULL THEN
-    RAISE 'table % cannot be swapped: %', target, obstacle USING ERRCODE = 'PL002';
+  IF to_regclass(copy_name) IS NOT NULL THEN
+    RETURN copy_name;
   END IF;
   PERFORM set_config('default_tablespace', coalesce((SELECT spcname FROM pg_tablespace WHERE oid = live.reltablespace), ''), true);
-  EXECUTE format('CREATE TABLE %s (%s) WITH (%s)', copy_name,
+  EXECUTE format('CREATE TABLE %s (%s) %s', copy_name,
     (SELECT string_agg(CASE WHEN attisdropped THEN format('%I boolean', attname) ELSE concat(
          quote_ident(attname), ' ', format_type(atttypid, atttypmod),
-         ' STORAGE ' || CASE attstorage WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' ELSE 'EXTENDED' END,
+         -- SET STORAGE PLAIN leaves existing values that fit on no page.
+         ' STORAGE ' || CASE WHEN typstorage = 'p' THEN 'PLAIN' WHEN attstorage = 'e' THEN 'EXTERNAL' WHEN attstorage = 'x' THEN 'EXTENDED' ELSE 'MAIN' END,
          ' COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END,
          pgland_shadow.format_collation(attcollation),
-         CASE WHEN attnotnull AND attgenerated <> 'v' THEN ' NOT NULL' END) END, ', ' ORDER BY attnum)
-     FROM pg_attribute WHERE attrelid = target AND attnum > 0),
-    (SELECT concat_ws(', ', 'autovacuum_enabled = off', string_agg(format('%I = %L', option_name, option_value), ', '))
-     FROM pg_options_to_table(live.reloptions) WHERE option_name IN ('fillfactor', 'toast_tuple_target')));
-  FOR item IN SELECT attname FROM pg_attribute WHERE attrelid = target AND attisdropped LOOP
-    EXECUTE format('ALTER TABLE %s DROP COLUMN %I', copy_name, item.attname);
+         CASE WHEN attnotnull AND attgenerated <> 'v' AND NOT EXISTS (
+           SELECT FROM pg_constraint WHERE conrelid = target AND contype = 'n' AND conkey[1] = attnum AND NOT convalidated) THEN ' NOT NULL' END) END,
+       ', ' ORDER BY attnum)
+     FROM pg_attribute LEFT JOIN pg_type t ON t.oid = atttypid WHERE attrelid = target AND attnum > 0),
+    coalesce('PARTITION BY ' || pg_get_partkeydef(target), (
+      SELECT format('WITH (%s)', concat_ws(', ', 'autovacuum_enabled = off', string_agg(format('%I = %L', option_name, option_value), ', ')))
+      FROM pg_options_to_table(live.reloptions) WHERE option_name IN ('fillfactor', 'toast_tuple_target'))));
+  FOR dropped_name IN SELECT attname FROM pg_attribute WHERE attrelid = target AND attisdropped LOOP
+    EXECUTE format('ALTER TABLE %s DROP COLUMN %I', copy_name, dropped_name);
   END LOOP;
+  IF live.relispartition THEN
+    EXECUTE format('ALTER TABLE %s ATTACH PARTITION %s %s', pgland_shadow.create_table_like(job, (SELECT inhparent FROM pg_inherits WHERE inhrelid = target)),
+                   copy_name, pg_get_expr(live.relpartbound, target));
+  END IF;
   -- From here on, PostgreSQL evaluates index expressions as the table's owner.
   EXECUTE format('ALTER TABLE %s OWNER TO %s', copy_name, live.relowner::regrole);
   PERFORM pgland_shadow.allow_staging(job, copy_name);
   EXECUTE format('GRANT MAINTAIN ON %s TO pgland', copy_name);
   UPDATE pg_class SET reloptions = (SELECT reloptions FROM pg_class WHERE oid = live.reltoastrelid)
     WHERE oid = (SELECT reltoastrelid FROM pg_class WHERE oid = copy_name::regclass);
-  INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, copy_name::regclass, live.relfilenode);
+  RETURN copy_name;
+END $$;
 
+-- Creates the empty shadow table of a leaf, and its guard index.
+CREATE OR REPLACE FUNCTION pgland_shadow.create_copy(job bigint, target regclass, key_columns name[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' AS $$
+DECLARE
+  obstacle text := pgland_shadow.find_obstacle(target, pgland_shadow.get_reading_role(job, target));
+  index_name text := format('pgland_guard_%s_%s', job, target::oid);
+  created regclass;
+BEGIN
+  IF obstacle IS NOT NULL THEN
+    RAISE 'table % cannot be swapped: %', target, obstacle USING ERRCODE = 'PL002';
+  END IF;
+  created := pgland_shadow.create_table_like(job, target);
+  INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, created, pg_relation_filenode(target));
   -- An index on a key column disables no HOT update.
-  index_name := format('pgland_guard_%s_%s', job, target::oid);
-  EXECUTE format('CREATE INDEX %s ON %s (%I) WHERE pgland_shadow.reject_old_snapshot(%s)', index_name, copy_name, key_columns[1], job);
+  EXECUTE format('CREATE INDEX %s ON %s (%I) WHERE pgland_shadow.reject_old_snapshot(%s)', index_name, created, key_columns[1], job);
   -- Nothing evaluates it before the swap.
   UPDATE pg_index SET (indislive, indisready, indisvalid) = (false, false, false) WHERE indexrelid = ('pgland_shadow.' || index_name)::regclass;
-  INSERT INTO pgland_shadow.relations VALUES (job, 'guard', target, ('pgland_shadow.' || index_name)::regclass, live.relfilenode);
+  INSERT INTO pgland_shadow.relations VALUES (job, 'guard', target, ('pgland_shadow.' || index_name)::regclass, pg_relation_filenode(target));
 END $$;
 
 -- Index builds, and repairs of scattered keys, log whole pages. This lasts for the session.
@@ -204,42 +229,68 @@ BEGIN
     AND (session_user = 'pgland' OR pgland.is_runner());
 END $$;
 
--- Creates the counterpart of live_index on its table's copy. A build cannot be throttled, and
--- customers' commits wait for its WAL. zstd, if the server has it, makes that smaller and slower.
-CREATE OR REPLACE FUNCTION pgland_shadow.create_index(job bigint, live_index regclass, worker_count integer) RETURNS void
+-- Returns the part of an index's definition from USING on.
+CREATE OR REPLACE FUNCTION pgland_shadow.format_index_method(live_index regclass) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  definition text := pg_get_indexdef(live_index);
+  prefix text := (
+    SELECT format('CREATE %sINDEX %I ON %s%s ', CASE WHEN indisunique THEN 'UNIQUE ' END, relname, CASE WHEN relkind = 'I' THEN 'ONLY ' END, indrelid::regclass)
+    FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = live_index);
+BEGIN
+  IF starts_with(definition, prefix || 'USING ') IS NOT TRUE THEN
+    RAISE 'index % was changed', live_index USING ERRCODE = 'PL004';
+  END IF;
+  RETURN substr(definition, length(prefix) + 1);
+END $$;
+
+-- Creates the counterpart of live_index on its table's copy. Its file is the same whether or
+-- not it is_unique. A build cannot be throttled, and customers' commits wait for its WAL.
+-- zstd, if the server has it, makes that smaller and slower.
+CREATE OR REPLACE FUNCTION pgland_shadow.create_index(job bigint, live_index regclass, is_unique boolean, worker_count integer) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET maintenance_work_mem = '256MB'
 SET max_parallel_maintenance_workers = 0 AS $$
 DECLARE
   item record;
+  obstacle text;
   index_name text := format('index_%s_%s', job, live_index::oid);
 BEGIN
   PERFORM pgland_shadow.require_service();
-  SELECT c.relfilenode, t.spcname, i.indisunique, i.indrelid, r.own_oid, pg_get_indexdef(c.oid) AS definition,
-         format('CREATE %sINDEX %I ON %s', CASE WHEN i.indisunique THEN 'UNIQUE ' END, c.relname, i.indrelid::regclass) AS prefix
-    INTO STRICT item
+  SELECT c.relfilenode, t.spcname, i.indrelid, r.own_oid INTO STRICT item
     FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid LEFT JOIN pg_tablespace t ON t.oid = c.reltablespace, pgland_shadow.relations r
     WHERE i.indexrelid = live_index AND r.job_id = job AND r.kind = 'table' AND r.live_oid = i.indrelid;
-  IF NOT starts_with(item.definition, item.prefix || ' USING ')
-     OR pgland_shadow.find_obstacle(item.indrelid, pgland_shadow.get_reading_role(job, item.indrelid)) IS NOT NULL THEN
-    RAISE 'index % cannot be copied', live_index USING ERRCODE = 'PL002';
+  obstacle := pgland_shadow.find_obstacle(item.indrelid, pgland_shadow.get_reading_role(job, item.indrelid));
+  IF obstacle IS NOT NULL THEN
+    RAISE 'index % cannot be copied: %', live_index, obstacle USING ERRCODE = 'PL002';
   END IF;
   PERFORM set_config('default_tablespace', coalesce(item.spcname, ''), true), set_config('max_parallel_maintenance_workers', worker_count::text, true),
           pgland_shadow.compress_wal('lz4'), pgland_shadow.compress_wal('zstd');
-  EXECUTE format('CREATE %sINDEX %s ON %s%s', CASE WHEN item.indisunique THEN 'UNIQUE ' END, index_name, item.own_oid::regclass,
-                 substr(item.definition, length(item.prefix) + 1));
+  EXECUTE format('CREATE %sINDEX %s ON %s %s', CASE WHEN is_unique THEN 'UNIQUE ' END, index_name, item.own_oid::regclass,
+                 pgland_shadow.format_index_method(live_index));
   INSERT INTO pgland_shadow.relations VALUES (job, 'index', live_index, ('pgland_shadow.' || index_name)::regclass, item.relfilenode);
+  PERFORM pgland_shadow.loosen_dependencies(ARRAY[('pgland_shadow.' || index_name)::regclass], 0);
 END $$;
 
--- Makes the log say which rows of target's copy are updated and deleted, once its key has an index.
-CREATE OR REPLACE FUNCTION pgland_shadow.set_replica_identity(job bigint, target regclass, key_columns name[]) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Follows the creation of the counterparts of key_index, a root table's, on all leaves. It gives
+-- a partitioned copy the index that ON CONFLICT needs, and makes the WAL name the copies' changed rows.
+CREATE OR REPLACE FUNCTION pgland_shadow.complete_key(job bigint, key_index regclass) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' AS $$
+DECLARE
+  root regclass := (SELECT indrelid FROM pg_index WHERE indexrelid = key_index);
+  statement text;
 BEGIN
-  PERFORM pgland_shadow.require_service();
-  EXECUTE coalesce((
-    SELECT format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', i.indrelid::regclass, c.relname)
-    FROM pgland_shadow.relations r JOIN pg_index i ON i.indrelid = r.own_oid JOIN pg_class c ON c.oid = i.indexrelid
-    WHERE r.job_id = job AND r.kind = 'table' AND r.live_oid = target AND i.indisunique AND i.indpred IS NULL AND i.indexprs IS NULL
-      AND pgland.list_column_names(i.indrelid, i.indkey[0:i.indnkeyatts - 1]) = key_columns LIMIT 1), '');
+  PERFORM pgland_shadow.get_reading_role(job, root);
+  FOR statement IN
+    SELECT format('CREATE UNIQUE INDEX index_%1$s_%2$s ON pgland_shadow.copy_%1$s_%3$s %4$s', job, oid, root::oid, pgland_shadow.format_index_method(oid))
+    FROM pg_class WHERE oid = key_index AND relkind = 'I'
+    UNION ALL
+    SELECT format('ALTER TABLE %s REPLICA IDENTITY USING INDEX index_%s_%s', indrelid::regclass, job, live_oid)
+    FROM pgland_shadow.relations JOIN pg_index ON indexrelid = own_oid
+    WHERE job_id = job AND kind = 'index' AND coalesce(pg_partition_root(live_oid), live_oid) = key_index
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+  PERFORM pgland_shadow.loosen_job_dependencies(job);
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland_shadow.create_origins(job bigint, target regclass) RETURNS void

@@ -1,9 +1,7 @@
 -- What a runner session uses to stage rows and to swap the shadow tables, and
 -- what protects transactions whose snapshot is older than the swap.
-CREATE OR REPLACE FUNCTION pgland_clock.now() RETURNS timestamptz LANGUAGE sql IMMUTABLE RETURN current_setting('pgland.now')::timestamptz;
-CREATE OR REPLACE FUNCTION pgland_clock.transaction_timestamp() RETURNS timestamptz LANGUAGE sql STABLE RETURN pgland_clock.now();
 
--- The next three functions are a workspace's own triggers. They run as the caller.
+-- The next two functions are a workspace's own triggers. They run as the caller.
 CREATE OR REPLACE FUNCTION pgland_shadow.execute_argument() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE TG_ARGV[0];
@@ -17,17 +15,17 @@ BEGIN
   RETURN CASE WHEN TG_OP = 'DELETE' THEN OLD ELSE NEW END;
 END $$;
 
-CREATE OR REPLACE FUNCTION pgland_shadow.reject_row() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.decline_change(message text, hint text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  RAISE '%', TG_ARGV[0] USING ERRCODE = 'PL002', HINT = TG_ARGV[1];
+  RAISE '%', message USING ERRCODE = 'PL002', HINT = hint;
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland_shadow.verify_job(job bigint, secret text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
-  IF pgland.get_schema_version() <> (SELECT schema_version FROM pgland_shadow.jobs WHERE id = job) THEN
-    RAISE 'the schema changed' USING ERRCODE = 'PL004';
+  IF (SELECT schema_version <> pgland.get_object_version(object_oids) FROM pgland_shadow.jobs WHERE id = job) THEN
+    RAISE 'the definition of an object that it uses changed' USING ERRCODE = 'PL004';
   END IF;
 END $$;
 
@@ -137,24 +135,22 @@ RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET lock_timeout = '5ms' AS $$
 DECLARE
   swapped_job bigint := CASE WHEN NOT is_dry_run THEN job END;
-  item record;
+  log regclass;
   problem text;
 BEGIN
   PERFORM pgland_shadow.verify_job(job, secret);
-  FOR item IN SELECT * FROM pgland_shadow.relations WHERE job_id = job AND kind = 'log' LOOP
-    EXECUTE format($sql$SELECT CASE
-        WHEN NOT EXISTS (SELECT FROM %1$s WHERE pgland_transaction_id = '0') THEN 'the database restarted'
-        WHEN pg_relation_filenode($1) <> $2 THEN format('table %%s was truncated or rewritten', $1::regclass) END$sql$, item.own_oid::regclass)
-      INTO problem USING item.live_oid, item.live_filenode;
-    IF problem IS NOT NULL THEN
-      RAISE '%', problem USING ERRCODE = 'PL004';
-    END IF;
+  FOR log IN SELECT DISTINCT own_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'log' LOOP
+    EXECUTE format($sql$SELECT 'the database restarted' WHERE NOT EXISTS (SELECT FROM %s WHERE pgland_transaction_id = '0')$sql$, log) INTO problem;
+    EXIT WHEN problem IS NOT NULL;
   END LOOP;
-  -- A CREATE INDEX CONCURRENTLY that fails leaves an index but fires no event trigger.
-  problem := coalesce(pgland_shadow.find_foreign_slot(), (
+  problem := coalesce(problem, pgland_shadow.find_foreign_slot(),
+    (SELECT cause FROM pgland_shadow.mirror_failures WHERE job_id = job AND start_id = 0 LIMIT 1),
+    (SELECT format('table %s was truncated or rewritten', live_oid::regclass) FROM pgland_shadow.relations
+     WHERE job_id = job AND kind = 'log' AND pg_relation_filenode(live_oid) IS DISTINCT FROM live_filenode LIMIT 1), (
+    -- A CREATE INDEX CONCURRENTLY that fails leaves an index but fires no event trigger.
     SELECT format('index %s was created', c.oid::regclass)
     FROM pgland_shadow.relations r JOIN pg_index i ON i.indrelid = r.live_oid JOIN pg_class c ON c.oid = i.indexrelid
-    WHERE r.job_id = job AND r.kind = 'table' AND NOT starts_with(c.relname, 'pgland_guard_')
+    WHERE r.job_id = job AND r.kind = 'table' AND i.indisready AND NOT starts_with(c.relname, 'pgland_guard_')
       AND NOT EXISTS (SELECT FROM pgland_shadow.relations WHERE job_id = job AND kind = 'index' AND live_oid = c.oid) LIMIT 1));
   IF problem IS NOT NULL THEN
     RAISE '%', problem USING ERRCODE = 'PL004';

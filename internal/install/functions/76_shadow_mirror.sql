@@ -46,12 +46,13 @@ BEGIN
   FOR created IN SELECT oid FROM pg_proc WHERE pronamespace = own_schema::regnamespace AND starts_with(proname, 'mirror_') LOOP
     EXECUTE format($sql$
       REVOKE ALL ON FUNCTION %1$s FROM PUBLIC;
-      ALTER FUNCTION %1$s SECURITY DEFINER SET search_path = %2$s, %3$s, pg_temp SET pgland.shadow_secret = '' SET pgland.now = %4$L
+      ALTER FUNCTION %1$s SECURITY DEFINER SET search_path = %2$s, pg_temp SET pgland.shadow_secret = '' SET enable_hashjoin = off SET enable_mergejoin = off
         SET lock_timeout = '10ms' SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET max_parallel_workers_per_gather = 0
         SET plan_cache_mode = force_generic_plan SET client_min_messages = error SET standard_conforming_strings = on
         SET TimeZone FROM CURRENT SET DateStyle FROM CURRENT SET IntervalStyle FROM CURRENT SET extra_float_digits FROM CURRENT
-        SET bytea_output FROM CURRENT$sql$, created, own_schema, path, coalesce(current_setting('pgland.now', true), ''));
+        SET bytea_output FROM CURRENT$sql$, created, path);
   END LOOP;
+  PERFORM pgland_shadow.loosen_dependencies(ARRAY(SELECT oid FROM pg_class WHERE relnamespace = own_schema::regnamespace), own_schema::regnamespace);
 END $$;
 
 -- The caller blocks the tables' writers, and has repaired the copies. Once the

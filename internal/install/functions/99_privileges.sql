@@ -42,7 +42,7 @@ BEGIN
   EXECUTE format('GRANT EXECUTE ON FUNCTION pgland.capture_row TO %I', pgland.get_dump_role());
 END $$;
 REVOKE CREATE ON SCHEMA pgland FROM PUBLIC;
-GRANT USAGE ON SCHEMA pgland, pgland_shadow, pgland_clock TO PUBLIC;
+GRANT USAGE ON SCHEMA pgland, pgland_shadow TO PUBLIC;
 GRANT SELECT ON pgland.enrolment TO PUBLIC;
 GRANT SELECT, INSERT, UPDATE, DELETE, MAINTAIN ON ALL TABLES IN SCHEMA pgland TO pgland;
 REVOKE INSERT, UPDATE, DELETE ON pgland.audit_events, pgland.approval_policy, pgland.approval_rules, pgland.origin,

@@ -1,5 +1,5 @@
 -- Turns a physical copy into a plain database with the checker's own row capture.
-DROP SCHEMA IF EXISTS pgland, pgland_shadow, pgland_clock CASCADE;
+DROP SCHEMA IF EXISTS pgland, pgland_shadow CASCADE;
 CREATE SCHEMA pgland_shadow;
 CREATE SCHEMA checker;
 CREATE SCHEMA pgland_old;

@@ -1,0 +1,39 @@
+-- A job's objects use the customer's types, functions, collations and sequences. That must not
+-- make a migration fail. So each such dependency is made automatic: DROP then removes the job's
+-- object without CASCADE, and the job starts again. It is also moved from the column to its
+-- table, so that ALTER DOMAIN does not validate staged rows.
+
+-- Covers the relations in relation_oids with their parts, and the functions in the schema schema_oid.
+CREATE OR REPLACE FUNCTION pgland_shadow.loosen_dependencies(relation_oids oid[], schema_oid oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pg_depend d SET deptype = 'a', objsubid = 0
+  FROM (SELECT 'pg_class'::regclass::oid, unnest(relation_oids)
+        UNION ALL SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = ANY (relation_oids)
+        UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = ANY (relation_oids)
+        UNION ALL SELECT tableoid, oid FROM pg_trigger WHERE tgrelid = ANY (relation_oids)
+        UNION ALL SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = ANY (relation_oids)
+        UNION ALL SELECT tableoid, oid FROM pg_proc WHERE schema_oid <> 0 AND pronamespace = schema_oid) own (classid, objid)
+  WHERE d.classid = own.classid AND d.objid = own.objid AND d.deptype = 'n' AND d.refclassid <> 'pg_namespace'::regclass;
+  -- PostgreSQL asks for CASCADE before it drops a view for its rule, or a column for its generation expression.
+  UPDATE pg_depend d SET classid = owner.refclassid, objid = owner.refobjid
+  FROM pg_depend owner
+  WHERE owner.refclassid = 'pg_class'::regclass AND owner.refobjid = ANY (relation_oids) AND owner.deptype = 'i'
+    AND owner.classid IN ('pg_attrdef'::regclass, 'pg_rewrite'::regclass)
+    AND d.classid = owner.classid AND d.objid = owner.objid AND d.deptype = 'a' AND d.refobjid <> owner.refobjid;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland_shadow.loosen_job_dependencies(job bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland_shadow.require_service(), pgland_shadow.loosen_dependencies(
+    ARRAY(SELECT oid FROM pg_class WHERE relnamespace = 'pgland_shadow'::regnamespace AND split_part(relname, '_', 2) = job::text), 0);
+END $$;
+
+-- Covers the temporary objects of the calling runner session.
+CREATE OR REPLACE FUNCTION pgland_shadow.loosen_workspace_dependencies() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland_shadow.loosen_dependencies(ARRAY(SELECT oid FROM pg_class WHERE relnamespace = pg_my_temp_schema()), pg_my_temp_schema())
+    WHERE pgland.is_runner();
+END $$;

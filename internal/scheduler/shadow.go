@@ -1,0 +1,58 @@
+package scheduler
+
+import (
+	"context"
+
+	"github.com/pgland/pgland/internal/branch"
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/shadow"
+	"github.com/pgland/pgland/internal/store"
+	"github.com/pgland/pgland/model"
+)
+
+func (s *Scheduler) newAssessor(opened *branch.Branch, role string) shadow.Assessor {
+	return shadow.Assessor{Config: s.Config.Shadow, Connect: func(ctx context.Context) (*execution.Session, error) {
+		return execution.Connect(ctx, opened.ConnConfig, role, "pgland_rehearsal")
+	}}
+}
+
+// assessShadow records whether the shadow strategy fits a proposal that is too slow
+// for the fence. session is still in the rehearsal's transaction.
+func (s *Scheduler) assessShadow(ctx context.Context, assessor shadow.Assessor, session *execution.Session, rehearsed *rehearsal.Rehearsal) (err error) {
+	isNeeded := execution.SumDurations(rehearsed.Evidence.Durations) > s.Config.FenceTimeout.Duration()
+	forced := failpoint.GetForcedPlan()
+	if forced != nil {
+		isNeeded = model.Strategy(forced.Strategy) == model.StrategyShadow
+		assessor.MustCompare = forced.DrawBoolean("compare in the rehearsal")
+	}
+	if !s.Config.Shadow.IsEnabled || rehearsed.FailedCheck != nil || !isNeeded {
+		return nil
+	}
+	rehearsed.Evidence.Shadow, err = assessor.Assess(ctx, session, rehearsed)
+	return err
+}
+
+// compareShadow implements [shadow.Options.Compare].
+func (s *Scheduler) compareShadow(ctx context.Context, request landing.Request) error {
+	job := store.Job{Lease: request.Lease, Role: request.Role}
+	err := s.Pool.QueryRow(ctx, `SELECT submitter, pg_current_wal_flush_lsn()::text FROM pgland.proposals WHERE id = $1`, job.ProposalID).
+		Scan(&job.Submitter, &job.MinLSN)
+	if err != nil {
+		return err
+	}
+	opened, err := s.openBranch(ctx, job)
+	if err != nil {
+		return err
+	}
+	defer func() { go s.closeBranch(context.WithoutCancel(ctx), opened) }()
+	assessor := s.newAssessor(opened, job.Role)
+	session, err := assessor.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	return assessor.RehearseAndCompare(ctx, session, request.File, s.Effects.ValidateEffect)
+}

@@ -1,0 +1,84 @@
+package shadow_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/shadow"
+	"github.com/pgland/pgland/model"
+)
+
+// Each case alters the rehearsal's outcome, as if staging imitated some SQL wrongly.
+func TestComparisonExemptsOnlyGeneratedColumns(t *testing.T) {
+	f := newFixture(t, "")
+	file, err := proposal.Parse([]byte(`UPDATE customers SET risk = risk + 1, visits = visits + random() * 1000;
+		INSERT INTO audit_log (account_id) SELECT id FROM customers;
+		-- pgland:effect webhook
+		SELECT 'risk-' || id AS idempotency_key, to_jsonb(risk) AS payload FROM pgland_new.customers`))
+	require.NoError(t, err)
+	for expectedDifference, test := range map[string]struct {
+		sql   string
+		alter func(*rehearsal.Rehearsal)
+	}{
+		"":                                 {},
+		"the column public.customers.risk": {sql: `UPDATE customers SET risk = -1 WHERE id = 999`},
+		"the column public.audit_log.":     {sql: `UPDATE audit_log SET created_at = clock_timestamp() WHERE account_id = 999`},
+		"the effects for webhook":          {alter: func(r *rehearsal.Rehearsal) { r.Effects[999].Payload = []byte("-1") }},
+		"the number of updates of public.other": {alter: func(r *rehearsal.Rehearsal) {
+			r.Result.Tables = append(r.Result.Tables, model.TableResult{Table: "public.other", Updated: 1})
+		}},
+	} {
+		whole := f.connectRunner()
+		_, err := rehearsal.Run(t.Context(), whole, file, acceptEffect, func(rehearsed *rehearsal.Rehearsal) error {
+			pgtest.Execute(t, whole.GetConnection(), test.sql)
+			if test.alter != nil {
+				test.alter(rehearsed)
+			}
+			assessment, err := f.newAssessor().Assess(t.Context(), whole, rehearsed)
+			require.NoError(t, err)
+			if expectedDifference == "" {
+				assert.Nil(t, assessment.Obstacle)
+			} else if assert.NotNil(t, assessment.Obstacle, expectedDifference) {
+				assert.Contains(t, assessment.Obstacle.Message, "differs from its rehearsal in "+expectedDifference)
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		whole.Close()
+	}
+}
+
+func TestPlanThatWasNotComparedWaitsForAComparison(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.submit(addPoint)
+	request.Evidence.Shadow.IsCompared = false
+	isStaged := make(chan struct{}, 1)
+	f.afterProgress = func(progress string) {
+		if progress == "staged; comparing the result with the file's on a branch" {
+			isStaged <- struct{}{}
+		}
+	}
+	var difference error = &model.Refusal{Reason: model.ReasonUnsupported, Message: "differs"}
+	f.stager.Compare = func(context.Context, landing.Request) error {
+		<-isStaged
+		return difference
+	}
+	f.requireRefused(f.newLanding(request), model.ReasonUnsupported)
+	difference = nil
+	f.requireLanded(f.newLanding(request))
+}
+
+func TestSlowChangeOfFewRowsIsFirstTriedInPlace(t *testing.T) {
+	f := newFixture(t, "")
+	for source, expected := range map[string]bool{addPoint: true, `UPDATE accounts SET points = points + 1 WHERE id < 100`: false} {
+		assert.Equal(t, expected, shadow.IsPreferred(&f.rehearse(source).Evidence, f.config, time.Hour), source)
+	}
+}

@@ -1,0 +1,82 @@
+package shadow_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pgland/pgland/internal/pgtest"
+)
+
+const migratedSQL = `
+	CREATE TYPE tier AS ENUM ('a', 'b'); CREATE TYPE region AS ENUM ('eu'); CREATE DOMAIN amount AS int; CREATE COLLATION plain FROM "C";
+	CREATE FUNCTION halve(int) RETURNS int IMMUTABLE RETURN $1 / 2;
+	CREATE TABLE items (id int, region region DEFAULT 'eu', value amount CHECK (halve(value) < 9), tier tier, note text COLLATE plain,
+	  half int GENERATED ALWAYS AS (halve(value)) STORED, PRIMARY KEY (id, region));
+	CREATE INDEX halves ON items (halve(value));
+	INSERT INTO items (id, value) SELECT generate_series(1, 100), 0;
+	CREATE SEQUENCE numbers; CREATE TABLE events (number bigint PRIMARY KEY DEFAULT nextval('numbers'), value int);
+	CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO events (value) VALUES (NEW.value); RETURN NULL; END';
+	CREATE TRIGGER recorded AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION record_event();`
+
+// No cleanup runs, so the job's trigger and objects outlast each migration.
+func TestMigrationsAndWritesSucceedDuringStaging(t *testing.T) {
+	t.Parallel()
+	for name, migration := range map[string]string{
+		"rename the key":        `ALTER TABLE items RENAME id TO item_id`,
+		"widen the key":         `ALTER TABLE items ALTER id TYPE bigint`,
+		"drop the key's type":   `ALTER TABLE items DROP region, ADD PRIMARY KEY (id); DROP TYPE region`,
+		"drop a type":           `ALTER TABLE items DROP tier; DROP TYPE tier`,
+		"drop a collation":      `ALTER TABLE items ALTER note TYPE text; DROP COLLATION plain`,
+		"constrain a domain":    `ALTER DOMAIN amount ADD CONSTRAINT even CHECK (VALUE % 2 = 0); ALTER DOMAIN amount DROP CONSTRAINT even`,
+		"drop a function":       `DROP INDEX halves; ALTER TABLE items DROP half, DROP CONSTRAINT items_value_check; DROP FUNCTION halve`,
+		"drop a trigger":        `DROP TRIGGER recorded ON items; DROP FUNCTION record_event; DROP TABLE events; DROP SEQUENCE numbers`,
+		"hide a renamed column": `SET event_triggers = off; ALTER TABLE items RENAME id TO other; UPDATE items SET value = value + 2 WHERE other = 50; ALTER TABLE items RENAME other TO id`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: migratedSQL})
+			request := f.submit(incrementSQL)
+			if name == "drop a trigger" {
+				request.AuthorResult.Tables = request.AuthorResult.Tables[1:] // The author expects no events.
+			}
+			current := f.stage(request)
+			f.stop()
+			customer := pgtest.Connect(t, f.AppURL)
+			var expectedSum string
+			f.afterMirrorStart = func() {
+				const writeSQL = `UPDATE items SET value = value + 2 WHERE ctid = (SELECT max(ctid) FROM items)`
+				pgtest.Execute(t, customer, writeSQL)
+				f.Exec(t, migration)
+				pgtest.Execute(t, customer, writeSQL)
+				f.write(writeSQL)
+				f.dump(f.AdminURL)
+				expectedSum = f.queryText(`SELECT sum(value + 1) FROM items`)
+			}
+			f.requireLanded(current)
+			assert.Equal(t, expectedSum, f.queryText(`SELECT sum(value) FROM items`))
+			startLeader(t, f.Database, f.ServiceURL).waitForCleanup()
+		})
+	}
+}
+
+func TestReaderOfAJoinedTableDelaysNothing(t *testing.T) {
+	f := newFixture(t, "")
+	pgtest.Execute(t, pgtest.Connect(t, f.AppURL), `BEGIN; SELECT count(*) FROM customers`)
+	f.requireLanded(f.newLanding(f.submit(changes["join"])))
+	f.waitForCleanup()
+	f.write(`UPDATE customers SET risk = 0`)
+}
+
+func TestOnlyRelatedSchemaChangesRestartStaging(t *testing.T) {
+	f := newFixture(t, `CREATE MATERIALIZED VIEW names AS TABLE markers;`)
+	for index, migration := range []string{
+		`CREATE TABLE other (id int); ALTER TABLE markers ADD note text; REFRESH MATERIALIZED VIEW names`,
+		`CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`,
+	} {
+		current := f.stage(f.submit(addPoint))
+		f.write(migration)
+		f.requireLanded(current)
+		assert.Equal(t, []string{"1", "3"}[index], f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`))
+		assert.EqualValues(t, index, f.comparisonCount.Load())
+	}
+}

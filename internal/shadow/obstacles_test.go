@@ -1,0 +1,90 @@
+package shadow_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pgland/pgland/model"
+)
+
+const obstaclesSQL = `
+	CREATE TABLE published (id int PRIMARY KEY, value int); INSERT INTO published VALUES (1, 1);
+	CREATE PUBLICATION warehouse FOR TABLE published;
+	CREATE TABLE slugs (id int PRIMARY KEY, title text, slug text UNIQUE); INSERT INTO slugs VALUES (1, 'a', 'a');
+	CREATE FUNCTION set_slug() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.slug := NEW.title; RETURN NEW; END';
+	CREATE TRIGGER set_slug BEFORE UPDATE ON slugs FOR EACH ROW EXECUTE FUNCTION set_slug();
+	CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int REFERENCES parents ON DELETE CASCADE);
+	INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1);
+	CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+	CREATE TRIGGER skip AFTER UPDATE ON ledger FOR EACH ROW EXECUTE FUNCTION skip();
+	CREATE TABLE secrets (id int PRIMARY KEY, value int); ALTER TABLE secrets ENABLE ROW LEVEL SECURITY;
+	CREATE TABLE logins (id int PRIMARY KEY, email text, login text GENERATED ALWAYS AS (lower(email)) STORED UNIQUE);
+	CREATE TABLE grants (login text REFERENCES logins (login) ON UPDATE CASCADE);
+	CREATE TABLE bookings (id int PRIMARY KEY, day int, span int4range GENERATED ALWAYS AS (int4range(day, day + 2)) STORED, EXCLUDE USING gist (span WITH &&));
+	CREATE FUNCTION get_rate(id int) RETURNS int IMMUTABLE RETURN 1;
+	CREATE TABLE invoices (id int PRIMARY KEY, views int, tax int GENERATED ALWAYS AS (get_rate(id)) STORED); INSERT INTO invoices SELECT generate_series(1, 3000), 0;
+	CREATE OR REPLACE FUNCTION get_rate(id int) RETURNS int IMMUTABLE RETURN 1 + id / 3000;
+	CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, value bigint);
+	CREATE FUNCTION is_known(value int) RETURNS boolean IMMUTABLE RETURN value IN (SELECT id FROM customers);
+	CREATE DOMAIN known AS int CHECK (is_known(VALUE));
+	CREATE TABLE checked (id int PRIMARY KEY, value int CHECK (is_known(value))); CREATE TABLE typed (id int PRIMARY KEY, value known[]);
+	CREATE TABLE expiring (id int PRIMARY KEY, expires_at timestamptz CHECK (expires_at > now()));
+	CREATE TABLE ruled (id int PRIMARY KEY, value int); CREATE RULE announce AS ON UPDATE TO ruled DO ALSO NOTIFY changes;
+	CREATE TABLE base (id int, value int); CREATE TABLE derived (PRIMARY KEY (id)) INHERITS (base);
+	CREATE FUNCTION read_clock() RETURNS timestamptz STABLE SET TimeZone = 'UTC' RETURN now();
+	CREATE FUNCTION add_risk(bigint, text) RETURNS bigint IMMUTABLE RETURN $1 + (SELECT max(risk) FROM customers);
+	CREATE OPERATOR ### (LEFTARG = bigint, RIGHTARG = text, FUNCTION = add_risk)`
+
+func TestObstaclesAreReportedByTheRehearsal(t *testing.T) {
+	f := newFixture(t, obstaclesSQL)
+	for _, test := range [][2]string{
+		{addPoint + `UPDATE accounts a SET points = (SELECT count(*) FROM accounts b WHERE b.id < 9)`, "reads other rows of public.accounts"},
+		{`UPDATE accounts SET handle = handle - 1`, "a unique value that another row has"},
+		{`UPDATE accounts SET handle = -handle;` + addPoint, "cannot check their unique"},
+		{`SET LOCAL TimeZone = 'Asia/Tokyo';` + addPoint, "cannot bind"},
+		{`UPDATE accounts SET status = set_config('TimeZone', 'Asia/Tokyo', true)`, "function set_config"},
+		{`UPDATE accounts SET status = status || statement_timestamp()`, "function statement_timestamp"},
+		{`UPDATE accounts SET status = status || 'today'::date`, "'today'"},
+		{`UPDATE accounts SET status = status || read_clock()`, "runs under SECURITY DEFINER or a SET clause"},
+		{`UPDATE accounts SET points = points ### status`, "function add_risk accesses a table"},
+		{`UPDATE accounts SET status = status || ctid`, "system column ctid"},
+		{`UPDATE accounts SET points = DEFAULT`, "no rule for its SetToDefault node"},
+		{`UPDATE accounts SET points = points + 1 WHERE id IN (SELECT id FROM customers FOR UPDATE)`, "no rule for the locking_clause"},
+		{`INSERT INTO markers VALUES (nextval('ledger_id_seq')); UPDATE accounts SET points = currval('ledger_id_seq')`, "function currval"},
+		{`INSERT INTO markers VALUES (nextval('ledger_id_seq'));` + addPoint + "-- pgland:check markers\nSELECT 1 AS markers WHERE currval('ledger_id_seq') = 0",
+			"check markers cannot be staged"},
+		{`UPDATE ledger SET amount = amount + 1`, "another column order"},
+		{`UPDATE accounts SET status = status || current_schema`, "CURRENT_SCHEMA"},
+		{`UPDATE accounts SET status = status || current_schemas(true)::text`, "function current_schemas"},
+		{`UPDATE accounts SET status = status || current_setting('Work_Mem')`, "a setting that staging changes"},
+		{`UPDATE accounts SET status = current_setting(status, true) || 'a' WHERE id < 0`, "a setting that staging changes"},
+		{`DELETE FROM parents`, "public.children has no key"},
+		{`UPDATE published SET value = value + 1`, "subscribers of publication warehouse"},
+		{`UPDATE slugs SET title = title || 'b'`, "a trigger changes a column of public.slugs"},
+		{`UPDATE secrets SET value = value + 1`, "row security"},
+		{`UPDATE logins SET email = email || '!'`, "foreign key grants_login_fkey references"},
+		{`UPDATE bookings SET day = day / 2`, "cannot check their unique or exclusion"},
+		{`UPDATE invoices SET views = views + 1 WHERE id < 3000`, "differs from its expression"},
+		{`INSERT INTO orders (value) SELECT balance FROM accounts ORDER BY handle DESC`, "the order of ORDER BY"},
+		{`INSERT INTO orders (value) SELECT 1 FROM accounts; INSERT INTO orders (value) SELECT 2 FROM accounts`, "would interleave"},
+		{`INSERT INTO orders OVERRIDING USER VALUE SELECT id, balance FROM accounts`, "OVERRIDING USER VALUE"},
+		{`UPDATE checked SET value = value + 1`, "function is_known accesses a table"},
+		{`UPDATE typed SET value = ARRAY[id]`, "function is_known accesses a table"},
+		{`UPDATE expiring SET expires_at = expires_at + '1 day'`, "reads the time"},
+		{`UPDATE ruled SET value = value + 1`, "the rule announce"},
+		{`UPDATE derived SET value = value + 1`, "relispartition = false"},
+		{addPoint + "-- pgland:check top\nSELECT max(balance) FROM accounts HAVING max(balance) < 0", "check top cannot be staged"},
+		{addPoint + "-- pgland:check mean\nSELECT 1 FROM accounts HAVING sum(balance::float8) < 0", "sum of type double precision"},
+		{addPoint + "INSERT INTO markers SELECT max(points) FROM accounts", "aggregates"},
+		{`UPDATE customers SET risk = risk + 1; UPDATE accounts a SET points = c.risk FROM customers c WHERE c.id = a.customer_id`, "also changes"},
+		{`UPDATE accounts SET status = status || '!'; UPDATE customers c SET risk = (SELECT count(*) FROM audit_log WHERE id = c.id)`, "also changes"},
+	} {
+		obstacle := f.rehearse(test[0]).Evidence.Shadow.Obstacle
+		if assert.NotNil(t, obstacle, test[0]) {
+			assert.Equal(t, model.ReasonUnsupported, obstacle.Reason)
+			assert.Contains(t, obstacle.Message, test[1], test[0])
+			assert.NotEmpty(t, obstacle.Hint)
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package routine
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/relational"
+	"github.com/pgland/pgland/internal/shadow/obstacle"
+)
+
+// treeWalker inspects one statement, expression or function body.
+type treeWalker struct {
+	*Inspector
+	// bound is nil unless the tree is that of a statement.
+	bound          *relational.Bound
+	hasUnknownPath bool
+	found          Traits
+}
+
+func (w *treeWalker) inspectTree(ctx context.Context, root any) error {
+	var err error
+	syntax.Walk(root, func(node any) bool {
+		if err == nil {
+			err = w.inspectNode(ctx, node)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (w *treeWalker) inspectNode(ctx context.Context, node any) error {
+	switch node := node.(type) {
+	case *pg.FuncCall:
+		return w.inspectCall(ctx, node)
+	case *pg.A_Expr:
+		return w.inspectOperator(ctx, node.Name)
+	case *pg.SubLink:
+		return w.inspectOperator(ctx, node.OperName)
+	case *pg.SortBy:
+		return w.inspectOperator(ctx, node.UseOp)
+	case *pg.TypeName:
+		_, name := syntax.SplitName(node.Names)
+		return w.InspectType(ctx, name)
+	case *pg.SQLValueFunction:
+		if node.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
+			return obstacle.New("Write the value as a literal.", "it reads CURRENT_SCHEMA")
+		}
+		w.found.Add(Traits{UsesTime: node.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N})
+	case *pg.A_Const:
+		if w.bound == nil && isClockLiteral(node.GetSval().GetSval()) {
+			return obstacle.New("Use now() or current_date.", "the literal '%s' can mean another time in each transaction", node.GetSval().GetSval())
+		}
+	case *pg.ColumnRef:
+		return w.inspectFields(ctx, node.Fields, 1)
+	case *pg.A_Indirection:
+		return w.inspectFields(ctx, node.Indirection, 0)
+	}
+	return nil
+}
+
+func (w *treeWalker) inspectOperator(ctx context.Context, qualifiedName []*pg.Node) error {
+	_, name := syntax.SplitName(qualifiedName)
+	if w.bound != nil || name == "" {
+		return nil
+	}
+	return w.requireConstant(ctx, reference{kind: "operator", name: name})
+}
+
+// inspectFields treats the fields from firstCallIndex on as possible calls: t.f can mean f(t).
+func (w *treeWalker) inspectFields(ctx context.Context, fields []*pg.Node, firstCallIndex int) error {
+	for index, name := range syntax.GetNames(fields) {
+		if slices.Contains(systemColumns, name) {
+			return obstacle.New("Identify rows by their key.", "it reads the system column %s", name)
+		}
+		if w.bound != nil || index < firstCallIndex {
+			continue
+		}
+		candidates, err := w.listCandidates(ctx, reference{kind: "function", name: name, hasUnknownPath: w.hasUnknownPath})
+		for _, candidate := range candidates {
+			if err == nil && !candidate.IsBuiltIn && candidate.accepts(1) {
+				err = w.requireConstant(ctx, newOIDReference(candidate.OID))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *function) accepts(argumentCount int) bool {
+	return f.IsAggregate || (f.MinArgumentCount <= argumentCount && argumentCount <= f.MaxArgumentCount)
+}
+
+func (w *treeWalker) mayCall(call *pg.FuncCall, candidate *function) bool {
+	if w.bound == nil {
+		return candidate.accepts(len(call.Args))
+	}
+	return slices.ContainsFunc(w.bound.Functions, func(called relational.Function) bool { return called.OID == candidate.OID })
+}
+
+func (w *treeWalker) inspectCall(ctx context.Context, call *pg.FuncCall) error {
+	name := newCallReference(call)
+	name.hasUnknownPath = w.hasUnknownPath
+	if name.name == "current_setting" && !isOrdinarySetting(call.Args) {
+		return obstacle.New("Write the value as a literal.", "current_setting() may read a setting that staging changes")
+	}
+	candidates, err := w.listCandidates(ctx, name)
+	if err != nil {
+		return err
+	}
+	for _, candidate := range candidates {
+		if !w.mayCall(call, candidate) {
+			continue
+		}
+		traits, err := w.inspectFunction(ctx, candidate, w.hasUnknownPath)
+		if err != nil {
+			return err
+		}
+		w.found.Add(traits)
+		if !traits.UsesTime {
+			continue
+		}
+		if len(candidates) > 1 || w.hasUnknownPath || candidate.HasOwnContext {
+			return obstacle.New("Pass now() as an argument.",
+				"function %s reads the transaction's time, and is overloaded or runs under SECURITY DEFINER or a SET clause", name.name)
+		}
+		w.clockReaders[name] = candidate
+	}
+	return nil
+}
+
+// inspectBody proves that called names no table. If visitInsert is not nil, the body
+// may also contain INSERT statements that it accepts.
+func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitInsert func(*pg.InsertStmt) error) error {
+	body, err := parseBody(called)
+	if err != nil {
+		return err
+	}
+	err = w.requireConstant(ctx, reference{kind: "implicit"})
+	if err != nil {
+		return err
+	}
+	for _, variable := range body.Variables {
+		typeName := variable.Type[strings.LastIndex(variable.Type, ".")+1:]
+		err = w.InspectType(ctx, normalizeIdentifier(strings.TrimRight(typeName, "[] ")))
+		if err != nil {
+			return err
+		}
+	}
+	for _, fragment := range body.Fragments {
+		err = checkFragment(called.Name, fragment.Node, visitInsert)
+		if err != nil {
+			return err
+		}
+		err = w.inspectTree(ctx, fragment.Node)
+		if err != nil {
+			return err
+		}
+	}
+	// The parameters have types and defaults.
+	return w.inspectTree(ctx, body.statement.Parameters)
+}
+
+func checkFragment(functionName string, fragment *pg.Node, visitInsert func(*pg.InsertStmt) error) error {
+	insert := fragment.GetInsertStmt()
+	isQuery := fragment.GetSelectStmt() != nil || fragment.GetReturnStmt() != nil
+	namesTable := syntax.Contains(fragment, func(node any) bool {
+		relation, isRelation := node.(*pg.RangeVar)
+		return isRelation && relation != insert.GetRelation()
+	})
+	switch {
+	case !namesTable && insert != nil && visitInsert != nil:
+		return visitInsert(insert)
+	case namesTable || !isQuery:
+		return obstacle.New(obstacle.UseBuiltIns, "function %s accesses a table or executes a command", functionName)
+	}
+	return nil
+}

@@ -1,0 +1,206 @@
+package routine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/relational"
+	"github.com/pgland/pgland/internal/shadow/obstacle"
+)
+
+// The bits of pg_trigger.tgtype.
+const (
+	timingBefore = 1 << 1
+	eventInsert  = 1 << 2
+	eventDelete  = 1 << 3
+	eventUpdate  = 1 << 4
+)
+
+const simplifyTrigger = "Split the change into proposals over smaller key ranges, or reduce the trigger to setting columns of NEW and to INSERT ... VALUES."
+
+// Writes describes what statements do to one table.
+type Writes struct {
+	Inserts         bool
+	Updates         bool
+	Deletes         bool
+	AssignedColumns []string
+}
+
+// TriggerRecord describes a row of pg_trigger.
+type TriggerRecord struct {
+	TableOID    uint32 `json:"table_oid"`
+	FunctionOID uint32 `json:"function_oid"`
+	Definition  string `json:"definition"`
+}
+
+// Trigger is a row trigger that depends on its own row alone.
+type Trigger struct {
+	// InsertTargets are the root tables into which it inserts.
+	InsertTargets []*catalog.Table
+	// TimestampColumns is not empty if all that it does is to set these columns to now().
+	TimestampColumns []string
+	Traits
+
+	inspector *Inspector
+	tables    *catalog.Catalog
+	leaf      *catalog.Table
+	statement *pg.CreateTrigStmt
+	source    string
+}
+
+// InspectTriggers returns those of records that writes can fire on leaf. Each must be
+// an UPDATE or DELETE row trigger that depends on its own row alone.
+func (i *Inspector) InspectTriggers(
+	ctx context.Context, tables *catalog.Catalog, leaf *catalog.Table, records []TriggerRecord, writes Writes,
+) ([]*Trigger, error) {
+	var triggers []*Trigger
+	for _, record := range records {
+		if record.TableOID != leaf.OID && record.TableOID != leaf.RootOID {
+			continue
+		}
+		statements, err := syntax.Parse(record.Definition)
+		if err != nil {
+			return nil, obstacle.New(simplifyTrigger, "a trigger of %s cannot be parsed", leaf.QualifiedName)
+		}
+		statement := statements[0].Node.GetCreateTrigStmt()
+		// A leaf has its own copy of each row trigger of its root, and its own statement triggers do not fire.
+		isEffective := (statement.Row && record.TableOID == leaf.OID) || (!statement.Row && record.TableOID == leaf.RootOID)
+		if !isEffective || !canFire(statement, leaf, writes) {
+			continue
+		}
+		if !statement.Row || statement.Isconstraint || len(statement.TransitionRels) > 0 || writes.Inserts {
+			return nil, obstacle.New(simplifyTrigger, "it fires %s on %s, a statement, constraint or insert trigger", statement.Trigname, leaf.QualifiedName)
+		}
+		trigger := &Trigger{inspector: i, tables: tables, leaf: leaf, statement: statement}
+		err = trigger.inspect(ctx, record.FunctionOID)
+		if err != nil {
+			return nil, fmt.Errorf("it fires trigger %s on %s, and %w", statement.Trigname, leaf.QualifiedName, err)
+		}
+		triggers = append(triggers, trigger)
+	}
+	return triggers, nil
+}
+
+func canFire(statement *pg.CreateTrigStmt, leaf *catalog.Table, writes Writes) bool {
+	isAssigned := len(statement.Columns) == 0 || slices.ContainsFunc(syntax.GetNames(statement.Columns), func(name string) bool {
+		index := leaf.FindColumn(name)
+		return slices.Contains(writes.AssignedColumns, name) || index < 0 || leaf.Columns[index].IsGenerated
+	})
+	return (writes.Inserts && statement.Events&eventInsert != 0) || (writes.Deletes && statement.Events&eventDelete != 0) ||
+		(writes.Updates && statement.Events&eventUpdate != 0 && isAssigned)
+}
+
+func (t *Trigger) inspect(ctx context.Context, functionOID uint32) error {
+	candidates, err := t.inspector.listCandidates(ctx, newOIDReference(functionOID))
+	if err != nil {
+		return err
+	}
+	if len(candidates) == 0 || candidates[0].HasOwnContext || candidates[0].Language != "plpgsql" || candidates[0].Volatility != "v" {
+		return obstacle.New(simplifyTrigger, "its function has SECURITY DEFINER or a SET clause, or is not volatile PL/pgSQL")
+	}
+	body, err := parseBody(candidates[0])
+	if err != nil {
+		return err
+	}
+	walker := &treeWalker{Inspector: t.inspector}
+	err = walker.inspectBody(ctx, candidates[0], t.addInsertTarget)
+	if err != nil {
+		return err
+	}
+	err = walker.inspectTree(ctx, t.statement.WhenClause)
+	t.Traits = walker.found
+	t.source = body.source
+	t.TimestampColumns = t.listTimestampColumns()
+	return err
+}
+
+func (t *Trigger) addInsertTarget(insert *pg.InsertStmt) error {
+	target := t.tables.FindTable(insert.Relation.Schemaname, insert.Relation.Relname)
+	isPlain := insert.OnConflictClause == nil && len(insert.ReturningList) == 0 && insert.Override != pg.OverridingKind_OVERRIDING_USER_VALUE
+	if !isPlain || target == nil || target.OID != target.RootOID {
+		return obstacle.New(simplifyTrigger, "its INSERT has ON CONFLICT, OVERRIDING USER VALUE or RETURNING, or its target is not a table")
+	}
+	t.InsertTargets = append(t.InsertTargets, target)
+	return nil
+}
+
+// ListDefinitions returns the commands that create a copy of t, and of its function,
+// as name on schema.relationName. getTarget returns the relation that replaces one of t.InsertTargets.
+func (t *Trigger) ListDefinitions(name, schema, relationName string, getTarget func(*catalog.Table) string) ([]string, error) {
+	statement := proto.CloneOf(t.statement)
+	statement.Trigname = name
+	statement.Relation.Schemaname = schema
+	statement.Relation.Relname = relationName
+	statement.Funcname = []*pg.Node{pg.MakeStrNode(schema), pg.MakeStrNode(name)}
+	creation, err := relational.DeparseStatement(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
+	if err != nil {
+		return nil, err
+	}
+	source := t.inspector.rewriteWords(t.declareTableVariables(), schema, func(tableSchema, tableName string) string {
+		return getTarget(t.tables.FindTable(tableSchema, tableName))
+	})
+	return []string{
+		fmt.Sprintf(`CREATE FUNCTION %s.%s() RETURNS trigger LANGUAGE plpgsql AS %s`, schema, name, syntax.QuoteLiteral(source)),
+		t.inspector.Rewrite(creation, schema),
+	}, nil
+}
+
+// declareTableVariables returns t.source, in a block that gives TG_TABLE_NAME and the like
+// the values that they have on t.leaf, if it reads them.
+func (t *Trigger) declareTableVariables() string {
+	words := scanWords(t.source)
+	var declarations strings.Builder
+	for _, variable := range []struct{ name, typeName, value string }{
+		{"tg_name", "name", t.statement.Trigname},
+		{"tg_relid", "oid", fmt.Sprint(t.leaf.OID)},
+		{"tg_relname", "name", t.leaf.Name},
+		{"tg_table_name", "name", t.leaf.Name},
+		{"tg_table_schema", "name", t.leaf.Schema},
+	} {
+		if slices.ContainsFunc(words, func(next word) bool { return next.text == variable.name }) {
+			fmt.Fprintf(&declarations, "%s pg_catalog.%s := %s; ", variable.name, variable.typeName, syntax.QuoteLiteral(variable.value))
+		}
+	}
+	if declarations.Len() == 0 {
+		return t.source
+	}
+	block := strings.TrimSuffix(t.source[:words[len(words)-1].end], ";")
+	return "DECLARE " + declarations.String() + "BEGIN " + block + "; END"
+}
+
+// listTimestampColumns returns the columns that an unconditional BEFORE UPDATE trigger
+// sets, if its whole body is "BEGIN NEW.column := now(); ... RETURN NEW; END".
+func (t *Trigger) listTimestampColumns() []string {
+	words := scanWords(t.source)
+	consume := func(texts ...string) bool {
+		isFound := hasPrefix(words, texts...)
+		if isFound {
+			words = words[len(texts):]
+		}
+		return isFound
+	}
+	if t.statement.Timing != timingBefore || t.statement.WhenClause != nil || len(t.statement.Columns) > 0 || !consume("begin") {
+		return nil
+	}
+	now := t.inspector.clockReaders[reference{kind: "function", name: "now"}]
+	var columns []string
+	for consume("new", ".") && len(words) > 0 {
+		columns = append(columns, words[0].text)
+		isAssignment := consume("", ":=") || consume("", "=")
+		readsClock := consume("current_timestamp", ";") || (now != nil && now.IsBuiltIn && consume("now", "(", ")", ";"))
+		if !isAssignment || !readsClock {
+			return nil
+		}
+	}
+	if !consume("return", "new", ";", "end") {
+		return nil
+	}
+	return columns
+}
