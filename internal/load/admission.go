@@ -9,6 +9,8 @@ const (
 	// diskRecoveryTime is how long landings wait after the last stall. A landing's backend
 	// could stall too, with its locks held and out of every timer's reach.
 	diskRecoveryTime = 5 * time.Second
+	// highCPUPressure is a percentage, as in nodeagent.Report.
+	highCPUPressure = 50
 	// toleratedDelay is the scheduling delay that a fence without priority leaves room for.
 	toleratedDelay = 8 * time.Millisecond
 )
@@ -60,9 +62,11 @@ func (h *History) getSchedulingDelay() time.Duration { return getQuantile(h.dela
 
 // GetFenceTimeout returns the deadline of a fence whose configured one is timeout. Without
 // priority, a backend's wait for a CPU adds to the deadline, so that is shorter by a sixth
-// and by the measured delay. Most fences need more than half of timeout.
+// and by the measured delay. Most fences need more than half of timeout. Under CPU pressure,
+// a backend with priority can still wait for a lightweight lock whose holder has no CPU.
 func (h *History) GetFenceTimeout(timeout time.Duration) time.Duration {
-	if h.getLastSample().hasPriority() {
+	sample := h.getLastSample()
+	if sample.hasPriority() && sample.Agent.CPUPressure < highCPUPressure {
 		return timeout
 	}
 	timeout = timeout * 5 / 6

@@ -59,6 +59,8 @@ func TestDeadlineShrinksWhileThePrimaryIsShortOfCPUTime(t *testing.T) {
 	history.addSamples(Sample{Agent: &nodeagent.Report{}}, 0, SampleInterval)
 	assert.Empty(t, history.FindObstacle(Work{BlocksCustomers: true}, testLimits))
 	assert.EqualValues(t, 36, getTimeout())
+	history.addSamples(Sample{Agent: &nodeagent.Report{CPUPressure: 90}}, 0, SampleInterval)
+	assert.EqualValues(t, 30, getTimeout())
 }
 
 func TestSlowWorkYieldsAfterAFailover(t *testing.T) {
