@@ -50,7 +50,7 @@ func TestRowValuesReachNoPublicationAndCanBeForgotten(t *testing.T) {
 	require.NoError(t, h.database.QueryRow(h.ctx, `SELECT string_agg(data, '')
 		FROM pg_logical_slot_get_binary_changes('consumer', NULL, NULL, 'proto_version', '1', 'publication_names', 'own_tables')`).Scan(&stream))
 	require.Contains(t, string(stream), "recorded_statements")
-	assert.False(t, strings.Contains(string(stream), privateValue), "the publication has a row value")
+	assert.NotContains(t, string(stream), privateValue)
 
 	for _, proposal := range proposals {
 		require.Contains(t, encodeJSON(t, proposal.Verdict)+encodeJSON(t, proposal.Rehearsal), privateValue)

@@ -19,7 +19,8 @@ func (t *Transaction) QueueRowLog(batch *pgx.Batch, proposalID string) {
 	if !t.keepsWrites() {
 		return
 	}
-	for _, chunk := range t.program.EncryptRowLog(t.options.Cipher, t.capture.keptWrites[t.capture.storedWriteCount:], t.capture.isReadable) {
+	writes := t.capture.keptWrites[t.capture.storedWriteCount:]
+	for _, chunk := range t.program.EncryptRowLog(t.options.Cipher, writes, t.capture.isReadable, t.options.RehearsedRows) {
 		t.capture.storedChunkCount++
 		batch.Queue(`SELECT pgland.insert_row_chunk($1, $2, $3, $4)`, t.Secret, proposalID, t.capture.storedChunkCount, chunk)
 	}
@@ -27,8 +28,8 @@ func (t *Transaction) QueueRowLog(batch *pgx.Batch, proposalID string) {
 }
 
 // EncryptRowLog returns the contents of pgland.row_chunks for writes. isReadable is Outcome.IsReadable.
-func (p *Program) EncryptRowLog(cipher *vault.Cipher, writes []RowWrite, isReadable map[uint32]bool) (chunks [][]byte) {
-	var encoder rowlog.Encoder
+func (p *Program) EncryptRowLog(cipher *vault.Cipher, writes []RowWrite, isReadable map[uint32]bool, rehearsed rowlog.Dictionary) (chunks [][]byte) {
+	encoder := rowlog.Encoder{Dictionary: rehearsed}
 	tables := map[uint32]*rowlog.Table{}
 	statementIndex := footprint.InTrigger
 	for index, write := range writes {

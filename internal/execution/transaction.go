@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
@@ -27,6 +28,8 @@ type Options struct {
 	RecordsKeys bool
 	// KeptWriteLimit is the size up to which Outcome.RowWrites is filled.
 	KeptWriteLimit WriteLimit
+	// RehearsedRows is optional. It has the stored rows of the first rehearsal, which QueueRowLog does not repeat.
+	RehearsedRows rowlog.Dictionary
 	// WatchKey, unless it is 0, is an advisory lock to hold until the transaction ends.
 	WatchKey int64
 	// ValidateEffect returns an error for an effect that cannot be delivered.

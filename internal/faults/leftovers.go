@@ -20,7 +20,8 @@ const cleanupTimeout = time.Minute
 // the same file is a retried submission.
 const leftoversSQL = `
 	SELECT 'one submission became the proposals ' || string_agg(id, ', ') FROM pgland.proposals
-	WHERE source LIKE '%proposal_markers%' GROUP BY source HAVING count(*) > 1
+	GROUP BY source_hash HAVING bool_or(id IN (SELECT proposal_id FROM pgland.rehearsals WHERE report -> 'result' ->> 'tables' LIKE '%proposal_markers%'))
+	  AND count(*) > 1
 	UNION ALL
 	SELECT format('the %s proposal %s has the audit events %s', state, id, actions) FROM pgland.proposals proposal,
 	LATERAL (SELECT array_agg(action ORDER BY id) AS actions FROM pgland.audit_events

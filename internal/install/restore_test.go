@@ -54,6 +54,9 @@ func TestInstallAdoptsADumpRestoredWithoutRolesOrPrivileges(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, &install.Adoption{Cause: "it was loaded from a dump, upgraded or copied", CancelledProposalCount: 1, InDoubtEffectCount: 2}, summary.Adoption)
 	assert.Zero(t, summary.NewTableCount)
+	const selectKey = `SELECT pgland.get_encryption_key()`
+	pgtest.Execute(t, admin, `SELECT setval(oid, nextval(oid) + 1000000) FROM pg_class WHERE relkind = 'S'`)
+	assert.Equal(t, pgtest.QueryValue[[]byte](t, original.Connect(t), selectKey), pgtest.QueryValue[[]byte](t, admin, selectKey))
 	requireGateOnlyAtCommit(t, admin, restored.Connect(t), `UPDATE accounts SET balance = 0`)
 	assert.Equal(t, "cancelled", pgtest.QueryValue[string](t, admin, `SELECT refusal ->> 'reason' FROM pgland.verdicts WHERE proposal_id = 'open'`))
 	assert.Equal(t, []string{"delivered", "in_doubt", "in_doubt"}, pgtest.QueryValue[[]string](t, admin, `SELECT array_agg(state ORDER BY state) FROM pgland.effects`))

@@ -81,6 +81,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	options.ValidateEffect = a.lander.ValidateEffect
 	if !a.plan.isStaged && a.request.AuthorResult.HasAllRows {
 		options.KeptWriteLimit = execution.RowLogLimit
+		options.RehearsedRows = a.request.AuthorRows
 	}
 	if a.plan.program != a.program && a.program.Dependencies != nil {
 		a.plan.program.Dependencies = new(*a.program.Dependencies)

@@ -13,6 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
@@ -25,6 +26,8 @@ type Request struct {
 	// AuthorResult and AuthorEvidence are from the rehearsal that the author saw.
 	AuthorResult   model.Result
 	AuthorEvidence *rehearsal.Evidence
+	// AuthorRows is optional. See execution.Options.RehearsedRows.
+	AuthorRows rowlog.Dictionary
 	// Evidence is from the newest rehearsal.
 	Evidence *rehearsal.Evidence
 	// VerifyInFence, if set, is called while the gate is closed. An error ends

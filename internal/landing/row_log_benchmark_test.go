@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/rowlog"
 )
 
 // BenchmarkRowLog alternates landings that store their rows for an undo with landings
@@ -18,6 +21,8 @@ func BenchmarkRowLog(b *testing.B) {
 			for b.Loop() {
 				for _, storesRows := range []bool{false, true} {
 					request := f.prepare(fmt.Sprintf(`UPDATE wallets SET balance = balance + 1 WHERE id <= %d`, rowCount))
+					request.AuthorRows = pgtest.QueryValue[rowlog.Dictionary](b, f.customer,
+						fmt.Sprintf(`SELECT json_object_agg(w::text, id - 1) FROM wallets w WHERE id <= %d AND %[1]d >= 20`, rowCount))
 					request.AuthorResult.HasAllRows = storesRows
 					milliseconds[storesRows] = append(milliseconds[storesRows], f.requireLanded(request).Verdict.FenceMilliseconds)
 				}

@@ -6,8 +6,8 @@ import (
 	"github.com/pgland/pgland/internal/vault"
 )
 
-// GetCipher returns the cipher for stored row values. Only the first call queries
-// the database, whose key never changes.
+// GetCipher returns the cipher for stored row values. Only the first call on each
+// primary queries the database.
 func (p *Pool) GetCipher(ctx context.Context) (*vault.Cipher, error) {
 	if cached := p.cipher.Load(); cached != nil {
 		return cached, nil

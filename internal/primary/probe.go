@@ -171,6 +171,7 @@ func (p *Pool) endEpoch(cause error) {
 	if p.current != nil {
 		p.current.end(cause)
 		p.current = nil
+		p.cipher.Store(nil) // pgland may be installed again before the next epoch.
 	}
 }
 

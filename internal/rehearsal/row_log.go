@@ -9,5 +9,5 @@ func (r *Rehearsal) EncryptRowLog(cipher *vault.Cipher) [][]byte {
 		r.Result.HasAllRows = false
 		return nil
 	}
-	return r.Program.EncryptRowLog(cipher, r.outcome.RowWrites, r.outcome.IsReadable)
+	return r.Program.EncryptRowLog(cipher, r.outcome.RowWrites, r.outcome.IsReadable, nil)
 }

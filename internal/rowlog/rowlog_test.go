@@ -15,14 +15,16 @@ func TestChunksKeepEveryWriteAndNoUnreadableValue(t *testing.T) {
 	t.Parallel()
 	tables := []*rowlog.Table{{Name: "public.a", Columns: []string{"id"}, Key: []string{"id"}, IsReadable: true}, {Name: "public.b"}}
 	rapid.Check(t, func(t *rapid.T) {
-		var encoder rowlog.Encoder
+		rehearsed := []rowlog.Write{{}, {Before: new("")}, {Before: new("a")}, {Before: new("aé")}}
+		encoder := rowlog.Encoder{Dictionary: rowlog.NewDictionary(rehearsed)}
+		records := rapid.Ptr(rapid.StringMatching(`[aéè]{0,4}`), true)
 		var expected []rowlog.Write
 		var actual []rowlog.Write
 		for range rapid.IntRange(1, 3).Draw(t, "chunkCount") {
 			for range rapid.IntRange(0, 5).Draw(t, "writeCount") {
 				write := rowlog.Write{
 					Table: rapid.SampledFrom(tables).Draw(t, "table"), IsFromTrigger: rapid.Bool().Draw(t, "isFromTrigger"),
-					Before: rapid.Ptr(rapid.String(), true).Draw(t, "before"), After: rapid.Ptr(rapid.String(), true).Draw(t, "after"),
+					Before: records.Draw(t, "before"), After: records.Draw(t, "after"),
 					StartsStatement: rapid.Bool().Draw(t, "startsStatement"),
 				}
 				encoder.Append(write)
@@ -34,7 +36,7 @@ func TestChunksKeepEveryWriteAndNoUnreadableValue(t *testing.T) {
 				expected = append(expected, write)
 			}
 			var err error
-			actual, err = rowlog.DecodeChunk(actual, encoder.TakeChunk())
+			actual, err = rowlog.DecodeChunk(actual, encoder.TakeChunk(), rehearsed)
 			require.NoError(t, err)
 		}
 		require.Equal(t, expected, actual)

@@ -64,6 +64,10 @@ func (j *landingJob) run(ctx context.Context) error {
 		Lease: j.Lease, Role: j.Role, File: file,
 		AuthorResult: j.first.report.Result, AuthorEvidence: &j.first.evidence, Evidence: &j.newest.evidence,
 	}
+	request.AuthorRows, err = j.Store.LoadRehearsedRows(ctx, j.ProposalID, &request.AuthorResult)
+	if err != nil {
+		return err
+	}
 	if j.first.hasOtherFormat {
 		request.AuthorEvidence = &rehearsal.Evidence{BeforeImages: j.first.evidence.BeforeImages, BlindWrites: j.newest.evidence.BlindWrites}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // ending holds the SQL that follows the steps.
@@ -69,7 +71,7 @@ func filterChanges(changes []*change, isIncluded func(*change) bool) []*change {
 
 // formatFailingRow returns the select list of a check. valueFormat is that of a key column for formatColumns.
 func (t *table) formatFailingRow(key []string, valueFormat string) string {
-	return fmt.Sprintf(`SELECT %s AS "table", concat(%s) AS "key"`, quoteLiteral(&t.QualifiedName), t.formatColumns(key, ", ', ', ", "{label}, "+valueFormat))
+	return fmt.Sprintf(`SELECT %s AS "table", concat(%s) AS "key"`, syntax.QuoteLiteral(t.QualifiedName), t.formatColumns(key, ", ', ', ", "{label}, "+valueFormat))
 }
 
 // buildAbsenceQuery finds the deleted keys that are in use again, where the insert would not fail on them.

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/report"
 )
 
@@ -88,7 +89,7 @@ func (t *table) formatColumns(columns []string, separator, format string) string
 	parts := make([]string, len(columns))
 	for index, column := range columns {
 		parts[index] = strings.NewReplacer(
-			"{column}", quoteName(column), "{label}", quoteLiteral(new(column+"=")), "{new}", "u."+t.formatDataName(prefixLanded, column),
+			"{column}", quoteName(column), "{label}", syntax.QuoteLiteral(column+"="), "{new}", "u."+t.formatDataName(prefixLanded, column),
 			"{old}", "u."+t.formatDataName(prefixOriginal, column), "{changed}", "u."+t.formatDataName(prefixChanged, column),
 			"{key}", "u."+t.formatDataName(prefixKey, column),
 		).Replace(format)
@@ -123,37 +124,38 @@ func (f *fileWriter) writeDataTable(target *table, columns []dataColumn, changes
 		fields[index] = column.template + " AS " + column.name
 	}
 	fmt.Fprintf(f, "\n%s%d AS\nSELECT %s FROM %s WITH NO DATA;\n", createDataTablePrefix, f.dataTableCount, strings.Join(fields, ", "), target.QualifiedName)
-	separator := "INSERT INTO " + name + " VALUES"
+	fmt.Fprintf(f, "COPY %s FROM STDIN;\n", name)
 	for _, change := range changes {
 		for index, column := range columns {
-			fields[index] = quoteLiteral(column.getValue(change))
+			fields[index] = formatField(column.getValue(change))
 		}
-		fmt.Fprintf(f, "%s\n(%s)", separator, strings.Join(fields, ", "))
-		separator = ","
+		f.WriteString(strings.Join(fields, "\t") + "\n")
 	}
-	f.WriteString(";\n")
+	f.WriteString("\\.\n")
 	return name
 }
 
-func quoteName(name string) string { return pgx.Identifier{name}.Sanitize() }
+var fieldEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`, "\t", `\t`)
 
-// quoteLiteral returns a literal without invisible characters, which a reviewer would not see.
-func quoteLiteral(value *string) string {
+// formatField returns a field of COPY's text format, without characters that a reviewer would not see.
+func formatField(value *string) string {
 	if value == nil {
-		return "NULL"
+		return `\N`
 	}
-	var literal strings.Builder
-	prefix := "'"
-	for _, character := range strings.ReplaceAll(*value, "'", "''") {
-		if character == '\\' || !unicode.IsGraphic(character) {
-			prefix = "E'"
-			fmt.Fprintf(&literal, `\U%08x`, character)
-		} else {
-			literal.WriteRune(character)
+	var field strings.Builder
+	for _, character := range fieldEscaper.Replace(*value) {
+		if unicode.IsGraphic(character) {
+			field.WriteRune(character)
+			continue
+		}
+		for _, codeUnit := range []byte(string(character)) {
+			fmt.Fprintf(&field, `\x%02x`, codeUnit)
 		}
 	}
-	return prefix + literal.String() + "'"
+	return field.String()
 }
+
+func quoteName(name string) string { return pgx.Identifier{name}.Sanitize() }
 
 func joinNonEmpty(separator string, parts ...string) string {
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), separator)

@@ -33,6 +33,8 @@ func newFixture(t *testing.T, schemaSQL string) *fixture {
 	t.Helper()
 	t.Parallel()
 	database := installtest.NewDatabase(t, schemaSQL)
+	// A landing's verdict does this.
+	database.Exec(t, `CREATE FUNCTION allow_commit() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'SELECT pgland.enable_functions()'`)
 	f := &fixture{t: t, admin: database.Connect(t), service: pgtest.Connect(t, database.ServiceURL), customer: pgtest.Connect(t, database.AppURL)}
 	config, err := pgx.ParseConfig(database.RunnerURL)
 	require.NoError(t, err)
@@ -68,14 +70,15 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 	require.NoError(t, err)
 	batch := &pgx.Batch{}
 	transaction.QueueSteps(batch, rehearsed.Program.ListSteps())
+	batch.Queue(`SELECT allow_commit()`)
 	batch.Queue(`COMMIT`)
 	batch.Queue(`DISCARD TEMP`)
 	require.NoError(t, transaction.Send(ctx, batch))
 	outcome := transaction.GetOutcome()
-	for _, ciphertext := range rehearsed.Program.EncryptRowLog(f.cipher, outcome.RowWrites, outcome.IsReadable) {
+	for _, ciphertext := range rehearsed.Program.EncryptRowLog(f.cipher, outcome.RowWrites, outcome.IsReadable, nil) {
 		chunk, err := f.cipher.Decrypt(ciphertext)
 		require.NoError(t, err)
-		writes, err = rowlog.DecodeChunk(writes, chunk)
+		writes, err = rowlog.DecodeChunk(writes, chunk, nil)
 		require.NoError(t, err)
 	}
 	return writes, nil, nil

@@ -138,8 +138,9 @@ func orderSteps(changes []*change) (steps []step, hasCycle bool) {
 		next := step{group: slices.MinFunc(slices.Collect(maps.Keys(ready)), compareGroups)}
 		var postponed []*node
 		// A foreign key is checked at the end of a statement, so a row can join its predecessor's.
-		for index := 0; index < len(ready[next.group]); index++ {
-			n := ready[next.group][index]
+		for len(ready[next.group]) > 0 {
+			n := ready[next.group][0]
+			ready[next.group] = ready[next.group][1:]
 			if n.minStep > len(steps) {
 				postponed = append(postponed, n)
 				continue

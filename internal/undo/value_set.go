@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // image pairs row images of the undo with the values that they must have.
@@ -63,7 +64,7 @@ func (v valueSet) formatQuery() string {
 		return ""
 	case len(v.Key) == 0:
 		return fmt.Sprintf("SELECT %s AS \"table\", * FROM (\n  SELECT %s AS \"key\" FROM %s u\n  EXCEPT ALL SELECT %s FROM %s t) missing",
-			quoteLiteral(&v.QualifiedName), expected, v.dataTable, actual, images)
+			syntax.QuoteLiteral(v.QualifiedName), expected, v.dataTable, actual, images)
 	}
 	return fmt.Sprintf("%s FROM %s u\nWHERE NOT EXISTS (SELECT FROM %s t WHERE %s\n  AND %s = %s)",
 		v.formatFailingRow(v.Key, v.image.placeholder), v.dataTable, images, v.formatKeyCondition(), actual, expected)

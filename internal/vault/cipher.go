@@ -21,7 +21,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/pgland/pgland/internal/catalog"
 )
@@ -61,7 +61,7 @@ func newCipher(secret []byte) (*Cipher, error) {
 
 // Encrypt compresses and encrypts plaintext.
 func (c *Cipher) Encrypt(plaintext []byte) []byte {
-	return c.aead.Seal(nil, nil, s2.Encode(nil, plaintext), nil)
+	return c.aead.Seal(nil, nil, snappy.Encode(nil, plaintext), nil)
 }
 
 // Decrypt reverses Encrypt.
@@ -70,7 +70,7 @@ func (c *Cipher) Decrypt(ciphertext []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("a stored value is damaged, or a sequence pgland.encryption_key_* was altered: %w", err)
 	}
-	return s2.Decode(nil, compressed)
+	return snappy.Decode(nil, compressed)
 }
 
 // EncryptText returns the value for a text column. An empty text stays empty.
