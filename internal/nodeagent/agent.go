@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,10 @@ import (
 
 const (
 	applicationName = "pgland_node_agent"
-	// pollInterval applies while a transaction is guarded.
-	pollInterval = 3 * time.Millisecond
+	// A poll costs about 0.8 ms of CPU time. quietPollInterval applies while a transaction is
+	// guarded, and pollInterval while one blocks a customer or polls for rows.
+	quietPollInterval = 7 * time.Millisecond
+	pollInterval      = 3 * time.Millisecond
 	// standbyPollInterval is the delay with which the agent notices a promotion.
 	standbyPollInterval = 50 * time.Millisecond
 	// pollTimeout also ends a sleep in the database that a step of its clock has prolonged.
@@ -138,8 +141,11 @@ func (a *agent) poll(ctx context.Context) (time.Duration, error) {
 		_, err = a.polling.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM unnest($1::integer[]) pid`, next.overduePIDs)
 		a.logger.Warn("terminated sessions that blocked a customer past their deadline", "pids", next.overduePIDs)
 	}
-	if len(transactions) > 0 {
+	if slices.ContainsFunc(transactions, func(transaction Transaction) bool { return transaction.isUrgent() || transaction.IsSpinning }) {
 		return pollInterval, err
+	}
+	if len(transactions) > 0 {
+		return quietPollInterval, err
 	}
 	if a.polling.PgConn().ParameterStatus("in_hot_standby") == "on" {
 		return standbyPollInterval, nil
