@@ -193,7 +193,7 @@ func TestJoinsOfRowImagesTakeLinearTime(t *testing.T) {
 	}
 }
 
-// BenchmarkCapture reports the median time for each row of an update, from
+// BenchmarkCapture reports the median and the least time for each row of an update, from
 // sending the statement to having every write in the server's memory.
 func BenchmarkCapture(b *testing.B) {
 	const rowCount = 5000
@@ -232,5 +232,6 @@ func BenchmarkCapture(b *testing.B) {
 	for name, samples := range durations {
 		slices.Sort(samples)
 		b.ReportMetric(float64(samples[len(samples)/2].Microseconds())/rowCount, name+"-µs/row")
+		b.ReportMetric(float64(samples[0].Microseconds())/rowCount, name+"-min-µs/row")
 	}
 }

@@ -87,7 +87,7 @@ RETURN '{pgland_write, pgland_truncate}'::name[] || CASE WHEN coverage = 'keyles
 -- command locks the publication until the commit, so customers' transactions that
 -- create tables would wait for each other, and could deadlock.
 CREATE OR REPLACE FUNCTION pgland.set_publication(target regclass, publication_name name) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
 BEGIN
   -- This changes nothing, but locks the table and makes every session and change feed reload it.
   EXECUTE format('ALTER TABLE ONLY %s RESET (pgland)', target);
@@ -110,7 +110,7 @@ END $$;
 -- Gives a leaf table whatever it lacks. With adds_triggers false it only moves
 -- the table out of a publication that would make its UPDATEs fail.
 CREATE OR REPLACE FUNCTION pgland.enrol_table(target regclass, adds_triggers boolean) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on SET client_min_messages = warning AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off SET client_min_messages = warning AS $$
 DECLARE
   status pgland.enrolment := (SELECT e FROM pgland.enrolment e WHERE table_oid = target);
   expected_publication name := nullif('pgland_' || status.expected_coverage, 'pgland_none');
@@ -118,6 +118,7 @@ BEGIN
   IF status.table_oid IS NULL THEN
     RETURN;
   END IF;
+  PERFORM pgland.record_schema_change(ARRAY[target::oid]);
   IF status.publication_name IS DISTINCT FROM expected_publication THEN
     PERFORM pgland.set_publication(target, expected_publication);
   END IF;

@@ -108,7 +108,7 @@ END $$;
 
 -- list_unpublishing_commands for every text that the current command can be part of.
 CREATE OR REPLACE FUNCTION pgland.list_current_commands(command_tag text, context text) RETURNS TABLE (kind text, name text)
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   keyword text := lower(split_part(command_tag, ' ', 1) COLLATE "C");
   -- One query can have thousands of commands, so it is scanned once in each transaction.

@@ -93,7 +93,7 @@ END $$;
 -- Takes target out of its publication before an ALTER TABLE. The end of the command
 -- publishes it again, unless it has become unlogged.
 CREATE OR REPLACE FUNCTION pgland.unpublish_table(target regclass) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pgland.is_enrolling = on AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
 DECLARE
   publication_name text := (pgland.find_current_publication(target)).publication_name;
 BEGIN
@@ -163,7 +163,7 @@ BEGIN
       PERFORM pgland.register_write();
     ELSIF TG_TAG = 'DROP INDEX' THEN
       PERFORM pgland.wait_until_unpublished(unnest(command_tables));
-    ELSE
+    ELSIF command_tables <> '{}' THEN
       PERFORM pgland.unpublish_table(unnest(command_tables));
     END IF;
     is_permanent := pgland.is_runner() AND TG_TAG NOT IN (
@@ -188,7 +188,7 @@ BEGIN
     RETURN;
   ELSIF TG_TAG = 'ALTER PUBLICATION' THEN
     PERFORM pgland.enrol_locked_tables(NULL);
-  ELSIF objects || command_tables <> '{}' THEN
+  ELSIF objects || command_tables <> '{}' AND TG_TAG NOT IN ('CREATE INDEX', 'CREATE SEQUENCE', 'ALTER SEQUENCE') THEN
     -- Examining every locked table would make a long migration take quadratic time.
     PERFORM pgland.enrol_locked_tables(objects || command_tables);
   END IF;
