@@ -98,5 +98,5 @@ therefore kept for each scale and special value, with a row count.
 - An update or a delete in a table without a key evaluates the dependent subtree again.
 - A window over a busy partition is computed again for that whole partition, and so is an aggregate other
   than an exact `sum`, `count` or `avg`.
-- A function that reads tables, anywhere but in the output values, prevents lowering. So do writes through
-  views and `WHEN NOT MATCHED BY SOURCE`.
+- Any change of a table that a function in a condition reads evaluates that condition again for all rows.
+- Writes through views, `WHEN NOT MATCHED BY SOURCE` and volatile functions in conditions are not lowered.

@@ -25,8 +25,8 @@ type Analysis struct {
 	// Functions and Relations include those of views.
 	Functions []Function  `json:"functions"`
 	Relations []*relation `json:"relations"`
-	// PureFunctionOIDs lists users' functions whose bodies depend only on their arguments.
-	PureFunctionOIDs []uint32 `json:"pure_function_oids,omitempty"`
+	// FunctionTables has, for each function that depends only on its arguments and on tables, those tables.
+	FunctionTables map[uint32][]uint32 `json:"function_tables"`
 	// ColumnTypes has the types of computed columns, from the queries that TypeQueryHash identifies.
 	ColumnTypes   []*dataType `json:"column_types"`
 	TypeQueryHash string      `json:"type_query_hash"`
@@ -115,6 +115,7 @@ type analyzer struct {
 }
 
 func (a *analyzer) run(ctx context.Context, sql string) (*Analysis, error) {
+	a.result.FunctionTables = map[uint32][]uint32{}
 	err := runAndRollBack(ctx, a.connection, func() error {
 		bindable, err := a.prepareStatement(ctx, sql)
 		if err != nil {
@@ -249,7 +250,8 @@ func (a *analyzer) addRelation(ctx context.Context, oid uint32) error {
 		if err != nil {
 			return err
 		}
-		if !isSelfContained(syntax.ParseExpression(policy)) || len(filterSlice(bound.Functions, Function.isPure)) < len(bound.Functions) {
+		condition := syntax.ParseExpression(policy)
+		if !isTimelessRead(condition) || hasNode[*pg.RangeVar](condition) || len(filterSlice(bound.Functions, Function.isPure)) < len(bound.Functions) {
 			described.Obstacle = "subject to a policy that reads more than the row"
 		}
 	}

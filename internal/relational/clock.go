@@ -78,7 +78,7 @@ func (t *transition) readClock(root operator) {
 }
 
 func listClockValues(root operator) []*clockValue {
-	return listParts[*clockValue](slices.Concat(mapSlice(listOperators(root), operator.listExpressions)...)...)
+	return listParts[*clockValue](listAllExpressions(root)...)
 }
 
 // A clock range covers the times from clockRangeStart to clockRangeEnd after a scan's.
@@ -94,7 +94,7 @@ func (f *filter) indexClockRange(t *transition) {
 	value, bound := f.predicate.splitBound()
 	source := findFilteredScan(f)
 	isInequality := !f.predicate.isEquality && strings.HasPrefix(f.predicate.operator, `OPERATOR("pg_catalog".`)
-	isClock := len(listParts[*clockValue](bound)) > 0 && len(listParts[*subquery](bound)) == 0
+	isClock := len(listParts[*clockValue](bound)) > 0 && !bound.readsTables()
 	if !isInequality || !isClock || isCorrelated(f) || source == nil || !source.isIndexable(state) || source.hasIndexFor(term{value: value}) {
 		return
 	}

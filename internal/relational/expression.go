@@ -6,7 +6,7 @@ import (
 )
 
 // expression is SQL with references. Each element is a string of SQL, a *column,
-// a *subquery, a *clockValue, a *tieBreaker, or one of the markers impureCall and setCall.
+// a *subquery, a *clockValue, a *tieBreaker, or one of the markers impureCall, tableCall and setCall.
 type expression []any
 
 // impureCall marks a call of the named function, whose result may depend on more than its arguments.
@@ -78,7 +78,7 @@ func (e expression) isColumnOrItsText() bool {
 
 // isPlain reports whether e is a function of its columns alone.
 func (e expression) isPlain() bool {
-	return len(listParts[*subquery](e)) == 0 && len(listParts[*clockValue](e)) == 0
+	return !e.readsTables() && len(listParts[*clockValue](e)) == 0
 }
 
 func (e expression) format(state *State) string { return e.formatFor(state, outerRows{}) }

@@ -100,7 +100,7 @@ func (f *filter) listRowsRejectedInOtherState(t *transition) change {
 		// Together with the predicate itself, NOT gives a range for an index scan.
 		rejections = []expression{concatenate("NOT ", value), concatenate(bound, " IS NOT DISTINCT FROM NULL")}
 	}
-	if slices.ContainsFunc(listParts[*subquery](value), func(subquery *subquery) bool { return !subquery.isParameter() }) {
+	if slices.ContainsFunc(listPlans(value), isCorrelated) || len(listParts[tableCall](value)) > 0 {
 		rejections = []expression{{"true"}}
 	}
 	restrictions := f.restrictToClockRange(t)

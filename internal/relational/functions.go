@@ -47,34 +47,44 @@ func (f Function) isClock() bool {
 
 func (f Function) isAggregate() bool { return f.Kind == "a" }
 
-// isSelfContained reports whether tree, which may be nil, names no relation and no clock value.
-func isSelfContained(tree *pg.Node) bool {
-	readsClock := syntax.Contains(tree, func(node any) bool {
-		function, isValueFunction := node.(*pg.SQLValueFunction)
-		return isValueFunction && lowerValueFunction(function) != nil
+// namedTablesQuery returns every relation with a name in $1.
+const namedTablesQuery = `SELECT ARRAY(SELECT oid FROM pg_class WHERE relname = ANY ($1::name[]))`
+
+// isTimelessRead reports whether tree, which may be nil, neither reads the clock nor writes or locks rows.
+func isTimelessRead(tree *pg.Node) bool {
+	return tree != nil && countClockLiterals(tree) == 0 && !syntax.Contains(tree, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.SQLValueFunction:
+			return lowerValueFunction(node) != nil
+		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.IntoClause, *pg.LockingClause, *pg.RangeTableSample:
+			return true
+		default:
+			return false
+		}
 	})
-	return tree != nil && !readsClock && countClockLiterals(tree) == 0 && !hasNode[*pg.RangeVar](tree)
 }
 
-// listCalledNames returns the names of the functions and operators in the function's
-// body. It returns nil unless the body does nothing but compute with them.
-func (f Function) listCalledNames() []string {
+// listUsedNames returns the names of the functions and operators, and of the relations,
+// in the function's body. names is nil unless the body does nothing but query with them.
+func (f Function) listUsedNames() (names, relationNames []string) {
 	statement, err := parseStatement(f.Definition)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	body, err := syntax.ParseFunction(f.Definition, statement.Node.GetCreateFunctionStmt())
 	if err != nil || body.HasDynamicSQL || len(body.UntracedTargets) > 0 {
-		return nil
+		return nil, nil
 	}
 	// CASE, BETWEEN and other constructs use these without naming them.
-	names := []string{"=", "<>", "<", "<=", ">", ">="}
+	names = []string{"=", "<>", "<", "<=", ">", ">="}
 	for _, fragment := range body.Fragments {
-		if fragment.Node.GetSelectStmt() == nil && fragment.Node.GetReturnStmt() == nil || !isSelfContained(fragment.Node) {
-			return nil
+		if fragment.Node.GetSelectStmt() == nil && fragment.Node.GetReturnStmt() == nil || !isTimelessRead(fragment.Node) {
+			return nil, nil
 		}
 		syntax.Walk(fragment.Node, func(node any) bool {
 			switch node := node.(type) {
+			case *pg.RangeVar:
+				relationNames = append(relationNames, node.Relname)
 			case *pg.FuncCall:
 				names = append(names, syntax.GetNames(node.Funcname)...)
 			case *pg.A_Expr:
@@ -89,7 +99,7 @@ func (f Function) listCalledNames() []string {
 			return true
 		})
 	}
-	return names
+	return names, relationNames
 }
 
 func (a *analyzer) addFunction(ctx context.Context, function Function) error {
@@ -97,12 +107,15 @@ func (a *analyzer) addFunction(ctx context.Context, function Function) error {
 		return nil
 	}
 	a.result.Functions = append(a.result.Functions, function)
+	var relationNames []string
 	reachable := []Function{function}
 	for index := 0; index < len(reachable); index++ {
-		names := reachable[index].listCalledNames()
-		if names == nil {
+		names, readNames := reachable[index].listUsedNames()
+		// A VOLATILE function sees the writes of the statement that calls it.
+		if names == nil || len(readNames) > 0 && reachable[index].Volatility == "v" && !a.result.IsCheck {
 			return nil
 		}
+		relationNames = append(relationNames, readNames...)
 		var oids []uint32
 		err := a.queryCatalog(ctx, &oids, calleesQuery, names)
 		if err != nil {
@@ -115,6 +128,52 @@ func (a *analyzer) addFunction(ctx context.Context, function Function) error {
 		}
 		reachable = append(reachable, filterSlice(callees, func(callee Function) bool { return !callee.isPure() && !slices.Contains(reachable, callee) })...)
 	}
-	a.result.PureFunctionOIDs = append(a.result.PureFunctionOIDs, function.OID)
+	return a.addFunctionTables(ctx, function, relationNames)
+}
+
+// addFunctionTables records that function depends only on its arguments and on the named relations.
+func (a *analyzer) addFunctionTables(ctx context.Context, function Function, relationNames []string) error {
+	var tableOIDs []uint32
+	err := a.queryCatalog(ctx, &tableOIDs, namedTablesQuery, relationNames)
+	if err != nil {
+		return err
+	}
+	for _, oid := range tableOIDs {
+		described, err := a.describeRelation(ctx, oid)
+		if err != nil || described.Kind != InputTable || described.Obstacle != "" || described.Definition != "" || described.HasRowSecurity {
+			return err
+		}
+		err = a.addRelation(ctx, oid)
+		if err != nil {
+			return err
+		}
+	}
+	a.result.FunctionTables[function.OID] = tableOIDs
 	return nil
+}
+
+// tableCall marks a call of a function that reads input. Any change of input can change its result.
+type tableCall struct{ input *Input }
+
+// listMarkers returns the markers for a call of function.
+func (l *lowerer) listMarkers(function Function) expression {
+	var markers expression
+	tableOIDs, isKnown := l.analysis.FunctionTables[function.OID]
+	if !isKnown && !function.isPure() {
+		markers = append(markers, impureCall(function.Name))
+	}
+	for _, table := range l.analysis.Relations {
+		if table.Kind == InputTable && slices.Contains(tableOIDs, table.OID) {
+			markers = append(markers, tableCall{l.getInput(table)})
+		}
+	}
+	if function.ReturnsSet {
+		markers = append(markers, setCall{})
+	}
+	return markers
+}
+
+// readsTables reports whether e has a subquery or calls a function that reads a table.
+func (e expression) readsTables() bool {
+	return len(listParts[*subquery](e)) > 0 || len(listParts[tableCall](e)) > 0
 }

@@ -76,7 +76,7 @@ func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
 	defer catchRejection(&err)
 	l := &lowerer{analysis: analysis, inputs: map[*relation]*Input{}}
 	for _, function := range analysis.Functions {
-		if function.IsOperatorOrCast && !l.isPure(function) {
+		if function.IsOperatorOrCast && len(l.listMarkers(function)) > 0 {
 			reject("an operator or a cast that calls the function %s", function.Name)
 		}
 	}
@@ -87,25 +87,29 @@ func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
 	}
 	markUsed(plan.inputs...)
 	tree = &Tree{analysis: analysis, plan: plan, followers: rest, rows: extend(plan.source, plan.subqueries.definitions)}
-	for _, source := range tree.listScans() {
-		if source.input.ScanCount == 0 {
-			tree.inputs = append(tree.inputs, source.input)
+	references := mapSlice(tree.listScans(), func(source *scan) *Input { return source.input })
+	for _, call := range listParts[tableCall](listAllExpressions(tree.rows)...) {
+		references = append(references, call.input)
+	}
+	for _, input := range references {
+		if input.ScanCount == 0 {
+			tree.inputs = append(tree.inputs, input)
 		}
-		source.input.ScanCount++
+		input.ScanCount++
 	}
 	return tree, nil
 }
 
-func (l *lowerer) isPure(function Function) bool {
-	return function.isPure() || slices.Contains(l.analysis.PureFunctionOIDs, function.OID)
-}
-
-func (l *lowerer) newScan(described *relation, includesChildren bool) relationPlan {
+func (l *lowerer) getInput(described *relation) *Input {
 	if l.inputs[described] == nil {
 		l.inputs[described] = &Input{Kind: described.Kind, Name: described.Name, OID: described.OID, LeafOIDs: described.LeafOIDs, relation: described}
 	}
+	return l.inputs[described]
+}
+
+func (l *lowerer) newScan(described *relation, includesChildren bool) relationPlan {
 	// ONLY changes nothing for a table without children.
-	created := &scan{node: newNode(nil), input: l.inputs[described], includesChildren: includesChildren || slices.Equal(described.LeafOIDs, []uint32{described.OID})}
+	created := &scan{node: newNode(nil), input: l.getInput(described), includesChildren: includesChildren || slices.Equal(described.LeafOIDs, []uint32{described.OID})}
 	if !created.includesChildren && described.Kind != InputTable {
 		reject("ONLY on a temporary table")
 	}

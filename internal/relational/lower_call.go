@@ -59,7 +59,20 @@ func extractParts[T any](s *scope, inputs *layer, value expression) expression {
 	})
 }
 
+// lowerArgument returns a plain expression for an argument of a call.
+func (l *layer) lowerArgument(s *scope, node *pg.Node) expression {
+	value := s.lowerExpression(node)
+	if value.isPlain() {
+		return value
+	}
+	return expression{l.addValue(s, value)}
+}
+
+// makePlain returns a plain expression for value, a whole call.
 func (l *layer) makePlain(s *scope, value expression) expression {
+	for _, call := range listParts[tableCall](value) {
+		reject("a function that reads %s inside this aggregate or window function", call.input.Name)
+	}
 	return extractParts[*clockValue](s, l, extractParts[*subquery](s, l, value))
 }
 
@@ -109,11 +122,11 @@ func (s *scope) lowerAggregateCall(node *pg.FuncCall) expression {
 	if schema == "" && !node.AggDistinct && len(node.AggOrder) == 0 && slices.Contains([]string{"avg", "count", "max", "min", "sum"}, name) {
 		call.function = name
 		if len(node.Args) == 1 {
-			call.argument = current.groupInputs.makePlain(s, s.lowerExpression(node.Args[0]))
+			call.argument = current.groupInputs.lowerArgument(s, node.Args[0])
 			converted.Args[0] = converter.newParameter(call.argument)
 		}
 		if node.AggFilter != nil {
-			call.condition = current.groupInputs.makePlain(s, s.lowerExpression(node.AggFilter))
+			call.condition = current.groupInputs.lowerArgument(s, node.AggFilter)
 			converted.AggFilter = converter.newParameter(call.condition)
 		}
 	}

@@ -90,12 +90,7 @@ func (t *template) lowerCall(call *pg.FuncCall) expression {
 			}
 			continue
 		}
-		if !t.scope.lowerer.isPure(function) {
-			t.markers = append(t.markers, impureCall(function.Name))
-		}
-		if function.ReturnsSet {
-			t.markers = append(t.markers, setCall{})
-		}
+		t.markers = append(t.markers, t.scope.lowerer.listMarkers(function)...)
 	}
 	return nil
 }

@@ -233,7 +233,7 @@ func (s *scope) lowerModification(node *pg.Node, table *pg.RangeVar, fromClause 
 	condition := expression{"CASE WHEN " + locators[0].name + " IS DISTINCT FROM NULL"}
 	for _, conjunct := range predicates {
 		references := listReferences(conjunct.value)
-		if len(listParts[*subquery](conjunct.value)) > 0 {
+		if conjunct.value.readsTables() {
 			plan.addTargetInputs(references)
 		} else if containsAny(target.columns, references) {
 			condition = append(condition, concatenate(" AND ", conjunct.value)...)
@@ -298,6 +298,7 @@ func (s *scope) lowerMerge(node *pg.Node) *statementPlan {
 		// A row for which no action applies is not locked.
 		plan.inputs = unite(plan.inputs, listReferences(listPredicateValues(s.lowerCondition(action.Condition))...))
 	}
+	plan.inputs = unite(plan.inputs, listReferences(source.listExpressions()...))
 	statement.SourceRelation = nil
 	plan.finishWrite(&template{scope: s}, node, func(source *pg.Node) { statement.SourceRelation = source })
 	return plan

@@ -89,6 +89,10 @@ func listOperators(root operator) []operator {
 	return append(slices.Concat(mapSlice(listOperands(root), listOperators)...), root)
 }
 
+func listAllExpressions(root operator) []expression {
+	return slices.Concat(mapSlice(listOperators(root), operator.listExpressions)...)
+}
+
 // selection is the FROM and WHERE clauses of a query. They stay apart for as long
 // as possible, because PostgreSQL makes a join of EXISTS only if the correlation
 // is in the subquery's outermost WHERE clause.

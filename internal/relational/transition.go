@@ -281,9 +281,13 @@ func (t *transition) listRowsWithAffectedSubqueries(outer operator, expressions 
 	return affected
 }
 
-// hasChangedParameter reports whether the clock or an uncorrelated subquery in expressions differs between the states.
+// hasChangedParameter reports whether the clock, an uncorrelated subquery or a
+// function's table in expressions differs between the states.
 func (t *transition) hasChangedParameter(expressions ...expression) bool {
-	if containsAny(t.changedClockValues, listParts[*clockValue](expressions...)) {
+	hasChangedTable := func(call tableCall) bool {
+		return t.tables[call.input.OID].IsUnknown || len(t.tables[call.input.OID].Keys) > 0
+	}
+	if slices.ContainsFunc(listParts[tableCall](expressions...), hasChangedTable) || containsAny(t.changedClockValues, listParts[*clockValue](expressions...)) {
 		return true
 	}
 	return slices.ContainsFunc(listParts[*subquery](expressions...), func(subquery *subquery) bool {

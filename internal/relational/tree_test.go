@@ -81,17 +81,16 @@ func TestAnalyzeNamesWhatItCannotFollow(t *testing.T) {
 	pgtest.Execute(t, connection, `
 		CREATE FUNCTION has_entries(int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT EXISTS (SELECT FROM ledger WHERE account_id = $1)';
 		CREATE OPERATOR ? (RIGHTARG = int, FUNCTION = has_entries);
-		CREATE FUNCTION is_used(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN ? $1; END';
 		CREATE FUNCTION is_old(timestamptz) RETURNS bool LANGUAGE sql IMMUTABLE RETURN $1 < now();
 		CREATE UNLOGGED TABLE sessions (id int);
+		CREATE FUNCTION is_online(int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT $1 IN (TABLE sessions)';
 		CREATE TABLE notes (id int); ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
 		CREATE POLICY visible ON notes USING (id IN (SELECT id FROM accounts));
 		CREATE VIEW balances AS SELECT id, balance FROM accounts;
 		CREATE ROLE `+role+`; SET ROLE `+role)
 	for sql, expected := range map[string]string{
-		`SELECT id FROM accounts WHERE has_entries(id)`:                      "function has_entries",
+		`SELECT id FROM accounts WHERE is_online(id)`:                        "function is_online",
 		`SELECT id FROM accounts WHERE ? id`:                                 "function has_entries",
-		`SELECT id FROM accounts WHERE is_used(id)`:                          "function is_used",
 		`SELECT id FROM accounts WHERE is_old(updated_at)`:                   "function is_old",
 		`SELECT id FROM accounts WHERE updated_at > clock_timestamp()`:       "function clock_timestamp",
 		`SELECT id FROM accounts ORDER BY random() LIMIT 1`:                  "function random",

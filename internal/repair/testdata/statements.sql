@@ -44,6 +44,9 @@ SELECT id::bigint, 'plain' FROM plain UNION SELECT a, 'keyless' FROM keyless ORD
 SELECT id FROM plain WHERE (a, b) NOT IN (SELECT a, b FROM keyless);
 SELECT id FROM plain p WHERE EXISTS (SELECT FROM keyless k WHERE k.a = p.a AND NOT EXISTS (SELECT FROM composite c WHERE c.b = k.b AND c.id = p.id));
 -- Operators without a rule.
+SELECT id FROM composite WHERE id < count_plain();
+SELECT a, sum(b * count_plain()) FROM keyless GROUP BY a;
+DELETE FROM partitioned p WHERE EXISTS (SELECT FROM keyless k WHERE k.a = p.a AND is_used(k.id + p.b));
 SELECT p.id, g.total FROM plain p JOIN (SELECT a, sum(b) total FROM keyless GROUP BY ROLLUP (a)) g ON g.a IS NOT DISTINCT FROM p.a;
 WITH RECURSIVE reachable (id) AS (SELECT 1 UNION SELECT p.a FROM plain p JOIN reachable r ON p.id = r.id) SELECT k.* FROM keyless k JOIN reachable USING (id);
 WITH RECURSIVE chain AS (SELECT id, a FROM plain UNION ALL SELECT p.id, p.a FROM plain p JOIN chain c ON p.id = c.a) CYCLE id SET is_cycle USING path
