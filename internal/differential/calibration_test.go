@@ -17,8 +17,8 @@ const maxRowCount = 150
 // calibration completes one case on the reference's current state.
 type calibration struct {
 	*reference
-	session     *pgconn.PgConn
-	keepsErrors bool
+	session   *pgconn.PgConn
+	generated grammartest.Case
 	// removalErrors has the errors of the SQL that was removed.
 	removalErrors []error
 }
@@ -27,12 +27,12 @@ type calibration struct {
 func (c *calibration) trySQL(sql string) (rows [][][]byte, isKept bool) {
 	c.queryRows(c.session, "SAVEPOINT calibration")
 	result, err := c.execute(c.session, sql)
-	isEmptyWrite := slices.Contains([]string{"INSERT 0 0", "UPDATE 0", "DELETE 0", "MERGE 0"}, result.CommandTag.String())
+	isEmptyWrite := !c.generated.KeepsEmptyWrites && slices.Contains([]string{"INSERT 0 0", "UPDATE 0", "DELETE 0", "MERGE 0"}, result.CommandTag.String())
 	if err == nil && !isEmptyWrite && result.CommandTag.RowsAffected() <= maxRowCount {
 		return result.Rows, true
 	}
 	c.queryRows(c.session, "ROLLBACK TO calibration")
-	if c.keepsErrors && isDataError(err) {
+	if c.generated.KeepsErrors && isDataError(err) {
 		return nil, true
 	}
 	if err != nil {
@@ -44,7 +44,7 @@ func (c *calibration) trySQL(sql string) (rows [][][]byte, isKept bool) {
 // calibrateCase returns generated without the SQL that fails or writes no row, and with its checks' values.
 // It also returns the errors of the removed SQL.
 func (r *reference) calibrateCase(generated grammartest.Case) (grammartest.Case, []error) {
-	c := &calibration{reference: r, session: r.connect(r.roleURL), keepsErrors: generated.KeepsErrors}
+	c := &calibration{reference: r, session: r.connect(r.roleURL), generated: generated}
 	defer closeConnection(c.session)
 	valuesByProbe := map[string][]string{}
 	calibrated := c.filterCase(generated, nil, valuesByProbe)

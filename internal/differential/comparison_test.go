@@ -79,21 +79,36 @@ func (r *reference) replayTransactions(records []*transactionRecord) *difference
 
 // replayCase applies record from its rehearsal on, and returns the first difference.
 func (r *reference) replayCase(record *caseRecord) *difference {
-	for _, compare := range []func(*caseRecord) *difference{r.compareRehearsal, r.compareLanding, r.compareRows, r.verifyReport} {
-		found := compare(record)
-		if found != nil {
-			return found
-		}
+	rehearsed := r.previewProposal(record.Case)
+	found := compareRehearsal(record, rehearsed)
+	switch {
+	case found != nil:
+	case !record.wasRehearsed:
+		found = r.compareRows(record)
+	case record.proposal.State == model.StateRefused:
+		found = cmp.Or(r.compareRefusedLanding(record, rehearsed), r.compareRows(record))
+	default:
+		found = r.compareLanding(record)
 	}
-	return nil
+	return cmp.Or(found, r.verifyReport(record))
+}
+
+func compareWriteCounts(kind string, record *caseRecord, expected execution, actual model.Result) *difference {
+	if record.UndoesWrites {
+		return nil
+	}
+	var actualCounts []string
+	for _, table := range actual.Tables {
+		actualCounts = append(actualCounts, formatWriteCounts(table.Inserted, table.Updated, table.Deleted))
+	}
+	return compareLines(kind, expected.writeCounts, slices.DeleteFunc(actualCounts, func(line string) bool { return line == formatWriteCounts(0, 0, 0) }))
 }
 
 func (record *caseRecord) hasForbiddenStatement() bool {
 	return slices.ContainsFunc(record.Statements, func(statement grammartest.Statement) bool { return statement.IsForbidden })
 }
 
-func (r *reference) compareRehearsal(record *caseRecord) *difference {
-	expected := r.previewProposal(record.Case)
+func compareRehearsal(record *caseRecord, expected execution) *difference {
 	switch {
 	case client.GetErrorCode(record.err) == model.ErrorInvalidFile:
 		if expected.err != nil || record.hasForbiddenStatement() {
@@ -106,17 +121,13 @@ func (r *reference) compareRehearsal(record *caseRecord) *difference {
 		return describeOutcome("an invalid proposal passes its rehearsal", expected, record)
 	case !record.wasRehearsed && !isRefusalExpected(record, expected):
 		return describeOutcome("the rehearsal is refused with "+formatReason(record), expected, record)
+	case record.wasRehearsed:
+		return compareWriteCounts("the rehearsal's counts differ", record, expected, record.proposal.Rehearsal.Result)
 	}
 	return nil
 }
 
 func (r *reference) compareLanding(record *caseRecord) *difference {
-	if !record.wasRehearsed {
-		return nil
-	}
-	if record.proposal.State == model.StateRefused {
-		return r.compareRefusedLanding(record)
-	}
 	found := r.replayTransactions(record.transactions)
 	if found != nil {
 		return found
@@ -125,22 +136,32 @@ func (r *reference) compareLanding(record *caseRecord) *difference {
 	if !expected.isValid() {
 		return describeOutcome("an invalid proposal lands ("+classifyError(expected.err)+" in plain SQL)", expected, record)
 	}
-	return compareLines("the effects differ", expected.effects, record.effects)
+	return cmp.Or(r.compareRows(record), compareLines("the effects differ", expected.effects, record.effects),
+		compareWriteCounts("the verdict's counts differ", record, expected, *record.proposal.Verdict.Result))
 }
 
 // compareRefusedLanding accepts a refusal that is right for any state since the request to land.
-func (r *reference) compareRefusedLanding(record *caseRecord) *difference {
+func (r *reference) compareRefusedLanding(record *caseRecord, rehearsed execution) *difference {
+	isExpected := func(current execution) bool {
+		switch record.proposal.Reason {
+		case model.ReasonOverwrite:
+			// Plain SQL has no counterpart of this rule.
+			return record.countCommits(0) > 0
+		case model.ReasonDrift:
+			hasDrifted := !slices.Equal(current.operations, rehearsed.operations) || (len(current.effects) == 0) != (len(rehearsed.effects) == 0)
+			return record.LimitsDrift && (hasDrifted || record.UndoesWrites || !current.isValid())
+		}
+		return isRefusalExpected(record, current)
+	}
 	found := r.replayTransactions(record.transactions[:record.landingIndex])
 	expected := r.previewProposal(record.Case)
 	for index := record.landingIndex; found == nil && index < len(record.transactions); index++ {
 		found = r.replayTransactions(record.transactions[index : index+1])
-		if !isRefusalExpected(record, expected) {
+		if !isExpected(expected) {
 			expected = r.previewProposal(record.Case)
 		}
 	}
-	// Plain SQL has no overwrite rule and no drift limit. Both need a commit since the rehearsal.
-	isConflict := slices.Contains([]model.Reason{model.ReasonOverwrite, model.ReasonDrift}, record.proposal.Reason) && record.countCommits(0) > 0
-	if found == nil && !isConflict && !isRefusalExpected(record, expected) {
+	if found == nil && !isExpected(expected) {
 		found = describeOutcome("the landing is refused with "+formatReason(record), expected, record)
 	}
 	return cmp.Or(found, compareLines("a refused proposal has effects", nil, record.effects))

@@ -19,6 +19,12 @@ import (
 // checkConstraintsSQL ends the change: checks and effect queries see the writes of deferred triggers.
 const checkConstraintsSQL = "SET CONSTRAINTS ALL IMMEDIATE"
 
+// countWritesSQL returns the session's row writes for each root table, also those that a subtransaction undid.
+const countWritesSQL = `
+	SELECT COALESCE(pg_partition_root(relid)::oid, relid), sum(n_tup_ins), sum(n_tup_upd), sum(n_tup_del)
+	FROM pg_stat_xact_user_tables WHERE schemaname IN ('public', 'other', 'hidden') AND n_tup_ins + n_tup_upd + n_tup_del > 0
+	GROUP BY 1 ORDER BY 1`
+
 //go:embed testdata/reference.sql
 var referenceSQL string
 
@@ -43,6 +49,10 @@ type execution struct {
 	err          error
 	failedChecks []string
 	effects      []string
+	// writeCounts has the result of formatWriteCounts for each written table.
+	writeCounts []string
+	// operations says for each of those tables which of its counts are not zero.
+	operations []string
 }
 
 func (e execution) isValid() bool { return e.err == nil && len(e.failedChecks) == 0 }
@@ -122,6 +132,10 @@ func (r *reference) executeProposal(session *pgconn.PgConn, current grammartest.
 		}
 	}
 	run(checkConstraintsSQL)
+	for _, row := range run(countWritesSQL) {
+		outcome.writeCounts = append(outcome.writeCounts, formatWriteCounts(string(row[1]), string(row[2]), string(row[3])))
+		outcome.operations = append(outcome.operations, fmt.Sprint(string(row[0]), string(row[1]) != "0", string(row[2]) != "0", string(row[3]) != "0"))
+	}
 	for index, check := range current.Checks {
 		rows := run(check.SQL)
 		if len(rows) > 0 {
@@ -135,6 +149,10 @@ func (r *reference) executeProposal(session *pgconn.PgConn, current grammartest.
 	}
 	outcome.effects = slices.Compact(slices.Sorted(slices.Values(outcome.effects)))
 	return outcome
+}
+
+func formatWriteCounts(inserted, updated, deleted any) string {
+	return fmt.Sprintf("a table with %v inserts, %v updates and %v deletes", inserted, updated, deleted)
 }
 
 // formatEffect returns the same text for equal payloads.

@@ -44,7 +44,7 @@ type generator struct {
 func newGenerator(seed uint64) *generator {
 	g := &generator{random: rand.New(rand.NewPCG(seed, 0)), features: map[string]bool{}, current: &Case{}}
 	g.featurePercent = pickItem(g, []int{25, 40, 60, 85})
-	g.favorsShadow = g.drawPercent(40)
+	g.favorsShadow = seed%2 == 0
 	for _, name := range shadowObstacles {
 		if g.favorsShadow && g.drawPercent(90) {
 			g.features[name] = false

@@ -31,6 +31,7 @@ func (g *generator) generateProceduralStatement(s scope, depth int) string {
 				g.generatePredicate(s.values, s), g.generateProceduralStatement(s, depth-1), g.generateProceduralStatement(s, depth-1))
 		}},
 		{"exception handler", 2, canNest, func() string {
+			g.current.UndoesWrites = true
 			return fmt.Sprintf("BEGIN %s; IF %s THEN RAISE 'undo'; END IF; EXCEPTION WHEN integrity_constraint_violation OR data_exception OR raise_exception THEN %s; END",
 				g.generateProceduralStatement(s, depth-1), g.generatePredicate(s.values, s), g.generateProceduralStatement(s, 0))
 		}},

@@ -6,11 +6,8 @@ import (
 	"strings"
 )
 
-// driftDirective lets every count change, except from or to zero.
-const driftDirective = "-- pgland:drift 100000%\n"
-
 func (g *generator) generateCase() Case {
-	g.current = &Case{KeepsErrors: g.drawPercent(12), PlanSeed: g.random.Uint64()}
+	g.current = &Case{KeepsErrors: g.drawPercent(12), KeepsEmptyWrites: g.drawPercent(15), LimitsDrift: g.drawPercent(25), PlanSeed: g.random.Uint64()}
 	g.isRowWise = g.drawPercent(15) != g.favorsShadow
 	g.usedTables = nil
 	g.writtenTables = nil
@@ -145,7 +142,11 @@ func (g *generator) generateEffect() string {
 // FormatFile returns the proposal file of a case whose checks have their values.
 func (c Case) FormatFile() string {
 	var file strings.Builder
-	file.WriteString(driftDirective)
+	driftLimit := "max 100000"
+	if c.LimitsDrift {
+		driftLimit = "100000%"
+	}
+	fmt.Fprintf(&file, "-- pgland:drift %s\n", driftLimit)
 	for _, overwritten := range c.Overwrites {
 		fmt.Fprintf(&file, "-- pgland:overwrite %s.%s\n", overwritten.Table, overwritten.Column)
 	}

@@ -65,6 +65,12 @@ type Case struct {
 	Transactions []Transaction
 	// KeepsErrors means that SQL which fails at the branch point is submitted anyway.
 	KeepsErrors bool
+	// KeepsEmptyWrites means the same for statements that write no row there.
+	KeepsEmptyWrites bool
+	// LimitsDrift means that the landing is refused if a count changes from or to zero.
+	LimitsDrift bool
+	// UndoesWrites means that an exception handler may roll back some of the change.
+	UndoesWrites bool
 	// PlanSeed determines which steps count as slow and which rows as busy.
 	PlanSeed uint64
 }
