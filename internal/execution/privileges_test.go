@@ -78,12 +78,12 @@ func TestIrreversibleCallThatTheRehearsalDidNotReachFails(t *testing.T) {
 	database := installtest.NewDatabase(t, jobsSchema+`CREATE SEQUENCE numbers;
 		CREATE VIEW restarted AS SELECT setval('numbers', 50);
 		CREATE FUNCTION restart() RETURNS bigint RETURN setval('numbers', 50);
-		RESET ROLE;
+		RESET ROLE; GRANT EXECUTE ON FUNCTION pg_stat_reset TO app;
 		CREATE FUNCTION restart_by_oid() RETURNS bigint SECURITY DEFINER RETURN setval('numbers', 50);
 		CREATE FUNCTION restart_by_name() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS $$ SELECT setval('numbers', 50) $$`)
 	for _, command := range []string{
 		`SELECT setval('numbers', 50)`, `SELECT pg_catalog.setval('numbers', 50, false)`, `TABLE restarted`,
-		`SELECT restart()`, `SELECT restart_by_oid()`, `SELECT restart_by_name()`,
+		`SELECT restart()`, `SELECT restart_by_oid()`, `SELECT restart_by_name()`, `SELECT pg_stat_reset()`,
 		`SELECT pg_terminate_backend(pg_backend_pid())`, `SELECT pg_logical_emit_message(false, 'prefix', 'text')`,
 	} {
 		_, err := runJobs(t, database, command)

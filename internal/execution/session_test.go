@@ -154,3 +154,12 @@ func TestErrorOfTheCaptureIsNotTheAuthors(t *testing.T) {
 		assert.NotErrorAs(t, err, new(*model.Refusal))
 	}
 }
+
+func TestReadOnlyRoleCannotRunAProposal(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE notes (id int)`)
+	alterSettings(t, database, `ALTER ROLE SET default_transaction_read_only = on`)
+	_, err := tryRehearsal(t, connectRunner(t, database), `INSERT INTO notes VALUES (1)`)
+	require.ErrorAs(t, err, new(*model.Refusal))
+	assert.ErrorContains(t, err, "default_transaction_read_only")
+}

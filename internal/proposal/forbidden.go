@@ -24,13 +24,11 @@ var forbiddenSettings = []string{
 var forbiddenFunctions = []string{
 	"pg_notify", "pg_export_snapshot",
 	"pg_advisory_lock*", "pg_try_advisory_*", "pg_advisory_unlock*",
-	"pg_reload_conf", "pg_rotate_logfile", "pg_promote", "pg_switch_wal", "pg_backup_*", "pg_wal_replay_*",
-	"pg_create_*", "pg_copy_*_slot", "pg_drop_replication_slot", "pg_sync_replication_slots",
+	"pg_promote", "pg_wal_replay_*", "pg_create_*", "pg_copy_*_slot", "pg_drop_replication_slot", "pg_sync_replication_slots",
 	"pg_replication_slot_advance", "pg_replication_origin_*", "pg_logical_*", "pg_log_*",
-	"pg_stat_reset*", "pg_stat_statements_reset", "pg_stat_force_next_flush",
-	"pg_restore_*_stats", "pg_clear_*_stats", "pg_import_system_collations",
+	"pg_stat_force_next_flush", "pg_restore_*_stats", "pg_clear_*_stats", "pg_import_system_collations",
 	"pg_read_file", "pg_read_binary_file", "pg_stat_file", "pg_ls_*", "pg_file_*",
-	"lo_import", "lo_export", "lo_creat", "lo_create", "lo_unlink", "lo_put", "lo_from_bytea", "lo_truncate*", "lowrite",
+	"lo_import", "lo_creat", "lo_create", "lo_unlink", "lo_put", "lo_from_bytea", "lo_truncate*", "lowrite",
 	"postgres_fdw_*",
 }
 
@@ -39,6 +37,8 @@ var forbiddenFunctions = []string{
 var irreversibleFunctions = []string{
 	"setval", "pg_terminate_backend", "pg_cancel_backend", "dblink", "dblink_*", "pg_background_*", "pg_logical_emit_message",
 	"http", "http_get", "http_post", "http_put", "http_patch", "http_delete", "http_head",
+	"pg_reload_conf", "pg_rotate_logfile", "pg_switch_wal", "pg_backup_*", "pg_create_restore_point", "pg_replication_origin_advance",
+	"pg_stat_reset*", "pg_stat_statements_reset", "lo_export", "pg_file_write", "pg_file_rename", "pg_file_unlink",
 }
 
 // IsIrreversibleFunction reports whether a proposal must not call the function

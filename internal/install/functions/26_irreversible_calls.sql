@@ -21,8 +21,12 @@ END;
 CREATE OR REPLACE FUNCTION pgland.disable_functions(secret text, name_patterns text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  targets oid[] := ARRAY(SELECT oid FROM pg_proc WHERE proname LIKE ANY (name_patterns) AND prokind IN ('f', 'p')
-    AND pronamespace <> pg_my_temp_schema() AND NOT pg_is_other_temp_schema(pronamespace));
+  -- A function that PostgreSQL restricts is left alone unless the role was granted it.
+  targets oid[] := ARRAY(
+    SELECT oid FROM pg_proc
+    WHERE proname LIKE ANY (name_patterns) AND prokind IN ('f', 'p') AND pronamespace <> pg_my_temp_schema() AND NOT pg_is_other_temp_schema(pronamespace)
+      AND (has_function_privilege(session_user, oid, 'EXECUTE')
+           OR oid NOT IN (SELECT objoid FROM pg_init_privs WHERE classoid = 'pg_proc'::regclass AND privtype = 'i')));
   stub pg_proc;
   original_oid oid;
 BEGIN
