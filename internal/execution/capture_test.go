@@ -1,7 +1,6 @@
 package execution_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -151,7 +150,7 @@ func TestRestoreForgetsThePartsAfterACheckpoint(t *testing.T) {
 	rollBack()
 	err := sendParts(true, newPart("1 / (id - 290)", 151, 300))
 	require.ErrorAs(t, err, new(*execution.RewriteError))
-	require.False(t, errors.As(err, new(*model.Refusal)))
+	require.NotErrorAs(t, err, new(*model.Refusal))
 	rollBack()
 	require.NoError(t, sendParts(true, newPart("7", 151, 295), newPart("7", 296, 300), check, effect))
 

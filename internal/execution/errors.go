@@ -28,8 +28,7 @@ func (e *RewriteError) Error() string { return "pgland's rewrite of " + e.Refusa
 // translateError turns the errors of pgland's own SQL functions into refusals.
 func translateError(err error) error {
 	databaseError, ok := errors.AsType[*pgconn.PgError](err)
-	switch {
-	case ok && databaseError.Code == sqlstate.Unsupported:
+	if ok && databaseError.Code == sqlstate.Unsupported {
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
 	}
 	return err
