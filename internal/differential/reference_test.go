@@ -86,7 +86,7 @@ func (r *reference) beginProposal() *pgconn.PgConn {
 // callForImageTables calls the function of testdata/reference.sql for each table whose images the case reads.
 func (r *reference) callForImageTables(session *pgconn.PgConn, functionName string, current grammartest.Case) {
 	for _, name := range current.ImageTables {
-		r.queryRows(session, fmt.Sprintf("SELECT reference.%s(source) FROM to_regclass(%s) source WHERE source IS NOT NULL", functionName, grammartest.QuoteLiteral(name)))
+		r.queryRows(session, fmt.Sprintf("SELECT reference.%s(source) FROM to_regclass($$%s$$) source WHERE source IS NOT NULL", functionName, name))
 	}
 }
 

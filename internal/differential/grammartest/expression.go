@@ -125,7 +125,7 @@ func (g *generator) generatePredicate(rowValues []value, s scope) string {
 		{"quantified subquery", 3, g.canScan(s) && len(ordered) > 0, func() string {
 			left := pickItem(g, ordered)
 			operator := g.pickText("IN", "IN", "IN", "NOT IN", "> ANY", "<= ALL")
-			return fmt.Sprintf("(%s %s (%s))", left.sql, operator, g.generateQuery(shape{families: []*family{left.family}}, s.replaceValues(nil)))
+			return fmt.Sprintf("(%s %s (%s))", left.sql, operator, g.generateQuery(shape{families: []*family{left.family}}, pickItem(g, []scope{s, s.replaceValues(nil)})))
 		}},
 	})
 	g.simplifications = append(g.simplifications, Simplification{predicate, "true"})

@@ -100,14 +100,16 @@ func (g *generator) getQueryScope() scope {
 	return s
 }
 
+func (g *generator) generateQuerySource(s scope) source {
+	if g.drawPercent(10) || (!g.isRowWise && g.drawPercent(40)) {
+		return g.generateDerivedTable(g.generateShape(s), s)
+	}
+	return g.generateSource(s)
+}
+
 func (g *generator) generateCheck() Check {
 	s := g.getQueryScope()
-	var from source
-	if !g.isRowWise && g.drawPercent(45) {
-		from = g.generateDerivedTable(g.generateShape(s), s)
-	} else {
-		from = g.generateSource(s)
-	}
+	from := g.generateQuerySource(s)
 	inner := s.replaceValues(from.values)
 	// The check is "SELECT measure rest measure NOT IN (values)".
 	var measure string
@@ -132,7 +134,7 @@ func (g *generator) generateCheck() Check {
 
 func (g *generator) generateEffect() string {
 	s := g.getQueryScope()
-	from := g.generateSource(s)
+	from := g.generateQuerySource(s)
 	first := from.values[0].sql
 	second := g.expandTemplate("$any", s.replaceValues(from.values), 1)
 	return fmt.Sprintf("SELECT '%s-' || md5(ROW(%s, %s)::text) AS idempotency_key, jsonb_build_object('first', %[2]s::text, 'second', %[3]s::text) AS payload FROM %s%s",

@@ -92,6 +92,8 @@ func (g *generator) generateSource(s scope) source {
 	switch {
 	case g.scanBudget > 1 && g.drawFeature("join", 35):
 		return g.generateJoin(s)
+	case g.scanBudget > 1 && !g.isRowWise && g.drawFeature("merging join", 10):
+		return g.generateMergingJoin(s.replaceValues(nil))
 	case g.scanBudget > 0 && !g.isRowWise && g.drawFeature("derived table", 30):
 		return g.generateDerivedTable(g.generateShape(s), s.replaceValues(nil))
 	}
@@ -113,20 +115,39 @@ func (g *generator) generateJoin(s scope) source {
 		right := g.aliasRelation(output.describeRelation(""), "LATERAL ("+query+g.generateTotalOrder(len(output.families))+" LIMIT 2)")
 		return source{sql: "(" + left.sql + g.pickText(" JOIN ", " LEFT JOIN ") + right.sql + " ON true)", values: slices.Concat(left.values, right.values)}
 	}
+	if g.drawFeature("set-returning function", 10) {
+		call := g.expandTemplate(g.pickText("unnest($array)", "generate_series(1, $integer % 3)"), scope{values: left.values}, 0)
+		right := g.aliasRelation(shape{families: []*family{integerFamily, integerFamily}}.describeRelation(""), call+" WITH ORDINALITY")
+		return source{sql: "(" + left.sql + " CROSS JOIN " + right.sql + " (c1, c2))", values: slices.Concat(left.values, right.values)}
+	}
 	right := g.generateSource(s)
 	values := slices.Concat(left.values, right.values)
 	condition := g.generateJoinCondition(left.values, right.values, s)
 	if g.drawPercent(20) {
 		condition += " AND " + g.generatePredicate(values, s)
 	}
-	kind := g.pickText("JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN")
-	return source{sql: fmt.Sprintf("(%s %s %s ON %s)", left.sql, kind, right.sql, condition), values: values}
+	return source{sql: fmt.Sprintf("(%s %s %s ON %s)", left.sql, g.generateJoinKind(), right.sql, condition), values: values}
+}
+
+func (g *generator) generateJoinKind() string {
+	return g.pickText("JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN")
+}
+
+// generateMergingJoin returns a join whose first column is merged from both sides.
+func (g *generator) generateMergingJoin(s scope) source {
+	output := g.generateShape(s).requireCanonical()
+	g.scanBudget--
+	left := g.generateDerivedTable(output, s)
+	g.scanBudget++
+	right := g.generateDerivedTable(shape{families: output.families[:1], isCanonical: true}, s)
+	join := fmt.Sprintf(g.pickText("(%s %s %s USING (c1))", "(%s NATURAL %s %s)"), left.sql, g.generateJoinKind(), right.sql)
+	return g.aliasRelation(output.describeRelation(""), join)
 }
 
 // generateKeyedSource returns a source whose key is not empty.
 func (g *generator) generateKeyedSource(s scope) source {
 	keyed := filterItems(s.relations, func(candidate *table) bool { return len(candidate.key) > 0 })
-	if len(keyed) > 0 && (g.isRowWise || g.drawPercent(40)) {
+	if len(keyed) > 0 && (g.drawPercent(40) || (g.isRowWise && g.drawPercent(60))) {
 		g.scanBudget--
 		return g.scanTable(pickItem(g, keyed))
 	}
@@ -136,6 +157,13 @@ func (g *generator) generateKeyedSource(s scope) source {
 	s = s.replaceValues(nil)
 	return g.aliasRelation(relation, "("+g.expandRule([]production{
 		{"", 3, true, func() string { return g.generateGroupedQuery(output, s, "%s") }},
+		{"values list", 2, isKeyFamily(output.families[0]), func() string {
+			var rows []string
+			for _, index := range g.random.Perm(maxInitialKey + 2)[:4] {
+				rows = append(rows, "("+g.generateKeyLiteral(output.families[0], index+1)+", "+g.generateLiteral(output.families[1])+")")
+			}
+			return "SELECT * FROM (VALUES " + joinList(rows) + ") AS list (c1, c2)"
+		}},
 		{"distinct on", 2, true, func() string { return g.generateDistinctOn(output, s) }},
 	})+")")
 }

@@ -35,6 +35,10 @@ func (g *generator) generateSetting() (string, string) {
 func (g *generator) generateDefaultSetting() string {
 	name, setting := g.generateSetting()
 	owner := g.pickText("ROLE app", "ROLE app IN DATABASE app", "DATABASE app")
+	if g.drawFeature("session default", 10) {
+		// A proposal may not set these itself.
+		return "ALTER " + owner + " SET " + g.pickText("standard_conforming_strings = off", "default_transaction_isolation = serializable")
+	}
 	if g.drawPercent(10) {
 		return "ALTER " + owner + " RESET ALL"
 	}

@@ -3,6 +3,7 @@ package grammartest
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // column is a column that expressions can read.
@@ -66,12 +67,6 @@ func (g *generator) generateColumn(name string, f *family) *column {
 	return &column{name: name, family: f, declaration: pickItem(g, append([]string{f.sqlType, f.sqlType}, f.declarations...))}
 }
 
-func (g *generator) generateKeyColumn(name string) *column {
-	return g.generateColumn(name, g.pickFamily(func(f *family) bool {
-		return isKeyFamily(f) && (f.canonicalFormat == "" || g.hasFeature("unusual key"))
-	}))
-}
-
 // generateTable adds a table to g.tables, and returns the statements that create it.
 // The key of a table with isLog comes from a sequence, so that any insert into it can succeed.
 func (g *generator) generateTable(isLog bool) []string {
@@ -85,9 +80,9 @@ func (g *generator) generateTable(isLog bool) []string {
 	t.hasRandom = g.drawFeature("random column", 40)
 	t.hasTimestamp = g.drawFeature("timestamp column", 70)
 	if !isLog && !g.drawFeature("keyless table", 20) {
-		t.key = append(t.key, g.generateKeyColumn("id"))
+		t.key = append(t.key, g.generateColumn("id", g.pickFamily(isKeyFamily)))
 		if g.drawFeature("composite key", 25) {
-			t.key = append(t.key, g.generateKeyColumn("id2"))
+			t.key = append(t.key, g.generateColumn("id2", g.pickFamily(isKeyFamily)))
 		}
 	}
 	for _, part := range t.key {
@@ -118,9 +113,18 @@ func (g *generator) addValueColumns(t *table) {
 		t.columns = append(t.columns, added)
 	}
 	if g.drawFeature("generated column", 60) {
+		t.columns = append(t.columns, g.generateDerivedColumn(t))
+	}
+}
+
+// generateDerivedColumn returns a generated column whose expression names another column of t.
+func (g *generator) generateDerivedColumn(t *table) *column {
+	for {
 		f := g.pickFamily(isAnyFamily)
 		expression := g.generateExpression(f, t.getRowScope(), 1)
-		t.columns = append(t.columns, &column{name: "derived", family: f, isGenerated: true, declaration: formatGenerated(f, expression)})
+		if slices.ContainsFunc(t.columns, func(input *column) bool { return strings.Contains(expression, input.name) }) {
+			return &column{name: "derived", family: f, isGenerated: true, declaration: formatGenerated(f, expression)}
+		}
 	}
 }
 

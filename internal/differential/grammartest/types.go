@@ -67,7 +67,10 @@ var (
 			"NULLIF(current_setting('app.tenant', true), '')::integer", "extract(hour FROM $timestamp)::integer",
 			largeObjectRead, "current_setting('" + ServerSetting + "', true)::integer",
 		},
-		aggregates: []string{"count(*)", "count(*)", "sum($integer::integer)", "sum($integer::integer)", "count($any)", "count(DISTINCT $same)", "min($integer)", "max($integer)", "bit_or($integer)"},
+		aggregates: []string{
+			"count(*)", "count(*)", "sum($integer::integer)", "sum($integer::integer)", "count($any)", "count(DISTINCT $same)", "min($integer)", "max($integer)", "bit_or($integer)",
+			"percentile_disc(0.5) WITHIN GROUP (ORDER BY $integer)",
+		},
 	}
 	numericFamily = &family{
 		name: "numeric", sqlType: "numeric", weight: 6,
@@ -79,7 +82,7 @@ var (
 	}
 	textFamily = &family{
 		name: "text", sqlType: "text", weight: 12,
-		declarations: []string{`text COLLATE "und-x-icu"`, "varchar", "varchar(40)", "character(12)", "types.label", "text STORAGE EXTERNAL", "text STORAGE MAIN"},
+		declarations: []string{`text COLLATE "und-x-icu"`, "varchar", "varchar(40)", "character(12)", "types.label", "text STORAGE EXTERNAL", "text STORAGE MAIN", "text STORAGE PLAIN"},
 		literals: []string{
 			"''", "'a'", "'A'", "'b '", "'it''s'", `'back\slash'`, `E'tab\t\\'`, "'two\nlines'", "'carriage\r\nreturn'", "'Zoë 😀'", `U&'\00e9'`, "$$dollar ' quote$$",
 			"'-- pgland:check x'", "'/* ; */'", `'(1,"x")'`, "'{a,b}'", "'NULL'", "'%s %I $1 :name'", "repeat('long', 700)", "(repeat('long', 700) || 'er')",
@@ -94,7 +97,7 @@ var (
 			`($any::text COLLATE "default")`, "$timestamp::text", "$date::text", "$float::text", "$bytea::text", "$interval::text", "concat($integer, $text)",
 			"format('%s/%L', $integer, $text)", `(current_user::text COLLATE "default")`, `(current_schema::text COLLATE "default")`, "quote_ident($text)", "to_tsvector('the tables')::text",
 		},
-		aggregates: []string{"min($text)", "max($text)"},
+		aggregates: []string{"min($text)", "max($text)", "string_agg(DISTINCT left($text, 3), ',')"},
 	}
 	booleanFamily = &family{
 		name: "boolean", sqlType: "boolean", weight: 4,
