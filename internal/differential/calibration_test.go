@@ -91,6 +91,10 @@ func (c *calibration) filterCase(current grammartest.Case, transactions []gramma
 		return !isKept
 	})
 	c.trySQL(checkConstraintsSQL)
+	mustWrite := !current.KeepsErrors && !current.KeepsEmptyWrites && !current.HasForbiddenStatement()
+	if mustWrite && len(c.queryRows(c.session, countWritesSQL)) == 0 {
+		current.Statements = nil
+	}
 	current.Checks = slices.DeleteFunc(slices.Clone(current.Checks), func(check grammartest.Check) bool {
 		rows, isKept := c.trySQL(check.Probe)
 		for _, row := range rows {

@@ -104,14 +104,10 @@ func compareWriteCounts(kind string, record *caseRecord, expected execution, act
 	return compareLines(kind, expected.writeCounts, slices.DeleteFunc(actualCounts, func(line string) bool { return line == formatWriteCounts(0, 0, 0) }))
 }
 
-func (record *caseRecord) hasForbiddenStatement() bool {
-	return slices.ContainsFunc(record.Statements, func(statement grammartest.Statement) bool { return statement.IsForbidden })
-}
-
 func compareRehearsal(record *caseRecord, expected execution) *difference {
 	switch {
 	case client.GetErrorCode(record.err) == model.ErrorInvalidFile:
-		if expected.err != nil || record.hasForbiddenStatement() {
+		if expected.err != nil || record.HasForbiddenStatement() {
 			return nil
 		}
 		return describeOutcome("a valid file is rejected", expected, record)
@@ -182,13 +178,13 @@ func isRefusalExpected(record *caseRecord, expected execution) bool {
 	switch refusal.Reason {
 	case model.ReasonSQLError:
 		isSameError := expected.err != nil && refusal.SQLState == sqlstate.GetCode(expected.err)
-		return isSameError || (isDataErrorCode(refusal.SQLState) && isDataError(expected.err)) || record.hasForbiddenStatement()
+		return isSameError || (isDataErrorCode(refusal.SQLState) && isDataError(expected.err)) || record.HasForbiddenStatement()
 	case model.ReasonCheckFailed:
 		// A check can fail for one row before another row raises an error.
 		failedChecks := listFailedChecks(record.proposal)
 		return isDataError(expected.err) || (len(failedChecks) > 0 && len(subtractLines(failedChecks, expected.failedChecks)) == 0)
 	case model.ReasonUnsupported:
-		return record.hasForbiddenStatement()
+		return record.HasForbiddenStatement()
 	}
 	return false
 }

@@ -10,7 +10,7 @@ import (
 // shadowObstacles are the features that keep most proposals of a scenario from the plan "shadow".
 var shadowObstacles = []string{
 	"keyless table", "inheritance", "column privileges", "schema without usage", "row security", "reading function",
-	"constraint trigger", "statement trigger", "transition table", "counter trigger", "rule", "replica identity", "assigned default", "global aggregate", largeObjectRead,
+	"constraint trigger", "statement trigger", "transition table", "counter trigger", "rule", "syntax setting", "replica identity", "assigned default", "global aggregate", largeObjectRead,
 }
 
 // generator holds the state of one scenario's generation.

@@ -141,6 +141,11 @@ func (g *generator) generateEffect() string {
 		KeyPlaceholder, first, second, from.sql, g.generateWhere(from, s))
 }
 
+// HasForbiddenStatement reports whether pgland may refuse the case although plain SQL would run it.
+func (c Case) HasForbiddenStatement() bool {
+	return slices.ContainsFunc(c.Statements, func(statement Statement) bool { return statement.IsForbidden })
+}
+
 // FormatFile returns the proposal file of a case whose checks have their values.
 func (c Case) FormatFile() string {
 	var file strings.Builder

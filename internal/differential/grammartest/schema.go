@@ -13,29 +13,37 @@ var settingValues = [][]string{
 	{"search_path", "other, public", "public, ext", "public, pg_catalog", "public"},
 	{"app.tenant", "1", "2", "5"},
 	{"TimeZone", "'America/New_York'", "'Asia/Kathmandu'"},
-	{"DateStyle", "'SQL, DMY'", "'German'", "'ISO, DMY'", "'Postgres, MDY'"},
 	{"IntervalStyle", "sql_standard", "iso_8601"},
-	{"extra_float_digits", "-3", "0"},
 	{"bytea_output", "escape"},
-	{"transform_null_equals", "on"},
 	{"quote_all_identifiers", "on"},
-	{"array_nulls", "off"},
 	{"default_text_search_config", "simple"},
 	{"enable_seqscan", "off"},
 	{"plan_cache_mode", "force_generic_plan"},
+}
+
+// syntaxSettingValues change how SQL or values are parsed and printed. They are a feature
+// of their own, because pgland runs a proposal unchanged under any of them.
+var syntaxSettingValues = [][]string{
+	{"DateStyle", "'SQL, DMY'", "'German'", "'ISO, DMY'", "'Postgres, MDY'"},
+	{"extra_float_digits", "-3", "0"},
+	{"transform_null_equals", "on"},
+	{"array_nulls", "off"},
 }
 
 // generateSetting returns the name of a setting and a value.
 func (g *generator) generateSetting() (string, string) {
 	candidates := filterItems(settingValues, func(setting []string) bool { return g.hasFeature("setting " + setting[0]) })
 	setting := pickItem(g, slices.Concat(candidates, settingValues[:2]))
+	if g.drawFeature("syntax setting", 25) {
+		setting = pickItem(g, syntaxSettingValues)
+	}
 	return setting[0], pickItem(g, setting[1:])
 }
 
 func (g *generator) generateDefaultSetting() string {
 	name, setting := g.generateSetting()
 	owner := g.pickText("ROLE app", "ROLE app IN DATABASE app", "DATABASE app")
-	if g.drawFeature("session default", 10) {
+	if g.drawFeature("syntax setting", 6) {
 		// A proposal may not set these itself.
 		return "ALTER " + owner + " SET " + g.pickText("standard_conforming_strings = off", "default_transaction_isolation = serializable")
 	}
