@@ -105,6 +105,8 @@ type column struct {
 	dataType *dataType
 	// isUsed is true if the result depends on the column. Others are not computed.
 	isUsed bool
+	// useCount is at least the number of references on which the result depends.
+	useCount int
 	// inputs lists the columns from which this one is computed.
 	inputs []*column
 	// origin is the column of which this one is a copy, or the column itself.
@@ -140,6 +142,7 @@ func (f *columnFactory) define(value expression) definition {
 
 func markUsed(columns ...*column) {
 	for _, column := range columns {
+		column.useCount++
 		if !column.isUsed {
 			column.isUsed = true
 			markUsed(column.inputs...)

@@ -73,6 +73,10 @@ func (t *Tree) Advance(before, after *State, tables map[uint32]TableChanges, lis
 
 // listAffectedKeys returns a superset of the keys whose entries differ between the states of step.
 func (t *Tree) listAffectedKeys(step *transition, listKeys func() []Row) (keys []Row, isTotal bool) {
+	// Each query contains the local inputs whole, so without tables one query is the cheapest.
+	if len(step.inputs) > 0 && !slices.ContainsFunc(t.inputs, func(input *Input) bool { return input.Kind == InputTable }) {
+		return nil, true
+	}
 	source := t.plan.source
 	subqueries := listUsedValues(t.plan.subqueries.definitions)
 	affected := step.getChange(source).add(step.listRowsWithAffectedSubqueries(source, subqueries...))

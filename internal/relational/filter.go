@@ -82,7 +82,41 @@ func (f *filter) apply(state *State, rows selection) selection {
 	return rows.addPredicates(state, f.child, []predicate{f.predicate})
 }
 
+// compareFilteredRows is listAffectedRows for plain filters on a scan, if they alone use
+// some column. A row that passes them before and after a change of that column is unaffected.
+func (f *filter) compareFilteredRows(t *transition) (affected change, isApplicable bool) {
+	source := findFilteredScan(f)
+	conditions := slices.Concat(listAllExpressions(f)...)
+	if source == nil || !source.includesChildren || !conditions.isPlain() {
+		return change{}, false
+	}
+	columns := listUsed(source.columns)
+	references := listParts[*column](conditions)
+	var outputIndexes []int
+	for index, used := range columns {
+		if used.useCount > len(filterSlice(references, func(reference *column) bool { return reference == used })) {
+			outputIndexes = append(outputIndexes, index)
+		}
+	}
+	versions := t.inputs[source.input].rows
+	if len(outputIndexes) == len(columns) || len(versions[0]) == 0 || len(t.getChange(source).selections) == 0 {
+		return change{}, false
+	}
+	passing := t.readAfter(mapSlice(versions[:], func(rows []Row) Query {
+		return newQuery(f.restrict(&State{Locals: map[*Input][]Row{source.input: rows}}, nil), columns)
+	})...)
+	isDifferent := map[string]bool{}
+	for _, row := range listDifferentRows(selectValues(passing[0], outputIndexes), selectValues(passing[1], outputIndexes)) {
+		isDifferent[row.Encode()] = true
+	}
+	return newLiteralChange(columns, filterSlice(slices.Concat(passing...), func(row Row) bool { return isDifferent[row.selectValues(outputIndexes).Encode()] })), true
+}
+
 func (f *filter) listAffectedRows(t *transition) change {
+	compared, isApplicable := f.compareFilteredRows(t)
+	if isApplicable {
+		return compared
+	}
 	affected := t.getChange(f.child).add(t.listRowsWithAffectedSubqueries(f.child, f.predicate.value))
 	if t.hasChangedParameter(f.predicate.value) {
 		affected = affected.add(f.listRowsRejectedInOtherState(t))

@@ -44,6 +44,7 @@ func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 		`SELECT id FROM accounts a WHERE NOT EXISTS (SELECT FROM ledger WHERE account_id = a.id)`,
 		`SELECT id FROM ledger WHERE account_id NOT IN (SELECT id FROM accounts)`,
 		`SELECT l.id FROM ledger l LEFT JOIN accounts a ON a.id = l.account_id WHERE a.id IS NULL`,
+		`SELECT id FROM ledger l WHERE NOT EXISTS (SELECT FROM accounts a WHERE a.id = l.account_id AND balance >= 0)`,
 		`SELECT id FROM ledger ORDER BY amount, id LIMIT 5`,
 		`SELECT id FROM accounts ORDER BY balance DESC, id LIMIT 10`,
 		`SELECT id, created_at < date_trunc('century', now()) FROM accounts WHERE balance < 0`,
