@@ -72,10 +72,7 @@ type Analysis struct {
 	// forbidsResiduals is true if a condition's text does not determine its result.
 	forbidsResiduals     bool
 	hasExplicitCollation bool
-	// canRunUnknownBlock is true if a DO block can run that the analysis does not see.
-	canRunUnknownBlock bool
-	analyzedBodies     map[*syntax.Procedure]bool
-	rootSites          map[Origin]*site
+	rootSites            map[Origin]*site
 
 	tracer    *Tracer
 	isPlanned bool
@@ -216,7 +213,7 @@ func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.C
 	return &analyzer{
 		Analysis: &Analysis{
 			Limits: DefaultLimits(), catalog: tables,
-			analyzedBodies: map[*syntax.Procedure]bool{}, rootSites: map[Origin]*site{},
+			rootSites: map[Origin]*site{},
 			writeSets: map[uint32]*writeSet{}, expectedTables: map[uint32]bool{},
 		},
 		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}, objects: map[uint32]bool{}},
@@ -246,7 +243,6 @@ func (a *analyzer) isTooComplex(env environment) bool {
 // marks if it reads them.
 func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relation {
 	if a.isTooComplex(env) {
-		a.canRunUnknownBlock = true
 		env.markOpaque(tooComplexReason)
 		return newOpenRelation()
 	}

@@ -69,13 +69,21 @@ func (a *analyzer) addConstraintChecks(current *write, env environment, addActio
 	if current.operation != operationDelete {
 		a.addUniqueChecks(current, env)
 	}
-	for _, constraint := range a.schema.listForeignKeys(table.RootOID) {
+	constraints := a.schema.listForeignKeys(table.RootOID)
+	var childOIDs []uint32
+	if current.operation == operationDelete {
+		for _, constraint := range constraints {
+			childOIDs = append(childOIDs, constraint.childOID)
+		}
+	}
+	for _, constraint := range constraints {
 		// PostgreSQL also checks an unchanged key of a row that the transaction has written before.
 		a.expectTable(constraint.ReferencedOID)
 		if constraint.childOID == table.RootOID && current.operation != operationDelete && current.changesAny(constraint.Columns) {
 			a.addParentCheck(constraint, table, env)
 		}
 		if constraint.ReferencedOID == table.RootOID && current.operation != operationInsert && current.changesAny(constraint.ReferencedColumns) {
+			a.schema.getTableWith(constraint.childOID, childOIDs)
 			addAction(constraint, current, env)
 		}
 	}

@@ -5,7 +5,6 @@ package footprint
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -18,9 +17,7 @@ const (
 	// unknownParameterNumber is that of the parameter that stands for a quoted value.
 	unknownParameterNumber = 900_001
 	unknownParameter       = "$900001"
-	// unknownName stands for a quoted name.
-	unknownName        = "pgland_unknown_name"
-	maxDynamicSQLBytes = 64 << 10
+	maxDynamicSQLBytes     = 64 << 10
 )
 
 // analyzeDynamicSQL analyzes the statements in the value of expression, and
@@ -29,7 +26,6 @@ func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool 
 	sql, isKnown := a.foldText(getSoleTarget(expression), env)
 	statements, err := syntax.Parse(sql)
 	if !isKnown || err != nil {
-		a.canRunUnknownBlock = true
 		return false
 	}
 	// A value inside a string or a name would not be a parameter.
@@ -42,9 +38,7 @@ func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool 
 			return true
 		})
 	}
-	if missingCount != 0 || strings.Contains(sql, unknownName) {
-		a.canRunUnknownBlock = a.canRunUnknownBlock || missingCount != 0 ||
-			slices.ContainsFunc(statements, func(statement syntax.Statement) bool { return statement.Node.GetDoStmt() != nil })
+	if missingCount != 0 {
 		return false
 	}
 	env.scope = &scope{commonTables: env.scope.commonTables}
@@ -118,9 +112,6 @@ func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, env environme
 		// quote_literal(NULL) makes the whole argument NULL.
 		return text, isKnown && (text == unknownParameter || !strings.Contains(text, unknownParameter))
 	case 'I':
-		if !isKnown || strings.Contains(text, unknownParameter) {
-			return unknownName, true
-		}
 		// PostgreSQL quotes a name only if it must, and text can be appended to one that it leaves bare.
 		if statement := syntax.ParseExpression(text); text == strings.ToLower(text) && len(statement.GetColumnRef().GetFields()) == 1 &&
 			syntax.GetNames(statement.GetColumnRef().Fields)[0] == text {

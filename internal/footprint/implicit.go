@@ -43,9 +43,8 @@ type codeSummary struct {
 	isTimeDependent bool
 	// isRepeatable is true if equal arguments give equal results throughout a
 	// transaction whose settings do not change.
-	isRepeatable   bool
-	canCatchErrors bool
-	objects        map[uint32]bool
+	isRepeatable bool
+	objects      map[uint32]bool
 }
 
 // summaryKey identifies a cached codeSummary by a function's OID or an expression's text.
@@ -69,7 +68,6 @@ func (a *analyzer) summarizeCode(key summaryKey, analyzeCode func(*analyzer, env
 			writes:          len(inner.writes) > 0 || slices.ContainsFunc(inner.sites, (*site).isHidingWrites),
 			isTimeDependent: inner.isTimeDependent,
 			isRepeatable:    !usesDatabase && !inner.callsUnrepeatable,
-			canCatchErrors:  inner.catchesErrors || inner.canRunUnknownBlock,
 			objects:         inner.schema.objects,
 		}, a.schema.err
 	})

@@ -110,8 +110,11 @@ func (a *analyzer) listUnnestedLiterals(item *pg.RangeFunction) []*pg.Node {
 		return nil
 	}
 	elements := listArrayElements(call.Args[0])
-	if slices.ContainsFunc(elements, func(element *pg.Node) bool { return !isLiteral(element) }) {
-		return nil
+	for _, element := range elements {
+		_, typeName := syntax.SplitName(element.GetTypeCast().GetTypeName().GetNames())
+		if !isLiteral(element) || typeName != "" && classesByTypeName[typeName] == "" { // A composite type gives several columns.
+			return nil
+		}
 	}
 	return elements
 }

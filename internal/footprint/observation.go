@@ -58,14 +58,11 @@ func (a *Analysis) analyzeTrace(ctx context.Context, session Session, written ma
 			o.addQuery(query)
 		}
 	}
-	result := &observation{failure: recorded.Failure}
-	if result.failure == "" {
-		result.failure = o.addUnexplainedScans(recorded)
-	}
-	result.untrackedKinds = o.sharedSite.untrackedKinds
+	result := &observation{failure: recorded.Failure, untrackedKinds: o.sharedSite.untrackedKinds}
 	if result.failure != "" {
 		return result, o.schema.err
 	}
+	o.addUnexplainedAccesses(recorded)
 	for _, rootOID := range slices.Sorted(maps.Keys(written)) {
 		o.addWrittenTable(rootOID)
 	}
@@ -213,6 +210,11 @@ func (o *observer) completeScan(scan *trace.Scan, opened *relation, query *trace
 	current.isUnwritten = !scan.IsTarget
 	current.selectingColumns = current.columns
 	markReferences(query.LockedReferences, []*relation{opened})
+	if scan.IsTarget && current.table.hasBeforeTrigger() { // It can read a row and skip its write.
+		opened.markAll(environment{})
+	} else if scan.IsCurrentOf { // The cursor's own scan has selected the row, which is then written.
+		current.conjuncts = []*term{combineTerms(filter.OperatorOr)}
+	}
 	tested := intersectNames(current.columns, current.getCondition().listColumns())
 	current.columns = addNames(o.restrictColumns(current.table, current.columns), tested...)
 }
@@ -264,7 +266,7 @@ func (o *observer) completeValues(conjunct *term, condition *trace.Condition) *t
 	}
 	source := conjunct.source
 	switch {
-	case conjunct.query != "" && condition.HasParameter || source != nil && source.access.hasMixedValues:
+	case conjunct.query != "" && condition.HasParameter || source != nil && (source.access.hasMixedValues || o.hasUndoneWrites(source.access.table)):
 		return &term{}
 	case source == nil:
 		return conjunct

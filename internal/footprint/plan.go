@@ -45,7 +45,7 @@ func (a *Analysis) planReads() {
 		read := readsBySignature[signature]
 		if read == nil {
 			read = &plannedRead{first: current, pendingTerms: pendingTerms, isLockedOnMatch: a.IsLivePart != nil && current.locksMatchingRows(), Read: Read{
-				Number: len(a.reads) + 1, Table: current.table.OID, Columns: current.columns,
+				Number: len(a.reads) + 1, Table: current.table.OID, Columns: current.columns, FallbackReason: current.probeFailure,
 				IsLocked:       current.isLocked(),
 				IgnoresInserts: current.kind == accessPresence && !current.site.catchesErrors || current.needsOnlyPresence,
 			}}

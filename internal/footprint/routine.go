@@ -146,13 +146,11 @@ func bindParameters(function *functionDefinition, arguments []*pg.Node, isAllowe
 func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 	text, language := syntax.GetDoBlock(block)
 	if language != "plpgsql" {
-		a.canRunUnknownBlock = true
 		env.markOpaque("a DO block in %s is not analyzed", language)
 		return
 	}
 	body, err := syntax.ParseDoBlock(text)
 	if err != nil {
-		a.canRunUnknownBlock = true
 		env.markOpaque("a DO block is not analyzed: %v", err)
 		return
 	}
@@ -169,7 +167,6 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	if body.HasExceptionHandler {
 		env.site.catchesErrors, a.catchesErrors, a.usesSessionState = true, true, true
 	}
-	a.analyzedBodies[body] = true
 	a.declareVariables(body, parameters, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false

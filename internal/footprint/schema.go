@@ -3,6 +3,7 @@ package footprint
 import (
 	"context"
 	_ "embed"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -36,6 +37,8 @@ type schema struct {
 	err     error
 	// tables makes each definition unique within one analysis.
 	tables map[uint32]*tableDefinition
+	// prefetched holds definitions as the database returned them.
+	prefetched map[uint32]*tableDefinition
 	// objects holds the OIDs of the definitions that were returned.
 	objects map[uint32]bool
 }
@@ -54,7 +57,7 @@ func loadDefinition[T any](s *schema, query *string, argument any, complete func
 	}
 	definition, err := catalog.LoadOnce(s.catalog, definitionKey{query, argument}, func() (loaded T, err error) {
 		arguments := slices.DeleteFunc([]any{argument}, func(value any) bool { return value == nil })
-		if err = s.querier.QueryRow(s.ctx, "SELECT pgland.escape_text(("+*query+")::text)::json", arguments...).Scan(&loaded); err == nil && complete != nil {
+		if err = s.queryJSON(&loaded, *query, arguments...); err == nil && complete != nil {
 			err = complete(loaded)
 		}
 		return loaded, err
@@ -64,6 +67,15 @@ func loadDefinition[T any](s *schema, query *string, argument any, complete func
 		return empty
 	}
 	return definition
+}
+
+func (s *schema) queryJSON(destination any, query string, arguments ...any) error {
+	var text []byte
+	err := s.querier.QueryRow(s.ctx, "SELECT pgland.escape_text(("+query+")::text)", arguments...).Scan(&text)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, destination)
 }
 
 // foreignKey is a foreign key between the roots of two partition trees.
@@ -259,10 +271,31 @@ func (f *functionDefinition) parseBody() {
 
 // getTable returns nil if the catalog has no table with this OID.
 func (s *schema) getTable(oid uint32) *tableDefinition {
-	if s.tables[oid] == nil && s.catalog.GetTable(oid) != nil {
-		s.tables[oid] = loadDefinition(s, &tableQuery, oid, func(table *tableDefinition) error { return table.complete(s, oid) })
+	return s.getTableWith(oid, nil)
+}
+
+// getTableWith is getTable for a caller that will also need relatedOIDs. It loads them
+// in the same query, because planning that query takes longer than executing it.
+func (s *schema) getTableWith(oid uint32, relatedOIDs []uint32) *tableDefinition {
+	if s.tables[oid] != nil || s.catalog.GetTable(oid) == nil || s.err != nil {
+		return s.tables[oid]
 	}
-	return s.tables[oid]
+	table, err := catalog.LoadOnce(s.catalog, definitionKey{&tableQuery, oid}, func() (*tableDefinition, error) {
+		if s.prefetched[oid] == nil {
+			query := "SELECT json_object_agg(table_oid, (" + tableQuery + ")) FROM unnest($1::oid[]) table_oid"
+			err := s.queryJSON(&s.prefetched, query, append(slices.Clip(relatedOIDs), oid))
+			if err != nil {
+				return nil, err
+			}
+		}
+		return s.prefetched[oid], s.prefetched[oid].complete(s, oid)
+	})
+	if err != nil {
+		s.err = fmt.Errorf("load the definition of %s: %w", s.catalog.GetTable(oid).QualifiedName, err)
+		return nil
+	}
+	s.tables[oid] = table
+	return table
 }
 
 func (t *tableDefinition) complete(s *schema, oid uint32) error {

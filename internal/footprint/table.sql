@@ -1,17 +1,17 @@
--- The details of the table $1. Triggers, constraints and indexes are those of
+-- The details of the table table_oid. Triggers, constraints and indexes are those of
 -- its whole partition tree.
 -- pg_partition_tree would lock every partition, which counts as an access.
 WITH RECURSIVE descendants AS (
-  SELECT oid, oid = $1::oid AS is_part_of_table FROM coalesce(pg_partition_root($1::oid)::oid, $1::oid) oid
+  SELECT oid, oid = table_oid AS is_part_of_table FROM coalesce(pg_partition_root(table_oid)::oid, table_oid) oid
   UNION ALL
-  SELECT inhrelid, is_part_of_table OR inhrelid = $1::oid FROM descendants JOIN pg_inherits ON inhparent = descendants.oid
+  SELECT inhrelid, is_part_of_table OR inhrelid = table_oid FROM descendants JOIN pg_inherits ON inhparent = descendants.oid
 ), tree AS (
   SELECT oid FROM descendants
 )
 SELECT json_build_object(
   'estimated_row_count', (SELECT sum(greatest(reltuples, 0)) FROM pg_class
     WHERE relkind <> 'p' AND oid IN (SELECT oid FROM descendants WHERE is_part_of_table)),
-  'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = $1::oid AND ev_type <> '1'),
+  'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = table_oid AND ev_type <> '1'),
   'attributes', (
     SELECT json_object_agg(a.attname, json_build_object(
       'base_type_oid', t.oid::bigint,
@@ -25,11 +25,11 @@ SELECT json_build_object(
     FROM pg_attribute a
     JOIN pg_type t ON t.oid = pg_basetype(a.atttypid)
     LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
-    WHERE a.attrelid = $1::oid AND a.attnum > 0 AND NOT a.attisdropped),
+    WHERE a.attrelid = table_oid AND a.attnum > 0 AND NOT a.attisdropped),
   'policies', ARRAY(
     SELECT pg_get_expr(expression, polrelid)
     FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) expressions (expression)
-    WHERE polrelid = $1::oid AND expression IS NOT NULL),
+    WHERE polrelid = table_oid AND expression IS NOT NULL),
   'partition_columns', ARRAY(
     SELECT DISTINCT attname FROM pg_partitioned_table
     JOIN pg_attribute ON attrelid = partrelid AND attnum > 0 AND (attnum = ANY (partattrs) OR partexprs IS NOT NULL)
@@ -61,7 +61,7 @@ SELECT json_build_object(
         AND (attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) OR strpos(concat(i.indexprs, i.indpred), ':varattno 0 ') > 0
              OR strpos(concat(i.indexprs, i.indpred), format(':varattno %s ', attnum)) > 0)),
       'predicate', pg_get_expr(i.indpred, i.indrelid)))
-    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid WHERE i.indrelid = $1::oid),
+    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid WHERE i.indrelid = table_oid),
   -- What a write of a row evaluates.
   'expressions', ARRAY(
     SELECT DISTINCT 'ROW(' || pg_get_expr(tree, owner_oid) || ')'

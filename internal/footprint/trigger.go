@@ -21,6 +21,10 @@ func (t *triggerDefinition) isBeforeRow() bool {
 	return t.statement == nil || t.statement.Row && t.statement.Timing&triggerTimingBefore != 0
 }
 
+func (t *tableDefinition) hasBeforeTrigger() bool {
+	return slices.ContainsFunc(t.Triggers, (*triggerDefinition).isBeforeRow)
+}
+
 // getTriggerBody returns nil if the trigger's function is not visible.
 func (a *analyzer) getTriggerBody(trigger *triggerDefinition) *syntax.Procedure {
 	for _, function := range a.schema.listFunctions(trigger.FunctionName) {

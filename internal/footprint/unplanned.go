@@ -17,35 +17,32 @@ import (
 const calledFunctionsQuery = `SELECT oid, proname FROM pg_catalog.pg_proc WHERE oid >= 16384 AND pg_catalog.pg_stat_get_xact_function_calls(oid) > 0
 	AND pronamespace <> 'pgland'::pg_catalog.regnamespace`
 
-// addUnexplainedScans reads all of each table that has more scans than the plans
-// explain, if a read can have gone unreported. Otherwise such scans are the
-// planner's own. It returns why the trace is incomplete, or "".
-func (o *observer) addUnexplainedScans(recorded *trace.Trace) (failure string) {
-	if !o.canHideReads() {
-		return ""
-	}
-	if recorded.HasUndoneWrites {
-		return "an EXCEPTION clause has undone a write"
+// addUnexplainedAccesses reads all of each table with a write that was undone, or with
+// more scans than the plans explain. Without a subtransaction or compiled code,
+// such scans are the planner's own.
+func (o *observer) addUnexplainedAccesses(recorded *trace.Trace) {
+	if recorded.SubtransactionCount == 0 && (!o.predicted.IsOpaque() || !o.hasCalledCompiledCode()) {
+		return
 	}
 	for _, current := range o.accesses {
-		current.isPlainTarget = current.isPlainTarget && !current.isUnwritten // A rollback can have released its locks.
+		current.isPlainTarget = current.isPlainTarget && !current.isUnwritten && !current.table.hasBeforeTrigger() // A rollback can have released its locks.
 	}
-	for _, oid := range slices.Sorted(maps.Keys(recorded.ScanCounts)) {
-		if recorded.ScanCounts[oid] > o.explainedScanCounts[oid] && o.schema.getTable(oid) != nil {
-			whole := o.newAccess(accessScan, o.schema.getTable(oid), environment{site: o.sharedSite})
+	for _, table := range o.catalog.Tables {
+		isExplained := recorded.ScanCounts[table.OID] <= o.explainedScanCounts[table.OID] && recorded.UndoneWriteCounts[table.OID] == 0
+		if !isExplained && o.schema.getTable(table.OID) != nil {
+			whole := o.newAccess(accessScan, o.schema.getTable(table.OID), environment{site: o.sharedSite})
 			whole.readsVersion = true
-			whole.probeFailure = "the execution scanned the table more often than its plans explain"
+			whole.probeFailure = "a statement inside a block with an EXCEPTION clause may have used the table and failed"
 		}
 	}
-	return ""
 }
 
-// canHideReads reports whether the execution can have caught an error, or run compiled code that reads tables.
-func (o *observer) canHideReads() bool {
-	a := o.predicted
-	if a.catchesErrors || a.canRunUnknownBlock || !a.IsOpaque() {
-		return a.catchesErrors || a.canRunUnknownBlock
-	}
+// hasUndoneWrites reports whether the execution can have seen a row version of table that it did not keep.
+func (o *observer) hasUndoneWrites(table *tableDefinition) bool {
+	return o.predicted.tracer.recorder.UndoneWriteCounts[table.OID] != 0
+}
+
+func (o *observer) hasCalledCompiledCode() bool {
 	type calledFunction struct {
 		OID  uint32
 		Name string
@@ -57,10 +54,7 @@ func (o *observer) canHideReads() bool {
 	}
 	return slices.ContainsFunc(calls, func(call calledFunction) bool {
 		function := o.schema.findFunction(call.Name, call.OID)
-		if function == nil || function.body == nil {
-			return function == nil || !function.isTableFree()
-		}
-		return function.body.HasExceptionHandler || !a.analyzedBodies[function.body] && o.summarizeFunction(function).canCatchErrors
+		return function == nil || function.isCompiled() && !function.isTableFree()
 	})
 }
 

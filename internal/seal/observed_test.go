@@ -1,7 +1,9 @@
 package seal_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -76,6 +78,14 @@ var observedCases = map[string]struct{ source, write string }{
 		`DO $$ BEGIN FOR i IN 1..5 LOOP BEGIN INSERT INTO ledger SELECT i, id, balance FROM accounts WHERE id = i;
 		EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$`, changeAccount,
 	},
+	"write that is undone": {
+		`DO $$ BEGIN FOR i IN 1..2 LOOP PERFORM balance FROM accounts WHERE id = i;
+		BEGIN INSERT INTO limits VALUES ('eu', i); EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$`, "DELETE FROM limits WHERE product = 2",
+	},
+	"current row of a cursor": {
+		`DO $$ DECLARE c CURSOR FOR SELECT FROM ledger WHERE account_id = 4 FOR UPDATE;
+		BEGIN FOR r IN c LOOP DELETE FROM ledger WHERE CURRENT OF c; END LOOP; END $$`, addEntry,
+	},
 	"statement that fails": {
 		`DO $$ BEGIN PERFORM FROM accounts WHERE id = length('x'); PERFORM FROM limits WHERE product = 1;
 		PERFORM 1 / (amount - 5) FROM limits WHERE product = 2; EXCEPTION WHEN division_by_zero THEN END $$`,
@@ -96,6 +106,7 @@ const observedSchema = `;
 	CREATE FUNCTION get_balance(int) RETURNS bigint LANGUAGE sql AS 'SELECT balance FROM accounts WHERE id = $1';
 	CREATE FUNCTION try_division() RETURNS void LANGUAGE plpgsql
 	  AS 'BEGIN PERFORM 1 / (amount - 5) FROM limits WHERE product = 2; EXCEPTION WHEN others THEN END';
+	ANALYZE accounts, ledger; -- With histograms, the planner scans indexes.
 	CREATE SEQUENCE numbers; SELECT lo_from_bytea(7, 'x')`
 
 // sealAfterWrite returns the conflicts of a live execution of source, during which a superuser commits write.
@@ -117,7 +128,7 @@ func TestObservedReadsArePrecise(t *testing.T) {
 			f := newFixture(t, paymentsSchema+observedSchema)
 			f.method = footprint.MethodObserved
 			conflicts := f.sealAfterWrite(t, current.source, otherAccounts, beforeSeal)
-			assert.Empty(t, conflicts, formatJSON(t, f.latest.Reads))
+			assert.Empty(t, conflicts)
 			assert.Equal(t, 1, f.tracedCount)
 			assert.NotEmpty(t, f.sealAfterWrite(t, current.source, current.write, beforeSeal))
 		})
@@ -177,4 +188,20 @@ func TestValuesReadUnderLockAreCurrent(t *testing.T) {
 			assert.Equal(t, isConflict, len(conflicts) > 0, source)
 		}
 	})
+}
+
+// BenchmarkLoop times a live execution of 5,000 updates, with its footprint and its seal.
+func BenchmarkLoop(b *testing.B) {
+	const source = "DO $$ BEGIN FOR i IN 1..5000 LOOP UPDATE counters SET total = total + 1 WHERE id = i * 7 AND total >= 0; END LOOP; END $$"
+	f := newFixture(b, "CREATE TABLE counters (id int PRIMARY KEY, total int); INSERT INTO counters SELECT generate_series(1, 200000), 0; ANALYZE counters")
+	for _, f.method = range slices.Repeat([]footprint.Method{footprint.MethodPredicted, footprint.MethodObserved}, 3) {
+		b.Run(string(f.method), func(b *testing.B) {
+			var moments [beforeSeal + 1]time.Time
+			for b.Loop() {
+				_, _, err := f.sealLive(b, source, 150_000, func(moment int) { moments[moment] = time.Now() })
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(moments[beforeSeal].Sub(moments[beforeChange]).Milliseconds()), "locked-ms")
+		})
+	}
 }

@@ -20,6 +20,8 @@ func (f Filter) Implies(other Filter) bool {
 		return false
 	case f.Operator == OperatorIn:
 		return !slices.ContainsFunc(f.Values, func(value string) bool { return !other.matchValue([]byte(value)) })
+	case f.Operator == OperatorNotIn && other.Operator == OperatorNotIn:
+		return !slices.ContainsFunc(other.Values, func(value string) bool { return f.matchValue([]byte(value)) })
 	case f.getDirection() != 0 && f.getDirection() == other.getDirection():
 		return other.matchValue([]byte(f.Values[0])) || f.Operator == other.Operator && f.Values[0] == other.Values[0]
 	}

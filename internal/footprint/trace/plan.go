@@ -223,9 +223,10 @@ func newScan(node *planNode, context nodeContext) *Scan {
 	isTarget := writer != nil && (writer.Relation == node.Relation || slices.Contains(writer.Targets, node.Relation))
 	// MERGE reads its target's rows by tuple ID, and locks only those that it writes.
 	isMerged := isTarget && writer.Operation == "Merge"
+	isCurrentOf := strings.HasPrefix(node.TupleCondition, "CURRENT OF ")
 	return &Scan{
 		Relation: node.Relation, IndexName: node.IndexName,
-		IsLocked: isTarget && !isMerged || context.isLocked, IsTarget: isTarget, IsSource: !context.isMixed,
+		IsLocked: isTarget && !isMerged || context.isLocked, IsTarget: isTarget, IsSource: !context.isMixed && !isCurrentOf, IsCurrentOf: isCurrentOf,
 		IsEmpty:       node.LoopCount == 1 && node.RowCount == 0 && !context.isInSubplan,
 		HasAllColumns: isMerged || node.Type == "Sample Scan",
 		searchCount:   node.countSearches(),

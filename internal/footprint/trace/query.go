@@ -41,6 +41,8 @@ type Scan struct {
 	IsTarget bool
 	// IsSource is true if a reference to one of its columns always has a value from its rows, or NULL.
 	IsSource bool
+	// IsCurrentOf is true for WHERE CURRENT OF.
+	IsCurrentOf bool
 	// IsEmpty is true if it returned no row.
 	IsEmpty bool
 	// HasAllColumns is true if any update of a row can matter.

@@ -14,6 +14,7 @@ package trace
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,6 +26,8 @@ const (
 	// maxQueryCount and maxByteCount limit the memory of one trace.
 	maxQueryCount = 20_000
 	maxByteCount  = 32 << 20
+	// ownSubtransactionCount is that of two calls of set_tracing and one of get_trace_counters.
+	ownSubtransactionCount = 3
 	// recorderKey is the recorder's key in pgconn.PgConn.CustomData.
 	recorderKey = "pgland.trace"
 	// capturePrefix starts the plan of pgland's own insert for each written row.
@@ -42,8 +45,10 @@ type Trace struct {
 	// the Count of the table's scans in Queries adds up to less, then a failed
 	// statement, a compiled function or the planner has read the table.
 	ScanCounts map[uint32]int64
-	// HasUndoneWrites is true if a subtransaction that wrote a row was rolled back.
-	HasUndoneWrites bool
+	// SubtransactionCount counts the blocks that could have caught an error.
+	SubtransactionCount int
+	// UndoneWriteCounts has, by table OID, the row writes that such a block has rolled back.
+	UndoneWriteCounts map[uint32]int64
 }
 
 // Recorder traces steps on one connection. It is not safe for concurrent use.
@@ -52,7 +57,7 @@ type Recorder struct {
 
 	connection *pgconn.PgConn
 	secret     string
-	// countsScans fills ScanCounts and HasUndoneWrites. It costs time for each table of the database.
+	// countsScans fills ScanCounts and UndoneWriteCounts. It costs time for each table of the database.
 	countsScans bool
 	// openBatch is the batch in which tracing was started and not yet stopped.
 	openBatch *pgx.Batch
@@ -60,6 +65,8 @@ type Recorder struct {
 	step      *step
 	queries   map[string]*Query
 	byteCount int
+	// subtransactionID is the highest that PostgreSQL has reported. They are consecutive within a transaction.
+	subtransactionID int
 }
 
 type step struct {
@@ -78,17 +85,18 @@ type interval struct {
 
 // counters is the result of pgland.get_trace_counters.
 type counters struct {
-	Cursors             []string         `json:"cursors"`
-	ScanCounts          map[uint32]int64 `json:"scan_counts"`
-	WriteCount          int64            `json:"write_count"`
-	RemainingWriteCount int64            `json:"remaining_write_count"`
+	Cursors               []string         `json:"cursors"`
+	ScanCounts            map[uint32]int64 `json:"scan_counts"`
+	UncapturedWriteCounts map[uint32]int64 `json:"uncaptured_write_counts"`
+
+	subtransactionID int
 }
 
 // NewRecorder returns a recorder for the transaction with this secret. The
 // connection's OnNotice must be [HandleNotice].
 func NewRecorder(connection *pgconn.PgConn, secret string, countsScans bool) *Recorder {
 	return &Recorder{
-		Trace:      Trace{Labels: map[int]bool{}, ScanCounts: map[uint32]int64{}},
+		Trace:      Trace{Labels: map[int]bool{}, ScanCounts: map[uint32]int64{}, UndoneWriteCounts: map[uint32]int64{}},
 		connection: connection, secret: secret, countsScans: countsScans, queries: map[string]*Query{},
 	}
 }
@@ -96,9 +104,16 @@ func NewRecorder(connection *pgconn.PgConn, secret string, countsScans bool) *Re
 // HandleNotice passes plans to the connection's recorder. RAISE cannot set a notice's source file.
 func HandleNotice(connection *pgconn.PgConn, notice *pgconn.Notice) {
 	recorder, _ := connection.CustomData()[recorderKey].(*Recorder)
-	if recorder != nil && notice.File == "auto_explain.c" {
+	switch {
+	case recorder == nil:
+	case notice.File == "auto_explain.c" && recorder.step != nil:
 		_, text, _ := strings.Cut(notice.Message, "\n")
 		recorder.addPlan(text, notice.Where)
+	case notice.File == "xact.c":
+		_, numbers, _ := strings.Cut(notice.Message, "xid/subid/cid: ")
+		var transactionID, subtransactionID int
+		_, _ = fmt.Sscanf(numbers, "%d/%d", &transactionID, &subtransactionID) // Another message leaves 0.
+		recorder.subtransactionID = max(recorder.subtransactionID, subtransactionID)
 	}
 }
 
@@ -118,10 +133,11 @@ func (r *Recorder) QueueStep(batch *pgx.Batch, label int, sql string) {
 }
 
 func (r *Recorder) queueStart(batch *pgx.Batch) {
-	r.queueCounters(batch, func(initial counters) {
-		r.step = &step{interval: &interval{initial: initial}}
+	batch.Queue(`SELECT`).Exec(func(pgconn.CommandTag) error {
 		r.connection.CustomData()[recorderKey] = r
+		return nil
 	})
+	r.queueCounters(batch, func(initial counters) { r.step = &step{interval: &interval{initial: initial}} })
 	batch.Queue(`SELECT pgland.set_tracing($1, true)`, r.secret)
 }
 
@@ -133,8 +149,9 @@ func (r *Recorder) QueueStop(batch *pgx.Batch) {
 	r.openBatch = nil
 	batch.Queue(`SELECT pgland.set_tracing($1, false)`, r.secret)
 	r.queueCounters(batch, func(final counters) {
-		delete(r.connection.CustomData(), recorderKey)
 		r.addInterval(r.step.interval, final)
+		r.step = nil
+		delete(r.connection.CustomData(), recorderKey)
 	})
 }
 
@@ -143,6 +160,7 @@ func (r *Recorder) queueCounters(batch *pgx.Batch, use func(counters)) {
 		var current counters
 		err := row.Scan(&current)
 		if err == nil {
+			current.subtransactionID = r.subtransactionID
 			use(current)
 		}
 		return err
@@ -166,7 +184,14 @@ func (r *Recorder) addInterval(finished *interval, final counters) {
 	for oid, count := range final.ScanCounts {
 		r.ScanCounts[oid] += count - initial.ScanCounts[oid]
 	}
-	r.HasUndoneWrites = r.HasUndoneWrites || final.WriteCount-initial.WriteCount != final.RemainingWriteCount-initial.RemainingWriteCount
+	for oid, count := range final.UncapturedWriteCounts {
+		r.UndoneWriteCounts[oid] += count - initial.UncapturedWriteCounts[oid]
+	}
+	subtransactionCount := final.subtransactionID - initial.subtransactionID - ownSubtransactionCount
+	r.SubtransactionCount += subtransactionCount
+	if subtransactionCount < 0 || subtransactionCount > 0 && !r.countsScans {
+		r.Failure = "the subtransactions cannot be accounted for"
+	}
 }
 
 func (r *Recorder) addPlan(text, callStack string) {

@@ -45,12 +45,19 @@ EXCEPTION WHEN undefined_file THEN
   RETURN false;
 END $$;
 
--- Returns the session's counters: the scans of each table and its indexes, the rows
--- written, including those rolled back, the writes that remain, and the open cursors.
+-- Starts a subtransaction, whose number PostgreSQL reveals only in a debug message.
+CREATE OR REPLACE FUNCTION pgland.report_subtransaction() RETURNS void LANGUAGE plpgsql SET client_min_messages = debug5 AS $$
+BEGIN
+EXCEPTION WHEN no_data_found THEN
+END $$;
+
+-- Returns the open cursors, and for each table the session's scans of it and its
+-- indexes, and its writes that are not among the captured rows.
 CREATE OR REPLACE FUNCTION pgland.get_trace_counters(secret text, counts_scans boolean) RETURNS json
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
+  PERFORM pgland.report_subtransaction();
   RETURN json_build_object(
     'cursors', ARRAY(SELECT name || creation_time FROM pg_cursors WHERE name <> ''),
     'scan_counts', (
@@ -59,10 +66,11 @@ BEGIN
         FROM (SELECT oid, pg_stat_get_xact_numscans(oid) FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence <> 't'
               UNION ALL SELECT indrelid, pg_stat_get_xact_numscans(indexrelid) FROM pg_index WHERE indrelid >= 16384) scans (table_oid, scan_count)
         WHERE counts_scans AND scan_count > 0 GROUP BY table_oid) totals),
-    'write_count', (
-      SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid))
-      FROM pg_class WHERE counts_scans AND oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'pgland'::regnamespace),
-    'remaining_write_count', (
-      SELECT sum(coalesce(row_count, 1)) FROM pgland.captured_rows
-      WHERE counts_scans AND transaction_id = pg_current_xact_id()));
+    'uncaptured_write_counts', (
+      SELECT json_object_agg(table_oid, total) FROM (
+        SELECT table_oid, sum(write_count) AS total
+        FROM (SELECT oid, pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)
+              FROM pg_class WHERE oid >= 16384 AND relkind = 'r'
+              UNION ALL SELECT leaf_oid, -row_count FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id()) writes (table_oid, write_count)
+        WHERE counts_scans AND write_count <> 0 GROUP BY table_oid) totals));
 END $$;
