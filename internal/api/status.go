@@ -52,7 +52,7 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 }
 
 func readQuorum(ctx context.Context, pool *primary.Pool, status *model.Status) error {
-	quorum, quorumError := pool.CheckQuorum(ctx)
+	quorum, quorumError := pool.ProbeQuorum(ctx)
 	if errors.Is(quorumError, primary.ErrNoQuorum) {
 		status.Problems = append(status.Problems, quorumError.Error())
 	} else if quorumError != nil {

@@ -21,7 +21,7 @@ func registerMajorityGauge(ctx context.Context, registerer prometheus.Registerer
 	}, func() float64 {
 		ctx, cancel := context.WithTimeout(ctx, majorityCheckTimeout)
 		defer cancel()
-		if _, err := pool.CheckQuorum(ctx); err != nil {
+		if _, err := pool.ProbeQuorum(ctx); err != nil {
 			return 0
 		}
 		return 1

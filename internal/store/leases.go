@@ -56,7 +56,7 @@ func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs 
 		  WHERE state IN ('queued', 'rehearsing') AND id <> ALL (coalesce($2::text[], '{}'))
 		    AND NOT EXISTS (SELECT FROM pgland.servers s WHERE s.id = p.lease_owner AND s.id <> $1 AND `+isRecent("$5")+`)
 		  ORDER BY rehearsal_count DESC, sequence_number LIMIT $3 FOR NO KEY UPDATE SKIP LOCKED))`,
-		serverID, activeIDs, limit, timeout, serverTimeout)
+		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(time.Now()))
 }
 
 // GetAuthorPosition returns a position of the log that includes every reported

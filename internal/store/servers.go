@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/model"
 )
@@ -14,7 +16,9 @@ const (
 	LeaderTimeout = 1500 * time.Millisecond
 	// serverTimeout is the silence after which a server's rehearsals are taken
 	// over. It is longer, because a takeover discards work.
-	serverTimeout = 4 * time.Second
+	serverTimeout = 2 * time.Second
+	// maxHeartbeatGap is the longest time between a server's heartbeats that is no interruption.
+	maxHeartbeatGap = time.Second
 	// serverRetention is how long a silent server stays in the status.
 	serverRetention = time.Hour
 )
@@ -23,6 +27,33 @@ const (
 // parameter of now, on either side: a failover can set the clock back.
 func isRecent(parameter string) string {
 	return `heartbeat_at BETWEEN now() - ` + parameter + `::interval AND now() + ` + parameter + `::interval`
+}
+
+// heartbeatHistory records this server's own successful heartbeats.
+type heartbeatHistory struct {
+	mutex sync.Mutex
+	// resumedAt is the first heartbeat after the last interruption.
+	lastAt, resumedAt time.Time
+}
+
+func (h *heartbeatHistory) addHeartbeat(now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if now.Sub(h.lastAt) > maxHeartbeatGap {
+		h.resumedAt = now
+	}
+	h.lastAt = now
+}
+
+// getTakeoverTimeout doubles serverTimeout around an interruption. Its cause may be
+// the primary, and then the other servers are alive too.
+func (h *heartbeatHistory) getTakeoverTimeout(now time.Time) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if now.Sub(h.lastAt) > maxHeartbeatGap || now.Sub(h.resumedAt) < maxHeartbeatGap {
+		return 2 * serverTimeout
+	}
+	return serverTimeout
 }
 
 // Heartbeat is what a server reports about itself.
@@ -44,7 +75,10 @@ func (s *Store) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) (isLeade
 	}
 	batch := newWrite()
 	batch.Queue(`INSERT INTO pgland.servers VALUES ($1, $2, now()) ON CONFLICT (id) DO UPDATE SET heartbeat_at = now()`,
-		heartbeat.ServerID, heartbeat.ServerName)
+		heartbeat.ServerID, heartbeat.ServerName).Exec(func(pgconn.CommandTag) error {
+		s.heartbeats.addHeartbeat(time.Now())
+		return nil
+	})
 	batch.Queue(`
 		INSERT INTO pgland.leader (server_id, heartbeat_at, is_feed_streaming)
 		SELECT $1, now(), $3 WHERE NOT EXISTS (SELECT FROM pgland.leader WHERE server_id <> $1 AND `+isRecent("$2")+`)

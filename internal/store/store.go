@@ -41,9 +41,10 @@ const openStates = `('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing')`
 
 // Store is safe for concurrent use.
 type Store struct {
-	pool    *primary.Pool
-	logger  *slog.Logger
-	signals signalHub
+	heartbeats heartbeatHistory
+	pool       *primary.Pool
+	logger     *slog.Logger
+	signals    signalHub
 }
 
 // New returns a Store. Until Run is called, waits fall back on polling.
