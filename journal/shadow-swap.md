@@ -98,6 +98,25 @@ What remains needs a read and a rollback in the moments between the mirror's sta
 - The standby was not asked, or did not answer. A swap that waited for it could not survive the loss of a node, and one that is fed from an archive is not even known.
 - The swap blocked the transaction in a statement that then did not plan the table: Parse without Bind, `pg_relation_size`, a function that runs `LOCK` or `COPY`, another partition, or a row lock whose holder did not update the row. Its text does not tell it from the blocked statements that must be tolerated.
 
+## Cancelling instead of waiting
+
+The strict wait never ended beside reports that overlap, and `allow_open_snapshots` gave up P3. Both the option and the unasked standby are gone. A procedure on each node now cancels a `COPY` whose snapshot is older than the swap, and a streaming standby that does not answer delays the swap.
+
+| Question | Answer |
+| --- | --- |
+| Poll from the server, or in the database? | In the database. The server sends `CALL` and disconnects. The procedure sends nothing, so it survives the server, and it commits after each poll, so it holds no old snapshot. |
+| Can a small table be defended? | No. Its `COPY` takes less than one poll. Padding its file to 20 ms of scanning would take about 80 MB. Writing it in place would show READ COMMITTED statements half of the landing. It keeps the strict wait, with the hole for blocked statements. |
+| Can that hole be closed by tolerating no blocked transaction? | With several tables, every transaction that begins during the lock wait is a suspect, so no swap would succeed under load. |
+| Which functions force the strict wait? | Formerly any non-volatile one with a handler. Now only those that may read a table, so a `try_cast` does not. |
+
+This defence depends on timing, unlike the rest of P3. Each poll also holds a snapshot for a millisecond, which a standby's replay may wait for, so the watchers start only after the mirror's barrier.
+
+## Deadlocks on a standby
+
+Replay takes a swap's locks one by one and cannot give one back. No order avoids a reader that takes them the other way round, and a session on a standby cannot take a lock that would queue readers. It can hold up the replay, though: the swap first locks a table of the job's, which pgland holds on each standby until no reader is between two swapped tables. A reader that starts in the instant after that can still deadlock.
+
+My first version stalled the replay for 30 s. A conflict with a snapshot waits for the whole transaction to end, and the gate's transaction had polled. It now ends whenever the replay waits for any snapshot.
+
 ## Locking several busy tables
 
 With two swapped tables and customers that write them in both orders, a transaction that starts between the two lock requests takes the second table and waits for the first. In a test with eight such sessions, two landings had 28 failed attempts of eight fences each. Now one more session for each table requests its lock at once. It can never get it, but newcomers queue behind it with nothing held, and the fence's deadlock check moves existing holders ahead of it. Three runs of the same test had no failed attempt.

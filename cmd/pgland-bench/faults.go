@@ -49,7 +49,6 @@ func newFaultsCommand() *cobra.Command {
 			dataset.Seed, options.Logger = int64(options.Traffic.Seed), newLogger(command)
 			setMinimums(&options.Traffic, options.MinProposalCount)
 			options.Traffic.Checker.KeepsFailedRun = true
-			cluster.ServerTOML = fmt.Sprintf("scheduler.shadow.allow_open_snapshots = %t", options.Traffic.Checker.AllowsOpenSnapshots)
 			started, err := devcluster.Up(ctx, directory, faults.PrepareOptions(cluster, options.Kinds...))
 			if err != nil {
 				return errors.Join(err, os.Remove(directory))
@@ -138,7 +137,6 @@ func addTrafficFlags(command *cobra.Command, options *faults.TrafficOptions) {
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the run")
 	flags.Float64Var(&options.WriteRate, "rate", faults.DefaultWriteRate, "customers' row writes per second")
-	flags.BoolVar(&options.Checker.AllowsOpenSnapshots, "allow-open-snapshots", false, "test servers that have scheduler.shadow.allow_open_snapshots, with readers whose snapshots are always long")
 	flags.IntVar(&options.AuthorCount, "authors", faults.DefaultAuthorCount, "number of clients that submit proposals")
 }
 

@@ -71,7 +71,8 @@ func TestPlanThatWasNotComparedWaitsForAComparison(t *testing.T) {
 		<-isStaged
 		return difference
 	}
-	f.requireRefused(f.newLanding(request), model.ReasonUnsupported)
+	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonUnsupported)
+	assert.Equal(t, "differs", refusal.Message)
 	difference = nil
 	f.requireLanded(f.newLanding(request))
 }

@@ -39,11 +39,6 @@ type Config struct {
 	MaxCommitDelay duration.Duration `toml:"max_commit_delay"`
 	// SnapshotTimeout is how long a landing waits for old snapshots and lock holders.
 	SnapshotTimeout duration.Duration `toml:"snapshot_timeout"`
-	// AllowsOpenSnapshots lets the swap commit while snapshots that hold no lock on its
-	// tables are open, so it succeeds beside queries that always overlap. It is off because
-	// a transaction that has rolled back a read can then see both states with COPY. Turn it
-	// on if no client does that. See journal/shadow-swap.md.
-	AllowsOpenSnapshots bool `toml:"allow_open_snapshots"`
 }
 
 // DefaultConfig returns the default Config.

@@ -12,9 +12,10 @@
 //
 // Invariants:
 //
-//  1. Package decompose has proven that a key's result depends only on that key's
-//     row and on lookups. Columns under a unique index or a foreign key keep their
-//     values, so those constraints hold afterwards because they held before.
+//  1. Packages keyed and routine have proven that a key's result depends only on that
+//     key's row and on lookups, and properties.go that the tables have no unknown
+//     property. A constraint between rows has protected columns or a rule. A comparison
+//     has shown, for every row of a branch, that the plan gives the file's result.
 //  2. For each key, either the shadow table holds the result for its current row
 //     and lookups, or a log has an entry for it from a transaction that is not
 //     visible in job.repairedSnapshot. The log is transactional, so commit order
@@ -27,7 +28,8 @@
 //     files. It finds the whole landing there, because every written table is
 //     swapped. It finds customers' transactions whole, because the mirror has run
 //     since before every such snapshot, which the barrier proves for all nodes. A
-//     transaction that has read an old file holds a lock for which the swap waits.
+//     transaction that has read an old file holds a lock for which the swap waits,
+//     or has released it and is left to the snapshotGuard.
 //  6. The proposal's SQL runs only as its role: in runner sessions, where it fails
 //     if it writes a live table, and in the mirror. A mirrored row lands only if a
 //     runner session has computed the same.

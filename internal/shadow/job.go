@@ -26,6 +26,15 @@ import (
 // ApplicationName identifies staging sessions in pg_stat_activity.
 const ApplicationName = "pgland_shadow"
 
+const (
+	// A landing that has another plan waits for quickLockTimeout before it stages, and then for
+	// quickSnapshotTimeout. Both outlast reports of a few seconds, also on a standby.
+	quickLockTimeout     = 6 * time.Second
+	quickSnapshotTimeout = 15 * time.Second
+	// maxBlockerPollInterval is short enough to find the gaps between such reports.
+	maxBlockerPollInterval = 100 * time.Millisecond
+)
+
 // restartError means that the staged rows are of no further use.
 type restartError struct{ cause string }
 
@@ -59,7 +68,8 @@ type job struct {
 	pendingKeys keySets
 	roundKeys   keySets
 	// dependencies has the objects on which the plan depends, and their version before it was made.
-	dependencies execution.Dependencies
+	dependencies   execution.Dependencies
+	hasAlternative bool
 	// startComparison is called if the rehearsal has not compared this plan.
 	startComparison func()
 	// needsAllLeaves is true if a target can get rows in other partitions than in the rehearsal.
@@ -88,7 +98,8 @@ func (j *job) stage(ctx context.Context) error {
 	if err := j.startSpaceMonitor(ctx); err != nil {
 		return err
 	}
-	if err := j.openSnapshotGuard(ctx); err != nil {
+	j.snapshotGuard = j.newSnapshotGuard()
+	if err := j.waitUntilSwappable(ctx); err != nil {
 		return err
 	}
 	if err := j.createObjects(ctx); err != nil {
@@ -114,6 +125,11 @@ func (j *job) stage(ctx context.Context) error {
 
 // fillCopies does all the bulk work, under the throttle.
 func (j *job) fillCopies(ctx context.Context) error {
+	err := j.stager.copySlots.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer j.stager.copySlots.Release(1)
 	limiter, isStaged := j.startThrottle(ctx), make(chan struct{})
 	j.limiter = limiter
 	defer func() { limiter.stop(); j.limiter = fullSpeed{} }()
@@ -177,7 +193,8 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 				}
 			}
 			connection := j.workers[index].GetConnection()
-			if _, err := connection.Exec(ctx, `SET lock_timeout = '500ms'; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal('lz4')`); err != nil {
+			if _, err := connection.Exec(ctx, `SET temp_buffers = '64MB'; SET lock_timeout = '500ms'; SET transaction_timeout = '30s';
+				SELECT pgland_shadow.compress_wal('lz4')`); err != nil {
 				return err
 			}
 			return j.createWorkspace(ctx, connection, "DELETE ROWS")
@@ -253,15 +270,20 @@ func (j *job) bindScripts(ctx context.Context, connection *pgx.Conn) (err error)
 	return err
 }
 
-// waitForBlockers calls try until it names no blocker, or refuses the proposal.
-func (j *job) waitForBlockers(ctx context.Context, delay time.Duration, try func() (blocker string, err error)) error {
+// waitForBlockers calls try until it names no blocker, or refuses the proposal. It waits
+// for at most quickTimeout if j.hasAlternative.
+func (j *job) waitForBlockers(ctx context.Context, delay, quickTimeout time.Duration, try func() (blocker string, err error)) error {
+	timeout := j.stager.Config.SnapshotTimeout.Duration()
+	if j.hasAlternative {
+		timeout = min(timeout, quickTimeout)
+	}
 	startedAt := time.Now()
 	for reportedAt := startedAt; ; {
 		blocker, err := try()
 		if err != nil || blocker == "" {
 			return err
 		}
-		if timeout := j.stager.Config.SnapshotTimeout.Duration(); time.Since(startedAt) > timeout {
+		if time.Since(startedAt) > timeout {
 			return &model.Refusal{
 				Reason: model.ReasonContention, Message: fmt.Sprintf("the shadow landing waited for %s, because %s", timeout, blocker),
 				Hint: "Submit it again when no dump, long query or long transaction is running.",
@@ -271,7 +293,7 @@ func (j *job) waitForBlockers(ctx context.Context, delay time.Duration, try func
 			reportedAt = time.Now()
 			j.reportProgress("waiting: " + blocker)
 		}
-		if err := clock.Sleep(ctx, max(delay, min(time.Since(startedAt)/20, time.Second))); err != nil {
+		if err := clock.Sleep(ctx, max(delay, min(time.Since(startedAt)/20, maxBlockerPollInterval))); err != nil {
 			return err
 		}
 	}
@@ -312,7 +334,9 @@ func (j *job) close(ctx context.Context) {
 	if j.closeWorkers(); j.space != nil {
 		j.space.stop()
 	}
-	j.snapshotGuard.close()
+	if j.snapshotGuard != nil {
+		j.snapshotGuard.close()
+	}
 	if j.lockQueue.close(ctx); j.control != nil {
 		_ = j.control.Close(ctx) // The socket is closed even if this fails.
 	}

@@ -20,11 +20,15 @@ const maxJobCount = 4
 
 // Landing makes the attempts for one proposal. It is not safe for concurrent use.
 type Landing struct {
+	// HasAlternative makes the landing give up within seconds if readers keep it from
+	// swapping. The caller sets it if another plan can land the proposal.
+	HasAlternative bool
+
 	stager         *Stager
 	request        landing.Request
 	reportProgress func(string)
 
-	hasTurn  bool
+	hasClaim bool
 	jobCount int
 	// restartCause is why the last job ended.
 	restartCause error
@@ -46,14 +50,9 @@ func (s *Stager) NewLanding(request landing.Request, reportProgress func(string)
 // *model.Refusal, store.ErrLeaseLost or that of ctx. The result, which may be nil,
 // has the rows of a check that failed.
 func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
-	if !l.hasTurn {
-		if !l.stager.turn.TryAcquire(1) {
-			l.reportProgress("waiting for another shadow landing")
-			if err := l.stager.turn.Acquire(ctx, 1); err != nil {
-				return nil, err
-			}
-		}
-		l.hasTurn = true
+	err := l.claimTables(ctx)
+	if err != nil {
+		return nil, err
 	}
 	for {
 		err := l.prepareJob(ctx)
@@ -67,6 +66,20 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 			return nil, err
 		}
 	}
+}
+
+func (l *Landing) claimTables(ctx context.Context) error {
+	for tryCount := 0; !l.hasClaim && !l.stager.claims.tryClaim(l.request.Evidence.Shadow.WrittenTables); tryCount++ {
+		if tryCount == 0 {
+			l.reportProgress("waiting for another shadow landing on the same table")
+		}
+		err := clock.Sleep(ctx, maxBlockerPollInterval)
+		if err != nil {
+			return err
+		}
+	}
+	l.hasClaim = true
+	return nil
 }
 
 // lateComparison is a rehearsal on a new branch, which runs beside the staging.
@@ -113,6 +126,15 @@ func (l *Landing) findDelay(ctx context.Context) (string, error) {
 	return l.job.findPause(ctx)
 }
 
+// newJobReporter returns l.reportProgress, extended by the cause of the last restart.
+func (l *Landing) newJobReporter() func(string) {
+	if l.restartCause == nil {
+		return l.reportProgress
+	}
+	suffix := fmt.Sprintf(" (start %d, after: %v)", l.jobCount, l.restartCause)
+	return func(progress string) { l.reportProgress(progress + suffix) }
+}
+
 func (l *Landing) prepareJob(ctx context.Context) error {
 	if l.job == nil {
 		if l.jobCount++; l.jobCount > maxJobCount {
@@ -121,7 +143,8 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 				Message: fmt.Sprintf("the rows were staged %d times in vain, the last time because %v", maxJobCount, l.restartCause),
 			}
 		}
-		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportProgress, needsAllLeaves: l.needsAllLeaves}
+		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.newJobReporter(), needsAllLeaves: l.needsAllLeaves}
+		l.job.hasAlternative = l.HasAlternative
 		l.job.startComparison = func() { l.startComparison(ctx) }
 		if err := l.job.stage(ctx); err != nil {
 			return err
@@ -200,7 +223,7 @@ func (l *Landing) Close(ctx context.Context) {
 		l.job.close(ctx)
 	}
 	l.stopComparison()
-	if l.hasTurn {
-		l.stager.turn.Release(1)
+	if l.hasClaim {
+		l.stager.claims.releaseClaim(l.request.Evidence.Shadow.WrittenTables)
 	}
 }

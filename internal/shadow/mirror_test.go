@@ -73,7 +73,7 @@ func TestMirrorLeavesTheCustomersSessionAlone(t *testing.T) {
 // Its snapshot does not see the repair that preceded the mirror.
 func TestWriterWithASnapshotFromBeforeTheMirrorGetsASerializationFailure(t *testing.T) {
 	f := newFixture(t, "")
-	f.stager.Config.AllowsOpenSnapshots = true
+	f.allowOldSnapshots()
 	var writer *pgx.Conn
 	f.beforeAttempt = func() { writer = beginBareSnapshot(t, f.AppURL) }
 	f.afterMirrorStart = func() {
@@ -109,7 +109,7 @@ func TestChangeThatCannotBeMirroredLandsOnlyOnAnIdleTable(t *testing.T) {
 // Each reader's snapshot is a few milliseconds older than its first COPY.
 func TestCopyNeverSeesHalfUnderLoad(t *testing.T) {
 	f := newFixture(t, "")
-	f.stager.Config.AllowsOpenSnapshots = true
+	f.allowOldSnapshots()
 	request := f.submit(creditChange + `INSERT INTO markers VALUES ('landed')`)
 	deposit := func(connection *pgx.Conn, random *rand.Rand) error {
 		_, err := connection.Exec(t.Context(), `WITH credited AS (UPDATE accounts SET balance = balance + 1 WHERE id = $1) UPDATE customers SET visits = visits + 1 WHERE id = 1`, 1+random.IntN(3))

@@ -45,7 +45,7 @@ func (j *job) createObjects(ctx context.Context) error {
 	}
 	err = j.createMirror(ctx)
 	for index := 0; err == nil && index < len(loggedOIDs); index++ {
-		err = j.waitForBlockers(ctx, lockRetryDelay, func() (string, error) {
+		err = j.waitForBlockers(ctx, lockRetryDelay, quickSnapshotTimeout, func() (string, error) {
 			return j.stager.tryLocking(ctx, &j.control, tableOperation{startLogSQL, j.id, loggedOIDs[index], false})
 		})
 	}

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/shadow/obstacle"
+	"github.com/pgland/pgland/internal/shadow/routine"
 )
 
 const (
@@ -20,89 +23,117 @@ const (
 		ELSE ARRAY[('queries run there, and its replay is behind', '', false, false)::pgland_shadow.open_snapshot] END) snapshot`
 	// flushLocksSQL sends the swap's locks to the standbys as soon as they are granted.
 	flushLocksSQL = flushLogSQL + ` WHERE pgland_shadow.wait_for_progress($1, NULL, true, $2)`
-	// hasStandbyReadersSQL is true on a standby to which a customer is connected.
-	hasStandbyReadersSQL = `SELECT pg_is_in_recovery() AND EXISTS (SELECT FROM pg_stat_activity
-		WHERE datname = current_database() AND backend_type = 'client backend' AND usename <> 'pgland')`
 	// listSnapshotFunctionsSQL returns the procedural functions that read with their caller's snapshot.
-	listSnapshotFunctionsSQL = `SELECT lanname = 'plpgsql', prosrc FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
+	listSnapshotFunctionsSQL = `SELECT p.oid, p.oid::regprocedure::text, lanname = 'plpgsql', prosrc
+		FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
 		WHERE lanispl AND provolatile <> 'v' AND pgland.is_user_schema(nspname)`
+	// findSmallLeafSQL names a swapped leaf that will have fewer than $2 rows, and has had some.
+	findSmallLeafSQL = `SELECT coalesce(min(live_oid::regclass::text), '') FROM pgland_shadow.relations JOIN pg_class c ON c.oid = own_oid
+		WHERE job_id = $1 AND kind = 'table' AND reltuples < $2 AND pg_relation_size(live_oid) + pg_relation_size(own_oid) > 0`
+	// minWatchedRows is the size from which the fastest COPY lasts for about ten polls of the watcher.
+	minWatchedRows = 150_000
 	// A check waits for a share of the fence's deadline, up to maxSnapshotWait.
-	snapshotWaitDivisor, maxSnapshotWait = 3, 100 * time.Millisecond
-	// silentNodeDelay is how long a node is left out after a timeout.
-	silentNodeDelay = 10 * time.Second
+	snapshotWaitDivisor = 3
+	maxSnapshotWait     = 100 * time.Millisecond
 )
 
-// snapshotGuard keeps the swap from committing beside a snapshot that may have seen the
-// old files. The swap's locks prove nothing about a transaction that has released its
-// own by rolling back a subtransaction, and COPY does not evaluate the guard index.
-// So once a node has granted those locks, each older transaction with a snapshot must
-// end, or be in a statement that is harmless. A nil snapshotGuard allows everything.
+// snapshotGuard keeps a snapshot that has seen the old files from reading the new ones.
+//
+// The swap's locks prove nothing about a transaction that has released its own by rolling back a
+// subtransaction. The guard index fails its later queries, but not a COPY of the table, nor a
+// READ COMMITTED statement that trapped an error. Therefore:
+//
+//  1. Every streaming node runs a watcher, which cancels such a COPY.
+//  2. If a swapped leaf is too small for that, or some function can trap an error, the swap is
+//     strict: once a node has granted its locks, each older transaction with a snapshot must
+//     end, or be in a statement that is harmless.
 type snapshotGuard struct {
 	job   *job
+	nodes nodeList
+	// gates has the channel from startReplayGate for each standby.
+	gates map[*node]<-chan struct{}
 	rules statementRules
-	nodes []*guardedNode
+	// strictCause says why the swap is strict. It is empty if it is not.
+	strictCause string
 	// flushedLSN follows every earlier fence in the log.
 	flushedLSN string
 	// standbyChecks run beside a fence, and set standbyBlocker.
-	standbyChecks, flushes sync.WaitGroup
-	standbyBlocker         string
-}
-
-type guardedNode struct {
-	nodeSession
-	// hasReaders stays true from the first sight of a customer until the node is silent.
-	hasReaders  bool
-	silentUntil time.Time
-	warning     sync.Once
+	standbyChecks  sync.WaitGroup
+	flushes        sync.WaitGroup
+	standbyBlocker string
 }
 
 // openSnapshot is a row of pgland_shadow.list_open_snapshots.
 type openSnapshot struct {
-	Description, Statement string
-	IsBlocked, IsFirst     bool
+	Description string
+	Statement   string
+	IsBlocked   bool
+	IsFirst     bool
 }
 
-func (j *job) openSnapshotGuard(ctx context.Context) error {
-	if j.stager.Config.AllowsOpenSnapshots {
-		return nil
+func (j *job) newSnapshotGuard() *snapshotGuard {
+	g := &snapshotGuard{job: j, nodes: j.stager.listNodes(), gates: map[*node]<-chan struct{}{}}
+	for _, t := range j.listSwappedTables() {
+		g.rules.tableNames = append(g.rules.tableNames, t.Name)
 	}
-	g := &snapshotGuard{job: j}
-	for _, config := range j.stager.Pool.ListNodeConfigs(ApplicationName) {
-		g.nodes = append(g.nodes, &guardedNode{nodeSession: nodeSession{config: config}})
-	}
-	for _, t := range j.tables {
-		if t.isSwapped() {
-			g.rules.tableNames = append(g.rules.tableNames, t.Name)
-		}
-	}
-	var isPLpgSQL bool
-	var body string
-	rows, _ := j.control.Query(ctx, listSnapshotFunctionsSQL)
-	_, err := pgx.ForEachRow(rows, []any{&isPLpgSQL, &body}, func() error {
-		g.rules.canTrap = g.rules.canTrap || !isPLpgSQL || hasExceptionHandler(body)
-		return nil
-	})
-	j.snapshotGuard = g
-	return err
+	return g
 }
 
 func (g *snapshotGuard) close() {
-	if g != nil {
-		g.standbyChecks.Wait()
-		g.flushes.Wait()
-		g.visitNodes(func(node *guardedNode) string { node.close(); return "" })
-	}
+	g.standbyChecks.Wait()
+	g.flushes.Wait()
+	g.nodes.close()
 }
 
-// visitNodes calls visit for all nodes at once, and returns the first result that is not empty.
-func (g *snapshotGuard) visitNodes(visit func(*guardedNode) string) string {
-	results := make([]string, len(g.nodes))
-	var group sync.WaitGroup
-	for index, node := range g.nodes {
-		group.Go(func() { results[index] = visit(node) })
+// chooseStrictness follows the staging.
+func (g *snapshotGuard) chooseStrictness(ctx context.Context) error {
+	g.standbyChecks.Wait()
+	functionName, err := g.findTrappingFunction(ctx)
+	if err != nil {
+		return err
 	}
-	group.Wait()
-	return cmp.Or(results...)
+	var leafName string
+	err = g.job.control.QueryRow(ctx, findSmallLeafSQL, g.job.id, g.job.stager.minWatchedRows).Scan(&leafName)
+	g.rules.canTrap = functionName != ""
+	switch {
+	case functionName != "":
+		g.strictCause = "function " + functionName + " is not volatile, and can read tables and trap errors"
+	case leafName != "":
+		g.strictCause = fmt.Sprintf("%s has fewer than %d rows", leafName, minWatchedRows)
+	default:
+		g.strictCause = ""
+	}
+	return err
+}
+
+// findTrappingFunction names a function that can read a table with its caller's snapshot, and then release the lock.
+func (g *snapshotGuard) findTrappingFunction(ctx context.Context) (string, error) {
+	type snapshotFunction struct {
+		OID       uint32
+		Name      string
+		IsPLpgSQL bool
+		Body      string
+	}
+	rows, _ := g.job.control.Query(ctx, listSnapshotFunctionsSQL)
+	functions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[snapshotFunction])
+	if err != nil {
+		return "", err
+	}
+	inspector := routine.NewInspector(g.job.control, g.job.now)
+	for _, candidate := range functions {
+		if candidate.IsPLpgSQL && !hasExceptionHandler(candidate.Body) {
+			continue
+		}
+		err = inspector.InspectFunction(ctx, candidate.OID)
+		_, mayReadTables := errors.AsType[*obstacle.Error](err)
+		if mayReadTables {
+			return candidate.Name, nil
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return "", nil
 }
 
 func (g *snapshotGuard) getWaitTimeout() time.Duration {
@@ -114,81 +145,125 @@ func (g *snapshotGuard) getReplayTimeout() time.Duration {
 }
 
 // describeHarmful describes the first of snapshots beside which the swap must not commit.
+// Unless the swap is strict, that is only a waiting COPY, which the watcher would cancel.
 func (g *snapshotGuard) describeHarmful(snapshots []openSnapshot) string {
 	for _, snapshot := range snapshots {
-		if !g.rules.isHarmless(snapshot) {
-			return snapshot.Description + " (see shadow.allow_open_snapshots)"
+		switch {
+		case g.rules.isHarmless(snapshot):
+		case g.strictCause != "":
+			return snapshot.Description + " (the swap waits for snapshots because " + g.strictCause + ")"
+		case snapshot.IsBlocked && slices.ContainsFunc(splitStatements(snapshot.Statement), isTableExport):
+			return snapshot.Description
 		}
 	}
 	return ""
 }
 
-// findBlocker describes a snapshot or a standby for which a fence would probably wait in vain.
+// findBlocker describes a node or a snapshot beside which a fence must not commit, or would probably wait in vain.
 func (g *snapshotGuard) findBlocker(ctx context.Context) (string, error) {
-	if g == nil {
-		return "", nil
-	}
 	g.standbyChecks.Wait()
-	rows, _ := g.job.control.Query(ctx, listOpenSnapshotsSQL, g.job.id, "", longHolderAge, time.Duration(0), g.rules.canTrap)
-	snapshots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[openSnapshot])
-	if blocker := g.describeHarmful(snapshots); err != nil || blocker != "" {
+	blocker, err := g.nodes.findBlocker(ctx, g.job.id)
+	if err != nil || blocker != "" {
 		return blocker, err
 	}
-	g.visitNodes(func(node *guardedNode) string {
-		if node.hasReaders || time.Now().Before(node.silentUntil) {
-			return ""
-		}
-		answers, err := queryNode(ctx, &node.nodeSession, pgx.RowTo[bool], hasStandbyReadersSQL)
-		if node.hasReaders = slices.Contains(answers, true); err != nil {
-			// A node that refuses the connection may be starting, and is quick to ask again.
-			if errors.Is(err, context.DeadlineExceeded) {
-				node.silentUntil = time.Now().Add(silentNodeDelay)
-			}
-			node.warning.Do(func() {
-				g.job.stager.Logger.Warn("the snapshots on a node are unknown", "host", node.config.Host, "port", node.config.Port, "error", err)
-			})
-		}
-		return ""
-	})
-	if !g.hasStandbyReaders() {
-		return "", nil
+	if slices.ContainsFunc(g.nodes, func(n *node) bool { return n.state != nil && !n.state.TracksActivities }) {
+		g.strictCause = "track_activities is off"
 	}
-	if err := g.job.control.QueryRow(ctx, flushLogSQL).Scan(&g.flushedLSN); err != nil {
+	blocker = g.findStandbyHolder(ctx)
+	// Their snapshots can slow a standby's replay, so they start as late as possible.
+	if blocker == "" && g.job.mirror.isRunning() {
+		blocker = cmp.Or(g.nodes.startWatchers(ctx, g.job.id), g.startReplayGates(ctx))
+	}
+	if blocker != "" || g.strictCause == "" {
+		return blocker, nil
+	}
+	rows, _ := g.job.control.Query(ctx, listOpenSnapshotsSQL, g.job.id, "", longHolderAge, time.Duration(0), g.rules.canTrap)
+	snapshots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[openSnapshot])
+	blocker = g.describeHarmful(snapshots)
+	if err != nil || blocker != "" || !slices.ContainsFunc(g.nodes, (*node).hasStandbyReaders) {
+		return blocker, err
+	}
+	err = g.job.control.QueryRow(ctx, flushLogSQL).Scan(&g.flushedLSN)
+	if err != nil {
 		return "", err
 	}
 	return g.checkStandbys(ctx, longHolderAge, false), nil
 }
 
-func (g *snapshotGuard) hasStandbyReaders() bool {
-	return slices.ContainsFunc(g.nodes, func(node *guardedNode) bool { return node.hasReaders })
+// visitStandbys is visitAll for the standbys with readers. It adds the standby's address to a result.
+func (g *snapshotGuard) visitStandbys(visit func(*node) (string, error)) string {
+	return g.nodes.visitAll(func(n *node) string {
+		if !n.hasStandbyReaders() {
+			return ""
+		}
+		blocker, err := visit(n)
+		if err != nil {
+			blocker = err.Error()
+		}
+		if blocker == "" {
+			return ""
+		}
+		return fmt.Sprintf("on the standby %s, %s", n.getAddress(), blocker)
+	})
+}
+
+// findStandbyHolder describes a query for which a standby's replay, and all queries behind that, would wait.
+func (g *snapshotGuard) findStandbyHolder(ctx context.Context) string {
+	return g.visitStandbys(func(n *node) (string, error) {
+		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, g.job.listSwappedOIDs(), longStandbyHolderAge, true)
+		if err != nil {
+			return "", err
+		}
+		return holders[0], nil
+	})
+}
+
+func (g *snapshotGuard) startReplayGates(ctx context.Context) string {
+	for _, n := range g.nodes {
+		select {
+		case <-g.gates[n]:
+			delete(g.gates, n)
+		default:
+		}
+		if !n.hasStandbyReaders() || g.gates[n] != nil || len(g.job.listSwappedOIDs()) == 1 {
+			continue
+		}
+		var err error
+		g.gates[n], err = g.job.stager.startReplayGate(ctx, n, g.job.id)
+		if err != nil {
+			return fmt.Sprintf("on the standby %s, queries run and the job is not available: %v", n.getAddress(), err)
+		}
+	}
+	return ""
 }
 
 // startStandbyChecks must be followed by sending the fence at once. The checks wait
 // for its locks, so they add no round trip.
 func (g *snapshotGuard) startStandbyChecks() {
-	if g == nil {
+	g.standbyChecks.Wait()
+	g.standbyBlocker = ""
+	if g.strictCause == "" || !slices.ContainsFunc(g.nodes, (*node).hasStandbyReaders) {
 		return
 	}
-	g.standbyChecks.Wait()
-	if g.standbyBlocker = ""; g.hasStandbyReaders() {
-		g.standbyChecks.Go(func() { g.standbyBlocker = g.checkStandbys(context.Background(), 0, true) })
-		// The fence's own session could not be terminated during a flush.
-		g.flushes.Go(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
-			defer cancel()
-			_, _ = g.job.stager.Pool.Exec(ctx, flushLocksSQL, g.job.id, g.getReplayTimeout()) // The standbys' checks then time out.
-		})
-	}
+	g.standbyChecks.Go(func() { g.standbyBlocker = g.checkStandbys(context.Background(), 0, true) })
+	// The fence's own session could not be terminated during a flush.
+	g.flushes.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
+		defer cancel()
+		_, _ = g.job.stager.Pool.Exec(ctx, flushLocksSQL, g.job.id, g.getReplayTimeout()) // The standbys' checks then time out.
+	})
 }
 
 // queuePrimaryCheck comes after the swap's locks.
 func (g *snapshotGuard) queuePrimaryCheck(batch *pgx.Batch) {
-	if g == nil {
-		return
+	var timeout time.Duration
+	if g.strictCause != "" {
+		timeout = g.getWaitTimeout()
 	}
-	batch.Queue(listOpenSnapshotsSQL, g.job.id, g.job.secret, time.Duration(0), g.getWaitTimeout(), g.rules.canTrap).Query(func(rows pgx.Rows) error {
+	batch.Queue(listOpenSnapshotsSQL, g.job.id, g.job.secret, time.Duration(0), timeout, g.rules.canTrap).Query(func(rows pgx.Rows) error {
 		snapshots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[openSnapshot])
-		if blocker := g.describeHarmful(snapshots); blocker != "" {
+		blocker := g.describeHarmful(snapshots)
+		if blocker != "" {
 			return newLockContention(blocker)
 		}
 		return err
@@ -197,10 +272,8 @@ func (g *snapshotGuard) queuePrimaryCheck(batch *pgx.Batch) {
 
 // waitForStandbyChecks returns the outcome of the checks that startStandbyChecks started.
 func (g *snapshotGuard) waitForStandbyChecks() error {
-	if g == nil {
-		return nil
-	}
-	if g.standbyChecks.Wait(); g.standbyBlocker != "" {
+	g.standbyChecks.Wait()
+	if g.standbyBlocker != "" {
 		return newLockContention(g.standbyBlocker)
 	}
 	return nil
@@ -209,18 +282,9 @@ func (g *snapshotGuard) waitForStandbyChecks() error {
 // checkStandbys has each standby with readers replay g.flushedLSN and, if needsLock, the
 // swap's locks. It then describes a harmful snapshot that is older than minAge.
 func (g *snapshotGuard) checkStandbys(ctx context.Context, minAge time.Duration, needsLock bool) string {
-	return g.visitNodes(func(node *guardedNode) string {
-		if !node.hasReaders {
-			return ""
-		}
-		snapshots, err := queryNode(ctx, &node.nodeSession, pgx.RowToStructByPos[openSnapshot], checkStandbySQL,
+	return g.visitStandbys(func(n *node) (string, error) {
+		snapshots, err := queryNode(ctx, &n.nodeSession, pgx.RowToStructByPos[openSnapshot], checkStandbySQL,
 			g.job.id, "", minAge, g.getWaitTimeout(), g.rules.canTrap, g.flushedLSN, needsLock, g.getReplayTimeout())
-		blocker := g.describeHarmful(snapshots)
-		if err != nil {
-			blocker, node.hasReaders = err.Error(), false
-		} else if blocker == "" {
-			return ""
-		}
-		return fmt.Sprintf("on the standby %s:%d, %s", node.config.Host, node.config.Port, blocker)
+		return g.describeHarmful(snapshots), err
 	})
 }

@@ -54,6 +54,14 @@ var releasingReaders = map[string]releasingReader{
 	"waiting query":  {before: releasingSQL, locked: readPointsSQL},
 }
 
+// allowOldSnapshots makes swaps neither wait for older snapshots nor cancel their COPY, so
+// that a test can see what the mirror gives a READ COMMITTED statement with such a snapshot.
+func (f *fixture) allowOldSnapshots() {
+	f.stager.TreatTablesAsLarge()
+	f.Exec(f.t, `CREATE OR REPLACE FUNCTION pgland_shadow.is_first_statement(state text, xact_start timestamptz, query_start timestamptz, query text)
+		RETURNS boolean RETURN true`)
+}
+
 // startLeaderOfCluster returns a leader that knows every node.
 func startLeaderOfCluster(t *testing.T, standbyCount int, extraSchemaSQL string) (*fixture, *pgtest.Cluster) {
 	t.Helper()
@@ -75,7 +83,7 @@ func (f *fixture) landBesideReader(node *pgtest.Database, reader releasingReader
 	send := func(sql string) {
 		var output strings.Builder
 		if err := sendScript(t, session, sql, &output); err != nil {
-			assert.Contains(t, []string{pgerrcode.SerializationFailure, pgerrcode.DivisionByZero}, sqlstate.GetCode(err), "%s: %v", sql, err)
+			assert.Contains(t, []string{pgerrcode.SerializationFailure, pgerrcode.DivisionByZero, pgerrcode.QueryCanceled}, sqlstate.GetCode(err), "%s: %v", sql, err)
 		}
 		for value := range strings.FieldsSeq(output.String()) {
 			seen[value] = true
@@ -146,7 +154,8 @@ func TestReaderThatReleasedItsLockSeesOneState(t *testing.T) {
 			f.Exec(t, `ALTER FUNCTION read_and_release STABLE`)
 			assert.Len(t, f.landBesideReader(node, releasingReader{paused: `SELECT read_and_release(), (` + pauseSQL + `), read_points()`}), 1, "READ COMMITTED")
 
-			f.stager.Config.AllowsOpenSnapshots = true
+			f.Exec(t, `ALTER FUNCTION read_and_release VOLATILE`)
+			f.allowOldSnapshots()
 			assert.Len(t, f.landBesideReader(node, releasingReaders["idle"]), 2, "the test cannot detect two states")
 		})
 	}
@@ -177,7 +186,7 @@ func TestOverlappingStatementsDoNotStarveTheSwap(t *testing.T) {
 	f.requireLanded(f.newLanding(f.submit(addPoint)))
 }
 
-func TestStandbyWithReadersDelaysTheSwapOnlyWhileItAnswers(t *testing.T) {
+func TestStandbyWithReadersDelaysTheSwapOnlyWhileItStreams(t *testing.T) {
 	t.Parallel()
 	f, cluster := startLeaderOfCluster(t, 2, "")
 	standby := cluster.Standbys[1]
@@ -193,12 +202,11 @@ func TestStandbyWithReadersDelaysTheSwapOnlyWhileItAnswers(t *testing.T) {
 	current := f.newLanding(f.submit(addPoint))
 	f.afterProgress = func(progress string) {
 		if strings.Contains(progress, "its replay is behind") {
-			standby.Pause(t)
+			standby.Kill(t)
 			f.afterProgress = nil
 		}
 	}
 	f.requireLanded(current)
-	standby.Resume(t)
 }
 
 // The first standby delays the swap until the second, which refused pgland's

@@ -52,7 +52,7 @@ func (f *fixture) landBeside(source string, open func()) {
 
 func TestOlderSnapshotsGetASerializationFailure(t *testing.T) {
 	f := newFixture(t, "")
-	f.stager.Config.AllowsOpenSnapshots = true
+	f.allowOldSnapshots()
 	statements := []string{
 		`SELECT sum(points) FROM accounts`, `SELECT * FROM open_accounts`, `EXECUTE cached`, `COPY (SELECT * FROM accounts) TO STDOUT`,
 		`UPDATE accounts SET balance = 1 WHERE id = 1`, `DELETE FROM accounts WHERE id = -1`, `SELECT FROM accounts WHERE id = 1 FOR UPDATE`,
@@ -179,7 +179,7 @@ func TestCopyWithAnOlderSnapshotSeesTheWholeLanding(t *testing.T) {
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
-			f.stager.Config.AllowsOpenSnapshots = true
+			f.allowOldSnapshots()
 			serial := &fixture{Database: installtest.NewDatabase(t, schemaSQL), t: t}
 			random := rand.New(rand.NewPCG(9, uint64(len(name))))
 			// A table that the change only reads counts as of an earlier repair.
@@ -245,13 +245,11 @@ func TestLongSnapshotLeadsToARefusalThatNamesIt(t *testing.T) {
 	assert.Contains(t, refusal.Message, `application "report"`)
 }
 
-// The leader knows no standby, and stops right after the swap.
+// The leader stops right after the swap.
 func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	t.Parallel()
-	cluster := pgtest.NewCluster(t, 2)
-	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL)
-	f := startLeader(t, database, database.ServiceURL)
-	f.stager.Config.AllowsOpenSnapshots = true
+	f, cluster := startLeaderOfCluster(t, 2, "")
+	f.allowOldSnapshots()
 	onStandby := &fixture{Database: &installtest.Database{Database: cluster.Standbys[0].Database}, t: t}
 	current := f.stage(f.submit(markedChange))
 
@@ -308,7 +306,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 		assert.Contains(t, rows.String(), "\n7\t8\t7\t1\topen\t")
 		require.NoError(t, errors.Join(sessions[0].Close(t.Context()), sessions[1].Close(t.Context())))
 	}
-	startLeader(t, database, database.ServiceURL).waitForCleanup()
+	startLeader(t, f.Database, f.ServiceURL).waitForCleanup()
 	onStandby.waitForCleanup()
 	assert.Equal(t, f.queryText(dumpRowsSQL), onStandby.queryText(dumpRowsSQL))
 }

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -10,9 +11,11 @@ import (
 
 const (
 	// longHolderAge is the age from which a lock holder is not expected to end soon.
-	longHolderAge   = 50 * time.Millisecond
-	snapshotPollGap = 2 * time.Millisecond
-	flushLogSQL     = `SELECT pg_logical_emit_message(false, 'pgland.probe', '', true)::text`
+	longHolderAge = 50 * time.Millisecond
+	// longStandbyHolderAge is that age on a standby, where no write waits.
+	longStandbyHolderAge = 500 * time.Millisecond
+	snapshotPollGap      = 2 * time.Millisecond
+	flushLogSQL          = `SELECT pg_logical_emit_message(false, 'pgland.probe', '', true)::text`
 )
 
 // isBarrierPassed reports whether every snapshot sees the rows of a job's barrier
@@ -28,18 +31,33 @@ func isBarrierPassed(ctx context.Context, control *pgx.Conn, jobID int64) (isPas
 	return isPassed, err
 }
 
+// findLongHolderSQL describes a transaction older than $2 that holds one of the tables $1. Readers count if $3 is true.
+const findLongHolderSQL = `
+	SELECT coalesce((
+	  SELECT format('process %s (user %s, application "%s") has held a lock on %s since %s',
+	                a.pid, a.usename, a.application_name, l.relation::regclass, date_trunc('second', a.xact_start))
+	  FROM pg_stat_activity a JOIN pg_locks l USING (pid)
+	  WHERE EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now() - $2::interval)
+	    AND a.datname = current_database() AND a.xact_start < now() - $2::interval AND l.relation = ANY ($1)
+	    AND ($3 OR l.mode NOT IN ('AccessShareLock', 'RowShareLock')) AND l.mode <> 'SIReadLock'
+	    AND (a.backend_type <> 'autovacuum worker' OR a.query LIKE '%wraparound%') LIMIT 1), '')`
+
 // findLongHolder describes a session for which a lock on the tables would wait in vain.
 func findLongHolder(ctx context.Context, control *pgx.Conn, blocksReaders bool, tableOIDs ...uint32) (holder string, err error) {
-	err = control.QueryRow(ctx, `
-		SELECT coalesce((
-		  SELECT format('process %s (user %s, application "%s") has held a lock on %s since %s',
-		                a.pid, a.usename, a.application_name, l.relation::regclass, date_trunc('second', a.xact_start))
-		  FROM pg_stat_activity a JOIN pg_locks l USING (pid)
-		  WHERE EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now() - $2::interval)
-		    AND a.datname = current_database() AND a.xact_start < now() - $2::interval AND l.relation = ANY ($1)
-		    AND ($3 OR l.mode NOT IN ('AccessShareLock', 'RowShareLock')) AND l.mode <> 'SIReadLock'
-		    AND (a.backend_type <> 'autovacuum worker' OR a.query LIKE '%wraparound%') LIMIT 1), '')`, tableOIDs, longHolderAge, blocksReaders).Scan(&holder)
+	err = control.QueryRow(ctx, findLongHolderSQL, tableOIDs, longHolderAge, blocksReaders).Scan(&holder)
 	return holder, err
+}
+
+// waitUntilSwappable returns once a moment has shown that staging need not be in vain.
+func (j *job) waitUntilSwappable(ctx context.Context) error {
+	return j.waitForBlockers(ctx, longHolderAge/2, quickLockTimeout, func() (string, error) {
+		blocker, err := j.snapshotGuard.nodes.findBlocker(ctx, 0)
+		if err != nil || blocker != "" {
+			return blocker, err
+		}
+		blocker, err = findLongHolder(ctx, j.control, true, j.listSwappedOIDs()...)
+		return cmp.Or(blocker, j.snapshotGuard.findStandbyHolder(ctx)), err
+	})
 }
 
 // describeOldSnapshot names what most probably keeps the barrier from passing.
@@ -82,8 +100,12 @@ func (j *job) waitForSnapshots(ctx context.Context) error {
 	if _, err := j.control.Exec(ctx, fmt.Sprintf(`INSERT INTO pgland_shadow.barrier_%d DEFAULT VALUES`, j.id)); err != nil {
 		return err
 	}
+	err := j.snapshotGuard.chooseStrictness(ctx)
+	if err != nil {
+		return err
+	}
 	j.hasPassedBarrier = false
 	startedAt := time.Now()
 	defer func() { j.snapshotWait = time.Since(startedAt) }()
-	return j.waitForBlockers(ctx, snapshotPollGap, func() (string, error) { return j.findSwapBlocker(ctx) })
+	return j.waitForBlockers(ctx, snapshotPollGap, quickSnapshotTimeout, func() (string, error) { return j.findSwapBlocker(ctx) })
 }

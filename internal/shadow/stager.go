@@ -23,6 +23,8 @@ const (
 	lockRetryDelay  = 200 * time.Millisecond
 	cleanupInterval = 500 * time.Millisecond
 	closeTimeout    = 2 * time.Second
+	// maxCopyingJobs limits the jobs that do bulk work at once.
+	maxCopyingJobs = 3
 
 	startLogSQL  = `SELECT pgland_shadow.start_log($1, $2::oid)`
 	detachJobSQL = `SELECT pgland_shadow.detach_job($1, $2::oid)`
@@ -41,18 +43,22 @@ type Options struct {
 	Compare func(context.Context, landing.Request) error
 }
 
-// Stager runs the shadow landings on one primary, one at a time, and removes the
+// Stager runs the shadow landings on one primary, and removes the
 // objects of every job that has ended, whichever server started it.
 type Stager struct {
 	Options
 	tasks sync.WaitGroup
-	turn  *semaphore.Weighted
-	wake  chan struct{}
+	// lifetime ends the tasks that outlast a landing.
+	lifetime       context.Context
+	minWatchedRows int
+	claims         tableClaims
+	copySlots      *semaphore.Weighted
+	wake           chan struct{}
 }
 
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.
 func Start(ctx context.Context, options Options) *Stager {
-	s := &Stager{Options: options, turn: semaphore.NewWeighted(1), wake: make(chan struct{}, 1)}
+	s := &Stager{Options: options, lifetime: ctx, minWatchedRows: minWatchedRows, copySlots: semaphore.NewWeighted(maxCopyingJobs), wake: make(chan struct{}, 1)}
 	s.tasks.Go(func() {
 		for lastMessage := ""; ctx.Err() == nil; {
 			if err := s.cleanUp(ctx); err != nil && ctx.Err() == nil && err.Error() != lastMessage {
@@ -158,8 +164,17 @@ func (s *Stager) removeJob(ctx context.Context, control **pgx.Conn, jobID int64)
 	}
 	if !isAbandoned {
 		// The swap has added a row to the barrier.
-		if isPassed, err := isBarrierPassed(ctx, *control, jobID); err != nil || !isPassed {
+		isPassed, err := isBarrierPassed(ctx, *control, jobID)
+		if err != nil {
 			return err
+		}
+		if !isPassed {
+			// A node may have restarted since the swap.
+			nodes := s.listNodes()
+			defer nodes.close()
+			nodes.surveyNodes(ctx, jobID)
+			nodes.startWatchers(ctx, jobID)
+			return nil
 		}
 	}
 	var operations []tableOperation

@@ -44,9 +44,14 @@ func (r statementRules) isHarmless(snapshot openSnapshot) bool {
 		(!r.canTrap || slices.ContainsFunc(statements, namesTable))
 }
 
+// isTableExport is true for COPY table TO.
+func isTableExport(words []string) bool {
+	return words[0] == "copy" && slices.Contains(words, "to") && words[1] != "("
+}
+
 func evaluatesGuard(words []string) bool {
 	if words[0] == "copy" {
-		return len(words) > 1 && words[1] == "(" || !slices.Contains(words, "to")
+		return !isTableExport(words)
 	}
 	return slices.Contains(writeKeywords, words[0]) || slices.Contains(guardedKeywords, words[0])
 }

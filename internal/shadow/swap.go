@@ -26,7 +26,7 @@ const (
 	countReadsSQL = `SELECT sum(pg_stat_get_xact_numscans(o) + pg_stat_get_xact_blocks_fetched(o))
 		FROM (SELECT unnest($1::oid[]) UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = ANY ($1::oid[])) accessed (o)`
 	// An attempt waits for snapshots and lock holders for twice as long as the wait
-	// before it took, within these bounds. Overlapping proposals wait meanwhile.
+	// before it took, plus minAttemptWait. Overlapping proposals wait meanwhile.
 	minAttemptWait, maxAttemptWait = 2 * time.Second, mirrorLifetime / 3
 )
 
@@ -119,7 +119,7 @@ func (s *swap) PrepareTransaction(ctx context.Context, session *execution.Sessio
 }
 
 func (s *swap) waitWithinAttempt(ctx context.Context) error {
-	for deadline := time.Now().Add(min(max(2*s.snapshotWait, minAttemptWait), maxAttemptWait)); ; {
+	for deadline := time.Now().Add(min(2*s.snapshotWait+minAttemptWait, maxAttemptWait)); ; {
 		blocker, err := s.findSwapBlocker(ctx)
 		if err != nil || blocker == "" {
 			return err

@@ -42,7 +42,7 @@ func getRelationName(relation string, rootOID uint32) string {
 
 // createWorkspace creates the temporary relations. onCommit is their ON COMMIT action.
 func (p *plan) createWorkspace(ctx context.Context, connection *pgx.Conn, onCommit string) error {
-	statements := append([]string{`SET temp_buffers = '64MB'`}, p.routines.ListDefinitions(temporarySchema)...)
+	statements := p.routines.ListDefinitions(temporarySchema)
 	var dependents []string
 	for _, t := range p.tables {
 		if t.isConstant() {

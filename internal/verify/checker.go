@@ -89,9 +89,6 @@ type Config struct {
 	// LargeProbeStatement, if set, is a bulk change for a second series of probes,
 	// which take the slower strategies. It also adds readers that use COPY.
 	LargeProbeStatement string
-	// AllowsOpenSnapshots must equal the servers' scheduler.shadow.allow_open_snapshots.
-	// The readers that use COPY then always have long snapshots, and keep their locks.
-	AllowsOpenSnapshots bool
 	// ProbeInterval is the pause between the checker's own proposals, which the
 	// P3 readers watch. Default: DefaultProbeInterval.
 	ProbeInterval time.Duration

@@ -103,9 +103,6 @@ func (c *Checker) runCopyReader(ctx context.Context, node nodes.Node) {
 		return pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
 			maxAge := []time.Duration{maxSnapshotAge, maxShortSnapshotAge}[time.Since(c.startedAt)/snapshotPhase%2]
 			suffix := []string{"", "; ROLLBACK TO SAVEPOINT unlocked"}[rand.N(2)]
-			if c.config.AllowsOpenSnapshots {
-				maxAge, suffix = maxSnapshotAge, ""
-			}
 			if _, err := transaction.Exec(ctx, "SELECT 1; SAVEPOINT unlocked"); err != nil {
 				return err
 			}

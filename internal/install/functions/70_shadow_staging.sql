@@ -9,6 +9,7 @@
 --                deletions from T cascade, the deleted keys
 --   terms_J      the addends of the checks' sums, and totals_J their changes
 --   barrier_J    a table whose all-visible flag proves that old snapshots ended
+--   gate_J       the table that a swap locks first: see replay_gate.go
 --
 -- 76_shadow_mirror.sql describes the others.
 --
@@ -117,11 +118,13 @@ BEGIN
   END IF;
   EXECUTE format($sql$
     CREATE TABLE pgland_shadow.barrier_%1$s () WITH (autovacuum_enabled = off, vacuum_truncate = off);
+    CREATE TABLE pgland_shadow.gate_%1$s ();
     CREATE UNLOGGED TABLE pgland_shadow.terms_%1$s (
       source text COLLATE "C", term integer, value numeric CHECK (value > '-Infinity' AND value < 'Infinity')) WITH (autovacuum_enabled = off);
     CREATE INDEX ON pgland_shadow.terms_%1$s (source);
     CREATE UNLOGGED TABLE pgland_shadow.totals_%1$s (term integer, value numeric, row_count bigint) WITH (autovacuum_enabled = off)$sql$, job);
   PERFORM pgland_shadow.set_privileges(format('pgland_shadow.barrier_%s', job), 'INSERT, MAINTAIN', 'pgland'),
+          pgland_shadow.set_privileges(format('pgland_shadow.gate_%s', job), 'SELECT', 'pgland'),
           pgland_shadow.allow_staging(job, format('pgland_shadow.terms_%s', job)),
           pgland_shadow.allow_staging(job, format('pgland_shadow.totals_%s', job)),
           pgland_shadow.create_mirror_state(job);

@@ -84,6 +84,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock
 BEGIN
   PERFORM pgland_shadow.require_service();
   IF target = ANY (pgland_shadow.list_roots(job, lock_mode)) THEN
+    PERFORM pgland.announce_guard(pg_backend_pid(), interval '36 ms');
     EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', target, lock_mode);
     RAISE lock_not_available; -- This releases the lock.
   END IF;
@@ -103,6 +104,7 @@ DECLARE
   deadline timestamptz := clock_timestamp() + interval '19 ms';
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
+  EXECUTE format('LOCK TABLE pgland_shadow.gate_%s IN %s MODE', job, lock_mode);
   IF cardinality(roots) > 1 THEN
     PERFORM set_config('lock_timeout', '2ms', true);
   END IF;

@@ -28,6 +28,13 @@ BEGIN
   RETURN false;
 END $$;
 
+-- True if a row of pg_stat_activity shows a single statement that began its transaction.
+-- A text near the size limit may have been truncated.
+CREATE OR REPLACE FUNCTION pgland_shadow.is_first_statement(state text, xact_start timestamptz, query_start timestamptz, query text) RETURNS boolean
+LANGUAGE sql STABLE
+RETURN (state = 'active' AND xact_start = query_start AND strpos(rtrim(query, E'; \n'), ';') = 0
+        AND octet_length(query) < pg_size_bytes(current_setting('track_activity_query_size')) - 5) IS TRUE;
+
 -- Returns the customers' sessions that hold a snapshot in a transaction that began
 -- min_age before this call, or before the caller's swap got its locks. From then it
 -- waits up to timeout for those that have neither flag.
@@ -41,8 +48,6 @@ DECLARE
   deadline timestamptz := started_at + timeout;
   database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
   own_roles oid[] := ARRAY(SELECT oid FROM pg_authid WHERE rolname = 'pgland' OR starts_with(rolname, 'pgland_run_'));
-  -- A longer text may have been truncated.
-  max_length integer := pg_size_bytes(current_setting('track_activity_query_size')) - 5;
   holder_pid integer := pg_backend_pid();
   began_before timestamptz := started_at - min_age;
   blocked_pids integer[];
@@ -64,8 +69,7 @@ BEGIN
       SELECT ROW(format('process %s (user %s, application "%s") holds a snapshot in a transaction from %s',
                         pid, pg_get_userbyid(usesysid), application_name, date_trunc('second', xact_start)),
                  coalesce(query, ''), pid = ANY (blocked_pids),
-                 (state = 'active' AND xact_start = query_start AND NOT can_trap AND octet_length(query) < max_length
-                  AND strpos(rtrim(query, E'; \n'), ';') = 0) IS TRUE)::pgland_shadow.open_snapshot
+                 NOT can_trap AND pgland_shadow.is_first_statement(state, xact_start, query_start, query))::pgland_shadow.open_snapshot
       FROM pg_stat_get_activity(NULL)
       WHERE datid = database_oid AND backend_xmin IS NOT NULL AND coalesce((xact_start <= began_before OR xact_start > clock_timestamp()), min_age = '0') AND usesysid <> ALL (own_roles)
         AND backend_type NOT IN ('autovacuum worker', 'parallel worker', 'walsender')

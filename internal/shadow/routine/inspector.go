@@ -248,3 +248,12 @@ func (i *Inspector) inspectFunction(ctx context.Context, called *function, hasUn
 	i.inspectionOrder = append(i.inspectionOrder, called.OID)
 	return walker.found, nil
 }
+
+// InspectFunction inspects the function with the given OID, as any session may call it.
+func (i *Inspector) InspectFunction(ctx context.Context, oid uint32) error {
+	candidates, err := i.listCandidates(ctx, newOIDReference(oid))
+	if err == nil && len(candidates) > 0 {
+		_, err = i.inspectFunction(ctx, candidates[0], true)
+	}
+	return err
+}
