@@ -107,6 +107,28 @@ type Rehearsal struct {
 	// of triggers, functions, views and foreign keys.
 	ReadTables []string `json:"read_tables"`
 	Result     Result   `json:"result"`
+	// Plan is absent if a check failed.
+	Plan *Plan `json:"plan,omitempty"`
+}
+
+// Plan says how a proposal is expected to land under the traffic at its branch point.
+type Plan struct {
+	Strategy Strategy `json:"strategy" enum:"direct,optimistic,shadow"`
+	// Chance is the probability that one try commits.
+	Chance float64 `json:"chance"`
+	// ExpectedMilliseconds is the mean time to the commit, with the tries that fail.
+	ExpectedMilliseconds float64 `json:"expected_ms"`
+	// Steps describes the first steps that do not simply run in the fence.
+	Steps []PlanStep `json:"steps,omitempty"`
+	// Risk, if set, says why tries are likely to fail, and how to avoid that.
+	Risk *Refusal `json:"risk,omitempty"`
+}
+
+// PlanStep says how one statement, check or effect query runs.
+type PlanStep struct {
+	Line        int    `json:"line"`
+	Description string `json:"description"`
+	Method      string `json:"method"`
 }
 
 // Stage is a step that a proposal can go through more than once.

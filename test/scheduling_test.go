@@ -49,7 +49,7 @@ func TestSealDecidesWhatFollowsAConflict(t *testing.T) {
 
 	t.Log("A schema change leads to a new rehearsal, which does not erase an overwrite.")
 	id, blindID := h.rehearse(doubleBalance), h.rehearse("UPDATE accounts SET balance = 105 WHERE id = 2")
-	h.execute("UPDATE accounts SET balance = 7 WHERE id = 2; CREATE INDEX ON totals (amount)")
+	h.execute("UPDATE accounts SET balance = 7 WHERE id = 2; CREATE INDEX ON accounts (balance)")
 	assert.Equal(t, []string{"passed", "passed"}, listOutcomes(h.land(id), model.StageRehearsal))
 	assert.Equal(t, model.ReasonOverwrite, h.land(blindID).Reason)
 

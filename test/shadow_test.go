@@ -148,14 +148,13 @@ func TestPausedShadowLandingLetsSmallProposalsLand(t *testing.T) {
 }
 
 // The customer soon writes one of the rows that a single transaction has locked.
-func TestBusyRowsFallBackToShadowTables(t *testing.T) {
+func TestBusyRowsLandOnShadowTables(t *testing.T) {
 	// Not parallel: a swap has the real deadline, which two cores miss beside another cluster.
 	h, stopCustomer := newShadowHarness(t, "\nscheduler.shadow.min_duration = '1h'")
 	const source = "UPDATE wallets SET points = points + length(repeat('x', 50000 + id))"
 	landing := h.startLanding(source, h.rehearse(source))
 	landing.requireOutcome(t, "")
 	require.Equal(t, model.StrategyShadow, landing.proposal.Strategy)
-	require.Contains(t, fmt.Sprint(landing.proposal.Attempts), "strategy optimistic")
 	stopCustomer()
 	require.NoError(t, h.finishChecker().Err())
 }
@@ -163,7 +162,7 @@ func TestBusyRowsFallBackToShadowTables(t *testing.T) {
 func TestRehearsalSaysWhyNoStrategyFits(t *testing.T) {
 	t.Parallel()
 	h := newConfiguredHarness(t, "\nscheduler.transaction_timeout = '50ms'")
-	const source = "\nUPDATE accounts a SET balance = (SELECT avg(balance + n) FROM accounts b, generate_series(1, 300000) n)"
+	const source = "\nUPDATE accounts a SET balance = (SELECT avg(balance + n * random()) FROM accounts b, generate_series(1, 300000) n)"
 	proposal, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
 	require.NoError(t, err)
 	require.Equal(t, model.ReasonUnsupported, proposal.Reason)

@@ -275,20 +275,23 @@ func (t *Transaction) getExactKey(root *catalog.Table, row model.Row) ([]string,
 	return rowlog.GetValues(row, root.Key)
 }
 
-// QueueWrittenKeys calls visit with the old and the new key of each write after
-// capture number afterNumber. A key can repeat. It is empty if the table has
-// none, or if it has no UTF-8 form.
-func (t *Transaction) QueueWrittenKeys(batch *pgx.Batch, afterNumber int64, visit func(rootOID uint32, key []string)) {
+// ParsedWrite is one insert, update or delete of a row of the leaf Table.
+type ParsedWrite struct {
+	Table  *catalog.Table
+	Before model.Row
+	After  model.Row
+	// IsEscaped is true if a value may differ from the stored one, which has no UTF-8 form.
+	IsEscaped bool
+}
+
+// QueueWrites calls visit with each write after capture number afterNumber.
+func (t *Transaction) QueueWrites(batch *pgx.Batch, afterNumber int64, visit func(ParsedWrite) error) {
 	visitWrite := func(write capturedWrite) error {
-		root := t.program.Catalog.GetTable(write.Table.RootOID)
 		before, after, err := write.parseRows()
-		for _, row := range []model.Row{before, after} {
-			if row != nil {
-				key, _ := t.getExactKey(root, row)
-				visit(root.OID, key)
-			}
+		if err != nil {
+			return err
 		}
-		return err
+		return visit(ParsedWrite{Table: write.Table, Before: before, After: after, IsEscaped: t.session.isEscaped(write.Before, write.After)})
 	}
 	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, '{}', '{}', '{}', false)`, t.Secret, afterNumber, math.MaxInt64).
 		Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, visitWrite) })

@@ -130,8 +130,8 @@ func TestRestoreForgetsThePartsAfterACheckpoint(t *testing.T) {
 	}
 	newPart := func(balance string, minID, maxID int) execution.Part {
 		return execution.Part{
-			Step: steps[0], SQL: `UPDATE accounts SET balance = ` + balance + ` WHERE id BETWEEN $1 AND $2`,
-			Arguments: []any{minID, maxID}, IsSmall: maxID-minID < 10,
+			Step: steps[0], SQL: fmt.Sprintf(`UPDATE accounts SET balance = %s WHERE id BETWEEN %d AND %d`, balance, minID, maxID),
+			IsSmall: maxID-minID < 10,
 		}
 	}
 	check := execution.Part{Step: steps[1]}
@@ -162,7 +162,10 @@ func TestRestoreForgetsThePartsAfterACheckpoint(t *testing.T) {
 	assert.Equal(t, rehearsed.Evidence.BeforeImages["public.accounts"].Rows, outcome.BeforeImages["public.accounts"].Rows)
 	keys := map[string]bool{}
 	batch := &pgx.Batch{}
-	transaction.QueueWrittenKeys(batch, captureNumber, func(_ uint32, key []string) { keys[key[0]] = true })
+	transaction.QueueWrites(batch, captureNumber, func(write execution.ParsedWrite) error {
+		keys[*write.After["id"]] = true
+		return nil
+	})
 	require.NoError(t, transaction.Send(t.Context(), batch))
 	assert.Len(t, keys, 150)
 	assert.True(t, keys["151"])

@@ -21,7 +21,10 @@ var triggerFunctions = []string{"pgland.register_write(", "pgland.report_keyless
 
 // RewriteError is an error of SQL that pgland derived from a step. Only the step as
 // written can show whether the author caused it, so it does not unwrap to its Refusal.
-type RewriteError struct{ Refusal *model.Refusal }
+type RewriteError struct {
+	Step    Step
+	Refusal *model.Refusal
+}
 
 func (e *RewriteError) Error() string { return "pgland's rewrite of " + e.Refusal.Message }
 
@@ -75,8 +78,8 @@ func translateStepError(err error, step boundStep) error {
 	if refusal.Hint == "" {
 		refusal.Hint = "Correct the SQL and submit it again."
 	}
-	if step.isRewritten && refusal.Reason == model.ReasonSQLError {
-		return &RewriteError{refusal}
+	if step.rewrittenStep != nil && refusal.Reason == model.ReasonSQLError {
+		return &RewriteError{Step: *step.rewrittenStep, Refusal: refusal}
 	}
 	return refusal
 }

@@ -20,9 +20,10 @@ func (s Step) GetOrigin() footprint.Origin {
 }
 
 // StartTrace lets analysis observe the procedural code of the steps that are queued
-// until StopRecording. See [footprint.Analysis.StartTrace].
+// while the transaction is recording. See [footprint.Analysis.StartTrace].
 func (t *Transaction) StartTrace(ctx context.Context, analysis *footprint.Analysis) (err error) {
 	t.tracer, err = analysis.StartTrace(ctx, t.session.connection, t.Secret)
+	t.startedTracer = t.tracer
 	return err
 }
 

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -18,12 +17,11 @@ import (
 type Part struct {
 	Step Step
 	// SQL is empty for the step as written. Otherwise an error in it is a [*RewriteError].
-	SQL       string
-	Arguments []any
+	SQL string
 	// IsSmall says that the part writes fewer than about 100 rows, although its statement writes more.
 	IsSmall bool
-	// QueuePrelude, if set, queues queries just before the part. They must write no row.
-	QueuePrelude func(*pgx.Batch)
+	// ReadRows, if set, receives the result of a statement.
+	ReadRows func(pgx.Rows) error
 }
 
 // QueueSteps is QueueParts for steps as written. Over all calls, each statement
@@ -89,24 +87,18 @@ func (t *Transaction) queueStatements(batch *pgx.Batch, statements []Part, isEnd
 }
 
 func (t *Transaction) queuePart(batch *pgx.Batch, part Part, readRows func(pgx.Rows) error) {
-	bound, isReplaced := t.replacements[part.Step]
-	if !isReplaced {
-		bound = t.program.steps[part.Step]
-		bound.sql = cmp.Or(part.SQL, bound.sql)
-		bound.arguments = part.Arguments
-		bound.isRewritten = part.SQL != ""
-	}
-	for _, queuePrelude := range t.preludes[part.Step] {
-		queuePrelude(batch)
-	}
-	if part.QueuePrelude != nil {
-		part.QueuePrelude(batch)
-	}
-	if !isReplaced && !bound.isRewritten {
+	bound := t.program.steps[part.Step]
+	if part.SQL == "" {
 		t.queueImageTables(batch, bound)
+	} else {
+		bound.sql = part.SQL
+		bound.rewrittenStep = &part.Step
+	}
+	if part.ReadRows != nil {
+		readRows = part.ReadRows
 	}
 	bulkTableOIDs := t.program.listBulkTables(part.Step)
-	if len(bulkTableOIDs) > 0 && !isReplaced && !part.IsSmall {
+	if len(bulkTableOIDs) > 0 && !part.IsSmall {
 		const setLevel = `SELECT pgland.set_capture_level($1, $2, $3)`
 		batch.Queue(setLevel, t.Secret, bulkTableOIDs, true)
 		defer batch.Queue(setLevel, t.Secret, bulkTableOIDs, false)

@@ -46,8 +46,8 @@ type boundStep struct {
 	line        int
 	description string
 	arguments   []any
-	// isRewritten is true if sql is not the author's.
-	isRewritten bool
+	// rewrittenStep is set if sql is not the step as written.
+	rewrittenStep *Step
 	// imageTables lists the temporary tables that sql reads.
 	imageTables []imageTable
 }
@@ -146,7 +146,12 @@ func (p *Program) formatQuery(step Step, formatImage func(table *catalog.Table, 
 	if step.Kind == StepCheck {
 		return WrapCheck(rewritten), nil
 	}
-	return fmt.Sprintf("SELECT effect.idempotency_key::pg_catalog.text, effect.payload::pg_catalog.jsonb FROM (%s\n) effect LIMIT %d", rewritten, MaxEffects+1), nil
+	return WrapEffect(rewritten), nil
+}
+
+// WrapEffect gives an effect query the columns and the limit that a Transaction expects.
+func WrapEffect(sql string) string {
+	return fmt.Sprintf("SELECT effect.idempotency_key::pg_catalog.text, effect.payload::pg_catalog.jsonb FROM (%s\n) effect LIMIT %d", sql, MaxEffects+1)
 }
 
 // ListSteps returns every step in the order of execution.

@@ -3,8 +3,6 @@ package execution
 import (
 	"fmt"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
@@ -17,15 +15,6 @@ func parseRecord(table *catalog.Table, text *string) (model.Row, error) {
 		return nil, fmt.Errorf("%w: table %s: %w", ErrSchemaChanged, table.QualifiedName, err)
 	}
 	return row, nil
-}
-
-// ParseKey parses the text form of a record that has no NULL in it.
-func ParseKey(text string) []string {
-	var key []string
-	for scanner := pgtype.NewCompositeTextScanner(nil, []byte(text)); scanner.Next(); {
-		key = append(key, string(scanner.Bytes()))
-	}
-	return key
 }
 
 func copyValue(value []byte) *string {

@@ -44,15 +44,6 @@ type UpdatedKeys struct {
 	Keys           [][]string `json:"keys"`
 }
 
-// GroupKeysByTable returns the keys of all statements, by the OID of their table.
-func GroupKeysByTable(updates []UpdatedKeys) map[uint32][][]string {
-	keys := map[uint32][][]string{}
-	for _, updated := range updates {
-		keys[updated.TableOID] = append(keys[updated.TableOID], updated.Keys...)
-	}
-	return keys
-}
-
 // addUpdatedKey adds a key of the statement that is last in updates, or of a new one.
 func addUpdatedKey(updates []UpdatedKeys, statementIndex int, tableOID uint32, key []string) []UpdatedKeys {
 	for index := len(updates) - 1; index >= 0 && updates[index].StatementIndex == statementIndex; index-- {

@@ -53,14 +53,14 @@ type Transaction struct {
 	session *Session
 	program *Program
 	options Options
-	tracer  *footprint.Tracer
+	// tracer is startedTracer while the transaction is recording.
+	tracer        *footprint.Tracer
+	startedTracer *footprint.Tracer
 
 	observations
 	// isRestored is true from Restore to the next QueueParts.
-	isRestored   bool
-	audit        audit
-	replacements map[Step]boundStep
-	preludes     map[Step][]func(*pgx.Batch)
+	isRestored bool
+	audit      audit
 	// markTime and markWriteCount are the database's clock and the number of
 	// captured writes at the most recent mark.
 	markTime       time.Time
@@ -73,7 +73,6 @@ type Transaction struct {
 func (s *Session) Begin(ctx context.Context, program *Program, options Options) (*Transaction, error) {
 	transaction := &Transaction{
 		Secret: rand.Text(), session: s, program: program, options: options, observations: newObservations(program),
-		replacements: map[Step]boundStep{}, preludes: map[Step][]func(*pgx.Batch){},
 	}
 	batch := &pgx.Batch{}
 	if s.connection.PgConn().TxStatus() == 'I' {
@@ -112,20 +111,6 @@ func (t *Transaction) QueueWarmUp(batch *pgx.Batch, tableOIDs []uint32) {
 	t.queueAudit(batch)
 }
 
-// ReplaceQuery makes later calls of QueueSteps execute sql for a check or an
-// effect query.
-func (t *Transaction) ReplaceQuery(step Step, sql string, arguments ...any) {
-	bound := t.program.steps[step]
-	bound.sql, bound.arguments = sql, arguments
-	t.replacements[step] = bound
-}
-
-// PrecedeStep makes QueueSteps call queuePrelude just before it queues a statement.
-// The queries of queuePrelude must write no row.
-func (t *Transaction) PrecedeStep(step Step, queuePrelude func(*pgx.Batch)) {
-	t.preludes[step] = append(t.preludes[step], queuePrelude)
-}
-
 // GetCaptureNumber returns the number of the last write that was sent.
 func (t *Transaction) GetCaptureNumber() int64 { return t.capture.lastNumber }
 
@@ -134,8 +119,13 @@ func (t *Transaction) Send(ctx context.Context, batch *pgx.Batch) error {
 	return translateError(t.translateEffectConflict(t.session.connection.SendBatch(ctx, batch).Close()))
 }
 
-// StopRecording turns off RecordsAccesses, RecordsRows and the trace for later steps.
-func (t *Transaction) StopRecording() {
+// SetRecording sets RecordsAccesses, RecordsRows and the trace for later steps, and turns off RecordsKeys.
+func (t *Transaction) SetRecording(isRecording bool) {
+	t.options.RecordsAccesses = isRecording
+	t.options.RecordsRows = isRecording
+	t.options.RecordsKeys = false
 	t.tracer = nil
-	t.options.RecordsAccesses, t.options.RecordsRows = false, false
+	if isRecording {
+		t.tracer = t.startedTracer
+	}
 }

@@ -3,7 +3,7 @@ package landing
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,49 +21,59 @@ type attempt struct {
 	*Landing
 	session         *guardedSession
 	startedAt       time.Time
-	plan            plan
 	unsavedAttempts []model.Attempt
 
 	transaction *execution.Transaction
 	guard       *fence.Guard
-	// early is set once the early steps have run.
-	early   *earlyExecution
-	repairs []*activeRepair
-	// statements follows plan.partitioned.
-	statements []*partitionedStatement
+	// executor is nil on shadow tables.
+	executor *executor
+	early    earlyReads
+	tryState
+	tryCount int
+	// finishFence lets the next attempt that waits for the budget start.
+	finishFence func()
+	blockerPID  int32
+	result      *model.Result
+}
+
+// tryState is the part of an attempt that a rollback to its savepoint invalidates.
+type tryState struct {
 	// The first insertedEffectCount effects are in the outbox.
 	insertedEffectCount int
 	reusedCounts        map[string]int64
-	// isUncontended means that the fence locks only rows that are rarely written.
-	isUncontended bool
-	// finishFence lets the next attempt that waits for the budget start.
-	finishFence func()
 	// isFenced is true once the fence has been entered.
-	isFenced   bool
-	blockerPID int32
-	result     *model.Result
+	isFenced bool
 }
+
+func newTryState() tryState { return tryState{reusedCounts: map[string]int64{}} }
 
 func (a *attempt) run(ctx context.Context) error {
 	a.finishFence = func() {}
 	defer func() { a.finishFence() }()
-	if err := a.bindProgram(ctx, a.session); err != nil {
-		return err
-	}
 	if a.request.Staged != nil {
 		return a.runStaged(ctx)
 	}
-	if err := a.choosePlanWithDryRuns(ctx); err != nil {
-		return err
+	if !a.IsUncontended() {
+		err := a.waitForBudget(ctx)
+		if err == nil {
+			err = a.warmUp(ctx)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if a.plan.getStrategy() == model.StrategyDirect {
-		return a.runGuarded(ctx, execution.Options{}, a.executeFence)
+	a.executor = &executor{
+		steps: a.steps, schedule: &a.plan, heat: a.heat, program: a.program, connection: a.session.GetConnection(), tracker: a.getTracker(), progress: newProgress(),
 	}
-	err := a.runGuarded(ctx, execution.Options{RecordsAccesses: true, RecordsRows: true}, a.executeOptimistically)
-	if a.early != nil && a.plan.program == a.program {
-		a.updateDurations(slices.DeleteFunc(slices.Clone(a.plan.early), func(step execution.Step) bool { return a.plan.appended[step] != nil }))
-	}
-	return err
+	hasEarlyStep := a.executor.hasStep(isEarly)
+	return a.runGuarded(ctx, execution.Options{RecordsAccesses: hasEarlyStep, RecordsRows: hasEarlyStep}, func(ctx context.Context) error {
+		a.executor.transaction = a.transaction
+		defer a.updateDurations(a.transaction)
+		if a.getStrategy() == model.StrategyDirect {
+			return a.executeFence(ctx)
+		}
+		return a.runTries(ctx)
+	})
 }
 
 // waitForBudget returns when fences are within their share. The wait is not part
@@ -79,27 +89,23 @@ func (a *attempt) waitForBudget(ctx context.Context) error {
 // runGuarded calls body inside a guarded transaction, and rolls back unless body has committed.
 func (a *attempt) runGuarded(ctx context.Context, options execution.Options, body func(context.Context) error) error {
 	options.ValidateEffect = a.lander.ValidateEffect
-	if !a.plan.isStaged && a.request.AuthorResult.HasAllRows {
+	if a.request.Staged == nil && a.request.AuthorResult.HasAllRows {
 		options.KeptWriteLimit = execution.RowLogLimit
 		options.RehearsedRows = a.request.AuthorRows
 	}
-	if a.plan.program != a.program && a.program.Dependencies != nil {
-		a.plan.program.Dependencies = new(*a.program.Dependencies)
-		a.plan.program.Dependencies.SoleWriters = nil
-	}
 	transaction := fence.Transaction{
-		Connection: a.session.GetConnection(), UpdatesRows: !a.plan.isStaged,
+		Connection: a.session.GetConnection(), UpdatesRows: a.request.Staged == nil,
 		Begin: func(ctx context.Context, watchKey int64) (err error) {
 			options.WatchKey = watchKey
 			options.Cipher, err = a.lander.Pool.GetCipher(ctx)
 			if err != nil {
 				return err
 			}
-			a.transaction, err = a.session.Begin(ctx, a.plan.program, options)
+			a.transaction, err = a.session.Begin(ctx, a.program, options)
 			return err
 		},
 	}
-	if a.plan.getStrategy() != model.StrategyDirect {
+	if a.getStrategy() != model.StrategyDirect {
 		transaction.LockWait = earlyLockWait
 	}
 	err := a.lander.Fences.Run(ctx, transaction, func(ctx context.Context, guard *fence.Guard) error {
@@ -130,7 +136,7 @@ func (a *attempt) lockCatalogs(ctx context.Context) error {
 func (a *attempt) verifyOutcome() error {
 	outcome := a.transaction.GetOutcome()
 	a.result = &outcome.Result
-	if a.plan.isStaged {
+	if a.request.Staged != nil {
 		if err := a.request.Staged.CompleteResult(a.result); err != nil {
 			return err
 		}
@@ -148,7 +154,10 @@ func (a *attempt) verifyOutcome() error {
 func (a *attempt) describe(err error) model.Attempt {
 	record := model.Attempt{
 		Stage: model.StageLanding, StartedAt: a.startedAt, DurationMilliseconds: model.ToMilliseconds(time.Since(a.startedAt)),
-		Outcome: "committed", Detail: "strategy " + string(a.plan.getStrategy()),
+		Outcome: "committed", Detail: "strategy " + string(a.getStrategy()),
+	}
+	if a.tryCount > 1 {
+		record.Detail += fmt.Sprintf(", try %d", a.tryCount)
 	}
 	if contention, ok := errors.AsType[*ContentionError](err); ok {
 		record.Outcome, record.Conflicts = string(contention.Kind), contention.Conflicts

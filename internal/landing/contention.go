@@ -38,15 +38,9 @@ type ContentionError struct {
 	Kind      ContentionKind
 	Detail    string
 	Conflicts []model.Conflict
-	// SlowStep is nil unless a step had to run before the fence.
-	SlowStep *SlowStep
-}
 
-// SlowStep is the slowest step of a proposal.
-type SlowStep struct {
-	Description string
-	Line        int
-	Duration    time.Duration
+	// stepConflicts is by the index of the step.
+	stepConflicts map[int]stepConflict
 }
 
 func (e *ContentionError) Error() string { return fmt.Sprintf("%s: %s", e.Kind, e.Detail) }

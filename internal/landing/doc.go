@@ -1,31 +1,36 @@
 // Package landing re-executes a rehearsed proposal on the primary and commits
 // it together with its effects and its verdict.
 //
-// An attempt is one transaction:
+// [Assess] runs in the rehearsal, and finds the rewrites that give the file's result.
+// [Landing.ChoosePlan] gives package plan its inputs. A landing then runs:
 //
-//	begin, arm the watchdog
-//	early steps          (strategy optimistic only)
-//	check the lease
-//	start the deadline, lock rows, close the gate       -+
-//	fenced steps                                         |
-//	validate the early steps against the change feed     | the fence
-//	overwrite rule, checks, drift limit                  |
-//	insert effects and verdict, commit asynchronously   -+
+//	scan the views, on a branch or in a short snapshot      (scan.go)
+//	keep them current in two other sessions                 (observer.go)
+//	BEGIN, and start the watchdog
+//	  parts that lock no existing row                       (executor.go)
+//	  SAVEPOINT  <---------------------------------------+  (tries.go)
+//	    cold rows, then warm rows                        |  a customer waits
+//	    catch up with the change feed  ------------------+
+//	    check the lease, lock rows, close the gate          (fence.go)
+//	    busy rows, new keys, fast steps and repaired steps
+//	    validate the early parts                            (early_reads.go, forks.go)
+//	    overwrite rule, checks, drift limit
+//	    insert effects and verdict
+//	COMMIT, asynchronously
+//
+// A direct plan has only the fence.
 //
 // Invariants:
 //
-//  1. No customer commits a change to anything that the proposal read between
-//     that read and the landing's commit. For a fenced step this holds because
-//     the gate is closed, or because the step provably reads only rows that are
-//     locked. For an early step the change feed proves it once the gate is closed.
-//     A repaired check is instead evaluated again for whatever has changed, and
-//     so is the list of partitions for which a restricted statement has rows.
-//  2. No step depends on a step that runs later but precedes it in the file.
-//  3. The watchdog is confirmed running before the first lock. It and
-//     transaction_timeout act inside the database, and both end the session, so
-//     neither a paused server nor the proposal's code can prolong a customer's wait.
-//  4. The commit does not wait for standbys. The caller proves the verdict
+//  1. Every step has the result that it would have in the file's order at the commit
+//     point. For a fenced step this holds because the gate is closed, or because the step
+//     provably reads only rows that are locked. For an early part, the change feed proves
+//     that its reads are unchanged, or its view proves that its result is.
+//  2. No part depends on a part that runs later but precedes it in the file. See steps.go.
+//  3. Rewritten SQL runs only in a form that gave the file's result in the rehearsal.
+//  4. Every lock on a customer's row is taken under a [fence.Guard].
+//  5. The commit does not wait for standbys. The caller proves the verdict
 //     durable afterwards, with no lock held.
-//  5. A refusal comes only from an execution that satisfied invariant 1 as far
-//     as it got, or from an error that the proposal's SQL raised in several attempts.
+//  6. A refusal comes only from an execution that satisfied invariant 1 as far as it got,
+//     or from an error that the file's own SQL raised after several attempts had failed.
 package landing

@@ -9,93 +9,59 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/failpoint"
-	"github.com/pgland/pgland/internal/fence"
+	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/model"
 )
-
-// couldBeDirect is true if the steps may fit in the fence on the primary.
-func (l *Landing) couldBeDirect() bool {
-	return execution.SumDurations(l.durations) <= 2*l.lander.Fences.Limits.FenceTimeout
-}
 
 // IsUncontended reports whether the next attempt will be fast, and lock only rows
 // that customers rarely write. It then needs none of the fences' budget.
 func (l *Landing) IsUncontended() bool {
-	direct := attempt{Landing: l, plan: plan{rowLocks: l.rowLocks}}
-	return l.couldBeDirect() && l.overrunCount == 0 && !isCharged(direct.planLocks())
+	return l.load.IsUncontended && l.plan.Strategy == model.StrategyDirect
 }
 
-// choosePlanWithDryRuns sets a.plan. A dry run loads the backend's caches and the
-// rows' pages, finds the rows that the steps lock now, and times the steps on
-// the primary, where they are often much faster than on a new branch.
-func (a *attempt) choosePlanWithDryRuns(ctx context.Context) error {
-	forced := failpoint.GetForcedPlan()
-	if forced != nil {
-		return a.useForcedPlan(ctx, forced)
+// warmUp loads what a fence would otherwise load while customers wait: the backend's
+// caches and, by a dry run, the rows' pages.
+func (a *attempt) warmUp(ctx context.Context) error {
+	if a.session.GetConnection().PgConn().TxStatus() != 'I' {
+		return nil // Another transaction would change now().
+	}
+	err := a.warmSession(ctx)
+	if err != nil {
+		return err
 	}
 	accessedTables := a.request.Evidence.AccessedTables
-	wholePlan := plan{program: a.program, fenced: a.program.ListSteps(), rowLocks: a.rowLocks}
-	couldBeDirect := a.couldBeDirect()
-	if a.plan = wholePlan; a.IsUncontended() {
-		a.isUncontended = true
+	hasColdPages := a.lander.cache.isCold.Load() && time.Since(a.dryRunAt) > minPageLifetime
+	needsDryRun := a.needsDryRun || hasColdPages || !a.session.isWarm(accessedTables)
+	a.session.markWarm(accessedTables)
+	a.needsDryRun = false
+	// An early statement does the same, and a dry run would have to repeat it.
+	if !needsDryRun || slices.ContainsFunc(a.plan.Steps[:len(a.program.File.Statements)], func(placement plan.Placement) bool { return placement.First != plan.PhaseFence }) {
 		return nil
 	}
-	if err := a.waitForBudget(ctx); err != nil {
-		return err
-	}
-	if err := a.warmSession(ctx); err != nil {
-		return err
-	}
-	a.needsDryRun = a.needsDryRun || (a.lander.cache.isCold.Load() && time.Since(a.dryRunAt) > minPageLifetime)
-	for {
-		isCold := !a.session.isWarm(accessedTables)
-		a.plan = a.newPlanner(nil).buildPlan()
-		needsTiming := a.plan.getStrategy() != model.StrategyDirect && couldBeDirect && !a.wasTimed &&
-			time.Duration(len(a.rowLocks))*fence.RowLockDuration <= a.lander.Fences.Limits.GetStepBudget()
-		if needsTiming {
-			a.plan = wholePlan
-		} else if a.plan.getStrategy() != model.StrategyDirect {
-			if err := a.planWithRewrites(ctx); err != nil {
-				return err
-			}
-		}
-		if (!isCold && !needsTiming && !a.needsDryRun) || a.plan.hasEarlyStatement() {
-			a.session.markWarm(accessedTables)
-			return nil
-		}
-		a.needsDryRun = false
-		if err := a.runDryRun(ctx); err != nil {
-			return err
-		}
-		a.session.markWarm(accessedTables)
+	err = a.runDryRun(ctx, a.listDryRunParts())
+	if err == nil {
 		a.dryRunAt = time.Now()
-		a.wasTimed = a.wasTimed || (needsTiming && !isCold)
 	}
+	return err
 }
 
-func (a *attempt) planWithRewrites(ctx context.Context) (err error) {
-	if a.plainAttemptCount > 0 || (a.mustKeepOrder() && !a.canPartition()) {
-		return nil
-	}
-	if a.schema, err = a.lander.getSchema(ctx, a.session.GetConnection(), a.request.Role, a.program.Catalog); err != nil {
-		return err
-	}
-	if err := a.omitInertStatements(); err != nil {
-		return err
-	}
-	a.plan = a.newPlanner(a.newRewriter()).buildPlan()
-	return nil
-}
-
-// updateDurations lowers the estimates of steps to their time in this transaction.
-func (a *attempt) updateDurations(steps []execution.Step) {
-	measured := a.transaction.GetOutcome().Durations
-	for index, step := range a.program.ListSteps() {
-		if duration, hasRun := measured[step]; hasRun && slices.Contains(steps, step) {
-			a.durations[index] = min(a.durations[index], duration)
+// listDryRunParts returns the steps that run whole in the fence. A statement with a view
+// gets the keys that it has now.
+func (a *attempt) listDryRunParts() (parts []execution.Part) {
+	views := a.getTracker()
+	views.mutex.Lock()
+	defer views.mutex.Unlock()
+	for index, current := range a.steps {
+		view := views.views[index]
+		switch {
+		case a.plan.Steps[index].First != plan.PhaseFence || current.rewrite.IsInert:
+		case !a.plan.Steps[index].UsesView:
+			parts = append(parts, execution.Part{Step: current.id})
+		case view != nil && !current.IsQuery:
+			parts = append(parts, current.listRestrictedParts(view)...)
 		}
 	}
+	return parts
 }
 
 // warmSession makes a new session compile and plan the fence's own functions.
@@ -123,32 +89,37 @@ func (a *attempt) warmSession(ctx context.Context) error {
 	})
 }
 
-// runDryRun runs the fenced steps with no fence, and rolls them back. A refusal
-// counts only inside the fence.
-func (a *attempt) runDryRun(ctx context.Context) error {
+// runDryRun runs parts with no fence, and rolls them back. It also finds the rows that
+// they lock now. An SQL error counts only inside the fence.
+func (a *attempt) runDryRun(ctx context.Context, parts []execution.Part) error {
 	if a.request.Evidence.Footprint.DefinesSettings {
 		return nil // The real execution could see that the settings exist.
 	}
 	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
 		a.guard.SetActivity("preparing a dry run")
 		batch := &pgx.Batch{}
-		if err := a.guard.BeginLocking(ctx, batch, 0); err != nil {
+		err := a.guard.BeginLocking(ctx, batch, 0)
+		if err != nil {
 			return err
 		}
 		// Waits for rows must not count as the steps' time, and the busy rows should
 		// not be held while the others are read from disk.
-		locks, _ := a.planLocks()
-		a.queueLocks(batch, locks, false)
+		if a.request.Staged == nil {
+			locks, _ := a.planLocks(a.rowLocks, true)
+			a.queueLocks(batch, locks, false)
+		}
 		a.guard.QueueActivity(batch, "executing a dry run")
-		a.transaction.QueueSteps(batch, a.plan.fenced)
-		err := a.transaction.Send(ctx, batch)
-		if err == nil && a.plan.program == a.program {
+		a.transaction.QueueParts(batch, parts, a.request.Staged == nil)
+		err = a.transaction.Send(ctx, batch)
+		if err == nil && a.request.Staged == nil {
 			a.rowLocks = a.transaction.GetOutcome().RowLocks
-			a.updateDurations(a.plan.fenced)
+			a.updateDurations(a.transaction)
 		}
 		return err
 	})
-	if _, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
+	_, isRefusal := errors.AsType[*model.Refusal](err)
+	_, isRewriteError := errors.AsType[*execution.RewriteError](err)
+	if isRefusal || isRewriteError {
 		return nil
 	}
 	return err

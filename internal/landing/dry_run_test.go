@@ -22,7 +22,6 @@ func TestDryRunWhoseLocksAreTooSlowDoesNotRepeatForever(t *testing.T) {
 		CREATE INDEX ON accounts (id) WHERE delay_locks();`)
 	f.lander.Fences.Limits = fence.Limits{FenceTimeout: generousLimits.FenceTimeout / 2, FenceShare: 1, TransactionTimeout: generousLimits.TransactionTimeout}
 	request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id < 2`)
-	request.Evidence.Durations[0] = f.lander.Fences.Limits.FenceTimeout
 	_, err := f.lander.NewLanding(request).Attempt(t.Context())
 	require.ErrorContains(t, err, "locking rows of public.accounts")
 	_, err = f.land(request)

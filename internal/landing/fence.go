@@ -2,7 +2,6 @@ package landing
 
 import (
 	"context"
-	"errors"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -11,87 +10,77 @@ import (
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/fence"
+	"github.com/pgland/pgland/model"
 )
 
-// executeFence runs the fenced steps and commits, in two round trips.
+// executeFence runs the fenced steps and commits. Without views it has two round trips.
 func (a *attempt) executeFence(ctx context.Context) error {
-	locks, closesGate := a.planLocks()
-	isExclusive := closesGate || a.plan.isStaged
+	staged := a.request.Staged
+	var locks []fence.RowLock
+	closesGate := staged != nil && (a.request.VerifyInFence != nil || staged.NeedsGate())
+	if staged == nil {
+		locks, closesGate = a.planLocks(a.listFencedLocks(), a.getStrategy() != model.StrategyDirect)
+	}
+	isExclusive := closesGate || staged != nil
 	batch := &pgx.Batch{}
-	a.queueSplitCommitDefect(batch)
+	err := a.applySplitCommitDefect(ctx)
+	if err != nil {
+		return err
+	}
 	a.queueVerdictPreparation(batch)
-	err := a.guard.StartFence(ctx, batch, fence.Fence{IsExclusive: isExclusive, IsCharged: isCharged(locks, isExclusive), IsRelaxed: a.isRelaxed()})
+	err = a.guard.StartFence(ctx, batch, fence.Fence{IsExclusive: isExclusive, IsCharged: isCharged(locks, isExclusive), IsRelaxed: a.isRelaxed()})
 	if err != nil {
 		return err
 	}
 	a.isFenced = true
 	failpoint.Inject("landing_before_fence")
 	if !failpoint.IsEnabled("defect_no_fence") {
-		// Rows come first: their holders may be about to commit, and could not
-		// once the gate is closed.
-		if a.plan.isStaged {
-			a.queueLocks(batch, locks, false)
-			a.queueTableLocks(batch)
-			locks = nil
-		}
+		a.queueTableLocks(batch)
 		a.queueLocks(batch, locks, closesGate)
 	}
 	getMarkedContext := a.queueMarker(ctx, batch)
-	if len(a.statements) > 0 || a.plan.hasSummary() {
-		// Repaired statements need the feed's last changes before they run.
-		if err := a.transaction.Send(ctx, batch); err != nil {
-			return err
-		}
-		if err := a.validateReads(getMarkedContext()); err != nil {
-			return err
-		}
-		if err := a.finishStatements(ctx); err != nil {
-			return err
-		}
-		batch = &pgx.Batch{}
-	}
 	a.guard.QueueActivity(batch, "executing inside the fence")
-	a.queueFencedSteps(batch)
-	if err := a.transaction.Send(ctx, batch); err != nil {
+	if staged != nil {
+		staged.QueueRepair(batch, func() { a.queueStagedQueries(batch) })
+		err = a.transaction.Send(ctx, batch)
+	} else {
+		err = a.executor.runFencedParts(ctx, batch, fenceHooks{
+			waitForFeed: sync.OnceValue(func() error { return a.limitFeedWait(getMarkedContext(), a.syncFeed) }),
+			getPresent:  sync.OnceValues(func() (position, error) { return a.observer.takeSnapshot(ctx) }),
+		})
+	}
+	if err != nil {
 		return err
 	}
 	failpoint.Inject("landing_inside_fence")
-
-	if err := a.verifyReaders(); err != nil {
-		return err
+	err = a.verifyReaders()
+	if err == nil {
+		err = a.limitFeedWait(getMarkedContext(), a.validateReads)
 	}
-	if err := a.validateReads(getMarkedContext()); err != nil {
-		return err
+	if err == nil {
+		err = a.verifyOutcome()
 	}
-	if err := a.finishRepairs(ctx); err != nil {
-		return err
-	}
-	if err := a.verifyOutcome(); err != nil {
+	if err != nil {
 		return err
 	}
 	return a.commit(ctx)
 }
 
-func (a *attempt) queueFencedSteps(batch *pgx.Batch) {
-	queueSteps := func() { a.transaction.QueueSteps(batch, a.plan.fenced) }
-	switch {
-	case a.plan.isStaged:
-		a.request.Staged.QueueRepair(batch, queueSteps)
-	case a.early != nil:
-		a.queueFencedStepsWithKeys(batch)
-	default:
-		queueSteps()
-	}
+// isRelaxed reports whether only a customer's wait ends the fence. The normal deadline is
+// not needed for quiet rows, a machine can be too slow for it, and it would end the
+// session of a try that has a savepoint.
+func (a *attempt) isRelaxed() bool {
+	return a.hasRelaxedLocks() || a.getStrategy() == model.StrategyOptimistic
 }
 
-// isRelaxed reports whether the fence gets a longer deadline. The normal one is not
-// needed for quiet rows, and a machine can be too slow for it.
-func (a *attempt) isRelaxed() bool { return a.isUncontended || a.overrunCount >= maxStrictOverruns }
+func (a *attempt) hasRelaxedLocks() bool {
+	return a.IsUncontended() || a.plan.FenceDuration > a.load.FenceTimeout || a.load.OverrunCount > 1
+}
 
 // queueMarker has another session write a marker for the change feed as soon as
 // the gate is closed. The function waits for the context for seals inside the fence.
 func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) func() context.Context {
-	if a.early == nil && a.request.VerifyInFence == nil {
+	if a.getStrategy() != model.StrategyOptimistic && a.request.VerifyInFence == nil {
 		return func() context.Context { return ctx }
 	}
 	key, marked := execution.NewWatchKey(), make(chan context.Context, 1)
@@ -113,17 +102,12 @@ func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) func() cont
 // closed, so the feed's present is the state at the commit.
 func (a *attempt) validateReads(ctx context.Context) error {
 	a.guard.SetActivity("waiting for the change feed")
-	ctx, cancel := context.WithTimeout(ctx, a.guard.GetFenceTimeout())
-	defer cancel()
-	var err error
-	if a.early != nil {
-		err = a.validateEarlySteps(ctx)
+	err := a.sealEarlyReads(ctx)
+	if err == nil && a.early.analysis != nil {
+		err = a.verifyEarlyQueries()
 	}
 	if err == nil && a.request.VerifyInFence != nil {
 		err = a.request.VerifyInFence(ctx)
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		return &ContentionError{Kind: ContentionLock, Detail: "the change feed did not catch up inside the fence"}
 	}
 	return err
 }
@@ -141,7 +125,7 @@ func (a *attempt) commit(ctx context.Context) error {
 	if err := a.queueVerdict(batch, a.guard.GetFenceStart()); err != nil {
 		return err
 	}
-	if a.plan.isStaged {
+	if a.request.Staged != nil {
 		a.request.Staged.QueueSwap(batch, a.transaction)
 	}
 	a.guard.QueueCommit(batch)

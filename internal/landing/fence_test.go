@@ -82,7 +82,13 @@ func TestLandingLosesADeadlock(t *testing.T) {
 	finished := f.startPausedAttempt(request, pauser)
 	_, err := pauser.Exec(t.Context(), `UPDATE accounts SET balance = 0 WHERE id = 1`)
 	require.NoError(t, err)
-	assert.Contains(t, requireContention(t, <-finished, landing.ContentionTimeout).Detail, "deadlock")
+	require.NoError(t, pauser.Close(t.Context()))
+	err = <-finished
+	if err != nil { // The transaction was too old for another try.
+		assert.Contains(t, requireContention(t, err, landing.ContentionTimeout).Detail, "deadlock")
+		f.requireLanded(request)
+	}
+	assert.Equal(t, "1", f.queryText(`SELECT balance FROM accounts WHERE id = 1`))
 }
 
 func TestOptimisticLandingDetectsAChangeOfWhatItRead(t *testing.T) {

@@ -1,38 +1,38 @@
 package landing
 
 import (
-	"context"
-
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/model"
 )
 
-// useForcedPlan sets a.plan from a test's decisions instead of measurements.
-func (a *attempt) useForcedPlan(ctx context.Context, forced *failpoint.ForcedPlan) error {
-	a.budgetLevel = initialBudgetLevel
-	clear(a.durations)
-	if model.Strategy(forced.Strategy) == model.StrategyDirect {
-		a.plan = a.newPlanner(nil).buildPlan()
-		return nil
-	}
-	for index := range a.durations {
-		if uint64(index) == forced.Seed%uint64(len(a.durations)) || forced.DrawBoolean("slow step", index) {
-			a.durations[index] = 2 * a.lander.Fences.Limits.GetStepBudget()
+// useForcedPlan sets l.plan from a test's decisions instead of measurements.
+func (l *Landing) useForcedPlan(forced *failpoint.ForcedPlan) {
+	evidence := plan.Evidence{Steps: listPlanSteps(l.steps)}
+	views := l.getTracker()
+	views.mutex.Lock()
+	l.heat = newHeatMap(l.steps, l.program.Catalog, l.updatedKeys, views.views)
+	views.mutex.Unlock()
+	l.heat.assignLevels(func(key string) plan.Level {
+		switch {
+		case forced.DrawBoolean("cold row", key):
+			return plan.LevelCold
+		case forced.DrawBoolean("busy row", key):
+			return 0
+		}
+		return 1
+	})
+	l.needsBranch = forced.DrawBoolean("scan on branch")
+	choices := make([]plan.Choice, len(l.steps))
+	for index := range choices {
+		isSlow := uint64(index) == forced.Seed%uint64(len(choices)) || forced.DrawBoolean("slow step", index)
+		if model.Strategy(forced.Strategy) != model.StrategyDirect && isSlow {
+			usesView := evidence.Steps[index].CanRepair && (forced.DrawBoolean("view", index) || forced.DrawBoolean("long search", index))
+			choices[index] = plan.Choice{UsesView: usesView, IsEarly: !usesView || forced.DrawBoolean("many rows", index)}
 		}
 	}
-	if forced.DrawBoolean("earlier conflict") {
-		a.groupRepair.isAllowed = true
-		a.partitions.lostAttemptCount = max(a.partitions.lostAttemptCount, 1)
+	l.plan = plan.Build(evidence, choices)
+	if model.Strategy(forced.Strategy) == model.StrategyShadow && l.request.Shadow != nil {
+		l.plan.Strategy = model.StrategyShadow
 	}
-	a.plan = a.newPlanner(nil).buildPlan()
-	return a.planWithRewrites(ctx)
-}
-
-// getKeyWriteRate returns the writes per second of the row whose columns have values.
-func (l *Landing) getKeyWriteRate(tableOID uint32, columns, values []string) float64 {
-	forced := failpoint.GetForcedPlan()
-	if forced != nil && forced.DrawBoolean("busy row", values) {
-		return 10 * busyRowRate
-	}
-	return l.lander.Index.GetKeyWriteRate(tableOID, columns, values)
 }

@@ -12,11 +12,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/changefeed"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/install/installtest"
-	"github.com/pgland/pgland/internal/keylog"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/primary"
@@ -43,7 +43,7 @@ const schemaSQL = `
 
 // generousLimits keeps a busy test machine from ending fences. Tests of the
 // deadline rely only on it passing at all.
-var generousLimits = fence.Limits{FenceTimeout: time.Second, FenceShare: 1, TransactionTimeout: time.Minute}
+var generousLimits = fence.Limits{FenceTimeout: time.Second, FenceShare: 1, TransactionTimeout: time.Hour}
 
 // fixture is one database with a leader's landing machinery.
 type fixture struct {
@@ -52,6 +52,8 @@ type fixture struct {
 	store    *store.Store
 	lander   *landing.Lander
 	customer *pgx.Conn
+	// rewritesSteps makes rehearsals look for rewrites.
+	rewritesSteps bool
 	// beforeFence is called before each fence.
 	beforeFence func()
 	// feedPause stops the change feed at its next transaction while it is locked.
@@ -81,8 +83,7 @@ func newFixture(t testing.TB, extraSchemaSQL string) *fixture {
 	pool, err := primary.Connect(t.Context(), database.ServiceURL, logger)
 	require.NoError(t, err)
 	index := seal.NewIndex(seal.Options{})
-	keys := keylog.NewRecorder(index)
-	consumer := &pausableConsumer{Consumer: keys}
+	consumer := &pausableConsumer{Consumer: index}
 	feed := changefeed.New(pool, consumer, changefeed.Config{}, logger, nil)
 	index.SetFeed(feed)
 	var feedTask sync.WaitGroup
@@ -97,7 +98,12 @@ func newFixture(t testing.TB, extraSchemaSQL string) *fixture {
 			return func() {}
 		},
 	})
-	f.lander = landing.NewLander(landing.Options{Fences: fences, Pool: pool, Index: index, Keys: keys, ValidateEffect: acceptEffect})
+	f.lander = landing.NewLander(landing.Options{Fences: fences, Pool: pool, Index: index, Clock: &landing.TransactionClock{}, ValidateEffect: acceptEffect})
+	feedTask.Go(func() {
+		for f.lander.Clock.Observe(t.Context(), pool) == nil {
+			time.Sleep(landing.ClockSampleInterval / 10)
+		}
+	})
 	t.Cleanup(func() {
 		feedTask.Wait()
 		f.lander.Close()
@@ -117,19 +123,33 @@ func (f *fixture) rehearse(source string) (*rehearsal.Rehearsal, error) {
 	session, err := execution.Connect(f.t.Context(), config, installtest.AppRole, "test")
 	require.NoError(f.t, err)
 	defer session.Close()
-	return rehearsal.Run(f.t.Context(), session, file, acceptEffect)
+	tables, err := catalog.Load(f.t.Context(), session.GetConnection())
+	require.NoError(f.t, err)
+	// With no time for a fence, every proposal is slow enough to be rewritten.
+	assess := func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
+		if !f.rewritesSteps {
+			return nil
+		}
+		return landing.Assess(f.t.Context(), rehearsed, replay, fence.Limits{})
+	}
+	return rehearsal.RunWithCatalog(f.t.Context(), session, tables, file, rehearsal.Hooks{ValidateEffect: acceptEffect, Replay: assess})
 }
 
 // prepare submits, rehearses and claims source. The steps at slowIndexes are
-// made to look too slow for the fence, and all others fast.
+// made to look too slow for the fence, and all others fast. A statement among them
+// stays slow when it is restricted to its keys, and a query does not.
 func (f *fixture) prepare(source string, slowIndexes ...int) landing.Request {
 	f.t.Helper()
 	ctx := f.t.Context()
+	f.rewritesSteps = len(slowIndexes) > 0
 	rehearsed, err := f.rehearse(source)
 	require.NoError(f.t, err)
 	clear(rehearsed.Evidence.Durations)
 	for _, index := range slowIndexes {
 		rehearsed.Evidence.Durations[index] = 10 * generousLimits.FenceTimeout
+		if index < min(len(rehearsed.Program.File.Statements), len(rehearsed.Evidence.Rewrites)) {
+			rehearsed.Evidence.Rewrites[index].KeyedDuration = rehearsed.Evidence.Durations[index]
+		}
 	}
 	_, err = f.store.Submit(ctx, store.Submission{Submitter: "test", Role: installtest.AppRole, IdempotencyKey: pgtest.NewName("key"), Source: source})
 	require.NoError(f.t, err)

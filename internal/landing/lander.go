@@ -4,13 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/fence"
-	"github.com/pgland/pgland/internal/keylog"
 	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/seal"
 	"github.com/pgland/pgland/model"
 )
@@ -20,7 +17,7 @@ type Options struct {
 	Fences         *fence.Runner
 	Pool           *primary.Pool
 	Index          *seal.Index
-	Keys           *keylog.Recorder
+	Clock          *TransactionClock
 	ValidateEffect func(model.Effect) error
 }
 
@@ -28,52 +25,49 @@ type Options struct {
 // concurrent use.
 type Lander struct {
 	Options
-	sessions sessionPool
-	cache    cacheMonitor
+	sessions  sessionPool
+	cache     cacheMonitor
+	observers sync.WaitGroup
 
 	catalogMutex sync.Mutex
-	// catalogs and schemas are by role, because the search path is.
+	// catalogs is by role, because the search path is.
 	catalogs map[string]*catalog.Catalog
-	schemas  map[string]*decompose.Schema
 }
 
 // NewLander returns a Lander for the current primary.
 func NewLander(options Options) *Lander {
 	return &Lander{
 		Options: options, sessions: sessionPool{primary: options.Pool},
-		catalogs: map[string]*catalog.Catalog{}, schemas: map[string]*decompose.Schema{},
+		catalogs: map[string]*catalog.Catalog{},
 	}
 }
 
-// Close closes the Lander's sessions. No attempt may be running.
-func (l *Lander) Close() { l.sessions.close() }
+// Close closes the Lander's sessions. The context of every landing must have ended.
+func (l *Lander) Close() {
+	l.observers.Wait()
+	l.sessions.close()
+}
 
 // getCatalog returns the cached catalog of role, unless that is outdated or
-// older than minVersion.
-func (l *Lander) getCatalog(ctx context.Context, connection *pgx.Conn, role string, outdated *catalog.Catalog, minVersion int64) (*catalog.Catalog, error) {
+// older than evidence.
+func (l *Lander) getCatalog(ctx context.Context, role string, outdated *catalog.Catalog, evidence *rehearsal.Evidence) (*catalog.Catalog, error) {
 	l.catalogMutex.Lock()
 	defer l.catalogMutex.Unlock()
-	if cached := l.catalogs[role]; cached != nil && cached != outdated && cached.SchemaVersion >= minVersion {
+	if cached := l.catalogs[role]; cached != nil && cached != outdated && cached.SchemaVersion >= evidence.SchemaVersion {
 		return cached, nil
 	}
-	loaded, err := catalog.Load(ctx, connection)
+	session, err := l.sessions.acquire(ctx, role)
+	if err != nil {
+		return nil, err
+	}
+	defer l.sessions.release(session)
+	_, err = session.Matches(ctx, evidence.Dependencies) // The pool keeps only a session that made this call.
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := catalog.Load(ctx, session.GetConnection())
 	if err == nil {
 		l.catalogs[role] = loaded
-	}
-	return loaded, err
-}
-
-// getSchema returns the routines and triggers that belong to tables. If the
-// schema has changed since, the transaction that uses them detects it.
-func (l *Lander) getSchema(ctx context.Context, connection *pgx.Conn, role string, tables *catalog.Catalog) (*decompose.Schema, error) {
-	l.catalogMutex.Lock()
-	defer l.catalogMutex.Unlock()
-	if cached := l.schemas[role]; cached != nil && cached.Catalog == tables {
-		return cached, nil
-	}
-	loaded, err := decompose.LoadSchema(ctx, connection, tables)
-	if err == nil {
-		l.schemas[role] = loaded
 	}
 	return loaded, err
 }

@@ -3,14 +3,13 @@ package landing
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/decompose"
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/fence"
+	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/rowlog"
@@ -30,6 +29,10 @@ type Request struct {
 	AuthorRows rowlog.Dictionary
 	// Evidence is from the newest rehearsal.
 	Evidence *rehearsal.Evidence
+	// Shadow is nil unless shadow tables fit the proposal.
+	Shadow *plan.Shadow
+	// OpenBranch returns a current branch for a slow scan. If it is nil, all scans run on the primary.
+	OpenBranch func(context.Context) (*ScanBranch, error)
 	// VerifyInFence, if set, is called while the gate is closed. An error ends
 	// the attempt.
 	VerifyInFence func(context.Context) error
@@ -37,80 +40,223 @@ type Request struct {
 	Staged Staged
 }
 
-// Landing makes the attempts for one proposal, and adapts each to what the
-// earlier ones met. It is not safe for concurrent use.
+// Workspace is where a proposal's attempts write: in place, or on shadow tables.
+type Workspace interface {
+	// Prepare does the work that precedes an attempt and delays no other proposal. The
+	// result, which may be nil, belongs to a refusal.
+	Prepare(ctx context.Context) (*model.Result, error)
+	// Attempt is like [Landing.Attempt].
+	Attempt(ctx context.Context, unsavedAttempts ...model.Attempt) (Outcome, error)
+	// Close discards what Prepare has built.
+	Close(ctx context.Context)
+}
+
+// Landing plans one proposal, and is its Workspace in place. It is not safe for concurrent use.
 type Landing struct {
 	lander  *Lander
 	request Request
 
 	program *execution.Program
-	schema  *decompose.Schema
 	// outdatedCatalog is a catalog that an attempt found to be outdated.
 	outdatedCatalog *catalog.Catalog
-	// durations has the least time that each step was seen to take.
-	durations   []time.Duration
+	steps           []*step
+	// keepsOrder is true if the rehearsal's analysis does not hold on the primary.
+	keepsOrder  bool
 	rowLocks    []execution.RowLock
 	updatedKeys []execution.UpdatedKeys
 
-	needsGate, needsDryRun, wasTimed bool
-	groupRepair                      groupRepairPolicy
-	partitions                       partitionHistory
+	plan plan.Plan
+	// forcedPlan is nil except in tests.
+	forcedPlan *failpoint.ForcedPlan
+	// isPrepared is true from Prepare to the next attempt.
+	isPrepared bool
+	// preparationError is a failure of Prepare, which that attempt reports.
+	preparationError error
+	// observer is nil unless the plan uses views.
+	observer *observer
+	// begunSession, if set, has begun the next attempt's transaction to fix its now().
+	begunSession *guardedSession
+
+	load            plan.Load
+	heat            *heatMap
+	loadExpiresAt   time.Time
+	conflictTallies map[conflictSource]conflictTally
+	shadowObstacle  *model.Refusal
+	needsGate       bool
+	needsBranch     bool
+	needsTrace      bool
+	needsDryRun     bool
 	// dryRunAt is the end of the last complete dry run.
 	dryRunAt time.Time
-	// budgetLevel indexes budgetFactors.
-	budgetLevel int
-	// overrunCount counts the fences that their deadline or the watchdog ended.
-	overrunCount int
-	// plainAttemptCount is the number of coming attempts that rewrite no step.
-	plainAttemptCount int
-	// unprovenRefusal is an error of a rewritten step. It stands if the plain
-	// attempts after it all fail.
-	unprovenRefusal error
 	// unfencedErrorCount counts the SQL errors of attempts with early steps.
 	unfencedErrorCount int
 }
-
-// budgetFactors scale the time for fenced steps. A fence that runs out of time
-// moves the next attempt down, and a failure before the fence moves it up.
-var budgetFactors = []float64{0.125, 0.25, 0.5, 0.75, 1, 1.5, 2, 3}
-
-const (
-	initialBudgetLevel = 4
-	maxPlainAttempts   = 3
-	maxUnfencedErrors  = 3
-	// After maxStrictOverruns, a fence may last relaxedFenceFactor times as long.
-	maxStrictOverruns  = 2
-	relaxedFenceFactor = 20
-)
 
 // NewLanding prepares the landing of request.
 func (l *Lander) NewLanding(request Request) *Landing {
 	evidence := request.Evidence
 	return &Landing{
-		lander: l, request: request, durations: slices.Clone(evidence.Durations), rowLocks: evidence.RowLocks, updatedKeys: evidence.UpdatedKeys,
-		needsGate: request.VerifyInFence != nil, budgetLevel: initialBudgetLevel,
+		lander: l, request: request, rowLocks: evidence.RowLocks, updatedKeys: evidence.UpdatedKeys, needsGate: request.VerifyInFence != nil,
+		load: newLoad(l.Fences.Limits, len(evidence.Durations)), heat: &heatMap{}, conflictTallies: map[conflictSource]conflictTally{},
+		shadowObstacle: getShadowObstacle(evidence), forcedPlan: failpoint.GetForcedPlan(),
 	}
 }
 
-// PredictStrategy returns the strategy of a rehearsed proposal's first attempt,
-// or the refusal if no strategy fits.
-func PredictStrategy(program *execution.Program, evidence *rehearsal.Evidence, limits fence.Limits) (model.Strategy, *model.Refusal) {
-	if total := execution.SumDurations(evidence.Durations); total > limits.TransactionTimeout {
-		slowest := findSlowestStep(program, evidence.Durations)
-		return "", &model.Refusal{
-			Reason: model.ReasonUnsupported, Line: slowest.Line,
-			Message: fmt.Sprintf("the proposal ran for %s, and a landing's transaction is limited to %s; its slowest part is in %s",
-				total.Round(time.Second), limits.TransactionTimeout, slowest.Description),
-			Hint: "Add an index for that statement, or split the change into several proposals.",
+// bindProgram makes l.program and l.steps match the primary's schema.
+func (l *Landing) bindProgram(ctx context.Context) error {
+	if l.program != nil {
+		return nil
+	}
+	evidence := l.request.Evidence
+	tables, err := l.lander.getCatalog(ctx, l.request.Role, l.outdatedCatalog, evidence)
+	if err != nil {
+		return err
+	}
+	program, err := execution.NewProgram(l.request.File, tables, l.request.AuthorEvidence.BlindWrites)
+	if err != nil {
+		return err
+	}
+	l.program = program
+	l.heat = &heatMap{}
+	l.loadExpiresAt = time.Time{}
+	if l.keepsOrder {
+		l.rowLocks = nil
+		l.updatedKeys = nil
+		l.needsGate = true
+		l.needsDryRun = true
+		l.steps = listPlainSteps(program, evidence)
+	} else {
+		program.Dependencies = evidence.Dependencies
+		l.steps = listSteps(program, evidence)
+	}
+	return program.UseSmallImages(evidence.ReadableTables, l.request.AuthorResult)
+}
+
+// ChoosePlan returns the best plan for what is known now.
+func (l *Landing) ChoosePlan(ctx context.Context) (plan.Plan, error) {
+	err := l.bindProgram(ctx)
+	if err != nil {
+		return plan.Plan{}, err
+	}
+	l.load.IsUncontended = l.load.OverrunCount == 0 && l.request.Evidence.Footprint.IsKeyed && !isCharged(l.planLocks(l.rowLocks, false))
+	if l.forcedPlan != nil {
+		l.useForcedPlan(l.forcedPlan)
+		return l.plan, nil
+	}
+	evidence := plan.Evidence{Steps: listPlanSteps(l.steps), Shadow: l.request.Shadow}
+	if plan.NeedsHeat(evidence, l.load) && time.Now().After(l.loadExpiresAt) {
+		err = l.measureLoad(ctx)
+		l.heat.fillLoads(l.steps, l.load.Steps)
+	}
+	l.plan = plan.Choose(evidence, l.load)
+	return l.plan, err
+}
+
+// SetStaged tells the planner whether shadow tables exist.
+func (l *Landing) SetStaged(isStaged bool) { l.load.IsStaged = isStaged }
+
+// Prepare implements Workspace. It scans the views that the plan needs.
+func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
+	_, err := l.ChoosePlan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l.isPrepared = true
+	// The views' keys can change the plan, and so the views that it needs.
+	for l.preparationError = nil; l.preparationError == nil && !l.keepPlannedViews(); {
+		l.preparationError = l.openViews(ctx)
+	}
+	return nil, nil // An attempt in place refuses only inside its transaction.
+}
+
+func (l *Landing) listViewIndexes() []int {
+	return slices.DeleteFunc(listIndexes(len(l.steps)), func(index int) bool { return !l.plan.Steps[index].UsesView })
+}
+
+// getTracker returns an empty tracker if the plan uses no view.
+func (l *Landing) getTracker() *tracker {
+	if l.observer == nil {
+		return newTracker()
+	}
+	return l.observer.tracker
+}
+
+// keepPlannedViews drops the views that the plan does not use, and reports whether it has all others.
+func (l *Landing) keepPlannedViews() bool {
+	indexes := l.listViewIndexes()
+	if len(indexes) == 0 {
+		l.closeViews()
+		return true
+	}
+	views := l.getTracker()
+	views.mutex.Lock()
+	defer views.mutex.Unlock()
+	for index := range views.views {
+		if !slices.Contains(indexes, index) {
+			views.removeView(index)
 		}
 	}
-	return planner{program: program, durations: evidence.Durations, footprint: evidence.Footprint, budget: limits.GetStepBudget()}.buildPlan().getStrategy(), nil
+	// The next attempt reports an error of the tracker.
+	return views.err != nil || len(views.views) == len(indexes)
 }
 
-func findSlowestStep(program *execution.Program, durations []time.Duration) *SlowStep {
-	duration := slices.Max(durations)
-	description, line := program.Describe(program.ListSteps()[slices.Index(durations, duration)])
-	return &SlowStep{Description: description, Line: line, Duration: duration}
+func (l *Landing) openViews(ctx context.Context) (err error) {
+	l.Close(ctx)
+	scan := scanRequest{stepIndexes: l.listViewIndexes(), now: time.Now()}
+	var scanDuration time.Duration
+	dependsOnClock := false
+	for _, index := range scan.stepIndexes {
+		scanDuration += l.steps[index].Duration - l.steps[index].KeyedDuration
+		dependsOnClock = dependsOnClock || l.steps[index].tree.DependsOnClock()
+	}
+	scan.usesBranch = l.request.OpenBranch != nil && (l.needsBranch || scanDuration > maxPrimaryScanDuration)
+	if scan.usesBranch && dependsOnClock {
+		scan.now, err = l.beginEarly(ctx)
+	}
+	if err == nil {
+		l.observer, err = l.startObserver(ctx, scan)
+	}
+	if err == nil {
+		l.loadExpiresAt = time.Time{}
+		_, err = l.ChoosePlan(ctx)
+	}
+	return err
+}
+
+// beginEarly starts the next attempt's transaction and returns its now(), so that a scan
+// need not be repeated for a later time. Until the attempt, the transaction has neither
+// an ID, a snapshot nor a lock.
+func (l *Landing) beginEarly(ctx context.Context) (now time.Time, err error) {
+	l.begunSession, err = l.lander.sessions.acquire(ctx, l.request.Role)
+	if err != nil {
+		return now, err
+	}
+	connection := l.begunSession.GetConnection()
+	_, err = connection.Exec(ctx, `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = 0`)
+	if err == nil {
+		err = connection.QueryRow(ctx, `SELECT pg_catalog.to_json(pg_catalog.now())`).Scan(&now)
+	}
+	if err == nil {
+		// A simple query drops the unnamed portal, which still holds a snapshot.
+		_, err = connection.Exec(ctx, `SELECT`)
+	}
+	return now, err
+}
+
+func (l *Landing) closeViews() {
+	if l.observer != nil {
+		l.observer.stop()
+		l.observer = nil
+	}
+}
+
+// Close implements Workspace. A later Prepare starts again.
+func (l *Landing) Close(context.Context) {
+	l.closeViews()
+	if l.begunSession != nil {
+		l.lander.sessions.release(l.begunSession)
+		l.begunSession = nil
+	}
 }
 
 // Outcome is the record of one attempt.
@@ -119,135 +265,80 @@ type Outcome struct {
 	Strategy model.Strategy
 	// Result is set if every step ran.
 	Result *model.Result
-	// HasLostEarlySteps means that customers' writes undid work before the fence.
-	HasLostEarlySteps bool
 	// Blocker is the transaction for which a failed attempt waited, if it is known.
 	Blocker *Blocker
 }
 
-// Attempt tries once to land the proposal, and to store unsavedAttempts with its
-// verdict. The error is nil if the transaction
+// Attempt runs one transaction that tries to land the proposal, and to store
+// unsavedAttempts with its verdict. The error is nil if the transaction
 // committed, a *model.Refusal if the proposal must be refused, a *ContentionError
 // if other sessions got in the way, or store.ErrLeaseLost. After any other error
 // the transaction may have committed. Another attempt is always safe, because
 // only one can pass the lease check.
-func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt) (Outcome, error) {
-	session, err := l.lander.sessions.acquire(ctx, l.request.Role)
+func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt) (outcome Outcome, err error) {
+	if l.request.Staged != nil {
+		err = l.bindProgram(ctx)
+	} else if !l.isPrepared {
+		_, err = l.Prepare(ctx)
+	}
+	if err == nil && l.begunSession == nil {
+		l.begunSession, err = l.lander.sessions.acquire(ctx, l.request.Role)
+	}
 	if err != nil {
 		return Outcome{}, err
 	}
-	defer l.lander.sessions.release(session)
-
-	current := &attempt{Landing: l, session: session, startedAt: time.Now(), unsavedAttempts: unsavedAttempts, reusedCounts: map[string]int64{}}
-	err = l.reviewError(current.run(ctx), current.plan)
-	if errors.Is(err, execution.ErrSchemaChanged) {
-		l.outdatedCatalog, l.program = l.program.Catalog, nil
+	current := &attempt{Landing: l, session: l.begunSession, startedAt: time.Now(), unsavedAttempts: unsavedAttempts, tryState: newTryState()}
+	l.begunSession = nil
+	l.isPrepared = false
+	defer l.lander.sessions.release(current.session)
+	err = l.verifyEvidence(ctx, current.session)
+	if err == nil {
+		err = l.preparationError
 	}
-	outcome := Outcome{Strategy: current.plan.getStrategy(), Result: current.result}
-	if contention, ok := errors.AsType[*ContentionError](err); ok {
+	if err == nil {
+		err = current.run(ctx)
+	}
+	err = l.reviewError(err)
+	outcome = Outcome{Strategy: l.getStrategy(), Result: current.result}
+	contention, isContention := errors.AsType[*ContentionError](err)
+	if isContention {
 		outcome.Blocker = l.lander.findBlocker(ctx, current.blockerPID)
 		contention.addBlocker(outcome.Blocker)
-		l.adaptToContention(contention, current)
-		if outcome.Strategy == model.StrategyOptimistic {
-			outcome.HasLostEarlySteps = !current.isFenced || contention.Kind == ContentionConflict
-			l.partitions.recordFailure(contention, current)
-			contention.SlowStep = findSlowestStep(l.program, l.durations)
-		}
+	}
+	// A long transaction in the way says nothing about the plan.
+	if isContention && outcome.Blocker == nil {
+		l.recordFailedTry(contention, current)
+	}
+	if !isContention || l.getTracker().hasFailed() {
+		l.closeViews()
+	}
+	if errors.Is(err, execution.ErrSchemaChanged) && l.program != nil {
+		l.outdatedCatalog = l.program.Catalog
+		l.program = nil
 	}
 	outcome.Attempt = current.describe(err)
 	return outcome, err
 }
 
-// reviewError keeps an error from refusing the proposal while its cause may be a
-// rewritten step, or a commit during the early steps.
-func (l *Landing) reviewError(err error, used plan) error {
-	refusal, _ := errors.AsType[*model.Refusal](err)
-	_, isContention := errors.AsType[*ContentionError](err)
-	switch {
-	case refusal != nil && refusal.Reason == model.ReasonSQLError && l.partitions.rejectRewrites(used):
-		return &ContentionError{Kind: ContentionPlan, Detail: refusal.Message + ", perhaps because it was rewritten"}
-	case used.isRewritten && refusal != nil && refusal.Reason == model.ReasonSQLError:
-		l.plainAttemptCount, l.unprovenRefusal = maxPlainAttempts, err
-		return &ContentionError{Kind: ContentionPlan, Detail: refusal.Message}
-	case used.getStrategy() == model.StrategyOptimistic && refusal != nil && refusal.Reason == model.ReasonSQLError && l.unfencedErrorCount < maxUnfencedErrors:
-		l.unfencedErrorCount++
-		return &ContentionError{Kind: ContentionConflict, Detail: refusal.Message + ", perhaps because of a concurrent commit"}
-	case errors.Is(err, errRewriteFailed) && used.isRewritten:
-		l.plainAttemptCount, l.groupRepair = maxPlainAttempts, groupRepairPolicy{isAllowed: true, isPreferred: !l.groupRepair.isPreferred}
-		return &ContentionError{Kind: ContentionPlan, Detail: err.Error()}
-	case errors.Is(err, errRewriteFailed):
-		l.budgetLevel = max(l.budgetLevel-1, 0)
-		return &ContentionError{Kind: ContentionPlan, Detail: "a statement inside the fence wrote what a slow query had read"}
-	case isContention && l.plainAttemptCount > 0:
-		if l.plainAttemptCount--; l.plainAttemptCount == 0 && l.unprovenRefusal != nil {
-			return l.unprovenRefusal
-		}
+// verifyEvidence plans again, without any rewrite, if the proposal's SQL no longer means
+// in session what it meant in the rehearsal.
+func (l *Landing) verifyEvidence(ctx context.Context, session *guardedSession) error {
+	isCurrent, err := session.Matches(ctx, l.request.Evidence.Dependencies)
+	if err != nil || isCurrent || l.keepsOrder {
+		return err
 	}
+	l.keepsOrder = true
+	l.program = nil
+	if l.request.Staged != nil {
+		return l.bindProgram(ctx)
+	}
+	_, err = l.Prepare(ctx)
 	return err
 }
 
-func (l *Landing) adaptToContention(contention *ContentionError, failed *attempt) {
-	isLongBlocked := failed.blockerPID != 0 && contention.Kind == ContentionTimeout
-	l.groupRepair.isAllowed = l.groupRepair.isAllowed || contention.Kind == ContentionConflict
-	// Steps that keep a customer waiting for too long are too slow for any fence.
-	l.wasTimed = l.wasTimed || (contention.Kind == ContentionTimeout && !failed.isFenced && !isLongBlocked)
-	switch {
-	case contention.Kind == ContentionMissingRows:
-		l.needsGate = true
-	case contention.Kind == ContentionLock && failed.blockerPID == 0 && (failed.isFenced || failed.early == nil):
-		l.overrunCount++ // A fence or a dry run ran out of time although nobody was in the way.
-	case contention.Kind == ContentionConflict, contention.Kind == ContentionTimeout && !failed.isFenced && !isLongBlocked:
-		// Only the fence protects a step from rows that keep changing.
-		l.budgetLevel = min(l.budgetLevel+1, len(budgetFactors)-1)
-	case contention.Kind == ContentionTimeout && failed.isFenced:
-		// The steps met rows that were not locked in advance, or were slower than measured.
-		l.needsDryRun = true
-		l.overrunCount++
-		if !isLongBlocked {
-			l.budgetLevel = max(l.budgetLevel-1, 0)
-		}
+func (l *Landing) getStrategy() model.Strategy {
+	if l.request.Staged != nil {
+		return model.StrategyShadow
 	}
-}
-
-// bindProgram makes l.program match the primary's schema.
-func (l *Landing) bindProgram(ctx context.Context, session *guardedSession) error {
-	if l.program != nil {
-		return nil
-	}
-	evidence := l.request.Evidence
-	tables, err := l.lander.getCatalog(ctx, session.GetConnection(), l.request.Role, l.outdatedCatalog, evidence.SchemaVersion)
-	if err != nil {
-		return err
-	}
-	isEvidenceCurrent, err := session.Matches(ctx, evidence.Dependencies)
-	if err != nil {
-		return err
-	}
-	if !isEvidenceCurrent {
-		l.rowLocks, l.updatedKeys, l.needsGate, l.needsDryRun = nil, nil, true, true
-	}
-	program, err := execution.NewProgram(l.request.File, tables, l.request.AuthorEvidence.BlindWrites)
-	if err != nil {
-		return err
-	}
-	if isEvidenceCurrent {
-		program.Dependencies = evidence.Dependencies
-	}
-	// An estimate for another program can be that of an omitted statement.
-	l.program, l.durations = program, slices.Clone(evidence.Durations)
-	return program.UseSmallImages(evidence.ReadableTables, l.request.AuthorResult)
-}
-
-// mustKeepOrder is true if steps may depend on each other in ways that no
-// footprint shows, or if the footprint is of another schema.
-func (l *Landing) mustKeepOrder() bool {
-	return l.request.Evidence.Footprint.UsesSessionState || l.program.Dependencies == nil
-}
-
-func (l *Landing) newPlanner(rewrites *rewriter) planner {
-	return planner{
-		program: l.program, durations: l.durations, footprint: l.request.Evidence.Footprint, rowLocks: l.rowLocks, rewriter: rewrites,
-		keepsOrder: l.mustKeepOrder(),
-		budget:     time.Duration(float64(l.lander.Fences.Limits.GetStepBudget()) * budgetFactors[l.budgetLevel]),
-	}
+	return l.plan.GetStrategyInPlace()
 }

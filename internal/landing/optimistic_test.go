@@ -3,6 +3,8 @@ package landing_test
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/model"
 )
 
@@ -47,8 +50,12 @@ func (f *fixture) startTraffic(sql string) (stop func()) {
 func (f *fixture) attemptOnce(request landing.Request) error {
 	f.t.Helper()
 	for {
-		outcome, err := f.lander.NewLanding(request).Attempt(f.t.Context())
+		current := f.lander.NewLanding(request)
+		outcome, err := current.Attempt(f.t.Context())
+		current.Close(f.t.Context())
+
 		if outcome.Attempt.Outcome != string(landing.ContentionLock) {
+			f.t.Logf("plan %+v, conflicts %v", current.GetPlan(), outcome.Attempt.Conflicts)
 			require.Equal(f.t, model.StrategyOptimistic, outcome.Strategy)
 			return err
 		}
@@ -133,6 +140,9 @@ func TestBusyRowsAreDeferredIntoTheFence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
 			request := f.prepare(test.change+queries, test.slowIndexes...)
+			for _, updated := range request.Evidence.UpdatedKeys {
+				request.Evidence.Rewrites[updated.StatementIndex].KeyedDuration = time.Duration(len(updated.Keys)) * generousLimits.FenceTimeout / 10
+			}
 			stop := f.startTraffic(`UPDATE accounts SET balance = balance + 1 WHERE id = 1; INSERT INTO notes VALUES (0)`)
 			// This write would wait for a landing that had already updated the busy row.
 			f.beforeFence = func() {
@@ -147,16 +157,21 @@ func TestBusyRowsAreDeferredIntoTheFence(t *testing.T) {
 	}
 }
 
-func TestOnlyStatementsOnABusyRowContinueInTheFence(t *testing.T) {
+func TestOnlyStatementsOnABusyRowRunInTheFence(t *testing.T) {
 	f := newFixture(t, "")
-	var source string
-	var slowIndexes []int
+	var source strings.Builder
 	for index := range 100 {
-		source, slowIndexes = source+fmt.Sprintf("UPDATE accounts SET balance = balance + 1 WHERE id = %d;\n", 1+index%50), append(slowIndexes, index)
+		fmt.Fprintf(&source, "UPDATE accounts SET balance = balance + 1 WHERE id = %d;\n", 1+index%50)
 	}
-	count, err := f.lander.NewLanding(f.prepare(source, slowIndexes...)).CountFencedStatements(t.Context(), "7")
+	request := f.prepare(source.String())
+	request.Evidence.Rewrites = nil
+	request.Evidence.Durations = slices.Repeat([]time.Duration{generousLimits.GetStepBudget() / 3}, 100)
+	f.startTraffic(`UPDATE accounts SET balance = balance + 1 WHERE id = 7`)
+	chosen, err := f.lander.NewLanding(request).ChoosePlan(t.Context())
 	require.NoError(t, err)
-	assert.Equal(t, 2, count)
+	for index, placement := range chosen.Steps {
+		assert.Equal(t, index%50 == 6, placement.First == plan.PhaseFence, index)
+	}
 }
 
 func TestRowWrittenBeforeAndInsideTheFenceIsOneRowToAQuery(t *testing.T) {

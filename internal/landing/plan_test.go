@@ -2,11 +2,9 @@ package landing_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/pgland/pgland/internal/landing"
+	"github.com/stretchr/testify/require"
 )
 
 func TestSlowAttemptReservesOnlyRowsThatItIsKnownToLock(t *testing.T) {
@@ -18,6 +16,9 @@ func TestSlowAttemptReservesOnlyRowsThatItIsKnownToLock(t *testing.T) {
 		`UPDATE accounts SET balance = balance + 1 WHERE abs(id) = 7`:          false,
 		`INSERT INTO notes SELECT 1, sum(balance) FROM accounts`:               false,
 	} {
-		assert.Equal(t, expected, landing.SelectLongLocks(f.prepare(source, 0).Evidence, 1, time.Second).Overlaps(fast), source)
+		current := f.lander.NewLanding(f.prepare(source, 0))
+		_, err := current.ChoosePlan(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, expected, current.SelectLongLocks().Overlaps(fast), source)
 	}
 }

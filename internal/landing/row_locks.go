@@ -2,11 +2,14 @@ package landing
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/fence"
+	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/plan"
 )
 
 // rowLock is a lock that the fence takes before it runs its steps.
@@ -14,11 +17,34 @@ type rowLock struct {
 	execution.RowLock
 	// isRequired means that the lock replaces the gate, so the row must exist.
 	isRequired bool
-	writeRate  float64
 }
 
-// planLocks returns the fence's row locks, and whether the fence must also close the gate.
-func (a *attempt) planLocks() (locks []fence.RowLock, closesGate bool) {
+// listFencedLocks returns the locks that the parts in the fence are expected to take.
+func (a *attempt) listFencedLocks() []execution.RowLock {
+	statementCount := len(a.program.File.Statements)
+	locks := slices.DeleteFunc(slices.Clone(a.rowLocks), func(lock execution.RowLock) bool {
+		// Deferred triggers have the index after the last statement's.
+		return lock.StatementIndex < 0 || a.plan.Steps[min(lock.StatementIndex, statementCount-1)].First != plan.PhaseFence
+	})
+	for _, index := range a.executor.listStepIndexes(isFencedStatement) {
+		current := a.steps[index]
+		if !current.LocksAnchor {
+			continue
+		}
+		mode := execution.LockNoKeyUpdate
+		if current.hasUse(current.anchor, footprint.UseDelete) {
+			mode = execution.LockUpdate
+		}
+		for _, key := range a.executor.listFencedKeys(index) {
+			locks = append(locks, execution.RowLock{TableOID: current.anchor.OID, Columns: current.anchor.Key, Values: listKeyValues(key), Mode: mode})
+		}
+	}
+	return locks
+}
+
+// planLocks returns the row locks of a fence whose steps take expected, and whether the
+// fence must also close the gate.
+func (l *Landing) planLocks(expected []execution.RowLock, needsGate bool) (locks []fence.RowLock, closesGate bool) {
 	byRow := map[string]rowLock{}
 	add := func(lock execution.RowLock, isRequired bool) {
 		identity := fmt.Sprint(lock.TableOID, " ", lock.FormatKey())
@@ -28,13 +54,12 @@ func (a *attempt) planLocks() (locks []fence.RowLock, closesGate bool) {
 		}
 		byRow[identity] = rowLock{RowLock: lock, isRequired: isRequired || existing.isRequired}
 	}
-	for _, lock := range a.plan.rowLocks {
+	for _, lock := range expected {
 		add(lock, false)
 	}
-	keyedReads, areAllReadsKeyed := a.request.Evidence.Footprint.GetKeyedReads()
-	if a.plan.isStaged {
-		closesGate = a.request.VerifyInFence != nil || a.request.Staged.NeedsGate()
-	} else if closesGate = a.needsGate || a.early != nil || !areAllReadsKeyed; !closesGate {
+	keyedReads, areAllReadsKeyed := l.request.Evidence.Footprint.GetKeyedReads()
+	closesGate = needsGate || l.needsGate || !areAllReadsKeyed
+	if !closesGate {
 		for _, read := range keyedReads {
 			for _, key := range read.Keys {
 				add(execution.RowLock{TableOID: read.Table, Columns: read.Columns, Values: key, Mode: execution.LockMode(read.LockMode)}, true)
@@ -45,7 +70,7 @@ func (a *attempt) planLocks() (locks []fence.RowLock, closesGate bool) {
 	for _, lock := range byRow {
 		locks = append(locks, fence.RowLock{
 			TableOID: lock.TableOID, Columns: lock.Columns, Values: lock.Values, Mode: string(lock.Mode),
-			IsRequired: lock.isRequired, WriteRate: a.lander.Index.GetKeyWriteRate(lock.TableOID, lock.Columns, lock.Values),
+			IsRequired: lock.isRequired, WriteRate: l.lander.Index.GetKeyWriteRate(lock.TableOID, lock.Columns, lock.Values),
 		})
 	}
 	return locks, closesGate
@@ -60,6 +85,6 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []fence.RowLock, closesGate
 		locks[index].TableName = a.program.Catalog.GetTable(lock.TableOID).QualifiedName
 	}
 	a.guard.QueueLocks(batch, fence.Locks{
-		Secret: a.transaction.Secret, Rows: locks, ClosesGate: closesGate, WorkDuration: execution.SumDurations(a.durations), IsRelaxed: a.isRelaxed(),
+		Secret: a.transaction.Secret, Rows: locks, ClosesGate: closesGate, WorkDuration: execution.SumDurations(a.request.Evidence.Durations), IsRelaxed: a.hasRelaxedLocks(),
 	})
 }

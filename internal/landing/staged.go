@@ -18,6 +18,8 @@ type Staged interface {
 	GetProgram() *execution.Program
 	// ListFencedSteps returns the queries that remain to be executed.
 	ListFencedSteps() []execution.Step
+	// GetFencedSQL returns the SQL of such a query on the shadow tables, or "" for the query as written.
+	GetFencedSQL(execution.Step) string
 	// NeedsGate is true if the proposal reads a table that QueueLocks does not lock.
 	NeedsGate() bool
 	// PrepareSession is called outside a transaction. No code of the proposal
@@ -58,13 +60,16 @@ const maxStagedTries = 8
 func (a *attempt) runStaged(ctx context.Context) error {
 	staged := a.request.Staged
 	a.program = staged.GetProgram()
-	a.plan = plan{program: a.program, fenced: staged.ListFencedSteps(), isStaged: true}
 	// The pool does not expect the prepared statements that the session gets.
 	defer a.session.Close()
 	if err := a.warmSession(ctx); err != nil {
 		return err
 	}
-	if err := a.runDryRun(ctx); err != nil {
+	var parts []execution.Part
+	for _, id := range staged.ListFencedSteps() {
+		parts = append(parts, execution.Part{Step: id})
+	}
+	if err := a.runDryRun(ctx, parts); err != nil {
 		return err
 	}
 	if err := staged.PrepareSession(ctx, a.session.Session); err != nil {
@@ -118,7 +123,7 @@ func (a *attempt) runEarlyFence(ctx context.Context, early EarlyFence) error {
 }
 
 func (a *attempt) verifyReaders() error {
-	if !a.plan.isStaged {
+	if a.request.Staged == nil {
 		return nil
 	}
 	a.guard.SetActivity("looking for open snapshots")
@@ -126,8 +131,16 @@ func (a *attempt) verifyReaders() error {
 }
 
 func (a *attempt) queueTableLocks(batch *pgx.Batch) {
-	if a.plan.isStaged {
+	if a.request.Staged != nil {
 		a.guard.QueueActivity(batch, "locking the tables to swap")
 		a.request.Staged.QueueLocks(batch)
 	}
+}
+
+func (a *attempt) queueStagedQueries(batch *pgx.Batch) {
+	var parts []execution.Part
+	for _, id := range a.request.Staged.ListFencedSteps() {
+		parts = append(parts, execution.Part{Step: id, SQL: a.request.Staged.GetFencedSQL(id)})
+	}
+	a.transaction.QueueParts(batch, parts, false)
 }

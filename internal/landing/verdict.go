@@ -16,7 +16,7 @@ import (
 // cancellation waits for the fence that follows.
 func (a *attempt) queueVerdictPreparation(batch *pgx.Batch) {
 	a.transaction.QueueCountedWrites(batch, 1, `SELECT pgland.prepare_landed_verdict($1, $2, $3, $4)`,
-		a.transaction.Secret, a.request.Lease.ProposalID, a.request.Lease.Token, string(a.plan.getStrategy()))
+		a.transaction.Secret, a.request.Lease.ProposalID, a.request.Lease.Token, string(a.getStrategy()))
 }
 
 // listPendingEffects returns the effects that are not yet in the outbox.

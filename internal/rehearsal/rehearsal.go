@@ -26,6 +26,8 @@ import (
 const (
 	minRetimedDuration = 3 * time.Millisecond
 	maxRetimedDuration = 2 * time.Second
+	// maxTraceSlowdown is how many times as long a traced step can take.
+	maxTraceSlowdown = 4
 )
 
 // Evidence is what a landing needs to know about a rehearsal.
@@ -46,6 +48,8 @@ type Evidence struct {
 	Elapsed time.Duration `json:"elapsed"`
 	// RunID names the preliminary footprint that the leader may have watched.
 	RunID string `json:"run_id,omitempty"`
+	// Rewrites follows Durations. It is empty if every step must run as written.
+	Rewrites []Rewrite `json:"rewrites,omitempty"`
 	// Shadow is nil if the shadow strategy was not assessed.
 	Shadow *ShadowAssessment `json:"shadow,omitempty"`
 }
@@ -96,6 +100,8 @@ type Hooks struct {
 	// ObserveStart receives, before the first statement, the footprint as far as it is known.
 	ObserveStart func(preliminary *footprint.Footprint)
 	Inspectors   []func(*Rehearsal) error
+	// Replay is called last, at the end of an execution of the file as written.
+	Replay func(*Rehearsal, *Replay) error
 }
 
 // RunWithCatalog is Run for a caller that has the session's current catalog.
@@ -113,7 +119,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
-	analysis, err := Analyze(ctx, connection, program, nil)
+	analysis, err := Analyze(ctx, connection, program, func(*footprint.Analysis) {})
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +128,14 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	}
 	program.BlindWrites = analysis.BlindWrites
 	program.Dependencies.SoleWriters = analysis.ListSoleWriters()
+	err = transaction.StartTrace(ctx, analysis)
+	if err != nil {
+		return nil, err
+	}
+	replay, err := startReplay(ctx, session, transaction)
+	if err != nil {
+		return nil, err
+	}
 	outcome, err := executeProgram(ctx, transaction, program)
 	if err != nil {
 		return nil, err
@@ -132,16 +146,21 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := exemptDerivedColumns(ctx, connection, program, outcome); err != nil {
 		return nil, err
 	}
-	rehearsal := &Rehearsal{Program: program, outcome: outcome, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{
-		SchemaVersion: tables.SchemaVersion, Footprint: analysis.Complete(outcome.AccessedTables, outcome.Writes),
-		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),
-		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, AccessedTables: outcome.AccessedTables,
-	}}
-	program.Dependencies, err = session.LoadDependencies(ctx, rehearsal.Evidence.Footprint, program.Dependencies.SoleWriters)
+	executed, err := transaction.FinishFootprint(ctx, analysis)
 	if err != nil {
 		return nil, err
 	}
-	rehearsal.Evidence.Dependencies = program.Dependencies
+	rehearsal := &Rehearsal{Program: program, outcome: outcome, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{
+		SchemaVersion: tables.SchemaVersion, Footprint: executed,
+		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),
+		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, AccessedTables: outcome.AccessedTables,
+	}}
+	rehearsal.Evidence.Dependencies, err = session.LoadDependencies(ctx, rehearsal.Evidence.Footprint, program.Dependencies.SoleWriters)
+	if err != nil {
+		return nil, err
+	}
+	// The open transaction keeps the dependencies with which it began.
+	defer func() { program.Dependencies = rehearsal.Evidence.Dependencies }()
 	if err := rehearsal.refuseUnloggedReads(ctx, connection); err != nil {
 		return nil, err
 	}
@@ -154,21 +173,27 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 			return nil, err
 		}
 	}
-	session.Rollback(ctx)
-	return rehearsal, rehearsal.remeasureSteps(ctx, session, hooks.ValidateEffect)
+	err = rehearsal.remeasureSteps(ctx, replay)
+	if _, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
+		return rehearsal, nil // The proposal is not deterministic. Its first execution counts.
+	}
+	if err == nil && hooks.Replay != nil {
+		err = hooks.Replay(rehearsal, replay)
+	}
+	return rehearsal, err
 }
 
 // Analyze analyses program and records the baseline of its footprint. The
-// connection is in the transaction that is about to execute program. isLivePart
-// is nil on a branch; see footprint.Analysis.IsLivePart.
-func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Program, isLivePart func(footprint.Origin) bool) (*footprint.Analysis, error) {
+// connection is in the transaction that is about to execute program. configure
+// is called before the baseline is recorded.
+func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Program, configure func(*footprint.Analysis)) (*footprint.Analysis, error) {
 	analysis, err := footprint.Analyze(ctx, connection, program.File, program.Catalog)
 	if fileError, ok := errors.AsType[*proposal.Error](err); ok {
 		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: fileError.Message, Line: fileError.Line}
 	} else if err != nil {
 		return nil, fmt.Errorf("analyse the proposal: %w", err)
 	}
-	analysis.IsLivePart = isLivePart
+	configure(analysis)
 	if err := analysis.RecordBaseline(ctx, connection); err != nil {
 		return nil, fmt.Errorf("record the footprint's baseline: %w", err)
 	}
@@ -271,21 +296,25 @@ func (r *Rehearsal) listTables(ctx context.Context, connection *pgx.Conn) error 
 	return err
 }
 
-func (r *Rehearsal) remeasureSteps(ctx context.Context, session *execution.Session, validateEffect func(model.Effect) error) error {
-	if total := execution.SumDurations(r.Evidence.Durations); total < minRetimedDuration || total > maxRetimedDuration {
+func (r *Rehearsal) remeasureSteps(ctx context.Context, replay *Replay) error {
+	replay.Transaction.SetRecording(false)
+	total := execution.SumDurations(r.Evidence.Durations)
+	limit := maxRetimedDuration
+	if r.Evidence.Footprint.IsTraced() {
+		limit *= maxTraceSlowdown
+	}
+	if total < minRetimedDuration || total > limit {
 		return nil
 	}
 	if err := r.Program.UseSmallImages(r.Evidence.ReadableTables, r.Result); err != nil {
 		return err
 	}
-	transaction, err := session.Begin(ctx, r.Program, execution.Options{ValidateEffect: validateEffect})
+	err := replay.Rewind(ctx)
 	if err != nil {
 		return err
 	}
-	outcome, err := executeSteps(ctx, transaction, r.Program.ListSteps())
-	if _, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
-		return nil // The proposal is not deterministic. Its first execution counts.
-	} else if err != nil {
+	outcome, err := executeSteps(ctx, replay.Transaction, r.Program.ListSteps())
+	if err != nil {
 		return err
 	}
 	for index, duration := range outcome.ListDurations(r.Program) {

@@ -40,6 +40,9 @@ func WriteProposal(output io.Writer, proposal *model.Proposal) {
 		writeResult(output, resultHeadings{"Rows in the rehearsal", "Effects that would be sent"}, rehearsed, nil)
 	}
 	writeUndoWarning(output, proposal)
+	if proposal.Rehearsal != nil && !proposal.State.IsFinal() {
+		writePlan(output, proposal.Rehearsal.Plan)
+	}
 	writeAttempts(output, proposal.Attempts)
 	fmt.Fprintln(output)
 	writeOutcome(output, proposal)
@@ -79,6 +82,31 @@ func writeHeader(output io.Writer, proposal *model.Proposal) {
 	if proposal.Redacted {
 		fmt.Fprintf(output, "  SQL, rows, payloads and error details are hidden: your role is not a member of %s.\n", Escape(proposal.Role))
 	}
+}
+
+func writePlan(output io.Writer, plan *model.Plan) {
+	if plan == nil || plan.Strategy == model.StrategyDirect && plan.Risk == nil {
+		return
+	}
+	// Below minChance, the expected time is only the error of an estimate.
+	const minChance = 0.001
+	if plan.Chance < minChance {
+		fmt.Fprintf(output, "\nPlan: %s, unlikely to land under the current traffic\n", plan.Strategy)
+	} else {
+		fmt.Fprintf(output, "\nPlan: %s, in about %s, with a chance of %.3g%% for each try\n", plan.Strategy, formatMilliseconds(plan.ExpectedMilliseconds), 100*plan.Chance)
+	}
+	var rows [][]string
+	for _, step := range plan.Steps {
+		rows = append(rows, []string{fmt.Sprintf("Line %d", step.Line), step.Description + " " + step.Method})
+	}
+	if plan.Risk != nil {
+		rows = append(rows, []string{"Risk", fmt.Sprintf("line %d: %s", plan.Risk.Line, plan.Risk.Message)})
+		if len(plan.Risk.Keys) > 0 {
+			rows = append(rows, []string{"Keys", formatKeys(plan.Risk.Keys, 0)})
+		}
+		rows = append(rows, []string{"Hint", plan.Risk.Hint})
+	}
+	WriteTable(output, "  ", rows)
 }
 
 func writeAttempts(output io.Writer, attempts []model.Attempt) {

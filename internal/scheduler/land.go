@@ -30,8 +30,6 @@ type landingJob struct {
 	store.Job
 	requestedAt   time.Time
 	first, newest *watchedRehearsal
-	// isSlow is true if the next attempt will probably have steps before its fence.
-	isSlow bool
 	// unsavedAttempts are not yet in the proposal's history.
 	unsavedAttempts []model.Attempt
 }
@@ -63,6 +61,7 @@ func (j *landingJob) run(ctx context.Context) error {
 	request := landing.Request{
 		Lease: j.Lease, Role: j.Role, File: file,
 		AuthorResult: j.first.report.Result, AuthorEvidence: &j.first.evidence, Evidence: &j.newest.evidence,
+		Shadow: j.describeShadow(&j.newest.evidence), OpenBranch: j.openScanBranch,
 	}
 	request.AuthorRows, err = j.Store.LoadRehearsedRows(ctx, j.ProposalID, &request.AuthorResult)
 	if err != nil {
@@ -87,15 +86,18 @@ func (j *landingJob) run(ctx context.Context) error {
 		return j.saveProgress(ctx, store.Update{State: model.StateQueued})
 	}
 	// A fast proposal saves a round trip: its seal is stored with its verdict.
-	j.isSlow = execution.SumDurations(j.newest.evidence.Durations) > j.Config.FenceTimeout.Duration()
-	if j.isSlow {
+	if execution.SumDurations(j.newest.evidence.Durations) > j.Config.FenceTimeout.Duration() {
 		if err := j.saveProgress(ctx, store.Update{State: model.StateLanding}); err != nil {
 			return err
 		}
 	}
-	current := &strategySwitch{job: j, request: request, inPlace: j.lander.NewLanding(request)}
+	current := &workspaces{job: j, request: request, inPlace: j.lander.NewLanding(request)}
 	defer current.close(ctx)
-	current.recordConflicts(decision.attempt)
+	current.inPlace.RecordSeal(decision.result)
+	err = current.choosePlan(ctx)
+	if err != nil {
+		return err
+	}
 	return j.attemptUntilVerdict(ctx, current)
 }
 
@@ -108,43 +110,24 @@ func (j *landingJob) saveProgress(ctx context.Context, update store.Update) erro
 	return j.Store.Update(ctx, j.Lease, update)
 }
 
-func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategySwitch) error {
+func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspaces) error {
 	// contendedFor leaves out the time spent waiting for a quorum or for other proposals.
 	var contendedFor time.Duration
 	queuedAt := j.requestedAt
 	for attemptCount := 1; ; attemptCount++ {
-		result, err := current.prepare(ctx, contendedFor)
+		result, err := current.prepare(ctx)
 		if refusal, ok := errors.AsType[*model.Refusal](err); ok {
 			return j.saveProgress(ctx, store.Update{Refusal: refusal, Result: result})
 		} else if err != nil {
 			return err
 		}
-		class := j.classifyAttempt(current)
-		// The first wait shows each proposal's author the cause. The second covers the queue.
-		if err := j.waitForDatabase(ctx, j.Lease, class); err != nil {
-			return err
-		}
-		if err := j.waitForFeed(ctx, current); err != nil {
-			return err
-		}
-		reserved := j.newest.evidence.Footprint
-		// A slow attempt that survives customers' writes usually survives other
-		// landings too. They wait for all of its footprint only once it has failed.
-		if class == attemptSlow && attemptCount == 1 && current.staged == nil {
-			reserved = landing.SelectLongLocks(&j.newest.evidence, len(current.request.File.Statements), j.Config.FenceTimeout.Duration()/2)
-		}
-		leave, err := j.admission.enter(ctx, queuedAt, reserved, class)
+		leave, err := j.waitForTurn(ctx, current, queuedAt, attemptCount)
 		if err != nil {
-			return err
-		}
-		if err := j.waitForDatabase(ctx, j.Lease, class); err != nil {
-			leave()
 			return err
 		}
 		startedAt := time.Now()
 		outcome, err := current.attempt(ctx)
 		leave()
-		j.isSlow = outcome.Strategy == model.StrategyOptimistic
 		// A retry queues behind those that waited, or a few that keep failing would starve them.
 		queuedAt = time.Now()
 		if err == nil {
@@ -159,7 +142,15 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 		j.metrics.attempts.WithLabelValues(outcome.Attempt.Outcome).Inc()
 		outcome.Attempt.Conflicts = redactUnreadableKeys(outcome.Attempt.Conflicts, &j.newest.evidence)
 		update := store.Update{Strategy: outcome.Strategy, Attempts: []model.Attempt{outcome.Attempt}}
-		if update.Refusal = j.findRefusal(err, current.request.Evidence, outcome.Attempt, attemptCount, contendedFor); update.Refusal != nil {
+		update.Refusal, _ = errors.AsType[*model.Refusal](err)
+		if update.Refusal == nil {
+			planningError := current.choosePlan(ctx)
+			if planningError != nil {
+				return planningError
+			}
+			update.Refusal = j.findContentionRefusal(current, outcome.Attempt, attemptCount, contendedFor)
+		}
+		if update.Refusal != nil {
 			update.Result = outcome.Result
 			return j.saveProgress(ctx, update)
 		}
@@ -175,11 +166,38 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *strategyS
 	}
 }
 
-func (j *landingJob) classifyAttempt(current *strategySwitch) attemptClass {
+// waitForTurn returns when an attempt may start. The caller calls leave after it.
+func (j *landingJob) waitForTurn(ctx context.Context, current *workspaces, queuedAt time.Time, attemptCount int) (leave func(), err error) {
+	class := j.classifyAttempt(current)
+	// The first wait shows each proposal's author the cause. The second covers the queue.
+	if err := j.waitForDatabase(ctx, j.Lease, class); err != nil {
+		return nil, err
+	}
+	if err := j.waitForFeed(ctx, current); err != nil {
+		return nil, err
+	}
+	reserved := j.newest.evidence.Footprint
+	// A slow attempt that survives customers' writes usually survives other
+	// landings too. They wait for all of its footprint only once it has failed.
+	if class == attemptSlow && attemptCount == 1 && current.staged == nil {
+		reserved = current.inPlace.SelectLongLocks()
+	}
+	leave, err = j.admission.enter(ctx, queuedAt, reserved, class)
+	if err != nil {
+		return nil, err
+	}
+	if err := j.waitForDatabase(ctx, j.Lease, class); err != nil {
+		leave()
+		return nil, err
+	}
+	return leave, nil
+}
+
+func (j *landingJob) classifyAttempt(current *workspaces) attemptClass {
 	switch {
 	case current.staged == nil && current.inPlace.IsUncontended():
 		return attemptUncontended
-	case j.isSlow:
+	case current.plan.Strategy != model.StrategyDirect:
 		return attemptSlow
 	}
 	return attemptFast
@@ -187,8 +205,8 @@ func (j *landingJob) classifyAttempt(current *strategySwitch) attemptClass {
 
 // waitForFeed lets a lagging change feed catch up before an attempt that needs
 // it, while the proposal has no transaction and delays no other.
-func (j *landingJob) waitForFeed(ctx context.Context, current *strategySwitch) error {
-	if !j.isSlow || (current.staged != nil && current.request.VerifyInFence == nil) {
+func (j *landingJob) waitForFeed(ctx context.Context, current *workspaces) error {
+	if current.plan.Strategy == model.StrategyDirect || (current.staged != nil && current.request.VerifyInFence == nil) {
 		return nil
 	}
 	for {
@@ -203,31 +221,25 @@ func (j *landingJob) waitForFeed(ctx context.Context, current *strategySwitch) e
 	}
 }
 
-// findRefusal returns the refusal that a failed attempt leads to, or nil for a retry.
-func (j *landingJob) findRefusal(err error, evidence *rehearsal.Evidence, attempt model.Attempt, attemptCount int, contendedFor time.Duration) *model.Refusal {
-	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
-		return refusal
-	}
-	if contendedFor < j.Config.ContentionTimeout.Duration() {
+// findContentionRefusal returns the refusal that follows a failed attempt, or nil for a retry.
+func (j *landingJob) findContentionRefusal(current *workspaces, attempt model.Attempt, attemptCount int, contendedFor time.Duration) *model.Refusal {
+	if contendedFor < current.plan.GetRetryTimeout(j.Config.ContentionTimeout.Duration()) {
 		return nil
 	}
-	refusal := &model.Refusal{
-		Reason:  model.ReasonContention,
-		Message: fmt.Sprintf("%d attempts in %s failed. The last one: %s", attemptCount, contendedFor.Round(time.Second), attempt.Detail),
-		Hint:    "Submit it again when the rows are less busy, or split it into proposals with fewer rows.",
+	refusal := &model.Refusal{Hint: "Submit it again when the rows are less busy, or split it into proposals with fewer rows."}
+	message := fmt.Sprintf("%d attempts in %s failed. The last one: %s", attemptCount, contendedFor.Round(time.Second), attempt.Detail)
+	risk := current.inPlace.DescribeRisk()
+	if risk != nil {
+		refusal = risk
+		message = risk.Message + ". " + message
 	}
+	refusal.Reason = model.ReasonContention
+	refusal.Message = message
 	if len(attempt.Conflicts) > 0 {
 		refusal.Message += ": " + attempt.Conflicts[0].Cause
-		refusal.Table, refusal.Keys = attempt.Conflicts[0].Table, attempt.Conflicts[0].Keys
-		refusal.Hint = "Make the slowest part fast with an index or a list of keys, or add a condition that excludes the rows that customers write."
+		refusal.Table = attempt.Conflicts[0].Table
+		refusal.Keys = attempt.Conflicts[0].Keys
 	}
-	if contention, ok := errors.AsType[*landing.ContentionError](err); ok && contention.SlowStep != nil {
-		slow := contention.SlowStep
-		refusal.Line = slow.Line
-		refusal.Message += fmt.Sprintf(". The slowest part, in %s, takes %s. SQL is safe from customers' writes if all of it takes under %s",
-			slow.Description, slow.Duration.Round(time.Millisecond), j.Config.getLandingLimits().GetStepBudget())
-	}
-	addShadowObstacle(refusal, evidence)
 	return refusal
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/store"
@@ -127,7 +128,13 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 			return s.assessShadow(ctx, s.newAssessor(opened, job.Role), session, rehearsed)
 		}},
 		ValidateEffect: s.Effects.ValidateEffect,
-		ObserveStart:   func(preliminary *footprint.Footprint) { announcer.start(ctx, s, job.Lease, opened.Point, preliminary) },
+		Replay: func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) (err error) {
+			if rehearsed.FailedCheck == nil {
+				err = landing.Assess(ctx, rehearsed, replay, s.Config.getLandingLimits())
+			}
+			return err
+		},
+		ObserveStart: func(preliminary *footprint.Footprint) { announcer.start(ctx, s, job.Lease, opened.Point, preliminary) },
 	})
 	if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {
 		err = errors.Join(err, opened.Err(ctx))
@@ -136,16 +143,22 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 		return store.Update{}, err
 	}
 	rehearsed.Evidence.Elapsed, rehearsed.Evidence.RunID = time.Since(startedAt), announcer.runID
-	return s.buildRehearsalUpdate(ctx, job, rehearsed, opened)
+	return s.buildRehearsalUpdate(ctx, job, session, rehearsed, opened)
 }
 
-func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, rehearsed *rehearsal.Rehearsal, opened *branch.Branch) (store.Update, error) {
+func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, session *execution.Session, rehearsed *rehearsal.Rehearsal, opened *branch.Branch) (store.Update, error) {
 	update := store.Update{State: model.StateRehearsed, RehearsedTimeout: s.Config.RehearsedTimeout.Duration(), Refusal: rehearsed.FailedCheck}
 	if update.Refusal == nil { // A rehearsal can itself exceed "drift max".
 		update.Refusal, _ = errors.AsType[*model.Refusal](execution.CheckDrift(rehearsed.Result, rehearsed.Result, rehearsed.Program.File.Drift))
 	}
+	var predicted *model.Plan
 	if update.Refusal == nil {
-		update.Strategy, update.Refusal = s.predictStrategy(rehearsed)
+		var err error
+		predicted, update.Refusal, err = s.predictPlan(ctx, session, rehearsed)
+		if err != nil {
+			return store.Update{}, err
+		}
+		update.Strategy = predicted.Strategy
 	}
 	if len(rehearsed.Effects) > 0 {
 		reuses, err := s.Store.FindEffectReuses(ctx, rehearsed.Effects)
@@ -170,7 +183,7 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, reh
 	}
 	evidence, err := json.Marshal(rehearsed.Evidence)
 	update.Rehearsal = &store.Rehearsal{
-		Report:   model.Rehearsal{BranchPoint: opened.Point, BranchHost: opened.Host, ReadTables: rehearsed.ReadTables, Result: rehearsed.Result},
+		Report:   model.Rehearsal{BranchPoint: opened.Point, BranchHost: opened.Host, ReadTables: rehearsed.ReadTables, Result: rehearsed.Result, Plan: predicted},
 		Evidence: evidence, EvidenceFormat: rehearsal.EvidenceFormat, RowLog: rowLog,
 	}
 	return update, err

@@ -25,7 +25,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/changefeed"
-	"github.com/pgland/pgland/internal/keylog"
+	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/outbox"
 	"github.com/pgland/pgland/internal/primary"
@@ -62,7 +62,7 @@ type Scheduler struct {
 	metrics    *metrics
 	feed       *changefeed.Feed
 	index      *seal.Index
-	keys       *keylog.Recorder
+	clock      landing.TransactionClock
 	load       *load.Monitor
 	isLeader   atomic.Bool
 	catalogs   rehearsal.CatalogCache
@@ -74,8 +74,7 @@ type Scheduler struct {
 func New(options Options) *Scheduler {
 	scheduler := &Scheduler{Options: options, serverID: rand.Text(), metrics: newMetrics(options.Registerer)}
 	scheduler.index = seal.NewIndex(seal.Options{})
-	scheduler.keys = keylog.NewRecorder(scheduler.index)
-	scheduler.feed = changefeed.New(options.Pool, scheduler.keys, changefeed.Config{ReceiveBufferBytes: options.Config.FeedBufferKilobytes << 10}, options.Logger, options.Registerer)
+	scheduler.feed = changefeed.New(options.Pool, scheduler.index, changefeed.Config{ReceiveBufferBytes: options.Config.FeedBufferKilobytes << 10}, options.Logger, options.Registerer)
 	scheduler.index.SetFeed(scheduler.feed)
 	scheduler.load = load.NewMonitor(options.Pool, load.Limits{
 		MaxReplicationLag: options.Config.MaxReplicationLag.Duration(), MaxSchedulingDelay: options.Config.MaxSchedulingDelay.Duration(),
@@ -89,6 +88,9 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	group.Go(func() { s.sendHeartbeats(ctx) })
 	group.Go(func() { s.runRehearsals(ctx) })
 	group.Go(func() { s.repeat(ctx, "confirm abandoned records", pollInterval, nil, s.confirmAbandoned) })
+	group.Go(func() {
+		s.repeat(ctx, "sample transaction IDs", landing.ClockSampleInterval, nil, func(ctx context.Context) error { return s.clock.Observe(ctx, s.Pool) })
+	})
 	group.Go(func() { s.repeat(ctx, "observe the primary", load.SampleInterval, nil, s.observePrimary) })
 	group.Wait()
 

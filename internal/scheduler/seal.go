@@ -28,6 +28,7 @@ const (
 // sealDecision is what follows from a seal.
 type sealDecision struct {
 	attempt        model.Attempt
+	result         seal.Result
 	rehearsesAgain bool
 }
 
@@ -42,11 +43,15 @@ func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, job 
 	// The feed may not have delivered a schema change yet. The landing itself detects
 	// one that follows the claim.
 	hasSchemaChanged := job.SchemaVersion != newest.evidence.SchemaVersion
+	if hasSchemaChanged {
+		isAffected, err := newest.evidence.Dependencies.HasSchemaChanged(ctx, t.Pool)
+		hasSchemaChanged = isAffected || err != nil
+	}
 	// Only a seal that can lead to another rehearsal is worth a wait for the feed.
 	if hasSchemaChanged || couldPassAgain(newest, result, minRate) {
 		result = waitForSeal(ctx, newest.watch)
 	}
-	decision := sealDecision{attempt: model.Attempt{Stage: model.StageSeal, StartedAt: startedAt, Outcome: "passed"}}
+	decision := sealDecision{result: result, attempt: model.Attempt{Stage: model.StageSeal, StartedAt: startedAt, Outcome: "passed"}}
 	if len(result.Conflicts) > 0 {
 		decision.rehearsesAgain = job.RehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.BlindWrites) &&
 			(couldPassAgain(newest, result, minRate) || hasSchemaChanged)

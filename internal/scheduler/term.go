@@ -47,7 +47,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		watches: newWatchRegistry(s.Store, s.index), admission: &admissionQueue[*footprint.Footprint]{capacity: s.Config.MaxLandings},
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
-	t.lander = landing.NewLander(landing.Options{Fences: t.fences, Pool: s.Pool, Index: s.index, Keys: s.keys, ValidateEffect: s.Effects.ValidateEffect})
+	t.lander = landing.NewLander(landing.Options{Fences: t.fences, Pool: s.Pool, Index: s.index, Clock: &s.clock, ValidateEffect: s.Effects.ValidateEffect})
 	t.stager = shadow.Start(ctx, shadow.Options{
 		Config: s.Config.Shadow, Compare: s.compareShadow, Pool: s.Pool, Lander: t.lander, Load: s.load, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger,
 	})

@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -20,8 +19,6 @@ const (
 	// copyRowDuration and setupDuration estimate a shadow landing's time.
 	copyRowDuration = 2 * time.Microsecond
 	setupDuration   = 500 * time.Millisecond
-	// minPreferredWrites excludes a small change whose rehearsal was slow by chance.
-	minPreferredWrites = 100
 	// minComparisonTimeout is the least time that one statement may take on one batch.
 	minComparisonTimeout = 30 * time.Second
 	// selectNowSQL returns the transaction's time in a form that no setting affects.
@@ -35,20 +32,6 @@ func EstimateDuration(evidence *rehearsal.Evidence, config Config) (time.Duratio
 		return 0, false
 	}
 	return setupDuration + time.Duration(evidence.Shadow.CopiedRowCount)*copyRowDuration, true
-}
-
-// IsPreferred reports whether the first attempt should use this strategy. One
-// transaction costs what the change does, but slows hot rows for as long as it is
-// open. Shadow tables cost what the tables do. transactionTimeout limits the former.
-func IsPreferred(evidence *rehearsal.Evidence, config Config, transactionTimeout time.Duration) bool {
-	estimate, fits := EstimateDuration(evidence, config)
-	forced := failpoint.GetForcedPlan()
-	if forced != nil {
-		return fits && model.Strategy(forced.Strategy) == model.StrategyShadow
-	}
-	inPlace := execution.SumDurations(evidence.Durations)
-	return fits && (inPlace > transactionTimeout ||
-		(evidence.Shadow.WrittenRowCount >= minPreferredWrites && inPlace >= config.MinDuration.Duration() && estimate < setupDuration+2*inPlace))
 }
 
 // Assessor decides on a branch whether the strategy fits a rehearsal.

@@ -3,7 +3,6 @@ package shadow_test
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -12,7 +11,6 @@ import (
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
-	"github.com/pgland/pgland/internal/shadow"
 	"github.com/pgland/pgland/model"
 )
 
@@ -75,11 +73,4 @@ func TestPlanThatWasNotComparedWaitsForAComparison(t *testing.T) {
 	assert.Equal(t, "differs", refusal.Message)
 	difference = nil
 	f.requireLanded(f.newLanding(request))
-}
-
-func TestSlowChangeOfFewRowsIsFirstTriedInPlace(t *testing.T) {
-	f := newFixture(t, "")
-	for source, expected := range map[string]bool{addPoint: true, `UPDATE accounts SET points = points + 1 WHERE id < 100`: false} {
-		assert.Equal(t, expected, shadow.IsPreferred(&f.rehearse(source).Evidence, f.config, time.Hour), source)
-	}
 }

@@ -199,7 +199,7 @@ func (j *job) buildFenceRequest() landing.Request {
 }
 
 // Attempt follows Prepare, and is like [landing.Landing.Attempt].
-func (l *Landing) Attempt(ctx context.Context) (landing.Outcome, error) {
+func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outcome, error) {
 	outcome, err := l.fence.Attempt(ctx)
 	if err != nil {
 		// Customers need not pay for the mirror until the next attempt. If this fails, it expires.

@@ -14,7 +14,6 @@ import (
 	"github.com/pgland/pgland/internal/changefeed"
 	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/install/installtest"
-	"github.com/pgland/pgland/internal/keylog"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/seal"
 	"github.com/pgland/pgland/model"
@@ -23,8 +22,7 @@ import (
 // startInPlaceLander returns a Lander with a change feed.
 func (f *fixture) startInPlaceLander() *landing.Lander {
 	index := seal.NewIndex(seal.Options{})
-	keys := keylog.NewRecorder(index)
-	feed := changefeed.New(f.pool, keys, changefeed.Config{}, f.logger, nil)
+	feed := changefeed.New(f.pool, index, changefeed.Config{}, f.logger, nil)
 	index.SetFeed(feed)
 	var feedTask sync.WaitGroup
 	feedTask.Go(func() { _ = feed.Run(f.t.Context()) })
@@ -32,7 +30,7 @@ func (f *fixture) startInPlaceLander() *landing.Lander {
 	require.NoError(f.t, err)
 	lander := landing.NewLander(landing.Options{
 		Fences: fence.NewRunner(fence.Options{Limits: fence.Limits{FenceTimeout: 5 * time.Second, FenceShare: 1, TransactionTimeout: time.Minute}, Database: f.pool}),
-		Pool:   f.pool, Index: index, Keys: keys, ValidateEffect: acceptEffect,
+		Pool:   f.pool, Index: index, Clock: &landing.TransactionClock{}, ValidateEffect: acceptEffect,
 	})
 	f.t.Cleanup(func() {
 		feedTask.Wait()
@@ -81,7 +79,7 @@ func TestOneHistoryGivesTheSameRowsUnderEveryStrategy(t *testing.T) {
 						f.requireLanded(current)
 					} else {
 						f.write(writes)
-						stepDuration := map[model.Strategy]time.Duration{model.StrategyOptimistic: time.Minute}[strategy]
+						stepDuration := map[model.Strategy]time.Duration{model.StrategyOptimistic: 11 * time.Second}[strategy]
 						require.Equal(t, strategy, f.landInPlace(lander, request, stepDuration).Strategy)
 					}
 					state := f.queryText(dumpRowsSQL)

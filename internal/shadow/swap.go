@@ -168,13 +168,12 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 	return nil
 }
 
+func (s *swap) GetFencedSQL(step execution.Step) string { return s.fencedSQL[step] }
+
 // PrepareFence inserts the effects. Those that change afterwards are replaced,
 // first here and then by QueueSwap.
 func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transaction) error {
 	s.reusedCounts = map[string]int64{}
-	for step, sql := range s.fencedSQL {
-		transaction.ReplaceQuery(step, sql)
-	}
 	batch := &pgx.Batch{}
 	batch.Queue(reserveSQL, s.id, s.secret, swapLockMode)
 	for round := range 2 {

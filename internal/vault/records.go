@@ -35,7 +35,11 @@ func RedactResult(result *model.Result) *model.Result {
 
 // RedactRehearsal returns a copy of report without row values.
 func RedactRehearsal(report model.Rehearsal) model.Rehearsal {
-	return model.Rehearsal{BranchPoint: report.BranchPoint, BranchHost: report.BranchHost, ReadTables: report.ReadTables, Result: *RedactResult(&report.Result)}
+	redacted := model.Rehearsal{BranchPoint: report.BranchPoint, BranchHost: report.BranchHost, ReadTables: report.ReadTables, Result: *RedactResult(&report.Result)}
+	if report.Plan != nil {
+		redacted.Plan = &model.Plan{Strategy: report.Plan.Strategy, Chance: report.Plan.Chance, ExpectedMilliseconds: report.Plan.ExpectedMilliseconds}
+	}
+	return redacted
 }
 
 // RedactAttempt returns a copy of attempt without row values.

@@ -130,18 +130,6 @@ func FormatStatement(statement *pg.Node) (string, error) {
 	return pg.Deparse(tree)
 }
 
-// FormatExpression returns an expression as SQL in a normal form, or "" if that fails.
-func FormatExpression(expression *pg.Node) string {
-	const prefix = "SELECT WHERE "
-	tree, err := pg.Parse(prefix + "true")
-	if err != nil {
-		return ""
-	}
-	tree.Stmts[0].Stmt.GetSelectStmt().WhereClause = expression
-	text, _ := pg.Deparse(tree)
-	return strings.TrimPrefix(text, prefix)
-}
-
 // blankUnparsedText replaces two things by spaces, so that offsets are preserved:
 // PostgreSQL 18's "WITH (OLD AS o, NEW AS n)" after RETURNING, and comments,
 // which libpg_query's lookahead does not skip, as in "NOT /* c */ IN".

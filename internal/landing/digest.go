@@ -1,0 +1,110 @@
+package landing
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/model"
+)
+
+// effectsName stands for the effects in digest.relations.
+const effectsName = "the effects"
+
+// digest has hashes of what one execution did.
+type digest struct {
+	// summary has the counts and the checks' outcomes.
+	summary string
+	// relations has the written rows by the name of their root table.
+	relations map[string]*rowHashes
+}
+
+// rowHashes has one hash for each value of the removed and of the added rows.
+type rowHashes struct {
+	columnCount int
+	removed     []uint32
+	added       []uint32
+}
+
+func hashValue(value *string) uint32 {
+	if value == nil {
+		return 0
+	}
+	return uint32(xxhash.Sum64String(*value))
+}
+
+func appendRowHashes(hashes []uint32, table *catalog.Table, row model.Row) []uint32 {
+	for index := 0; row != nil && index < len(table.Columns); index++ {
+		hashes = append(hashes, hashValue(row[table.Columns[index].Name]))
+	}
+	return hashes
+}
+
+func computeDigest(ctx context.Context, transaction *execution.Transaction, tables *catalog.Catalog) (*digest, error) {
+	outcome := transaction.GetOutcome()
+	effects := &rowHashes{columnCount: 3}
+	result := &digest{relations: map[string]*rowHashes{effectsName: effects}, summary: fmt.Sprintf("%d effects", len(outcome.Effects))}
+	for _, effect := range outcome.Effects {
+		effects.added = append(effects.added, hashValue(&effect.Destination), hashValue(&effect.IdempotencyKey), hashValue(new(string(effect.Payload))))
+	}
+	for _, table := range outcome.Result.Tables {
+		result.summary += fmt.Sprintf("; %d inserts, %d updates and %d deletes in %s", table.Inserted, table.Updated, table.Deleted, table.Table)
+	}
+	for _, check := range outcome.Result.Checks {
+		result.summary += fmt.Sprintf("; check %s passed: %t", check.Name, check.Passed)
+	}
+	batch := &pgx.Batch{}
+	transaction.QueueWrites(batch, 0, func(write execution.ParsedWrite) error {
+		root := tables.GetTable(write.Table.RootOID)
+		hashes := result.relations[root.QualifiedName]
+		if hashes == nil {
+			hashes = &rowHashes{columnCount: len(root.Columns)}
+			result.relations[root.QualifiedName] = hashes
+		}
+		hashes.removed = appendRowHashes(hashes.removed, root, write.Before)
+		hashes.added = appendRowHashes(hashes.added, root, write.After)
+		return nil
+	})
+	return result, transaction.Send(ctx, batch)
+}
+
+// sumRows hashes the net change of the given columns, in any order of the writes. A
+// version that one write added and another removed cancels out.
+func (h *rowHashes) sumRows(columnIndexes []int) uint64 {
+	sum := func(hashes []uint32) (total uint64) {
+		var encoded []byte
+		for row := range slices.Chunk(hashes, max(h.columnCount, 1)) {
+			encoded = encoded[:0]
+			for _, index := range columnIndexes {
+				encoded = binary.LittleEndian.AppendUint32(encoded, row[index])
+			}
+			total += xxhash.Sum64(encoded)
+		}
+		return total
+	}
+	return sum(h.added) - sum(h.removed)
+}
+
+// describeDifference returns "" if actual equals d. repeated is a second execution of
+// the same plan as actual. A column in which those two differ has generated values, and
+// only that column is exempt.
+func (d *digest) describeDifference(actual, repeated *digest) string {
+	if actual.summary != d.summary || repeated.summary != d.summary {
+		return "its counts or checks differ"
+	}
+	for name, expected := range d.relations {
+		stableIndexes := slices.DeleteFunc(listIndexes(expected.columnCount), func(index int) bool {
+			return actual != repeated && actual.relations[name].sumRows([]int{index}) != repeated.relations[name].sumRows([]int{index})
+		})
+		if expected.sumRows(stableIndexes) != actual.relations[name].sumRows(stableIndexes) {
+			return "values differ in " + name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,216 @@
+package landing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/plan"
+	"github.com/pgland/pgland/internal/relational"
+	"github.com/pgland/pgland/internal/seal"
+	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/model"
+)
+
+// This file turns failures into corrections of the planner's inputs.
+
+const (
+	// maxUnfencedErrors is the number of SQL errors that concurrent commits may explain.
+	maxUnfencedErrors = 3
+	// suspectedConflictRate stands for a conflict of the rehearsal's footprint, which is
+	// coarser than that of a landing.
+	suspectedConflictRate = 0.01
+	// maxUntracedHazard is the risk from which procedural code is traced, although that slows it.
+	maxUntracedHazard = 0.1
+)
+
+// stepConflict describes the conflicts of one step in one try. rate is 0 if it is unknown.
+type stepConflict struct {
+	count int
+	rate  float64
+}
+
+// conflictTally estimates a Poisson rate from all tries so far.
+type conflictTally struct{ count, seconds float64 }
+
+type conflictSource struct {
+	stepIndex int
+	isKeyed   bool
+}
+
+// RecordSeal gives the planner the result of the rehearsal's seal.
+func (l *Landing) RecordSeal(result seal.Result) {
+	for index, origin := range listOrigins(l.request.File) {
+		_, hasConflict := result.Origins[origin]
+		if hasConflict {
+			l.load.Steps[index].ConflictRate = suspectedConflictRate
+		}
+	}
+	l.needsTrace = result.IsGap || result.UntracedConflictRate*execution.SumDurations(l.request.Evidence.Durations).Seconds() > maxUntracedHazard
+	l.recordShadowConflicts(result.Conflicts, result.ConflictRate)
+}
+
+func (l *Landing) recordShadowConflicts(conflicts []model.Conflict, rate float64) {
+	assessment := l.request.Evidence.Shadow
+	if assessment != nil && slices.ContainsFunc(conflicts, func(conflict model.Conflict) bool { return slices.Contains(assessment.UnlinkedTables, conflict.Table) }) {
+		l.load.ShadowConflictRate = rate
+	}
+}
+
+// RecordShadowFailure counts an attempt on shadow tables that other sessions ended.
+func (l *Landing) RecordShadowFailure() { l.load.ShadowFailureCount++ }
+
+// RuleOutShadow keeps later plans in place, because staging met obstacle.
+func (l *Landing) RuleOutShadow(obstacle *model.Refusal) {
+	l.request.Shadow = nil
+	l.shadowObstacle = obstacle
+}
+
+// recordFailedTry corrects the estimate that contention, the failure of a try, contradicts.
+func (l *Landing) recordFailedTry(contention *ContentionError, failed *attempt) {
+	switch {
+	case contention.Kind == ContentionMissingRows:
+		l.needsGate = true
+	case contention.Kind == ContentionConflict:
+		l.load.EarlyFailureCount++
+		l.needsTrace = true
+		l.recordConflicts(contention, time.Since(failed.startedAt))
+	case contention.Kind == ContentionTimeout && !failed.isFenced && failed.early.analysis != nil:
+		l.load.EarlyFailureCount++
+	case contention.Kind == ContentionTimeout:
+		// The steps met rows that were not locked in advance, or were slower than measured.
+		l.needsDryRun = failed.isFenced
+		l.load.OverrunCount++
+		l.recordSlowForks(failed)
+	case contention.Kind == ContentionLock && failed.blockerPID == 0 && (failed.isFenced || failed.early.analysis == nil):
+		l.load.OverrunCount++ // A fence or a dry run ran out of time although nobody was in the way.
+	}
+}
+
+func (l *Landing) recordSlowForks(failed *attempt) {
+	if failed.executor == nil {
+		return
+	}
+	for index, current := range failed.executor.forks {
+		if current.duration > l.lander.Fences.GetWaitLimit()/2 {
+			l.load.Steps[index].RepairFailureCount++
+		}
+	}
+}
+
+// recordConflicts adds the conflicts of a transaction that lasted for duration.
+func (l *Landing) recordConflicts(contention *ContentionError, duration time.Duration) {
+	for index, conflict := range contention.stepConflicts {
+		load := &l.load.Steps[index]
+		source := conflictSource{index, l.plan.IsKeyed(index, load)}
+		tally := l.conflictTallies[source]
+		tally.count += max(float64(conflict.count), conflict.rate*duration.Seconds())
+		tally.seconds += duration.Seconds()
+		l.conflictTallies[source] = tally
+		rate := tally.count / tally.seconds
+		if source.isKeyed {
+			load.KeyedConflictRate = rate
+			rate = max(rate, load.ConflictRate)
+		}
+		load.ConflictRate = rate
+		l.recordShadowConflicts(contention.Conflicts, conflict.rate)
+	}
+}
+
+// updateDurations lowers the estimates of the steps that ran whole and as written in transaction.
+func (l *Landing) updateDurations(transaction *execution.Transaction) {
+	measured := transaction.GetOutcome().Durations
+	for index, current := range l.steps {
+		duration, hasRun := measured[current.id]
+		if hasRun && !l.plan.Steps[index].IsDivided() && !l.plan.Steps[index].UsesView {
+			current.Duration = min(current.Duration, duration)
+		}
+	}
+}
+
+// reviewError keeps err from refusing the proposal while its cause may be rewritten SQL,
+// or a commit during the early steps.
+func (l *Landing) reviewError(err error) error {
+	index := findFailedStep(l.steps, err)
+	if index >= 0 && l.request.Staged != nil {
+		return &model.Refusal{Reason: model.ReasonUnsupported, Message: err.Error(), Hint: "Submit the proposal again."}
+	}
+	if index >= 0 {
+		return l.reviewStepError(index, err)
+	}
+	refusal, _ := errors.AsType[*model.Refusal](err)
+	hasEarlyStep := slices.ContainsFunc(l.plan.Steps, func(placement plan.Placement) bool { return placement.First != plan.PhaseFence })
+	if refusal == nil || refusal.Reason != model.ReasonSQLError || !hasEarlyStep || l.unfencedErrorCount >= maxUnfencedErrors {
+		return err
+	}
+	l.unfencedErrorCount++
+	return &ContentionError{Kind: ContentionConflict, Detail: refusal.Message + ", perhaps because of a concurrent commit"}
+}
+
+func (l *Landing) reviewStepError(index int, err error) error {
+	current := l.steps[index]
+	description, line := l.describeStep(index)
+	contention := &ContentionError{Kind: ContentionPlan, Detail: fmt.Sprintf("%s in line %d could not run key by key: %v", description, line, err)}
+	_, isRewriteError := errors.AsType[*execution.RewriteError](err)
+	_, isPlanError := errors.AsType[*planError](err)
+	code := sqlstate.GetCode(err)
+	switch {
+	case isRewriteError && l.unfencedErrorCount < maxUnfencedErrors-1:
+		l.unfencedErrorCount++
+	case isPlanError:
+		// Only a query fails in this way. It now follows the whole change.
+		current.CanDivide = false
+		current.Predecessors = append(current.Predecessors, listIndexes(len(l.request.File.Statements))...)
+	case errors.Is(err, errSlowView), code == pgerrcode.QueryCanceled:
+		l.load.Steps[index].RepairFailureCount++
+		l.needsBranch = l.needsBranch || code != ""
+	case isRewriteError, errors.Is(err, relational.ErrTooManyRows), code != "" && !sqlstate.IsTransient(code):
+		current.disableRewrites(err.Error())
+	default:
+		return err
+	}
+	return contention
+}
+
+func listIndexes(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// measureLoad reads how recently customers wrote the rows that the steps need.
+func (l *Landing) measureLoad(ctx context.Context) error {
+	session, err := l.lander.sessions.acquire(ctx, l.request.Role)
+	if err != nil {
+		return err
+	}
+	defer l.lander.sessions.release(session)
+	_, err = session.Matches(ctx, l.request.Evidence.Dependencies)
+	if err != nil {
+		return err
+	}
+	views := l.getTracker()
+	views.mutex.Lock()
+	heat := newHeatMap(l.steps, l.program.Catalog, l.updatedKeys, views.views)
+	views.mutex.Unlock()
+	startedAt := time.Now()
+	samples, err := l.lander.Clock.listSamples(ctx, l.lander.Pool)
+	if err == nil {
+		err = heat.measureLevels(ctx, session.GetConnection(), samples)
+	}
+	if err != nil {
+		return err
+	}
+	l.heat = heat
+	// Measuring takes at most a fifth of the time.
+	l.loadExpiresAt = time.Now().Add(max(4*time.Since(startedAt), ClockSampleInterval))
+	l.load.CommitRate = samples.getCommitRate()
+	return nil
+}

@@ -1,0 +1,146 @@
+package landing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/repair"
+)
+
+const (
+	// maxSnapshotAge limits each query of an observer. An older snapshot keeps
+	// PostgreSQL from pruning frequently written rows.
+	maxSnapshotAge = time.Second
+	// followInterval is the time between the rounds of an observer that no try is using.
+	followInterval = 100 * time.Millisecond
+	// feedTimeout limits an observer's wait for the change feed.
+	feedTimeout = 5 * time.Second
+)
+
+// observer keeps a tracker current on the primary, outside the landing's transaction.
+// Its two sessions take turns: one holds the tracker's snapshot, and the other takes the next.
+type observer struct {
+	*tracker
+	lander *Lander
+	// sessions[0] has the tracker's position, unless that is on a branch.
+	sessions [2]*guardedSession
+	// isSpareReady is true while sessions[1] is in a transaction without a snapshot.
+	isSpareReady bool
+	// queryTimeout is 0 if queries are not limited.
+	queryTimeout time.Duration
+	stop         context.CancelFunc
+}
+
+var errObserverStopped = errors.New("the views of the landing were closed")
+
+// acquireSessions returns execution.ErrSchemaChanged unless the sessions match the rehearsal.
+func (o *observer) acquireSessions(ctx context.Context, request *Request) (err error) {
+	for index := range o.sessions {
+		o.sessions[index], err = o.lander.sessions.acquire(ctx, request.Role)
+		if err == nil {
+			err = requireMatch(ctx, o.sessions[index].Session, request)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func requireMatch(ctx context.Context, session *execution.Session, request *Request) error {
+	matches, err := session.Matches(ctx, request.Evidence.Dependencies)
+	if err == nil && !matches {
+		return execution.ErrSchemaChanged
+	}
+	return err
+}
+
+// resetSpare ends the snapshot of sessions[1].
+func (o *observer) resetSpare(ctx context.Context) error {
+	_, err := o.sessions[1].GetConnection().Exec(ctx, fmt.Sprintf(
+		`ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL statement_timeout = %d; SAVEPOINT pgland_reads`, o.queryTimeout.Milliseconds()))
+	o.isSpareReady = err == nil
+	return err
+}
+
+// takeSnapshot returns the present state. It lasts until the next call or round.
+func (o *observer) takeSnapshot(ctx context.Context) (position, error) {
+	if !o.isSpareReady {
+		err := o.resetSpare(ctx)
+		if err != nil {
+			return position{}, err
+		}
+	}
+	o.isSpareReady = false
+	connection := o.sessions[1].GetConnection()
+	since, err := o.lander.Index.GetPresent(ctx, connection)
+	return position{repair.NewSessionReader(connection), since}, err
+}
+
+// keepSnapshot follows the move of the tracker to the last result of takeSnapshot. It
+// releases the older snapshot, and the table locks of both sessions.
+func (o *observer) keepSnapshot(ctx context.Context) error {
+	o.sessions[0], o.sessions[1] = o.sessions[1], o.sessions[0]
+	_, err := o.sessions[0].GetConnection().Exec(ctx, `ROLLBACK TO SAVEPOINT pgland_reads`)
+	return errors.Join(err, o.resetSpare(ctx))
+}
+
+// runRound brings the views to the present. The caller holds o.mutex.
+func (o *observer) runRound(ctx context.Context, inputs map[int]repair.Changes) error {
+	if o.err != nil {
+		return o.err
+	}
+	next, err := o.takeSnapshot(ctx)
+	if err == nil {
+		feedContext, cancel := context.WithTimeout(ctx, feedTimeout)
+		err = o.lander.Index.WaitForFeed(feedContext, next.since)
+		cancel()
+	}
+	if err == nil {
+		err = o.advanceTo(ctx, next, inputs)
+	}
+	if err == nil {
+		err = o.keepSnapshot(ctx)
+	}
+	if err != nil {
+		o.err = err
+		o.stop()
+	}
+	return err
+}
+
+// catchUp is runRound for a caller that does not hold o.mutex.
+func (o *observer) catchUp(ctx context.Context, inputs map[int]repair.Changes) error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.runRound(ctx, inputs)
+}
+
+// follow runs rounds until ctx ends or one fails, and then releases everything.
+func (o *observer) follow(ctx context.Context) {
+	for clock.Sleep(ctx, followInterval) == nil {
+		// pgx would close a connection whose query outlasts ctx. The error stays in o.err.
+		roundContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+		stopWaiting := context.AfterFunc(ctx, func() { time.AfterFunc(maxSnapshotAge, cancel) })
+		_ = o.catchUp(roundContext, nil)
+		stopWaiting()
+		cancel()
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.err == nil {
+		o.err = errObserverStopped
+	}
+	for stepIndex := range o.watches {
+		o.removeView(stepIndex)
+	}
+	for _, session := range o.sessions {
+		if session != nil {
+			o.lander.sessions.release(session)
+		}
+	}
+}

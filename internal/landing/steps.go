@@ -1,0 +1,260 @@
+package landing
+
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/plan"
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/relational"
+)
+
+// maxReorderedSteps bounds the pairwise comparison of steps. A longer file keeps its order.
+const maxReorderedSteps = 2500
+
+// step has what the planner and the executor know about one step of a program.
+type step struct {
+	plan.Step
+	id      execution.Step
+	origin  footprint.Origin
+	rewrite rehearsal.Rewrite
+	// tree is nil if the step can only run as written.
+	tree *relational.Tree
+	// anchor is the table whose key divides the step, or nil.
+	anchor *catalog.Table
+	// uses is the union of the footprint's groups for the step.
+	uses footprint.UseGroup
+	// alignedSuccessors is the inverse of AlignedPredecessors.
+	alignedSuccessors []int
+	// canPrepare is true if neither the step nor any step on which it depends locks a row.
+	canPrepare bool
+}
+
+func listOrigins(file *proposal.File) (origins []footprint.Origin) {
+	parts := []footprint.Part{footprint.PartChange, footprint.PartCheck, footprint.PartEffect}
+	for partIndex, count := range []int{len(file.Statements), len(file.Checks), len(file.Effects)} {
+		for index := range count {
+			origins = append(origins, footprint.Origin{Part: parts[partIndex], Index: index})
+		}
+	}
+	return origins
+}
+
+// listPlainSteps returns steps that run as written and in the file's order.
+func listPlainSteps(program *execution.Program, evidence *rehearsal.Evidence) []*step {
+	var steps []*step
+	origins := listOrigins(program.File)
+	for index, id := range program.ListSteps() {
+		current := &step{id: id, origin: origins[index]}
+		current.Step = plan.Step{IsQuery: id.Kind != execution.StepStatement, Duration: evidence.Durations[index], LocksRows: true}
+		if index > 0 {
+			current.Predecessors = []int{index - 1}
+		}
+		steps = append(steps, current)
+	}
+	return steps
+}
+
+// listSteps returns the steps with every freedom that evidence proves for them.
+func listSteps(program *execution.Program, evidence *rehearsal.Evidence) []*step {
+	steps := listPlainSteps(program, evidence)
+	if len(steps) > maxReorderedSteps {
+		return steps
+	}
+	collectUses(steps, evidence.Footprint)
+	uses := evidence.Footprint.IndexUses()
+	for index, current := range steps {
+		current.LocksRows = current.uses.IsOpaque || slices.ContainsFunc(current.uses.Tables, isLockingUse)
+		if index < len(evidence.Rewrites) {
+			current.setRewrite(evidence.Rewrites[index], program.Catalog, uses)
+		}
+		addDependencies(steps, index, program.Catalog, uses)
+	}
+	return steps
+}
+
+func collectUses(steps []*step, executed *footprint.Footprint) {
+	byOrigin := map[footprint.Origin]*footprint.UseGroup{}
+	for _, current := range steps {
+		byOrigin[current.origin] = &current.uses
+	}
+	for _, group := range executed.Uses {
+		for _, origin := range group.Origins {
+			total := byOrigin[origin]
+			total.Tables = append(total.Tables, group.Tables...)
+			total.TemporaryWrites = append(total.TemporaryWrites, group.TemporaryWrites...)
+			total.TemporaryReads = append(total.TemporaryReads, group.TemporaryReads...)
+			total.IsOpaque = total.IsOpaque || group.IsOpaque
+			total.IsBarrier = total.IsBarrier || group.IsBarrier
+		}
+	}
+}
+
+func isLockingUse(use footprint.TableUse) bool {
+	return use.Kind == footprint.UseUpdate || use.Kind == footprint.UseDelete
+}
+
+// hasUse reports whether the step can use table in one of the given ways.
+func (s *step) hasUse(table *catalog.Table, kinds ...footprint.UseKind) bool {
+	return slices.ContainsFunc(s.uses.Tables, func(use footprint.TableUse) bool {
+		return use.RootOID == table.OID && slices.Contains(kinds, use.Kind)
+	})
+}
+
+func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, uses *footprint.UseIndex) {
+	s.rewrite = rewrite
+	if rewrite.IsInert {
+		s.Duration = 0
+	}
+	if rewrite.Analysis == nil {
+		return
+	}
+	tree, err := relational.Lower(rewrite.Analysis)
+	if err != nil {
+		s.rewrite.Obstacle = err.Error()
+		return
+	}
+	s.tree = tree
+	s.KeyedDuration = rewrite.KeyedDuration
+	s.FixedDuration = rewrite.FixedDuration
+	s.CanRepair = rewrite.HasView
+	if s.IsQuery {
+		s.anchor = s.findImageAnchor(tables)
+		s.CanDivide = s.anchor != nil && rewrite.HasParts
+		return
+	}
+	// The preparation precedes the copy of the temporary tables.
+	s.CanRestrictEarly = rewrite.HasView && tree.IsWrite() && len(tree.ListUntrackedOIDs()) == 0 && (s.LocksRows || !s.readsLocals())
+	s.CanDivide = tree.IsWrite() && tree.IsDivisible() && uses.IsDivisible(s.origin) && len(s.uses.TemporaryWrites) == 0
+	if s.CanDivide {
+		s.anchor = s.findAnchor(tables)
+	}
+	s.HasAnchor = s.anchor != nil && rewrite.HasParts
+	s.LocksAnchor = s.anchor != nil && s.hasUse(s.anchor, footprint.UseUpdate, footprint.UseDelete)
+}
+
+// findKeyedTable returns the root table that input is, if their keys are the same.
+func findKeyedTable(input *relational.Input, tables *catalog.Catalog) *catalog.Table {
+	if input == nil {
+		return nil
+	}
+	table := tables.GetRoot(input.OID)
+	if table == nil || table.OID != input.OID || !slices.Equal(table.Key, input.KeyColumns) ||
+		slices.ContainsFunc(tables.ListLeaves(table.OID), func(leaf *catalog.Table) bool { return leaf.RootOID != table.OID }) {
+		return nil
+	}
+	return table
+}
+
+// findAnchor returns the table of the tree's key if no part of the statement can read
+// what a part for other keys has written.
+func (s *step) findAnchor(tables *catalog.Catalog) *catalog.Table {
+	target := s.tree.GetTarget()
+	anchor := findKeyedTable(target, tables)
+	if anchor == nil || target.ScanCount != 1 || s.hasUse(anchor, footprint.UseInsert) {
+		return nil
+	}
+	for _, use := range s.uses.Tables {
+		changesKey := use.Kind == footprint.UseUpdate && slices.ContainsFunc(anchor.Key, func(name string) bool { return slices.Contains(use.Columns, name) })
+		if use.RootOID == anchor.OID && (changesKey || (isLockingUse(use) && !use.IsOwn)) {
+			return nil
+		}
+	}
+	for _, input := range s.tree.ListInputs() {
+		root := tables.GetRoot(input.OID)
+		if input != target && input.Kind == relational.InputTable &&
+			(root == nil || root == anchor || s.hasUse(root, footprint.UseInsert, footprint.UseUpdate, footprint.UseDelete)) {
+			return nil
+		}
+	}
+	return anchor
+}
+
+// findImageAnchor returns the table if the query treats the old and new rows of each of
+// its keys separately, and does not read the table itself.
+func (s *step) findImageAnchor(tables *catalog.Catalog) *catalog.Table {
+	anchor := findKeyedTable(s.tree.GetImageTarget(), tables)
+	if anchor == nil || s.uses.IsOpaque || s.uses.IsBarrier || s.hasUse(anchor, footprint.UseScan) {
+		return nil
+	}
+	return anchor
+}
+
+// addDependencies compares steps[index] with each earlier step.
+func addDependencies(steps []*step, index int, tables *catalog.Catalog, uses *footprint.UseIndex) {
+	current := steps[index]
+	current.Predecessors = nil
+	current.canPrepare = !current.LocksRows
+	for earlierIndex, earlier := range steps[:index] {
+		if earlier.rewrite.IsInert || current.rewrite.IsInert {
+			continue
+		}
+		dependency := uses.GetDependency(earlier.origin, current.origin)
+		sharesState := dependency.SharesSequence || dependency.SharesSessionState ||
+			(!current.IsQuery && (earlier.usesNoTable() || current.usesNoTable()))
+		if !sharesState && len(dependency.OwnTables)+len(dependency.NestedTables) == 0 {
+			continue
+		}
+		current.canPrepare = current.canPrepare && earlier.canPrepare && !earlier.CanDivide
+		// A view's temporary tables are copied once, after the preparation.
+		hasLateInput := len(earlier.uses.TemporaryWrites) > 0 && dependency.SharesSessionState && !earlier.canPrepare
+		if current.CanRestrictEarly && (hasLateInput || earlier.uses.IsOpaque || current.readsWritesOf(earlier, tables)) {
+			current.CanRestrictEarly = false
+		}
+		if !sharesState && current.isAlignedWith(earlier, dependency) {
+			current.AlignedPredecessors = append(current.AlignedPredecessors, earlierIndex)
+			earlier.alignedSuccessors = append(earlier.alignedSuccessors, index)
+		} else {
+			current.Predecessors = append(current.Predecessors, earlierIndex)
+		}
+	}
+}
+
+// usesNoTable is true for a statement such as NOTIFY or a call of pg_advisory_xact_lock,
+// whose purpose no footprint shows. It keeps its position.
+func (s *step) usesNoTable() bool {
+	return len(s.uses.Tables)+len(s.uses.TemporaryReads)+len(s.uses.TemporaryWrites) == 0
+}
+
+// readsLocals reports whether the step's tree reads a temporary table or a row image.
+func (s *step) readsLocals() bool {
+	return slices.ContainsFunc(s.tree.ListInputs(), func(input *relational.Input) bool { return input.Kind != relational.InputTable })
+}
+
+func (s *step) readsWritesOf(earlier *step, tables *catalog.Catalog) bool {
+	return slices.ContainsFunc(s.tree.ListInputs(), func(input *relational.Input) bool {
+		root := tables.GetRoot(input.OID)
+		return input.Kind == relational.InputTable && (root == nil || earlier.hasUse(root, footprint.UseInsert, footprint.UseUpdate, footprint.UseDelete))
+	})
+}
+
+// isAlignedWith reports whether the step depends on earlier only through equal keys of its anchor.
+func (s *step) isAlignedWith(earlier *step, dependency footprint.Dependency) bool {
+	if s.anchor == nil {
+		return false
+	}
+	anchorOIDs := []uint32{s.anchor.OID}
+	if s.IsQuery {
+		return slices.Equal(slices.Compact(slices.Concat(dependency.OwnTables, dependency.NestedTables)), anchorOIDs)
+	}
+	return earlier.anchor == s.anchor && len(dependency.NestedTables) == 0 && slices.Equal(dependency.OwnTables, anchorOIDs)
+}
+
+// disableRewrites makes the step run as written. Its dependencies stay valid.
+func (s *step) disableRewrites(obstacle string) {
+	s.CanRepair = false
+	s.CanRestrictEarly = false
+	s.CanDivide = false
+	s.rewrite.Obstacle = obstacle
+}
+
+func listPlanSteps(steps []*step) []plan.Step {
+	planSteps := make([]plan.Step, len(steps))
+	for index, current := range steps {
+		planSteps[index] = current.Step
+	}
+	return planSteps
+}

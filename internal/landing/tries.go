@@ -1,0 +1,177 @@
+package landing
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/fence"
+	"github.com/pgland/pgland/internal/plan"
+	"github.com/pgland/pgland/internal/repair"
+)
+
+const (
+	// maxCatchUpRounds bounds the wait for a moment in which little is left to catch up.
+	maxCatchUpRounds = 4
+	// minFeedTimeoutFactor is the least timeout of a wait for the feed, in fence timeouts.
+	minFeedTimeoutFactor = 8
+	// retryPeriod is how long after its preparation a transaction starts new tries. An
+	// open transaction keeps PostgreSQL from pruning frequently written rows.
+	retryPeriod = 700 * time.Millisecond
+)
+
+// runTries prepares the transaction, and repeats the rest from a savepoint while
+// customers interrupt it.
+func (a *attempt) runTries(ctx context.Context) error {
+	a.guard.SetActivity("preparing the change")
+	defer a.early.close()
+	err := a.watchEarlyReads(ctx)
+	if err == nil {
+		err = a.executor.runPreparation(ctx, func(inputs map[int]repair.Changes) error { return a.observer.catchUp(ctx, inputs) })
+	}
+	if err != nil {
+		return err
+	}
+	checkpoint := a.transaction.Checkpoint()
+	prepared := a.executor.progress
+	deadline := time.Now().Add(retryPeriod)
+	for {
+		a.executor.progress = prepared.clone()
+		a.tryState = newTryState()
+		a.tryCount++
+		err = a.guard.Try(ctx, a.runTry)
+		interrupt, _ := errors.AsType[*fence.Error](err)
+		if interrupt == nil || !interrupt.CanRetry || interrupt.Kind == fence.KindLock || time.Now().After(deadline) {
+			return err
+		}
+		a.recordFailedTry(&ContentionError{Kind: ContentionTimeout}, a)
+		a.transaction.Restore(checkpoint)
+	}
+}
+
+func (a *attempt) runTry(ctx context.Context) error {
+	err := a.runEarlyParts(ctx)
+	if err != nil {
+		return err
+	}
+	failpoint.Inject("landing_after_early_steps")
+	a.executor.tracker.mutex.Lock()
+	defer a.executor.tracker.mutex.Unlock()
+	err = a.catchUp(ctx)
+	if err != nil {
+		return err
+	}
+	return a.executeFence(ctx)
+}
+
+// runEarlyParts runs the phases between the preparation and the fence, and whatever
+// else the fence would have to do for their rows.
+func (a *attempt) runEarlyParts(ctx context.Context) error {
+	if a.early.analysis == nil {
+		return nil
+	}
+	a.transaction.SetRecording(true)
+	a.guard.SetActivity("executing before the fence")
+	parts, err := a.executor.lockAndListParts(plan.PhaseCold, plan.PhaseWarm)
+	if err != nil {
+		return err
+	}
+	batch := &pgx.Batch{}
+	if slices.ContainsFunc(parts, func(part execution.Part) bool { return part.Step.Kind == execution.StepStatement }) {
+		// Once tries fail, customers need not wait for one that cannot finish in time. An
+		// overestimate would interrupt one that can, so only a third of the estimate counts.
+		var expectedDuration time.Duration
+		if a.load.EarlyFailureCount > 0 {
+			expectedDuration = a.plan.LockDuration / 3
+		}
+		err = a.guard.BeginLocking(ctx, batch, expectedDuration)
+		if err != nil {
+			return err
+		}
+	}
+	hasFencedStatement := a.executor.hasStep(isFencedStatement)
+	err = a.executor.sendParts(ctx, batch, parts, plan.PhaseWarm, !hasFencedStatement)
+	// The file itself may set the timing of constraints.
+	if err == nil && hasFencedStatement && !a.keepsOrder && !slices.ContainsFunc(a.steps, func(current *step) bool { return current.uses.IsBarrier || current.uses.IsOpaque }) {
+		_, err = a.session.GetConnection().Exec(ctx, `SELECT pgland.check_deferred_foreign_keys()`)
+	}
+	if err == nil {
+		err = a.completeEarlyReads(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// The verdict comes inside the fence, which then compares only its own rows.
+	_ = a.transaction.GetOutcome().BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)
+	if a.early.footprint.CallsLastval {
+		return nil // The outbox's own sequence would change its result.
+	}
+	return a.insertEffects(ctx)
+}
+
+// catchUp repeats what the fence will do until that is fast, so that the fence has only
+// the last milliseconds of the feed to process. The caller holds the tracker's mutex.
+func (a *attempt) catchUp(ctx context.Context) error {
+	a.guard.SetActivity("catching up with the change feed")
+	hasViews := a.executor.hasStep(usesView)
+	err := a.repeatUntilFast(func() error {
+		err := a.limitFeedWait(ctx, a.sealEarlyReads)
+		if err != nil || !hasViews {
+			return err
+		}
+		return a.observer.runRound(ctx, nil)
+	})
+	if err != nil || !hasViews {
+		return err
+	}
+	for index, duration := range a.observer.durations {
+		if duration > a.lander.Fences.Limits.FenceTimeout {
+			return &viewError{index, errSlowView}
+		}
+	}
+	err = a.executor.forkViews()
+	if err != nil || len(a.executor.ownWrites) == 0 {
+		return err
+	}
+	return a.repeatUntilFast(func() error {
+		return a.executor.advanceFencedViews(ctx, func() error { return a.limitFeedWait(ctx, a.syncFeed) })
+	})
+}
+
+func (a *attempt) repeatUntilFast(runRound func() error) error {
+	for range maxCatchUpRounds {
+		startedAt := time.Now()
+		err := runRound()
+		if err != nil || time.Since(startedAt) < a.lander.Fences.Limits.GetStepBudget() {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *attempt) syncFeed(ctx context.Context) error {
+	return a.lander.Index.WaitForFeed(ctx, a.executor.tracker.position.since)
+}
+
+// limitFeedWait calls wait with a timeout. The open transaction slows busy rows, so it
+// waits no longer than it has worked, and inside the fence no longer than the fence lasts.
+func (a *attempt) limitFeedWait(ctx context.Context, wait func(context.Context) error) error {
+	timeout := max(minFeedTimeoutFactor*a.lander.Fences.Limits.FenceTimeout, time.Since(a.startedAt))
+	if a.isFenced {
+		timeout = a.guard.GetFenceTimeout()
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ctx, stop := a.guard.WithInterrupt(ctx)
+	defer stop()
+	err := wait(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return &ContentionError{Kind: ContentionLock, Detail: "the change feed lags by more than " + timeout.Round(time.Millisecond).String()}
+	}
+	return err
+}

@@ -1,0 +1,130 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pgland/pgland/model"
+)
+
+// Phase is a period of the landing's transaction.
+type Phase int
+
+// The phases, in order.
+const (
+	// PhasePrepare locks no existing row, and is kept when a try is rolled back.
+	PhasePrepare Phase = iota
+	// PhaseCold writes the rows that customers write least.
+	PhaseCold
+	// PhaseWarm writes the other rows that do not fit in the fence.
+	PhaseWarm
+	// PhaseFence runs while no customer can commit.
+	PhaseFence
+)
+
+// Placement says when and how one step runs.
+type Placement struct {
+	// First is less than Last if the step is divided.
+	First Phase
+	Last  Phase
+	// UsesView means that the step is restricted to the keys that a view maintains.
+	UsesView bool
+}
+
+// IsDivided reports whether the step runs in parts.
+func (p Placement) IsDivided() bool { return p.First != p.Last }
+
+// RiskKind names a way in which a try fails.
+type RiskKind string
+
+// The kinds of [Risk].
+const (
+	// RiskWaiter means that a customer waits for a row that the step has locked.
+	RiskWaiter RiskKind = "waiter"
+	// RiskConflict means that a commit changes what the step has read.
+	RiskConflict RiskKind = "conflict"
+	// RiskRepair means that the step's view cannot keep up.
+	RiskRepair RiskKind = "repair"
+	// RiskFence means that the fence, in which the step is the slowest, runs out of time.
+	RiskFence RiskKind = "fence"
+	// RiskDuration means that the transaction, in which the step is the slowest,
+	// exceeds Load.TransactionTimeout.
+	RiskDuration RiskKind = "duration"
+)
+
+// Risk is one term of the sum in the chance of a try.
+type Risk struct {
+	Kind      RiskKind
+	StepIndex int
+	// Rate is the number of harmful commits per second, and Window the time in which one fails the try.
+	Rate   float64
+	Window time.Duration
+	// Hazard is the term itself: the try survives it with probability exp(-Hazard).
+	Hazard float64
+}
+
+// Plan is the result of [Choose].
+type Plan struct {
+	Strategy model.Strategy
+	// Steps follows Evidence.Steps. With the shadow strategy it is the best schedule in place.
+	Steps []Placement
+	// FenceLevel and WarmLevel are the coldest levels that a divided step runs in
+	// PhaseFence and in PhaseWarm. Each can be -1.
+	FenceLevel Level
+	WarmLevel  Level
+	// TransactionDuration is the time of the first try in place, with its preparation.
+	TransactionDuration time.Duration
+	// LockDuration is the time from PhaseCold to the commit, and FenceDuration its last part.
+	LockDuration  time.Duration
+	FenceDuration time.Duration
+	// Chance is the probability that one try succeeds.
+	Chance float64
+	// ExpectedDuration is the mean time to the commit, with scans and failed tries.
+	ExpectedDuration time.Duration
+	// Risk is the greatest risk of the schedule in Steps.
+	Risk Risk
+}
+
+// GetPhase returns the phase in which the step at stepIndex runs for a key of level.
+func (p *Plan) GetPhase(stepIndex int, level Level) Phase {
+	placement := p.Steps[stepIndex]
+	switch {
+	case level <= p.FenceLevel:
+		return placement.Last
+	case level <= p.WarmLevel:
+		return max(min(PhaseWarm, placement.Last), placement.First)
+	}
+	return placement.First
+}
+
+// GetStrategyInPlace returns the strategy of p.Steps.
+func (p *Plan) GetStrategyInPlace() model.Strategy {
+	if slices.ContainsFunc(p.Steps, func(placement Placement) bool { return placement.First != PhaseFence || placement.UsesView }) {
+		return model.StrategyOptimistic
+	}
+	return model.StrategyDirect
+}
+
+// IsKeyed reports whether load.KeyedConflictRate applies to the step at stepIndex.
+func (p *Plan) IsKeyed(stepIndex int, load *StepLoad) bool {
+	placement := p.Steps[stepIndex]
+	return placement.UsesView || (placement.Last == PhaseFence && load.Anchor.countRows(0, p.FenceLevel) > 0)
+}
+
+// minRetryTimeout gives even a hopeless plan a few tries, in case its estimates are wrong.
+const minRetryTimeout = 3 * time.Second
+
+// GetRetryTimeout returns for how long tries should fail before the proposal is refused.
+// It is less than contentionTimeout if the plan is unlikely to succeed within that time.
+func (p *Plan) GetRetryTimeout(contentionTimeout time.Duration) time.Duration {
+	// The time of a fence depends on the machine's load, which passes.
+	if p.Strategy == model.StrategyShadow || p.Risk.Kind == RiskFence || p.TransactionDuration.Seconds()/p.Chance < 2*contentionTimeout.Seconds() {
+		return contentionTimeout
+	}
+	// The square root is the chance if every rate is half of its estimate.
+	if p.TransactionDuration.Seconds()/math.Sqrt(p.Chance) < contentionTimeout.Seconds()/4 {
+		return contentionTimeout / 4
+	}
+	return min(minRetryTimeout, contentionTimeout)
+}

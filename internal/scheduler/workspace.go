@@ -1,0 +1,133 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/plan"
+	"github.com/pgland/pgland/internal/store"
+	"github.com/pgland/pgland/model"
+)
+
+// workspaces has the two places in which one proposal's attempts can write.
+type workspaces struct {
+	job     *landingJob
+	request landing.Request
+	// inPlace also holds the planner's estimates.
+	inPlace *landing.Landing
+	// staged is nil unless shadow tables are in use.
+	staged landing.Workspace
+	plan   plan.Plan
+}
+
+func (w *workspaces) getCurrent() landing.Workspace {
+	if w.staged != nil {
+		return w.staged
+	}
+	return w.inPlace
+}
+
+// choosePlan updates w.plan, and opens the workspace that it needs.
+func (w *workspaces) choosePlan(ctx context.Context) (err error) {
+	w.inPlace.SetStaged(w.staged != nil)
+	w.plan, err = w.inPlace.ChoosePlan(ctx)
+	if err != nil || (w.plan.Strategy == model.StrategyShadow) == (w.staged != nil) {
+		return err
+	}
+	w.close(ctx)
+	if w.plan.Strategy != model.StrategyShadow {
+		return nil
+	}
+	w.staged = w.job.stager.NewLanding(w.request, func(progress string) {
+		// A failure is harmless: the heartbeat detects a lost lease.
+		_ = w.job.Store.Update(ctx, w.job.Lease, store.Update{Strategy: model.StrategyShadow, Progress: progress})
+	})
+	return w.job.saveProgress(ctx, store.Update{State: model.StateLanding, Strategy: model.StrategyShadow})
+}
+
+// prepare does the work that precedes an attempt's admission. The result, which
+// may be nil, belongs to a refusal.
+func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
+	startedAt := time.Now()
+	result, err := w.getCurrent().Prepare(ctx)
+	obstacle := w.ruleOutShadow(ctx, err)
+	if obstacle == nil {
+		return result, err
+	}
+	err = w.job.saveProgress(ctx, store.Update{Strategy: model.StrategyOptimistic, Attempts: []model.Attempt{{
+		Stage: model.StageLanding, StartedAt: startedAt, DurationMilliseconds: model.ToMilliseconds(time.Since(startedAt)),
+		Outcome: string(obstacle.Reason), Detail: "strategy shadow: " + obstacle.Message,
+	}}})
+	if err == nil {
+		err = w.choosePlan(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return w.inPlace.Prepare(ctx)
+}
+
+// ruleOutShadow ends the use of shadow tables if err is a refusal that need not
+// apply in place, and returns that refusal.
+func (w *workspaces) ruleOutShadow(ctx context.Context, err error) *model.Refusal {
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	if w.staged == nil || !isRefusal || (refusal.Reason != model.ReasonUnsupported && refusal.Reason != model.ReasonContention) ||
+		w.plan.Risk.Kind == plan.RiskDuration {
+		return nil
+	}
+	w.close(ctx)
+	w.inPlace.RuleOutShadow(refusal)
+	return refusal
+}
+
+func (w *workspaces) attempt(ctx context.Context) (landing.Outcome, error) {
+	outcome, err := w.getCurrent().Attempt(ctx, w.job.unsavedAttempts...)
+	_, isContention := errors.AsType[*landing.ContentionError](err)
+	if isContention && w.staged != nil {
+		w.inPlace.RecordShadowFailure()
+	}
+	obstacle := w.ruleOutShadow(ctx, err)
+	if obstacle != nil {
+		outcome.Attempt.Detail += ": " + obstacle.Message
+		outcome.Strategy = model.StrategyOptimistic
+		err = &landing.ContentionError{Kind: landing.ContentionPlan, Detail: obstacle.Message}
+	}
+	return outcome, err
+}
+
+func (w *workspaces) close(ctx context.Context) {
+	w.getCurrent().Close(ctx)
+	w.staged = nil
+}
+
+// openScanBranch returns a branch that includes every commit so far.
+func (j *landingJob) openScanBranch(ctx context.Context) (*landing.ScanBranch, error) {
+	job := j.Job
+	err := j.Pool.QueryRow(ctx, `SELECT pg_current_wal_flush_lsn()::text`).Scan(&job.MinLSN)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := j.openBranch(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	scan := &landing.ScanBranch{}
+	scan.Close = func() {
+		if scan.Session != nil {
+			scan.Session.Close()
+		}
+		go j.closeBranch(context.WithoutCancel(ctx), opened)
+	}
+	scan.Since, err = convertBranchPoint(opened.Point)
+	if err == nil {
+		scan.Session, err = execution.Connect(ctx, opened.ConnConfig, j.Role, "pgland_scan")
+	}
+	if err != nil {
+		scan.Close()
+		return nil, err
+	}
+	return scan, nil
+}
