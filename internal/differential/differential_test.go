@@ -143,7 +143,7 @@ func (run *testRun) countHistory(result history) {
 		run.incrementCount(casesCounter)
 		switch {
 		case record.err != nil:
-			run.incrementCount("no verdict")
+			run.incrementCount("rejected as a file, or without a verdict")
 		case !record.wasRehearsed:
 			run.incrementCount("rehearsal: refused with " + string(record.proposal.Reason))
 		case record.proposal.State == model.StateRefused:

@@ -1,0 +1,33 @@
+package grammartest
+
+import (
+	"strings"
+	"testing"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const testSeedCount = 300
+
+func TestSeedDeterminesTheScenario(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(testSeedCount) {
+		first := GenerateScenario(seed)
+		require.Equal(t, first, GenerateScenario(seed))
+		require.NotEqual(t, first.Setup, GenerateScenario(seed+1).Setup)
+	}
+}
+
+// The differential test removes SQL that fails, so it would not notice a production with a syntax error.
+func TestProposalsHaveValidSyntax(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(testSeedCount) {
+		for _, generated := range GenerateScenario(seed).Cases {
+			source := strings.ReplaceAll(generated.FormatFile(), ValuesPlaceholder, "'0'")
+			_, err := pg_query.Parse(source)
+			assert.NoError(t, err, "seed %d:\n%s", seed, source)
+		}
+	}
+}
