@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,21 @@ func TestOnlyLandingsThatBlockCustomersWaitForCPUTime(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, model.StateLanded, landed.State)
 	h.waitForProgress(gated.ID, "max_scheduling_delay")
+}
+
+func TestWaitForALaggingFeedEndsAtTheContentionTimeout(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.contention_timeout = '1s'")
+	const source = "UPDATE accounts SET balance = balance + 1 WHERE abs(id) = (SELECT 1 FROM pg_sleep(1))"
+	proposal, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
+	require.NoError(t, err)
+	var senderPID int
+	require.NoError(t, h.database.QueryRow(h.ctx, "SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'logical' AND active").Scan(&senderPID))
+	require.NoError(t, syscall.Kill(senderPID, syscall.SIGSTOP))
+	defer func() { require.NoError(t, syscall.Kill(senderPID, syscall.SIGCONT)) }()
+	proposal, err = h.api.Land(h.ctx, proposal.ID, nil)
+	require.NoError(t, err)
+	refusal := proposal.Verdict.Refusal
+	require.NotNil(t, refusal)
+	require.Contains(t, refusal.Message, "the change feed lagged")
 }

@@ -204,12 +204,14 @@ func (j *landingJob) classifyAttempt(current *workspaces) attemptClass {
 }
 
 // waitForFeed lets a lagging change feed catch up before an attempt that needs
-// it, while the proposal has no transaction and delays no other.
+// it, while the proposal has no transaction and delays no other. It returns a
+// refusal after contention_timeout.
 func (j *landingJob) waitForFeed(ctx context.Context, current *workspaces) error {
 	if current.plan.Strategy == model.StrategyDirect || (current.staged != nil && current.request.VerifyInFence == nil) {
 		return nil
 	}
-	for {
+	startedAt := time.Now()
+	for time.Since(startedAt) < j.Config.ContentionTimeout.Duration() {
 		syncContext, cancel := context.WithTimeout(ctx, maxFeedLag)
 		_, err := j.feed.Sync(syncContext)
 		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
@@ -218,6 +220,11 @@ func (j *landingJob) waitForFeed(ctx context.Context, current *workspaces) error
 		if err := j.saveProgress(ctx, store.Update{Progress: "waiting for the change feed to catch up"}); err != nil {
 			return err
 		}
+	}
+	return &model.Refusal{
+		Reason:  model.ReasonContention,
+		Message: fmt.Sprintf("the change feed lagged by more than %s for contention_timeout (%s)", maxFeedLag, j.Config.ContentionTimeout),
+		Hint:    "Submit it again when the metric pgland_feed_lag_bytes has fallen.",
 	}
 }
 
