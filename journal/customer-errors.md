@@ -54,8 +54,22 @@ The fence's cost is below the noise, and early statements pay about a tenth. One
 It does now, and a change with over 1,000 rows to lock is no longer timed as a candidate for `direct`. Three further runs landed
 180 of 180, with no such failure and medians of 82 to 89 ms.
 
-What remains exposed is a row that the landing updates without having locked it: one that the rehearsal did not update,
-or that follows the first 100,000 of a table. Only a correction in PostgreSQL closes that.
+That left exposed every row that the landing updated without having locked it.
+
+### Every row
+
+Locking first is also incompatible with retries: a customer that waits for a released subtransaction's lock waits for the
+top-level ID, and a rollback to a savepoint does not wake it. Landings therefore use the rejected option now. A recursive
+function gives IDs to 64 subtransactions, and all writes follow in a savepoint. No row needs a lock or a multixact.
+
+My first version passed a test of the rows' transaction IDs, and still failed under gdb, on 17 and 18. `TransactionIdIsInProgress`
+answers true, before it looks at the commit log, for an ID above the last one that has ended. A busy database hides that. Each savepoint is now
+followed by one aborted subtransaction, and the test uses gdb. A proposal's own `EXCEPTION` block has a later ID, so it is exposed until any later transaction ends.
+
+The cost is 67 transaction IDs an attempt, and overflowed snapshots. Beside a write transaction that was 20,000 transactions old,
+point reads of recently written rows ran at 72,000 to 78,000 a second without an overflow and 71,000 to 80,000 with one. At 500,000, the
+machine's noise (72,000 to 212,000) hid any difference. I did not measure a standby, whose snapshots stay overflowed until every older
+write transaction has ended, or an age beyond `subtransaction_buffers`, where the known slowdown begins.
 
 A landing can meet the same error from a customer's rollback. That refused the proposal as `sql_error`, and is now retried.
 
