@@ -223,6 +223,12 @@ func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.C
 }
 
 func (a *analyzer) analyzeFileText(part Part, sql string, env environment) {
+	// A temporary table is also a type, and can be named in a regclass literal.
+	for name := range a.temporaryTables {
+		if mentionsName(sql, name) {
+			env.site.sessionUse.TemporaryReads = addNames(env.site.sessionUse.TemporaryReads, name)
+		}
+	}
 	statement := parseStatement(sql)
 	switch {
 	case statement == nil:

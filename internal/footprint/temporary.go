@@ -2,6 +2,8 @@ package footprint
 
 import (
 	"slices"
+	"strings"
+	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -135,4 +137,15 @@ func canChangeValues(node any) bool {
 		return !slices.Contains(plainConstraints, node.Contype)
 	}
 	return false
+}
+
+// mentionsName reports whether sql has each word of name, in any letter case.
+func mentionsName(sql, name string) bool {
+	splitWords := func(text string) []string {
+		return strings.FieldsFunc(strings.ToLower(text), func(character rune) bool {
+			return character != '_' && !unicode.IsLetter(character) && !unicode.IsDigit(character)
+		})
+	}
+	words := splitWords(sql)
+	return !slices.ContainsFunc(splitWords(name), func(word string) bool { return !slices.Contains(words, word) })
 }

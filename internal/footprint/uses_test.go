@@ -37,6 +37,8 @@ func TestIndependence(t *testing.T) {
 		"INSERT INTO ledger VALUES (DEFAULT), (9); INSERT INTO history SELECT nextval('public.ledger_id_seq')": false,
 		"INSERT INTO events VALUES (1); INSERT INTO events VALUES (1) ON CONFLICT DO NOTHING":                  false,
 		"INSERT INTO t VALUES (2); INSERT INTO history TABLE t":                                                false,
+		"CREATE TEMP TABLE u (id int); INSERT INTO history SELECT ('(1)'::u).id":                               false,
+		"CREATE TEMP TABLE u AS TABLE accounts WITH NO DATA; UPDATE accounts SET balance = 1":                  true,
 		"INSERT INTO history TABLE t; DROP TABLE t":                                                            false,
 		"SET LOCAL timezone = 'UTC'; DELETE FROM history":                                                      false,
 		"INSERT INTO ledger DEFAULT VALUES; INSERT INTO history SELECT lastval()":                              false,

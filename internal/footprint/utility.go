@@ -22,6 +22,10 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.ReturnStmt:
 		a.readExpression(node.Returnval, env)
 	case *pg.CreateTableAsStmt:
+		if node.Into.SkipData { // WITH NO DATA does not execute the query.
+			a.declareTemporaryTable(&pg.IntoClause{Rel: node.Into.Rel}, &relation{}, node.IfNotExists, env).contents = nil
+			break
+		}
 		output := a.analyzeStatement(node.Query, env)
 		output.markAll(env)
 		a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
