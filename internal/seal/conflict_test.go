@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/footprint"
 )
 
 //go:embed testdata/payments.sql
@@ -304,6 +306,8 @@ func TestConflicts(t *testing.T) {
 			f := newFixture(t, paymentsSchema)
 			since := f.getBranchPoint(t)
 			target := f.requireFootprint(current.source)
+			f.method = footprint.MethodObserved
+			observed := f.requireFootprint(hideSQL("SELECT") + ";\n" + current.source)
 			watch := f.index.Watch(target, since)
 			defer watch.Close()
 
@@ -316,6 +320,7 @@ func TestConflicts(t *testing.T) {
 			result := f.seal(t, watch)
 			assert.NotEmpty(t, result.Conflicts, formatJSON(t, target))
 			assert.False(t, result.IsGap)
+			assert.NotEmpty(t, f.sealOnce(t, f.index, observed, since).Conflicts, "missed by the trace")
 			assert.NotEmpty(t, f.sealOnce(t, f.index, target, since).Conflicts)
 			assert.NotEmpty(t, f.sealOnce(t, f.summaryIndex, target, since).Conflicts)
 		})

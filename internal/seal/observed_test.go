@@ -205,3 +205,30 @@ func BenchmarkLoop(b *testing.B) {
 		})
 	}
 }
+
+func TestReadsThatPlansOmitConflict(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `
+		CREATE TABLE items (id int PRIMARY KEY, rank int, name varchar COLLATE "und-x-icu", at timestamptz);
+		CREATE INDEX ON items (rank); CREATE INDEX ON items (name COLLATE "C");
+		CREATE TABLE links (id int PRIMARY KEY, item_id int);
+		INSERT INTO items SELECT id, id, 'n' FROM generate_series(1, 9) id; INSERT INTO links VALUES (1, 1), (2, 2);
+		CREATE FUNCTION count_on(day date) RETURNS bigint LANGUAGE plpgsql SET timezone = 'Asia/Tokyo'
+		  AS 'BEGIN RETURN (SELECT count(*) FROM items WHERE at::date = day); END'`)
+	f.method = footprint.MethodObserved
+	const changeRank = "UPDATE items SET rank = rank + 100 WHERE id = 2"
+	for _, current := range []struct{ source, write string }{
+		{hideSQL("SELECT array_agg(id) FROM (SELECT * FROM items ORDER BY rank) sorted"), changeRank},
+		{hideSQL("MERGE INTO items USING links ON links.id = items.id WHEN MATCHED AND rank < 0 THEN DELETE"), changeRank},
+		{hideSQL("SELECT rank FROM (SELECT item_id FROM links WHERE id = 1 UNION ALL SELECT item_id FROM links WHERE id = 2) l JOIN items ON id = item_id"), changeRank},
+		{hideSQL("SELECT rank, l.id FROM items i LEFT JOIN links l ON l.item_id = i.id AND l.id = 1"), changeRank},
+		{hideSQL("INSERT INTO items VALUES (9) ON CONFLICT DO NOTHING"), "DELETE FROM items WHERE id = 9"},
+		{`DO $$ BEGIN PERFORM count(*) FROM items WHERE name || '' < 'a' COLLATE "C"; END $$`, "INSERT INTO items VALUES (10, 0, 'Z')"},
+		{`DO $$ BEGIN PERFORM count(*) FROM items WHERE (name || '') COLLATE "C" < 'a'; END $$`, "INSERT INTO items VALUES (11, 0, 'Z')"},
+		{"SELECT count_on('2027-01-02')", "INSERT INTO items (id, at) VALUES (12, '2027-01-01 20:00+00')"},
+	} {
+		tracedCount := f.tracedCount
+		assert.NotEmpty(t, f.sealAfterWrite(t, "SET LOCAL enable_sort = off;"+current.source, current.write, beforeSeal), current.source)
+		assert.Greater(t, f.tracedCount, tracedCount, current.source)
+	}
+}

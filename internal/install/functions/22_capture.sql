@@ -16,6 +16,8 @@ CREATE OR REPLACE FUNCTION pgland.get_record_separator() RETURNS text LANGUAGE s
 -- record_out calls no user-defined cast, which would run as this function's owner.
 -- Its text, with these settings, means the same value under any others.
 CREATE OR REPLACE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+-- During a trace, the insert would otherwise be planned and reported for each row.
+SET plan_cache_mode = force_generic_plan SET auto_explain.log_min_duration = -1
 SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS $$
 BEGIN
   IF TG_LEVEL COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'STATEMENT' THEN
