@@ -64,6 +64,7 @@ type Analysis struct {
 	hasFunctionSettings bool
 	changesAnySetting   bool
 	usesSessionState    bool
+	readsSettings       bool
 	callsLastval        bool
 	definesSettings     bool
 	readsSystemTables   bool

@@ -79,6 +79,7 @@ func (a *Analysis) complete(observedTables []uint32, written map[uint32]WrittenR
 			Uses:             a.uses,
 			IsOpaque:         a.IsOpaque(),
 			UntrackedReads:   a.untrackedReads,
+			ChangesMeaning:   a.changesSettings || a.changesAnySetting && (a.definesSettings || a.readsSettings) || a.IsOpaque(),
 			CallsLastval:     a.callsLastval,
 			UsesSessionState: a.usesSessionState || a.IsOpaque(),
 		},

@@ -73,6 +73,8 @@ type Footprint struct {
 	UsesSessionState bool `json:"uses_session_state,omitempty"`
 	// ChangesSettings is true if the file may change any setting, or hide a table by a temporary one.
 	ChangesSettings bool `json:"changes_settings,omitempty"`
+	// ChangesMeaning is ChangesSettings without the settings that affect no result, such as lock_timeout.
+	ChangesMeaning bool `json:"changes_meaning,omitempty"`
 	// DefinesSettings is true if the file may set a custom setting. That stays
 	// defined in the session, as an empty string, even after a rollback.
 	DefinesSettings bool `json:"defines_settings,omitempty"`

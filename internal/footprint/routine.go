@@ -79,6 +79,7 @@ func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg
 }
 
 func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env environment) {
+	a.readsSettings = a.readsSettings || name == "current_setting"
 	a.callsLastval = a.callsLastval || name == "lastval"
 	a.usesSessionState = a.usesSessionState || name == "currval" || name == "lastval"
 	env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || name == "currval" || name == "lastval" || name == "setseed"

@@ -25,7 +25,8 @@ var (
 	functionsQuery string
 	//go:embed implicit_code.sql
 	implicitCodeQuery string
-	codeObjectsQuery  = `SELECT json_agg(oid::bigint) FROM (SELECT oid FROM pg_proc UNION ALL SELECT oid FROM pg_class WHERE relkind IN ('v', 'c', 'S')) objects WHERE oid >= 16384`
+	//go:embed code_objects.sql
+	codeObjectsQuery string
 )
 
 // schema loads, on demand, the definitions that the catalog lacks, and caches
@@ -246,7 +247,6 @@ func (s *schema) getImplicitCode() implicitCode {
 	return loadDefinition[implicitCode](s, &implicitCodeQuery, nil, nil)
 }
 
-// listCodeObjects returns the objects that an execution can use without a plan that names them.
 func (s *schema) listCodeObjects() []uint32 {
 	return loadDefinition[[]uint32](s, &codeObjectsQuery, nil, nil)
 }

@@ -89,3 +89,15 @@ func TestSchemaObjects(t *testing.T) {
 		assert.True(t, f.getFootprint("SELECT FROM pg_tables").DependsOnObject(oid))
 	}
 }
+
+func TestChangesMeaning(t *testing.T) {
+	f := newFixture(t, "")
+	for source, expected := range map[string]bool{
+		"SET lock_timeout = '1s'; SET LOCAL work_mem = '1GB'; DELETE FROM history":          false,
+		"SET timezone = 'UTC'; DELETE FROM history":                                         true,
+		"SET app.tenant = 1; DELETE FROM history":                                           true,
+		"SET work_mem = '1GB'; DELETE FROM events WHERE kind = current_setting('work_mem')": true,
+	} {
+		assert.Equal(t, expected, f.getFootprint(source).ChangesMeaning, source)
+	}
+}

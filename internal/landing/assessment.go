@@ -119,7 +119,7 @@ func (a *assessor) analyzeSteps(ctx context.Context, indexes []int) error {
 	for index, id := range a.program.ListSteps()[:lastIndex+1] {
 		rewrite := &a.evidence.Rewrites[index]
 		switch {
-		case a.evidence.Footprint.ChangesSettings:
+		case a.evidence.Footprint.ChangesMeaning:
 			rewrite.Obstacle = "the file can change a setting or the meaning of a name"
 			continue
 		case err == nil && slices.Contains(indexes, index):
