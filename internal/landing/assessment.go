@@ -27,8 +27,6 @@ const (
 	maxDividedWrites = 100_000
 	// maxReplayedWrites bounds the memory of a comparison.
 	maxReplayedWrites = 1_000_000
-	// maxFencedKeys is more than any fence can write.
-	maxFencedKeys = 5000
 	// maxRepeatedSearch is the time of a search above which only its view is verified.
 	maxRepeatedSearch = time.Second
 	// sampleKeyCount is about the number of each table's keys that a verification runs
@@ -54,10 +52,14 @@ type assessor struct {
 	program  *execution.Program
 	evidence *rehearsal.Evidence
 	expected *digest
+	// maxFencedDuration exceeds the time of any statement that a plan runs in the fence.
+	maxFencedDuration time.Duration
 	// views has the scanned views, by the index of the step.
 	views map[int]*repair.View
-	// verifiedSteps is the last schedule that gave the expected result.
-	verifiedSteps []plan.Placement
+	// verified is the last executor that gave the expected result.
+	verified *executor
+	// generatedColumns has the columns that are known to have generated values.
+	generatedColumns map[digestColumn]bool
 }
 
 // Assess sets rehearsed.Evidence.Rewrites. replay must be at the end of an execution of
@@ -66,6 +68,7 @@ type assessor struct {
 // the same rows, check outcomes and effects.
 func Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay, limits fence.Limits) error {
 	a := &assessor{Replay: replay, program: rehearsed.Program, evidence: &rehearsed.Evidence, views: map[int]*repair.View{}}
+	a.maxFencedDuration = 2 * max(limits.FenceTimeout, fence.DefaultTimeout)
 	indexes := listCandidates(rehearsed, limits)
 	if len(indexes) == 0 {
 		return nil
@@ -78,7 +81,7 @@ func Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, replay *rehears
 	if err == nil {
 		err = a.scanViews(ctx)
 	}
-	for _, current := range []form{formFencedViews, formEarlyViews, formParts} {
+	for _, current := range []form{formEarlyViews, formFencedViews, formParts} {
 		if err == nil {
 			err = a.verifyForm(ctx, current)
 		}
@@ -211,7 +214,7 @@ func (a *assessor) buildExecutor(selected form) (*executor, []int) {
 		usesView := current.CanRepair && (withViews || !current.rewrite.HasParts)
 		choices[index] = plan.Choice{UsesView: usesView, IsEarly: current.CanDivide}
 		if usesView {
-			choices[index].IsEarly = current.CanRestrictEarly && (selected != formFencedViews || len(a.views[index].ListKeys()) > maxFencedKeys)
+			choices[index].IsEarly = current.CanRestrictEarly && (selected != formFencedViews || current.KeyedDuration > a.maxFencedDuration)
 		}
 	}
 	schedule := plan.Build(plan.Evidence{Steps: listPlanSteps(steps)}, choices)
@@ -243,7 +246,8 @@ func (a *assessor) verifyForm(ctx context.Context, selected form) error {
 			a.recordVerifiedSteps(e, nil, selected)
 			return nil
 		}
-		if selected == formEarlyViews && slices.Equal(e.schedule.Steps, a.verifiedSteps) {
+		if selected == formFencedViews && slices.Equal(e.schedule.Steps, a.verified.schedule.Steps) {
+			a.recordVerifiedSteps(a.verified, indexes, selected)
 			return nil
 		}
 		difference, err := a.compareWithFile(ctx, e, selected)
@@ -274,16 +278,18 @@ func (a *assessor) verifyForm(ctx context.Context, selected form) error {
 
 // recordVerifiedSteps stores the times of the steps at indexes, and denies the form to all others.
 func (a *assessor) recordVerifiedSteps(e *executor, indexes []int, selected form) {
-	if selected == formEarlyViews {
-		return
-	}
 	isView := selected != formParts
-	a.verifiedSteps = e.schedule.Steps
+	a.verified = e
 	for index := range a.evidence.Rewrites {
 		rewrite := &a.evidence.Rewrites[index]
 		switch {
 		case !slices.Contains(indexes, index):
-			a.rejectForm(index, isView, rewrite.Obstacle)
+			// A view can be unused only because a later statement ran early.
+			if selected != formEarlyViews {
+				a.rejectForm(index, isView, rewrite.Obstacle)
+			}
+		case rewrite.HasView && rewrite.KeyedDuration > 0 && isView:
+			rewrite.KeyedDuration = min(rewrite.KeyedDuration, e.timings[index].total)
 		case isView || !rewrite.HasView:
 			rewrite.KeyedDuration = e.timings[index].total
 			rewrite.FixedDuration = e.timings[index].fixed
@@ -296,7 +302,7 @@ func (a *assessor) recordVerifiedSteps(e *executor, indexes []int, selected form
 // compareWithFile runs e, and describes how its result differs from the file's.
 func (a *assessor) compareWithFile(ctx context.Context, e *executor, selected form) (string, error) {
 	actual, err := a.replay(ctx, e)
-	if err != nil || a.expected.describeDifference(actual, actual) == "" {
+	if err != nil || a.expected.describeDifference(actual, a.generatedColumns) == "" {
 		return "", err
 	}
 	repetition, _ := a.buildExecutor(selected)
@@ -305,5 +311,6 @@ func (a *assessor) compareWithFile(ctx context.Context, e *executor, selected fo
 	if err != nil {
 		return "", err
 	}
-	return a.expected.describeDifference(actual, repeated), nil
+	actual.addDifferingColumns(repeated, a.generatedColumns)
+	return a.expected.describeDifference(actual, a.generatedColumns), nil
 }

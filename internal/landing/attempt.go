@@ -41,6 +41,8 @@ type tryState struct {
 	// The first insertedEffectCount effects are in the outbox.
 	insertedEffectCount int
 	reusedCounts        map[string]int64
+	// isLocking is true once the try may have locked a row before the fence.
+	isLocking bool
 	// isFenced is true once the fence has been entered.
 	isFenced bool
 }

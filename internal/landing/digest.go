@@ -91,18 +91,34 @@ func (h *rowHashes) sumRows(columnIndexes []int) uint64 {
 	return sum(h.added) - sum(h.removed)
 }
 
-// describeDifference returns "" if actual equals d. repeated is a second execution of
-// the same plan as actual. A column in which those two differ has generated values, and
-// only that column is exempt.
-func (d *digest) describeDifference(actual, repeated *digest) string {
-	if actual.summary != d.summary || repeated.summary != d.summary {
+type digestColumn struct {
+	relation string
+	index    int
+}
+
+// addDifferingColumns compares d with repeated, a second execution of the same plan. A
+// column in which they differ has generated values.
+func (d *digest) addDifferingColumns(repeated *digest, generated map[digestColumn]bool) {
+	if d.summary != repeated.summary {
+		return
+	}
+	for name, hashes := range d.relations {
+		for index := range hashes.columnCount {
+			if hashes.sumRows([]int{index}) != repeated.relations[name].sumRows([]int{index}) {
+				generated[digestColumn{name, index}] = true
+			}
+		}
+	}
+}
+
+// describeDifference returns "" if actual equals d outside the generated columns.
+func (d *digest) describeDifference(actual *digest, generated map[digestColumn]bool) string {
+	if actual.summary != d.summary {
 		return "its counts or checks differ"
 	}
 	for name, expected := range d.relations {
-		stableIndexes := slices.DeleteFunc(listIndexes(expected.columnCount), func(index int) bool {
-			return actual != repeated && actual.relations[name].sumRows([]int{index}) != repeated.relations[name].sumRows([]int{index})
-		})
-		if expected.sumRows(stableIndexes) != actual.relations[name].sumRows(stableIndexes) {
+		indexes := slices.DeleteFunc(listIndexes(expected.columnCount), func(index int) bool { return generated[digestColumn{name, index}] })
+		if expected.sumRows(indexes) != actual.relations[name].sumRows(indexes) {
 			return "values differ in " + name
 		}
 	}

@@ -25,6 +25,8 @@ const heatChunkSize = 10_000
 type rowHeat struct {
 	key   relational.Row
 	level plan.Level
+	// stepIndexes lists the steps that need the row.
+	stepIndexes []int
 }
 
 // tableHeat has the rows of one table that any step needs, by their encoded key.
@@ -69,7 +71,7 @@ func newHeatMap(steps []*step, tables *catalog.Catalog, updates []execution.Upda
 		index := updated.StatementIndex
 		table := tables.GetTable(updated.TableOID)
 		// The writes of deferred triggers belong to no statement.
-		if table == nil || index < 0 || index >= len(steps) || steps[index].IsQuery || (views[index] != nil && steps[index].anchor == table) {
+		if table == nil || index < 0 || index >= len(steps) || steps[index].IsQuery {
 			continue
 		}
 		for _, values := range updated.Keys {
@@ -99,7 +101,11 @@ func (h *heatMap) addRow(stepIndex int, table *catalog.Table, key relational.Row
 	if rows[encoded] == nil {
 		rows[encoded] = &rowHeat{key: key, level: plan.LevelCold}
 	}
-	h.stepRows[stepIndex][table] = append(h.stepRows[stepIndex][table], rows[encoded])
+	row := rows[encoded]
+	if !slices.Contains(row.stepIndexes, stepIndex) {
+		row.stepIndexes = append(row.stepIndexes, stepIndex)
+		h.stepRows[stepIndex][table] = append(h.stepRows[stepIndex][table], row)
+	}
 }
 
 // getLevel returns plan.LevelCold for an unknown row. table may be nil.

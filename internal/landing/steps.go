@@ -61,10 +61,10 @@ func listPlainSteps(program *execution.Program, evidence *rehearsal.Evidence) []
 // listSteps returns the steps with every freedom that evidence proves for them.
 func listSteps(program *execution.Program, evidence *rehearsal.Evidence) []*step {
 	steps := listPlainSteps(program, evidence)
+	collectUses(steps, evidence.Footprint)
 	if len(steps) > maxReorderedSteps {
 		return steps
 	}
-	collectUses(steps, evidence.Footprint)
 	uses := evidence.Footprint.IndexUses()
 	for index, current := range steps {
 		current.LocksRows = current.uses.IsOpaque || slices.ContainsFunc(current.uses.Tables, isLockingUse)

@@ -69,20 +69,47 @@ func (a *attempt) runTry(ctx context.Context) error {
 	return a.executeFence(ctx)
 }
 
-// runEarlyParts runs the phases between the preparation and the fence, and whatever
-// else the fence would have to do for their rows.
+// runEarlyParts runs the phases between the preparation and the fence.
 func (a *attempt) runEarlyParts(ctx context.Context) error {
 	if a.early.analysis == nil {
 		return nil
 	}
 	a.transaction.SetRecording(true)
 	a.guard.SetActivity("executing before the fence")
-	parts, err := a.executor.lockAndListParts(plan.PhaseCold, plan.PhaseWarm)
+	coldParts, err := a.executor.lockAndListParts(plan.PhaseCold)
 	if err != nil {
 		return err
 	}
+	parts, err := a.executor.lockAndListParts(plan.PhaseWarm)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(parts, isStatementPart) {
+		parts = append(coldParts, parts...)
+	} else if len(coldParts) > 0 {
+		// The warm rows must not wait for the bookkeeping of the cold ones, nor for the
+		// feed to decode them.
+		err = a.runPhase(ctx, coldParts, false)
+		if err == nil {
+			err = a.limitFeedWait(ctx, func(ctx context.Context) error { return a.lander.Index.WaitForFeed(ctx, a.early.since) })
+		}
+	}
+	if err == nil {
+		err = a.runPhase(ctx, parts, !a.executor.hasStep(isFencedStatement))
+	}
+	if err != nil {
+		return err
+	}
+	return a.completeEarlyReads(ctx)
+}
+
+func isStatementPart(part execution.Part) bool { return part.Step.Kind == execution.StepStatement }
+
+// runPhase executes parts, and whatever else the fence would have to do for their rows.
+func (a *attempt) runPhase(ctx context.Context, parts []execution.Part, isEndOfChange bool) (err error) {
 	batch := &pgx.Batch{}
-	if slices.ContainsFunc(parts, func(part execution.Part) bool { return part.Step.Kind == execution.StepStatement }) {
+	if !a.isLocking && slices.ContainsFunc(parts, isStatementPart) {
+		a.isLocking = true
 		// Once tries fail, customers need not wait for one that cannot finish in time. An
 		// overestimate would interrupt one that can, so only a third of the estimate counts.
 		var expectedDuration time.Duration
@@ -90,25 +117,20 @@ func (a *attempt) runEarlyParts(ctx context.Context) error {
 			expectedDuration = a.plan.LockDuration / 3
 		}
 		err = a.guard.BeginLocking(ctx, batch, expectedDuration)
-		if err != nil {
-			return err
-		}
-	}
-	hasFencedStatement := a.executor.hasStep(isFencedStatement)
-	err = a.executor.sendParts(ctx, batch, parts, plan.PhaseWarm, !hasFencedStatement)
-	// The file itself may set the timing of constraints.
-	if err == nil && hasFencedStatement && !a.keepsOrder && !slices.ContainsFunc(a.steps, func(current *step) bool { return current.uses.IsBarrier || current.uses.IsOpaque }) {
-		_, err = a.session.GetConnection().Exec(ctx, `SELECT pgland.check_deferred_foreign_keys()`)
 	}
 	if err == nil {
-		err = a.completeEarlyReads(ctx)
+		err = a.executor.sendParts(ctx, batch, parts, plan.PhaseWarm, isEndOfChange)
+	}
+	// The file itself may set the timing of constraints.
+	if err == nil && !isEndOfChange && !a.keepsOrder && !slices.ContainsFunc(a.steps, func(current *step) bool { return current.uses.IsBarrier || current.uses.IsOpaque }) {
+		_, err = a.session.GetConnection().Exec(ctx, `SELECT pgland.check_deferred_foreign_keys()`)
 	}
 	if err != nil {
 		return err
 	}
 	// The verdict comes inside the fence, which then compares only its own rows.
 	_ = a.transaction.GetOutcome().BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)
-	if a.early.footprint.CallsLastval {
+	if a.request.Evidence.Footprint.CallsLastval || a.keepsOrder {
 		return nil // The outbox's own sequence would change its result.
 	}
 	return a.insertEffects(ctx)

@@ -8,6 +8,8 @@ import (
 const (
 	// repairOverhead is the time that a fence needs to find one view's affected keys.
 	repairOverhead = 1500 * time.Microsecond
+	// rowOverhead is the time to lock, list and log one row.
+	rowOverhead = 10 * time.Microsecond
 	// warmRowDivisor limits PhaseWarm to a fifth of the divided steps' rows.
 	warmRowDivisor = 5
 )
@@ -100,8 +102,8 @@ func (s *scheduler) getPartDuration(index int, first, last Level) time.Duration 
 	if rowCount == 0 {
 		return 0
 	}
-	variableDuration := max(step.KeyedDuration-step.FixedDuration, 0)
-	return step.FixedDuration + variableDuration*time.Duration(rowCount)/time.Duration(anchor.countRows(0, LevelCold))
+	variableDuration := max(min(step.KeyedDuration, step.Duration)-step.FixedDuration, 0)
+	return time.Duration(rowCount)*rowOverhead + step.FixedDuration + variableDuration*time.Duration(rowCount)/time.Duration(anchor.countRows(0, LevelCold))
 }
 
 // getFencedDuration returns the time that the step at index takes in the fence.
