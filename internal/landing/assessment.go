@@ -67,7 +67,7 @@ type assessor struct {
 // far as a landing may, once for each form, and keeps the forms that gave
 // the same rows, check outcomes and effects.
 func Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay, limits fence.Limits) error {
-	a := &assessor{Replay: replay, program: rehearsed.Program, evidence: &rehearsed.Evidence, views: map[int]*repair.View{}}
+	a := &assessor{Replay: replay, program: rehearsed.Program, evidence: &rehearsed.Evidence, views: map[int]*repair.View{}, generatedColumns: map[digestColumn]bool{}}
 	a.maxFencedDuration = 2 * max(limits.FenceTimeout, fence.DefaultTimeout)
 	indexes := listCandidates(rehearsed, limits)
 	if len(indexes) == 0 {

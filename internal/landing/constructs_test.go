@@ -177,3 +177,20 @@ func TestCompositeKeysAreLockedWithoutTheGate(t *testing.T) {
 	_, err := f.lander.NewLanding(request).Attempt(t.Context())
 	require.NoError(t, err)
 }
+
+func TestDeferredTriggersOfEarlyRowsRunEarlyOnlyIfNoLaterStatementAffectsThem(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE postings (batch int, amount int);
+		CREATE FUNCTION assert_balanced() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  PERFORM pg_advisory_xact_lock(NEW.batch);
+		  IF (SELECT sum(amount) FROM postings WHERE batch = NEW.batch) <> 0 THEN RAISE 'unbalanced'; END IF; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER balanced AFTER INSERT ON postings DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION assert_balanced();`)
+	for source, expected := range map[string]string{
+		`INSERT INTO postings VALUES (7, 1), (7, -1); UPDATE accounts SET balance = balance + 1 WHERE id = 1`: "true",
+		`INSERT INTO postings VALUES (7, 1); INSERT INTO postings VALUES (7, -1)`:                             "false",
+	} {
+		var hasRun string
+		f.beforeFence = func() { hasRun = f.queryText(`SELECT NOT pg_try_advisory_xact_lock(7)`) }
+		require.NoError(t, f.attemptOnce(f.prepare(source, 0)))
+		assert.Equal(t, expected, hasRun, source)
+	}
+}

@@ -171,7 +171,7 @@ func (a *attempt) mayWriteInTrigger(table *catalog.Table) bool {
 	isWrittenByStatement := false
 	for _, current := range a.steps {
 		for _, use := range current.uses.Tables {
-			isWrite := use.RootOID == table.OID && (isLockingUse(use) || use.Kind == footprint.UseInsert)
+			isWrite := use.RootOID == table.OID && isWritingUse(use)
 			if isWrite && !use.IsOwn {
 				return true
 			}

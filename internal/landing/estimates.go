@@ -33,6 +33,8 @@ const (
 type stepConflict struct {
 	count int
 	rate  float64
+	// keys has the step's conflicting keys, if a view found them.
+	keys []relational.Row
 }
 
 // conflictTally estimates a Poisson rate from all tries so far.
@@ -107,6 +109,10 @@ func (l *Landing) recordSlowForks(failed *attempt) {
 func (l *Landing) recordConflicts(contention *ContentionError, duration time.Duration) {
 	for index, conflict := range contention.stepConflicts {
 		load := &l.load.Steps[index]
+		for _, key := range conflict.keys {
+			l.conflictTimes[tableKey{l.steps[index].anchor, key.Encode()}] = time.Now()
+		}
+		l.loadExpiresAt = time.Time{}
 		source := conflictSource{index, l.plan.IsKeyed(index, load)}
 		tally := l.conflictTallies[source]
 		tally.count += max(float64(conflict.count), conflict.rate*duration.Seconds())
@@ -208,6 +214,7 @@ func (l *Landing) measureLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	heat.addConflicts(l.conflictTimes)
 	l.heat = heat
 	// Measuring takes at most a fifth of the time.
 	l.loadExpiresAt = time.Now().Add(max(4*time.Since(startedAt), ClockSampleInterval))

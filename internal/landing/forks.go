@@ -86,7 +86,7 @@ func (e *executor) newKeyConflict(index int, keys []relational.Row, cause string
 	}
 	return &ContentionError{
 		Kind: ContentionConflict, Detail: "data that a slow step read changed before the fence",
-		Conflicts: []model.Conflict{conflict}, stepConflicts: map[int]stepConflict{index: {count: len(keys)}},
+		Conflicts: []model.Conflict{conflict}, stepConflicts: map[int]stepConflict{index: {count: len(keys), keys: keys}},
 	}
 }
 

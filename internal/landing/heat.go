@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -221,6 +222,17 @@ func (h *heatMap) assignSampleLevels() {
 		keys := slices.Sorted(maps.Keys(heat.rows))
 		for index, key := range keys[:min(len(keys), len(levels)*sampleKeyCount)] {
 			heat.rows[key].level = levels[index%len(levels)]
+		}
+	}
+}
+
+// addConflicts counts each change of a key's result, by a write to any table, as a write of its row.
+func (h *heatMap) addConflicts(conflictTimes map[tableKey]time.Time) {
+	for conflict, changedAt := range conflictTimes {
+		heat := h.tables[conflict.table]
+		if heat != nil && heat.rows[conflict.key] != nil {
+			row := heat.rows[conflict.key]
+			row.level = min(row.level, plan.GetLevel(time.Since(changedAt).Seconds()))
 		}
 	}
 }

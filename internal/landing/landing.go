@@ -81,6 +81,7 @@ type Landing struct {
 	heat            *heatMap
 	loadExpiresAt   time.Time
 	conflictTallies map[conflictSource]conflictTally
+	conflictTimes   map[tableKey]time.Time
 	shadowObstacle  *model.Refusal
 	needsGate       bool
 	needsBranch     bool
@@ -98,7 +99,7 @@ func (l *Lander) NewLanding(request Request) *Landing {
 	return &Landing{
 		lander: l, request: request, rowLocks: evidence.RowLocks, updatedKeys: evidence.UpdatedKeys, needsGate: request.VerifyInFence != nil,
 		load: newLoad(l.Fences.Limits, len(evidence.Durations)), heat: &heatMap{}, conflictTallies: map[conflictSource]conflictTally{},
-		shadowObstacle: getShadowObstacle(evidence), forcedPlan: failpoint.GetForcedPlan(),
+		conflictTimes: map[tableKey]time.Time{}, shadowObstacle: getShadowObstacle(evidence), forcedPlan: failpoint.GetForcedPlan(),
 	}
 }
 

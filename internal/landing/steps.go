@@ -97,6 +97,10 @@ func isLockingUse(use footprint.TableUse) bool {
 	return use.Kind == footprint.UseUpdate || use.Kind == footprint.UseDelete
 }
 
+func isWritingUse(use footprint.TableUse) bool {
+	return isLockingUse(use) || use.Kind == footprint.UseInsert
+}
+
 // hasUse reports whether the step can use table in one of the given ways.
 func (s *step) hasUse(table *catalog.Table, kinds ...footprint.UseKind) bool {
 	return slices.ContainsFunc(s.uses.Tables, func(use footprint.TableUse) bool {

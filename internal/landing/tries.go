@@ -3,6 +3,7 @@ package landing
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,15 +35,20 @@ func (a *attempt) runTries(ctx context.Context) error {
 	if err == nil {
 		err = a.executor.runPreparation(ctx, func(inputs map[int]repair.Changes) error { return a.observer.catchUp(ctx, inputs) })
 	}
+	if err == nil && a.early.analysis != nil {
+		err = a.processEarlyRows(ctx, plan.PhasePrepare)
+	}
 	if err != nil {
 		return err
 	}
+	preparedState := a.tryState
 	checkpoint := a.transaction.Checkpoint()
 	prepared := a.executor.progress
 	deadline := time.Now().Add(retryPeriod)
 	for {
 		a.executor.progress = prepared.clone()
-		a.tryState = newTryState()
+		a.tryState = preparedState
+		a.reusedCounts = maps.Clone(a.reusedCounts)
 		a.tryCount++
 		err = a.guard.Try(ctx, a.runTry)
 		interrupt, _ := errors.AsType[*fence.Error](err)
@@ -89,13 +95,13 @@ func (a *attempt) runEarlyParts(ctx context.Context) error {
 	} else if len(coldParts) > 0 {
 		// The warm rows must not wait for the bookkeeping of the cold ones, nor for the
 		// feed to decode them.
-		err = a.runPhase(ctx, coldParts, false)
+		err = a.runPhase(ctx, plan.PhaseCold, coldParts)
 		if err == nil {
 			err = a.limitFeedWait(ctx, func(ctx context.Context) error { return a.lander.Index.WaitForFeed(ctx, a.early.since) })
 		}
 	}
 	if err == nil {
-		err = a.runPhase(ctx, parts, !a.executor.hasStep(isFencedStatement))
+		err = a.runPhase(ctx, plan.PhaseWarm, parts)
 	}
 	if err != nil {
 		return err
@@ -106,7 +112,8 @@ func (a *attempt) runEarlyParts(ctx context.Context) error {
 func isStatementPart(part execution.Part) bool { return part.Step.Kind == execution.StepStatement }
 
 // runPhase executes parts, and whatever else the fence would have to do for their rows.
-func (a *attempt) runPhase(ctx context.Context, parts []execution.Part, isEndOfChange bool) (err error) {
+func (a *attempt) runPhase(ctx context.Context, phase plan.Phase, parts []execution.Part) (err error) {
+	isEndOfChange := phase == plan.PhaseWarm && !a.executor.hasStep(isFencedStatement)
 	batch := &pgx.Batch{}
 	if !a.isLocking && slices.ContainsFunc(parts, isStatementPart) {
 		a.isLocking = true
@@ -119,14 +126,20 @@ func (a *attempt) runPhase(ctx context.Context, parts []execution.Part, isEndOfC
 		err = a.guard.BeginLocking(ctx, batch, expectedDuration)
 	}
 	if err == nil {
-		err = a.executor.sendParts(ctx, batch, parts, plan.PhaseWarm, isEndOfChange)
-	}
-	// The file itself may set the timing of constraints.
-	if err == nil && !isEndOfChange && !a.keepsOrder && !slices.ContainsFunc(a.steps, func(current *step) bool { return current.uses.IsBarrier || current.uses.IsOpaque }) {
-		_, err = a.session.GetConnection().Exec(ctx, `SELECT pgland.check_deferred_foreign_keys()`)
+		err = a.executor.sendParts(ctx, batch, parts, phase, isEndOfChange)
 	}
 	if err != nil {
 		return err
+	}
+	return a.processEarlyRows(ctx, phase)
+}
+
+func (a *attempt) processEarlyRows(ctx context.Context, phase plan.Phase) error {
+	if phase != plan.PhaseWarm || a.executor.hasStep(isFencedStatement) {
+		err := a.checkDeferredConstraints(ctx, phase)
+		if err != nil {
+			return err
+		}
 	}
 	// The verdict comes inside the fence, which then compares only its own rows.
 	_ = a.transaction.GetOutcome().BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)

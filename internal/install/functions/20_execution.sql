@@ -155,17 +155,18 @@ BEGIN
   END LOOP;
 END $$;
 
--- Checks the deferred foreign keys of the rows written so far, so that the fence
--- does not have to. They stay deferred, and a violation is left for a later
--- statement to repair. SET CONSTRAINTS goes by name, so a name that another kind
--- of constraint shares is skipped.
-CREATE OR REPLACE FUNCTION pgland.check_deferred_foreign_keys() RETURNS void LANGUAGE plpgsql AS $$
+-- Checks the deferred foreign keys of the rows written so far, and the deferred triggers
+-- of trigger_tables, so that the fence does not have to. They stay deferred, and a
+-- violation is left for a later statement to repair. SET CONSTRAINTS goes by name, so a
+-- name that another constraint shares is skipped.
+CREATE OR REPLACE FUNCTION pgland.check_deferred_constraints(trigger_tables oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   names text := (
     SELECT string_agg(name, ', ') FROM (
       SELECT format('%s.%I', connamespace::regnamespace, conname) AS name FROM pg_catalog.pg_constraint
       GROUP BY connamespace, conname
-      HAVING bool_and(contype = 'f' AND condeferred) AND has_schema_privilege(connamespace, 'USAGE')) deferred);
+      HAVING bool_and(condeferred AND (contype = 'f' OR contype = 't' AND coalesce(pg_partition_root(conrelid), conrelid) = ANY (trigger_tables)))
+        AND has_schema_privilege(connamespace, 'USAGE')) deferred);
 BEGIN
   IF names IS NOT NULL THEN
     EXECUTE format('SET CONSTRAINTS %1$s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);

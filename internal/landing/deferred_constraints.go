@@ -1,0 +1,46 @@
+package landing
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/plan"
+)
+
+// checkDeferredConstraints runs, after phase, the deferred checks that no later part can affect.
+func (a *attempt) checkDeferredConstraints(ctx context.Context, phase plan.Phase) error {
+	// The file itself may set the timing of constraints.
+	if a.keepsOrder || a.transaction.GetCaptureNumber() == 0 ||
+		slices.ContainsFunc(a.steps, func(current *step) bool { return current.uses.IsBarrier || current.uses.IsOpaque }) {
+		return nil
+	}
+	_, err := a.session.GetConnection().Exec(ctx, `SELECT pgland.check_deferred_constraints($1)`, a.listSettledTables(phase))
+	return err
+}
+
+// listSettledTables returns the root tables whose deferred triggers would do the same
+// after phase as at the end of the change: the statements that write them have finished,
+// and the code that those invoke writes nothing and reads nothing that later parts write.
+func (a *attempt) listSettledTables(phase plan.Phase) []uint32 {
+	uses := a.request.Evidence.Footprint.IndexUses()
+	laterIndexes := a.executor.listStepIndexes(func(current *step, placement plan.Placement) bool { return !current.IsQuery && placement.Last > phase })
+	isSettled := map[uint32]bool{}
+	for index, current := range a.steps[:len(a.program.File.Statements)] {
+		hasNestedWrite := len(current.uses.TemporaryWrites) > 0 ||
+			slices.ContainsFunc(current.uses.Tables, func(use footprint.TableUse) bool { return isWritingUse(use) && !use.IsOwn })
+		canRunTriggers := a.plan.Steps[index].Last <= phase && !hasNestedWrite && !slices.ContainsFunc(laterIndexes, func(later int) bool {
+			dependency := uses.GetDependency(current.origin, a.steps[later].origin)
+			return len(dependency.NestedTables) > 0 || dependency.SharesSessionState || dependency.SharesSequence
+		})
+		for _, use := range current.uses.Tables {
+			if isWritingUse(use) {
+				wasSettled, isKnown := isSettled[use.RootOID]
+				isSettled[use.RootOID] = canRunTriggers && (wasSettled || !isKnown)
+			}
+		}
+	}
+	maps.DeleteFunc(isSettled, func(_ uint32, value bool) bool { return !value })
+	return slices.AppendSeq([]uint32{}, maps.Keys(isSettled))
+}
