@@ -1,11 +1,12 @@
 // Package footprint computes what an execution of a proposal read and wrote.
 //
-// The caller drives three steps in one transaction:
+// The caller drives these steps in one transaction:
 //
 //	analysis, err := footprint.Analyze(ctx, tx, file, tables) // from the SQL and the catalog
 //	err = analysis.RecordBaseline(ctx, tx)                    // before the change
+//	tracer, err := analysis.StartTrace(ctx, tx, secret)       // optional
 //	...                                                       // execute the proposal
-//	result := analysis.Complete(observedTables, writtenRows)
+//	result, err := analysis.Finish(ctx, tx, observedTables, writtenRows)
 //
 // The result is a list of [Read] values, each a set of rows and a set of
 // columns. It guarantees one thing: if no commit adds a row to one of those
@@ -18,7 +19,9 @@
 // becomes an access, and each condition a term of it (condition.go).
 // RecordBaseline turns the terms into filters (resolve.go), merges the accesses
 // into reads (plan.go) and records their rows (probe.go). The same walk finds the
-// writes that the overwrite rule applies to (overwrite.go).
+// writes that the overwrite rule applies to (overwrite.go), and how statements
+// depend on each other (uses.go). A trace gives a second set of accesses, from
+// the plans that PostgreSQL executed (tracer.go, observation.go).
 //
 // Whatever the analysis cannot express widens a read, at worst to every row and
 // column of every table that the execution was observed to touch.

@@ -1,6 +1,7 @@
 -- The details of the table table_oid. Triggers, constraints and indexes are those of
 -- its whole partition tree.
 -- pg_partition_tree would lock every partition, which counts as an access.
+-- With IN instead of an array, the planner scans whole catalogs for each table.
 WITH RECURSIVE descendants AS (
   SELECT oid, oid = table_oid AS is_part_of_table FROM coalesce(pg_partition_root(table_oid)::oid, table_oid) oid
   UNION ALL
@@ -10,7 +11,7 @@ WITH RECURSIVE descendants AS (
 )
 SELECT json_build_object(
   'estimated_row_count', (SELECT sum(greatest(reltuples, 0)) FROM pg_class
-    WHERE relkind <> 'p' AND oid IN (SELECT oid FROM descendants WHERE is_part_of_table)),
+    WHERE relkind <> 'p' AND oid = ANY (ARRAY(SELECT oid FROM descendants WHERE is_part_of_table))),
   'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = table_oid AND ev_type <> '1'),
   'attributes', (
     SELECT json_object_agg(a.attname, json_build_object(
@@ -33,11 +34,11 @@ SELECT json_build_object(
   'partition_columns', ARRAY(
     SELECT DISTINCT attname FROM pg_partitioned_table
     JOIN pg_attribute ON attrelid = partrelid AND attnum > 0 AND (attnum = ANY (partattrs) OR partexprs IS NOT NULL)
-    WHERE partrelid IN (TABLE tree)),
+    WHERE partrelid = ANY (ARRAY(TABLE tree))),
   'triggers', ARRAY(
     SELECT json_build_object('definition', pg_get_triggerdef(g.oid), 'function_name', p.proname, 'function_oid', p.oid::bigint)
     FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
-    WHERE g.tgrelid IN (TABLE tree) AND NOT g.tgisinternal AND g.tgparentid = 0
+    WHERE g.tgrelid = ANY (ARRAY(TABLE tree)) AND NOT g.tgisinternal AND g.tgparentid = 0
       AND p.pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace)
     ORDER BY g.oid),
   'unique_indexes', ARRAY(
@@ -54,7 +55,7 @@ SELECT json_build_object(
       'has_custom_equality', i.indisexclusion OR i.indnullsnotdistinct
         OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND NOT collisdeterministic)
         OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (i.indclass) AND NOT opcdefault))
-    FROM pg_index i WHERE i.indrelid IN (TABLE tree) AND (i.indisunique OR i.indisexclusion)),
+    FROM pg_index i WHERE i.indrelid = ANY (ARRAY(TABLE tree)) AND (i.indisunique OR i.indisexclusion)),
   'indexes', (
     SELECT json_object_agg(c.relname, json_build_object(
       'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = i.indrelid AND attnum > 0 AND NOT attisdropped
@@ -65,9 +66,9 @@ SELECT json_build_object(
   -- What a write of a row evaluates.
   'expressions', ARRAY(
     SELECT DISTINCT 'ROW(' || pg_get_expr(tree, owner_oid) || ')'
-    FROM (SELECT adbin, adrelid FROM pg_attrdef WHERE adrelid IN (TABLE tree)
-          UNION ALL SELECT conbin, conrelid FROM pg_constraint WHERE conrelid IN (TABLE tree)
-          UNION ALL SELECT indexprs, indrelid FROM pg_index WHERE indrelid IN (TABLE tree)
-          UNION ALL SELECT indpred, indrelid FROM pg_index WHERE indrelid IN (TABLE tree)
-          UNION ALL SELECT partexprs, partrelid FROM pg_partitioned_table WHERE partrelid IN (TABLE tree)) stored (tree, owner_oid)
+    FROM (SELECT adbin, adrelid FROM pg_attrdef WHERE adrelid = ANY (ARRAY(TABLE tree))
+          UNION ALL SELECT conbin, conrelid FROM pg_constraint WHERE conrelid = ANY (ARRAY(TABLE tree))
+          UNION ALL SELECT indexprs, indrelid FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE tree))
+          UNION ALL SELECT indpred, indrelid FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE tree))
+          UNION ALL SELECT partexprs, partrelid FROM pg_partitioned_table WHERE partrelid = ANY (ARRAY(TABLE tree))) stored (tree, owner_oid)
     WHERE tree IS NOT NULL))

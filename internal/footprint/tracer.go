@@ -37,7 +37,7 @@ type Tracer struct {
 
 // StartTrace prepares to observe the parts of the file that run procedural code. It
 // returns nil if there is none. Call it after RecordBaseline and outside any
-// savepoint, with the secret of the transaction. A traced statement costs about 50 µs more.
+// savepoint, with the secret of the transaction. A traced statement costs about 70 µs more.
 func (a *Analysis) StartTrace(ctx context.Context, connection *pgx.Conn, secret string) (*Tracer, error) {
 	origins := a.listTraceableOrigins()
 	if len(origins) == 0 {

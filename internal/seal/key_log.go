@@ -187,8 +187,8 @@ func (x *Index) logKeys(source chunk) {
 	})
 }
 
-// limitKeyLogs discards the oldest keys of the largest log while the logs exceed
-// Options.MaxKeyLogBytes, and starts to compact grown if its size has doubled.
+// limitKeyLogs starts to compact grown if its size has doubled. While the logs exceed
+// Options.MaxKeyLogBytes, it compacts the largest one, or else discards its oldest keys.
 func (x *Index) limitKeyLogs(grown *keyLog) {
 	totalBytes := 0
 	largest := grown
@@ -198,12 +198,20 @@ func (x *Index) limitKeyLogs(grown *keyLog) {
 			largest = log
 		}
 	}
+	x.startCompaction(grown, 2*grown.compactedBytes)
+	if totalBytes > x.options.MaxKeyLogBytes {
+		x.startCompaction(largest, largest.compactedBytes*5/4)
+	}
 	for totalBytes > x.options.MaxKeyLogBytes && !largest.isCompacting && largest.byteCount > 0 {
 		totalBytes -= largest.discardOldestChunk()
 	}
-	if !grown.isCompacting && grown.byteCount >= max(minCompactionBytes, 2*grown.compactedBytes) {
-		grown.isCompacting = true
-		go x.compactKeyLog(grown, slices.Clone(grown.chunks[:len(grown.chunks)-1]), grown.encoder.layouts)
+}
+
+// startCompaction does nothing if log is smaller than thresholdBytes.
+func (x *Index) startCompaction(log *keyLog, thresholdBytes int) {
+	if !log.isCompacting && log.byteCount >= max(minCompactionBytes, thresholdBytes) {
+		log.isCompacting = true
+		go x.compactKeyLog(log, slices.Clone(log.chunks[:len(log.chunks)-1]), log.encoder.layouts)
 	}
 }
 
