@@ -71,6 +71,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.StringVar(&cluster.Executable, "pgland", "bin/pgland-failpoints", "pgland program built with -tags failpoints")
 	flags.StringVar(&directory, "dir", "", "where to create the cluster's directory (default: the temporary directory)")
 	flags.BoolVar(&cluster.Patroni, "patroni", false, "let Patroni and etcd manage the database nodes")
+	flags.BoolVar(&cluster.NoNodeAgents, "no-node-agents", false, "run without node agents, and so without their faults")
 	flags.IntVar(&cluster.NodeCount, "nodes", cluster.NodeCount, "number of database nodes")
 	flags.Int64Var(&dataset.AccountCount, "accounts", defaultFaultAccountCount, "number of accounts in the dataset")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "kinds of faults (default: all)")
@@ -137,6 +138,7 @@ func addTrafficFlags(command *cobra.Command, options *faults.TrafficOptions) {
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the run")
 	flags.Float64Var(&options.WriteRate, "rate", faults.DefaultWriteRate, "customers' row writes per second")
+	flags.BoolVar(&options.Checker.HasGaplessReaders, "gapless-readers", false, "keep the COPY readers' snapshots long while a swap waits for them")
 	flags.IntVar(&options.AuthorCount, "authors", faults.DefaultAuthorCount, "number of clients that submit proposals")
 }
 

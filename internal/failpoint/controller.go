@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"strings"
 )
 
 var controllerURL = os.Getenv(ControllerVariable)
@@ -17,6 +18,15 @@ func GetForcedPlan() *ForcedPlan {
 	var plan *ForcedPlan
 	callController(PlanPath, &plan)
 	return plan
+}
+
+// GetTitlePlan returns the plan that a proposal's title requires, or nil. It lets a
+// test force one proposal's plan while others run.
+func GetTitlePlan(title string) *ForcedPlan {
+	if !strings.HasSuffix(title, ShadowTitleSuffix) {
+		return nil
+	}
+	return &ForcedPlan{Strategy: "shadow"}
 }
 
 // callController waits for the controller's response to path, and decodes it into result.

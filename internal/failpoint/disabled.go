@@ -10,3 +10,6 @@ func IsEnabled(string) bool { return false }
 
 // GetForcedPlan is always nil in this build.
 func GetForcedPlan() *ForcedPlan { return nil }
+
+// GetTitlePlan is always nil in this build.
+func GetTitlePlan(string) *ForcedPlan { return nil }

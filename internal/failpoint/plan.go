@@ -13,6 +13,8 @@ const (
 	PointPath = "/points/"
 	// PlanPath returns the current [ForcedPlan] as JSON.
 	PlanPath = "/plan"
+	// ShadowTitleSuffix, at the end of a proposal's title, forces the shadow strategy.
+	ShadowTitleSuffix = " (forced to shadow)"
 )
 
 // ForcedPlan replaces the estimates from which a landing's plan is chosen. It

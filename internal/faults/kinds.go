@@ -16,8 +16,9 @@ var Failpoints = []string{
 	"landing_after_confirm", "outbox_after_claim", "outbox_before_send", "outbox_before_final_dot", "outbox_after_send",
 }
 
-// shadowFailpoints are reached by the checker's large probes.
-var shadowFailpoints = []string{
+// bulkFailpoints are reached by bulk changes, such as the checker's large probes.
+var bulkFailpoints = []string{
+	"landing_after_early_steps",
 	"shadow_after_setup", "shadow_after_batch", "shadow_before_index_build", "shadow_after_staging", "shadow_after_mirror_start", "shadow_before_swap", "shadow_during_cleanup",
 }
 
@@ -29,6 +30,8 @@ type kind struct {
 	affectsCustomers bool
 	// needsLoopFile is true if only root can inject the fault.
 	needsLoopFile bool
+	// needsNodeAgents is true if the fault's target is a node agent.
+	needsNodeAgents bool
 }
 
 // action takes a process out of service.
@@ -49,6 +52,8 @@ func buildKinds() map[string]kind {
 		"lost_slot":           {inject: dropSlots},
 		"clock_skew":          {inject: shiftStoredTimes},
 		"kill_receiver":       {inject: newFault((*suite).getReceiver, killProcess)},
+		"kill_node_agent":     {inject: newFault((*suite).findPrimaryAgent, killProcess), needsNodeAgents: true},
+		"pause_node_agent":    {inject: newFault((*suite).findPrimaryAgent, pauseProcess), needsNodeAgents: true},
 
 		"empty_disk_standby":     {inject: newFault((*suite).drawStandby, wipeDisk), affectsCustomers: true},
 		"old_disk_standby":       {inject: newFault((*suite).drawStandby, restoreOldDisk), affectsCustomers: true},
@@ -76,7 +81,7 @@ func buildKinds() map[string]kind {
 	for _, mode := range []receiver.Mode{receiver.ModeSlow, receiver.ModeFailing, receiver.ModeAmbiguous} {
 		all[string(mode)+"_receiver"] = kind{inject: newReceiverFault(mode)}
 	}
-	for _, name := range slices.Concat(Failpoints, shadowFailpoints) {
+	for _, name := range slices.Concat(Failpoints, bulkFailpoints) {
 		all["kill_at_"+name] = kind{inject: newFailpointFault(name, "kill")}
 		all["stop_at_"+name] = kind{inject: newFailpointFault(name, "stop")}
 	}
@@ -129,6 +134,15 @@ func (s *suite) drawBranchHost(context.Context) (*devcluster.Process, error) {
 
 func (s *suite) findPrimary(ctx context.Context) (*devcluster.Process, error) {
 	return s.cluster.WaitForReplication(ctx)
+}
+
+// findPrimaryAgent returns the primary's node agent, because no landing needs another.
+func (s *suite) findPrimaryAgent(ctx context.Context) (*devcluster.Process, error) {
+	primary, err := s.findPrimary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.cluster.NodeAgents[slices.Index(s.cluster.Nodes, primary)], nil
 }
 
 func (s *suite) listStandbys(ctx context.Context) ([]*devcluster.Process, error) {

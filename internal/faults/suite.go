@@ -152,7 +152,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (_ *
 	if len(cluster.Servers) < 2 || len(cluster.Nodes) < 3 || len(cluster.BranchHosts) < 1 {
 		return nil, errors.New("the fault suite needs at least 2 servers, 3 database nodes and 1 branch host")
 	}
-	if err := options.applyDefaults(cluster.BranchHosts[0].IsMounted()); err != nil {
+	if err := options.applyDefaults(cluster.BranchHosts[0].IsMounted(), len(cluster.NodeAgents) > 0); err != nil {
 		return nil, err
 	}
 	SetAddresses(&options.Traffic.Checker, cluster)
@@ -206,10 +206,10 @@ func (s *suite) listCustomerErrors() (messages []string) {
 	return messages
 }
 
-func (o *Options) applyDefaults(hasLoopFiles bool) error {
+func (o *Options) applyDefaults(hasLoopFiles, hasNodeAgents bool) error {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if len(o.Kinds) == 0 {
-		o.Kinds = ListKinds()
+		o.Kinds = slices.DeleteFunc(ListKinds(), func(name string) bool { return kinds[name].needsNodeAgents && !hasNodeAgents })
 	}
 	if !hasLoopFiles && len(o.Kinds) > 1 {
 		o.Kinds = slices.DeleteFunc(slices.Clone(o.Kinds), func(name string) bool {
@@ -222,6 +222,9 @@ func (o *Options) applyDefaults(hasLoopFiles bool) error {
 	for _, name := range o.Kinds {
 		if kinds[name].inject == nil {
 			return fmt.Errorf("unknown fault kind %q: the kinds are %s", name, strings.Join(ListKinds(), ", "))
+		}
+		if kinds[name].needsNodeAgents && !hasNodeAgents {
+			return fmt.Errorf("the fault kind %q needs a cluster with node agents", name)
 		}
 		o.Traffic.HasDatabaseFaults = o.Traffic.HasDatabaseFaults || kinds[name].affectsCustomers
 	}

@@ -203,7 +203,10 @@ func (t *Traffic) newClient() (*client.Client, error) {
 // passes the customers' transactions to checker.
 func NewTransactionRecorder(checker *verify.Checker) func(workload.Transaction) {
 	return func(transaction workload.Transaction) {
-		checker.RecordCustomerLatency(transaction.BackendPID, transaction.StartedAt, transaction.EndedAt)
+		// A one-second transaction would look like a stall. Those have their own session.
+		if !transaction.IsDeliberatelySlow() {
+			checker.RecordCustomerLatency(transaction.BackendPID, transaction.StartedAt, transaction.EndedAt)
+		}
 		if transaction.Outcome != workload.OutcomeAcknowledged {
 			checker.RecordCustomerError(transaction.ErrorCode)
 		} else if transaction.IsSynchronous {

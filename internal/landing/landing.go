@@ -1,6 +1,7 @@
 package landing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -99,7 +100,7 @@ func (l *Lander) NewLanding(request Request) *Landing {
 	return &Landing{
 		lander: l, request: request, rowLocks: evidence.RowLocks, updatedKeys: evidence.UpdatedKeys, needsGate: request.VerifyInFence != nil,
 		load: newLoad(l.Fences.Limits, len(evidence.Durations)), heat: &heatMap{}, conflictTallies: map[conflictSource]conflictTally{},
-		conflictTimes: map[tableKey]time.Time{}, shadowObstacle: getShadowObstacle(evidence), forcedPlan: failpoint.GetForcedPlan(),
+		conflictTimes: map[tableKey]time.Time{}, shadowObstacle: getShadowObstacle(evidence), forcedPlan: cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(request.File.Title)),
 	}
 }
 

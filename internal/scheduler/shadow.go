@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/pgland/pgland/internal/branch"
@@ -23,7 +24,7 @@ func (s *Scheduler) newAssessor(opened *branch.Branch, role string) shadow.Asses
 // for the fence. session is still in the rehearsal's transaction.
 func (s *Scheduler) assessShadow(ctx context.Context, assessor shadow.Assessor, session *execution.Session, rehearsed *rehearsal.Rehearsal) (err error) {
 	isNeeded := execution.SumDurations(rehearsed.Evidence.Durations) > s.Config.FenceTimeout.Duration()
-	forced := failpoint.GetForcedPlan()
+	forced := cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(rehearsed.Program.File.Title))
 	if forced != nil {
 		isNeeded = model.Strategy(forced.Strategy) == model.StrategyShadow
 		assessor.MustCompare = forced.DrawBoolean("compare in the rehearsal")

@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pgland/pgland/client"
@@ -89,6 +90,10 @@ type Config struct {
 	// LargeProbeStatement, if set, is a bulk change for a second series of probes,
 	// which take the slower strategies. It also adds readers that use COPY.
 	LargeProbeStatement string
+	// HasGaplessReaders keeps the snapshots of those readers long even while a probe is
+	// forced to the shadow strategy. It is off because few swaps then commit, which
+	// leaves P3 and the swap's failpoints untested: see journal/fault-audit.md.
+	HasGaplessReaders bool
 	// ProbeInterval is the pause between the checker's own proposals, which the
 	// P3 readers watch. Default: DefaultProbeInterval.
 	ProbeInterval time.Duration
@@ -121,6 +126,9 @@ type Checker struct {
 	positions  []*positionLog
 	waits      []*waitSampler
 	readCounts readCounts
+	// runLargeProbes writes the next two fields.
+	hasReaderGaps    atomic.Bool
+	largeProbeCounts map[string]int
 
 	// Traffic is the probes and their readers. Samplers run until the last
 	// effect has arrived.
@@ -135,7 +143,7 @@ func Start(ctx context.Context, config Config) (*Checker, error) {
 	config.ReadInterval = cmp.Or(config.ReadInterval, DefaultReadInterval)
 	config.SampleInterval = cmp.Or(config.SampleInterval, DefaultSampleInterval)
 	config.SettleTimeout = cmp.Or(config.SettleTimeout, DefaultSettleTimeout)
-	c := &Checker{config: config, history: newHistory(), earlierProposals: map[string]bool{}}
+	c := &Checker{config: config, history: newHistory(), earlierProposals: map[string]bool{}, largeProbeCounts: map[string]int{}}
 	var err error
 	if c.nodes, err = nodes.Split(config.AdminURL); err != nil {
 		return nil, err
@@ -261,6 +269,7 @@ func (c *Checker) checkPromises(ctx context.Context, report *Report) (err error)
 	c.checkDeliveries(facts, deliveries, report)
 	c.checkWaits(report)
 	report.PrimaryReadCount, report.StandbyReadCount = c.readCounts.primary.Load(), c.readCounts.standby.Load()
+	report.LargeProbeCounts = c.largeProbeCounts
 	report.CopyReadCount = c.readCounts.copy.Load()
 	report.Violations, report.ViolationCounts = c.violations.getAll()
 	report.Shortfalls = c.listShortfalls(report)

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/verify/nodes"
 	"github.com/pgland/pgland/internal/verify/storage"
 	"github.com/pgland/pgland/model"
@@ -28,8 +30,9 @@ const (
 		GRANT SELECT, INSERT ON public.checker_first_rows, public.checker_second_rows TO PUBLIC`
 	probeTablePrefix  = "public.checker_"
 	probeListTable    = "public.checker_probes"
-	probeTitle        = "-- pgland:title Checker probe\n"
-	probeSourceFormat = probeTitle + `-- pgland:change
+	probeTitle        = "-- pgland:title Checker probe"
+	probeSourceFormat = probeTitle + `%[3]s
+-- pgland:change
 INSERT INTO public.checker_first_rows VALUES ('%[1]s');
 %[2]s
 INSERT INTO public.checker_second_rows VALUES ('%[1]s');
@@ -41,7 +44,7 @@ SELECT 1 WHERE NOT EXISTS (SELECT FROM public.checker_first_rows WHERE token = '
 	recentProbesSQL = `((SELECT * FROM public.checker_probes WHERE NOT is_large ORDER BY number DESC LIMIT 3)
 		UNION ALL (SELECT * FROM public.checker_probes WHERE is_large ORDER BY number DESC LIMIT 1)) p`
 	// largeProbePeriod is the number of probe intervals between two large probes.
-	largeProbePeriod = 8
+	largeProbePeriod = 4
 	writeTimeout     = 10 * time.Second
 )
 
@@ -73,7 +76,7 @@ func (c *Checker) runProbes(ctx context.Context) {
 	var check string
 	for isLive := true; isLive; isLive = nodes.Sleep(ctx, c.config.ProbeInterval) {
 		token := rand.Text()
-		proposal, err := c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, "")+check, token, false)
+		proposal, err := c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, "", "")+check, token, false)
 		switch {
 		case err != nil:
 		case proposal.State == model.StateLanded:
@@ -84,10 +87,23 @@ func (c *Checker) runProbes(ctx context.Context) {
 	}
 }
 
+// runLargeProbes alternates between the shadow strategy and the planner's choice. A
+// server that was built without failpoints plans both kinds itself.
 func (c *Checker) runLargeProbes(ctx context.Context) {
+	isForced := false
 	for isLive := true; isLive; isLive = nodes.Sleep(ctx, largeProbePeriod*c.config.ProbeInterval) {
 		token := rand.Text()
-		_, _ = c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, c.config.LargeProbeStatement+";"), token, true)
+		isForced = !isForced
+		titleSuffix := ""
+		if isForced {
+			titleSuffix = failpoint.ShadowTitleSuffix
+		}
+		c.hasReaderGaps.Store(isForced && !c.config.HasGaplessReaders)
+		proposal, err := c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, c.config.LargeProbeStatement+";", titleSuffix), token, true)
+		c.hasReaderGaps.Store(false)
+		if err == nil {
+			c.largeProbeCounts[cmp.Or(string(proposal.Reason), string(proposal.Strategy))+titleSuffix]++
+		}
 	}
 }
 

@@ -21,8 +21,9 @@ const (
 	invariantPeriod = 5
 	// maxSnapshotAge is the longest pause between a copy reader's snapshot and its COPY.
 	maxSnapshotAge = 200 * time.Millisecond
-	// A swap waits for a moment without long snapshots. In every second period of
-	// snapshotPhase, all copy readers therefore keep theirs to maxShortSnapshotAge.
+	// The swap of a small table waits for a moment without long snapshots. While a probe
+	// is forced to swap, all copy readers therefore keep theirs to maxShortSnapshotAge
+	// in every second period of snapshotPhase.
 	snapshotPhase       = 2 * time.Second
 	maxShortSnapshotAge = 4 * time.Millisecond
 )
@@ -101,7 +102,10 @@ func (c *Checker) runCopyReader(ctx context.Context, node nodes.Node) {
 	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
 	c.repeatRead(ctx, node, func(ctx context.Context, connection *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
-			maxAge := []time.Duration{maxSnapshotAge, maxShortSnapshotAge}[time.Since(c.startedAt)/snapshotPhase%2]
+			maxAge := maxSnapshotAge
+			if c.hasReaderGaps.Load() && time.Since(c.startedAt)/snapshotPhase%2 == 1 {
+				maxAge = maxShortSnapshotAge
+			}
 			suffix := []string{"", "; ROLLBACK TO SAVEPOINT unlocked"}[rand.N(2)]
 			if _, err := transaction.Exec(ctx, "SELECT 1; SAVEPOINT unlocked"); err != nil {
 				return err

@@ -50,6 +50,8 @@ type Report struct {
 	LandedCount      int `json:"landed_count"`
 	RefusedCount     int `json:"refused_count"`
 	ProbeLandedCount int `json:"probe_landed_count"`
+	// LargeProbeCounts counts the large probes' verdicts by strategy, or by the reason of a refusal.
+	LargeProbeCounts map[string]int `json:"large_probe_counts"`
 	// StrategyCounts counts all landings, by the strategy that the last server lists.
 	StrategyCounts map[model.Strategy]int `json:"strategy_counts"`
 	// DriftCheckedCount counts the landings that were held to their drift limit.
@@ -87,6 +89,9 @@ type WaitReport struct {
 	// InterruptedCount instead counts those that were within the limit when a fault
 	// paused or ended the node.
 	InterruptedCount int `json:"interrupted_count"`
+	// SharedStallCount counts the violations during which a customer whom no landing
+	// blocked took at least as long. They remain violations.
+	SharedStallCount int `json:"shared_stall_count"`
 	// LongWaits describes each landing for which a customer may have waited for over
 	// 80% of the limit.
 	LongWaits   []string `json:"long_waits"`
@@ -101,8 +106,8 @@ type WaitReport struct {
 
 // String summarizes the evidence for P5.
 func (r *WaitReport) String() string {
-	return fmt.Sprintf("%d waits observed, the longest between %.1f and %.1f ms; %d undecided, %d interrupted by a fault; %d samples; %d gaps over the limit",
-		r.ObservedCount, r.LowerBoundMilliseconds, r.UpperBoundMilliseconds, r.UndecidedCount, r.InterruptedCount, r.SampleCount, r.LongGapCount)
+	return fmt.Sprintf("%d waits observed, the longest between %.1f and %.1f ms; %d undecided, %d interrupted by a fault; %d samples; %d gaps over the limit; %d violations with an equal stall of unblocked customers",
+		r.ObservedCount, r.LowerBoundMilliseconds, r.UpperBoundMilliseconds, r.UndecidedCount, r.InterruptedCount, r.SampleCount, r.LongGapCount, r.SharedStallCount)
 }
 
 // Err is nil if the run had enough load and broke no promise.
@@ -126,7 +131,7 @@ func (r *Report) String() string {
 		PromiseOneVerdict: fmt.Sprintf("%d landed, %d refused, %d probes landed; strategies %v", r.LandedCount, r.RefusedCount, r.ProbeLandedCount, r.StrategyCounts),
 		PromiseSerialResult: fmt.Sprintf("%d landings re-executed among %d customer writes; %d held to the drift limit; %d acknowledged commits looked up",
 			r.LandedCount+r.ProbeLandedCount, r.CustomerWriteCount, r.DriftCheckedCount, r.AcknowledgedCommitCount),
-		PromiseAtomicity:    fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY", r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount),
+		PromiseAtomicity:    fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY; large probes %v", r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount, r.LargeProbeCounts),
 		PromiseEffects:      fmt.Sprintf("%d effects, %d repeated webhooks, %d emails in doubt", r.EffectCount, r.RepeatedWebhookCount, r.InDoubtCount),
 		PromiseCustomerWait: r.Waits.String(),
 	}

@@ -74,7 +74,11 @@ func (c *Checker) checkWaits(report *Report) {
 			summary.LowerBoundMilliseconds = max(summary.LowerBoundMilliseconds, toMilliseconds(sum.lowerBound))
 			switch {
 			case sum.lowerBound > limit:
-				c.violations.addf(PromiseCustomerWait, "%s", sum.describe(sampler.node.Address))
+				stalls := c.latencies.measureStalls(sum, sampler.finished)
+				if stalls.equalCount > 0 {
+					summary.SharedStallCount++
+				}
+				c.violations.addf(PromiseCustomerWait, "%s. %s", sum.describe(sampler.node.Address), stalls)
 			case sum.upperBound > limit && sum.isInterrupted:
 				summary.InterruptedCount++
 				continue

@@ -50,6 +50,9 @@ type Transaction struct {
 	EndedAt     time.Time `json:"ended_at"`
 }
 
+// IsDeliberatelySlow reports whether t is one of the one-second write transactions.
+func (t *Transaction) IsDeliberatelySlow() bool { return t.Kind == slowKind.name }
+
 // LoadResult summarizes an interval of a load.
 type LoadResult struct {
 	DurationSeconds float64 `json:"duration_s"`
