@@ -30,6 +30,9 @@ func (a *analyzer) getTriggerBody(trigger *triggerDefinition) *syntax.Procedure 
 	for _, function := range a.schema.listFunctions(trigger.FunctionName) {
 		if function.OID == trigger.FunctionOID && trigger.statement != nil {
 			a.hasFunctionSettings = a.hasFunctionSettings || function.ChangesSettings
+			if function.isCompiled() && (function.IsBuiltin || function.Extension == "moddatetime") {
+				return modelCompiledTrigger(trigger)
+			}
 			return function.body
 		}
 	}

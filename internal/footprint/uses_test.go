@@ -101,3 +101,17 @@ func TestChangesMeaning(t *testing.T) {
 		assert.Equal(t, expected, f.getFootprint(source).ChangesMeaning, source)
 	}
 }
+
+func TestCompiledTriggersOfPostgreSQLAssignOnlyTheirColumns(t *testing.T) {
+	f := newFixture(t, `
+		RESET ROLE; CREATE EXTENSION moddatetime; SET ROLE app;
+		CREATE TABLE pages (id int PRIMARY KEY, title text, rank int, words tsvector, changed_at timestamp);
+		CREATE TRIGGER a BEFORE UPDATE ON pages FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+		CREATE TRIGGER b BEFORE UPDATE ON pages FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', title);
+		CREATE TRIGGER c BEFORE UPDATE ON pages FOR EACH ROW EXECUTE FUNCTION moddatetime(changed_at)`)
+	for column, isIndependent := range map[string]bool{"rank": true, "words": false, "changed_at": false} {
+		executed := f.getFootprint("UPDATE pages SET title = upper(title); INSERT INTO history SELECT id FROM pages WHERE " + column + " IS NULL")
+		assert.False(t, executed.IsOpaque)
+		assert.Equal(t, isIndependent, executed.IndexUses().AreIndependent(getStatement(0), getStatement(1)), column)
+	}
+}
