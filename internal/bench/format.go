@@ -37,9 +37,12 @@ func (r *Report) FormatText(listsKinds bool) string {
 		r.writeCustomers(out)
 		r.writeMisses(out)
 		if r.Checker == nil {
-			fmt.Fprint(out, "\nThe promises were not checked.\n")
+			fmt.Fprint(out, "\nThe checker did not run.\n")
 		} else {
 			fmt.Fprintf(out, "\n%s", r.Checker)
+		}
+		for _, rise := range r.LatencyRises {
+			fmt.Fprintf(out, "P5 at the client: %s\n", rise)
 		}
 	}
 	r.writeTargets(out)

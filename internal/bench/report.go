@@ -62,7 +62,7 @@ type Report struct {
 	// RoundTrip is the time of an empty query on the loaded primary.
 	RoundTrip workload.Histogram `json:"round_trip"`
 	Baselines []Baseline         `json:"baselines,omitempty"`
-	// Quiet is the phase without proposals, and Busy the one with them.
+	// Quiet sums the periods without proposals, and Busy those with them.
 	Quiet    *Phase          `json:"customers_without_proposals,omitempty"`
 	Busy     *Phase          `json:"customers_with_proposals,omitempty"`
 	Overhead *OverheadReport `json:"overhead,omitempty"`
@@ -70,6 +70,8 @@ type Report struct {
 	Events   []Event         `json:"events,omitempty"`
 	Targets  []TargetResult  `json:"targets"`
 
+	// LatencyRises compares Quiet with Busy for P5. A run with faults has none.
+	LatencyRises []verify.LatencyRise `json:"latency_rises,omitempty"`
 	// Checker is nil if the promises were not checked.
 	Checker *verify.Report `json:"checker"`
 	// Failures lists the wrong results that the labels and invariants reveal.
@@ -123,6 +125,9 @@ func (r *Report) Err() error {
 	}
 	if r.UnfinishedCount > 0 {
 		problems = append(problems, fmt.Errorf("the run was stopped with %d unfinished proposals", r.UnfinishedCount))
+	}
+	for _, rise := range r.LatencyRises {
+		problems = append(problems, rise.Err())
 	}
 	if r.Checker != nil {
 		problems = append(problems, r.Checker.Err())

@@ -67,7 +67,7 @@ func TestReportCountsEveryValidProposalInTheShare(t *testing.T) {
 	text := report.FormatText(false)
 	assert.Contains(t, text, "2/4 (50.0%)")
 	assert.Contains(t, text, "contention: 1")
-	assert.Contains(t, text, "The promises were not checked.")
+	assert.Contains(t, text, "The checker did not run.")
 }
 
 func TestTargetsFollowTheBareTransactionOfTheSameRun(t *testing.T) {

@@ -12,13 +12,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/faults"
 	"github.com/pgland/pgland/internal/install"
@@ -212,7 +210,7 @@ func (r *runner) runPhases(ctx context.Context, report *Report) error {
 		}
 		defer checker.Close()
 	}
-	outcomes, err := r.measureProposals(ctx, report, loadOptions, submitter, batches)
+	outcomes, err := r.measureProposals(ctx, report, loadOptions, submitter, checker, batches)
 	if err != nil {
 		return err
 	}
@@ -263,53 +261,6 @@ func (r *runner) startChecker(ctx context.Context, loadOptions *workload.LoadOpt
 	submitter.onResponse = checker.RecordProposal
 	loadOptions.OnTransaction = faults.NewTransactionRecorder(checker)
 	return checker, nil
-}
-
-// measureProposals runs the quiet phase, and then the proposals, under one load.
-func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptions workload.LoadOptions, submitter *submitter, batches [][]workload.Proposal) ([]outcome, error) {
-	// An interrupt ends the proposals first, so that the last sample is a loaded one.
-	load, err := workload.StartLoad(context.WithoutCancel(ctx), loadOptions)
-	if err != nil {
-		return nil, err
-	}
-	defer load.Stop()
-	monitor := startMonitor(ctx, r.target.AdminURL, r.scenario.RunsVacuum)
-	defer monitor.stop()
-
-	r.Logger.InfoContext(ctx, "measuring customers without proposals", "rate", r.scenario.Rate)
-	_ = clock.Sleep(ctx, r.scenario.getWarmupDuration())
-	load.TakeResult()
-	monitor.takeFigures()
-	recorder := &timeline{
-		load: load, monitor: monitor, submitter: submitter, logger: r.Logger, origin: time.Now().Add(r.scenario.QuietDuration),
-		machine:  newMachineSampler(r.target.Cluster, cmp.Or(r.WorkDirectory, os.TempDir())),
-		services: &serviceSampler{api: submitter.api, serverURLs: strings.Split(r.target.Client.URL, ",")},
-	}
-	interval := max(minTimelineInterval, r.scenario.Duration/maxTimelineLength)
-	quietContext, cancel := context.WithDeadline(ctx, recorder.origin)
-	defer cancel()
-	report.Quiet = recorder.recordUntil(ctx, quietContext.Done(), interval)
-
-	r.Logger.InfoContext(ctx, "submitting proposals", "submitter_count", r.scenario.SubmitterCount)
-	busyContext, endPhase := context.WithCancel(ctx)
-	defer endPhase()
-	if r.scenario.Deadline > 0 {
-		defer time.AfterFunc(r.scenario.Deadline, endPhase).Stop()
-	}
-	var outcomes []outcome
-	var group sync.WaitGroup
-	group.Go(func() { r.injectFaults(busyContext, report) })
-	group.Go(func() {
-		defer endPhase()
-		outcomes = submitter.submitBatches(busyContext, batches)
-	})
-	busy := recorder.recordUntil(ctx, busyContext.Done(), interval)
-	group.Wait()
-	report.Busy, report.Timeline = busy, recorder.samples
-	if r.ExpectsFaults {
-		report.Events = listRoleChanges(report.Timeline)
-	}
-	return outcomes, nil
 }
 
 func (r *runner) checkInvariants(ctx context.Context, report *Report) error {

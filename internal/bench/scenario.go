@@ -7,6 +7,8 @@
 //  2. Quiet: no proposals, which gives the customers' figures for comparison.
 //  3. Proposals, through the public client.
 //
+// Phases 2 and 3 alternate up to three times, unless the run has faults or a Duration.
+//
 // Package verify records phases 2 and 3 and judges the promises. This package
 // only measures, and compares verdicts with the generator's labels.
 package bench
@@ -35,12 +37,14 @@ type Scenario struct {
 	HotRowConnectionCount int `json:"hot_row_connection_count,omitempty"`
 	// Seed determines the dataset, the load and the proposals.
 	Seed uint64 `json:"seed"`
-	// QuietDuration is the time for which the load is measured without proposals.
+	// QuietDuration is the length of each period without proposals.
 	QuietDuration time.Duration `json:"-"`
 
 	// Kinds restricts the generator. Empty means every small and medium kind.
 	Kinds        []string `json:"kinds,omitempty"`
 	SkippedKinds []string `json:"skipped_kinds,omitempty"`
+	// LargeRowCount is workload.GeneratorOptions.LargeRowCount.
+	LargeRowCount int64 `json:"large_row_count,omitempty"`
 	// ProposalCount is the number of proposals outside bursts.
 	ProposalCount int `json:"proposal_count"`
 	// SubmitterCount is the number of clients. Each rehearses a proposal, waits
@@ -120,6 +124,16 @@ func ListScenarios() []Scenario {
 			ProposalCount: 6, SubmitterCount: 1, Kinds: []string{"large_cold", "large_live"},
 		},
 		{
+			Name: "staging", Description: "customers' commits beside the WAL of changes to 1.2 million rows",
+			AccountCount: 1_250_000, Rate: 4_000, QuietDuration: 20 * time.Second,
+			ProposalCount: 3, SubmitterCount: 1, Kinds: []string{"large_live"}, LargeRowCount: 1_200_000,
+		},
+		{
+			Name: "live-table", Description: "proposals that read the hot row and update 2,500 live rows of 10,000",
+			AccountCount: 10_000, Rate: 2_100, HotRowRate: 500, QuietDuration: 10 * time.Second,
+			ProposalCount: 6, SubmitterCount: 1, Kinds: []string{"bulk_live_hot_read"},
+		},
+		{
 			Name: "idle-overhead", Description: "the primary's CPU time per write, with and without pgland installed",
 			MeasuresOverhead: true,
 		},
@@ -171,7 +185,7 @@ func (s *Scenario) Validate() error {
 // generateBatches returns groups of proposals that are submitted at one moment.
 // With another runID they are the same proposals under other names.
 func (s *Scenario) generateBatches(layout workload.Layout, runID string) ([][]workload.Proposal, error) {
-	generator, err := workload.NewGenerator(layout, workload.GeneratorOptions{Seed: s.Seed, RunID: runID, Kinds: s.Kinds, SkippedKinds: s.SkippedKinds})
+	generator, err := workload.NewGenerator(layout, workload.GeneratorOptions{Seed: s.Seed, RunID: runID, Kinds: s.Kinds, SkippedKinds: s.SkippedKinds, LargeRowCount: s.LargeRowCount})
 	if err != nil {
 		return nil, err
 	}

@@ -42,6 +42,8 @@ type timeline struct {
 	services  *serviceSampler
 	submitter *submitter
 	logger    *slog.Logger
+	// interval is the time between samples.
+	interval time.Duration
 	// origin is the time that Sample.Seconds counts from.
 	origin time.Time
 
@@ -49,11 +51,13 @@ type timeline struct {
 	loggedAt time.Time
 }
 
-// recordUntil takes samples until done is closed, and returns their sum.
-func (t *timeline) recordUntil(ctx context.Context, done <-chan struct{}, interval time.Duration) *Phase {
-	ticker := time.NewTicker(interval)
+// recordUntil takes samples until done is closed, and adds them to phase.
+func (t *timeline) recordUntil(ctx context.Context, done <-chan struct{}, phase *Phase) {
+	ticker := time.NewTicker(t.interval)
 	defer ticker.Stop()
-	phase, startTimes := &Phase{}, t.machine.readCPUSeconds()
+	startTimes := t.machine.readCPUSeconds()
+	earlierSeconds := phase.Load.DurationSeconds
+	earlierCores := phase.CPUCores
 	for isDone := false; !isDone; {
 		select {
 		case <-done:
@@ -64,9 +68,8 @@ func (t *timeline) recordUntil(ctx context.Context, done <-chan struct{}, interv
 	}
 	phase.CPUCores = t.machine.readCPUSeconds()
 	for name, seconds := range phase.CPUCores {
-		phase.CPUCores[name] = max(seconds-startTimes[name], 0) / phase.Load.DurationSeconds
+		phase.CPUCores[name] = (earlierCores[name]*earlierSeconds + max(seconds-startTimes[name], 0)) / phase.Load.DurationSeconds
 	}
-	return phase
 }
 
 func (t *timeline) takeSample(ctx context.Context, phase *Phase) {

@@ -126,6 +126,8 @@ type Checker struct {
 	positions  []*positionLog
 	waits      []*waitSampler
 	readCounts readCounts
+	// probeMutex is held for reading while a probe is open.
+	probeMutex sync.RWMutex
 	// runLargeProbes writes the next two fields.
 	hasReaderGaps    atomic.Bool
 	largeProbeCounts map[string]int

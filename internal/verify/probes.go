@@ -108,6 +108,8 @@ func (c *Checker) runLargeProbes(ctx context.Context) {
 }
 
 func (c *Checker) landProbe(ctx context.Context, source, token string, isLarge bool) (*model.Proposal, error) {
+	c.probeMutex.RLock()
+	defer c.probeMutex.RUnlock()
 	record := func(response *model.Proposal) { c.RecordProposal(source, response) }
 	proposal, err := c.api.Submit(ctx, client.Submission{Source: source})
 	if err != nil {

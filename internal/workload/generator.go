@@ -42,7 +42,7 @@ type GeneratorOptions struct {
 	// keys and primary keys. The default is derived from Seed.
 	RunID string
 	// Kinds restricts the generator to these kinds: see SelectKinds. The default
-	// is every small and medium kind.
+	// is every small and medium kind but bulk_live_hot_read.
 	Kinds []string
 	// SkippedKinds are removed from Kinds.
 	SkippedKinds []string
@@ -64,6 +64,8 @@ type Kind struct {
 	// UsesHotRow is true if the proposal reads or writes the hot row by key.
 	UsesHotRow bool
 
+	// isOptional leaves the kind out unless GeneratorOptions.Kinds names it.
+	isOptional bool
 	// weight is the relative frequency.
 	weight int
 	build  func(*builder)
@@ -103,7 +105,9 @@ func NewGenerator(layout Layout, options GeneratorOptions) (*Generator, error) {
 	options.MaxMediumRowCount = cmp.Or(options.MaxMediumRowCount, DefaultMaxMediumRowCount)
 	options.LargeRowCount = cmp.Or(options.LargeRowCount, DefaultLargeRowCount)
 	if len(options.Kinds) == 0 {
-		options.Kinds = SelectKinds(func(kind Kind) bool { return kind.Class == ClassSmall || kind.Class == ClassMedium })
+		options.Kinds = SelectKinds(func(kind Kind) bool {
+			return !kind.isOptional && (kind.Class == ClassSmall || kind.Class == ClassMedium)
+		})
 	}
 	switch {
 	case layout.AccountCount < MinAccountCount:

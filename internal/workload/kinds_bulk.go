@@ -7,6 +7,7 @@ var bulkKinds = []Kind{
 	{Name: "bulk_ledger_update", Class: ClassMedium, Expected: ExpectLanded, weight: 10, build: buildBulkLedgerUpdate},
 	{Name: "bulk_live_update", Class: ClassMedium, Expected: ExpectLanded, weight: 10, build: buildBulkLiveUpdate},
 	{Name: "bulk_cold_hot_balance", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, weight: 15, build: buildBulkWithHotBalance},
+	{Name: "bulk_live_hot_read", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, isOptional: true, weight: 1, build: buildBulkLiveHotRead},
 	{Name: "large_cold", Class: ClassLargeCold, Expected: ExpectLanded, weight: 1, build: buildLargeCold},
 	{Name: "large_live", Class: ClassLargeLive, Expected: ExpectLanded, weight: 1, build: buildLargeLive},
 }
@@ -60,6 +61,13 @@ func buildBulkLedgerUpdate(b *builder) {
 func buildBulkLiveUpdate(b *builder) {
 	firstID, lastID := b.drawLiveRange(min(b.drawMediumRowCount(), b.drawInteger(100, 500)))
 	b.addStatementf(addPointsSQL, firstID, lastID)
+}
+
+// buildBulkLiveHotRead depends on a value that changes before any scan can end.
+func buildBulkLiveHotRead(b *builder) {
+	const rowCount = 2_500
+	firstID, lastID := b.drawLiveRange(rowCount)
+	b.addStatementf("UPDATE accounts SET points = points + (SELECT balance %% 7 FROM accounts WHERE id = %d) WHERE id BETWEEN %d AND %d", HotAccountID, firstID, lastID)
 }
 
 func buildLargeCold(b *builder) {
