@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -117,6 +118,8 @@ func (c *Client) ListProposals(ctx context.Context, options ListOptions) (*model
 	query.Set("submitter", options.Submitter)
 	query.Set("table", options.Table)
 	query.Set("cursor", options.Cursor)
+	// A server of an earlier release rejects a parameter that it does not know, even an empty one.
+	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
 	return call[model.ProposalPage](ctx, c, request{method: http.MethodGet, path: proposalsPath, query: query})
 }
 
