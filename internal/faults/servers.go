@@ -15,7 +15,9 @@ import (
 const (
 	// maxFailpointCount spreads a failpoint over the first few times it is reached.
 	maxFailpointCount = 3
-	effectsInterval   = 500 * time.Millisecond
+	// failpointTimeout leaves the rest of faultTimeout for the recovery.
+	failpointTimeout = 3 * time.Minute
+	effectsInterval  = 500 * time.Millisecond
 	// effectsSourceFormat has an effect for each destination. The generator's
 	// emails are too rare to wait for.
 	effectsSourceFormat = `UPDATE accounts SET points = points + 1 WHERE id = 1501;
@@ -69,11 +71,17 @@ func newFailpointFault(name, signal string) func(context.Context, *suite) error 
 			return err
 		}
 		defer s.traffic.startEffectProposals(ctx)()
-		if err := waitUntil(ctx, func() bool {
+		waitContext, cancel := context.WithTimeout(ctx, failpointTimeout)
+		defer cancel()
+		err := waitUntil(waitContext, func() bool {
 			main, isRunning := target.GetMainProcess()
 			return !isRunning || main.IsPaused()
-		}); err != nil {
-			return fmt.Errorf("%s did not reach the failpoint; is pgland built with -tags failpoints? %w", target.Name, err)
+		})
+		if err != nil {
+			// The run has failed, but continues so that the promises are still checked.
+			s.problems = append(s.problems, fmt.Sprintf("%s did not reach the failpoint %s within %s: landings made no progress, or pgland was built without -tags failpoints",
+				target.Name, setting, failpointTimeout))
+			return target.Kill(ctx)
 		}
 		for _, server := range removeProcess(s.cluster.Servers, target) {
 			if err := s.startProcess(ctx, server); err != nil {
