@@ -34,7 +34,9 @@ type Guard struct {
 	// fence is nil outside a fence.
 	fence           *openFence
 	hasStartedFence bool
-	retry           retryDelay
+	// needsBudget is true if the last try or fence was charged.
+	needsBudget bool
+	nextTryAt   time.Time
 }
 
 // Fence describes the last part of a transaction, which has a deadline.
@@ -175,6 +177,7 @@ func (g *Guard) endFence() {
 	}
 	g.fence.finishObservation()
 	g.fence.turn.leave()
+	g.needsBudget = g.fence.turn.isCharged
 	g.fence = nil
 }
 

@@ -137,8 +137,12 @@ func (t *fenceTurn) leave() {
 		duration = min(duration, t.measuredDuration)
 	}
 	time.AfterFunc(duration, func() { l.slots.Release(t.weight) })
+	l.charge(t.enteredAt, duration)
+}
+
+func (l *limiter) charge(startedAt time.Time, duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.average.charge(t.enteredAt, duration)
-	l.peak.charge(t.enteredAt, duration)
+	l.average.charge(startedAt, duration)
+	l.peak.charge(startedAt, duration)
 }

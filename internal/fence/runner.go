@@ -162,6 +162,9 @@ func (g *Guard) applyReport(err error, report watchdogReport) error {
 	if report.hasTerminated || report.err != nil {
 		closeConnection(g.connection)
 	}
+	if report.cause != "" {
+		g.chargeInterrupt(g.watchdog.resetInterrupt())
+	}
 	// The message with which transaction_timeout ends an idle session can be lost.
 	if report.cause == "" && g.hasStartedFence && errors.Is(err, pgconn.ErrConnClosed) {
 		report.cause = "the fence's deadline passed"

@@ -10,14 +10,6 @@ import (
 	"github.com/pgland/pgland/internal/clock"
 )
 
-// retryDelay is what a try owes customers for the failed try before it.
-type retryDelay struct {
-	// customerWait is how long a customer had waited at the interrupt.
-	customerWait time.Duration
-	// needsBudget is true if the failed try had a charged fence.
-	needsBudget bool
-}
-
 // Try calls body inside a savepoint. If body fails, Try rolls back to the savepoint,
 // which releases the locks that body took and ends its fence. After an *Error with
 // CanRetry, or an error of body's own, the caller may call Try again, which first lets
@@ -45,17 +37,26 @@ func (g *Guard) Try(ctx context.Context, body func(context.Context) error) error
 }
 
 func (g *Guard) waitBeforeTry(ctx context.Context) (finish func(), err error) {
+	if !g.needsBudget {
+		return func() {}, nil
+	}
+	g.needsBudget = false
 	ctx, cancel := g.WithInterrupt(ctx)
 	defer cancel()
-	delay := g.retry
-	g.retry = retryDelay{}
-	if delay.needsBudget {
-		return g.runner.WaitForBudget(ctx)
+	err = clock.Sleep(ctx, time.Until(g.nextTryAt))
+	if err != nil {
+		return nil, err
 	}
-	if delay.customerWait > 0 {
-		err = clock.Sleep(ctx, delay.customerWait)
+	return g.runner.WaitForBudget(ctx)
+}
+
+// chargeInterrupt counts customers' waits against the budget, unless a charged fence has.
+func (g *Guard) chargeInterrupt(current interrupt) {
+	charge := current.getCharge()
+	if charge > 0 && !g.needsBudget {
+		g.runner.limiter.charge(time.Now(), charge)
+		g.needsBudget = true
 	}
-	return func() {}, err
 }
 
 // restoreSavepoint ends a try whose body returned bodyError, and returns the try's error.
@@ -78,7 +79,6 @@ func (g *Guard) restoreSavepoint(ctx context.Context, bodyError error) error {
 		closeConnection(g.connection)
 		return err
 	}
-	g.retry.needsBudget = g.fence != nil && g.fence.turn.isCharged
 	g.endFence()
 	var current interrupt
 	// A cancellation can fail end_try after the watchdog has seen it, and its repetition reports none.
@@ -88,7 +88,9 @@ func (g *Guard) restoreSavepoint(ctx context.Context, bodyError error) error {
 			return err
 		}
 	}
-	g.retry.customerWait = current.customerWait
+	g.chargeInterrupt(current)
+	// A customer that has waited can need another of the rows in the same statement.
+	g.nextTryAt = time.Now().Add(current.customerWait)
 	err = classifyError(bodyError, current.cause, g.activity)
 	fenceError, isFenceError := errors.AsType[*Error](err)
 	if isFenceError {

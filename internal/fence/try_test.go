@@ -133,3 +133,32 @@ func TestEveryTryUpdatesOutsideTheSubtransactionCache(t *testing.T) {
 		return nil
 	}))
 }
+
+// drainCounter is a primary without load.
+type drainCounter struct{ waitCount int }
+
+func (*drainCounter) ShortenTimeout(timeout time.Duration) time.Duration { return timeout }
+
+func (c *drainCounter) WaitForDrain(context.Context) error {
+	c.waitCount++
+	return nil
+}
+
+func TestTryAfterAnInterruptWaitsForTheBacklog(t *testing.T) {
+	f := newFixture(t)
+	counter := &drainCounter{}
+	options := f.runner.Options
+	options.Load = counter
+	f.runner = fence.NewRunner(options)
+	defer f.runner.Close()
+	require.NoError(t, f.run(func(ctx context.Context, guard *fence.Guard) error {
+		requireFenceError(t, guard.Try(ctx, func(ctx context.Context) error {
+			f.executeLocking(ctx, guard, time.Hour, creditSQL)
+			f.startCustomer(customerSQL)
+			_, err := f.connection.Exec(ctx, `SELECT pg_sleep(60)`)
+			return err
+		}), fence.KindTimeout)
+		return guard.Try(ctx, func(context.Context) error { return nil })
+	}))
+	assert.Equal(t, 1, counter.waitCount)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // WatchdogApplicationName identifies watchdog sessions in pg_stat_activity.
 const WatchdogApplicationName = "pgland_watchdog"
+
+// fullChargeWaiterCount is the number of waiting sessions from which work is charged like a closed gate.
+const fullChargeWaiterCount = 6
 
 // watchdog is a service session that runs pgland.watch_transaction beside one
 // guarded transaction at a time.
@@ -34,6 +38,12 @@ type watchdog struct {
 type interrupt struct {
 	cause        string
 	customerWait time.Duration
+	waiterCount  int
+}
+
+// getCharge returns the fence time that the interrupted work has cost customers.
+func (i interrupt) getCharge() time.Duration {
+	return min(i.customerWait, maxCharge) * time.Duration(min(i.waiterCount, fullChargeWaiterCount)) / fullChargeWaiterCount
 }
 
 // watchdogLimits are the times after which the watchdog ends a transaction.
@@ -80,7 +90,8 @@ func connectWatchdog(ctx context.Context, database Database) (*watchdog, error) 
 	return w, nil
 }
 
-// handleNotice takes the notice of an interrupt, whose detail is the customer's wait, or that of the start.
+// handleNotice takes the notice of an interrupt, whose detail is the customer's wait and
+// whose hint is the number of waiters, or that of the start.
 func (w *watchdog) handleNotice(_ *pgconn.PgConn, notice *pgconn.Notice) {
 	if notice.SeverityUnlocalized != "INFO" {
 		return
@@ -89,10 +100,11 @@ func (w *watchdog) handleNotice(_ *pgconn.PgConn, notice *pgconn.Notice) {
 		w.started <- notice.Message
 		return
 	}
-	customerWait, _ := time.ParseDuration(notice.Detail) // The function formats a valid duration.
+	customerWait, _ := time.ParseDuration(notice.Detail) // The function formats valid values.
+	waiterCount, _ := strconv.Atoi(notice.Hint)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.lastInterrupt = interrupt{cause: notice.Message, customerWait: customerWait}
+	w.lastInterrupt = interrupt{cause: notice.Message, customerWait: customerWait, waiterCount: waiterCount}
 	w.signalInterrupt()
 }
 

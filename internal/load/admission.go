@@ -9,6 +9,10 @@ const (
 	// diskRecoveryTime is how long landings wait after the last stall. A landing's backend
 	// could stall too, with its locks held and out of every timer's reach.
 	diskRecoveryTime = 5 * time.Second
+	// A backlog has drained at drainedFactor times the usual number of active sessions plus
+	// drainedMargin. A pool of connections can be exhausted at twice that number.
+	drainedFactor = 1.25
+	drainedMargin = 4
 	// highCPUPressure is a percentage, as in nodeagent.Report.
 	highCPUPressure = 50
 	// toleratedDelay is the scheduling delay that a fence without priority leaves room for.
@@ -76,4 +80,7 @@ func (h *History) GetFenceTimeout(timeout time.Duration) time.Duration {
 // IsDrained reports whether customers have no backlog in sample. Every waiter for a row
 // wakes up at each of its updates, so long queues lower the throughput, and near its
 // limit they never drain.
-func (h *History) IsDrained(sample Sample) bool { return !h.getBaseline().isQueueing(sample) }
+func (h *History) IsDrained(sample Sample) bool {
+	usual := h.getBaseline()
+	return !usual.isQueueing(sample) && float64(sample.ActiveSessionCount) <= drainedFactor*float64(usual.activeSessionCount)+drainedMargin
+}

@@ -89,8 +89,8 @@ func TestSlowWorkYieldsAfterAFailover(t *testing.T) {
 func TestBacklogIsMeasuredAgainstTheUsualState(t *testing.T) {
 	var history History
 	history.addSamples(Sample{ActiveSessionCount: 10, RowWaiterCount: 2}, 0, time.Minute)
-	assert.True(t, history.IsDrained(Sample{ActiveSessionCount: 20, RowWaiterCount: 6}))
-	assert.False(t, history.IsDrained(Sample{ActiveSessionCount: 64}))
+	assert.True(t, history.IsDrained(Sample{ActiveSessionCount: 16, RowWaiterCount: 6}))
+	assert.False(t, history.IsDrained(Sample{ActiveSessionCount: 24}))
 	queued := Sample{ActiveSessionCount: 20, RowWaiterCount: 18}
 	assert.False(t, history.IsDrained(queued))
 	history.addSamples(queued, 0, time.Minute)

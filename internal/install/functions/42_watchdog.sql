@@ -47,8 +47,8 @@ END $$;
 
 -- One poll of the watchdog, from one reading of the lock table.
 CREATE OR REPLACE FUNCTION pgland.inspect_locks(guarded_pid integer, watch_key bigint,
-  -- A session that waits for guarded_pid, preferably for a row.
-  OUT waiter_pid integer, OUT is_row_wait boolean,
+  -- A session that waits for guarded_pid, preferably for a row, and about how many do.
+  OUT waiter_pid integer, OUT is_row_wait boolean, OUT waiter_count integer,
   -- The wait of guarded_pid itself. is_ending_try is true if that is in end_try.
   OUT waiting_since timestamptz, OUT blocker_pid integer, OUT is_ending_try boolean,
   -- The time until the expected commit. It is NULL before begin_locking.
@@ -62,9 +62,10 @@ BEGIN
     FROM pg_locks
     WHERE locktype <> 'virtualxid' AND (pid = guarded_pid OR NOT granted)
       AND NOT (locktype = 'advisory' AND classid::bigint << 32 | objid::bigint = watch_key)),
+  candidates AS MATERIALIZED (
+    SELECT * FROM locks WHERE pid <> guarded_pid AND tag IN (SELECT tag FROM locks WHERE pid = guarded_pid) ORDER BY locktype <> 'transactionid'),
   waiters AS MATERIALIZED (
-    SELECT * FROM (SELECT * FROM locks WHERE pid <> guarded_pid AND tag IN (SELECT tag FROM locks WHERE pid = guarded_pid)
-                   ORDER BY locktype <> 'transactionid' OFFSET 0) candidates
+    SELECT * FROM candidates
     WHERE guarded_pid = ANY (pg_blocking_pids(pid))
       -- The creation of a logical replication slot waits for every open transaction.
       AND NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pid) LIMIT 1),
@@ -74,6 +75,7 @@ BEGIN
   SELECT
     (SELECT pid FROM waiters),
     EXISTS (SELECT FROM waiters WHERE locktype = 'transactionid'),
+    (SELECT count(*) FROM candidates),
     (SELECT waitstart FROM own_wait WHERE NOT is_for_interrupt),
     (SELECT (pg_blocking_pids(guarded_pid))[1] FROM own_wait WHERE NOT is_for_interrupt),
     EXISTS (SELECT FROM own_wait WHERE is_for_interrupt),
@@ -81,7 +83,7 @@ BEGIN
      WHERE pid = guarded_pid AND (locktype, classid, objsubid) = ('advisory', 1885826146, 2)),
     EXISTS (SELECT FROM locks
             WHERE waitstart + current_setting('deadlock_timeout')::interval - clock_timestamp() BETWEEN interval '-10ms' AND interval '25ms')
-  INTO waiter_pid, is_row_wait, waiting_since, blocker_pid, is_ending_try, remaining_time, is_deadlock_check_near;
+  INTO waiter_pid, is_row_wait, waiter_count, waiting_since, blocker_pid, is_ending_try, remaining_time, is_deadlock_check_near;
 END $$;
 
 -- The watchdog. It runs in a service session until the transaction of guarded_pid
@@ -168,7 +170,7 @@ BEGIN
       END IF;
       IF cause IS NOT NULL THEN
         interrupted_at := polled_at;
-        RAISE INFO '%', cause USING DETAIL = extract(epoch FROM waited) || 's';
+        RAISE INFO '%', cause USING DETAIL = extract(epoch FROM waited) || 's', HINT = state.waiter_count;
         -- This fails once finish_fence has passed.
         may_cancel := pg_try_advisory_lock(-watch_key);
         PERFORM pg_cancel_backend(guarded_pid) WHERE may_cancel;
