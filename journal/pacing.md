@@ -26,6 +26,21 @@ grows in the client, where no sample sees it. A single commit may now be 15 ms l
 
 The price is a landing that takes about half as long again.
 
+## Retries
+
+On the same machines, a proposal updated 2,500 of 10,000 rows and read the hot row, under 1,600 uniform writes a second from 24
+connections and 500 on that row. I cancelled it after 32 to 47 s; it had not landed in any version, and none had turned to `shadow`,
+so the mirror's cost was not measured.
+
+| Version | p99.9 of the uniform writes, ms | Of the hot row |
+| --- | --- | --- |
+| c0a533a | 23 and 24 | 12 and 14 |
+| Retries from a savepoint, after a pause of the customer's wait | 24 and 99; 24 and 113 | 16 and 45; 18 and 42 |
+| Also charged to the budget, with a stricter test of the backlog | 15 and 46; 21 and 49 | 13 and 34; 19 and 31 |
+
+I had left tries uncharged, because each blocks only some rows. A dozen waiters exhaust a pool all the same. A try is now
+charged its wait, scaled by the number of waiters. The backlog's old limit, twice the usual sessions plus 8, exceeded the pool's size.
+
 ## Not built
 
 An index build cannot pause. Stopping its process could stop it inside a lightweight lock. Filling indexes row by row can be paced, but
