@@ -78,6 +78,8 @@ var observedCases = map[string]struct{ source, write string }{
 		`DO $$ BEGIN FOR i IN 1..5 LOOP BEGIN INSERT INTO ledger SELECT i, id, balance FROM accounts WHERE id = i;
 		EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$`, changeAccount,
 	},
+	"parent of a foreign key":                                  {hideSQL("INSERT INTO ledger SELECT 1, 16, balance FROM accounts WHERE id = 4"), changeAccount},
+	"tuple ID of a row that is only protected against deletes": {hideSQL("SELECT ctid FROM accounts WHERE id = 4 FOR KEY SHARE"), changeAccount},
 	"write that is undone": {
 		`DO $$ BEGIN FOR i IN 1..2 LOOP PERFORM balance FROM accounts WHERE id = i;
 		BEGIN INSERT INTO limits VALUES ('eu', i); EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$`, "DELETE FROM limits WHERE product = 2",
@@ -181,6 +183,7 @@ func TestValuesReadUnderLockAreCurrent(t *testing.T) {
 			"DO $$ BEGIN PERFORM balance FROM accounts WHERE id = length('four') FOR UPDATE; END $$":                               false,
 			"DO $$ BEGIN PERFORM balance FROM accounts WHERE id = length('four') FOR KEY SHARE; END $$":                            true,
 			"DO $$ BEGIN PERFORM balance FROM accounts WHERE id = 4 FOR UPDATE; RAISE 'x'; EXCEPTION WHEN others THEN END $$":      true,
+			"DO $$ BEGIN PERFORM FROM accounts WHERE id IN (length('four'), 5) ORDER BY email FOR NO KEY UPDATE; END $$":           false,
 			"UPDATE accounts SET credit = 1 WHERE id = 4 AND balance % 1000 = 0":                                                   true,
 			"UPDATE accounts SET status = transfer(1, 2, 3)::text WHERE id = 4":                                                    true,
 		} {

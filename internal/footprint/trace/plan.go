@@ -58,6 +58,8 @@ type planNode struct {
 	IndexOrder        string          `json:"Order By"`
 	FunctionCall      string          `json:"Function Call"`
 	TableFunctionCall string          `json:"Table Function Call"`
+
+	hasNoRowMarks bool
 }
 
 // nodeTraits is a bit set.
@@ -184,6 +186,10 @@ func (r *planReader) readNode(node *planNode, context nodeContext) (restricted [
 	}
 	inputs := map[string][]int{}
 	for _, child := range node.Children {
+		if child.Relationship == "Outer" && (node.Type == "LockRows" || node.Type == "Limit" && child.Type == "LockRows") {
+			node.removeRowMarks()
+			child.removeRowMarks()
+		}
 		inputs[child.Relationship] = r.readNode(child, r.getChildContext(node, child, context))
 		if child.SubplanName != "" && len(child.Output) == 1 {
 			r.subplans[child.SubplanName] = child.Output[0]
@@ -204,7 +210,7 @@ func (r *planReader) getChildContext(parent, child *planNode, context nodeContex
 	context.isMixed = context.isMixed || traits&mixesInputs != 0
 	context.isInSubplan = context.isInSubplan || isSubplan
 	context.isCorrelated = context.isCorrelated || child.Relationship == "SubPlan" || parent.Type == "Nested Loop" && child.Relationship == "Inner"
-	context.isLocked = r.locksRows && parent.Relationship == "" && !isSubplan
+	context.isLocked = (r.locksRows && parent.Relationship == "" || context.isLocked && parent.Type == "Sort") && !isSubplan
 	switch {
 	case isSubplan:
 		context.outputUse = outputRead
@@ -231,6 +237,20 @@ func newScan(node *planNode, context nodeContext) *Scan {
 		HasAllColumns: isMerged || node.Type == "Sample Scan",
 		searchCount:   node.countSearches(),
 	}
+}
+
+// removeRowMarks removes from the output the one ctid of each table that PostgreSQL adds to lock its rows.
+func (n *planNode) removeRowMarks() {
+	if n.hasNoRowMarks {
+		return
+	}
+	n.hasNoRowMarks = true
+	isSeen := map[string]bool{}
+	n.Output = slices.DeleteFunc(n.Output, func(text string) bool {
+		isRowMark := !isSeen[text] && strings.HasSuffix("."+text, ".ctid")
+		isSeen[text] = true
+		return isRowMark
+	})
 }
 
 // countSearches returns at most the number of scans that node adds to the statistics of its table and indexes.
