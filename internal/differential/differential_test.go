@@ -62,6 +62,7 @@ type testRun struct {
 }
 
 func TestLandingsEqualPlainSQL(t *testing.T) {
+	t.Parallel()
 	run := &testRun{t: t, strategies: allStrategies, counts: map[string]int{}}
 	if *selectedStrategy != "" {
 		run.strategies = []model.Strategy{model.Strategy(*selectedStrategy)}
@@ -86,6 +87,27 @@ func TestLandingsEqualPlainSQL(t *testing.T) {
 			assert.GreaterOrEqual(t, run.counts[name], total*percent/100, name)
 		}
 	}
+}
+
+func TestMissingFenceIsDetected(t *testing.T) {
+	t.Parallel()
+	if *selectedStrategy != "" {
+		t.Skip("-differential.plan selects cases of TestLandingsEqualPlainSQL")
+	}
+	const maxSeedCount = 100
+	worker := startRunner(t, "defect_no_fence=on")
+	for seed := range uint64(maxSeedCount) {
+		result := worker.runScenario(grammartest.GenerateScenario(seed), model.StrategyDirect)
+		record := result.getFailedRecord()
+		if record != nil && !worker.reference.isAmbiguous(result) {
+			t.Logf("seed %d: %s", seed, result.difference.kind)
+			require.True(t, slices.ContainsFunc(record.transactions, func(transaction *transactionRecord) bool {
+				return transaction.failpoint == insideFencePoint || transaction.StaysOpen
+			}), "no transaction committed inside the fence:\n%s", result.formatReproduction())
+			return
+		}
+	}
+	t.Errorf("%d seeds found no difference in a build without the fence", maxSeedCount)
 }
 
 func (run *testRun) runWorker(t *testing.T) {

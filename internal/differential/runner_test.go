@@ -36,8 +36,8 @@ type history struct {
 	removalErrors []error
 }
 
-func startRunner(t *testing.T) *runner {
-	return &runner{subject: startSubject(t), reference: startReference(t)}
+func startRunner(t *testing.T, failpoints ...string) *runner {
+	return &runner{subject: startSubject(t, failpoints...), reference: startReference(t)}
 }
 
 // runScenario stops at the first difference.

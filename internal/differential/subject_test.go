@@ -61,11 +61,16 @@ type caseRecord struct {
 	indexError error
 }
 
-func startSubject(t *testing.T) *subject {
+// startSubject adds failpoints to the server's PGLAND_FAILPOINTS.
+func startSubject(t *testing.T, failpoints ...string) *subject {
 	started := &subject{}
 	controllerServer := httptest.NewServer(&started.controller)
 	t.Cleanup(controllerServer.Close)
-	started.serverEnvironment = []string{"GOMAXPROCS=2", "GOGC=400", "PGLAND_FAILPOINTS=long_fence=on", failpoint.ControllerVariable + "=" + controllerServer.URL}
+	started.serverEnvironment = []string{
+		"GOMAXPROCS=2", "GOGC=400",
+		"PGLAND_FAILPOINTS=" + strings.Join(append(failpoints, "long_fence=on"), ","),
+		failpoint.ControllerVariable + "=" + controllerServer.URL,
+	}
 	options := devclustertest.NewOptions(t)
 	options.NodeCount = 1
 	options.NoLoopFile = true

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// maxPointIndex is about the number of failpoints that the longest plan passes before its fence.
-const maxPointIndex = 7
+// pointIndexes favors the first failpoints, because only the plan "shadow" passes more than three before its fence.
+var pointIndexes = []int{0, 0, 1, 1, 2, 3, 5, 7}
 
 // addTransactions adds transactions that mostly write the tables of the generated case.
 func (g *generator) addTransactions(generated *Case) {
@@ -30,7 +30,7 @@ func (g *generator) addTransactions(generated *Case) {
 func (g *generator) generateTransaction(targets []*table) Transaction {
 	transaction := Transaction{
 		Phase:      pickItem(g, []Phase{PhaseBeforeLanding, PhaseBeforeLanding, PhaseBeforeFence, PhaseBeforeFence, PhaseBeforeFence, PhaseBeforeFence, PhaseInsideFence}),
-		PointIndex: g.drawInteger(0, maxPointIndex),
+		PointIndex: pickItem(g, pointIndexes),
 	}
 	transaction.StaysOpen = transaction.Phase != PhaseInsideFence && g.drawFeature("open transaction", 20)
 	t := pickItem(g, targets)
