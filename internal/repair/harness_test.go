@@ -134,7 +134,8 @@ func (h *harness) drainChangeLog() map[uint32]relational.TableChanges {
 func (h *harness) advance() {
 	tables := h.drainChangeLog()
 	next := h.openCursor()
-	locals, err := h.view.ReadLocals(h.t.Context(), next, nil)
+	after := []Reader{NewSessionReader(h.connection), next}[h.advanceCount%2]
+	locals, err := h.view.ReadLocals(h.t.Context(), after, nil)
 	require.NoError(h.t, err)
 	earlier := h.view.Clone().result
 	h.view.Compare(earlier)
@@ -143,7 +144,7 @@ func (h *harness) advance() {
 	if h.advanceCount%3 == 0 {
 		advance = h.view.Finish
 	}
-	require.NoError(h.t, advance(h.t.Context(), h.cursor, next, Changes{Tables: tables, Now: h.now, Locals: locals}), h.sql)
+	require.NoError(h.t, advance(h.t.Context(), h.cursor, after, Changes{Tables: tables, Now: h.now, Locals: locals}), h.sql)
 	require.NoError(h.t, h.cursor.Close(h.t.Context()))
 	h.cursor = next
 	missing, stale := h.view.CompareChanges(earlier)

@@ -44,6 +44,7 @@ SELECT id::bigint, 'plain' FROM plain UNION SELECT a, 'keyless' FROM keyless ORD
 SELECT id FROM plain WHERE (a, b) NOT IN (SELECT a, b FROM keyless);
 SELECT id FROM plain p WHERE EXISTS (SELECT FROM keyless k WHERE k.a = p.a AND NOT EXISTS (SELECT FROM composite c WHERE c.b = k.b AND c.id = p.id));
 -- Operators without a rule.
+SELECT count(DISTINCT 16), count(*) FROM scratch;
 SELECT id FROM composite WHERE id < count_plain();
 SELECT a, sum(b * count_plain()) FROM keyless GROUP BY a;
 DELETE FROM partitioned p WHERE EXISTS (SELECT FROM keyless k WHERE k.a = p.a AND is_used(k.id + p.b));
