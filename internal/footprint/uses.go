@@ -72,6 +72,8 @@ func (u TableUse) affects(other TableUse) bool {
 	switch {
 	case keys.IsDisjoint(other.Keys):
 		return false
+	case other.Kind == UseImage: // An update of any column adds its row to the images.
+		return true
 	case u.Kind == UseInsert: // Two equal keys are an error in either order.
 		return !other.isWrite() && other.Kind != UseUniqueCheck
 	case u.Kind == UseUpdate: // A CHECK constraint can relate the columns of two updates.

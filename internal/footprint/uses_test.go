@@ -115,3 +115,8 @@ func TestCompiledTriggersOfPostgreSQLAssignOnlyTheirColumns(t *testing.T) {
 		assert.Equal(t, isIndependent, executed.IndexUses().AreIndependent(getStatement(0), getStatement(1)), column)
 	}
 }
+
+func TestRowImagesDependOnUpdatesOfOtherColumns(t *testing.T) {
+	uses := newFixture(t, "").getFootprint("UPDATE accounts SET balance = 1;\n-- pgland:check c\nSELECT id FROM pgland_new.accounts").IndexUses()
+	assert.False(t, uses.AreIndependent(getStatement(0), footprint.Origin{Part: footprint.PartCheck}))
+}
