@@ -15,8 +15,13 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// maxJobCount is the number of times that one landing may stage its rows.
-const maxJobCount = 4
+const (
+	// maxJobCount is the number of times that one landing may stage its rows.
+	maxJobCount = 4
+	// A new mirror must outlast every snapshot again. If that takes maxRestartedSnapshotWait
+	// or more, keeping the mirror between attempts costs customers less.
+	maxRestartedSnapshotWait = 500 * time.Millisecond
+)
 
 // Landing makes the attempts for one proposal. It is not safe for concurrent use.
 type Landing struct {
@@ -58,6 +63,10 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 		err := l.prepareJob(ctx)
 		if err == nil || ctx.Err() != nil {
 			return nil, ctx.Err()
+		}
+		_, hasMirrorStopped := errors.AsType[*landing.ContentionError](err)
+		if hasMirrorStopped {
+			continue
 		}
 		if err = l.handleError(ctx, err); l.job != nil || !errors.Is(err, l.restartCause) {
 			return getFailedResult(err), err
@@ -156,13 +165,18 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if cause == "" && l.job.mirror.isRunning() {
+			return l.job.catchUp(ctx)
+		}
 		if cause == "" {
 			l.reportProgress("repairing the last rows")
 			return l.job.waitForSnapshots(ctx)
 		} else if cause != reported {
 			l.reportProgress("staged; " + cause)
 		}
-		if reported, err = cause, errors.Join(l.job.catchUp(ctx), clock.Sleep(ctx, lockRetryDelay)); err != nil {
+		reported = cause
+		err = errors.Join(l.job.stopMirror(ctx), l.job.catchUp(ctx), clock.Sleep(ctx, lockRetryDelay))
+		if err != nil {
 			return err
 		}
 	}
@@ -201,7 +215,7 @@ func (j *job) buildFenceRequest() landing.Request {
 // Attempt follows Prepare, and is like [landing.Landing.Attempt].
 func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outcome, error) {
 	outcome, err := l.fence.Attempt(ctx)
-	if err != nil {
+	if err != nil && l.job.snapshotWait < maxRestartedSnapshotWait {
 		// Customers need not pay for the mirror until the next attempt. If this fails, it expires.
 		_ = l.job.stopMirror(ctx)
 	}
