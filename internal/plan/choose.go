@@ -24,6 +24,7 @@ func Choose(evidence Evidence, load Load) Plan {
 	}
 	shadow := best
 	shadow.Strategy = model.StrategyShadow
+	shadow.HasAlternative = best.Risk.Kind != RiskDuration && best.Chance >= 0.5
 	stagingCount := math.Exp(min(load.ShadowConflictRate*evidence.Shadow.Duration.Seconds(), maxHazard))
 	shadow.Chance = 1 / (stagingCount + float64(load.ShadowFailureCount))
 	if load.IsStaged {

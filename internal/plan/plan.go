@@ -84,6 +84,8 @@ type Plan struct {
 	ExpectedDuration time.Duration
 	// Risk is the greatest risk of the schedule in Steps.
 	Risk Risk
+	// HasAlternative is true if the strategy is shadow, and the schedule in Steps would probably succeed too.
+	HasAlternative bool
 }
 
 // GetPhase returns the phase in which the step at stepIndex runs for a key of level.

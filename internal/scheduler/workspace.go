@@ -41,10 +41,12 @@ func (w *workspaces) choosePlan(ctx context.Context) (err error) {
 	if w.plan.Strategy != model.StrategyShadow {
 		return nil
 	}
-	w.staged = w.job.stager.NewLanding(w.request, func(progress string) {
+	staged := w.job.stager.NewLanding(w.request, func(progress string) {
 		// A failure is harmless: the heartbeat detects a lost lease.
 		_ = w.job.Store.Update(ctx, w.job.Lease, store.Update{Strategy: model.StrategyShadow, Progress: progress})
 	})
+	staged.HasAlternative = w.plan.HasAlternative
+	w.staged = staged
 	return w.job.saveProgress(ctx, store.Update{State: model.StateLanding, Strategy: model.StrategyShadow})
 }
 

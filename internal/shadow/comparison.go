@@ -57,13 +57,14 @@ func (j *job) compareWithRehearsal(
 		return err
 	}
 	timeout := max(2*minComparisonTimeout, maxSlowdown*execution.SumDurations(rehearsed.Evidence.Durations))
+	var expected digests
+	var rehearsedError error
+	var reading sync.WaitGroup
+	reading.Go(func() { expected, rehearsedError = j.computeRehearsedDigests(ctx, whole, rehearsed) })
 	staged, err := j.computeStagedDigests(ctx, timeout)
-	if err != nil {
-		return err
-	}
-	expected, err := j.computeRehearsedDigests(ctx, whole, rehearsed)
-	if err != nil {
-		return err
+	reading.Wait()
+	if err != nil || rehearsedError != nil {
+		return errors.Join(err, rehearsedError)
 	}
 	differences := expected.listDifferences(staged)
 	if slices.ContainsFunc(differences, func(differing feature) bool { return differing.mayBeGenerated }) {

@@ -146,6 +146,9 @@ func (p *plan) inspectDefaults(ctx context.Context, t *table) error {
 		if err != nil {
 			return err
 		}
+		if traits.ReadsUser && slices.ContainsFunc(t.source.triggers, func(trigger *routine.Trigger) bool { return trigger.IsDefiner }) {
+			return obstacle.New(obstacle.UseRanges, "the default of %s.%s reads the current user, which a trigger changes", t.QualifiedName, name)
+		}
 		p.addTraits(traits, t.source.isSwapped() && column.SequenceOID == 0)
 		if traits.GeneratesValues {
 			t.generatedDefaults = append(t.generatedDefaults, name)

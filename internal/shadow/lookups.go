@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -143,10 +144,14 @@ func (s *script) buildLookups(jobID int64) {
 	s.findUnlinkedChanges = map[*catalog.Table]string{}
 	for _, read := range s.lookups {
 		changes := selectLogged(read.root.OID, read.loggedColumns, jobID)
-		if read.formatKeys == nil {
-			s.findUnlinkedChanges[read.root] = `SELECT EXISTS (` + changes + `)`
+		if read.formatKeys != nil {
+			changes = read.formatKeys(`SELECT DISTINCT ON (ROW(l.*)::text COLLATE "C") * FROM (`+changes+`) l`, jobID)
+		}
+		// Constant rows have no key by which they could be repaired.
+		if read.formatKeys == nil || s.isConstant() {
+			s.findUnlinkedChanges[read.root] = cmp.Or(s.findUnlinkedChanges[read.root], `SELECT false`) + ` OR EXISTS (` + changes + `)`
 		} else {
-			logged = append(logged, read.formatKeys(`SELECT DISTINCT ON (ROW(l.*)::text COLLATE "C") * FROM (`+changes+`) l`, jobID))
+			logged = append(logged, changes)
 		}
 	}
 	if !s.isConstant() {

@@ -32,6 +32,9 @@ const obstaclesSQL = `
 	CREATE TABLE expiring (id int PRIMARY KEY, expires_at timestamptz CHECK (expires_at > now()));
 	CREATE TABLE ruled (id int PRIMARY KEY, value int); CREATE RULE announce AS ON UPDATE TO ruled DO ALSO NOTIFY changes;
 	CREATE TABLE base (id int, value int); CREATE TABLE derived (PRIMARY KEY (id)) INHERITS (base);
+	CREATE TABLE signed (id int PRIMARY KEY, author name);
+	CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = '' AS 'BEGIN NEW.author := current_user; RETURN NEW; END';
+	CREATE TRIGGER sign BEFORE UPDATE ON signed FOR EACH ROW EXECUTE FUNCTION sign();
 	CREATE FUNCTION read_clock() RETURNS timestamptz STABLE SET TimeZone = 'UTC' RETURN now();
 	CREATE FUNCTION add_risk(bigint, text) RETURNS bigint IMMUTABLE RETURN $1 + (SELECT max(risk) FROM customers);
 	CREATE OPERATOR ### (LEFTARG = bigint, RIGHTARG = text, FUNCTION = add_risk)`
@@ -72,6 +75,7 @@ func TestObstaclesAreReportedByTheRehearsal(t *testing.T) {
 		{`UPDATE checked SET value = value + 1`, "function is_known accesses a table"},
 		{`UPDATE typed SET value = ARRAY[id]`, "function is_known accesses a table"},
 		{`UPDATE expiring SET expires_at = expires_at + '1 day'`, "reads the time"},
+		{`UPDATE signed SET author = lower(author)`, "depends on the current user"},
 		{`UPDATE ruled SET value = value + 1`, "the rule announce"},
 		{`UPDATE derived SET value = value + 1`, "relispartition = false"},
 		{addPoint + "-- pgland:check top\nSELECT max(balance) FROM accounts HAVING max(balance) < 0", "check top cannot be staged"},

@@ -146,12 +146,9 @@ func (p *plan) addChildRule(t *table, key foreignKey) error {
 	owner.rules = append(owner.rules, rule{violation: p.newReferenceViolation(t, parent, t.Table, description), formatQuery: func(int64) string {
 		return t.expand(`SELECT ROW({key})::text FROM %s child WHERE %s AND %s`, written, needsParent, isOrphan)
 	}})
-	read := lookup{root: parent, readColumns: key.ParentColumns}
-	if !owner.isConstant() {
-		read.loggedColumns = key.ParentColumns
-		read.formatKeys = func(changes string, jobID int64) string { return t.formatOrphanedKeys(key, parent, changes, jobID) }
-	}
-	owner.lookups = append(owner.lookups, read)
+	owner.lookups = append(owner.lookups, lookup{parent, key.ParentColumns, key.ParentColumns, func(changes string, jobID int64) string {
+		return t.formatOrphanedKeys(key, parent, changes, jobID)
+	}})
 	return nil
 }
 
@@ -161,7 +158,7 @@ func (t *table) formatOrphanedKeys(key foreignKey, parent *catalog.Table, change
 	orphans := t.expand(`SELECT t.* FROM (SELECT * FROM (%s) logged WHERE NOT EXISTS (SELECT FROM %s parent WHERE %s OFFSET 0) OFFSET 0) parent,
 		LATERAL (SELECT {key} FROM %s child WHERE %s OFFSET 0) t`,
 		changes, parent.QualifiedName, key.ParentCondition, getObjectName("copy", jobID, t.OID), key.Condition)
-	if t.source == nil {
+	if t.source == nil || t.source.isConstant() {
 		return orphans
 	}
 	return t.expand(`SELECT (s.source::%s).* FROM (%s) k, LATERAL (SELECT source FROM %s WHERE added_key = ROW({k.key})::text COLLATE "C" OFFSET 0) s`,

@@ -140,6 +140,23 @@ var scenarios = map[string]scenario{
 			CREATE TRIGGER audited AFTER UPDATE ON items FOR EACH ROW WHEN ((NEW.value > 3 AND NEW.note > '') IS NOT NULL) EXECUTE FUNCTION audit.record_event('x');`,
 		change: incrementSQL, staged: `UPDATE items SET note = NULL WHERE id IN (1, 9)`, mirrored: `UPDATE items SET value = 0 WHERE id = 2`,
 	},
+	"trigger with its own user and search path": {
+		schema: itemsSQL + `CREATE SCHEMA audit; CREATE TABLE audit.events (serial_id serial PRIMARY KEY, value int, written_at timestamptz);
+			CREATE TABLE events (LIKE audit.events INCLUDING ALL); CREATE FUNCTION audit.scale(int) RETURNS int RETURN $1 * 2;
+			CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = audit, public
+			  AS 'BEGIN INSERT INTO events (value, written_at) VALUES (scale(NEW.value), now()); RETURN NULL; END';
+			CREATE TRIGGER audited AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION record_event();`,
+		change: incrementSQL, mirrored: `UPDATE items SET value = 0 WHERE id = 2`,
+	},
+	"text search trigger": {
+		schema: itemsSQL + `ALTER TABLE items ADD words tsvector;
+			CREATE TRIGGER indexed BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', note);`,
+		change: `UPDATE items SET note = note || ' paid'`, mirrored: `UPDATE items SET note = 'refunded' WHERE id = 2`,
+	},
+	"constant row that references a busy table": {
+		schema: familySQL, change: `UPDATE parents SET is_old = NOT is_old; INSERT INTO children VALUES (-1, 1)`,
+		staged: `INSERT INTO parents VALUES (-1); DELETE FROM parents WHERE id = 2999`, mirrored: `UPDATE parents SET is_old = true WHERE id = 1`,
+	},
 	"stale generated column in a target": {
 		schema: itemsSQL + `CREATE FUNCTION get_rate() RETURNS int IMMUTABLE RETURN 1;
 			CREATE TABLE taxes (id int PRIMARY KEY, tax int GENERATED ALWAYS AS (id * get_rate()) STORED); INSERT INTO taxes VALUES (-1);

@@ -22,7 +22,8 @@ SELECT coalesce(json_agg(json_build_object(
     'language', lanname,
     'min_argument_count', pronargs - pronargdefaults,
     'max_argument_count', CASE WHEN provariadic = 0 THEN pronargs ELSE 100 END,
-    'has_own_context', prosecdef OR proconfig IS NOT NULL,
+    'is_definer', prosecdef,
+    'settings', proconfig,
     'definition', CASE WHEN p.oid >= 16384 AND prokind = 'f' AND lanname IN ('sql', 'plpgsql') AND pgland.is_user_schema(nspname)
                        THEN pg_get_functiondef(p.oid) END) ORDER BY p.oid), '[]')
 FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace

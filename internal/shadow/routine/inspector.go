@@ -39,6 +39,8 @@ type Traits struct {
 	GeneratesValues bool
 	// UsesSequences is true for nextval, which also changes the session's state.
 	UsesSequences bool
+	// ReadsUser is true for CURRENT_USER and its equivalents.
+	ReadsUser bool
 }
 
 // Add makes t include other.
@@ -46,6 +48,7 @@ func (t *Traits) Add(other Traits) {
 	t.UsesTime = t.UsesTime || other.UsesTime
 	t.GeneratesValues = t.GeneratesValues || other.GeneratesValues
 	t.UsesSequences = t.UsesSequences || other.UsesSequences
+	t.ReadsUser = t.ReadsUser || other.ReadsUser
 }
 
 // function is an element of the result of functions.sql.
@@ -58,10 +61,19 @@ type function struct {
 	Language         string `json:"language"`
 	MinArgumentCount int    `json:"min_argument_count"`
 	MaxArgumentCount int    `json:"max_argument_count"`
-	// HasOwnContext is true for SECURITY DEFINER or a SET clause.
-	HasOwnContext bool `json:"has_own_context"`
+	IsDefiner        bool   `json:"is_definer"`
+	// Settings has NAME=VALUE for each SET clause.
+	Settings []string `json:"settings"`
 	// Definition is set for a user's function in SQL or PL/pgSQL.
 	Definition string `json:"definition"`
+}
+
+func (f *function) hasOwnContext() bool { return f.IsDefiner || len(f.Settings) > 0 }
+
+// inspection identifies a function, and how the names in its body are resolved.
+type inspection struct {
+	oid            uint32
+	hasUnknownPath bool
 }
 
 // reference holds the parameters of functions.sql.
@@ -79,7 +91,7 @@ type Inspector struct {
 	now        time.Time
 	candidates map[reference][]*function
 	// traits has the traits of each function whose inspection has ended, and nil during it.
-	traits map[uint32]*Traits
+	traits map[inspection]*Traits
 	// inspectionOrder lists the OIDs of users' functions as their inspections ended.
 	inspectionOrder []uint32
 	inspectedTypes  map[string]bool
@@ -94,7 +106,7 @@ func NewInspector(connection *pgx.Conn, now time.Time) *Inspector {
 		connection:     connection,
 		now:            now,
 		candidates:     map[reference][]*function{},
-		traits:         map[uint32]*Traits{},
+		traits:         map[inspection]*Traits{},
 		inspectedTypes: map[string]bool{},
 		clockReaders:   map[reference]*function{},
 	}
@@ -155,7 +167,7 @@ func (i *Inspector) InspectExpression(ctx context.Context, sql string) (Traits, 
 func (i *Inspector) RequireConstantExpression(ctx context.Context, sql string) error {
 	traits, err := i.InspectExpression(ctx, sql)
 	if err == nil && traits != (Traits{}) {
-		return obstacle.New(obstacle.UseRanges, "the constraint or generated column %s reads the time or generates values", sql)
+		return obstacle.New(obstacle.UseRanges, "the constraint or generated column %s reads the time or the user, or generates values", sql)
 	}
 	return err
 }
@@ -191,7 +203,8 @@ func (i *Inspector) ListFunctionOIDs() []uint32 {
 // GeneratesValues reports whether call, which is part of an inspected statement, may generate values.
 func (i *Inspector) GeneratesValues(call *pg.FuncCall) bool {
 	return slices.ContainsFunc(i.candidates[newCallReference(call)], func(candidate *function) bool {
-		return i.traits[candidate.OID] != nil && i.traits[candidate.OID].GeneratesValues
+		traits := i.traits[inspection{candidate.OID, false}]
+		return traits != nil && traits.GeneratesValues
 	})
 }
 
@@ -207,7 +220,7 @@ func (i *Inspector) requireConstant(ctx context.Context, name reference) error {
 		return err
 	}
 	for _, candidate := range candidates {
-		known, hasBegun := i.traits[candidate.OID]
+		known, hasBegun := i.traits[inspection{candidate.OID, true}]
 		if hasBegun && known == nil {
 			continue // An operator's function may use an operator of the same name.
 		}
@@ -216,35 +229,36 @@ func (i *Inspector) requireConstant(ctx context.Context, name reference) error {
 			return err
 		}
 		if traits != (Traits{}) {
-			return obstacle.New(obstacle.UseBuiltIns, "function %s may be called implicitly, and reads the time or generates values", candidate.Name)
+			return obstacle.New(obstacle.UseBuiltIns, "function %s may be called implicitly, and reads the time or the user, or generates values", candidate.Name)
 		}
 	}
 	return nil
 }
 
 func (i *Inspector) inspectFunction(ctx context.Context, called *function, hasUnknownPath bool) (Traits, error) {
-	known, hasBegun := i.traits[called.OID]
+	key := inspection{called.OID, hasUnknownPath}
+	known, hasBegun := i.traits[key]
 	if known != nil {
 		return *known, nil
 	}
 	traits, isAllowed := getCompiledTraits(called)
 	switch {
 	case isAllowed:
-		i.traits[called.OID] = &traits
+		i.traits[key] = &traits
 		return traits, nil
 	case hasBegun:
 		return traits, obstacle.New(obstacle.UseBuiltIns, "function %s may be recursive", called.Name)
 	case called.Definition == "":
 		return traits, obstacle.New(obstacle.UseBuiltIns, "function %s may depend on more than its arguments", called.Name)
 	}
-	i.traits[called.OID] = nil
-	walker := &treeWalker{Inspector: i, hasUnknownPath: hasUnknownPath || called.HasOwnContext}
+	i.traits[key] = nil
+	walker := &treeWalker{Inspector: i, hasUnknownPath: hasUnknownPath || called.hasOwnContext()}
 	err := walker.inspectBody(ctx, called, nil)
 	if err != nil {
-		delete(i.traits, called.OID)
+		delete(i.traits, key)
 		return traits, err
 	}
-	i.traits[called.OID] = &walker.found
+	i.traits[key] = &walker.found
 	i.inspectionOrder = append(i.inspectionOrder, called.OID)
 	return walker.found, nil
 }

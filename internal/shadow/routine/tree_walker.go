@@ -49,7 +49,8 @@ func (w *treeWalker) inspectNode(ctx context.Context, node any) error {
 		if node.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
 			return obstacle.New("Write the value as a literal.", "it reads CURRENT_SCHEMA")
 		}
-		w.found.Add(Traits{UsesTime: node.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N})
+		usesTime := node.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+		w.found.Add(Traits{UsesTime: usesTime, ReadsUser: !usesTime})
 	case *pg.A_Const:
 		if w.bound == nil && isClockLiteral(node.GetSval().GetSval()) {
 			return obstacle.New("Use now() or current_date.", "the literal '%s' can mean another time in each transaction", node.GetSval().GetSval())
@@ -125,11 +126,11 @@ func (w *treeWalker) inspectCall(ctx context.Context, call *pg.FuncCall) error {
 		if !traits.UsesTime {
 			continue
 		}
-		if len(candidates) > 1 || w.hasUnknownPath || candidate.HasOwnContext {
+		if len(candidates) > 1 || candidate.hasOwnContext() {
 			return obstacle.New("Pass now() as an argument.",
 				"function %s reads the transaction's time, and is overloaded or runs under SECURITY DEFINER or a SET clause", name.name)
 		}
-		w.clockReaders[name] = candidate
+		w.clockReaders[newCallReference(call)] = candidate
 	}
 	return nil
 }

@@ -46,13 +46,18 @@ type Trigger struct {
 	InsertTargets []*catalog.Table
 	// TimestampColumns is not empty if all that it does is to set these columns to now().
 	TimestampColumns []string
+	// IsDefiner is true for SECURITY DEFINER. The copy runs as the proposal's role instead.
+	IsDefiner bool
 	Traits
 
 	inspector *Inspector
 	tables    *catalog.Catalog
 	leaf      *catalog.Table
 	statement *pg.CreateTrigStmt
-	source    string
+	// source is empty for a built-in function, which is not copied.
+	source string
+	// searchPath is the value of the function's SET clause, or nil.
+	searchPath []string
 }
 
 // InspectTriggers returns those of records that writes can fire on leaf. Each must be
@@ -102,27 +107,64 @@ func (t *Trigger) inspect(ctx context.Context, functionOID uint32) error {
 	if err != nil {
 		return err
 	}
-	if len(candidates) == 0 || candidates[0].HasOwnContext || candidates[0].Language != "plpgsql" || candidates[0].Volatility != "v" {
-		return obstacle.New(simplifyTrigger, "its function has SECURITY DEFINER or a SET clause, or is not volatile PL/pgSQL")
-	}
-	body, err := parseBody(candidates[0])
-	if err != nil {
-		return err
+	if len(candidates) == 0 {
+		return obstacle.New(simplifyTrigger, "its function was dropped")
 	}
 	walker := &treeWalker{Inspector: t.inspector}
-	err = walker.inspectBody(ctx, candidates[0], t.addInsertTarget)
+	err = walker.inspectTree(ctx, t.statement.WhenClause)
+	t.Traits = walker.found
+	called := candidates[0]
+	if err != nil || (called.IsBuiltIn && called.Name == "tsvector_update_trigger") {
+		return err
+	}
+	return t.inspectFunction(ctx, called)
+}
+
+func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
+	hasOtherSetting := slices.ContainsFunc(called.Settings, func(setting string) bool { return !strings.HasPrefix(setting, "search_path=") })
+	if called.Language != "plpgsql" || called.Volatility != "v" || hasOtherSetting {
+		return obstacle.New(simplifyTrigger, "its function is not volatile PL/pgSQL, or sets more than the search path")
+	}
+	body, err := parseBody(called)
 	if err != nil {
 		return err
 	}
-	err = walker.inspectTree(ctx, t.statement.WhenClause)
-	t.Traits = walker.found
+	for _, option := range body.statement.Options {
+		for _, value := range option.GetDefElem().GetArg().GetVariableSetStmt().GetArgs() {
+			t.searchPath = append(t.searchPath, value.GetAConst().GetSval().GetSval())
+		}
+	}
+	walker := &treeWalker{Inspector: t.inspector, hasUnknownPath: called.hasOwnContext()}
+	err = walker.inspectBody(ctx, called, t.addInsertTarget)
+	if err != nil {
+		return err
+	}
+	// "$user" in a search path also means the current user.
+	if slices.Contains(t.searchPath, "$user") || (called.IsDefiner && (walker.found.ReadsUser || t.searchPath == nil)) {
+		return obstacle.New(simplifyTrigger, "its function depends on the current user, directly or through its search path")
+	}
+	t.Add(walker.found)
+	t.IsDefiner = called.IsDefiner
 	t.source = body.source
 	t.TimestampColumns = t.listTimestampColumns()
-	return err
+	return nil
+}
+
+// findTable resolves a name in the trigger's function. It returns nil if there is no such table.
+func (t *Trigger) findTable(schema, name string) *catalog.Table {
+	if schema != "" || t.searchPath == nil {
+		return t.tables.FindTable(schema, name)
+	}
+	for _, candidate := range t.searchPath {
+		if candidate != "" && t.tables.FindTable(candidate, name) != nil {
+			return t.tables.FindTable(candidate, name)
+		}
+	}
+	return nil
 }
 
 func (t *Trigger) addInsertTarget(insert *pg.InsertStmt) error {
-	target := t.tables.FindTable(insert.Relation.Schemaname, insert.Relation.Relname)
+	target := t.findTable(insert.Relation.Schemaname, insert.Relation.Relname)
 	isPlain := insert.OnConflictClause == nil && len(insert.ReturningList) == 0 && insert.Override != pg.OverridingKind_OVERRIDING_USER_VALUE
 	if !isPlain || target == nil || target.OID != target.RootOID {
 		return obstacle.New(simplifyTrigger, "its INSERT has ON CONFLICT, OVERRIDING USER VALUE or RETURNING, or its target is not a table")
@@ -138,17 +180,27 @@ func (t *Trigger) ListDefinitions(name, schema, relationName string, getTarget f
 	statement.Trigname = name
 	statement.Relation.Schemaname = schema
 	statement.Relation.Relname = relationName
-	statement.Funcname = []*pg.Node{pg.MakeStrNode(schema), pg.MakeStrNode(name)}
+	if t.source != "" {
+		statement.Funcname = []*pg.Node{pg.MakeStrNode(schema), pg.MakeStrNode(name)}
+	}
 	creation, err := relational.DeparseStatement(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
 	if err != nil {
 		return nil, err
 	}
+	creation = t.inspector.Rewrite(creation, schema)
+	if t.source == "" {
+		return []string{creation}, nil
+	}
+	var settings strings.Builder
+	for index, schemaName := range t.searchPath {
+		settings.WriteString([]string{"SET search_path = ", ", "}[min(index, 1)] + syntax.QuoteLiteral(schemaName))
+	}
 	source := t.inspector.rewriteWords(t.declareTableVariables(), schema, func(tableSchema, tableName string) string {
-		return getTarget(t.tables.FindTable(tableSchema, tableName))
+		return getTarget(t.findTable(tableSchema, tableName))
 	})
 	return []string{
-		fmt.Sprintf(`CREATE FUNCTION %s.%s() RETURNS trigger LANGUAGE plpgsql AS %s`, schema, name, syntax.QuoteLiteral(source)),
-		t.inspector.Rewrite(creation, schema),
+		fmt.Sprintf(`CREATE FUNCTION %s.%s() RETURNS trigger LANGUAGE plpgsql %s AS %s`, schema, name, settings.String(), syntax.QuoteLiteral(source)),
+		creation,
 	}, nil
 }
 
