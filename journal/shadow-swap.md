@@ -100,7 +100,7 @@ What remains needs a read and a rollback in the moments between the mirror's sta
 
 ## Cancelling instead of waiting
 
-The strict wait never ended beside reports that overlap, and `allow_open_snapshots` gave up P3. Both the option and the unasked standby are gone. A procedure on each node now cancels a `COPY` whose snapshot is older than the swap, and a streaming standby that does not answer delays the swap.
+The strict wait never ended beside reports that overlap, and `allow_open_snapshots` gave up P3. A procedure on each node now cancels a `COPY` whose snapshot is older than the swap, and a streaming standby that does not answer delays the swap.
 
 | Question | Answer |
 | --- | --- |
@@ -110,6 +110,8 @@ The strict wait never ended beside reports that overlap, and `allow_open_snapsho
 | Which functions force the strict wait? | Formerly any non-volatile one with a handler. Now only those that may read a table, so a `try_cast` does not. |
 
 This defence depends on timing, unlike the rest of P3. Each poll also holds a snapshot for a millisecond, which a standby's replay may wait for, so the watchers start only after the mirror's barrier.
+
+I removed `allow_open_snapshots`, and had to put it back. In the corpus, backfills of live tables of 10,000 to 50,000 rows have no plan in place, and the reports use the extended protocol, so the strict wait was the largest cause of misses. One proof is untried. An index that is attached before the barrier could make each backend that plans the table take a session-level advisory lock, which survives a rollback. An unmarked backend, whose statement began sooner after its transaction than the table could be copied, has not read it. That would clear dedicated reporting connections, but leave a lock in customers' sessions.
 
 ## Deadlocks on a standby
 

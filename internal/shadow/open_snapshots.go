@@ -93,9 +93,10 @@ func (g *snapshotGuard) chooseStrictness(ctx context.Context) error {
 		return err
 	}
 	var leafName string
-	err = g.job.control.QueryRow(ctx, findSmallLeafSQL, g.job.id, g.job.stager.minWatchedRows).Scan(&leafName)
+	err = g.job.control.QueryRow(ctx, findSmallLeafSQL, g.job.id, minWatchedRows).Scan(&leafName)
 	g.rules.canTrap = functionName != ""
 	switch {
+	case g.job.stager.Config.AllowsOpenSnapshots:
 	case functionName != "":
 		g.strictCause = "function " + functionName + " is not volatile, and can read tables and trap errors"
 	case leafName != "":

@@ -57,7 +57,7 @@ var releasingReaders = map[string]releasingReader{
 // allowOldSnapshots makes swaps neither wait for older snapshots nor cancel their COPY, so
 // that a test can see what the mirror gives a READ COMMITTED statement with such a snapshot.
 func (f *fixture) allowOldSnapshots() {
-	f.stager.TreatTablesAsLarge()
+	f.stager.Config.AllowsOpenSnapshots = true
 	f.Exec(f.t, `CREATE OR REPLACE FUNCTION pgland_shadow.is_first_statement(state text, xact_start timestamptz, query_start timestamptz, query text)
 		RETURNS boolean RETURN true`)
 }

@@ -34,7 +34,7 @@ const (
 	// dumpTablesSQL leaves out the columns named serial_id and written_at.
 	dumpTablesSQL = `SELECT string_agg(relname || query_to_xml(format(
 		'SELECT count(*), md5(string_agg(r, '''' ORDER BY r)) FROM (SELECT (to_jsonb(t) - ''serial_id'' - ''written_at'')::text FROM %s t) dumped (r)', oid::regclass),
-		true, true, '')::text, '' ORDER BY relname) FROM pg_class WHERE relkind = 'r' AND pgland.is_user_schema(relnamespace::regnamespace::name)`
+		true, true, '')::text, '' ORDER BY oid::regclass::text) FROM pg_class WHERE relkind = 'r' AND pgland.is_user_schema(relnamespace::regnamespace::name)`
 )
 
 func newKeyScenario(typeName, value, first, second string) scenario {

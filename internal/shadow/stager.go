@@ -49,16 +49,15 @@ type Stager struct {
 	Options
 	tasks sync.WaitGroup
 	// lifetime ends the tasks that outlast a landing.
-	lifetime       context.Context
-	minWatchedRows int
-	claims         tableClaims
-	copySlots      *semaphore.Weighted
-	wake           chan struct{}
+	lifetime  context.Context
+	claims    tableClaims
+	copySlots *semaphore.Weighted
+	wake      chan struct{}
 }
 
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.
 func Start(ctx context.Context, options Options) *Stager {
-	s := &Stager{Options: options, lifetime: ctx, minWatchedRows: minWatchedRows, copySlots: semaphore.NewWeighted(maxCopyingJobs), wake: make(chan struct{}, 1)}
+	s := &Stager{Options: options, lifetime: ctx, copySlots: semaphore.NewWeighted(maxCopyingJobs), wake: make(chan struct{}, 1)}
 	s.tasks.Go(func() {
 		for lastMessage := ""; ctx.Err() == nil; {
 			if err := s.cleanUp(ctx); err != nil && ctx.Err() == nil && err.Error() != lastMessage {
