@@ -57,14 +57,17 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 	report.Busy = &Phase{}
 	var outcomes []outcome
 	roundCount := r.countRounds(len(batches))
+	isDrained := true
 	for round := range roundCount {
-		r.recordQuietPeriod(ctx, report, recorder, checker)
+		if isDrained {
+			r.recordQuietPeriod(ctx, report, recorder, checker)
+		}
 		roundOutcomes, isStopped := r.recordBusyPeriod(ctx, report, recorder, batches[len(batches)*round/roundCount:len(batches)*(round+1)/roundCount])
 		outcomes = append(outcomes, roundOutcomes...)
 		if isStopped {
 			break
 		}
-		recordBacklog(ctx, report, recorder)
+		isDrained = recordBacklog(ctx, report, recorder)
 	}
 	report.Timeline = recorder.samples
 	if r.ExpectsFaults {
@@ -118,13 +121,13 @@ func (r *runner) recordBusyPeriod(ctx context.Context, report *Report, recorder 
 
 // recordBacklog adds latencies to report.Busy until customers have caught up. In a
 // quiet period they would hide the rise that the proposals caused.
-func recordBacklog(ctx context.Context, report *Report, recorder *timeline) {
+func recordBacklog(ctx context.Context, report *Report, recorder *timeline) (isDrained bool) {
 	isDelayed := func(current, quiet workload.Histogram) bool {
 		return convertMilliseconds(current.GetMilliseconds(99)-quiet.GetMilliseconds(99)) >= verify.DefaultMaxCustomerWait
 	}
 	for range maxDrainSampleCount {
 		if clock.Sleep(ctx, minTimelineInterval) != nil {
-			return
+			return false
 		}
 		var drain Phase
 		recorder.takeSample(ctx, &drain)
@@ -132,7 +135,8 @@ func recordBacklog(ctx context.Context, report *Report, recorder *timeline) {
 		report.Busy.Load.HotRowLatency.Merge(drain.Load.HotRowLatency)
 		isStalled := drain.Load.Latency.GetCount() == 0 && report.Quiet.Load.Latency.GetCount() > 0
 		if !isStalled && !isDelayed(drain.Load.Latency, report.Quiet.Load.Latency) && !isDelayed(drain.Load.HotRowLatency, report.Quiet.Load.HotRowLatency) {
-			return
+			return true
 		}
 	}
+	return false
 }

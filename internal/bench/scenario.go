@@ -125,7 +125,7 @@ func ListScenarios() []Scenario {
 		},
 		{
 			Name: "staging", Description: "customers' commits beside the WAL of changes to 1.2 million rows",
-			AccountCount: 1_250_000, Rate: 4_000, QuietDuration: 20 * time.Second,
+			AccountCount: 1_250_000, Rate: 2_000, QuietDuration: 20 * time.Second,
 			ProposalCount: 3, SubmitterCount: 1, Kinds: []string{"large_live"}, LargeRowCount: 1_200_000,
 		},
 		{
