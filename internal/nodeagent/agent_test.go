@@ -24,10 +24,15 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 func startAgent(t *testing.T) *installtest.Database {
 	t.Parallel()
 	database := installtest.NewDatabase(t, "")
+	serveNode(t, database.ServiceURL)
+	return database
+}
+
+func serveNode(t *testing.T, serviceURL string) {
 	var task sync.WaitGroup
-	task.Go(func() { Run(t.Context(), Config{DatabaseURL: database.ServiceURL}, slog.New(slog.DiscardHandler)) })
+	task.Go(func() { Run(t.Context(), Config{DatabaseURL: serviceURL}, slog.New(slog.DiscardHandler)) })
 	t.Cleanup(task.Wait)
-	service := pgtest.Connect(t, database.ServiceURL)
+	service := pgtest.Connect(t, serviceURL)
 	var report *Report
 	require.Eventually(t, func() bool {
 		report, _ = GetReport(t.Context(), service)
@@ -37,7 +42,6 @@ func startAgent(t *testing.T) *installtest.Database {
 		t.Skip(report.Problem)
 	}
 	require.Empty(t, report.Problem)
-	return database
 }
 
 func getPriority(connection *pgx.Conn) Priority {
@@ -124,4 +128,18 @@ func TestReportedVolumesEqualThoseOfStat(t *testing.T) {
 	require.NoError(t, service.QueryRow(t.Context(), volumesSQL).Scan(&reported))
 	require.NoError(t, pgtest.Connect(t, installtest.NewDatabase(t, "").ServiceURL).QueryRow(t.Context(), volumesSQL).Scan(&expected))
 	assert.Equal(t, expected, reported)
+}
+
+func TestAgentServesAStandbyOnceItIsPromoted(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 1)
+	database := installtest.InstallInto(t, cluster.Primary.Database, "")
+	database.Exec(t, `SET synchronous_commit = remote_apply; CREATE TABLE replayed ()`)
+	standby := cluster.Standbys[0]
+	addresses := strings.NewReplacer(cluster.Primary.Instance.GetAddress(), standby.Instance.GetAddress())
+	serveNode(t, addresses.Replace(database.ServiceURL))
+	standby.Exec(t, `SELECT pg_promote()`)
+	watchdog := pgtest.Connect(t, addresses.Replace(database.ServiceURL))
+	announceGuard(t, watchdog, pgtest.Connect(t, addresses.Replace(database.RunnerURL)))
+	waitForPriority(t, watchdog, priorityWatchdog)
 }
