@@ -133,7 +133,8 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 	return f
 }
 
-const isMirrorRunningSQL = `EXISTS (SELECT FROM pgland_shadow.mirrors WHERE start_id = pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job_id)))`
+const isMirrorRunningSQL = `EXISTS (SELECT FROM (SELECT * FROM pgland_shadow.mirrors ORDER BY job_id DESC LIMIT 1) newest
+	WHERE start_id = pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job_id)))`
 
 func (f *fixture) observeFence() (observeEnd func()) {
 	callOnce := func(hook *func()) {
