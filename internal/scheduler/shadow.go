@@ -29,10 +29,9 @@ func (s *Scheduler) assessShadow(ctx context.Context, assessor shadow.Assessor, 
 		isNeeded = model.Strategy(forced.Strategy) == model.StrategyShadow
 		assessor.MustCompare = forced.DrawBoolean("compare in the rehearsal")
 	}
-	if !s.Config.Shadow.IsEnabled || rehearsed.FailedCheck != nil || !isNeeded {
-		return nil
+	if s.Config.Shadow.IsEnabled && rehearsed.FailedCheck == nil && isNeeded {
+		rehearsed.Evidence.Shadow, err = assessor.Assess(ctx, session, rehearsed)
 	}
-	rehearsed.Evidence.Shadow, err = assessor.Assess(ctx, session, rehearsed)
 	return err
 }
 

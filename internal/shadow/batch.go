@@ -15,10 +15,11 @@ import (
 
 const (
 	// Setting statement_index to text makes the capture trigger of any live table fail.
-	enterSQL = `SELECT CASE WHEN $1::bigint > 0 THEN pgland_shadow.verify_job($1, $2) END, set_config('pgland.shadow_secret', $2, true), set_config('pgland.statement_index', 'staging', true),
+	enterSQL = `SELECT set_config('pgland.shadow_secret', $1, true), set_config('pgland.statement_index', 'staging', true),
 		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('random_page_cost', '0.25', true),
 		set_config('max_parallel_workers_per_gather', '0', true), set_config('work_mem', '64MB', true)`
-	leaveSQL = `SELECT set_config(name, NULL, true)
+	verifyJobSQL = `SELECT CASE WHEN $1::bigint > 0 THEN pgland_shadow.verify_job($1, $2) END`
+	leaveSQL     = `SELECT set_config(name, NULL, true)
 		FROM unnest('{pgland.shadow_secret, pgland.statement_index, plan_cache_mode, random_page_cost, max_parallel_workers_per_gather, work_mem}'::text[]) name`
 	// With 'off', pgland's own statements use indexes whatever the estimates are.
 	allowScansSQL = `SELECT set_config('enable_seqscan', $1, true), set_config('enable_bitmapscan', $1, true),
@@ -73,7 +74,7 @@ type stagingBatch struct {
 // prepareStatements prepares every statement that batches repeat. Checks are left
 // out, because their rows must arrive as text.
 func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn) error {
-	statements := []string{enterSQL, leaveSQL, allowScansSQL, labelRowsSQL}
+	statements := []string{verifyJobSQL, enterSQL, leaveSQL, allowScansSQL, labelRowsSQL}
 	for _, s := range j.scripts {
 		statements = slices.Concat(statements, s.findNextKey[:], s.fillRange[:], s.removeOwn, s.removeDerived, s.removeTerms, s.storeOwn, s.overwriteOwn, s.storeAdded,
 			[]string{s.loadLoggedKeys, s.loadKeys, s.listKeys, s.fillKeys, s.listWrites, s.compare},
@@ -97,12 +98,13 @@ func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn) error
 func (j *job) beginBatch() *stagingBatch {
 	batch := &stagingBatch{Batch: &pgx.Batch{}, job: j, mode: j.getMode()}
 	batch.Queue(beginStagingSQL)
+	batch.Queue(verifyJobSQL, j.id, j.secret)
 	batch.queueEntry()
 	return batch
 }
 
 func (b *stagingBatch) queueEntry() {
-	b.Queue(enterSQL, b.job.id, b.job.secret)
+	b.Queue(enterSQL, b.job.secret)
 	b.Queue(allowScansSQL, "off")
 }
 

@@ -64,9 +64,8 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 		if err == nil || ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		_, hasMirrorStopped := errors.AsType[*landing.ContentionError](err)
-		if hasMirrorStopped {
-			continue
+		if isContention(err) {
+			continue // The mirror has stopped.
 		}
 		if err = l.handleError(ctx, err); l.job != nil || !errors.Is(err, l.restartCause) {
 			return getFailedResult(err), err
@@ -198,6 +197,11 @@ func (l *Landing) handleError(ctx context.Context, err error) error {
 	return err
 }
 
+func isContention(err error) bool {
+	_, isFound := errors.AsType[*landing.ContentionError](err)
+	return isFound
+}
+
 func getFailedResult(err error) *model.Result {
 	if failed, ok := errors.AsType[*failedCheckError](err); ok {
 		return &model.Result{Tables: []model.TableResult{}, Checks: []model.CheckResult{failed.result}, Effects: []model.EffectResult{}}
@@ -215,6 +219,11 @@ func (j *job) buildFenceRequest() landing.Request {
 // Attempt follows Prepare, and is like [landing.Landing.Attempt].
 func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outcome, error) {
 	outcome, err := l.fence.Attempt(ctx)
+	// Overlapping proposals land between two attempts, and stop the mirror. Each attempt would then need two
+	// fences in a row to succeed, so a running mirror gets further tries at once.
+	for deadline := time.Now().Add(minAttemptWait); isContention(err) && l.job.mirror.isRunning() && time.Now().Before(deadline); {
+		outcome, err = l.fence.Attempt(ctx)
+	}
 	if err != nil && l.job.snapshotWait < maxRestartedSnapshotWait {
 		// Customers need not pay for the mirror until the next attempt. If this fails, it expires.
 		_ = l.job.stopMirror(ctx)

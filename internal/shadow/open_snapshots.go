@@ -50,8 +50,7 @@ const (
 type snapshotGuard struct {
 	job   *job
 	nodes nodeList
-	// gates has the channel from startReplayGate for each standby.
-	gates map[*node]<-chan struct{}
+	gates map[*node]*replayGate
 	rules statementRules
 	// strictCause says why the swap is strict. It is empty if it is not.
 	strictCause string
@@ -72,7 +71,7 @@ type openSnapshot struct {
 }
 
 func (j *job) newSnapshotGuard() *snapshotGuard {
-	g := &snapshotGuard{job: j, nodes: j.stager.listNodes(), gates: map[*node]<-chan struct{}{}}
+	g := &snapshotGuard{job: j, nodes: j.stager.listNodes(), gates: map[*node]*replayGate{}}
 	for _, t := range j.listSwappedTables() {
 		g.rules.tableNames = append(g.rules.tableNames, t.Name)
 	}
@@ -221,19 +220,15 @@ func (g *snapshotGuard) findStandbyHolder(ctx context.Context) string {
 
 func (g *snapshotGuard) startReplayGates(ctx context.Context) string {
 	for _, n := range g.nodes {
-		select {
-		case <-g.gates[n]:
-			delete(g.gates, n)
-		default:
-		}
-		if !n.hasStandbyReaders() || g.gates[n] != nil || len(g.job.listSwappedOIDs()) == 1 {
+		isHeld := g.gates[n] != nil && !g.gates[n].hasEnded.Load()
+		if !n.hasStandbyReaders() || isHeld || len(g.job.listSwappedOIDs()) == 1 {
 			continue
 		}
-		var err error
-		g.gates[n], err = g.job.stager.startReplayGate(ctx, n, g.job.id)
+		gate, err := g.job.stager.startReplayGate(ctx, n, g.job.id)
 		if err != nil {
 			return fmt.Sprintf("on the standby %s, queries run and the job is not available: %v", n.getAddress(), err)
 		}
+		g.gates[n] = gate
 	}
 	return ""
 }
@@ -243,6 +238,9 @@ func (g *snapshotGuard) startReplayGates(ctx context.Context) string {
 func (g *snapshotGuard) startStandbyChecks() {
 	g.standbyChecks.Wait()
 	g.standbyBlocker = ""
+	for _, gate := range g.gates {
+		gate.announceFence()
+	}
 	if g.strictCause == "" || !slices.ContainsFunc(g.nodes, (*node).hasStandbyReaders) {
 		return
 	}

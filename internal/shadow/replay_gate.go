@@ -3,12 +3,12 @@ package shadow
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
@@ -17,7 +17,10 @@ import (
 // swap first locks a table of the job's own, which a session on each standby holds until no
 // customer there is between two swapped tables. Queries are not blocked meanwhile.
 const (
-	gatePollInterval = time.Millisecond
+	// A strict swap waits for the replay, so a gate polls more often for fencePollDuration after a fence starts.
+	gatePollInterval  = 10 * time.Millisecond
+	fencePollInterval = 200 * time.Microsecond
+	fencePollDuration = 100 * time.Millisecond
 	// After idleWait, the gate no longer waits for transactions that hold all tables. After
 	// youngHolderWait, it waits only for those that began before the replay had to wait.
 	idleWait        = 5 * time.Millisecond
@@ -26,9 +29,22 @@ const (
 	maxGateWait = 10 * time.Second
 )
 
-// startReplayGate returns once a session on standby holds the gate of the job jobID. The
-// returned channel is closed when the job has ended there, or the session has failed.
-func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64) (<-chan struct{}, error) {
+// replayGate is the task that holds a job's gate on one standby.
+type replayGate struct {
+	fenceStarts chan struct{}
+	// hasEnded is set when the job has ended there, or the session has failed.
+	hasEnded atomic.Bool
+}
+
+func (g *replayGate) announceFence() {
+	select {
+	case g.fenceStarts <- struct{}{}:
+	default:
+	}
+}
+
+// startReplayGate returns once a session on standby holds the gate of the job jobID.
+func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64) (*replayGate, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	config := standby.config.Copy()
@@ -47,11 +63,11 @@ func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64
 		session.close()
 		return nil, err
 	}
-	hasEnded := make(chan struct{})
+	gate := &replayGate{fenceStarts: make(chan struct{}, 1)}
 	s.tasks.Go(func() {
-		defer close(hasEnded)
+		defer gate.hasEnded.Store(true)
 		defer session.close()
-		for waitUntilReplayIsSafe(s.lifetime, connection, jobID) {
+		for gate.waitUntilReplayIsSafe(s.lifetime, connection, jobID) {
 			_, err := connection.Exec(s.lifetime, `ROLLBACK; `+closeGateSQL)
 			for sqlstate.GetCode(err) == pgerrcode.LockNotAvailable {
 				_, err = connection.Exec(s.lifetime, `ROLLBACK; `+closeGateSQL)
@@ -61,13 +77,23 @@ func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64
 			}
 		}
 	})
-	return hasEnded, nil
+	return gate, nil
 }
 
 // waitUntilReplayIsSafe returns true when the gate should open for a moment, and
 // false when the job has ended or the session has failed.
-func waitUntilReplayIsSafe(ctx context.Context, connection *pgx.Conn, jobID int64) bool {
-	for clock.Sleep(ctx, gatePollInterval) == nil {
+func (g *replayGate) waitUntilReplayIsSafe(ctx context.Context, connection *pgx.Conn, jobID int64) bool {
+	var fenceStartedAt time.Time
+	for ctx.Err() == nil {
+		interval := gatePollInterval
+		if time.Since(fenceStartedAt) < fencePollDuration {
+			interval = fencePollInterval
+		}
+		select {
+		case <-g.fenceStarts:
+			fenceStartedAt = time.Now()
+		case <-time.After(interval):
+		}
 		var waited *time.Duration
 		var hasHolder bool
 		var partialHolderAge *time.Duration
