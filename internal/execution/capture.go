@@ -225,6 +225,12 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 		t.capture.keptWrites = append(t.capture.keptWrites, write.RowWrite)
 		t.capture.keptByteCount += write.countBytes()
 	}
+	if t.options.RecordsKeys && !write.isBlind && write.Before == nil {
+		err := t.images.recordInsert(write.RowWrite)
+		if err != nil {
+			return err
+		}
+	}
 	if write.isBlind {
 		err := t.images.Record(write.RowWrite, t.capture.isReadable[root.OID])
 		if err != nil {

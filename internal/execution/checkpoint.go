@@ -59,6 +59,7 @@ func (r *ImageRecorder) clone() *ImageRecorder {
 			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites),
 		}
 	})
+	copied.insertedKeys = maps.Clone(r.insertedKeys)
 	copied.deletedRows = maps.Clone(r.deletedRows)
 	copied.hasDroppedDeletes = maps.Clone(r.hasDroppedDeletes)
 	copied.lastDeletes = maps.Clone(r.lastDeletes)

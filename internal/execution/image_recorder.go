@@ -37,6 +37,9 @@ type ImageRecorder struct {
 
 	program *Program
 	columns map[writeSource][]blindColumn
+	// insertedKeys has the rows that the execution created. Their writes overwrite nothing,
+	// and which of them the capture lists depends on the division into batches.
+	insertedKeys map[rowKey]bool
 	// deletedRows holds the deletes that an insert can still turn into an update.
 	// Past the limits they are dropped, which matters only if an insert follows.
 	deletedRows         map[rowKey]RowWrite
@@ -65,7 +68,7 @@ type blindColumn struct {
 func NewImageRecorder(program *Program) *ImageRecorder {
 	return &ImageRecorder{
 		Images: BeforeImages{}, program: program, columns: map[writeSource][]blindColumn{},
-		deletedRows: map[rowKey]RowWrite{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]RowWrite{},
+		insertedKeys: map[rowKey]bool{}, deletedRows: map[rowKey]RowWrite{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]RowWrite{},
 	}
 }
 
@@ -162,6 +165,16 @@ func (w RowWrite) parseRows() (before, after model.Row, err error) {
 	return before, after, err
 }
 
+func (r *ImageRecorder) recordInsert(write RowWrite) error {
+	root := r.program.Catalog.GetTable(write.Table.RootOID)
+	if len(root.Key) == 0 || !slices.ContainsFunc(r.program.BlindWrites, func(blind BlindWrite) bool { return blind.CanReach(root) }) {
+		return nil
+	}
+	row, err := parseRecord(write.Table, write.After)
+	r.insertedKeys[rowKey{root.OID, formatRowKey(root, row)}] = true
+	return err
+}
+
 func (r *ImageRecorder) recordDelete(key rowKey, write RowWrite) {
 	if key.key == keylessRow {
 		return
@@ -182,6 +195,9 @@ func (r *ImageRecorder) recordUpdate(source writeSource, first RowWrite, before,
 		if key = formatRowKey(root, after); key == keylessRow {
 			return nil
 		}
+	}
+	if r.insertedKeys[rowKey{root.OID, key}] {
+		return nil
 	}
 	images := r.Images[root.QualifiedName]
 	if images == nil {

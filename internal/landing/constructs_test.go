@@ -71,6 +71,10 @@ func TestValidProposalLands(t *testing.T) {
 			SELECT 'credit-' || id AS idempotency_key, to_jsonb(balance) AS payload FROM pgland_new.accounts`, "", []int{0, 2}},
 		"constant over its own insert": {`CREATE TABLE plans (id int PRIMARY KEY, created_at timestamptz DEFAULT now());`,
 			`INSERT INTO plans VALUES (1); UPDATE plans SET created_at = '2020-01-01' WHERE id = 1`, "", nil},
+		"two writes of its own early insert": {`CREATE TABLE plans (id int PRIMARY KEY, rank int, note text);
+			CREATE FUNCTION keep_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := OLD.note; RETURN coalesce(NEW, OLD); END';
+			CREATE TRIGGER keep_note BEFORE UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION keep_note();`,
+			`INSERT INTO plans VALUES (1, 1); UPDATE plans SET rank = length(note); UPDATE plans SET note = note`, "", []int{0}},
 		"temporary table utilities": {"", `CREATE TEMP TABLE t (id serial PRIMARY KEY, a int) ON COMMIT DROP; INSERT INTO t (a) VALUES (1); CREATE INDEX ON t (a); ANALYZE t;
 			UPDATE accounts SET balance = balance + 1 FROM t WHERE t.a = accounts.id; TRUNCATE t; DROP TABLE t`, "", []int{1}},
 		"generated and identity": {`CREATE TABLE g (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, a int, gone int, s int GENERATED ALWAYS AS (a * 2) STORED, v int GENERATED ALWAYS AS (a * 3) STORED, j jsonb, r int[]);

@@ -214,6 +214,7 @@ func (l *Landing) measureLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	heat.boundLevels(l.lander.Index)
 	heat.addConflicts(l.conflictTimes)
 	l.heat = heat
 	// Measuring takes at most a fifth of the time.

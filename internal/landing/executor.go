@@ -109,30 +109,34 @@ func isDividedQuery(current *step, placement plan.Placement) bool {
 	return current.IsQuery && placement.IsDivided()
 }
 
-// listEarlyParts returns the parts of phases, which precede the fence. The caller holds
-// the tracker's mutex.
-func (e *executor) listEarlyParts(phases ...plan.Phase) (parts []execution.Part, err error) {
-	for _, phase := range phases {
-		for _, index := range e.listStepIndexes(func(_ *step, placement plan.Placement) bool {
-			return placement.First <= phase && phase <= placement.Last
-		}) {
-			placement := e.schedule.Steps[index]
-			switch {
-			case placement.UsesView:
-				keys := slices.DeleteFunc(e.tracker.views[index].ListKeys(), func(key relational.Row) bool {
-					return e.schedule.GetPhase(index, e.heat.getLevel(e.steps[index].anchor, key)) > phase || e.issuedKeys[stepKey{index, key.Encode()}]
-				})
-				var viewParts []execution.Part
-				viewParts, err = e.listViewParts(index, phase, e.tracker.views[index], keys)
-				if err != nil {
-					return nil, err
-				}
-				parts = append(parts, viewParts...)
-			case placement.IsDivided() && !e.steps[index].IsQuery:
-				parts = append(parts, e.listAnchorParts(index, phase)...)
-			default:
-				parts = append(parts, execution.Part{Step: e.steps[index].id})
+// listEarlyParts returns the parts in phase, which precedes the fence, of the steps from
+// firstIndex to before endIndex.
+func (e *executor) listEarlyParts(phase plan.Phase, firstIndex, endIndex int) (parts []execution.Part, err error) {
+	e.tracker.mutex.Lock()
+	defer e.tracker.mutex.Unlock()
+	if e.tracker.err != nil {
+		return nil, e.tracker.err
+	}
+	for _, index := range e.listStepIndexes(func(_ *step, placement plan.Placement) bool {
+		return placement.First <= phase && phase <= placement.Last
+	}) {
+		placement := e.schedule.Steps[index]
+		switch {
+		case index < firstIndex || index >= endIndex:
+		case placement.UsesView:
+			keys := slices.DeleteFunc(e.tracker.views[index].ListKeys(), func(key relational.Row) bool {
+				return e.schedule.GetPhase(index, e.heat.getLevel(e.steps[index].anchor, key)) > phase || e.issuedKeys[stepKey{index, key.Encode()}]
+			})
+			var viewParts []execution.Part
+			viewParts, err = e.listViewParts(index, phase, e.tracker.views[index], keys)
+			if err != nil {
+				return nil, err
 			}
+			parts = append(parts, viewParts...)
+		case placement.IsDivided() && !e.steps[index].IsQuery:
+			parts = append(parts, e.listAnchorParts(index, phase)...)
+		default:
+			parts = append(parts, execution.Part{Step: e.steps[index].id})
 		}
 	}
 	return parts, nil
@@ -235,27 +239,44 @@ func (e *executor) runPreparation(ctx context.Context, refresh func(map[int]repa
 			return err
 		}
 	}
-	parts, err := e.lockAndListParts(plan.PhasePrepare)
-	if err == nil {
-		err = e.sendParts(ctx, &pgx.Batch{}, parts, plan.PhasePrepare, false)
-	}
-	if err != nil {
-		return err
-	}
-	clear(inputs)
-	for _, index := range e.listStepIndexes(func(current *step, placement plan.Placement) bool {
-		return placement.UsesView && isEarly(current, placement) && current.readsLocals()
-	}) {
-		locals, err := e.readLocals(ctx, index)
+	// Each view gets its temporary tables as they are just before its statement starts.
+	firstIndex := 0
+	for _, phase := range []plan.Phase{plan.PhasePrepare, plan.PhaseCold, plan.PhaseWarm} {
+		for _, index := range e.listStepIndexes(func(current *step, placement plan.Placement) bool {
+			return placement.UsesView && placement.First == phase && current.readsLocals()
+		}) {
+			err := e.prepareSteps(ctx, firstIndex, index)
+			if err != nil {
+				return err
+			}
+			firstIndex = max(firstIndex, index)
+			locals, err := e.readLocals(ctx, index)
+			if err == nil {
+				err = refresh(map[int]repair.Changes{index: {Locals: locals}})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		err := e.prepareSteps(ctx, firstIndex, len(e.steps))
 		if err != nil {
 			return err
 		}
-		inputs[index] = repair.Changes{Locals: locals}
+		firstIndex = len(e.steps)
 	}
-	if len(inputs) == 0 {
+	return nil
+}
+
+// prepareSteps runs the parts in plan.PhasePrepare of the steps from firstIndex to before endIndex.
+func (e *executor) prepareSteps(ctx context.Context, firstIndex, endIndex int) error {
+	if firstIndex >= endIndex {
 		return nil
 	}
-	return refresh(inputs)
+	parts, err := e.listEarlyParts(plan.PhasePrepare, firstIndex, endIndex)
+	if err != nil {
+		return err
+	}
+	return e.sendParts(ctx, &pgx.Batch{}, parts, plan.PhasePrepare, false)
 }
 
 func (e *executor) readLocals(ctx context.Context, index int) (repair.Locals, error) {
@@ -269,15 +290,6 @@ func (e *executor) readLocals(ctx context.Context, index int) (repair.Locals, er
 		return nil, &viewError{index, err}
 	}
 	return locals, nil
-}
-
-func (e *executor) lockAndListParts(phases ...plan.Phase) ([]execution.Part, error) {
-	e.tracker.mutex.Lock()
-	defer e.tracker.mutex.Unlock()
-	if e.tracker.err != nil {
-		return nil, e.tracker.err
-	}
-	return e.listEarlyParts(phases...)
 }
 
 // fenceHooks are the caller's parts of runFencedParts.

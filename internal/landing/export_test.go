@@ -1,6 +1,8 @@
 package landing
 
 import (
+	"time"
+
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/model"
@@ -16,3 +18,6 @@ func (l *Landing) ForcePlan(seed uint64) {
 
 // GetPlan returns the plan of the last attempt.
 func (l *Landing) GetPlan() plan.Plan { return l.plan }
+
+// SetRetryPeriod sets how long a transaction starts new tries.
+func (l *Lander) SetRetryPeriod(period time.Duration) { l.retryPeriod = period }

@@ -16,6 +16,7 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/repair"
+	"github.com/pgland/pgland/internal/seal"
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
@@ -233,6 +234,20 @@ func (h *heatMap) addConflicts(conflictTimes map[tableKey]time.Time) {
 		if heat != nil && heat.rows[conflict.key] != nil {
 			row := heat.rows[conflict.key]
 			row.level = min(row.level, plan.GetLevel(time.Since(changedAt).Seconds()))
+		}
+	}
+}
+
+// boundLevels keeps a row that was written just now by chance from counting as busy. No
+// row is taken to be more recent than an eighth of its mean time between writes.
+func (h *heatMap) boundLevels(index *seal.Index) {
+	const ageShare = 0.125
+	for table, heat := range h.tables {
+		for _, row := range heat.rows {
+			if row.level < plan.GetLevel(ageShare) {
+				rate := index.GetKeyWriteRate(table.OID, table.Key, listKeyValues(row.key))
+				row.level = max(row.level, plan.GetLevel(ageShare/max(rate, 1)))
+			}
 		}
 	}
 }

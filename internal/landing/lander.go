@@ -3,6 +3,7 @@ package landing
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/fence"
@@ -25,9 +26,10 @@ type Options struct {
 // concurrent use.
 type Lander struct {
 	Options
-	sessions  sessionPool
-	cache     cacheMonitor
-	observers sync.WaitGroup
+	sessions    sessionPool
+	cache       cacheMonitor
+	retryPeriod time.Duration
+	observers   sync.WaitGroup
 
 	catalogMutex sync.Mutex
 	// catalogs is by role, because the search path is.
@@ -37,7 +39,7 @@ type Lander struct {
 // NewLander returns a Lander for the current primary.
 func NewLander(options Options) *Lander {
 	return &Lander{
-		Options: options, sessions: sessionPool{primary: options.Pool},
+		Options: options, retryPeriod: defaultRetryPeriod, sessions: sessionPool{primary: options.Pool},
 		catalogs: map[string]*catalog.Catalog{},
 	}
 }

@@ -3,6 +3,7 @@ package landing
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -66,9 +67,13 @@ func replayEarlyParts(ctx context.Context, e *executor) error {
 	if err != nil {
 		return err
 	}
-	parts, err := e.listEarlyParts(plan.PhaseCold, plan.PhaseWarm)
+	coldParts, err := e.listEarlyParts(plan.PhaseCold, 0, len(e.steps))
+	if err != nil {
+		return err
+	}
+	warmParts, err := e.listEarlyParts(plan.PhaseWarm, 0, len(e.steps))
 	if err == nil {
-		err = e.sendParts(ctx, &pgx.Batch{}, parts, plan.PhaseWarm, !e.hasStep(isFencedStatement))
+		err = e.sendParts(ctx, &pgx.Batch{}, slices.Concat(coldParts, warmParts), plan.PhaseWarm, !e.hasStep(isFencedStatement))
 	}
 	if err == nil {
 		err = e.forkViews()

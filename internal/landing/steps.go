@@ -130,8 +130,7 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		s.CanDivide = s.anchor != nil && rewrite.HasParts
 		return
 	}
-	// The preparation precedes the copy of the temporary tables.
-	s.CanRestrictEarly = rewrite.HasView && tree.IsWrite() && len(tree.ListUntrackedOIDs()) == 0 && (s.LocksRows || !s.readsLocals())
+	s.CanRestrictEarly = rewrite.HasView && tree.IsWrite() && len(tree.ListUntrackedOIDs()) == 0
 	s.CanDivide = tree.IsWrite() && tree.IsDivisible() && uses.IsDivisible(s.origin) && len(s.uses.TemporaryWrites) == 0
 	if s.CanDivide {
 		s.anchor = s.findAnchor(tables)
@@ -231,7 +230,20 @@ func (s *step) readsLocals() bool {
 func (s *step) readsWritesOf(earlier *step, tables *catalog.Catalog) bool {
 	return slices.ContainsFunc(s.tree.ListInputs(), func(input *relational.Input) bool {
 		root := tables.GetRoot(input.OID)
-		return input.Kind == relational.InputTable && (root == nil || earlier.hasUse(root, footprint.UseInsert, footprint.UseUpdate, footprint.UseDelete))
+		return input.Kind == relational.InputTable && (root == nil || slices.ContainsFunc(earlier.uses.Tables, func(use footprint.TableUse) bool {
+			return use.RootOID == root.OID && changesInput(use, root, input)
+		}))
+	})
+}
+
+// changesInput reports whether use, which is of root, can change what input reads.
+func changesInput(use footprint.TableUse, root *catalog.Table, input *relational.Input) bool {
+	if use.Kind != footprint.UseUpdate || len(root.Key) == 0 {
+		return isWritingUse(use)
+	}
+	return slices.ContainsFunc(slices.Concat(input.ReadColumns, input.KeyColumns), func(name string) bool {
+		index := root.FindColumn(name) // Every update changes the system columns.
+		return index < 0 || root.Columns[index].IsGenerated || slices.Contains(use.Columns, name)
 	})
 }
 

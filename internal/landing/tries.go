@@ -1,6 +1,7 @@
 package landing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -21,9 +22,9 @@ const (
 	maxCatchUpRounds = 4
 	// minFeedTimeoutFactor is the least timeout of a wait for the feed, in fence timeouts.
 	minFeedTimeoutFactor = 8
-	// retryPeriod is how long after its preparation a transaction starts new tries. An
+	// defaultRetryPeriod is how long after its preparation a transaction starts new tries. An
 	// open transaction keeps PostgreSQL from pruning frequently written rows.
-	retryPeriod = 700 * time.Millisecond
+	defaultRetryPeriod = 700 * time.Millisecond
 )
 
 // runTries prepares the transaction, and repeats the rest from a savepoint while
@@ -44,7 +45,7 @@ func (a *attempt) runTries(ctx context.Context) error {
 	preparedState := a.tryState
 	checkpoint := a.transaction.Checkpoint()
 	prepared := a.executor.progress
-	deadline := time.Now().Add(retryPeriod)
+	deadline := time.Now().Add(a.lander.retryPeriod)
 	for {
 		a.executor.progress = prepared.clone()
 		a.tryState = preparedState
@@ -61,7 +62,16 @@ func (a *attempt) runTries(ctx context.Context) error {
 }
 
 func (a *attempt) runTry(ctx context.Context) error {
-	err := a.runEarlyParts(ctx)
+	var err error
+	// A view that is too slow must be found before any row is locked.
+	if a.early.analysis != nil {
+		a.executor.tracker.mutex.Lock()
+		err = a.advanceViews(ctx)
+		a.executor.tracker.mutex.Unlock()
+	}
+	if err == nil {
+		err = a.runEarlyParts(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -82,11 +92,11 @@ func (a *attempt) runEarlyParts(ctx context.Context) error {
 	}
 	a.transaction.SetRecording(true)
 	a.guard.SetActivity("executing before the fence")
-	coldParts, err := a.executor.lockAndListParts(plan.PhaseCold)
+	coldParts, err := a.executor.listEarlyParts(plan.PhaseCold, 0, len(a.steps))
 	if err != nil {
 		return err
 	}
-	parts, err := a.executor.lockAndListParts(plan.PhaseWarm)
+	parts, err := a.executor.listEarlyParts(plan.PhaseWarm, 0, len(a.steps))
 	if err != nil {
 		return err
 	}
@@ -153,38 +163,50 @@ func (a *attempt) processEarlyRows(ctx context.Context, phase plan.Phase) error 
 // the last milliseconds of the feed to process. The caller holds the tracker's mutex.
 func (a *attempt) catchUp(ctx context.Context) error {
 	a.guard.SetActivity("catching up with the change feed")
-	hasViews := a.executor.hasStep(usesView)
-	err := a.repeatUntilFast(func() error {
-		err := a.limitFeedWait(ctx, a.sealEarlyReads)
-		if err != nil || !hasViews {
-			return err
-		}
-		return a.observer.runRound(ctx, nil)
-	})
-	if err != nil || !hasViews {
-		return err
+	err := a.repeatUntilFast(ctx, func() error { return a.limitFeedWait(ctx, a.sealEarlyReads) })
+	if err == nil {
+		err = a.advanceViews(ctx)
 	}
-	for index, duration := range a.observer.durations {
-		if duration > a.lander.Fences.Limits.FenceTimeout {
-			return &viewError{index, errSlowView}
-		}
+	if err != nil {
+		return err
 	}
 	err = a.executor.forkViews()
 	if err != nil || len(a.executor.ownWrites) == 0 {
 		return err
 	}
-	return a.repeatUntilFast(func() error {
+	return a.repeatUntilFast(ctx, func() error {
 		return a.executor.advanceFencedViews(ctx, func() error { return a.limitFeedWait(ctx, a.syncFeed) })
 	})
 }
 
-func (a *attempt) repeatUntilFast(runRound func() error) error {
+// advanceViews brings the tracker to the present. The caller holds its mutex.
+func (a *attempt) advanceViews(ctx context.Context) error {
+	if !a.executor.hasStep(usesView) {
+		return nil
+	}
+	err := a.repeatUntilFast(ctx, func() error { return a.observer.runRound(ctx, nil) })
+	for index, duration := range a.observer.durations {
+		if err == nil && duration > a.lander.Fences.Limits.FenceTimeout {
+			err = &viewError{index, errSlowView}
+		}
+	}
+	return err
+}
+
+// repeatUntilFast calls runRound until it is fast, or no longer gets faster.
+func (a *attempt) repeatUntilFast(ctx context.Context, runRound func() error) error {
+	ctx, stop := a.guard.WithInterrupt(ctx)
+	defer stop()
+	limits := a.lander.Fences.Limits
+	previousDuration := limits.TransactionTimeout
 	for range maxCatchUpRounds {
 		startedAt := time.Now()
-		err := runRound()
-		if err != nil || time.Since(startedAt) < a.lander.Fences.Limits.GetStepBudget() {
+		err := cmp.Or(runRound(), ctx.Err())
+		duration := time.Since(startedAt)
+		if err != nil || duration < limits.GetStepBudget() || (duration < limits.FenceTimeout && duration > previousDuration*2/3) {
 			return err
 		}
+		previousDuration = duration
 	}
 	return nil
 }

@@ -117,15 +117,19 @@ func (p *Plan) IsKeyed(stepIndex int, load *StepLoad) bool {
 // minRetryTimeout gives even a hopeless plan a few tries, in case its estimates are wrong.
 const minRetryTimeout = 3 * time.Second
 
+// retryDelay is about the time that customers get to recover from a failed try.
+const retryDelay = 300 * time.Millisecond
+
 // GetRetryTimeout returns for how long tries should fail before the proposal is refused.
 // It is less than contentionTimeout if the plan is unlikely to succeed within that time.
 func (p *Plan) GetRetryTimeout(contentionTimeout time.Duration) time.Duration {
+	tryInterval := (p.TransactionDuration + retryDelay).Seconds()
 	// The time of a fence depends on the machine's load, which passes.
-	if p.Strategy == model.StrategyShadow || p.Risk.Kind == RiskFence || p.TransactionDuration.Seconds()/p.Chance < 2*contentionTimeout.Seconds() {
+	if p.Strategy == model.StrategyShadow || p.Risk.Kind == RiskFence || tryInterval/p.Chance < 2*contentionTimeout.Seconds() {
 		return contentionTimeout
 	}
 	// The square root is the chance if every rate is half of its estimate.
-	if p.TransactionDuration.Seconds()/math.Sqrt(p.Chance) < contentionTimeout.Seconds()/4 {
+	if tryInterval/math.Sqrt(p.Chance) < contentionTimeout.Seconds()/4 {
 		return contentionTimeout / 4
 	}
 	return min(minRetryTimeout, contentionTimeout)

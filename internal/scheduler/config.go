@@ -40,7 +40,7 @@ type Config struct {
 	// could then omit a row that the author has just written with another tool. Turn
 	// it on if authors write only through proposals (journal/branch-throughput.md).
 	AllowsOldData bool `toml:"allow_old_data"`
-	// MaxLandings is the number of landing transactions at once. Each uses two connections.
+	// MaxLandings is the number of landing transactions at once. Each uses two to four connections.
 	MaxLandings int `toml:"max_landings"`
 	// RehearsalTimeout is how long a rehearsal may take, with its wait for a branch.
 	RehearsalTimeout duration.Duration `toml:"rehearsal_timeout"`
