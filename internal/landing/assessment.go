@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
@@ -16,7 +18,6 @@ import (
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/repair"
-	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -29,6 +30,9 @@ const (
 	maxReplayedWrites = 1_000_000
 	// maxRepeatedSearch is the time of a search above which only its view is verified.
 	maxRepeatedSearch = time.Second
+	// A rewritten statement may take minRewriteTimeout plus maxRewriteSlowdown times the slowest step.
+	minRewriteTimeout  = 2 * time.Second
+	maxRewriteSlowdown = 4
 	// sampleKeyCount is about the number of each table's keys that a verification runs
 	// in each of the later phases.
 	sampleKeyCount = 3
@@ -154,7 +158,7 @@ func (a *assessor) analyzeStep(ctx context.Context, id execution.Step, rewrite *
 	}
 	_, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
 	switch {
-	case isUnsupported || isDataError(err):
+	case isUnsupported || isStatementError(err):
 		rewrite.Obstacle = err.Error()
 	case err != nil:
 		return err
@@ -166,10 +170,21 @@ func (a *assessor) analyzeStep(ctx context.Context, id execution.Step, rewrite *
 	return nil
 }
 
-// isDataError reports whether err is a server error that the same SQL would raise again.
-func isDataError(err error) bool {
-	code := sqlstate.GetCode(err)
-	return errors.Is(err, relational.ErrTooManyRows) || (code != "" && !sqlstate.IsTransient(code))
+// isStatementError reports whether err ended only a statement, which includes its timeout.
+func isStatementError(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return errors.Is(err, relational.ErrTooManyRows) || (isServerError && serverError.SeverityUnlocalized == "ERROR")
+}
+
+// rewindWithTimeout precedes rewritten SQL, for which PostgreSQL can choose a far worse plan.
+func (a *assessor) rewindWithTimeout(ctx context.Context) error {
+	err := a.Rewind(ctx)
+	if err != nil {
+		return err
+	}
+	timeout := minRewriteTimeout + maxRewriteSlowdown*slices.Max(a.evidence.Durations)
+	_, err = a.Session.GetConnection().Exec(ctx, fmt.Sprintf(`SET LOCAL statement_timeout = %d`, timeout.Milliseconds()))
+	return err
 }
 
 func (a *assessor) scanViews(ctx context.Context) error {
@@ -178,12 +193,12 @@ func (a *assessor) scanViews(ctx context.Context) error {
 			continue
 		}
 		view := repair.NewView(current.tree, a.Transaction.StartedAt)
-		err := a.Rewind(ctx)
+		err := a.rewindWithTimeout(ctx)
 		if err == nil {
 			err = view.Scan(ctx, repair.NewSessionReader(a.Session.GetConnection()))
 		}
 		switch {
-		case isDataError(err):
+		case isStatementError(err):
 			a.rejectForm(index, true, err.Error())
 		case err != nil:
 			return err
@@ -260,7 +275,7 @@ func (a *assessor) verifyForm(ctx context.Context, selected form) error {
 		case failedIndex >= 0:
 			a.rejectForm(failedIndex, e.schedule.Steps[failedIndex].UsesView, err.Error())
 			continue
-		case isRefusal || isContention:
+		case isRefusal || isContention || isStatementError(err):
 			difference = err.Error()
 		case err != nil:
 			return err

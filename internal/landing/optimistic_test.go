@@ -65,7 +65,7 @@ func (f *fixture) attemptOnce(request landing.Request) error {
 // transferSQL keeps each balance equal to 100 plus its ledger entries,
 // and the total constant.
 const (
-	transferSchemaSQL = pauseSQL + `DELETE FROM ledger; INSERT INTO ledger (account_id, amount) SELECT 1, 0 FROM generate_series(1, 20000);`
+	transferSchemaSQL = pauseSQL + `DELETE FROM ledger; INSERT INTO ledger (account_id, amount) SELECT 1, 0 FROM generate_series(1, 20000); CREATE INDEX ON ledger (account_id); ANALYZE ledger;`
 	transferSQL       = `WITH moves AS (SELECT 10 + (random() * 30)::int AS id, -1 AS amount UNION ALL SELECT 50 + (random() * 30)::int, 1),
 		updated AS (UPDATE accounts a SET balance = balance + amount FROM moves m WHERE a.id = m.id)
 		INSERT INTO ledger (account_id, amount) SELECT id, amount FROM moves`

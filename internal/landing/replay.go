@@ -17,7 +17,7 @@ type stepTiming struct{ total, fixed time.Duration }
 
 // replay executes e on the rehearsal's branch, where no customer commits, and sets e.timings.
 func (a *assessor) replay(ctx context.Context, e *executor) (*digest, error) {
-	err := a.Rewind(ctx)
+	err := a.rewindWithTimeout(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -116,6 +116,8 @@ func (j *landingJob) openScanBranch(ctx context.Context) (*landing.ScanBranch, e
 	if err != nil {
 		return nil, err
 	}
+	// A failure is harmless: the heartbeat detects a lost lease.
+	_ = j.Store.Update(ctx, j.Lease, store.Update{Progress: "scanning on branch host " + opened.Host})
 	scan := &landing.ScanBranch{}
 	scan.Close = func() {
 		if scan.Session != nil {
