@@ -194,6 +194,7 @@ func (a *assessor) scanViews(ctx context.Context) error {
 		}
 		view := repair.NewView(current.tree, a.Transaction.StartedAt)
 		err := a.rewindWithTimeout(ctx)
+		startedAt := time.Now()
 		if err == nil {
 			err = view.Scan(ctx, repair.NewSessionReader(a.Session.GetConnection()))
 		}
@@ -204,6 +205,7 @@ func (a *assessor) scanViews(ctx context.Context) error {
 			return err
 		default:
 			a.views[index] = view
+			a.evidence.Rewrites[index].ScanDuration = time.Since(startedAt)
 		}
 	}
 	return nil

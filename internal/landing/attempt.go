@@ -58,7 +58,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if !a.IsUncontended() {
 		err := a.waitForBudget(ctx)
 		if err == nil {
-			err = a.warmUp(ctx)
+			err = a.warmUpAndTime(ctx)
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package landing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/model"
 )
@@ -17,6 +19,34 @@ import (
 // that customers rarely write. It then needs none of the fences' budget.
 func (l *Landing) IsUncontended() bool {
 	return l.load.IsUncontended && l.plan.Strategy == model.StrategyDirect
+}
+
+// needsTiming reports whether the steps may fit in the fence although the rehearsal's
+// times do not. They are often much faster on the primary than on a new branch.
+func (l *Landing) needsTiming() bool {
+	limits := l.lander.Fences.Limits
+	return !l.wasTimed && l.forcedPlan == nil && plan.NeedsHeat(plan.Evidence{Steps: listPlanSteps(l.steps)}, l.load) &&
+		execution.SumDurations(l.request.Evidence.Durations) <= 2*limits.FenceTimeout &&
+		time.Duration(len(l.rowLocks))*fence.RowLockDuration <= limits.GetStepBudget()/4
+}
+
+// warmUpAndTime is warmUp, after which a plan that needs timing is chosen again.
+func (a *attempt) warmUpAndTime(ctx context.Context) error {
+	if !a.needsTiming() {
+		return a.warmUp(ctx)
+	}
+	wasWarm := a.session.isWarm(a.request.Evidence.AccessedTables)
+	a.needsDryRun = true
+	err := a.warmUp(ctx)
+	if err == nil && !wasWarm && a.needsTiming() {
+		err = a.runDryRun(ctx, a.listDryRunParts())
+	}
+	a.wasTimed = true
+	if err == nil {
+		_, err = a.Prepare(ctx)
+		a.isPrepared = false
+	}
+	return cmp.Or(err, a.preparationError)
 }
 
 // warmUp loads what a fence would otherwise load while customers wait: the backend's

@@ -6,6 +6,10 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+// maxForcedFailures is the number of failed tries after which every step moves into the
+// fence, as it would for a proposal as small as those of the tests.
+const maxForcedFailures = 8
+
 // useForcedPlan sets l.plan from a test's decisions instead of measurements.
 func (l *Landing) useForcedPlan(forced *failpoint.ForcedPlan) {
 	evidence := plan.Evidence{Steps: listPlanSteps(l.steps)}
@@ -26,7 +30,7 @@ func (l *Landing) useForcedPlan(forced *failpoint.ForcedPlan) {
 	choices := make([]plan.Choice, len(l.steps))
 	for index := range choices {
 		isSlow := uint64(index) == forced.Seed%uint64(len(choices)) || forced.DrawBoolean("slow step", index)
-		if model.Strategy(forced.Strategy) != model.StrategyDirect && isSlow {
+		if model.Strategy(forced.Strategy) != model.StrategyDirect && isSlow && l.load.EarlyFailureCount < maxForcedFailures {
 			usesView := evidence.Steps[index].CanRepair && (forced.DrawBoolean("view", index) || forced.DrawBoolean("long search", index))
 			choices[index] = plan.Choice{UsesView: usesView, IsEarly: !usesView || forced.DrawBoolean("many rows", index)}
 		}

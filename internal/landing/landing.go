@@ -86,6 +86,7 @@ type Landing struct {
 	shadowObstacle  *model.Refusal
 	needsGate       bool
 	needsBranch     bool
+	wasTimed        bool
 	needsTrace      bool
 	needsDryRun     bool
 	// dryRunAt is the end of the last complete dry run.
@@ -146,6 +147,10 @@ func (l *Landing) ChoosePlan(ctx context.Context) (plan.Plan, error) {
 		return l.plan, nil
 	}
 	evidence := plan.Evidence{Steps: listPlanSteps(l.steps), Shadow: l.request.Shadow}
+	if l.needsTiming() {
+		l.plan = plan.Build(evidence, make([]plan.Choice, len(l.steps)))
+		return l.plan, nil
+	}
 	if plan.NeedsHeat(evidence, l.load) && time.Now().After(l.loadExpiresAt) {
 		err = l.measureLoad(ctx)
 		l.heat.fillLoads(l.steps, l.load.Steps)
@@ -208,7 +213,7 @@ func (l *Landing) openViews(ctx context.Context) (err error) {
 	var scanDuration time.Duration
 	dependsOnClock := false
 	for _, index := range scan.stepIndexes {
-		scanDuration += l.steps[index].Duration - l.steps[index].KeyedDuration
+		scanDuration += l.steps[index].ScanDuration
 		dependsOnClock = dependsOnClock || l.steps[index].tree.DependsOnClock()
 	}
 	scan.usesBranch = l.request.OpenBranch != nil && (l.needsBranch || scanDuration > maxPrimaryScanDuration)
@@ -335,6 +340,7 @@ func (l *Landing) verifyEvidence(ctx context.Context, session *guardedSession) e
 		return l.bindProgram(ctx)
 	}
 	_, err = l.Prepare(ctx)
+	l.isPrepared = false
 	return err
 }
 

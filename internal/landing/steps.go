@@ -122,6 +122,7 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		return
 	}
 	s.tree = tree
+	s.ScanDuration = rewrite.ScanDuration
 	s.KeyedDuration = rewrite.KeyedDuration
 	s.FixedDuration = rewrite.FixedDuration
 	s.CanRepair = rewrite.HasView

@@ -199,7 +199,7 @@ func (e *estimate) addReads() time.Duration {
 	for index, placement := range e.plan.Steps {
 		load := &e.load.Steps[index]
 		if placement.UsesView {
-			scanDuration += max(e.steps[index].Duration-e.steps[index].KeyedDuration, 0)
+			scanDuration += e.steps[index].ScanDuration
 			e.addRisk(Risk{Kind: RiskRepair, StepIndex: index, Hazard: getFailureHazard(load.RepairFailureCount)})
 		}
 		if placement.First == PhaseFence {

@@ -21,6 +21,8 @@ type Step struct {
 	// they are the times to bring its view past all of the change's writes, and past none.
 	KeyedDuration time.Duration
 	FixedDuration time.Duration
+	// ScanDuration is the time to compute its view.
+	ScanDuration time.Duration
 	// CanRepair means that a view can keep the step's keys current.
 	CanRepair bool
 	// CanRestrictEarly means that the view's keys do not depend on earlier steps.

@@ -8,6 +8,8 @@ import (
 const (
 	// repairOverhead is the time that a fence needs to find one view's affected keys.
 	repairOverhead = 1500 * time.Microsecond
+	// maxToleratedHazard is the risk of conflicts above which a fast step uses its view.
+	maxToleratedHazard = 0.05
 	// rowOverhead is the time to lock, list and log one row.
 	rowOverhead = 10 * time.Microsecond
 	// warmRowDivisor limits PhaseWarm to a fifth of the divided steps' rows.
@@ -56,7 +58,9 @@ func (s *scheduler) prefersView(index int) bool {
 	if load.RepairFailureCount > 0 {
 		return getFailureHazard(load.RepairFailureCount) <= conflictHazard
 	}
-	return conflictHazard > 0 || step.KeyedDuration*5/4+repairOverhead < step.Duration
+	// A slow step need not fail once to show a conflict that its rehearsal suggests.
+	return conflictHazard > maxToleratedHazard || (conflictHazard > 0 && step.Duration > s.load.getStepBudget()) ||
+		step.KeyedDuration*5/4+repairOverhead < step.Duration
 }
 
 // markBusySteps returns, for each step, whether it or a step on which it depends meets

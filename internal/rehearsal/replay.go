@@ -20,7 +20,8 @@ type Rewrite struct {
 	IsInert bool `json:"is_inert,omitempty"`
 	// Obstacle says why a form is unavailable.
 	Obstacle string `json:"obstacle,omitempty"`
-	// KeyedDuration and FixedDuration are those of plan.Step.
+	// The durations are those of plan.Step.
+	ScanDuration  time.Duration `json:"scan_duration,omitempty"`
 	KeyedDuration time.Duration `json:"keyed_duration,omitempty"`
 	FixedDuration time.Duration `json:"fixed_duration,omitempty"`
 }
