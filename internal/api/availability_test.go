@@ -94,11 +94,17 @@ func TestWritesThatWaitForAStandbyLeaveConnectionsForReads(t *testing.T) {
 	for waitingCount := 0; waitingCount == 0; {
 		require.NoError(t, admin.QueryRow(t.Context(), `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'`).Scan(&waitingCount))
 	}
+	var readers sync.WaitGroup
 	for range submissionCount {
-		status, err := f.client.GetStatus(t.Context())
-		require.NoError(t, err)
-		assert.Less(t, status.OpenProposals[model.StateQueued], int64(16), "each stored proposal holds a connection")
+		readers.Go(func() {
+			status, err := f.client.GetStatus(t.Context())
+			if assert.NoError(t, err) {
+				assert.Less(t, status.OpenProposals[model.StateQueued], int64(16), "each stored proposal holds a connection")
+				assert.False(t, status.Quorum.Available, "the standby is connected but silent")
+			}
+		})
 	}
+	readers.Wait()
 	cluster.Standbys[0].Resume(t)
 	submitters.Wait()
 	assert.Equal(t, submissionCount, f.countProposals(t))

@@ -15,7 +15,8 @@ const (
 	// request. The commands that follow take about a millisecond.
 	tableLockTimeout = "15ms"
 
-	listEnrolledTablesSQL   = `SELECT table_name FROM pgland.enrolment WHERE has_triggers OR publication_name IS NOT NULL`
+	// listEnrolledTablesSQL also works after a restore that lacks some of pgland's objects.
+	listEnrolledTablesSQL   = `SELECT DISTINCT tgrelid::regclass::text FROM pg_trigger WHERE tgfoid = to_regproc('pgland.capture_row')`
 	listUnenrolledTablesSQL = `SELECT table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
 		OR NOT pgland.list_expected_triggers(expected_coverage) <@ pgland.list_current_triggers(table_oid)`
 )
