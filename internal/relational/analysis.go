@@ -55,6 +55,8 @@ type relation struct {
 	Key            []string `json:"key"`
 	IsKeyUnique    bool     `json:"is_key_unique"`
 	IndexedColumns []string `json:"indexed_columns"`
+	// HasCommandPolicies is true if the role may read other rows than it may write.
+	HasCommandPolicies bool `json:"has_command_policies,omitempty"`
 	// LeadingColumns lists the first column of each index, and ExpressionColumns those that indexes use otherwise.
 	LeadingColumns    []string `json:"leading_columns"`
 	ExpressionColumns []string `json:"expression_columns"`

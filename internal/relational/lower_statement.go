@@ -192,6 +192,10 @@ func hasNode[T any](tree any) bool {
 // addTarget lowers the table that a statement writes, and renames it to targetName.
 func (s *scope) addTarget(table *pg.RangeVar) *scan {
 	described := s.findWrittenTable(table)
+	// A condition on the key would make the policies for SELECT apply.
+	if described.HasCommandPolicies {
+		reject("a write to %s, whose policies differ between commands", table.Relname)
+	}
 	qualified := &pg.RangeVar{Schemaname: described.Schema, Relname: table.Relname, Inh: table.Inh}
 	_, item := s.addItem(s.lowerTable(qualified), table.Alias, table.Relname)
 	table.Alias = &pg.Alias{Aliasname: targetName}

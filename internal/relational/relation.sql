@@ -28,6 +28,7 @@ SELECT json_build_object(
   'has_rules', c.relhasrules,
   'has_row_security', c.relrowsecurity,
   'policies', ARRAY(SELECT pg_get_expr(polqual, polrelid) FROM pg_policy WHERE polrelid = c.oid AND polqual IS NOT NULL AND row_security_active(c.oid)),
+  'has_command_policies', row_security_active(c.oid) AND EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid AND polcmd IN ('r', 'w', 'd')),
   'key', identity.column_names,
   'is_key_unique', identity.column_names IS NOT NULL AND (c.relkind = 'p' OR (SELECT count(*) FROM members) = 1),
   'indexed_columns', (SELECT column_names FROM indexes ORDER BY indisunique DESC, indexrelid LIMIT 1),

@@ -112,9 +112,14 @@ func (t *transition) readInputs(inputs []*Input) {
 			}
 		case changes.IsUnknown || len(changes.Keys) > MaxKeptRows:
 			t.inputs[input] = inputVersions{isUnknown: true}
+		case len(changes.Keys) == 0:
 		case len(input.relation.Key) == 0 && slices.Equal(input.KeyColumns, input.ReadColumns):
-			t.inputs[input] = inputVersions{rows: [2][]Row{nil, changes.Keys}}
-		case len(changes.Keys) > 0:
+			// The keys are the rows. The query gives them the text that the session's settings produce.
+			queried = append(queried, input)
+			columns := input.listNamedColumns(input.ReadColumns)
+			queries[0] = append(queries[0], Query{SQL: "SELECT WHERE false"})
+			queries[1] = append(queries[1], newQuery(formatRows(columns, changes.Keys), columns))
+		default:
 			queried = append(queried, input)
 			changed := restrictToKeys(input.listNamedColumns(input.KeyColumns), removeDuplicateRows(changes.Keys))[0]
 			changed.terms = filterSlice(changed.terms, func(term term) bool { return len(input.relation.Key) > 0 || term.dataType.Equality != "" })

@@ -55,6 +55,22 @@ func (t *Tree) GetTarget() *Input {
 	return nil
 }
 
+// ListCrossKeyColumns returns the columns of [Tree.GetTarget] that the statement can read,
+// for one key, in the rows of other keys. isKnown is false if any update of such a row can matter.
+func (t *Tree) ListCrossKeyColumns() (names []string, isKnown bool) {
+	target := t.GetTarget()
+	scans := filterSlice(t.listScans(), func(source *scan) bool { return source.input == target })
+	if target == nil || len(scans) < target.ScanCount {
+		return nil, false
+	}
+	keyIndex := slices.IndexFunc(scans, func(source *scan) bool { return slices.Contains(source.columns, t.key[0].origin) })
+	for _, source := range slices.Delete(scans, keyIndex, keyIndex+1) {
+		names = append(names, mapSlice(listUsed(source.columns), source.getColumnName)...)
+	}
+	isStored := func(name string) bool { return target.relation.Columns[target.relation.findColumn(name)].IsInFeed }
+	return names, len(filterSlice(names, isStored)) == len(names)
+}
+
 // IsDivisible reports whether executing the statement once for each part of a
 // partition of the keys equals executing it once, provided that no part reads what
 // another has written. Triggers and constraints are not considered.

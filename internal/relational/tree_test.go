@@ -31,6 +31,10 @@ func describeTree(tree *relational.Tree) string {
 	if tree.GetTarget() != nil {
 		description += "by " + tree.GetTarget().Name + "; "
 	}
+	crossKeyColumns, _ := tree.ListCrossKeyColumns()
+	if len(crossKeyColumns) > 0 {
+		description += fmt.Sprintf("across keys %v; ", crossKeyColumns)
+	}
 	for index, hasProperty := range []bool{tree.IsDivisible(), tree.DependsOnClock(), tree.GetImageTarget() != nil} {
 		if hasProperty {
 			description += []string{"divisible; ", "clock; ", "by image; "}[index]
@@ -44,17 +48,18 @@ func TestTreeProperties(t *testing.T) {
 	connection := connectToAccounts(t)
 	const bothImages = "new_image public.accounts[id]; old_image public.accounts"
 	for sql, expected := range map[string]string{
-		`UPDATE accounts SET balance = balance + 1, updated_at = now()`:                                               "table public.accounts[id]; by public.accounts; divisible; ",
-		`DELETE FROM accounts WHERE updated_at < current_date`:                                                        "table public.accounts[id updated_at]; by public.accounts; divisible; clock; ",
-		`INSERT INTO ledger (account_id) SELECT id FROM accounts ORDER BY balance`:                                    "table public.accounts[id balance]; by public.accounts; ",
-		`SELECT sum(amount) FROM ledger GROUP BY account_id`:                                                          "table public.ledger[id account_id amount]; divisible; ",
-		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT balance FROM d`:              "table public.accounts[id]; by public.accounts; divisible; ",
-		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT count(*) FROM d`:             "table public.accounts[id]; by public.accounts; ",
-		`SELECT FROM pgland_new.accounts JOIN pgland_old.accounts USING (id)`:                                         bothImages + "[id]; by public.accounts; divisible; by image; ",
-		`SELECT FROM pgland_new.accounts n WHERE NOT EXISTS (SELECT FROM pgland_old.accounts WHERE id = n.id)`:        bothImages + "[id]; by public.accounts; divisible; by image; ",
-		`SELECT FROM pgland_new.accounts WHERE id IN (SELECT balance FROM pgland_old.accounts)`:                       bothImages + "[balance]; by public.accounts; divisible; ",
-		`WITH d AS (DELETE FROM ledger RETURNING *) UPDATE accounts a SET balance = 0 FROM d WHERE account_id = a.id`: "table public.ledger[id]; untracked; by public.ledger; ",
-		`SELECT max(balance) FROM pgland_new.public.accounts`:                                                         "new_image public.accounts[balance]; divisible; ",
+		`UPDATE accounts SET balance = balance + 1, updated_at = now()`:                                                   "table public.accounts[id]; by public.accounts; divisible; ",
+		`DELETE FROM accounts WHERE updated_at < current_date`:                                                            "table public.accounts[id updated_at]; by public.accounts; divisible; clock; ",
+		`INSERT INTO ledger (account_id) SELECT id FROM accounts ORDER BY balance`:                                        "table public.accounts[id balance]; by public.accounts; ",
+		`SELECT sum(amount) FROM ledger GROUP BY account_id`:                                                              "table public.ledger[id account_id amount]; divisible; ",
+		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT balance FROM d`:                  "table public.accounts[id]; by public.accounts; divisible; ",
+		`WITH d AS (DELETE FROM accounts RETURNING *) INSERT INTO ledger (amount) SELECT count(*) FROM d`:                 "table public.accounts[id]; by public.accounts; ",
+		`SELECT FROM pgland_new.accounts JOIN pgland_old.accounts USING (id)`:                                             bothImages + "[id]; by public.accounts; divisible; by image; ",
+		`SELECT FROM pgland_new.accounts n WHERE NOT EXISTS (SELECT FROM pgland_old.accounts WHERE id = n.id)`:            bothImages + "[id]; by public.accounts; divisible; by image; ",
+		`SELECT FROM pgland_new.accounts WHERE id IN (SELECT balance FROM pgland_old.accounts)`:                           bothImages + "[balance]; by public.accounts; divisible; ",
+		`WITH d AS (DELETE FROM ledger RETURNING *) UPDATE accounts a SET balance = 0 FROM d WHERE account_id = a.id`:     "table public.ledger[id]; untracked; by public.ledger; ",
+		`UPDATE ledger l SET amount = (SELECT count(*) FROM ledger WHERE account_id = l.account_id) WHERE amount IS NULL`: "table public.ledger[id account_id amount]; by public.ledger; across keys [id account_id]; divisible; ",
+		`SELECT max(balance) FROM pgland_new.public.accounts`:                                                             "new_image public.accounts[balance]; divisible; ",
 	} {
 		analysis, err := relational.Analyze(t.Context(), connection, sql)
 		require.NoError(t, err, sql)
@@ -86,6 +91,7 @@ func TestAnalyzeNamesWhatItCannotFollow(t *testing.T) {
 		CREATE FUNCTION is_online(int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT $1 IN (TABLE sessions)';
 		CREATE TABLE notes (id int); ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
 		CREATE POLICY visible ON notes USING (id IN (SELECT id FROM accounts));
+		ALTER TABLE ledger ENABLE ROW LEVEL SECURITY; CREATE POLICY writable ON ledger FOR UPDATE USING (true);
 		CREATE VIEW balances AS SELECT id, balance FROM accounts;
 		CREATE ROLE `+role+`; SET ROLE `+role)
 	for sql, expected := range map[string]string{
@@ -100,6 +106,7 @@ func TestAnalyzeNamesWhatItCannotFollow(t *testing.T) {
 		`SELECT id FROM notes`:                                               "policy",
 		`SELECT last_value FROM ledger_id_seq`:                               "sequence",
 		`SELECT oid FROM pg_class`:                                           "system relation",
+		`UPDATE ledger SET amount = 0`:                                       "policies differ",
 		`UPDATE balances SET balance = 0`:                                    "view",
 	} {
 		_, err := relational.Analyze(t.Context(), connection, sql)

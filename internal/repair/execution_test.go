@@ -94,3 +94,15 @@ func TestTiesAreBrokenAlikeInEveryEvaluation(t *testing.T) {
 		})
 	}
 }
+
+// The change feed prints times in UTC, and the view's keys are in the session's time zone.
+func TestRowsOfKeylessTableMayHaveAnotherTimeZone(t *testing.T) {
+	t.Parallel()
+	connection := connectWithChangeLog(t, `CREATE TABLE events (created_at timestamptz); INSERT INTO events VALUES ('2020-01-01 00:00:00+00')`)
+	pgtest.Execute(t, connection, "SET TimeZone = 'Asia/Tokyo'")
+	h := startHarness(t, connection, "SELECT created_at FROM events", defaultMinTotalledRows)
+	pgtest.Execute(t, connection, "DELETE FROM events")
+	tables := map[uint32]relational.TableChanges{h.tree.ListInputs()[0].OID: {Keys: []relational.Row{{new("2020-01-01 00:00:00+00")}}}}
+	require.NoError(t, h.view.Advance(t.Context(), h.cursor, h.openCursor(), Changes{Tables: tables}))
+	require.Empty(t, h.view.ListKeys())
+}
