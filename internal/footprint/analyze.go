@@ -70,6 +70,9 @@ type Analysis struct {
 	readsSystemTables   bool
 	catchesErrors       bool
 	hasUpsert           bool
+	// catalogSites lists the sites that scan a system catalog. With looksUpObjects, a function reads one.
+	catalogSites   []*site
+	looksUpObjects bool
 	// forbidsResiduals is true if a condition's text does not determine its result.
 	forbidsResiduals     bool
 	hasExplicitCollation bool

@@ -204,6 +204,7 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 		opened = a.openTable(table, env)
 	} else { // a system catalog or a sequence
 		a.readsSystemTables = true
+		a.catalogSites = append(a.catalogSites, env.site)
 		opened = newOpenRelation()
 		env.site.addUntrackedRead(classifySystemRelation(name.Relname, definition))
 		if isTarget { // An update of pg_settings calls set_config.

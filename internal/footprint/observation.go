@@ -38,6 +38,8 @@ type observer struct {
 	sitesByLabel map[int]*site
 	// predictedColumns has, by root OID, every column that can matter. It is nil for opaque code.
 	predictedColumns map[uint32][]string
+	// describedObjects lists the relations whose catalog rows were read.
+	describedObjects []uint32
 	// explainedScanCounts is by leaf OID.
 	explainedScanCounts map[uint32]int64
 }
@@ -67,7 +69,7 @@ func (a *Analysis) analyzeTrace(ctx context.Context, session Session, written ma
 		o.addWrittenTable(rootOID)
 	}
 	if a.IsOpaque() && !o.readsSystemTables {
-		result.schemaObjects = o.schema.listCodeObjects()
+		result.schemaObjects = slices.Concat(o.schema.listCodeObjects(), o.describedObjects)
 	}
 	if o.schema.err != nil {
 		return nil, o.schema.err
@@ -135,7 +137,7 @@ func (o *observer) addQuery(query *trace.Query) {
 		if table != nil {
 			o.explainedScanCounts[table.OID] += scan.Count
 		} else if !query.IsInternal {
-			o.addSystemScan(scan.Relation)
+			o.addSystemScan(query, index)
 		}
 		if table != nil && !isIgnored {
 			scanned[index] = o.openScan(scan, table, query, env)
@@ -169,16 +171,6 @@ func (o *observer) findTable(name trace.Relation) *tableDefinition {
 		return nil
 	}
 	return o.schema.getTable(table.OID)
-}
-
-func (o *observer) addSystemScan(name trace.Relation) {
-	if name.Schema == "pg_catalog" {
-		o.readsSystemTables = true
-		o.sharedSite.addUntrackedRead(classifySystemRelation(name.Name, relationDefinition{}))
-	}
-	if slices.ContainsFunc(o.schema.listRelations(name.Name), func(found relationDefinition) bool { return found.IsSequence && found.Schema == name.Schema }) {
-		o.sharedSite.addUntrackedRead(UntrackedSequences)
-	}
 }
 
 func (o *observer) openScan(scan *trace.Scan, table *tableDefinition, query *trace.Query, env environment) *relation {

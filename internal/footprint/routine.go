@@ -84,7 +84,8 @@ func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env env
 	a.usesSessionState = a.usesSessionState || name == "currval" || name == "lastval"
 	env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || name == "currval" || name == "lastval" || name == "setseed"
 	env.site.addUntrackedRead(classifyBuiltinFunction(name))
-	a.readsSystemTables = a.readsSystemTables || readsDefinitions(name)
+	a.looksUpObjects = a.looksUpObjects || readsDefinitions(name)
+	a.readsSystemTables = a.readsSystemTables || a.looksUpObjects
 	if name != "set_config" {
 		return
 	}

@@ -172,9 +172,11 @@ func (a *Analysis) addObservation(result *Footprint, observed *observation) {
 	}
 	result.Reads = reads
 	maps.Copy(result.Tables, observed.footprint.Tables)
-	if a.IsOpaque() && !a.readsSystemTables && observed.schemaObjects != nil && !slices.ContainsFunc(a.opaqueOrigins, func(origin Origin) bool {
-		return !isTraced(origin) && (a.IsLivePart == nil || a.IsLivePart(origin))
-	}) {
+	hasUntracedPart := func(origins []Origin) bool {
+		return slices.ContainsFunc(origins, func(origin Origin) bool { return !isTraced(origin) && (a.IsLivePart == nil || a.IsLivePart(origin)) })
+	}
+	hasUntracedScan := slices.ContainsFunc(a.catalogSites, func(current *site) bool { return hasUntracedPart(current.origins) })
+	if observed.schemaObjects != nil && !a.looksUpObjects && !hasUntracedScan && !hasUntracedPart(a.opaqueOrigins) {
 		result.SchemaObjects = a.listSchemaObjects(result, observed.schemaObjects)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/footprint/trace"
 )
 
 // UntrackedKind names data whose changes are not in the change feed and do not pass the gate.
@@ -132,4 +134,23 @@ func (a *analyzer) listUntrackedReads() (reads []UntrackedRead) {
 		}
 	}
 	return reads
+}
+
+// ownerColumnsByCatalog names the column with the OID of the relation that a catalog's row describes.
+var ownerColumnsByCatalog = map[string]string{
+	"pg_class": "oid", "pg_attribute": "attrelid", "pg_attrdef": "adrelid", "pg_index": "indrelid", "pg_constraint": "conrelid", "pg_trigger": "tgrelid",
+}
+
+// addSystemScan handles query.Scans[index], which is not a scan of a user's table.
+func (o *observer) addSystemScan(query *trace.Query, index int) {
+	scan := query.Scans[index]
+	isSequence := func(found relationDefinition) bool { return found.IsSequence && found.Schema == scan.Schema }
+	if scan.Schema == "pg_catalog" {
+		objects := query.ListOIDs(index, ownerColumnsByCatalog[scan.Name])
+		o.describedObjects = append(o.describedObjects, objects...)
+		o.readsSystemTables = o.readsSystemTables || objects == nil
+		o.sharedSite.addUntrackedRead(classifySystemRelation(scan.Name, relationDefinition{}))
+	} else if slices.ContainsFunc(o.schema.listRelations(scan.Name), isSequence) {
+		o.sharedSite.addUntrackedRead(UntrackedSequences)
+	}
 }

@@ -235,3 +235,16 @@ func TestReadsThatPlansOmitConflict(t *testing.T) {
 		assert.Greater(t, f.tracedCount, tracedCount, current.source)
 	}
 }
+
+func TestTraceNarrowsSchemaObjects(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, paymentsSchema)
+	f.method = footprint.MethodObserved
+	for condition, dependsOnAll := range map[string]bool{"attrelid = 'limits'::regclass": false, "attname = 'amount'": true} {
+		target := f.requireFootprint(hideSQL("SELECT") + "; SELECT count(*) FROM pg_attribute WHERE " + condition +
+			"; SET LOCAL quote_all_identifiers = on; DELETE FROM history" + checkDirective + "TABLE pgland_new.history")
+		assert.Empty(t, target.UntrackedReads, "pgland's own functions read pg_roles")
+		assert.True(t, target.DependsOnObject(f.tables.FindTable("", "limits").OID), condition)
+		assert.Equal(t, dependsOnAll, target.DependsOnObject(f.tables.FindTable("", "members").OID), condition)
+	}
+}

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -115,4 +116,23 @@ func (c *Condition) buildList(comparison *pg.A_Expr) *pg.Node {
 		items = append(items, item)
 	}
 	return pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_IN, comparison.Name, comparison.Lexpr, pg.MakeListNode(items), -1)
+}
+
+// ListOIDs returns the OIDs that the executions required in a column of q.Scans[scanIndex], or nil.
+func (q *Query) ListOIDs(scanIndex int, column string) (oids []uint32) {
+	parts := []string{" ( " + q.Scans[scanIndex].Alias + " . " + column + " = ", " :: oid )"}
+	index := slices.IndexFunc(q.Conditions, func(condition *Condition) bool {
+		return slices.Contains(condition.Scans, scanIndex) && slices.Equal(condition.Parts, parts)
+	})
+	if index < 0 {
+		return nil
+	}
+	for _, literals := range q.Conditions[index].instances {
+		oid, err := strconv.ParseUint(strings.Trim(literals[0], "'"), 10, 32)
+		if err != nil {
+			return nil
+		}
+		oids = append(oids, uint32(oid))
+	}
+	return oids
 }

@@ -162,7 +162,7 @@ func isInternalCall(callStack string) bool {
 	if !strings.Contains(line, "(") {
 		line, _, _ = strings.Cut(rest, "\n")
 	}
-	function, _, _ := strings.Cut(line, "(")
+	function, _, _ := strings.Cut(strings.ReplaceAll(line, `"`, ""), "(") // quote_all_identifiers adds quotes.
 	return strings.Contains(function, "PL/pgSQL") && strings.Contains(function, " pgland.")
 }
 
