@@ -88,14 +88,18 @@ const (
 )
 
 // indexClockRange creates an index of the rows for which a comparison with the clock
-// will soon have another result, unless the table has an index that finds them.
-func (f *filter) indexClockRange(t *transition) {
+// will soon have another result, unless the table has an index that finds them. That reads
+// the whole table, so it is left out if the statement, which has read at most maxReadRowCount rows, does not.
+func (f *filter) indexClockRange(t *transition, maxReadRowCount int) {
 	state := t.states[1]
 	value, bound := f.predicate.splitBound()
 	source := findFilteredScan(f)
 	isInequality := !f.predicate.isEquality && strings.HasPrefix(f.predicate.operator, `OPERATOR("pg_catalog".`)
 	isClock := len(listParts[*clockValue](bound)) > 0 && !bound.readsTables()
-	if !isInequality || !isClock || isCorrelated(f) || source == nil || !source.isIndexable(state) || source.hasIndexFor(term{value: value}) {
+	if !isInequality || !isClock || isCorrelated(f) || source == nil {
+		return
+	}
+	if !source.isIndexable(state) || source.input.relation.RowCount > maxReadRowCount || source.hasIndexFor(term{value: value}) {
 		return
 	}
 	first := &State{Now: state.Now.Add(clockRangeStart)}

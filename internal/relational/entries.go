@@ -1,6 +1,12 @@
 package relational
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// minRowScanDuration is less than the time in which a parallel sequential scan reads a row.
+const minRowScanDuration = 10 * time.Nanosecond
 
 // An entry describes one row of a statement's source. It has the row's key, and then
 // a digest: the text of the values from which the statement computes its output.
@@ -23,17 +29,19 @@ func (t *Tree) newEntryQuery(state *State, restrictions []restriction) Query {
 func (t *Tree) Scan(state *State, read ReadFunction) ([]Row, error) {
 	state.kept = map[keeper][]Row{}
 	state.indexes = map[string]*valueIndex{}
+	startedAt := time.Now()
 	scan := &transition{states: [2]*State{nil, state}, reader: read}
 	for _, part := range t.keepers {
 		state.kept[part] = part.computeRows(scan)
 	}
+	entries := scan.readAfter(t.newEntryQuery(state, nil))[0]
+	maxReadRowCount := int(time.Since(startedAt) / minRowScanDuration)
 	for _, source := range listOperators(t.rows) {
 		candidate, isFilter := source.(*filter)
 		if isFilter {
-			candidate.indexClockRange(scan)
+			candidate.indexClockRange(scan, maxReadRowCount)
 		}
 	}
-	entries := scan.readAfter(t.newEntryQuery(state, nil))[0]
 	return entries, scan.err
 }
 

@@ -114,11 +114,7 @@ func (t *transition) readInputs(inputs []*Input) {
 			t.inputs[input] = inputVersions{isUnknown: true}
 		case len(changes.Keys) == 0:
 		case len(input.relation.Key) == 0 && slices.Equal(input.KeyColumns, input.ReadColumns):
-			// The keys are the rows. The query gives them the text that the session's settings produce.
-			queried = append(queried, input)
-			columns := input.listNamedColumns(input.ReadColumns)
-			queries[0] = append(queries[0], Query{SQL: "SELECT WHERE false"})
-			queries[1] = append(queries[1], newQuery(formatRows(columns, changes.Keys), columns))
+			t.inputs[input] = inputVersions{rows: [2][]Row{nil, changes.Keys}}
 		default:
 			queried = append(queried, input)
 			changed := restrictToKeys(input.listNamedColumns(input.KeyColumns), removeDuplicateRows(changes.Keys))[0]
