@@ -71,6 +71,7 @@ func (g *generator) defineFunction(defined function) string {
 
 // generateTrigger returns DDL for a trigger or a rule on t.
 func (g *generator) generateTrigger(t *table) string {
+	t.hasTrigger = true
 	g.scanBudget = 0
 	if g.drawFeature("reading trigger", 40) {
 		g.scanBudget = 1

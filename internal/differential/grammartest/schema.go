@@ -232,10 +232,15 @@ func (g *generator) generateSchemaChange(t *table) string {
 		{"", 3, len(g.listReadingFunctions()) > 0, func() string { return g.defineFunction(pickItem(g, g.listReadingFunctions())) }},
 		{"row security", 1, true, func() string { return g.generatePolicy(t) }},
 		{"", 5, true, func() string {
+			typeChange := " TYPE " + changed.family.sqlType
+			// After a change of type, a PL/pgSQL trigger fails in exactly those sessions that have run it before.
+			if t.hasTrigger {
+				typeChange = " DROP DEFAULT"
+			}
 			var actions []string
 			for range g.drawInteger(1, 2) {
 				actions = append(actions, g.pickText(
-					"ALTER "+changed.name+" TYPE "+changed.family.sqlType, "ALTER "+changed.name+" SET DEFAULT "+g.generateLiteral(changed.family),
+					"ALTER "+changed.name+typeChange, "ALTER "+changed.name+" SET DEFAULT "+g.generateLiteral(changed.family),
 					"ALTER "+changed.name+" SET NOT NULL", "ALTER "+changed.name+" SET STATISTICS 10", "SET (fillfactor = 70)"))
 			}
 			// After SET LOGGED, PostgreSQL can leave a table's sequence behind on its standbys (journal/differential-test.md).

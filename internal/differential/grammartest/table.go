@@ -31,6 +31,7 @@ type table struct {
 	hasSerial     bool
 	hasRandom     bool
 	hasTimestamp  bool
+	hasTrigger    bool
 	hasChild      bool
 	isPartitioned bool
 	// hasImages means that pgland_old and pgland_new have exactly the table's changed rows.
