@@ -33,6 +33,8 @@ var commonSettings = postgres.Settings{
 	"min_wal_size":            "32MB",
 	"max_wal_size":            "64MB",
 	"wal_keep_size":           "32MB",
+	// A killed server then leaves no shared memory behind.
+	"dynamic_shared_memory_type": "mmap",
 	// Every case opens several connections.
 	"scram_iterations": "1",
 	// Every scenario replaces its rows in the catalogs.

@@ -25,6 +25,7 @@ var (
 	workerCount      = flag.Int("differential.workers", min(runtime.NumCPU(), 4), "the number of clusters")
 	selectedStrategy = flag.String("differential.plan", "", "the only plan to force: direct, optimistic or shadow")
 	reductionTimeout = flag.Duration("differential.reduction", 2*time.Minute, "the time for the reduction of one failure")
+	executablePath   = flag.String("differential.executable", "", "a pgland program with failpoints, for a machine that cannot build one")
 	maxReproductions = flag.Int("differential.reproductions", 1, "the number of failures of one kind and plan that are reduced and printed")
 )
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -71,7 +70,11 @@ func startSubject(t *testing.T, failpoints ...string) *subject {
 		"PGLAND_FAILPOINTS=" + strings.Join(append(failpoints, "long_fence=on"), ","),
 		failpoint.ControllerVariable + "=" + controllerServer.URL,
 	}
-	options := devclustertest.NewOptions(t)
+	executable := *executablePath
+	if executable == "" {
+		executable = devclustertest.BuildExecutable(t)
+	}
+	options := devcluster.DefaultOptions(executable)
 	options.NodeCount = 1
 	options.NoLoopFile = true
 	options.NoNodeAgents = true
@@ -83,7 +86,7 @@ func startSubject(t *testing.T, failpoints ...string) *subject {
 		string(devcluster.KindBranchHost): {"GOMAXPROCS=1", "GOGC=400"},
 		string(devcluster.KindServer):     started.serverEnvironment,
 	}
-	maps.Copy(options.Settings, commonSettings)
+	options.Settings = commonSettings
 	started.cluster = devclustertest.Up(t, options)
 	api, err := started.cluster.NewClient()
 	require.NoError(t, err)

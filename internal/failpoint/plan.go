@@ -9,11 +9,11 @@ import (
 const (
 	// ControllerVariable is the environment variable with the controller's base URL.
 	ControllerVariable = "PGLAND_FAILPOINT_URL"
-	// PointPath, followed by a failpoint's name, is requested when that point is reached.
+	// PointPath precedes a failpoint's name in the request that reports that point.
 	PointPath = "/points/"
 	// PlanPath returns the current [ForcedPlan] as JSON.
 	PlanPath = "/plan"
-	// ShadowTitleSuffix, at the end of a proposal's title, forces the shadow strategy.
+	// ShadowTitleSuffix forces the shadow strategy when a proposal's title ends with it.
 	ShadowTitleSuffix = " (forced to shadow)"
 )
 
