@@ -95,10 +95,13 @@ func (l nodeList) surveyNodes(ctx context.Context, jobID int64) {
 	})
 }
 
-// findBlocker surveys the nodes. It describes a streaming standby that has not answered, and
+// findBlocker surveys the nodes. It describes the primary or a streaming standby that has not answered, and
 // returns a *model.Refusal if a logical replication slot on any node would miss the swap.
 func (l nodeList) findBlocker(ctx context.Context, jobID int64) (string, error) {
 	l.surveyNodes(ctx, jobID)
+	if !slices.ContainsFunc(l, func(n *node) bool { return n.state != nil && !n.state.IsStandby }) {
+		return "the primary does not say which standbys stream from it", nil
+	}
 	var identities []string
 	var upstreams []string
 	var followers []follower

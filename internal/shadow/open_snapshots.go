@@ -137,7 +137,7 @@ func (g *snapshotGuard) findTrappingFunction(ctx context.Context) (string, error
 }
 
 func (g *snapshotGuard) getWaitTimeout() time.Duration {
-	return min(g.job.stager.Lander.Fences.Limits.FenceTimeout/snapshotWaitDivisor, maxSnapshotWait)
+	return min(g.job.stager.Lander.Fences.GetTimeout()/snapshotWaitDivisor, maxSnapshotWait)
 }
 
 func (g *snapshotGuard) getReplayTimeout() time.Duration {
