@@ -66,7 +66,7 @@ My first version passed a test of the rows' transaction IDs, and still failed un
 answers true, before it looks at the commit log, for an ID above the last one that has ended. A busy database hides that. Each savepoint is now
 followed by one aborted subtransaction, and the test uses gdb. A proposal's own `EXCEPTION` block has a later ID, so it is exposed until any later transaction ends.
 
-The cost is 67 transaction IDs an attempt, and overflowed snapshots. Beside a write transaction that was 20,000 transactions old,
+The cost is 67 transaction IDs, 0.7 ms and a round trip for each attempt, and overflowed snapshots. Beside a write transaction that was 20,000 transactions old,
 point reads of recently written rows ran at 72,000 to 78,000 a second without an overflow and 71,000 to 80,000 with one. At 500,000, the
 machine's noise (72,000 to 212,000) hid any difference. I did not measure a standby, whose snapshots stay overflowed until every older
 write transaction has ended, or an age beyond `subtransaction_buffers`, where the known slowdown begins.

@@ -38,6 +38,7 @@ Three 4-core database machines and an 8-core one for everything else, AMD EPYC v
 | | 12 | 0, 0, 3,029 | 38 to 48 | 237 in 95 s |
 | With the agent, and shorter deadlines under pressure | 13 | 0, 0, 2,604 | 33 to 38 | 176 in 92 s |
 | | 14 | 0, 0, 2,951 | 33 to 44 | 230 in 92 s |
+| The same, with retries from a savepoint | 15 | 0, 0, 2,782 | 34 to 38 | 130 in 96 s |
 
 In the runs of seed 11, the checker's own sampler had no CPU for up to 54 ms, so many waits were undecided. The later runs gave it a real-time priority too.
 

@@ -36,10 +36,12 @@ so the mirror's cost was not measured.
 | --- | --- | --- |
 | c0a533a | 23 and 24 | 12 and 14 |
 | Retries from a savepoint, after a pause of the customer's wait | 24 and 99; 24 and 113 | 16 and 45; 18 and 42 |
-| Also charged to the budget, with a stricter test of the backlog | 15 and 46; 21 and 49 | 13 and 34; 19 and 31 |
+| Also charged to the budget, with a stricter test of the backlog | 15 and 46; 21 and 49; **41 and 124**; 17 and 42; 19 and 43 | 13 and 34; 19 and 31; 24 and 66; 13 and 29; 9 and 23 |
 
 I had left tries uncharged, because each blocks only some rows. A dozen waiters exhaust a pool all the same. A try is now
 charged its wait, scaled by the number of waiters. The backlog's old limit, twice the usual sessions plus 8, exceeded the pool's size.
+In the run that still broke the limit, the median commit took 11 ms without the landing instead of 6, so the pool had little capacity
+to catch up. I did not trace that run.
 
 ## Not built
 
