@@ -1,7 +1,6 @@
 package test
 
 import (
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -15,11 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/workload"
 )
 
-const minTimedCPUCount = 8
-
-// This is the only test that applies the 50 ms of P5, which assume that the primary
-// has CPU time. It is not parallel, and `make test` runs no package beside this one.
-// A small machine is saturated by this cluster alone, and gets the other tests' limit.
+// This test is not parallel, because another cluster would add to its customers' latency.
 func TestBenchmarkMeasuresAndChecksProposals(t *testing.T) {
 	cluster := devclustertest.Up(t, devclustertest.NewOptions(t))
 	scenario, err := bench.GetScenario("vacuum")
@@ -27,10 +22,7 @@ func TestBenchmarkMeasuresAndChecksProposals(t *testing.T) {
 	scenario.AccountCount, scenario.Rate, scenario.QuietDuration = workload.MinAccountCount, 600, time.Second
 	scenario.Kinds = []string{"credit", "hot_relative", "hot_read", "overdraft", "write_skew"}
 	scenario.ProposalCount, scenario.SubmitterCount, scenario.ComparesRetries = 16, 2, true
-	options := bench.Options{WorkDirectory: pgtest.NewDirectory(t)}
-	if runtime.NumCPU() < minTimedCPUCount {
-		options.MaxCustomerWait = maxCustomerWait
-	}
+	options := bench.Options{WorkDirectory: pgtest.NewDirectory(t), MaxCustomerWait: maxCustomerWait}
 
 	report, err := bench.Run(t.Context(), bench.NewTarget(cluster), scenario, options)
 	require.NoError(t, err)

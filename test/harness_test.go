@@ -1,13 +1,15 @@
 // Package test runs pgland's real processes on a development cluster.
 //
-// All tests but one assert order and state, so they pass on a slow, busy machine. The
-// time limits of 50 ms, 2 s and 3 s belong to `pgland-bench faults`.
+// On 8 cores or more, the tests use the default fence and P5's limit of 50 ms. One
+// cluster saturates a smaller machine, where they assert only order and state. The
+// recovery limits of 2 s and 3 s belong to `pgland-bench faults`.
 package test
 
 import (
 	"context"
 	"fmt"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -29,16 +31,11 @@ import (
 const (
 	waitTimeout  = 3 * time.Minute
 	pollInterval = 10 * time.Millisecond
-	// maxCustomerWait replaces P5's 50 ms, which a starved database cannot keep.
-	maxCustomerWait = time.Second
-	// At their default rates, the checker's samplers and readers would starve
-	// the landings of two cores.
-	sampleInterval = 30 * time.Millisecond
-	readInterval   = 100 * time.Millisecond
-
-	// On two busy cores even one UPDATE can take longer than the default fence.
-	// Only a test build accepts this timeout.
-	longFenceTOML      = "scheduler.fence_timeout = '250ms'"
+	// At their default rate, the checker's readers would starve the landings of two cores.
+	readInterval = 100 * time.Millisecond
+	// minTimedCPUCount is the least core count on which the tests apply P5's limit.
+	minTimedCPUCount = 8
+	// longFenceFailpoint makes a test build accept a fence_timeout above 50 ms.
 	longFenceFailpoint = "long_fence=on"
 
 	schemaSQL = `
@@ -52,6 +49,21 @@ SELECT 'credit' AS idempotency_key, jsonb_build_object('account', id) AS payload
 SELECT 'credit' AS idempotency_key, jsonb_build_object('to', 'a@example.com', 'subject', 'Credit', 'body', 'Done') AS payload;
 `
 )
+
+var (
+	maxCustomerWait = selectByCPUCount(verify.DefaultMaxCustomerWait, time.Second)
+	sampleInterval  = selectByCPUCount(verify.DefaultSampleInterval, 30*time.Millisecond)
+	// On two busy cores even one UPDATE can take longer than the default fence.
+	longFenceTOML = selectByCPUCount("", "scheduler.fence_timeout = '250ms'")
+)
+
+// selectByCPUCount returns timed if the machine has minTimedCPUCount cores.
+func selectByCPUCount[T any](timed, untimed T) T {
+	if runtime.NumCPU() >= minTimedCPUCount {
+		return timed
+	}
+	return untimed
+}
 
 var longFenceEnvironment = map[string][]string{string(devcluster.KindServer): {"PGLAND_FAILPOINTS=" + longFenceFailpoint}}
 
