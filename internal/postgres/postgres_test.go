@@ -34,7 +34,7 @@ func TestInspectBinariesRejectsAnOldVersion(t *testing.T) {
 	}
 	require.NoError(t, postgres.GetAccount().TakeOwnership(directory))
 	_, err = postgres.InspectBinaries(directory)
-	require.ErrorContains(t, err, "major version 16 is older than 17")
+	require.ErrorContains(t, err, "supports only PostgreSQL 17 and 18")
 }
 
 func TestReservedPortIsExclusive(t *testing.T) {
