@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/verify"
 	"github.com/pgland/pgland/internal/workload"
@@ -37,6 +39,12 @@ func (r *runner) countRounds(batchCount int) int {
 func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptions workload.LoadOptions, submitter *submitter,
 	checker *verify.Checker, batches [][]workload.Proposal,
 ) ([]outcome, error) {
+	workDirectory := cmp.Or(r.WorkDirectory, os.TempDir())
+	// The writeback of the dataset and the checker's copy would stall the first quiet period.
+	err := flushFileSystem(workDirectory)
+	if err != nil {
+		return nil, err
+	}
 	// An interrupt ends the proposals first, so that the last sample is a loaded one.
 	load, err := workload.StartLoad(context.WithoutCancel(ctx), loadOptions)
 	if err != nil {
@@ -50,7 +58,7 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 	recorder := &timeline{
 		load: load, monitor: monitor, submitter: submitter, logger: r.Logger,
 		interval: max(minTimelineInterval, r.scenario.Duration/maxTimelineLength),
-		machine:  newMachineSampler(r.target.Cluster, cmp.Or(r.WorkDirectory, os.TempDir())),
+		machine:  newMachineSampler(r.target.Cluster, workDirectory),
 		services: &serviceSampler{api: submitter.api, serverURLs: strings.Split(r.target.Client.URL, ",")},
 	}
 	report.Quiet = &Phase{}
@@ -81,6 +89,15 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 		}
 	}
 	return outcomes, nil
+}
+
+func flushFileSystem(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return unix.Syncfs(int(directory.Fd()))
 }
 
 func (r *runner) recordQuietPeriod(ctx context.Context, report *Report, recorder *timeline, checker *verify.Checker) {

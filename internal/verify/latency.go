@@ -60,6 +60,8 @@ func (r LatencyRise) String() string {
 		verdict = fmt.Sprintf("a rise over the limit of %.0f ms", r.LimitMilliseconds)
 	case r.SampleCount < minLatencySampleCount:
 		verdict = fmt.Sprintf("undecided with %d of %d required samples", r.SampleCount, minLatencySampleCount)
+	case min(r.QuietMilliseconds, r.BusyMilliseconds) >= r.LimitMilliseconds:
+		verdict = "undecided, because stalls without proposals could hide a rise"
 	}
 	return fmt.Sprintf("p99.9 of %s was %.1f ms without proposals and %.1f ms with them: %s", r.Class, r.QuietMilliseconds, r.BusyMilliseconds, verdict)
 }

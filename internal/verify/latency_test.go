@@ -29,7 +29,8 @@ func TestLatencyRise(t *testing.T) {
 		"large rise":          {newDistribution(5000, 0, 0), newDistribution(5000, 10, 53), "over the limit"},
 		"small rise":          {newDistribution(5000, 0, 0), newDistribution(5000, 10, 51), "less than 50 ms"},
 		"above p99.9":         {newDistribution(5000, 0, 0), newDistribution(5000, 4, 900), "less than 50 ms"},
-		"slow in both":        {newDistribution(5000, 10, 300), newDistribution(5000, 10, 340), "less than 50 ms"},
+		"slow in both":        {newDistribution(5000, 10, 300), newDistribution(5000, 10, 340), "undecided"},
+		"rise above stalls":   {newDistribution(5000, 10, 300), newDistribution(5000, 10, 360), "over the limit"},
 		"too few for a p99.9": {newDistribution(999, 0, 0), newDistribution(5000, 10, 900), "undecided"},
 	} {
 		rise := CompareLatencies("customers", test.quiet, test.busy, DefaultMaxCustomerWait)

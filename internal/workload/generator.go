@@ -42,7 +42,7 @@ type GeneratorOptions struct {
 	// keys and primary keys. The default is derived from Seed.
 	RunID string
 	// Kinds restricts the generator to these kinds: see SelectKinds. The default
-	// is every small and medium kind but bulk_live_hot_read.
+	// is every small and medium kind but bulk_live_hot_read and bulk_live_hot_value.
 	Kinds []string
 	// SkippedKinds are removed from Kinds.
 	SkippedKinds []string

@@ -8,11 +8,14 @@ var bulkKinds = []Kind{
 	{Name: "bulk_live_update", Class: ClassMedium, Expected: ExpectLanded, weight: 10, build: buildBulkLiveUpdate},
 	{Name: "bulk_cold_hot_balance", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, weight: 15, build: buildBulkWithHotBalance},
 	{Name: "bulk_live_hot_read", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, isOptional: true, weight: 1, build: buildBulkLiveHotRead},
+	{Name: "bulk_live_hot_value", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, isOptional: true, weight: 1, build: buildBulkLiveHotValue},
 	{Name: "large_cold", Class: ClassLargeCold, Expected: ExpectLanded, weight: 1, build: buildLargeCold},
 	{Name: "large_live", Class: ClassLargeLive, Expected: ExpectLanded, weight: 1, build: buildLargeLive},
 }
 
 const (
+	liveTableRowCount = 2_500
+
 	addPointsSQL      = "UPDATE accounts SET points = points + 1 WHERE id BETWEEN %d AND %d"
 	annotateLedgerSQL = "UPDATE ledger SET reference = left(md5(concat(reference, kind)), 8) WHERE id BETWEEN %d AND %d"
 )
@@ -63,10 +66,16 @@ func buildBulkLiveUpdate(b *builder) {
 	b.addStatementf(addPointsSQL, firstID, lastID)
 }
 
-// buildBulkLiveHotRead depends on a value that changes before any scan can end.
+// buildBulkLiveHotRead records the hot row's balance in one ledger entry.
 func buildBulkLiveHotRead(b *builder) {
-	const rowCount = 2_500
-	firstID, lastID := b.drawLiveRange(rowCount)
+	firstID, lastID := b.drawLiveRange(liveTableRowCount)
+	b.addStatementf(addPointsSQL, firstID, lastID)
+	b.addStatementf("INSERT INTO ledger (account_id, amount, kind, reference) SELECT id, 0, 'adjustment', balance::text FROM accounts WHERE id = %d", HotAccountID)
+}
+
+// buildBulkLiveHotValue computes every row from the hot row's balance.
+func buildBulkLiveHotValue(b *builder) {
+	firstID, lastID := b.drawLiveRange(liveTableRowCount)
 	b.addStatementf("UPDATE accounts SET points = points + (SELECT balance %% 7 FROM accounts WHERE id = %d) WHERE id BETWEEN %d AND %d", HotAccountID, firstID, lastID)
 }
 
