@@ -113,6 +113,10 @@ This defence depends on timing, unlike the rest of P3. Each poll also holds a sn
 
 I removed `allow_open_snapshots`, and had to put it back. In the corpus, backfills of live tables of 10,000 to 50,000 rows have no plan in place, and the reports use the extended protocol, so the strict wait was the largest cause of misses. One proof is untried. An index that is attached before the barrier could make each backend that plans the table take a session-level advisory lock, which survives a rollback. An unmarked backend, whose statement began sooner after its transaction than the table could be copied, has not read it. That would clear dedicated reporting connections, but leave a lock in customers' sessions.
 
+## Retrying with the mirror
+
+A failed attempt stopped the mirror. Beside reports of 5 s, the next attempt then waited for two barriers, about 12 s. With the mirror kept, a second attempt took 0.3 s. In the fault suite a swap of three small tables stayed open for over five minutes, and each of its attempts needed two fences in a row to succeed. A running mirror now gets further tries for 2 s, before other proposals can stop it. In the one run after that, such a swap landed at its second attempt.
+
 ## Deadlocks on a standby
 
 Replay takes a swap's locks one by one and cannot give one back. No order avoids a reader that takes them the other way round, and a session on a standby cannot take a lock that would queue readers. It can hold up the replay, though: the swap first locks a table of the job's, which pgland holds on each standby until no reader is between two swapped tables. A reader that starts in the instant after that can still deadlock.

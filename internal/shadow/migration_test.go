@@ -59,6 +59,24 @@ func TestMigrationsAndWritesSucceedDuringStaging(t *testing.T) {
 	}
 }
 
+// The index cannot be built while the test holds advisory lock 1.
+func TestIndexBuildYieldsToAMigration(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TYPE tier AS ENUM ('a'); ALTER TABLE items ADD tier tier;
+		CREATE FUNCTION pause(value tier) RETURNS tier LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN value; END';
+		CREATE INDEX ON items (pause(tier));`})
+	current := f.newLanding(f.submit(incrementSQL))
+	customer := pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, customer, `SELECT pg_advisory_lock(1)`)
+	landed := make(chan error)
+	go func() {
+		_, err := f.finish(current)
+		landed <- err
+	}()
+	f.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory' AND query LIKE '%create_index%')`)
+	f.write(`SET lock_timeout = '30s'; ALTER TABLE items DROP tier; DROP FUNCTION pause; DROP TYPE tier`)
+	assert.NoError(t, <-landed)
+}
+
 func TestReaderOfAJoinedTableDelaysNothing(t *testing.T) {
 	f := newFixture(t, "")
 	pgtest.Execute(t, pgtest.Connect(t, f.AppURL), `BEGIN; SELECT count(*) FROM customers`)
