@@ -19,7 +19,8 @@ Differential scripts against psql found nine faults in `shadow`, seven of them w
 | Keep the rehearsal in parts, with a larger sample | Rejected. The orphan was one row in 500,000. |
 | Run the file whole, and always compare in the rehearsal | A 30 ms change of a table of 100 million rows would scan all of them, for a plan that is rarely used. |
 | Always compare beside the staging | `land` would take as long as the plain statement. |
-| In the rehearsal if the tables cost less than twice its time, otherwise beside the staging | Chosen. |
+| In the rehearsal if the tables cost less than twice its time, otherwise beside the staging | A statement of 0.3 s that ranks its own table took 30 s for one batch, and delayed its rehearsal by that. |
+| The same, but always beside the staging below `min_duration` | Chosen. |
 
 The price is the rehearsal in parts, which took 9 s for 10 million rows. A rehearsal now costs the plain statement, its capture and the comparison.
 

@@ -19,8 +19,8 @@ const (
 	// copyRowDuration and setupDuration estimate a shadow landing's time.
 	copyRowDuration = 2 * time.Microsecond
 	setupDuration   = 500 * time.Millisecond
-	// minComparisonTimeout is the least time that one statement may take on one batch.
-	minComparisonTimeout = 30 * time.Second
+	// minBatchTimeout is the least time that one statement may take on one batch.
+	minBatchTimeout = 5 * time.Second
 	// selectNowSQL returns the transaction's time in a form that no setting affects.
 	selectNowSQL = `SELECT pg_catalog.to_json(pg_catalog.now())`
 )
@@ -40,7 +40,7 @@ type Assessor struct {
 	// Connect opens a further runner session on the branch.
 	Connect func(context.Context) (*execution.Session, error)
 	// MustCompare forbids leaving the comparison to the landing, which is otherwise done
-	// if staging the tables would take much longer than the rehearsal did.
+	// if the rehearsal took less than Config.MinDuration, or much less than staging would.
 	MustCompare bool
 }
 
@@ -75,7 +75,7 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	}
 	rehearsedDuration := execution.SumDurations(rehearsed.Evidence.Durations)
 	connect := func(ctx context.Context) (*execution.Session, error) {
-		return a.connectWithTimeout(ctx, max(minComparisonTimeout, rehearsedDuration/2))
+		return a.connectWithTimeout(ctx, max(minBatchTimeout, rehearsedDuration/2))
 	}
 	trial := &job{stager: &Stager{}, workers: make([]*execution.Session, min(a.Config.WorkerCount, maxBranchWorkers))}
 	defer trial.closeWorkers()
@@ -96,7 +96,8 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 			}
 		}
 	}
-	assessment.IsCompared = a.MustCompare || time.Duration(assessment.CopiedRowCount)*copyRowDuration < 2*rehearsedDuration
+	isLikelyPlan := rehearsedDuration >= max(a.Config.MinDuration.Duration(), time.Duration(assessment.CopiedRowCount)*copyRowDuration/2)
+	assessment.IsCompared = a.MustCompare || isLikelyPlan
 	if !assessment.IsCompared {
 		return nil
 	}

@@ -32,6 +32,7 @@ func TestSlowCrossCheckKeepsTheRehearsalOpen(t *testing.T) {
 
 			var assessment *rehearsal.ShadowAssessment
 			_, err = rehearsal.Run(t.Context(), whole, file, acceptEffect, func(rehearsed *rehearsal.Rehearsal) (err error) {
+				rehearsed.Evidence.Durations = listDurations(file) // A batch may take half as long.
 				blocking.Go(func() {
 					_, _ = blocker.Exec(t.Context(), `BEGIN; SET lock_timeout = '`+testCase.lockTimeout+`'; LOCK customers; COMMIT`)
 				})

@@ -26,7 +26,8 @@ const (
 	// maxBranchWorkers stays below a branch's max_connections.
 	maxBranchWorkers = 6
 	// maxSlowdown is how many times slower than the rehearsal a comparison may be.
-	maxSlowdown = 10
+	maxSlowdown          = 10
+	minComparisonTimeout = time.Minute
 )
 
 // feature is one aspect of a result, such as a count or the values of some columns.
@@ -56,7 +57,7 @@ func (j *job) compareWithRehearsal(
 	if err != nil {
 		return err
 	}
-	timeout := max(2*minComparisonTimeout, maxSlowdown*execution.SumDurations(rehearsed.Evidence.Durations))
+	timeout := max(minComparisonTimeout, maxSlowdown*execution.SumDurations(rehearsed.Evidence.Durations))
 	var expected digests
 	var rehearsedError error
 	var reading sync.WaitGroup

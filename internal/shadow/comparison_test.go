@@ -2,6 +2,7 @@ package shadow_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -73,4 +74,15 @@ func TestPlanThatWasNotComparedWaitsForAComparison(t *testing.T) {
 	assert.Equal(t, "differs", refusal.Message)
 	difference = nil
 	f.requireLanded(f.newLanding(request))
+}
+
+func TestFailedComparisonEndsStagingAtOnce(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.submit(addPoint)
+	request.Evidence.Shadow.IsCompared = false
+	// Staging would wait for this transaction.
+	pgtest.Execute(t, pgtest.Connect(t, f.AppURL), `BEGIN; LOCK accounts IN ROW EXCLUSIVE MODE`)
+	f.stager.Compare = func(context.Context, landing.Request) error { return errors.New("no branch") }
+	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonUnsupported)
+	assert.Contains(t, refusal.Message, "no branch")
 }

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,8 @@ func (l *Landing) stopComparison() {
 	}
 }
 
-func (l *Landing) startComparison(ctx context.Context) {
+// startComparison calls stopStaging with the refusal, if the comparison ends with one.
+func (l *Landing) startComparison(ctx context.Context, stopStaging context.CancelCauseFunc) {
 	l.stopComparison()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	started := &lateComparison{cancel: cancel, isDone: make(chan struct{})}
@@ -115,6 +117,9 @@ func (l *Landing) startComparison(ctx context.Context) {
 		_, isRefusal := errors.AsType[*model.Refusal](started.err)
 		if started.err != nil && !isRefusal {
 			started.err = newDeclination("its result could not be compared on a branch: %v", started.err)
+		}
+		if started.err != nil {
+			stopStaging(started.err)
 		}
 	}()
 }
@@ -153,9 +158,11 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 		}
 		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.newJobReporter(), needsAllLeaves: l.needsAllLeaves}
 		l.job.hasAlternative = l.HasAlternative
-		l.job.startComparison = func() { l.startComparison(ctx) }
-		if err := l.job.stage(ctx); err != nil {
-			return err
+		stagingContext, stopStaging := context.WithCancelCause(ctx)
+		l.job.startComparison = func() { l.startComparison(ctx, stopStaging) }
+		err := l.job.stage(stagingContext)
+		if err != nil {
+			return cmp.Or(context.Cause(stagingContext), err)
 		}
 		l.fence = l.stager.Lander.NewLanding(l.job.buildFenceRequest())
 	}
