@@ -38,6 +38,8 @@ const (
 	sampleKeyCount = 3
 )
 
+const settingsObstacle = "the file can change a setting or the meaning of a name"
+
 // form is one way to rewrite every step that allows it.
 type form int
 
@@ -126,9 +128,8 @@ func (a *assessor) analyzeSteps(ctx context.Context, indexes []int) error {
 	for index, id := range a.program.ListSteps()[:lastIndex+1] {
 		rewrite := &a.evidence.Rewrites[index]
 		switch {
-		case a.evidence.Footprint.ChangesMeaning:
-			rewrite.Obstacle = "the file can change a setting or the meaning of a name"
-			continue
+		case a.evidence.Footprint.ChangesMeaning && id.Kind == execution.StepStatement:
+			rewrite.Obstacle = settingsObstacle
 		case err == nil && slices.Contains(indexes, index):
 			err = a.analyzeStep(ctx, id, rewrite)
 		}
@@ -162,6 +163,9 @@ func (a *assessor) analyzeStep(ctx context.Context, id execution.Step, rewrite *
 		rewrite.Obstacle = err.Error()
 	case err != nil:
 		return err
+	case a.evidence.Footprint.ChangesMeaning && (!a.program.Catalog.HasStandardSettings || !ignoresCustomSettings(rewrite.Analysis)):
+		rewrite.Analysis = nil
+		rewrite.Obstacle = settingsObstacle
 	case id.Kind == execution.StepStatement && isInert(rewrite.Analysis):
 		rewrite.IsInert = true
 	default:
@@ -237,7 +241,7 @@ func (a *assessor) buildExecutor(selected form) (*executor, []int) {
 	schedule := plan.Build(plan.Evidence{Steps: listPlanSteps(steps)}, choices)
 	e := &executor{
 		steps: steps, schedule: &schedule, program: a.program, connection: a.Session.GetConnection(), transaction: a.Transaction,
-		tracker: views, progress: newProgress(),
+		tracker: views, progress: newProgress(), guardsSession: a.evidence.Footprint.ChangesMeaning,
 	}
 	for _, index := range e.listStepIndexes(usesView) {
 		views.views[index] = a.views[index].Clone()
@@ -255,7 +259,7 @@ func (a *assessor) verifyForm(ctx context.Context, selected form) error {
 	rewrites := a.evidence.Rewrites
 	for index, rewrite := range rewrites {
 		hasLongSearch := rewrite.HasView && a.evidence.Durations[index] > 2*rewrite.KeyedDuration+maxRepeatedSearch
-		rewrites[index].HasParts = !isView && rewrite.Analysis != nil && !rewrite.IsInert && !hasLongSearch
+		rewrites[index].HasParts = !isView && rewrite.Analysis != nil && !rewrite.IsInert && !hasLongSearch && !a.evidence.Footprint.ChangesMeaning
 	}
 	for {
 		e, indexes := a.buildExecutor(selected)

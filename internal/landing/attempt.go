@@ -66,6 +66,7 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	a.executor = &executor{
 		steps: a.steps, schedule: &a.plan, heat: a.heat, program: a.program, connection: a.session.GetConnection(), tracker: a.getTracker(), progress: newProgress(),
+		guardsSession: a.request.Evidence.Footprint.ChangesMeaning,
 	}
 	hasEarlyStep := a.executor.hasStep(isEarly)
 	return a.runGuarded(ctx, execution.Options{RecordsAccesses: hasEarlyStep, RecordsRows: hasEarlyStep}, func(ctx context.Context) error {

@@ -110,3 +110,28 @@ func TestGroupedCheckOnBusyTablesLands(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, model.StrategyOptimistic, outcome.Strategy)
 }
+
+func TestCheckAfterDynamicSQLUsesItsViewOnlyIfItsMeaningIsUnchanged(t *testing.T) {
+	const source = `DO $$ BEGIN EXECUTE (SELECT command FROM jobs); END $$;
+		-- pgland:check c
+		SELECT id FROM accounts WHERE balance < extract(hour FROM to_timestamp(id)) * 1000`
+	for command, expected := range map[string]model.Reason{
+		`SELECT 1`:                          "",
+		`SET LOCAL timezone = "Asia/Tokyo"`: model.ReasonCheckFailed,
+		`CREATE TEMP TABLE accounts AS SELECT 1 AS id, -1 AS balance`: model.ReasonCheckFailed,
+	} {
+		t.Run(command, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE jobs (id int PRIMARY KEY, command text); INSERT INTO jobs VALUES (1, 'SELECT');
+				RESET ROLE; DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET timezone = UTC', current_database()); END $$`)
+			request := f.prepare(source, 1)
+			require.True(t, request.Evidence.Rewrites[1].HasView, request.Evidence.Rewrites[1].Obstacle)
+			f.write(`UPDATE jobs SET command = '` + command + `'`)
+			if expected != "" {
+				requireRefusal(t, f.landWithin(request, 5), expected)
+				return
+			}
+			f.beforeFence = func() { f.write(`UPDATE accounts SET balance = balance + 1 WHERE id = 90`) }
+			require.NoError(t, f.attemptOnce(request))
+		})
+	}
+}

@@ -175,7 +175,7 @@ func (l *Landing) reviewStepError(index int, err error) error {
 	case errors.Is(err, errSlowView), code == pgerrcode.QueryCanceled:
 		l.load.Steps[index].RepairFailureCount++
 		l.needsBranch = l.needsBranch || code != ""
-	case isRewriteError, errors.Is(err, relational.ErrTooManyRows), code != "" && !sqlstate.IsTransient(code):
+	case isRewriteError, errors.Is(err, errSessionChanged), errors.Is(err, relational.ErrTooManyRows), code != "" && !sqlstate.IsTransient(code):
 		current.disableRewrites(err.Error())
 	default:
 		return err

@@ -29,6 +29,9 @@ type executor struct {
 	transaction *execution.Transaction
 	// tracker has a view for each step whose placement uses one.
 	tracker *tracker
+	// guardsSession is true if the file can change the meaning of a later query.
+	guardsSession bool
+	sessionState  string
 
 	progress
 	// forks has the current try's copies of the tracker's views.
@@ -234,7 +237,10 @@ func (e *executor) runPreparation(ctx context.Context, refresh func(map[int]repa
 		inputs[index] = repair.Changes{Now: e.transaction.StartedAt}
 	}
 	if len(inputs) > 0 {
-		err := refresh(inputs)
+		err := e.checkSessionState(ctx)
+		if err == nil {
+			err = refresh(inputs)
+		}
 		if err != nil {
 			return err
 		}

@@ -187,7 +187,11 @@ func (e *executor) advanceFencedViews(ctx context.Context, waitForFeed func() er
 
 // finishFencedView returns the fenced step at index for the keys that have output now.
 func (e *executor) finishFencedView(ctx context.Context, index int) ([]execution.Part, error) {
-	err := e.advanceFencedView(ctx, index, position{reader: repair.NewSessionReader(e.connection)})
+	err := e.checkSessionState(ctx)
+	if err != nil {
+		return nil, &viewError{index, err}
+	}
+	err = e.advanceFencedView(ctx, index, position{reader: repair.NewSessionReader(e.connection)})
 	if err != nil {
 		return nil, err
 	}
