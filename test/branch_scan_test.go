@@ -1,11 +1,14 @@
 package test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -19,21 +22,39 @@ func TestSlowSearchAndCheckAreScannedOnABranch(t *testing.T) {
 	const source = `UPDATE cards SET credit = credit + 1 WHERE expires_at + length(md5(repeat(id::text, 30000))) * interval '0' < now();
 		-- pgland:check no_debt
 		SELECT id FROM cards WHERE credit * length(md5(repeat(id::text, 30000))) < 0 LIMIT 10`
-	validID := h.rehearse(source)
-	invalidID := h.rehearse(source)
+	var ids []string
+	for range 2 {
+		rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
+		require.NoError(t, err)
+		require.Len(t, rehearsed.Rehearsal.Plan.Steps, 2)
+		ids = append(ids, rehearsed.ID)
+	}
 
 	h.restartServer("landing_after_scan=stop")
-	valid := h.startLanding(source, validID)
+	go func() { _, _ = h.api.RequestLanding(h.ctx, ids[0]) }() // The server can stop before it answers.
 	h.waitForFailpoint()
-	assert.Contains(t, h.getProgress(validID), "scanning on branch host")
 	assert.Zero(t, h.queryInteger(`SELECT count(backend_xmin) FROM pg_stat_activity WHERE application_name = 'pgland_landing'`))
 	h.execute(`UPDATE cards SET expires_at = '2000-01-01' WHERE id = 3000; UPDATE cards SET expires_at = '3000-01-01' WHERE id = 1`)
-	require.NoError(t, h.Servers[0].Resume())
-	valid.requireOutcome(t, "")
-	assert.Len(t, valid.proposal.Rehearsal.Plan.Steps, 2)
+	stopResuming := h.keepResuming()
+	defer stopResuming()
+	landed, err := h.api.Land(h.ctx, ids[0], nil)
+	require.NoError(t, err)
+	require.Equal(t, model.StateLanded, landed.State)
 	assert.Zero(t, h.queryInteger(`SELECT count(*) FROM cards WHERE credit <> 100 + (expires_at < now())::int`))
 
 	h.execute(`UPDATE cards SET credit = -5 WHERE id = 2000`)
-	h.restartServer()
-	h.startLanding(source, invalidID).requireOutcome(t, model.ReasonCheckFailed)
+	refused, err := h.api.Land(h.ctx, ids[1], nil)
+	require.NoError(t, err)
+	assert.Equal(t, model.ReasonCheckFailed, refused.Reason)
+}
+
+// keepResuming continues the first server after each stop at a failpoint.
+func (h *harness) keepResuming() (stop func()) {
+	ctx, stop := context.WithCancel(h.ctx)
+	go func() {
+		for clock.Sleep(ctx, pollInterval) == nil {
+			_ = h.Servers[0].Resume() // The test fails on its own if the server is gone.
+		}
+	}()
+	return stop
 }

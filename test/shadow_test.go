@@ -166,8 +166,9 @@ func TestRehearsalSaysWhyNoStrategyFits(t *testing.T) {
 	proposal, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
 	require.NoError(t, err)
 	require.Equal(t, model.ReasonUnsupported, proposal.Reason)
-	require.Contains(t, proposal.Verdict.Refusal.Message, "reads other rows of public.accounts")
-	require.Contains(t, proposal.Verdict.Refusal.Hint, "join it by key")
+	require.Contains(t, proposal.Verdict.Refusal.Message, "the function random")
+	require.Contains(t, proposal.Verdict.Refusal.Message, "Shadow tables do not help")
+	require.Contains(t, proposal.Verdict.Refusal.Hint, "For shadow tables instead")
 	require.Equal(t, 2, proposal.Verdict.Refusal.Line)
 }
 

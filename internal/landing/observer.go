@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/repair"
 )
 
@@ -17,6 +21,8 @@ const (
 	maxSnapshotAge = time.Second
 	// followInterval is the time between the rounds of an observer that no try is using.
 	followInterval = 100 * time.Millisecond
+	// yieldInterval is the time between the checks for DDL that waits for an observer.
+	yieldInterval = 15 * time.Millisecond
 	// feedTimeout limits an observer's wait for the change feed.
 	feedTimeout = 5 * time.Second
 )
@@ -32,6 +38,7 @@ type observer struct {
 	isSpareReady bool
 	// queryTimeout is 0 if queries are not limited.
 	queryTimeout time.Duration
+	yielding     sync.WaitGroup
 	stop         context.CancelFunc
 }
 
@@ -78,15 +85,14 @@ func (o *observer) takeSnapshot(ctx context.Context) (position, error) {
 	o.isSpareReady = false
 	connection := o.sessions[1].GetConnection()
 	since, err := o.lander.Index.GetPresent(ctx, connection)
-	return position{repair.NewSessionReader(connection), since}, err
+	return position{unlockingReader{repair.NewSessionReader(connection)}, since}, err
 }
 
 // keepSnapshot follows the move of the tracker to the last result of takeSnapshot. It
-// releases the older snapshot, and the table locks of both sessions.
+// releases the older snapshot.
 func (o *observer) keepSnapshot(ctx context.Context) error {
 	o.sessions[0], o.sessions[1] = o.sessions[1], o.sessions[0]
-	_, err := o.sessions[0].GetConnection().Exec(ctx, `ROLLBACK TO SAVEPOINT pgland_reads`)
-	return errors.Join(err, o.resetSpare(ctx))
+	return o.resetSpare(ctx)
 }
 
 // runRound brings the views to the present. The caller holds o.mutex.
@@ -138,9 +144,34 @@ func (o *observer) follow(ctx context.Context) {
 	for stepIndex := range o.watches {
 		o.removeView(stepIndex)
 	}
+	o.yielding.Wait() // Its cancellation must not reach the sessions' next user.
 	for _, session := range o.sessions {
 		if session != nil {
 			o.lander.sessions.release(session)
 		}
 	}
+}
+
+// unlockingReader releases a query's table locks in the query's own round trip.
+type unlockingReader struct{ repair.Reader }
+
+func (r unlockingReader) Queue(batch *pgx.Batch, query relational.Query, destination *[]relational.Row) {
+	r.Reader.Queue(batch, query, destination)
+	batch.Queue(`ROLLBACK TO SAVEPOINT pgland_reads`)
+}
+
+// startYielding cancels, until ctx ends, any query of o for which DDL waits. Customers'
+// writes would queue behind that DDL.
+func (o *observer) startYielding(ctx context.Context) {
+	pids := []uint32{o.sessions[0].GetConnection().PgConn().PID(), o.sessions[1].GetConnection().PgConn().PID()}
+	o.yielding.Go(func() {
+		for clock.Sleep(ctx, yieldInterval) == nil {
+			// pgx would close the connection if ctx ended. After an error, the next check follows.
+			checkContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxSnapshotAge)
+			_, _ = o.lander.Pool.Exec(checkContext, `
+				SELECT pg_cancel_backend(blocker) FROM pg_stat_get_activity(NULL), unnest(pg_blocking_pids(pid)) blocker
+				WHERE wait_event_type = 'Lock' AND wait_event = 'relation' AND blocker = ANY ($1::int4[])`, pids)
+			cancel()
+		}
+	})
 }

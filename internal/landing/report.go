@@ -149,7 +149,7 @@ func (l *Landing) DescribeRisk() *model.Refusal {
 	case plan.RiskDuration:
 		refusal.Reason = model.ReasonUnsupported
 		refusal.Message = fmt.Sprintf("the proposal needs a transaction of %s, and a landing's transaction is limited to %s; its slowest part is %s",
-			risk.Window.Round(time.Second), l.load.TransactionTimeout, description)
+			window, l.load.TransactionTimeout, description)
 		refusal.Hint = "Add an index for it, or split the change into several proposals."
 	}
 	if current.rewrite.Obstacle != "" && !current.CanRepair {

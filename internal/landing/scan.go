@@ -52,6 +52,9 @@ func (l *Landing) startObserver(ctx context.Context, scan scanRequest) (*observe
 	if err == nil {
 		err = o.acquireSessions(ctx, &l.request)
 	}
+	if err == nil {
+		o.startYielding(followContext)
+	}
 	if err == nil && scan.usesBranch {
 		err = l.scanOnBranch(ctx, o, scan)
 	} else if err == nil {

@@ -57,3 +57,18 @@ func TestHopelessPlanNamesTheRowAndEndsItsRetriesEarly(t *testing.T) {
 	risk := current.DescribeRisk()
 	assert.Equal(t, []any{2, "public.accounts", []string{"id=7"}}, []any{risk.Line, risk.Table, risk.Keys})
 }
+
+// After the update, the check's scan would take minutes.
+func TestScanOnThePrimaryYieldsToDDL(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.prepare("INSERT INTO notes VALUES (1);\n-- pgland:check c\nSELECT id FROM ledger WHERE md5(repeat('x', amount)) = ''", 1)
+	f.write(`INSERT INTO ledger (account_id, amount) SELECT 1, 10000000 FROM generate_series(1, 20000)`)
+	finished := make(chan error, 1)
+	go func() { finished <- f.landWithin(request, 1) }()
+	require.Eventually(t, func() bool {
+		return f.queryText(`SELECT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+			WHERE datname = current_database() AND relation = 'ledger'::regclass AND application_name = 'pgland_landing')`) == "true"
+	}, time.Minute, 10*time.Millisecond)
+	f.write(`BEGIN; SET LOCAL lock_timeout = '20s'; LOCK ledger; COMMIT`)
+	assert.ErrorContains(t, <-finished, "scan its keys")
+}
