@@ -98,6 +98,9 @@ func TestRewrittenStepsEqualPlainExecution(t *testing.T) {
 		"ordered insert": `INSERT INTO vouchers SELECT id, 1 FROM users u WHERE NOT EXISTS (SELECT FROM orders WHERE user_id = u.id AND amount > 0) ORDER BY 1;`,
 		"joined totals":  `UPDATE users u SET points = points + total FROM (SELECT user_id, sum(amount) total FROM orders GROUP BY 1) s WHERE user_id = u.id AND total > 1;`,
 		"moved rows":     `UPDATE orders o SET user_id = user_id + 1 FROM ` + rankedOrdersSQL + ` r WHERE r.id = o.id AND rank > 1;`,
+		"ranks":          `UPDATE orders o SET amount = rank FROM ` + rankedOrdersSQL + ` r WHERE r.id = o.id;`,
+		"moves and ranks": `UPDATE orders SET user_id = user_id / 2;
+			UPDATE orders o SET amount = rank FROM ` + rankedOrdersSQL + ` r WHERE r.id = o.id;`,
 		"two keys": `DELETE FROM users a USING users b WHERE lower(a.email) = lower(b.email) AND a.id > b.id
 			AND NOT EXISTS (SELECT FROM orders WHERE user_id = a.id AND amount = 2);`,
 		"routed check": check + `SELECT FROM (SELECT rank() OVER (PARTITION BY email ORDER BY o.id) FROM users u JOIN orders o ON user_id = u.id) r WHERE rank > 3`,

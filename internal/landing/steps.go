@@ -158,7 +158,7 @@ func findKeyedTable(input *relational.Input, tables *catalog.Catalog) *catalog.T
 func (s *step) findAnchor(tables *catalog.Catalog) *catalog.Table {
 	target := s.tree.GetTarget()
 	anchor := findKeyedTable(target, tables)
-	if anchor == nil || target.ScanCount != 1 || s.hasUse(anchor, footprint.UseInsert) {
+	if anchor == nil || s.hasUse(anchor, footprint.UseInsert) || (target.ScanCount != 1 && s.writesCrossKeyColumns(anchor)) {
 		return nil
 	}
 	for _, use := range s.uses.Tables {
@@ -175,6 +175,16 @@ func (s *step) findAnchor(tables *catalog.Catalog) *catalog.Table {
 		}
 	}
 	return anchor
+}
+
+// writesCrossKeyColumns reports whether a statement that reads anchor more than once can
+// change, in one key's row, what it reads for another key.
+func (s *step) writesCrossKeyColumns(anchor *catalog.Table) bool {
+	names, isKnown := s.tree.ListCrossKeyColumns()
+	isRead := func(name string) bool { return slices.Contains(names, name) }
+	return !isKnown || anchor.HasRowSecurity || s.hasUse(anchor, footprint.UseDelete) || slices.ContainsFunc(s.uses.Tables, func(use footprint.TableUse) bool {
+		return use.RootOID == anchor.OID && use.Kind == footprint.UseUpdate && slices.ContainsFunc(use.Columns, isRead)
+	})
 }
 
 // findImageAnchor returns the table if the query treats the old and new rows of each of
@@ -257,7 +267,8 @@ func (s *step) isAlignedWith(earlier *step, dependency footprint.Dependency) boo
 	if s.IsQuery {
 		return slices.Equal(slices.Compact(slices.Concat(dependency.OwnTables, dependency.NestedTables)), anchorOIDs)
 	}
-	return earlier.anchor == s.anchor && len(dependency.NestedTables) == 0 && slices.Equal(dependency.OwnTables, anchorOIDs)
+	return earlier.anchor == s.anchor && s.tree.GetTarget().ScanCount == 1 && earlier.tree.GetTarget().ScanCount == 1 &&
+		len(dependency.NestedTables) == 0 && slices.Equal(dependency.OwnTables, anchorOIDs)
 }
 
 // disableRewrites makes the step run as written. Its dependencies stay valid.
