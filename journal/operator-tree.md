@@ -76,6 +76,7 @@ These were found by counting the rows that PostgreSQL read (`TestAdvanceAndRestr
 | Cause | Change | Before | After |
 | --- | --- | --- | --- |
 | `accounts JOIN ledger GROUP BY accounts.id`: a new balance changes every joined row | Aggregate below the join | 280,000 rows | under 1,000 |
+| A busy column that only a filter reads, as in `quantity > 0` | Compare the rows after the filter, without that column | Not counted | under 1,000 |
 | A correlated `sum` over the busiest account | Totals grouped by the correlation | 160,000 rows | under 1,000 |
 
 A top-N keeps 100 spare candidates, so a row that leaves it has a successor. A comparison of an unindexed
@@ -89,8 +90,21 @@ therefore kept for each scale and special value, with a row count.
 
 - **The property tests cover the totals.** They passed on their first run, with a misspelt type name that
   disabled all totals. A view that recomputes everything is correct too. Only the test that counts rows notices.
+- **Keeping the rows near a clock bound is always cheap.** It read a whole ledger for a 2 ms statement on
+  eight keys. It is now done only if the scan itself was slow enough to have read the table.
 - **The result would be much smaller than what it replaces.** It has about as many lines. A third is the
   lowering of SQL's syntax, which the old code avoided by refusing most of it.
+
+## Faults outside the tree
+
+The first runs of whole proposals failed for reasons in the analysis that orders the steps:
+
+| Symptom | Cause |
+| --- | --- |
+| A check ran first, on empty row images, and gave a wrong result | It read none of the updated columns, so it seemed independent of the update. The differential test found it. |
+| `COPY` into a temporary table failed with an unknown type | A use of a temporary table as a type was no dependency on its creation. |
+| No statement on a table of issues was rewritten | Its `tsvector_update_trigger` made every such proposal opaque. |
+| An undo file conflicted with every customer | `CREATE TABLE AS ... WITH NO DATA` counted as a read of the whole table. |
 
 ## Still slow or not covered
 
@@ -100,3 +114,6 @@ therefore kept for each scale and special value, with a row count.
   than an exact `sum`, `count` or `avg`.
 - Any change of a table that a function in a condition reads evaluates that condition again for all rows.
 - Writes through views, `WHEN NOT MATCHED BY SOURCE` and volatile functions in conditions are not lowered.
+- A left join to an unindexed expression, as in a calendar of days, is computed again for each changed day, which is too slow for a fence.
+- A common table expression is expanded at each reference. Of 2,000 random statements on PostgreSQL 17, two that
+  nest three and five self-joined ones ran into the test's 60 s timeout.
