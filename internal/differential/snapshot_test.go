@@ -40,7 +40,7 @@ const (
 		UNION ALL
 		SELECT 'pg_largeobject', 'SELECT oid, lo_get(oid) FROM pg_largeobject_metadata'`
 
-	verifyIndexesSQL = `SELECT ext.bt_index_check(oid, true, true) FROM ` + scenarioRelationsSQL + `
+	verifyIndexesSQL = `SELECT ext.bt_index_check(oid, heapallindexed => true) FROM ` + scenarioRelationsSQL + `
 		AND relkind = 'i' AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree')`
 )
 
