@@ -130,7 +130,7 @@ func ListScenarios() []Scenario {
 		},
 		{
 			Name: "live-table", Description: "proposals that read the hot row and update 2,500 live rows of 10,000",
-			AccountCount: 10_000, Rate: 2_100, HotRowRate: 500, QuietDuration: 10 * time.Second,
+			AccountCount: 10_000, Rate: 6_000, HotRowRate: workload.ReferenceHotRowRate, QuietDuration: 10 * time.Second,
 			ProposalCount: 6, SubmitterCount: 1, Kinds: []string{"bulk_live_hot_read"},
 		},
 		{
