@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pgland/pgland/internal/clock"
@@ -71,6 +72,10 @@ func newFailpointFault(name, signal string) func(context.Context, *suite) error 
 			return err
 		}
 		defer s.traffic.startEffectProposals(ctx)()
+		if slices.Contains(bulkFailpoints, name) {
+			endReaderGaps := s.traffic.checker.LeaveReaderGaps()
+			defer endReaderGaps()
+		}
 		waitContext, cancel := context.WithTimeout(ctx, failpointTimeout)
 		defer cancel()
 		err := waitUntil(waitContext, func() bool {

@@ -90,8 +90,8 @@ type Config struct {
 	// LargeProbeStatement, if set, is a bulk change for a second series of probes,
 	// which take the slower strategies. It also adds readers that use COPY.
 	LargeProbeStatement string
-	// HasGaplessReaders keeps the snapshots of those readers long even while a probe is
-	// forced to the shadow strategy. It is off because few swaps then commit, which
+	// HasGaplessReaders keeps the snapshots of those readers long in spite of
+	// [Checker.LeaveReaderGaps]. It is off because few swaps then commit, which
 	// leaves P3 and the swap's failpoints untested: see journal/fault-audit.md.
 	HasGaplessReaders bool
 	// ProbeInterval is the pause between the checker's own proposals, which the
@@ -128,8 +128,9 @@ type Checker struct {
 	readCounts readCounts
 	// probeMutex is held for reading while a probe is open.
 	probeMutex sync.RWMutex
-	// runLargeProbes writes the next two fields.
-	hasReaderGaps    atomic.Bool
+	// readerGapCount counts the open calls of LeaveReaderGaps.
+	readerGapCount atomic.Int32
+	// largeProbeCounts is written only by runLargeProbes.
 	largeProbeCounts map[string]int
 
 	// Traffic is the probes and their readers. Samplers run until the last

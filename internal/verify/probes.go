@@ -95,12 +95,13 @@ func (c *Checker) runLargeProbes(ctx context.Context) {
 		token := rand.Text()
 		isForced = !isForced
 		titleSuffix := ""
+		endReaderGaps := func() {}
 		if isForced {
+			endReaderGaps = c.LeaveReaderGaps()
 			titleSuffix = failpoint.ShadowTitleSuffix
 		}
-		c.hasReaderGaps.Store(isForced && !c.config.HasGaplessReaders)
 		proposal, err := c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, c.config.LargeProbeStatement+";", titleSuffix), token, true)
-		c.hasReaderGaps.Store(false)
+		endReaderGaps()
 		if err == nil {
 			c.largeProbeCounts[cmp.Or(string(proposal.Reason), string(proposal.Strategy))+titleSuffix]++
 		}

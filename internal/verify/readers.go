@@ -21,14 +21,20 @@ const (
 	invariantPeriod = 5
 	// maxSnapshotAge is the longest pause between a copy reader's snapshot and its COPY.
 	maxSnapshotAge = 200 * time.Millisecond
-	// The swap of a small table waits for a moment without long snapshots. While a probe
-	// is forced to swap, all copy readers therefore keep theirs to maxShortSnapshotAge
-	// in every second period of snapshotPhase.
+	// To leave gaps, all copy readers keep their snapshots to maxShortSnapshotAge in
+	// every second period of snapshotPhase.
 	snapshotPhase       = 2 * time.Second
 	maxShortSnapshotAge = 4 * time.Millisecond
 )
 
 type readCounts struct{ primary, standby, copy atomic.Int64 }
+
+// LeaveReaderGaps gives the copy readers periods without long snapshots until end is
+// called. The swap of a small table waits for such a period.
+func (c *Checker) LeaveReaderGaps() (end func()) {
+	c.readerGapCount.Add(1)
+	return func() { c.readerGapCount.Add(-1) }
+}
 
 // repeatRead calls read until ctx ends. Faults explain any error but an internal one.
 func (c *Checker) repeatRead(ctx context.Context, node nodes.Node, read func(context.Context, *pgx.Conn) error) {
@@ -103,7 +109,7 @@ func (c *Checker) runCopyReader(ctx context.Context, node nodes.Node) {
 	c.repeatRead(ctx, node, func(ctx context.Context, connection *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
 			maxAge := maxSnapshotAge
-			if c.hasReaderGaps.Load() && time.Since(c.startedAt)/snapshotPhase%2 == 1 {
+			if c.readerGapCount.Load() > 0 && !c.config.HasGaplessReaders && time.Since(c.startedAt)/snapshotPhase%2 == 1 {
 				maxAge = maxShortSnapshotAge
 			}
 			suffix := []string{"", "; ROLLBACK TO SAVEPOINT unlocked"}[rand.N(2)]
