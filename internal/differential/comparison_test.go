@@ -79,6 +79,7 @@ func (r *reference) replayTransactions(records []*transactionRecord) *difference
 
 // replayCase applies record from its rehearsal on, and returns the first difference.
 func (r *reference) replayCase(record *caseRecord) *difference {
+	r.hasShownSecret = false
 	rehearsed := r.previewProposal(record.Case)
 	found := compareRehearsal(record, rehearsed)
 	switch {
@@ -249,7 +250,7 @@ func (r *reference) verifyReport(record *caseRecord) *difference {
 	report, err := json.Marshal(record.proposal)
 	require.NoError(r.t, err)
 	before, _, hasSecret := strings.Cut(string(report), grammartest.SecretValue)
-	if hasSecret {
+	if hasSecret && !r.hasShownSecret {
 		return &difference{kind: "the report has a value that the role cannot read", description: before[max(len(before)-300, 0):] + grammartest.SecretValue}
 	}
 	for _, result := range listResults(record.proposal) {

@@ -3,8 +3,10 @@ package differential
 import (
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -42,6 +44,8 @@ type reference struct {
 	database
 	// plannerSQL is empty, or the one of plannerVariants that each session runs first.
 	plannerSQL string
+	// hasShownSecret means that an error of the current case's plain SQL showed grammartest.SecretValue to the role.
+	hasShownSecret bool
 }
 
 // execution is the outcome of a proposal as plain SQL.
@@ -124,6 +128,10 @@ func (r *reference) executeProposal(session *pgconn.PgConn, current grammartest.
 		}
 		result, err := r.execute(session, sql)
 		outcome.err = err
+		serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+		if isServerError && strings.Contains(serverError.Detail, grammartest.SecretValue) {
+			r.hasShownSecret = true
+		}
 		return result.Rows
 	}
 	for _, statement := range current.Statements {
