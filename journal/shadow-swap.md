@@ -115,7 +115,7 @@ I removed `allow_open_snapshots`, and had to put it back. In the corpus, backfil
 
 ## Retrying with the mirror
 
-A failed attempt stopped the mirror. Beside reports of 5 s, the next attempt then waited for two barriers, about 12 s. With the mirror kept, a second attempt took 0.3 s. In the fault suite a swap of three small tables stayed open for over five minutes, and each of its attempts needed two fences in a row to succeed. A running mirror now gets further tries for 2 s, before other proposals can stop it. In the one run after that, such a swap landed at its second attempt.
+A failed attempt stopped the mirror. Beside reports of 5 s, the next attempt then waited for two barriers, about 12 s. With the mirror kept, a second attempt took 0.3 s. In the fault suite a swap of three small tables stayed open for over five minutes, and each of its attempts needed two fences in a row to succeed. A running mirror now gets further tries for 2 s, before other proposals can stop it. With four authors such a swap then landed at its second attempt. With eight, on eight cores at 67% CPU pressure, it still starved, and so does the released version there.
 
 ## Deadlocks on a standby
 
