@@ -11,6 +11,10 @@
 | Insert overloads that make every call ambiguous | Landings would not wait for each other. But `EXCEPTION WHEN OTHERS` hides the error, and views call by OID. Not built. |
 | **Stubs in `pg_proc`, inside the rehearsal and the landing** | Chosen. The verdict's function restores the catalog before the commit. |
 
-Only a proposal with SQL that the analysis has not seen needs the stubs, or one whose analysis a schema change has outdated. Such landings update the same catalog rows, so they run one at a time. An administrator's `GRANT` on one of these functions can meet such a landing and fail with "tuple concurrently updated".
+Only a proposal with SQL that the analysis has not seen needs the stubs, or one whose analysis a schema change has outdated. Such landings update the same catalog rows, so they run one at a time. An administrator's `GRANT` on one of these functions met such a landing and failed with "tuple concurrently updated". The event trigger now makes it wait on an advisory lock first, which the watchdog limits. `CREATE OR REPLACE FUNCTION` does not take that lock, because applications run it often, and each would interrupt these landings.
 
-Renaming stops calls by name. Views, defaults and SQL-standard bodies hold the OID, so the original also loses its privileges, and a `SECURITY DEFINER` function with such a body gets a stub too. The privilege error, unlike the stub's, can be caught: the call then has no effect, and the proposal continues.
+Renaming stops calls by name. Views, defaults and SQL-standard bodies hold the OID, so the original also loses its privileges, and a `SECURITY DEFINER` function with such a body gets a stub too. That left two faults: `EXCEPTION WHEN OTHERS` caught the privilege error, and a superuser's function could call `setval` through a view.
+
+The planner calls `prosupport` for every call, of a built-in function too, and checks no privilege. The original therefore gets a support function that raises the error. Turning it into an inlinable SQL function would also work, but inlining needs `EXECUTE`, so a call that was not inlined would run.
+
+PL/pgSQL can catch any error by name, and `TRUNCATE` and DDL had the same fault. Each of these errors now first scans an empty table. No rollback resets a session's scan count, and the audit compares it.

@@ -24,15 +24,26 @@ A session is closed after a proposal that is opaque, changes a setting, or can c
 
 ## `SET ROLE NONE` and `session_user`
 
+Audit triggers and defaults use `session_user`, which named the runner. After `SET ROLE NONE`, `current_user` did too, and a read passed the policy `current_user <> 'app'`.
+
 | Option | Verdict |
 | --- | --- |
-| `SET SESSION AUTHORIZATION`, with the runner made a superuser for one transaction | It would make `session_user` right, and pgland's password a superuser's. |
+| The runner inherits from the role | The first choice. It binds policies `TO app`, and fixes neither fault. The service role had inherited from the runners, to end their sessions, and has `pg_signal_backend` instead. |
 | Run statements inside a `SECURITY DEFINER` function, where the role cannot change | Breaks functions that set a role legitimately. |
-| **The runner inherits from the role** | Chosen. PostgreSQL applies the role's policies to it. |
+| `session_authorization` as a startup parameter | It needs a superuser, and the login's own value has a higher priority. |
+| A function that makes the runner a superuser for one transaction | pgland's password would be a superuser's. |
+| A rule with three actions | The client's expressions become part of the actions. |
+| **Three `BEFORE` triggers of one row: mark, set the authorization, unmark** | Chosen. Since 17, `check_session_authorization` tests the login's present `rolsuper`. |
 
-The service role had inherited from the runners, to end their sessions, and would now have got their access to users' tables. It has `pg_signal_backend` instead.
+`session_user` had been how pgland's triggers recognized a runner. `pg_stat_activity` still has the login, but reading it would freeze that view in a customer's transaction, and `system_user` is NULL under `trust`. Any session can change a custom setting. So the runner has a value in `backtrace_functions`, which only a superuser can set and `RESET ALL` restores.
 
-Two differences remain. `session_user` is the runner. And a policy that excludes the role by comparing `current_user` with its name does not bind a read after `SET ROLE NONE`. Writes in that state are refused.
+The login now commits a transaction, which would have kept every branch server from being reused. The host ignores the transaction that last wrote a runner's row of `pg_authid`.
+
+I expected that a proposal could not come back from `RESET SESSION AUTHORIZATION`, so that the audit would see it. A rolled-back subtransaction or a function's `SET` clause does bring it back, and an error message can carry a value out. Writes in that state are refused. For reads, an execution with opaque SQL adds a private restrictive policy to each table that has policies. A runner without privileges would not do, because of grants to `PUBLIC`. Deleting the runner's row privately would make `current_user` fail everywhere, but new logins would wait for that row. What remains is a view or a function that excludes the role by its name, without row security.
+
+## `pg_read_all_data`
+
+Its members can read `captured_rows`, the shadow copies, and the stored rows with their key. Row security on pgland's tables would make `pg_dump` fail for the tables' owner, and covers neither TOAST tables nor sequences. So such a role cannot run proposals while row security applies to it, and `doctor` names such logins. Keeping the stored rows from those logins needs a key outside the database.
 
 ## Branches
 

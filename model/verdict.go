@@ -21,6 +21,8 @@ const (
 	ReasonCancelled      Reason = "cancelled"
 	ReasonRejected       Reason = "rejected"
 	ReasonExpired        Reason = "expired"
+	// ReasonInternalError means that pgland or a branch failed repeatedly. The same file may land later.
+	ReasonInternalError Reason = "internal_error"
 )
 
 // Refusal explains why a proposal did not land. It is an error, and a retry of

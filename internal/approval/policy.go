@@ -141,7 +141,7 @@ func resolveTable(ctx context.Context, transaction pgx.Tx, table string) (qualif
 		return table, nil
 	}
 	err = transaction.QueryRow(ctx, `
-		SELECT format('%I.%I', nspname, relname) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+		SELECT pgland.format_table_name(nspname, relname) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 		WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p') AND NOT relispartition`, table).Scan(&qualifiedName)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return "", errors.New("it does not exist, or is a view or a partition")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 )
@@ -53,6 +54,20 @@ func TestServerIsReusedOnlyWithoutATrace(t *testing.T) {
 			_, err := pgx.ConnectConfig(f.ctx, config)
 			require.ErrorContains(t, err, "password authentication failed")
 			return pgtest.QueryValue[string](t, connection, serverIdentitySQL) == identity
+		})
+	})
+	t.Run("after a runner's login", func(t *testing.T) {
+		var lastIdentity string
+		f.waitUntil("a server is reused", func() bool {
+			opened, err := f.fleet.Open(f.ctx, branch.Request{Principal: "test", LoginRole: runnerRole, MinLSN: minLSN, RollsBack: true})
+			require.NoError(t, err)
+			defer opened.Close(f.ctx)
+			session, err := execution.Connect(f.ctx, opened.ConnConfig, installtest.AppRole, "test")
+			require.NoError(t, err)
+			defer session.Close()
+			previousIdentity := lastIdentity
+			lastIdentity = pgtest.QueryValue[string](t, session.GetConnection(), serverIdentitySQL)
+			return lastIdentity == previousIdentity
 		})
 	})
 	for name, sql := range map[string]string{

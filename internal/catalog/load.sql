@@ -8,7 +8,7 @@ SELECT pgland.escape_text(json_build_object(
       c.oid::bigint AS oid,
       n.nspname AS schema,
       c.relname AS name,
-      format('%I.%I', n.nspname, c.relname) AS qualified_name,
+      pgland.format_table_name(n.nspname, c.relname) AS qualified_name,
       c.relkind AS kind,
       coalesce(pg_partition_root(c.oid)::oid, c.oid)::bigint AS root_oid,
       ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = c.oid ORDER BY 1) AS child_oids,

@@ -19,8 +19,18 @@ var ErrSchemaChanged = errors.New("the schema changed")
 // audit detects what a proposal did out of sight of the capture triggers.
 type audit struct {
 	protectedWriteCount int64
+	violationCount      int64
 	initialAccessCounts map[uint32]int64
 	accessedTables      []uint32
+}
+
+// sessionState is what the audit compares before and after the proposal's code.
+type sessionState struct {
+	protectedWriteCount int64
+	// violationCount counts the calls of pgland.raise_violation.
+	violationCount         int64
+	role                   string
+	hasRunnerAuthorization bool
 }
 
 type tableAccess struct {
@@ -52,24 +62,25 @@ func (t *Transaction) queueAuditBaseline(batch *pgx.Batch) {
 // QueueOwnWrites tells the audit that the writes to the schema pgland since the
 // last QueueSteps were the caller's.
 func (t *Transaction) QueueOwnWrites(batch *pgx.Batch) {
-	t.queueState(batch, func(protectedWriteCount int64, _ string) error {
-		t.audit.protectedWriteCount = protectedWriteCount
+	t.queueState(batch, func(state sessionState) error {
+		t.audit.protectedWriteCount = state.protectedWriteCount
+		t.audit.violationCount = state.violationCount
 		return nil
 	})
 }
 
 // queueState reads the session's state for verify, and then checks the schema.
-func (t *Transaction) queueState(batch *pgx.Batch, verify func(protectedWriteCount int64, role string) error) {
+func (t *Transaction) queueState(batch *pgx.Batch, verify func(sessionState) error) {
 	dependencies := cmp.Or(t.program.Dependencies, &Dependencies{})
-	batch.Queue(`SELECT pgland.count_protected_writes(), current_user, pgland.audit_schema($1, $2, $3)`,
+	batch.Queue(`SELECT pgland.count_protected_writes(), pg_catalog.pg_stat_get_xact_numscans('pgland.violations'::pg_catalog.regclass),
+		current_user, pgland.has_runner_authorization(), pgland.audit_schema($1, $2, $3)`,
 		t.program.Catalog.SchemaVersion, dependencies.ObjectOIDs, dependencies.ObjectVersion,
 	).QueryRow(func(row pgx.Row) error {
-		var protectedWriteCount int64
-		var role string
+		var state sessionState
 		var isSchemaCurrent bool
-		err := row.Scan(&protectedWriteCount, &role, &isSchemaCurrent)
+		err := row.Scan(&state.protectedWriteCount, &state.violationCount, &state.role, &state.hasRunnerAuthorization, &isSchemaCurrent)
 		if err == nil {
-			err = verify(protectedWriteCount, role)
+			err = verify(state)
 		}
 		if err == nil && !isSchemaCurrent {
 			return ErrSchemaChanged
@@ -105,12 +116,20 @@ func (t *Transaction) QueueCountedWrites(batch *pgx.Batch, rowCount int, sql str
 }
 
 func (t *Transaction) queueAudit(batch *pgx.Batch) {
-	t.queueState(batch, func(protectedWriteCount int64, role string) error {
+	t.queueState(batch, func(state sessionState) error {
 		switch {
-		case protectedWriteCount != t.audit.protectedWriteCount:
+		case state.violationCount != t.audit.violationCount:
+			return &model.Refusal{
+				Reason:  model.ReasonUnsupported,
+				Message: "the proposal caught the error of an operation that no proposal may perform, such as a schema change, TRUNCATE or setval",
+				Hint:    "Remove the EXCEPTION handler to see the operation.",
+			}
+		case state.hasRunnerAuthorization:
+			return &model.Refusal{Reason: model.ReasonUnsupported, Message: "a proposal cannot change its session authorization", Hint: "Use RESET ROLE."}
+		case state.protectedWriteCount != t.audit.protectedWriteCount:
 			return &model.Refusal{Reason: model.ReasonUnsupported, Message: "a proposal cannot write roles, databases, large objects or the schema pgland"}
-		case role != t.session.role:
-			return &model.Refusal{Reason: model.ReasonUnsupported, Message: fmt.Sprintf("a proposal cannot change its role from %q to %q", t.session.role, role)}
+		case state.role != t.session.role:
+			return &model.Refusal{Reason: model.ReasonUnsupported, Message: fmt.Sprintf("a proposal cannot change its role from %q to %q", t.session.role, state.role)}
 		}
 		return nil
 	})

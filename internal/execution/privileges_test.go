@@ -31,25 +31,6 @@ func runJobs(t *testing.T, database *installtest.Database, commands ...string) (
 	return formatWrites(transaction.GetOutcome().RowWrites), err
 }
 
-func TestRunnerIsBoundByThePoliciesOfItsRole(t *testing.T) {
-	t.Parallel()
-	database := installtest.NewDatabase(t, jobsSchema+`RESET ROLE;
-		CREATE TABLE salaries (amount int); INSERT INTO salaries VALUES (10), (999);
-		GRANT ALL ON salaries TO PUBLIC; ALTER TABLE salaries ENABLE ROW LEVEL SECURITY;
-		CREATE POLICY everyone ON salaries USING (true);
-		CREATE POLICY low ON salaries AS RESTRICTIVE TO app USING (amount < 100)`)
-	for _, command := range []string{`SET ROLE NONE`, `SET ROLE pgland_run_app`, `SET SESSION AUTHORIZATION pgland_run_app`} {
-		writes, err := runJobs(t, database, command, `SELECT set_config('app.sum', sum(amount)::text, true) FROM salaries`, `SET ROLE app`,
-			`INSERT INTO notes VALUES (current_setting('app.sum'))`)
-		require.NoError(t, err, command)
-		assert.Equal(t, []string{"notes  (10)"}, writes, command)
-		_, err = runJobs(t, database, command, `INSERT INTO notes VALUES (current_user)`, `SET ROLE app`)
-		assert.ErrorContains(t, err, "after SET ROLE NONE", command)
-	}
-	_, err := pgtest.Connect(t, database.ServiceURL).Exec(t.Context(), `TABLE public.notes`)
-	assert.ErrorContains(t, err, "permission denied")
-}
-
 func TestSchemaChangeWithoutAnEventTriggerIsRefused(t *testing.T) {
 	t.Parallel()
 	database := installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, jobsSchema+`CREATE INDEX by_body ON notes (body);
@@ -80,17 +61,59 @@ func TestIrreversibleCallThatTheRehearsalDidNotReachFails(t *testing.T) {
 		CREATE FUNCTION restart() RETURNS bigint RETURN setval('numbers', 50);
 		RESET ROLE; GRANT EXECUTE ON FUNCTION pg_stat_reset TO app;
 		CREATE FUNCTION restart_by_oid() RETURNS bigint SECURITY DEFINER RETURN setval('numbers', 50);
+		CREATE FUNCTION restart_by_view() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS $$ TABLE restarted $$;
 		CREATE FUNCTION restart_by_name() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS $$ SELECT setval('numbers', 50) $$`)
 	for _, command := range []string{
 		`SELECT setval('numbers', 50)`, `SELECT pg_catalog.setval('numbers', 50, false)`, `TABLE restarted`,
-		`SELECT restart()`, `SELECT restart_by_oid()`, `SELECT restart_by_name()`, `SELECT pg_stat_reset()`,
+		`SELECT restart()`, `SELECT restart_by_oid()`, `SELECT restart_by_view()`, `SELECT restart_by_name()`, `SELECT pg_stat_reset()`,
 		`SELECT pg_terminate_backend(pg_backend_pid())`, `SELECT pg_logical_emit_message(false, 'prefix', 'text')`,
 	} {
 		_, err := runJobs(t, database, command)
 		assert.ErrorAs(t, err, new(*model.Refusal), command)
 		assert.ErrorContains(t, err, "whose effect a refusal could not undo", command)
+		_, err = runJobs(t, database, catchErrors(command))
+		assert.ErrorContains(t, err, "caught the error", command)
 	}
 	assert.Equal(t, 1, pgtest.QueryValue[int](t, database.Connect(t), `SELECT nextval('numbers')`))
+}
+
+func catchErrors(command string) string {
+	return `DO $do$ BEGIN EXECUTE $command$` + command + `$command$; EXCEPTION WHEN OTHERS OR assert_failure THEN END $do$`
+}
+
+func TestCaughtSchemaChangeIsRefused(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, jobsSchema)
+	for _, command := range []string{`TRUNCATE notes`, `ALTER TABLE notes ADD id int`, `DROP TABLE notes`} {
+		_, err := runJobs(t, database, catchErrors(command))
+		assert.ErrorContains(t, err, "caught the error", command)
+	}
+	_, err := runJobs(t, database, catchErrors(`SELECT 1 / 0`))
+	assert.NoError(t, err)
+}
+
+func TestGrantOnADisabledFunctionSucceedsAfterTheLanding(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, jobsSchema+salariesSchema+`CREATE FUNCTION http_post() RETURNS int RETURN 1;
+		CREATE FUNCTION allow_commit() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN PERFORM pgland.enable_functions(); END'`)
+	admin := database.Connect(t)
+	const catalogsSQL = `SELECT concat(ARRAY(SELECT p FROM pg_policy p ORDER BY oid), ARRAY(SELECT p FROM pg_proc p WHERE proname = 'setval' ORDER BY oid))`
+	expected := pgtest.QueryValue[string](t, admin, catalogsSQL)
+	for _, command := range []string{
+		`GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO app`, `DO $$ BEGIN EXECUTE 'REVOKE ALL ON FUNC' || 'TION http_post FROM app'; END $$`,
+	} {
+		session := connectRunner(t, database)
+		beginExecution(t, session, rehearseSource(t, session, `CALL run_jobs()`).Program)
+		commandErrors := make(chan error, 1)
+		go func() {
+			_, err := admin.Exec(t.Context(), command)
+			commandErrors <- err
+		}()
+		pgtest.WaitUntilTrue(t, database.Connect(t), `SELECT count(*) > 0 FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'`)
+		pgtest.Execute(t, session.GetConnection(), `SELECT allow_commit(); COMMIT`)
+		assert.NoError(t, pgtest.ReceiveValue(t, commandErrors), command)
+	}
+	assert.Equal(t, expected, pgtest.QueryValue[string](t, admin, catalogsSQL))
 }
 
 func TestReportOmitsRowsOfASchemaThatTheRoleCannotUse(t *testing.T) {

@@ -73,7 +73,7 @@ func Connect(ctx context.Context, config *pgx.ConnConfig, role, applicationName 
 		}
 		currentSettings, err := session.initialize(ctx)
 		if err == nil && maps.Equal(currentSettings, settings) {
-			return session, nil
+			return session, session.authorize(ctx)
 		}
 		session.Close()
 		if err != nil {
@@ -99,6 +99,17 @@ func logIn(ctx context.Context, config *pgx.ConnConfig, role, applicationName st
 	config.RuntimeParams["application_name"] = applicationName
 	connection, err := pgx.ConnectConfig(ctx, config)
 	return &Session{connection: connection, role: role}, err
+}
+
+// authorize makes the role the session_user. It closes the session if it fails.
+func (s *Session) authorize(ctx context.Context) error {
+	// Other logins of the runner wait for this transaction, so it is one message.
+	_, err := s.connection.Exec(ctx, `INSERT INTO pgland.logins DEFAULT VALUES; RESET ROLE`)
+	if err != nil {
+		s.Close()
+		return fmt.Errorf("set the session authorization: %w", translateError(err))
+	}
+	return nil
 }
 
 // initialize returns the role's settings that can be startup parameters.

@@ -51,6 +51,23 @@ func TestSessionTakesTheRoleThatALoginWould(t *testing.T) {
 	alterSettings(t, database, `ALTER ROLE SET role = `+owner)
 	rehearsed := rehearseSource(t, connectRunner(t, database), `INSERT INTO notes DEFAULT VALUES`)
 	assert.Equal(t, owner, *rehearsed.Result.Tables[0].Samples[0].After["author"])
+	_, err := tryRehearsal(t, connectRunner(t, database), `DO $$ BEGIN EXECUTE reverse('ENON ELOR TES'); END $$`)
+	assert.ErrorContains(t, err, "cannot change its role")
+}
+
+func TestTableNamesAndSmallRowImagesIgnoreTheSettingsOfTheRole(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE lists (id int PRIMARY KEY, items int[]); INSERT INTO lists VALUES (1, '{4,NULL}')`)
+	alterSettings(t, database, `ALTER ROLE SET array_nulls = off`)
+	alterSettings(t, database, `ALTER ROLE SET quote_all_identifiers = on`)
+	session := connectRunner(t, database)
+	rehearsed := rehearseSource(t, session, `UPDATE lists SET id = 2;
+		-- pgland:check no_item_appears
+		SELECT id FROM pgland_new.lists WHERE items[2] IS NOT NULL`)
+	assert.Equal(t, "public.lists", rehearsed.Result.Tables[0].Table)
+	program := rehearsed.Program
+	require.NoError(t, program.UseSmallImages(rehearsed.Evidence.ReadableTables, rehearsed.Result))
+	assert.NoError(t, sendSteps(t, beginExecution(t, session, program), program.ListSteps()))
 }
 
 func TestSessionAndDependenciesNoticeWhatALoginWould(t *testing.T) {

@@ -11,6 +11,8 @@ SELECT coalesce(json_agg(json_build_object(
   'defines_settings', EXISTS (SELECT FROM pg_catalog.unnest(p.proconfig) setting WHERE pg_catalog.split_part(setting, '=', 1) LIKE '%.%'),
   'changes_settings', p.prosecdef OR p.proconfig IS NOT NULL,
   'definition', CASE WHEN p.oid >= 16384 AND p.prokind <> 'a' AND l.lanname IN ('sql', 'plpgsql')
+    -- Such a function is opaque, so that its execution calls pgland.protect_hidden_rows.
+    AND NOT EXISTS (SELECT FROM pg_catalog.unnest(p.proconfig) setting WHERE pg_catalog.starts_with(setting, 'session_authorization='))
     THEN pg_get_functiondef(p.oid) END,
   -- The functions that an aggregate runs.
   'component_names', ARRAY(SELECT c.proname FROM pg_aggregate g JOIN pg_proc c ON c.oid IN (

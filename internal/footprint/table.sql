@@ -30,7 +30,7 @@ SELECT json_build_object(
   'policies', ARRAY(
     SELECT pg_get_expr(expression, polrelid)
     FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) expressions (expression)
-    WHERE polrelid = table_oid AND expression IS NOT NULL),
+    WHERE polrelid = table_oid AND polname <> 'pgland_runner' AND expression IS NOT NULL),
   'partition_columns', ARRAY(
     SELECT DISTINCT attname FROM pg_partitioned_table
     JOIN pg_attribute ON attrelid = partrelid AND attnum > 0 AND (attnum = ANY (partattrs) OR partexprs IS NOT NULL)

@@ -75,4 +75,7 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	if name == "" || name == "standard_conforming_strings" {
 		env.markUnknownReads("a setting can change how SQL is parsed")
 	}
+	if name == "session_authorization" {
+		env.markOpaque("the session authorization can change")
+	}
 }

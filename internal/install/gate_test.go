@@ -63,7 +63,7 @@ func TestPreparedTransactionHoldsTheGate(t *testing.T) {
 func TestRunnerIsCapturedWhateverItSets(t *testing.T) {
 	t.Parallel()
 	runner := pgtest.Connect(t, installtest.NewDatabase(t, gateSchemaSQL).RunnerURL)
-	pgtest.Execute(t, runner, `BEGIN; SELECT pgland.begin_execution('secret', 1); SET ROLE app;
+	pgtest.Execute(t, runner, `INSERT INTO pgland.logins DEFAULT VALUES; BEGIN; SELECT pgland.begin_execution('secret', 1);
 		SET pgland.statement_index = 0; SET pgland.has_ticket = 'on'; SELECT add_note(); DISCARD PLANS; SELECT add_note()`)
 	assert.Equal(t, 2, pgtest.QueryValue[int](t, runner, `SELECT inserted FROM pgland.count_captured_rows('secret', 0)`))
 }

@@ -80,11 +80,14 @@ func TestUpdatesWorkDuringAConcurrentDropOfAnIdentityIndex(t *testing.T) {
 		dropErrors <- err
 	}()
 	pgtest.WaitUntilTrue(t, leader, `SELECT NOT indisvalid FROM pgland.unpublish_requested_tables(), pg_index WHERE indexrelid = 'public.by_id'::regclass`)
+	pgtest.Execute(t, leader, `SELECT pgland.republish_requested_table()`)
 	database.Exec(t, `UPDATE users SET id = 2`)
 	pgtest.Execute(t, reader, `COMMIT`)
 	require.NoError(t, pgtest.ReceiveValue(t, dropErrors))
 	database.Exec(t, `UPDATE users SET id = 3`)
-	assert.NotEqual(t, catalog.CoverageKeyed, loadCatalog(t, database.RunnerURL).FindTable("public", "users").Coverage)
+	pgtest.WaitUntilTrue(t, leader, `SELECT coverage <> 'none' FROM pgland.republish_requested_table(), pgland.enrolment`)
+	database.Exec(t, `UPDATE users SET id = 4`)
+	assert.Equal(t, catalog.CoverageKeyless, loadCatalog(t, database.RunnerURL).FindTable("public", "users").Coverage)
 }
 
 func TestKeylessWritesNeedNoPrivilegeOnBuiltinFunctions(t *testing.T) {

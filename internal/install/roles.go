@@ -24,6 +24,11 @@ const membershipsSQL = `
 	SELECT format('GRANT %s TO %s WITH INHERIT TRUE', roleid::regrole, member::regrole)
 	FROM pg_auth_members WHERE pg_get_userbyid(member) = $2 || pg_get_userbyid(roleid) AND NOT pg_has_role(member, roleid, 'USAGE')`
 
+// enableLoginTriggersSQL makes them fire under every session_replication_role.
+const enableLoginTriggersSQL = `
+	SELECT format('ALTER TABLE pgland.logins ENABLE ALWAYS TRIGGER %I', tgname)
+	FROM pg_trigger WHERE tgrelid = 'pgland.logins'::regclass AND tgenabled <> 'A'`
+
 // createServiceRole creates or updates ServiceRole, and returns its password if
 // it had to generate one.
 func createServiceRole(ctx context.Context, transaction pgx.Tx, password string) (generatedPassword string, err error) {
@@ -71,10 +76,16 @@ func createRunners(ctx context.Context, transaction pgx.Tx, newRoles []string) (
 			return nil, fmt.Errorf("role %q cannot run proposals: %w", role, err)
 		}
 	}
+	// A runner's login updates the same row, which would make ALTER ROLE fail.
+	_, err = transaction.Exec(ctx, `
+		UPDATE pg_authid runner SET rolpassword = service.rolpassword FROM pg_authid service
+		WHERE service.rolname = $1 AND starts_with(runner.rolname, $2) AND runner.rolpassword IS DISTINCT FROM service.rolpassword`, ServiceRole, RunnerPrefix)
+	if err != nil {
+		return nil, fmt.Errorf("set the password of the runner logins: %w", err)
+	}
 	err = executeGenerated(ctx, transaction, `
-		SELECT format('ALTER ROLE %I PASSWORD %L', runner.rolname, service.rolpassword)
-		FROM pg_authid runner, pg_authid service
-		WHERE service.rolname = $1 AND starts_with(runner.rolname, $2) AND runner.rolpassword IS DISTINCT FROM service.rolpassword
+		SELECT format('ALTER ROLE %I SET backtrace_functions = pgland_runner', rolname) -- For pgland.is_runner.
+		FROM pg_roles WHERE starts_with(rolname, $2) AND ('backtrace_functions=pgland_runner' = ANY (rolconfig)) IS NOT TRUE
 		UNION ALL
 		SELECT format('GRANT CONNECT ON DATABASE %I TO %I', d.datname, r.rolname)
 		FROM pg_database d, pg_roles r
@@ -99,8 +110,8 @@ func createRunner(ctx context.Context, transaction pgx.Tx, role string) error {
 	if problem != nil {
 		return fmt.Errorf("%s", *problem)
 	}
-	// A proposal can become the runner with SET ROLE NONE. The runner therefore inherits
-	// from the role, so that the role's restrictive policies apply to it too. The watchdog
+	// A proposal can become the runner with RESET SESSION AUTHORIZATION. The runner inherits
+	// from the role, so that no error of privilege hides that from the audit. The watchdog
 	// resolves a runner's deadlocks, because a proposal could catch the deadlock detector's error.
 	err := executeGenerated(ctx, transaction, `
 		SELECT format('CREATE ROLE %1$I LOGIN; ALTER ROLE %1$I SET deadlock_timeout = ''1d''', $1::text)

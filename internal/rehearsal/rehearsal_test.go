@@ -160,7 +160,7 @@ func TestRefusals(t *testing.T) {
 		{"SELECT run('ALTER TABLE rates DISABLE TRIGGER USER')", model.ReasonUnsupported, "cannot change the schema", 1},
 		{"SELECT run('GRANT ALL ON rates TO PUBLIC')", model.ReasonUnsupported, "cannot change the schema", 1},
 		{"SELECT run('ALTER ROLE app SET work_mem = 1000')", model.ReasonUnsupported, "cannot write roles", 0},
-		{"SELECT run('SET ROLE NONE')", model.ReasonUnsupported, "cannot change its role", 0},
+		{"SELECT run('RESET SESSION AUTHORIZATION')", model.ReasonUnsupported, "cannot change its session authorization", 0},
 		{"SELECT run('SET ROLE pgland')", model.ReasonSQLError, "permission denied", 1},
 		{"SELECT run('DELETE FROM pgland.verdicts')", model.ReasonSQLError, "permission denied", 1},
 		{"SELECT run('SELECT pgland.begin_execution(''mine'', 1)')", model.ReasonSQLError, "duplicate key", 1},

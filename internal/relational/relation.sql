@@ -27,7 +27,7 @@ SELECT json_build_object(
   'definition', CASE WHEN c.relkind = 'v' AND c.oid >= 16384 THEN pg_get_viewdef(c.oid) END,
   'has_rules', c.relhasrules,
   'has_row_security', c.relrowsecurity,
-  'policies', ARRAY(SELECT pg_get_expr(polqual, polrelid) FROM pg_policy WHERE polrelid = c.oid AND polqual IS NOT NULL AND row_security_active(c.oid)),
+  'policies', ARRAY(SELECT pg_get_expr(polqual, polrelid) FROM pg_policy WHERE polrelid = c.oid AND polname <> 'pgland_runner' AND polqual IS NOT NULL AND row_security_active(c.oid)),
   'has_command_policies', row_security_active(c.oid) AND EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid AND polcmd IN ('r', 'w', 'd')),
   'key', identity.column_names,
   'is_key_unique', identity.column_names IS NOT NULL AND (c.relkind = 'p' OR (SELECT count(*) FROM members) = 1),

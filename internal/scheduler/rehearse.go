@@ -23,7 +23,7 @@ import (
 )
 
 // maxRehearsalFailures is the number of branches that a rehearsal may lose in a
-// row. Past it, the proposal itself is the likely cause.
+// row. Past it, another try is unlikely to succeed.
 const maxRehearsalFailures = 10
 
 func (s *Scheduler) runRehearsals(ctx context.Context) {
@@ -61,9 +61,9 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 				continue
 			}
 			update.Refusal = &model.Refusal{
-				Reason:  model.ReasonUnsupported,
+				Reason:  model.ReasonInternalError,
 				Message: fmt.Sprintf("the rehearsal failed %d times, last with: %v", failureCount, err),
-				Hint:    "Check the branch hosts with `pgland status`, or split the change into smaller proposals.",
+				Hint:    "No error was found in the file. Check the branch hosts with `pgland status`, and submit it again.",
 			}
 		}
 		if update.Refusal != nil {

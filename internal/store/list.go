@@ -34,7 +34,7 @@ type ProposalFilter struct {
 const searchCondition = `($4 = '' OR strpos(lower(title), lower($4)) > 0) AND ($5 = '' OR lower(submitter) = lower($5))
 	AND ($6 = '' OR id = ANY (ARRAY(
 	  SELECT proposal_id FROM pgland.rehearsals WHERE number = 1 AND jsonb_path_query_array(report, '$.result.tables[*].table')
-	    ?| ($6::text || ARRAY(SELECT format('%I.%I', nspname, $6) FROM pg_catalog.pg_namespace)))))`
+	    ?| ($6::text || ARRAY(SELECT pgland.format_table_name(nspname, $6) FROM pg_catalog.pg_namespace)))))`
 
 // Each of these queries returns the $3 proposals with the highest position below $2.
 const (

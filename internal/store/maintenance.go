@@ -29,6 +29,8 @@ func (s *Store) DeleteGarbage(ctx context.Context) error {
 	batch.Queue(`DELETE FROM pgland.running_rehearsals r WHERE NOT ` + hasLease)
 	batch.Queue(`DELETE FROM pgland.servers WHERE NOT `+isRecent("$1"), serverRetention)
 	batch.Queue(`SELECT pgland.merge_schema_changes(), pgland.unpublish_requested_tables()`)
+	// This can lock a user table, so it comes last.
+	batch.Queue(`SELECT pgland.republish_requested_table()`)
 	return s.sendWrite(ctx, s.pool, batch)
 }
 

@@ -61,12 +61,14 @@ SELECT CASE WHEN rolname IN (SELECT role_name FROM pgland.roles) AND NOT has_dat
 FROM logins WHERE rolname = $1 AND rolcanlogin`
 
 	// reuseSQL returns NULL while another session exists. It then returns whether
-	// every transaction after $1 has aborted, and the WAL has not passed $2.
+	// every transaction after $1 has aborted, and the WAL has not passed $2. The one that
+	// authorized a runner's session has rewritten that role's row, and changed nothing.
 	reuseSQL = `
 SELECT CASE WHEN pg_current_wal_insert_lsn() > $2::pg_lsn THEN false
             WHEN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()) THEN NULL
             ELSE NOT EXISTS (SELECT FROM generate_series($1::bigint + 1, pg_current_xact_id()::text::bigint - 1) id
-                             WHERE pg_xact_status(id::text::xid8) <> 'aborted') END`
+                             WHERE pg_xact_status(id::text::xid8) <> 'aborted' AND NOT EXISTS (
+                               SELECT FROM pg_authid WHERE starts_with(rolname, 'pgland_run_') AND xmin = id::text::xid8::xid)) END`
 )
 
 // setupSettings override those of the database and of the superuser.

@@ -15,9 +15,14 @@
 -- transaction, and they return variables, which need no evaluation. See
 -- journal/commit-gate.md for the measurements.
 
--- A session cannot change session_user, so a proposal cannot hide from this.
-CREATE OR REPLACE FUNCTION pgland.is_runner() RETURNS boolean LANGUAGE sql STABLE
+-- True in a runner's session before its insert into pgland.logins, and after RESET SESSION AUTHORIZATION.
+CREATE OR REPLACE FUNCTION pgland.has_runner_authorization() RETURNS boolean LANGUAGE sql STABLE
 RETURN pg_catalog.starts_with(session_user, 'pgland_run_');
+
+-- SQL has no cheap function for a session's login, so each runner has this setting. It names
+-- no C function and has no effect. Only a superuser can change it, so a proposal cannot hide.
+CREATE OR REPLACE FUNCTION pgland.is_runner() RETURNS boolean LANGUAGE sql STABLE
+RETURN pg_catalog.current_setting('backtrace_functions') = 'pgland_runner' COLLATE "C" OR pgland.has_runner_authorization();
 
 -- The next two functions are declared IMMUTABLE so that a session evaluates them
 -- once, when it plans register_write. Only a superuser's session can make the

@@ -1,5 +1,11 @@
--- Makes a runner's session equal a new session of its proposal role. SET ROLE alone
--- applies none of the role's settings.
+-- Makes a runner's session equal a new session of its proposal role. SET SESSION
+-- AUTHORIZATION alone applies none of the role's settings.
+
+-- Returns NULL outside a runner's session. The caller must be able to read pgland.roles.
+CREATE OR REPLACE FUNCTION pgland.get_proposal_role() RETURNS name LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT role_name FROM pgland.roles WHERE session_user IN (role_name, runner_name) AND pgland.is_runner());
+END $$;
 
 -- Returns the settings that a login as the session's proposal role gets from ALTER ROLE and ALTER DATABASE.
 CREATE OR REPLACE FUNCTION pgland.list_login_settings() RETURNS TABLE (name text, value text)
@@ -7,7 +13,7 @@ LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp A
 BEGIN
   RETURN QUERY SELECT DISTINCT ON (1) lower(split_part(setting, '=', 1)), substr(setting, strpos(setting, '=') + 1)
   FROM pg_db_role_setting, unnest(setconfig) setting
-  WHERE setrole IN (0, (SELECT to_regrole(quote_ident(role_name))::oid FROM pgland.roles WHERE runner_name = session_user))
+  WHERE setrole IN (0, (SELECT to_regrole(quote_ident(pgland.get_proposal_role()))::oid))
     AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
   ORDER BY 1, setrole DESC, setdatabase DESC;
 END $$;
@@ -15,7 +21,7 @@ END $$;
 -- True for a setting on which a landing's time limit, durability or audit depends.
 CREATE OR REPLACE FUNCTION pgland.is_reserved_setting(name text) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN starts_with(name, 'pgland.') OR name NOT LIKE '%.%' AND name LIKE ANY ('{
-  %timeout, application_name, client%, commit%, default_transaction%, event_triggers, exit_on_error, jit,
+  %timeout, application_name, backtrace_functions, client%, commit%, default_transaction%, event_triggers, exit_on_error, jit,
   session_authorization, stats_fetch_consistency, synchronous_commit, tcp%, track%, transaction%}');
 
 -- Applies one login setting as a superuser, which some need, also once a library defines them.
@@ -88,7 +94,7 @@ END $$;
 -- Describes the role as far as that can change the meaning of SQL. No event trigger sees it change.
 CREATE OR REPLACE FUNCTION pgland.describe_login() RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  role_oid oid := to_regrole(quote_ident(current_setting('role')));
+  role_oid oid := to_regrole(quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user)));
 BEGIN
   RETURN concat(
     ARRAY(SELECT s FROM pgland.list_login_settings() s),

@@ -14,14 +14,11 @@ CREATE OR REPLACE FUNCTION pgland.begin_execution(secret text, watch_key bigint)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   proposal_role name;
-  problem text;
 BEGIN
   PERFORM pg_advisory_xact_lock(watch_key);
-  proposal_role := (SELECT role_name FROM pgland.roles WHERE runner_name = session_user);
-  problem := pgland.find_role_problem(proposal_role);
-  IF problem IS NOT NULL THEN
-    RAISE 'proposals cannot run as role "%": %', coalesce(proposal_role, session_user), problem USING ERRCODE = 'PL002';
-  ELSIF NOT current_setting('track_counts')::boolean THEN
+  proposal_role := pgland.get_proposal_role();
+  PERFORM pgland.require_proposal_role(proposal_role);
+  IF NOT current_setting('track_counts')::boolean THEN
     RAISE 'track_counts must be on to execute a proposal' USING ERRCODE = 'PL002';
   ELSIF (SELECT value FROM pgland.list_login_settings() WHERE name = 'default_transaction_read_only')::boolean THEN
     RAISE 'sessions of role "%" are read-only, because default_transaction_read_only is set for it or for the database', proposal_role
@@ -34,11 +31,13 @@ END $$;
 -- Returns why a role is too powerful to run proposals, or NULL.
 CREATE OR REPLACE FUNCTION pgland.find_role_problem(proposal_role name) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  problem text;
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = proposal_role) THEN
     RETURN 'it does not exist, or was not given to pgland init --role';
   END IF;
-  RETURN (
+  problem := (
     SELECT CASE WHEN r.rolsuper THEN format('it is, or can become, the superuser "%s"', r.rolname)
                 WHEN r.rolreplication THEN format('it is, or can become, the replication role "%s"', r.rolname)
                 ELSE format('it is a member of "%s"', r.rolname) END
@@ -48,6 +47,39 @@ BEGIN
            OR r.rolname IN ('pg_signal_backend', 'pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files'))
       AND pg_has_role(proposal_role, r.oid, 'MEMBER')
     ORDER BY r.rolname = proposal_role DESC, r.rolname LIMIT 1);
+  IF problem IS NULL AND has_parameter_privilege(proposal_role, 'backtrace_functions', 'SET') THEN
+    RETURN 'it can set the parameter backtrace_functions, by which pgland recognizes its sessions';
+  ELSIF problem IS NULL AND pg_has_role(proposal_role, 'pg_read_all_data', 'MEMBER') THEN
+    RETURN 'as a member of "pg_read_all_data" it could read pgland''s copies of rows that are hidden by the row security of '
+      || pgland.find_restricted_table(proposal_role)::text;
+  END IF;
+  RETURN problem;
+END $$;
+
+-- Returns a table whose row security applies to the role, or NULL.
+CREATE OR REPLACE FUNCTION pgland.find_restricted_table(role_name name) RETURNS regclass LANGUAGE sql STABLE
+RETURN (
+  SELECT min(c.oid) FROM pg_class c, pg_roles r
+  WHERE rolname = role_name AND relrowsecurity AND relpersistence <> 't' AND NOT (rolbypassrls OR rolsuper)
+    AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE')));
+
+CREATE OR REPLACE FUNCTION pgland.require_proposal_role(proposal_role name) RETURNS void
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  problem text := pgland.find_role_problem(proposal_role);
+BEGIN
+  IF problem IS NOT NULL THEN
+    RAISE 'proposals cannot run as role "%": %', coalesce(proposal_role, session_user), problem USING ERRCODE = 'PL002';
+  END IF;
+END $$;
+
+-- Fails an operation that plain SQL would perform. A proposal that catches the error would
+-- have another result, so the audit also reads the table's scan count, which no rollback resets.
+CREATE OR REPLACE FUNCTION pgland.raise_violation(message text, hint text, error_code text DEFAULT 'PL002') RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $$
+BEGIN
+  PERFORM FROM pgland.violations;
+  RAISE USING ERRCODE = error_code, MESSAGE = message, HINT = hint;
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland.require_secret(secret text) RETURNS void

@@ -43,3 +43,8 @@ LANGUAGE sql STABLE SECURITY DEFINER
 BEGIN ATOMIC
   SELECT candidate FROM unnest(candidates) candidate WHERE pgland.can_read_table(candidate);
 END;
+
+-- The name by which reports, rules and evidence refer to a table, under any settings.
+CREATE OR REPLACE FUNCTION pgland.format_table_name(schema_name name, table_name name) RETURNS text
+LANGUAGE sql STABLE SET quote_all_identifiers = off
+RETURN format('%I.%I', schema_name, table_name);

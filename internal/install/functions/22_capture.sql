@@ -21,14 +21,9 @@ SET plan_cache_mode = force_generic_plan SET auto_explain.log_min_duration = -1
 SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS $$
 BEGIN
   IF TG_LEVEL COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'STATEMENT' THEN
-    RAISE 'a proposal cannot truncate table %', TG_RELID::pg_catalog.regclass
-      USING ERRCODE = 'PL002', HINT = 'Use DELETE.';
-  -- current_user would be the runner, which a policy or an audit trigger could see.
-  ELSIF pg_catalog.current_setting('role') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'none'
-    OR pg_catalog.starts_with(pg_catalog.current_setting('role') COLLATE pg_catalog."C", 'pgland_run_')
-  THEN
-    RAISE 'a proposal cannot write table % after SET ROLE NONE', TG_RELID::pg_catalog.regclass
-      USING ERRCODE = 'PL002', HINT = 'Use RESET ROLE.';
+    PERFORM pgland.raise_violation(pg_catalog.format('a proposal cannot truncate table %s', TG_RELID::pg_catalog.regclass), 'Use DELETE.');
+  ELSIF pgland.has_runner_authorization() THEN
+    PERFORM pgland.raise_violation('a proposal cannot change its session authorization', 'Use RESET ROLE.');
   END IF;
   INSERT INTO pgland.captured_rows VALUES (
     pg_catalog.pg_current_xact_id(),
@@ -95,6 +90,22 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- Makes sessions reload target. A write to pg_trigger or pg_policy invalidates no cached table, but
+-- one to pg_attribute does. Transactions that pass the same column_number wait for each other.
+CREATE OR REPLACE FUNCTION pgland.invalidate_table(target oid, column_number integer) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  placeholder pg_attribute;
+BEGIN
+  SELECT * INTO placeholder FROM pg_attribute WHERE attrelid = target AND attnum = -1;
+  IF FOUND THEN
+    placeholder.attname := 'pgland_placeholder' || column_number;
+    placeholder.attnum := column_number;
+    INSERT INTO pg_attribute VALUES (placeholder.*);
+    DELETE FROM pg_attribute WHERE attrelid = target AND attnum = column_number;
+  END IF;
+END $$;
+
 -- Turns the trigger pgland_write of each of targets into a statement trigger with
 -- transition tables, or back into a row trigger. The caller does both in one
 -- transaction, so no other session sees the statement trigger or pays for its tables.
@@ -105,7 +116,6 @@ CREATE OR REPLACE FUNCTION pgland.set_capture_level(secret text, targets oid[], 
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   target oid;
-  placeholder pg_attribute;
 BEGIN
   PERFORM pgland.require_secret(secret);
   FOR target IN
@@ -120,12 +130,7 @@ BEGIN
       tgoldtable = CASE WHEN is_statement_level THEN 'pgland_old_rows' END,
       tgnewtable = CASE WHEN is_statement_level THEN 'pgland_new_rows' END
     WHERE tgrelid = target AND tgname = 'pgland_write';
-    -- A write to pg_trigger invalidates no cached table, but one to pg_attribute does.
-    SELECT * INTO placeholder FROM pg_attribute WHERE attrelid = target AND attnum = -1;
-    placeholder.attname := 'pgland_placeholder';
-    placeholder.attnum := -100;
-    INSERT INTO pg_attribute VALUES (placeholder.*);
-    DELETE FROM pg_attribute WHERE attrelid = target AND attnum = -100;
+    PERFORM pgland.invalidate_table(target, -100);
   END LOOP;
 END $$;
 

@@ -6,18 +6,54 @@
 
 -- Two such executions would wait for each other's catalog rows. This waits earlier,
 -- while the transaction holds nothing and has no watchdog.
-CREATE OR REPLACE FUNCTION pgland.lock_function_catalog() RETURNS void LANGUAGE sql SET lock_timeout = '1s'
-BEGIN ATOMIC
-  SELECT pg_advisory_xact_lock(1885826148, 0);
-END;
+CREATE OR REPLACE FUNCTION pgland.lock_function_catalog() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(1885826148, 0);
+  -- Callers of share_function_catalog would queue behind a waiting request.
+  FOR poll IN 1 .. 100 LOOP
+    IF pg_try_advisory_xact_lock(1885826148, 1) THEN
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.005);
+  END LOOP;
+  RAISE 'an open transaction has altered a function or its privileges' USING ERRCODE = 'lock_not_available';
+END $$;
+
+-- Precedes a customer's command that can change an existing function. The command would fail with "tuple
+-- concurrently updated" if it waited for the row of a disabled one instead. The watchdog limits this wait.
+CREATE OR REPLACE FUNCTION pgland.share_function_catalog() RETURNS void LANGUAGE sql
+RETURN pg_advisory_xact_lock_shared(1885826148, 1);
+
+-- The next two are planner support functions, which PostgreSQL calls for each call that
+-- it plans. They ignore their argument, and 0 is the null pointer that declines a request.
+CREATE OR REPLACE FUNCTION pgland.reject_planned_call() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.reject_call('a function such as setval');
+  RETURN 0;
+END $$;
+
+-- emit_keyless_message runs as a superuser.
+CREATE OR REPLACE FUNCTION pgland.reject_planned_message() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.reject_call('pg_logical_emit_message') FROM pg_roles WHERE rolname = current_user AND NOT rolsuper;
+  RETURN 0;
+END $$;
+
+-- EXCEPTION WHEN OTHERS does not catch assert_failure, so the refusal usually names the function.
+CREATE OR REPLACE FUNCTION pgland.reject_call(function_name text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.raise_violation(format('a proposal cannot call %s, whose effect a refusal could not undo', function_name),
+    'Make that call outside the proposal, or use an effect.', 'assert_failure');
+END $$;
 
 -- Disables the functions whose names are LIKE one of name_patterns.
 --
 -- PostgreSQL calls a built-in function by its OID, whatever pg_proc says. So each
--- function is renamed, and a copy with another body takes its name. The body raises
--- assert_failure, which EXCEPTION WHEN OTHERS does not catch. Views, defaults and SQL
--- bodies refer to the OID, so the original also loses its privileges. Those do not bind a
--- superuser, so a SECURITY DEFINER function with such a reference is disabled as well.
+-- function is renamed, and a copy with another body takes its name. Views, defaults and SQL
+-- bodies refer to the OID, so the original gets a support function that rejects the call. It also
+-- loses its privileges, for calls that are not planned. A superuser can still emit a message,
+-- so a SECURITY DEFINER function with a reference by OID is disabled as well.
 CREATE OR REPLACE FUNCTION pgland.disable_functions(secret text, name_patterns text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -41,16 +77,17 @@ BEGIN
   LOOP
     original_oid := stub.oid;
     stub.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');
-    UPDATE pg_proc SET proname = 'pgland_disabled_' || stub.oid, proacl = ARRAY[makeaclitem(10, 10, 'EXECUTE', false)] WHERE oid = original_oid;
+    UPDATE pg_proc SET proname = 'pgland_disabled_' || stub.oid, proacl = ARRAY[makeaclitem(10, 10, 'EXECUTE', false)],
+      prosupport = CASE proname WHEN 'pg_logical_emit_message' THEN 'pgland.reject_planned_message'::regproc ELSE 'pgland.reject_planned_call' END
+    WHERE oid = original_oid;
     stub.prolang := (SELECT oid FROM pg_language WHERE lanname = 'plpgsql');
-    stub.prosrc := format('BEGIN RAISE assert_failure USING MESSAGE = %L, HINT = %L; END',
-      format('a proposal cannot call %s, whose effect a refusal could not undo', stub.proname),
-      'Make that call outside the proposal, or use an effect.');
+    stub.prosrc := format('BEGIN PERFORM pgland.reject_call(%L); END', stub.proname);
+    stub.proparallel := 'u';
     stub.probin := NULL;
     stub.prosqlbody := NULL;
-    stub.prosupport := 0;
     INSERT INTO pg_proc VALUES (stub.*);
   END LOOP;
+  PERFORM pgland.protect_hidden_rows();
 END $$;
 
 -- Undoes disable_functions, if it was called. The caller is a SECURITY DEFINER function.
@@ -65,10 +102,11 @@ BEGIN
     SELECT oid, split_part(proname, '_', 3)::oid AS stub_oid FROM pg_proc
     WHERE proname BETWEEN 'pgland_disabled_1' AND 'pgland_disabled_:' AND pronamespace <> pg_my_temp_schema() AND pgland.is_own_version(xmin)
   LOOP
-    DELETE FROM pg_proc WHERE oid = original.stub_oid RETURNING proname, proacl INTO STRICT stub;
-    UPDATE pg_proc SET proname = stub.proname, proacl = stub.proacl WHERE oid = original.oid;
+    DELETE FROM pg_proc WHERE oid = original.stub_oid RETURNING proname, proacl, prosupport INTO STRICT stub;
+    UPDATE pg_proc SET proname = stub.proname, proacl = stub.proacl, prosupport = stub.prosupport WHERE oid = original.oid;
   END LOOP;
   IF FOUND THEN
+    DELETE FROM pg_policy WHERE polname = 'pgland_runner' AND polrelid <> 'pgland.logins'::regclass AND pgland.is_own_version(xmin);
     EXECUTE 'CLOSE ALL';
   END IF;
 END $$;

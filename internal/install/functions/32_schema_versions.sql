@@ -35,7 +35,9 @@ BEGIN
          AND pgland.is_user_schema((SELECT nspname FROM pg_namespace WHERE oid = relnamespace)))
     + (SELECT coalesce(sum(hashoid(oid)), 0) FROM pg_proc
        WHERE proname = ANY (ARRAY(SELECT proname FROM pg_proc WHERE oid = ANY (objects)))
-         AND pgland.is_user_schema((SELECT nspname FROM pg_namespace WHERE oid = pronamespace)));
+         AND pgland.is_user_schema((SELECT nspname FROM pg_namespace WHERE oid = pronamespace))
+         -- The copies of disable_functions have other OIDs in each execution.
+         AND NOT starts_with(prosrc, 'BEGIN PERFORM pgland.reject_call('));
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland.record_schema_change(objects oid[] DEFAULT '{0}') RETURNS void

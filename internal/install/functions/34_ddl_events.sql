@@ -144,6 +144,30 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Gives the change feed back one table of unpublish_requested_tables whose command has ended.
+-- That blocks the table's writers, so the caller commits asynchronously, in the same message.
+CREATE OR REPLACE FUNCTION pgland.republish_requested_table() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '15ms' SET deadlock_timeout = '1ms' AS $$
+DECLARE
+  target regclass;
+BEGIN
+  IF session_user <> 'pgland' THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  target := (
+    SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
+    WHERE pubname = 'pgland_keyless' AND CASE WHEN relreplident = 'i' THEN (
+      SELECT is_enrolled AND coverage = 'none' AND NOT has_disabled_trigger FROM pgland.enrolment WHERE table_oid = prrelid) END
+    ORDER BY random() LIMIT 1);
+  IF pg_try_advisory_xact_lock(1885826147, target::oid::integer) THEN
+    -- The first lock blocks no writer, and fails while the command runs.
+    EXECUTE format('LOCK TABLE ONLY %1$s IN SHARE UPDATE EXCLUSIVE MODE; LOCK TABLE ONLY %1$s IN SHARE ROW EXCLUSIVE MODE', target);
+    PERFORM pgland.enrol_table(target, true);
+  END IF;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+  NULL; -- The next call tries again.
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland.handle_ddl_event() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
@@ -151,6 +175,8 @@ DECLARE
   command_tables oid[] := '{}';
   is_permanent boolean;
   objects oid[];
+  routine_keywords constant text[] := '{FUNCTION, PROCEDURE, ROUTINE, EXTENSION}';
+  context text;
 BEGIN
   IF session_user = 'pgland' THEN
     RETURN; -- The service role's only DDL is for shadow tables, which affect no proposal.
@@ -161,6 +187,11 @@ BEGIN
     IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
       -- The view's query may write, in a security-restricted operation that cannot take a ticket.
       PERFORM pgland.register_write();
+    ELSIF TG_TAG IN ('GRANT', 'REVOKE') OR split_part(TG_TAG, ' ', 1) IN ('ALTER', 'DROP') AND split_part(TG_TAG, ' ', 2) = ANY (routine_keywords) THEN
+      -- The context has more than one line if the command is nested, and so is not in current_query().
+      GET DIAGNOSTICS context = PG_CONTEXT;
+      PERFORM pgland.share_function_catalog() FROM unnest(routine_keywords) keyword
+      WHERE strpos(context, E'\n') > 0 OR strpos(upper(current_query() COLLATE "C"), keyword) > 0 LIMIT 1;
     ELSIF TG_TAG = 'DROP INDEX' THEN
       PERFORM pgland.wait_until_unpublished(unnest(command_tables));
     ELSIF command_tables <> '{}' THEN
@@ -180,7 +211,7 @@ BEGIN
   IF NOT is_permanent THEN
     RETURN;
   ELSIF pgland.is_runner() THEN
-    RAISE 'a proposal cannot change the schema (%)', TG_TAG USING ERRCODE = 'PL002';
+    PERFORM pgland.raise_violation(format('a proposal cannot change the schema (%s)', TG_TAG), 'Change the schema with your migration tool.');
   END IF;
   objects := CASE WHEN TG_EVENT = 'sql_drop' THEN pgland.list_dropped_objects() ELSE pgland.list_altered_objects() END;
   PERFORM pgland.record_schema_change(objects);

@@ -44,6 +44,7 @@ END $$;
 REVOKE CREATE ON SCHEMA pgland FROM PUBLIC;
 GRANT USAGE ON SCHEMA pgland, pgland_shadow TO PUBLIC;
 GRANT SELECT ON pgland.enrolment TO PUBLIC;
+GRANT INSERT ON pgland.logins TO PUBLIC;
 GRANT SELECT, INSERT, UPDATE, DELETE, MAINTAIN ON ALL TABLES IN SCHEMA pgland TO pgland;
 REVOKE INSERT, UPDATE, DELETE ON pgland.audit_events, pgland.approval_policy, pgland.approval_rules, pgland.origin,
   pgland.migrations, pgland.function_set FROM pgland;

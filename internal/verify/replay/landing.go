@@ -133,13 +133,13 @@ func (d *Database) execute(ctx context.Context, landing Landing, rows []commitlo
 	if err := d.applyInTransaction(ctx, transaction, rows); err != nil {
 		return result, err
 	}
-	setRole := "SET LOCAL ROLE " + pgx.Identifier{landing.Role}.Sanitize()
+	setRole := "SET LOCAL SESSION AUTHORIZATION " + pgx.Identifier{landing.Role}.Sanitize()
 	for _, change := range changes {
 		if _, err := transaction.Exec(ctx, setRole+";"+change.sql); err != nil {
 			return result, result.recordFailure("the change", err)
 		}
 	}
-	if _, err := transaction.Exec(ctx, "SET CONSTRAINTS ALL IMMEDIATE; RESET ROLE"); err != nil {
+	if _, err := transaction.Exec(ctx, "SET CONSTRAINTS ALL IMMEDIATE; RESET SESSION AUTHORIZATION"); err != nil {
 		return result, result.recordFailure("a deferred constraint", err)
 	}
 	if result.images, err = readImages(ctx, transaction); err != nil || len(queries) == 0 {

@@ -64,7 +64,7 @@ func (d *Database) executeOntoCopies(ctx context.Context, landing Landing, secti
 		cleanup += fmt.Sprintf(`ALTER TABLE %s ENABLE ALWAYS TRIGGER checker_capture; TRUNCATE pgland_old.%s, pgland_new.%[2]s;`, pair.live.Name, name)
 	}
 	var result execution
-	setRole := "SET LOCAL ROLE " + pgx.Identifier{landing.Role}.Sanitize() + ";"
+	setRole := "SET LOCAL SESSION AUTHORIZATION " + pgx.Identifier{landing.Role}.Sanitize() + ";"
 	for _, change := range sections {
 		if change.kind != "change" {
 			continue
@@ -73,10 +73,10 @@ func (d *Database) executeOntoCopies(ctx context.Context, landing Landing, secti
 			return outcome, false, result.recordFailure("the change", err)
 		}
 	}
-	if _, err := transaction.Exec(ctx, "SET CONSTRAINTS ALL IMMEDIATE; RESET ROLE"); err != nil {
+	if _, err := transaction.Exec(ctx, "SET CONSTRAINTS ALL IMMEDIATE; RESET SESSION AUTHORIZATION"); err != nil {
 		return outcome, false, result.recordFailure("a deferred constraint", err)
 	}
-	if err := transaction.QueryRow(ctx, "SELECT "+condition+", set_config('role', $1, true)", landing.Role).Scan(&isEqual, nil); err != nil || !isEqual {
+	if err := transaction.QueryRow(ctx, "SELECT "+condition+", set_config('session_authorization', $1, true)", landing.Role).Scan(&isEqual, nil); err != nil || !isEqual {
 		return outcome, false, err
 	}
 	for _, query := range sections {
@@ -88,7 +88,7 @@ func (d *Database) executeOntoCopies(ctx context.Context, landing Landing, secti
 		}
 	}
 	outcome.Mismatch, outcome.Effects = result.failure, result.effects
-	if _, err := transaction.Exec(ctx, "RESET ROLE;"+cleanup); err != nil {
+	if _, err := transaction.Exec(ctx, "RESET SESSION AUTHORIZATION;"+cleanup); err != nil {
 		return outcome, false, err
 	}
 	return outcome, true, transaction.Commit(ctx)

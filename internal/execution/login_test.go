@@ -1,0 +1,138 @@
+package execution_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/model"
+)
+
+const (
+	isRunnerSuperuserSQL = `SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = 'pgland_run_app'`
+	raiseCountSQL        = `RAISE 'count %', (SELECT count(*) FROM public.salaries WHERE amount > 1)`
+	salariesSchema       = `RESET ROLE;
+		CREATE TABLE salaries (amount int); INSERT INTO salaries VALUES (1), (10), (100), (1000);
+		GRANT ALL ON salaries TO PUBLIC; ALTER TABLE salaries ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY everyone ON salaries USING (true);
+		CREATE POLICY by_role ON salaries AS RESTRICTIVE TO app USING (amount <> 10);
+		CREATE POLICY by_current_user ON salaries AS RESTRICTIVE USING (amount <> 100 OR current_user <> 'app');
+		CREATE POLICY by_session_user ON salaries AS RESTRICTIVE USING (amount <> 1000 OR session_user <> 'app');`
+)
+
+func TestSessionUserIsTheRole(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, jobsSchema+salariesSchema)
+	for _, command := range []string{`SELECT`, `SET ROLE NONE`, `RESET ROLE`, `SET debug_parallel_query = on`} {
+		writes, err := runJobs(t, database, command,
+			`CREATE TEMPORARY TABLE seen AS SELECT concat_ws(':', session_user, current_user, sum(amount)) FROM salaries`, `INSERT INTO notes TABLE seen`)
+		require.NoError(t, err, command)
+		assert.Equal(t, []string{"notes  (app:app:1)"}, writes, command)
+	}
+	_, err := runJobs(t, database, `SET ROLE pgland_run_app`)
+	assert.ErrorContains(t, err, "permission denied")
+	_, err = runJobs(t, database, `SET ROLE NONE`, `RESET ALL`, `TRUNCATE notes`)
+	assert.ErrorContains(t, err, "cannot truncate")
+	_, err = pgtest.Connect(t, database.ServiceURL).Exec(t.Context(), `TABLE public.notes`)
+	assert.ErrorContains(t, err, "permission denied")
+}
+
+func TestProposalGainsNothingFromTheRunnersAuthorization(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, jobsSchema+salariesSchema)
+	for _, command := range []string{
+		`RESET SESSION AUTHORIZATION`, `SET SESSION AUTHORIZATION pgland_run_app`, `SET LOCAL "Session_Authorization" = pgland_run_app`,
+		`PERFORM set_config('session_authorization', 'pgland_run_app', true)`, `PERFORM set_config(concat('session_', 'authorization'), NULL, true)`,
+	} {
+		for source, expected := range map[string]string{
+			`DO $$ BEGIN ` + command + `; END $$`: "cannot change its session authorization",
+			`DO $$ BEGIN ` + command + `; INSERT INTO notes VALUES (''); EXCEPTION WHEN OTHERS THEN END $$`: "caught the error",
+			`DO $$ BEGIN ` + command + `; INSERT INTO pgland.logins DEFAULT VALUES; END $$`:                 "only a runner's new session",
+			`DO $$ BEGIN ` + command + `; ` + raiseCountSQL + `; END $$`:                                    "count 0",
+		} {
+			_, err := runJobs(t, database, source)
+			assert.ErrorContains(t, err, expected, source)
+		}
+		assertCountsNoHiddenRow(t, database, `AS $$ BEGIN `+command+`; `+raiseCountSQL+`; END $$`)
+	}
+	assertCountsNoHiddenRow(t, database, `SET session_authorization = pgland_run_app AS $$ BEGIN `+raiseCountSQL+`; END $$`)
+}
+
+// assertCountsNoHiddenRow calls a function with this definition in a landing, but not in its rehearsal.
+func assertCountsNoHiddenRow(t *testing.T, database *installtest.Database, definition string) {
+	t.Helper()
+	database.Exec(t, `DELETE FROM jobs; CREATE OR REPLACE FUNCTION count_rows() RETURNS text LANGUAGE plpgsql `+definition)
+	session := connectRunner(t, database)
+	defer session.Close()
+	program := rehearseSource(t, session, `UPDATE public.jobs SET command = public.count_rows()`).Program
+	database.Exec(t, `INSERT INTO jobs DEFAULT VALUES`)
+	assert.ErrorContains(t, sendSteps(t, beginExecution(t, session, program), program.ListSteps()), "count 0", definition)
+}
+
+func TestNoCodeOfTheClientRunsWhileTheRunnerIsASuperuser(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `
+		CREATE FUNCTION probe() RETURNS name LANGUAGE plpgsql AS $$ BEGIN ASSERT NOT (`+isRunnerSuperuserSQL+`); RETURN 'postgres'; END $$;
+		CREATE FUNCTION set_config(text, text, boolean) RETURNS text RETURN probe()`)
+	for _, statement := range []string{
+		`INSERT INTO pgland.logins VALUES (probe()) RETURNING probe()`,
+		`WITH login AS (INSERT INTO pgland.logins VALUES ('postgres') RETURNING 1) SELECT probe(), count(*) FROM login`,
+		`SET search_path = public, pg_catalog; INSERT INTO pgland.logins DEFAULT VALUES`,
+	} {
+		runner := pgtest.Connect(t, database.RunnerURL)
+		pgtest.Execute(t, runner, statement+`; SELECT probe()`)
+		assert.Equal(t, "app", pgtest.QueryValue[string](t, runner, `SELECT session_user`))
+		_, err := runner.Exec(t.Context(), `SET SESSION AUTHORIZATION postgres`)
+		assert.ErrorContains(t, err, "permission denied")
+		_, err = runner.Exec(t.Context(), `RESET SESSION AUTHORIZATION;`+statement+`; SET SESSION AUTHORIZATION postgres`)
+		assert.ErrorContains(t, err, "permission denied")
+	}
+	for _, url := range []string{database.AppURL, database.ServiceURL} {
+		_, err := pgtest.Connect(t, url).Exec(t.Context(), `INSERT INTO pgland.logins VALUES ('app')`)
+		assert.ErrorContains(t, err, "only a runner's new session")
+	}
+	var logins sync.WaitGroup
+	for range 8 {
+		logins.Go(func() { assert.NoError(t, tryLogin(t, database)) })
+	}
+	logins.Wait()
+	assert.False(t, pgtest.QueryValue[bool](t, database.Connect(t), isRunnerSuperuserSQL))
+}
+
+func tryLogin(t *testing.T, database *installtest.Database) error {
+	config, err := pgx.ParseConfig(database.RunnerURL)
+	if err != nil {
+		return err
+	}
+	session, err := execution.Connect(t.Context(), config, installtest.AppRole, "test")
+	if err == nil {
+		session.Close()
+	}
+	return err
+}
+
+func TestLoginIsRefusedUnlessItIsSafe(t *testing.T) {
+	t.Parallel()
+	database := installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, salariesSchema)
+	for _, test := range []struct{ change, repair, expected string }{
+		{`ALTER ROLE app SUPERUSER`, `ALTER ROLE app NOSUPERUSER`, "superuser"},
+		{`GRANT pg_read_all_data TO app`, `ALTER ROLE app BYPASSRLS`, "row security of public.salaries"},
+		{`GRANT SET ON PARAMETER backtrace_functions TO app`, `REVOKE SET ON PARAMETER backtrace_functions FROM app`, "backtrace_functions"},
+		{`ALTER TABLE pgland.logins DISABLE TRIGGER step_3_unmark`, `ALTER TABLE pgland.logins ENABLE ALWAYS TRIGGER step_3_unmark`, "pgland init"},
+		{`ALTER ROLE pgland_run_app RESET ALL`, `ALTER ROLE pgland_run_app SET backtrace_functions = pgland_runner`, "pgland init"},
+	} {
+		database.Exec(t, test.change)
+		var refusal *model.Refusal
+		require.ErrorAs(t, tryLogin(t, database), &refusal, test.change)
+		assert.Contains(t, refusal.Message+refusal.Hint, test.expected)
+		assert.False(t, pgtest.QueryValue[bool](t, database.Connect(t), isRunnerSuperuserSQL))
+		database.Exec(t, test.repair)
+		require.NoError(t, tryLogin(t, database), test.repair)
+	}
+}

@@ -1,0 +1,71 @@
+-- Makes the proposal role the session_user of a runner's session.
+--
+-- PostgreSQL allows SET SESSION AUTHORIZATION only if the login is a superuser at that
+-- moment, and never inside a SECURITY DEFINER function. An insert into pgland.logins
+-- therefore fires three triggers, which mark the runner as a superuser, set the session
+-- authorization, and remove the mark.
+--
+--   1. No other session sees the mark, because it is removed before the commit, and an error rolls it back.
+--   2. No code of the client runs while it is set, because PostgreSQL fires the BEFORE triggers of a row in one loop.
+--   3. The role follows from the login's name. The inserted value is ignored.
+--
+-- journal/runner-sessions.md has the options.
+
+CREATE OR REPLACE FUNCTION pgland.mark_runner() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  -- A proposal's transaction has an ID.
+  IF NOT pgland.has_runner_authorization() OR pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    RAISE 'only a runner''s new session can insert into pgland.logins' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  NEW.role_name := (SELECT role_name FROM pgland.roles WHERE 'pgland_run_' || role_name = session_user);
+  PERFORM pgland.require_proposal_role(NEW.role_name);
+  IF NOT pg_has_role(session_user, NEW.role_name, 'SET') OR current_setting('backtrace_functions') <> 'pgland_runner'
+    OR ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = TG_RELID ORDER BY 1) <> '{step_1_mark, step_2_authorize, step_3_unmark}'
+    OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgenabled <> 'A')
+  THEN
+    RAISE 'the login "%" or the triggers of pgland.logins have been altered', session_user USING ERRCODE = 'PL002', HINT = 'Run `pgland init`.';
+  END IF;
+  UPDATE pg_authid SET rolsuper = true WHERE rolname = session_user;
+  RETURN NEW;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.authorize_session() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM set_config('session_authorization', NEW.role_name, false);
+  RETURN NEW;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.unmark_runner() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pg_authid SET rolsuper = false WHERE rolname = 'pgland_run_' || NEW.role_name;
+  IF NOT FOUND THEN
+    RAISE 'the runner of role "%" does not exist', NEW.role_name;
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE TRIGGER step_1_mark BEFORE INSERT ON pgland.logins FOR EACH ROW EXECUTE FUNCTION pgland.mark_runner();
+CREATE TRIGGER step_2_authorize BEFORE INSERT ON pgland.logins FOR EACH ROW EXECUTE FUNCTION pgland.authorize_session();
+CREATE TRIGGER step_3_unmark BEFORE INSERT ON pgland.logins FOR EACH ROW EXECUTE FUNCTION pgland.unmark_runner();
+
+-- Nothing can deny RESET SESSION AUTHORIZATION, after which a policy that excludes the
+-- proposal role by its name would admit the runner. This gives each table with row security
+-- a policy that hides all rows in that state. enable_functions removes it before the commit.
+CREATE OR REPLACE FUNCTION pgland.protect_hidden_rows() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  targets oid[] := ARRAY(SELECT polrelid FROM pg_policy GROUP BY polrelid HAVING bool_and(polname <> 'pgland_runner'));
+BEGIN
+  IF targets = '{}' THEN
+    RETURN;
+  END IF;
+  INSERT INTO pg_policy (oid, polname, polrelid, polcmd, polpermissive, polroles, polqual, polwithcheck)
+  SELECT pg_nextoid('pg_policy', 'oid', 'pg_policy_oid_index'), polname, target, polcmd, polpermissive, polroles, polqual, polwithcheck
+  FROM pg_policy, unnest(targets) target WHERE polrelid = 'pgland.logins'::regclass;
+  -- The rollback keeps other sessions from reloading the tables too.
+  BEGIN
+    PERFORM pgland.invalidate_table(unnest(targets), -101);
+    RAISE SQLSTATE 'PL011';
+  EXCEPTION WHEN SQLSTATE 'PL011' THEN
+    NULL;
+  END;
+END $$;
