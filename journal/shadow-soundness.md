@@ -51,3 +51,5 @@ Its repair compares two snapshots in several round trips. The mirror needs one s
 ## Inserts without a copy
 
 Inserting into a ledger inside the swap's transaction would spare its copy. But a READ COMMITTED statement that keeps an older snapshot, such as a STABLE function or `COPY (query)`, would see the swapped table changed and the ledger unchanged, and the guard cannot tell it from one that is about to take a new snapshot. So only the partitions that receive no row are spared.
+
+My first version took those partitions from the rehearsal alone. The benchmark's ledger is partitioned by a hash of its serial key, so the comparison's row fell into another one, and `live-table` went from 3 s to over a minute. Every partition is now copied if a generated value can reach the partition key.

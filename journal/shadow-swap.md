@@ -117,6 +117,10 @@ I removed `allow_open_snapshots`, and had to put it back. In the corpus, backfil
 
 A failed attempt stopped the mirror. Beside reports of 5 s, the next attempt then waited for two barriers, about 12 s. With the mirror kept, a second attempt took 0.3 s. In the fault suite a swap of three small tables stayed open for over five minutes, and each of its attempts needed two fences in a row to succeed. A running mirror now gets further tries for 2 s, before other proposals can stop it. With four authors such a swap then landed at its second attempt. With eight, on eight cores at 67% CPU pressure, it still starved, and so does the released version there.
 
+## Many partitions
+
+The copies of partitions are now partitions of one copy, and a table has one log and one mirror, so the number of statements no longer grows with them. The catalog work does. With 100 partitions of two indexes each, on a loaded machine, the fence spent 9 ms on 200 locks, 5 ms on the repair and 33 ms on the exchange, and nine attempts under 1,500 writes/s all failed. With 24 the fence took 5 ms. Attaching the guards before the fence would save three of about nine catalog updates for each partition, and is untried.
+
 ## Deadlocks on a standby
 
 Replay takes a swap's locks one by one and cannot give one back. No order avoids a reader that takes them the other way round, and a session on a standby cannot take a lock that would queue readers. It can hold up the replay, though: the swap first locks a table of the job's, which pgland holds on each standby until no reader is between two swapped tables. A reader that starts in the instant after that can still deadlock.

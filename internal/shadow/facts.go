@@ -17,14 +17,15 @@ var factsQuery string
 
 // tableFacts is what the catalog package does not describe about a root table and its partitions.
 type tableFacts struct {
-	Leaves      map[uint32]leafFacts    `json:"leaves"`
-	Columns     map[string]columnFacts  `json:"columns"`
-	Indexes     []indexFacts            `json:"indexes"`
-	Constraints []constraintFacts       `json:"constraints"`
-	ForeignKeys []foreignKey            `json:"foreign_keys"`
-	Triggers    []routine.TriggerRecord `json:"triggers"`
-	CanInsert   bool                    `json:"can_insert"`
-	Obstacle    string                  `json:"obstacle"`
+	Leaves           map[uint32]leafFacts    `json:"leaves"`
+	Columns          map[string]columnFacts  `json:"columns"`
+	Indexes          []indexFacts            `json:"indexes"`
+	Constraints      []constraintFacts       `json:"constraints"`
+	ForeignKeys      []foreignKey            `json:"foreign_keys"`
+	Triggers         []routine.TriggerRecord `json:"triggers"`
+	PartitionColumns []string                `json:"partition_columns"`
+	CanInsert        bool                    `json:"can_insert"`
+	Obstacle         string                  `json:"obstacle"`
 }
 
 type leafFacts struct {
@@ -87,7 +88,11 @@ func (p *plan) loadFacts(ctx context.Context, t *table) error {
 
 // inspectWrites completes t, whose writes are known, with all that they execute besides statements.
 func (p *plan) inspectWrites(ctx context.Context, t *table) error {
-	err := p.selectLeaves(ctx, t)
+	err := p.inspectDefaults(ctx, t)
+	if err != nil {
+		return err
+	}
+	err = p.selectLeaves(ctx, t)
 	if err != nil || !t.isSwapped() {
 		return err
 	}
@@ -97,7 +102,7 @@ func (p *plan) inspectWrites(ctx context.Context, t *table) error {
 			return obstacle.New(obstacle.UseRanges, "table %s cannot be swapped: %s", leaf.QualifiedName, cause)
 		}
 	}
-	for _, inspect := range []func(context.Context, *table) error{p.inspectConstraints, p.inspectTriggers, p.inspectDefaults} {
+	for _, inspect := range []func(context.Context, *table) error{p.inspectConstraints, p.inspectTriggers} {
 		err = inspect(ctx, t)
 		if err != nil {
 			return err
@@ -177,7 +182,8 @@ func (p *plan) selectLeaves(ctx context.Context, t *table) error {
 	if len(t.leaves) == 0 {
 		return obstacle.New("Create a partition.", "table %s has no partition", t.QualifiedName)
 	}
-	needsAll := false
+	// A generated value can select another partition in each execution.
+	needsAll := t.source != nil && slices.ContainsFunc(t.facts.PartitionColumns, t.mayBeGenerated)
 	scannedNames := map[[2]string]bool{}
 	for _, step := range t.steps {
 		if !step.isStatement() || step.dependency != nil {

@@ -175,10 +175,10 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 			return l.job.catchUp(ctx)
 		}
 		if cause == "" {
-			l.reportProgress("repairing the last rows")
+			l.job.reportProgress("repairing the last rows")
 			return l.job.waitForSnapshots(ctx)
 		} else if cause != reported {
-			l.reportProgress("staged; " + cause)
+			l.job.reportProgress("staged; " + cause)
 		}
 		reported = cause
 		err = errors.Join(l.job.stopMirror(ctx), l.job.catchUp(ctx), clock.Sleep(ctx, lockRetryDelay))

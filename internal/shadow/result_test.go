@@ -218,6 +218,20 @@ func TestRulesRefuseAfterCustomersWrites(t *testing.T) {
 	}
 }
 
+func TestOnlyPartitionsThatReceiveRowsAreCopied(t *testing.T) {
+	f := newFixture(t, "")
+	const source = `INSERT INTO ledger (account_id, amount, kind, day) SELECT id, 1, 'fee', 1 + sign(points) FROM accounts`
+	filenode := f.queryText(`pg_relation_filenode('ledger_2')`)
+	f.requireLanded(f.newLanding(f.submit(source)))
+	assert.Equal(t, filenode, f.queryText(`pg_relation_filenode('ledger_2')`))
+
+	current := f.stage(f.submit(source))
+	f.beforeSwap = func() { f.write(`UPDATE accounts SET points = 1 WHERE id = 7`) }
+	f.requireLanded(current)
+	assert.Equal(t, "7", f.queryText(`SELECT account_id FROM ledger_2 WHERE kind = 'fee'`))
+	assert.Contains(t, f.progress.Load(), "a partition that the rehearsal did not write")
+}
+
 func TestFullReplicaIdentityIsNoKey(t *testing.T) {
 	f := newFixture(t, `ALTER TABLE accounts REPLICA IDENTITY FULL;`)
 	current := f.stage(f.submit(addPoint))

@@ -167,6 +167,11 @@ var scenarios = map[string]scenario{
 		schema: itemsSQL + `CREATE SCHEMA legacy; CREATE FUNCTION legacy.now() RETURNS timestamptz STABLE RETURN '2001-02-03'::timestamptz;`,
 		change: `UPDATE items SET note = note || legacy.now()`, mirrored: `UPDATE items SET value = 0 WHERE id = 2`,
 	},
+	"partition chosen by a serial column": {
+		schema: `CREATE TABLE entries (serial_id serial PRIMARY KEY, value int) PARTITION BY LIST (serial_id);
+			CREATE TABLE rehearsed PARTITION OF entries FOR VALUES IN (1); CREATE TABLE others PARTITION OF entries DEFAULT;`,
+		change: `INSERT INTO entries (value) VALUES (1)`,
+	},
 	"explicit identity values": {
 		schema: itemsSQL + `CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY);`,
 		change: `INSERT INTO orders OVERRIDING SYSTEM VALUE SELECT -id FROM items`,
