@@ -92,7 +92,7 @@ therefore kept for each scale and special value, with a row count.
   disabled all totals. A view that recomputes everything is correct too. Only the test that counts rows notices.
 - **Keeping the rows near a clock bound is always cheap.** It read a whole ledger for a 2 ms statement on
   eight keys. It is now done only if the scan itself was slow enough to have read the table.
-- **The result would be much smaller than what it replaces.** It has about as many lines. A third is the
+- **The result would be much smaller than what it replaces.** It has a tenth more lines, 6,600 against 6,000. Much is the
   lowering of SQL's syntax, which the old code avoided by refusing most of it.
 
 ## Faults outside the tree
