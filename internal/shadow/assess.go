@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -120,7 +121,8 @@ func (a Assessor) RehearseAndCompare(ctx context.Context, session *execution.Ses
 	a.MustCompare = true
 	_, err := rehearsal.Run(ctx, session, file, validateEffect, func(rehearsed *rehearsal.Rehearsal) error {
 		if rehearsed.FailedCheck != nil {
-			return rehearsed.FailedCheck
+			index := slices.IndexFunc(rehearsed.Result.Checks, func(check model.CheckResult) bool { return !check.Passed })
+			return &failedCheckError{rehearsed.FailedCheck, rehearsed.Result.Checks[index]}
 		}
 		assessment, err := a.Assess(ctx, session, rehearsed)
 		if err == nil && assessment.Obstacle != nil {

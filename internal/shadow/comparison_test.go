@@ -76,6 +76,20 @@ func TestPlanThatWasNotComparedWaitsForAComparison(t *testing.T) {
 	f.requireLanded(f.newLanding(request))
 }
 
+func TestCheckThatFailsInAComparisonHasItsRows(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.submit(addPoint + "-- pgland:check unmarked\nSELECT name FROM markers")
+	request.Evidence.Shadow.IsCompared = false
+	f.write(`INSERT INTO markers VALUES ('late')`)
+	session := f.connectRunner()
+	defer session.Close()
+	failure := f.newAssessor().RehearseAndCompare(t.Context(), session, request.File, acceptEffect)
+	f.stager.Compare = func(context.Context, landing.Request) error { return failure }
+	_, result := f.requireRefused(f.newLanding(request), model.ReasonCheckFailed)
+	require.NotNil(t, result)
+	assert.Equal(t, "late", *result.Checks[0].FailingRows[0]["name"])
+}
+
 func TestFailedComparisonEndsStagingAtOnce(t *testing.T) {
 	f := newFixture(t, "")
 	request := f.submit(addPoint)
