@@ -233,7 +233,7 @@ func (a *assessor) buildExecutor(selected form) (*executor, []int) {
 	choices := make([]plan.Choice, len(steps))
 	for index, current := range steps {
 		usesView := current.CanRepair && (withViews || !current.rewrite.HasParts)
-		choices[index] = plan.Choice{UsesView: usesView, IsEarly: current.CanDivide}
+		choices[index] = plan.Choice{UsesView: usesView, IsEarly: current.CanDivide, IsLive: current.CanDivide}
 		if usesView {
 			choices[index].IsEarly = current.CanRestrictEarly && (selected != formFencedViews || current.KeyedDuration > a.maxFencedDuration)
 		}

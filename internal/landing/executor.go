@@ -125,7 +125,7 @@ func (e *executor) listEarlyParts(phase plan.Phase, firstIndex, endIndex int) (p
 	}) {
 		placement := e.schedule.Steps[index]
 		switch {
-		case index < firstIndex || index >= endIndex:
+		case index < firstIndex || index >= endIndex || phase < placement.First || phase > placement.Last || e.steps[index].rewrite.IsInert:
 		case placement.UsesView:
 			keys := slices.DeleteFunc(e.tracker.views[index].ListKeys(), func(key relational.Row) bool {
 				return e.schedule.GetPhase(index, e.heat.getLevel(e.steps[index].anchor, key)) > phase || e.issuedKeys[stepKey{index, key.Encode()}]
@@ -143,6 +143,13 @@ func (e *executor) listEarlyParts(phase plan.Phase, firstIndex, endIndex int) (p
 		}
 	}
 	return parts, nil
+}
+
+func (e *executor) listOrder(phase plan.Phase) []int {
+	if phase == plan.PhasePrepare {
+		return listIndexes(len(e.steps))
+	}
+	return e.schedule.Order
 }
 
 // listViewParts returns the execution of an early statement for keys in phase. It reports

@@ -32,7 +32,7 @@ func (l *Landing) useForcedPlan(forced *failpoint.ForcedPlan) {
 		isSlow := uint64(index) == forced.Seed%uint64(len(choices)) || forced.DrawBoolean("slow step", index)
 		if model.Strategy(forced.Strategy) != model.StrategyDirect && isSlow && l.load.EarlyFailureCount < maxForcedFailures {
 			usesView := evidence.Steps[index].CanRepair && (forced.DrawBoolean("view", index) || forced.DrawBoolean("long search", index))
-			choices[index] = plan.Choice{UsesView: usesView, IsEarly: !usesView || forced.DrawBoolean("many rows", index)}
+			choices[index] = plan.Choice{UsesView: usesView, IsLive: forced.DrawBoolean("live step", index), IsEarly: !usesView || forced.DrawBoolean("many rows", index)}
 		}
 	}
 	l.plan = plan.Build(evidence, choices)

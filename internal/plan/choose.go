@@ -66,7 +66,7 @@ func NeedsHeat(evidence Evidence, load Load) bool {
 }
 
 func chooseSchedule(s *scheduler) Plan {
-	best := Plan{Steps: slices.Repeat([]Placement{{First: PhaseFence, Last: PhaseFence}}, len(s.steps)), FenceLevel: -1, WarmLevel: -1}
+	best := Plan{Steps: slices.Repeat([]Placement{{First: PhaseFence, Last: PhaseFence}}, len(s.steps)), Order: s.order, FenceLevel: -1, WarmLevel: -1}
 	leastCost := s.evaluateSchedule(&best)
 	if !NeedsHeat(Evidence{Steps: s.steps}, *s.load) {
 		return best

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -172,6 +173,9 @@ func TestEveryPlanKeepsTheInvariants(t *testing.T) {
 			require.LessOrEqual(t, placement.First, placement.Last)
 			require.True(t, step.CanDivide || !placement.IsDivided())
 			require.True(t, !placement.UsesView || step.CanRepair && (step.CanRestrictEarly || placement.First == PhaseFence))
+			for _, earlier := range slices.Concat(step.Predecessors, step.AlignedPredecessors) {
+				require.Less(t, slices.Index(chosen.Order, earlier), slices.Index(chosen.Order, index))
+			}
 			for _, earlier := range step.Predecessors {
 				require.LessOrEqual(t, chosen.Steps[earlier].Last, placement.First)
 				require.True(t, !step.IsQuery || placement.First >= PhaseWarm)

@@ -12,7 +12,7 @@
 // Every schedule satisfies these invariants, whatever the estimates are:
 //
 //  1. A step starts in a phase no earlier than the last phase of each step in its
-//     Predecessors. Within a phase, steps run in the file's order.
+//     Predecessors. Plan.Order has each step after those on which it depends.
 //  2. The same holds for AlignedPredecessors, unless both steps are divided. Then
 //     neither the first nor the last phase of the step precedes that of the other. A
 //     divided query needs only the latter.

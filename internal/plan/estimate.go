@@ -142,7 +142,8 @@ func (e *estimate) addFence(repairDuration time.Duration) {
 
 // addPhase visits the parts of phase from the last to the first.
 func (e *estimate) addPhase(phase Phase) {
-	for index, placement := range slices.Backward(e.plan.Steps) {
+	for _, index := range slices.Backward(e.plan.Order) {
+		placement := e.plan.Steps[index]
 		first, last := e.findLevels(index, phase)
 		if first > last {
 			continue

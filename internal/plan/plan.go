@@ -69,6 +69,9 @@ type Plan struct {
 	Strategy model.Strategy
 	// Steps follows Evidence.Steps. With the shadow strategy it is the best schedule in place.
 	Steps []Placement
+	// Order lists the indexes of all steps in their order within PhaseCold and PhaseWarm.
+	// The other phases keep the order of the file.
+	Order []int
 	// FenceLevel and WarmLevel are the coldest levels that a divided step runs in
 	// PhaseFence and in PhaseWarm. Each can be -1.
 	FenceLevel Level

@@ -33,6 +33,7 @@ type scheduler struct {
 	usesView []bool
 	// isLive is true for a step that meets any traffic, or depends on one that does.
 	isLive    []bool
+	order     []int
 	warmLevel Level
 }
 
@@ -42,6 +43,7 @@ func newScheduler(evidence *Evidence, load *Load) *scheduler {
 		s.usesView = append(s.usesView, s.prefersView(index))
 	}
 	s.isLive = s.markBusySteps(LevelCold - 1)
+	s.order = orderSteps(s.steps, func(index int) bool { return s.isLive[index] })
 	s.warmLevel = s.findWarmLevel()
 	return s
 }
@@ -138,11 +140,11 @@ func (s *scheduler) buildSchedule(chosen variant) Plan {
 		chosen.budget -= s.getFencedDuration(index, placement, chosen.fenceLevel)
 		return placement
 	})
-	return Plan{Steps: placements, FenceLevel: chosen.fenceLevel, WarmLevel: max(s.warmLevel, chosen.fenceLevel)}
+	return Plan{Steps: placements, Order: s.order, FenceLevel: chosen.fenceLevel, WarmLevel: max(s.warmLevel, chosen.fenceLevel)}
 }
 
 // Choice replaces the estimates for one step in [Build].
-type Choice struct{ IsEarly, UsesView bool }
+type Choice struct{ IsEarly, IsLive, UsesView bool }
 
 // Build returns the schedule that follows choices as far as the invariants allow, and
 // divides every early step that it can. It runs level 0 in the fence, and level 1 just before.
@@ -156,8 +158,25 @@ func Build(evidence Evidence, choices []Choice) Plan {
 		}
 		return step.placeEarly(limit, usesView, true)
 	})
+	result.Order = orderSteps(evidence.Steps, func(index int) bool { return choices[index].IsLive })
 	result.Strategy = result.GetStrategyInPlace()
 	return result
+}
+
+// orderSteps moves behind the other steps each one that is live or a query, or depends on such a step.
+func orderSteps(steps []Step, isLive func(index int) bool) []int {
+	var first, last []int
+	isMoved := make([]bool, len(steps))
+	isMovedAt := func(index int) bool { return isMoved[index] }
+	for index, step := range steps {
+		isMoved[index] = isLive(index) || step.IsQuery || slices.ContainsFunc(step.Predecessors, isMovedAt) || slices.ContainsFunc(step.AlignedPredecessors, isMovedAt)
+		if isMoved[index] {
+			last = append(last, index)
+		} else {
+			first = append(first, index)
+		}
+	}
+	return append(first, last...)
 }
 
 // placeSteps calls place for the steps from the last to the first. limit has the latest
