@@ -120,9 +120,7 @@ func (e *executor) listEarlyParts(phase plan.Phase, firstIndex, endIndex int) (p
 	if e.tracker.err != nil {
 		return nil, e.tracker.err
 	}
-	for _, index := range e.listStepIndexes(func(_ *step, placement plan.Placement) bool {
-		return placement.First <= phase && phase <= placement.Last
-	}) {
+	for _, index := range e.listOrder(phase) {
 		placement := e.schedule.Steps[index]
 		switch {
 		case index < firstIndex || index >= endIndex || phase < placement.First || phase > placement.Last || e.steps[index].rewrite.IsInert:

@@ -15,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/repair"
+	"github.com/pgland/pgland/model"
 )
 
 const (
@@ -57,6 +58,10 @@ func (a *attempt) runTries(ctx context.Context) error {
 			return err
 		}
 		a.recordFailedTry(&ContentionError{Kind: ContentionTimeout}, a)
+		next := plan.Choose(plan.Evidence{Steps: listPlanSteps(a.steps), Shadow: a.request.Shadow}, a.load)
+		if a.forcedPlan == nil && next.Strategy == model.StrategyShadow {
+			return err
+		}
 		a.transaction.Restore(checkpoint)
 	}
 }

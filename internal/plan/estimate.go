@@ -72,7 +72,7 @@ func (s *scheduler) evaluateSchedule(candidate *Plan) float64 {
 		tryCount += float64(s.load.EarlyFailureCount)
 	}
 	candidate.Chance = 1 / tryCount
-	expectedSeconds := scanDuration.Seconds() + tryCount*e.remaining.Seconds()
+	expectedSeconds := scanDuration.Seconds() + tryCount*e.remaining.Seconds() + (tryCount-1)*retryDelay.Seconds()
 	candidate.ExpectedDuration = time.Duration(min(expectedSeconds, maxExpectedDuration.Seconds()) * float64(time.Second))
 	// A scan harms no customer, and a fence beyond its budget stops all of them.
 	const scanWeight, fenceWeight = 0.1, 10

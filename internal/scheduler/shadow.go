@@ -3,10 +3,12 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/shadow"
@@ -23,7 +25,10 @@ func (s *Scheduler) newAssessor(opened *branch.Branch, role string) shadow.Asses
 // assessShadow records whether the shadow strategy fits a proposal that is too slow
 // for the fence. session is still in the rehearsal's transaction.
 func (s *Scheduler) assessShadow(ctx context.Context, assessor shadow.Assessor, session *execution.Session, rehearsed *rehearsal.Rehearsal) (err error) {
-	isNeeded := execution.SumDurations(rehearsed.Evidence.Durations) > s.Config.FenceTimeout.Duration()
+	// Locking many rows can exceed a fence even if their SQL does not.
+	lockDuration := time.Duration(len(rehearsed.Evidence.RowLocks)) * fence.RowLockDuration
+	limits := s.Config.getLandingLimits()
+	isNeeded := execution.SumDurations(rehearsed.Evidence.Durations) > limits.FenceTimeout || lockDuration > limits.GetStepBudget()/2
 	forced := cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(rehearsed.Program.File.Title))
 	if forced != nil {
 		isNeeded = model.Strategy(forced.Strategy) == model.StrategyShadow
