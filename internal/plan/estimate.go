@@ -69,7 +69,10 @@ func (s *scheduler) evaluateSchedule(candidate *Plan) float64 {
 	}
 	tryCount := math.Exp(min(e.hazard, maxHazard))
 	if slices.ContainsFunc(candidate.Steps, func(placement Placement) bool { return placement.First != PhaseFence }) {
-		tryCount += float64(s.load.EarlyFailureCount)
+		// Failures where successes were expected show that the hazard is too low. The sum
+		// also corrects a hazard of 0.
+		failureCount := float64(s.load.EarlyFailureCount)
+		tryCount = math.Exp(min(e.hazard*(1+math.Log1p(failureCount/tryCount)), maxHazard)) + failureCount
 	}
 	candidate.Chance = 1 / tryCount
 	expectedSeconds := scanDuration.Seconds() + tryCount*e.remaining.Seconds() + (tryCount-1)*retryDelay.Seconds()
