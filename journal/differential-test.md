@@ -2,11 +2,89 @@
 
 ## Problem
 
-The release c0a533a had twenty kinds of wrong result that its tests did not show. Each needed two or three features
-together, such as a generated column with a foreign key under `shadow`. Its property tests each had one fixed schema and
-drove one package, so no test varied the schema, the settings and the plan at once.
+The release c0a533a had twenty kinds of wrong result that its tests did not show. Most needed two or three features
+together, such as an identity column and `OVERRIDING` under `shadow`. No test varied the schema, the settings and the
+plan at once. The landing code was about to be replaced, so the test could depend on none of its internals.
 
-## What the grammar leaves out
+## Decisions
 
-- `SET UNLOGGED` on a table that owns a sequence. After `SET LOGGED`, a branch handed out an identifier that the primary
-  had already used.
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What is driven | Real processes, through the API | Calling the packages would be several times faster, but would bind the test to the code under test. Three of the kinds below are in session pools and branches. |
+| How a plan is forced | A failpoint build asks the test for the plan, and draws each timing decision from a seed | Tables large enough to make steps slow cost seconds for each case, and the plan would depend on the machine. |
+| How commits are ordered | The landing pauses at its failpoints, and a transaction that waits there is dropped | Free-running customers need the commit order from the log, and their results are not serial under READ COMMITTED. The checker covers that. |
+| The reference for row images | The `ctid`s that a table lost and gained | Triggers would repeat pgland's method, with its mistakes. |
+| Checks | `measure NOT IN (values)`, with the values that the reference returns before the commits, and often after them too | A random predicate mostly fails in the rehearsal or cannot fail at all. |
+| SQL with several right results | The grammar adds total orders and canonical forms. After a difference, the reference reruns the case with ten other plans and row orders. | Leaving out `citext`, `numeric` and caseless collations would remove the types whose equal values differ. |
+| Reduction | Remove list items, then replace expressions by leaves that the generator recorded | Shrinking the random choices needs far more runs, at about a second each. |
+
+## What it finds in c0a533a
+
+The subject is c0a533a with the forcing hook, which is commit 8a76ec0. The test was copied there with two edits: it sets
+no `NoNodeAgents`, and every case has `LimitsDrift`, because that release lacks `drift max`. The grammar was written with
+the list of kinds at hand, but without any script that reproduces one.
+
+Of 6,646 cases with `-differential.plan=shadow`, on seeds 1 to 290 and about 215 each from 30000, 31000 and 32000, 290
+failed. Seed 320 is from a further run that was stopped early. These seeds were examined:
+
+| Seed | Kind |
+| --- | --- |
+| 320 | `shadow` ignores `OVERRIDING USER VALUE`. |
+| 30148 | Under `shadow`, `now()` in a trigger is not the landing's timestamp. |
+| 112 | A pooled session keeps an old role setting. |
+| 13 | The role's `bytea_output` is dropped. |
+| 109 | A branch lacks a custom setting of the primary. |
+| 61 | `optimistic` misses a write of a large object that it read, and lands the old value. |
+| 49 | `EXPLAIN ANALYZE` creates a table, and that lands. |
+| 87 | A computed `setval` takes effect. |
+| 47 | The report shows rows of a schema that the role cannot use. |
+| 6 | A customer's `SET UNLOGGED` gets the error `55000` after another action. |
+| 130 | CR LF in a literal becomes LF. |
+| 11 | The samples omit all inserts or all deletes. |
+
+Not all 290 failures were examined. None that was showed orphaned rows or a broken exclusion constraint under `shadow`,
+a foreign key against a replica-mode writer, `TRUNCATE` through the gate, a function matched by name, or an inheritance
+child's columns, although the grammar has their ingredients. The identifiers of an insert with `ORDER BY` were found out
+of order once, by an earlier grammar. Other encodings, logical slots on standbys, retention and oversized input are
+outside the grammar.
+
+## What it found in the new code
+
+| Fault | Cases in that run |
+| --- | --- |
+| A check or effect query that read none of the updated columns of a row image ran before the change. Checks were judged on no rows, and effects were lost. | 9 of 2,029 |
+| A false `overwrite` refusal on a row that the proposal had inserted | 1 of 2,029 |
+| `quote_all_identifiers` made a footprint read the catalog of roles, so that no attempt succeeded | 1 of 2,029 |
+| `quote_all_identifiers` changed the names of tables, which counted as drift | 9 of 16,382 |
+| Row images were parsed under the role's `array_nulls` | 1 of 1,233 |
+| pgland could not parse `now()` under the role's `DateStyle` | 5 of 1,261 |
+| The guard against `setval` stopped the call that `shadow` itself makes | 8 of 1,261 |
+| A check that failed in `shadow`'s late comparison had no failing rows in the verdict | 1 of 16,382 |
+
+400 cases under `optimistic` execute 87% of the statements of `relational`, 93% of `repair`, 90% of `footprint` and 81%
+of `landing`. They do not reach what only large tables do: several batches, in-memory value indexes and size limits.
+With the fence removed, the fourth seed fails; `TestMissingFenceIsDetected` keeps that so.
+
+## Wrong guesses and false alarms
+
+- **Seeds were not independent.** A pooled session carried one scenario's settings into the next, so reductions dropped
+  the statement at fault. The server now restarts before each scenario.
+- **Few proposals fitted `shadow`**: 3 of the first 159 cases landed under it. Every second seed now favors simple
+  schemas and row-wise SQL, which gives 7%.
+- **30% of the first cases wrote no row.** Calibration now removes most such statements, which leaves 9%.
+- **A branch reused an identifier after `SET UNLOGGED` and `SET LOGGED`.** That is PostgreSQL's fault, and 18.6 shows it
+  without pgland: insert into a table with a `serial` key, run both commands, insert, crash, and insert again. The last
+  insert gets a duplicate key. The grammar leaves such tables logged.
+- **After `ALTER COLUMN TYPE`, a PL/pgSQL trigger fails in the sessions that have run it before.** A dropped transaction
+  had run it on the subject only. Types now change only on tables without triggers.
+- **A `FULL JOIN` without an equality** is valid only if the planner reduces it. One that plain SQL ran was refused in a
+  landing, where it joined `pgland_old`. That difference remains, and the grammar no longer generates it.
+- **A replica-mode writer can violate a deferrable unique constraint**, so `amcheck` does not check uniqueness.
+- **PostgreSQL's own constraint errors show a row from a schema without `USAGE`.** The report may then show it too.
+
+## Cost
+
+The goal was 0.7 core-seconds for each case, and it was missed. A case costs 1.5 to 2, and more than half of that is the
+start of its branch. On a shared machine, 81 cases took 158 core-seconds with the page store, 163 with full copies and 158
+with a spare; the profile had no function above 5%. Rehearsing several proposals on one branch would amortize the start,
+but a check's values could then no longer be calibrated on the state that it meets.
