@@ -62,6 +62,9 @@ Twelve reduced cases ran beside 1,500 Zipf transactions a second. Nine landed. T
 | 2,000 rows that include the 500 busiest | They fit neither the fence nor the time just before it. |
 | An ordered insert whose trigger updates a busy row | The order forbids deferring that row. |
 
+A check with a correlated subquery that no index serves got slower. With 60 of 100 accounts changed, a round took 0.5 to 1.2 s and
+the whole check 0.12 s. The earlier mechanism evaluated it once for each changed account.
+
 ## Not built
 
 A view is scanned after `land`, on a new branch, so a search of 30 minutes also delays the verdict by 30 minutes. Keeping the

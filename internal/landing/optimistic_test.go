@@ -65,7 +65,7 @@ func (f *fixture) attemptOnce(request landing.Request) error {
 // transferSQL keeps each balance equal to 100 plus its ledger entries,
 // and the total constant.
 const (
-	transferSchemaSQL = pauseSQL + `DELETE FROM ledger; INSERT INTO ledger (account_id, amount) SELECT 1, 0 FROM generate_series(1, 20000); CREATE INDEX ON ledger (account_id); ANALYZE ledger;`
+	transferSchemaSQL = pauseSQL + `DELETE FROM ledger; INSERT INTO ledger (account_id, amount) SELECT 1, 0 FROM generate_series(1, 20000);`
 	transferSQL       = `WITH moves AS (SELECT 10 + (random() * 30)::int AS id, -1 AS amount UNION ALL SELECT 50 + (random() * 30)::int, 1),
 		updated AS (UPDATE accounts a SET balance = balance + amount FROM moves m WHERE a.id = m.id)
 		INSERT INTO ledger (account_id, amount) SELECT id, amount FROM moves`
@@ -83,7 +83,7 @@ func TestSlowCheckOnBusyTablesIsRepairedByKey(t *testing.T) {
 	} {
 		for placement, slowIndexes := range map[string][]int{"fenced change": {3}, "early change": {0, 1, 2, 3}} {
 			t.Run(name+"/"+placement, func(t *testing.T) {
-				f := newFixture(t, transferSchemaSQL)
+				f := newFixture(t, transferSchemaSQL+`UPDATE ledger SET account_id = 1 + id % 100; CREATE INDEX ON ledger (account_id); ANALYZE ledger;`)
 				source := validChange + "SELECT pause();\n-- pgland:check invariant\n" + test.check
 				valid, invalid := f.prepare(source, slowIndexes...), f.prepare(source, slowIndexes...)
 				f.startTraffic(transferSQL)
