@@ -72,7 +72,7 @@ func TestLastvalIsThatOfTheProposalsOwnSequence(t *testing.T) {
 func TestLandingHasTheCurrentSettingsOfItsRole(t *testing.T) {
 	f := newFixture(t, "")
 	f.landInOrder(`INSERT INTO notes VALUES (7, '')`)
-	f.Exec(t, `ALTER ROLE app IN DATABASE `+f.Database.Name+` SET DateStyle = German`)
+	f.Exec(t, `ALTER ROLE app IN DATABASE `+f.Name+` SET DateStyle = German`)
 	f.landInOrder(`INSERT INTO notes VALUES (8, date '2027-03-04')`)
 	assert.Equal(t, "04.03.2027", f.queryText(`SELECT note FROM notes WHERE account_id = 8`))
 }
