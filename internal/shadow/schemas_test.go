@@ -148,6 +148,11 @@ var scenarios = map[string]scenario{
 			CREATE TRIGGER audited AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION record_event();`,
 		change: incrementSQL, mirrored: `UPDATE items SET value = 0 WHERE id = 2`,
 	},
+	"trigger that also fires on insert": {
+		schema: itemsSQL + `CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := concat(NEW.note, ''+''); RETURN NEW; END';
+			CREATE TRIGGER marked BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION mark();`,
+		change: `UPDATE items SET value = value + 1 WHERE id % 2 = 0`, mirrored: `UPDATE items SET value = 0 WHERE id = 3`,
+	},
 	"text search trigger": {
 		schema: itemsSQL + `ALTER TABLE items ADD words tsvector;
 			CREATE TRIGGER indexed BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', note);`,

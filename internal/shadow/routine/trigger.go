@@ -178,6 +178,8 @@ func (t *Trigger) addInsertTarget(insert *pg.InsertStmt) error {
 func (t *Trigger) ListDefinitions(name, schema, relationName string, getTarget func(*catalog.Table) string) ([]string, error) {
 	statement := proto.CloneOf(t.statement)
 	statement.Trigname = name
+	// An INSERT into the relation only copies existing rows.
+	statement.Events &^= eventInsert
 	statement.Relation.Schemaname = schema
 	statement.Relation.Relname = relationName
 	if t.source != "" {
