@@ -11,6 +11,9 @@ import (
 const (
 	// minShadowRowCount excludes a small change whose rehearsal was slow by chance.
 	minShadowRowCount = 100
+	// maxAlternativeDuration is the expected time up to which many tries in place are
+	// better than a long wait for readers to let a swap happen.
+	maxAlternativeDuration = 30 * time.Second
 	// shadowAttemptDuration is the part of Shadow.Duration that each attempt repeats.
 	shadowAttemptDuration = 500 * time.Millisecond
 )
@@ -24,7 +27,7 @@ func Choose(evidence Evidence, load Load) Plan {
 	}
 	shadow := best
 	shadow.Strategy = model.StrategyShadow
-	shadow.HasAlternative = best.Risk.Kind != RiskDuration && best.Chance >= 0.5
+	shadow.HasAlternative = best.Risk.Kind != RiskDuration && (best.Chance >= 0.5 || best.ExpectedDuration <= maxAlternativeDuration)
 	stagingCount := math.Exp(min(load.ShadowConflictRate*evidence.Shadow.Duration.Seconds(), maxHazard))
 	shadow.Chance = 1 / (stagingCount + float64(load.ShadowFailureCount))
 	if load.IsStaged {

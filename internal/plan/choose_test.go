@@ -102,6 +102,9 @@ func formatPlan(chosen Plan) string {
 		}
 		text.WriteString("\n")
 	}
+	if chosen.HasAlternative {
+		text.WriteString("can also land in place\n")
+	}
 	if chosen.Risk.Hazard > 1 {
 		fmt.Fprintf(&text, "risk: %s in step %d\n", chosen.Risk.Kind, chosen.Risk.StepIndex)
 	}
