@@ -151,11 +151,24 @@ func (l *Landing) reviewError(err error) error {
 	}
 	refusal, _ := errors.AsType[*model.Refusal](err)
 	hasEarlyStep := slices.ContainsFunc(l.plan.Steps, func(placement plan.Placement) bool { return placement.First != plan.PhaseFence })
-	if refusal == nil || refusal.Reason != model.ReasonSQLError || !hasEarlyStep || l.unfencedErrorCount >= maxUnfencedErrors {
+	if refusal == nil || refusal.Reason != model.ReasonSQLError || !hasEarlyStep {
+		return err
+	}
+	if l.unfencedErrorCount >= maxUnfencedErrors && !l.disableDivisions() {
 		return err
 	}
 	l.unfencedErrorCount++
 	return &ContentionError{Kind: ContentionConflict, Detail: refusal.Message + ", perhaps because of a concurrent commit"}
+}
+
+// disableDivisions keeps later plans from dividing any statement, and reports whether the
+// current plan does. A division can make a later step or a deferred constraint fail.
+func (l *Landing) disableDivisions() bool {
+	statementCount := len(l.request.File.Statements)
+	for _, current := range l.steps[:statementCount] {
+		current.CanDivide = false
+	}
+	return slices.ContainsFunc(l.plan.Steps[:statementCount], plan.Placement.IsDivided)
 }
 
 func (l *Landing) reviewStepError(index int, err error) error {
