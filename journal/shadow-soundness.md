@@ -26,6 +26,8 @@ The price is the rehearsal in parts, which took 9 s for 10 million rows. A rehea
 
 Exempting a column because two staged runs differ would have exempted the `CURRENT_TIMESTAMP` fault, which differs in every run. So a generated value must also be able to reach the column. That is exact for defaults. If a statement or a trigger generates values, every assigned and inserted column is a candidate, and the second run decides.
 
+The layers are not a proof. The differential test later found that a `BEFORE INSERT OR UPDATE` trigger also fired for the `INSERT` that fills the workspace. A comparison misses that while the trigger leaves the branch's rows as they are. The copy of a trigger now has no `INSERT` event.
+
 ## The transaction's time
 
 A schema at the front of the search path replaced `now()`, but not the keywords, `pg_catalog.now()` or a body that was bound at creation. No SQL sets a transaction's timestamp. Triggers, and functions that read the time, are therefore copied into the workspace with a constant in their text. The copies also made `TG_TABLE_NAME` and schema-qualified audit tables possible.
