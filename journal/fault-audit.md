@@ -1,5 +1,7 @@
 # The fault audit
 
+[The last section](#after-the-rewrite-of-sessions-fences-and-landings) has the newest runs. The others describe the audit of c0a533a.
+
 ## Method
 
 A model that wrote none of the product listed the promises of the design, the README and `docs/`, and
@@ -148,7 +150,7 @@ What was wrong in the tests:
 - `--resume-limits` first skipped the request in flight, and timed the next one from before it was sent.
   It reported 16 s for the miss that the suite's definition puts at 3.6 s.
 
-## Still open
+## Open at c0a533a
 
 - **P5 does not hold on a 4-core primary at 4,000 writes/s.** All four runs on separate machines broke it, with
   18 landings in all. Five were under the busy loops, with the worst wait, and the others were not. Several came
@@ -165,3 +167,86 @@ What was wrong in the tests:
 - The wait for a lagging feed ignores `contention_timeout`, so only the deadline of one hour ends it.
 - A `shadow` attempt sometimes fails with `invalid value for parameter "temp_buffers"`, and is retried.
 - Separate machines were not run on b1928b5.
+
+## After the rewrite of sessions, fences and landings
+
+A model that wrote none of those parts ran these, each on its own virtual machine with 8 cores and one disk, with node agents.
+No second model has read its changes to the checker. Some builds had checker changes that were committed just afterwards.
+Separate machines and runs without agents were not repeated.
+
+### Changes to the checker
+
+| Change | Reason |
+| --- | --- |
+| p99.9 is compared between interleaved periods, also for the hot row. | Lock waits miss triggers, queues and WAL. |
+| A backlog counts against the proposals, and no quiet period starts during one. | The first version ended that wait after 30 s. Its baseline then had 5.3 s. |
+| The work directory is flushed first, and a baseline over 50 ms is undecided. | Stalls of up to 500 ms in quiet periods let five runs pass. I suspect the writeback of the checker's copy. |
+| Every second large probe is forced to `shadow` by its title. | Two runs never reached a failpoint, and I guessed that the planner avoided `shadow`. The main cause was starvation. |
+| The `COPY` readers leave no gaps for the other probes. | This restores part of the original workload. Outside failpoint faults, none of those probes landed while the readers ran, and four were refused. |
+| A missed failpoint fails the run after 3 minutes, but the run is still validated. | Such runs used to discard their evidence. |
+| New faults: kill and pause of the agent, and `landing_after_early_steps`. | Old seeds need `--kinds` with the old list to draw the same faults. |
+| Process tests use the default fence and 50 ms on 8 cores. | On idle machines, three runs had no violation, and the last passed whole, on 6947b5f. The five defects were caught. The test that needs the repository's history was skipped. |
+
+Debian 13 has Patroni 4.0.7, with which the suite resumes the stale leader. `TestPatroniFaults` and seed 143 passed with it.
+
+### Fault runs
+
+"Other kinds" leaves out the `shadow` failpoints, which is an easier workload for progress.
+
+| Commit | Seed | Authors and cluster | Faults | Valid ones landed | `shadow` landings | Wait in ms (undecided) | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| e9fbe4d | 413 | 2, other kinds, no full disks | 24 | 104 of 104 | 2 | 35 to 39 (0) | passed |
+| e89d64b | 406 | 8, other kinds | 40 | 465 of 469 | 3 | 31 to 41 (0) | passed |
+| e89d64b | 411 | 4, other kinds, no full disks | 28 | 220 of 221 | 2 | 32 to 44 (0) | passed |
+| e89d64b | 412 | 4, the same with Patroni | 16 | 192 of 192 | 1 | 32 to 40 (0) | passed |
+| c10362a | 409 | 1, `shadow` failpoints only | 14 | 202 of 202 | 16 | 31 to 40 (0) | passed |
+| 99e5328 | 323 | 8, 10,000 writes/s | 45 | 1,357 of 1,359 | 2 | 34 to 46 (0) | **3 `shadow` failpoints missed**, no violation |
+| 99e5328 | 305 | 8, 200,000 accounts, 4,000 writes/s | 17 | | | | **No verdict:** missed failpoints, and then a small proposal took over 60 s |
+| 99e5328 | 405 | 8, other kinds, 4,000 writes/s | 40 | 593 of 595 | 2 | 41 to 47 (0) | passed |
+| 99e5328 | 406 | 8, other kinds | 40 | | | | **No verdict:** the machine's disk filled up, with files of earlier runs on it |
+| 99e5328 | 408 | 8, `kill_receiver` only | 22 | 255 of 256 | 3 | 36 to 45 (0) | passed |
+| 66c5c8b | 404 | 8, agent faults, `--gapless-readers` | 25 | 199 of 199 | 1 | 41 to 57 (9) | passed; the forced probe was refused |
+| 76996bb | 403 | 8, the new kinds | 14 | 101 of 103 | 1 | 36 to 49 (0) | passed |
+| 76996bb | 142 | 8, Patroni, 5 nodes | 3 | | | | **No verdict:** no swap in 4 minutes |
+| 9b0c8d6 | 143 | 8, Patroni, failovers only | 20 | 1,455 of 1,457 | 5 | 39 to 72 (14) | passed |
+| 9b0c8d6 | 401 | 8, servers and standbys | 6 | 87 of 88 | 1 | 29 to 43 (0) | passed |
+| 9b0c8d6 | 305, 402 | 8, no loop files | 4, 1 | | | | **No verdict:** a missed `shadow` failpoint |
+| c0a533a | 402 | 8, as a control | 3 | | | | **No verdict:** no swap in 4 minutes |
+
+I stopped these unvalidated, each after a long wait for a `shadow` failpoint: 323 on 9b0c8d6; 305, 323 and 402 on 76996bb; 405 to 407
+on f5f2763; 409 on 4a62f45; 142 on c10362a, after 14 faults; and 414 on e9fbe4d, with one author. Seeds 306, 311 and 312 were not repeated.
+
+### Latency without faults
+
+Each cell has p99.9 in ms, without and with proposals. Bold is a violation. No sampled lock wait reached 50 ms. `staging` ran with `--no-checker`.
+
+| Scenario | Commit | Transactions | Hot row | Landed |
+| --- | --- | --- | --- | --- |
+| `staging` | c0a533a | **15, 398** | 6, 18 | 3 of 3 in 24 s |
+| | 6a6e25b | **27, 366** | 8, 16 | 3 of 3 in 119 s |
+| | c10362a | **17, 396** | 6, 15 | 3 of 3 in 118 s |
+| `live-table` | c0a533a | 10, 57 | **11, 1,030** | 6 in 35 s |
+| | 4a62f45 | **11, 96** | **15, 3,688** | 1 in 130 s |
+| | e89d64b | 10, 49 | **794, 7,565** | 0 in 130 s |
+| | 6947b5f | 13, 45 | **22, 8,888** | 6 in 96 s |
+| | e9fbe4d | **8, 63** | **1,576, 10,191** | 5 in 200 s |
+| The same, hot row at 2,100/s | c0a533a | **10, 78** | **6, 1,761** | 5 in 90 s |
+| | 4a62f45 | 8, 44 | **6, 519** | 0 in 130 s |
+| `mixed`, 200 at 4,000 writes/s | c0a533a | 108, 114; 439, 69; 541, 36 | At most 37 | All, in 39, 46 and 39 s |
+| | 66c5c8b | **41, 99** | 35, 39 | All, in 64 s |
+| | 99e5328, 4a62f45 | 518, 101; 184, 65 | At most 32 | All, in 74 and 53 s |
+| | c10362a | **12, 105** | 7, 27 | All, in 51 s |
+| | e9fbe4d | 50, 95 | 6, 28 | All, in 69 s |
+| `mixed`, 400 at 10,000 writes/s | 9b0c8d6 | **19, 304** | **13, 68** | All, in 259 s. I stopped c0a533a at 10 s of backlog. |
+
+- The two baselines of over 700 ms come from one machine, which did not sustain 5,000 writes/s on the hot row.
+- `staging` first ran at 4,000 writes/s, which left no headroom. Its peaks are now I/O stalls in the second of the swap, with little WAL.
+  Freeing the old files on a disk that all nodes share is my guess.
+- `live-table` first computed every row from the hot row (`--kinds bulk_live_hot_value`). c0a533a could not stage that, so three runs
+  showed no violation. Both it and 66c5c8b refused that proposal for contention.
+
+### Still open
+
+- `shadow` on small tables starves, mostly because its fences give way to a waiting customer. CPU pressure was 58 to 78%.
+- A hot row falls seconds behind in `live-table`, further than with c0a533a.
+- Small proposals took up to 8 minutes in seed 305, across several faults.
