@@ -156,7 +156,12 @@ func TestReaderThatReleasedItsLockSeesOneState(t *testing.T) {
 
 			f.Exec(t, `ALTER FUNCTION read_and_release VOLATILE`)
 			f.allowOldSnapshots()
-			assert.Len(t, f.landBesideReader(node, releasingReaders["idle"]), 2, "the test cannot detect two states")
+			// A standby's replay can stop before the swap, if pruning conflicts with the reader's snapshot.
+			stateCount := 0
+			for attempt := 0; attempt < 5 && stateCount != 2; attempt++ {
+				stateCount = len(f.landBesideReader(node, releasingReaders["idle"]))
+			}
+			assert.Equal(t, 2, stateCount, "the test cannot detect two states")
 		})
 	}
 }

@@ -7,8 +7,8 @@ var bulkKinds = []Kind{
 	{Name: "bulk_ledger_update", Class: ClassMedium, Expected: ExpectLanded, weight: 10, build: buildBulkLedgerUpdate},
 	{Name: "bulk_live_update", Class: ClassMedium, Expected: ExpectLanded, weight: 10, build: buildBulkLiveUpdate},
 	{Name: "bulk_cold_hot_balance", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, weight: 15, build: buildBulkWithHotBalance},
-	{Name: "bulk_live_hot_read", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, isOptional: true, weight: 1, build: buildBulkLiveHotRead},
-	{Name: "bulk_live_hot_value", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, isOptional: true, weight: 1, build: buildBulkLiveHotValue},
+	{Name: "bulk_live_hot_read", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, isOptional: true, weight: 10, build: buildBulkLiveHotRead},
+	{Name: "bulk_live_hot_value", Class: ClassMedium, Expected: ExpectLanded, UsesHotRow: true, isOptional: true, weight: 10, build: buildBulkLiveHotValue},
 	{Name: "large_cold", Class: ClassLargeCold, Expected: ExpectLanded, weight: 1, build: buildLargeCold},
 	{Name: "large_live", Class: ClassLargeLive, Expected: ExpectLanded, weight: 1, build: buildLargeLive},
 }
