@@ -185,7 +185,7 @@ Separate machines and runs without agents were not repeated.
 | The `COPY` readers leave no gaps for the other probes. | This restores part of the original workload. Outside failpoint faults, none of those probes landed while the readers ran, and four were refused. |
 | A missed failpoint fails the run after 3 minutes, but the run is still validated. | Such runs used to discard their evidence. |
 | New faults: kill and pause of the agent, and `landing_after_early_steps`. | Old seeds need `--kinds` with the old list to draw the same faults. |
-| Process tests use the default fence and 50 ms on 8 cores. | On idle machines, three runs had no violation, and the last passed whole, on 6947b5f. The five defects were caught. The test that needs the repository's history was skipped. |
+| Process tests use the default fence and 50 ms on 8 cores. | On idle machines, three runs had no violation. Two failed on outdated tests, and the last passed, on 6947b5f. The five defects were caught. The test that needs the repository's history was skipped. |
 
 Debian 13 has Patroni 4.0.7, with which the suite resumes the stale leader. `TestPatroniFaults` and seed 143 passed with it.
 
@@ -195,6 +195,7 @@ Debian 13 has Patroni 4.0.7, with which the suite resumes the stale leader. `Tes
 
 | Commit | Seed | Authors and cluster | Faults | Valid ones landed | `shadow` landings | Wait in ms (undecided) | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| e9fbe4d | 414 | 1, failovers and `shadow` failpoints | 8 | 88 of 88 | 2 | 41 to 63 (1) | **1 `shadow` failpoint missed**, no violation |
 | e9fbe4d | 413 | 2, other kinds, no full disks | 24 | 104 of 104 | 2 | 35 to 39 (0) | passed |
 | e89d64b | 406 | 8, other kinds | 40 | 465 of 469 | 3 | 31 to 41 (0) | passed |
 | e89d64b | 411 | 4, other kinds, no full disks | 28 | 220 of 221 | 2 | 32 to 44 (0) | passed |
@@ -214,7 +215,7 @@ Debian 13 has Patroni 4.0.7, with which the suite resumes the stale leader. `Tes
 | c0a533a | 402 | 8, as a control | 3 | | | | **No verdict:** no swap in 4 minutes |
 
 I stopped these unvalidated, each after a long wait for a `shadow` failpoint: 323 on 9b0c8d6; 305, 323 and 402 on 76996bb; 405 to 407
-on f5f2763; 409 on 4a62f45; 142 on c10362a, after 14 faults; and 414 on e9fbe4d, with one author. Seeds 306, 311 and 312 were not repeated.
+on f5f2763; 409 on 4a62f45; and 142 on c10362a, after 14 faults. I also stopped 142 on 9b0c8d6, to change to newer code. Seeds 306, 311 and 312 were not repeated.
 
 ### Latency without faults
 
@@ -230,8 +231,10 @@ Each cell has p99.9 in ms, without and with proposals. Bold is a violation. No s
 | | e89d64b | 10, 49 | **794, 7,565** | 0 in 130 s |
 | | 6947b5f | 13, 45 | **22, 8,888** | 6 in 96 s |
 | | e9fbe4d | **8, 63** | **1,576, 10,191** | 5 in 200 s |
+| | e9fbe4d, on the machine of c0a533a | 6, 39 | **4, 924** | 6 in 24 s |
 | The same, hot row at 2,100/s | c0a533a | **10, 78** | **6, 1,761** | 5 in 90 s |
 | | 4a62f45 | 8, 44 | **6, 519** | 0 in 130 s |
+| | e9fbe4d, on another machine | 12, 51 | **9, 5,505** | 6 in 55 s |
 | `mixed`, 200 at 4,000 writes/s | c0a533a | 108, 114; 439, 69; 541, 36 | At most 37 | All, in 39, 46 and 39 s |
 | | 66c5c8b | **41, 99** | 35, 39 | All, in 64 s |
 | | 99e5328, 4a62f45 | 518, 101; 184, 65 | At most 32 | All, in 74 and 53 s |
@@ -239,7 +242,7 @@ Each cell has p99.9 in ms, without and with proposals. Bold is a violation. No s
 | | e9fbe4d | 50, 95 | 6, 28 | All, in 69 s |
 | `mixed`, 400 at 10,000 writes/s | 9b0c8d6 | **19, 304** | **13, 68** | All, in 259 s. I stopped c0a533a at 10 s of backlog. |
 
-- The two baselines of over 700 ms come from one machine, which did not sustain 5,000 writes/s on the hot row.
+- The machines differed in speed. The two baselines of over 700 ms come from one machine, which did not sustain 5,000 writes/s on the hot row.
 - `staging` first ran at 4,000 writes/s, which left no headroom. Its peaks are now I/O stalls in the second of the swap, with little WAL.
   Freeing the old files on a disk that all nodes share is my guess.
 - `live-table` first computed every row from the hot row (`--kinds bulk_live_hot_value`). c0a533a could not stage that, so three runs
@@ -248,5 +251,5 @@ Each cell has p99.9 in ms, without and with proposals. Bold is a violation. No s
 ### Still open
 
 - `shadow` on small tables starves, mostly because its fences give way to a waiting customer. CPU pressure was 58 to 78%.
-- A hot row falls seconds behind in `live-table`, further than with c0a533a.
+- A hot row still falls a second or more behind in `live-table`.
 - Small proposals took up to 8 minutes in seed 305, across several faults.
