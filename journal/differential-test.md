@@ -59,11 +59,17 @@ outside the grammar.
 | Row images were parsed under the role's `array_nulls` | 1 of 1,233 |
 | pgland could not parse `now()` under the role's `DateStyle` | 5 of 1,261 |
 | The guard against `setval` stopped the call that `shadow` itself makes | 8 of 1,261 |
-| A check that failed in `shadow`'s late comparison had no failing rows in the verdict | 1 of 16,382 |
+| A check that failed in `shadow`'s late comparison had no failing rows in the verdict | 16 of 20,445 |
+| `shadow` fired a trigger for `INSERT OR UPDATE` while it copied rows | 1 of 20,445 |
+| A divided `DELETE` broke a deferred foreign key that the whole statement satisfies, and was refused | 1 of 5,287 |
 
 400 cases under `optimistic` execute 87% of the statements of `relational`, 93% of `repair`, 90% of `footprint` and 81%
 of `landing`. They do not reach what only large tables do: several batches, in-memory value indexes and size limits.
 With the fence removed, the fourth seed fails; `TestMissingFenceIsDetected` keeps that so.
+
+The test sees only outcomes. A rewrite that pgland's own comparison rejects falls back to another plan and passes, so a
+faulty rewrite shows only where that comparison misses it. That is why the trigger fault took so many cases. After its
+fix, a build that counted each such rejection by `shadow` as a failure met none in 5,287 cases, of which 1,870 landed under it.
 
 ## Wrong guesses and false alarms
 
