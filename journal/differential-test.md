@@ -63,6 +63,22 @@ outside the grammar.
 | `shadow` fired a trigger for `INSERT OR UPDATE` while it copied rows | 1 of 20,445 |
 | A divided `DELETE` broke a deferred foreign key that the whole statement satisfies, and was refused | 1 of 5,287 |
 
+The last run was on commit 26f0023, with new seeds from 170000, 180000 and so on to 320000. It took 9 minutes on 16
+virtual machines of 8 cores.
+
+| Outcome of 20,766 cases, 6,802 of them on PostgreSQL 17 | Cases |
+| --- | --- |
+| Wrote rows under `direct`, `optimistic` and `shadow` | 5,326, 9,382 and 1,466 |
+| Of those, after a commit during the landing | 3,490, 5,751 and 965 |
+| Wrong rows, effects, check outcomes or customers' results | 0 |
+| Ambiguous | 2 |
+| A valid proposal refused | 1 |
+
+That refusal is not fixed. With seed 200040 under `shadow`, a role setting changed before the landing, and a table that
+an effect reads was reindexed during the staging. All 22 attempts then failed with "the schema changed", until the
+refusal for contention. One repetition passed. `shadow.Landing.Attempt` does not restart the staging after that error,
+which is the suspected cause.
+
 400 cases under `optimistic` execute 87% of the statements of `relational`, 93% of `repair`, 90% of `footprint` and 81%
 of `landing`. They do not reach what only large tables do: several batches, in-memory value indexes and size limits.
 With the fence removed, the fourth seed fails; `TestMissingFenceIsDetected` keeps that so.
