@@ -74,10 +74,10 @@ virtual machines of 8 cores.
 | Ambiguous | 2 |
 | A valid proposal refused | 1 |
 
-That refusal is not fixed. With seed 200040 under `shadow`, a role setting changed before the landing, and a table that
+With seed 200040 under `shadow`, a role setting changed before the landing, and a table that
 an effect reads was reindexed during the staging. All 22 attempts then failed with "the schema changed", until the
-refusal for contention. One repetition passed. `shadow.Landing.Attempt` does not restart the staging after that error,
-which is the suspected cause.
+refusal for contention. One repetition passed. `shadow.Landing.Attempt` did not restart the staging after that error.
+A test reproduced the endless attempts, and it now restarts. The long run was not repeated after that fix.
 
 400 cases under `optimistic` execute 87% of the statements of `relational`, 93% of `repair`, 90% of `footprint` and 81%
 of `landing`. They do not reach what only large tables do: several batches, in-memory value indexes and size limits.

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
@@ -237,6 +238,9 @@ func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outc
 	}
 	if result := getFailedResult(err); result != nil {
 		outcome.Result = result
+	}
+	if errors.Is(err, execution.ErrSchemaChanged) {
+		err = &restartError{"the schema or the role's settings changed after the staging"}
 	}
 	// After any other error the job is as good as before, unless its next step fails.
 	_, isRestart := errors.AsType[*restartError](err)

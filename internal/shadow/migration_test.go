@@ -98,3 +98,10 @@ func TestOnlyRelatedSchemaChangesRestartStaging(t *testing.T) {
 		assert.EqualValues(t, index, f.comparisonCount.Load())
 	}
 }
+
+func TestRoleSettingThatChangesBeforeTheSwapRestartsStaging(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, "")
+	f.beforeAttempt = func() { f.Exec(t, `ALTER ROLE app SET app.bonus = 5`) }
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+}
