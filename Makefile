@@ -21,6 +21,7 @@ build: prerequisites
 
 test: prerequisites
 	@scripts/install-packages.sh patroni etcd chromium
+	@scripts/install-test-servers.sh || echo "The tests with Exim and Glewlwyd are skipped." >&2
 	go build ./...
 ifeq ($(PACKAGES),./...)
 	$(GO_TEST) $$(go list ./... | grep -v '/test$$\|/differential$$')

@@ -23,6 +23,8 @@ type Submission struct {
 	Variables []string
 	// Land requests the landing as soon as the rehearsal passes.
 	Land bool
+	// AfterID, if set, is a proposal on top of which this one is rehearsed, and after which it lands.
+	AfterID string
 	// IdempotencyKey makes repeated submissions by one principal return the same
 	// proposal. If it is empty, each call generates a new one.
 	IdempotencyKey string
@@ -37,10 +39,14 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (*model.Prop
 	if strings.ContainsFunc(key, unicode.IsControl) {
 		return nil, &Error{Problem: model.Problem{Code: model.ErrorInvalidRequest, Detail: "the idempotency key contains a control character"}}
 	}
+	query := url.Values{"land": {strconv.FormatBool(submission.Land)}, "set": submission.Variables}
+	if submission.AfterID != "" {
+		query.Set("after", submission.AfterID)
+	}
 	proposal, err := call[model.Proposal](ctx, c, request{
 		method: http.MethodPost,
 		path:   proposalsPath,
-		query:  url.Values{"land": {strconv.FormatBool(submission.Land)}, "set": submission.Variables},
+		query:  query,
 		header: http.Header{"Content-Type": {"application/sql"}, "Idempotency-Key": {key}},
 		body:   []byte(submission.Source),
 	})
@@ -105,6 +111,8 @@ type ListOptions struct {
 	Submitter string
 	// Table is a table that the rehearsal wrote, with or without its schema.
 	Table string
+	// SeriesID selects the parts of a series. No other list has parts.
+	SeriesID string
 	// Limit is the page size. Zero means the server's default.
 	Limit int
 	// Cursor is the NextCursor of the previous page.
@@ -117,6 +125,7 @@ func (c *Client) ListProposals(ctx context.Context, options ListOptions) (*model
 	query.Set("title", options.Title)
 	query.Set("submitter", options.Submitter)
 	query.Set("table", options.Table)
+	query.Set("series", options.SeriesID)
 	query.Set("cursor", options.Cursor)
 	// A server of an earlier release rejects a parameter that it does not know, even an empty one.
 	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })

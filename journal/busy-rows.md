@@ -26,3 +26,11 @@ The order could come from the change feed. The fence instead tries the four orde
 application with any other order gains only from the wait. The remaining failures at 300 transfers/s are deadlocks, probably
 with a transaction that starts between the wait and the locks, or wins a row's handover. Stopping new transactions with a
 queued table lock would prevent those, but blocks every writer of the table. It was not built.
+
+## Ending a deadlock early
+
+Polling is no wait in the lock table, so a deadlock lasted until the polling ended, after 24 ms. The fence now names the holders of its missing rows in
+advisory locks, and the watchdog interrupts at its next poll if one of them waits for the fence. That makes a failure cheaper, but no rarer. Of 50 fences in each row of the table, on an 8-core virtual machine, 56, 52, 2 and 24%
+committed before, and 36, 58, 2 and 42% after.
+
+A retry inside the locking function would need a subtransaction that commits, whose waiters no rollback to a savepoint can wake.

@@ -125,3 +125,13 @@ p50 at 60,000 writes per second, alternating runs at a load average near 50:
 In a third pair, the run without the flush reached only 41,000 writes per second, so it is not comparable.
 This rate is about 70% of the measured capacity, so any stall drains slowly and p99 was 12 to 45 ms. A landing should
 call `Sync` once before its fence, and enter only if that call was fast.
+
+## A crash of the primary at the slot's creation
+
+One test run lost its PostgreSQL 18.6 server. The kernel's log had a null pointer in `hash_seq_init`, and nothing else was left.
+The source gave the path. Version 18 discards the changes of an aborted transaction when `logical_decoding_work_mem` is reached, and
+marks its subtransactions as streamed. The abort record then calls pgoutput's `stream_abort`, whose cache does not exist while a slot is
+being created. The feed's limit of 256 kB made that easy to reach, and a landing's rollback is such a transaction.
+
+A test reproduces the crash at the same address. It needs the large write in the top-level transaction, and a small one in a
+subtransaction. My first attempt had them the other way round, and passed. The slot is now created without a limit, which is set afterwards.

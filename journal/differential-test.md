@@ -100,9 +100,26 @@ fix, a build that counted each such rejection by `shadow` as a failure met none 
 - **After `ALTER COLUMN TYPE`, a PL/pgSQL trigger fails in the sessions that have run it before.** A dropped transaction
   had run it on the subject only. Types now change only on tables without triggers.
 - **A `FULL JOIN` without an equality** is valid only if the planner reduces it. One that plain SQL ran was refused in a
-  landing, where it joined `pgland_old`. That difference remains, and the grammar no longer generates it.
+  landing, where it joined `pgland_old`. The planner saw fields of a row, whose conditions reduce no join. `OFFSET 0` makes them columns.
 - **A replica-mode writer can violate a deferrable unique constraint**, so `amcheck` does not check uniqueness.
 - **PostgreSQL's own constraint errors show a row from a schema without `USAGE`.** The report may then show it too.
+
+## Runs after the marker, the update queue and staging on the operator tree
+
+| Commit | Cases | Differences |
+| --- | --- | --- |
+| ad2912a | 3,115 | **One wrong result**: an `UPDATE` skipped the rows of an earlier `INSERT`. Two seeds with an internal error, and one false refusal. |
+| 01b025f | 21,177 | Two false refusals: a `ROLLUP` of a constant, and an update queue that failed forever. |
+| 7bf5747 | 20,498 | No wrong result and no false refusal. **A customer's `DROP SCHEMA` got "tuple concurrently updated"** once. |
+
+The wrong result passed verification, because only a landing uses a view that was decoded from the rehearsal. That copy has its own tree, and
+a map that was keyed by the other tree's inputs matched nothing. All differences of the first two rows are fixed, although the queue's stale copy
+is only avoided and not explained. The failed `DROP SCHEMA` (seed 9072013) is open. The cleanup after a swap, which updates catalog rows
+without a lock on their table, is the suspect. That run also failed twice for other reasons: plain PostgreSQL gave a customer `42804`
+where pgland's database did not (seed 9065028), and a query of the test met its own lock timeout of 3 ms.
+
+An independent reading found five wrong results that the generator had not. Four were in staging, and concerned the order of triggers,
+cascades and sorted rows. Most needed data that changed after the comparison. The fifth was a series that read other parts' rows. All five are now declined.
 
 ## Cost
 

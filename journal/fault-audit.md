@@ -1,6 +1,6 @@
 # The fault audit
 
-[The last section](#after-the-rewrite-of-sessions-fences-and-landings) has the newest runs. The others describe the audit of c0a533a.
+[The last section](#after-the-redesign-of-the-swap) has the newest runs. The first ones describe the audit of c0a533a.
 
 ## Method
 
@@ -248,8 +248,110 @@ Each cell has p99.9 in ms, without and with proposals. Bold is a violation. No s
 - `live-table` first computed every row from the hot row (`--kinds bulk_live_hot_value`). c0a533a could not stage that, so three runs
   showed no violation. Both it and 66c5c8b refused that proposal for contention.
 
-### Still open
+### Open after those runs
 
 - `shadow` on small tables starves, mostly because its fences give way to a waiting customer. CPU pressure was 58 to 78%.
 - A hot row still falls a second or more behind in `live-table`.
 - Small proposals took up to 8 minutes in seed 305, across several faults.
+
+## After the redesign of the swap
+
+A model that wrote none of the code under test ran these. It made two fixes of its own, which are marked below.
+No second model has read those, or its changes to the checker. The machines were as before, with Patroni 4.1.4.
+
+### Changes to the checker
+
+| Change | Reason |
+| --- | --- |
+| Readers never leave gaps. Each node has a second reader, which uses prepared statements, `EXECUTE`, cursors, functions and REPEATABLE READ updates. | The marker and the guard each defend different statements. A test replaces a table's file by `TRUNCATE`, and every kind must report it. |
+| Large probes also update one of two counter tables. Only one has a STABLE function. | Tables that only receive inserts are no longer swapped, so the old readers would have tested nothing. The function makes half of the swaps use the mirror. |
+| The errors of the marker and the guard count as violations, unless `pg_class` shows another file than at the transaction's start. | The redesign had excused the marker's error for every `COPY`. |
+| A REPEATABLE READ update may fail at the start of the mirror. | My first version required a swap for that documented error too, which gave the "false P3" results below. |
+| Eleven faults have a variant `_at_swap`. | Failpoints stop only a server. These hit the database inside the fence, or just after its commit. |
+| Four proposals are submitted just before each loss of a leader and each failover. | Only landings were timed. The limit applies to the start of the rehearsal that succeeds, and its end is reported. In an `_at_swap` fault they have often ended before it. |
+| Row images use one time zone. | A proposal that set the time zone made equal instants differ. |
+| Only a file with `pgland:batch` may land without a transaction. | The checker had trusted the server's word that a proposal is a series. |
+
+### Tests that had become easier
+
+| Test | Judgement |
+| --- | --- |
+| The negative control of the savepoint readers repeated up to five times. | Its cause also let the positive cases pass on a standby that had not replayed the swap. Now a landing counts only if the node has replayed it, and the control must succeed on the first such landing. The READ COMMITTED case looked for a value that could not occur, and now requires one state. |
+| The deadlock test accepts a retry. | Right, because a landing now repeats from a savepoint. The customer must still get no error, and the new final balance proves one execution after the customer's write. |
+| Two repair cases compare counts of entries. | Right. Any member of a group of equal keys can give it its text. Their rows are still compared with the original SQL's. |
+| The promotion test hides its standbys. | Right for its subject, which is a write on the promoted node. Its assertions are unchanged, and the `_at_swap` failovers cover a leader that knows the standbys. |
+| One test no longer reads a landed row's `xmin`. | Right, because rows are written in a subtransaction. The checker proves from the commit log that they commit with the verdict. |
+| A series test had a 250 ms fence on every machine. | Restored. Every test in `test/` now has the default fence and 50 ms on 8 cores. The differential test keeps a fence of 2 s, and does not check P5. |
+| The test of slow searches waits until old snapshots have ended, instead of requiring none. | Acceptable, because kept views now hold one. No test limits its age. |
+
+### Findings
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A one-row landing queued behind every older bulk change on its table. | 2 to 6 s without any fault, and so over 4 s after the loss of a leader | It waits for one. (My fix.) |
+| The loss of a branch host during a late comparison made `shadow` decline. | Seeds 306 and 512 | The comparison is repeated. |
+| Each timeout of a swap's fence ended the attempt. | 10 to 20 attempts for a swap, each with a new session and a queue | The fence is repeated in the same session. |
+| Each timeout at the gate ended an attempt in place. | 2,500 failed attempts for 1,250 landings in seed 305 | It is repeated from the savepoint. |
+| A two-row proposal was rehearsed again after a change of leader. | Its search had counted as slow on a starved branch host. | Only views that the plan uses are kept. |
+| A development cluster's Patroni replica never started if its backup began during a landing. | Seed 143. A landing overflows the cache of subtransactions, and such a standby accepts connections only after later WAL. | The script stops at consistency. (My fix, reproduced by hand with an open transaction of 100 subtransactions.) |
+| `dev up --patroni` failed as root with Patroni 4.1.6. | The first start of seed 142 | Fixed |
+
+### Runs with the new readers
+
+Every run that was started is listed, newest first. Old seeds had their old options and `--kinds`, with the renamed failpoint in its old position.
+"At swaps" is `--authors 1 --nodes 5 --force-swaps --accounts 5000`, with the eleven `_at_swap` faults and both signals at the last four `shadow` failpoints.
+Seed 501 had 20,000 accounts. The runs on 3fc12c9 had the old readers, without gaps. Those listed under 510b305 and b026f2f were built before
+those commits were rebased. The scripts of the first runs on separate machines were lost, so I rebuilt their 17 faults from the table above, within 10 minutes.
+Three of four failover faults hit the primary in seed 311, and two in the first run of seed 312. Seed 201 was not repeated, nor those that had passed since their failure (203, 405, 409).
+
+| Commit | Seed | Cluster | Faults | Writes/s | Valid ones landed | Swaps | Wait in ms (undecided) | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 671dbef | 508 | 5 nodes, at swaps | 38 | 1,858 of 2,000 | 381 of 382 | 53 | 30 to 37 (0) | passed |
+| 93c752f | 142 | Patroni, 5 nodes | 40 | 1,745 of 2,000 | 842 of 842 | 15 | 30 to 46 (0) | passed |
+| 93c752f | 305 | 200,000 accounts | 45 | 3,300 of 4,000 | 913 of 915 | 19 | 33 to 58 (1) | passed |
+| 93c752f | 306 | Patroni | 45 | 1,779 of 2,000 | 964 of 966 | 19 | 32 to 46 (0) | passed |
+| 93c752f | 311 | 5 separate nodes | 17 | 2,040 of 4,000 | 751 of 751 | 17 | 36 to 82 (24) | **leader 4.7 and 3.7 s** |
+| 93c752f | 312 | 3 separate nodes | 17 | 2,432 of 4,000 | 867 of 869 | 16 | 72 to 75 (13) | **P5** (2 waits); **leader 4.3 and 3.3 s** |
+| 93c752f | 323 | plain | 45 | 3,990 of 10,000 | 832 of 833 | 14 | 32 to 40 (0) | **P1:** a landing hung, and nine proposals stayed open; `amcheck` rejected the open copies |
+| 93c752f | 406 | plain | 40 | 1,873 of 2,000 | 499 of 500 | 9 | 30 to 40 (0) | passed |
+| 93c752f | 407 | plain | 30 | 1,974 of 2,000 | 753 of 755 | 11 | 29 to 38 (0) | passed |
+| 93c752f | 505 | 5 nodes, at swaps | 38 | 1,820 of 2,000 | 321 of 321 | 50 | 30 to 46 (0) | passed |
+| 93c752f | 506 | 5 nodes, at swaps | 38 | 1,866 of 2,000 | 191 of 191 | 39 | 32 to 52 (2) | passed |
+| 93c752f | 507 | 5 nodes, at swaps | 38 | 1,910 of 2,000 | 200 of 200 | 40 | 31 to 37 (0) | passed |
+| 93c752f | 513 | Patroni, 50 kinds | | | | | | **Two waits of over 3 minutes for a swap or a failpoint; failover 2.3 s; leader 3.1 s.** Stopped unvalidated, for lack of time. |
+| 93c752f | 514 | Patroni, the other 33 | 33 | 1,753 of 2,000 | 896 of 896 | 18 | 32 to 42 (0) | passed |
+| b026f2f | 143 | Patroni, failovers only | 20 | 1,072 of 2,000 | 854 of 855 | 16 | 30 to 49 (0) | passed |
+| b026f2f | 504 | 5 nodes, at swaps | 38 | 1,886 of 2,000 | 185 of 186 | 31 | 32 to 40 (0) | passed |
+| b0b89c4 | 142 | Patroni, 5 nodes | 40 | 1,715 of 2,000 | 917 of 919 | 14 | 34 to 50 (1) | passed |
+| b0b89c4 | 305 | 200,000 accounts | 45 | 2,836 of 4,000 | 885 of 888 | 14 | 40 to 51 (1) | passed |
+| b0b89c4 | 503 | 5 nodes, at swaps | 38 | 1,915 of 2,000 | 164 of 164 | 32 | 30 to 44 (0) | passed |
+| b0b89c4 | 511 | all 83 kinds | 83 | 1,890 of 2,000 | 1,918 of 1,922 | 38 | 35 to 46 (0) | passed |
+| b0b89c4 | 512 | Patroni, all 83 kinds | | | | | | **No verdict:** the replica never started, at fault 39 |
+| 92e2b44 | 502 | 5 nodes, at swaps | 38 | 1,876 of 2,000 | 255 of 255 | 35 | 29 to 42 (0) | passed |
+| 92e2b44 | 143 | Patroni, failovers only | | | | | | **No verdict:** the replica never started, at fault 2 |
+| 2cd3119 | 402 | plain | 35 | 1,918 of 2,000 | 564 of 565 | 6 | 31 to 43 (0) | passed |
+| 2cd3119 | 414 | 1 author | 8 | 2,001 of 2,000 | 71 of 71 | 9 | 24 to 32 (0) | passed |
+| 2cd3119 | 511 | all 83 kinds | | | | | | Stopped at fault 63 for newer code, after a wait of 182 s for a failpoint |
+| 2cd3119 | 512 | Patroni, all 83 kinds | | | | | | Stopped at fault 31 for newer code, after two waits of over 3 minutes for a swap |
+| 510b305 | 501 | 5 nodes, at swaps | 19 | 1,887 of 2,000 | 171 of 171 | 19 | 32 to 37 (0) | false P3 |
+| 510b305 | 142 | Patroni, 5 nodes | 40 | 1,744 of 2,000 | 908 of 910 | 10 | 32 to 45 (0) | false P3 |
+| 510b305 | 306 | Patroni | 45 | 1,698 of 2,000 | 1,280 of 1,285 | 12 | 33 to 69 (26) | false P3; **4 failpoints missed; failover 2.2 s** |
+| 510b305 | 312 | 3 separate nodes | 17 | 2,149 of 4,000 | 1,005 of 1,006 | 13 | 35 to 80 (33) | false P3; **leader 4.3 to 9.4 s, four times; failover 2.7 s** |
+| 3fc12c9 | 305 | 200,000 accounts | 45 | 2,205 of 4,000 | 836 of 840 | 11 | 40 to 70 (31) | **a failpoint missed; leader 4.1 s; failover 2.5 s; three proposals outlasted the run, which counts against P1** |
+| 3fc12c9 | 323 | plain | 45 | 2,919 of 10,000 | 603 of 608 | 12 | 34 to 46 (0) | passed |
+| 3fc12c9 | 142 | Patroni, 5 nodes | | | | | | The cluster did not start |
+
+### Still open
+
+- **A landing in place can hang, and every overlapping proposal then waits.** In seed 323 nine stayed open for the last 9 minutes. The session's log shows a
+  statement timeout, a cancellation of the next try, and then nothing. By reading, `restoreSavepoint` consumed the watchdog's notice after the first try,
+  and `takeInterrupt` waited without a timeout for a second one. I had no stack dump, and did not reproduce the race.
+- `amcheck` found one row without index entries in each copy of that run's open `shadow` landing, and none in a live table. Those are probably the placeholders, which have none by design.
+- **A swap that needs the mirror can starve on a saturated machine.** In seed 513 one probe had not landed after 11 minutes of faults.
+  No run with Patroni and all kinds of faults has passed.
+- **On separate machines, landings resume up to 4.7 s after the loss of a leader.** That time runs from the previous verdict. It includes the client's
+  timeout of up to 2.5 s, and a new rehearsal if no timed proposal is ready. I did not establish which of these caused the last misses.
+- **A read from a disk at 300 IOPS held a row lock for 72 ms** in seed 312. Twelve sessions that no landing blocked stalled as long.
+- Steps of the primary's clock by 3 s change the leader.
+- With eight authors the machines were saturated, and most did not sustain the offered rate. Seed 323 therefore says little about 10,000 writes/s.
+- A standby that starts while landings are open accepts queries later, because each overflows the cache of subtransactions. The delay was not measured.

@@ -11,7 +11,7 @@
 | Insert overloads that make every call ambiguous | Landings would not wait for each other. But `EXCEPTION WHEN OTHERS` hides the error, and views call by OID. Not built. |
 | **Stubs in `pg_proc`, inside the rehearsal and the landing** | Chosen. The verdict's function restores the catalog before the commit. |
 
-Only a proposal with SQL that the analysis has not seen needs the stubs, or one whose analysis a schema change has outdated. Such landings update the same catalog rows, so they run one at a time. An administrator's `GRANT` on one of these functions met such a landing and failed with "tuple concurrently updated". The event trigger now makes it wait on an advisory lock first, which the watchdog limits. `CREATE OR REPLACE FUNCTION` does not take that lock, because applications run it often, and each would interrupt these landings.
+Only a proposal with SQL that the analysis has not seen needs the stubs, or one whose analysis a schema change has outdated. Such landings update the same catalog rows, so they run one at a time. An administrator's `GRANT` on one of these functions met such a landing and failed with "tuple concurrently updated". The event trigger now makes it wait on an advisory lock first, which the watchdog limits. Applications run `CREATE OR REPLACE FUNCTION` often, so it takes a second lock, which only a landing that changes a user's function holds.
 
 Renaming stops calls by name. Views, defaults and SQL-standard bodies hold the OID, so the original also loses its privileges, and a `SECURITY DEFINER` function with such a body gets a stub too. That left two faults: `EXCEPTION WHEN OTHERS` caught the privilege error, and a superuser's function could call `setval` through a view.
 

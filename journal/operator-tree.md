@@ -78,6 +78,8 @@ These were found by counting the rows that PostgreSQL read (`TestAdvanceAndRestr
 | `accounts JOIN ledger GROUP BY accounts.id`: a new balance changes every joined row | Aggregate below the join | 280,000 rows | under 1,000 |
 | A busy column that only a filter reads, as in `quantity > 0` | Compare the rows after the filter, without that column | Not counted | under 1,000 |
 | A correlated `sum` over the busiest account | Totals grouped by the correlation | 160,000 rows | under 1,000 |
+| A global `min`, `max`, `bool_and` or `bool_or` | A top-N of one row for each call | The table | under 1,000 |
+| A correlated subquery that no index serves | Read its table once for all changed outer rows | One scan for each key | One scan |
 
 A top-N keeps 100 spare candidates, so a row that leaves it has a successor. A comparison of an unindexed
 column with `now()` keeps, from the scan, the rows that will cross the bound within an hour. An expression
@@ -110,10 +112,10 @@ The first runs of whole proposals failed for reasons in the analysis that orders
 
 - A lateral top-N for each group, over an unindexed column of busy rows, takes 340 ms a round.
 - An update or a delete in a table without a key evaluates the dependent subtree again.
-- A window over a busy partition is computed again for that whole partition, and so is an aggregate other
+- A window over a busy partition is computed again for that whole partition, and so is a grouped aggregate other
   than an exact `sum`, `count` or `avg`.
 - Any change of a table that a function in a condition reads evaluates that condition again for all rows.
 - Writes through views, `WHEN NOT MATCHED BY SOURCE` and volatile functions in conditions are not lowered.
-- A left join to an unindexed expression, as in a calendar of days, is computed again for each changed day, which is too slow for a fence.
+- A left join to an unindexed expression, as in a calendar of days, takes 12 round trips and 35 ms a round, which is too slow for a fence.
 - A common table expression is expanded at each reference. Of 2,000 random statements on PostgreSQL 17, two that
   nest three and five self-joined ones ran into the test's 60 s timeout.

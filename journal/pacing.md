@@ -43,6 +43,39 @@ charged its wait, scaled by the number of waiters. The backlog's old limit, twic
 In the run that still broke the limit, the median commit took 11 ms without the landing instead of 6, so the pool had little capacity
 to catch up. I did not trace that run.
 
+## Freeing the replaced files
+
+`pgland-bench run staging` on one 8-core machine raised p99.9 from 20 to 232 ms. I suspected the write-back of dirty pages. A trace of
+`/proc/diskstats` showed 1.5 GB of discards in 0.4 s, just as three nodes dropped the replaced table, and 2 or 3 flushes in each 100 ms instead of 150.
+The root file system is mounted with `discard`.
+
+| Option | Outcome |
+| --- | --- |
+| Keep a hard link or an open descriptor, and truncate that slowly | Impossible. PostgreSQL truncates a file before it unlinks it. |
+| The node agent punches holes | Not built. It would cover indexes too, but a wrong path would destroy data. |
+| Mark the table unlogged while it is emptied | Not built. A later logged change of a page that differs on the standbys would stop their replay. |
+| Drop indexes one by one, then delete the last 8 MB and let `VACUUM` truncate | Chosen. p99.9 rose from 30 to 75 ms. |
+
+A second run had 19 and 90 ms. The method logs the table once more, so it is skipped where the agent reports no such mount. The peaks that remain, of 80 to 115 ms, fall on
+checkpoints, at some of which two standbys each delete 33 WAL segments from the disk that they share with the primary. A checkpoint also
+synced each new table at once, for 0.1 s, so the agent now writes those files back as they grow. Other peaks fell in the rehearsal, whose branch host
+is on the same disk. With the agent's write-back that arrangement still gave 40 and 153 ms. With the branch host in memory, which is easier, three runs rose by at most 39 ms.
+
+## Congestion collapse
+
+On 4-core primaries with 50 to 100 connections, the rate of landings fell from 2.5 to 0.3 a second within minutes. Commits took 20 ms or more, so gates
+did not close, and the failing attempts kept the machine saturated. Their watchdogs and the agent took a whole core. These changes were not measured apart:
+
+- A retry waited for customers' backlog inside its transaction, for up to 4 s, and so kept the hot row slow. It now rolls back after 0.2 s.
+- Before a transaction locks, its watchdog reads the lock table a third as often.
+- Every proposal waited for a whole round of the failing ones, up to 100 s. Those now let newer requests pass.
+- After a minute, the saturated state had become the usual one, so nothing waited for it to drain. Failures under CPU pressure now lengthen a pause.
+
+## Commits that scatter
+
+On a primary near its limit, staging 226,000 rows took over two minutes. In a simulation with exponentially distributed delays of 12 ms that the work
+did not cause, the pacer gave it 0.3 sessions of 8. It now also learns the peak latency of a second at the slowest pace, and gives 6.6.
+
 ## Not built
 
 An index build cannot pause. Stopping its process could stop it inside a lightweight lock. Filling indexes row by row can be paced, but
@@ -51,4 +84,9 @@ doubles the WAL ([shadow-staging.md](shadow-staging.md)). A link that is slower 
 ## After a failover
 
 A new leader had no baseline, and took a collapsed rate for the usual one. Every server now samples once a second, and slow
-work waits until customers have their earlier rate and no queue. That rule is tested on synthetic samples only, not on a cluster.
+work waits until customers have their earlier rate and no queue. On a cluster that could not sustain its rate, that rule held small proposals for nine minutes, because "slow" meant any plan but `direct`.
+It now means staging, or SQL that took over 0.5 s in its rehearsal.
+
+I first counted a rate as regained after ten seconds in a row at 90%. With proposals that took 10 to over 49 s in seven failovers, against 0 or 1 s in three
+without, because single seconds kept falling to 60 or 80% long after the backlog had gone. The benchmark now uses means of 10 s, which is easier, but
+applies them until the next failover.

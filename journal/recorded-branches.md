@@ -45,7 +45,13 @@ A multi-row insert needs consecutive keys, because `setval` is the only way to g
 
 The positions of the sequences are read after each writing transaction. A key in a range that the branch drew without a reservation is an error as a literal, and in a result before a later write.
 
-An error is a result too: a client that sees a violated constraint writes "declined". Replaying the statement in a subtransaction would need the rolled-back work before it, so it is reported instead.
+An error is a result too: a client that sees a violated constraint writes "declined". The first version reported each such error, so every "insert, and on a duplicate select" of an ORM needed `--omit`. Dropping errors would land that "declined" wrongly. The statement is now repeated in a subtransaction, after the work that was rolled back with it, and must fail again.
+
+## Cursors and COPY
+
+Asserting each `FETCH` would need the cursor in the landing, and the same order of rows there. The proxy instead runs the cursor's query once more at `DECLARE`, and records an ordinary read. That covers every direction of `FETCH` and `MOVE`, and `COPY TO` in any format. For the same reason, `WHERE CURRENT OF` becomes a key.
+
+`COPY FROM` is parsed into rows and written again in text format. Keeping the client's bytes was simpler, but pgx sends binary data, and a quoted CSV field can hold the line that ends the data in a file.
 
 ## Wrong guesses
 
@@ -54,4 +60,4 @@ An error is a result too: a client that sees a violated constraint writes "decli
 
 ## Not done
 
-A branch does not outlive its server; only its record does. Another server could take over the lease, but the connection string names the old server. `COPY FROM` could be rewritten to `INSERT`, which needs a parser for its three formats.
+A branch does not outlive its server; only its record does. Another server could take over the lease, but the connection string names the old server.

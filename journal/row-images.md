@@ -42,6 +42,10 @@ Transition tables have no tuple IDs, and statement triggers do not fire in the o
 
 The added cost fell to less than a third, and is still four to five times that of `RETURNING`, which neither formats text nor sends it.
 
+In a landing on a large table, the capture is the smaller part: about 5 µs a row. PostgreSQL's own update takes 10 µs if it is HOT, and about
+20 µs otherwise. Three tries in one transaction took 13, 18 and 25 µs, because its pages cannot be pruned meanwhile. A set-based capture
+would save 2.5 µs, and was not built.
+
 ## Joins
 
 A function's result has no statistics, so the planner expected a join by key to return millions of rows. The `LIMIT 10` around a check then made a nested loop look cheapest, and a passing check ran it to the end.

@@ -28,6 +28,21 @@ Idempotency keys must be recognized forever and can contain an address, so the p
 An author's file does not expire, because it is the record of what was done. `forget` removes it, and has a
 scope of its own, so that an agent cannot erase the SQL of its own landing.
 
+## Hiding them from `pg_read_all_data`
+
+Its members read every table, sequence, TOAST table and catalog, so they could decrypt rows that row security hid from
+them, and derive a branch host's token. Only row security stops them, and it also stops `pg_dump` by the tables' owner.
+
+| Option | Objection |
+| --- | --- |
+| A key that is wrapped with pgland's password | Logins by certificate have none, and a lost password would lose pending effects. |
+| Row security only while such a member exists | No trigger sees a `GRANT` of a role, so the member would have 10 s. |
+| A table outside dumps | A restore would lose the key. |
+| **A second part of the key, with row security while any user table has it, and owned by the dump role** | Chosen. An event trigger and a trigger take the owner's other powers away. |
+
+The key never changes, so a role that could once read everything, and saved the key, can still use it. Captured rows are
+plaintext, and a landing now deletes those of tables with row security before it commits. `shadow` never uses such tables.
+
 ## The cost under lock
 
 Copying the unlogged captured rows after the commit would cost nothing under lock, but a crash between the two
@@ -44,6 +59,18 @@ them. These are ratios of median fences, for updates of cold rows of 120 bytes, 
 I expected reading the rows to dominate. Of 2.6 ms for 1,000 rows it took 0.3, encoding and encryption 0.6, and
 the insert 1.8. The two savings were not measured apart. Inserted rows, and rows that customers have changed since the
 rehearsal, still cost one whole record each.
+
+That last case missed the limit of 10% once it was measured. Records are now stored as runs of fields from the rehearsal's similar write, the previous write,
+or the row's old version. These ratios are from idle 8-core virtual machines. Live rows were all changed after the rehearsal.
+
+| Encoding | 1,000 cold | 1,000 live | 1,000 inserts | 50 rows | 1 row |
+| --- | --- | --- | --- | --- | --- |
+| As above (one run of 60 pairs) | 1.04 | 1.17 | 1.36 | 1.07 to 1.22 | 1.02 to 1.14 |
+| Runs of fields, from the longest of three bases (the same) | 1.05 | 1.12 | 1.14 | 1.01 to 1.11 | 1.00 to 1.11 |
+| From the first base that fits, and in the rehearsal's order before any lookup (three runs of 100, another machine) | 1.03 to 1.07 | 1.07 to 1.09 | 1.08 to 1.11 | 0.99 to 1.04 | 1.00 to 1.08 |
+
+With 6 to 10 bytes a row, encoding took three times as long as the insert, which is what the last step shortened. Values that differ
+from the rehearsal's, such as random ones, are still stored whole, and that case is not measured.
 
 ## Undo
 

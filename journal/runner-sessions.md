@@ -39,11 +39,11 @@ Audit triggers and defaults use `session_user`, which named the runner. After `S
 
 The login now commits a transaction, which would have kept every branch server from being reused. The host ignores the transaction that last wrote a runner's row of `pg_authid`.
 
-I expected that a proposal could not come back from `RESET SESSION AUTHORIZATION`, so that the audit would see it. A rolled-back subtransaction or a function's `SET` clause does bring it back, and an error message can carry a value out. Writes in that state are refused. For reads, an execution with opaque SQL adds a private restrictive policy to each table that has policies. A runner without privileges would not do, because of grants to `PUBLIC`. Deleting the runner's row privately would make `current_user` fail everywhere, but new logins would wait for that row. What remains is a view or a function that excludes the role by its name, without row security.
+I expected that a proposal could not come back from `RESET SESSION AUTHORIZATION`, so that the audit would see it. A rolled-back subtransaction or a function's `SET` clause does bring it back, and an error message can carry a value out. Writes in that state are refused. For reads, an execution with opaque SQL adds a private restrictive policy to each table that has policies. A runner without privileges would not do, because of grants to `PUBLIC`. Giving the runner's row another OID privately makes `current_user` fail everywhere, but new logins wait for that row. It is therefore done only if the role can use another owner's view or `SECURITY DEFINER` function, and some view or function mentions the current role. The policy first hid the rows, which is not plain SQL's result, and now raises an error that the audit counts.
 
 ## `pg_read_all_data`
 
-Its members can read `captured_rows`, the shadow copies, and the stored rows with their key. Row security on pgland's tables would make `pg_dump` fail for the tables' owner, and covers neither TOAST tables nor sequences. So such a role cannot run proposals while row security applies to it, and `doctor` names such logins. Keeping the stored rows from those logins needs a key outside the database.
+Its members can read `captured_rows`, the shadow copies, and the stored rows with their key. Row security on pgland's tables would make `pg_dump` fail for the tables' owner, and covers neither TOAST tables nor sequences. So such a role cannot run proposals while row security applies to it. [row-values.md](row-values.md) has the defence against its direct logins.
 
 ## Branches
 

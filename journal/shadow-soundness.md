@@ -34,7 +34,7 @@ A schema at the front of the search path replaced `now()`, but not the keywords,
 
 ## Why not the relational tree
 
-Its repair compares two snapshots in several round trips. The mirror needs one static statement that runs inside a customer's transaction, and a round needs one query from a log to keys. Package `keyed` builds those from the same binding and deparsing. With every column qualified by PostgreSQL it is shorter than the old analysis, and also follows joins through other tables and grouped subqueries.
+Its repair compares two snapshots in several round trips. The mirror needs one static statement that runs inside a customer's transaction, and a round needs one query from a log to keys. A second analyser built those, until [the tree was divided by key](shadow-operators.md).
 
 ## Constraints
 

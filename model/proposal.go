@@ -32,6 +32,9 @@ const (
 	// StrategyShadow stages the change on copies of the tables, in short
 	// transactions, and swaps the copies in inside the fence.
 	StrategyShadow Strategy = "shadow"
+	// StrategySeries is not atomic. It lands one part after another, each a
+	// proposal for a range of keys, and is used only if the file asks for it.
+	StrategySeries Strategy = "series"
 )
 
 // Proposal is a submitted file and everything that has happened to it.
@@ -60,6 +63,11 @@ type Proposal struct {
 	// Approval is nil before the rehearsal has passed, and after a refusal that
 	// no approval preceded.
 	Approval *Approval `json:"approval,omitempty"`
+	// AfterID is the proposal that must land first.
+	AfterID string `json:"after_id,omitempty"`
+	// Series is set if Strategy is StrategySeries, and Part for each of its parts.
+	Series *Series `json:"series,omitempty"`
+	Part   *Part   `json:"part,omitempty"`
 
 	// The remaining fields are omitted in lists.
 
@@ -107,7 +115,10 @@ type Rehearsal struct {
 	// of triggers, functions, views and foreign keys.
 	ReadTables []string `json:"read_tables"`
 	Result     Result   `json:"result"`
-	// Plan is absent if a check failed.
+	// AppliedProposalIDs lists the predecessors that had not landed at the branch
+	// point, and were executed on the branch first.
+	AppliedProposalIDs []string `json:"applied_proposal_ids,omitempty"`
+	// Plan is absent if a check failed, and for a series.
 	Plan *Plan `json:"plan,omitempty"`
 }
 
@@ -122,6 +133,8 @@ type Plan struct {
 	Steps []PlanStep `json:"steps,omitempty"`
 	// Risk, if set, says why tries are likely to fail, and how to avoid that.
 	Risk *Refusal `json:"risk,omitempty"`
+	// BatchTable, if set, is a table by whose keys the file could land as a series instead.
+	BatchTable string `json:"batch_table,omitempty"`
 }
 
 // PlanStep says how one statement, check or effect query runs.

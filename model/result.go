@@ -14,10 +14,14 @@ type Result struct {
 	Checks               []CheckResult  `json:"checks"`
 	Effects              []EffectResult `json:"effects"`
 	DurationMilliseconds float64        `json:"duration_ms"`
+	// Objects lists the tables that were created, the views that were refreshed and the sequences that were advanced.
+	Objects []ObjectChange `json:"objects,omitempty"`
 	// Notes says which parts of the file were ignored or translated.
 	Notes []LineMessage `json:"notes,omitempty"`
 	// HasAllRows is true if every written row was stored, for review and for undo.
 	HasAllRows bool `json:"has_all_rows,omitempty"`
+	// SummedUpdateCount is the number of updates in Tables that a landing merged into a later update of the same row.
+	SummedUpdateCount int64 `json:"summed_update_count,omitempty"`
 }
 
 // CountWrites returns the number of row writes to all tables.

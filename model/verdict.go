@@ -21,6 +21,8 @@ const (
 	ReasonCancelled      Reason = "cancelled"
 	ReasonRejected       Reason = "rejected"
 	ReasonExpired        Reason = "expired"
+	// ReasonPredecessorRefused means that the proposal Proposal.AfterID, or the series of a part, was refused.
+	ReasonPredecessorRefused Reason = "predecessor_refused"
 	// ReasonInternalError means that pgland or a branch failed repeatedly. The same file may land later.
 	ReasonInternalError Reason = "internal_error"
 )

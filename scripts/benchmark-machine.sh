@@ -14,11 +14,16 @@ print_usage() {
 		  rejoin NAME PRIMARY               rewind a killed primary, and make it a standby
 		  limit-memory MEGABYTES            occupy all other memory; 0 releases it
 		  install HOST...                   install pgland, and print the benchmark's environment
+		  fail-over SECONDS COUNT HOST...   COUNT times, at multiples of SECONDS: if this node is the primary,
+		                                    kill it, promote one of the other nodes HOST, and clone that
+		  burn-cpu HOST [SQL]               run 16 CPU-bound queries, or SQL, for 4 s in every 12
+		  prioritize-sampler                keep the checker's sampler on this node at a real-time priority
+		  node-agent                        run a node agent beside this database node
 		  receiver                          receive the effects
-		  server NAME PORT HOST...          run a server beside the receiver
+		  server NAME PORT HOST...          run a server; RECEIVER_HOST names a remote receiver
 		  branch-host ADDRESS HOST...       run a branch host; BRANCH_HOST_TOML adds keys
 
-		The database nodes' NAMEs are db1, db2 and db3, and each HOST is one of them. The last three
+		The database nodes' NAMEs are db1, db2 and db3, and each HOST is one of them. The last six
 		commands stay in the foreground.
 		Required: PGLAND_POSTGRES_BIN, PGPASSWORD (for every role), BENCHMARK_DIRECTORY.
 		BENCHMARK_SETTINGS adds lines to postgresql.conf.
@@ -147,6 +152,40 @@ rejoin_cluster() {
 	start_standby "$1" "$2"
 }
 
+# Every database node runs this at the same time, so exactly one acts in each period.
+fail_over_periodically() {
+	local round name postmaster primary
+	name=$(run_query 127.0.0.1 "SHOW cluster_name")
+	for ((round = 0; round < $2; round++)); do
+		sleep $(($1 - EPOCHSECONDS % $1))
+		[ ! -e "$data_directory/standby.signal" ] || continue
+		# The other nodes test their role within a second of this one.
+		sleep 2
+		postmaster=$(head --lines 1 "$data_directory/postmaster.pid")
+		kill -STOP "$postmaster"
+		pgrep --parent "$postmaster" | xargs kill -KILL "$postmaster"
+		primary=$(promote_standby "${@:3}" | tail --lines 1)
+		tail --pid "$postmaster" --follow /dev/null
+		rm --recursive "$data_directory"
+		clone_server "$name" "$primary"
+	done
+}
+
+burn_cpu() {
+	local query="SELECT FROM (SELECT generate_series(1, 1e12::bigint) OFFSET 0) s WHERE clock_timestamp() > now() + '4 s' LIMIT 1"
+	while sleep 8; do
+		pgbench --no-vacuum --client 16 --transactions 1 --file - "$(format_url app "$1")" >/dev/null <<<"${2:-$query}"
+	done
+}
+
+# A sampler without a CPU leaves waits undecided.
+prioritize_sampler() {
+	while sleep 1; do
+		run_query 127.0.0.1 "SELECT pid FROM pg_stat_activity WHERE starts_with(query, '-- Samples inside the database')" |
+			xargs --no-run-if-empty --max-args 1 chrt --fifo --pid 3 || true
+	done
+}
+
 # Unlike a cgroup's limit, this also lowers the kernel's thresholds for dirty pages.
 limit_memory() {
 	! mountpoint --quiet ballast || umount ballast
@@ -158,6 +197,7 @@ limit_memory() {
 install_pgland() {
 	DATABASE_URL="$(format_url postgres "$@")&target_session_attrs=primary"
 	export DATABASE_URL
+	"$bin/pgland-bench" check --prepare >&2
 	"$bin/pgland" init --role app --cluster-size $# >&2
 	"$bin/pgland" policy set --approval off >&2
 	echo "export DATABASE_URL='$DATABASE_URL' PGLAND_DEV_EFFECTS='$directory/effects.jsonl'"
@@ -166,8 +206,13 @@ install_pgland() {
 
 run_service() { exec "$bin/pgland" "${@:2}" --config "$1.toml"; }
 
+run_node_agent() {
+	echo "database_url = '$(format_url pgland 127.0.0.1)'" >node-agent.toml
+	run_service node-agent node-agent
+}
+
 run_receiver() {
-	printf '%s\n' "http_address = '127.0.0.1:7470'" "smtp_address = '127.0.0.1:7471'" "webhook_secret = '$(format_webhook_secret)'" \
+	printf '%s\n' "http_address = '0.0.0.0:7470'" "smtp_address = '0.0.0.0:7471'" "webhook_secret = '$(format_webhook_secret)'" \
 		"control_token = '$PGPASSWORD'" "effects_path = '$directory/effects.jsonl'" >receiver.toml
 	run_service receiver dev receiver
 }
@@ -177,13 +222,14 @@ format_webhook_secret() { echo "whsec_$(sha256sum <<<"$PGPASSWORD" | head --byte
 run_server() {
 	cat >"$1.toml" <<-END
 		name = '$1'
-		listen = '127.0.0.1:$2'
+		listen = '0.0.0.0:$2'
+		allow_plaintext = true
 		database_url = '$(format_url pgland "${@:3}")'
 		state_directory = '$directory/$1'
 		${SERVER_TOML:-}
 		[effects.destinations]
-		webhook = { type = 'webhook', url = 'http://127.0.0.1:7470/webhook', secret = '$(format_webhook_secret)' }
-		email = { type = 'smtp', address = '127.0.0.1:7471', from = 'pgland@example.com', tls = 'none' }
+		webhook = { type = 'webhook', url = 'http://${RECEIVER_HOST:-127.0.0.1}:7470/webhook', secret = '$(format_webhook_secret)' }
+		email = { type = 'smtp', address = '${RECEIVER_HOST:-127.0.0.1}:7471', from = 'pgland@example.com', tls = 'none' }
 	END
 	run_service "$1" server
 }
@@ -203,6 +249,10 @@ promote:[1-9]) promote_standby "${@:2}" ;;
 rejoin:2) rejoin_cluster "${@:2}" ;;
 limit-memory:1) limit_memory "$2" ;;
 install:[1-9]) install_pgland "${@:2}" ;;
+fail-over:[3-9]) fail_over_periodically "${@:2}" ;;
+burn-cpu:[12]) burn_cpu "${@:2}" ;;
+prioritize-sampler:0) prioritize_sampler ;;
+node-agent:0) run_node_agent ;;
 receiver:0) run_receiver ;;
 server:[3-9]) run_server "${@:2}" ;;
 branch-host:[2-9]) run_branch_host "${@:2}" ;;

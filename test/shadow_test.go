@@ -27,7 +27,7 @@ SELECT 'points-%[1]d-' || id AS idempotency_key, to_jsonb(points) AS payload FRO
 
 // shadowPhases are the failpoints of a shadow landing, in order.
 var shadowPhases = []string{
-	"shadow_after_setup", "shadow_after_batch", "shadow_before_index_build", "shadow_after_staging", "shadow_after_mirror_start",
+	"shadow_after_setup", "shadow_after_batch", "shadow_before_index_build", "shadow_after_staging", "shadow_before_last_round",
 	"landing_before_fence", "shadow_before_swap", "landing_after_commit", "shadow_during_cleanup",
 }
 
@@ -55,7 +55,8 @@ func newShadowHarness(t *testing.T, extraTOML string) (h *harness, stopCustomer 
 func (h *harness) waitForShadowCleanup() {
 	h.t.Helper()
 	h.waitForSQL(`SELECT NOT EXISTS (SELECT FROM pgland_shadow.jobs)
-		AND NOT EXISTS (SELECT FROM pg_class WHERE relname ~ '^pgland_guard' OR (relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d'))
+		AND NOT EXISTS (SELECT FROM pg_class WHERE relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d')
+		AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxnamespace = 'pgland_shadow'::regnamespace)
 		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgname ~ '^pgland_shadow')`)
 }
 
@@ -176,6 +177,7 @@ func TestRehearsalSaysWhyNoStrategyFits(t *testing.T) {
 func TestChangeThatCannotBeMirroredReturnsToLandingInPlace(t *testing.T) {
 	// Not parallel: each attempt takes seconds of CPU time and then has the real deadline.
 	h, stopCustomer := newShadowHarness(t, alwaysShadow)
+	h.execute("CREATE FUNCTION count_wallets() RETURNS bigint STABLE RETURN (SELECT count(*) FROM wallets)")
 	h.execute("INSERT INTO wallets SELECT -generate_series(1, 100), 0, 0")
 	const source = "UPDATE wallets SET points = points + length(md5(repeat('x', 4000000 + id))) WHERE id < 0"
 	landing := h.startLanding(source, h.rehearse(source))

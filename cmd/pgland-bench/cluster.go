@@ -104,6 +104,7 @@ func createRunDirectory(parent string) (string, error) {
 func (f *runFlags) getClusterOptions() (devcluster.Options, error) {
 	self, err := os.Executable()
 	options := devcluster.DefaultOptions(cmp.Or(f.executable, filepath.Join(filepath.Dir(self), "pgland")))
+	options.NodeCount = cmp.Or(f.nodeCount, options.NodeCount)
 	options.Logger, options.Settings = f.options.Logger, f.settings
 	options.PreallocatedWALBytes, options.WALDirectory = f.walMegabytes<<20, f.walDirectory
 	options.BranchHostDirectory, options.BranchHostCPUs = f.branchDirectory, f.branchCPUs
@@ -123,6 +124,7 @@ type clusterFlags struct {
 	walDirectory, branchDirectory string
 	branchCPUs                    string
 	serverTOML, branchHostTOML    string
+	nodeCount                     int
 	// dataset is nil for a cluster with an empty database.
 	dataset *workload.DatasetOptions
 }

@@ -101,6 +101,8 @@ func newCheckCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to run the traffic")
 	flags.BoolVar(&prepares, "prepare", false, "only create the checker's tables")
+	flags.BoolVar(&options.SkipsLargeProbes, "no-large-probes", false, "leave out the checker's changes of 10,000 live rows, which can copy the whole table")
+	flags.BoolVar(&options.SkipsProposals, "no-proposals", false, "measure the customers beside the checker alone; the run then fails for proving too little")
 	flags.BoolVar(&options.HasDatabaseFaults, "database-faults", false, "excuse the customers' errors that crashes and failovers cause")
 	flags.BoolVar(&options.MeasuresResumptions, "resume-limits", false, "require a verdict within 3 s of losing the leader, and 2 s after a failover")
 	flags.StringVar(&options.Checker.WorkDirectory, "dir", "", "where to keep two copies of the database and the WAL (default: the temporary directory)")
@@ -138,7 +140,12 @@ func addTrafficFlags(command *cobra.Command, options *faults.TrafficOptions) {
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the run")
 	flags.Float64Var(&options.WriteRate, "rate", faults.DefaultWriteRate, "customers' row writes per second")
-	flags.BoolVar(&options.Checker.HasGaplessReaders, "gapless-readers", false, "keep the COPY readers' snapshots long while a swap waits for them")
+	flags.Float64Var(&options.HotRowRate, "hot-row-rate", 0, hotRowRateUsage)
+	flags.IntVar(&options.ConnectionCount, "connections", faults.DefaultConnectionCount, "number of ordinary customer sessions")
+	flags.IntVar(&options.HotRowConnectionCount, "hot-row-connections", 0, hotRowConnectionsUsage)
+	flags.DurationVar(&options.MaxBacklog, "max-backlog", faults.DefaultMaxBacklog, "delay after which a customer's transaction is skipped")
+	flags.BoolVar(&options.Checker.ForcesEverySwap, "force-swaps", false, "force every large probe to the shadow strategy, instead of every second one")
+	flags.StringSliceVar(&options.ProposalKinds, "proposal-kinds", nil, "kinds of proposal (default: all small and medium ones)")
 	flags.IntVar(&options.AuthorCount, "authors", faults.DefaultAuthorCount, "number of clients that submit proposals")
 }
 

@@ -23,7 +23,17 @@ Steps:
   backfill  update every account without pgland, in batches that pause while customers fall behind
   plain     update every account without pgland, in one statement
   credit    land an update of every account with a ledger entry for each
-  delete    land the deletion of the ledger's old entries`
+  delete    land the deletion of the ledger's old entries
+
+These steps run only if --steps names them:
+  reference      land the backfill of a foreign key of every account, from a joined table
+  partitions     land an update of a table with 100 partitions
+  purge          land a deletion that cascades
+  archive        land the move of the ledger's old entries to another table
+  NAME-plain     make the change of the step NAME as the step plain does
+  NAME-backfill  make it as the step backfill does
+  series         land the update of the step live as a series
+  series-faults  the same, killing the leader after a third of the rows and the primary after two thirds`
 
 func newLargeChangeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "large-change", Short: "Compare ways to change millions of rows under load", Long: largeChangeDescription, Args: cobra.NoArgs}
@@ -41,6 +51,7 @@ func newLargeChangeCommand() *cobra.Command {
 	flags.DurationVar(&change.BackfillMaxLatency, "backfill-latency", 100*time.Millisecond, "customers' latency above which it pauses")
 	flags.BoolVar(&run.options.SkipsChecker, "no-checker", false, "check only lock waits and the final rows")
 	flags.StringVar(&run.options.WorkDirectory, "work-dir", os.TempDir(), "parent of the cluster's and the checker's files")
+	flags.IntVar(&run.nodeCount, "nodes", 0, "number of database nodes (default 3)")
 	run.addClusterFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if change.RowCount%rowCountUnit != 0 || !(change.Rate > 0) {

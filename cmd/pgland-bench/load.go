@@ -16,6 +16,11 @@ import (
 	"github.com/pgland/pgland/internal/workload"
 )
 
+const (
+	hotRowRateUsage        = "writes per second to account 1; negative for none (default a twelfth of --rate)"
+	hotRowConnectionsUsage = "number of sessions that write the hot row (default 1 to 6, by its rate)"
+)
+
 func addLoadFlags(command *cobra.Command, options *workload.LoadOptions) {
 	flags := command.Flags()
 	flags.Float64Var(&options.Rate, "rate", workload.ReferenceRate, "row writes per second, including the hot row's")
@@ -37,12 +42,13 @@ share of the rate and its own seed, and combine their --json results with merge.
 	getDatabaseURL := addDatabaseFlag(command)
 	addLoadFlags(command, &options)
 	flags := command.Flags()
-	flags.Float64Var(&options.HotRowRate, "hot-row-rate", 0, "writes per second to account 1; negative for none (default a twelfth of --rate)")
+	flags.Float64Var(&options.HotRowRate, "hot-row-rate", 0, hotRowRateUsage)
+	flags.IntVar(&options.HotRowConnectionCount, "hot-row-connections", 0, hotRowConnectionsUsage)
 	duration := flags.Duration("duration", time.Minute, "time to measure")
 	warmup := flags.Duration("warmup", 0, "time to run before measuring")
 	logPath := flags.String("log", "", "new file that receives one JSON line for each transaction")
 	scripts := flags.StringArray("script", nil, "pgbench script FILE[@WEIGHT] to run instead; --rate then counts transactions")
-	for _, name := range []string{"log", "warmup", "hot-row-rate", "slow-interval"} {
+	for _, name := range []string{"log", "warmup", "hot-row-rate", "hot-row-connections", "slow-interval"} {
 		command.MarkFlagsMutuallyExclusive("script", name)
 	}
 

@@ -105,15 +105,16 @@ func (f *runFlags) saveReport(report any) error {
 // bindScenarioFlags keeps the scenario's values as the defaults.
 func bindScenarioFlags(flags *pflag.FlagSet, scenario *bench.Scenario) {
 	flags.Float64Var(&scenario.Rate, "rate", scenario.Rate, "customers' row writes per second")
-	flags.Float64Var(&scenario.HotRowRate, "hot-row-rate", scenario.HotRowRate, "writes per second to account 1 (default a twelfth of --rate)")
+	flags.Float64Var(&scenario.HotRowRate, "hot-row-rate", scenario.HotRowRate, hotRowRateUsage)
 	flags.IntVar(&scenario.ConnectionCount, "connections", scenario.ConnectionCount, "number of ordinary customer sessions (default 8 to 96, by --rate)")
-	flags.IntVar(&scenario.HotRowConnectionCount, "hot-row-connections", scenario.HotRowConnectionCount, "number of sessions that write the hot row (default 1 to 6, by --rate)")
+	flags.IntVar(&scenario.HotRowConnectionCount, "hot-row-connections", scenario.HotRowConnectionCount, hotRowConnectionsUsage)
 	flags.Uint64Var(&scenario.Seed, "seed", scenario.Seed, "seed of the dataset, the load and the proposals")
 	flags.IntVar(&scenario.ProposalCount, "proposals", scenario.ProposalCount, "number of proposals outside bursts")
 	flags.IntVar(&scenario.SubmitterCount, "submitters", scenario.SubmitterCount, "number of clients that submit at once")
 	flags.IntVar(&scenario.BurstCount, "bursts", scenario.BurstCount, "number of bursts of overlapping proposals")
 	flags.StringSliceVar(&scenario.Kinds, "kinds", scenario.Kinds, "kinds of proposal")
 	flags.StringSliceVar(&scenario.SkippedKinds, "skip-kinds", scenario.SkippedKinds, "kinds of proposal to leave out")
+	flags.IntVar(&scenario.SearchCost, "search-cost", scenario.SearchCost, "number of times that long-search hashes each ledger entry")
 	flags.DurationVar(&scenario.ReviewDuration, "review", scenario.ReviewDuration, "pause between a rehearsal and its landing")
 	flags.DurationVar(&scenario.QuietDuration, "quiet", scenario.QuietDuration, "length of each period without proposals")
 	flags.DurationVar(&scenario.ProposalTimeout, "timeout", scenario.ProposalTimeout, "longest wait for one verdict")

@@ -12,12 +12,12 @@ import (
 
 func (a *API) addPauseOperations() {
 	addOperation(a, huma.Operation{
-		OperationID: "pause-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/pause", Summary: "Suspend a shadow landing",
-		Description: "A swap that has begun can still commit. The proposal's deadline keeps running.",
+		OperationID: "pause-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/pause", Summary: "Suspend a series or a shadow landing",
+		Description: "A part or a swap that has begun can still commit. The proposal's deadline keeps running.",
 		Metadata:    requireScope(auth.ScopeCancel),
 	}, pauseProposal)
 	addOperation(a, huma.Operation{
-		OperationID: "resume-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/resume", Summary: "Continue a paused shadow landing",
+		OperationID: "resume-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/resume", Summary: "Continue a paused series or shadow landing",
 		Metadata: requireScope(auth.ScopeLand),
 	}, resumeProposal)
 }
@@ -30,9 +30,9 @@ func pauseProposal(ctx context.Context, current *call, input *proposalInput) (*m
 	if err != nil {
 		return nil, err
 	}
-	if proposal.State.IsFinal() || proposal.Strategy != model.StrategyShadow {
+	if proposal.State.IsFinal() || (proposal.Strategy != model.StrategyShadow && proposal.Series == nil) {
 		return nil, newProblem(model.ErrorInvalidState,
-			"only an open proposal with the strategy shadow can be paused, and %s has the state %q and the strategy %q", proposal.ID, proposal.State, proposal.Strategy)
+			"only an open proposal with the strategy series or shadow can be paused, and %s has the state %q and the strategy %q", proposal.ID, proposal.State, proposal.Strategy)
 	}
 	return setPaused(ctx, current, input.ID, true)
 }

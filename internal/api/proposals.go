@@ -35,6 +35,7 @@ type listProposalsInput struct {
 	Title     string        `query:"title" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A part of the title, in any letter case."`
 	Submitter string        `query:"submitter" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200"`
 	Table     string        `query:"table" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A table that the rehearsal wrote."`
+	SeriesID  string        `query:"series" pattern:"^[a-z0-9]*$" patternDescription:"a proposal ID" maxLength:"200" doc:"Lists the parts of this series. No other list has parts."`
 	Order     string        `query:"order" enum:"submission,verdict" default:"submission" doc:"With verdict, the list has only finished proposals."`
 	Limit     int           `query:"limit" minimum:"1" maximum:"1000" default:"50"`
 	Cursor    string        `query:"cursor" doc:"The next_cursor of the previous page."`
@@ -68,7 +69,7 @@ func (a *API) addProposalOperations() {
 func listProposals(ctx context.Context, current *call, input *listProposalsInput) (*model.ProposalPage, error) {
 	page, err := current.Store.ListProposals(ctx, store.ProposalFilter{
 		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, Limit: input.Limit, Cursor: input.Cursor,
-		IsByVerdict: input.Order == "verdict",
+		IsByVerdict: input.Order == "verdict", SeriesID: input.SeriesID,
 	})
 	for index := range page.Proposals {
 		page.Proposals[index] = *current.principal.FilterProposal(&page.Proposals[index])

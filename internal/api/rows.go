@@ -89,7 +89,7 @@ func (c *call) readRowLog(ctx context.Context, proposal model.Proposal) (log row
 	switch {
 	case proposal.ValuesRemoved:
 		return log, newProblem(model.ErrorInvalidState, "%v", store.ErrValuesRemoved)
-	case proposal.State == model.StateLanded:
+	case proposal.State == model.StateLanded && proposal.Series == nil:
 		log.stage = model.StageLanding
 		result = proposal.Verdict.Result
 	case proposal.Rehearsal != nil:

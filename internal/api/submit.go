@@ -29,6 +29,7 @@ type submitInput struct {
 	IdempotencyKey string   `header:"Idempotency-Key" required:"true" maxLength:"200" pattern:"^[ -~]+$" patternDescription:"printable ASCII" doc:"Unique per principal. Repeating a submission with the same key returns the same proposal."`
 	Land           bool     `query:"land" doc:"Land the proposal as soon as its rehearsal passes."`
 	Variables      []string `query:"set,explode" doc:"A psql variable, as NAME=VALUE. Repeat it for more."`
+	AfterID        string   `query:"after" doc:"The ID of a proposal. This one is rehearsed on top of it, lands only after it, and is refused if it is."`
 
 	mediaType string
 	content   []byte
@@ -86,14 +87,19 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	stored, err := current.Store.Submit(ctx, store.Submission{
 		Submitter: current.principal.Name, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
 		Title: file.Title, Source: script.Text, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
-		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text),
+		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: file.Batch != nil, AfterID: input.AfterID,
 	})
 	switch {
+	case errors.Is(err, store.ErrTooManyOpen) && file.Batch != nil:
+		return nil, newProblem(model.ErrorLimitExceeded, "%v: the limits are %d series, and %d in max_open_proposals", err, store.MaxOpenSeriesCount, limits.MaxOpenProposals).
+			setHint("Land or cancel some of them, or submit again later.")
 	case errors.Is(err, store.ErrTooManyOpen):
 		return nil, newProblem(model.ErrorLimitExceeded, "%v: max_open_proposals is %d", err, limits.MaxOpenProposals).
 			setHint("Land or cancel some of them (`pgland list --state rehearsed`), or submit again later.")
+	case errors.Is(err, store.ErrInvalidPredecessor):
+		return nil, newProblem(model.ErrorInvalidRequest, "%v", err)
 	case errors.Is(err, store.ErrIdempotencyConflict):
-		return nil, newProblem(model.ErrorIdempotencyConflict, "idempotency key %q was used for another file, role or land flag", input.IdempotencyKey).
+		return nil, newProblem(model.ErrorIdempotencyConflict, "idempotency key %q was used for another file, role, predecessor or land flag", input.IdempotencyKey).
 			setHint("Use a new key for a new submission.")
 	}
 	return current.filterProposal(ctx, stored, err)

@@ -18,7 +18,10 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	if err != nil {
 		return nil, err
 	}
-	if proposal.State != model.StateLanded {
+	if proposal.HasLandedParts() {
+		return nil, newProblem(model.ErrorInvalidState, "proposal %s is a series, which can be undone only part by part", proposal.ID).
+			setHint("`pgland list --series " + proposal.ID + " --state landed` lists the parts.")
+	} else if proposal.State != model.StateLanded {
 		return nil, newProblem(model.ErrorInvalidState, "proposal %s cannot be undone: its state is %s, expected landed", proposal.ID, proposal.State)
 	}
 	log, err := current.readRowLog(ctx, proposal)

@@ -59,6 +59,9 @@ func (r *runner) measureBaselines(ctx context.Context, report *Report) error {
 			baselineMethod{"seal-and-retry", maxSealAttempts, attemptSealed, nil},
 			baselineMethod{"serializable", maxSerializableAttempts, attemptSerializable, nil})
 	}
+	if r.scenario.SkipsBaselines {
+		methods = nil
+	}
 	conn, err := workload.Connect(ctx, r.target.AppURL)
 	if err != nil {
 		return err

@@ -63,24 +63,33 @@ func (a *Application) createSchema(ctx context.Context, binaries postgres.Binari
 	return nil
 }
 
-// runTraffic runs the application's customers until ctx ends, beside overlapping
-// reports on every node, slow write transactions, and DDL on an unrelated table.
-func (a *Application) runTraffic(ctx context.Context, target Target, rate float64) (result workload.LoadResult, err error) {
+// startReportsAndDDL runs overlapping reports on every node, and DDL on an unrelated table. It returns the primary.
+func startReportsAndDDL(ctx context.Context, group *errgroup.Group, target Target, reportSQL string) (nodes.Node, error) {
 	nodeList, err := nodes.Split(target.AdminURL)
 	if err != nil {
-		return result, err
+		return nodes.Node{}, err
 	}
 	primary, err := nodes.FindPrimary(ctx, nodeList)
 	if err != nil {
-		return result, err
+		return primary, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodeList {
 		for _, delay := range []time.Duration{0, reportOffset} {
-			group.Go(func() error { return repeatStatement(ctx, node, a.reportSQL, delay, 0) })
+			group.Go(func() error { return repeatStatement(ctx, node, reportSQL, delay, 0) })
 		}
 	}
 	group.Go(func() error { return repeatStatement(ctx, primary, backgroundDDLSQL, 0, backgroundInterval) })
+	return primary, nil
+}
+
+// runTraffic runs the application's customers until ctx ends, beside overlapping
+// reports on every node, slow write transactions, and DDL on an unrelated table.
+func (a *Application) runTraffic(ctx context.Context, target Target, rate float64) (result workload.LoadResult, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	primary, err := startReportsAndDDL(ctx, group, target, a.reportSQL)
+	if err != nil {
+		return result, err
+	}
 	group.Go(func() error { return repeatStatement(ctx, primary, backgroundWriteSQL, 0, backgroundInterval) })
 	group.Go(func() (err error) {
 		result, err = a.runCustomers(ctx, target, rate)

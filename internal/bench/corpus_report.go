@@ -29,10 +29,12 @@ type CorpusOutcome struct {
 	// Cause is empty if the proposal landed, and otherwise a refusal's reason or an error's code.
 	Cause   string `json:"cause,omitempty"`
 	Message string `json:"message,omitempty"`
-	// Class, RowCount and PredictedStrategy are from the rehearsal.
+	// The fields from Class to HasReportedRisk are from the rehearsal.
 	Class                 string          `json:"class"`
 	RowCount              int64           `json:"row_count"`
 	PredictedStrategy     model.Strategy  `json:"predicted_strategy"`
+	PredictedChance       float64         `json:"predicted_chance"`
+	HasReportedRisk       bool            `json:"has_reported_risk"`
 	Strategy              model.Strategy  `json:"strategy"`
 	RehearsalMilliseconds int64           `json:"rehearsal_ms"`
 	LandMilliseconds      int64           `json:"land_ms"`
@@ -41,6 +43,11 @@ type CorpusOutcome struct {
 
 func (o *CorpusOutcome) addRehearsal(proposal *model.Proposal) {
 	o.PredictedStrategy = proposal.Strategy
+	predicted := proposal.Rehearsal.Plan
+	if predicted != nil {
+		o.PredictedChance = predicted.Chance
+		o.HasReportedRisk = predicted.Risk != nil
+	}
 	for _, table := range proposal.Rehearsal.Result.Tables {
 		o.RowCount += table.Inserted + table.Updated + table.Deleted
 	}
@@ -104,8 +111,36 @@ func (r CorpusReport) FormatText() string {
 	for _, class := range []string{"small", "medium", "large", classUnknown, classAll} {
 		r.writeClass(out, class)
 	}
+	r.writePlannerFigures(out)
 	_ = out.Flush() // A strings.Builder cannot fail.
 	return text.String()
+}
+
+func (r CorpusReport) writePlannerFigures(out io.Writer) {
+	var landedCount, predictedCount, refusedCount, reportedCount int
+	var refusalDelays workload.Histogram
+	for _, application := range r {
+		for _, outcome := range application.Outcomes {
+			switch outcome.Cause {
+			case "":
+				landedCount++
+				if outcome.Strategy == outcome.PredictedStrategy {
+					predictedCount++
+				}
+			case string(model.ReasonContention):
+				refusedCount++
+				refusalDelays.Record(time.Duration(outcome.LandMilliseconds) * time.Millisecond)
+				if outcome.HasReportedRisk {
+					reportedCount++
+				}
+			}
+		}
+	}
+	fmt.Fprintf(out, "\nlandings by the predicted plan\t%s\n", formatShare(predictedCount, landedCount))
+	if refusedCount > 0 {
+		fmt.Fprintf(out, "refusals for contention whose report had a risk\t%s\n", formatShare(reportedCount, refusedCount))
+		fmt.Fprintf(out, "their median time after the rehearsal\t%.1f s\n", refusalDelays.GetMilliseconds(50)/1000)
+	}
 }
 
 func (r CorpusReport) writeClass(out io.Writer, class string) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/clock"
@@ -21,14 +22,13 @@ import (
 )
 
 const (
-	addPointSQL          = "UPDATE accounts SET points = points + 1"
 	ledgerRowsPerAccount = 8
 	datasetSessionCount  = 8
 	timelineInterval     = time.Second
 	largeQuietDuration   = 8 * time.Second
-	cleanupTimeout       = 2 * time.Minute
+	cleanupTimeout       = 15 * time.Minute
 	// plainTimeout ends a plain UPDATE, during which customers stand still.
-	plainTimeout = 4 * time.Minute
+	plainTimeout = 10 * time.Minute
 )
 
 // LargeChangeSteps are the steps of RunLargeChange, in their default order.
@@ -78,10 +78,12 @@ type largeRunner struct {
 	LargeChange
 	api  *client.Client
 	load *workload.Load
+	// checker is nil with SkipsChecker.
+	checker *verify.Checker
 	// customerDelay is how late, in nanoseconds, the last ordinary transaction started.
 	customerDelay atomic.Int64
-	// pointCount is the number of times that every account was given a point.
-	pointCount int
+	// executionCounts has the number of times that each scenario was applied.
+	executionCounts map[string]int
 	// rehearsals has those that were made in advance, by step.
 	rehearsals map[string]*largeRehearsal
 }
@@ -90,16 +92,6 @@ type largeRehearsal struct {
 	id       string
 	duration time.Duration
 	err      error
-}
-
-func (r *largeRunner) getSource(step string) string {
-	return map[string]string{
-		"live": addPointSQL + ";\n-- pgland:check has_points\nSELECT id FROM pgland_new.accounts WHERE points <= 0",
-		"cold": fmt.Sprintf("UPDATE ledger SET reference = concat(reference, 'x') WHERE id <= %d", cmp.Or(r.ColdRowCount, r.RowCount)),
-		"credit": `WITH credited AS (UPDATE accounts SET balance = balance + 5 RETURNING id)
-			INSERT INTO ledger (account_id, amount, kind) SELECT id, 5, 'credit' FROM credited`,
-		"delete": fmt.Sprintf("DELETE FROM ledger WHERE id <= %d", r.RowCount),
-	}[step]
 }
 
 func (r *largeRunner) rehearse(ctx context.Context, step string) largeRehearsal {
@@ -111,11 +103,12 @@ func (r *largeRunner) rehearse(ctx context.Context, step string) largeRehearsal 
 	return largeRehearsal{id: response.ID, duration: time.Since(startedAt)}
 }
 
-// rehearseUpdates rehearses them before the load starts, which keeps the ledger at its size.
+// rehearseUpdates rehearses the landings before the load starts, which keeps the ledger at its size.
 func (r *largeRunner) rehearseUpdates(ctx context.Context) {
 	r.rehearsals = map[string]*largeRehearsal{}
-	for _, step := range []string{"live", "cold"} {
-		if slices.Contains(r.Steps, step) {
+	for _, step := range r.Steps {
+		_, method := parseLargeStep(step)
+		if method == "" && r.rehearsals[step] == nil {
 			r.Logger.InfoContext(ctx, "rehearsing", "step", step)
 			r.rehearsals[step] = new(r.rehearse(ctx, step))
 		}
@@ -127,12 +120,18 @@ func (r *largeRunner) rehearseUpdates(ctx context.Context) {
 // still attributes lock waits and verifies every row, but replays no log.
 func RunLargeChange(ctx context.Context, target Target, change LargeChange, options Options) (*LargeChangeReport, error) {
 	for _, step := range change.Steps {
-		if !slices.Contains(LargeChangeSteps, step) {
-			return nil, fmt.Errorf("unknown step %q: the steps are %s", step, strings.Join(LargeChangeSteps, ", "))
+		name, method := parseLargeStep(step)
+		switch {
+		case largeScenarios[name].table == "" || !slices.Contains([]string{"", methodPlain, methodBackfill}, method):
+			return nil, fmt.Errorf("unknown step %q: --help lists the steps", step)
+		case step == stepSeriesFaults && target.Cluster == nil:
+			return nil, fmt.Errorf("the step %s kills processes, so it cannot use an existing cluster", step)
+		case step == stepSeriesFaults:
+			options.ExpectsFaults = true
 		}
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	r := &largeRunner{LargeChange: change, runner: runner{Options: options, target: target, scenario: Scenario{
+	r := &largeRunner{LargeChange: change, executionCounts: map[string]int{}, runner: runner{Options: options, target: target, scenario: Scenario{
 		AccountCount: change.GetDatasetOptions().AccountCount, Rate: change.Rate, Seed: 1, ProposalTimeout: time.Hour,
 		HotRowRate: change.HotRowRate, ConnectionCount: change.ConnectionCount,
 	}}}
@@ -164,7 +163,12 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	}
 	report := &LargeChangeReport{LargeChange: change}
 	if r.load, err = workload.StartLoad(ctx, loadOptions); err == nil {
+		backgroundContext, stopBackground := context.WithCancel(ctx)
+		var background errgroup.Group
+		background.Go(func() error { return r.runBackground(backgroundContext) })
 		err = r.runSteps(ctx, report)
+		stopBackground()
+		err = errors.Join(err, background.Wait())
 		r.load.Stop()
 	}
 	r.Logger.InfoContext(ctx, "checking the promises")
@@ -172,7 +176,7 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	if report.Checker, checkError = finishChecking(); report.Checker != nil && len(report.Checker.Violations) > 0 {
 		checkError = fmt.Errorf("promises were broken: %v", report.Checker.Violations)
 	}
-	return report, errors.Join(err, checkError, r.verifyRows(ctx))
+	return report, errors.Join(err, checkError, r.verifyRows(ctx), r.verifyScenarios(ctx))
 }
 
 func (r *largeRunner) startChecking(ctx context.Context, loadOptions *workload.LoadOptions, submitter *submitter) (func() (*verify.Report, error), error) {
@@ -181,7 +185,13 @@ func (r *largeRunner) startChecking(ctx context.Context, loadOptions *workload.L
 		return func() (*verify.Report, error) { return finish(), nil }, err
 	}
 	checker, err := r.startChecker(ctx, loadOptions, submitter)
-	return func() (*verify.Report, error) { return checker.Finish(ctx) }, err
+	r.checker = checker
+	return func() (*verify.Report, error) {
+		// The checker's own scan of every relation would wait for the removal of the shadow tables.
+		cleanupError := r.waitForCleanup(ctx, `SELECT id::text FROM pgland_shadow.jobs`)
+		report, err := checker.Finish(ctx)
+		return report, errors.Join(cleanupError, err)
+	}, err
 }
 
 func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (err error) {
@@ -192,25 +202,12 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 		switch name {
 		case "quiet":
 			err = r.measure(ctx, &step, func() error { return clock.Sleep(ctx, largeQuietDuration) })
-		case "live":
-			if err = r.land(ctx, &step); err == nil {
-				r.pointCount++
-			}
-		case "cold", "credit":
-			err = r.land(ctx, &step)
-		case "delete":
-			if err = r.verifyRows(ctx); err == nil {
-				err = r.land(ctx, &step)
-			}
-		case "backfill":
-			r.pointCount++
-			err = r.measure(ctx, &step, func() error {
-				return rangeJob{1, r.RowCount, r.BackfillBatchRows, r.BackfillSessionCount, func() bool {
-					return time.Duration(r.customerDelay.Load()) > r.BackfillMaxLatency
-				}}.execute(ctx, r.target.AppURL+"&synchronous_commit=off", addPointSQL+" WHERE id BETWEEN $1 AND $2")
-			})
-		case "plain":
-			err = r.measure(ctx, &step, func() error { return r.executePlain(ctx, &step, addPointSQL) })
+		case stepSeries:
+			err = r.landSeries(ctx, &step)
+		case stepSeriesFaults:
+			err = r.landSeries(ctx, &step, r.restartLeader, r.failOver)
+		default:
+			err = r.runScenarioStep(ctx, &step)
 		}
 		report.Steps = append(report.Steps, step)
 		if r.Logger.InfoContext(ctx, step.format()); err != nil {
@@ -218,6 +215,34 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 		}
 	}
 	return nil
+}
+
+func (r *largeRunner) runScenarioStep(ctx context.Context, step *LargeStep) (err error) {
+	name, method := parseLargeStep(step.Name)
+	scenario := largeScenarios[name]
+	if name == "delete" {
+		err = r.verifyRows(ctx)
+	}
+	switch {
+	case err != nil:
+	case method == methodPlain:
+		err = r.measure(ctx, step, func() error {
+			return r.executePlain(ctx, step, scenario.table, r.formatSQL(name, scenario.changeSQL, "true"))
+		})
+	case method == methodBackfill:
+		backfill := rangeJob{1, r.getLastID(name), max(1, r.BackfillBatchRows/scenario.rowsPerID), r.BackfillSessionCount, func() bool {
+			return time.Duration(r.customerDelay.Load()) > r.BackfillMaxLatency
+		}}
+		err = r.measure(ctx, step, func() error {
+			return backfill.execute(ctx, r.target.AppURL+"&synchronous_commit=off", r.formatSQL(name, scenario.changeSQL, "id BETWEEN $1 AND $2"))
+		})
+	default:
+		err = r.land(ctx, step)
+	}
+	if err == nil && (method != methodPlain || step.Outcome == "") {
+		r.executionCounts[name]++
+	}
+	return err
 }
 
 // measure first lets customers catch up with the previous step, and logs a timeline.
@@ -248,16 +273,16 @@ func (r *largeRunner) measure(ctx context.Context, step *LargeStep, run func() e
 }
 
 // executePlain takes the table's lock first, because it would lose a deadlock otherwise.
-func (r *largeRunner) executePlain(ctx context.Context, step *LargeStep, sql string) error {
+func (r *largeRunner) executePlain(ctx context.Context, step *LargeStep, table, sql string) error {
 	conn, err := workload.Connect(ctx, r.target.AppURL)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
 	for {
-		_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d; LOCK accounts IN EXCLUSIVE MODE; %s", plainTimeout.Milliseconds(), sql), pgx.QueryExecModeSimpleProtocol)
+		_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d; LOCK %s IN EXCLUSIVE MODE; %s", plainTimeout.Milliseconds(), table, sql), pgx.QueryExecModeSimpleProtocol)
 		if err == nil {
-			r.pointCount++
+			step.Outcome = ""
 		} else if step.Outcome = err.Error(); isRetryable(err) {
 			continue
 		}
@@ -265,15 +290,22 @@ func (r *largeRunner) executePlain(ctx context.Context, step *LargeStep, sql str
 	}
 }
 
-func (r *largeRunner) land(ctx context.Context, step *LargeStep) error {
+// takeRehearsal returns the rehearsal that was made in advance for step, or a new one.
+func (r *largeRunner) takeRehearsal(ctx context.Context, step *LargeStep) *largeRehearsal {
 	rehearsed := r.rehearsals[step.Name]
-	if delete(r.rehearsals, step.Name); rehearsed == nil {
+	delete(r.rehearsals, step.Name)
+	if rehearsed == nil {
 		rehearsed = new(r.rehearse(ctx, step.Name))
 	}
+	step.RehearsalSeconds = rehearsed.duration.Seconds()
+	return rehearsed
+}
+
+func (r *largeRunner) land(ctx context.Context, step *LargeStep) error {
+	rehearsed := r.takeRehearsal(ctx, step)
 	if rehearsed.err != nil {
 		return rehearsed.err
 	}
-	step.RehearsalSeconds = rehearsed.duration.Seconds()
 	var response *model.Proposal
 	if err := r.measure(ctx, step, func() (err error) {
 		startedAt, reported := time.Now(), ""
@@ -296,16 +328,15 @@ func (r *largeRunner) land(ctx context.Context, step *LargeStep) error {
 	if step.Outcome, step.FenceMilliseconds = string(response.Strategy), response.Verdict.FenceMilliseconds; response.Verdict.Refusal != nil {
 		return response.Verdict.Refusal
 	}
-	return r.waitForCleanup(ctx)
+	return r.waitForCleanup(ctx, `SELECT job_id::text FROM pgland_shadow.attachments`)
 }
 
-// waitForCleanup keeps the load running while the shadow tables are removed. The
-// checker's own scan of every relation would otherwise wait for their removal.
-func (r *largeRunner) waitForCleanup(ctx context.Context) error {
+// waitForCleanup returns when sql selects no ID of a shadow job.
+func (r *largeRunner) waitForCleanup(ctx context.Context, sql string) error {
 	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
 	for {
-		jobIDs, err := queryText(ctx, r.target.AdminURL, `SELECT id::text FROM pgland_shadow.jobs`)
+		jobIDs, err := queryText(ctx, r.target.AdminURL, sql)
 		if err != nil {
 			return fmt.Errorf("wait for the removal of the shadow tables: %w", err)
 		} else if jobIDs == "" {

@@ -16,14 +16,21 @@ import (
 	"github.com/pgland/pgland/internal/workload"
 )
 
-// GetDatasetOptions describes a dataset whose ledger has RowCount rows.
+// GetDatasetOptions describes a dataset whose ledger has RowCount rows, or fewer if no step needs them.
 func (c LargeChange) GetDatasetOptions() workload.DatasetOptions {
+	if !slices.ContainsFunc(c.Steps, func(step string) bool { return step != stepSeries && step != stepSeriesFaults }) {
+		return workload.DatasetOptions{AccountCount: workload.MinAccountCount, Seed: 1}
+	}
+	const maxUnchangedAccounts = 100_000
+	if !c.usesTable("accounts", "ledger") {
+		return workload.DatasetOptions{AccountCount: min(c.RowCount/ledgerRowsPerAccount, maxUnchangedAccounts), Seed: 1}
+	}
 	return workload.DatasetOptions{AccountCount: c.RowCount / ledgerRowsPerAccount, Seed: 1}
 }
 
 // getAccountCount is RowCount, unless the steps change only the ledger.
 func (c LargeChange) getAccountCount() int64 {
-	if slices.ContainsFunc(c.Steps, func(step string) bool { return step != "cold" && step != "delete" }) {
+	if c.usesTable("accounts") {
 		return c.RowCount
 	}
 	return c.GetDatasetOptions().AccountCount
@@ -42,18 +49,27 @@ func (r *largeRunner) createAccounts(ctx context.Context) error {
 	case layout.AccountCount == r.getAccountCount():
 		points, err := queryText(ctx, r.target.AppURL, `SELECT points::text FROM accounts WHERE id = 1`)
 		if err == nil {
-			r.pointCount, err = strconv.Atoi(points)
+			r.executionCounts["live"], err = strconv.Atoi(points)
 		}
 		return err
 	default:
 		return fmt.Errorf("the database has a dataset of %d accounts, and %d are required", layout.AccountCount, r.scenario.AccountCount)
 	}
-	filling := rangeJob{firstID: layout.AccountCount + 1, lastID: r.getAccountCount(), batchRows: 100_000, sessionCount: datasetSessionCount}
-	if err := filling.execute(ctx, r.target.AdminURL+"&session_replication_role=replica&synchronous_commit=off",
-		`INSERT INTO accounts (id, customer_id, balance) SELECT a, (a + 15) / 16, 0 FROM generate_series($1::bigint, $2::bigint) a`); err != nil {
+	_, err = queryText(ctx, r.target.AppURL, fmt.Sprintf(`INSERT INTO customers (id, external_id, email, country)
+		SELECT c, gen_random_uuid(), 'customer' || c || '@example.com', 'DE' FROM generate_series((SELECT max(id) + 1 FROM customers), (%d + 15) / 16) c`,
+		r.getAccountCount()))
+	if err != nil {
 		return err
 	}
-	for _, sql := range []string{fmt.Sprintf("UPDATE dataset_info SET account_count = %d", r.getAccountCount()), "VACUUM (FREEZE, ANALYZE) accounts"} {
+	err = r.fillTable(ctx, layout.AccountCount+1, r.getAccountCount(),
+		`INSERT INTO accounts (id, customer_id, balance) SELECT a, (a + 15) / 16, 0 FROM generate_series($1::bigint, $2::bigint) a`)
+	if err == nil {
+		err = r.createScenarioTables(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for _, sql := range []string{fmt.Sprintf("UPDATE dataset_info SET account_count = %d", r.getAccountCount()), "VACUUM (FREEZE, ANALYZE)"} {
 		if _, err := queryText(ctx, r.target.AppURL, sql); err != nil {
 			return err
 		}
@@ -71,6 +87,12 @@ func (r *largeRunner) createAccounts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// fillTable executes sql, which fires no trigger, for the IDs from firstID to lastID.
+func (r *largeRunner) fillTable(ctx context.Context, firstID, lastID int64, sql string) error {
+	filling := rangeJob{firstID: firstID, lastID: lastID, batchRows: 100_000, sessionCount: datasetSessionCount}
+	return filling.execute(ctx, r.target.AdminURL+"&session_replication_role=replica&synchronous_commit=off", sql)
 }
 
 // rangeJob divides a range of IDs into batches.
@@ -114,7 +136,7 @@ func (r *largeRunner) verifyRows(ctx context.Context) error {
 		 FROM accounts LEFT JOIN (SELECT account_id AS id, sum(amount) AS total FROM ledger GROUP BY 1) entries USING (id)
 		 WHERE points <> %d OR (balance <> coalesce(total, 0) AND id <> %d AND (id > %d OR EXISTS (SELECT FROM ledger WHERE ledger.id = 1))) LIMIT 5)
 		UNION ALL SELECT 'account_count=' || count(*) FROM accounts HAVING count(*) <> %d`,
-		r.pointCount, workload.HotAccountID, r.scenario.AccountCount, r.getAccountCount()))
+		r.executionCounts["live"], workload.HotAccountID, r.scenario.AccountCount, r.getAccountCount()))
 	if violations != "" {
 		return fmt.Errorf("the rows are wrong: %s", violations)
 	}

@@ -45,6 +45,8 @@ type Scenario struct {
 	SkippedKinds []string `json:"skipped_kinds,omitempty"`
 	// LargeRowCount is workload.GeneratorOptions.LargeRowCount.
 	LargeRowCount int64 `json:"large_row_count,omitempty"`
+	// SearchCost is workload.GeneratorOptions.SearchCost.
+	SearchCost int `json:"search_cost,omitempty"`
 	// ProposalCount is the number of proposals outside bursts.
 	ProposalCount int `json:"proposal_count"`
 	// SubmitterCount is the number of clients. Each rehearses a proposal, waits
@@ -72,6 +74,10 @@ type Scenario struct {
 	RunsVacuum bool `json:"vacuum"`
 	// ComparesRetries adds the seal-and-retry and SERIALIZABLE baselines.
 	ComparesRetries bool `json:"-"`
+	// SkipsBaselines is for proposals that, without pgland, would slow customers for the rest of the run.
+	SkipsBaselines bool `json:"-"`
+	// MaxLandDuration, unless it is 0, is the target for the slowest landing, whatever the dataset's size.
+	MaxLandDuration time.Duration `json:"-"`
 	// MeasuresOverhead replaces the three phases: see OverheadReport.
 	MeasuresOverhead bool `json:"-"`
 }
@@ -134,6 +140,18 @@ func ListScenarios() []Scenario {
 			ProposalCount: 6, SubmitterCount: 1, Kinds: []string{"bulk_live_hot_read"},
 		},
 		{
+			Name: "ledger-check", Description: "credits with a check that sums the whole ledger and all balances",
+			ProposalCount: 20, SubmitterCount: 2, Kinds: []string{"ledger_check"}, SkipsBaselines: true, MaxLandDuration: 5 * time.Second,
+		},
+		{
+			Name: "long-search", Description: "one proposal that hashes every ledger entry to find its rows",
+			ProposalCount: 1, SubmitterCount: 1, Kinds: []string{"long_search"}, SearchCost: 500, SkipsBaselines: true, MaxLandDuration: 5 * time.Second,
+		},
+		{
+			Name: "live-credit", Description: "credits of 10,000 live accounts, with their ledger entries",
+			ProposalCount: 12, SubmitterCount: 1, Kinds: []string{"live_credit"}, SkipsBaselines: true, MaxLandDuration: 3 * time.Second,
+		},
+		{
 			Name: "idle-overhead", Description: "the primary's CPU time per write, with and without pgland installed",
 			MeasuresOverhead: true,
 		},
@@ -185,7 +203,7 @@ func (s *Scenario) Validate() error {
 // generateBatches returns groups of proposals that are submitted at one moment.
 // With another runID they are the same proposals under other names.
 func (s *Scenario) generateBatches(layout workload.Layout, runID string) ([][]workload.Proposal, error) {
-	generator, err := workload.NewGenerator(layout, workload.GeneratorOptions{Seed: s.Seed, RunID: runID, Kinds: s.Kinds, SkippedKinds: s.SkippedKinds, LargeRowCount: s.LargeRowCount})
+	generator, err := workload.NewGenerator(layout, workload.GeneratorOptions{Seed: s.Seed, RunID: runID, Kinds: s.Kinds, SkippedKinds: s.SkippedKinds, LargeRowCount: s.LargeRowCount, SearchCost: s.SearchCost})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/model"
 )
 
 // TargetResult compares one figure of a run with the project's target for it.
@@ -49,6 +50,9 @@ func (r *Report) evaluateTargets() {
 	if r.EffectLatency.GetCount() > 0 {
 		r.addMaximum("verdict to effect, p99 in ms", r.EffectLatency.GetMilliseconds(99), 100, "")
 	}
+	if r.Scenario.MaxLandDuration > 0 {
+		r.evaluateScale()
+	}
 	quiet, busy := &r.Quiet.Load, &r.Busy.Load
 	r.addMinimum("customers' throughput, % of that without proposals", 100*busy.GetRate()/max(min(quiet.GetRate(), quiet.TargetRate), 1), 95)
 	r.addMaximum("customers' p99.9 in ms", busy.Latency.GetMilliseconds(99.9), quiet.Latency.GetMilliseconds(99.9)+25, "without proposals + 25")
@@ -56,6 +60,20 @@ func (r *Report) evaluateTargets() {
 	if r.Checker != nil {
 		r.addMaximum("longest wait on a landing, upper bound in ms", r.Checker.Waits.UpperBoundMilliseconds, 50, "")
 	}
+}
+
+// evaluateScale lists the targets which show that a landing's cost does not follow its tables' size.
+func (r *Report) evaluateScale() {
+	slowestMilliseconds := 0.0
+	copyCount := 0
+	for _, figures := range r.Classes {
+		slowestMilliseconds = max(slowestMilliseconds, figures.LandToVerdict.GetMilliseconds(100))
+		copyCount += figures.StrategyCounts[model.StrategyShadow]
+	}
+	r.addMaximum("slowest land to verdict, ms", slowestMilliseconds, model.ToMilliseconds(r.Scenario.MaxLandDuration), "")
+	r.addMaximum("landings that copied a table", float64(copyCount), 0, "")
+	r.addMaximum("oldest pgland snapshot on the primary, ms", r.Busy.Database.OldestPglandSnapshotMilliseconds, 1000, "")
+	r.addMinimum("hot row's rate, % of that without proposals", 100*r.Busy.Load.GetHotRowRate()/max(r.Quiet.Load.GetHotRowRate(), 1), 95)
 }
 
 func (r *Report) evaluateClass(class workload.Class) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,9 @@ type Branch struct {
 	fleet        *Fleet
 	registration hostapi.Registration
 	path         string
+	handle       Handle
+	// isAttached is true if another server opened the branch, and will drop it.
+	isAttached bool
 	// lifetime ends when the branch is closed or lost, which closes its connections.
 	lifetime  context.Context
 	end       context.CancelCauseFunc
@@ -40,6 +44,7 @@ type Branch struct {
 
 func (f *Fleet) newBranch(host hostapi.Registration, loginRole string, response hostapi.OpenResponse) (*Branch, error) {
 	branch := &Branch{Point: response.Point, Host: host.Name, fleet: f, registration: host, path: "/v1/branches/" + response.ID}
+	branch.handle = Handle{Host: host.Name, LoginRole: loginRole, Response: response}
 	config, err := hostapi.NewTunnelConfig(host.Name, branch.dial)
 	if err != nil {
 		f.releaseHost(host.Name, false)
@@ -51,6 +56,34 @@ func (f *Fleet) newBranch(host hostapi.Registration, loginRole string, response 
 	branch.lifetime, branch.end = context.WithCancelCause(context.Background())
 	branch.renewer.Go(func() { branch.renewLease(response.LeaseDuration) })
 	return branch, nil
+}
+
+// Handle lets another server use an open branch. It has the branch's password.
+type Handle struct {
+	Host      string               `json:"host"`
+	LoginRole string               `json:"login_role"`
+	Response  hostapi.OpenResponse `json:"response"`
+}
+
+// GetHandle returns the argument of [Fleet.Attach] for b.
+func (b *Branch) GetHandle() Handle { return b.handle }
+
+// Attach returns the branch of handle, which lasts until the server that opened it closes it.
+// The caller must close the result too.
+func (f *Fleet) Attach(ctx context.Context, handle Handle) (*Branch, error) {
+	hosts, err := hostapi.ListRegistrations(ctx, f.database)
+	if err != nil {
+		return nil, err
+	}
+	hosts = slices.DeleteFunc(hosts, func(host hostapi.Registration) bool { return host.Name != handle.Host })
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("branch host %s is not registered", handle.Host)
+	}
+	attached, err := f.newBranch(hosts[f.reserveHost(hosts)], handle.LoginRole, handle.Response)
+	if err == nil {
+		attached.isAttached = true
+	}
+	return attached, err
 }
 
 // tunnel is a connection that is also closed when its branch ends.
@@ -125,7 +158,7 @@ func (b *Branch) Close(ctx context.Context) (err error) {
 		b.end(ErrClosed)
 		b.renewer.Wait()
 		defer b.fleet.releaseHost(b.Host, wasLost)
-		if wasLost {
+		if wasLost || b.isAttached {
 			return
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)

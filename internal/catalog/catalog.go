@@ -42,6 +42,14 @@ type Catalog struct {
 	details sync.Map
 }
 
+// WithSearchPath returns a catalog with the same tables that resolves names by searchPath.
+func (c *Catalog) WithSearchPath(searchPath []string) *Catalog {
+	return &Catalog{
+		SchemaVersion: c.SchemaVersion, SettingsDigest: c.SettingsDigest, HasStandardSettings: c.HasStandardSettings, SearchPath: searchPath,
+		Tables: c.Tables, tablesByOID: c.tablesByOID, tablesByName: c.tablesByName,
+	}
+}
+
 // Load reads the catalog in one snapshot.
 func Load(ctx context.Context, querier Querier) (*Catalog, error) {
 	loaded := &Catalog{}

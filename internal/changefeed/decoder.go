@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -229,8 +230,12 @@ func (d *decoder) decodeTuple(buffer Tuple, relation *Relation, isIdentityOnly b
 func (d *decoder) decodeTruncate() {
 	relationCount := d.reader.readUint32()
 	d.reader.readBytes(1) // options
-	for ; relationCount > 0 && !d.reader.isInvalid; relationCount-- {
-		d.deliverChange(Change{Operation: OperationTruncate, RelationOID: d.reader.readUint32()})
+	encodedOIDs := d.reader.readBytes(4 * int(relationCount))
+	if d.reader.isInvalid {
+		return
+	}
+	for encoded := range slices.Chunk(encodedOIDs, 4) {
+		d.deliverChange(Change{Operation: OperationTruncate, RelationOID: binary.BigEndian.Uint32(encoded)})
 	}
 }
 

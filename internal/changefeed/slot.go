@@ -23,6 +23,9 @@ const (
 	// The unfinished slot retains WAL and its backend does not notice a dead
 	// client, so the server must end the wait.
 	slotLockTimeout = "30s"
+	// creationMemoryLimit is never reached. PostgreSQL 18 crashes, and restarts the whole server, if an
+	// unfinished slot reaches its limit in a subtransaction that was rolled back. slotLockTimeout bounds the changes.
+	creationMemoryLimit = "1TB"
 	// blockSize is the amount of an open transaction that PostgreSQL sends at once.
 	// Sync waits for a block in progress. See journal/change-feed.md.
 	blockSize    = "256kB"
@@ -78,7 +81,7 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Confi
 	maps.Copy(config.RuntimeParams, map[string]string{
 		"client_encoding":           "SQL_ASCII", // no conversion
 		"replication":               "database",
-		"logical_decoding_work_mem": blockSize,
+		"logical_decoding_work_mem": creationMemoryLimit,
 		"lock_timeout":              slotLockTimeout,
 		"idle_session_timeout":      timeout, // applies until streaming starts
 		"wal_sender_timeout":        timeout, // applies afterwards
@@ -104,6 +107,10 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Confi
 	startLSN, err := pglogrepl.ParseLSN(created.ConsistentPoint)
 	if err = errors.Join(err, conn.SyncConn(ctx)); err != nil {
 		return nil, fmt.Errorf("create a replication slot: %w", err)
+	}
+	err = conn.Exec(ctx, "SET logical_decoding_work_mem = '"+blockSize+"'").Close()
+	if err != nil {
+		return nil, fmt.Errorf("set the size of streamed blocks: %w", err)
 	}
 	hijacked, err := conn.Hijack()
 	if err != nil {

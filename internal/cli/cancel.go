@@ -44,7 +44,7 @@ func newRejectCommand() *cobra.Command {
 func printRequestedRefusal(command *cobra.Command, proposal *model.Proposal, reason model.Reason, verb string) error {
 	err := printResult(command, proposal, func(output io.Writer) {
 		if proposal.Reason == reason {
-			fmt.Fprintf(output, "%s proposal %s. Nothing was written and no effect was sent.\n", verb, report.Escape(proposal.ID))
+			fmt.Fprintf(output, "%s proposal %s. %s\n", verb, report.Escape(proposal.ID), report.DescribeRefusedWrites(proposal))
 		} else if proposal.State == model.StateRefused {
 			fmt.Fprintf(output, "Proposal %s was already refused (%s).\n", report.Escape(proposal.ID), report.Escape(string(proposal.Reason)))
 		}

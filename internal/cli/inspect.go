@@ -36,6 +36,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Title, "title", "", "list only proposals whose title contains this text")
 	command.Flags().StringVar(&options.Submitter, "submitter", "", "list only this principal's proposals")
 	command.Flags().StringVar(&options.Table, "table", "", "list only proposals whose rehearsal wrote this table")
+	command.Flags().StringVar(&options.SeriesID, "series", "", "list the parts of the series with this ID")
 	command.Flags().IntVar(&options.Limit, "limit", 0, "page size, at most 1000 (default 50)")
 	command.Flags().StringVar(&options.Cursor, "cursor", "", "continue after the page that printed this cursor")
 	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, _ []string) error {

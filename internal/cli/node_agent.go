@@ -33,10 +33,15 @@ func newNodeAgentCommand() *cobra.Command {
 			config.DatabaseURL = databaseurl.ApplyEnvironment(config.DatabaseURL)
 			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: config.LogLevel}))
 			// Idle threads of the Go scheduler spin, which would displace PostgreSQL at this priority.
-			runtime.GOMAXPROCS(1)
+			// Priority inheritance occupies one processor.
+			runtime.GOMAXPROCS(2)
 			err = nodeagent.RaiseOwnPriority()
 			if err != nil {
 				logger.Error("the agent runs at normal priority", "error", err)
+			}
+			err = nodeagent.LockMemory()
+			if err != nil {
+				logger.Warn("the agent's memory is not locked, which needs an unlimited RLIMIT_MEMLOCK", "error", err)
 			}
 			nodeagent.Run(command.Context(), config, logger)
 			return nil

@@ -13,11 +13,11 @@ import (
 )
 
 func newPauseCommand() *cobra.Command {
-	return newPauseStateCommand(&cobra.Command{Use: "pause ID", Short: "Suspend a shadow landing"}, (*client.Client).Pause, "paused")
+	return newPauseStateCommand(&cobra.Command{Use: "pause ID", Short: "Suspend a series or a shadow landing"}, (*client.Client).Pause, "paused")
 }
 
 func newResumeCommand() *cobra.Command {
-	return newPauseStateCommand(&cobra.Command{Use: "resume ID", Short: "Continue a paused shadow landing"}, (*client.Client).Resume, "not paused")
+	return newPauseStateCommand(&cobra.Command{Use: "resume ID", Short: "Continue a paused series or shadow landing"}, (*client.Client).Resume, "not paused")
 }
 
 func newPauseStateCommand(base *cobra.Command, setState func(*client.Client, context.Context, string) (*model.Proposal, error), description string) *cobra.Command {

@@ -34,8 +34,8 @@ func loadSource(path string, stdin io.Reader, assignments []string) (*sourceFile
 		return nil, err
 	}
 	totalBytes := len(content)
-	source.script, err = proposal.Resolve(content, psql.Options{Assignments: assignments, ReadFile: func(path string) (string, error) {
-		text, err := readDataFile(path)
+	source.script, err = proposal.Resolve(content, psql.Options{Assignments: assignments, ReadFile: func(path, encoding string) (string, error) {
+		text, err := readDataFile(path, encoding)
 		totalBytes += len(text)
 		if totalBytes > proposal.MaxFileBytes {
 			return "", fmt.Errorf("with %s, the proposal has more than %d bytes", path, proposal.MaxFileBytes)
@@ -48,12 +48,12 @@ func loadSource(path string, stdin io.Reader, assignments []string) (*sourceFile
 	return source, err
 }
 
-func readDataFile(path string) (string, error) {
+func readDataFile(path, encoding string) (string, error) {
 	content, err := readFile(path)
 	if err != nil {
 		return "", err
 	}
-	text, err := proposal.Decode(content)
+	text, err := proposal.DecodeData(content, encoding)
 	if fileError, ok := errors.AsType[*proposal.Error](err); ok {
 		return "", errors.New(formatLocation(path, fileError.Line) + fileError.Message)
 	}

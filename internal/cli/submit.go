@@ -35,13 +35,17 @@ func newRunCommand() *cobra.Command {
 
 func setSubmitFunc(command *cobra.Command, submit submitFunc) *cobra.Command {
 	idempotencyKey := command.Flags().String("idempotency-key", "", "repeating the command with the same key and file returns the same proposal (default: a new key)")
+	afterID := command.Flags().String("after", "", "rehearse on top of the proposal with this ID, and land only after it")
 	assignments := command.Flags().StringArray("set", nil, "psql variable as NAME=VALUE; repeat it for more")
 	return setClientFunc(command, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
+		if *afterID == "" && command.Flags().Changed("after") {
+			return newUsageError("--after is empty, expected the ID of a proposal")
+		}
 		source, err := loadSource(arguments[0], command.InOrStdin(), *assignments)
 		if err != nil {
 			return err
 		}
-		submission := client.Submission{Source: source.script.Text, IdempotencyKey: *idempotencyKey}
+		submission := client.Submission{Source: source.script.Text, IdempotencyKey: *idempotencyKey, AfterID: *afterID}
 		proposal, err := submit(api, command.Context(), submission, newProgressPrinter(command.ErrOrStderr()))
 		if failure, ok := errors.AsType[*client.Error](err); ok {
 			source.locateErrors(&failure.Problem, !isJSONOutput(command))

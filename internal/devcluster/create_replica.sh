@@ -16,8 +16,11 @@ partial=$data_directory.partial
 rm -rf "$partial"
 pg_basebackup --dbname "$source" --pgdata "$partial" --checkpoint fast
 touch "$partial/standby.signal"
-# The copied configuration names the primary's addresses and files.
-pg_ctl start --pgdata "$partial" --timeout 86400 --options "-c listen_addresses= -c unix_socket_directories=@partial$$ \
-	-c primary_conninfo= -c hba_file='$partial/pg_hba.conf' -c ident_file='$partial/pg_ident.conf'"
-pg_ctl stop --pgdata "$partial" --timeout 86400
+# Patroni leaves empty targets on a promoted node, which conflict with the one below.
+sed --in-place '/^recovery_target/d' "$partial/postgresql.conf"
+# The copied configuration names the primary's addresses and files. The server stops once it is
+# consistent: if a landing overflowed the cache of subtransactions, connections need later WAL.
+postgres -D "$partial" -c listen_addresses= -c unix_socket_directories="@partial$$" \
+	-c primary_conninfo= -c hba_file="$partial/pg_hba.conf" -c ident_file="$partial/pg_ident.conf" \
+	-c recovery_target=immediate -c recovery_target_action=shutdown
 mv --no-target-directory "$partial" "$data_directory"

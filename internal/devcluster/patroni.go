@@ -107,6 +107,11 @@ func (p *Process) startPatroni(environment []string) error {
 	if err != nil {
 		return err
 	}
+	// Patroni 4.1.6 resolves the anchor to the real path, so its account must pass through the parents.
+	err = errors.Join(os.Chmod(p.Directory, 0o711), os.Chmod(filepath.Dir(p.Directory), 0o711))
+	if err != nil {
+		return err
+	}
 	// JSON is valid YAML.
 	const configName = "patroni.yaml"
 	configPath := filepath.Join(p.getPatroniDirectory(), configName)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,8 @@ type controller struct {
 	plan atomic.Pointer[failpoint.ForcedPlan]
 	// interleaving is nil unless a landing is in progress.
 	interleaving atomic.Pointer[interleaving]
+	// reachedNames has the name of every failpoint that the server has reached.
+	reachedNames sync.Map
 }
 
 // precedesCommit reports whether a landing that is paused at the failpoint called name is still uncommitted.
@@ -42,6 +45,7 @@ func precedesCommit(name string) bool {
 
 func (c *controller) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	name, isPoint := strings.CutPrefix(request.URL.Path, failpoint.PointPath)
+	c.reachedNames.Store(name, true)
 	current := c.interleaving.Load()
 	if isPoint && current != nil && precedesCommit(name) {
 		select {

@@ -22,7 +22,7 @@ import (
 var (
 	firstSeed        = flag.Uint64("differential.seed", 1, "the first seed")
 	caseCount        = flag.Int("differential.cases", 360, "the number of cases after which no further seed starts")
-	workerCount      = flag.Int("differential.workers", min(runtime.NumCPU(), 4), "the number of clusters")
+	workerCount      = flag.Int("differential.workers", max(min(runtime.NumCPU(), 4), runtime.NumCPU()/3), "the number of clusters")
 	selectedStrategy = flag.String("differential.plan", "", "the only plan to force: direct, optimistic or shadow")
 	reductionTimeout = flag.Duration("differential.reduction", 2*time.Minute, "the time for the reduction of one failure")
 	executablePath   = flag.String("differential.executable", "", "a pgland program with failpoints, for a machine that cannot build one")

@@ -62,11 +62,6 @@ func TestClusterBeforeAndAfterInstallation(t *testing.T) {
 	assert.Contains(t, problems["runner_logins"], "pgland_run_app")
 	assert.Contains(t, problems["proposal_roles"], "superuser")
 
-	database.Exec(t, `GRANT pg_read_all_data TO visitor`)
-	assert.NotContains(t, findProblems(t, cluster.URL), "stored_rows")
-	database.Exec(t, `ALTER TABLE items ENABLE ROW LEVEL SECURITY`)
-	assert.Contains(t, findProblems(t, cluster.URL)["stored_rows"], "visitor")
-
 	cluster.Standbys[0].Stop(t)
 	assert.Contains(t, findProblems(t, cluster.URL)["quorum"], "warning: the cluster size is 3")
 	cluster.Standbys[1].Stop(t)

@@ -157,14 +157,6 @@ func (i *inspection) checkProposalRoles(ctx context.Context) error {
 		success: "every registered role can run proposals",
 		fix:     "Run pgland init --role ROLE with an unprivileged role, or revoke the privilege that is named.",
 	}, objectRule{
-		check: "stored_rows", level: LevelWarning,
-		query: `SELECT format('%I (%s)', rolname, pgland.find_restricted_table(rolname)) FROM pg_roles
-		        WHERE CASE WHEN rolcanlogin AND pg_has_role(oid, 'pg_read_all_data', 'MEMBER') THEN pgland.find_restricted_table(rolname) IS NOT NULL END
-		        ORDER BY 1`,
-		problem: "members of pg_read_all_data can read pgland's copies of rows that row security hides from them",
-		success: "no login can read rows in pgland's tables that row security hides from it",
-		fix:     "Replace each membership by GRANT SELECT on the application's tables.",
-	}, objectRule{
 		check: "runner_logins", level: LevelError,
 		query: `SELECT quote_ident(runner_name) FROM pgland.roles
 		        LEFT JOIN pg_roles runner ON runner.rolname = runner_name

@@ -73,7 +73,7 @@ func (t *Transaction) QueueOwnWrites(batch *pgx.Batch) {
 func (t *Transaction) queueState(batch *pgx.Batch, verify func(sessionState) error) {
 	dependencies := cmp.Or(t.program.Dependencies, &Dependencies{})
 	batch.Queue(`SELECT pgland.count_protected_writes(), pg_catalog.pg_stat_get_xact_numscans('pgland.violations'::pg_catalog.regclass),
-		current_user, pgland.has_runner_authorization(), pgland.audit_schema($1, $2, $3)`,
+		CASE WHEN pgland.has_runner_authorization() THEN '' ELSE current_user END, pgland.has_runner_authorization(), pgland.audit_schema($1, $2, $3)`,
 		t.program.Catalog.SchemaVersion, dependencies.ObjectOIDs, dependencies.ObjectVersion,
 	).QueryRow(func(row pgx.Row) error {
 		var state sessionState

@@ -252,7 +252,7 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 	if !isSample && !recordsRow && !recordsKey {
 		return nil
 	}
-	before, after, err := write.parseRows()
+	before, after, err := write.ParseRows()
 	if err != nil {
 		return err
 	}
@@ -293,7 +293,7 @@ type ParsedWrite struct {
 // QueueWrites calls visit with each write after capture number afterNumber.
 func (t *Transaction) QueueWrites(batch *pgx.Batch, afterNumber int64, visit func(ParsedWrite) error) {
 	visitWrite := func(write capturedWrite) error {
-		before, after, err := write.parseRows()
+		before, after, err := write.ParseRows()
 		if err != nil {
 			return err
 		}

@@ -19,12 +19,14 @@ type observations struct {
 	queuedEffectCounts map[string]int
 	// filledImages has the image tables that were filled since the last statement.
 	filledImages map[imageTable]bool
+	// summedCounts has, by root OID, the number of queued updates that were summed into others.
+	summedCounts map[uint32]int64
 }
 
 func newObservations(program *Program) observations {
 	return observations{
 		capture: newCapture(), images: NewImageRecorder(program), checks: map[int]model.CheckResult{},
-		durations: map[Step]time.Duration{}, queuedEffectCounts: map[string]int{}, filledImages: map[imageTable]bool{},
+		durations: map[Step]time.Duration{}, queuedEffectCounts: map[string]int{}, filledImages: map[imageTable]bool{}, summedCounts: map[uint32]int64{},
 	}
 }
 
@@ -32,6 +34,7 @@ func (o observations) clone() observations {
 	return observations{
 		capture: o.capture.clone(), images: o.images.clone(), effects: o.effects.clone(), checks: maps.Clone(o.checks),
 		durations: maps.Clone(o.durations), queuedEffectCounts: maps.Clone(o.queuedEffectCounts), filledImages: maps.Clone(o.filledImages),
+		summedCounts: maps.Clone(o.summedCounts),
 	}
 }
 

@@ -3,6 +3,9 @@ package execution
 import (
 	"fmt"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/model"
 )
 
@@ -21,4 +24,23 @@ func (p *Program) checkCopyTargets() error {
 		}
 	}
 	return nil
+}
+
+// findCopyTarget returns that of the COPY at line, or nil.
+func findCopyTarget(file *proposal.File, line int) *proposal.CopyTarget {
+	for index, target := range file.CopyTargets {
+		if target.Line == line {
+			return &file.CopyTargets[index]
+		}
+	}
+	return nil
+}
+
+// describeCopyError returns the message for rows that PostgreSQL cannot convert.
+func describeCopyError(target *proposal.CopyTarget, cause *pgconn.PgError) string {
+	message := cause.Message
+	if cause.Routine == "record_in" {
+		message = fmt.Sprintf("the rows have %d fields, which does not fit the table's columns", target.FieldCount)
+	}
+	return "in the data of COPY, whose fields go to the columns by position: " + message + target.DelimiterAdvice
 }

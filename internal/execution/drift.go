@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,6 +31,9 @@ func listCounts(result model.Result) map[countName]int64 {
 // operations of rehearsed, with each count within the limit, rounded down. With
 // limit.MaxCount, only that bounds the counts.
 func CheckDrift(rehearsed, current model.Result, limit proposal.Drift) error {
+	if limit.Series != nil {
+		return checkSeriesDrift(current, limit)
+	}
 	expected, actual := listCounts(rehearsed), listCounts(current)
 	names := slices.AppendSeq(slices.Collect(maps.Keys(expected)), maps.Keys(actual))
 	slices.SortFunc(names, func(a, b countName) int { return strings.Compare(a.description, b.description) })
@@ -55,5 +59,22 @@ func CheckDrift(rehearsed, current model.Result, limit proposal.Drift) error {
 			Hint: "Submit the proposal again to review the current result, or widen the limit with `-- pgland:drift N%`.",
 		}
 	}
-	return nil
+	return checkObjectDrift(rehearsed.Objects, current.Objects)
+}
+
+// checkSeriesDrift returns a *model.Refusal if part would take a total of its series above limit.
+func checkSeriesDrift(part model.Result, limit proposal.Drift) error {
+	rehearsed := listCounts(limit.Series.Rehearsed)
+	landed := listCounts(limit.Series.Landed)
+	for name, count := range listCounts(part) {
+		maxCount := cmp.Or(limit.MaxCount, rehearsed[name]+int64(float64(rehearsed[name])*limit.Percent/100))
+		if landed[name]+count > maxCount {
+			return &model.Refusal{
+				Reason: model.ReasonDrift, Table: name.table,
+				Message: fmt.Sprintf("%s: %d in the rehearsal of the series and %d with this part, above the drift limit of %d",
+					name.description, rehearsed[name], landed[name]+count, maxCount),
+			}
+		}
+	}
+	return checkObjectDrift(limit.Series.Rehearsed.Objects, part.Objects)
 }

@@ -72,6 +72,10 @@ func translateStepError(err error, step boundStep) error {
 	if databaseError.Detail != "" {
 		refusal.Message += ": " + databaseError.Detail
 	}
+	// An error of a trigger has a context.
+	if step.copyTarget != nil && pgerrcode.IsDataException(databaseError.Code) && databaseError.Where == "" {
+		refusal.Message = describeCopyError(step.copyTarget, databaseError)
+	}
 	if databaseError.TableName != "" {
 		refusal.Table = databaseError.SchemaName + "." + databaseError.TableName
 	}

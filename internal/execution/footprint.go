@@ -53,7 +53,7 @@ func (t *Transaction) loadWrittenRows(ctx context.Context, isSelected map[uint32
 		if !isSelected[write.Table.RootOID] {
 			return nil
 		}
-		before, after, err := write.parseRows()
+		before, after, err := write.ParseRows()
 		written := writes[write.Table.RootOID]
 		written.Rows = append(written.Rows, model.RowChange{Before: before, After: after})
 		written.IsComplete = written.IsComplete && !t.session.isEscaped(write.Before, write.After)

@@ -107,7 +107,7 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 	if len(r.listColumns(source)) == 0 {
 		return nil
 	}
-	before, after, err := write.parseRows()
+	before, after, err := write.ParseRows()
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,8 @@ func (w RowWrite) getOperationIndex() int {
 	return 2
 }
 
-func (w RowWrite) parseRows() (before, after model.Row, err error) {
+// ParseRows returns the values of w.Before and w.After.
+func (w RowWrite) ParseRows() (before, after model.Row, err error) {
 	if before, err = parseRecord(w.Table, w.Before); err == nil {
 		after, err = parseRecord(w.Table, w.After)
 	}

@@ -69,9 +69,10 @@ func CountWrites(tables []model.TableResult, name string) int64 {
 // FormatImage returns the FROM item for a table's old or new rows, as of the
 // writes after capture number afterNumber.
 func (p *Program) FormatImage(table *catalog.Table, isOld bool, afterNumber int64) string {
-	// Unlike read_rows, the cast parses the rows under the session's settings.
+	// Unlike read_rows, the cast parses the rows under the session's settings. Without OFFSET,
+	// the planner would see fields in place of columns, and conditions on those reduce no outer join.
 	if p.Catalog.HasStandardSettings && slices.Contains(p.smallImageTables, table.QualifiedName) && p.hasUniformImages(table) {
-		return fmt.Sprintf("(SELECT (image).* FROM (SELECT pgland.read_images(%d, %t, %d)::%s AS image) images)", table.OID, isOld, afterNumber, table.QualifiedName)
+		return fmt.Sprintf("(SELECT (image).* FROM (SELECT pgland.read_images(%d, %t, %d)::%s AS image) images OFFSET 0)", table.OID, isOld, afterNumber, table.QualifiedName)
 	}
 	return fmt.Sprintf("(SELECT * FROM pgland.read_rows(NULL::%s, %t, %[3]d) LIMIT pgland.count_row_writes(%[4]d, %[3]d))",
 		table.QualifiedName, isOld, afterNumber, table.OID)

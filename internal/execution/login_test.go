@@ -54,7 +54,8 @@ func TestProposalGainsNothingFromTheRunnersAuthorization(t *testing.T) {
 			`DO $$ BEGIN ` + command + `; END $$`: "cannot change its session authorization",
 			`DO $$ BEGIN ` + command + `; INSERT INTO notes VALUES (''); EXCEPTION WHEN OTHERS THEN END $$`: "caught the error",
 			`DO $$ BEGIN ` + command + `; INSERT INTO pgland.logins DEFAULT VALUES; END $$`:                 "only a runner's new session",
-			`DO $$ BEGIN ` + command + `; ` + raiseCountSQL + `; END $$`:                                    "count 0",
+			`DO $$ BEGIN ` + command + `; ` + raiseCountSQL + `; END $$`:                                    "cannot change its session authorization",
+			`DO $$ BEGIN ` + command + `; PERFORM FROM salaries; EXCEPTION WHEN OTHERS THEN END $$`:         "caught the error",
 		} {
 			_, err := runJobs(t, database, source)
 			assert.ErrorContains(t, err, expected, source)
@@ -72,7 +73,36 @@ func assertCountsNoHiddenRow(t *testing.T, database *installtest.Database, defin
 	defer session.Close()
 	program := rehearseSource(t, session, `UPDATE public.jobs SET command = public.count_rows()`).Program
 	database.Exec(t, `INSERT INTO jobs DEFAULT VALUES`)
-	assert.ErrorContains(t, sendSteps(t, beginExecution(t, session, program), program.ListSteps()), "count 0", definition)
+	assert.ErrorContains(t, sendSteps(t, beginExecution(t, session, program), program.ListSteps()), "cannot change its session authorization", definition)
+}
+
+func TestRunnersNameDoesNotPassAViewOrAFunction(t *testing.T) {
+	t.Parallel()
+	database := installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, jobsSchema+`RESET ROLE;
+		CREATE TABLE secrets AS SELECT 'classified' AS value;
+		CREATE FUNCTION allow_commit() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN PERFORM pgland.enable_functions(); END'`)
+	const runnerSQL = `SELECT a::text FROM pg_authid a WHERE rolname = 'pgland_run_app'`
+	expected := pgtest.QueryValue[string](t, database.Connect(t), runnerSQL)
+	for _, test := range []struct{ create, source, drop string }{
+		{`CREATE VIEW visible AS SELECT * FROM secrets WHERE current_user <> 'app'; GRANT SELECT ON visible TO app`, "visible", `DROP VIEW visible`},
+		{`CREATE VIEW visible AS SELECT * FROM secrets WHERE getpgusername() <> 'app'; GRANT SELECT ON visible TO PUBLIC`, "visible", `DROP VIEW visible`},
+		{`CREATE FUNCTION visible() RETURNS SETOF secrets LANGUAGE sql SECURITY DEFINER AS $$ SELECT * FROM secrets WHERE(SESSION_USER<>'app') $$`,
+			"visible()", `DROP FUNCTION visible`},
+	} {
+		database.Exec(t, test.create)
+		_, err := runJobs(t, database, `DO $$ BEGIN RESET SESSION AUTHORIZATION; SET ROLE NONE; RAISE '%', (SELECT value FROM `+test.source+`); END $$`)
+		assert.ErrorContains(t, err, "invalid role OID", test.create)
+		_, err = runJobs(t, database, `RESET SESSION AUTHORIZATION`)
+		assert.ErrorContains(t, err, "cannot change its session authorization")
+
+		database.Exec(t, `DELETE FROM jobs`)
+		session := connectRunner(t, database)
+		program := rehearseSource(t, session, `CALL run_jobs(); INSERT INTO notes VALUES (current_user)`).Program
+		require.NoError(t, sendSteps(t, beginExecution(t, session, program), program.ListSteps()))
+		pgtest.Execute(t, session.GetConnection(), `SELECT allow_commit(); COMMIT`)
+		assert.Equal(t, expected, pgtest.QueryValue[string](t, database.Connect(t), runnerSQL))
+		database.Exec(t, test.drop)
+	}
 }
 
 func TestNoCodeOfTheClientRunsWhileTheRunnerIsASuperuser(t *testing.T) {

@@ -45,9 +45,12 @@ type Outcome struct {
 // GetOutcome returns the outcome so far. Later steps can change its maps.
 func (t *Transaction) GetOutcome() Outcome {
 	result := model.Result{Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: t.effects.summarize(), Notes: t.program.File.Notes}
+	result.Objects = t.objectChanges
 	writes := map[uint32]footprint.WrittenRows{}
 	for oid, table := range t.capture.tables {
 		result.Tables = append(result.Tables, *table)
+		result.Tables[len(result.Tables)-1].Updated += t.summedCounts[oid]
+		result.SummedUpdateCount += t.summedCounts[oid]
 		rows := t.capture.rowChanges[oid]
 		writes[oid] = footprint.WrittenRows{Rows: rows, IsComplete: int64(len(rows)) == table.Inserted+table.Updated+table.Deleted}
 	}

@@ -18,7 +18,7 @@ type Part struct {
 	Step Step
 	// SQL is empty for the step as written. Otherwise an error in it is a [*RewriteError].
 	SQL string
-	// IsSmall says that the part writes fewer than about 100 rows, although its statement writes more.
+	// IsSmall says that the part writes at most a few hundred rows, although its statement writes more.
 	IsSmall bool
 	// ReadRows, if set, receives the result of a statement.
 	ReadRows func(pgx.Rows) error
@@ -60,6 +60,7 @@ func (t *Transaction) QueueParts(batch *pgx.Batch, parts []Part, isEndOfChange b
 		t.queueMark(batch, func() Step { return part.Step }, -1)
 	}
 	t.tracer.QueueStop(batch)
+	t.queueObjectChanges(batch)
 	t.queueAudit(batch)
 }
 
@@ -73,10 +74,14 @@ func (t *Transaction) queueStatements(batch *pgx.Batch, statements []Part, isEnd
 	}
 	clear(t.filledImages)
 	t.queueMark(batch, nil, getStatementIndex(0))
+	previousIndex := -1
 	for index, part := range statements {
-		t.queuePart(batch, part, discardRows)
+		t.queueFunctionSwitch(batch, previousIndex, part.Step.Index)
+		previousIndex = part.Step.Index
+		t.queuePart(batch, part, func(rows pgx.Rows) error { return t.readStatementResult(part.Step.Index, rows) })
 		t.queueMark(batch, func() Step { return part.Step }, getStatementIndex(index+1))
 	}
+	t.queueFunctionSwitch(batch, previousIndex, -1)
 	if isEndOfChange {
 		t.queueDeferredTriggers(batch)
 		// The statement that wrote the most has probably queued the most.

@@ -101,6 +101,7 @@ func TestGrantOnADisabledFunctionSucceedsAfterTheLanding(t *testing.T) {
 	expected := pgtest.QueryValue[string](t, admin, catalogsSQL)
 	for _, command := range []string{
 		`GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO app`, `DO $$ BEGIN EXECUTE 'REVOKE ALL ON FUNC' || 'TION http_post FROM app'; END $$`,
+		`CREATE OR REPLACE FUNCTION http_post() RETURNS int RETURN 2`,
 	} {
 		session := connectRunner(t, database)
 		beginExecution(t, session, rehearseSource(t, session, `CALL run_jobs()`).Program)

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/updatequeue"
 	"github.com/pgland/pgland/model"
 )
 
@@ -33,6 +35,11 @@ type Program struct {
 	BlindWrites []BlindWrite
 	// Dependencies is nil if no analysis of the current schema exists.
 	Dependencies *Dependencies
+	SetvalMode   footprint.SetvalMode
+	// ChangesMeaning is that of the footprint. It is set only in a rehearsal.
+	ChangesMeaning bool
+	// Queue is nil unless SetQueue was called.
+	Queue *updatequeue.Queue
 
 	steps map[Step]boundStep
 	// smallImageTables and expectedTables are set by UseSmallImages.
@@ -46,6 +53,8 @@ type boundStep struct {
 	line        int
 	description string
 	arguments   []any
+	// copyTarget is set for the translation of a COPY.
+	copyTarget *proposal.CopyTarget
 	// rewrittenStep is set if sql is not the step as written.
 	rewrittenStep *Step
 	// imageTables lists the temporary tables that sql reads.
@@ -57,7 +66,7 @@ func NewProgram(file *proposal.File, tables *catalog.Catalog, blindWrites []Blin
 	file = file.QualifyImages(tables.IsAmbiguous)
 	program := &Program{File: file, Catalog: tables, BlindWrites: blindWrites, steps: map[Step]boundStep{}}
 	for index, statement := range file.Statements {
-		program.steps[Step{StepStatement, index}] = boundStep{sql: statement.SQL, line: statement.Line, description: "the change"}
+		program.steps[Step{StepStatement, index}] = boundStep{sql: statement.SQL, line: statement.Line, description: "the change", copyTarget: findCopyTarget(file, statement.Line)}
 	}
 	for index, check := range file.Checks {
 		program.steps[Step{StepCheck, index}] = boundStep{line: check.Line, description: "check " + check.Name}

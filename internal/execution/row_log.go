@@ -20,16 +20,41 @@ func (t *Transaction) QueueRowLog(batch *pgx.Batch, proposalID string) {
 		return
 	}
 	writes := t.capture.keptWrites[t.capture.storedWriteCount:]
-	for _, chunk := range t.program.EncryptRowLog(t.options.Cipher, writes, t.capture.isReadable, t.options.RehearsedRows) {
-		t.capture.storedChunkCount++
-		batch.Queue(`SELECT pgland.insert_row_chunk($1, $2, $3, $4)`, t.Secret, proposalID, t.capture.storedChunkCount, chunk)
-	}
+	t.QueueRows(batch, proposalID, t.program.convertWrites(writes, t.capture.isReadable))
 	t.capture.storedWriteCount = len(t.capture.keptWrites)
 }
 
+// QueueRows is QueueRowLog for the given writes, which the transaction need not have captured.
+func (t *Transaction) QueueRows(batch *pgx.Batch, proposalID string, writes []rowlog.Write) {
+	for _, chunk := range encryptWrites(t.options.Cipher, writes, t.options.RehearsedRows) {
+		t.capture.storedChunkCount++
+		batch.Queue(`SELECT pgland.insert_row_chunk($1, $2, $3, $4)`, t.Secret, proposalID, t.capture.storedChunkCount, chunk)
+	}
+}
+
+// CountUnstoredWrites returns the number of writes that QueueRowLog would store.
+func (t *Transaction) CountUnstoredWrites() int {
+	return len(t.capture.keptWrites) - t.capture.storedWriteCount
+}
+
 // EncryptRowLog returns the contents of pgland.row_chunks for writes. isReadable is Outcome.IsReadable.
-func (p *Program) EncryptRowLog(cipher *vault.Cipher, writes []RowWrite, isReadable map[uint32]bool, rehearsed rowlog.Dictionary) (chunks [][]byte) {
+func (p *Program) EncryptRowLog(cipher *vault.Cipher, writes []RowWrite, isReadable map[uint32]bool, rehearsed rowlog.Dictionary) [][]byte {
+	return encryptWrites(cipher, p.convertWrites(writes, isReadable), rehearsed)
+}
+
+func encryptWrites(cipher *vault.Cipher, writes []rowlog.Write, rehearsed rowlog.Dictionary) (chunks [][]byte) {
 	encoder := rowlog.Encoder{Dictionary: rehearsed}
+	for index, write := range writes {
+		isFull := encoder.Append(write)
+		if isFull || index == len(writes)-1 {
+			chunks = append(chunks, cipher.Encrypt(encoder.TakeChunk()))
+		}
+	}
+	return chunks
+}
+
+func (p *Program) convertWrites(writes []RowWrite, isReadable map[uint32]bool) []rowlog.Write {
+	converted := make([]rowlog.Write, len(writes))
 	tables := map[uint32]*rowlog.Table{}
 	statementIndex := footprint.InTrigger
 	for index, write := range writes {
@@ -44,10 +69,7 @@ func (p *Program) EncryptRowLog(cipher *vault.Cipher, writes []RowWrite, isReada
 			stored.StartsStatement = write.StatementIndex != statementIndex
 			statementIndex = write.StatementIndex
 		}
-		isFull := encoder.Append(stored)
-		if isFull || index == len(writes)-1 {
-			chunks = append(chunks, cipher.Encrypt(encoder.TakeChunk()))
-		}
+		converted[index] = stored
 	}
-	return chunks
+	return converted
 }

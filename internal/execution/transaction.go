@@ -19,6 +19,8 @@ import (
 
 // Options selects what a Transaction observes beyond its result.
 type Options struct {
+	// IsRehearsal means that the transaction runs on a branch, and that the caller calls QueuePermissions.
+	IsRehearsal bool
 	// RecordsAccesses fills Outcome.AccessedTables. It costs time for each
 	// table of the database.
 	RecordsAccesses bool
@@ -61,6 +63,9 @@ type Transaction struct {
 	// isRestored is true from Restore to the next QueueParts.
 	isRestored bool
 	audit      audit
+	// objectChanges is read after each batch of parts, if canChangeObjects.
+	objectChanges    []model.ObjectChange
+	canChangeObjects bool
 	// markTime and markWriteCount are the database's clock and the number of
 	// captured writes at the most recent mark.
 	markTime       time.Time
@@ -81,26 +86,38 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 	s.queuePlanDiscard(batch)
 	s.recordUse(program.Dependencies)
 	isOpaque := program.Dependencies == nil || program.Dependencies.IsOpaque
-	if isOpaque {
+	replacesFunctions := program.Queue != nil && len(program.Queue.Functions) > 0
+	if isOpaque || replacesFunctions || program.SetvalMode != footprint.SetvalForbidden {
 		batch.Queue(`SELECT pgland.lock_function_catalog()`)
+	}
+	if replacesFunctions {
+		batch.Queue(`SELECT pgland.lock_user_functions()`)
 	}
 	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.to_json(pg_catalog.now())`, transaction.Secret, cmp.Or(options.WatchKey, NewWatchKey())).
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &transaction.StartedAt) })
-	if isOpaque {
-		transaction.QueueFunctionDisabling(batch)
+	if !options.IsRehearsal {
+		transaction.QueuePermissions(batch, isOpaque)
 	}
 	transaction.queueDependencyCheck(batch)
-	transaction.queueAuditBaseline(batch)
-	for _, step := range program.ListSteps() {
-		transaction.queueImageTableCreation(batch, program.steps[step])
-	}
+	transaction.queueSetup(batch)
 	return transaction, transaction.Send(ctx, batch)
 }
 
-// QueueFunctionDisabling makes calls that no rollback undoes fail until the verdict.
-// Begin calls it unless Program.Dependencies shows that the proposal has none.
-func (t *Transaction) QueueFunctionDisabling(batch *pgx.Batch) {
+// queueSetup starts the audit, and creates the program's temporary objects.
+func (t *Transaction) queueSetup(batch *pgx.Batch) {
+	if t.program.Queue != nil {
+		queueStep(batch, boundStep{sql: t.program.Queue.SetupSQL, description: "the update queue"}, discardRows)
+	}
+	t.queueAuditBaseline(batch)
+	for _, step := range t.program.ListSteps() {
+		t.queueImageTableCreation(batch, t.program.steps[step])
+	}
+}
+
+// queueFunctionDisabling makes calls that no rollback undoes fail until the verdict.
+func (t *Transaction) queueFunctionDisabling(batch *pgx.Batch) {
 	batch.Queue(`SELECT pgland.disable_functions($1, $2)`, t.Secret, proposal.ListIrreversiblePatterns())
+	t.QueueOwnWrites(batch)
 }
 
 // QueueWarmUp loads the caches that steps on these tables will need, and runs

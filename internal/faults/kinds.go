@@ -19,7 +19,7 @@ var Failpoints = []string{
 // bulkFailpoints are reached by bulk changes, such as the checker's large probes.
 var bulkFailpoints = []string{
 	"landing_after_early_steps",
-	"shadow_after_setup", "shadow_after_batch", "shadow_before_index_build", "shadow_after_staging", "shadow_after_mirror_start", "shadow_before_swap", "shadow_during_cleanup",
+	"shadow_after_setup", "shadow_after_batch", "shadow_before_index_build", "shadow_after_staging", "shadow_before_last_round", "shadow_before_swap", "shadow_during_cleanup",
 }
 
 // kind is one kind of fault. After inject returns, the suite heals partitions,
@@ -32,6 +32,8 @@ type kind struct {
 	needsLoopFile bool
 	// needsNodeAgents is true if the fault's target is a node agent.
 	needsNodeAgents bool
+	// isAimedAtSwap is true if the fault waits for a swap: see waitForInjection.
+	isAimedAtSwap bool
 }
 
 // action takes a process out of service.
@@ -85,12 +87,21 @@ func buildKinds() map[string]kind {
 		all["kill_at_"+name] = kind{inject: newFailpointFault(name, "kill")}
 		all["stop_at_"+name] = kind{inject: newFailpointFault(name, "stop")}
 	}
+	for _, name := range swapTargetKinds {
+		variant := all[name]
+		variant.isAimedAtSwap = true
+		all[name+"_at_swap"] = variant
+	}
 	return all
 }
 
 func newFault(selectTarget selector, act action) func(context.Context, *suite) error {
 	return func(ctx context.Context, s *suite) error {
 		target, err := selectTarget(s, ctx)
+		if err != nil {
+			return err
+		}
+		err = s.waitForInjection(ctx)
 		if err != nil {
 			return err
 		}

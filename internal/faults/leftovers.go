@@ -32,7 +32,11 @@ const leftoversSQL = `
 	SELECT 'the shadow job ' || id || ' remains' FROM pgland_shadow.jobs
 	UNION ALL
 	SELECT 'the relation ' || relname || ' remains' FROM pg_class
-	WHERE relname ~ '^pgland_guard' OR (relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d')
+	WHERE relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d'
+	UNION ALL
+	SELECT 'the guard ' || stxname || ' remains' FROM pg_statistic_ext WHERE stxnamespace = 'pgland_shadow'::regnamespace
+	UNION ALL
+	SELECT 'the marker of ' || attrelid::regclass || ' is still active' FROM pg_attribute WHERE attlen = 3
 	UNION ALL
 	SELECT 'the schema ' || nspname || ' remains' FROM pg_namespace WHERE starts_with(nspname, 'pgland_shadow_')
 	UNION ALL

@@ -51,6 +51,7 @@ func (t *Traffic) landSmallProposal(ctx context.Context, id string) (*model.Verd
 // measureResume rehearses a proposal, calls interrupt, and requests the landing
 // at once. While the client retries, it calls restoreService. The time runs from
 // the moment that getStart gives, once the verdict has arrived, to the verdict.
+// Proposals that were submitted just before interrupt must resume their rehearsals within limit too.
 func (s *suite) measureResume(ctx context.Context, limit time.Duration, interrupt func() error,
 	restoreService func(context.Context) (getStart func() time.Time, err error),
 ) error {
@@ -58,11 +59,16 @@ func (s *suite) measureResume(ctx context.Context, limit time.Duration, interrup
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rehearsals := s.traffic.startTimedRehearsals(ctx)
+	err = s.waitForInjection(ctx)
+	if err != nil {
+		return err
+	}
 	if err := interrupt(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	var landedAt time.Time
 	landed := make(chan error, 1)
 	go func() {
@@ -78,6 +84,7 @@ func (s *suite) measureResume(ctx context.Context, limit time.Duration, interrup
 		return err
 	}
 	startedAt := getStart()
+	s.checkRehearsals(rehearsals, startedAt, limit)
 	// The landing can precede the first commit that the suite itself observed.
 	resumeTime := max(landedAt.Sub(startedAt), time.Millisecond)
 	s.current.ResumeSeconds = resumeTime.Seconds()

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pgland/pgland/internal/clock"
@@ -42,12 +41,12 @@ func (s *suite) findLeader(ctx context.Context) (leader *devcluster.Process, err
 // newLeaderLoss targets the leader, because no landing needs another server.
 func newLeaderLoss(act action) func(context.Context, *suite) error {
 	return func(ctx context.Context, s *suite) error {
+		leader, err := s.findLeader(ctx)
+		if err != nil {
+			return err
+		}
 		var lostAt time.Time
-		err := s.measureResume(ctx, s.options.ServerResumeLimit, func() error {
-			leader, err := s.findLeader(ctx)
-			if err != nil {
-				return err
-			}
+		err = s.measureResume(ctx, s.options.ServerResumeLimit, func() error {
 			lostAt = time.Now()
 			return act(ctx, s, leader)
 		}, func(context.Context) (func() time.Time, error) {
@@ -72,10 +71,6 @@ func newFailpointFault(name, signal string) func(context.Context, *suite) error 
 			return err
 		}
 		defer s.traffic.startEffectProposals(ctx)()
-		if slices.Contains(bulkFailpoints, name) {
-			endReaderGaps := s.traffic.checker.LeaveReaderGaps()
-			defer endReaderGaps()
-		}
 		waitContext, cancel := context.WithTimeout(ctx, failpointTimeout)
 		defer cancel()
 		err := waitUntil(waitContext, func() bool {

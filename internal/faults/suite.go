@@ -78,6 +78,9 @@ type Fault struct {
 	Seconds float64 `json:"duration_s"`
 	// ResumeSeconds is set for the loss of a server and for a failover.
 	ResumeSeconds float64 `json:"resume_s,omitempty"`
+	// The next two run from the same moment to the last start and the last report of the interrupted rehearsals.
+	RehearsalResumeSeconds float64 `json:"rehearsal_resume_s,omitempty"`
+	RehearsalEndSeconds    float64 `json:"rehearsal_end_s,omitempty"`
 }
 
 // Result is the outcome of a run. [TrafficResult.Err] is its verdict.
@@ -93,13 +96,17 @@ func (r *Result) String() string {
 	fmt.Fprintf(&text, "seed %d, %d faults, %s", r.Seed, len(r.Faults), &r.TrafficResult)
 	for _, kind := range ListKinds() {
 		var seconds []float64
+		var worst Fault
 		for _, fault := range r.Faults {
 			if fault.Kind == kind && fault.ResumeSeconds > 0 {
 				seconds = append(seconds, fault.ResumeSeconds)
+				worst.RehearsalResumeSeconds = max(worst.RehearsalResumeSeconds, fault.RehearsalResumeSeconds)
+				worst.RehearsalEndSeconds = max(worst.RehearsalEndSeconds, fault.RehearsalEndSeconds)
 			}
 		}
 		if len(seconds) > 0 {
-			fmt.Fprintf(&text, "landings resumed %.2f to %.2f s after %s (n=%d)\n", slices.Min(seconds), slices.Max(seconds), kind, len(seconds))
+			fmt.Fprintf(&text, "landings resumed %.2f to %.2f s after %s (n=%d); rehearsals resumed within %.2f s and ended within %.2f s\n",
+				slices.Min(seconds), slices.Max(seconds), kind, len(seconds), worst.RehearsalResumeSeconds, worst.RehearsalEndSeconds)
 		}
 	}
 	return text.String()
@@ -140,9 +147,10 @@ type suite struct {
 	traffic *Traffic
 	random  *rand.Rand
 	// current is the fault in progress, and duration its drawn length.
-	current  *Fault
-	duration time.Duration
-	problems []string
+	current       *Fault
+	duration      time.Duration
+	isAimedAtSwap bool
+	problems      []string
 }
 
 // Run injects faults into a cluster made with PrepareOptions and PrepareDatabase.
@@ -175,7 +183,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (_ *
 		}
 		result.Faults = append(result.Faults, fault)
 		options.Logger.Info("recovered", "number", len(result.Faults), "kind", fault.Kind, "duration_s", fault.Seconds,
-			"resume_s", fault.ResumeSeconds, "proposal_count", s.traffic.GetProposalCount())
+			"resume_s", fault.ResumeSeconds, "rehearsal_resume_s", fault.RehearsalResumeSeconds, "proposal_count", s.traffic.GetProposalCount())
 	}
 	trafficResult, err := s.traffic.Finish(ctx)
 	if err != nil {
@@ -239,6 +247,7 @@ func (s *suite) runFault(ctx context.Context, fault *Fault) error {
 	ctx, cancel := context.WithTimeout(ctx, faultTimeout)
 	defer cancel()
 	s.current, s.duration = fault, time.Duration(s.random.Float64()*float64(s.options.MaxFaultDuration))
+	s.isAimedAtSwap = kinds[fault.Kind].isAimedAtSwap
 	if err := kinds[fault.Kind].inject(ctx, s); err != nil {
 		return err
 	}

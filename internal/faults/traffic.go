@@ -20,13 +20,14 @@ import (
 
 // Defaults for the zero values in TrafficOptions.
 const (
-	DefaultWriteRate   = 2000
-	DefaultAuthorCount = 4
+	DefaultWriteRate       = 2000
+	DefaultAuthorCount     = 4
+	DefaultConnectionCount = 12
+	DefaultMaxBacklog      = time.Second
 )
 
 const (
-	customerConnectionCount = 12
-	maxMediumRowCount       = 500
+	maxMediumRowCount = 500
 	// maxLargeProbeRowCount limits the time that the checker needs for a re-execution.
 	maxLargeProbeRowCount = 10_000
 	// cancelPercent of the proposals are cancelled while they run, which races
@@ -58,9 +59,20 @@ type TrafficOptions struct {
 	Seed uint64
 	// WriteRate is in customer row writes per second. Default: DefaultWriteRate.
 	WriteRate float64
+	// HotRowRate and HotRowConnectionCount are as in workload.LoadOptions.
+	HotRowRate            float64
+	HotRowConnectionCount int
+	// ConnectionCount is the number of ordinary customer sessions. Default: DefaultConnectionCount.
+	ConnectionCount int
+	// MaxBacklog is how late a transaction can be before it is skipped. Default: DefaultMaxBacklog.
+	MaxBacklog time.Duration
 	// AuthorCount is the number of clients that submit proposals, each normally
 	// one at a time. Default: DefaultAuthorCount.
 	AuthorCount int
+	// ProposalKinds is workload.GeneratorOptions.Kinds.
+	ProposalKinds []string
+	// SkipsProposals runs only the customers and the checker's observers, as a control.
+	SkipsProposals bool
 	// SkipsLargeProbes leaves out the bulk changes that take the shadow strategy.
 	SkipsLargeProbes bool
 	// HasDatabaseFaults excuses the customers' errors that such faults cause.
@@ -79,8 +91,9 @@ type TrafficResult struct {
 	// ValidRefusals counts the others by "KIND: REASON". They break no promise.
 	ValidRefusals map[string]int `json:"valid_refusals"`
 	// Problems lists the proposals whose client got no verdict, and invalid ones that landed.
-	Problems []string       `json:"problems"`
-	Report   *verify.Report `json:"checker"`
+	Problems []string            `json:"problems"`
+	Report   *verify.Report      `json:"checker"`
+	Load     workload.LoadResult `json:"load"`
 	// Resumptions is set with TrafficOptions.MeasuresResumptions.
 	Resumptions []Resumption `json:"resumptions,omitempty"`
 }
@@ -102,7 +115,7 @@ func (r *TrafficResult) String() string {
 	for _, resumption := range r.Resumptions {
 		fmt.Fprintln(&text, resumption)
 	}
-	return text.String()
+	return text.String() + r.Load.String()
 }
 
 // Traffic is running customers and proposal authors, observed by a checker.
@@ -143,10 +156,11 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 	}
 	if t.generator, err = workload.NewGenerator(layout, workload.GeneratorOptions{
 		Seed: options.Seed, RunID: fmt.Sprintf("faults%d", time.Now().UnixMilli()), Markers: true, MaxMediumRowCount: maxMediumRowCount,
+		Kinds: options.ProposalKinds,
 	}); err != nil {
 		return nil, err
 	}
-	if !options.SkipsLargeProbes {
+	if !options.SkipsLargeProbes && !options.SkipsProposals {
 		options.Checker.LargeProbeStatement = fmt.Sprintf("UPDATE accounts SET points = points + 1 WHERE id BETWEEN %d AND %d",
 			layout.GetLiveAccountID(0), min(layout.GetFirstColdAccountID()-1, maxLargeProbeRowCount))
 	}
@@ -157,14 +171,19 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 		return nil, err
 	}
 	if t.load, err = workload.StartLoad(ctx, workload.LoadOptions{
-		DatabaseURL: options.DatabaseURL, Rate: options.WriteRate, ConnectionCount: customerConnectionCount, Seed: options.Seed,
-		MaxBacklog: time.Second, OnTransaction: NewTransactionRecorder(t.checker),
+		DatabaseURL: options.DatabaseURL, Rate: options.WriteRate, HotRowRate: options.HotRowRate, Seed: options.Seed,
+		ConnectionCount: cmp.Or(options.ConnectionCount, DefaultConnectionCount), HotRowConnectionCount: options.HotRowConnectionCount,
+		MaxBacklog: cmp.Or(options.MaxBacklog, DefaultMaxBacklog), OnTransaction: NewTransactionRecorder(t.checker),
 	}); err != nil {
 		return nil, errors.Join(err, t.checker.Close())
 	}
 	ctx, t.cancel = context.WithCancel(ctx)
 	authorsCtx, stopAuthors := context.WithCancel(ctx)
 	t.stopAuthors = stopAuthors
+	if options.SkipsProposals {
+		context.AfterFunc(authorsCtx, t.checker.PauseProbes())
+		return t, nil
+	}
 	for range cmp.Or(options.AuthorCount, DefaultAuthorCount) {
 		t.authors.Go(func() {
 			for authorsCtx.Err() == nil {
@@ -306,7 +325,7 @@ func (t *Traffic) Finish(ctx context.Context) (*TrafficResult, error) {
 	t.stopAuthors()
 	defer time.AfterFunc(drainTimeout, t.cancel).Stop()
 	t.authors.Wait()
-	t.load.Stop()
+	t.result.Load = t.load.Stop()
 	var err error
 	if t.result.Report, err = t.checker.Finish(ctx); err != nil {
 		return nil, err

@@ -11,8 +11,8 @@
 //		return connection.SendBatch(ctx, batch).Close()
 //	})
 //
-// [Runner.RunStatement] does this for one statement. [Guard.Try] runs locking work in a
-// savepoint, so that it can be repeated without repeating the preparation.
+// [Guard.Try] runs locking work in a savepoint, so that it can be repeated without
+// repeating the preparation. [RunScript] is for enrolment, and has only invariant 3.
 //
 // Invariants:
 //

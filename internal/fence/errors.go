@@ -3,6 +3,7 @@ package fence
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -15,11 +16,16 @@ type ErrorKind string
 
 // The kinds of [Error].
 const (
-	// KindLock means that a lock was not granted within its timeout.
+	// KindLock means that a lock was not granted within its timeout, or closed a deadlock.
 	KindLock ErrorKind = "lock timeout"
 	// KindTimeout means that the deadline or the watchdog ended the work.
 	KindTimeout ErrorKind = "timeout"
+	// KindDeferred means that no lock was taken, because of the state of the primary.
+	KindDeferred ErrorKind = "deferred"
 )
+
+// deadlockCausePrefix is that of pgland.watch_transaction for a deadlock in pgland.lock_rows.
+const deadlockCausePrefix = "its row locks were in a deadlock"
 
 // Error means that work was rolled back to protect customers. Repeating it is safe.
 type Error struct {
@@ -43,7 +49,11 @@ func classifyError(err error, cause, activity string) error {
 		return nil
 	}
 	if cause != "" {
-		return &Error{Kind: KindTimeout, Detail: fmt.Sprintf("rolled back while %s, because %s", activity, cause)}
+		kind := KindTimeout
+		if strings.HasPrefix(cause, deadlockCausePrefix) {
+			kind = KindLock
+		}
+		return &Error{Kind: kind, Detail: fmt.Sprintf("rolled back while %s, because %s", activity, cause)}
 	}
 	databaseError, isDatabaseError := errors.AsType[*pgconn.PgError](err)
 	if !isDatabaseError {

@@ -36,7 +36,6 @@ type Guard struct {
 	hasStartedFence bool
 	// needsBudget is true if the last try or fence was charged.
 	needsBudget bool
-	nextTryAt   time.Time
 }
 
 // Fence describes the last part of a transaction, which has a deadline.
@@ -104,7 +103,13 @@ func (g *Guard) QueueActivity(batch *pgx.Batch, activity string) {
 // expectedDuration is the time from here to the commit, or 0 if that is unknown. If a
 // customer waits and the rest of that time exceeds its limit, the watchdog interrupts
 // without waiting for the limit.
-func (g *Guard) BeginLocking(_ context.Context, batch *pgx.Batch, expectedDuration time.Duration) error {
+func (g *Guard) BeginLocking(ctx context.Context, batch *pgx.Batch, expectedDuration time.Duration) error {
+	if g.firstLocking == nil {
+		err := g.runner.waitBeforeLocking(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	query := batch.Queue(`SELECT pgland.begin_locking($1::pg_catalog.text::pg_catalog.interval, $2::pg_catalog.int4)`,
 		g.watchdog.deadlockTimeout, expectedDuration.Milliseconds())
 	g.firstLocking = cmp.Or(g.firstLocking, query)

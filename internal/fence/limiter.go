@@ -23,6 +23,7 @@ const (
 	maxCharge = DefaultTimeout + 4*time.Millisecond
 	// backlogLifetime is how long customers can still be catching up after a fence.
 	backlogLifetime = time.Second
+	maxFailureCount = 8
 	allFences       = math.MaxInt32
 )
 
@@ -56,13 +57,16 @@ type limiter struct {
 	starts *semaphore.Weighted
 
 	// waitForCustomers delays a fence that follows another until its queues have drained.
-	waitForCustomers func(context.Context) error
+	waitForCustomers func(ctx context.Context, failureCount int) error
 
 	mutex         sync.Mutex
 	average, peak timeBudget
+	// nextLockingAt is the end of the pause that follows a customer's wait.
+	nextLockingAt time.Time
+	failureCount  int
 }
 
-func newLimiter(share float64, waitForCustomers func(context.Context) error) *limiter {
+func newLimiter(share float64, waitForCustomers func(context.Context, int) error) *limiter {
 	return &limiter{
 		slots: semaphore.NewWeighted(allFences), starts: semaphore.NewWeighted(1), waitForCustomers: waitForCustomers,
 		average: timeBudget{share: share, burst: fenceBurst}, peak: timeBudget{share: peakShareFactor * share, burst: peakBurst},
@@ -80,8 +84,9 @@ func (l *limiter) waitForBudget(ctx context.Context) (finish func(), err error) 
 	for delay := l.getDelay(); delay > 0 && err == nil; delay = l.getDelay() {
 		err = clock.Sleep(ctx, delay)
 	}
-	if err == nil && l.hasRecentFence() {
-		err = l.waitForCustomers(ctx)
+	failureCount := l.addFailures(0)
+	if err == nil && (l.hasRecentFence() || failureCount > 1) {
+		err = l.waitForCustomers(ctx, failureCount)
 	}
 	if err != nil {
 		finish()
@@ -101,6 +106,30 @@ func (l *limiter) hasRecentFence() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return time.Since(l.average.paidAt) < backlogLifetime
+}
+
+// addFailures changes the number of recent failures by count, and returns it.
+func (l *limiter) addFailures(count int) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failureCount = min(max(l.failureCount+count, 0), maxFailureCount)
+	return l.failureCount
+}
+
+// recordWait follows the end of a customer's wait. That customer's transaction can need another
+// lock, and the gate, so no locking begins until it has had as long to commit.
+func (l *limiter) recordWait(wait time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.nextLockingAt = time.Now().Add(max(time.Until(l.nextLockingAt), min(wait, maxCharge)))
+}
+
+// waitBeforeLocking returns when the pause of recordWait has ended.
+func (l *limiter) waitBeforeLocking(ctx context.Context) error {
+	l.mutex.Lock()
+	delay := time.Until(l.nextLockingAt)
+	l.mutex.Unlock()
+	return clock.Sleep(ctx, delay)
 }
 
 // fenceTurn is one fence's right to run.

@@ -13,7 +13,7 @@ import (
 func TestFencesOfABacklogAreEvenlySpaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fenceCount, fenceTime = 100, 10 * time.Millisecond
-		limiter, origin := newLimiter(0.1, context.Cause), time.Now()
+		limiter, origin := newLimiter(0.1, func(context.Context, int) error { return nil }), time.Now()
 		var startTimes []time.Duration
 		var attempts sync.WaitGroup
 		for range fenceCount {

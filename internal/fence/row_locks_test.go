@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -90,17 +91,22 @@ func BenchmarkBusyRows(b *testing.B) {
 			rows := f.listAccountLocks(writeRates...)
 			f.startTransfers(accountCount, test.rate, test.commitLatency)
 			committedCount := 0
+			deadlockCount := 0
 			for b.Loop() {
 				time.Sleep(200 * time.Millisecond)
 				err := f.lockAndCommit(rows, test.closesGate)
 				if err == nil {
 					committedCount++
 				}
+				if err != nil && strings.Contains(err.Error(), "deadlock") {
+					deadlockCount++
+				}
 				if f.connection.IsClosed() {
 					f.connect()
 				}
 			}
 			b.ReportMetric(100*float64(committedCount)/float64(b.N), "%committed")
+			b.ReportMetric(100*float64(deadlockCount)/float64(b.N), "%deadlocked")
 		})
 	}
 }
@@ -148,4 +154,20 @@ func TestMissingRequiredRowIsReported(t *testing.T) {
 	require.NoError(t, f.lockAndCommit(f.listAccountLocks(0, 100, 100), true))
 	require.NoError(t, <-f.startCustomer(`DELETE FROM accounts WHERE id = 2`))
 	assert.ErrorAs(t, f.lockAndCommit(f.listAccountLocks(0, 100, 100), false), new(*fence.MissingRowError))
+}
+
+// The fence has account 1 and polls for account 2, which PostgreSQL does not see as a wait.
+func TestDeadlockWithAPolledRowEndsAtOnce(t *testing.T) {
+	f := newFixture(t)
+	f.runner.Limits.FenceTimeout = 30 * time.Minute
+	customer := pgtest.Connect(t, f.AppURL)
+	_, err := customer.Exec(t.Context(), `BEGIN; SET LOCAL lock_timeout = '1min'; UPDATE accounts SET balance = 0 WHERE id = 2`)
+	require.NoError(t, err)
+	rows := f.listAccountLocks(0, 0)
+	finished := make(chan error, 1)
+	go func() { finished <- f.lockAndCommit(rows, false) }()
+	require.Eventually(t, func() bool { return f.queryText(`SELECT xmax <> 0 FROM accounts WHERE id = 1`) == "true" }, time.Minute, time.Millisecond)
+	_, err = customer.Exec(t.Context(), `UPDATE accounts SET balance = 0 WHERE id = 1`)
+	require.NoError(t, err)
+	assert.Contains(t, requireFenceError(t, <-finished, fence.KindLock).Detail, "deadlock")
 }

@@ -43,8 +43,11 @@ type Database interface {
 type Load interface {
 	// ShortenTimeout returns timeout less the time that a backend may wait for a CPU.
 	ShortenTimeout(timeout time.Duration) time.Duration
+	// FindLockingObstacle returns why locks could not be released in time now, or "".
+	FindLockingObstacle() string
 	// WaitForDrain returns when customers have processed the backlog of the last fence.
-	WaitForDrain(ctx context.Context) error
+	// failureCount is the number of recent transactions that were ended to protect customers.
+	WaitForDrain(ctx context.Context, failureCount int) error
 }
 
 // Options has a Runner's dependencies.
@@ -69,7 +72,7 @@ type Runner struct {
 
 // NewRunner returns a Runner. The caller closes it.
 func NewRunner(options Options) *Runner {
-	waitForDrain := context.Cause
+	waitForDrain := func(ctx context.Context, _ int) error { return context.Cause(ctx) }
 	if options.Load != nil {
 		waitForDrain = options.Load.WaitForDrain
 	}
@@ -78,6 +81,15 @@ func NewRunner(options Options) *Runner {
 
 // Close closes the Runner's sessions. No transaction may be running.
 func (r *Runner) Close() { r.watchdogs.close() }
+
+// AddWatchdog connects a watchdog for a later transaction.
+func (r *Runner) AddWatchdog(ctx context.Context) error {
+	watchdog, err := connectWatchdog(ctx, r.Database)
+	if err == nil {
+		r.watchdogs.release(watchdog)
+	}
+	return err
+}
 
 // GetTimeout returns the current deadline of a fence, and of a customer's wait.
 func (r *Runner) GetTimeout() time.Duration {
@@ -99,6 +111,19 @@ func getInterruptTime(timeout time.Duration) time.Duration { return timeout * 5 
 // transaction with a charged fence. The caller calls finish after that fence.
 func (r *Runner) WaitForBudget(ctx context.Context) (finish func(), err error) {
 	return r.limiter.waitForBudget(ctx)
+}
+
+// waitBeforeLocking precedes the first lock of a transaction or a try.
+func (r *Runner) waitBeforeLocking(ctx context.Context) error {
+	err := r.limiter.waitBeforeLocking(ctx)
+	if err != nil || r.Load == nil {
+		return err
+	}
+	obstacle := r.Load.FindLockingObstacle()
+	if obstacle != "" {
+		return &Error{Kind: KindDeferred, Detail: obstacle}
+	}
+	return nil
 }
 
 // Transaction describes a guarded transaction.
@@ -162,6 +187,7 @@ func (g *Guard) applyReport(err error, report watchdogReport) error {
 	if report.hasTerminated || report.err != nil {
 		closeConnection(g.connection)
 	}
+	g.runner.limiter.recordWait(report.lastWait)
 	if report.cause != "" {
 		g.chargeInterrupt(g.watchdog.resetInterrupt())
 	}
@@ -171,34 +197,17 @@ func (g *Guard) applyReport(err error, report watchdogReport) error {
 	}
 	err = classifyError(err, report.cause, g.activity)
 	fenceError, isFenceError := errors.AsType[*Error](err)
+	if err == nil && g.needsBudget {
+		g.runner.limiter.addFailures(-1)
+	}
 	if isFenceError {
+		g.runner.limiter.addFailures(1)
 		fenceError.BlockerPID = report.blockerPID
 		fenceError.CanRetry = false
 	} else if err != nil && report.err != nil {
 		return errors.Join(err, report.err)
 	}
 	return err
-}
-
-// RunStatement executes and commits sql as an exclusive fence of one round trip,
-// within the budget. activity describes sql for error messages.
-func (r *Runner) RunStatement(ctx context.Context, connection *pgx.Conn, activity, sql string, arguments ...any) error {
-	finish, err := r.WaitForBudget(ctx)
-	if err != nil {
-		return err
-	}
-	defer finish()
-	return r.Run(ctx, Transaction{Connection: connection}, func(ctx context.Context, guard *Guard) error {
-		guard.SetActivity(activity)
-		batch := &pgx.Batch{}
-		err := guard.StartFence(ctx, batch, Fence{IsExclusive: true, IsCharged: true})
-		if err != nil {
-			return err
-		}
-		batch.Queue(sql, arguments...)
-		guard.QueueCommit(batch)
-		return connection.SendBatch(ctx, batch).Close()
-	})
 }
 
 func closeConnection(connection *pgx.Conn) {

@@ -20,8 +20,14 @@ func TestStatementThatCannotGetItsLockLetsCustomersContinue(t *testing.T) {
 	holder := pgtest.Connect(t, f.AppURL)
 	_, err := holder.Exec(t.Context(), `BEGIN; `+creditSQL)
 	require.NoError(t, err)
-	const alterSQL = `ALTER TABLE accounts ADD note text`
-	err = f.runner.RunStatement(t.Context(), f.Connect(t), "adding a column", alterSQL)
+	addColumn := func() error {
+		f.connection = f.Connect(t)
+		return f.runner.Run(t.Context(), fence.Transaction{Connection: f.connection}, func(ctx context.Context, guard *fence.Guard) error {
+			guard.SetActivity("adding a column")
+			return f.commit(ctx, guard, `ALTER TABLE accounts ADD note text`)
+		})
+	}
+	err = addColumn()
 	failure := requireFenceError(t, err, fence.KindTimeout)
 	assert.Contains(t, failure.Detail, "adding a column")
 	assert.EqualValues(t, holder.PgConn().PID(), failure.BlockerPID)
@@ -29,7 +35,7 @@ func TestStatementThatCannotGetItsLockLetsCustomersContinue(t *testing.T) {
 	_, err = holder.Exec(t.Context(), `COMMIT`)
 	require.NoError(t, err)
 	f.runner.Limits.FenceTimeout = time.Minute
-	require.NoError(t, f.runner.RunStatement(t.Context(), f.Connect(t), "adding a column", alterSQL))
+	require.NoError(t, addColumn())
 	assert.Equal(t, "0", f.queryText(`SELECT count(note) FROM accounts`))
 }
 
@@ -89,4 +95,9 @@ func TestDeadlockCheckInAnotherDatabaseIsIgnored(t *testing.T) {
 		return err == nil && isWaiting
 	}, time.Minute, time.Millisecond)
 	assert.NotEqual(t, fmt.Sprint(waiterPID), f.queryText(`SELECT coalesce(pgland.find_due_deadlock_check('1h', '1h')::text, '')`))
+}
+
+func TestScriptNeedsNoSuperuser(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, fence.RunScript(t.Context(), pgtest.Connect(t, f.ServiceURL), `SELECT pgland.republish_requested_table()`))
 }

@@ -3,12 +3,14 @@ package fence
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/pgland/pgland/internal/clock"
 )
+
+// drainTimeoutFactor limits each wait for the customers that a try has delayed, in fence timeouts.
+const drainTimeoutFactor = 5
 
 // Try calls body inside a savepoint. If body fails, Try rolls back to the savepoint,
 // which releases the locks that body took and ends its fence. After an *Error with
@@ -43,11 +45,15 @@ func (g *Guard) waitBeforeTry(ctx context.Context) (finish func(), err error) {
 	g.needsBudget = false
 	ctx, cancel := g.WithInterrupt(ctx)
 	defer cancel()
-	err = clock.Sleep(ctx, time.Until(g.nextTryAt))
-	if err != nil {
-		return nil, err
+	// An open transaction slows frequently written rows, so it would keep their backlog from draining.
+	timeout := drainTimeoutFactor * g.timeout
+	ctx, cancelTimeout := context.WithTimeout(ctx, timeout)
+	defer cancelTimeout()
+	finish, err = g.runner.WaitForBudget(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, &Error{Kind: KindDeferred, Detail: fmt.Sprintf("customers needed more than %s to catch up after a try", timeout)}
 	}
-	return g.runner.WaitForBudget(ctx)
+	return finish, err
 }
 
 // chargeInterrupt counts customers' waits against the budget, unless a charged fence has.
@@ -70,7 +76,7 @@ func (g *Guard) restoreSavepoint(ctx context.Context, bodyError error) error {
 			return err
 		}
 		batch := &pgx.Batch{}
-		batch.Queue(`SELECT was_interrupted, is_blocking FROM pgland.end_try($1)`, g.watchKey).
+		batch.Queue(`SELECT was_interrupted, is_blocking FROM pgland.end_try($1, $2)`, g.watchKey, min(drainTimeoutFactor*g.timeout, rollbackTimeout/2).Milliseconds()).
 			QueryRow(func(row pgx.Row) error { return row.Scan(&wasInterrupted, &isBlocking) })
 		batch.Queue(`RELEASE SAVEPOINT pgland_try`)
 		return g.connection.SendBatch(ctx, batch).Close()
@@ -89,12 +95,11 @@ func (g *Guard) restoreSavepoint(ctx context.Context, bodyError error) error {
 		}
 	}
 	g.chargeInterrupt(current)
-	// A customer that has waited can need another of the rows in the same statement.
-	g.nextTryAt = time.Now().Add(current.customerWait)
+	g.runner.limiter.recordWait(current.customerWait)
 	err = classifyError(bodyError, current.cause, g.activity)
 	fenceError, isFenceError := errors.AsType[*Error](err)
 	if isFenceError {
-		fenceError.CanRetry = !isBlocking
+		fenceError.CanRetry = !isBlocking && fenceError.Kind != KindDeferred
 	}
 	return err
 }

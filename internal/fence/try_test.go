@@ -139,7 +139,9 @@ type drainCounter struct{ waitCount int }
 
 func (*drainCounter) ShortenTimeout(timeout time.Duration) time.Duration { return timeout }
 
-func (c *drainCounter) WaitForDrain(context.Context) error {
+func (*drainCounter) FindLockingObstacle() string { return "" }
+
+func (c *drainCounter) WaitForDrain(context.Context, int) error {
 	c.waitCount++
 	return nil
 }
@@ -161,4 +163,20 @@ func TestTryAfterAnInterruptWaitsForTheBacklog(t *testing.T) {
 		return guard.Try(ctx, func(context.Context) error { return nil })
 	}))
 	assert.Equal(t, 1, counter.waitCount)
+}
+
+type stalledLoad struct{ drainCounter }
+
+func (*stalledLoad) FindLockingObstacle() string { return "commits stall" }
+
+func TestNoLockIsTakenWhileCommitsStall(t *testing.T) {
+	f := newFixture(t)
+	f.runner.Load = &stalledLoad{}
+	err := f.run(func(ctx context.Context, guard *fence.Guard) error {
+		err := guard.Try(ctx, func(ctx context.Context) error { return f.commit(ctx, guard, creditSQL) })
+		assert.False(t, requireFenceError(t, err, fence.KindDeferred).CanRetry)
+		return err
+	})
+	assert.Equal(t, "commits stall", requireFenceError(t, err, fence.KindDeferred).Detail)
+	assert.Equal(t, "(100,0)", f.queryText(stateSQL))
 }

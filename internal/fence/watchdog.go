@@ -62,7 +62,9 @@ type watchdogReport struct {
 	hasTerminated bool
 	// blockerPID is the last process for which the transaction waited, or 0.
 	blockerPID int32
-	err        error
+	// lastWait is how long a customer had been waiting when the transaction ended.
+	lastWait time.Duration
+	err      error
 }
 
 func connectWatchdog(ctx context.Context, database Database) (*watchdog, error) {
@@ -122,10 +124,13 @@ func (w *watchdog) resetInterrupt() interrupt {
 	return w.lastInterrupt
 }
 
-// takeInterrupt waits for the notice of an interrupt that the database has reported.
+// takeInterrupt waits for the notice of an interrupt that the database has reported. If the interrupt
+// came just after the previous try's end_try, that try has taken the notice, and no other follows.
 func (w *watchdog) takeInterrupt(ctx context.Context) (interrupt, error) {
 	select {
 	case <-w.getInterruptContext().Done():
+		return w.resetInterrupt(), nil
+	case <-time.After(rollbackTimeout):
 		return w.resetInterrupt(), nil
 	case <-ctx.Done():
 		return interrupt{}, ctx.Err()
@@ -142,9 +147,10 @@ func (w *watchdog) start(ctx context.Context, guardedPID uint32, watchKey int64,
 	go func() {
 		var report watchdogReport
 		report.err = w.connection.QueryRow(ctx, `
-			SELECT coalesce(cause, ''), has_terminated, coalesce(blocker_pid, 0) FROM pgland.watch_transaction($1, $2, $3, $4, $5, $6)`,
+			SELECT coalesce(cause, ''), has_terminated, coalesce(blocker_pid, 0), coalesce(last_wait, '0')
+			FROM pgland.watch_transaction($1, $2, $3, $4, $5, $6)`,
 			guardedPID, watchKey, getInterruptTime(limits.wait), limits.wait, limits.lock, limits.transaction,
-		).Scan(&report.cause, &report.hasTerminated, &report.blockerPID)
+		).Scan(&report.cause, &report.hasTerminated, &report.blockerPID, &report.lastWait)
 		if report.err != nil {
 			abort()
 		}

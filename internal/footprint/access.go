@@ -27,9 +27,14 @@ type access struct {
 	kind  accessKind
 	table *tableDefinition
 	site  *site
-	// isNested is true if the access can see the writes of its own statement,
-	// because it is in a function, a trigger or a DO block.
+	// location is set for a table that SQL text names.
+	location Location
+	// hasLockingClause is true inside a query with FOR UPDATE or FOR SHARE.
+	hasLockingClause bool
+	// isNested is true in a function, a trigger or a DO block.
 	isNested bool
+	// isFirst is true if its snapshot precedes all writes of its statement to the table.
+	isFirst bool
 	// isImplicit is true if a policy or an ON CONFLICT clause reads the rows.
 	isImplicit bool
 	conjuncts  []*term
@@ -56,7 +61,7 @@ type access struct {
 	// isPlainTarget is true for the target of an UPDATE or a DELETE. With isUnwritten,
 	// it is true for that of FOR UPDATE.
 	isPlainTarget, isUnwritten bool
-	// selectingColumns lists the columns that such an access reads before it locks a row.
+	// selectingColumns lists the columns that the conditions of FROM and WHERE read, which precede a row's lock.
 	selectingColumns []string
 	// isInline is true if the access is in the plan of the file's own statement.
 	isInline bool
@@ -102,6 +107,7 @@ func (a *analyzer) newAccess(kind accessKind, table *tableDefinition, env enviro
 		kind: kind, table: table, site: env.site, isNested: env.isNested, isImplicit: env.isImplicit, isInline: env.isInline,
 		branch: env.branch, provenReads: a.provenReads,
 	}
+	created.isFirst = kind == accessScan && !env.site.isShared && (!env.isNested || !env.mayRepeat && !a.isWritten[table.RootOID])
 	env.site.inlinesNestedCode = env.site.inlinesNestedCode || env.isNested && env.isInline
 	a.accesses = append(a.accesses, created)
 	a.expectTable(table.OID)

@@ -32,6 +32,8 @@ const tooComplexReason = "the statement is too complex"
 type Analysis struct {
 	// BlindWrites lists the writes that the overwrite rule applies to.
 	BlindWrites []BlindWrite
+	// SetvalMode is for the execution's calls of setval.
+	SetvalMode SetvalMode
 	// Limits bounds RecordBaseline. Analyze sets it to [DefaultLimits].
 	Limits Limits
 	// IsLivePart is set, before RecordBaseline, for an execution that will itself
@@ -56,7 +58,6 @@ type Analysis struct {
 	// schemaObjects holds the OIDs of the relations and functions that were consulted.
 	schemaObjects map[uint32]bool
 
-	isTimeDependent bool
 	// changesSettings is true if the execution can change a setting on which the
 	// meaning of a name or a literal depends. With hasFunctionSettings, that can
 	// happen inside functions only.
@@ -65,11 +66,15 @@ type Analysis struct {
 	changesAnySetting   bool
 	usesSessionState    bool
 	readsSettings       bool
-	callsLastval        bool
-	definesSettings     bool
-	readsSystemTables   bool
-	catchesErrors       bool
-	hasUpsert           bool
+	readsUser           bool
+	readsTriggerDepth   bool
+	// hasValueSettings is true if a function has a SET clause other than search_path.
+	hasValueSettings  bool
+	callsLastval      bool
+	definesSettings   bool
+	readsSystemTables bool
+	catchesErrors     bool
+	hasUpsert         bool
 	// catalogSites lists the sites that scan a system catalog. With looksUpObjects, a function reads one.
 	catalogSites   []*site
 	looksUpObjects bool
@@ -86,6 +91,11 @@ type Analysis struct {
 // IsOpaque reports whether the proposal can run code that the analysis does not see.
 func (a *Analysis) IsOpaque() bool { return len(a.opaqueOrigins) > 0 }
 
+// ChangesMeaning is [Footprint.ChangesMeaning].
+func (a *Analysis) ChangesMeaning() bool {
+	return a.changesSettings || a.changesAnySetting && (a.definesSettings || a.readsSettings) || a.IsOpaque()
+}
+
 // analyzer holds what is needed only during Analyze.
 type analyzer struct {
 	*Analysis
@@ -101,6 +111,8 @@ type analyzer struct {
 	hasComplexTemporaryTable bool
 	// inserts holds the inserts so far by root OID.
 	inserts map[uint32][]*write
+	// isWritten has the root OIDs of all writes so far.
+	isWritten map[uint32]bool
 	// provenReads holds, in the order of execution, the accesses that certainly read a column.
 	provenReads map[tableColumn][]*access
 	// blindColumns holds the columns that can have a value from the proposal so far.
@@ -113,8 +125,11 @@ type analyzer struct {
 	columnCount    int
 	// irreversibleFunction is one that stored code calls and that no proposal may.
 	irreversibleFunction string
+	setvalSites          []*site
 	// callsUnrepeatable is true after a call whose result can differ for equal arguments.
 	callsUnrepeatable bool
+	// usesReservedName is true if a call or a utility statement can name a temporary object of pgland.
+	usesReservedName bool
 	// eventTriggers lists the functions that DDL on a temporary table runs.
 	eventTriggers []*functionDefinition
 	// isSummary is true in the analysis for a codeSummary, which needs no residuals.
@@ -134,12 +149,12 @@ type environment struct {
 	// branch names the conditional code around the node. An earlier access has
 	// certainly run if its branch is a prefix of this one.
 	branch string
-	// statement is the current statement of a function or a DO block, if it is a query.
-	statement *pg.SelectStmt
+	// mayRepeat is true in a DO block wherever code that follows in the text can have run before.
+	mayRepeat bool
+	// location has the current statement of a function or a DO block.
+	location Location
 	// isSessionCurrent makes the session's user and settings count as current data.
 	isSessionCurrent bool
-	// isOutput is true where the current time can only become a stored value.
-	isOutput bool
 }
 
 // markOpaque records that the site can read and write what the analysis does not see.
@@ -157,13 +172,25 @@ func (e environment) markUnknownReads(format string, arguments ...any) {
 
 // enterDefinition returns the environment for SQL that is stored in the catalog.
 func (e environment) enterDefinition() environment {
-	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, isInline: e.isInline, branch: e.branch}
+	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, isInline: e.isInline, branch: e.branch, mayRepeat: e.mayRepeat}
 }
 
 // Analyze determines what file can read and write. querier must be the session
 // that will execute it, and tables must describe that session's database. A
 // defect of the file is returned as a *[proposal.Error].
 func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog) (*Analysis, error) {
+	a, err := analyzeFile(ctx, querier, file, tables)
+	if err != nil {
+		return nil, err
+	}
+	a.widenRecoverableWrites()
+	a.uses = a.listUseGroups()
+	a.schemaObjects = a.schema.objects
+	a.addWrittenRowReads()
+	return a.Analysis, nil
+}
+
+func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog) (*analyzer, error) {
 	allowedColumns, err := resolveOverwrites(file.Overwrites, tables)
 	if err != nil {
 		return nil, err
@@ -177,7 +204,7 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 		*env.site = implicit
 		origins = append(origins, origin)
 		a.rootSites[origin] = env.site
-		a.analyzeFileText(origin.Part, sql, env)
+		a.analyzeFileText(sql, env)
 		a.hasHiddenWrites = a.hasHiddenWrites || slices.ContainsFunc(a.sites[siteCount:], (*site).isHidingWrites)
 	}
 	for index, statement := range file.Statements {
@@ -203,14 +230,11 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 		}
 	}
 	a.propagateSiteProperties(origins)
+	a.resolveSetvalCalls()
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()
 	a.BlindWrites = a.listBlindWrites(allowedColumns)
-	a.widenRecoverableWrites()
-	a.uses = a.listUseGroups()
-	a.schemaObjects = a.schema.objects
-	a.addWrittenRowReads()
-	return a.Analysis, nil
+	return a, nil
 }
 
 func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.Catalog) *analyzer {
@@ -220,13 +244,13 @@ func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.C
 			rootSites: map[Origin]*site{},
 			writeSets: map[uint32]*writeSet{}, expectedTables: map[uint32]bool{},
 		},
-		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}, objects: map[uint32]bool{}},
-		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]*temporaryTable{}, inserts: map[uint32][]*write{},
+		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}, objects: map[uint32]bool{}, createdObjects: newCreatedObjects()},
+		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]*temporaryTable{}, inserts: map[uint32][]*write{}, isWritten: map[uint32]bool{},
 		provenReads: map[tableColumn][]*access{}, blindColumns: map[tableColumn]bool{}, subLinkOutputs: map[*pg.SubLink]*relation{},
 	}
 }
 
-func (a *analyzer) analyzeFileText(part Part, sql string, env environment) {
+func (a *analyzer) analyzeFileText(sql string, env environment) {
 	// A temporary table is also a type, and can be named in a regclass literal.
 	for name := range a.temporaryTables {
 		if mentionsName(sql, name) {
@@ -234,13 +258,13 @@ func (a *analyzer) analyzeFileText(part Part, sql string, env environment) {
 		}
 	}
 	statement := parseStatement(sql)
+	env.provesReads = !a.writesBackup(statement)
 	switch {
 	case statement == nil:
 		env.markOpaque("a statement cannot be parsed")
 	case statement.GetSelectStmt() == nil: // Nothing reads the result of a top-level RETURNING.
 		a.analyzeStatement(statement, env)
 	default:
-		env.isOutput = part == PartEffect
 		a.analyzeStatement(statement, env).markAll(env)
 	}
 }

@@ -20,6 +20,8 @@ type column struct {
 	// isPushable is true if a row of access cannot affect the result once a
 	// condition on this column has rejected it.
 	isPushable bool
+	// isStored is true if those values were stored in a temporary table or a variable when access ran.
+	isStored bool
 	// literals is set if every value is NULL or one of these expressions.
 	literals []*pg.Node
 	// inputs are further columns that reading this one reads.
@@ -107,7 +109,7 @@ func (c *column) getTupleAccess() *access {
 func (c *column) copyValues(name string) *column {
 	return &column{
 		name: name, access: c.access, attribute: c.attribute, literals: c.literals, isConstant: c.isConstant, isCurrent: c.isCurrent,
-		isMarked: true, isProven: true,
+		isStored: true, isMarked: true, isProven: true,
 	}
 }
 

@@ -73,13 +73,13 @@ func (a *Analysis) complete(observedTables []uint32, written map[uint32]WrittenR
 	c := &completion{
 		Analysis: a, written: written, writtenValues: map[string][]string{}, remainingBytes: filterBytes,
 		result: &Footprint{
-			Tables: map[uint32]Table{}, IsTimeDependent: a.isTimeDependent || a.IsOpaque(),
+			Tables:           map[uint32]Table{},
 			DefinesSettings:  a.definesSettings || a.IsOpaque(),
 			ChangesSettings:  a.changesAnySetting || a.IsOpaque(),
 			Uses:             a.uses,
 			IsOpaque:         a.IsOpaque(),
 			UntrackedReads:   a.untrackedReads,
-			ChangesMeaning:   a.changesSettings || a.changesAnySetting && (a.definesSettings || a.readsSettings) || a.IsOpaque(),
+			ChangesMeaning:   a.ChangesMeaning(),
 			CallsLastval:     a.callsLastval,
 			UsesSessionState: a.usesSessionState || a.IsOpaque(),
 		},

@@ -49,7 +49,6 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 		if conjunct.hasQueries() {
 			conjunct.residual = t.buildRowCondition(condition)
 		}
-		a.isTimeDependent = a.isTimeDependent || containsTime(condition)
 	}
 	if isAccountedFor {
 		proveCertainColumns(condition, env)

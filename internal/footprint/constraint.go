@@ -34,6 +34,7 @@ func (a *analyzer) addWrite(current *write, env environment) {
 		env.markOpaque("%s is a foreign table, or has rules or inheritance children", table.QualifiedName)
 	}
 	a.writes = append(a.writes, current)
+	a.isWritten[table.RootOID] = true
 	if current.operation == operationInsert {
 		a.inserts[table.RootOID] = append(a.inserts[table.RootOID], current)
 	}
@@ -54,6 +55,8 @@ func (a *analyzer) addWrite(current *write, env environment) {
 			current.target.lockMode = lockModeNoKeyUpdate
 		}
 	}
+	otherCallees := env.site.callees
+	env.site.callees = nil
 	if current.operation == operationDelete {
 		current.target.lockMode = lockModeUpdate
 	} else {
@@ -61,6 +64,8 @@ func (a *analyzer) addWrite(current *write, env environment) {
 	}
 	a.addConstraintChecks(current, env, a.addReferentialAction)
 	a.addTriggers(current, env)
+	current.callees = env.site.callees
+	env.site.callees = addNames(otherCallees, current.callees...)
 }
 
 // addConstraintChecks calls addAction for each foreign key whose referenced row current can change.
@@ -177,6 +182,7 @@ func (a *analyzer) addReferentialAction(constraint foreignKey, cause *write, env
 	if action == actionNone || action == actionRestrict {
 		return
 	}
+	shared.changesContext = true // The action runs as the table's owner.
 	shared.cascade.kind = accessCascade
 	shared.cascade.isPlainTarget = true
 	shared.cascade.selectingColumns = constraint.Columns

@@ -3,7 +3,6 @@ package footprint
 // This file finds the SQL that EXECUTE runs, where only its values are computed at run time.
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -162,10 +161,10 @@ func listTriggerTexts(trigger *triggerDefinition, table *tableDefinition) map[st
 
 // findCallsInText looks for irreversible calls in the strings from which dynamic
 // SQL can be built. The rehearsal finds the others, but only if it reaches them.
-func (a *analyzer) findCallsInText(root any) {
+func (a *analyzer) findCallsInText(root any, env environment) {
 	syntax.Walk(root, func(node any) bool {
 		if literal, isLiteral := node.(*pg.A_Const); isLiteral {
-			a.irreversibleFunction = cmp.Or(a.irreversibleFunction, proposal.FindIrreversibleCall(literal.GetSval().GetSval()))
+			a.recordIrreversibleCall(proposal.FindIrreversibleCall(literal.GetSval().GetSval()), env)
 		}
 		return true
 	})

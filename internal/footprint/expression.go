@@ -19,7 +19,7 @@ var (
 // readExpression marks everything that the expressions in root read.
 func (a *analyzer) readExpression(root any, env environment) {
 	syntax.Walk(root, func(node any) bool {
-		a.isTimeDependent = a.isTimeDependent || !env.isOutput && isTimeNode(node)
+		a.readsUser = a.readsUser || isUserNode(node)
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			a.resolveColumn(node, env).mark(env)
@@ -38,7 +38,6 @@ func (a *analyzer) readExpression(root any, env environment) {
 			a.analyzeSubLink(node, env)
 			return false
 		case *pg.SelectStmt: // inside JSON_ARRAY
-			env.isOutput = false
 			a.analyzeSelect(node, env).markAll(env)
 			return false
 		case *pg.FuncCall:
@@ -70,7 +69,6 @@ func (a *analyzer) resolveColumn(reference *pg.ColumnRef, env environment) *colu
 }
 
 func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation, environment) {
-	env.isOutput = false
 	if a.isTooComplex(env) {
 		env.markOpaque(tooComplexReason)
 		return newOpenRelation(), env
@@ -89,8 +87,6 @@ func (a *analyzer) analyzeValue(node *pg.Node, env environment) *column {
 	if reference := node.GetColumnRef(); reference != nil {
 		return a.resolveColumn(reference, env)
 	}
-	// Only an effect's payload may combine the time with columns and still be an output.
-	env.isOutput = env.isOutput && !containsCondition(node)
 	a.readExpression(node, env)
 	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node)}
 	if link := node.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
@@ -102,20 +98,6 @@ func (a *analyzer) analyzeValue(node *pg.Node, env environment) *column {
 		value.literals = []*pg.Node{node}
 	}
 	return value
-}
-
-// containsCondition reports whether an expression can branch on a value.
-func containsCondition(root *pg.Node) bool {
-	return syntax.Contains(root, func(node any) bool {
-		switch node := node.(type) {
-		case *pg.CaseExpr, *pg.MinMaxExpr:
-			return true
-		case *pg.A_Expr:
-			_, operator := syntax.SplitName(node.Name)
-			return !slices.Contains([]string{"+", "-", "*", "/", "||"}, operator)
-		}
-		return false
-	})
 }
 
 func isGeneratorCall(node *pg.Node) bool {
@@ -140,6 +122,9 @@ func isTimeNode(node any) bool {
 	}
 	return false
 }
+
+// isUserNode reports whether node is a keyword such as CURRENT_USER.
+func isUserNode(node any) bool { return isNodeOf[*pg.SQLValueFunction](node) && !isTimeNode(node) }
 
 func containsTime(root *pg.Node) bool { return syntax.Contains(root, isTimeNode) }
 

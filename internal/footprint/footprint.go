@@ -12,7 +12,7 @@
 // columns. It guarantees one thing: if no commit adds a row to one of those
 // sets, removes one, or changes one of those columns in one, then executing
 // the proposal again gives the same result, up to generated values and
-// [Footprint.IsTimeDependent].
+// the current time.
 //
 // Analyze walks the statements (analyze.go, query.go, statement.go) and the code
 // that they invoke (routine.go, trigger.go, constraint.go). Each use of a table
@@ -65,12 +65,11 @@ type Footprint struct {
 	SchemaObjects []uint32 `json:"schema_objects"`
 	// IsOpaque is true if the proposal can run code that the analysis does not see.
 	IsOpaque bool `json:"is_opaque,omitempty"`
+	// IsTraced is true if a trace has replaced some of the predicted reads.
+	IsTraced bool `json:"is_traced,omitempty"`
 	// TrackedTables lists leaf tables whose changed keys a watch of the footprint
 	// retains. The caller may set it before the footprint is watched.
 	TrackedTables []uint32 `json:"tracked_tables,omitempty"`
-	// IsTimeDependent is true if a predicate may use the current time. Another
-	// execution can then differ although nothing was committed.
-	IsTimeDependent bool `json:"is_time_dependent,omitempty"`
 	// UsesSessionState is true if one part of the file may affect a later one other
 	// than through tables: by a setting, a temporary table or a sequence's last value.
 	UsesSessionState bool `json:"uses_session_state,omitempty"`
@@ -179,12 +178,11 @@ func (f *Footprint) GetKeyedReads() (rows []KeyedRows, ok bool) { return f.Keyed
 func (f *Footprint) Select(isSelected func(Origin) bool) *Footprint {
 	isExcluded := func(origins []Origin) bool { return len(origins) > 0 && !slices.ContainsFunc(origins, isSelected) }
 	return &Footprint{
-		Tables:          f.Tables,
-		Reads:           slices.DeleteFunc(slices.Clone(f.Reads), func(read Read) bool { return isExcluded(read.Origins) }),
-		Writes:          slices.DeleteFunc(slices.Clone(f.Writes), func(write Write) bool { return isExcluded(write.Origins) }),
-		UntrackedReads:  slices.DeleteFunc(slices.Clone(f.UntrackedReads), func(read UntrackedRead) bool { return isExcluded(read.Origins) }),
-		SchemaObjects:   f.SchemaObjects,
-		IsTimeDependent: f.IsTimeDependent,
+		Tables:         f.Tables,
+		Reads:          slices.DeleteFunc(slices.Clone(f.Reads), func(read Read) bool { return isExcluded(read.Origins) }),
+		Writes:         slices.DeleteFunc(slices.Clone(f.Writes), func(write Write) bool { return isExcluded(write.Origins) }),
+		UntrackedReads: slices.DeleteFunc(slices.Clone(f.UntrackedReads), func(read UntrackedRead) bool { return isExcluded(read.Origins) }),
+		SchemaObjects:  f.SchemaObjects,
 	}
 }
 
@@ -195,11 +193,6 @@ func (f *Footprint) WithoutLockedReads() *Footprint {
 	result.Reads = slices.DeleteFunc(slices.Clone(f.Reads), func(read Read) bool { return read.IsLocked })
 	result.UntrackedReads = slices.DeleteFunc(slices.Clone(f.UntrackedReads), func(read UntrackedRead) bool { return read.IsLocked })
 	return &result
-}
-
-// IsTraced reports whether a trace has replaced some of the predicted reads.
-func (f *Footprint) IsTraced() bool {
-	return slices.ContainsFunc(f.Reads, func(read Read) bool { return read.Method == MethodPredicted })
 }
 
 // DependsOnObject reports whether a change of the definition of a relation or a
@@ -239,6 +232,16 @@ func (f *Footprint) ListWrittenTables() []uint32 {
 // other reads or writes. It ignores columns, because row locks do.
 func (f *Footprint) Overlaps(other *Footprint) bool {
 	return f.writesReadRows(other) || other.writesReadRows(f)
+}
+
+// AddWrittenTables returns a copy of f that also reads every row of each table that f writes.
+func (f *Footprint) AddWrittenTables() *Footprint {
+	extended := *f
+	extended.Reads = slices.Clone(f.Reads)
+	for _, write := range f.Writes {
+		extended.Reads = append(extended.Reads, Read{Table: write.Table, HasAllColumns: true})
+	}
+	return &extended
 }
 
 // writesReadRows needs no write-write test: every update and delete has a read

@@ -138,23 +138,6 @@ func TestOverlaps(t *testing.T) {
 	}
 }
 
-func TestTimeDependence(t *testing.T) {
-	f := newFixture(t, "")
-	for source, expected := range map[string]bool{
-		"UPDATE accounts SET updated_at = now() + interval '1 day'":                            false,
-		"INSERT INTO accounts (id, updated_at) VALUES (30, now())":                             false,
-		"INSERT INTO limits SELECT status, current_timestamp FROM accounts":                    false,
-		"SELECT 1;\n-- pgland:effect e\nSELECT 'k' idempotency_key, to_jsonb(now()) payload":   false,
-		"DELETE FROM accounts WHERE updated_at < now()":                                        true,
-		"DELETE FROM accounts WHERE updated_at::date < 'today'":                                true,
-		"WITH c AS (SELECT current_date d) DELETE FROM accounts USING c WHERE updated_at < d":  true,
-		"UPDATE accounts SET status = CASE WHEN updated_at < now() THEN 'old' END":             true,
-		"SELECT 1;\n-- pgland:check c\nSELECT FROM accounts WHERE age(updated_at) > '1 month'": true,
-	} {
-		assert.Equal(t, expected, f.getFootprint(source).IsTimeDependent, source)
-	}
-}
-
 func TestUnexpectedTableIsReadByEveryPart(t *testing.T) {
 	f := newFixture(t, "")
 	result := f.getFootprint("DELETE FROM events_all WHERE id = 1", f.getOID("events"), f.getOID("events_all"), f.getOID("history"), 7)

@@ -180,6 +180,10 @@ func (a *analyzer) openImage(reference proposal.ImageReference, env environment)
 
 // openStoredRelation resolves a table, a view or a temporary table.
 func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env environment) *relation {
+	created := a.openCreatedRelation(name, isTarget, env)
+	if created != nil {
+		return created
+	}
 	if _, isTemporary := a.temporaryTables[name.Relname]; name.Schemaname == "pg_temp" || isTemporary && name.Schemaname == "" {
 		if !isTemporary && isTarget {
 			env.markOpaque("the temporary relation %s is unknown", name.Relname)
@@ -202,6 +206,8 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 		opened = a.openView(name.Relname, definition, isTarget, env)
 	} else if table := a.schema.getTable(definition.OID); table != nil {
 		opened = a.openTable(table, env)
+		opened.base.location = env.location
+		opened.base.location.Name = name
 	} else { // a system catalog or a sequence
 		a.readsSystemTables = true
 		a.catalogSites = append(a.catalogSites, env.site)
@@ -270,6 +276,7 @@ func (a *analyzer) openView(name string, definition relationDefinition, isTarget
 	env = env.enterDefinition()
 	// CHECK OPTION evaluates the view's condition on the new row.
 	env.isNested = env.isNested || isTarget
+	env.mayRepeat = env.mayRepeat || isTarget
 	if definition.viewQuery == nil {
 		env.markOpaque("the view %s cannot be parsed", name)
 		return newOpenRelation()

@@ -8,8 +8,8 @@ SELECT coalesce(json_agg(json_build_object(
   'extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
     WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'),
   'is_trigger', p.prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),
-  'defines_settings', EXISTS (SELECT FROM pg_catalog.unnest(p.proconfig) setting WHERE pg_catalog.split_part(setting, '=', 1) LIKE '%.%'),
-  'changes_settings', p.prosecdef OR p.proconfig IS NOT NULL,
+  'is_definer', p.prosecdef,
+  'setting_names', ARRAY(SELECT pg_catalog.split_part(setting, '=', 1) FROM pg_catalog.unnest(p.proconfig) setting),
   'definition', CASE WHEN p.oid >= 16384 AND p.prokind <> 'a' AND l.lanname IN ('sql', 'plpgsql')
     -- Such a function is opaque, so that its execution calls pgland.protect_hidden_rows.
     AND NOT EXISTS (SELECT FROM pg_catalog.unnest(p.proconfig) setting WHERE pg_catalog.starts_with(setting, 'session_authorization='))

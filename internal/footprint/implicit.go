@@ -38,9 +38,8 @@ func (c implicitCode) overloadsComparison(target *attribute) bool {
 // codeSummary says what a piece of stored code can do, whatever its declared volatility.
 type codeSummary struct {
 	// usesDatabase is true if the code can read or change a table or the session's state.
-	usesDatabase    bool
-	writes          bool
-	isTimeDependent bool
+	usesDatabase bool
+	writes       bool
 	// isRepeatable is true if equal arguments give equal results throughout a
 	// transaction whose settings do not change.
 	isRepeatable bool
@@ -62,13 +61,12 @@ func (a *analyzer) summarizeCode(key summaryKey, analyzeCode func(*analyzer, env
 		a.schema.err = cmp.Or(a.schema.err, inner.schema.err, a.schema.ctx.Err())
 		isOpaque := slices.ContainsFunc(inner.sites, func(current *site) bool { return current.opaqueReason != "" || len(current.untrackedKinds) > 0 })
 		usesDatabase := isOpaque || len(inner.accesses) > 0 || inner.readsSystemTables || inner.usesSessionState || inner.definesSettings ||
-			inner.irreversibleFunction != ""
+			inner.irreversibleFunction != "" || len(inner.setvalSites) > 0
 		return codeSummary{
-			usesDatabase:    usesDatabase,
-			writes:          len(inner.writes) > 0 || slices.ContainsFunc(inner.sites, (*site).isHidingWrites),
-			isTimeDependent: inner.isTimeDependent,
-			isRepeatable:    !usesDatabase && !inner.callsUnrepeatable,
-			objects:         inner.schema.objects,
+			usesDatabase: usesDatabase,
+			writes:       len(inner.writes) > 0 || slices.ContainsFunc(inner.sites, (*site).isHidingWrites),
+			isRepeatable: !usesDatabase && !inner.callsUnrepeatable,
+			objects:      inner.schema.objects,
 		}, a.schema.err
 	})
 	maps.Copy(a.schema.objects, summary.objects)
@@ -76,6 +74,9 @@ func (a *analyzer) summarizeCode(key summaryKey, analyzeCode func(*analyzer, env
 }
 
 func (a *analyzer) summarizeFunction(function *functionDefinition) codeSummary {
+	if function.isTemporary {
+		return a.summarizeTemporaryFunction(function)
+	}
 	return a.summarizeCode(summaryKey{functionOID: function.OID}, func(inner *analyzer, env environment) { inner.analyzeOverload(function, nil, env) })
 }
 
@@ -87,7 +88,6 @@ func (a *analyzer) analyzeImplicitCode() (result site) {
 			environment{site: &result}.markUnknownReads("an operator, a cast or a type can run %s", description)
 		}
 		result.hidesWrites = result.hidesWrites || summary.writes
-		a.isTimeDependent = a.isTimeDependent || summary.isTimeDependent
 	}
 	if !a.catalog.HasStandardSettings {
 		a.changesSettings = true

@@ -12,9 +12,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	env = a.enterLevel(statement.WithClause, env)
 	source := &relation{}
 	if statement.SelectStmt != nil {
-		sourceEnv := env
-		sourceEnv.isOutput = true
-		source = a.analyzeStatement(statement.SelectStmt, sourceEnv)
+		source = a.analyzeStatement(statement.SelectStmt, env)
 		source.markAll(env)
 	}
 	target := a.openTarget(statement.Relation, env)
@@ -111,6 +109,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	if arbiter := target.base; arbiter != nil {
 		arbiter.hasInexactCondition = true
 		arbiter.isImplicit = true
+		arbiter.isFirst = false
 		arbiter.conjuncts = []*term{findCollidingRows(arbiter, conflict.Infer, target, values)}
 	}
 	env.scope.relations = append(env.scope.relations, excluded)

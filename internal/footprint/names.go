@@ -23,7 +23,7 @@ func subtractNames(left, right []string) []string {
 }
 
 // addNames returns the union of set and names, in order of first occurrence.
-func addNames(set []string, names ...string) []string {
+func addNames[T comparable](set []T, names ...T) []T {
 	for _, name := range names {
 		if !slices.Contains(set, name) {
 			set = append(slices.Clip(set), name)

@@ -117,7 +117,7 @@ func (o *observer) getSite(label int) *site {
 // isValidatedElsewhere reports whether the prediction or the caller covers all scans of query.
 func (o *observer) isValidatedElsewhere(query *trace.Query) bool {
 	if !query.IsStep {
-		return false
+		return query.IsCopy
 	}
 	a := o.predicted
 	origin := a.tracer.origins[query.Label]

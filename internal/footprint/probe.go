@@ -259,7 +259,8 @@ func (p *prober) recordBaselines(reads []*plannedRead) {
 			continue
 		}
 		// A slow scan for a few rows would take as long again as a probe.
-		isScan := read.isLockedOnMatch && read.Residual != nil && !read.first.hasOtherCondition && !read.first.isWidened
+		isScan := read.isLockedOnMatch && read.Residual != nil && !read.first.hasOtherCondition && !read.first.isWidened &&
+			read.first.table.EstimatedRowCount > float64(p.limits.MaxProbeRows)
 		if read.first.probe != nil || read.first.probeFailure != "" || isScan {
 			p.attachBaseline(read, read.first.probe, read.first.probeFailure)
 			continue

@@ -11,7 +11,6 @@ import (
 
 // enterLevel returns an environment with a new query level that has the CTEs of with.
 func (a *analyzer) enterLevel(with *pg.WithClause, env environment) environment {
-	env.isOutput = false
 	env.scope = &scope{parent: env.scope, commonTables: map[string]*relation{}}
 	tables := env.scope.commonTables
 	if with.GetRecursive() {
@@ -43,26 +42,32 @@ func (a *analyzer) analyzeSelect(query *pg.SelectStmt, env environment) *relatio
 // analyzeSelectLevel also returns the environment of the query's expressions.
 func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (*relation, environment) {
 	env := a.enterLevel(query.WithClause, outer)
-	outputEnv := env
-	outputEnv.isOutput = outer.isOutput
 	isLimited := query.LimitCount != nil || query.LimitOffset != nil
 	var output *relation
 	switch {
 	case query.Larg != nil:
-		output = a.analyzeSetOperation(query, outputEnv)
+		output = a.analyzeSetOperation(query, env)
 	case len(query.ValuesLists) > 0:
-		output = a.analyzeValues(query.ValuesLists, outputEnv)
+		output = a.analyzeValues(query.ValuesLists, env)
 	default:
+		accessCount := len(a.accesses)
 		a.addFromItems(query.FromClause, env)
+		fromAccesses := a.accesses[accessCount:]
 		sole := getSoleRelation(env.scope, query.FromClause)
 		a.applyCondition(query.WhereClause, env.scope.listColumns(), env)
+		for _, current := range fromAccesses {
+			current.hasLockingClause = current.hasLockingClause || len(query.LockingClause) > 0
+			if !current.isPlainTarget {
+				current.selectingColumns = current.columns
+			}
+		}
 		if !isLimited {
 			recordSoleTable(sole, query.WhereClause, env)
 		}
-		if query == env.statement { // An outer query's conditions can be evaluated before the lock.
+		if query == env.location.Fragment.Node.GetSelectStmt() { // An outer query's conditions can be evaluated before the lock.
 			recordRowLocks(query, env.scope)
 		}
-		output = a.analyzeTargets(query.TargetList, outputEnv)
+		output = a.analyzeTargets(query.TargetList, env)
 		if len(query.LockingClause) > 0 {
 			for _, item := range env.scope.relations {
 				a.recordRechecks(item.base, query)
@@ -73,11 +78,16 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 	}
 	isReduced := isLimited || len(query.DistinctClause) > 0 || len(query.GroupClause) > 0 || query.HavingClause != nil ||
 		syntax.Contains(slices.Concat(query.TargetList, query.SortClause), isNodeOf[*pg.WindowDef])
-	if isReduced || len(query.SortClause) > 0 { // These clauses can refer to output columns.
+	if isReduced { // These clauses can refer to output columns.
 		output.markAll(env)
-	}
-	if isReduced {
 		output.disablePushdown().base = nil
+	}
+	for _, order := range query.SortClause {
+		key := order.GetSortBy().GetNode()
+		isUnknown := output.isOpen() || len(query.FromClause) == 0
+		output.markSelected(env, func(index int, name string) bool {
+			return isUnknown || name == getOutputName(key) || int32(index+1) == key.GetAConst().GetIval().GetIval()
+		})
 	}
 	for _, clause := range []any{
 		query.DistinctClause, query.GroupClause, query.HavingClause, query.WindowClause, query.SortClause, query.LimitCount, query.LimitOffset,
@@ -97,7 +107,6 @@ func recordRowLocks(query *pg.SelectStmt, level *scope) {
 	if clause.Strength != pg.LockClauseStrength_LCS_FORKEYSHARE && clause.WaitPolicy != pg.LockWaitPolicy_LockWaitSkip {
 		sole.isPlainTarget = true
 		sole.isUnwritten = true
-		sole.selectingColumns = sole.columns
 	}
 }
 

@@ -133,9 +133,10 @@ func (r resolver) resolveSource(current *access, dependents []*access) bool {
 func (r resolver) isStableSource(comparison *term, reader *access) bool {
 	source := comparison.source
 	writes := r.getWriteSet(source.access.table)
-	return source.access.isScanned() && !slices.ContainsFunc([]*access{source.access, reader}, func(current *access) bool {
+	seesNewValues := func(current *access) bool {
 		return writes.insertsBefore(current, comparison.followedInserts) || writes.changesColumnBefore(source.attribute.Name, current)
-	})
+	}
+	return source.access.isScanned() && !seesNewValues(source.access) && (source.isStored || !seesNewValues(reader))
 }
 
 func (r resolver) newValueResolver(reader *access, hasFailed *bool) valueResolver {

@@ -29,14 +29,19 @@ var tableFreeExtensions = []string{"pgcrypto", "uuid-ossp", "pg_trgm", "unaccent
 // unrepeatableFunctions are built in and not volatile, but can change within a transaction.
 var unrepeatableFunctions = []string{"statement_timestamp", "current_setting", "pg_trigger_depth", "pg_current_snapshot", "txid_current_snapshot"}
 
+// userFunctions are built in, and depend on current_user.
+var userFunctions = []string{"current_user", "getpgusername", "current_schema", "current_schemas", "row_security_active"}
+
 // analyzeCall analyzes every function that a call by this name can invoke.
 func (a *analyzer) analyzeCall(name string, arguments []*pg.Node, env environment) {
 	if name == "" || name == "*" {
 		return
 	}
 	if proposal.IsIrreversibleFunction(name) {
-		a.irreversibleFunction = name
+		a.recordIrreversibleCall(name, env)
+		return
 	}
+	a.usesReservedName = a.usesReservedName || isReservedName(name)
 	for _, function := range a.schema.listFunctions(name) {
 		if !function.IsTrigger {
 			a.analyzeOverload(function, arguments, env)
@@ -51,6 +56,7 @@ func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
 		env.markOpaque("a default, a constraint or an index expression cannot be parsed")
 	}
 	syntax.Walk(expression, func(node any) bool {
+		a.readsUser = a.readsUser || isUserNode(node)
 		if call, isCall := node.(*pg.FuncCall); isCall {
 			_, name := syntax.SplitName(call.Funcname)
 			a.analyzeCall(name, nil, env)
@@ -60,8 +66,7 @@ func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
 }
 
 func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg.Node, env environment) {
-	a.hasFunctionSettings = a.hasFunctionSettings || function.ChangesSettings && !function.IsBuiltin
-	a.definesSettings = a.definesSettings || function.DefinesSettings
+	a.recordFunctionSettings(function)
 	a.callsUnrepeatable = a.callsUnrepeatable || function.isCompiled() && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
 	switch {
 	case function.body != nil:
@@ -78,11 +83,22 @@ func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg
 	}
 }
 
+func (a *analyzer) recordFunctionSettings(function *functionDefinition) {
+	a.hasFunctionSettings = a.hasFunctionSettings || function.changesContext()
+	for _, name := range function.SettingNames {
+		a.definesSettings = a.definesSettings || strings.Contains(name, ".")
+		a.hasValueSettings = a.hasValueSettings || name != "search_path"
+	}
+}
+
 func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env environment) {
+	a.readsUser = a.readsUser || slices.Contains(userFunctions, name) || classifyBuiltinFunction(name) == UntrackedRoles
+	a.readsTriggerDepth = a.readsTriggerDepth || name == "pg_trigger_depth"
 	a.readsSettings = a.readsSettings || name == "current_setting"
 	a.callsLastval = a.callsLastval || name == "lastval"
 	a.usesSessionState = a.usesSessionState || name == "currval" || name == "lastval"
 	env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || name == "currval" || name == "lastval" || name == "setseed"
+	env.site.readsCurrval = env.site.readsCurrval || name == "currval"
 	env.site.addUntrackedRead(classifyBuiltinFunction(name))
 	a.looksUpObjects = a.looksUpObjects || readsDefinitions(name)
 	a.readsSystemTables = a.readsSystemTables || a.looksUpObjects
@@ -126,6 +142,10 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 			inner.branch = env.branch + inner.branch
 		}
 		inner.provesReads = true
+		inner.site.changesContext = function.changesContext()
+		if !function.isTemporary {
+			inner.location.FunctionOID = function.OID
+		}
 		a.analyzeProcedure(function.body, parameters, inner)
 	}
 }
@@ -157,6 +177,7 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 		return
 	}
 	env.scope = &scope{}
+	env.location = Location{IsInFile: !env.isNested}
 	env.isNested = true
 	env.isInline = false
 	env.depth++
@@ -172,6 +193,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	a.declareVariables(body, parameters, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
+	isInLoop := env.mayRepeat
 	for _, fragment := range body.Fragments {
 		if getReturnedName(fragment) != "" {
 			continue // A trigger that returns its row does not read it.
@@ -179,10 +201,12 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		if env.branch = outerBranch; fragment.Branch != "" {
 			env.branch += fmt.Sprint(blockNumber, ":", fragment.Branch)
 		}
-		env.isOutput = strings.HasPrefix(fragment.Target, "new.")
-		env.statement = fragment.Node.GetSelectStmt()
+		// The Branch of a declaration or of WHILE's condition does not show the loop around it.
+		env.mayRepeat = isInLoop || fragment.Branch != "" || fragment.Target != "" || fragment.IsCondition
+		env.location.Body = body
+		env.location.Fragment = fragment
 		output := a.analyzeStatement(fragment.Node, env)
-		output.markAll(env)
+		a.markStoredColumns(output, env)
 		env.scope.assignVariables(fragment, output)
 		a.assignText(fragment, env)
 		hasUnknownSQL = fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, env) || hasUnknownSQL
@@ -190,8 +214,8 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	if hasUnknownSQL {
 		env.markOpaque("EXECUTE runs SQL that is computed at run time")
 		for _, fragment := range body.Fragments {
-			a.findCallsInText(fragment.Node)
+			a.findCallsInText(fragment.Node, env)
 		}
-		a.findCallsInText(slices.Collect(maps.Values(parameters)))
+		a.findCallsInText(slices.Collect(maps.Values(parameters)), env)
 	}
 }

@@ -42,6 +42,7 @@ type schema struct {
 	prefetched map[uint32]*tableDefinition
 	// objects holds the OIDs of the definitions that were returned.
 	objects map[uint32]bool
+	createdObjects
 }
 
 // definitionKey identifies the result of one query.
@@ -155,6 +156,8 @@ type attribute struct {
 	Default        string `json:"default"`
 	// IdentitySequence names the sequence of one of the table's identity columns.
 	IdentitySequence string `json:"identity_sequence"`
+	// DomainChecks has, for a column of a domain, the constraints of all domains over its base type.
+	DomainChecks []string `json:"domain_checks"`
 	// Collation is a qualified name, or empty.
 	Collation string `json:"collation"`
 
@@ -187,22 +190,25 @@ type uniqueIndex struct {
 }
 
 type functionDefinition struct {
-	OID             uint32   `json:"oid"`
-	IsBuiltin       bool     `json:"is_builtin"`
-	Language        string   `json:"language"`
-	Volatility      string   `json:"volatility"`
-	Extension       string   `json:"extension"`
-	IsTrigger       bool     `json:"is_trigger"`
-	ChangesSettings bool     `json:"changes_settings"`
-	DefinesSettings bool     `json:"defines_settings"`
-	Definition      string   `json:"definition"`
-	IsAggregate     bool     `json:"is_aggregate"`
-	Name            string   `json:"name"`
-	ComponentNames  []string `json:"component_names"`
+	OID            uint32   `json:"oid"`
+	IsBuiltin      bool     `json:"is_builtin"`
+	Language       string   `json:"language"`
+	Volatility     string   `json:"volatility"`
+	Extension      string   `json:"extension"`
+	IsTrigger      bool     `json:"is_trigger"`
+	IsDefiner      bool     `json:"is_definer"`
+	SettingNames   []string `json:"setting_names"`
+	Definition     string   `json:"definition"`
+	IsAggregate    bool     `json:"is_aggregate"`
+	Name           string   `json:"name"`
+	ComponentNames []string `json:"component_names"`
 
 	// body is nil unless the function is in SQL or PL/pgSQL and could be parsed.
 	body       *syntax.Procedure
 	parameters []*pg.Node
+	// summary is cached here if isTemporary, which means that the file creates the function.
+	summary     *codeSummary
+	isTemporary bool
 }
 
 func (s *schema) listRelations(name string) []relationDefinition {
@@ -230,7 +236,7 @@ func (s *schema) listFunctions(name string) []*functionDefinition {
 	for _, function := range functions {
 		s.objects[function.OID] = true
 	}
-	return functions
+	return s.addTemporaryFunctions(name, functions)
 }
 
 // findFunction returns nil if the function has been dropped.
@@ -249,6 +255,11 @@ func (s *schema) getImplicitCode() implicitCode {
 
 func (s *schema) listCodeObjects() []uint32 {
 	return loadDefinition[[]uint32](s, &codeObjectsQuery, nil, nil)
+}
+
+// changesContext reports whether f runs as another user or under other settings than its caller.
+func (f *functionDefinition) changesContext() bool {
+	return !f.IsBuiltin && (f.IsDefiner || len(f.SettingNames) > 0)
 }
 
 func (f *functionDefinition) isCompiled() bool { return f.Language == "c" || f.Language == "internal" }

@@ -43,6 +43,18 @@ func (r *relation) isCurrent() bool {
 
 func (r *relation) markAll(env environment) { deriveColumn("", r.columns...).mark(env) }
 
+// markSelected is markAll if only the selected columns can affect the result. For the
+// overwrite rule, the author has still read all of them.
+func (r *relation) markSelected(env environment, isSelected func(index int, name string) bool) {
+	for index, current := range r.columns {
+		if isSelected(index, current.name) {
+			current.mark(env)
+		} else if env.provesReads {
+			current.prove()
+		}
+	}
+}
+
 // findColumn returns nil if no known column has this name.
 func (r *relation) findColumn(name string) *column {
 	var matches []*column

@@ -19,12 +19,15 @@ type site struct {
 	// catchesErrors is true if an EXCEPTION clause can undo the site's writes. Any
 	// constraint can then select a branch, and the failed write is neither recorded nor locked.
 	catchesErrors bool
+	// changesContext is true if the site can run as another user or under other settings than its statement.
+	changesContext bool
 	// opaqueReason is set if the site can read or write what the analysis does not see.
 	opaqueReason string
 	// hidesWrites is true if that can be a write.
 	hidesWrites    bool
 	untrackedKinds []UntrackedKind
 	sessionUse     SessionUse
+	readsCurrval   bool
 	// inlinesNestedCode is true if the plan of the site's own statement can have a nested access.
 	inlinesNestedCode bool
 	hasImplicitAccess bool
@@ -123,6 +126,7 @@ func (a *analyzer) propagateSiteProperties(origins []Origin) {
 	}
 	propagateFlag(a.sites, func(current *site) *bool { return &current.isDeferred })
 	propagateFlag(a.sites, func(current *site) *bool { return &current.catchesErrors })
+	propagateFlag(a.sites, func(current *site) *bool { return &current.changesContext })
 	opaqueOrigins, firstOpaqueStatement := map[Origin]bool{}, len(origins)
 	for _, current := range a.sites {
 		if current.opaqueReason == "" {

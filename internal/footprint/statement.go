@@ -61,7 +61,6 @@ func (a *analyzer) recordRechecks(target *access, expressions any) {
 // analyzeAssignments analyzes a SET list and returns the columns that can change.
 func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, env environment) []string {
 	update := &write{operation: operationUpdate, target: target.base}
-	env.isOutput = true
 	a.recordRechecks(target.base, assignments)
 	conditionColumns := target.listProvenColumns()
 	for _, node := range assignments {
@@ -79,8 +78,9 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			a.readExpression(node, env)
 			continue
 		}
-		if operands, isRelative := splitRelativeUpdate(value, assigned, env.scope); isRelative {
-			a.readExpression(operands, env)
+		if sum := parseSum(value, assigned, env.scope); sum != nil {
+			update.sums = append(update.sums, *sum)
+			a.readExpression(slices.Concat(sum.Added, sum.Subtracted), env)
 			continue
 		}
 		isDefault := value.GetSetToDefault() != nil
@@ -100,10 +100,10 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			update.constantColumns = addNames(update.constantColumns, name)
 		}
 	}
-	assignedColumns := update.columns
+	update.assignedColumns = update.columns
 	a.addWrite(update, env)
 	// A value that only flows back into its column is lost if a later write replaces it.
-	target.resetProvenColumns(addNames(conditionColumns, subtractNames(target.listProvenColumns(), assignedColumns)...))
+	target.resetProvenColumns(addNames(conditionColumns, subtractNames(target.listProvenColumns(), update.assignedColumns)...))
 	return update.columns
 }
 
@@ -119,24 +119,43 @@ func getAssignedValue(value *pg.Node) *pg.Node {
 	return multiple.Source
 }
 
-// splitRelativeUpdate recognizes a sum of the assigned column and other
-// operands, which commutes with concurrent updates, and returns those operands.
-func splitRelativeUpdate(value *pg.Node, assigned *column, level *scope) (operands []*pg.Node, isRelative bool) {
-	if reference := value.GetColumnRef(); reference != nil {
-		return nil, level.resolve(reference) == assigned
+// Sum is an assignment that adds to Column, and so commutes with concurrent ones.
+type Sum struct {
+	Column     string
+	Added      []*pg.Node
+	Subtracted []*pg.Node
+	// IsCoalesced is true if NULL in Column counts as 0.
+	IsCoalesced bool
+}
+
+// parseSum returns nil unless value is a sum of assigned and other operands.
+func parseSum(value *pg.Node, assigned *column, level *scope) *Sum {
+	isNumber := assigned.attribute.class == filter.ClassNumber
+	arguments := value.GetCoalesceExpr().GetArgs()
+	isCoalesced := isNumber && len(arguments) == 2 && formatExpression(arguments[1]) == "0" && arguments[0].GetColumnRef() != nil
+	if isCoalesced {
+		value = arguments[0]
 	}
-	sum := value.GetAExpr()
-	_, operator := syntax.SplitName(sum.GetName())
-	if sum.GetKind() != pg.A_Expr_Kind_AEXPR_OP || sum.Lexpr == nil || assigned.attribute.class != filter.ClassNumber {
-		return nil, false
+	if value.GetColumnRef() != nil && level.resolve(value.GetColumnRef()) == assigned {
+		return &Sum{Column: assigned.attribute.Name, IsCoalesced: isCoalesced}
 	}
-	if operands, isRelative = splitRelativeUpdate(sum.Lexpr, assigned, level); isRelative && (operator == "+" || operator == "-") {
-		return append(operands, sum.Rexpr), true
+	operation := value.GetAExpr()
+	_, operator := syntax.SplitName(operation.GetName())
+	if operation.GetKind() != pg.A_Expr_Kind_AEXPR_OP || operation.Lexpr == nil || !isNumber || operator != "+" && operator != "-" {
+		return nil
 	}
-	if operands, isRelative = splitRelativeUpdate(sum.Rexpr, assigned, level); isRelative && operator == "+" {
-		return append(operands, sum.Lexpr), true
+	operand := operation.Rexpr
+	sum := parseSum(operation.Lexpr, assigned, level)
+	if sum == nil && operator == "+" {
+		operand = operation.Lexpr
+		sum = parseSum(operation.Rexpr, assigned, level)
 	}
-	return nil, false
+	if sum != nil && operator == "+" {
+		sum.Added = append(sum.Added, operand)
+	} else if sum != nil {
+		sum.Subtracted = append(sum.Subtracted, operand)
+	}
+	return sum
 }
 
 // analyzeReturning analyzes a RETURNING list. isUnchanged says whether a column
@@ -151,7 +170,7 @@ func (a *analyzer) analyzeReturning(targets []*pg.Node, target *relation, isUnch
 			*current = column{name: previous.name, inputs: []*column{&previous}}
 		}
 	}
-	env.scope.returningTarget, env.isOutput = target, true
+	env.scope.returningTarget = target
 	return a.analyzeTargets(targets, env).disablePushdown()
 }
 
@@ -194,7 +213,6 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 		case pg.CmdType_CMD_DELETE:
 			a.addWrite(&write{operation: operationDelete, target: target.base}, env)
 		case pg.CmdType_CMD_INSERT:
-			clauseEnv.isOutput = true
 			a.analyzeInsertedValues(target, clause.TargetList, a.analyzeValues([]*pg.Node{pg.MakeListNode(clause.Values)}, clauseEnv), clause.Override, clauseEnv)
 		default:
 		}

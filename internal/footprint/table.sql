@@ -22,6 +22,8 @@ SELECT json_build_object(
       'identity_sequence', (SELECT objid::regclass::text FROM pg_depend WHERE a.attidentity <> '' AND classid = 'pg_class'::regclass
         AND refclassid = 'pg_class'::regclass AND refobjid = coalesce(pg_partition_root(a.attrelid), a.attrelid) AND deptype = 'i' AND refobjsubid > 0 LIMIT 1),
       'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation),
+      'domain_checks', ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint
+        WHERE t.oid <> a.atttypid AND contypid > 0 AND contype = 'c' AND pg_basetype(contypid) = t.oid),
       'default', pg_get_expr(d.adbin, d.adrelid)))
     FROM pg_attribute a
     JOIN pg_type t ON t.oid = pg_basetype(a.atttypid)

@@ -29,7 +29,10 @@ type temporaryTable struct {
 // declareTemporaryTable records the creation of a table that holds the rows of source.
 // isOptional stands for IF NOT EXISTS.
 func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, isOptional bool, env environment) *temporaryTable {
-	name := into.Rel.Relname
+	name, isNew := a.getCreatedTableKey(into.Rel, env)
+	if !isNew { // The statement fails, or does nothing.
+		return &temporaryTable{contents: &relation{}}
+	}
 	env.site.addTemporaryWrite(name)
 	previous := a.temporaryTables[name]
 	declared := &temporaryTable{isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
@@ -39,7 +42,7 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 	}
 	declared.contents.renameColumns(into.ColNames, env)
 	a.temporaryTables[name], a.usesSessionState = declared, true
-	if len(a.schema.listRelations(name)) > 0 {
+	if a.hidesRelation(into.Rel) {
 		env.markOpaque("the temporary table %s hides a permanent one", name)
 	}
 	return declared

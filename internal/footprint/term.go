@@ -129,7 +129,7 @@ func newJoinTerm(target *attribute, source *column) *term {
 		return result
 	case source.access != nil && source.attribute.class == target.class:
 		// A copy, because RETURNING redefines the columns of its target in place.
-		result.source = &column{access: source.access, attribute: source.attribute}
+		result.source = &column{access: source.access, attribute: source.attribute, isStored: source.isStored}
 		return result
 	}
 	return &term{}

@@ -160,6 +160,7 @@ func (a *Analysis) addObservation(result *Footprint, observed *observation) {
 		read.Origins = slices.DeleteFunc(slices.Clone(read.Origins), isReplaced)
 		if len(predicted.Origins) > 0 {
 			reads = append(reads, predicted)
+			result.IsTraced = true
 		}
 		if len(predicted.Origins) == 0 || len(read.Origins) > 0 {
 			reads = append(reads, read)

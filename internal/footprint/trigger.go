@@ -27,16 +27,15 @@ func (t *tableDefinition) hasBeforeTrigger() bool {
 
 // getTriggerBody returns nil if the trigger's function is not visible.
 func (a *analyzer) getTriggerBody(trigger *triggerDefinition) *syntax.Procedure {
-	for _, function := range a.schema.listFunctions(trigger.FunctionName) {
-		if function.OID == trigger.FunctionOID && trigger.statement != nil {
-			a.hasFunctionSettings = a.hasFunctionSettings || function.ChangesSettings
-			if function.isCompiled() && (function.IsBuiltin || function.Extension == "moddatetime") {
-				return modelCompiledTrigger(trigger)
-			}
-			return function.body
-		}
+	function := a.schema.findFunction(trigger.FunctionName, trigger.FunctionOID)
+	if function == nil || trigger.statement == nil {
+		return nil
 	}
-	return nil
+	a.recordFunctionSettings(function)
+	if function.isCompiled() && (function.IsBuiltin || function.Extension == "moddatetime") {
+		return modelCompiledTrigger(trigger)
+	}
+	return function.body
 }
 
 // listAssignedFields returns the fields of NEW and OLD that body assigns.
@@ -146,6 +145,8 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 	}
 	shared.sessionUse.HasStatementTrigger = !trigger.statement.Row || len(trigger.statement.TransitionRels) > 0
 	shared.isDeferred = trigger.statement.Deferrable
+	shared.changesContext = a.schema.findFunction(trigger.FunctionName, trigger.FunctionOID).changesContext()
+	env.location.FunctionOID = trigger.FunctionOID
 	assignedFields := listAssignedFields(body, table)
 	if trigger.isBeforeRow() {
 		assignedFields = addNames(assignedFields, a.listTriggerColumns(table, event)...)

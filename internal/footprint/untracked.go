@@ -56,6 +56,14 @@ func (f *Footprint) QueueCatalogLocks(batch *pgx.Batch, secret string) {
 	}
 }
 
+// QueueUntrackedWatch adds to batch what protects the untracked reads that only a landing's
+// opaque code makes. A fence must send it before its first step, and its verdict verifies it.
+func (f *Footprint) QueueUntrackedWatch(batch *pgx.Batch, secret string) {
+	if f.IsOpaque {
+		batch.Queue(`SELECT pgland.watch_untracked_state($1)`, secret)
+	}
+}
+
 // catalogLocksQuery returns the catalogs that the session has locked to read a large
 // object, and those that it has locked against writers.
 const catalogLocksQuery = `

@@ -34,6 +34,7 @@ func (a *analyzer) listUseGroups() []UseGroup {
 			result.groups = append(result.groups, UseGroup{Origins: current.origins})
 		}
 		result.indexes[current] = index
+		current.sessionUse.HasOpaqueCode = current.opaqueReason != ""
 		result.groups[index].add(current.sessionUse)
 	}
 	for _, current := range a.accesses {

@@ -40,7 +40,8 @@ type SessionUse struct {
 	Sequences []string `json:"sequences,omitempty"`
 	// IsBarrier is true for a use of settings, cursors, constraint timing or currval.
 	IsBarrier bool `json:"is_barrier,omitempty"`
-	// IsOpaque is true for code that the analysis does not see.
+	// HasOpaqueCode is true for code that the analysis does not see. IsOpaque is also true after such code.
+	HasOpaqueCode       bool `json:"has_opaque_code,omitempty"`
 	IsOpaque            bool `json:"is_opaque,omitempty"`
 	HasStatementTrigger bool `json:"has_statement_trigger,omitempty"`
 }
@@ -102,6 +103,13 @@ type indexedGroup struct {
 	tables map[uint32][]TableUse
 }
 
+// HasNestedUpdate reports whether a function, a trigger, a cascade or a DO block can update the partition tree rootOID.
+func (f *Footprint) HasNestedUpdate(rootOID uint32) bool {
+	return slices.ContainsFunc(f.Uses, func(group UseGroup) bool {
+		return slices.ContainsFunc(group.Tables, func(use TableUse) bool { return use.RootOID == rootOID && use.Kind == UseUpdate && !use.IsOwn })
+	})
+}
+
 // IndexUses returns an index of f.Uses. Its cost is linear in their size.
 func (f *Footprint) IndexUses() *UseIndex {
 	result := &UseIndex{groups: map[Origin][]*indexedGroup{}}
@@ -144,6 +152,7 @@ func (u *SessionUse) add(other SessionUse) {
 	u.TemporaryWrites = addNames(u.TemporaryWrites, other.TemporaryWrites...)
 	u.Sequences = addNames(u.Sequences, other.Sequences...)
 	u.IsBarrier = u.IsBarrier || other.IsBarrier
+	u.HasOpaqueCode = u.HasOpaqueCode || other.HasOpaqueCode
 	u.IsOpaque = u.IsOpaque || other.IsOpaque
 	u.HasStatementTrigger = u.HasStatementTrigger || other.HasStatementTrigger
 }
@@ -178,17 +187,11 @@ func (x *UseIndex) GetDependency(left, right Origin) Dependency {
 	return result
 }
 
-// AreIndependent reports whether two parts of the file give the same result in either order.
-func (x *UseIndex) AreIndependent(left, right Origin) bool {
-	dependency := x.GetDependency(left, right)
-	return len(dependency.OwnTables)+len(dependency.NestedTables) == 0 && !dependency.SharesSequence && !dependency.SharesSessionState
-}
-
 // IsDivisible reports whether the code that a statement invokes does the same for
 // each row if the statement runs several times, on disjoint sets of rows.
 func (x *UseIndex) IsDivisible(origin Origin) bool {
 	session := x.getSessionUse(origin)
-	isDivisible := !session.IsBarrier && !session.IsOpaque && !session.HasStatementTrigger && !sharesName(session.TemporaryWrites, session.TemporaryReads)
+	isDivisible := !session.IsBarrier && !session.HasOpaqueCode && !session.HasStatementTrigger && !sharesName(session.TemporaryWrites, session.TemporaryReads)
 	x.visitPairs(origin, origin, func(writer, reader TableUse) {
 		if writer.IsOwn != reader.IsOwn && reader.Kind == UseScan && writer.affects(reader) {
 			isDivisible = false

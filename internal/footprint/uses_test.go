@@ -45,8 +45,8 @@ func TestIndependence(t *testing.T) {
 		"DELETE FROM history; DO $$ BEGIN EXECUTE lower('SELECT'); END $$":                                     false,
 	} {
 		uses := f.getFootprint("CREATE TEMP TABLE t AS SELECT 1;" + source).IndexUses()
-		assert.Equal(t, expected, uses.AreIndependent(getStatement(1), getStatement(2)), source)
-		assert.Equal(t, expected, uses.AreIndependent(getStatement(2), getStatement(1)), source)
+		assert.Equal(t, expected, areIndependent(uses, getStatement(1), getStatement(2)), source)
+		assert.Equal(t, expected, areIndependent(uses, getStatement(2), getStatement(1)), source)
 	}
 	uses := f.getFootprint("INSERT INTO orders (amount) VALUES (1); SELECT balance FROM orders, accounts").IndexUses()
 	expected := footprint.Dependency{OwnTables: []uint32{f.getOID("orders")}, NestedTables: []uint32{f.getOID("accounts")}}
@@ -112,11 +112,17 @@ func TestCompiledTriggersOfPostgreSQLAssignOnlyTheirColumns(t *testing.T) {
 	for column, isIndependent := range map[string]bool{"rank": true, "words": false, "changed_at": false} {
 		executed := f.getFootprint("UPDATE pages SET title = upper(title); INSERT INTO history SELECT id FROM pages WHERE " + column + " IS NULL")
 		assert.False(t, executed.IsOpaque)
-		assert.Equal(t, isIndependent, executed.IndexUses().AreIndependent(getStatement(0), getStatement(1)), column)
+		assert.Equal(t, isIndependent, areIndependent(executed.IndexUses(), getStatement(0), getStatement(1)), column)
 	}
 }
 
 func TestRowImagesDependOnUpdatesOfOtherColumns(t *testing.T) {
 	uses := newFixture(t, "").getFootprint("UPDATE accounts SET balance = 1;\n-- pgland:check c\nSELECT id FROM pgland_new.accounts").IndexUses()
-	assert.False(t, uses.AreIndependent(getStatement(0), footprint.Origin{Part: footprint.PartCheck}))
+	assert.False(t, areIndependent(uses, getStatement(0), footprint.Origin{Part: footprint.PartCheck}))
+}
+
+// areIndependent reports whether two parts of a file give the same result in either order.
+func areIndependent(uses *footprint.UseIndex, left, right footprint.Origin) bool {
+	dependency := uses.GetDependency(left, right)
+	return len(dependency.OwnTables)+len(dependency.NestedTables) == 0 && !dependency.SharesSequence && !dependency.SharesSessionState
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 func (a *analyzer) analyzeUtility(statement any, env environment) {
@@ -14,6 +16,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.DeclareCursorStmt, *pg.FetchStmt, *pg.ClosePortalStmt, *pg.ConstraintsSetStmt, *pg.LockStmt:
 		env.site.sessionUse.IsBarrier = true
 	}
+	a.usesReservedName = a.usesReservedName || syntax.Contains(statement, isReservedName)
 	switch node := statement.(type) {
 	case *pg.DoStmt:
 		a.analyzeDoBlock(node, env)
@@ -35,13 +38,22 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.AlterTableStmt, *pg.IndexStmt:
 		env.site.addTemporaryWrite(anyName)
 		a.checkTemporaryDefinition(node, env)
+	case *pg.CreateFunctionStmt:
+		a.declareFunction(node, env)
+	case *pg.ViewStmt:
+		a.declareView(node, env)
+	case *pg.RefreshMatViewStmt:
+		env.markOpaque("the refresh of %s is not analyzed", node.Relation.Relname)
 	case *pg.VariableSetStmt:
 		a.recordSetting(node.Name, env)
 	case *pg.DeclareCursorStmt:
 		a.analyzeStatement(node.Query, env).markAll(env)
 	case *pg.ConstraintsSetStmt:
 		a.usesSessionState = true
-	case *pg.DropStmt, *pg.TruncateStmt, *pg.VacuumStmt:
+	case *pg.DropStmt:
+		env.site.addTemporaryWrite(anyName)
+		env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || len(a.schema.temporaryFunctions)+len(a.schema.temporaryViews) > 0
+	case *pg.TruncateStmt, *pg.VacuumStmt, *pg.CommentStmt:
 		env.site.addTemporaryWrite(anyName)
 	case *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.NotifyStmt, *pg.LockStmt:
 	default:
@@ -55,10 +67,14 @@ func (a *analyzer) analyzeEventTriggers(env environment) {
 	}
 }
 
-// neutralSettings change the result of no expression, except through current_setting.
 var neutralSettings = []string{
-	"application_name", "client_min_messages", "idle_in_transaction_session_timeout", "jit", "lock_timeout", "maintenance_work_mem",
-	"max_parallel_workers_per_gather", "random_page_cost", "statement_timeout", "synchronous_commit", "temp_buffers", "transaction_timeout", "work_mem",
+	"application_name", "client_min_messages", "jit", "maintenance_work_mem", "max_parallel_workers_per_gather",
+	"plan_cache_mode", "random_page_cost", "synchronous_commit", "temp_buffers", "work_mem",
+}
+
+// IsNeutralSetting reports whether the setting name changes the result of no expression, except through current_setting.
+func IsNeutralSetting(name string) bool {
+	return slices.Contains(neutralSettings, name) || strings.HasPrefix(name, "enable_") || strings.HasPrefix(name, "tcp_") || strings.HasSuffix(name, "_timeout")
 }
 
 // recordSetting notes a change of the named setting, or of an unknown one if name is empty.
@@ -69,7 +85,7 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	a.changesAnySetting = true
 	env.site.sessionUse.IsBarrier = true
 	a.definesSettings = a.definesSettings || name == "" || isCustom
-	isNeutral := slices.Contains(neutralSettings, name) || strings.HasPrefix(name, "enable_") ||
+	isNeutral := IsNeutralSetting(name) ||
 		isCustom && !slices.Contains(a.schema.getImplicitCode().ExtensionNames, prefix) && prefix != "plpgsql"
 	a.changesSettings = a.changesSettings || !isNeutral
 	if name == "" || name == "standard_conforming_strings" {

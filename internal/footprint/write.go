@@ -23,6 +23,11 @@ type write struct {
 	target *access
 	// columns lists the columns that an update can change.
 	columns []string
+	// assignedColumns lists those that the SET clause names, and sums those of them that it adds to.
+	assignedColumns []string
+	sums            []Sum
+	// callees lists the sites of the constraints and triggers that the write invokes.
+	callees []*site
 	// blindColumns lists the columns whose new value is not proven to follow from
 	// a read of the old one, or from current data. constantColumns lists those of
 	// them that get a constant. For a delete, blindColumns lists the unread columns.
@@ -48,7 +53,7 @@ func (w *write) getInsertedRows() filter.Filter {
 func (w *write) precedes(reader *access) bool {
 	writeOrder := w.target.site.origins[0].getOrder()
 	readOrder := reader.site.getLastOrder()
-	return reader.site.isDeferred || writeOrder < readOrder || writeOrder == readOrder && (w.target.isNested || reader.isNested)
+	return reader.site.isDeferred || writeOrder < readOrder || writeOrder == readOrder && !reader.isFirst && (w.target.isNested || reader.isNested)
 }
 
 // writeSet holds the writes to one partition tree or inheritance hierarchy.

@@ -7,14 +7,11 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const (
-	// tableLockTimeout bounds the wait of customers who queue behind the lock
-	// request. The commands that follow take about a millisecond.
-	tableLockTimeout = "15ms"
-
 	// listEnrolledTablesSQL also works after a restore that lacks some of pgland's objects.
 	listEnrolledTablesSQL   = `SELECT DISTINCT tgrelid::regclass::text FROM pg_trigger WHERE tgfoid = to_regproc('pgland.capture_row')`
 	listUnenrolledTablesSQL = `SELECT table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
@@ -49,16 +46,11 @@ func alterTables(ctx context.Context, connection *pgx.Conn, listQuery string, bu
 	return len(tables), err
 }
 
-// executeWithLockRetry runs script as one transaction, sent in one message so
-// that a slow client cannot prolong its locks. The commit is asynchronous,
-// because a synchronous one holds the locks while it waits for standbys. The
-// short deadlock_timeout makes the script lose every deadlock, and cancels an
-// ordinary autovacuum that is in its way.
+// executeWithLockRetry repeats script, which locks table, until it commits. The short
+// deadlock_timeout also cancels an ordinary autovacuum.
 func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, table, script string) error {
 	err := retryLockFailures(ctx, connection, table, func() error {
-		_, err := connection.Exec(ctx, `SET LOCAL lock_timeout = '`+tableLockTimeout+`'; SET LOCAL deadlock_timeout = '1ms';
-			SET LOCAL synchronous_commit = off; SET LOCAL pgland.is_enrolling = on; `+script)
-		return err
+		return fence.RunScript(ctx, connection, `SET LOCAL deadlock_timeout = '1ms'; SET LOCAL pgland.is_enrolling = on; `+script)
 	})
 	if sqlstate.GetCode(err) == pgerrcode.UndefinedTable {
 		return nil // The table was dropped meanwhile.

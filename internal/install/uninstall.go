@@ -11,6 +11,9 @@ import (
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
+// restoreMarkersSQL does what pgland_shadow.detach_guard has not done after a swap.
+const restoreMarkersSQL = `UPDATE pg_catalog.pg_attribute SET attlen = 4 WHERE attisdropped AND attbyval AND attlen = 3`
+
 // Uninstall removes every object that Install created, including the history of
 // proposals. It keeps a login that another database of the cluster still uses.
 // It refuses while a server is running or an effect is undelivered, unless
@@ -51,7 +54,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err := connection.QueryRow(ctx, `SELECT string_agg(quote_ident(nspname), ', ') FROM pg_namespace WHERE nspname ~ '^pgland(_clock|_shadow(_[0-9]+)?)?$'`).Scan(&schemas); err != nil {
 		return err
 	}
-	if err := executeWithLockRetry(ctx, connection, ownTables, `DROP SCHEMA `+schemas+` CASCADE`); err != nil {
+	if err := executeWithLockRetry(ctx, connection, ownTables, `DROP SCHEMA `+schemas+` CASCADE; `+restoreMarkersSQL); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
 	return dropLogins(ctx, connection)

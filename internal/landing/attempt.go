@@ -41,8 +41,15 @@ type tryState struct {
 	// The first insertedEffectCount effects are in the outbox.
 	insertedEffectCount int
 	reusedCounts        map[string]int64
-	// isLocking is true once the try may have locked a row before the fence.
+	// settledTableCount counts the tables whose deferred constraints have been checked.
+	settledTableCount int
+	// warmLockedAt is the start of the statements in plan.PhaseWarm, if there are any.
+	warmLockedAt time.Time
+	// fenceDuration is the time that a failed try spent in its fence.
+	fenceDuration time.Duration
+	// isLocking is true once the try may have locked a row before the fence, at lockedAt.
 	isLocking bool
+	lockedAt  time.Time
 	// isFenced is true once the fence has been entered.
 	isFenced bool
 }
@@ -64,9 +71,11 @@ func (a *attempt) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if !a.mayCommit() {
+		return errors.New("the plan was not verified before its attempt")
+	}
 	a.executor = &executor{
 		steps: a.steps, schedule: &a.plan, heat: a.heat, program: a.program, connection: a.session.GetConnection(), tracker: a.getTracker(), progress: newProgress(),
-		guardsSession: a.request.Evidence.Footprint.ChangesMeaning,
 	}
 	hasEarlyStep := a.executor.hasStep(isEarly)
 	return a.runGuarded(ctx, execution.Options{RecordsAccesses: hasEarlyStep, RecordsRows: hasEarlyStep}, func(ctx context.Context) error {

@@ -56,6 +56,7 @@ func (f *fixture) attemptWithWriteAfterScan(current *landing.Landing, sql string
 // Customers write before the scan, after it and just before the fence, and the
 // change writes before and inside the fence.
 func TestRepairedCheckDecidesLikeThePlainCheck(t *testing.T) {
+	t.Parallel()
 	const change = `INSERT INTO lines VALUES (1, 100, 0); INSERT INTO lines VALUES (2, 100, 1);`
 	for name, check := range map[string]string{
 		"duplicates":       `SELECT code FROM invoices GROUP BY code HAVING count(DISTINCT id) > 1`,
@@ -112,6 +113,7 @@ func TestGroupedCheckOnBusyTablesLands(t *testing.T) {
 }
 
 func TestCheckAfterDynamicSQLUsesItsViewOnlyIfItsMeaningIsUnchanged(t *testing.T) {
+	t.Parallel()
 	const source = `DO $$ BEGIN EXECUTE (SELECT command FROM jobs); END $$;
 		-- pgland:check c
 		SELECT id FROM accounts WHERE balance < extract(hour FROM to_timestamp(id)) * 1000`
@@ -132,6 +134,26 @@ func TestCheckAfterDynamicSQLUsesItsViewOnlyIfItsMeaningIsUnchanged(t *testing.T
 			}
 			f.beforeFence = func() { f.write(`UPDATE accounts SET balance = balance + 1 WHERE id = 90`) }
 			require.NoError(t, f.attemptOnce(request))
+		})
+	}
+}
+
+func TestStatementAfterDynamicSQLUsesItsViewOnlyIfItsMeaningIsUnchanged(t *testing.T) {
+	t.Parallel()
+	for command, expected := range map[string]string{`SELECT 1`: "100", `CREATE TEMP TABLE accounts AS SELECT 1 AS id, 1 AS balance`: "1"} {
+		t.Run(command, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE jobs (id int PRIMARY KEY, command text); INSERT INTO jobs VALUES (1, 'SELECT');`)
+			current := f.lander.NewLanding(f.prepareSlowSearch(`DO $$ BEGIN EXECUTE (SELECT command FROM jobs); END $$;
+				INSERT INTO notes SELECT 9, count(*) FROM accounts WHERE balance > 0`))
+			f.write(`UPDATE jobs SET command = '` + command + `'`)
+			_, err := current.Attempt(t.Context())
+			require.True(t, current.GetPlan().Steps[1].UsesView)
+			if expected == "1" {
+				requireContention(t, err, landing.ContentionPlan)
+				_, err = current.Attempt(t.Context())
+			}
+			require.NoError(t, err)
+			assert.Equal(t, expected, f.queryText(`SELECT note FROM notes WHERE account_id = 9`))
 		})
 	}
 }

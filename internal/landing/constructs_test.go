@@ -28,6 +28,7 @@ func (f *fixture) landWithin(request landing.Request, attemptCount int) (err err
 const inheritanceSQL = `CREATE TABLE items (id int PRIMARY KEY, price int); CREATE TABLE books (PRIMARY KEY (id)) INHERITS (items); INSERT INTO books VALUES (1, 10);`
 
 func TestSlowCheckSeesFencedStatements(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		schema, source, customerWrite string
 		slowIndexes                   []int
@@ -59,6 +60,7 @@ func TestSlowCheckSeesFencedStatements(t *testing.T) {
 }
 
 func TestValidProposalLands(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		schema, source, customerWrite string
 		slowIndexes                   []int
@@ -99,6 +101,7 @@ func TestValidProposalLands(t *testing.T) {
 }
 
 func TestOverwriteIsRefused(t *testing.T) {
+	t.Parallel()
 	const changeBalance = `UPDATE accounts SET balance = balance + 1 WHERE id = 4`
 	for name, test := range map[string]struct{ schema, source, customerWrite string }{
 		"cross-partition update": {"", `UPDATE ledger SET day = 2, amount = 0 WHERE id = 3`, `UPDATE ledger SET amount = 31 WHERE id = 3`},
@@ -125,6 +128,7 @@ func TestOverwriteIsRefused(t *testing.T) {
 }
 
 func TestUnrelatedColumnDoesNotBlockARepairedCheck(t *testing.T) {
+	t.Parallel()
 	const check = `SELECT l.id FROM ledger l JOIN accounts a ON a.id = l.account_id WHERE a.status = 'closed'`
 	for name, sql := range map[string]string{"repaired": check, "not repairable": check + " LIMIT 100"} {
 		t.Run(name, func(t *testing.T) {
@@ -144,6 +148,7 @@ func TestCaughtConstraintErrorIsARead(t *testing.T) {
 }
 
 func TestDeferredForeignKeysOfEarlyRowsAreNotCheckedInTheFence(t *testing.T) {
+	t.Parallel()
 	for name, timing := range map[string]string{"immediate": "", "deferred": "DEFERRABLE INITIALLY DEFERRED"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, `CREATE TABLE credits (account_id int REFERENCES accounts `+timing+`);`)

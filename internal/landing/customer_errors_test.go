@@ -23,6 +23,7 @@ const exposedRowsQuery = `
 	    AND subxact_overflowed AND age(backend_xid) - age(member.xid) > subxact_count)`
 
 func TestRowsAreUpdatedOutsideTheSubtransactionCache(t *testing.T) {
+	t.Parallel()
 	const (
 		update     = `UPDATE accounts SET balance = balance + 1 WHERE id IN (1, 2);`
 		longUpdate = `UPDATE accounts SET balance = balance + 1 WHERE id > 2;`
@@ -85,6 +86,7 @@ func (f *fixture) startLockWaits() {
 // The landing could complete a cycle at any moment, and the customer that looks
 // for one would be the victim.
 func TestLandingEndsBeforeACustomersDeadlockCheck(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		slowIndexes []int
 		isDryRun    bool

@@ -16,8 +16,12 @@ func (a *attempt) checkDeferredConstraints(ctx context.Context, phase plan.Phase
 		slices.ContainsFunc(a.steps, func(current *step) bool { return current.uses.IsBarrier || current.uses.IsOpaque }) {
 		return nil
 	}
-	_, err := a.session.GetConnection().Exec(ctx, `SELECT pgland.check_deferred_constraints($1)`, a.listSettledTables(phase))
-	return err
+	tableOIDs := a.listSettledTables(phase)
+	if len(tableOIDs) == a.settledTableCount {
+		return nil
+	}
+	a.settledTableCount = len(tableOIDs)
+	return a.transaction.CheckDeferredConstraints(ctx, tableOIDs)
 }
 
 // listSettledTables returns the root tables whose deferred triggers would do the same
@@ -26,6 +30,8 @@ func (a *attempt) checkDeferredConstraints(ctx context.Context, phase plan.Phase
 func (a *attempt) listSettledTables(phase plan.Phase) []uint32 {
 	uses := a.request.Evidence.Footprint.IndexUses()
 	laterIndexes := a.executor.listStepIndexes(func(current *step, placement plan.Placement) bool { return !current.IsQuery && placement.Last > phase })
+	precedesOnlyReplays := a.program.Queue != nil && a.program.Queue.HasIndependentDeferredCode &&
+		!slices.ContainsFunc(laterIndexes, func(later int) bool { return !a.steps[later].isReplay })
 	isSettled := map[uint32]bool{}
 	for index, current := range a.steps[:len(a.program.File.Statements)] {
 		hasNestedWrite := len(current.uses.TemporaryWrites) > 0 ||
@@ -34,6 +40,7 @@ func (a *attempt) listSettledTables(phase plan.Phase) []uint32 {
 			dependency := uses.GetDependency(current.origin, a.steps[later].origin)
 			return len(dependency.NestedTables) > 0 || dependency.SharesSessionState || dependency.SharesSequence
 		})
+		canRunTriggers = canRunTriggers || precedesOnlyReplays
 		for _, use := range current.uses.Tables {
 			if isWritingUse(use) {
 				wasSettled, isKnown := isSettled[use.RootOID]

@@ -89,6 +89,7 @@ func (f *fixture) attemptUnderWrites(current *landing.Landing, random *rand.Rand
 }
 
 func TestRewrittenStepsEqualPlainExecution(t *testing.T) {
+	t.Parallel()
 	const check = "INSERT INTO orders VALUES (100, 5, 1);\n-- pgland:check invariant\n"
 	for name, source := range map[string]string{
 		"row numbers":    `DELETE FROM orders WHERE id IN (SELECT id FROM ` + rankedOrdersSQL + ` r WHERE rank > 1);`,
@@ -119,6 +120,12 @@ func TestRewrittenStepsEqualPlainExecution(t *testing.T) {
 		"two updates":      `UPDATE users SET points = points + 2 WHERE points < 3; UPDATE users SET points = points * 3 WHERE points > 3;`,
 		"list of credits": `CREATE TEMP TABLE credits (id int, amount int) ON COMMIT DROP; INSERT INTO credits SELECT id, id * 2 FROM generate_series(1, 14) id;
 			INSERT INTO vouchers TABLE credits; UPDATE users SET points = points + amount FROM credits WHERE credits.id = users.id;`,
+		"around dynamic SQL": `UPDATE users SET points = points + 1 WHERE id IN (SELECT user_id FROM orders WHERE amount > 1);
+			DO $$ BEGIN EXECUTE (SELECT 'UPDATE orders SET amount = amount + 1 WHERE id = ' || min(id) FROM tiers); END $$;
+			INSERT INTO vouchers SELECT user_id, sum(amount) FROM orders WHERE user_id > 0 GROUP BY 1;`,
+		"archive and delete": `INSERT INTO vouchers SELECT id, amount FROM orders WHERE amount > 1; DELETE FROM orders WHERE id IN (SELECT user_id FROM vouchers);`,
+		"sum of new rows": `INSERT INTO orders SELECT id + 100, id, points FROM tiers;
+			UPDATE users u SET points = total FROM (SELECT user_id, sum(amount) AS total FROM orders GROUP BY 1) s WHERE user_id = u.id;`,
 		"writing CTE":    `WITH moved AS (DELETE FROM orders WHERE amount > 0 RETURNING id, amount) INSERT INTO vouchers TABLE moved;`,
 		"top rows":       `UPDATE users SET points = points + 9 WHERE id IN (SELECT id FROM users ORDER BY points DESC, id LIMIT 3);`,
 		"correlated sum": `UPDATE users u SET points = (SELECT coalesce(sum(amount) / 2, -1) FROM orders WHERE user_id = u.id AND id > 2) WHERE id = 2 OR id = 30;`,

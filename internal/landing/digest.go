@@ -48,6 +48,20 @@ func appendRowHashes(hashes []uint32, table *catalog.Table, row model.Row) []uin
 
 func computeDigest(ctx context.Context, transaction *execution.Transaction, tables *catalog.Catalog) (*digest, error) {
 	outcome := transaction.GetOutcome()
+	result, err := newDigest(outcome, tables)
+	if err != nil || outcome.HasAllRowWrites {
+		return result, err
+	}
+	batch := &pgx.Batch{}
+	transaction.QueueWrites(batch, 0, func(write execution.ParsedWrite) error {
+		result.addWrite(tables.GetTable(write.Table.RootOID), write.Before, write.After)
+		return nil
+	})
+	return result, transaction.Send(ctx, batch)
+}
+
+// newDigest omits the rows unless outcome.HasAllRowWrites is true.
+func newDigest(outcome execution.Outcome, tables *catalog.Catalog) (*digest, error) {
 	effects := &rowHashes{columnCount: 3}
 	result := &digest{relations: map[string]*rowHashes{effectsName: effects}, summary: fmt.Sprintf("%d effects", len(outcome.Effects))}
 	for _, effect := range outcome.Effects {
@@ -59,19 +73,24 @@ func computeDigest(ctx context.Context, transaction *execution.Transaction, tabl
 	for _, check := range outcome.Result.Checks {
 		result.summary += fmt.Sprintf("; check %s passed: %t", check.Name, check.Passed)
 	}
-	batch := &pgx.Batch{}
-	transaction.QueueWrites(batch, 0, func(write execution.ParsedWrite) error {
-		root := tables.GetTable(write.Table.RootOID)
-		hashes := result.relations[root.QualifiedName]
-		if hashes == nil {
-			hashes = &rowHashes{columnCount: len(root.Columns)}
-			result.relations[root.QualifiedName] = hashes
+	for _, write := range outcome.RowWrites {
+		before, after, err := write.ParseRows()
+		if err != nil {
+			return nil, err
 		}
-		hashes.removed = appendRowHashes(hashes.removed, root, write.Before)
-		hashes.added = appendRowHashes(hashes.added, root, write.After)
-		return nil
-	})
-	return result, transaction.Send(ctx, batch)
+		result.addWrite(tables.GetTable(write.Table.RootOID), before, after)
+	}
+	return result, nil
+}
+
+func (d *digest) addWrite(root *catalog.Table, before, after model.Row) {
+	hashes := d.relations[root.QualifiedName]
+	if hashes == nil {
+		hashes = &rowHashes{columnCount: len(root.Columns)}
+		d.relations[root.QualifiedName] = hashes
+	}
+	hashes.removed = appendRowHashes(hashes.removed, root, before)
+	hashes.added = appendRowHashes(hashes.added, root, after)
 }
 
 // sumRows hashes the net change of the given columns, in any order of the writes. A
@@ -96,11 +115,12 @@ type digestColumn struct {
 	index    int
 }
 
-// addDifferingColumns compares d with repeated, a second execution of the same plan. A
+// listDifferingColumns compares d with repeated, a second execution of the same SQL. A
 // column in which they differ has generated values.
-func (d *digest) addDifferingColumns(repeated *digest, generated map[digestColumn]bool) {
+func (d *digest) listDifferingColumns(repeated *digest) map[digestColumn]bool {
+	generated := map[digestColumn]bool{}
 	if d.summary != repeated.summary {
-		return
+		return generated
 	}
 	for name, hashes := range d.relations {
 		for index := range hashes.columnCount {
@@ -109,6 +129,7 @@ func (d *digest) addDifferingColumns(repeated *digest, generated map[digestColum
 			}
 		}
 	}
+	return generated
 }
 
 // describeDifference returns "" if actual equals d outside the generated columns.

@@ -1,10 +1,11 @@
 // Package landing re-executes a rehearsed proposal on the primary and commits
 // it together with its effects and its verdict.
 //
-// [Assess] runs in the rehearsal, and finds the rewrites that give the file's result.
+// [Forecast.Assess] runs in the rehearsal, and verifies the likely schedules.
 // [Landing.ChoosePlan] gives package plan its inputs. A landing then runs:
 //
-//	scan the views, on a branch or in a short snapshot      (scan.go)
+//	take the slow views that the rehearsal scanned          (follower.go)
+//	scan the others, on a branch or in a short snapshot     (scan.go)
 //	keep them current in two other sessions                 (observer.go)
 //	BEGIN, and start the watchdog
 //	  parts that lock no existing row                       (executor.go)
@@ -27,7 +28,8 @@
 //     provably reads only rows that are locked. For an early part, the change feed proves
 //     that its reads are unchanged, or its view proves that its result is.
 //  2. No part depends on a part that runs later but precedes it in the file. See steps.go.
-//  3. Rewritten SQL runs only in a form that gave the file's result in the rehearsal.
+//  3. A transaction commits only a sequence of steps and forms that gave the file's result
+//     on a branch, or the file's own. See verification.go.
 //  4. Every lock on a customer's row is taken under a [fence.Guard].
 //  5. The commit does not wait for standbys. The caller proves the verdict
 //     durable afterwards, with no lock held.

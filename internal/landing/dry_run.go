@@ -25,7 +25,7 @@ func (l *Landing) IsUncontended() bool {
 // times do not. They are often much faster on the primary than on a new branch.
 func (l *Landing) needsTiming() bool {
 	limits := l.lander.Fences.Limits
-	return !l.wasTimed && l.forcedPlan == nil && plan.NeedsHeat(plan.Evidence{Steps: listPlanSteps(l.steps)}, l.load) &&
+	return !l.wasTimed && l.forcedPlan == nil && plan.NeedsHeat(l.getPlanEvidence(), l.load) &&
 		execution.SumDurations(l.request.Evidence.Durations) <= 2*limits.FenceTimeout &&
 		time.Duration(len(l.rowLocks))*fence.RowLockDuration <= limits.GetStepBudget()/4
 }
@@ -65,7 +65,7 @@ func (a *attempt) warmUp(ctx context.Context) error {
 	a.session.markWarm(accessedTables)
 	a.needsDryRun = false
 	// An early statement does the same, and a dry run would have to repeat it.
-	if !needsDryRun || slices.ContainsFunc(a.plan.Steps[:len(a.program.File.Statements)], func(placement plan.Placement) bool { return placement.First != plan.PhaseFence }) {
+	if !needsDryRun || slices.ContainsFunc(a.plan.Steps[:len(a.program.File.Statements)], plan.Placement.IsEarly) {
 		return nil
 	}
 	err = a.runDryRun(ctx, a.listDryRunParts())
@@ -84,7 +84,7 @@ func (a *attempt) listDryRunParts() (parts []execution.Part) {
 	for index, current := range a.steps {
 		view := views.views[index]
 		switch {
-		case a.plan.Steps[index].First != plan.PhaseFence || current.rewrite.IsInert:
+		case a.plan.Steps[index].IsEarly() || current.rewrite.IsInert:
 		case !a.plan.Steps[index].UsesView:
 			parts = append(parts, execution.Part{Step: current.id})
 		case view != nil && !current.IsQuery:

@@ -57,7 +57,7 @@ func (a *attempt) buildEarlyProgram() *execution.Program {
 	file.Statements = slices.Clone(file.Statements)
 	for index := range file.Statements {
 		placement := a.plan.Steps[index]
-		if placement.IsDivided() && !placement.UsesView {
+		if placement.IsDivided() && !validatesOwnReads(a.steps[index], placement) {
 			file.Statements[index].SQL = cmp.Or(a.executor.formatUntil(index, plan.PhaseWarm), file.Statements[index].SQL)
 		}
 	}
@@ -78,12 +78,12 @@ func (a *attempt) watchEarlyReads(ctx context.Context) (err error) {
 	early.isEarly = a.selectOrigins(isEarly)
 	early.analysis, err = rehearsal.Analyze(ctx, connection, a.buildEarlyProgram(), func(analysis *footprint.Analysis) {
 		analysis.IsLivePart = early.isEarly
-		analysis.SkipsOwnReads = a.selectOrigins(usesView)
+		analysis.SkipsOwnReads = a.selectOrigins(validatesOwnReads)
 	})
 	if err != nil {
 		return err
 	}
-	if a.needsTrace && a.request.Evidence.Footprint.IsTraced() {
+	if a.needsTrace && a.request.Evidence.Footprint.IsTraced {
 		err = a.transaction.StartTrace(ctx, early.analysis)
 		if err != nil {
 			return err
@@ -135,12 +135,12 @@ func (a *attempt) sealEarlyReads(ctx context.Context) error {
 	for _, index := range a.executor.listStepIndexes(isEarly) {
 		rate, hasConflict := result.Origins[a.steps[index].origin]
 		if hasConflict && !result.IsGap {
-			conflicts[index] = stepConflict{count: 1, rate: rate}
+			conflicts[index] = stepConflict{rate: rate}
 		}
 	}
 	if len(conflicts) == 0 && !result.IsGap {
 		slowest := slices.MaxFunc(a.executor.listStepIndexes(isEarly), func(left, right int) int { return cmp.Compare(a.steps[left].Duration, a.steps[right].Duration) })
-		conflicts[slowest] = stepConflict{count: 1, rate: result.ConflictRate}
+		conflicts[slowest] = stepConflict{rate: result.ConflictRate}
 	}
 	return &ContentionError{Kind: ContentionConflict, Detail: "data that a slow step read changed before the fence", Conflicts: result.Conflicts, stepConflicts: conflicts}
 }

@@ -22,8 +22,7 @@ import (
 const (
 	// maxUnfencedErrors is the number of SQL errors that concurrent commits may explain.
 	maxUnfencedErrors = 3
-	// suspectedConflictRate stands for a conflict of the rehearsal's footprint, which is
-	// coarser than that of a landing.
+	// suspectedConflictRate stands for a conflict whose rate is unknown.
 	suspectedConflictRate = 0.01
 	// maxUntracedHazard is the risk from which procedural code is traced, although that slows it.
 	maxUntracedHazard = 0.1
@@ -31,27 +30,37 @@ const (
 
 // stepConflict describes the conflicts of one step in one try. rate is 0 if it is unknown.
 type stepConflict struct {
-	count int
-	rate  float64
+	rate float64
 	// keys has the step's conflicting keys, if a view found them.
 	keys []relational.Row
+}
+
+// hasOnlyStaleKeys reports whether views found all conflicts. A trace cannot avoid those.
+func (e *ContentionError) hasOnlyStaleKeys() bool {
+	for _, conflict := range e.stepConflicts {
+		if len(conflict.keys) == 0 {
+			return false
+		}
+	}
+	return len(e.stepConflicts) > 0
 }
 
 // conflictTally estimates a Poisson rate from all tries so far.
 type conflictTally struct{ count, seconds float64 }
 
-type conflictSource struct {
-	stepIndex int
-	isKeyed   bool
-}
-
 // RecordSeal gives the planner the result of the rehearsal's seal.
 func (l *Landing) RecordSeal(result seal.Result) {
 	for index, origin := range listOrigins(l.request.File) {
-		_, hasConflict := result.Origins[origin]
-		if hasConflict {
-			l.load.Steps[index].ConflictRate = suspectedConflictRate
+		rate, hasConflict := result.Origins[origin]
+		if !hasConflict {
+			continue
 		}
+		// A landing's footprint can be far narrower than the rehearsal's. The rate only favours a view.
+		if index >= len(l.evidence.Rewrites) || !l.evidence.Rewrites[index].HasView {
+			rate = 0
+		}
+		l.load.Steps[index].ConflictRate = max(rate, suspectedConflictRate)
+		l.load.Steps[index].PartConflictRate = suspectedConflictRate
 	}
 	l.needsTrace = result.IsGap || result.UntracedConflictRate*execution.SumDurations(l.request.Evidence.Durations).Seconds() > maxUntracedHazard
 	l.recordShadowConflicts(result.Conflicts, result.ConflictRate)
@@ -69,7 +78,7 @@ func (l *Landing) RecordShadowFailure() { l.load.ShadowFailureCount++ }
 
 // RuleOutShadow keeps later plans in place, because staging met obstacle.
 func (l *Landing) RuleOutShadow(obstacle *model.Refusal) {
-	l.request.Shadow = nil
+	l.shadow = nil
 	l.shadowObstacle = obstacle
 }
 
@@ -80,9 +89,10 @@ func (l *Landing) recordFailedTry(contention *ContentionError, failed *attempt) 
 		l.needsGate = true
 	case contention.Kind == ContentionConflict:
 		l.load.EarlyFailureCount++
-		l.needsTrace = true
+		l.needsTrace = l.needsTrace || !contention.hasOnlyStaleKeys()
 		l.recordConflicts(contention, time.Since(failed.startedAt))
-	case contention.Kind == ContentionTimeout && !failed.isFenced && failed.early.analysis != nil:
+	case contention.Kind == ContentionTimeout && failed.early.analysis != nil && failed.fenceDuration < l.lander.Fences.GetWaitLimit()*3/4:
+		// The customer began to wait before the fence.
 		l.load.EarlyFailureCount++
 	case contention.Kind == ContentionTimeout:
 		// The steps met rows that were not locked in advance, or were slower than measured.
@@ -108,22 +118,19 @@ func (l *Landing) recordSlowForks(failed *attempt) {
 // recordConflicts adds the conflicts of a transaction that lasted for duration.
 func (l *Landing) recordConflicts(contention *ContentionError, duration time.Duration) {
 	for index, conflict := range contention.stepConflicts {
-		load := &l.load.Steps[index]
-		for _, key := range conflict.keys {
-			l.conflictTimes[tableKey{l.steps[index].anchor, key.Encode()}] = time.Now()
-		}
 		l.loadExpiresAt = time.Time{}
-		source := conflictSource{index, l.plan.IsKeyed(index, load)}
-		tally := l.conflictTallies[source]
-		tally.count += max(float64(conflict.count), conflict.rate*duration.Seconds())
-		tally.seconds += duration.Seconds()
-		l.conflictTallies[source] = tally
-		rate := tally.count / tally.seconds
-		if source.isKeyed {
-			load.KeyedConflictRate = rate
-			rate = max(rate, load.ConflictRate)
+		if len(conflict.keys) > 0 {
+			continue // The view has recorded when their values changed.
 		}
-		load.ConflictRate = rate
+		load := &l.load.Steps[index]
+		rate := l.plan.SelectConflictRate(index, load)
+		tally := l.conflictTallies[rate]
+		tally.count += max(1, conflict.rate*duration.Seconds())
+		tally.seconds += duration.Seconds()
+		l.conflictTallies[rate] = tally
+		*rate = tally.count / tally.seconds
+		load.PartConflictRate = max(load.PartConflictRate, load.ViewConflictRate)
+		load.ConflictRate = max(load.ConflictRate, load.PartConflictRate)
 		l.recordShadowConflicts(contention.Conflicts, conflict.rate)
 	}
 }
@@ -142,6 +149,9 @@ func (l *Landing) updateDurations(transaction *execution.Transaction) {
 // reviewError keeps err from refusing the proposal while its cause may be rewritten SQL,
 // or a commit during the early steps.
 func (l *Landing) reviewError(err error) error {
+	if l.evidence.Queue != nil {
+		err = l.reviewQueueError(err)
+	}
 	index := findFailedStep(l.steps, err)
 	if index >= 0 && l.request.Staged != nil {
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: err.Error(), Hint: "Submit the proposal again."}
@@ -150,7 +160,7 @@ func (l *Landing) reviewError(err error) error {
 		return l.reviewStepError(index, err)
 	}
 	refusal, _ := errors.AsType[*model.Refusal](err)
-	hasEarlyStep := slices.ContainsFunc(l.plan.Steps, func(placement plan.Placement) bool { return placement.First != plan.PhaseFence })
+	hasEarlyStep := slices.ContainsFunc(l.plan.Steps, plan.Placement.IsEarly)
 	if refusal == nil || refusal.Reason != model.ReasonSQLError || !hasEarlyStep {
 		return err
 	}
@@ -188,8 +198,9 @@ func (l *Landing) reviewStepError(index int, err error) error {
 	case errors.Is(err, errSlowView), code == pgerrcode.QueryCanceled:
 		l.load.Steps[index].RepairFailureCount++
 		l.needsBranch = l.needsBranch || code != ""
-	case isRewriteError, errors.Is(err, errSessionChanged), errors.Is(err, relational.ErrTooManyRows), code != "" && !sqlstate.IsTransient(code):
-		current.disableRewrites(err.Error())
+	case isRewriteError, errors.Is(err, errSessionChanged), errors.Is(err, errUncopiedWrite), errors.Is(err, relational.ErrTooManyRows), code != "" && !sqlstate.IsTransient(code):
+		current.rejectView(err.Error())
+		current.rejectParts(err.Error())
 	default:
 		return err
 	}
@@ -228,10 +239,10 @@ func (l *Landing) measureLoad(ctx context.Context) error {
 		return err
 	}
 	heat.boundLevels(l.lander.Index)
-	heat.addConflicts(l.conflictTimes)
 	l.heat = heat
 	// Measuring takes at most a fifth of the time.
 	l.loadExpiresAt = time.Now().Add(max(4*time.Since(startedAt), ClockSampleInterval))
+	l.addInsertConflicts(&l.lander.Clock.tables)
 	l.load.CommitRate = samples.getCommitRate()
 	return nil
 }

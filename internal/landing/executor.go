@@ -15,8 +15,9 @@ import (
 	"github.com/pgland/pgland/internal/repair"
 )
 
-// maxSmallPartKeys is the limit of execution.Part.IsSmall.
-const maxSmallPartKeys = 100
+// maxSmallPartKeys is the limit of execution.Part.IsSmall. Capturing that many rows one by
+// one takes as long as switching the trigger twice.
+const maxSmallPartKeys = 300
 
 // executor runs the parts of one plan in one transaction. A landing and the verification
 // of a rehearsal share it, so both execute the same SQL.
@@ -29,9 +30,6 @@ type executor struct {
 	transaction *execution.Transaction
 	// tracker has a view for each step whose placement uses one.
 	tracker *tracker
-	// guardsSession is true if the file can change the meaning of a later query.
-	guardsSession bool
-	sessionState  string
 
 	progress
 	// forks has the current try's copies of the tracker's views.
@@ -101,7 +99,7 @@ func (e *executor) hasStep(isSelected func(*step, plan.Placement) bool) bool {
 	return len(e.listStepIndexes(isSelected)) > 0
 }
 
-func isEarly(_ *step, placement plan.Placement) bool  { return placement.First != plan.PhaseFence }
+func isEarly(_ *step, placement plan.Placement) bool  { return placement.IsEarly() }
 func usesView(_ *step, placement plan.Placement) bool { return placement.UsesView }
 
 func isFencedStatement(current *step, placement plan.Placement) bool {
@@ -120,16 +118,14 @@ func (e *executor) listEarlyParts(phase plan.Phase, firstIndex, endIndex int) (p
 	if e.tracker.err != nil {
 		return nil, e.tracker.err
 	}
-	for _, index := range e.listOrder(phase) {
+	for _, index := range e.schedule.ListSteps(phase) {
 		placement := e.schedule.Steps[index]
 		switch {
-		case index < firstIndex || index >= endIndex || phase < placement.First || phase > placement.Last || e.steps[index].rewrite.IsInert:
+		case index < firstIndex || index >= endIndex || e.steps[index].rewrite.IsInert:
+		case phase == plan.PhaseWarm && e.finishesLate(index):
 		case placement.UsesView:
-			keys := slices.DeleteFunc(e.tracker.views[index].ListKeys(), func(key relational.Row) bool {
-				return e.schedule.GetPhase(index, e.heat.getLevel(e.steps[index].anchor, key)) > phase || e.issuedKeys[stepKey{index, key.Encode()}]
-			})
 			var viewParts []execution.Part
-			viewParts, err = e.listViewParts(index, phase, e.tracker.views[index], keys)
+			viewParts, err = e.listViewParts(index, phase, e.tracker.views[index], e.listDueKeys(index, phase))
 			if err != nil {
 				return nil, err
 			}
@@ -143,11 +139,19 @@ func (e *executor) listEarlyParts(phase plan.Phase, firstIndex, endIndex int) (p
 	return parts, nil
 }
 
-func (e *executor) listOrder(phase plan.Phase) []int {
-	if phase == plan.PhasePrepare {
-		return listIndexes(len(e.steps))
-	}
-	return e.schedule.Order
+// listDueKeys returns the keys of the view at index that belong to phase or an earlier one,
+// and have not run.
+func (e *executor) listDueKeys(index int, phase plan.Phase) []relational.Row {
+	current := e.steps[index]
+	view := e.tracker.views[index]
+	isAligned := slices.ContainsFunc(current.alignedSuccessors, func(later int) bool { return !e.steps[later].IsQuery })
+	return slices.DeleteFunc(view.ListKeys(), func(key relational.Row) bool {
+		level := e.heat.getLevel(current.anchor, key)
+		if !isAligned {
+			level = min(level, getChangeLevel(view, key))
+		}
+		return e.getPhase(index, level) > phase || e.issuedKeys[stepKey{index, key.Encode()}]
+	})
 }
 
 // listViewParts returns the execution of an early statement for keys in phase. It reports
@@ -183,14 +187,14 @@ func (e *executor) hasRunKey(index int, key relational.Row, phase plan.Phase) bo
 	case e.schedule.Steps[index].UsesView:
 		return e.issuedKeys[stepKey{index, key.Encode()}]
 	}
-	return e.schedule.GetPhase(index, e.heat.getLevel(e.steps[index].anchor, key)) < phase
+	return e.getPhase(index, e.heat.getLevel(e.steps[index].anchor, key)) < phase
 }
 
 // listAnchorKeys returns the known keys of the anchor of the step at index that it runs
 // in the phases from first to last.
 func (e *executor) listAnchorKeys(index int, first, last plan.Phase) []relational.Row {
 	return e.heat.listKeys(e.steps[index].anchor, func(level plan.Level) bool {
-		phase := e.schedule.GetPhase(index, level)
+		phase := e.getPhase(index, level)
 		return first <= phase && phase <= last
 	})
 }
@@ -202,7 +206,7 @@ func (e *executor) formatUntil(index int, phase plan.Phase) string {
 	if len(laterKeys) == 0 {
 		return ""
 	}
-	return e.steps[index].tree.Restrict(relational.State{}, relational.Keys{Rows: laterKeys, IsComplement: true})
+	return e.steps[index].formatForKeys(relational.Keys{Rows: laterKeys, IsComplement: true})
 }
 
 // listAnchorParts returns the part in phase, if any, of a statement that is divided without a view.
@@ -215,7 +219,7 @@ func (e *executor) listAnchorParts(index int, phase plan.Phase) []execution.Part
 	if len(keys) == 0 {
 		return nil
 	}
-	return []execution.Part{{Step: current.id, SQL: current.tree.Restrict(relational.State{}, relational.Keys{Rows: keys}), IsSmall: len(keys) < maxSmallPartKeys}}
+	return []execution.Part{{Step: current.id, SQL: current.formatForKeys(relational.Keys{Rows: keys}), IsSmall: len(keys) < maxSmallPartKeys}}
 }
 
 // sendParts adds parts to batch, and sends it. With isEndOfChange, the deferred triggers
@@ -223,7 +227,7 @@ func (e *executor) listAnchorParts(index int, phase plan.Phase) []execution.Part
 func (e *executor) sendParts(ctx context.Context, batch *pgx.Batch, parts []execution.Part, phase plan.Phase, isEndOfChange bool) error {
 	afterNumber := e.transaction.GetCaptureNumber()
 	if len(parts) > 0 || isEndOfChange {
-		e.transaction.QueueParts(batch, parts, isEndOfChange)
+		e.transaction.QueueParts(batch, e.addSessionGuards(parts), isEndOfChange)
 	}
 	if isEndOfChange || slices.ContainsFunc(parts, func(part execution.Part) bool { return part.Step.Kind == execution.StepStatement }) {
 		e.queueOwnWrites(batch, afterNumber, phase)
@@ -232,142 +236,6 @@ func (e *executor) sendParts(ctx context.Context, batch *pgx.Batch, parts []exec
 		return nil
 	}
 	return e.transaction.Send(ctx, batch)
-}
-
-// runPreparation executes the parts of plan.PhasePrepare. refresh must bring the tracker's
-// views to the clock and the temporary tables that it is given.
-func (e *executor) runPreparation(ctx context.Context, refresh func(map[int]repair.Changes) error) error {
-	inputs := map[int]repair.Changes{}
-	for _, index := range e.listStepIndexes(usesView) {
-		inputs[index] = repair.Changes{Now: e.transaction.StartedAt}
-	}
-	if len(inputs) > 0 {
-		err := e.checkSessionState(ctx)
-		if err == nil {
-			err = refresh(inputs)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	// Each view gets its temporary tables as they are just before its statement starts.
-	firstIndex := 0
-	for _, phase := range []plan.Phase{plan.PhasePrepare, plan.PhaseCold, plan.PhaseWarm} {
-		for _, index := range e.listStepIndexes(func(current *step, placement plan.Placement) bool {
-			return placement.UsesView && placement.First == phase && current.readsLocals()
-		}) {
-			err := e.prepareSteps(ctx, firstIndex, index)
-			if err != nil {
-				return err
-			}
-			firstIndex = max(firstIndex, index)
-			locals, err := e.readLocals(ctx, index)
-			if err == nil {
-				err = refresh(map[int]repair.Changes{index: {Locals: locals}})
-			}
-			if err != nil {
-				return err
-			}
-		}
-		err := e.prepareSteps(ctx, firstIndex, len(e.steps))
-		if err != nil {
-			return err
-		}
-		firstIndex = len(e.steps)
-	}
-	return nil
-}
-
-// prepareSteps runs the parts in plan.PhasePrepare of the steps from firstIndex to before endIndex.
-func (e *executor) prepareSteps(ctx context.Context, firstIndex, endIndex int) error {
-	if firstIndex >= endIndex {
-		return nil
-	}
-	parts, err := e.listEarlyParts(plan.PhasePrepare, firstIndex, endIndex)
-	if err != nil {
-		return err
-	}
-	return e.sendParts(ctx, &pgx.Batch{}, parts, plan.PhasePrepare, false)
-}
-
-func (e *executor) readLocals(ctx context.Context, index int) (repair.Locals, error) {
-	e.tracker.mutex.Lock()
-	defer e.tracker.mutex.Unlock()
-	if e.tracker.err != nil {
-		return nil, e.tracker.err
-	}
-	locals, err := e.tracker.views[index].ReadLocals(ctx, repair.NewSessionReader(e.connection), e.formatImage)
-	if err != nil {
-		return nil, &viewError{index, err}
-	}
-	return locals, nil
-}
-
-// fenceHooks are the caller's parts of runFencedParts.
-type fenceHooks struct {
-	// waitForFeed returns once the tracker's watches have every commit.
-	waitForFeed func() error
-	// getPresent returns the committed state, after waitForFeed.
-	getPresent func() (position, error)
-}
-
-// runFencedParts sends batch, which has closed the gate, with the parts of plan.PhaseFence,
-// and completes the comparison of each early statement with its view.
-func (e *executor) runFencedParts(ctx context.Context, batch *pgx.Batch, hooks fenceHooks) error {
-	var parts []execution.Part
-	isEndOfChange := false
-	flush := func() error {
-		err := e.sendParts(ctx, batch, parts, plan.PhaseFence, isEndOfChange)
-		batch = &pgx.Batch{}
-		parts = nil
-		isEndOfChange = false
-		return err
-	}
-	afterNumber := e.transaction.GetCaptureNumber()
-	statementIndexes := e.listStepIndexes(isFencedStatement)
-	for _, index := range e.listStepIndexes(func(_ *step, placement plan.Placement) bool {
-		return placement.UsesView || placement.Last == plan.PhaseFence
-	}) {
-		if e.schedule.Steps[index].UsesView {
-			err := flush()
-			if err == nil {
-				err = hooks.waitForFeed()
-			}
-			if err != nil {
-				return err
-			}
-		}
-		stepParts, err := e.listFencedParts(ctx, index, afterNumber, hooks)
-		if err != nil {
-			return err
-		}
-		parts = append(parts, stepParts...)
-		isEndOfChange = isEndOfChange || (len(statementIndexes) > 0 && index == statementIndexes[len(statementIndexes)-1])
-	}
-	err := flush()
-	for index := range e.forks {
-		if err == nil && e.schedule.Steps[index].First != plan.PhaseFence {
-			_, err = e.compareWithView(index, false)
-		}
-	}
-	return err
-}
-
-func (e *executor) listFencedParts(ctx context.Context, index int, afterNumber int64, hooks fenceHooks) ([]execution.Part, error) {
-	current := e.steps[index]
-	placement := e.schedule.Steps[index]
-	switch {
-	case placement.UsesView && isEarly(current, placement):
-		return e.finishEarlyView(ctx, index, hooks.getPresent)
-	case placement.UsesView:
-		return e.finishFencedView(ctx, index)
-	case isDividedQuery(current, placement):
-		sql, err := e.program.BindQuery(current.id, afterNumber)
-		return []execution.Part{{Step: current.id, SQL: sql}}, err
-	case placement.IsDivided():
-		return e.listAnchorParts(index, plan.PhaseFence), nil
-	}
-	return []execution.Part{{Step: current.id}}, nil
 }
 
 // findFailedStep returns the index of the step whose view or rewritten SQL caused err, or -1.

@@ -21,3 +21,19 @@ func (l *Landing) GetPlan() plan.Plan { return l.plan }
 
 // SetRetryPeriod sets how long a transaction starts new tries.
 func (l *Lander) SetRetryPeriod(period time.Duration) { l.retryPeriod = period }
+
+// SetSkipsVerification lets later landings commit schedules that no branch has verified.
+func (l *Lander) SetSkipsVerification(skipsVerification bool) {
+	l.skipsVerification = skipsVerification
+}
+
+// SetConflictRate sets the commits per second that change what the step at stepIndex reads.
+func (l *Landing) SetConflictRate(stepIndex int, rate float64) {
+	l.load.Steps[stepIndex].ConflictRate = rate
+}
+
+// WithColdQueues returns a Forecast that, if isEnabled, looks for an update queue whatever the traffic is.
+func (f Forecast) WithColdQueues(isEnabled bool) Forecast {
+	f.queuesColdTables = isEnabled
+	return f
+}

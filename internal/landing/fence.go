@@ -28,6 +28,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		return err
 	}
 	a.queueVerdictPreparation(batch)
+	a.request.Evidence.Footprint.QueueUntrackedWatch(batch, a.transaction.Secret)
 	err = a.guard.StartFence(ctx, batch, fence.Fence{IsExclusive: isExclusive, IsCharged: isCharged(locks, isExclusive), IsRelaxed: a.isRelaxed()})
 	if err != nil {
 		return err
@@ -53,10 +54,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		return err
 	}
 	failpoint.Inject("landing_inside_fence")
-	err = a.verifyReaders()
-	if err == nil {
-		err = a.limitFeedWait(getMarkedContext(), a.validateReads)
-	}
+	err = a.limitFeedWait(getMarkedContext(), a.validateReads)
 	if err == nil {
 		err = a.verifyOutcome()
 	}
@@ -68,9 +66,9 @@ func (a *attempt) executeFence(ctx context.Context) error {
 
 // isRelaxed reports whether only a customer's wait ends the fence. The normal deadline is
 // not needed for quiet rows, a machine can be too slow for it, and it would end the
-// session of a try that has a savepoint.
+// session of a try that can be repeated.
 func (a *attempt) isRelaxed() bool {
-	return a.hasRelaxedLocks() || a.getStrategy() == model.StrategyOptimistic
+	return a.hasRelaxedLocks() || a.getStrategy() != model.StrategyDirect
 }
 
 func (a *attempt) hasRelaxedLocks() bool {

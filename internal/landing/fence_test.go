@@ -56,6 +56,7 @@ func TestOpenTransactionDelaysOnlyLandingsThatNeedItsRows(t *testing.T) {
 // A pause inside the fence stands for a stalled server or a slow proposal. The
 // customer's write must complete while it lasts, whatever the proposal does.
 func TestDatabaseEndsAFenceThatBlocksACustomer(t *testing.T) {
+	t.Parallel()
 	for name, body := range map[string]string{
 		"deadline":         `PERFORM pause();`,
 		"cleared deadline": `EXECUTE 'SET LOCAL transaction' || '_timeout = 0'; PERFORM pause();`,
@@ -92,6 +93,7 @@ func TestLandingLosesADeadlock(t *testing.T) {
 }
 
 func TestOptimisticLandingDetectsAChangeOfWhatItRead(t *testing.T) {
+	t.Parallel()
 	const source = `INSERT INTO notes SELECT 9, sum(amount) FROM ledger WHERE account_id = 1; SELECT pause()`
 	for name, customerWrite := range map[string]string{
 		"phantom":       `INSERT INTO ledger (account_id, amount) VALUES (1, 5)`,

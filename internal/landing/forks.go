@@ -38,6 +38,9 @@ type fork struct {
 // forkViews copies the tracker's views, and compares the early statements with them. The
 // caller holds the tracker's mutex until the try ends, because the forks read its position.
 func (e *executor) forkViews() error {
+	if e.tracker.err != nil {
+		return e.tracker.err
+	}
 	e.forks = map[int]*fork{}
 	for _, index := range e.listStepIndexes(usesView) {
 		current := &fork{view: e.tracker.views[index].Clone(), position: e.tracker.position, comparedCount: len(e.entries[index])}
@@ -86,7 +89,7 @@ func (e *executor) newKeyConflict(index int, keys []relational.Row, cause string
 	}
 	return &ContentionError{
 		Kind: ContentionConflict, Detail: "data that a slow step read changed before the fence",
-		Conflicts: []model.Conflict{conflict}, stepConflicts: map[int]stepConflict{index: {count: len(keys), keys: keys}},
+		Conflicts: []model.Conflict{conflict}, stepConflicts: map[int]stepConflict{index: {keys: keys}},
 	}
 }
 
@@ -102,6 +105,20 @@ func formatKey(columns []string, key relational.Row) string {
 
 func (e *executor) formatImage(input *relational.Input) string {
 	return e.program.FormatImage(e.program.Catalog.GetTable(input.OID), input.Kind == relational.InputOldImage, 0)
+}
+
+// listStableParts returns the fenced part of a divided statement unless the values of
+// one of its keys have been changing. It then runs while the change feed catches up.
+func (e *executor) listStableParts(index int) ([]execution.Part, error) {
+	if !e.schedule.Steps[index].IsDivided() {
+		return nil, nil
+	}
+	view := e.forks[index].view
+	keys, err := e.compareWithView(index, true)
+	if err != nil || slices.ContainsFunc(keys, func(key relational.Row) bool { return getChangeLevel(view, key) < plan.LevelCold }) {
+		return nil, err
+	}
+	return e.listViewParts(index, plan.PhaseFence, view, keys)
 }
 
 // finishEarlyView returns the part of an early statement for the keys that it has not run.
@@ -128,6 +145,8 @@ func (e *executor) finishEarlyView(ctx context.Context, index int, getPresent fu
 }
 
 func (f *fork) advanceTo(ctx context.Context, stepIndex int, next position, changes repair.Changes) error {
+	ctx, cancel := delayCancellation(ctx)
+	defer cancel()
 	startedAt := time.Now()
 	err := f.view.Finish(ctx, f.position.reader, next.reader, changes)
 	f.duration = time.Since(startedAt)
@@ -151,7 +170,9 @@ func (e *executor) advanceFencedView(ctx context.Context, index int, next positi
 	for source, own := range e.ownWrites {
 		if source.stepIndex == index {
 			committed := tables[source.oid]
-			tables[source.oid] = relational.TableChanges{Keys: slices.Concat(committed.Keys, own.Keys), IsUnknown: committed.IsUnknown || own.IsUnknown}
+			tables[source.oid] = relational.TableChanges{
+				Keys: slices.Concat(committed.Keys, own.Keys), IsUnknown: committed.IsUnknown || own.IsUnknown || len(committed.LaterBatches) > 0,
+			}
 			delete(e.ownWrites, source)
 		}
 	}
@@ -187,11 +208,7 @@ func (e *executor) advanceFencedViews(ctx context.Context, waitForFeed func() er
 
 // finishFencedView returns the fenced step at index for the keys that have output now.
 func (e *executor) finishFencedView(ctx context.Context, index int) ([]execution.Part, error) {
-	err := e.checkSessionState(ctx)
-	if err != nil {
-		return nil, &viewError{index, err}
-	}
-	err = e.advanceFencedView(ctx, index, position{reader: repair.NewSessionReader(e.connection)})
+	err := e.advanceFencedView(ctx, index, position{reader: repair.NewSessionReader(e.connection)})
 	if err != nil {
 		return nil, err
 	}

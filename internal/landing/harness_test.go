@@ -54,6 +54,7 @@ type fixture struct {
 	customer *pgx.Conn
 	// rewritesSteps makes rehearsals look for rewrites.
 	rewritesSteps bool
+	queuesUpdates bool
 	// beforeFence is called before each fence.
 	beforeFence func()
 	// feedPause stops the change feed at its next transaction while it is locked.
@@ -99,6 +100,7 @@ func newFixture(t testing.TB, extraSchemaSQL string) *fixture {
 		},
 	})
 	f.lander = landing.NewLander(landing.Options{Fences: fences, Pool: pool, Index: index, Clock: &landing.TransactionClock{}, ValidateEffect: acceptEffect})
+	f.lander.SetSkipsVerification(true)
 	feedTask.Go(func() {
 		for f.lander.Clock.Observe(t.Context(), pool) == nil {
 			time.Sleep(landing.ClockSampleInterval / 10)
@@ -113,24 +115,31 @@ func newFixture(t testing.TB, extraSchemaSQL string) *fixture {
 	return f
 }
 
+func (f *fixture) connectRunner() *execution.Session {
+	f.t.Helper()
+	config, err := pgx.ParseConfig(f.RunnerURL)
+	require.NoError(f.t, err)
+	session, err := execution.Connect(f.t.Context(), config, installtest.AppRole, "test")
+	require.NoError(f.t, err)
+	return session
+}
+
 // rehearse runs source on the database itself, which a rehearsal leaves unchanged.
 func (f *fixture) rehearse(source string) (*rehearsal.Rehearsal, error) {
 	f.t.Helper()
 	file, err := proposal.Parse([]byte(source))
 	require.NoError(f.t, err)
-	config, err := pgx.ParseConfig(f.RunnerURL)
-	require.NoError(f.t, err)
-	session, err := execution.Connect(f.t.Context(), config, installtest.AppRole, "test")
-	require.NoError(f.t, err)
+	session := f.connectRunner()
 	defer session.Close()
 	tables, err := catalog.Load(f.t.Context(), session.GetConnection())
 	require.NoError(f.t, err)
-	// With no time for a fence, every proposal is slow enough to be rewritten.
 	assess := func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
 		if !f.rewritesSteps {
 			return nil
 		}
-		return landing.Assess(f.t.Context(), rehearsed, replay, fence.Limits{})
+		// With no time for a fence, every proposal is slow enough to be rewritten.
+		limits := fence.Limits{FenceTimeout: time.Microsecond, TransactionTimeout: time.Hour}
+		return landing.Forecast{Limits: limits, Clock: f.lander.Clock, Primary: f.lander.Pool}.WithColdQueues(f.queuesUpdates).Assess(f.t.Context(), rehearsed, replay)
 	}
 	return rehearsal.RunWithCatalog(f.t.Context(), session, tables, file, rehearsal.Hooks{ValidateEffect: acceptEffect, Replay: assess})
 }
@@ -162,11 +171,14 @@ func (f *fixture) prepare(source string, slowIndexes ...int) landing.Request {
 	}
 }
 
-// land makes attempts until one ends with something other than contention.
 func (f *fixture) land(request landing.Request) (landing.Outcome, error) {
+	return f.attemptUntilVerdict(f.lander.NewLanding(request))
+}
+
+// attemptUntilVerdict makes attempts until one ends with something other than contention.
+func (f *fixture) attemptUntilVerdict(current *landing.Landing) (landing.Outcome, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
-	current := f.lander.NewLanding(request)
 	for {
 		outcome, err := current.Attempt(ctx)
 		if _, isContention := errors.AsType[*landing.ContentionError](err); !isContention && !errors.Is(err, execution.ErrSchemaChanged) {

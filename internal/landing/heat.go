@@ -43,6 +43,8 @@ type heatMap struct {
 	tables map[*catalog.Table]*tableHeat
 	// stepRows has each step's rows by table.
 	stepRows []map[*catalog.Table][]*rowHeat
+	// changes has the keys of each statement's view, by the index of the step.
+	changes map[int]plan.Heat
 }
 
 func convertKey(values []string) relational.Row {
@@ -63,9 +65,9 @@ func listKeyValues(key relational.Row) []string {
 }
 
 // newHeatMap lists the rows that the rehearsal wrote, and the anchors' rows in views.
-// All are cold until they are measured.
+// They are cold until they are measured, unless their values in a view have changed.
 func newHeatMap(steps []*step, tables *catalog.Catalog, updates []execution.UpdatedKeys, views map[int]*repair.View) *heatMap {
-	heat := &heatMap{tables: map[*catalog.Table]*tableHeat{}, stepRows: make([]map[*catalog.Table][]*rowHeat, len(steps))}
+	heat := &heatMap{tables: map[*catalog.Table]*tableHeat{}, stepRows: make([]map[*catalog.Table][]*rowHeat, len(steps)), changes: map[int]plan.Heat{}}
 	for index := range steps {
 		heat.stepRows[index] = map[*catalog.Table][]*rowHeat{}
 	}
@@ -77,21 +79,37 @@ func newHeatMap(steps []*step, tables *catalog.Catalog, updates []execution.Upda
 			continue
 		}
 		for _, values := range updated.Keys {
-			heat.addRow(index, table, convertKey(values))
+			heat.addRow(index, table, convertKey(values), plan.LevelCold)
 		}
 	}
 	for index, view := range views {
-		if steps[index].anchor == nil || steps[index].IsQuery {
-			continue
-		}
-		for _, key := range view.ListKeys() {
-			heat.addRow(index, steps[index].anchor, key)
+		if !steps[index].IsQuery {
+			heat.addView(index, steps[index].anchor, view)
 		}
 	}
 	return heat
 }
 
-func (h *heatMap) addRow(stepIndex int, table *catalog.Table, key relational.Row) {
+// getChangeLevel classifies key by the last change of its values in view.
+func getChangeLevel(view *repair.View, key relational.Row) plan.Level {
+	return plan.GetLevel(time.Since(view.GetChangeTime(key)).Seconds())
+}
+
+// addView counts each change of a key's values, by a write to any table, as a write of
+// its row in anchor, which may be nil.
+func (h *heatMap) addView(stepIndex int, anchor *catalog.Table, view *repair.View) {
+	changes := plan.Heat{Horizon: plan.GetLevel(view.GetObservedDuration().Seconds())}
+	for _, key := range view.ListKeys() {
+		level := getChangeLevel(view, key)
+		changes.RowCounts[level]++
+		if anchor != nil {
+			h.addRow(stepIndex, anchor, key, level)
+		}
+	}
+	h.changes[stepIndex] = changes
+}
+
+func (h *heatMap) addRow(stepIndex int, table *catalog.Table, key relational.Row, level plan.Level) {
 	if slices.Contains(key, nil) {
 		return
 	}
@@ -104,6 +122,7 @@ func (h *heatMap) addRow(stepIndex int, table *catalog.Table, key relational.Row
 		rows[encoded] = &rowHeat{key: key, level: plan.LevelCold}
 	}
 	row := rows[encoded]
+	row.level = min(row.level, level)
 	if !slices.Contains(row.stepIndexes, stepIndex) {
 		row.stepIndexes = append(row.stepIndexes, stepIndex)
 		h.stepRows[stepIndex][table] = append(h.stepRows[stepIndex][table], row)
@@ -135,18 +154,24 @@ func (h *heatMap) listKeys(table *catalog.Table, isSelected func(plan.Level) boo
 	return keys
 }
 
-// measureLevels reads the rows' xmin through connection, which is not in a transaction.
-// That also loads their pages. The rows of a table that it cannot read stay cold.
-func (h *heatMap) measureLevels(ctx context.Context, connection *pgx.Conn, clock clockSamples) error {
+// measureLevels reads the rows' xmin through connection, which also loads their pages.
+// The rows of a table that it cannot read stay cold.
+func (h *heatMap) measureLevels(ctx context.Context, connection *pgx.Conn, clock clockSamples) (err error) {
+	if connection.PgConn().TxStatus() != 'I' {
+		_, err = connection.Exec(ctx, `SAVEPOINT pgland_heat`)
+	}
 	for table, heat := range h.tables {
 		for rows := range slices.Chunk(slices.Collect(maps.Values(heat.rows)), heatChunkSize) {
 			err := heat.measureRows(ctx, connection, clock, table, rows)
+			if connection.PgConn().TxStatus() == 'E' {
+				_, err = connection.Exec(ctx, `ROLLBACK TO SAVEPOINT pgland_heat`)
+			}
 			if err != nil && (sqlstate.GetCode(err) == "" || connection.IsClosed()) {
 				return fmt.Errorf("read the age of rows of %s: %w", table.QualifiedName, err)
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 func (t *tableHeat) measureRows(ctx context.Context, connection *pgx.Conn, clock clockSamples, table *catalog.Table, rows []*rowHeat) error {
@@ -180,7 +205,8 @@ func (t *tableHeat) measureRows(ctx context.Context, connection *pgx.Conn, clock
 		t.horizon = max(t.horizon, plan.GetLevel(age))
 		// A bulk write is one event, and says little about each of its rows.
 		for _, position := range positions {
-			rows[position-1].level = plan.GetLevel(age * float64(len(positions)))
+			row := rows[position-1]
+			row.level = min(row.level, plan.GetLevel(age*float64(len(positions))))
 		}
 		return nil
 	})
@@ -193,6 +219,13 @@ func (h *heatMap) fillLoads(steps []*step, loads []plan.StepLoad) {
 		load := &loads[index]
 		load.Anchor = plan.Heat{}
 		load.Other = plan.Heat{}
+		changes, hasView := h.changes[index]
+		if hasView {
+			load.Changes = changes
+		}
+		if steps[index].anchor == nil {
+			load.Anchor = load.Changes
+		}
 		for table, rows := range rowsByTable {
 			histogram := &load.Other
 			if table == steps[index].anchor {
@@ -223,17 +256,6 @@ func (h *heatMap) assignSampleLevels() {
 		keys := slices.Sorted(maps.Keys(heat.rows))
 		for index, key := range keys[:min(len(keys), len(levels)*sampleKeyCount)] {
 			heat.rows[key].level = levels[index%len(levels)]
-		}
-	}
-}
-
-// addConflicts counts each change of a key's result, by a write to any table, as a write of its row.
-func (h *heatMap) addConflicts(conflictTimes map[tableKey]time.Time) {
-	for conflict, changedAt := range conflictTimes {
-		heat := h.tables[conflict.table]
-		if heat != nil && heat.rows[conflict.key] != nil {
-			row := heat.rows[conflict.key]
-			row.level = min(row.level, plan.GetLevel(time.Since(changedAt).Seconds()))
 		}
 	}
 }

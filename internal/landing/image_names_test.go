@@ -18,3 +18,12 @@ func TestImageNameInSeveralSchemasDenotesTheWrittenTable(t *testing.T) {
 	_, err := f.rehearse(`DELETE FROM crm.clients; DELETE FROM "Shop".clients;` + check)
 	assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, `"Shop".clients`)
 }
+
+// PostgreSQL runs this join only because the strict conditions reduce it to an inner join.
+func TestFullJoinOfImagesNeedsNoEquality(t *testing.T) {
+	f := newFixture(t, "")
+	const check = `
+		-- pgland:check no_balance_falls
+		SELECT FROM pgland_old.accounts earlier FULL JOIN pgland_new.accounts later ON earlier.balance > later.balance WHERE earlier.id > 0 AND later.id > 0`
+	f.requireLanded(f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id = 1;` + check))
+}

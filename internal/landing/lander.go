@@ -3,6 +3,7 @@ package landing
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pgland/pgland/internal/catalog"
@@ -26,10 +27,13 @@ type Options struct {
 // concurrent use.
 type Lander struct {
 	Options
-	sessions    sessionPool
-	cache       cacheMonitor
-	retryPeriod time.Duration
-	observers   sync.WaitGroup
+	sessions             sessionPool
+	cache                cacheMonitor
+	retryPeriod          time.Duration
+	waitingObserverCount atomic.Int32
+	observers            sync.WaitGroup
+	// skipsVerification is true only in tests, which have no branches.
+	skipsVerification bool
 
 	catalogMutex sync.Mutex
 	// catalogs is by role, because the search path is.

@@ -1,7 +1,6 @@
 package landing
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
@@ -30,10 +28,15 @@ type Request struct {
 	AuthorRows rowlog.Dictionary
 	// Evidence is from the newest rehearsal.
 	Evidence *rehearsal.Evidence
+	// ReportedStrategy is that of the newest rehearsal's report.
+	ReportedStrategy model.Strategy
 	// Shadow is nil unless shadow tables fit the proposal.
 	Shadow *plan.Shadow
-	// OpenBranch returns a current branch for a slow scan. If it is nil, all scans run on the primary.
+	// OpenBranch returns a current branch for a slow scan or a verification. If it is nil,
+	// all scans run on the primary, and only the rehearsal's schedules are used.
 	OpenBranch func(context.Context) (*ScanBranch, error)
+	// Follower, if set, has the views that the newest rehearsal scanned.
+	Follower *Follower
 	// VerifyInFence, if set, is called while the gate is closed. An error ends
 	// the attempt.
 	VerifyInFence func(context.Context) error
@@ -54,21 +57,19 @@ type Workspace interface {
 
 // Landing plans one proposal, and is its Workspace in place. It is not safe for concurrent use.
 type Landing struct {
+	*planner
 	lander  *Lander
 	request Request
+	// otherForm is set by ChooseForm.
+	otherForm *Landing
 
-	program *execution.Program
 	// outdatedCatalog is a catalog that an attempt found to be outdated.
 	outdatedCatalog *catalog.Catalog
-	steps           []*step
 	// keepsOrder is true if the rehearsal's analysis does not hold on the primary.
 	keepsOrder  bool
 	rowLocks    []execution.RowLock
 	updatedKeys []execution.UpdatedKeys
 
-	plan plan.Plan
-	// forcedPlan is nil except in tests.
-	forcedPlan *failpoint.ForcedPlan
 	// isPrepared is true from Prepare to the next attempt.
 	isPrepared bool
 	// preparationError is a failure of Prepare, which that attempt reports.
@@ -78,17 +79,16 @@ type Landing struct {
 	// begunSession, if set, has begun the next attempt's transaction to fix its now().
 	begunSession *guardedSession
 
-	load            plan.Load
-	heat            *heatMap
-	loadExpiresAt   time.Time
-	conflictTallies map[conflictSource]conflictTally
-	conflictTimes   map[tableKey]time.Time
-	shadowObstacle  *model.Refusal
+	loadExpiresAt time.Time
+	// conflictTallies is by the field of load that it estimates.
+	conflictTallies map[*float64]conflictTally
 	needsGate       bool
 	needsBranch     bool
 	wasTimed        bool
 	needsTrace      bool
 	needsDryRun     bool
+	// earlyLockDuration is the time from the first row lock to the fence, in the last try that reached it.
+	earlyLockDuration time.Duration
 	// dryRunAt is the end of the last complete dry run.
 	dryRunAt time.Time
 	// unfencedErrorCount counts the SQL errors of attempts with early steps.
@@ -98,11 +98,18 @@ type Landing struct {
 // NewLanding prepares the landing of request.
 func (l *Lander) NewLanding(request Request) *Landing {
 	evidence := request.Evidence
-	return &Landing{
-		lander: l, request: request, rowLocks: evidence.RowLocks, updatedKeys: evidence.UpdatedKeys, needsGate: request.VerifyInFence != nil,
-		load: newLoad(l.Fences.Limits, len(evidence.Durations)), heat: &heatMap{}, conflictTallies: map[conflictSource]conflictTally{},
-		conflictTimes: map[tableKey]time.Time{}, shadowObstacle: getShadowObstacle(evidence), forcedPlan: cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(request.File.Title)),
+	created := &Landing{
+		planner: newPlanner(request.File, evidence, request.Shadow, l.Fences.Limits), lander: l, request: request,
+		rowLocks: evidence.RowLocks, updatedKeys: evidence.UpdatedKeys, needsGate: request.VerifyInFence != nil,
+		conflictTallies: map[*float64]conflictTally{},
 	}
+	created.load.ReportedStrategy = request.ReportedStrategy
+	if request.OpenBranch == nil {
+		created.load.CanVerify = l.skipsVerification
+	} else {
+		created.load.VerificationDuration = estimateVerification(evidence)
+	}
+	return created
 }
 
 // bindProgram makes l.program and l.steps match the primary's schema.
@@ -119,6 +126,8 @@ func (l *Landing) bindProgram(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	program.SetvalMode = evidence.SetvalMode
+	program.SetQueue(evidence.Queue)
 	l.program = program
 	l.heat = &heatMap{}
 	l.loadExpiresAt = time.Time{}
@@ -128,9 +137,10 @@ func (l *Landing) bindProgram(ctx context.Context) error {
 		l.needsGate = true
 		l.needsDryRun = true
 		l.steps = listPlainSteps(program, evidence)
+		l.verified = nil
 	} else {
 		program.Dependencies = evidence.Dependencies
-		l.steps = listSteps(program, evidence)
+		l.setProgram(program)
 	}
 	return program.UseSmallImages(evidence.ReadableTables, l.request.AuthorResult)
 }
@@ -142,38 +152,52 @@ func (l *Landing) ChoosePlan(ctx context.Context) (plan.Plan, error) {
 		return plan.Plan{}, err
 	}
 	l.load.IsUncontended = l.load.OverrunCount == 0 && l.request.Evidence.Footprint.IsKeyed && !isCharged(l.planLocks(l.rowLocks, false))
-	if l.forcedPlan != nil {
-		l.useForcedPlan(l.forcedPlan)
+	l.load.CatchUpDuration = l.getTracker().estimateCatchUp()
+	switch {
+	case l.forcedPlan != nil:
+		l.useForcedLoad()
+	case l.needsTiming():
+		l.plan = plan.Build(l.getPlanEvidence(), make([]plan.Choice, len(l.steps)))
 		return l.plan, nil
-	}
-	evidence := plan.Evidence{Steps: listPlanSteps(l.steps), Shadow: l.request.Shadow}
-	if l.needsTiming() {
-		l.plan = plan.Build(evidence, make([]plan.Choice, len(l.steps)))
-		return l.plan, nil
-	}
-	if plan.NeedsHeat(evidence, l.load) && time.Now().After(l.loadExpiresAt) {
+	case plan.NeedsHeat(l.getPlanEvidence(), l.load) && time.Now().After(l.loadExpiresAt):
 		err = l.measureLoad(ctx)
 		l.heat.fillLoads(l.steps, l.load.Steps)
 	}
-	l.plan = plan.Choose(evidence, l.load)
+	l.updatePlan()
 	return l.plan, err
 }
 
 // SetStaged tells the planner whether shadow tables exist.
 func (l *Landing) SetStaged(isStaged bool) { l.load.IsStaged = isStaged }
 
-// Prepare implements Workspace. It scans the views that the plan needs.
+// Prepare implements Workspace. It verifies the plan, and scans the views that it needs.
 func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 	_, err := l.ChoosePlan(ctx)
 	if err != nil {
 		return nil, err
 	}
 	l.isPrepared = true
-	// The views' keys can change the plan, and so the views that it needs.
-	for l.preparationError = nil; l.preparationError == nil && !l.keepPlannedViews(); {
-		l.preparationError = l.openViews(ctx)
-	}
+	startedAt := time.Now()
+	l.preparationError = l.preparePlan(ctx)
+	l.load.SpentDuration += time.Since(startedAt)
 	return nil, nil // An attempt in place refuses only inside its transaction.
+}
+
+func (l *Landing) mayCommit() bool { return l.plan.IsVerified || l.lander.skipsVerification }
+
+// preparePlan returns once the plan is verified and has its views. Both can change the plan.
+func (l *Landing) preparePlan(ctx context.Context) (err error) {
+	for err == nil {
+		switch {
+		case !l.mayCommit():
+			err = l.verifyOnBranch(ctx)
+		case !l.keepPlannedViews():
+			err = l.openViews(ctx)
+		default:
+			return nil
+		}
+	}
+	return err
 }
 
 func (l *Landing) listViewIndexes() []int {
@@ -205,65 +229,6 @@ func (l *Landing) keepPlannedViews() bool {
 	}
 	// The next attempt reports an error of the tracker.
 	return views.err != nil || len(views.views) == len(indexes)
-}
-
-func (l *Landing) openViews(ctx context.Context) (err error) {
-	l.Close(ctx)
-	scan := scanRequest{stepIndexes: l.listViewIndexes(), now: time.Now()}
-	var scanDuration time.Duration
-	dependsOnClock := false
-	for _, index := range scan.stepIndexes {
-		scanDuration += l.steps[index].ScanDuration
-		dependsOnClock = dependsOnClock || l.steps[index].tree.DependsOnClock()
-	}
-	scan.usesBranch = l.request.OpenBranch != nil && (l.needsBranch || scanDuration > maxPrimaryScanDuration)
-	if scan.usesBranch && dependsOnClock {
-		scan.now, err = l.beginEarly(ctx)
-	}
-	if err == nil {
-		l.observer, err = l.startObserver(ctx, scan)
-	}
-	if err == nil {
-		l.loadExpiresAt = time.Time{}
-		_, err = l.ChoosePlan(ctx)
-	}
-	return err
-}
-
-// beginEarly starts the next attempt's transaction and returns its now(), so that a scan
-// need not be repeated for a later time. Until the attempt, the transaction has neither
-// an ID, a snapshot nor a lock.
-func (l *Landing) beginEarly(ctx context.Context) (now time.Time, err error) {
-	l.begunSession, err = l.lander.sessions.acquire(ctx, l.request.Role)
-	if err != nil {
-		return now, err
-	}
-	connection := l.begunSession.GetConnection()
-	_, err = connection.Exec(ctx, `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = 0`)
-	if err == nil {
-		err = connection.QueryRow(ctx, `SELECT pg_catalog.to_json(pg_catalog.now())`).Scan(&now)
-	}
-	if err == nil {
-		// A simple query drops the unnamed portal, which still holds a snapshot.
-		_, err = connection.Exec(ctx, `SELECT`)
-	}
-	return now, err
-}
-
-func (l *Landing) closeViews() {
-	if l.observer != nil {
-		l.observer.stop()
-		l.observer = nil
-	}
-}
-
-// Close implements Workspace. A later Prepare starts again.
-func (l *Landing) Close(context.Context) {
-	l.closeViews()
-	if l.begunSession != nil {
-		l.lander.sessions.release(l.begunSession)
-		l.begunSession = nil
-	}
 }
 
 // Outcome is the record of one attempt.
@@ -315,8 +280,9 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	// A long transaction in the way says nothing about the plan.
 	if isContention && outcome.Blocker == nil {
 		l.recordFailedTry(contention, current)
+		l.load.SpentDuration += time.Since(current.startedAt)
 	}
-	if !isContention || l.getTracker().hasFailed() {
+	if !isContention || l.getTracker().isExpired() {
 		l.closeViews()
 	}
 	if errors.Is(err, execution.ErrSchemaChanged) && l.program != nil {
@@ -336,6 +302,9 @@ func (l *Landing) verifyEvidence(ctx context.Context, session *guardedSession) e
 	}
 	l.keepsOrder = true
 	l.program = nil
+	if l.evidence.Queue != nil {
+		return execution.ErrSchemaChanged
+	}
 	if l.request.Staged != nil {
 		return l.bindProgram(ctx)
 	}

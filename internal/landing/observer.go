@@ -39,17 +39,46 @@ type observer struct {
 	// queryTimeout is 0 if queries are not limited.
 	queryTimeout time.Duration
 	yielding     sync.WaitGroup
+	lifetime     context.Context
 	stop         context.CancelFunc
 }
 
 var errObserverStopped = errors.New("the views of the landing were closed")
 
+// startObserver returns an observer with the views and the position that addViews gives it.
+// They stay current until the observer is stopped or ctx ends.
+func (l *Lander) startObserver(ctx context.Context, source ViewSource, addViews func(*observer) error) (*observer, error) {
+	followContext, stop := context.WithCancel(ctx)
+	o := &observer{tracker: newTracker(), lander: l, lifetime: followContext, stop: stop}
+	if source.OpenBranch != nil {
+		o.queryTimeout = max(maxSnapshotAge, l.Fences.Limits.FenceTimeout)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	l.observers.Go(func() { o.follow(followContext) })
+	// The first call waits for the commits that precede the feed's coverage.
+	_, err := l.Index.GetPresent(ctx, l.Pool)
+	if err == nil {
+		err = o.acquireSessions(ctx, source)
+	}
+	if err == nil {
+		o.startYielding(followContext)
+		err = addViews(o)
+	}
+	if err != nil {
+		o.err = err
+		stop()
+		return nil, err
+	}
+	return o, nil
+}
+
 // acquireSessions returns execution.ErrSchemaChanged unless the sessions match the rehearsal.
-func (o *observer) acquireSessions(ctx context.Context, request *Request) (err error) {
+func (o *observer) acquireSessions(ctx context.Context, source ViewSource) (err error) {
 	for index := range o.sessions {
-		o.sessions[index], err = o.lander.sessions.acquire(ctx, request.Role)
+		o.sessions[index], err = o.lander.sessions.acquire(ctx, source.Role)
 		if err == nil {
-			err = requireMatch(ctx, o.sessions[index].Session, request)
+			err = requireMatch(ctx, o.sessions[index].Session, source.Dependencies)
 		}
 		if err != nil {
 			return err
@@ -58,8 +87,8 @@ func (o *observer) acquireSessions(ctx context.Context, request *Request) (err e
 	return nil
 }
 
-func requireMatch(ctx context.Context, session *execution.Session, request *Request) error {
-	matches, err := session.Matches(ctx, request.Evidence.Dependencies)
+func requireMatch(ctx context.Context, session *execution.Session, dependencies *execution.Dependencies) error {
+	matches, err := session.Matches(ctx, dependencies)
 	if err == nil && !matches {
 		return execution.ErrSchemaChanged
 	}
@@ -76,6 +105,8 @@ func (o *observer) resetSpare(ctx context.Context) error {
 
 // takeSnapshot returns the present state. It lasts until the next call or round.
 func (o *observer) takeSnapshot(ctx context.Context) (position, error) {
+	ctx, cancel := delayCancellation(ctx)
+	defer cancel()
 	if !o.isSpareReady {
 		err := o.resetSpare(ctx)
 		if err != nil {
@@ -100,6 +131,8 @@ func (o *observer) runRound(ctx context.Context, inputs map[int]repair.Changes) 
 	if o.err != nil {
 		return o.err
 	}
+	ctx, cancel := delayCancellation(ctx)
+	defer cancel()
 	next, err := o.takeSnapshot(ctx)
 	if err == nil {
 		feedContext, cancel := context.WithTimeout(ctx, feedTimeout)
@@ -119,6 +152,17 @@ func (o *observer) runRound(ctx context.Context, inputs map[int]repair.Changes) 
 	return err
 }
 
+// delayCancellation returns a context that ends maxSnapshotAge after ctx. pgx closes a connection
+// whose query outlasts its context, and the end of an attempt must not cost the observer's snapshot.
+func delayCancellation(ctx context.Context) (context.Context, context.CancelFunc) {
+	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(maxSnapshotAge, cancel) })
+	return delayed, func() {
+		stop()
+		cancel()
+	}
+}
+
 // catchUp is runRound for a caller that does not hold o.mutex.
 func (o *observer) catchUp(ctx context.Context, inputs map[int]repair.Changes) error {
 	o.mutex.Lock()
@@ -129,21 +173,14 @@ func (o *observer) catchUp(ctx context.Context, inputs map[int]repair.Changes) e
 // follow runs rounds until ctx ends or one fails, and then releases everything.
 func (o *observer) follow(ctx context.Context) {
 	for clock.Sleep(ctx, followInterval) == nil {
-		// pgx would close a connection whose query outlasts ctx. The error stays in o.err.
-		roundContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
-		stopWaiting := context.AfterFunc(ctx, func() { time.AfterFunc(maxSnapshotAge, cancel) })
-		_ = o.catchUp(roundContext, nil)
-		stopWaiting()
-		cancel()
+		_ = o.catchUp(ctx, nil) // The error stays in o.err.
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.err == nil {
 		o.err = errObserverStopped
 	}
-	for stepIndex := range o.watches {
-		o.removeView(stepIndex)
-	}
+	o.removeViews()
 	o.yielding.Wait() // Its cancellation must not reach the sessions' next user.
 	for _, session := range o.sessions {
 		if session != nil {

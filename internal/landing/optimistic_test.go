@@ -72,6 +72,7 @@ const (
 )
 
 func TestSlowCheckOnBusyTablesIsRepairedByKey(t *testing.T) {
+	t.Parallel()
 	const validChange = `UPDATE accounts SET balance = balance + CASE id WHEN 2 THEN 5 ELSE -5 END WHERE id IN (2, 3);
 		INSERT INTO ledger (account_id, amount) VALUES (2, 5), (3, -5);`
 	const sumOfEntries = `SELECT id FROM accounts a WHERE balance <> 100 + coalesce((SELECT sum(amount) FROM ledger l WHERE l.account_id = a.id), 0)`
@@ -83,7 +84,7 @@ func TestSlowCheckOnBusyTablesIsRepairedByKey(t *testing.T) {
 	} {
 		for placement, slowIndexes := range map[string][]int{"fenced change": {3}, "early change": {0, 1, 2, 3}} {
 			t.Run(name+"/"+placement, func(t *testing.T) {
-				f := newFixture(t, transferSchemaSQL+`UPDATE ledger SET account_id = 1 + id % 100; CREATE INDEX ON ledger (account_id); ANALYZE ledger;`)
+				f := newFixture(t, transferSchemaSQL)
 				source := validChange + "SELECT pause();\n-- pgland:check invariant\n" + test.check
 				valid, invalid := f.prepare(source, slowIndexes...), f.prepare(source, slowIndexes...)
 				f.startTraffic(transferSQL)
@@ -96,6 +97,7 @@ func TestSlowCheckOnBusyTablesIsRepairedByKey(t *testing.T) {
 }
 
 func TestRepairSeesACommitAfterTheScan(t *testing.T) {
+	t.Parallel()
 	for name, check := range map[string]string{
 		"per row": `SELECT id FROM accounts WHERE balance::text = '0'`,
 		"sum":     `SELECT sum(balance) FROM accounts HAVING sum(balance) < 10000`,
@@ -122,6 +124,7 @@ func TestErrorOnAnIntermediateStateDoesNotRefuse(t *testing.T) {
 }
 
 func TestBusyRowsAreDeferredIntoTheFence(t *testing.T) {
+	t.Parallel()
 	const queries = `
 		-- pgland:check only_rises
 		SELECT id FROM pgland_old.accounts o JOIN pgland_new.accounts n USING (id) WHERE n.balance <= o.balance;
@@ -183,6 +186,7 @@ func TestRowWrittenBeforeAndInsideTheFenceIsOneRowToAQuery(t *testing.T) {
 }
 
 func TestErrorThatAConcurrentCommitCausedIsNoRefusal(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ source, write string }{
 		"unique":      {`INSERT INTO profiles SELECT id FROM accounts a, pause() WHERE NOT EXISTS (SELECT FROM profiles p WHERE p.id = a.id)`, `INSERT INTO profiles VALUES (50)`},
 		"foreign key": {`INSERT INTO profiles SELECT id FROM pause(), accounts`, `DELETE FROM accounts WHERE id = 50`},
@@ -232,4 +236,34 @@ func TestFenceWaitsForACommitThatTheFeedHasNotDelivered(t *testing.T) {
 	}
 	_, err := f.lander.NewLanding(request).Attempt(t.Context())
 	requireContention(t, err, landing.ContentionConflict)
+}
+
+func TestBackupOfBusyRowsIsDividedLikeTheirUpdate(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.prepare(`CREATE TABLE backup AS SELECT * FROM accounts WHERE id < 90; UPDATE accounts SET status = balance::text WHERE id < 90`, 0, 1)
+	for index := range 2 {
+		request.Evidence.Durations[index] = generousLimits.FenceTimeout * 5 / 4
+		request.Evidence.Rewrites[index].KeyedDuration = request.Evidence.Durations[index]
+	}
+	f.startTraffic(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`)
+	f.beforeFence = func() { f.write(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`) }
+	current := f.lander.NewLanding(request)
+	current.SetConflictRate(0, 100)
+	_, err := f.attemptUntilVerdict(current)
+	require.NoError(t, err)
+	assert.True(t, current.GetPlan().Steps[0].IsDivided())
+	assert.Equal(t, "89", f.queryText(`SELECT count(*) FROM backup b JOIN accounts a USING (id) HAVING every(a.status = b.balance::text)`))
+}
+
+func TestEarlyStatementSeesTheInsertsOfAnEarlierOne(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.lander.NewLanding(f.prepare(`INSERT INTO ledger (account_id, amount) VALUES (1, 7), (3, 14);
+		UPDATE accounts a SET balance = total FROM (SELECT account_id, sum(amount) AS total FROM ledger WHERE amount % 7 = 0 GROUP BY 1) s WHERE account_id = a.id`, 0, 1))
+	current.SetConflictRate(1, 100)
+	f.write(`INSERT INTO ledger (account_id, amount) VALUES (3, 70)`)
+	f.beforeFence = func() { f.write(`INSERT INTO ledger (account_id, amount) VALUES (1, 1)`) }
+	_, err := current.Attempt(t.Context())
+	require.NoError(t, err)
+	assert.True(t, current.GetPlan().Steps[1].IsEarly())
+	assert.Equal(t, "{7,100,84}", f.queryText(`SELECT array_agg(balance ORDER BY id) FROM accounts WHERE id <= 3`))
 }

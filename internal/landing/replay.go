@@ -15,7 +15,7 @@ import (
 // stepTiming has the time of all parts of a step, and of a part with almost no key.
 type stepTiming struct{ total, fixed time.Duration }
 
-// replay executes e on the rehearsal's branch, where no customer commits, and sets e.timings.
+// replay executes e on the branch, where no customer commits, and sets e.timings.
 func (a *assessor) replay(ctx context.Context, e *executor) (*digest, error) {
 	err := a.rewindWithTimeout(ctx)
 	if err != nil {

@@ -10,8 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/rehearsal"
@@ -21,70 +19,61 @@ import (
 // minReportedHazard is that of a risk that fails about two tries in five.
 const minReportedHazard = 0.5
 
-func newLoad(limits fence.Limits, stepCount int) plan.Load {
-	return plan.Load{
-		Steps: make([]plan.StepLoad, stepCount), WaitLimit: limits.FenceTimeout * 5 / 6,
-		FenceTimeout: limits.FenceTimeout, TransactionTimeout: limits.TransactionTimeout,
-	}
-}
-
-func getShadowObstacle(evidence *rehearsal.Evidence) *model.Refusal {
-	if evidence.Shadow == nil {
-		return nil
-	}
-	return evidence.Shadow.Obstacle
-}
-
-// Forecast has what [Forecast.PredictPlan] needs besides the rehearsal.
-type Forecast struct {
-	Limits fence.Limits
-	Clock  *TransactionClock
-	// Primary is sampled for the Clock.
-	Primary catalog.Querier
-	// Shadow is as in Request.
-	Shadow *plan.Shadow
-}
-
 // PredictPlan returns the plan for the traffic at the branch point, and a refusal if no
-// plan could succeed on an idle database either. branch is outside a transaction.
+// plan could succeed on an idle database either. branch has none of the rehearsal's writes.
 func (f Forecast) PredictPlan(ctx context.Context, branch *pgx.Conn, rehearsed *rehearsal.Rehearsal) (*model.Plan, *model.Refusal, error) {
-	l := &Landing{
-		request: Request{Evidence: &rehearsed.Evidence}, program: rehearsed.Program, steps: listSteps(rehearsed.Program, &rehearsed.Evidence),
-		shadowObstacle: getShadowObstacle(&rehearsed.Evidence), heat: &heatMap{},
+	p := newPlanner(rehearsed.Program.File, &rehearsed.Evidence, f.Shadow, f.Limits)
+	p.setProgram(rehearsed.Program)
+	p.load.VerificationDuration = estimateVerification(p.evidence)
+	err := f.measureLoad(ctx, branch, p)
+	if err != nil {
+		return nil, nil, err
 	}
-	l.load = newLoad(f.Limits, len(l.steps))
-	evidence := plan.Evidence{Steps: listPlanSteps(l.steps), Shadow: f.Shadow}
-	if plan.NeedsHeat(evidence, l.load) {
-		l.heat = newHeatMap(l.steps, l.program.Catalog, rehearsed.Evidence.UpdatedKeys, nil)
-		samples, err := f.Clock.listSamples(ctx, f.Primary)
-		if err == nil {
-			err = l.heat.measureLevels(ctx, branch, samples)
+	p.plan = plan.Choose(p.getPlanEvidence(), p.load)
+	report := &model.Plan{Strategy: p.plan.Strategy, Chance: p.plan.Chance, ExpectedMilliseconds: model.ToMilliseconds(p.plan.ExpectedDuration)}
+	if rehearsed.Queued != nil {
+		f.Shadow = nil
+		queued, refusal, err := f.PredictPlan(ctx, branch, rehearsed.Queued)
+		if err != nil || queued.ExpectedMilliseconds < report.ExpectedMilliseconds {
+			return queued, refusal, err
 		}
-		if err != nil {
-			return nil, nil, err
-		}
-		l.heat.fillLoads(l.steps, l.load.Steps)
-		l.load.CommitRate = samples.getCommitRate()
-		l.load.IsUncontended = rehearsed.Evidence.Footprint.IsKeyed &&
-			!slices.ContainsFunc(l.load.Steps, func(load plan.StepLoad) bool { return load.Anchor.RowCounts[0]+load.Other.RowCounts[0] > 0 })
 	}
-	l.plan = plan.Choose(evidence, l.load)
-	report := &model.Plan{Strategy: l.plan.Strategy, Chance: l.plan.Chance, ExpectedMilliseconds: model.ToMilliseconds(l.plan.ExpectedDuration)}
-	if l.plan.Strategy == model.StrategyShadow {
+	if p.plan.Strategy == model.StrategyShadow {
 		return report, nil, nil
 	}
-	report.Steps = l.describeSteps()
-	report.Risk = l.DescribeRisk()
-	if l.plan.Risk.Kind == plan.RiskDuration {
+	report.Steps = p.describeSteps()
+	report.Risk = p.DescribeRisk()
+	if p.plan.Risk.Kind == plan.RiskDuration {
 		return report, report.Risk, nil
 	}
 	return report, nil, nil
 }
 
-func (l *Landing) describeStep(index int) (description string, line int) {
-	description, line = l.program.Describe(l.steps[index].id)
-	if !l.steps[index].IsQuery {
+// measureLoad gives p the traffic that the rows on branch show.
+func (f Forecast) measureLoad(ctx context.Context, branch *pgx.Conn, p *planner) error {
+	if !plan.NeedsHeat(p.getPlanEvidence(), p.load) {
+		return nil
+	}
+	p.heat = newHeatMap(p.steps, p.program.Catalog, p.evidence.UpdatedKeys, nil)
+	samples, err := f.Clock.listSamples(ctx, f.Primary)
+	if err == nil {
+		err = p.heat.measureLevels(ctx, branch, samples)
+	}
+	p.heat.fillLoads(p.steps, p.load.Steps)
+	p.addInsertConflicts(&f.Clock.tables)
+	p.load.CommitRate = samples.getCommitRate()
+	p.load.IsUncontended = p.evidence.Footprint.IsKeyed &&
+		!slices.ContainsFunc(p.load.Steps, func(load plan.StepLoad) bool { return load.Anchor.RowCounts[0]+load.Other.RowCounts[0] > 0 })
+	return err
+}
+
+func (p *planner) describeStep(index int) (description string, line int) {
+	description, line = p.program.Describe(p.steps[index].id)
+	if !p.steps[index].IsQuery {
 		description = "the statement"
+	}
+	if p.steps[index].isReplay {
+		description = "the queue of updates of " + p.steps[index].anchor.QualifiedName
 	}
 	return description, line
 }
@@ -93,17 +82,19 @@ func (l *Landing) describeStep(index int) (description string, line int) {
 const maxDescribedSteps = 20
 
 // describeSteps lists the steps that do not simply run in the fence.
-func (l *Landing) describeSteps() (described []model.PlanStep) {
-	for index, placement := range l.plan.Steps {
+func (p *planner) describeSteps() (described []model.PlanStep) {
+	for index, placement := range p.plan.Steps {
 		var method string
 		switch {
-		case l.steps[index].rewrite.IsInert:
+		case p.steps[index].rewrite.IsInert:
 			method = "is omitted, because it only displays rows"
 		case placement.First == plan.PhaseFence && placement.UsesView:
 			method = "is searched ahead, and runs in the fence for the keys that match then"
 		case placement.First == plan.PhaseFence:
 			continue
-		case placement.IsDivided() && l.steps[index].IsQuery:
+		case p.program.Queue.IsFilledBy(index) && !placement.IsDivided():
+			method = "runs before the fence, and queues the updates of its loops, functions and triggers"
+		case placement.IsDivided() && p.steps[index].IsQuery:
 			method = "runs before the fence, and again for the rows that the fence writes"
 		case placement.IsDivided() && placement.UsesView:
 			method = "is searched ahead, and runs from the least to the most written row"
@@ -114,7 +105,7 @@ func (l *Landing) describeSteps() (described []model.PlanStep) {
 		default:
 			method = "runs as written before the fence, and what it reads must not change"
 		}
-		description, line := l.describeStep(index)
+		description, line := p.describeStep(index)
 		described = append(described, model.PlanStep{Line: line, Description: description, Method: method})
 	}
 	return described[:min(len(described), maxDescribedSteps)]
@@ -122,20 +113,20 @@ func (l *Landing) describeSteps() (described []model.PlanStep) {
 
 // DescribeRisk explains the greatest risk of the current plan in place, with a remedy.
 // It returns nil if every risk is small.
-func (l *Landing) DescribeRisk() *model.Refusal {
-	risk := l.plan.Risk
-	if risk.Hazard < minReportedHazard || l.program == nil {
+func (p *planner) DescribeRisk() *model.Refusal {
+	risk := p.plan.Risk
+	if risk.Hazard < minReportedHazard || p.program == nil {
 		return nil
 	}
-	current := l.steps[risk.StepIndex]
-	description, line := l.describeStep(risk.StepIndex)
+	current := p.steps[risk.StepIndex]
+	description, line := p.describeStep(risk.StepIndex)
 	refusal := &model.Refusal{Reason: model.ReasonContention, Line: line}
 	window := risk.Window.Round(time.Millisecond)
 	switch risk.Kind {
 	case plan.RiskWaiter:
-		refusal.Table, refusal.Keys = l.findBusiestRows(risk.StepIndex)
-		refusal.Message = fmt.Sprintf("%s locks rows of %s that customers write about %.0f times a second, for %s longer than a customer may wait",
-			description, refusal.Table, math.Ceil(risk.Rate), window)
+		refusal.Table, refusal.Keys = p.findBusiestRows(risk.StepIndex)
+		refusal.Message = fmt.Sprintf("%s locks rows of %s that customers write about %.0f times a second, and holds them for up to %s, but a customer may wait only %s",
+			description, refusal.Table, math.Ceil(risk.Rate), window, p.load.WaitLimit)
 		refusal.Hint = "Split the change into proposals with fewer rows, or write the busiest rows in a last, fast statement."
 	case plan.RiskConflict:
 		refusal.Message = fmt.Sprintf("what %s reads changes about %.0f times a second, and must stay unchanged for %s", description, math.Ceil(risk.Rate), window)
@@ -149,24 +140,27 @@ func (l *Landing) DescribeRisk() *model.Refusal {
 	case plan.RiskDuration:
 		refusal.Reason = model.ReasonUnsupported
 		refusal.Message = fmt.Sprintf("the proposal needs a transaction of %s, and a landing's transaction is limited to %s; its slowest part is %s",
-			window, l.load.TransactionTimeout, description)
+			window, p.load.TransactionTimeout, description)
 		refusal.Hint = "Add an index for it, or split the change into several proposals."
 	}
 	if current.rewrite.Obstacle != "" && !current.CanRepair {
 		refusal.Message += ". It cannot run key by key: " + current.rewrite.Obstacle
 	}
-	if l.shadowObstacle != nil {
-		refusal.Message += ". Shadow tables do not help: " + l.shadowObstacle.Message
-		refusal.Hint += " For shadow tables instead: " + l.shadowObstacle.Hint
+	if p.evidence.QueueObstacle != "" {
+		refusal.Message += ". Its locks cannot be delayed: " + p.evidence.QueueObstacle
+	}
+	if p.shadowObstacle != nil {
+		refusal.Message += ". Shadow tables do not help: " + p.shadowObstacle.Message
+		refusal.Hint += " For shadow tables instead: " + p.shadowObstacle.Hint
 	}
 	return refusal
 }
 
 // findBusiestRows returns the table of the step's most recently written row, and its most
 // recently written keys if the role may read them.
-func (l *Landing) findBusiestRows(stepIndex int) (tableName string, keys []string) {
+func (p *planner) findBusiestRows(stepIndex int) (tableName string, keys []string) {
 	leastLevel := plan.LevelCold + 1
-	for table, rows := range l.heat.stepRows[stepIndex] {
+	for table, rows := range p.heat.stepRows[stepIndex] {
 		sorted := slices.SortedFunc(slices.Values(rows), func(left, right *rowHeat) int { return cmp.Compare(left.level, right.level) })
 		sorted = slices.Compact(sorted)
 		if sorted[0].level >= leastLevel {
@@ -176,7 +170,7 @@ func (l *Landing) findBusiestRows(stepIndex int) (tableName string, keys []strin
 		tableName = table.QualifiedName
 		keys = nil
 		for _, row := range sorted[:min(len(sorted), maxReportedKeys)] {
-			if row.level < plan.LevelCold && slices.Contains(l.request.Evidence.ReadableTables, tableName) {
+			if row.level < plan.LevelCold && slices.Contains(p.evidence.ReadableTables, tableName) {
 				keys = append(keys, formatKey(table.Key, row.key))
 			}
 		}
@@ -187,9 +181,9 @@ func (l *Landing) findBusiestRows(stepIndex int) (tableName string, keys []strin
 // SelectLongLocks returns the part of the rehearsal's footprint whose rows the plan locks
 // before its fence. It leaves out whole tables, which mostly stand for a few rows that
 // only the execution finds.
-func (l *Landing) SelectLongLocks() *footprint.Footprint {
-	locked := l.request.Evidence.Footprint.Select(func(origin footprint.Origin) bool {
-		return origin.Part == footprint.PartChange && l.plan.Steps[origin.Index].First != plan.PhaseFence
+func (p *planner) SelectLongLocks() *footprint.Footprint {
+	locked := p.evidence.Footprint.Select(func(origin footprint.Origin) bool {
+		return origin.Part == footprint.PartChange && p.plan.Steps[origin.Index].IsEarly()
 	})
 	locked.Reads = slices.DeleteFunc(locked.Reads, func(read footprint.Read) bool { return !read.IsLocked || read.Filter.IsAll() })
 	locked.Writes = slices.DeleteFunc(locked.Writes, func(write footprint.Write) bool { return write.Filter.IsAll() })

@@ -9,7 +9,6 @@ import (
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/footprint"
-	"github.com/pgland/pgland/internal/plan"
 )
 
 // rowLock is a lock that the fence takes before it runs its steps.
@@ -24,7 +23,7 @@ func (a *attempt) listFencedLocks() []execution.RowLock {
 	statementCount := len(a.program.File.Statements)
 	locks := slices.DeleteFunc(slices.Clone(a.rowLocks), func(lock execution.RowLock) bool {
 		// Deferred triggers have the index after the last statement's.
-		return lock.StatementIndex < 0 || a.plan.Steps[min(lock.StatementIndex, statementCount-1)].First != plan.PhaseFence
+		return lock.StatementIndex < 0 || a.plan.Steps[min(lock.StatementIndex, statementCount-1)].IsEarly()
 	})
 	for _, index := range a.executor.listStepIndexes(isFencedStatement) {
 		current := a.steps[index]

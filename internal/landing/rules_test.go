@@ -20,6 +20,7 @@ SELECT id, balance FROM pgland_new.accounts WHERE balance < 0;
 SELECT 'refund-' || id AS idempotency_key, jsonb_build_object('amount', amount) AS payload FROM pgland_new.ledger;`
 
 func TestLandingReexecutesOnCurrentRows(t *testing.T) {
+	t.Parallel()
 	for name, slowIndexes := range map[string][]int{"direct": nil, "early statement": {0}, "early effect": {0, 3}, "all early": {0, 1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
@@ -49,6 +50,7 @@ func TestCheckThatFailsOnlyAtLandingRefuses(t *testing.T) {
 }
 
 func TestOverwriteRule(t *testing.T) {
+	t.Parallel()
 	const changeBalance = `UPDATE accounts SET balance = balance + 1 WHERE id = 4`
 	for name, test := range map[string]struct {
 		source, customerWrite string
@@ -91,6 +93,7 @@ func TestDriftLimit(t *testing.T) {
 }
 
 func TestReusedIdempotencyKey(t *testing.T) {
+	t.Parallel()
 	for name, slowIndexes := range map[string][]int{"direct": nil, "optimistic": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
@@ -161,6 +164,7 @@ func TestTriggerDeferredAgainRunsBeforeTheChecks(t *testing.T) {
 }
 
 func TestManyEffectsAreInsertedInOrder(t *testing.T) {
+	t.Parallel()
 	const source = `SELECT 1;
 		-- pgland:effect webhook
 		SELECT 'k' || n AS idempotency_key, to_jsonb(repeat('x', 1000)) AS payload FROM generate_series(%d, 1000) n`

@@ -1,151 +1,177 @@
 package landing
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/repair"
-	"github.com/pgland/pgland/internal/seal"
 )
 
-const (
-	// maxPrimaryScanDuration is about the time to open a branch. Shorter scans run on the primary.
-	maxPrimaryScanDuration = 400 * time.Millisecond
-	// With more than maxPrimaryKeyCount changed keys, views catch up on a newer branch,
-	// at most maxBranchRounds times.
-	maxPrimaryKeyCount = 30_000
-	maxBranchRounds    = 6
-)
-
-// ScanBranch is a new branch with a session of the proposal's role.
-type ScanBranch struct {
-	Session *execution.Session
-	// Since is the branch point.
-	Since seal.Since
-	Close func()
-}
+// maxPrimaryScanDuration is about the time to open a branch. Shorter scans run on the primary.
+const maxPrimaryScanDuration = 400 * time.Millisecond
 
 // scanRequest describes the views that a plan needs.
 type scanRequest struct {
 	stepIndexes []int
-	usesBranch  bool
+	// branchIndexes has those of stepIndexes whose views come from a branch.
+	branchIndexes []int
+	// waiting, if set, already has those.
+	waiting *observer
 	// now is the expected start of the landing's transaction.
 	now time.Time
 }
 
-// startObserver scans the views and brings them to the present. They stay current until
-// the observer is stopped or ctx ends.
-func (l *Landing) startObserver(ctx context.Context, scan scanRequest) (*observer, error) {
-	followContext, stop := context.WithCancel(ctx)
-	o := &observer{tracker: newTracker(), lander: l.lander, stop: stop}
-	if l.request.OpenBranch != nil {
-		o.queryTimeout = max(maxSnapshotAge, l.lander.Fences.Limits.FenceTimeout)
+func (l *Landing) getViewSource() ViewSource {
+	return ViewSource{Role: l.request.Role, OpenBranch: l.request.OpenBranch, Dependencies: l.request.Evidence.Dependencies}
+}
+
+// observeViews returns an observer with the views of scan, and perhaps others.
+func (l *Landing) observeViews(ctx context.Context, scan scanRequest) (o *observer, err error) {
+	o = scan.waiting
+	if o == nil {
+		o, err = l.lander.startObserver(ctx, l.getViewSource(), func(o *observer) error { return l.scanOnBranch(ctx, o, scan) })
+	}
+	if err != nil {
+		return nil, err
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	l.lander.observers.Go(func() { o.follow(followContext) })
-	// The first call waits for the commits that precede the feed's coverage.
-	_, err := l.lander.Index.GetPresent(ctx, l.lander.Pool)
-	if err == nil {
-		err = o.acquireSessions(ctx, &l.request)
+	err = o.runRound(ctx, nil)
+	if err == nil && len(scan.branchIndexes) > 0 {
+		err = l.recomputeEntries(ctx, o)
 	}
 	if err == nil {
-		o.startYielding(followContext)
-	}
-	if err == nil && scan.usesBranch {
-		err = l.scanOnBranch(ctx, o, scan)
-	} else if err == nil {
-		err = l.scanOnPrimary(ctx, o, scan)
+		err = l.scanViews(ctx, o.tracker, scan.stepIndexes, scan.now)
 	}
 	if err != nil {
-		o.err = err
-		stop()
+		o.stop()
 		return nil, err
 	}
 	return o, nil
 }
 
-// scanViews computes the views at o.position.
-func (l *Landing) scanViews(ctx context.Context, o *observer, scan scanRequest) error {
-	for _, index := range scan.stepIndexes {
-		o.watchInputs(l.lander.Index, index, l.steps[index].tree)
+// scanViews computes, at the position of views, those that it lacks. After an error it lacks them still.
+func (l *Landing) scanViews(ctx context.Context, views *tracker, stepIndexes []int, now time.Time) error {
+	missingIndexes := slices.DeleteFunc(slices.Clone(stepIndexes), func(index int) bool { return views.views[index] != nil })
+	for _, index := range missingIndexes {
+		views.addView(l.lander.Index, index, repair.NewView(l.steps[index].tree, now))
 	}
-	for _, index := range scan.stepIndexes {
-		o.views[index] = repair.NewView(l.steps[index].tree, scan.now)
-		err := o.views[index].Scan(ctx, o.position.reader)
+	for _, index := range missingIndexes {
+		err := views.views[index].Scan(ctx, views.position.reader)
 		if err != nil {
+			for _, missingIndex := range missingIndexes {
+				views.removeView(missingIndex)
+			}
 			return &viewError{index, fmt.Errorf("scan its keys: %w", err)}
 		}
+		failpoint.Inject("landing_after_scan")
 	}
-	failpoint.Inject("landing_after_scan")
 	return nil
 }
 
-func (l *Landing) scanOnPrimary(ctx context.Context, o *observer, scan scanRequest) (err error) {
-	o.position, err = o.takeSnapshot(ctx)
-	if err != nil {
-		return err
-	}
-	err = l.scanViews(ctx, o, scan)
-	if err != nil {
-		return err
-	}
-	return o.keepSnapshot(ctx)
-}
-
-func (l *Landing) openBranch(ctx context.Context) (*ScanBranch, position, error) {
-	opened, err := l.request.OpenBranch(ctx)
-	if err != nil {
-		return nil, position{}, err
-	}
-	err = requireMatch(ctx, opened.Session, &l.request)
-	if err == nil {
-		err = l.lander.Index.WaitForFeed(ctx, opened.Since)
-	}
-	if err != nil {
-		opened.Close()
-		return nil, position{}, err
-	}
-	return opened, position{repair.NewSessionReader(opened.Session.GetConnection()), opened.Since}, nil
-}
-
+// scanOnBranch gives o copies of the Follower's views. The originals stay on their branch,
+// so a failure of o costs no scan. A Follower that starts here lasts as long as ctx.
 func (l *Landing) scanOnBranch(ctx context.Context, o *observer, scan scanRequest) error {
-	current, start, err := l.openBranch(ctx)
-	if err != nil {
-		return err
+	if len(scan.branchIndexes) == 0 {
+		return nil
 	}
-	defer func() { current.Close() }()
-	o.position = start
-	err = l.scanViews(ctx, o, scan)
-	if err != nil {
-		return err
-	}
-	for range maxBranchRounds {
-		keyCount, err := o.countChanges()
+	if l.request.Follower == nil || l.request.Follower.Err() != nil {
+		source := l.getViewSource()
+		start, err := source.openVerified(ctx, l.lander.Index)
 		if err != nil {
 			return err
 		}
-		if keyCount <= maxPrimaryKeyCount {
-			break
-		}
-		newer, next, err := l.openBranch(ctx)
-		if err != nil {
-			return err
-		}
-		err = o.advanceTo(ctx, next, nil)
-		current.Close()
-		current = newer
-		if err != nil {
-			return err
-		}
+		l.request.Follower = l.lander.startFollower(ctx, source, start)
 	}
-	// The branch can have a commit that the primary does not show until a standby confirms it.
-	err = seal.WaitForCommitsInProgress(ctx, l.lander.Pool)
+	follower := l.request.Follower
+	var scanError error
+	err := follower.run(ctx, func(ctx context.Context) error {
+		err := follower.setClock(ctx, scan.now)
+		if err != nil {
+			return err
+		}
+		scanError = l.scanViews(ctx, follower.tracker, scan.branchIndexes, scan.now) // It leaves the other views usable.
+		return follower.catchUp(ctx, false)
+	})
+	if err != nil || scanError != nil {
+		return cmp.Or(scanError, err)
+	}
+	return follower.copyViews(ctx, o, scan.branchIndexes)
+}
+
+func (l *Landing) openViews(ctx context.Context) (err error) {
+	scan := scanRequest{stepIndexes: l.listViewIndexes(), now: time.Now()}
+	scan.branchIndexes = l.selectBranchViews(scan.stepIndexes)
+	if l.observer == nil {
+		l.observer = l.request.Follower.takeObserver()
+	}
+	if l.observer != nil && l.observer.hasViews(scan.branchIndexes) {
+		scan.waiting = l.observer
+		l.observer = nil
+	}
+	l.Close(ctx)
+	if scan.waiting == nil && slices.ContainsFunc(scan.branchIndexes, func(index int) bool { return l.steps[index].tree.DependsOnClock() }) {
+		scan.now, err = l.beginEarly(ctx)
+	}
+	if err == nil {
+		l.observer, err = l.observeViews(ctx, scan)
+	}
+	if err == nil {
+		l.loadExpiresAt = time.Time{}
+		_, err = l.ChoosePlan(ctx)
+	}
+	return err
+}
+
+// selectBranchViews returns stepIndexes without the fastest views that are not kept, as far as the primary may scan them.
+func (l *Landing) selectBranchViews(stepIndexes []int) []int {
+	var primaryDuration time.Duration
+	byDuration := func(left, right int) int { return cmp.Compare(l.steps[left].ScanDuration, l.steps[right].ScanDuration) }
+	return slices.DeleteFunc(slices.SortedFunc(slices.Values(stepIndexes), byDuration), func(index int) bool {
+		primaryDuration += l.steps[index].ScanDuration
+		// After a query was too slow for the primary, only the fastest scans stay there.
+		isSuspect := l.needsBranch && (l.forcedPlan != nil || primaryDuration > maxPrimaryScanDuration/20)
+		needsBranch := isSuspect || l.steps[index].rewrite.IsViewKept || primaryDuration > maxPrimaryScanDuration
+		return l.request.OpenBranch == nil || !needsBranch
+	})
+}
+
+// beginEarly starts the next attempt's transaction and returns its now(), so that a scan
+// need not be repeated for a later time. Until the attempt, the transaction has neither
+// an ID, a snapshot nor a lock.
+func (l *Landing) beginEarly(ctx context.Context) (now time.Time, err error) {
+	l.begunSession, err = l.lander.sessions.acquire(ctx, l.request.Role)
 	if err != nil {
-		return err
+		return now, err
 	}
-	return o.runRound(ctx, nil)
+	connection := l.begunSession.GetConnection()
+	_, err = connection.Exec(ctx, `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = 0`)
+	if err == nil {
+		err = connection.QueryRow(ctx, `SELECT pg_catalog.to_json(pg_catalog.now())`).Scan(&now)
+	}
+	if err == nil {
+		// A simple query drops the unnamed portal, which still holds a snapshot.
+		_, err = connection.Exec(ctx, `SELECT`)
+	}
+	return now, err
+}
+
+func (l *Landing) closeViews() {
+	if l.observer != nil {
+		l.observer.stop()
+		l.observer = nil
+	}
+}
+
+// Close implements Workspace. A later Prepare starts again.
+func (l *Landing) Close(context.Context) {
+	l.closeViews()
+	if l.begunSession != nil {
+		l.lander.sessions.release(l.begunSession)
+		l.begunSession = nil
+	}
 }

@@ -2,8 +2,10 @@ package landing_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // landInOrder lands each source after the last one's session is back in the pool.
@@ -16,6 +18,7 @@ func (f *fixture) landInOrder(sources ...string) {
 }
 
 func TestCustomSettingIsUndefinedUntilTheProposalSetsIt(t *testing.T) {
+	t.Parallel()
 	const read = `INSERT INTO notes VALUES (8, coalesce(current_setting('app.actor', true), 'system'));`
 	for name, sources := range map[string][]string{
 		"earlier proposal": {`SET LOCAL app.actor = 'ann'; INSERT INTO notes VALUES (7, '')`, read},
@@ -39,6 +42,7 @@ func TestRandomSeedDoesNotOutliveItsProposal(t *testing.T) {
 }
 
 func TestRowImagesIgnoreOutputSettings(t *testing.T) {
+	t.Parallel()
 	const schema = `CREATE TABLE invoices (id int PRIMARY KEY, due date, rate float8, grace interval); INSERT INTO invoices VALUES (1, '2027-01-01', 1, '0');
 		CREATE FUNCTION set_due(due text) RETURNS void LANGUAGE sql SET DateStyle = 'SQL, DMY' AS 'UPDATE invoices SET due = $1::date WHERE id = 1';`
 	for name, test := range map[string]struct{ change, column string }{
@@ -55,6 +59,7 @@ func TestRowImagesIgnoreOutputSettings(t *testing.T) {
 }
 
 func TestLastvalIsThatOfTheProposalsOwnSequence(t *testing.T) {
+	t.Parallel()
 	for strategy, slowIndexes := range map[string][]int{"direct": nil, "slow statement": {0}, "slow effect": {2}} {
 		t.Run(strategy, func(t *testing.T) {
 			f := newFixture(t, "")
@@ -83,4 +88,30 @@ func TestLandingWithDynamicSQLLeavesTheFunctionsAsTheyWere(t *testing.T) {
 	expected := f.queryText(functionsSQL)
 	f.landInOrder(`INSERT INTO notes VALUES (8, 'DELETE FROM notes'); DO $$ BEGIN EXECUTE (SELECT note FROM notes WHERE account_id = 8); END $$`)
 	assert.Equal(t, expected, f.queryText(functionsSQL))
+}
+
+// The new event is of 2 January only in New York, and the check finds it only in the schema tenant.
+func TestViewsUseTheSettingsOfTheirSteps(t *testing.T) {
+	f := newFixture(t, `CREATE SCHEMA tenant; CREATE TABLE tenant.events (id int PRIMARY KEY, at timestamptz, count int DEFAULT 0);
+		INSERT INTO tenant.events VALUES (1, '2027-01-02 12:00+00'), (2, '2027-01-02 01:00+00');`)
+	request := f.prepare(`-- pgland:drift 1000%
+		SET LOCAL timezone = 'America/New_York'; SET search_path = tenant; UPDATE events SET count = count + 1 WHERE date(at) = '2027-01-02';`, 2)
+	request.Evidence.Rewrites[2].KeyedDuration = time.Millisecond
+	f.beforeFence = func() { f.write(`INSERT INTO tenant.events VALUES (3, '2027-01-03 01:00+00')`) }
+	current := f.lander.NewLanding(request)
+	_, err := current.Attempt(t.Context())
+	require.NoError(t, err)
+	assert.True(t, current.GetPlan().Steps[2].UsesView)
+	assert.Equal(t, "{1,0,1}", f.queryText(`SELECT array_agg(count ORDER BY id) FROM tenant.events`))
+}
+
+func TestRewriteIsNotUsedUnderOtherSettingsThanInTheRehearsal(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE events (id int PRIMARY KEY, at timestamptz, count int DEFAULT 0);
+		INSERT INTO events VALUES (1, '2027-01-02 01:00+00'), (2, '2027-01-03 01:00+00'); UPDATE notes SET note = 'UTC';`)
+	request := f.prepare(`SELECT set_config('timezone', min(note), true) FROM notes; UPDATE events SET count = count + 1 WHERE date(at) = '2027-01-02';`, 1)
+	require.True(t, request.Evidence.Rewrites[1].HasView)
+	request.Evidence.Rewrites[1].KeyedDuration = time.Millisecond
+	f.write(`UPDATE notes SET note = 'America/New_York'`)
+	f.requireLanded(request)
+	assert.Equal(t, "{0,1}", f.queryText(`SELECT array_agg(count ORDER BY id) FROM events`))
 }

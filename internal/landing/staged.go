@@ -26,7 +26,7 @@ type Staged interface {
 	// runs in session between this call and QueueRepair.
 	PrepareSession(ctx context.Context, session *execution.Session) error
 	// PrepareTransaction is called outside a transaction, and may run fences of its own.
-	// If the locks of any fence are not granted, the attempt continues from here.
+	// If any fence fails on its locks or its deadline, the attempt continues from here.
 	PrepareTransaction(ctx context.Context, session *execution.Session, runFence FenceRunner) error
 	// PrepareFence does the transaction's work that blocks no customer.
 	PrepareFence(ctx context.Context, transaction *execution.Transaction) error
@@ -34,8 +34,6 @@ type Staged interface {
 	QueueLocks(batch *pgx.Batch)
 	// QueueRepair makes the shadow tables current, then calls queueFencedSteps.
 	QueueRepair(batch *pgx.Batch, queueFencedSteps func())
-	// VerifyReaders fails if a reader on any node could see both states of the tables.
-	VerifyReaders() error
 	// CompleteResult adds the staged steps to the result of the fenced ones.
 	CompleteResult(result *model.Result) error
 	// QueueSwap follows the verdict and precedes the commit.
@@ -53,7 +51,7 @@ type EarlyFence struct {
 // FenceRunner runs an EarlyFence in the attempt's session.
 type FenceRunner func(context.Context, EarlyFence) error
 
-// maxStagedTries is the number of fences that may fail on their locks in one attempt.
+// maxStagedTries is the number of fences that may fail in one attempt.
 // Preparing another session would take longer than the gaps between long transactions.
 const maxStagedTries = 8
 
@@ -81,9 +79,10 @@ func (a *attempt) runStaged(ctx context.Context) error {
 			return err
 		}
 		finishFence() // The preparation takes longer than a fence.
+		a.isFenced = false
 		err = staged.PrepareTransaction(ctx, a.session.Session, a.runEarlyFence)
 		if err == nil {
-			err = a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
+			err = a.runGuarded(ctx, execution.Options{RehearsedRows: a.request.AuthorRows}, func(ctx context.Context) error {
 				a.guard.SetActivity("repairing before the fence")
 				if err := staged.PrepareFence(ctx, a.transaction); err != nil {
 					return err
@@ -92,7 +91,8 @@ func (a *attempt) runStaged(ctx context.Context) error {
 			})
 		}
 		contention, _ := errors.AsType[*ContentionError](err)
-		if contention == nil || contention.Kind != ContentionLock || tryCount == maxStagedTries || a.session.GetConnection().IsClosed() {
+		canRetry := contention != nil && (contention.Kind == ContentionLock || (contention.Kind == ContentionTimeout && a.isFenced))
+		if !canRetry || tryCount == maxStagedTries || a.session.GetConnection().IsClosed() {
 			return err
 		}
 	}
@@ -118,16 +118,10 @@ func (a *attempt) runEarlyFence(ctx context.Context, early EarlyFence) error {
 		a.guard.QueueActivity(batch, "starting the mirror")
 		early.QueueWork(batch)
 		a.guard.QueueCommit(batch)
-		return a.transaction.Send(ctx, batch)
+		err = a.transaction.Send(ctx, batch)
+		a.isFenced = err != nil
+		return err
 	})
-}
-
-func (a *attempt) verifyReaders() error {
-	if a.request.Staged == nil {
-		return nil
-	}
-	a.guard.SetActivity("looking for open snapshots")
-	return a.request.Staged.VerifyReaders()
 }
 
 func (a *attempt) queueTableLocks(batch *pgx.Batch) {

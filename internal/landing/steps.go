@@ -27,10 +27,14 @@ type step struct {
 	anchor *catalog.Table
 	// uses is the union of the footprint's groups for the step.
 	uses footprint.UseGroup
+	// mayChangeMeaning is true if the step or an earlier one can change a setting or hide a name.
+	mayChangeMeaning bool
 	// alignedSuccessors is the inverse of AlignedPredecessors.
 	alignedSuccessors []int
-	// canPrepare is true if neither the step nor any step on which it depends locks a row.
-	canPrepare bool
+	// addedInputs lists the tables of tree into which earlier steps insert, if CanRestrictEarly is true.
+	addedInputs []*relational.Input
+	// isReplay is true if the step replays the update queue of anchor.
+	isReplay bool
 }
 
 func listOrigins(file *proposal.File) (origins []footprint.Origin) {
@@ -71,8 +75,13 @@ func listSteps(program *execution.Program, evidence *rehearsal.Evidence) []*step
 		if index < len(evidence.Rewrites) {
 			current.setRewrite(evidence.Rewrites[index], program.Catalog, uses)
 		}
-		addDependencies(steps, index, program.Catalog, uses)
+		current.setReplay(program)
+		addDependencies(steps, index, uses)
+		if current.CanRestrictEarly {
+			requirePreparedInputs(steps, index, program.Catalog, uses)
+		}
 	}
+	orderReplays(steps, program.Queue)
 	return steps
 }
 
@@ -90,6 +99,11 @@ func collectUses(steps []*step, executed *footprint.Footprint) {
 			total.IsOpaque = total.IsOpaque || group.IsOpaque
 			total.IsBarrier = total.IsBarrier || group.IsBarrier
 		}
+	}
+	hasNewMeaning := false
+	for _, current := range steps {
+		hasNewMeaning = hasNewMeaning || executed.ChangesMeaning && (current.uses.IsOpaque || current.uses.IsBarrier)
+		current.mayChangeMeaning = hasNewMeaning
 	}
 }
 
@@ -122,7 +136,9 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		return
 	}
 	s.tree = tree
-	s.ScanDuration = rewrite.ScanDuration
+	if !rewrite.IsViewKept {
+		s.ScanDuration = rewrite.ScanDuration
+	}
 	s.KeyedDuration = rewrite.KeyedDuration
 	s.FixedDuration = rewrite.FixedDuration
 	s.CanRepair = rewrite.HasView
@@ -132,11 +148,11 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		return
 	}
 	s.CanRestrictEarly = rewrite.HasView && tree.IsWrite() && len(tree.ListUntrackedOIDs()) == 0
-	s.CanDivide = tree.IsWrite() && tree.IsDivisible() && uses.IsDivisible(s.origin) && len(s.uses.TemporaryWrites) == 0
+	s.CanDivide = tree.IsWrite() && tree.IsDivisible() && uses.IsDivisible(s.origin)
 	if s.CanDivide {
 		s.anchor = s.findAnchor(tables)
 	}
-	s.HasAnchor = s.anchor != nil && rewrite.HasParts
+	s.HasAnchor = s.anchor != nil && rewrite.HasParts && tree.GetPreparation() == ""
 	s.LocksAnchor = s.anchor != nil && s.hasUse(s.anchor, footprint.UseUpdate, footprint.UseDelete)
 }
 
@@ -198,10 +214,9 @@ func (s *step) findImageAnchor(tables *catalog.Catalog) *catalog.Table {
 }
 
 // addDependencies compares steps[index] with each earlier step.
-func addDependencies(steps []*step, index int, tables *catalog.Catalog, uses *footprint.UseIndex) {
+func addDependencies(steps []*step, index int, uses *footprint.UseIndex) {
 	current := steps[index]
 	current.Predecessors = nil
-	current.canPrepare = !current.LocksRows
 	for earlierIndex, earlier := range steps[:index] {
 		if earlier.rewrite.IsInert || current.rewrite.IsInert {
 			continue
@@ -211,12 +226,6 @@ func addDependencies(steps []*step, index int, tables *catalog.Catalog, uses *fo
 			(!current.IsQuery && (earlier.usesNoTable() || current.usesNoTable()))
 		if !sharesState && len(dependency.OwnTables)+len(dependency.NestedTables) == 0 {
 			continue
-		}
-		current.canPrepare = current.canPrepare && earlier.canPrepare && !earlier.CanDivide
-		// A view's temporary tables are copied once, after the preparation.
-		hasLateInput := len(earlier.uses.TemporaryWrites) > 0 && dependency.SharesSessionState && !earlier.canPrepare
-		if current.CanRestrictEarly && (hasLateInput || earlier.uses.IsOpaque || current.readsWritesOf(earlier, tables)) {
-			current.CanRestrictEarly = false
 		}
 		if !sharesState && current.isAlignedWith(earlier, dependency) {
 			current.AlignedPredecessors = append(current.AlignedPredecessors, earlierIndex)
@@ -238,10 +247,10 @@ func (s *step) readsLocals() bool {
 	return slices.ContainsFunc(s.tree.ListInputs(), func(input *relational.Input) bool { return input.Kind != relational.InputTable })
 }
 
-func (s *step) readsWritesOf(earlier *step, tables *catalog.Catalog) bool {
-	return slices.ContainsFunc(s.tree.ListInputs(), func(input *relational.Input) bool {
+func (s *step) listInputsWrittenBy(earlier *step, tables *catalog.Catalog) []*relational.Input {
+	return slices.DeleteFunc(slices.Clone(s.tree.ListInputs()), func(input *relational.Input) bool {
 		root := tables.GetRoot(input.OID)
-		return input.Kind == relational.InputTable && (root == nil || slices.ContainsFunc(earlier.uses.Tables, func(use footprint.TableUse) bool {
+		return input.Kind != relational.InputTable || (root != nil && !slices.ContainsFunc(earlier.uses.Tables, func(use footprint.TableUse) bool {
 			return use.RootOID == root.OID && changesInput(use, root, input)
 		}))
 	})
@@ -267,22 +276,22 @@ func (s *step) isAlignedWith(earlier *step, dependency footprint.Dependency) boo
 	if s.IsQuery {
 		return slices.Equal(slices.Compact(slices.Concat(dependency.OwnTables, dependency.NestedTables)), anchorOIDs)
 	}
-	return earlier.anchor == s.anchor && s.tree.GetTarget().ScanCount == 1 && earlier.tree.GetTarget().ScanCount == 1 &&
+	return earlier.anchor == s.anchor && !s.isReplay && !earlier.isReplay && s.tree.GetTarget().ScanCount == 1 && earlier.tree.GetTarget().ScanCount == 1 &&
 		len(dependency.NestedTables) == 0 && slices.Equal(dependency.OwnTables, anchorOIDs)
 }
 
-// disableRewrites makes the step run as written. Its dependencies stay valid.
-func (s *step) disableRewrites(obstacle string) {
+// rejectView keeps later plans from using the step's view. Its dependencies stay valid.
+func (s *step) rejectView(obstacle string) {
 	s.CanRepair = false
 	s.CanRestrictEarly = false
-	s.CanDivide = false
+	s.rewrite.HasView = false
 	s.rewrite.Obstacle = obstacle
 }
 
-func listPlanSteps(steps []*step) []plan.Step {
-	planSteps := make([]plan.Step, len(steps))
-	for index, current := range steps {
-		planSteps[index] = current.Step
-	}
-	return planSteps
+// rejectParts keeps them from dividing it without a view.
+func (s *step) rejectParts(obstacle string) {
+	s.HasAnchor = false
+	s.CanDivide = s.CanDivide && !s.IsQuery
+	s.rewrite.HasParts = false
+	s.rewrite.Obstacle = obstacle
 }

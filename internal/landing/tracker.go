@@ -4,13 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/repair"
 	"github.com/pgland/pgland/internal/seal"
 )
+
+// keyBatchSize limits the changed keys of a table that are decoded and read at once.
+const keyBatchSize = 50_000
+
+// expectedCatchUpRounds includes the round that processes the landing's own writes.
+const expectedCatchUpRounds = 3
 
 // position is one state of the database, and a way to read it.
 type position struct {
@@ -42,29 +50,56 @@ type tracker struct {
 	watches map[int]map[uint32]*seal.KeyWatch
 	// durations has the time of each view's last advance.
 	durations map[int]time.Duration
+	// hasAddedRows is true if a view has uncommitted rows, and so serves only one transaction.
+	hasAddedRows bool
 	// err is the failure that made the tracker unusable.
 	err error
 }
 
-func (t *tracker) hasFailed() bool {
+func (t *tracker) isExpired() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.err != nil
+	return t.err != nil || t.hasAddedRows
+}
+
+// hasViews reports whether t is usable and has the views at stepIndexes.
+func (t *tracker) hasViews(stepIndexes []int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.err == nil && !t.hasAddedRows && !slices.ContainsFunc(stepIndexes, func(index int) bool { return t.views[index] == nil })
+}
+
+// estimateCatchUp returns the time of the rounds that precede a fence.
+func (t *tracker) estimateCatchUp() (total time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, duration := range t.durations {
+		total += duration
+	}
+	return expectedCatchUpRounds * total
 }
 
 func newTracker() *tracker {
 	return &tracker{views: map[int]*repair.View{}, watches: map[int]map[uint32]*seal.KeyWatch{}, durations: map[int]time.Duration{}}
 }
 
-// watchInputs starts to retain the keys that change after t.position in the tables of tree.
-func (t *tracker) watchInputs(index *seal.Index, stepIndex int, tree *relational.Tree) {
+// addView starts to retain the keys that change after t.position in the tables of view,
+// which is in that state or about to be scanned in it.
+func (t *tracker) addView(index *seal.Index, stepIndex int, view *repair.View) {
 	watches := map[uint32]*seal.KeyWatch{}
-	for _, input := range tree.ListInputs() {
+	for _, input := range view.GetTree().ListInputs() {
 		if input.Kind == relational.InputTable && watches[input.OID] == nil {
 			watches[input.OID] = index.WatchKeys(seal.KeySource{Name: input.Name, Leaves: input.LeafOIDs, Columns: input.KeyColumns}, t.position.since)
 		}
 	}
 	t.watches[stepIndex] = watches
+	t.views[stepIndex] = view
+}
+
+func (t *tracker) removeViews() {
+	for stepIndex := range t.views {
+		t.removeView(stepIndex)
+	}
 }
 
 func (t *tracker) removeView(stepIndex int) {
@@ -82,29 +117,44 @@ func (t *tracker) listChanges(stepIndex int, since seal.Since) (map[uint32]relat
 	tables := map[uint32]relational.TableChanges{}
 	for oid, watch := range t.watches[stepIndex] {
 		keys, err := watch.ListKeys(since)
-		changes := relational.TableChanges{IsUnknown: errors.Is(err, seal.ErrKeysUnknown)}
-		if err != nil && !changes.IsUnknown {
+		switch {
+		case errors.Is(err, seal.ErrKeysUnknown):
+			tables[oid] = relational.TableChanges{IsUnknown: true}
+		case err != nil:
 			return nil, err
-		}
-		for _, key := range keys {
-			changes.Keys = append(changes.Keys, key)
-		}
-		if changes.IsUnknown || len(keys) > 0 {
-			tables[oid] = changes
+		case keys.CountKeys() > 0:
+			tables[oid] = divideKeys(keys)
 		}
 	}
 	return tables, nil
 }
 
-// countChanges returns the number of keys that the next advance has to process.
-func (t *tracker) countChanges() (keyCount int, err error) {
-	for stepIndex := range t.views {
-		tables, err := t.listChanges(stepIndex, t.position.since)
-		if err != nil {
-			return 0, err
+func divideKeys(keys *seal.KeyList) relational.TableChanges {
+	decodeBatch := func(firstIndex int) (batch []relational.Row) {
+		for _, key := range keys.DecodeKeys(firstIndex, keyBatchSize) {
+			batch = append(batch, key)
 		}
-		for _, changes := range tables {
-			keyCount += len(changes.Keys)
+		return batch
+	}
+	changes := relational.TableChanges{Keys: decodeBatch(0)}
+	for firstIndex := keyBatchSize; firstIndex < keys.CountKeys(); firstIndex += keyBatchSize {
+		changes.LaterBatches = append(changes.LaterBatches, func() []relational.Row { return decodeBatch(firstIndex) })
+	}
+	return changes
+}
+
+// countChanges returns the number of keys that the next advance has to process, or
+// seal.ErrKeysLost if it would have to repeat a scan.
+func (t *tracker) countChanges() (keyCount int, err error) {
+	for _, watches := range t.watches {
+		for _, watch := range watches {
+			keys, err := watch.ListKeys(t.position.since)
+			if errors.Is(err, seal.ErrKeysLost) {
+				return 0, err
+			}
+			if err == nil {
+				keyCount += keys.CountKeys()
+			}
 		}
 	}
 	return keyCount, nil
@@ -117,6 +167,9 @@ func (t *tracker) advanceTo(ctx context.Context, next position, inputs map[int]r
 		startedAt := time.Now()
 		changes := inputs[stepIndex]
 		changes.Tables, err = t.listChanges(stepIndex, t.position.since)
+		if len(changes.Tables) > 0 && failpoint.IsEnabled("report_operators") {
+			changes.OnAdvance = reportOperators
+		}
 		if err == nil {
 			err = view.Advance(ctx, t.position.reader, next.reader, changes)
 		}
@@ -127,4 +180,11 @@ func (t *tracker) advanceTo(ctx context.Context, next position, inputs map[int]r
 	}
 	t.position = next
 	return nil
+}
+
+// reportOperators tells a test which operators the commits of other sessions have reached.
+func reportOperators(names []string) {
+	for _, name := range names {
+		failpoint.Inject("operator_" + name)
+	}
 }

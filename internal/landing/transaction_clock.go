@@ -25,6 +25,7 @@ const (
 type TransactionClock struct {
 	mutex   sync.Mutex
 	samples clockSamples
+	tables  writeRates
 }
 
 type clockSample struct {
@@ -43,6 +44,9 @@ func queryNextTransactionID(ctx context.Context, querier catalog.Querier) (nextI
 // Observe takes a sample from querier, which is connected to the primary.
 func (c *TransactionClock) Observe(ctx context.Context, querier catalog.Querier) error {
 	samples, err := c.listSamples(ctx, querier)
+	if err == nil {
+		err = c.tables.observe(ctx, querier)
+	}
 	if err != nil {
 		return err
 	}

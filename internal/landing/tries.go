@@ -53,12 +53,15 @@ func (a *attempt) runTries(ctx context.Context) error {
 		a.reusedCounts = maps.Clone(a.reusedCounts)
 		a.tryCount++
 		err = a.guard.Try(ctx, a.runTry)
-		interrupt, _ := errors.AsType[*fence.Error](err)
-		if interrupt == nil || !interrupt.CanRetry || interrupt.Kind == fence.KindLock || time.Now().After(deadline) {
+		contention := findRepeatableFailure(err, prepared)
+		if contention == nil || time.Now().After(deadline) {
 			return err
 		}
-		a.recordFailedTry(&ContentionError{Kind: ContentionTimeout}, a)
-		next := plan.Choose(plan.Evidence{Steps: listPlanSteps(a.steps), Shadow: a.request.Shadow}, a.load)
+		// Only the end of the transaction shows whether a lock had a long holder.
+		if contention.Kind != ContentionLock {
+			a.recordFailedTry(contention, a)
+		}
+		next := plan.Choose(a.getPlanEvidence(), a.load)
 		if a.forcedPlan == nil && next.Strategy == model.StrategyShadow {
 			return err
 		}
@@ -66,77 +69,103 @@ func (a *attempt) runTries(ctx context.Context) error {
 	}
 }
 
+// findRepeatableFailure returns the contention that err describes if another try from
+// the prepared state can avoid it.
+func findRepeatableFailure(err error, prepared progress) *ContentionError {
+	interrupt, _ := errors.AsType[*fence.Error](err)
+	if interrupt != nil && interrupt.CanRetry {
+		return &ContentionError{Kind: ContentionKind(interrupt.Kind)}
+	}
+	contention, _ := errors.AsType[*ContentionError](err)
+	if contention == nil || len(contention.stepConflicts) == 0 {
+		return nil
+	}
+	for index, conflict := range contention.stepConflicts {
+		if len(conflict.keys) == 0 || len(prepared.entries[index]) > 0 {
+			return nil
+		}
+	}
+	return contention
+}
+
 func (a *attempt) runTry(ctx context.Context) error {
-	var err error
-	// A view that is too slow must be found before any row is locked.
-	if a.early.analysis != nil {
-		a.executor.tracker.mutex.Lock()
-		err = a.advanceViews(ctx)
-		a.executor.tracker.mutex.Unlock()
-	}
-	if err == nil {
-		err = a.runEarlyParts(ctx)
-	}
+	err := a.runEarlyParts(ctx)
 	if err != nil {
 		return err
 	}
 	failpoint.Inject("landing_after_early_steps")
 	a.executor.tracker.mutex.Lock()
 	defer a.executor.tracker.mutex.Unlock()
-	err = a.catchUp(ctx)
+	// After short warm parts, catching up would hold their rows for longer than it saves the fence.
+	if time.Since(a.warmLockedAt) > 2*a.lander.Fences.GetWaitLimit() {
+		err = a.catchUp(ctx, a.sealEarlyReads)
+	}
+	if err == nil {
+		err = a.executor.forkViews()
+	}
+	if err == nil && len(a.executor.ownWrites) > 0 {
+		err = a.repeatUntilFast(ctx, func() error {
+			return a.executor.advanceFencedViews(ctx, func() error { return a.limitFeedWait(ctx, a.syncFeed) })
+		})
+	}
 	if err != nil {
 		return err
 	}
+	startedAt := time.Now()
+	if a.isLocking {
+		a.earlyLockDuration = startedAt.Sub(a.lockedAt)
+	}
+	defer func() { a.fenceDuration = time.Since(startedAt) }()
 	return a.executeFence(ctx)
 }
 
 // runEarlyParts runs the phases between the preparation and the fence.
-func (a *attempt) runEarlyParts(ctx context.Context) error {
+func (a *attempt) runEarlyParts(ctx context.Context) (err error) {
 	if a.early.analysis == nil {
 		return nil
 	}
 	a.transaction.SetRecording(true)
-	a.guard.SetActivity("executing before the fence")
-	coldParts, err := a.executor.listEarlyParts(plan.PhaseCold, 0, len(a.steps))
-	if err != nil {
-		return err
-	}
-	parts, err := a.executor.listEarlyParts(plan.PhaseWarm, 0, len(a.steps))
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(parts, isStatementPart) {
-		parts = append(coldParts, parts...)
-	} else if len(coldParts) > 0 {
-		// The warm rows must not wait for the bookkeeping of the cold ones, nor for the
-		// feed to decode them.
-		err = a.runPhase(ctx, plan.PhaseCold, coldParts)
-		if err == nil {
-			err = a.limitFeedWait(ctx, func(ctx context.Context) error { return a.lander.Index.WaitForFeed(ctx, a.early.since) })
+	for _, phase := range []plan.Phase{plan.PhaseCold, plan.PhaseWarm} {
+		// The parts take their keys and values from the views, and the warm rows must not
+		// wait for the feed to decode the cold ones.
+		if slices.ContainsFunc(a.plan.ListSteps(phase), func(index int) bool { return !a.steps[index].IsQuery }) {
+			a.executor.tracker.mutex.Lock()
+			err = a.catchUp(ctx, func(ctx context.Context) error { return a.lander.Index.WaitForFeed(ctx, a.early.since) })
+			a.executor.tracker.mutex.Unlock()
 		}
-	}
-	if err == nil {
-		err = a.runPhase(ctx, plan.PhaseWarm, parts)
-	}
-	if err != nil {
-		return err
+		if err == nil {
+			err = a.runPhase(ctx, phase)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return a.completeEarlyReads(ctx)
 }
 
 func isStatementPart(part execution.Part) bool { return part.Step.Kind == execution.StepStatement }
 
-// runPhase executes parts, and whatever else the fence would have to do for their rows.
-func (a *attempt) runPhase(ctx context.Context, phase plan.Phase, parts []execution.Part) (err error) {
+// runPhase executes the parts of phase, and whatever else the fence would have to do for their rows.
+func (a *attempt) runPhase(ctx context.Context, phase plan.Phase) error {
+	a.guard.SetActivity("executing before the fence")
+	parts, err := a.executor.listEarlyParts(phase, 0, len(a.steps))
 	isEndOfChange := phase == plan.PhaseWarm && !a.executor.hasStep(isFencedStatement)
+	if err != nil || (len(parts) == 0 && !isEndOfChange) {
+		return err
+	}
 	batch := &pgx.Batch{}
+	if phase == plan.PhaseWarm && slices.ContainsFunc(parts, isStatementPart) {
+		a.warmLockedAt = time.Now()
+	}
 	if !a.isLocking && slices.ContainsFunc(parts, isStatementPart) {
 		a.isLocking = true
+		a.lockedAt = time.Now()
 		// Once tries fail, customers need not wait for one that cannot finish in time. An
-		// overestimate would interrupt one that can, so only a third of the estimate counts.
+		// overestimate would interrupt one that can, so only a third of the estimate counts, and
+		// no more than an earlier try has needed.
 		var expectedDuration time.Duration
 		if a.load.EarlyFailureCount > 0 {
-			expectedDuration = a.plan.LockDuration / 3
+			expectedDuration = min(a.plan.LockDuration/3, cmp.Or(a.earlyLockDuration, a.plan.LockDuration))
 		}
 		err = a.guard.BeginLocking(ctx, batch, expectedDuration)
 	}
@@ -158,6 +187,9 @@ func (a *attempt) processEarlyRows(ctx context.Context, phase plan.Phase) error 
 	}
 	// The verdict comes inside the fence, which then compares only its own rows.
 	_ = a.transaction.GetOutcome().BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)
+	if phase == plan.PhaseWarm && len(a.listPendingEffects())+a.transaction.CountUnstoredWrites() < maxSmallPartKeys {
+		return nil // The verdict's round trip stores them sooner.
+	}
 	if a.request.Evidence.Footprint.CallsLastval || a.keepsOrder {
 		return nil // The outbox's own sequence would change its result.
 	}
@@ -166,22 +198,13 @@ func (a *attempt) processEarlyRows(ctx context.Context, phase plan.Phase) error 
 
 // catchUp repeats what the fence will do until that is fast, so that the fence has only
 // the last milliseconds of the feed to process. The caller holds the tracker's mutex.
-func (a *attempt) catchUp(ctx context.Context) error {
+func (a *attempt) catchUp(ctx context.Context, waitForFeed func(context.Context) error) error {
 	a.guard.SetActivity("catching up with the change feed")
-	err := a.repeatUntilFast(ctx, func() error { return a.limitFeedWait(ctx, a.sealEarlyReads) })
-	if err == nil {
-		err = a.advanceViews(ctx)
-	}
+	err := a.repeatUntilFast(ctx, func() error { return a.limitFeedWait(ctx, waitForFeed) })
 	if err != nil {
 		return err
 	}
-	err = a.executor.forkViews()
-	if err != nil || len(a.executor.ownWrites) == 0 {
-		return err
-	}
-	return a.repeatUntilFast(ctx, func() error {
-		return a.executor.advanceFencedViews(ctx, func() error { return a.limitFeedWait(ctx, a.syncFeed) })
-	})
+	return a.advanceViews(ctx)
 }
 
 // advanceViews brings the tracker to the present. The caller holds its mutex.

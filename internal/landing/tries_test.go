@@ -1,13 +1,17 @@
 package landing_test
 
 import (
-	"strings"
+	"context"
+	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/plan"
 )
 
@@ -26,16 +30,65 @@ func TestInterruptedTryKeepsThePreparation(t *testing.T) {
 	assert.Equal(t, "{110,210}", f.queryText(`SELECT array_agg(balance ORDER BY id) FROM accounts WHERE id IN (6, 7)`))
 }
 
+// openBranch stands for a branch while nothing writes to the database.
+func (f *fixture) openBranch(context.Context) (*landing.ScanBranch, error) {
+	session := f.connectRunner()
+	return &landing.ScanBranch{Session: session, Close: session.Close}, nil
+}
+
 // The trigger stores the text of the running statement, which no rewrite preserves.
 func TestRewriteWithAnotherResultIsNotUsed(t *testing.T) {
+	t.Parallel()
 	for value, expected := range map[string]bool{"length(current_query())": false, "gen_random_uuid()": true} {
 		t.Run(value, func(t *testing.T) {
 			f := newFixture(t, `CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.status := `+value+`; RETURN NEW; END';
 				CREATE TRIGGER mark BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION mark();`)
-			rewrite := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE balance > 0`, 0).Evidence.Rewrites[0]
-			assert.Equal(t, expected, rewrite.HasView, rewrite.Obstacle)
-			assert.Equal(t, expected, rewrite.HasParts, rewrite.Obstacle)
-			assert.Equal(t, !expected, strings.Contains(rewrite.Obstacle, "values differ in public.accounts"), rewrite.Obstacle)
+			f.lander.SetSkipsVerification(false)
+			request := f.prepareSlowSearch(`UPDATE accounts SET balance = balance + 1 WHERE balance > 0`)
+			request.Evidence.Schedules = nil
+			request.OpenBranch = f.openBranch
+			current := f.lander.NewLanding(request)
+			_, err := current.Attempt(t.Context())
+			require.NoError(t, err)
+			assert.Equal(t, expected, current.GetPlan().Steps[0].UsesView)
+			assert.Equal(t, !expected, f.queryText(`SELECT min(status) FROM accounts`) == strconv.Itoa(len(request.File.Statements[0].SQL)))
+		})
+	}
+}
+
+// Without the footprint's uses, the statements look independent, and the slow one would run first.
+func TestOnlyAVerifiedOrderLands(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		firstID            int
+		hasBranches        bool
+		isReordered        bool
+		expectedBalanceSum string
+	}{
+		"equal result":     {2, true, true, "301"},
+		"different result": {1, true, false, "302"},
+		"no branch":        {1, false, false, "302"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			f.lander.SetSkipsVerification(false)
+			request := f.prepare(fmt.Sprintf(`UPDATE accounts SET balance = balance + 1 WHERE id = %d; UPDATE accounts SET balance = balance * 2 WHERE id = 1`, test.firstID))
+			request.Evidence.Durations[1] = 10 * generousLimits.FenceTimeout
+			request.Evidence.Footprint.Uses = nil
+			for index := range 2 {
+				request.Evidence.Footprint.Uses = append(request.Evidence.Footprint.Uses, footprint.UseGroup{
+					Origins: []footprint.Origin{{Part: footprint.PartChange, Index: index}}, Tables: []footprint.TableUse{{RootOID: uint32(index), Kind: footprint.UseUpdate}},
+				})
+			}
+			if test.hasBranches {
+				request.OpenBranch = f.openBranch
+			}
+			current := f.lander.NewLanding(request)
+			current.SetConflictRate(0, 1)
+			_, err := current.Attempt(t.Context())
+			require.NoError(t, err)
+			assert.Equal(t, test.isReordered, !current.GetPlan().Steps[0].IsEarly())
+			assert.Equal(t, test.expectedBalanceSum, f.queryText(`SELECT sum(balance) FROM accounts WHERE id <= 2`))
 		})
 	}
 }
@@ -71,4 +124,20 @@ func TestScanOnThePrimaryYieldsToDDL(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	f.write(`BEGIN; SET LOCAL lock_timeout = '20s'; LOCK ledger; COMMIT`)
 	assert.ErrorContains(t, <-finished, "scan its keys")
+}
+
+// Every fence is preceded by a change of account 2's total, so that key is stale unless it runs in the fence.
+func TestKeyWhoseValuesChangedMovesIntoTheFenceOfTheNextTry(t *testing.T) {
+	f := newFixture(t, `CREATE SEQUENCE preparations;`)
+	f.lander.SetRetryPeriod(time.Minute)
+	request := f.prepare(`INSERT INTO notes VALUES (nextval('preparations'), 'prepared'), (0, 'other');
+		UPDATE accounts a SET balance = total FROM (SELECT account_id, sum(amount) AS total FROM ledger GROUP BY 1) s WHERE account_id = a.id`, 0, 1)
+	request.Evidence.Durations[1] *= 10
+	f.write(`SELECT setval('preparations', 1, false)`)
+	f.beforeFence = func() { f.write(`UPDATE ledger SET amount = amount + 1 WHERE account_id = 2`) }
+	outcome, err := f.lander.NewLanding(request).Attempt(t.Context())
+	require.NoError(t, err)
+	assert.Contains(t, outcome.Attempt.Detail, "try 2")
+	assert.Equal(t, "{1}", f.queryText(`SELECT array_agg(account_id) FROM notes WHERE note = 'prepared'`))
+	assert.Equal(t, "{30,32}", f.queryText(`SELECT array_agg(balance ORDER BY id) FROM accounts WHERE id <= 2`))
 }

@@ -60,6 +60,7 @@ func (a *attempt) queueVerdict(batch *pgx.Batch, fenceStartedAt time.Time) error
 		arguments = append(arguments, summary.Destination, columns.KeyDigests, columns.Contents)
 	}
 	a.transaction.QueueRowLog(batch, a.request.Lease.ProposalID)
+	a.transaction.QueueHiddenRowDeletion(batch)
 	batch.Queue(`SELECT pgland.insert_landed_verdict($1, $2, $3, $4, $5, ARRAY[`+strings.Join(reusedCounts, ", ")+`]::pg_catalog.int8[])`, arguments...)
 	return nil
 }

@@ -9,12 +9,20 @@ const (
 	// diskRecoveryTime is how long landings wait after the last stall. A landing's backend
 	// could stall too, with its locks held and out of every timer's reach.
 	diskRecoveryTime = 5 * time.Second
+	// commitRecoveryTime is the same for a stall of commits.
+	commitRecoveryTime = time.Second
 	// A backlog has drained at drainedFactor times the usual number of active sessions plus
 	// drainedMargin. A pool of connections can be exhausted at twice that number.
 	drainedFactor = 1.25
 	drainedMargin = 4
+	// maxRecoveryWork is the longest work that starts while customers recover from a failover.
+	maxRecoveryWork = 500 * time.Millisecond
 	// highCPUPressure is a percentage, as in nodeagent.Report.
 	highCPUPressure = 50
+	// At saturatedCPUPressure, each failure after the first adds overloadPauseStep between two attempts.
+	saturatedCPUPressure = 80
+	overloadPauseStep    = 500 * time.Millisecond
+	recoveryPause        = 3 * time.Second
 	// toleratedDelay is the scheduling delay that a fence without priority leaves room for.
 	toleratedDelay = 8 * time.Millisecond
 )
@@ -32,8 +40,8 @@ type Limits struct {
 type Work struct {
 	// BlocksCustomers is true if customers are likely to wait for the attempt.
 	BlocksCustomers bool
-	// IsSlow is true if the attempt has steps before its fence.
-	IsSlow bool
+	// Duration is the time that the proposal's SQL took in its rehearsal.
+	Duration time.Duration
 }
 
 // FindObstacle returns why work must not start now, or "".
@@ -53,13 +61,24 @@ func (h *History) FindObstacle(work Work, limits Limits) string {
 	case work.BlocksCustomers && h.getSchedulingDelay() > limits.MaxSchedulingDelay:
 		return fmt.Sprintf("processes on the primary wait for a CPU for more than max_scheduling_delay (%s), and fences have no priority: %s",
 			limits.MaxSchedulingDelay, sample.Agent.GetProblem())
-	case work.IsSlow && h.recovery != nil:
+	case h.hasStalledCommits(limits):
+		return commitStallObstacle
+	case work.Duration > maxRecoveryWork && h.recovery != nil:
 		return recoveryObstacle
 	}
 	return ""
 }
 
-const recoveryObstacle = "customers have not regained their rate since the failover"
+const (
+	recoveryObstacle    = "customers have not regained their rate since the failover"
+	commitStallObstacle = "customers' commits wait for PostgreSQL's ProcArrayLock for more than max_scheduling_delay"
+)
+
+// hasStalledCommits reports whether a landing's commit or rollback is likely to stall with its locks
+// held. Backends without a CPU that keep taking snapshots starve it of ProcArrayLock, at any priority.
+func (h *History) hasStalledCommits(limits Limits) bool {
+	return h.commitStall > limits.MaxSchedulingDelay && h.getLastSample().TakenAt.Sub(h.commitsStalledAt) < commitRecoveryTime
+}
 
 // getSchedulingDelay leaves out the longest recent delay, because a single pause predicts nothing.
 func (h *History) getSchedulingDelay() time.Duration { return getQuantile(h.delays, 0.999) }
@@ -75,6 +94,24 @@ func (h *History) GetFenceTimeout(timeout time.Duration) time.Duration {
 	}
 	timeout = timeout * 5 / 6
 	return timeout - min(max(h.getSchedulingDelay()-toleratedDelay, 0), timeout/3)
+}
+
+// getOverloadPause returns the time between two attempts that block customers. Attempts that
+// keep failing can cause the very saturation in which they fail.
+func (h *History) getOverloadPause(failureCount int) time.Duration {
+	var pressures []int
+	for _, sample := range h.listRecentSamples(time.Second) {
+		if sample.Agent != nil {
+			pressures = append(pressures, sample.Agent.CPUPressure)
+		}
+	}
+	switch {
+	case getQuantile(pressures, 0.5) < saturatedCPUPressure:
+		return 0
+	case h.recovery != nil:
+		return recoveryPause
+	}
+	return time.Duration(max(failureCount-1, 0)) * overloadPauseStep
 }
 
 // IsDrained reports whether customers have no backlog in sample. Every waiter for a row

@@ -79,9 +79,9 @@ func TestSlowWorkYieldsAfterAFailover(t *testing.T) {
 	} {
 		var history History
 		history.addSamples(Sample{Timeline: "1", ActiveSessionCount: 10}, 10_000, 10*time.Second)
-		assert.Empty(t, history.FindObstacle(Work{IsSlow: true}, testLimits), name)
+		assert.Empty(t, history.FindObstacle(Work{Duration: time.Second}, testLimits), name)
 		history.addSamples(Sample{Timeline: "2", ActiveSessionCount: test.activeCount}, test.rate, test.duration)
-		assert.Equal(t, test.expectsToYield, history.FindObstacle(Work{IsSlow: true}, testLimits) != "", name)
+		assert.Equal(t, test.expectsToYield, history.FindObstacle(Work{Duration: time.Second}, testLimits) != "", name)
 		assert.Empty(t, history.FindObstacle(Work{BlocksCustomers: true}, testLimits), name)
 	}
 }
@@ -95,4 +95,26 @@ func TestBacklogIsMeasuredAgainstTheUsualState(t *testing.T) {
 	assert.False(t, history.IsDrained(queued))
 	history.addSamples(queued, 0, time.Minute)
 	assert.True(t, history.IsDrained(queued), "the queue has become usual")
+}
+
+func TestLandingsWaitAfterAStallOfCommits(t *testing.T) {
+	var history History
+	findObstacle := func(duration time.Duration, statements ...string) string {
+		history.addSamples(Sample{CommittingStatements: statements}, 0, duration)
+		return history.FindObstacle(Work{}, testLimits)
+	}
+	assert.Empty(t, findObstacle(SampleInterval, "a", "b"))
+	assert.Empty(t, findObstacle(SampleInterval, "c", "d"))
+	assert.Contains(t, findObstacle(SampleInterval, "c", "d"), "ProcArrayLock")
+	assert.NotEmpty(t, findObstacle(commitRecoveryTime/2))
+	assert.Empty(t, findObstacle(commitRecoveryTime/2))
+}
+
+func TestOnlyRepeatedFailuresOnASaturatedPrimaryCauseAPause(t *testing.T) {
+	var history History
+	history.addSamples(Sample{Agent: &nodeagent.Report{CPUPressure: 95}}, 0, time.Second)
+	assert.Zero(t, history.getOverloadPause(1))
+	assert.Equal(t, 2*time.Second, history.getOverloadPause(5))
+	history.addSamples(Sample{Agent: &nodeagent.Report{CPUPressure: 70}}, 0, time.Second)
+	assert.Zero(t, history.getOverloadPause(5))
 }

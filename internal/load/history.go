@@ -37,6 +37,9 @@ type History struct {
 	delays  []time.Duration
 	// diskStalledAt is when the kernel was last seen to delay writes to data files.
 	diskStalledAt time.Time
+	// At commitsStalledAt, commits had waited for ProcArrayLock for commitStall.
+	commitsStalledAt time.Time
+	commitStall      time.Duration
 	// recovery is nil unless customers are recovering from a failover.
 	recovery *recovery
 }
@@ -64,14 +67,12 @@ func (h *History) AddSample(sample Sample) {
 	if previous.Timeline != sample.Timeline {
 		h.startTimeline(sample.TakenAt)
 	}
-	stalledCount := 0
-	for _, statement := range sample.WritingStatements {
-		if slices.Contains(previous.WritingStatements, statement) {
-			stalledCount++
-		}
-	}
-	if stalledCount >= minStalledStatements {
+	if areStalled(previous.WritingStatements, sample.WritingStatements) {
 		h.diskStalledAt = sample.TakenAt
+	}
+	if areStalled(previous.CommittingStatements, sample.CommittingStatements) {
+		h.commitStall = sample.TakenAt.Sub(previous.TakenAt)
+		h.commitsStalledAt = sample.TakenAt
 	}
 	if sample.hasPriority() {
 		h.delays = nil
@@ -83,6 +84,17 @@ func (h *History) AddSample(sample Sample) {
 	if h.recovery != nil && h.hasRecovered() {
 		h.recovery = nil
 	}
+}
+
+// areStalled compares the statements in one kind of wait in two consecutive samples.
+func areStalled(previousStatements, statements []string) bool {
+	stalledCount := 0
+	for _, statement := range statements {
+		if slices.Contains(previousStatements, statement) {
+			stalledCount++
+		}
+	}
+	return stalledCount >= minStalledStatements
 }
 
 func (h *History) startTimeline(now time.Time) {

@@ -88,16 +88,46 @@ func (m *Monitor) FindObstacle(work Work) string {
 	return m.history.FindObstacle(work, m.limits)
 }
 
+// FindLockingObstacle returns why an attempt that has started must not begin to lock now, or "".
+func (m *Monitor) FindLockingObstacle() string {
+	if m.getHistory().hasStalledCommits(m.limits) {
+		return commitStallObstacle
+	}
+	return ""
+}
+
 // ShortenTimeout returns the current deadline of a fence whose configured one is timeout.
 func (m *Monitor) ShortenTimeout(timeout time.Duration) time.Duration {
 	return m.getHistory().GetFenceTimeout(timeout)
 }
 
-// WaitForDrain returns when customers have no backlog, or after maxDrainWait.
-func (m *Monitor) WaitForDrain(ctx context.Context) error {
+// WaitForRecovery returns when customers are not recovering from a failover. It first
+// passes the cause of a wait to report.
+func (m *Monitor) WaitForRecovery(ctx context.Context, report func(string)) (err error) {
+	if m.getHistory().recovery != nil {
+		report("waiting: " + recoveryObstacle)
+	}
+	for err == nil && m.getHistory().recovery != nil {
+		err = clock.Sleep(ctx, SampleInterval)
+	}
+	return err
+}
+
+// WaitForDrain returns when customers have no backlog, or after maxDrainWait. It
+// first waits for History.getOverloadPause.
+func (m *Monitor) WaitForDrain(ctx context.Context, failureCount int) error {
 	startedAt := time.Now()
+	for time.Since(startedAt) < m.getHistory().getOverloadPause(failureCount) {
+		err := clock.Sleep(ctx, drainPollInterval)
+		if err != nil {
+			return err
+		}
+	}
 	for time.Since(startedAt) < maxDrainWait {
-		sample, err := readSample(ctx, m.pool, false)
+		// pgx would close the connection if ctx ended.
+		sampleContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+		sample, err := readSample(sampleContext, m.pool, false)
+		cancel()
 		if err != nil || m.getHistory().IsDrained(sample) {
 			return err
 		}

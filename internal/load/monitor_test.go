@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -45,8 +46,12 @@ func TestFenceWaitsForAnUnusualQueueButNotForever(t *testing.T) {
 	defer runner.Close()
 	database.Exec(t, `ALTER DATABASE `+database.Name+` SET deadlock_timeout = '1h'`)
 	connection := pgtest.Connect(t, database.ServiceURL)
-	require.NoError(t, runner.RunStatement(t.Context(), connection, "testing", `SELECT`))
+	require.NoError(t, runner.Run(t.Context(), fence.Transaction{Connection: connection}, func(ctx context.Context, guard *fence.Guard) error {
+		return guard.StartFence(ctx, &pgx.Batch{}, fence.Fence{IsCharged: true})
+	}))
 	startedAt := time.Now()
-	require.NoError(t, runner.RunStatement(t.Context(), connection, "testing", `SELECT`))
+	finish, err := runner.WaitForBudget(t.Context())
+	require.NoError(t, err)
+	finish()
 	assert.GreaterOrEqual(t, time.Since(startedAt), maxDrainWait)
 }

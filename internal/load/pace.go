@@ -32,7 +32,8 @@ const (
 	// At slowConcurrency, bulk work costs customers next to nothing.
 	slowConcurrency = 0.25
 	// A loss that outlasts rebaseDelay at slowConcurrency is not caused by bulk work.
-	rebaseDelay = time.Second
+	rebaseDelay      = time.Second
+	rebaseProbeCount = int(rebaseDelay / probeInterval)
 )
 
 // PaceLimits are the thresholds of a [Pacer].
@@ -71,6 +72,8 @@ type paceControl struct {
 	// idleLatency is the commit latency before the work. usualLatency exceeds it while something else delays commits.
 	idleLatency  time.Duration
 	usualLatency time.Duration
+	// usualPeak is the same for the slowest of rebaseProbeCount commits.
+	usualPeak time.Duration
 	// fastAt is the last time at which the concurrency exceeded slowConcurrency.
 	fastAt    time.Time
 	samples   []Sample
@@ -80,19 +83,19 @@ type paceControl struct {
 func newPaceControl(limits PaceLimits, usual baseline, idleLatency time.Duration, now time.Time) *paceControl {
 	return &paceControl{
 		limits: limits, usual: usual, backlog: backlogEstimator{baselineRate: usual.rate}, concurrency: initialConcurrency,
-		idleLatency: idleLatency, usualLatency: idleLatency, fastAt: now,
+		idleLatency: idleLatency, usualLatency: idleLatency, usualPeak: idleLatency, fastAt: now,
 	}
 }
 
 // getLatencyLimit returns the time after which a commit counts as delayed.
 func (c *paceControl) getLatencyLimit() time.Duration {
-	return c.usualLatency + c.limits.MaxCommitDelay
+	return c.usualPeak + c.limits.MaxCommitDelay
 }
 
 // addProbe returns the pace until the next probe.
 func (c *paceControl) addProbe(current probe) Pace {
 	c.samples = appendBounded(c.samples, current.Sample, probeWindow)
-	c.latencies = appendBounded(c.latencies, current.commitLatency, probeWindow)
+	c.latencies = appendBounded(c.latencies, current.commitLatency, rebaseProbeCount)
 	c.updateBaseline(current.TakenAt)
 	pace := Pace{SlowCause: c.findSlowCause(current)}
 	switch {
@@ -119,13 +122,16 @@ func (c *paceControl) addProbe(current probe) Pace {
 // updateBaseline accepts levels that the slowest pace has not lowered, until they fall again.
 func (c *paceControl) updateBaseline(now time.Time) {
 	latency := max(getQuantile(c.latencies, 0.75), c.idleLatency)
-	c.usualLatency = min(c.usualLatency, max(slices.Max(c.latencies), c.idleLatency))
+	peak := max(slices.Max(c.latencies), c.idleLatency)
+	c.usualLatency = min(c.usualLatency, peak)
+	c.usualPeak = min(c.usualPeak, peak+c.limits.MaxCommitDelay/2)
 	if c.concurrency > slowConcurrency {
 		c.fastAt = now
 	}
 	if now.Sub(c.fastAt) >= rebaseDelay {
 		c.usual = summarizeSamples(c.samples, 0.5)
 		c.usualLatency = latency
+		c.usualPeak = peak
 		c.fastAt = now
 	}
 }
@@ -136,7 +142,7 @@ func (c *paceControl) findSlowCause(current probe) string {
 	walMegabytes := (float64(current.Quorum.FlushLSN) - float64(first.Quorum.FlushLSN)) / 1e6
 	isBehind := c.backlog.isBehind(current.Sample, c.concurrency <= slowConcurrency)
 	switch {
-	case current.commitLatency > c.getLatencyLimit(), getQuantile(c.latencies, 0.5) > c.usualLatency+c.limits.MaxCommitDelay/lastingDelayDivisor:
+	case current.commitLatency > c.getLatencyLimit(), getQuantile(c.latencies[len(c.latencies)-len(c.samples):], 0.5) > c.usualLatency+c.limits.MaxCommitDelay/lastingDelayDivisor:
 		return "commit latency"
 	case c.usual.isQueueing(Sample{ActiveSessionCount: level.activeSessionCount, RowWaiterCount: level.rowWaiterCount}):
 		return "customers' latency"

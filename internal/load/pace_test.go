@@ -73,3 +73,11 @@ func TestWALDoesNotQueueOnASlowLink(t *testing.T) {
 		assert.Greater(t, share, 0.8*linkShare)
 	}
 }
+
+func TestCommitsThatScatterWithoutTheWorkDoNotStarveIt(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	share, _ := simulation{getDelay: func(float64) time.Duration {
+		return time.Duration(random.ExpFloat64() * float64(12*time.Millisecond))
+	}}.run()
+	assert.Greater(t, share, 0.5)
+}

@@ -15,6 +15,7 @@ const sampleQuery = `
 	SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8), pg_snapshot_xmax(pg_current_snapshot())::text::bigint,
 	  count(*), count(*) FILTER (WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple')),
 	  array_agg(concat(pid, ' ', query_start)) FILTER (WHERE wait_event IN ('DataFileWrite', 'DataFileExtend')),
+	  array_agg(concat(pid, ' ', query_start)) FILTER (WHERE wait_event IN ('ProcArray', 'ProcarrayGroupUpdate')),
 	  pgland.get_agent_report()
 	FROM pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
 
@@ -32,6 +33,8 @@ type Sample struct {
 	RowWaiterCount int
 	// WritingStatements identifies those of them that are writing a page.
 	WritingStatements []string
+	// CommittingStatements identifies those of them that wait for ProcArrayLock.
+	CommittingStatements []string
 	// Agent is nil unless a node agent runs on the primary.
 	Agent *nodeagent.Report
 	// SchedulingDelay is how long a busy backend waited for a CPU. It is nil in most
@@ -46,7 +49,8 @@ func readSample(ctx context.Context, pool *primary.Pool, measuresDelay bool) (Sa
 	sample := Sample{TakenAt: time.Now()}
 	batch := &pgx.Batch{}
 	batch.Queue(sampleQuery).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&sample.Timeline, &sample.TransactionCount, &sample.ActiveSessionCount, &sample.RowWaiterCount, &sample.WritingStatements, &sample.Agent)
+		return row.Scan(&sample.Timeline, &sample.TransactionCount, &sample.ActiveSessionCount, &sample.RowWaiterCount, &sample.WritingStatements,
+			&sample.CommittingStatements, &sample.Agent)
 	})
 	primary.QueueQuorum(batch, &sample.Quorum)
 	if measuresDelay {

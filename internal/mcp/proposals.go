@@ -28,6 +28,7 @@ type submitInput struct {
 	Branch string `json:"branch,omitempty" jsonschema:"Submit what propose_branch returns for this branch, title, omit and literal."`
 	draftInput
 	Variables      []string `json:"variables,omitempty" jsonschema:"psql variables for source, each as NAME=VALUE."`
+	AfterID        string   `json:"after,omitempty" jsonschema:"The ID of a proposal. This one is rehearsed on top of it, lands only after it, and is refused if it is."`
 	IdempotencyKey string   `json:"idempotency_key,omitempty" jsonschema:"Repeating a call with the same key and file returns the same proposal. A corrected file needs a new key."`
 	waitInput
 }
@@ -41,6 +42,7 @@ type listInput struct {
 	Title     string        `json:"title,omitempty" jsonschema:"A part of the title."`
 	Submitter string        `json:"submitter,omitempty"`
 	Table     string        `json:"table,omitempty" jsonschema:"A table that the proposal writes."`
+	SeriesID  string        `json:"series,omitempty" jsonschema:"List the parts of the series with this ID."`
 	Cursor    string        `json:"cursor,omitempty" jsonschema:"The next_cursor of the previous page."`
 }
 
@@ -80,6 +82,14 @@ func (s *Server) addProposalTools(protocol *sdk.Server) {
 		func(ctx context.Context, input proposalInput) (*proposalReport, error) {
 			return buildReport(s.api.Forget(ctx, input.ID))
 		})
+	addTool(protocol, "pause_proposal", impactAdditive, "Suspend a series or a shadow landing. A part that has begun to land can still commit.",
+		func(ctx context.Context, input proposalInput) (*proposalReport, error) {
+			return buildReport(s.api.Pause(ctx, input.ID))
+		})
+	addTool(protocol, "resume_proposal", impactDestructive, "Continue a paused series or shadow landing.",
+		func(ctx context.Context, input proposalInput) (*proposalReport, error) {
+			return buildReport(s.api.Resume(ctx, input.ID))
+		})
 	addTool(protocol, "list_proposals", impactNone, "Search the proposals, newest first.", s.listProposals)
 	addTool(protocol, "cancel_proposal", impactDestructive, "Cancel a proposal. One that already has a verdict keeps it, so check the state.",
 		func(ctx context.Context, input proposalInput) (*proposalReport, error) {
@@ -98,7 +108,7 @@ func (s *Server) submitProposal(ctx context.Context, input submitInput) (*propos
 	} else if input.Title != "" || len(input.Omit)+len(input.Literal) > 0 {
 		return nil, newToolError(model.ErrorInvalidRequest, "title, omit and literal apply only with branch", "Write the title in source: -- pgland:title TEXT")
 	}
-	proposal, err := s.api.Submit(ctx, client.Submission{Source: source, Variables: input.Variables, IdempotencyKey: input.IdempotencyKey})
+	proposal, err := s.api.Submit(ctx, client.Submission{Source: source, Variables: input.Variables, IdempotencyKey: input.IdempotencyKey, AfterID: input.AfterID})
 	if err != nil {
 		failure := describeError(err)
 		failure.SourceLine = getSourceLine(source, failure.Line)
@@ -109,7 +119,7 @@ func (s *Server) submitProposal(ctx context.Context, input submitInput) (*propos
 
 func (s *Server) listProposals(ctx context.Context, input listInput) (*model.ProposalPage, error) {
 	return s.api.ListProposals(ctx, client.ListOptions{
-		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, Cursor: input.Cursor, Limit: listPageSize,
+		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, SeriesID: input.SeriesID, Cursor: input.Cursor, Limit: listPageSize,
 	})
 }
 

@@ -18,6 +18,10 @@ type proposalReport struct {
 	LandRequested bool            `json:"land_requested"`
 	Approval      *model.Approval `json:"approval,omitempty"`
 	Refusal       *refusal        `json:"refusal,omitempty"`
+	Paused        bool            `json:"paused,omitempty"`
+	AfterID       string          `json:"after_id,omitempty"`
+	Series        *model.Series   `json:"series,omitempty"`
+	Part          *model.Part     `json:"part,omitempty"`
 	// Result is that of the landing if there is one, otherwise of the rehearsal.
 	Result *model.Result `json:"result,omitempty"`
 	// IsTruncated is true if Result lacks entries that the API has.
@@ -45,7 +49,7 @@ func buildReport(proposal *model.Proposal, err error) (*proposalReport, error) {
 	output := &proposalReport{
 		ID: proposal.ID, Title: proposal.Title, State: proposal.State, Strategy: proposal.Strategy, Progress: truncateText(proposal.Progress, maxValueLength),
 		LandRequested: proposal.LandRequested, Approval: proposal.Approval, IsRedacted: proposal.Redacted, NextStep: describeNextStep(proposal),
-		ValuesRemoved: proposal.ValuesRemoved,
+		ValuesRemoved: proposal.ValuesRemoved, Paused: proposal.Paused, AfterID: proposal.AfterID, Series: proposal.Series, Part: proposal.Part,
 	}
 	var result *model.Result
 	if proposal.Rehearsal != nil {
@@ -74,6 +78,7 @@ func (r *proposalReport) setResult(result *model.Result, rowCount, entryCount in
 	r.Result = &model.Result{
 		DurationMilliseconds: result.DurationMilliseconds,
 		Notes:                limitList(result.Notes, entryCount, &r.IsTruncated, func(*model.LineMessage) {}),
+		Objects:              limitList(result.Objects, entryCount, &r.IsTruncated, func(*model.ObjectChange) {}),
 		Tables: limitList(result.Tables, entryCount, &r.IsTruncated, func(table *model.TableResult) {
 			table.Columns, table.Samples = nil, limitList(table.Samples, rowCount, &r.IsTruncated, nil)
 		}),
@@ -101,6 +106,10 @@ func describeNextStep(proposal *model.Proposal) string {
 	switch {
 	case proposal.State == model.StateLanded:
 		return "None. The change is committed."
+	case proposal.State == model.StateRefused && proposal.HasLandedParts():
+		return "A series is not atomic: the keys in series.landed_keys are committed. Exclude them if you submit the file again."
+	case proposal.Paused:
+		return "Call resume_proposal or cancel_proposal."
 	case proposal.Reason == model.ReasonCancelled:
 		return "None. Nothing was changed."
 	case proposal.State == model.StateRefused:

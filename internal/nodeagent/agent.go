@@ -20,7 +20,7 @@ import (
 const (
 	applicationName = "pgland_node_agent"
 	// A poll costs about 0.8 ms of CPU time. quietPollInterval applies while a transaction is
-	// guarded, and pollInterval while one blocks a customer or polls for rows.
+	// guarded, and pollInterval while one polls for rows.
 	quietPollInterval = 7 * time.Millisecond
 	pollInterval      = 3 * time.Millisecond
 	// standbyPollInterval is the delay with which the agent notices a promotion.
@@ -49,11 +49,12 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) {
 type agent struct {
 	logger *slog.Logger
 	// polling reads the guarded transactions, and reporting publishes reports.
-	polling   *pgx.Conn
-	reporting *pgx.Conn
-	backends  *backendSet
-	policy    policy
-	polledAt  atomic.Pointer[time.Time]
+	polling     *pgx.Conn
+	reporting   *pgx.Conn
+	backends    *backendSet
+	inheritance *inheritance
+	policy      policy
+	polledAt    atomic.Pointer[time.Time]
 }
 
 // serve always returns an error.
@@ -85,6 +86,9 @@ func (a *agent) serve(ctx context.Context, url string) (err error) {
 	a.logger.Info("the node is served", "postmaster_pid", a.backends.postmasterPID)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.publishReports(ctx, "") })
+	a.inheritance = newInheritance(a.backends)
+	group.Go(func() error { return a.inheritance.run(ctx) })
+	group.Go(func() error { return runWriteBack(ctx, url, a.logger) })
 	group.Go(func() error { return a.followTransactions(ctx) })
 	return errors.Join(group.Wait(), a.backends.applyPriorities(nil))
 }
@@ -106,7 +110,19 @@ func (a *agent) takeControl(statusLine string, ownPIDs []int) (err error) {
 			return err
 		}
 	}
-	return nil
+	return a.backends.resetInheritedPriorities()
+}
+
+// watchRaisedBackends applies inheritance to the polling backend, and to the transactions that
+// can hold customers' locks, with their watchdogs.
+func (a *agent) watchRaisedBackends() {
+	pids := []int{int(a.polling.PgConn().PID())}
+	for _, current := range a.policy.histories {
+		if current.last.LockingID != 0 || current.last.isUrgent() {
+			pids = append(pids, current.last.PID, current.last.WatchdogPID)
+		}
+	}
+	a.inheritance.setWatchedPIDs(pids)
 }
 
 func (a *agent) followTransactions(ctx context.Context) error {
@@ -127,6 +143,7 @@ func (a *agent) followTransactions(ctx context.Context) error {
 func (a *agent) poll(ctx context.Context) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	a.watchRaisedBackends()
 	rows, _ := a.polling.Query(ctx, `SELECT * FROM pgland.list_guarded_transactions()`)
 	transactions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Transaction])
 	if err != nil {
@@ -137,16 +154,18 @@ func (a *agent) poll(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	a.watchRaisedBackends()
 	if len(next.overduePIDs) > 0 {
 		_, err = a.polling.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM unnest($1::integer[]) pid`, next.overduePIDs)
 		a.logger.Warn("terminated sessions that blocked a customer past their deadline", "pids", next.overduePIDs)
 	}
-	if slices.ContainsFunc(transactions, func(transaction Transaction) bool { return transaction.isUrgent() || transaction.IsSpinning }) {
+	if slices.ContainsFunc(transactions, func(transaction Transaction) bool { return transaction.IsSpinning }) {
 		return pollInterval, err
 	}
 	if len(transactions) > 0 {
 		return quietPollInterval, err
 	}
+	a.inheritance.setWatchedPIDs(nil)
 	if a.polling.PgConn().ParameterStatus("in_hot_standby") == "on" {
 		return standbyPollInterval, nil
 	}

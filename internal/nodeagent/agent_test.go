@@ -44,9 +44,19 @@ func serveNode(t *testing.T, serviceURL string) {
 	require.Empty(t, report.Problem)
 }
 
-func getPriority(connection *pgx.Conn) Priority {
-	status, _ := readProcessStatus(int(connection.PgConn().PID()))
+func readPriority(pid int) Priority {
+	status, _ := readProcessStatus(pid)
 	return Priority(status.RTPriority)
+}
+
+// getPriority waits for the end of a round of inheritance, which any test of the node can cause.
+func getPriority(connection *pgx.Conn) Priority {
+	for {
+		priority := readPriority(int(connection.PgConn().PID()))
+		if priority != priorityInherited {
+			return priority
+		}
+	}
 }
 
 func waitForPriority(t *testing.T, connection *pgx.Conn, expected Priority) {

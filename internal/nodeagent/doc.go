@@ -9,8 +9,9 @@
 //
 // Invariants:
 //
-//  1. It acts only on backends of pgland's own logins, that a session of the role pgland
-//     guards, and that are children of the postmaster to which it is connected.
+//  1. It acts only on children of the postmaster to which it is connected. It terminates
+//     only backends of pgland's own logins that a session of the role pgland guards. Any other
+//     child has a priority only briefly, while one of those may be waiting for it: see [inheritance].
 //  2. A guarded backend has the priority for a bounded time, whatever its SQL does. If
 //     the agent stops meanwhile, the leader terminates that backend.
 //  3. A backend that polls for row locks has the priority only in every second interval,

@@ -2,12 +2,13 @@ package nodeagent
 
 import "time"
 
-// Priority is a SCHED_FIFO priority, or 0 for the normal scheduling policy.
+// Priority is a real-time priority, or 0 for the normal scheduling policy.
 type Priority uint32
 
 // A watchdog preempts a guarded backend, and the agent preempts both.
 const (
 	priorityNormal Priority = iota
+	priorityInherited
 	priorityGuarded
 	priorityWatchdog
 	priorityAgent

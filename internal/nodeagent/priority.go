@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -24,6 +25,10 @@ func setPriority(threadID int, priority Priority, flags uint64) error {
 	next := unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: uint32(priority), Nice: attributes.Nice, Flags: flags}
 	if priority == priorityNormal {
 		next.Policy = unix.SCHED_NORMAL
+	}
+	if priority == priorityInherited {
+		// If the agent stops during a round, the node's processes still share the CPUs.
+		next.Policy = unix.SCHED_RR
 	}
 	err = unix.SchedSetAttr(threadID, &next, 0)
 	if errors.Is(err, unix.EPERM) {
@@ -51,6 +56,10 @@ func RaiseOwnPriority() error {
 	return nil
 }
 
+// LockMemory keeps the kernel from evicting this process's pages, so that it does not wait
+// for the disk while backends have a priority.
+func LockMemory() error { return unix.Mlockall(unix.MCL_CURRENT | unix.MCL_FUTURE | unix.MCL_ONFAULT) }
+
 func readProcessStatus(pid int) (procfs.ProcStat, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
@@ -63,6 +72,8 @@ func readProcessStatus(pid int) (procfs.ProcStat, error) {
 type backendSet struct {
 	postmasterPID int
 	priorities    map[int]Priority
+	// mutex makes each change of one priority atomic.
+	mutex sync.Mutex
 }
 
 // findBackends returns the set that contains the backend pid, whose own reading of its
@@ -79,9 +90,44 @@ func findBackends(pid int, statusLine string) (*backendSet, error) {
 // setPriority does nothing if the backend pid has ended.
 func (s *backendSet) setPriority(pid int, priority Priority) error {
 	status, err := readProcessStatus(pid)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if err == nil && status.PPID == s.postmasterPID {
 		err = setPriority(pid, priority, unix.SCHED_FLAG_RESET_ON_FORK)
 	}
+	return ignoreEndedProcess(err)
+}
+
+// replacePriority does nothing unless pid, which listPIDs has just returned, has oldPriority.
+func (s *backendSet) replacePriority(pid int, oldPriority, newPriority Priority) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	attributes, err := unix.SchedGetAttr(pid, 0)
+	if err == nil && Priority(attributes.Priority) == oldPriority && (attributes.Policy == unix.SCHED_NORMAL || attributes.Policy == unix.SCHED_RR) {
+		err = setPriority(pid, newPriority, unix.SCHED_FLAG_RESET_ON_FORK)
+	}
+	return ignoreEndedProcess(err)
+}
+
+func (s *backendSet) listPIDs() (pids []int, err error) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%[1]d/task/%[1]d/children", s.postmasterPID))
+	for field := range strings.FieldsSeq(string(content)) {
+		pid, _ := strconv.Atoi(field) // The kernel formats valid values.
+		pids = append(pids, pid)
+	}
+	return pids, err
+}
+
+// resetInheritedPriorities ends a round of inheritance during which an earlier agent stopped.
+func (s *backendSet) resetInheritedPriorities() error {
+	pids, err := s.listPIDs()
+	for _, pid := range pids {
+		err = errors.Join(err, s.replacePriority(pid, priorityInherited, priorityNormal))
+	}
+	return err
+}
+
+func ignoreEndedProcess(err error) error {
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
 		return nil
 	}

@@ -41,6 +41,8 @@ type Report struct {
 type Volume struct {
 	Identity       string `json:"identity"`
 	AvailableBytes uint64 `json:"available"`
+	// HasDiscard is true if the file system discards blocks as soon as they are freed.
+	HasDiscard bool `json:"discard,omitempty"`
 	// Directories are relative to the data directory.
 	Directories []string `json:"directories"`
 }
@@ -91,9 +93,11 @@ func (m *pressureMeter) measurePercentage(system procfs.FS) int {
 	return min(int(100*(m.total-previous.total).Seconds()/m.readAt.Sub(previous.readAt).Seconds()), 100)
 }
 
+func getDataDirectory(backendPID int) string { return fmt.Sprintf("/proc/%d/cwd", backendPID) }
+
 // listVolumes returns the file systems of the node to which the backend pid belongs.
 func listVolumes(pid int) ([]Volume, error) {
-	dataDirectory := fmt.Sprintf("/proc/%d/cwd", pid)
+	dataDirectory := getDataDirectory(pid)
 	hostName, err := os.Hostname()
 	if err != nil {
 		return nil, err
@@ -117,9 +121,27 @@ func listVolumes(pid int) ([]Volume, error) {
 		index := slices.IndexFunc(volumes, func(volume Volume) bool { return volume.Identity == identity })
 		if index < 0 {
 			index = len(volumes)
-			volumes = append(volumes, Volume{Identity: identity, AvailableBytes: status.Bavail * uint64(status.Frsize)})
+			hasDiscard, err := isMountedWithDiscard(pid, filepath.Join(dataDirectory, directory))
+			if err != nil {
+				return nil, err
+			}
+			volumes = append(volumes, Volume{Identity: identity, HasDiscard: hasDiscard, AvailableBytes: status.Bavail * uint64(status.Frsize)})
 		}
 		volumes[index].Directories = append(volumes[index].Directories, directory)
 	}
 	return volumes, nil
+}
+
+func isMountedWithDiscard(pid int, path string) (bool, error) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	if err != nil {
+		return false, err
+	}
+	device := fmt.Sprintf("%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev))
+	mounts, err := procfs.GetProcMounts(pid)
+	return slices.ContainsFunc(mounts, func(mount *procfs.MountInfo) bool {
+		mode, hasOption := mount.SuperOptions["discard"]
+		return mount.MajorMinorVer == device && hasOption && mode != "async"
+	}), err
 }

@@ -75,7 +75,7 @@ func (o *Outbox) ListDeliveries(ctx context.Context, filter Filter) (model.Deliv
 	}
 	// An unnamed statement is planned for its values, which removes unused filters.
 	deliveries, err := o.queryDeliveries(ctx, stateCondition+`
-		AND ($1 = '' OR proposal_id = $1)
+		AND ($1 = '' OR proposal_id = ANY ($1::text || ARRAY(SELECT id FROM pgland.proposals WHERE series_id = $1)))
 		AND sequence_number > $2 ORDER BY sequence_number LIMIT $3`,
 		pgx.QueryExecModeCacheDescribe, filter.ProposalID, filter.AfterID, limit+1)
 	if err != nil {

@@ -16,12 +16,36 @@ const (
 	maxAlternativeDuration = 30 * time.Second
 	// shadowAttemptDuration is the part of Shadow.Duration that each attempt repeats.
 	shadowAttemptDuration = 500 * time.Millisecond
+	// failedTryDuration includes the wait for the next fence's budget.
+	failedTryDuration = time.Second
+	// maxVerificationDelay limits the failed tries that precede a long verification.
+	maxVerificationDelay = 40 * time.Second
 )
 
 // Choose returns the plan with the least expected cost. If no plan can succeed, the
 // result has a Chance near 0, and its Risk says why.
 func Choose(evidence Evidence, load Load) Plan {
-	best := chooseSchedule(newScheduler(&evidence, &load))
+	best := chooseWorkspace(evidence, load)
+	// Failures can follow from a peak of the machine's load, so tries are repeated until they have cost as much as a verification.
+	failureCount := load.OverrunCount + load.EarlyFailureCount
+	for _, step := range load.Steps {
+		failureCount += step.RepairFailureCount
+	}
+	retryTimeout := min(load.VerificationDuration, maxVerificationDelay)
+	isRetryCheaper := failureCount > 0 && max(time.Duration(failureCount)*failedTryDuration, minRetryTimeout) < retryTimeout
+	if best.IsVerified || best.Strategy == model.StrategyShadow || !isRetryCheaper {
+		return best
+	}
+	load.CanVerify = false
+	verified := chooseSchedule(&evidence, &load)
+	if verified.GetRetryTimeout(retryTimeout) == retryTimeout {
+		return verified
+	}
+	return best
+}
+
+func chooseWorkspace(evidence Evidence, load Load) Plan {
+	best := chooseSchedule(&evidence, &load)
 	if evidence.Shadow == nil {
 		return best
 	}
@@ -35,16 +59,20 @@ func Choose(evidence Evidence, load Load) Plan {
 	}
 	seconds := stagingCount*evidence.Shadow.Duration.Seconds() + float64(load.ShadowFailureCount)*shadowAttemptDuration.Seconds()
 	shadow.ExpectedDuration = time.Duration(min(seconds, maxExpectedDuration.Seconds()) * float64(time.Second))
-	if prefersShadow(evidence.Shadow, &shadow, &best) {
+	if prefersShadow(evidence.Shadow, &load, &shadow, &best) {
 		return shadow
 	}
 	return best
 }
 
-func prefersShadow(evidence *Shadow, shadow, inPlace *Plan) bool {
+func prefersShadow(evidence *Shadow, load *Load, shadow, inPlace *Plan) bool {
 	switch {
 	case inPlace.Risk.Kind == RiskDuration:
 		return true
+	case load.ReportedStrategy == model.StrategyShadow && shadow.Chance > 0.5 && inPlace.Chance < 0.5:
+		return true
+	case load.ReportedStrategy == model.StrategyOptimistic && !load.IsStaged && load.SpentDuration < 2*evidence.MinDuration && inPlace.ExpectedDuration <= maxAlternativeDuration:
+		return false
 	case inPlace.ExpectedDuration < evidence.MinDuration:
 		return false
 	case inPlace.Chance < 0.5:
@@ -68,32 +96,65 @@ func NeedsHeat(evidence Evidence, load Load) bool {
 	return load.OverrunCount > 1 || total > load.getStepBudget()
 }
 
-func chooseSchedule(s *scheduler) Plan {
-	best := Plan{Steps: slices.Repeat([]Placement{{First: PhaseFence, Last: PhaseFence}}, len(s.steps)), Order: s.order, FenceLevel: -1, WarmLevel: -1}
+func chooseSchedule(evidence *Evidence, load *Load) Plan {
+	s := newScheduler(evidence.Steps, load)
+	best := Plan{Schedule: newDirectSchedule(len(s.steps)), IsVerified: true, FenceLevel: -1, WarmLevel: -1}
 	leastCost := s.evaluateSchedule(&best)
-	if !NeedsHeat(Evidence{Steps: s.steps}, *s.load) {
+	if !NeedsHeat(*evidence, *load) {
 		return best
 	}
-	budget := s.load.getStepBudget()
 	// Customers would pay for every try of a fence that is far too long.
-	if best.FenceDuration > 2*s.load.FenceTimeout {
+	if best.FenceDuration > 2*load.FenceTimeout {
 		leastCost = math.Inf(1)
 	}
+	schedulers := s.listVariations()
+	verified := slices.DeleteFunc(slices.Clone(evidence.Verified), func(schedule Schedule) bool { return !schedule.isAllowed(evidence.Steps) })
 	for _, fenceLevel := range s.listFenceLevels() {
-		for _, chosen := range []variant{
-			{budget: budget, fillsFence: true}, {budget: budget}, {budget: budget / 4, fillsFence: true},
-			{budget: 3 * budget}, {budget: 3 * budget, fillsFence: true}, {},
-		} {
-			chosen.fenceLevel = fenceLevel
-			candidate := s.buildSchedule(chosen)
+		var schedules []Schedule
+		for _, current := range schedulers {
+			schedules = current.appendSchedules(schedules, fenceLevel)
+		}
+		for _, schedule := range append(schedules, verified...) {
+			candidate := Plan{Schedule: schedule, IsVerified: evidence.isVerified(schedule), FenceLevel: fenceLevel, WarmLevel: max(s.warmLevel, fenceLevel)}
 			cost := s.evaluateSchedule(&candidate)
-			if cost < leastCost {
+			if cost < leastCost && (candidate.IsVerified || load.CanVerify) {
 				best = candidate
 				leastCost = cost
 			}
 		}
 	}
 	return best
+}
+
+// listVariations returns s, a scheduler that avoids views so that the fence has no round
+// to wait for, and one that needs no verification.
+func (s *scheduler) listVariations() []*scheduler {
+	withFewViews := *s
+	withFewViews.usesView = nil
+	for index, step := range s.steps {
+		withFewViews.usesView = append(withFewViews.usesView, s.usesView[index] && (!step.HasAnchor || s.load.Steps[index].PartConflictRate > 0))
+	}
+	sequential := newScheduler(listSequentialSteps(s.steps), s.load)
+	if slices.Equal(s.usesView, withFewViews.usesView) {
+		return []*scheduler{s, sequential}
+	}
+	return []*scheduler{s, &withFewViews, sequential}
+}
+
+// appendSchedules appends those for fenceLevel that schedules lacks.
+func (s *scheduler) appendSchedules(schedules []Schedule, fenceLevel Level) []Schedule {
+	budget := s.load.getStepBudget()
+	for _, chosen := range []variant{
+		{budget: budget, fillsFence: true}, {budget: budget}, {budget: budget / 4, fillsFence: true},
+		{budget: 3 * budget}, {budget: 3 * budget, fillsFence: true}, {budget: budget, keepsViews: true}, {},
+	} {
+		chosen.fenceLevel = fenceLevel
+		built := s.buildSchedule(chosen)
+		if !slices.ContainsFunc(schedules, built.equals) {
+			schedules = append(schedules, built)
+		}
+	}
+	return schedules
 }
 
 // listFenceLevels returns the values of Plan.FenceLevel that give different schedules,

@@ -22,7 +22,7 @@ import (
 var rewritesFiles = flag.Bool("rewrite", false, "replace the expected plans in testdata")
 
 func newLoad() Load {
-	return Load{WaitLimit: 30 * time.Millisecond, FenceTimeout: 30 * time.Millisecond, TransactionTimeout: 2 * time.Minute, CommitRate: 1000}
+	return Load{WaitLimit: 30 * time.Millisecond, FenceTimeout: 30 * time.Millisecond, TransactionTimeout: 2 * time.Minute, CommitRate: 1000, CanVerify: true}
 }
 
 // parseInputs reads lines of the form "step|shadow|load Field=value ...".
@@ -70,7 +70,7 @@ func parseValue(text string, destination any) (err error) {
 	var first, second int
 	switch value := destination.(type) {
 	case *bool:
-		*value = true
+		*value = text != "false"
 	case *time.Duration:
 		*value, err = time.ParseDuration(text)
 	case *[]int:
@@ -134,6 +134,19 @@ func TestChoose(t *testing.T) {
 	}
 }
 
+func TestFewOverrunsDoNotCauseALongVerification(t *testing.T) {
+	t.Parallel()
+	evidence, load := parseInputs(t, `step Duration=5ms KeyedDuration=5ms LocksRows CanDivide HasAnchor LocksAnchor Anchor=8:3
+step IsQuery Duration=100s ScanDuration=100s KeyedDuration=5ms FixedDuration=5ms CanRepair Predecessors=0 ConflictRate=1000`)
+	fenced := Placement{First: PhaseFence, Last: PhaseFence}
+	evidence.Verified = []Schedule{{Steps: []Placement{fenced, {First: PhaseFence, Last: PhaseFence, UsesView: true}}, Order: []int{0, 1}}}
+	load.VerificationDuration = 5 * time.Minute
+	load.OverrunCount = 5
+	assert.Equal(t, evidence.Verified[0], Choose(evidence, load).Schedule)
+	load.OverrunCount = 40
+	assert.False(t, Choose(evidence, load).IsVerified)
+}
+
 func drawInputs(t *rapid.T) (Evidence, Load) {
 	durations := rapid.SampledFrom([]time.Duration{0, time.Millisecond, 8 * time.Millisecond, 50 * time.Millisecond, time.Second})
 	rates := rapid.SampledFrom([]float64{0, 0, 1, 1000})
@@ -155,7 +168,7 @@ func drawInputs(t *rapid.T) (Evidence, Load) {
 				step.Predecessors = append(step.Predecessors, earlier)
 			}
 		}
-		stepLoad := StepLoad{ConflictRate: rates.Draw(t, "rate"), KeyedConflictRate: rates.Draw(t, "keyed rate")}
+		stepLoad := StepLoad{ConflictRate: rates.Draw(t, "rate"), PartConflictRate: rates.Draw(t, "keyed rate")}
 		for _, level := range rapid.SliceOfN(rapid.IntRange(0, int(LevelCold)), 0, 3).Draw(t, "levels") {
 			stepLoad.Anchor.RowCounts[level] = 1 + level*level
 		}
@@ -169,7 +182,12 @@ func TestEveryPlanKeepsTheInvariants(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		evidence, load := drawInputs(t)
+		evidence.Verified = []Schedule{Choose(evidence, load).Schedule}
+		require.True(t, Choose(evidence, load).IsVerified)
+		slices.Reverse(load.Steps)
+		load.CanVerify = rapid.Bool().Draw(t, "can verify")
 		chosen := Choose(evidence, load)
+		require.True(t, chosen.IsVerified || load.CanVerify)
 		require.LessOrEqual(t, chosen.Chance, 1.0)
 		for index, step := range evidence.Steps {
 			placement := chosen.Steps[index]
@@ -191,6 +209,26 @@ func TestEveryPlanKeepsTheInvariants(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyAnEqualSequenceIsVerified(t *testing.T) {
+	t.Parallel()
+	cold := Placement{First: PhaseCold, Last: PhaseCold}
+	warm := Placement{First: PhaseWarm, Last: PhaseWarm}
+	fenced := Placement{First: PhaseFence, Last: PhaseFence}
+	newSchedule := func(placements ...Placement) Schedule { return Schedule{Steps: placements, Order: []int{0, 1, 2}} }
+	evidence := Evidence{Steps: []Step{{}, {}, {IsQuery: true}}, Verified: []Schedule{newSchedule(fenced, cold, fenced)}}
+	for placements, expected := range map[[3]Placement]bool{
+		{cold, warm, fenced}: true,
+		{warm, cold, warm}:   true,
+		{fenced, cold, warm}: false,
+		{fenced, fenced, {}}: false,
+		{{}, {}, {}}:         false, // The check precedes the deferred triggers.
+		{cold, {First: PhaseCold, Last: PhaseFence}, fenced}:                false,
+		{cold, cold, {First: PhaseFence, Last: PhaseFence, UsesView: true}}: false,
+	} {
+		assert.Equal(t, expected, evidence.isVerified(newSchedule(placements[:]...)), placements)
+	}
 }
 
 // The rows have Zipf rates, and each age is drawn from its row's exponential distribution.

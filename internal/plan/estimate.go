@@ -13,6 +13,11 @@ const (
 	fenceOverhead = 5 * time.Millisecond
 	// validationOverhead is the time to analyse the early steps and wait for the change feed.
 	validationOverhead = 10 * time.Millisecond
+	// roundOverhead is the time that a fence waits for the change feed before it advances views.
+	roundOverhead = 4 * time.Millisecond
+	// unverifiedMargin multiplies the hazard and the cost of a schedule that needs verification,
+	// so that an error of the estimates causes none.
+	unverifiedMargin = 1.3
 	// earlyPenalty is added to the relative cost of a schedule whose steps all end before
 	// the fence, for conflicts that have not been seen yet.
 	earlyPenalty = 0.2
@@ -20,13 +25,17 @@ const (
 	overrunFactor = 1.4
 	maxSlowdown   = 4.0
 	// maxHazard keeps the chance above 0, and maxExpectedDuration the time representable.
-	maxHazard           = 600.0
+	maxHazard           = 500.0
 	maxExpectedDuration = 1000 * time.Hour
 )
 
 // getFailureHazard returns the hazard of an operation that has failed failureCount
 // times and never succeeded.
 func getFailureHazard(failureCount int) float64 { return math.Log1p(float64(failureCount)) }
+
+// getOverrunHazard models the spread of times by a fourth power: 6% of the fences with a
+// usedShare of half of their deadline miss it.
+func getOverrunHazard(usedShare float64) float64 { return math.Pow(usedShare, 4) }
 
 // estimate sums the time and the risks of one schedule.
 type estimate struct {
@@ -54,21 +63,24 @@ func (s *scheduler) evaluateSchedule(candidate *Plan) float64 {
 	earlyRepair, fencedRepair := e.divideQueryRepairs()
 	e.addFence(fencedRepair)
 	e.remaining += earlyRepair
+	candidate.Strategy = candidate.GetStrategyInPlace()
+	if candidate.Strategy == model.StrategyOptimistic {
+		e.remaining += e.getValidationDuration()
+	}
 	e.addPhase(PhaseWarm)
 	e.addPhase(PhaseCold)
 	candidate.LockDuration = e.remaining
 	e.addPhase(PhasePrepare)
-	candidate.Strategy = candidate.GetStrategyInPlace()
-	if candidate.Strategy == model.StrategyOptimistic {
-		e.remaining += validationOverhead
-	}
 	candidate.TransactionDuration = e.remaining
 	scanDuration := e.addReads()
+	if !candidate.IsVerified {
+		scanDuration += s.load.VerificationDuration
+	}
 	if e.remaining > s.load.TransactionTimeout {
 		e.addRisk(Risk{Kind: RiskDuration, StepIndex: e.findSlowestStep(), Window: e.remaining, Hazard: math.Inf(1)})
 	}
 	tryCount := math.Exp(min(e.hazard, maxHazard))
-	if slices.ContainsFunc(candidate.Steps, func(placement Placement) bool { return placement.First != PhaseFence }) {
+	if slices.ContainsFunc(candidate.Steps, Placement.IsEarly) {
 		// Failures where successes were expected show that the hazard is too low. The sum
 		// also corrects a hazard of 0.
 		failureCount := float64(s.load.EarlyFailureCount)
@@ -81,7 +93,19 @@ func (s *scheduler) evaluateSchedule(candidate *Plan) float64 {
 	const scanWeight, fenceWeight = 0.1, 10
 	excess := max(candidate.FenceDuration-fenceOverhead-s.load.getStepBudget(), 0)
 	penalty := 1 + earlyPenalty*e.getExposure()
-	return scanWeight*scanDuration.Seconds() + penalty*tryCount*(e.remaining+fenceWeight*excess).Seconds()
+	if !candidate.IsVerified {
+		tryCount = math.Pow(tryCount, unverifiedMargin)
+		penalty *= unverifiedMargin
+	}
+	return scanWeight*(scanDuration.Seconds()+(tryCount-1)*retryDelay.Seconds()) + penalty*tryCount*(e.remaining+fenceWeight*excess).Seconds()
+}
+
+// getValidationDuration returns the time from the last early part to the fence.
+func (e *estimate) getValidationDuration() time.Duration {
+	if slices.ContainsFunc(e.plan.Steps, func(placement Placement) bool { return placement.UsesView && placement.First == PhaseFence }) {
+		return max(validationOverhead, e.load.CatchUpDuration)
+	}
+	return validationOverhead
 }
 
 // getExposure is 0 if every step is fenced, and 1 if none has a part or a live key in the fence.
@@ -130,16 +154,17 @@ func (e *estimate) addFence(repairDuration time.Duration) {
 			risk.StepIndex = index
 		}
 	}
+	if slices.ContainsFunc(e.plan.Steps, func(placement Placement) bool { return placement.UsesView }) {
+		risk.Window += roundOverhead
+	}
 	slowdown := min(math.Pow(overrunFactor, float64(e.load.OverrunCount)), maxSlowdown)
 	usedShare := slowdown * risk.Window.Seconds() / e.load.FenceTimeout.Seconds()
-	// The fourth power models the spread of a fence's time: 6% of the fences that are
-	// expected to use half of their deadline miss it. A late fence fails only if a
-	// customer wants to commit meanwhile.
-	risk.Hazard = min(math.Pow(usedShare, 4), max(e.load.CommitRate*slowdown*risk.Window.Seconds(), usedShare))
+	// A late fence fails only if a customer wants to commit meanwhile.
+	risk.Hazard = min(getOverrunHazard(usedShare), max(e.load.CommitRate*slowdown*risk.Window.Seconds(), usedShare))
 	if !e.load.IsUncontended || e.plan.GetStrategyInPlace() != model.StrategyDirect {
 		e.addRisk(risk)
 	}
-	e.remaining = risk.Window
+	e.remaining = time.Duration(slowdown * float64(risk.Window))
 	e.plan.FenceDuration = risk.Window
 }
 
@@ -162,8 +187,14 @@ func (e *estimate) addPhase(phase Phase) {
 			duration = max(e.getWholeDuration(index)-e.getPartDuration(index, 0, first-1), duration)
 			rate += load.Other.getRateFrom(0)
 		}
-		e.addRateRisk(RiskWaiter, index, rate, getMeanExcess(e.remaining, duration, e.load.WaitLimit))
+		excess := getMeanExcess(e.remaining, duration, e.load.WaitLimit)
 		e.remaining += duration
+		// A row for which a customer waits at once has the deadline of a fence.
+		lateHazard := min(rate*e.load.WaitLimit.Seconds(), 1) * min(getOverrunHazard(e.remaining.Seconds()/e.load.FenceTimeout.Seconds()), 1)
+		e.addRisk(Risk{Kind: RiskWaiter, StepIndex: index, Rate: rate, Window: e.remaining, Hazard: max(rate*excess.Seconds(), lateHazard)})
+		if placement.UsesView {
+			e.addRateRisk(RiskConflict, index, load.Changes.getRate(first, last), e.remaining)
+		}
 	}
 }
 
@@ -206,14 +237,9 @@ func (e *estimate) addReads() time.Duration {
 			scanDuration += e.steps[index].ScanDuration
 			e.addRisk(Risk{Kind: RiskRepair, StepIndex: index, Hazard: getFailureHazard(load.RepairFailureCount)})
 		}
-		if placement.First == PhaseFence {
-			continue
+		if placement.IsEarly() {
+			e.addRateRisk(RiskConflict, index, *e.plan.SelectConflictRate(index, load), e.remaining)
 		}
-		rate := load.ConflictRate
-		if e.plan.IsKeyed(index, load) {
-			rate = load.KeyedConflictRate
-		}
-		e.addRateRisk(RiskConflict, index, rate, e.remaining)
 	}
 	return scanDuration
 }

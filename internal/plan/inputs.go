@@ -1,11 +1,17 @@
 package plan
 
-import "time"
+import (
+	"time"
+
+	"github.com/pgland/pgland/model"
+)
 
 // Evidence is what is known about a proposal, apart from the customers' traffic.
 type Evidence struct {
 	// Steps has the statements, the checks and the effect queries, in the file's order.
 	Steps []Step
+	// Verified has the schedules that gave the result of the file on a branch.
+	Verified []Schedule
 	// Shadow is nil unless shadow tables fit the proposal.
 	Shadow *Shadow
 }
@@ -61,6 +67,11 @@ type Load struct {
 	FenceTimeout time.Duration
 	// TransactionTimeout limits a transaction in place.
 	TransactionTimeout time.Duration
+	// CanVerify means that a further schedule can be verified, in VerificationDuration.
+	CanVerify            bool
+	VerificationDuration time.Duration
+	// CatchUpDuration is the time that the views of fenced steps need between the early steps and the fence.
+	CatchUpDuration time.Duration
 	// CommitRate is the number of writing transactions per second in the database.
 	CommitRate float64
 	// IsUncontended means that a direct plan would lock only rarely written rows, and
@@ -74,20 +85,29 @@ type Load struct {
 	ShadowConflictRate float64
 	// ShadowFailureCount counts the failed attempts on shadow tables.
 	ShadowFailureCount int
+	// ReportedStrategy is that of the rehearsal's report, or empty. Only failures change it.
+	ReportedStrategy model.Strategy
+	// SpentDuration is the time of the preparations and the failed attempts in place.
+	SpentDuration time.Duration
 	// IsStaged is true while shadow tables exist, so that their time is already spent.
 	IsStaged bool
 }
 
 // StepLoad is the traffic that one step meets.
 type StepLoad struct {
-	// Anchor has the anchor's rows for which the step has output.
+	// Anchor has the keys for which the step has output, by the last write of the anchor's
+	// row or the last change in Changes.
 	Anchor Heat
+	// Changes has the keys of the step's view, by the last change of their values.
+	Changes Heat
 	// Other has all other rows that the step locks.
 	Other Heat
 	// ConflictRate is the number of commits per second that change what the step reads
-	// as written, and KeyedConflictRate the same for its parts before the fence.
-	ConflictRate      float64
-	KeyedConflictRate float64
+	// as written. PartConflictRate omits the keys that run in the fence, and
+	// ViewConflictRate all that the step's view covers.
+	ConflictRate     float64
+	PartConflictRate float64
+	ViewConflictRate float64
 	// RepairFailureCount counts the tries in which the step's view could not keep up.
 	RepairFailureCount int
 }

@@ -26,11 +26,14 @@ const (
 // Placement says when and how one step runs.
 type Placement struct {
 	// First is less than Last if the step is divided.
-	First Phase
-	Last  Phase
+	First Phase `json:"first"`
+	Last  Phase `json:"last"`
 	// UsesView means that the step is restricted to the keys that a view maintains.
-	UsesView bool
+	UsesView bool `json:"uses_view,omitempty"`
 }
+
+// IsEarly reports whether the step starts before the fence.
+func (p Placement) IsEarly() bool { return p.First != PhaseFence }
 
 // IsDivided reports whether the step runs in parts.
 func (p Placement) IsDivided() bool { return p.First != p.Last }
@@ -57,7 +60,7 @@ const (
 type Risk struct {
 	Kind      RiskKind
 	StepIndex int
-	// Rate is the number of harmful commits per second, and Window the time in which one fails the try.
+	// Rate is the number of harmful commits per second, and Window the time from the step to the commit.
 	Rate   float64
 	Window time.Duration
 	// Hazard is the term itself: the try survives it with probability exp(-Hazard).
@@ -67,11 +70,11 @@ type Risk struct {
 // Plan is the result of [Choose].
 type Plan struct {
 	Strategy model.Strategy
-	// Steps follows Evidence.Steps. With the shadow strategy it is the best schedule in place.
-	Steps []Placement
-	// Order lists the indexes of all steps in their order within PhaseCold and PhaseWarm.
-	// The other phases keep the order of the file.
-	Order []int
+	// Schedule is the best one in place, also with the shadow strategy.
+	Schedule
+	// IsVerified means that the schedule may commit: it executes the sequence of the file
+	// as written, or that of a schedule in Evidence.Verified.
+	IsVerified bool
 	// FenceLevel and WarmLevel are the coldest levels that a divided step runs in
 	// PhaseFence and in PhaseWarm. Each can be -1.
 	FenceLevel Level
@@ -105,16 +108,22 @@ func (p *Plan) GetPhase(stepIndex int, level Level) Phase {
 
 // GetStrategyInPlace returns the strategy of p.Steps.
 func (p *Plan) GetStrategyInPlace() model.Strategy {
-	if slices.ContainsFunc(p.Steps, func(placement Placement) bool { return placement.First != PhaseFence || placement.UsesView }) {
+	if slices.ContainsFunc(p.Steps, func(placement Placement) bool { return placement.IsEarly() || placement.UsesView }) {
 		return model.StrategyOptimistic
 	}
 	return model.StrategyDirect
 }
 
-// IsKeyed reports whether load.KeyedConflictRate applies to the step at stepIndex.
-func (p *Plan) IsKeyed(stepIndex int, load *StepLoad) bool {
+// SelectConflictRate returns the field of load that applies to the step at stepIndex.
+func (p *Plan) SelectConflictRate(stepIndex int, load *StepLoad) *float64 {
 	placement := p.Steps[stepIndex]
-	return placement.UsesView || (placement.Last == PhaseFence && load.Anchor.countRows(0, p.FenceLevel) > 0)
+	switch {
+	case placement.UsesView:
+		return &load.ViewConflictRate
+	case placement.Last == PhaseFence && load.Anchor.countRows(0, p.FenceLevel) > 0:
+		return &load.PartConflictRate
+	}
+	return &load.ConflictRate
 }
 
 // minRetryTimeout gives even a hopeless plan a few tries, in case its estimates are wrong.

@@ -23,6 +23,8 @@ type variant struct {
 	fenceLevel Level
 	// fillsFence puts a step in the fence even if it meets no traffic.
 	fillsFence bool
+	// keepsViews exceeds the budget for a step that can use its view only in the fence.
+	keepsViews bool
 }
 
 // scheduler assigns steps to phases.
@@ -37,9 +39,11 @@ type scheduler struct {
 	warmLevel Level
 }
 
-func newScheduler(evidence *Evidence, load *Load) *scheduler {
-	s := &scheduler{steps: evidence.Steps, load: load}
-	for index := range s.steps {
+func newScheduler(steps []Step, load *Load) *scheduler {
+	s := &scheduler{steps: slices.Clone(steps), load: load}
+	for index, step := range steps {
+		// Like a lock, a stale key needs a rollback to the try's savepoint.
+		s.steps[index].LocksRows = step.LocksRows || (step.CanDivide && load.Steps[index].Changes.getRateFrom(0) > 0)
 		s.usesView = append(s.usesView, s.prefersView(index))
 	}
 	s.isLive = s.markBusySteps(LevelCold - 1)
@@ -76,7 +80,7 @@ func (s *scheduler) markBusySteps(level Level) []bool {
 	for index, step := range s.steps {
 		load := &s.load.Steps[index]
 		isBusy[index] = load.Anchor.countRows(0, level)+load.Other.countRows(0, level) > 0 ||
-			max(load.ConflictRate, load.KeyedConflictRate)*level.getMaxAge().Seconds() >= 1 ||
+			load.ConflictRate*level.getMaxAge().Seconds() >= 1 ||
 			slices.ContainsFunc(step.Predecessors, isBusyAt) || slices.ContainsFunc(step.AlignedPredecessors, isBusyAt)
 	}
 	return isBusy
@@ -133,23 +137,28 @@ func (s *scheduler) getFencedDuration(index int, placement Placement, fenceLevel
 }
 
 // buildSchedule puts each step as late as the fence's budget allows.
-func (s *scheduler) buildSchedule(chosen variant) Plan {
+func (s *scheduler) buildSchedule(chosen variant) Schedule {
 	isBusy := s.markBusySteps(chosen.fenceLevel)
 	placements := placeSteps(s.steps, func(index int, limit Placement) Placement {
 		placement := s.placeStep(index, limit, chosen, isBusy[index])
 		chosen.budget -= s.getFencedDuration(index, placement, chosen.fenceLevel)
 		return placement
 	})
-	return Plan{Steps: placements, Order: s.order, FenceLevel: chosen.fenceLevel, WarmLevel: max(s.warmLevel, chosen.fenceLevel)}
+	return Schedule{Steps: placements, Order: s.order}
 }
 
 // Choice replaces the estimates for one step in [Build].
 type Choice struct{ IsEarly, IsLive, UsesView bool }
 
-// Build returns the schedule that follows choices as far as the invariants allow, and
-// divides every early step that it can. It runs level 0 in the fence, and level 1 just before.
+// NewSamplePlan returns a plan without estimates. It runs level 0 in the fence, and level 1 just before.
+func NewSamplePlan(schedule Schedule) Plan {
+	return Plan{Schedule: schedule, FenceLevel: 0, WarmLevel: 1, Chance: 1}
+}
+
+// Build returns the sample plan that follows choices as far as the invariants allow, and
+// divides every early step that it can.
 func Build(evidence Evidence, choices []Choice) Plan {
-	result := Plan{FenceLevel: 0, WarmLevel: 1, Chance: 1}
+	result := NewSamplePlan(Schedule{})
 	result.Steps = placeSteps(evidence.Steps, func(index int, limit Placement) Placement {
 		step := &evidence.Steps[index]
 		usesView := choices[index].UsesView && step.CanRepair
@@ -159,6 +168,7 @@ func Build(evidence Evidence, choices []Choice) Plan {
 		return step.placeEarly(limit, usesView, true)
 	})
 	result.Order = orderSteps(evidence.Steps, func(index int) bool { return choices[index].IsLive })
+	result.IsVerified = evidence.isVerified(result.Schedule)
 	result.Strategy = result.GetStrategyInPlace()
 	return result
 }
@@ -210,7 +220,8 @@ func (s *scheduler) placeStep(index int, limit Placement, chosen variant, isBusy
 	// Anywhere else, such a step would repeat its search on the primary.
 	needsFence := fenced.UsesView && !step.CanRestrictEarly
 	fencedDuration := s.getFencedDuration(index, fenced, chosen.fenceLevel)
-	if limit.First == PhaseFence && (chosen.fillsFence || isBusy || needsFence) && fencedDuration <= chosen.budget {
+	fits := fencedDuration <= chosen.budget || (needsFence && chosen.keepsViews)
+	if limit.First == PhaseFence && (chosen.fillsFence || isBusy || needsFence) && fits {
 		return fenced
 	}
 	return step.placeEarly(limit, s.usesView[index], s.isLive[index])

@@ -14,6 +14,8 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
+const commonDelimiters = ";,\t|"
+
 // fieldEscaper escapes a quoted field of a record, inside a quoted element of an array.
 var fieldEscaper = strings.NewReplacer(`\`, `\\\\`, `"`, `\"\"`)
 
@@ -31,8 +33,8 @@ type copyOptions struct {
 // temporary table with the target's columns, so PostgreSQL converts each field with
 // the input function and the type modifier that COPY would use.
 func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, error) {
-	if !statement.IsFrom || statement.Filename != "" || statement.WhereClause != nil {
-		return nil, newError(line, `COPY can only read rows FROM STDIN, without WHERE; use \copy for a file`)
+	if !statement.IsFrom || statement.Filename != "" {
+		return nil, newError(line, `COPY can only read rows FROM STDIN; use \copy for a file`)
 	}
 	index := slices.IndexFunc(p.dataSegments, func(segment psql.Segment) bool { return segment.Line > line })
 	if index < 0 {
@@ -44,7 +46,7 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 	if err != nil {
 		return nil, newError(line, "%v", err)
 	}
-	rows, rowCount, err := options.formatRows(segment)
+	rows, err := options.formatRows(segment)
 	if err != nil {
 		return nil, err
 	}
@@ -56,11 +58,12 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 		selectList = joinIdentifiers(options.columns, ", ")
 		columnList = " (" + selectList + ")"
 	}
-	p.file.CopyTargets = append(p.file.CopyTargets, CopyTarget{Table: statement.Relation.Relname, Line: line})
-	p.addNote(line, fmt.Sprintf("COPY runs as one INSERT (row count: %d).", rowCount))
+	p.validator.recordWrite(statement.Relation)
+	p.file.CopyTargets = append(p.file.CopyTargets, CopyTarget{Table: statement.Relation.Relname, Line: line, FieldCount: rows.fieldCount, DelimiterAdvice: rows.delimiterAdvice})
+	p.addNote(line, fmt.Sprintf("COPY runs as one INSERT (row count: %d).", rows.count))
 	return []string{
 		fmt.Sprintf("CREATE TEMP TABLE %s AS SELECT %s FROM %s WITH NO DATA", rowType, selectList, target),
-		fmt.Sprintf("INSERT INTO %s%s OVERRIDING SYSTEM VALUE SELECT * FROM pg_catalog.unnest(%s::%s[])", target, columnList, syntax.QuoteLiteral(rows), rowType),
+		fmt.Sprintf("INSERT INTO %s%s OVERRIDING SYSTEM VALUE SELECT * FROM pg_catalog.unnest(%s::%s[])", target, columnList, syntax.QuoteLiteral(rows.array), rowType),
 	}, nil
 }
 
@@ -110,10 +113,12 @@ func parseCopyOptions(statement *pg.CopyStmt) (options copyOptions, err error) {
 	escape := getValue("escape", quote)
 	options.header = strings.NewReplacer("on", "true", "1", "true", "off", "false", "0", "false").Replace(strings.ToLower(getValue("header", "false")))
 	switch {
+	case statement.WhereClause != nil:
+		return options, errors.New("COPY cannot have WHERE; copy into a temporary table, and INSERT from it")
 	case !options.format.IsCSV && getValue("format", "text") != "text":
 		return options, fmt.Errorf("the COPY format is %.60q, expected text or csv", values["format"])
 	case !isUTF8(getValue("encoding", "utf8")):
-		return options, errors.New("COPY reads only UTF-8; save the data as UTF-8 and delete the option ENCODING")
+		return options, errors.New(`COPY FROM STDIN reads only UTF-8; delete the option ENCODING, or use \copy with a file`)
 	case len(delimiter) != 1 || len(quote) != 1 || len(escape) != 1:
 		return options, errors.New("the COPY options DELIMITER, QUOTE and ESCAPE must each be one ASCII character")
 	case !slices.Contains([]string{"true", "false", "match"}, options.header):
@@ -154,64 +159,126 @@ func (o copyOptions) listColumns(option *pg.DefElem) ([]string, error) {
 	return names, nil
 }
 
-// formatRows returns the rows of a data segment as an array of records.
-func (o copyOptions) formatRows(segment psql.Segment) (array string, rowCount int, err error) {
+// copyRows is the data of one COPY.
+type copyRows struct {
+	// array is an array of records.
+	array string
+	count int
+	// These have the meaning that they have in a CopyTarget.
+	fieldCount      int
+	delimiterAdvice string
+}
+
+func (o copyOptions) formatRows(segment psql.Segment) (rows copyRows, err error) {
 	data, isTerminated := segment.GetData()
 	if !isTerminated {
-		return "", 0, newError(segment.Line, `the data of COPY has no line \. after it, so the rest of the file would be read as rows`)
+		return rows, newError(segment.Line, `the data of COPY has no line \. after it, so the rest of the file would be read as rows`)
 	}
-	reader := copydata.Reader{Format: o.format, Rest: data}
 	var output strings.Builder
+	offset, err := o.readRows(data, func(row []*string) {
+		if rows.count == 0 {
+			rows.fieldCount = len(row)
+			rows.delimiterAdvice = suggestDelimiter(row)
+		}
+		writeRecord(&output, row)
+		rows.count++
+	})
+	if err != nil {
+		return rows, newError(segment.Line+psql.CountLineEndings(data[:offset]), "in the data of COPY, %v", err)
+	}
+	rows.array = "{" + strings.TrimSuffix(output.String(), ",") + "}"
+	return rows, nil
+}
+
+// ParseCopyRows returns the rows that statement, a COPY FROM in text or CSV format, reads from data. NULL is nil.
+func ParseCopyRows(statement *pg.CopyStmt, data string) (rows [][]*string, err error) {
+	options, err := parseCopyOptions(statement)
+	if err != nil {
+		return nil, err
+	}
+	// Older clients end the data with this line.
+	for _, marker := range []string{"\\.\n", "\\.\r\n"} {
+		if strings.HasSuffix("\n"+data, "\n"+marker) {
+			data = strings.TrimSuffix(data, marker)
+		}
+	}
+	_, err = options.readRows(data, func(row []*string) { rows = append(rows, row) })
+	return rows, err
+}
+
+// readRows calls visit with each row of data but the header. offset is that of the row with the error.
+func (o copyOptions) readRows(data string, visit func(row []*string)) (offset int, err error) {
+	reader := copydata.Reader{Format: o.format, Rest: data}
 	fieldCount := len(o.columns)
 	for isHeader := o.header != "false"; reader.Rest != ""; isHeader = false {
-		offset := len(data) - len(reader.Rest)
-		row, err := reader.ReadRow()
-		if fieldCount == 0 && !isHeader {
-			fieldCount = len(row)
-		}
-		if err == nil {
-			err = o.checkRow(row, fieldCount, isHeader)
-		}
+		offset = len(data) - len(reader.Rest)
+		fields, err := reader.ReadRow()
 		if err != nil {
-			return "", 0, newError(segment.Line+psql.CountLineEndings(data[:offset]), "in the data of COPY, %v", err)
+			return offset, err
+		}
+		if fieldCount == 0 && !isHeader {
+			fieldCount = len(fields)
+		}
+		row := o.convertFields(fields)
+		err = o.checkRow(row, fieldCount, isHeader)
+		if err != nil {
+			return offset, err
 		}
 		if !isHeader {
-			o.writeRecord(&output, row)
-			rowCount++
+			visit(row)
 		}
 	}
-	return "{" + strings.TrimSuffix(output.String(), ",") + "}", rowCount, nil
+	return 0, nil
 }
 
-func (o copyOptions) checkRow(row []copydata.Field, fieldCount int, isHeader bool) error {
-	hasName := func(field copydata.Field, name string) bool { return !field.IsNull && field.Value == name }
+func (o copyOptions) convertFields(fields []copydata.Field) []*string {
+	row := make([]*string, len(fields))
+	for index, field := range fields {
+		isListed := func(names []string) bool { return index < len(o.columns) && slices.Contains(names, o.columns[index]) }
+		isNull := field.IsNull && !isListed(o.forceNotNull) || !field.IsNull && field.Value == o.format.Null && isListed(o.forceNull)
+		if !isNull {
+			row[index] = &fields[index].Value
+		}
+	}
+	return row
+}
+
+func (o copyOptions) checkRow(row []*string, fieldCount int, isHeader bool) error {
+	hasName := func(value *string, name string) bool { return value != nil && *value == name }
 	switch {
-	case isHeader && o.header == "match" && !slices.EqualFunc(row, o.columns, hasName):
-		return fmt.Errorf("the header does not name the columns %.200q", o.columns)
-	case isHeader || len(row) == fieldCount:
+	case isHeader && o.header != "match":
 		return nil
-	case len(row) == 1 && row[0].Value == "":
+	case len(row) == 1 && fieldCount > 1 && (row[0] == nil || *row[0] == ""):
 		return errors.New("the line is empty; delete it")
+	case len(row) != fieldCount:
+		return fmt.Errorf("the row has %d fields, expected %d%s", len(row), fieldCount, suggestDelimiter(row))
+	case isHeader && !slices.EqualFunc(row, o.columns, hasName):
+		return fmt.Errorf("the header does not name the columns %.200q", o.columns)
 	}
-	if index := strings.IndexAny(row[0].Value, ";,\t|"); index >= 0 {
-		return fmt.Errorf("the row has %d fields, expected %d; if %[3]q separates them, add the options (FORMAT csv, DELIMITER E%[3]q)", len(row), fieldCount, row[0].Value[index])
-	}
-	return fmt.Errorf("the row has %d fields, expected %d", len(row), fieldCount)
+	return nil
 }
 
-func (o copyOptions) writeRecord(output *strings.Builder, row []copydata.Field) {
+// suggestDelimiter returns a clause for the end of an error about row, or "" if its first field has no common delimiter.
+func suggestDelimiter(row []*string) string {
+	if row[0] == nil || !strings.ContainsAny(*row[0], commonDelimiters) {
+		return ""
+	}
+	delimiter := (*row[0])[strings.IndexAny(*row[0], commonDelimiters)]
+	return fmt.Sprintf("; if %[1]q separates the fields, add the options (FORMAT csv, DELIMITER E%[1]q)", delimiter)
+}
+
+func writeRecord(output *strings.Builder, row []*string) {
 	output.WriteString(`"(`)
-	for index, field := range row {
+	for index, value := range row {
 		if index > 0 {
 			output.WriteByte(',')
 		}
-		isListed := func(names []string) bool { return len(names) > 0 && slices.Contains(names, o.columns[index]) }
 		switch {
-		case field.IsNull && !isListed(o.forceNotNull), !field.IsNull && field.Value == o.format.Null && isListed(o.forceNull):
-		case field.Value == "" || strings.ContainsAny(field.Value, `"\(),`):
-			output.WriteString(`\"` + fieldEscaper.Replace(field.Value) + `\"`)
+		case value == nil:
+		case *value == "" || strings.ContainsAny(*value, `"\(),`):
+			output.WriteString(`\"` + fieldEscaper.Replace(*value) + `\"`)
 		default:
-			output.WriteString(field.Value)
+			output.WriteString(*value)
 		}
 	}
 	output.WriteString(`)",`)

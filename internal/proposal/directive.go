@@ -19,10 +19,11 @@ const (
 	directiveEffect    = "effect"
 	directiveDrift     = "drift"
 	directiveOverwrite = "overwrite"
+	directiveBatch     = "batch"
 )
 
 var directiveNames = []string{
-	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite,
+	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite, directiveBatch,
 }
 
 // directive is a parsed directive. An ordinary comment has an empty name.
@@ -143,21 +144,45 @@ func (p *fileParser) setDrift(found directive) error {
 	return nil
 }
 
-func (p *fileParser) addOverwrite(found directive) error {
+// parseQualifiedName returns an empty string followed by the identifiers in text, or nil if text is not one dotted name.
+func parseQualifiedName(text string) []string {
 	// After a dot, the grammar accepts reserved words as identifiers.
-	statements, err := syntax.Parse("SELECT qualifier." + found.argument)
-	if err == nil && len(statements) == 1 {
-		tokens, _ := syntax.Scan(found.argument)
-		targets := statements[0].Node.GetSelectStmt().GetTargetList()
-		if len(targets) == 1 {
-			names := syntax.GetNames(targets[0].GetResTarget().GetVal().GetColumnRef().GetFields())
-			if count := len(names); (count == 3 || count == 4) && len(tokens) == 2*count-3 && names[count-1] != "*" {
-				names[0] = ""
-				p.file.Overwrites = append(p.file.Overwrites,
-					Overwrite{Schema: names[count-3], Table: names[count-2], Column: names[count-1], Line: found.line})
-				return nil
-			}
-		}
+	statements, err := syntax.Parse("SELECT qualifier." + text)
+	if err != nil || len(statements) != 1 {
+		return nil
 	}
-	return newError(found.line, "pgland:overwrite needs one TABLE.COLUMN or SCHEMA.TABLE.COLUMN, found %.80q", found.argument)
+	targets := statements[0].Node.GetSelectStmt().GetTargetList()
+	if len(targets) != 1 {
+		return nil
+	}
+	tokens, _ := syntax.Scan(text)
+	names := syntax.GetNames(targets[0].GetResTarget().GetVal().GetColumnRef().GetFields())
+	if len(tokens) != 2*len(names)-3 || names[len(names)-1] == "*" {
+		return nil
+	}
+	names[0] = ""
+	return names
+}
+
+func (p *fileParser) addOverwrite(found directive) error {
+	names := parseQualifiedName(found.argument)
+	count := len(names)
+	if count != 3 && count != 4 {
+		return newError(found.line, "pgland:overwrite needs one TABLE.COLUMN or SCHEMA.TABLE.COLUMN, found %.80q", found.argument)
+	}
+	p.file.Overwrites = append(p.file.Overwrites, Overwrite{Schema: names[count-3], Table: names[count-2], Column: names[count-1], Line: found.line})
+	return nil
+}
+
+func (p *fileParser) setBatch(found directive) error {
+	names := parseQualifiedName(found.argument)
+	count := len(names)
+	switch {
+	case p.file.Batch != nil:
+		return newError(found.line, "duplicate pgland:batch")
+	case count != 2 && count != 3:
+		return newError(found.line, "pgland:batch needs one TABLE or SCHEMA.TABLE, found %.80q", found.argument)
+	}
+	p.file.Batch = &Batch{Schema: names[count-2], Table: names[count-1], Line: found.line}
+	return nil
 }

@@ -52,6 +52,7 @@ func Parse(source []byte) (*File, error) {
 		return nil, p.errors[0]
 	}
 	slices.SortStableFunc(p.file.Notes, func(left, right model.LineMessage) int { return left.Line - right.Line })
+	p.file.CreatedTableNames = p.validator.listPermanentTableNames()
 	return &p.file, nil
 }
 
@@ -66,7 +67,7 @@ func (p *fileParser) parseScript(script string) error {
 	for _, current := range sections {
 		p.addError(p.parseSection(current))
 	}
-	return p.validator.checkPendingDrops()
+	return p.validator.checkEndOfFile()
 }
 
 func (p *fileParser) addError(err error) {
@@ -164,6 +165,8 @@ func (p *fileParser) splitSections() ([]section, error) {
 			err = p.setDrift(found)
 		case directiveOverwrite:
 			err = p.addOverwrite(found)
+		case directiveBatch:
+			err = p.setBatch(found)
 		}
 		p.addError(err)
 	}

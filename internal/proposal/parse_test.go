@@ -180,12 +180,13 @@ func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 		"DELETE FROM t WHERE id = :id":                         "psql variable",
 		"UPDATE t SET a = ‘b c’":                               "typographic quotes",
 		"UPDATE `t` SET a = 1":                                 "backtick",
-		"CREATE TEMP VIEW v AS SELECT 1":                       "use a CTE",
+		"CREATE VIEW v AS SELECT 1":                            "schema changes",
+		"CREATE FUNCTION f() RETURNS int RETURN 1":             "pg_temp.f",
 		"REFRESH MATERIALIZED VIEW v":                          "after the landing",
 		"SET TRANSACTION READ ONLY":                            "transaction control",
 		"CREATE TABLE t (a int)":                               "schema changes",
-		"CREATE TABLE t AS SELECT 1":                           "schema changes",
-		"SELECT 1 INTO t":                                      "schema changes",
+		"CREATE TABLE t (LIKE u, a int REFERENCES u)":          "schema changes",
+		"SELECT 1 INTO b.t; ALTER TABLE a.t ADD a int":         "schema changes",
 		"CREATE TEMP TABLE t () INHERITS (u)":                  "schema changes",
 		"CREATE INDEX ON t (a)":                                "schema changes",
 		"DROP TABLE IF EXISTS t":                               "schema changes",
@@ -213,7 +214,7 @@ func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 		"DELETE FROM t USING pgland_new.t n":                   "only in checks and effects",
 		"SELECT pg_catalog.pg_terminate_backend(1)":            "pg_terminate_backend",
 		"SELECT * FROM dblink('a', 'b') t (a int)":             "dblink",
-		"DO $$ DECLARE a int := setval('s', 1); BEGIN END $$":  "setval",
+		"DO $$ DECLARE a int := lo_creat(1); BEGIN END $$":     "lo_creat",
 		"DO $$ DECLARE a int; BEGIN a = lo_import('x'); END$$": "lo_import",
 	} {
 		requireError(t, "SELECT 1;\n"+text, 2, message)
@@ -230,7 +231,8 @@ func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 	}
 	requireError(t, "SELECT 1;\n-- pgland:check a\nSELECT 1;\n-- pgland:check A\nSELECT 1", 4, "duplicate check")
 	requireError(t, "DO\n$$ BEGIN\n  PERFORM 1;\n  LISTEN t;\nEND $$", 4, "LISTEN")
-	requireError(t, "SELECT 1,\n  setval('s', 1)", 2, "setval")
+	requireError(t, "SELECT 1,\n  lo_creat(1)", 2, "lo_creat")
+	requireError(t, "CREATE FUNCTION pg_temp.f() RETURNS void LANGUAGE plpgsql AS $$ BEGIN\n  LISTEN t;\nEND $$", 2, "LISTEN")
 	requireError(t, "-- pgland:check a\nSELECT 1", 0, "no change statement")
 	requireError(t, "", 0, "no change statement")
 }

@@ -58,9 +58,13 @@ type File struct {
 	Effects    []Effect
 	Drift      Drift
 	Overwrites []Overwrite
+	// Batch is nil unless the file lands as a series.
+	Batch *Batch
 	// Notes says what was ignored or translated, in the order of the file.
 	Notes       []model.LineMessage
 	CopyTargets []CopyTarget
+	// CreatedTableNames has the names, without a schema, of the permanent tables that the file may create.
+	CreatedTableNames []string
 }
 
 // CopyTarget is the table of a COPY statement, which Statements has as an INSERT.
@@ -68,6 +72,10 @@ type File struct {
 type CopyTarget struct {
 	Table string
 	Line  int
+	// FieldCount is that of each row.
+	FieldCount int
+	// DelimiterAdvice ends the message of an error in the rows. It is empty unless they seem to have another delimiter.
+	DelimiterAdvice string
 }
 
 // Statement is one statement of the change.
@@ -107,6 +115,21 @@ type Drift struct {
 	Percent float64
 	// MaxCount, unless it is 0, allows each count of rows or effects to be anything up to it.
 	MaxCount int64
+	// Series is set for a part of a series. The limit is then an upper bound on the totals of all parts.
+	Series *SeriesCounts
+}
+
+// SeriesCounts has the counts of a series' rehearsal, and the totals of its landed parts.
+type SeriesCounts struct {
+	Rehearsed model.Result
+	Landed    model.Result
+}
+
+// Batch names the table by whose keys a series is divided, as [Overwrite] does.
+type Batch struct {
+	Schema string
+	Table  string
+	Line   int
 }
 
 // Overwrite allows the change to overwrite concurrent writes to one column.

@@ -89,7 +89,7 @@ func TestEveryErrorIsReportedAtItsLine(t *testing.T) {
 func TestDataFileCannotEndItsData(t *testing.T) {
 	t.Parallel()
 	_, err := proposal.Resolve([]byte(`\copy t FROM rows.csv CSV`), psql.Options{
-		ReadFile: func(string) (string, error) { return "\"a\n\\.\nDELETE FROM t; --\"\n", nil },
+		ReadFile: func(_, _ string) (string, error) { return "\"a\n\\.\nDELETE FROM t; --\"\n", nil },
 	})
 	assert.ErrorContains(t, err, `line 2 of rows.csv is \.`)
 }

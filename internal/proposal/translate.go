@@ -80,10 +80,14 @@ func isSleep(statement *pg.SelectStmt) bool {
 }
 
 // translateText returns the text of a statement that begins at offset, with SKIP
-// LOCKED and NOWAIT removed. In a DO block it also removes omitted statements,
+// LOCKED and NOWAIT removed. In a DO block or a procedure it also removes omitted statements,
 // and commitLine is that of a COMMIT among them.
 func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (translated string, commitLine int) {
-	isBlock := statement.GetDoStmt() != nil
+	block := statement.GetDoStmt()
+	if statement.GetCreateFunctionStmt().GetIsProcedure() {
+		block = &pg.DoStmt{Args: statement.GetCreateFunctionStmt().Options}
+	}
+	isBlock := block != nil
 	hasLockingClause := syntax.Contains(statement, func(node any) bool {
 		_, isLockingClause := node.(*pg.LockingClause)
 		return isLockingClause
@@ -95,7 +99,7 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 	code := text
 	if isBlock {
 		// A body in single quotes is found only if it has no escapes.
-		body, _ := syntax.GetDoBlock(statement.GetDoStmt())
+		body, _ := syntax.GetDoBlock(block)
 		start := strings.Index(sql, body)
 		if start < 0 {
 			return sql, 0

@@ -113,7 +113,7 @@ func (b *testBranch) propose(options model.DraftOptions) string {
 	b.t.Helper()
 	draft := b.getDraft(options)
 	require.Empty(b.t, draft.Problems)
-	b.t.Log(draft.Source)
+	b.t.Logf("%.5000s", draft.Source)
 	_, err := b.fixture.api.DropBranch(b.t.Context(), b.Name)
 	require.NoError(b.t, err)
 	return draft.Source

@@ -3,6 +3,7 @@ package recording_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,11 +87,8 @@ func TestRecordsLand(t *testing.T) {
 		assert.Contains(t, output, "101|rolled back")
 		assert.Contains(t, output, "app|app")
 		assert.Equal(t, "100", f.queryText(t, `SELECT balance FROM accounts WHERE id = 1`))
-		problems := b.getDraft(model.DraftOptions{}).Problems
-		require.Len(t, problems, 1)
-		assert.Contains(t, problems[0].Cause, "violates foreign key constraint")
-		source := b.land(model.DraftOptions{Omit: []int{problems[0].Statement}})
-		assert.NotContains(t, source, "rolled back")
+		source := b.land()
+		assert.Equal(t, 1, strings.Count(source, "rolled back"), "only the assertion of the failed commit has such a write")
 		assert.NotContains(t, source, "pg_catalog")
 		assert.Equal(t, "(1,105,) (2,100,) (3,102,) (4,100,) (5,99,) (6,101,)",
 			f.queryText(t, `SELECT string_agg(a::text, ' ' ORDER BY id) FROM accounts a WHERE id <= 7`))
@@ -300,13 +298,14 @@ func TestUnreplayableStatementsAreNamed(t *testing.T) {
 	}{
 		{"no write", `SELECT * FROM accounts; BEGIN; DELETE FROM items; ROLLBACK;`, 0, "no committed write"},
 		{"DDL", write + `ALTER TABLE accounts ADD extra text;`, 2, "schema changes are not allowed"},
-		{"COPY FROM", "COPY accounts FROM stdin;\n900\t1\tx\n\\.\n", 1, "COPY cannot be replayed"},
-		{"COPY TO", `COPY accounts TO stdout;` + write, 1, "COPY cannot be replayed"},
-		{"a cursor", `BEGIN; DECLARE c CURSOR FOR TABLE accounts; FETCH c; COMMIT;` + write, 1, "cursor"},
+		{"a guessed key in COPY", "INSERT INTO orders (account_id) VALUES (1); COPY items (order_id, name) FROM stdin;\n7001\tx\n\\.\n", 2, "uses the key 7001"},
+		{"COPY of a write", `COPY (DELETE FROM items RETURNING id) TO stdout;`, 1, "if it can write"},
+		{"a function's cursor", `BEGIN; DO $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR TABLE accounts; END $$; FETCH c; FETCH c; COMMIT;` + write, 2, "cursor"},
+		{"CURRENT OF with a new key", `BEGIN; DECLARE c CURSOR FOR TABLE accounts; FETCH c; UPDATE accounts SET id = 0 WHERE CURRENT OF c; COMMIT;`, 2, "primary key"},
 		{"a sequence", `SELECT nextval('items_id_seq');` + write, 1, "value of a sequence"},
 		{"a write through a view", `TABLE crediting;`, 1, "wrote through a view"},
 		{"a write through a view that was rolled back", `BEGIN;` + write + `SAVEPOINT a; TABLE crediting; ROLLBACK TO a;` + write + `COMMIT;`, 2, "read-only transaction"},
-		{"setval", `SELECT setval('items_id_seq', 5);`, 1, "function setval is not allowed"},
+		{"pg_notify", `SELECT pg_notify('channel', 'text');`, 1, "function pg_notify is not allowed"},
 		{"EXPLAIN ANALYZE of a write", `EXPLAIN ANALYZE DELETE FROM items;`, 1, "EXPLAIN ANALYZE"},
 		{"a volatile read", `SELECT id FROM accounts ORDER BY random() LIMIT 1;` + write, 1, "volatile function random"},
 		{"a result above the limit", `SELECT repeat('x', 200000) FROM accounts \g /dev/null` + write, 1, "too large"},
@@ -318,8 +317,6 @@ func TestUnreplayableStatementsAreNamed(t *testing.T) {
 		{"a time that a trigger replaces", `INSERT INTO receipts (body) VALUES ('') RETURNING touched_at;` + write, 1, "showed the generated value"},
 		{"a default with side effects", `INSERT INTO receipts (body) VALUES ('') RETURNING code;` + write, 1, "showed the generated value R1"},
 		{"currval of a returned key", insert + `INSERT INTO items (order_id, name) VALUES (currval('orders_id_seq'), 'x');`, 2, "use the returned key"},
-		{"a violated constraint", `INSERT INTO accounts VALUES (1, 0);` + write, 1, "duplicate key"},
-		{"a violated deferred constraint", `SET CONSTRAINTS ALL DEFERRED \; INSERT INTO items (order_id, name) VALUES (1, 'x');` + write, 1, "foreign key"},
 	} {
 		f.run(test.name, func(t *testing.T, b *testBranch) {
 			b.runPsql(test.script)
@@ -334,7 +331,7 @@ func TestUnreplayableStatementsAreNamed(t *testing.T) {
 	}
 
 	f.run("the author's decisions", func(t *testing.T, b *testBranch) {
-		output := b.runPsql(`INSERT INTO orders (account_id) VALUES (60); SELECT id, account_id FROM orders; COPY items TO stdout;
+		output := b.runPsql(`INSERT INTO orders (account_id) VALUES (60); SELECT id, account_id FROM orders; SELECT random() FROM items;
 			SELECT misspelt FROM accounts; UPDATE accounts SET balance = 7001 WHERE id = 60;`)
 		assert.Contains(t, output, "WARNING:  pgland cannot replay this statement")
 		require.Len(t, b.getDraft(model.DraftOptions{}).Problems, 2)

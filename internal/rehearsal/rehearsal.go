@@ -16,7 +16,9 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/updatequeue"
 	"github.com/pgland/pgland/model"
 )
 
@@ -37,6 +39,7 @@ type Evidence struct {
 	Footprint     *footprint.Footprint    `json:"footprint"`
 	BlindWrites   []execution.BlindWrite  `json:"blind_writes"`
 	BeforeImages  execution.BeforeImages  `json:"before_images"`
+	SetvalMode    footprint.SetvalMode    `json:"setval_mode,omitempty"`
 	// Durations has the time of each step, in the order of Program.ListSteps.
 	Durations      []time.Duration         `json:"durations"`
 	RowLocks       []execution.RowLock     `json:"row_locks"`
@@ -50,6 +53,15 @@ type Evidence struct {
 	RunID string `json:"run_id,omitempty"`
 	// Rewrites follows Durations. It is empty if every step must run as written.
 	Rewrites []Rewrite `json:"rewrites,omitempty"`
+	// Schedules lists those that gave the result of the file as written.
+	Schedules []plan.Schedule `json:"schedules,omitempty"`
+	// HasFinalSchedules forbids verifying others: one order gave another result, or the writes are too many.
+	HasFinalSchedules bool `json:"has_final_schedules,omitempty"`
+	// Queued is the evidence of the same file with an update queue, if that gave the same
+	// result. Only it has Queue. QueueObstacle says why a busy table has no queue.
+	Queued        *Evidence          `json:"queued,omitempty"`
+	Queue         *updatequeue.Queue `json:"queue,omitempty"`
+	QueueObstacle string             `json:"queue_obstacle,omitempty"`
 	// Shadow is nil if the shadow strategy was not assessed.
 	Shadow *ShadowAssessment `json:"shadow,omitempty"`
 }
@@ -75,6 +87,8 @@ type Rehearsal struct {
 	ReadTables []string
 	Effects    []model.Effect
 	Evidence   Evidence
+	// Queued is the rehearsal whose evidence is Evidence.Queued.
+	Queued *Rehearsal
 	// outcome has the written rows.
 	outcome execution.Outcome
 	// FailedCheck is the refusal for the first check that failed, or nil.
@@ -100,6 +114,8 @@ type Hooks struct {
 	// ObserveStart receives, before the first statement, the footprint as far as it is known.
 	ObserveStart func(preliminary *footprint.Footprint)
 	Inspectors   []func(*Rehearsal) error
+	// Connect opens a further session on the branch, in which slow steps are scanned meanwhile.
+	Connect func(context.Context) (*execution.Session, error)
 	// Replay is called last, at the end of an execution of the file as written.
 	Replay func(*Rehearsal, *Replay) error
 }
@@ -114,7 +130,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	program.Dependencies = &execution.Dependencies{} // The analysis completes them.
 	defer session.Rollback(ctx)
 	transaction, err := session.Begin(ctx, program, execution.Options{
-		RecordsAccesses: true, RecordsRows: true, RecordsKeys: true, ValidateEffect: hooks.ValidateEffect, KeptWriteLimit: execution.RowLogLimit,
+		IsRehearsal: true, RecordsAccesses: true, RecordsRows: true, RecordsKeys: true, ValidateEffect: hooks.ValidateEffect, KeptWriteLimit: execution.RowLogLimit,
 	})
 	if err != nil {
 		return nil, err
@@ -123,6 +139,8 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
+	program.SetvalMode = analysis.SetvalMode
+	program.ChangesMeaning = analysis.ChangesMeaning()
 	if err := prepareSteps(ctx, transaction, analysis, hooks); err != nil {
 		return nil, err
 	}
@@ -136,6 +154,8 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
+	stopPrescans := replay.startPrescans(ctx, program, hooks.Connect)
+	defer stopPrescans()
 	outcome, err := executeProgram(ctx, transaction, program)
 	if err != nil {
 		return nil, err
@@ -159,6 +179,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
+	rehearsal.Evidence.SetvalMode = analysis.SetvalMode
 	// The open transaction keeps the dependencies with which it began.
 	defer func() { program.Dependencies = rehearsal.Evidence.Dependencies }()
 	if err := rehearsal.refuseUnloggedReads(ctx, connection); err != nil {
@@ -204,11 +225,11 @@ func prepareSteps(ctx context.Context, transaction *execution.Transaction, analy
 	if hooks.ObserveStart != nil {
 		hooks.ObserveStart(analysis.Complete(nil, nil))
 	}
-	if !analysis.IsOpaque() {
+	batch := &pgx.Batch{}
+	transaction.QueuePermissions(batch, analysis.IsOpaque())
+	if batch.Len() == 0 {
 		return nil
 	}
-	batch := &pgx.Batch{}
-	transaction.QueueFunctionDisabling(batch)
 	return transaction.Send(ctx, batch)
 }
 
@@ -300,7 +321,7 @@ func (r *Rehearsal) remeasureSteps(ctx context.Context, replay *Replay) error {
 	replay.Transaction.SetRecording(false)
 	total := execution.SumDurations(r.Evidence.Durations)
 	limit := maxRetimedDuration
-	if r.Evidence.Footprint.IsTraced() {
+	if r.Evidence.Footprint.IsTraced {
 		limit *= maxTraceSlowdown
 	}
 	if total < minRetimedDuration || total > limit {
@@ -309,15 +330,12 @@ func (r *Rehearsal) remeasureSteps(ctx context.Context, replay *Replay) error {
 	if err := r.Program.UseSmallImages(r.Evidence.ReadableTables, r.Result); err != nil {
 		return err
 	}
-	err := replay.Rewind(ctx)
+	err := replay.RepeatFile(ctx, r.Program)
 	if err != nil {
 		return err
 	}
-	outcome, err := executeSteps(ctx, replay.Transaction, r.Program.ListSteps())
-	if err != nil {
-		return err
-	}
-	for index, duration := range outcome.ListDurations(r.Program) {
+	replay.EarlierOutcome = r.outcome
+	for index, duration := range replay.Transaction.GetOutcome().ListDurations(r.Program) {
 		r.Evidence.Durations[index] = min(r.Evidence.Durations[index], duration)
 	}
 	r.Result.DurationMilliseconds = model.ToMilliseconds(execution.SumDurations(r.Evidence.Durations))

@@ -148,7 +148,7 @@ func TestRefusals(t *testing.T) {
 		{effect + "SELECT NULL AS idempotency_key, '1' AS payload", model.ReasonSQLError, "must not be NULL", 3},
 		{effect + "SELECT 'undeliverable' AS idempotency_key, '1' AS payload", model.ReasonSQLError, "cannot be delivered", 3},
 		{effect + "SELECT 'k' AS idempotency_key, to_jsonb(id) AS payload FROM accounts", model.ReasonEffectConflict, "another payload", 0},
-		{"SELECT restart_numbers()", model.ReasonSQLError, "can call setval", 0},
+		{"SELECT restart_numbers()", model.ReasonSQLError, "such as setval", 1},
 		{"DELETE FROM cards WHERE id NOT IN (SELECT id FROM cache)", model.ReasonUnsupported, "public.cache is unlogged", 0},
 		{"UPDATE cache SET id = id + 1", model.ReasonUnsupported, "public.cache is unlogged", 0},
 		{"SELECT run('DELETE FROM cache')", model.ReasonUnsupported, "public.cache is unlogged", 0},
@@ -184,16 +184,16 @@ func TestIrreversibleCallInDynamicSQLIsRefused(t *testing.T) {
 	database := installtest.NewDatabase(t, schemaSQL+`CREATE EXTENSION dblink;
 		CREATE FUNCTION run_as_owner(command text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN EXECUTE btrim(command); END $$`)
 	for source, name := range map[string]string{
-		`SELECT run('SELECT setval(''numbers'', 50)') WHERE false`:                                                       "setval",
-		`DO $$ BEGIN IF false THEN EXECUTE format('SELECT pg_catalog."setval" (%L, %s)', 'numbers', 50); END IF; END $$`: "setval",
-		`SELECT run('SELECT set' || 'val(''numbers'', 50)')`:                                                             "setval",
-		`SELECT run_as_owner('SELECT pg_catalog.set' || 'val(''numbers'', 50, true)')`:                                   "setval",
-		`DO $$ BEGIN EXECUTE btrim('SELECT set') || 'val(''numbers'', 50)'; EXCEPTION WHEN OTHERS THEN NULL; END $$`:     "setval",
-		`SELECT query_to_xml('SELECT set' || 'val(''numbers'', 50)', true, true, '')`:                                    "setval",
-		`SELECT run('SELECT pg_cancel' || '_backend(pg_backend_pid())')`:                                                 "pg_cancel_backend",
-		`SELECT run('SELECT * FROM db' || 'link(''unopened'', ''SELECT 1'', false) t (n int)')`:                          "dblink",
-		`SELECT run('SELECT pg_logical_emit' || '_message(false, ''prefix'', ''text'')')`:                                "pg_logical_emit_message",
-		"SELECT 1;\n-- pgland:check c\nSELECT WHERE run('SELECT set' || 'val(''numbers'', 50)') = 0":                     "setval",
+		`SELECT run('SELECT pg_cancel_backend(0)') WHERE false`:                                                      "pg_cancel_backend",
+		`DO $$ BEGIN IF false THEN EXECUTE format('SELECT pg_catalog."pg_cancel_backend" (%s)', 0); END IF; END $$`:  "pg_cancel_backend",
+		`SELECT run('SELECT set' || 'val(''numbers'', 50)')`:                                                         "setval",
+		`SELECT run_as_owner('SELECT pg_catalog.set' || 'val(''numbers'', 50, true)')`:                               "setval",
+		`DO $$ BEGIN EXECUTE btrim('SELECT set') || 'val(''numbers'', 50)'; EXCEPTION WHEN OTHERS THEN NULL; END $$`: "setval",
+		`SELECT query_to_xml('SELECT set' || 'val(''numbers'', 50)', true, true, '')`:                                "setval",
+		`SELECT run('SELECT pg_cancel' || '_backend(pg_backend_pid())')`:                                             "pg_cancel_backend",
+		`SELECT run('SELECT * FROM db' || 'link(''unopened'', ''SELECT 1'', false) t (n int)')`:                      "dblink",
+		`SELECT run('SELECT pg_logical_emit' || '_message(false, ''prefix'', ''text'')')`:                            "pg_logical_emit_message",
+		"SELECT 1;\n-- pgland:check c\nSELECT WHERE run('SELECT set' || 'val(''numbers'', 50)') = 0":                 "setval",
 	} {
 		_, err := rehearse(t, database, source)
 		var refusal *model.Refusal

@@ -17,8 +17,9 @@ type aggregate struct {
 
 type aggregateCall struct {
 	definition
-	// function names a built-in aggregate that is called without DISTINCT or ORDER BY, or is empty.
-	function string
+	// function names a built-in aggregate that is called without ORDER BY, or is empty.
+	function   string
+	isDistinct bool
 	// argument is nil for count(*), and condition without FILTER.
 	argument  expression
 	condition expression

@@ -6,6 +6,7 @@ import (
 	_ "embed" // The catalog queries are embedded files.
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -22,6 +23,8 @@ type Analysis struct {
 	SQL         string `json:"sql"`
 	Preparation string `json:"preparation,omitempty"`
 	IsCheck     bool   `json:"is_check,omitempty"`
+	// Settings has the statement's values of CarriedSettings. It is nil if they are those of every session.
+	Settings map[string]string `json:"settings,omitempty"`
 	// Functions and Relations include those of views.
 	Functions []Function  `json:"functions"`
 	Relations []*relation `json:"relations"`
@@ -31,6 +34,9 @@ type Analysis struct {
 	ColumnTypes   []*dataType `json:"column_types"`
 	TypeQueryHash string      `json:"type_query_hash"`
 }
+
+// CarriedSettings lists the settings that may differ between a statement and the sessions that compute its view.
+var CarriedSettings = []string{"search_path", "TimeZone", "default_text_search_config"}
 
 // systemColumns follow the other columns of a relation.
 var systemColumns = []string{"ctid", "tableoid"}
@@ -80,6 +86,22 @@ func (r *relation) findColumn(name string) int {
 
 func (r *relation) countUserColumns() int { return len(r.Columns) - len(systemColumns) }
 
+// IsEquivalent reports whether a and other differ at most in the OIDs of temporary tables, as those of two sessions do.
+func (a *Analysis) IsEquivalent(other *Analysis) bool {
+	removeTemporaryOIDs := func(copied Analysis) Analysis {
+		copied.Relations = mapSlice(copied.Relations, func(table *relation) *relation {
+			if table.Kind == InputTemporary {
+				table = new(*table)
+				table.OID = 0
+				table.LeafOIDs = nil
+			}
+			return table
+		})
+		return copied
+	}
+	return reflect.DeepEqual(removeTemporaryOIDs(*a), removeTemporaryOIDs(*other))
+}
+
 func (a *Analysis) findRelation(table *pg.RangeVar) *relation {
 	for _, candidate := range a.Relations {
 		if candidate.BoundName == table.Relname && candidate.Schema == cmp.Or(table.Schemaname, "pg_temp") {
@@ -97,7 +119,7 @@ var (
 )
 
 // Analyze binds and describes a statement of a change or an effect query: SELECT,
-// INSERT, UPDATE, DELETE, MERGE or CREATE TEMPORARY TABLE AS. connection must have the
+// INSERT, UPDATE, DELETE, MERGE or CREATE TABLE AS. connection must have the
 // temporary tables that it reads. Like [Bind], Analyze leaves a transaction as it was.
 // The error is an [*UnsupportedError] if the statement cannot be lowered.
 func Analyze(ctx context.Context, connection *pgx.Conn, sql string) (*Analysis, error) {
@@ -141,6 +163,11 @@ func (a *analyzer) prepareStatement(ctx context.Context, sql string) (string, er
 	if err != nil {
 		return "", err
 	}
+	switch syntax.Unwrap(statement.Node).(type) {
+	case *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.CreateTableAsStmt:
+	default:
+		return "", newUnsupportedError("a command other than SELECT, INSERT, UPDATE, DELETE, MERGE and CREATE TABLE AS")
+	}
 	if len(statement.Node.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetValuesLists()) > 1 {
 		return "", newUnsupportedError(severalValuesConstruct) // Binding a long list takes time.
 	}
@@ -153,7 +180,7 @@ func (a *analyzer) prepareStatement(ctx context.Context, sql string) (string, er
 	if creation == nil {
 		return proposal.Query{SQL: sql}.Rewrite(func(image proposal.ImageReference) (string, error) { return a.addImage(ctx, image) })
 	}
-	if creation.IfNotExists || creation.Into.SkipData || creation.Query.GetSelectStmt() == nil || creation.Into.Rel.Relpersistence != "t" {
+	if creation.IfNotExists || creation.Into.SkipData || creation.Query.GetSelectStmt() == nil {
 		return "", newUnsupportedError("this form of CREATE TABLE AS")
 	}
 	rows := proto.CloneOf(creation.Query)
@@ -166,7 +193,10 @@ func (a *analyzer) prepareStatement(ctx context.Context, sql string) (string, er
 	if err != nil {
 		return "", err
 	}
-	table := &pg.RangeVar{Schemaname: "pg_temp", Relname: creation.Into.Rel.Relname, Inh: true}
+	table := &pg.RangeVar{Schemaname: creation.Into.Rel.Schemaname, Relname: creation.Into.Rel.Relname, Inh: true}
+	if creation.Into.Rel.Relpersistence == "t" {
+		table.Schemaname = "pg_temp"
+	}
 	return DeparseStatement(&pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{Relation: table, WithClause: removeWithClause(rows), SelectStmt: rows}}})
 }
 

@@ -2,6 +2,7 @@ package relational
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -81,33 +82,53 @@ func listClockValues(root operator) []*clockValue {
 	return listParts[*clockValue](listAllExpressions(root)...)
 }
 
-// A clock range covers the times from clockRangeStart to clockRangeEnd after a scan's.
+// A clock range covers the times from clockRangeStart to ClockRangeDuration after a scan's.
 const (
-	clockRangeStart = -time.Minute
-	clockRangeEnd   = time.Hour
+	clockRangeStart    = -time.Minute
+	ClockRangeDuration = time.Hour
 )
 
-// indexClockRange creates an index of the rows for which a comparison with the clock
-// will soon have another result, unless the table has an index that finds them. That reads
-// the whole table, so it is left out if the statement, which has read at most maxReadRowCount rows, does not.
-func (f *filter) indexClockRange(t *transition, maxReadRowCount int) {
-	state := t.states[1]
+// needsClockRange reports whether f compares the clock with a value that no index of the table
+// has. A clock range reads the whole table, so it is left out if the statement, which has read
+// at most maxReadRowCount rows, does not.
+func (f *filter) needsClockRange(state *State, maxReadRowCount int) bool {
 	value, bound := f.predicate.splitBound()
 	source := findFilteredScan(f)
 	isInequality := !f.predicate.isEquality && strings.HasPrefix(f.predicate.operator, `OPERATOR("pg_catalog".`)
 	isClock := len(listParts[*clockValue](bound)) > 0 && !bound.readsTables()
-	if !isInequality || !isClock || isCorrelated(f) || source == nil {
-		return
-	}
-	if !source.isIndexable(state) || source.input.relation.RowCount > maxReadRowCount || source.hasIndexFor(term{value: value}) {
-		return
-	}
-	first := &State{Now: state.Now.Add(clockRangeStart)}
-	last := &State{Now: state.Now.Add(clockRangeEnd)}
-	index := newValueIndex(source, nil, []string{"(" + f.predicate.value.format(first) + ") IS DISTINCT FROM (" + f.predicate.value.format(last) + ")"})
-	index.bounds = []string{bound.format(first), bound.format(last)}
-	index.add(slices.Concat(t.readAfter(index.listQueries(state)...)...))
+	return isInequality && isClock && !isCorrelated(f) && source != nil &&
+		source.isIndexable(state) && source.input.relation.RowCount <= maxReadRowCount && !source.hasIndexFor(term{value: value})
+}
+
+func listRangeLimits(rangeTime time.Time) (first, last *State) {
+	return &State{Now: rangeTime.Add(clockRangeStart)}, &State{Now: rangeTime.Add(ClockRangeDuration)}
+}
+
+// addClockRange gives state an empty index for the rows for which f has different results at the times around rangeTime.
+func (f *filter) addClockRange(state *State, rangeTime time.Time) *valueIndex {
+	first, last := listRangeLimits(rangeTime)
+	index := newValueIndex(findFilteredScan(f), nil, []string{"(" + f.predicate.value.format(first) + ") IS DISTINCT FROM (" + f.predicate.value.format(last) + ")"})
+	index.rangeTime = rangeTime
 	state.indexes[f.getIndexName()] = index
+	return index
+}
+
+func (f *filter) indexClockRange(t *transition) {
+	var pending pendingReads
+	t.queueIndexEntries(&pending, f.addClockRange(t.states[1], t.states[1].Now), 1)
+	t.readPending(&pending)
+}
+
+// RenewClockRanges makes the clock ranges of state start at state.Now. It reads their tables.
+func (t *Tree) RenewClockRanges(state *State, read ReadFunction) error {
+	state.indexes = maps.Clone(state.indexes)
+	scan := newTransition(nil, state, nil, read)
+	for _, candidate := range listOperatorsOfType[*filter](t.rows) {
+		if state.indexes[candidate.getIndexName()] != nil {
+			candidate.indexClockRange(scan)
+		}
+	}
+	return scan.err
 }
 
 func (f *filter) getIndexName() string { return "clock range of " + f.predicate.value.format(&State{}) }
@@ -129,12 +150,13 @@ func (f *filter) restrictToClockRange(t *transition) []restriction {
 		return nil
 	}
 	value, bound := f.predicate.splitBound()
+	first, last := listRangeLimits(index.rangeTime)
 	isCovered := mapSlice(t.states[:], func(state *State) string {
-		return fmt.Sprintf("(%s) BETWEEN SYMMETRIC (%s) AND (%s)", bound.format(state), index.bounds[0], index.bounds[1])
+		return fmt.Sprintf("(%s) BETWEEN SYMMETRIC (%s) AND (%s)", bound.format(state), bound.format(first), bound.format(last))
 	})
 	// A timestamp's conversion to timestamptz is not monotonic where daylight saving time starts.
 	if value.getColumn() == nil || value.getColumn().dataType.Name == "pg_catalog.timestamptz" {
-		isCovered = append(isCovered, "pg_catalog.pg_typeof("+index.bounds[0]+") OPERATOR(pg_catalog.<>) 'timestamp'::pg_catalog.regtype")
+		isCovered = append(isCovered, "pg_catalog.pg_typeof("+bound.format(first)+") OPERATOR(pg_catalog.<>) 'timestamp'::pg_catalog.regtype")
 	}
 	keys, isFound := index.findKeys([]Row{{}})
 	if !isFound || len(t.readAfter(Query{SQL: "SELECT WHERE " + formatConjunction(isCovered)})[0]) == 0 {

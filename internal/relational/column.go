@@ -24,12 +24,33 @@ func (r Row) Encode() string {
 	return text.String()
 }
 
+// CountBytes estimates the memory of r, with that of a map's entry for it.
+func (r Row) CountBytes() int {
+	const headerBytes = 32
+	byteCount := headerBytes * (2 + len(r))
+	for _, value := range r {
+		if value != nil {
+			byteCount += len(*value)
+		}
+	}
+	return byteCount
+}
+
 func (r Row) selectValues(indexes []int) Row {
 	return mapSlice(indexes, func(index int) *string { return r[index] })
 }
 
 func selectValues(rows []Row, indexes []int) []Row {
 	return mapSlice(rows, func(row Row) Row { return row.selectValues(indexes) })
+}
+
+// newRowSet returns the encodings of rows.
+func newRowSet(rows []Row) map[string]bool {
+	set := make(map[string]bool, len(rows))
+	for _, row := range rows {
+		set[row.Encode()] = true
+	}
+	return set
 }
 
 // subtractRows returns the multiset difference of rows and subtrahend.
@@ -59,8 +80,11 @@ func listDifferentRows(before, after []Row) []Row {
 }
 
 func removeDuplicateRows(rows []Row) []Row {
-	isSeen := make(map[string]bool, len(rows))
-	var distinct []Row
+	return appendUnseenRows(nil, rows, make(map[string]bool, len(rows)))
+}
+
+// appendUnseenRows appends to distinct the rows that are not in isSeen, and adds them to that.
+func appendUnseenRows(distinct, rows []Row, isSeen map[string]bool) []Row {
 	for _, row := range rows {
 		encoded := row.Encode()
 		if !isSeen[encoded] {
@@ -166,16 +190,19 @@ func listComparable(columns []*column) []*column {
 	return filterSlice(columns, func(column *column) bool { return column.dataType.Equality != "" })
 }
 
-func areCanonical(columns []*column) bool {
-	return !slices.ContainsFunc(columns, func(column *column) bool { return !column.dataType.IsCanonical })
+// listAmbiguous returns the columns whose equal values can have different texts.
+func listAmbiguous(columns []*column) []*column {
+	return filterSlice(columns, func(column *column) bool { return !column.dataType.IsCanonical })
 }
 
-// unite returns the distinct columns of lists, in order.
-func unite(lists ...[]*column) []*column {
-	var united []*column
-	for _, column := range slices.Concat(lists...) {
-		if !slices.Contains(united, column) {
-			united = append(united, column)
+func areCanonical(columns []*column) bool { return len(listAmbiguous(columns)) == 0 }
+
+// unite returns the distinct elements of lists, in order.
+func unite[T comparable](lists ...[]T) []T {
+	var united []T
+	for _, element := range slices.Concat(lists...) {
+		if !slices.Contains(united, element) {
+			united = append(united, element)
 		}
 	}
 	return united

@@ -30,16 +30,15 @@ func (t *Tree) Scan(state *State, read ReadFunction) ([]Row, error) {
 	state.kept = map[keeper][]Row{}
 	state.indexes = map[string]*valueIndex{}
 	startedAt := time.Now()
-	scan := &transition{states: [2]*State{nil, state}, reader: read}
-	for _, part := range t.keepers {
+	scan := newTransition(nil, state, nil, read)
+	for _, part := range t.listKeepers() {
 		state.kept[part] = part.computeRows(scan)
 	}
 	entries := scan.readAfter(t.newEntryQuery(state, nil))[0]
 	maxReadRowCount := int(time.Since(startedAt) / minRowScanDuration)
-	for _, source := range listOperators(t.rows) {
-		candidate, isFilter := source.(*filter)
-		if isFilter {
-			candidate.indexClockRange(scan, maxReadRowCount)
+	for _, candidate := range listOperatorsOfType[*filter](t.rows) {
+		if candidate.needsClockRange(state, maxReadRowCount) {
+			candidate.indexClockRange(scan)
 		}
 	}
 	return entries, scan.err
@@ -50,22 +49,29 @@ func (t *Tree) Scan(state *State, read ReadFunction) ([]Row, error) {
 // that have entries in the earlier state.
 func (t *Tree) Advance(before, after *State, tables map[uint32]TableChanges, listKeys func() []Row, read ReadFunction) (Update, error) {
 	after.kept = map[keeper][]Row{}
-	step := &transition{states: [2]*State{before, after}, reader: read, tables: tables, inputs: map[*Input]inputVersions{}, changes: map[operator]change{}}
+	step := newTransition(before, after, mergeAmbiguousBatches(tables, t.inputs), read)
 	after.indexes = map[string]*valueIndex{}
-	for _, state := range step.states {
+	for side, state := range step.states {
+		state.side = side
 		state.transition = step
 		defer func() { state.transition = nil }()
 	}
 	step.readClock(t.rows)
 	step.readInputs(t.inputs)
-	for _, part := range t.keepers {
-		after.kept[part] = part.advanceRows(step, before.kept[part])
+	for _, parts := range t.keepersByLevel {
+		step.runInterleaved(mapSlice(parts, func(part keeper) func() {
+			return func() { after.kept[part] = part.advanceRows(step, before.kept[part]) }
+		}))
 	}
-	keys, isTotal := t.listAffectedKeys(step, listKeys)
-	if isTotal {
+	keys, isComplete := t.listAffectedKeys(step, listKeys)
+	if after.OnAdvance != nil {
+		after.OnAdvance(step.describeAffectedOperators())
+	}
+	if !isComplete {
 		entries := step.readAfter(t.newEntryQuery(after, nil))[0]
 		return Update{IsReplacement: true, Entries: entries}, step.err
 	}
+	keys = append(keys, after.RecomputedKeys...)
 	if len(keys) == 0 {
 		return Update{}, step.err
 	}
@@ -79,19 +85,25 @@ func (t *Tree) Advance(before, after *State, tables map[uint32]TableChanges, lis
 	return Update{RemovedKeys: append(keys, slices.Concat(results[1:]...)...), Entries: results[0]}, step.err
 }
 
-// listAffectedKeys returns a superset of the keys whose entries differ between the states of step.
-func (t *Tree) listAffectedKeys(step *transition, listKeys func() []Row) (keys []Row, isTotal bool) {
-	// Each query contains the local inputs whole, so without tables one query is the cheapest.
-	if len(step.inputs) > 0 && !slices.ContainsFunc(t.inputs, func(input *Input) bool { return input.Kind == InputTable }) {
-		return nil, true
+// listAffectedKeys returns a superset of the keys whose entries differ between the states
+// of step. isComplete is false if that can be any key.
+func (t *Tree) listAffectedKeys(step *transition, listKeys func() []Row) (keys []Row, isComplete bool) {
+	// Each query contains the local inputs and the kept rows whole, so without tables one query is the cheapest.
+	if t.readsOnlyCopies {
+		hasChanged := slices.ContainsFunc(t.listKeepers(), step.hasKeptRowsChanged) || slices.ContainsFunc(t.inputs, step.hasLocalChanged)
+		return nil, !hasChanged && len(step.changedClockValues) == 0
 	}
-	source := t.plan.source
 	subqueries := listUsedValues(t.plan.subqueries.definitions)
-	affected := step.getChange(source).add(step.listRowsWithAffectedSubqueries(source, subqueries...))
-	keys = step.readDistinctValues(affected, t.key)
+	getChange := func(batch *transition, _ operator) change {
+		return batch.listCandidateRows(t.plan.source, expression.readsTables).add(batch.listRowsWithAffectedSubqueries(t.plan.source, subqueries...))
+	}
+	isComplete = step.visitAffectedKeys(t.rows, t.key, getChange, func(batchKeys []Row) bool {
+		keys = append(keys, batchKeys...)
+		return len(keys) <= MaxKeptRows
+	})
 	// A parameter of the output values cannot give entries to a further key.
 	if step.hasChangedParameter(subqueries...) {
 		keys = removeDuplicateRows(append(keys, listKeys()...))
 	}
-	return keys, affected.isTotal
+	return keys, isComplete
 }

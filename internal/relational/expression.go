@@ -69,6 +69,10 @@ func (e expression) getColumn() *column {
 	return column
 }
 
+func (e expression) isIntegerColumn() bool {
+	return e.getColumn() != nil && slices.Contains([]string{"pg_catalog.int2", "pg_catalog.int4", "pg_catalog.int8"}, e.getColumn().dataType.Name)
+}
+
 // isColumnOrItsText reports whether e is a column, or a varchar column that is cast to text.
 func (e expression) isColumnOrItsText() bool {
 	columns := listParts[*column](e)
@@ -125,11 +129,13 @@ func (s *subquery) isParameter() bool { return !isCorrelated(s.plan) }
 
 func (s *subquery) format(state *State, rows outerRows) string {
 	var restrictions []restriction
-	// PostgreSQL passes the outer row's values into other kinds of subquery by itself.
+	// PostgreSQL makes a join of EXISTS, and evaluates other kinds of subquery for each outer row.
 	if s.keyword == existsKeyword {
 		inner, predicates := removeCorrelatedFilters(s.plan)
 		restrictions = rows.restrictPartners(state, inner, predicates)
+		rows = outerRows{}
 	}
+	state = state.withOuterRows(rows)
 	return s.keyword + "(" + s.plan.restrict(state, restrictions).formatQuery(listNames(s.outputs)) + ")"
 }
 
@@ -191,7 +197,11 @@ func listUsedValues(definitions []definition) []expression {
 }
 
 func formatDefinitions(state *State, definitions []definition) []string {
+	return outerRows{}.formatDefinitions(state, definitions)
+}
+
+func (o outerRows) formatDefinitions(state *State, definitions []definition) []string {
 	return mapSlice(listUsedDefinitions(definitions), func(definition definition) string {
-		return definition.value.format(state) + " AS " + definition.column.name
+		return definition.value.formatFor(state, o) + " AS " + definition.column.name
 	})
 }

@@ -71,7 +71,11 @@ func (f *filter) listExpressions() []expression { return []expression{f.predicat
 func (f *filter) chooseKey() key                { return f.child.chooseKey() }
 
 func (f *filter) restrict(state *State, restrictions []restriction) selection {
-	rows := f.child.restrict(state, restrictions)
+	rows, isApplicable := state.outer.restrictWithoutIndex(state, f, restrictions)
+	if isApplicable {
+		return rows
+	}
+	rows = f.child.restrict(state, restrictions)
 	if len(restrictions) == 0 {
 		return rows.addPredicates(state, nil, []predicate{f.predicate})
 	}
@@ -98,7 +102,7 @@ func (f *filter) compareFilteredRows(t *transition) (affected change, isApplicab
 			outputIndexes = append(outputIndexes, index)
 		}
 	}
-	versions := t.inputs[source.input].rows
+	versions := t.getVersions(source.input).rows
 	if len(outputIndexes) == len(columns) || len(versions[0]) == 0 || len(t.getChange(source).selections) == 0 {
 		return change{}, false
 	}
@@ -141,8 +145,27 @@ func (f *filter) listRowsRejectedInOtherState(t *transition) change {
 	var rejected change
 	for _, rejection := range rejections {
 		rejected = rejected.add(t.newChange(func(state *State) selection {
-			return f.child.restrict(state, restrictions).addConditions(rejection.format(t.getOtherState(state)))
+			return f.child.restrict(state, restrictions).addConditions(rejection.format(t.states[1-state.side]))
 		}))
 	}
 	return rejected
+}
+
+// listCandidateRows is getChange without the filters at the top of source whose predicates
+// isSkipped accepts. It is for a caller that evaluates source again for the result's keys.
+func (t *transition) listCandidateRows(source operator, isSkipped func(expression) bool) change {
+	top, isFilter := source.(*filter)
+	if !isFilter || !isSkipped(top.predicate.value) || t.hasChangedParameter(top.predicate.value) {
+		return t.getChange(source)
+	}
+	return t.listCandidateRows(top.child, isSkipped).add(t.listRowsWithAffectedSubqueries(top.child, top.predicate.value))
+}
+
+// listUnfilteredRows is for a keeper that reads source by its key. If that is a filtered table, it reads nothing.
+func (t *transition) listUnfilteredRows(source operator) change {
+	table := findFilteredScan(source)
+	if table != nil && table.input.relation.IsKeyUnique && t.keys[table.input] != nil && slices.Concat(listAllExpressions(source)...).isPlain() {
+		return change{rows: t.keys[table.input], columns: table.listLocators()}
+	}
+	return t.listCandidateRows(source, func(expression) bool { return true })
 }

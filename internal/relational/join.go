@@ -65,8 +65,10 @@ func (j *join) equatesKey(side operator, sideKey key) bool {
 // combine joins rows, which are rows of side, with the rows of the other side that match restrictions.
 func (j *join) combine(state *State, kind joinKind, side operator, rows selection, restrictions []restriction) selection {
 	partner := j.getPartner(side)
-	if !j.isLateral() {
-		outer := outerRows{selection: rows, source: side}
+	outer := outerRows{selection: rows, source: side}
+	if j.isLateral() {
+		state = state.withOuterRows(outer)
+	} else {
 		restrictions = slices.Concat(restrictions, outer.restrictPartners(state, partner, j.predicates))
 	}
 	return j.format(state, kind, rows, partner, partner.restrict(state, restrictions))

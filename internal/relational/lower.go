@@ -126,16 +126,7 @@ func (l *lowerer) newScan(described *relation, includesChildren bool) relationPl
 	return result
 }
 
-func (t *Tree) listScans() []*scan {
-	var scans []*scan
-	for _, candidate := range listOperators(t.rows) {
-		source, isScan := candidate.(*scan)
-		if isScan {
-			scans = append(scans, source)
-		}
-	}
-	return scans
-}
+func (t *Tree) listScans() []*scan { return listOperatorsOfType[*scan](t.rows) }
 
 // listTypeQueries returns queries that read no table, and that together return the
 // OID and the collation of each of types, in order.
@@ -176,6 +167,11 @@ func (t *Tree) chooseKeys() {
 	t.key = t.plan.keySource.chooseKey().columns
 	markUsed(t.key...)
 	t.addKeepers(t.rows, nil)
+	t.readsOnlyCopies = len(listDirectInputs(t.rows))+len(listParts[tableCall](listAllExpressions(t.rows)...)) == 0
+	// Nothing then compares the rows of the last level, and keeping them would cost a round trip.
+	for level := len(t.keepersByLevel) - 1; t.readsOnlyCopies && level >= 0 && !slices.ContainsFunc(t.keepersByLevel[level], needsKeeping); level-- {
+		t.keepersByLevel = t.keepersByLevel[:level]
+	}
 	for _, source := range listOperators(t.rows) {
 		for _, breaker := range listParts[*tieBreaker](source.listExpressions()...) {
 			breaker.chooseColumns(source.getNode().children[0])
@@ -205,31 +201,35 @@ func (t *Tree) chooseKeys() {
 	}
 }
 
-// addKeepers adds those of source's subtree to t.keepers, operands first. demand
+// addKeepers adds those of source's subtree to t, and returns their number of levels. demand
 // returns the rows for which source is evaluated, if it is correlated.
-func (t *Tree) addKeepers(source, demand operator) {
+func (t *Tree) addKeepers(source, demand operator) (levelCount int) {
 	for _, operand := range listOperands(source) {
+		operandDemand := demand
 		if !isCorrelated(source) && isCorrelated(operand) {
-			t.addKeepers(operand, source.getNode().children[0])
-		} else {
-			t.addKeepers(operand, demand)
+			operandDemand = source.getNode().children[0]
 		}
+		levelCount = max(levelCount, t.addKeepers(operand, operandDemand))
 	}
+	part, _ := source.(keeper)
 	switch source := source.(type) {
 	case *aggregate:
-		if source.totals != nil || isCorrelated(source) && !containsAll(demand.listColumns(), source.outerColumns) {
-			return
+		if source.totals == nil && (!isCorrelated(source) || containsAll(demand.listColumns(), source.outerColumns)) {
+			source.totals = newTotals(source, demand)
 		}
-		source.totals = newTotals(source, demand)
 		if source.totals != nil {
-			t.keepers = append(t.keepers, source.totals)
+			part = source.totals
 		}
 	case *top:
 		source.childKey = source.child.chooseKey().columns
 		markUsed(source.childKey...)
 	}
-	kept, isKept := source.(keptOperator)
-	if isKept && !slices.Contains(t.keepers, keeper(kept)) {
-		t.keepers = append(t.keepers, kept)
+	if part == nil {
+		return levelCount
 	}
+	if levelCount == len(t.keepersByLevel) {
+		t.keepersByLevel = append(t.keepersByLevel, nil)
+	}
+	t.keepersByLevel[levelCount] = unite(t.keepersByLevel[levelCount], []keeper{part})
+	return levelCount + 1
 }

@@ -2,6 +2,33 @@ package relational
 
 import "slices"
 
+// extremumOrders has, for each aggregate that returns the first of its values in some order, that order.
+var extremumOrders = map[string]string{"min": " ASC", "bool_and": " ASC", "every": " ASC", "max": " DESC", "bool_or": " DESC"}
+
+// aggregateGlobally returns the one row of calls over source. An extremum reads only the
+// result of a top-N, so that the other calls can keep totals and no change costs a scan.
+func (l *lowerer) aggregateGlobally(source operator, calls []aggregateCall) (row operator) {
+	var otherCalls []aggregateCall
+	for _, call := range calls {
+		if extremumOrders[call.function] == "" || isCorrelated(source) || len(listDirectInputs(source)) == 0 ||
+			!containsAll(source.listColumns(), listReferences(call.value)) {
+			otherCalls = append(otherCalls, call)
+			continue
+		}
+		argument := l.columns.define(call.argument)
+		candidates := newFilter(extend(source, []definition{argument}), predicate{value: expression{argument.column, " IS DISTINCT FROM NULL"}})
+		if call.condition != nil {
+			candidates = newFilter(candidates, predicate{value: call.condition})
+		}
+		first := newLimit(candidates, expression{" ORDER BY ", argument.column, extremumOrders[call.function]}, expression{" LIMIT (1)"}, 1)
+		row = joinInner(row, newAggregate(first, nil, []aggregateCall{call}))
+	}
+	if row == nil || len(otherCalls) > 0 {
+		row = joinInner(row, store(newAggregate(source, nil, otherCalls)))
+	}
+	return store(row)
+}
+
 // aggregateEarly returns the groups of source. If source is a join and each group is
 // one row of one side, it aggregates the other side before the join. A change of that
 // row, such as an account's balance, then does not affect the totals of its partners.
@@ -18,20 +45,16 @@ func (l *lowerer) aggregateEarly(source operator, groupColumns []*column, calls 
 	links := mapSlice(joined.predicates, func(condition predicate) *column { return getLinkColumn(condition, members) })
 	values := mapSlice(calls, func(call aggregateCall) expression { return call.value })
 	references := listReferences(values...)
-	hasUnknownType := slices.ContainsFunc(references, func(column *column) bool { return column.dataType.Name == "" })
-	needsOnlyMembers := containsAll(members.listColumns(), references) && !hasUnknownType && len(listParts[*tieBreaker](values...)) == 0
+	needsOnlyMembers := containsAll(members.listColumns(), references) && hasKnownTypes(references) && len(listParts[*tieBreaker](values...)) == 0
 	if !isGroupedByRow(owner, groupColumns) || len(links) == 0 || slices.Contains(links, nil) || !needsOnlyMembers {
 		return newAggregate(source, groupColumns, calls)
 	}
-	nulls := mapSlice(references, func(column *column) definition {
-		return definition{column: column, value: expression{column.dataType.formatCast("NULL")}}
-	})
 	results := make([]definition, len(calls))
 	calls = slices.Clone(calls)
 	for index, call := range calls {
 		calls[index].definition = l.columns.define(call.value)
 		// A row without partners is a group of one row of NULLs.
-		value := concatenate("CASE WHEN ", links[0], " IS DISTINCT FROM NULL THEN ", calls[index].column, " ELSE (SELECT ", substituteAll(call.value, nulls), ") END")
+		value := concatenate("CASE WHEN ", links[0], " IS DISTINCT FROM NULL THEN ", calls[index].column, " ELSE (SELECT ", substituteNulls(call.value), ") END")
 		results[index] = definition{column: call.column, value: value}
 		markUsed(calls[index].column)
 	}
@@ -47,11 +70,8 @@ func isGroupedByRow(source operator, groupColumns []*column) bool {
 
 // getLinkColumn returns the column of members of which condition matches at most one group, or nil.
 func getLinkColumn(condition predicate, members operator) *column {
-	isInteger := func(value expression) bool {
-		return value.getColumn() != nil && slices.Contains([]string{"pg_catalog.int2", "pg_catalog.int4", "pg_catalog.int8"}, value.getColumn().dataType.Name)
-	}
 	inner, outer := condition.splitEquality(members.listColumns())
-	if isOwnEquality(inner, outer, condition.operator) || isInteger(inner) && isInteger(outer) && condition.operator == inner.getColumn().dataType.Equality {
+	if isOwnEquality(inner, outer, condition.operator) || inner.isIntegerColumn() && outer.isIntegerColumn() && condition.operator == inner.getColumn().dataType.Equality {
 		return inner.getColumn()
 	}
 	return nil

@@ -119,8 +119,9 @@ func (s *scope) lowerAggregateCall(node *pg.FuncCall) expression {
 	var call aggregateCall
 	converter := &template{scope: s}
 	converted := proto.CloneOf(node)
-	if schema == "" && !node.AggDistinct && len(node.AggOrder) == 0 && slices.Contains([]string{"avg", "count", "max", "min", "sum"}, name) {
+	if schema == "" && len(node.AggOrder) == 0 && (slices.Contains(totalledFunctions, name) || extremumOrders[name] != "") {
 		call.function = name
+		call.isDistinct = node.AggDistinct
 		if len(node.Args) == 1 {
 			call.argument = current.groupInputs.lowerArgument(s, node.Args[0])
 			converted.Args[0] = converter.newParameter(call.argument)

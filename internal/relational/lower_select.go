@@ -50,15 +50,21 @@ func (l *lowerer) project(source operator, names []string, values []expression) 
 func (s *scope) lowerQuery(query *pg.SelectStmt) queryPlan {
 	hasGroupingSets := slices.ContainsFunc(query.GroupClause, func(node *pg.Node) bool { return node.GetGroupingSet() != nil })
 	if hasGroupingSets || len(query.ValuesLists) > 0 {
-		whole := s.lowerOpaque(query, listOutputNames(query))
-		return queryPlan{source: whole.plan, names: whole.names, values: listColumnValues(whole.columns)}
+		var whole relationPlan
+		if hasGroupingSets {
+			whole = s.addCommonTables(query.WithClause).lowerGroupingSets(query)
+		}
+		if whole.plan == nil {
+			whole = s.lowerOpaque(query, listOutputNames(query))
+		}
+		return queryPlan{source: whole.plan, names: listOutputNames(query), values: listColumnValues(whole.columns)}
 	}
 	inner := s.addCommonTables(query.WithClause)
 	var lowered queryPlan
 	if query.Larg != nil {
 		lowered = inner.lowerSetOperation(query)
 	} else {
-		lowered = inner.lowerBlock(query)
+		lowered = inner.lowerBlock(query, inner.lowerSource(query), query.GroupClause, nil)
 	}
 	lowered.names = listOutputNames(query)
 	if query.LimitOffset != nil {
@@ -81,20 +87,24 @@ func (s *scope) lowerQuery(query *pg.SelectStmt) queryPlan {
 	return lowered
 }
 
-func (s *scope) lowerSetOperation(query *pg.SelectStmt) queryPlan {
-	left := s.lowerRelation(query.Larg)
-	right := s.lowerRelation(query.Rarg)
+func (l *lowerer) newSetOperation(keyword string, left, right relationPlan) relationPlan {
 	operation := &setOperation{
 		node:    newNode([]operator{left.plan, right.plan}),
-		keyword: strings.TrimPrefix(query.Op.String(), "SETOP_"),
-		columns: mapSlice(left.columns, func(*column) *column { return s.lowerer.columns.create() }),
+		keyword: keyword,
+		columns: mapSlice(left.columns, func(*column) *column { return l.columns.create() }),
 		inputs:  [][]*column{left.columns, right.columns},
 	}
 	operation.hasGroups = true
-	if query.All {
-		operation.keyword += " ALL"
-	}
 	markUsed(slices.Concat(operation.columns, left.columns, right.columns)...)
+	return relationPlan{plan: operation, columns: operation.columns}
+}
+
+func (s *scope) lowerSetOperation(query *pg.SelectStmt) queryPlan {
+	keyword := strings.TrimPrefix(query.Op.String(), "SETOP_")
+	if query.All {
+		keyword += " ALL"
+	}
+	operation := s.lowerer.newSetOperation(keyword, s.lowerRelation(query.Larg), s.lowerRelation(query.Rarg))
 	order := lowerOrder(query.SortClause, func(node *pg.Node) *column {
 		position := int(node.GetAConst().GetIval().GetIval())
 		if position < 1 || position > len(operation.columns) {
@@ -102,7 +112,7 @@ func (s *scope) lowerSetOperation(query *pg.SelectStmt) queryPlan {
 		}
 		return operation.columns[position-1]
 	})
-	return queryPlan{source: operation, values: listColumnValues(operation.columns), order: order}
+	return queryPlan{source: operation.plan, values: listColumnValues(operation.columns), order: order}
 }
 
 // lowerOrder returns an ORDER BY clause on the columns that getColumn returns for the sort expressions.
@@ -126,11 +136,21 @@ func lowerOrder(clause []*pg.Node, getColumn func(*pg.Node) *column) expression 
 	return order
 }
 
-func (s *scope) lowerBlock(query *pg.SelectStmt) queryPlan {
+// lowerSource lowers the FROM and WHERE clauses of query.
+func (s *scope) lowerSource(query *pg.SelectStmt) operator {
 	source := s.lowerFromClause(nil, query.FromClause)
-	source = addFilters(source, s.lowerCondition(query.WhereClause))
+	return addFilters(source, s.lowerCondition(query.WhereClause))
+}
+
+// lowerBlock lowers the other clauses of query over source, for the grouping set groupNodes.
+// The expressions in absentNodes belong only to other sets.
+func (s *scope) lowerBlock(query *pg.SelectStmt, source operator, groupNodes, absentNodes []*pg.Node) queryPlan {
 	current := &block{input: source, inputColumns: source.listColumns(), windowClause: query.WindowClause}
-	groupColumns := unite(mapSlice(query.GroupClause, func(node *pg.Node) *column { return current.groupInputs.addNode(s, node, current.inputColumns) }))
+	groupColumns := unite(mapSlice(groupNodes, func(node *pg.Node) *column { return current.groupInputs.addNode(s, node, current.inputColumns) }))
+	nulls := mapSlice(absentNodes, func(node *pg.Node) definition {
+		return s.lowerer.columns.define(concatenate("CASE WHEN false THEN ", substituteNulls(s.lowerExpression(node)), " END"))
+	})
+	current.calls = layer{nodes: absentNodes, columns: listDefinedColumns(nulls)}
 
 	s.block = current
 	having := s.lowerCondition(query.HavingClause)
@@ -156,17 +176,18 @@ func (s *scope) lowerBlock(query *pg.SelectStmt) queryPlan {
 	s.block = nil
 
 	source = extend(source, current.groupInputs.definitions)
-	if len(groupColumns) > 0 || len(current.aggregateCalls) > 0 || len(having) > 0 {
+	if len(current.aggregateCalls) > 0 || len(having) > 0 || len(query.GroupClause) > 0 {
 		// PostgreSQL also accepts a column that depends on a grouped primary key.
 		references := listReferences(slices.Concat(
 			lowered.values, listPredicateValues(having), []expression{lowered.order}, listColumnValues(distinctColumns),
 			listValues(outputs.definitions, current.windowInputs.definitions, current.windowCalls))...)
 		dependent := filterSlice(references, func(column *column) bool { return slices.Contains(current.inputColumns, column) })
-		source = s.lowerer.aggregateEarly(source, unite(groupColumns, dependent), current.aggregateCalls)
 		if len(groupColumns) == 0 {
-			source = store(source)
+			source = s.lowerer.aggregateGlobally(source, current.aggregateCalls)
+		} else {
+			source = s.lowerer.aggregateEarly(source, unite(groupColumns, dependent), current.aggregateCalls)
 		}
-		source = addFilters(source, having)
+		source = addFilters(extend(source, nulls), having)
 	}
 	if len(current.windowCalls) > 0 {
 		source = newWindow(extend(source, current.windowInputs.definitions), current.partitionColumns, current.windowCalls)

@@ -132,6 +132,10 @@ func isOrdered(source operator) bool {
 		hasOrder = len(source.order) > 0
 	case *stored:
 		hasOrder = source.isOrdered
+	case *aggregate:
+		if len(source.groupColumns) == 0 {
+			return false
+		}
 	}
 	return hasOrder || slices.ContainsFunc(source.getNode().children, isOrdered)
 }

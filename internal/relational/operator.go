@@ -89,6 +89,10 @@ func listOperators(root operator) []operator {
 	return append(slices.Concat(mapSlice(listOperands(root), listOperators)...), root)
 }
 
+func listOperatorsOfType[T operator](root operator) []T {
+	return listParts[T](mapSlice(listOperators(root), func(source operator) any { return source }))
+}
+
 func listAllExpressions(root operator) []expression {
 	return slices.Concat(mapSlice(listOperators(root), operator.listExpressions)...)
 }

@@ -56,7 +56,11 @@ func (p *project) chooseKey() key {
 
 func (p *project) restrict(state *State, restrictions []restriction) selection {
 	pushed, remaining := splitRestrictions(restrictions, func(term term) expression { return substitute(term.value, p.definitions) })
-	return p.apply(state, p.child.restrict(state, pushed)).addRestrictions(state, remaining)
+	rows := outerRows{selection: p.child.restrict(state, pushed)}
+	if len(pushed) > 0 {
+		rows.source = p.child
+	}
+	return p.apply(state, rows).addRestrictions(state, remaining)
 }
 
 // substitute replaces the defined columns in value by their values. It returns nil
@@ -69,9 +73,9 @@ func substitute(value expression, definitions []definition) expression {
 	return substituted
 }
 
-func (p *project) apply(state *State, rows selection) selection {
+func (p *project) apply(state *State, rows outerRows) selection {
 	rows.readsTables = rows.readsTables || len(listParts[*subquery](p.listExpressions()...)) > 0
-	values := formatDefinitions(state, p.definitions)
+	values := rows.formatDefinitions(state, p.definitions)
 	if p.keepsInput {
 		values = append(values, state.listOutputNames(p.child)...)
 	}
@@ -82,5 +86,8 @@ func (p *project) listAffectedRows(t *transition) change {
 	if t.hasChangedParameter(p.listExpressions()...) {
 		return change{isTotal: true}
 	}
-	return t.mapChange(t.getChange(p.child).add(t.listRowsWithAffectedSubqueries(p.child, p.listExpressions()...)), p.apply)
+	affected := t.getChange(p.child).add(t.listRowsWithAffectedSubqueries(p.child, p.listExpressions()...))
+	return t.mapChange(affected, func(state *State, rows selection) selection {
+		return p.apply(state, outerRows{selection: rows, source: p.child})
+	})
 }

@@ -18,7 +18,9 @@ SELECT json_build_object(
   'bound_name', c.relname,
   'name', format('%I.%I', names.schema_name, c.relname),
   'source', format('%I.%I', names.schema_name, c.relname),
-  'kind', CASE WHEN c.relpersistence = 't' THEN 'temporary' ELSE 'table' END,
+  -- The lock shows that this transaction has created the table, so that no other session sees it.
+  'kind', CASE WHEN c.relpersistence = 't'
+    OR c.oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock') THEN 'temporary' ELSE 'table' END,
   'leaf_oids', ARRAY(SELECT oid::bigint FROM members WHERE relkind <> 'p' ORDER BY 1),
   'obstacle', CASE
     WHEN c.oid < 16384 THEN 'a system relation'

@@ -52,6 +52,11 @@ func restrictToKeys(columns []*column, keys []Row) []restriction {
 	return []restriction{{terms: terms, keys: keys}}
 }
 
+// listKeyNames returns the columns of a restriction's query that terms compare.
+func listKeyNames(terms []term) []string {
+	return mapSlice(terms, func(term term) string { return fmt.Sprintf("k%d", term.index) })
+}
+
 func formatKeyQuery(rows selection, values []string) string {
 	var named []string
 	for index, value := range values {
@@ -179,69 +184,27 @@ func (t term) getValueOverGroups(groupColumns []*column) expression {
 	return nil
 }
 
-// outerRows is the rows for which a join's other side or a subquery is evaluated.
-type outerRows struct {
-	selection
-	// source is the operator whose rows they are.
-	source operator
-}
-
-// restrictPartners returns hints that keep each row of partner that
-// satisfies predicates with one of o.
-func (o outerRows) restrictPartners(state *State, partner operator, predicates []predicate) []restriction {
-	if o.source == nil || isCorrelated(o.source) || !partner.getNode().hasGroups && state.transition == nil {
-		return nil
-	}
-	var terms []term
-	var keyValues []string
-	for _, predicate := range predicates {
-		inner, outer := predicate.splitEquality(partner.listColumns())
-		if inner == nil || !containsAll(o.source.listColumns(), listReferences(outer)) {
-			continue
-		}
-		link := term{value: inner, operator: predicate.operator, index: len(terms)}
-		if isOwnEquality(inner, outer, predicate.operator) {
-			link.dataType = inner.getColumn().dataType
-			link.operator = link.dataType.Equality
-		}
-		terms = append(terms, link)
-		keyValues = append(keyValues, outer.format(state))
-	}
-	if len(terms) == 0 {
-		return nil
-	}
-	return []restriction{{
-		terms: terms, query: formatKeyQuery(o.selection, keyValues),
-		isHint: true, isOnlyForLookup: !partner.getNode().hasGroups,
-	}}
-}
-
-// isOwnEquality reports whether left and right are columns of one type, whose equality is operator.
-func isOwnEquality(left, right expression, operator string) bool {
-	leftColumn := left.getColumn()
-	rightColumn := right.getColumn()
-	if leftColumn == nil || rightColumn == nil || *leftColumn.dataType != *rightColumn.dataType {
-		return false
-	}
-	return operator == leftColumn.dataType.Equality || operator == usingOperator && leftColumn.dataType.IsCanonical
-}
-
 // restrictToGroupsOf returns the rows of source that match restrictions, and whose
 // groups have a row that matches members.
 func restrictToGroupsOf(state *State, source operator, groupColumns []*column, restrictions, members []restriction) selection {
 	if len(members) == 0 || len(groupColumns) == 0 || len(restrictions) > 0 || isCorrelated(source) {
 		return source.restrict(state, restrictions)
 	}
-	names := listNames(groupColumns)
-	memberRows := source.restrict(state, members)
-	withoutNulls := restriction{terms: newKeyTerms(groupColumns), query: formatKeyQuery(memberRows, names)}
-	// A comparison that matches NULL cannot be hashed, so only the groups that need it get it.
-	memberRows = memberRows.addConditions("pg_catalog.num_nulls(" + joinList(names) + ") OPERATOR(pg_catalog.>) 0")
-	withNulls := restriction{terms: newKeyTerms(groupColumns), query: formatKeyQuery(memberRows, names)}
+	groups := formatKeyQuery(source.restrict(state, members), listNames(groupColumns))
+	return uniteSelections(source.listColumns(), restrictToKeyQuery(state, source, groupColumns, groups)...)
+}
+
+// restrictToKeyQuery returns, in two parts, the rows of source whose columns are not distinct from
+// a row of query. A comparison that matches NULL cannot be hashed, so only the keys that need it get it.
+func restrictToKeyQuery(state *State, source operator, columns []*column, query string) []selection {
+	withoutNulls := restriction{terms: newKeyTerms(columns), query: query}
+	withNulls := restriction{terms: newKeyTerms(columns)}
+	withNulls.query = "SELECT * FROM (" + query + ") WHERE pg_catalog.num_nulls(" + joinList(listKeyNames(withNulls.terms)) + ") OPERATOR(pg_catalog.>) 0"
 	for index := range withNulls.terms {
 		withNulls.terms[index].matchesNull = true
 	}
-	return uniteSelections(source.listColumns(),
+	return []selection{
 		source.restrict(state, []restriction{withoutNulls}),
-		source.restrict(state, []restriction{withNulls}).addConditions("EXISTS ("+withNulls.query+")"))
+		source.restrict(state, []restriction{withNulls}).addConditions("EXISTS (" + withNulls.query + ")"),
+	}
 }

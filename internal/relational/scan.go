@@ -1,6 +1,7 @@
 package relational
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -114,10 +115,21 @@ func (s *scan) restrict(state *State, restrictions []restriction) selection {
 		byKey := s.lookUp(state, original)
 		table = table.addRestrictions(state, byKey)
 		if byKey == nil && original.isHint && !original.isOnlyForLookup {
-			table = table.addConditions(original.format(state))
+			table = table.addConditions(s.formatHint(state, original))
 		}
 	}
 	return table
+}
+
+// formatHint returns a condition that hint implies. PostgreSQL would often join a hundred
+// keys with the whole table, whereas it searches an index for an array of unknown length.
+func (s *scan) formatHint(state *State, hint restriction) string {
+	first := hint.terms[0]
+	isIndexed := state.Sources[s.input] == "" && s.hasIndexFor(first)
+	if len(hint.terms) > 1 || !isIndexed || !first.value.isColumnOrItsText() || listReferences(first.value)[0].dataType.IsArray {
+		return hint.format(state)
+	}
+	return fmt.Sprintf("(%s) %s ANY (ARRAY(SELECT k%d FROM (%s)))", first.value.format(state), first.operator, first.index, hint.query)
 }
 
 func (s *scan) selectColumns(state *State, columns []*column) selection {
@@ -138,15 +150,20 @@ func (s *scan) selectUsedValues(rows []Row) []Row {
 }
 
 func (s *scan) listAffectedRows(t *transition) change {
-	versions := t.inputs[s.input]
+	versions := t.getVersions(s.input)
 	if versions.isUnknown {
 		return change{isTotal: true}
 	}
 	before := s.selectUsedValues(versions.rows[0])
 	after := s.selectUsedValues(versions.rows[1])
-	if !s.includesChildren {
-		// A row can move between the table and a child without a change of its values.
-		return newLiteralChange(listUsed(s.columns), slices.Concat(before, after))
+	// A row can move between the table and a child without a change of its values.
+	rows := slices.Concat(before, after)
+	if s.includesChildren {
+		rows = listDifferentRows(before, after)
 	}
-	return newLiteralChange(listUsed(s.columns), listDifferentRows(before, after))
+	affected := newLiteralChange(listUsed(s.columns), rows)
+	if versions.isFromFeed {
+		affected.rows = nil
+	}
+	return affected
 }

@@ -45,4 +45,6 @@ func (s *sort) listAffectedRows(t *transition) change { return t.getChange(s.chi
 const existenceLimit = " LIMIT 1"
 
 // isArbitrary reports whether two evaluations can give different results.
-func (s *sort) isArbitrary() bool { return len(s.order) == 0 && s.limit[0] != existenceLimit }
+func (s *sort) isArbitrary() bool {
+	return len(s.order) == 0 && len(s.limit) > 0 && s.limit[0] != existenceLimit
+}

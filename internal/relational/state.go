@@ -12,14 +12,13 @@ type State struct {
 	// Locals has copies of local inputs, as [Input.FormatContents] returns them, so that
 	// any session can evaluate the tree. A local input without an entry is read by its name.
 	Locals map[*Input][]Row
+	// RecomputedKeys lists further keys that [Tree.Advance] evaluates in this state.
+	RecomputedKeys []Row
 	// Sources has FROM items, without aliases, to read in place of inputs.
 	Sources map[*Input]string
-	// MinTotalledRows is the size from which a group's sums and counts are kept and corrected.
-	MinTotalledRows int
-	// SpareCandidateCount is the number of rows that a top-N keeps beyond its limit.
-	SpareCandidateCount int
-	// MinIndexedRows is the size from which a table that lacks an index gets one in memory.
-	MinIndexedRows int
+	Thresholds
+	// OnAdvance, if set, receives the operators that the changes of [Tree.Advance] have reached. It is for tests.
+	OnAdvance func(operatorNames []string)
 	// IsUrgent prevents work that only speeds up later calls of [Tree.Advance].
 	IsUrgent bool
 
@@ -27,10 +26,25 @@ type State struct {
 	kept map[keeper][]Row
 	// indexes is by the text of the indexed values. It has nil for one that was needed once.
 	indexes map[string]*valueIndex
-	// transition is set during [Tree.Advance].
+	// transition is set during [Tree.Advance], and side is the state's index in it.
 	transition *transition
+	side       int
+	// outer has the rows for which a correlated operator is being formatted.
+	outer outerRows
 	// isExecuting is true for SQL that the proposal's own transaction runs.
 	isExecuting bool
+}
+
+// Thresholds says how much a State keeps.
+type Thresholds struct {
+	// MinTotalledRows is the size from which a group's sums and counts are kept and corrected.
+	MinTotalledRows int
+	// MaxUnindexedTotals is the number of kept rows up to which smaller groups are kept too, if no index finds them.
+	MaxUnindexedTotals int
+	// SpareCandidateCount is the number of rows that a top-N keeps beyond its limit.
+	SpareCandidateCount int
+	// MinIndexedRows is the size from which a table that lacks an index gets one in memory.
+	MinIndexedRows int
 }
 
 // keeper is a part of a tree whose rows a State keeps.

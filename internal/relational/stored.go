@@ -67,8 +67,18 @@ func (s *stored) advanceRows(t *transition, rows []Row) []Row {
 	if isAggregate && summary.totals != nil && t.hasKeptRowsChanged(summary.totals) {
 		return s.computeRows(t)
 	}
-	if isAggregate && summary.totals != nil || !t.isAnyOperandAffected(s.child) {
+	if isAggregate && summary.totals != nil || t.visitBatches(s.child, func(batch *transition) bool { return !batch.isAnyOperandAffected(s.child) }) {
 		return rows
 	}
 	return s.computeRows(t)
+}
+
+// needsKeeping is false if part has the one row that a global aggregate's totals determine.
+func needsKeeping(part keeper) bool {
+	rows, isStored := part.(*stored)
+	if !isStored {
+		return true
+	}
+	summary, isAggregate := rows.child.(*aggregate)
+	return !isAggregate || summary.totals == nil || len(summary.groupColumns) > 0
 }

@@ -58,14 +58,18 @@ func (p *top) computeRows(t *transition) []Row {
 }
 
 func (p *top) advanceRows(t *transition, rows []Row) []Row {
-	affected := t.getChange(p.child)
-	if affected.isTotal {
+	isComplete := t.visitAffectedKeys(p.child, p.childKey, (*transition).listUnfilteredRows, func(keys []Row) bool {
+		rows = p.replaceCandidates(t, rows, keys)
+		return rows != nil
+	})
+	if !isComplete {
 		return p.computeRows(t)
 	}
-	keys := t.readDistinctValues(affected, p.childKey)
-	if len(keys) == 0 {
-		return rows
-	}
+	return rows
+}
+
+// replaceCandidates returns the kept rows with the later state's versions of keys, or nil if too few candidates remain.
+func (p *top) replaceCandidates(t *transition, rows, keys []Row) []Row {
 	state := t.states[1]
 	columns := listUsed(p.listColumns())
 	candidates := rows[:len(rows)-1]
@@ -74,13 +78,16 @@ func (p *top) advanceRows(t *transition, rows []Row) []Row {
 	versions := t.readAfter(
 		newQuery(formatRows(columns, candidates).addRestrictions(state, restrictions), columns),
 		newQuery(p.child.restrict(state, restrictions), columns))
+	if len(listDifferentRows(versions[0], versions[1])) == 0 {
+		return rows
+	}
 	added := subtractRows(versions[1], versions[0])
 	candidates = append(subtractRows(candidates, subtractRows(versions[0], versions[1])), added...)
 	if len(added) > 0 && len(p.order) > 0 {
 		candidates = p.sortCandidates(t, candidates, boundary)
 	}
 	if boundary != nil && len(candidates) < p.rowLimit {
-		return p.computeRows(t)
+		return nil
 	}
 	return p.addBoundary(state, candidates, boundary)
 }

@@ -1,29 +1,26 @@
 package relational
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 )
 
-// MaxKeptRows limits the rows that are held in memory for one operator or one input.
-const MaxKeptRows = 2_000_000
-
-// ErrTooManyRows means that an intermediate result exceeds [MaxKeptRows].
-var ErrTooManyRows = errors.New("an intermediate result has too many rows to keep in memory")
+// The limits of [transition.divideKeys].
+const (
+	minKeysPerQuery    = 1000
+	maxQueriesPerBatch = 8
+)
 
 // TableChanges lists the rows of a table that may differ between two states.
 type TableChanges struct {
 	// Keys has the values of [Input.KeyColumns] of each changed row, before and after
 	// its change. It may have others too.
 	Keys []Row
+	// LaterBatches returns further keys, which need not fit in memory together. It is
+	// empty if Keys is. No two batches, including Keys, have a key with the same text.
+	LaterBatches []func() []Row
 	// IsUnknown is true if any row may have changed.
 	IsUnknown bool
 }
-
-// ReadFunction evaluates queries[0] in the earlier of two database states and
-// queries[1] in the later one. It returns the rows of each query.
-type ReadFunction func(queries [2][]Query) ([2][][]Row, error)
 
 // change describes the rows of an operator that can differ between two states.
 //
@@ -34,7 +31,7 @@ type change struct {
 	selections [][2]selection
 	// isTotal is true if any row can differ.
 	isTotal bool
-	// rows and columns are set if the only selection is these literal rows.
+	// rows and columns are set if the change is these literal rows.
 	rows    []Row
 	columns []*column
 }
@@ -52,6 +49,9 @@ func (c change) add(other change) change {
 	if c.isTotal || other.isTotal {
 		return change{isTotal: true}
 	}
+	if len(other.selections) == 0 {
+		return c
+	}
 	return change{selections: slices.Concat(c.selections, other.selections)}
 }
 
@@ -59,96 +59,128 @@ func (c change) add(other change) change {
 type inputVersions struct {
 	rows      [2][]Row
 	isUnknown bool
+	// isFromFeed is true if the values have the text of another session, whose time zone can differ.
+	isFromFeed bool
 }
 
-// transition propagates changes of the inputs through a tree.
-type transition struct {
+// statePair holds what the transitions for all batches of changes share.
+type statePair struct {
 	// states has the earlier and the later state.
 	states             [2]*State
 	tables             map[uint32]TableChanges
 	reader             ReadFunction
-	inputs             map[*Input]inputVersions
-	changes            map[operator]change
 	changedClockValues []*clockValue
 	// err is the first error. After it, every query returns no rows.
 	err error
 }
 
-func (t *transition) read(queries [2][]Query) [2][][]Row {
-	if t.err == nil {
-		var results [2][][]Row
-		results, t.err = t.reader(queries)
-		if t.err == nil && slices.ContainsFunc(slices.Concat(results[:]...), func(rows []Row) bool { return len(rows) > MaxKeptRows }) {
-			t.err = fmt.Errorf("%w: the limit is %d", ErrTooManyRows, MaxKeptRows)
-		}
-		if t.err == nil {
-			return results
-		}
-	}
-	return [2][][]Row{make([][]Row, len(queries[0])), make([][]Row, len(queries[1]))}
+// transition propagates one batch of changes of the inputs through a tree.
+type transition struct {
+	*statePair
+	// keys has the batch's changed keys. inputs lacks their tables until [transition.readVersions].
+	keys    map[*Input][]Row
+	inputs  map[*Input]inputVersions
+	changes map[operator]change
 }
 
-func (t *transition) readAfter(queries ...Query) [][]Row { return t.read([2][]Query{nil, queries})[1] }
-
-func (t *transition) readState(state *State, query Query) []Row {
-	var queries [2][]Query
-	side := slices.Index(t.states[:], state)
-	queries[side] = []Query{query}
-	return t.read(queries)[side][0]
+// newTransition returns the transition for the first batch of tables. before is nil for a scan.
+func newTransition(before, after *State, tables map[uint32]TableChanges, read ReadFunction) *transition {
+	return (&statePair{states: [2]*State{before, after}, tables: tables, reader: read}).newBatch()
 }
 
-// readInputs fills t.inputs and updates the value indexes, in at most one round trip.
+func (p *statePair) newBatch() *transition {
+	return &transition{statePair: p, keys: map[*Input][]Row{}, inputs: map[*Input]inputVersions{}, changes: map[operator]change{}}
+}
+
+// readInputs fills t.keys and t.inputs, and updates the value indexes.
 func (t *transition) readInputs(inputs []*Input) {
-	var queried []*Input
-	var queries [2][]Query
+	var pending pendingReads
 	for _, input := range inputs {
 		changes := t.tables[input.OID]
 		switch {
+		case t.hasLocalChanged(input):
+			t.inputs[input] = inputVersions{rows: [2][]Row{t.states[0].Locals[input], t.states[1].Locals[input]}}
 		case input.Kind != InputTable:
-			before := t.states[0].Locals[input]
-			after := t.states[1].Locals[input]
-			if !isSameSlice(before, after) {
-				t.inputs[input] = inputVersions{rows: [2][]Row{before, after}}
-			}
 		case changes.IsUnknown || len(changes.Keys) > MaxKeptRows:
 			t.inputs[input] = inputVersions{isUnknown: true}
-		case len(changes.Keys) == 0:
-		case len(input.relation.Key) == 0 && slices.Equal(input.KeyColumns, input.ReadColumns):
-			t.inputs[input] = inputVersions{rows: [2][]Row{nil, changes.Keys}}
-		default:
-			queried = append(queried, input)
-			changed := restrictToKeys(input.listNamedColumns(input.KeyColumns), removeDuplicateRows(changes.Keys))[0]
-			changed.terms = filterSlice(changed.terms, func(term term) bool { return len(input.relation.Key) > 0 || term.dataType.Equality != "" })
-			condition := changed.format(t.states[1])
-			for side, state := range t.states {
-				rows := selection{from: input.getSource(state, true) + " pgland_table", conditions: []string{condition}}
-				queries[side] = append(queries[side], newQuery(rows, input.listNamedColumns(input.ReadColumns)))
-			}
+		case len(changes.Keys) > 0:
+			t.keys[input] = changes.Keys
 		}
 	}
-	var updated []*valueIndex
 	for name, index := range t.states[0].indexes {
 		if index != nil && !index.scan.canIndex(t.states[1]) {
 			continue
 		}
 		t.states[1].indexes[name] = index
 		if index != nil {
-			updates := t.listIndexUpdates(index)
-			updated = append(updated, slices.Repeat([]*valueIndex{index}, len(updates))...)
-			queries[1] = append(queries[1], updates...)
+			t.queueIndexUpdates(&pending, index)
 		}
 	}
-	results := t.read(queries)
-	for position, index := range updated {
-		index.add(results[1][len(queried)+position])
+	if len(pending.queries[1]) > 0 {
+		t.readVersions(&pending)
 	}
-	for index, input := range queried {
-		t.inputs[input] = inputVersions{rows: [2][]Row{results[0][index], results[1][index]}}
+}
+
+// readVersions completes t.inputs, in one round trip with pending.
+func (t *transition) readVersions(pending *pendingReads) {
+	for input, keys := range t.keys {
+		_, isRead := t.inputs[input]
+		if !isRead {
+			t.queueVersions(pending, input, keys)
+		}
+	}
+	t.readPending(pending)
+}
+
+func (t *transition) getVersions(input *Input) inputVersions {
+	_, isRead := t.inputs[input]
+	if !isRead && len(t.keys[input]) > 0 {
+		t.readVersions(&pendingReads{})
+	}
+	return t.inputs[input]
+}
+
+// divideKeys returns the keys of columns in parts that several sessions can read. There is
+// one part if equal keys can have different texts, as those of a fence's own writes can.
+func (t *transition) divideKeys(columns []*column, keys []Row) [][]Row {
+	if t.states[1].IsUrgent || !areCanonical(columns) {
+		return [][]Row{keys}
+	}
+	return slices.Collect(slices.Chunk(keys, max(minKeysPerQuery, len(keys)/maxQueriesPerBatch+1)))
+}
+
+// queueVersions sets t.inputs[input] to the rows that have keys, once pending has been read.
+func (t *transition) queueVersions(pending *pendingReads, input *Input, keys []Row) {
+	if len(input.relation.Key) == 0 && slices.Equal(input.KeyColumns, input.ReadColumns) {
+		t.inputs[input] = inputVersions{rows: [2][]Row{nil, keys}, isFromFeed: true}
+		return
+	}
+	keyColumns := input.listNamedColumns(input.KeyColumns)
+	parts := [][]Row{removeDuplicateRows(keys)}
+	if len(input.relation.Key) > 0 { // Otherwise each query would scan the table.
+		parts = t.divideKeys(keyColumns, parts[0])
+	}
+	var versions inputVersions
+	for _, chunk := range parts {
+		changed := restrictToKeys(keyColumns, chunk)[0]
+		changed.terms = filterSlice(changed.terms, func(term term) bool { return len(input.relation.Key) > 0 || term.dataType.Equality != "" })
+		condition := changed.format(t.states[1])
+		for side, state := range t.states {
+			table := selection{from: input.getSource(state, true) + " pgland_table", conditions: []string{condition}}
+			pending.add(side, newQuery(table, input.listNamedColumns(input.ReadColumns)), func(rows []Row) {
+				versions.rows[side] = append(versions.rows[side], rows...)
+				t.inputs[input] = versions
+			})
+		}
 	}
 }
 
 func isSameSlice(left, right []Row) bool {
 	return len(left) == len(right) && (len(left) == 0 || &left[0] == &right[0])
+}
+
+func (t *transition) hasLocalChanged(input *Input) bool {
+	return !isSameSlice(t.states[0].Locals[input], t.states[1].Locals[input])
 }
 
 func (t *transition) hasKeptRowsChanged(part keeper) bool {
@@ -162,10 +194,6 @@ func (t *transition) getChange(source operator) change {
 		t.changes[source] = known
 	}
 	return known
-}
-
-func (t *transition) getOtherState(state *State) *State {
-	return t.states[1-slices.Index(t.states[:], state)]
 }
 
 func (t *transition) newChange(format func(*State) selection) change {
@@ -185,12 +213,12 @@ func isSymmetric(rows [2]selection) bool {
 
 // readDistinctValues returns the values of columns in the affected rows of both states.
 func (t *transition) readDistinctValues(affected change, columns []*column) []Row {
-	if len(affected.selections) == 0 {
-		return nil
-	}
 	if affected.rows != nil {
 		indexes := mapSlice(columns, func(column *column) int { return slices.Index(affected.columns, column) })
 		return removeDuplicateRows(selectValues(affected.rows, indexes))
+	}
+	if len(affected.selections) == 0 {
+		return nil
 	}
 	var queries [2][]Query
 	for _, pair := range affected.selections {
@@ -220,12 +248,8 @@ func (t *transition) listAffectedGroups(source operator, groupColumns []*column,
 		return change{isTotal: len(groups) > 0}
 	}
 	columns := listUsed(source.listColumns())
-	var queries [2][]Query
-	for side, state := range t.states {
-		queries[side] = []Query{newQuery(source.restrict(state, restrictToKeys(groupColumns, groups)), columns)}
-	}
-	results := t.read(queries)
-	return newLiteralChange(columns, listDifferentRows(results[0][0], results[1][0]))
+	results := t.readBoth(source, groupColumns, groups, func(_ *State, rows selection) Query { return newQuery(rows, columns) })
+	return newLiteralChange(columns, listDifferentRows(results[0], results[1]))
 }
 
 // listMatchingRows returns a superset of the rows of outer for which inner, filtered
@@ -320,6 +344,3 @@ func (t *transition) isAnyOperandAffected(parent operator) bool {
 func (t *transition) hasRows(affected change) bool {
 	return affected.isTotal || len(t.readDistinctValues(affected, nil)) > 0
 }
-
-// formatRowLimit returns a LIMIT clause that lets read detect a result of more than MaxKeptRows.
-func formatRowLimit() string { return fmt.Sprintf(" LIMIT %d", MaxKeptRows+1) }

@@ -15,19 +15,23 @@ type Tree struct {
 	// followers is nil unless a common table expression writes.
 	followers *followers
 	// rows is the plan's source with the subqueries of its output values.
-	rows    operator
-	key     []*column
-	inputs  []*Input
-	keepers []keeper
+	rows   operator
+	key    []*column
+	inputs []*Input
+	// keepersByLevel has each keeper at a greater index than those below it.
+	keepersByLevel [][]keeper
+	// readsOnlyCopies is true if rows reads tables only through keepers.
+	readsOnlyCopies bool
 }
 
 // Keys selects keys of a tree.
 type Keys struct {
 	Rows []Row
-	// Query, unless it is empty, returns the keys in place of Rows. They must have no NULL.
-	Query string
 	// IsComplement selects all other keys.
 	IsComplement bool
+	// Entries, if any, are all those of Rows. The statement then uses them instead of
+	// computing its source. They need [Tree.CanUseEntries].
+	Entries []Row
 }
 
 // ListInputs returns the relations that the statement's own text reads. It omits what is
@@ -88,32 +92,27 @@ func (t *Tree) IsWrite() bool { return t.plan.isWrite || t.followers != nil }
 // DependsOnClock reports whether now() affects anything but the output values.
 func (t *Tree) DependsOnClock() bool { return len(listClockValues(t.rows)) > 0 }
 
+// GetAnalysis returns the analysis from which t was lowered.
+func (t *Tree) GetAnalysis() *Analysis { return t.analysis }
+
 // GetPreparation returns a statement that must run once before the SQL of
 // [Tree.Restrict] or [Tree.FormatExecution], or "". CREATE TABLE AS becomes such a
 // statement, which creates the empty table, and an INSERT.
 func (t *Tree) GetPreparation() string { return t.analysis.Preparation }
 
-func (t *Tree) listRestrictions(keys Keys) []restriction {
-	if keys.Query == "" {
-		return restrictToKeys(t.key, keys.Rows)
-	}
-	names := make([]string, len(t.key))
-	for index := range names {
-		names[index] = fmt.Sprintf("k%d", index)
-	}
-	return []restriction{{terms: newKeyTerms(t.key), query: "SELECT * FROM (" + keys.Query + ") pgland_keys (" + joinList(names) + ")"}}
-}
+func (t *Tree) listKeepers() []keeper { return slices.Concat(t.keepersByLevel...) }
 
 func (t *Tree) formatSource(state *State, keys Keys) string {
-	restrictions := t.listRestrictions(keys)
 	var rows selection
-	if keys.IsComplement {
-		rows = t.rows.restrict(state, nil).addConditions("(" + restrictions[0].format(state) + ") IS NOT TRUE")
-	} else {
-		rows = t.rows.restrict(state, restrictions)
+	switch {
+	case len(keys.Entries) > 0:
+		rows = t.formatEntries(keys.Entries)
+	case keys.IsComplement:
+		rows = t.rows.restrict(state, nil).addConditions("(" + restrictToKeys(t.key, keys.Rows)[0].format(state) + ") IS NOT TRUE")
+	default:
+		rows = t.rows.restrict(state, restrictToKeys(t.key, keys.Rows))
 	}
-	columns := filterSlice(t.rows.listColumns(), func(column *column) bool { return column.locatesTarget })
-	query := rows.formatQuery(listNames(unite(columns, t.key, t.plan.inputs)))
+	query := rows.formatQuery(listNames(unite(t.listLocators(), t.key, t.plan.inputs)))
 	if t.IsWrite() {
 		return sourceName + " AS MATERIALIZED (" + query + ")"
 	}
@@ -126,7 +125,7 @@ func (t *Tree) Restrict(state State, keys Keys) string {
 	state.isExecuting = true
 	var commonTables []string
 	var sql string
-	if t.plan.prefix != "" && len(state.Sources) == 0 && len(state.kept) == 0 && (keys.IsComplement || !t.rows.getNode().hasGroups) {
+	if t.plan.prefix != "" && len(keys.Entries) == 0 && len(state.Sources) == 0 && len(state.kept) == 0 && (keys.IsComplement || !t.needsPushdown()) {
 		sql = t.plan.prefix + t.formatTargetCondition(&state, keys) + t.plan.suffix
 	} else {
 		commonTables = []string{t.formatSource(&state, keys)}
@@ -142,8 +141,13 @@ func (t *Tree) Restrict(state State, keys Keys) string {
 	return "WITH " + joinList(commonTables) + " " + sql
 }
 
+// needsPushdown reports whether the original text would stay slow with a condition on the key.
+func (t *Tree) needsPushdown() bool {
+	return t.rows.getNode().hasGroups || slices.ContainsFunc(listOperatorsOfType[*filter](t.rows), (*filter).isCorrelatedWithoutIndex)
+}
+
 func (t *Tree) formatTargetCondition(state *State, keys Keys) string {
-	onTarget := t.listRestrictions(keys)[0]
+	onTarget := restrictToKeys(t.key, keys.Rows)[0]
 	for index, term := range onTarget.terms {
 		onTarget.terms[index].value = readFromTarget(t.plan.target, t.plan.targetAlias, term.value)
 	}
@@ -188,14 +192,18 @@ func (t *Tree) formatIsComplete(name string) string {
 	locators := target.listLocators()
 	if t.plan.isMerge {
 		// MERGE need not write each matched row. It runs last, because nothing reads its result.
-		matches := mapSlice(locators, func(locator *column) string {
-			return readFromTarget(target, targetName, expression{locator, " " + locator.dataType.getEquality() + " " + locator.name}).format(nil)
-		})
 		name = fmt.Sprintf("(SELECT FROM %s %s WHERE EXISTS (SELECT FROM %s WHERE %s) FOR KEY SHARE)",
-			target.input.relation.Source, targetName, sourceName, formatConjunction(matches))
+			target.input.relation.Source, targetName, sourceName, target.formatTargetMatch())
 	}
 	return fmt.Sprintf("(SELECT pg_catalog.count(*) FROM %s) OPERATOR(pg_catalog.=) (SELECT pg_catalog.count(%s) FROM (SELECT DISTINCT %s FROM %s))",
 		name, locators[0].name, joinList(listNames(locators)), sourceName)
+}
+
+// formatTargetMatch returns the condition that a row of the source is for the target row of s.
+func (s *scan) formatTargetMatch() string {
+	return formatConjunction(mapSlice(s.listLocators(), func(locator *column) string {
+		return readFromTarget(s, targetName, expression{locator, " " + locator.dataType.getEquality() + " " + locator.name}).format(nil)
+	}))
 }
 
 func (t *Tree) formatDigest() string {

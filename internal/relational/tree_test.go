@@ -115,3 +115,19 @@ func TestAnalyzeNamesWhatItCannotFollow(t *testing.T) {
 		assert.ErrorContains(t, err, expected, sql)
 	}
 }
+
+func TestAnalysesOfTwoSessionsAreEquivalent(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewDatabase(t)
+	connections := []*pgx.Conn{database.Connect(t), database.Connect(t), database.Connect(t)}
+	pgtest.Execute(t, connections[2], `CREATE TABLE accounts (id int PRIMARY KEY); CREATE TEMPORARY TABLE accounts (id int PRIMARY KEY)`)
+	var analyses []*relational.Analysis
+	for _, connection := range connections {
+		analysis, err := relational.Analyze(t.Context(), connection, `CREATE TEMPORARY TABLE sampled ON COMMIT DROP AS SELECT id + 1 AS id FROM accounts`)
+		require.NoError(t, err)
+		analyses = append(analyses, analysis)
+	}
+	assert.NotEqual(t, analyses[0], analyses[1])
+	assert.True(t, analyses[0].IsEquivalent(analyses[1]))
+	assert.False(t, analyses[0].IsEquivalent(analyses[2]))
+}

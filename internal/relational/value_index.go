@@ -2,8 +2,10 @@ package relational
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -17,7 +19,7 @@ const (
 	// pagesPerQuery keeps each query that creates an index short.
 	pagesPerQuery = 1000
 
-	textComparableTypes = "smallint,integer,bigint,pg_catalog.text,pg_catalog.varchar,pg_catalog.uuid"
+	textComparableTypes = "smallint,integer,bigint,pg_catalog.text,pg_catalog.varchar,pg_catalog.uuid,pg_catalog.date,boolean"
 )
 
 // valueIndex stands in for an index that a table lacks. It finds the keys of the rows
@@ -28,8 +30,8 @@ type valueIndex struct {
 	values []string
 	// conditions selects the indexed rows.
 	conditions []string
-	// bounds has the first and the last value of a clock range.
-	bounds []string
+	// rangeTime is the time around which a clock range lies.
+	rangeTime time.Time
 	// maxKeyCount limits the result of a lookup.
 	maxKeyCount int
 
@@ -127,6 +129,13 @@ func (x *valueIndex) findKeys(values []Row) (keys []Row, isFound bool) {
 	return keys, x.keys != nil
 }
 
+// listKeys returns the keys of all entries.
+func (x *valueIndex) listKeys() []Row {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Concat(slices.Collect(maps.Values(x.keys))...)
+}
+
 // canIndex reports whether a valueIndex may serve the scan in state.
 func (s *scan) canIndex(state *State) bool {
 	return state.transition != nil && s.isIndexable(state.transition.states[0]) && s.isIndexable(state.transition.states[1])
@@ -153,8 +162,7 @@ func (s *scan) lookUp(state *State, original restriction) []restriction {
 	}
 	values := selectValues(original.keys, mapSlice(terms, func(term term) int { return term.index }))
 	if original.query != "" {
-		names := mapSlice(terms, func(term term) string { return fmt.Sprintf("k%d", term.index) })
-		values = state.transition.readState(state, newIndexQuery(selection{from: "(" + original.query + ")"}, names, nil))
+		values = state.transition.readState(state, newIndexQuery(selection{from: "(" + original.query + ")"}, listKeyNames(terms), nil))
 		if slices.ContainsFunc(values, func(row Row) bool { return slices.Contains(row, nil) }) {
 			return nil
 		}
@@ -187,23 +195,36 @@ func (t *transition) getIndex(source *scan, values []string) *valueIndex {
 	index := indexes[name]
 	if index == nil && wasNeeded && !t.states[1].IsUrgent {
 		index = newValueIndex(source, values, nil)
-		results := t.read([2][]Query{index.listQueries(t.states[0]), t.listIndexUpdates(index)})
-		index.add(slices.Concat(slices.Concat(results[:]...)...))
+		var pending pendingReads
+		t.queueIndexEntries(&pending, index, 0)
+		t.queueIndexUpdates(&pending, index)
+		t.readPending(&pending)
 	}
 	indexes[name] = index
 	return index
 }
 
-// listIndexUpdates returns the queries for the entries that index lacks in the later state.
-func (t *transition) listIndexUpdates(index *valueIndex) []Query {
-	state := t.states[1]
+// queueIndexEntries adds all entries of the state at side to index.
+func (t *transition) queueIndexEntries(pending *pendingReads, index *valueIndex, side int) {
+	for _, query := range index.listQueries(t.states[side]) {
+		pending.add(side, query, index.add)
+	}
+}
+
+// queueIndexUpdates adds the entries that index lacks in the later state. It reads later batches at once.
+func (t *transition) queueIndexUpdates(pending *pendingReads, index *valueIndex) {
+	newUpdate := func(keys []Row) Query {
+		return index.newQuery(t.states[1], restrictToKeys(index.scan.listLocators(), keys)[0].format(t.states[1]))
+	}
 	changes := t.tables[index.scan.input.OID]
-	switch {
-	case changes.IsUnknown:
-		return index.listQueries(state)
-	case len(changes.Keys) == 0:
-		return nil
-	default:
-		return []Query{index.newQuery(state, restrictToKeys(index.scan.listLocators(), changes.Keys)[0].format(state))}
+	if changes.IsUnknown {
+		t.queueIndexEntries(pending, index, 1)
+		return
+	}
+	if len(changes.Keys) > 0 {
+		pending.add(1, newUpdate(changes.Keys), index.add)
+	}
+	for _, listKeys := range changes.LaterBatches {
+		index.add(t.readAfter(newUpdate(listKeys()))[0])
 	}
 }

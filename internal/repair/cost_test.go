@@ -22,10 +22,11 @@ const bankSchema = `
 	CREATE VIEW sums AS SELECT account_id, sum(amount) AS total FROM ledger GROUP BY account_id;
 	ANALYZE accounts, ledger`
 
+const readCountQuery = `SELECT sum(pg_stat_get_xact_tuples_returned(oid))::bigint FROM pg_class WHERE relnamespace = 'public'::regnamespace`
+
 // A view that evaluated its statement again would pass the property tests, but not this one.
 func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 	t.Parallel()
-	const readCountQuery = `SELECT sum(pg_stat_get_xact_tuples_returned(oid))::bigint FROM pg_class WHERE relnamespace = 'public'::regnamespace`
 	connection := connectWithChangeLog(t, bankSchema)
 	pgtest.Execute(t, connection, "SET max_parallel_workers_per_gather = 0")
 	for index, sql := range []string{
@@ -45,18 +46,21 @@ func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 		`SELECT id FROM ledger WHERE account_id NOT IN (SELECT id FROM accounts)`,
 		`SELECT l.id FROM ledger l LEFT JOIN accounts a ON a.id = l.account_id WHERE a.id IS NULL`,
 		`SELECT id FROM ledger l WHERE NOT EXISTS (SELECT FROM accounts a WHERE a.id = l.account_id AND balance >= 0)`,
+		`SELECT min(amount), max(amount) FILTER (WHERE account_id > 1), bool_and(amount > 0), count(*) FROM ledger`,
+		`SELECT id FROM accounts WHERE balance = (SELECT min(balance) FROM accounts WHERE id > 10) AND id < 20`,
 		`SELECT id FROM ledger ORDER BY amount, id LIMIT 5`,
 		`SELECT id FROM accounts ORDER BY balance DESC, id LIMIT 10`,
 		`SELECT id, created_at < date_trunc('century', now()) FROM accounts WHERE balance < 0`,
 		`SELECT phone FROM accounts GROUP BY phone HAVING count(*) > 1`,
 		`SELECT a.id FROM accounts a JOIN accounts b ON a.phone = b.phone AND a.id > b.id`,
+		`SELECT created_at::date, max(phone) FROM accounts GROUP BY 1`,
 		`UPDATE accounts a SET balance = s.total FROM sums s WHERE s.account_id = a.id AND a.balance <> s.total`,
 		`DELETE FROM accounts WHERE id NOT IN (SELECT min(id) FROM accounts GROUP BY lower(email))`,
 		`DELETE FROM accounts WHERE id IN (SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY lower(email) ORDER BY id) n FROM accounts) x WHERE n > 1)`,
 		`DELETE FROM accounts a USING accounts b WHERE lower(a.email) = lower(b.email) AND a.id > b.id`,
 	} {
 		t.Run(strconv.Itoa(index), func(t *testing.T) {
-			h := startHarness(t, connection, sql, defaultMinTotalledRows)
+			h := startHarness(t, connection, sql, defaultThresholds.MinTotalledRows)
 			for range 2 {
 				pgtest.Execute(t, connection, `UPDATE accounts SET phone = phone || '0' WHERE id = 20`)
 				h.now = h.view.state.Now
@@ -76,6 +80,27 @@ func TestAdvanceAndRestrictReadOnlyAffectedRows(t *testing.T) {
 				h.queryRows(h.view.Restrict(h.view.ListKeys()))
 			}
 			require.Less(t, pgtest.QueryValue[int64](t, connection, readCountQuery)-readCount, int64(1000), sql)
+		})
+	}
+}
+
+func TestSubqueryWithoutIndexIsScannedOnceForAllChangedKeys(t *testing.T) {
+	t.Parallel()
+	const ledgerRowCount = 60_000
+	connection := connectWithChangeLog(t, bankSchema+"; DROP INDEX ledger_account_id_idx; DELETE FROM accounts WHERE id > 20; ANALYZE accounts")
+	pgtest.Execute(t, connection, "SET max_parallel_workers_per_gather = 0")
+	for index, sql := range []string{
+		`SELECT id FROM accounts a WHERE balance <> (SELECT sum(amount) FROM ledger WHERE account_id = a.id)`,
+		`UPDATE accounts a SET balance = (SELECT max(amount) FROM ledger WHERE account_id = a.id)`,
+	} {
+		t.Run(strconv.Itoa(index), func(t *testing.T) {
+			h := startHarness(t, connection, sql, defaultThresholds.MinTotalledRows)
+			pgtest.Execute(t, connection, `INSERT INTO ledger (account_id, amount) SELECT generate_series(1, 15), 5`)
+			for _, run := range []func(){h.advance, func() { h.queryRows(h.view.Restrict(h.view.ListKeys())) }} {
+				readCount := pgtest.QueryValue[int64](t, connection, readCountQuery)
+				run()
+				require.Less(t, pgtest.QueryValue[int64](t, connection, readCountQuery)-readCount, int64(2*ledgerRowCount), sql)
+			}
 		})
 	}
 }

@@ -22,6 +22,6 @@
 //  3. All readers have the role and the settings of the proposal's session.
 //
 // Advance makes no round trip if no input has changed, and one if the changed rows
-// are equal in the columns that the tree reads. Otherwise it makes three, and up to three more
-// for each affected aggregate, window, top-N or subquery on a join.
+// are equal in the columns that the tree reads. Otherwise it makes up to three, and up to three more
+// for each level of affected aggregates, windows, top-Ns or subqueries on a join.
 package repair

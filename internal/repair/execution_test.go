@@ -86,7 +86,7 @@ func TestTiesAreBrokenAlikeInEveryEvaluation(t *testing.T) {
 		"aggregate": `id IN (SELECT unnest((array_agg(id))[2:]) FROM users GROUP BY email)`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := startHarness(t, connection, "DELETE FROM users u WHERE "+condition, defaultMinTotalledRows)
+			h := startHarness(t, connection, "DELETE FROM users u WHERE "+condition, defaultThresholds.MinTotalledRows)
 			pgtest.Execute(t, connection, "UPDATE users SET note = 'moved' WHERE id = 1")
 			h.advance()
 			pgtest.Execute(t, connection, h.view.Restrict(h.view.ListKeys()))
@@ -100,9 +100,25 @@ func TestRowsOfKeylessTableMayHaveAnotherTimeZone(t *testing.T) {
 	t.Parallel()
 	connection := connectWithChangeLog(t, `CREATE TABLE events (created_at timestamptz); INSERT INTO events VALUES ('2020-01-01 00:00:00+00')`)
 	pgtest.Execute(t, connection, "SET TimeZone = 'Asia/Tokyo'")
-	h := startHarness(t, connection, "SELECT created_at FROM events", defaultMinTotalledRows)
+	h := startHarness(t, connection, "SELECT created_at FROM events", defaultThresholds.MinTotalledRows)
 	pgtest.Execute(t, connection, "DELETE FROM events")
 	tables := map[uint32]relational.TableChanges{h.tree.ListInputs()[0].OID: {Keys: []relational.Row{{new("2020-01-01 00:00:00+00")}}}}
 	require.NoError(t, h.view.Advance(t.Context(), h.cursor, h.openCursor(), Changes{Tables: tables}))
 	require.Empty(t, h.view.ListKeys())
+}
+
+// The emptied table shows whether the statement reads its source again.
+func TestWriteUsesTheEntriesOfItsView(t *testing.T) {
+	t.Parallel()
+	connection := pgtest.NewDatabase(t).Connect(t)
+	pgtest.Execute(t, connection, `
+		CREATE TABLE rates (id int PRIMARY KEY, code char(3), note text, rate float8); INSERT INTO rates VALUES (1, 'a', '("\,', 0.1), (2, 'a', '', 0.2);
+		CREATE TABLE totals (code bpchar, notes text[], first_note text, missing_note text, rate float8)`)
+	const sql = `INSERT INTO totals SELECT code, array_agg(note ORDER BY id), min(note), max(note) FILTER (WHERE id > 2), sum(rate) FROM rates GROUP BY 1`
+	analysis, err := relational.Analyze(t.Context(), connection, sql)
+	require.NoError(t, err)
+	view := NewView(lowerStored(t, analysis), time.Now())
+	require.NoError(t, view.Scan(t.Context(), NewSessionReader(connection)))
+	pgtest.Execute(t, connection, sql+"; DELETE FROM rates; "+view.Restrict(view.ListKeys()))
+	require.Equal(t, 2, pgtest.QueryValue[int](t, connection, `SELECT count(*) FROM totals GROUP BY totals::text`))
 }

@@ -80,11 +80,24 @@ func startHarness(t *testing.T, connection *pgx.Conn, sql string, minTotalledRow
 	h := &harness{t: t, connection: connection, sql: sql, tree: lowerStored(t, analysis), now: pgtest.QueryValue[time.Time](t, connection, "SELECT now()")}
 	h.view = NewView(h.tree, h.now.Add(-[]time.Duration{50 * time.Minute, 24 * time.Hour}[minTotalledRows%2]))
 	h.view.state.MinTotalledRows = minTotalledRows
-	h.view.state.SpareCandidateCount = min(minTotalledRows-1, defaultSpareCandidateCount)
+	h.view.state.SpareCandidateCount = min(minTotalledRows-1, defaultThresholds.SpareCandidateCount)
+	h.view.state.MaxUnindexedTotals = 2 * minTotalledRows
 	h.view.state.MinIndexedRows = minTotalledRows / 3
 	h.cursor = h.openCursor()
 	require.NoError(t, h.view.Scan(t.Context(), NewSessionReader(connection)), sql)
+	h.view = transferView(t, h.view)
+	h.tree = h.view.tree
 	return h
+}
+
+// transferView returns the view that another server decodes from the JSON of view.
+func transferView(t *testing.T, view *View) *View {
+	encoded, err := json.Marshal(view)
+	require.NoError(t, err)
+	decoded := &View{}
+	require.NoError(t, json.Unmarshal(encoded, decoded))
+	decoded.state.Thresholds = view.state.Thresholds
+	return decoded
 }
 
 func (h *harness) openCursor() *Cursor {
@@ -121,13 +134,29 @@ func (h *harness) drainChangeLog() map[uint32]relational.TableChanges {
 		}
 		const condition = " FROM change_log WHERE table_oid = ANY ($1::oid[])"
 		hasOnlyInserts := len(h.queryRows("SELECT"+condition+" AND operation <> 'INSERT'", input.LeafOIDs)) == 0
-		tables[input.OID] = relational.TableChanges{
-			Keys:      h.queryRows("SELECT "+strings.Join(values, ", ")+condition, input.LeafOIDs),
-			IsUnknown: input.Name == "public.keyless" && !hasOnlyInserts,
-		}
+		changes := h.divideKeys(h.queryRows("SELECT "+strings.Join(values, ", ")+condition, input.LeafOIDs))
+		changes.IsUnknown = input.Name == "public.keyless" && !hasOnlyInserts
+		tables[input.OID] = changes
 	}
 	pgtest.Execute(h.t, h.connection, "DELETE FROM change_log")
 	return tables
+}
+
+// divideKeys returns keys in batches of one, of two, or in one batch, depending on the round.
+func (h *harness) divideKeys(keys []relational.Row) (changes relational.TableChanges) {
+	isSeen := map[string]bool{}
+	keys = slices.DeleteFunc(keys, func(key relational.Row) bool {
+		defer func() { isSeen[key.Encode()] = true }()
+		return isSeen[key.Encode()]
+	})
+	for batch := range slices.Chunk(keys, []int{2, len(keys) + 1, len(keys) + 1, 1}[h.advanceCount%4]) {
+		if changes.Keys == nil {
+			changes.Keys = batch
+		} else {
+			changes.LaterBatches = append(changes.LaterBatches, func() []relational.Row { return batch })
+		}
+	}
+	return changes
 }
 
 // advance brings the view to the transaction's current state and time.

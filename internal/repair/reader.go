@@ -16,7 +16,7 @@ import (
 
 // Reader evaluates queries in one fixed state of a database.
 type Reader interface {
-	// GetConnection returns the connection on which the reader's batches must be sent.
+	// GetConnection returns the connection on which to send the reader's next query.
 	GetConnection() *pgx.Conn
 	// Queue adds query to batch, so that sending the batch stores its rows in destination.
 	Queue(batch *pgx.Batch, query relational.Query, destination *[]relational.Row)
@@ -35,6 +35,23 @@ func (r sessionReader) Queue(batch *pgx.Batch, query relational.Query, destinati
 		*destination, err = CollectRows(rows)
 		return err
 	})
+}
+
+// rotatingReader uses the next of its connections for each query.
+type rotatingReader struct {
+	sessionReader
+	connections []*pgx.Conn
+	queryCount  int
+}
+
+// NewParallelReader returns a Reader that spreads its queries over sessions on one branch.
+func NewParallelReader(connections []*pgx.Conn) Reader {
+	return &rotatingReader{connections: connections}
+}
+
+func (r *rotatingReader) GetConnection() *pgx.Conn {
+	r.queryCount++
+	return r.connections[r.queryCount%len(r.connections)]
 }
 
 // CollectRows reads the result of a query whose columns have the type text.
@@ -119,9 +136,19 @@ func (c *Cursor) Close(ctx context.Context) error {
 	return err
 }
 
+// queueSettings applies settings to the queries that are added to batch before the call of restore.
+func queueSettings(batch *pgx.Batch, settings map[string]string) (restore func()) {
+	if settings == nil {
+		return func() {}
+	}
+	encoded, _ := json.Marshal(settings) // Strings always encode.
+	batch.Queue(`SELECT pgland.apply_settings($1)`, string(encoded))
+	return func() { batch.Queue(`SELECT pgland.apply_settings(NULL)`) }
+}
+
 // readStates evaluates queries[index] with readers[index], in one round trip for each
-// connection. The connections work concurrently.
-func readStates(ctx context.Context, readers [2]Reader, queries [2][]relational.Query) ([2][][]relational.Row, error) {
+// connection and under settings. The connections work concurrently.
+func readStates(ctx context.Context, readers [2]Reader, queries [2][]relational.Query, settings map[string]string) ([2][][]relational.Row, error) {
 	var results [2][][]relational.Row
 	batches := map[*pgx.Conn]*pgx.Batch{}
 	for side, reader := range readers {
@@ -131,7 +158,9 @@ func readStates(ctx context.Context, readers [2]Reader, queries [2][]relational.
 			if batches[connection] == nil {
 				batches[connection] = &pgx.Batch{}
 			}
+			restoreSettings := queueSettings(batches[connection], settings)
 			reader.Queue(batches[connection], query, &results[side][index])
+			restoreSettings()
 		}
 	}
 	var group errgroup.Group

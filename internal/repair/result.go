@@ -3,6 +3,7 @@ package repair
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/pgland/pgland/internal/relational"
 )
@@ -11,12 +12,16 @@ import (
 // computed. The zero value is empty.
 type Result struct {
 	groups map[string]group
+	// firstUpdatedAt and updatedAt are the times of the first and the last update.
+	firstUpdatedAt time.Time
+	updatedAt      time.Time
 }
 
 // group has the digests of the rows of one key. Copies of a Result share its slices.
 type group struct {
-	key     relational.Row
-	digests []string
+	key       relational.Row
+	digests   []string
+	changedAt time.Time
 }
 
 // Add adds the rows that the SQL of [View.FormatExecution] has returned.

@@ -8,12 +8,8 @@ import (
 	"github.com/pgland/pgland/internal/relational"
 )
 
-const (
-	// defaultMinTotalledRows is about the size of a group that can be read in 1 ms.
-	defaultMinTotalledRows     = 1000
-	defaultMinIndexedRows      = 10_000
-	defaultSpareCandidateCount = 100
-)
+// defaultThresholds keeps the totals of a group that takes over 1 ms to read.
+var defaultThresholds = relational.Thresholds{MinTotalledRows: 1000, MaxUnindexedTotals: 2500, SpareCandidateCount: 100, MinIndexedRows: 10_000}
 
 // Locals has copies of the temporary tables and row images that a view reads.
 type Locals map[*relational.Input][]relational.Row
@@ -26,6 +22,10 @@ type Changes struct {
 	Now time.Time
 	// Locals has the later state's local inputs. One without an entry is unchanged.
 	Locals Locals
+	// RecomputedKeys lists keys to evaluate in the later state even if nothing affects them.
+	RecomputedKeys []relational.Row
+	// OnAdvance is [relational.State.OnAdvance].
+	OnAdvance func(operatorNames []string)
 }
 
 // View is the result of a tree in one database state. It is not safe for concurrent use.
@@ -33,6 +33,8 @@ type View struct {
 	tree   *relational.Tree
 	state  relational.State
 	result Result
+	// addedSources is set by AddRows.
+	addedSources map[*relational.Input]string
 	// uncertainKeys has the keys that differed in the last comparison or have changed since. nil means all.
 	uncertainKeys map[string]bool
 }
@@ -40,9 +42,7 @@ type View struct {
 // NewView returns a view that has not been scanned. Its local inputs are empty,
 // and now is its value of now().
 func NewView(tree *relational.Tree, now time.Time) *View {
-	view := &View{tree: tree, state: relational.State{
-		Now: now, Locals: Locals{}, MinTotalledRows: defaultMinTotalledRows, SpareCandidateCount: defaultSpareCandidateCount, MinIndexedRows: defaultMinIndexedRows,
-	}}
+	view := &View{tree: tree, state: relational.State{Now: now, Locals: Locals{}, Thresholds: defaultThresholds}}
 	for _, input := range tree.ListInputs() {
 		if input.Kind != relational.InputTable {
 			view.state.Locals[input] = nil
@@ -53,8 +53,13 @@ func NewView(tree *relational.Tree, now time.Time) *View {
 
 // Clone returns a view that advances independently of v.
 func (v *View) Clone() *View {
-	return &View{tree: v.tree, state: v.state, result: Result{groups: maps.Clone(v.result.groups)}}
+	copied := &View{tree: v.tree, state: v.state, result: v.result, addedSources: v.addedSources}
+	copied.result.groups = maps.Clone(v.result.groups)
+	return copied
 }
+
+// GetTree returns the tree whose result v is.
+func (v *View) GetTree() *relational.Tree { return v.tree }
 
 // ReadLocals copies the view's local inputs from reader, which is in the proposal's
 // session. formatImage returns the FROM item, without an alias, for a row image.
@@ -69,7 +74,7 @@ func (v *View) ReadLocals(ctx context.Context, reader Reader, formatImage func(*
 		inputs = append(inputs, input)
 		queries = append(queries, input.FormatContents(source))
 	}
-	results, err := readStates(ctx, [2]Reader{nil, reader}, [2][]relational.Query{nil, queries})
+	results, err := readStates(ctx, [2]Reader{nil, reader}, [2][]relational.Query{nil, queries}, v.tree.GetAnalysis().Settings)
 	if err != nil {
 		return nil, err
 	}
@@ -96,31 +101,44 @@ func (v *View) mergeLocals(locals Locals) Locals {
 // Scan computes the view from the state of reader.
 func (v *View) Scan(ctx context.Context, reader Reader) error {
 	state := v.state
-	state.Sources = listSources(reader)
-	entries, err := v.tree.Scan(&state, newReadFunction(ctx, nil, reader))
+	state.Sources = v.listSources(reader)
+	entries, err := v.tree.Scan(&state, v.newReadFunction(ctx, nil, reader))
 	if err != nil {
 		return err
 	}
-	v.setState(state, relational.Update{IsReplacement: true, Entries: entries})
+	v.setState(state, relational.Update{IsReplacement: true, Entries: entries}, false)
 	return nil
 }
 
 // Advance brings the view from the state of before, in which it is, to that of after.
 func (v *View) Advance(ctx context.Context, before, after Reader, changes Changes) error {
 	earlier := v.state
-	earlier.Sources = listSources(before)
+	earlier.Sources = v.listSources(before)
 	later := v.state
-	later.Sources = listSources(after)
+	later.Sources = v.listSources(after)
+	later.OnAdvance = changes.OnAdvance
 	later.Locals = v.mergeLocals(changes.Locals)
+	later.RecomputedKeys = changes.RecomputedKeys
 	if !changes.Now.IsZero() {
 		later.Now = changes.Now
 	}
-	update, err := v.tree.Advance(&earlier, &later, changes.Tables, v.ListKeys, newReadFunction(ctx, before, after))
+	update, err := v.tree.Advance(&earlier, &later, changes.Tables, v.ListKeys, v.newReadFunction(ctx, before, after))
 	if err != nil {
 		return err
 	}
-	v.setState(later, update)
+	v.setState(later, update, len(changes.Locals) == 0 && changes.Now.IsZero())
 	return nil
+}
+
+// RenewClockRanges makes a change of now() cheap for [relational.ClockRangeDuration] after
+// the view's own time. It reads the tables of unindexed comparisons with the clock.
+func (v *View) RenewClockRanges(ctx context.Context, reader Reader) error {
+	state := v.state
+	err := v.tree.RenewClockRanges(&state, v.newReadFunction(ctx, nil, reader))
+	if err == nil {
+		v.state = state
+	}
+	return err
 }
 
 // Finish is [View.Advance] for a fence. It does nothing that only speeds up later calls.
@@ -130,17 +148,13 @@ func (v *View) Finish(ctx context.Context, before, after Reader, changes Changes
 	return v.Advance(ctx, before, after, changes)
 }
 
-func (v *View) setState(state relational.State, update relational.Update) {
+func (v *View) setState(state relational.State, update relational.Update, isFromCommits bool) {
 	state.Sources = nil
 	v.state = state
 	if update.IsReplacement {
-		v.result = Result{}
 		v.uncertainKeys = nil
 	}
-	for _, key := range update.RemovedKeys {
-		delete(v.result.groups, key.Encode())
-	}
-	v.result.Add(update.Entries)
+	v.result.applyUpdate(update, isFromCommits)
 	if v.uncertainKeys == nil {
 		return
 	}
@@ -158,14 +172,9 @@ type SubstitutingReader struct {
 	Sources map[*relational.Input]string
 }
 
-func listSources(reader Reader) map[*relational.Input]string {
-	substituting, _ := reader.(SubstitutingReader)
-	return substituting.Sources
-}
-
-func newReadFunction(ctx context.Context, before, after Reader) relational.ReadFunction {
+func (v *View) newReadFunction(ctx context.Context, before, after Reader) relational.ReadFunction {
 	return func(queries [2][]relational.Query) ([2][][]relational.Row, error) {
-		return readStates(ctx, [2]Reader{before, after}, queries)
+		return readStates(ctx, [2]Reader{before, after}, queries, v.tree.GetAnalysis().Settings)
 	}
 }
 
@@ -174,12 +183,12 @@ func (v *View) ListKeys() []relational.Row { return v.result.listKeys() }
 
 // Restrict returns the statement for only the given keys. See [relational.Tree.Restrict].
 func (v *View) Restrict(keys []relational.Row) string {
-	return v.tree.Restrict(v.state, relational.Keys{Rows: keys})
+	return v.tree.Restrict(v.state, v.selectKeys(keys))
 }
 
 // FormatExecution is [View.Restrict] for a write, as a query whose rows go to [Result.Add].
 func (v *View) FormatExecution(keys []relational.Row) string {
-	return v.tree.FormatExecution(v.state, relational.Keys{Rows: keys})
+	return v.tree.FormatExecution(v.state, v.selectKeys(keys))
 }
 
 // Compare returns the keys that have output and that executed lacks, and those for

@@ -34,11 +34,14 @@ func WriteProposal(output io.Writer, proposal *model.Proposal) {
 		writeResult(output, resultHeadings{"Rows written", "Effects released"}, verdict.Result, rehearsed)
 	case verdict != nil && verdict.Result != nil:
 		writeResult(output, resultHeadings{"Rows in the last execution, rolled back", unsentHeading}, verdict.Result, rehearsed)
+	case rehearsed != nil && proposal.HasLandedParts():
+		writeResult(output, resultHeadings{"Rows in the rehearsal", "Effects in the rehearsal"}, rehearsed, nil)
 	case rehearsed != nil && proposal.State == model.StateRefused:
 		writeResult(output, resultHeadings{"Rows in the rehearsal", unsentHeading}, rehearsed, nil)
 	case rehearsed != nil:
 		writeResult(output, resultHeadings{"Rows in the rehearsal", "Effects that would be sent"}, rehearsed, nil)
 	}
+	writeLandedParts(output, proposal)
 	writeUndoWarning(output, proposal)
 	if proposal.Rehearsal != nil && !proposal.State.IsFinal() {
 		writePlan(output, proposal.Rehearsal.Plan)
@@ -65,12 +68,10 @@ func writeHeader(output io.Writer, proposal *model.Proposal) {
 			fields = append(fields, []string{"Reads", strings.Join(rehearsal.ReadTables, ", ")})
 		}
 	}
-	if strategy := string(proposal.Strategy); strategy != "" {
-		if !proposal.State.IsFinal() {
-			strategy += " (predicted)"
-		}
-		fields = append(fields, []string{"Strategy", strategy})
+	if proposal.Strategy != "" {
+		fields = append(fields, []string{"Strategy", describeStrategy(proposal)})
 	}
+	fields = append(fields, listSeriesFields(proposal)...)
 	fields = append(fields, listApprovalFields(proposal)...)
 	if !proposal.State.IsFinal() && !proposal.Deadline.IsZero() {
 		fields = append(fields, []string{"Expires", FormatTime(proposal.Deadline)})
@@ -178,7 +179,11 @@ func formatConflict(conflict model.Conflict) string {
 func writeOutcome(output io.Writer, proposal *model.Proposal) {
 	switch verdict := proposal.Verdict; {
 	case verdict != nil && verdict.Refusal != nil:
+		fmt.Fprintf(output, "REFUSED (%s). %s\n", Escape(string(verdict.Refusal.Reason)), DescribeRefusedWrites(proposal))
 		writeRefusal(output, verdict.Refusal, proposal.Source)
+	case verdict != nil && proposal.Series != nil:
+		fmt.Fprintf(output, "LANDED at %s as a series of %s, NOT ATOMIC, confirmed on a majority of nodes.\n",
+			FormatTime(verdict.DecidedAt), formatQuantity(int64(proposal.Series.LandedPartCount), "part"))
 	case verdict != nil:
 		fmt.Fprintf(output, "LANDED at %s in transaction %d, confirmed on a majority of nodes. The fence lasted %s.\n",
 			FormatTime(verdict.DecidedAt), verdict.TransactionID, formatMilliseconds(verdict.FenceMilliseconds))
@@ -195,7 +200,6 @@ func writeOutcome(output io.Writer, proposal *model.Proposal) {
 }
 
 func writeRefusal(output io.Writer, refusal *model.Refusal, source string) {
-	fmt.Fprintf(output, "REFUSED (%s). Nothing was written and no effect was sent.\n", Escape(string(refusal.Reason)))
 	writeField := func(name, value string) {
 		if value != "" {
 			const nameWidth = 10
@@ -224,10 +228,15 @@ func GetSourceLine(source string, lineNumber int) string {
 
 // FormatProgress returns one line with a proposal's state and what it is waiting for.
 func FormatProgress(proposal *model.Proposal) string {
-	if proposal.Progress == "" {
-		return Escape(string(proposal.State))
+	text := string(proposal.State)
+	if proposal.Paused {
+		text += ", paused"
 	}
-	return Escape(fmt.Sprintf("%s (%s)", proposal.State, proposal.Progress))
+	text += formatSeriesProgress(proposal)
+	if proposal.Progress != "" {
+		text += " (" + proposal.Progress + ")"
+	}
+	return Escape(text)
 }
 
 // WriteProposalList writes one line per proposal.
@@ -239,7 +248,7 @@ func WriteProposalList(output io.Writer, proposals []model.Proposal) {
 	rows := [][]string{{"ID", "STATE", "REASON", "APPROVAL", "SUBMITTER", "SUBMITTED", "TITLE"}}
 	for _, proposal := range proposals {
 		rows = append(rows, []string{
-			proposal.ID, string(proposal.State), cmp.Or(string(proposal.Reason), "-"), formatApprovalState(proposal.Approval),
+			proposal.ID, formatListedState(proposal), cmp.Or(string(proposal.Reason), "-"), formatApprovalState(proposal.Approval),
 			proposal.Submitter, FormatTime(proposal.SubmittedAt), truncateText(proposal.Title, maxValueWidth),
 		})
 	}

@@ -37,6 +37,12 @@ func writeResult(output io.Writer, headings resultHeadings, result, baseline *mo
 		fmt.Fprintln(output)
 		writeSamples(output, "    ", table.Columns, table.Samples)
 	}
+	if len(result.Objects) > 0 {
+		fmt.Fprint(output, "\nOther changes, which no undo reverts\n")
+	}
+	for _, change := range result.Objects {
+		fmt.Fprintf(output, "  The proposal %s.\n", Escape(change.Describe()))
+	}
 	writeChecks(output, result.Checks)
 	writeEffects(output, headings.effects, result, baseline)
 	if len(result.Notes) > 0 {

@@ -31,8 +31,11 @@ func listApprovalFields(proposal *model.Proposal) [][]string {
 }
 
 func describeDriftLimit(proposal *model.Proposal) string {
-	if proposal.DriftMaxCount > 0 {
+	switch {
+	case proposal.DriftMaxCount > 0:
 		return fmt.Sprintf("each count, in any table, may be up to %d at the landing", proposal.DriftMaxCount)
+	case proposal.Series != nil:
+		return fmt.Sprintf("each total of the parts may be lower, or higher by %g%%", proposal.DriftPercent)
 	}
 	return fmt.Sprintf("each count may differ by %g%% at the landing", proposal.DriftPercent)
 }

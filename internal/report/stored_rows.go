@@ -12,15 +12,17 @@ import (
 )
 
 // StoredRowsRule says when pgland stores every written row.
-var StoredRowsRule = fmt.Sprintf("Rows are stored up to %s writes and %d MiB, and not by a shadow landing.",
+var StoredRowsRule = fmt.Sprintf("Rows are stored up to %s writes and %d MiB.",
 	humanize.Comma(model.MaxStoredWrites), model.MaxStoredRowBytes>>20)
 
 // writeUndoWarning warns if the proposal cannot be undone after its landing.
 func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 	switch {
+	case proposal.Series != nil:
+		fmt.Fprintln(output, "\nA series can be undone only part by part.")
 	case proposal.Verdict != nil && proposal.Verdict.Refusal == nil && proposal.Verdict.Result != nil && !proposal.Verdict.Result.HasAllRows:
 		fmt.Fprintln(output, "\nThis landing cannot be undone.", StoredRowsRule)
-	case proposal.Verdict == nil && proposal.Rehearsal != nil && (!proposal.Rehearsal.Result.HasAllRows || proposal.Strategy == model.StrategyShadow):
+	case proposal.Verdict == nil && proposal.Rehearsal != nil && !proposal.Rehearsal.Result.HasAllRows:
 		fmt.Fprintln(output, "\nWARNING: no undo will be possible.", StoredRowsRule)
 	}
 }

@@ -2,17 +2,15 @@ package rowlog
 
 // A chunk is a sequence of writes. Each has a varint with its table's index and its
 // flags, then its records. The first write of a table in a chunk has that Table's
-// JSON before its records. Each text follows a varint with its length.
-//
-// A landing's time under lock grows with the bytes that it inserts, so records are
-// shortened. With flagRehearsed, the old record is the index of the rehearsal's write
-// with the same old record. A new record has the lengths of the prefix and the suffix
-// that it shares with the old one, and then the text between them.
+// JSON, after a varint with its length, before its records. With flagRehearsed, the index
+// of a similar write of the rehearsal precedes them too. That write, the previous write of
+// the chunk and a new record's old one are the bases of the encoding in difference.go.
 
 import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"math"
 )
 
 // chunkBytes is the size at which a chunk ends. PostgreSQL cannot interrupt the insert of one value.
@@ -25,23 +23,12 @@ const (
 	flagStartsStatement
 	flagRehearsed
 	tableIndexShift = iota
+	// No write has stagingHeader, with or without flagRetraction.
+	stagingHeader  = flagRehearsed
+	flagRetraction = flagFromTrigger
 )
 
 var errInvalidChunk = errors.New("a chunk of stored rows is invalid")
-
-// Dictionary maps the old records of a rehearsal to the indexes of their writes.
-type Dictionary map[string]int
-
-// NewDictionary indexes the writes of a rehearsal.
-func NewDictionary(rehearsed []Write) Dictionary {
-	dictionary := make(Dictionary, len(rehearsed))
-	for index, write := range rehearsed {
-		if write.Before != nil {
-			dictionary[*write.Before] = index
-		}
-	}
-	return dictionary
-}
 
 // Encoder builds chunks. Its zero value is ready for use.
 type Encoder struct {
@@ -50,20 +37,27 @@ type Encoder struct {
 
 	chunk        []byte
 	tableIndexes map[*Table]uint64
+	previous     records
+	// expectedWrites has the successors of the rehearsed writes that were found last.
+	expectedWrites map[writeSequence]*rehearsedWrite
+	staging        Staging
 }
 
 // Append adds write to the current chunk, and reports whether that chunk is full.
 func (e *Encoder) Append(write Write) (isFull bool) {
 	if e.tableIndexes == nil {
 		e.tableIndexes = map[*Table]uint64{}
+		e.expectedWrites = map[writeSequence]*rehearsedWrite{}
+	}
+	if write.Staging != e.staging {
+		e.appendStaging(write.Staging)
 	}
 	index, isKnown := e.tableIndexes[write.Table]
 	if !isKnown {
 		index = uint64(len(e.tableIndexes))
 		e.tableIndexes[write.Table] = index
 	}
-	before := write.getStoredText(write.Before)
-	rehearsedIndex, isRehearsed := e.Dictionary[before]
+	rehearsed, isRehearsed := e.findRehearsedWrite(write)
 	header := index << tableIndexShift
 	for bit, isSet := range []bool{write.Before != nil, write.After != nil, write.IsFromTrigger, write.StartsStatement, isRehearsed} {
 		if isSet {
@@ -75,14 +69,17 @@ func (e *Encoder) Append(write Write) (isFull bool) {
 		description, _ := json.Marshal(write.Table) // No field can fail.
 		e.appendText(string(description))
 	}
-	if write.Before != nil && isRehearsed {
-		e.appendNumber(rehearsedIndex)
-	} else if write.Before != nil {
-		e.appendText(before)
+	if isRehearsed {
+		e.appendNumber(rehearsed.index)
+	}
+	current := write.getStoredRecords()
+	if write.Before != nil {
+		e.appendDifference(current.before, newBases(rehearsed.before, e.previous.before, ""))
 	}
 	if write.After != nil {
-		e.appendDifference(before, write.getStoredText(write.After))
+		e.appendDifference(current.after, newBases(current.before, rehearsed.after, e.previous.after))
 	}
+	e.previous = current
 	return len(e.chunk) >= chunkBytes
 }
 
@@ -91,21 +88,6 @@ func (w Write) getStoredText(record *string) string {
 		return ""
 	}
 	return *record
-}
-
-func (e *Encoder) appendDifference(before, after string) {
-	maxLength := min(len(before), len(after))
-	prefixLength := 0
-	for prefixLength < maxLength && before[prefixLength] == after[prefixLength] {
-		prefixLength++
-	}
-	suffixLength := 0
-	for prefixLength+suffixLength < maxLength && before[len(before)-1-suffixLength] == after[len(after)-1-suffixLength] {
-		suffixLength++
-	}
-	e.appendNumber(prefixLength)
-	e.appendNumber(suffixLength)
-	e.appendText(after[prefixLength : len(after)-suffixLength])
 }
 
 func (e *Encoder) appendNumber(number int) { e.chunk = binary.AppendUvarint(e.chunk, uint64(number)) }
@@ -120,6 +102,8 @@ func (e *Encoder) TakeChunk() []byte {
 	chunk := e.chunk
 	e.chunk = e.chunk[:0]
 	clear(e.tableIndexes)
+	e.previous = records{}
+	e.staging = Staging{}
 	return chunk
 }
 
@@ -148,8 +132,7 @@ func (d *decoder) readLength(limit int) int {
 	return int(length)
 }
 
-func (d *decoder) readText() []byte {
-	length := d.readNumber()
+func (d *decoder) readBytes(length uint64) []byte {
 	if length > uint64(len(d.remainder)) {
 		d.err = errInvalidChunk
 		return nil
@@ -159,38 +142,41 @@ func (d *decoder) readText() []byte {
 	return text
 }
 
-func (d *decoder) readDifference(before string) *string {
-	prefix := before[:d.readLength(len(before))]
-	suffix := before[len(before)-d.readLength(len(before)):]
-	return new(prefix + string(d.readText()) + suffix)
-}
-
 // DecodeChunk appends the writes in chunk to writes. rehearsed has the writes of the encoder's Dictionary.
 func DecodeChunk(writes []Write, chunk []byte, rehearsed []Write) ([]Write, error) {
 	tables := map[uint64]*Table{}
+	var previous records
 	d := decoder{remainder: chunk}
+	var staging Staging
 	for len(d.remainder) > 0 && d.err == nil {
 		header := d.readNumber()
-		write := Write{Table: tables[header>>tableIndexShift], IsFromTrigger: header&flagFromTrigger != 0, StartsStatement: header&flagStartsStatement != 0}
+		if header&^flagRetraction == stagingHeader {
+			staging = Staging{Position: d.readLength(math.MaxInt32), StatementIndex: d.readLength(math.MaxInt32), IsRetraction: header&flagRetraction != 0}
+			continue
+		}
+		write := Write{Staging: staging, Table: tables[header>>tableIndexShift], IsFromTrigger: header&flagFromTrigger != 0, StartsStatement: header&flagStartsStatement != 0}
 		if write.Table == nil {
 			write.Table = &Table{}
 			tables[header>>tableIndexShift] = write.Table
-			if err := json.Unmarshal(d.readText(), write.Table); err != nil {
+			if err := json.Unmarshal(d.readBytes(d.readNumber()), write.Table); err != nil {
 				return nil, err
 			}
 		}
-		if header&flagBefore != 0 && header&flagRehearsed != 0 {
+		var base records
+		if header&flagRehearsed != 0 {
 			index := d.readNumber()
 			if index >= uint64(len(rehearsed)) {
 				return nil, errInvalidChunk
 			}
-			write.Before = rehearsed[index].Before
-		} else if header&flagBefore != 0 {
-			write.Before = new(string(d.readText()))
+			base = rehearsed[index].getStoredRecords()
+		}
+		if header&flagBefore != 0 {
+			write.Before = d.readDifference(newBases(base.before, previous.before, ""))
 		}
 		if header&flagAfter != 0 {
-			write.After = d.readDifference(write.getStoredText(write.Before))
+			write.After = d.readDifference(newBases(write.getStoredText(write.Before), base.after, previous.after))
 		}
+		previous = write.getStoredRecords()
 		writes = append(writes, write)
 	}
 	return writes, d.err

@@ -36,6 +36,7 @@ type Write struct {
 	// Before and After are in record_out's text, or nil.
 	Before *string
 	After  *string
+	Staging
 }
 
 // Parse returns the rows of the write.

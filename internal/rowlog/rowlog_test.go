@@ -15,9 +15,12 @@ func TestChunksKeepEveryWriteAndNoUnreadableValue(t *testing.T) {
 	t.Parallel()
 	tables := []*rowlog.Table{{Name: "public.a", Columns: []string{"id"}, Key: []string{"id"}, IsReadable: true}, {Name: "public.b"}}
 	rapid.Check(t, func(t *rapid.T) {
-		rehearsed := []rowlog.Write{{}, {Before: new("")}, {Before: new("a")}, {Before: new("aé")}}
+		records := rapid.Ptr(rapid.StringMatching(`([aéè]{0,2},?){0,5}`), true)
+		var rehearsed []rowlog.Write
+		for range 6 {
+			rehearsed = append(rehearsed, rowlog.Write{Table: tables[0], Before: records.Draw(t, "before"), After: records.Draw(t, "after")})
+		}
 		encoder := rowlog.Encoder{Dictionary: rowlog.NewDictionary(rehearsed)}
-		records := rapid.Ptr(rapid.StringMatching(`[aéè]{0,4}`), true)
 		var expected []rowlog.Write
 		var actual []rowlog.Write
 		for range rapid.IntRange(1, 3).Draw(t, "chunkCount") {
@@ -41,6 +44,17 @@ func TestChunksKeepEveryWriteAndNoUnreadableValue(t *testing.T) {
 		}
 		require.Equal(t, expected, actual)
 	})
+}
+
+func TestFieldsThatTheRehearsalHasAreNotStoredAgain(t *testing.T) {
+	t.Parallel()
+	table := &rowlog.Table{Name: "public.a", IsReadable: true}
+	encoder := rowlog.Encoder{Dictionary: rowlog.NewDictionary([]rowlog.Write{
+		{Table: table, After: new("(7,inserted text,0)")}, {Table: table, Before: new("(1,100,live text)"), After: new("(1,101,live text)")},
+	})}
+	encoder.Append(rowlog.Write{Table: table, Before: new("(1,5,live text)"), After: new("(1,6,live text)")})
+	encoder.Append(rowlog.Write{Table: table, After: new("(1234,inserted text,1)")})
+	assert.NotContains(t, string(encoder.TakeChunk()), "text")
 }
 
 func TestKeyMatchesWithOrWithoutColumnNames(t *testing.T) {

@@ -55,11 +55,13 @@ func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, fo
 		isTicket := func(other *admissionTicket[T]) bool { return other == ticket }
 		q.running, q.waiting = slices.DeleteFunc(q.running, isTicket), slices.DeleteFunc(q.waiting, isTicket)
 		ticket.overlaps = nil
+		if class == attemptSlow {
+			q.promoteUncontended()
+		}
 		q.admit()
 	}
 	q.mutex.Lock()
 	q.waiting = append(q.waiting, ticket)
-	slices.SortStableFunc(q.waiting, func(a, b *admissionTicket[T]) int { return a.requestedAt.Compare(b.requestedAt) })
 	q.admit()
 	q.mutex.Unlock()
 	select {
@@ -71,8 +73,19 @@ func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, fo
 	}
 }
 
+// promoteUncontended puts the uncontended attempts that have waited for one slow attempt ahead
+// of the next. Later ones keep their position, so they cannot starve it.
+func (q *admissionQueue[T]) promoteUncontended() {
+	for _, ticket := range q.waiting {
+		if ticket.class == attemptUncontended {
+			ticket.requestedAt = time.Time{}
+		}
+	}
+}
+
 // admit starts each waiting attempt that overlaps no running or older one that it must wait for.
 func (q *admissionQueue[T]) admit() {
+	slices.SortStableFunc(q.waiting, func(a, b *admissionTicket[T]) int { return a.requestedAt.Compare(b.requestedAt) })
 	// Each ticket in blocked is in delayed, if it waits for a slow attempt, or else in imminent.
 	var blocked, delayed, imminent []*admissionTicket[T]
 	for _, ticket := range q.waiting {
@@ -103,4 +116,16 @@ func (q *admissionQueue[T]) admit() {
 		close(ticket.admitted)
 	}
 	q.waiting = blocked
+}
+
+// Each failure after unpenalizedAttemptCount lets the requests of the next queuePenalty pass.
+const (
+	unpenalizedAttemptCount = 2
+	queuePenalty            = 30 * time.Second
+)
+
+// getRetryPosition returns the requestedAt of the attempt that follows attemptCount failures.
+// Proposals that cannot land on an overloaded primary must not stop the others.
+func getRetryPosition(attemptCount int) time.Time {
+	return time.Now().Add(time.Duration(max(attemptCount-unpenalizedAttemptCount, 0)) * queuePenalty)
 }

@@ -83,6 +83,7 @@ func TestAttemptsPassSlowerOnes(t *testing.T) {
 			{1, attemptFast, 0}, {2, attemptFast, 0}, {4, attemptFast, 0}, {8, attemptFast, 10}, {16, attemptUncontended, 0},
 		},
 		"an uncontended one waits for a running slow one": {{1, attemptSlow, 0}, {1, attemptUncontended, 100}},
+		"an uncontended one waits for only one slow one":  {{1, attemptSlow, 0}, {1, attemptSlow, 101}, {1, attemptUncontended, 100}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			queue, origin := &admissionQueue[rowSet]{capacity: 4}, time.Now()

@@ -61,7 +61,11 @@ func (j *landingJob) run(ctx context.Context) error {
 	request := landing.Request{
 		Lease: j.Lease, Role: j.Role, File: file,
 		AuthorResult: j.first.report.Result, AuthorEvidence: &j.first.evidence, Evidence: &j.newest.evidence,
-		Shadow: j.describeShadow(&j.newest.evidence), OpenBranch: j.openScanBranch,
+		Shadow: j.describeShadow(&j.newest.evidence), OpenBranch: j.newBranchOpener(j.Submitter, j.Role),
+		Follower: j.followers.findFollower(j.newest.evidence.RunID),
+	}
+	if j.newest.report.Plan != nil {
+		request.ReportedStrategy = j.newest.report.Plan.Strategy
 	}
 	request.AuthorRows, err = j.Store.LoadRehearsedRows(ctx, j.ProposalID, &request.AuthorResult)
 	if err != nil {
@@ -70,6 +74,10 @@ func (j *landingJob) run(ctx context.Context) error {
 	if j.first.hasOtherFormat {
 		request.AuthorEvidence = &rehearsal.Evidence{BeforeImages: j.first.evidence.BeforeImages, BlindWrites: j.newest.evidence.BlindWrites}
 	}
+	err = j.applySeriesLimits(ctx, &request)
+	if err != nil {
+		return err
+	}
 	if file.Drift.None {
 		request.VerifyInFence = func(ctx context.Context) error { return requireNoConflict(ctx, j.first) }
 		if err := request.VerifyInFence(ctx); err != nil {
@@ -77,7 +85,17 @@ func (j *landingJob) run(ctx context.Context) error {
 		}
 	}
 	if j.newest.hasOtherFormat {
-		attempt := model.Attempt{Stage: model.StageSeal, StartedAt: time.Now(), Outcome: "conflict", Detail: "pgland was upgraded: rehearsing again"}
+		return j.rehearseAgain(ctx, "pgland was upgraded")
+	}
+	if hasLostViews(&request) && j.RehearsalCount < maxRehearsalCount {
+		// The new branch must follow the start of the feed. Without a feed, the landing's attempts report the error.
+		coverageContext, cancel := context.WithTimeout(ctx, j.Config.ContentionTimeout.Duration())
+		defer cancel()
+		_, _ = j.feed.WaitForCoverage(coverageContext)
+		return j.rehearseAgain(ctx, "the results of its slow searches are no longer kept")
+	}
+	if len(j.newest.report.AppliedProposalIDs) > 0 { // No seal covers the rows that only its branch had.
+		attempt := model.Attempt{Stage: model.StageSeal, StartedAt: time.Now(), Outcome: "conflict", Detail: "its predecessor has landed: rehearsing again"}
 		return j.saveProgress(ctx, store.Update{State: model.StateQueued, Attempts: []model.Attempt{attempt}})
 	}
 	decision := j.sealRehearsal(ctx, j.newest, j.Job)
@@ -101,9 +119,17 @@ func (j *landingJob) run(ctx context.Context) error {
 	return j.attemptUntilVerdict(ctx, current)
 }
 
+func (j *landingJob) rehearseAgain(ctx context.Context, cause string) error {
+	attempt := model.Attempt{Stage: model.StageSeal, StartedAt: time.Now(), Outcome: "conflict", Detail: cause + ": rehearsing again"}
+	return j.saveProgress(ctx, store.Update{State: model.StateQueued, Attempts: []model.Attempt{attempt}})
+}
+
 // saveProgress applies update, and stores the unsaved attempts before its own.
 func (j *landingJob) saveProgress(ctx context.Context, update store.Update) error {
 	update.Attempts, j.unsavedAttempts = append(j.unsavedAttempts, update.Attempts...), nil
+	if j.first != nil {
+		offerSeries(update.Refusal, j.first.report.Plan)
+	}
 	if update.Refusal != nil {
 		return j.saveOutcome(ctx, j.Lease, update)
 	}
@@ -129,7 +155,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		outcome, err := current.attempt(ctx)
 		leave()
 		// A retry queues behind those that waited, or a few that keep failing would starve them.
-		queuedAt = time.Now()
+		queuedAt = getRetryPosition(attemptCount)
 		if err == nil {
 			failpoint.Inject("landing_after_commit")
 			j.metrics.attempts.WithLabelValues(outcome.Attempt.Outcome).Inc()
@@ -148,7 +174,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 			if planningError != nil {
 				return planningError
 			}
-			update.Refusal = j.findContentionRefusal(current, outcome.Attempt, attemptCount, contendedFor)
+			update.Refusal = j.findContentionRefusal(current, outcome.Attempt, attemptCount, contendedFor+time.Since(startedAt))
 		}
 		if update.Refusal != nil {
 			update.Result = outcome.Result
@@ -181,6 +207,10 @@ func (j *landingJob) waitForTurn(ctx context.Context, current *workspaces, queue
 	// landings too. They wait for all of its footprint only once it has failed.
 	if class == attemptSlow && attemptCount == 1 && current.staged == nil {
 		reserved = current.inPlace.SelectLongLocks()
+	}
+	// Any other landing on a swapped table stops the mirror, whichever rows it writes.
+	if attemptCount > 1 && current.staged != nil {
+		reserved = reserved.AddWrittenTables()
 	}
 	leave, err = j.admission.enter(ctx, queuedAt, reserved, class)
 	if err != nil {
@@ -230,7 +260,7 @@ func (j *landingJob) waitForFeed(ctx context.Context, current *workspaces) error
 
 // findContentionRefusal returns the refusal that follows a failed attempt, or nil for a retry.
 func (j *landingJob) findContentionRefusal(current *workspaces, attempt model.Attempt, attemptCount int, contendedFor time.Duration) *model.Refusal {
-	if contendedFor < current.plan.GetRetryTimeout(j.Config.ContentionTimeout.Duration()) {
+	if contendedFor < j.getRetryTimeout(current.plan) {
 		return nil
 	}
 	refusal := &model.Refusal{Hint: "Submit it again when the rows are less busy, or split it into proposals with fewer rows."}
@@ -261,7 +291,7 @@ func (j *landingJob) waitBeforeRetry(ctx context.Context, outcome landing.Outcom
 	delay := getRetryDelay(attemptCount-1) * time.Duration(min(1+attemptCount/10, 4))
 	if outcome.Strategy != model.StrategyDirect && attemptCount > 2 {
 		// Discarded work takes at most half of the time.
-		delay += time.Duration(outcome.Attempt.DurationMilliseconds * float64(time.Millisecond))
+		delay = max(delay, time.Duration(outcome.Attempt.DurationMilliseconds*float64(time.Millisecond)))
 	}
 	_ = clock.Sleep(ctx, delay) // The next step reports the end of ctx.
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/install"
-	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/repair"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
@@ -102,7 +102,7 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	if err != nil {
 		return store.Update{}, err
 	}
-	opened, err := s.openBranch(ctx, job)
+	opened, appliedIDs, err := s.openRehearsalBranch(ctx, job)
 	if err != nil {
 		return store.Update{}, err
 	}
@@ -121,20 +121,25 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	if tables.SchemaVersion < minSchemaVersion {
 		return store.Update{}, execution.ErrSchemaChanged
 	}
-	var announcer rehearsalAnnouncer
+	announcer := rehearsalAnnouncer{Scheduler: s, job: job, opened: opened}
 	defer announcer.stop()
-	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{
+	var views map[int]*repair.View
+	rehearsed, err := runRehearsal(ctx, job, session, tables, file, rehearsal.Hooks{
 		Inspectors: []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error {
 			return s.assessShadow(ctx, s.newAssessor(opened, job.Role), session, rehearsed)
 		}},
 		ValidateEffect: s.Effects.ValidateEffect,
 		Replay: func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) (err error) {
 			if rehearsed.FailedCheck == nil {
-				err = landing.Assess(ctx, rehearsed, replay, s.Config.getLandingLimits())
+				err = s.newForecast(rehearsed).Assess(ctx, rehearsed, replay)
 			}
+			views = replay.Views
 			return err
 		},
-		ObserveStart: func(preliminary *footprint.Footprint) { announcer.start(ctx, s, job.Lease, opened.Point, preliminary) },
+		ObserveStart: func(preliminary *footprint.Footprint) { announcer.start(ctx, preliminary) },
+		Connect: func(ctx context.Context) (*execution.Session, error) {
+			return execution.Connect(ctx, opened.ConnConfig, job.Role, "pgland_scan")
+		},
 	})
 	if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {
 		err = errors.Join(err, opened.Err(ctx))
@@ -143,10 +148,13 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 		return store.Update{}, err
 	}
 	rehearsed.Evidence.Elapsed, rehearsed.Evidence.RunID = time.Since(startedAt), announcer.runID
-	return s.buildRehearsalUpdate(ctx, job, session, rehearsed, opened)
+	if len(appliedIDs) == 0 { // Otherwise the views have rows that the primary does not.
+		announcer.offerViews(ctx, &rehearsed.Evidence, views)
+	}
+	return s.buildRehearsalUpdate(ctx, job, appliedIDs, session, rehearsed, opened)
 }
 
-func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, session *execution.Session, rehearsed *rehearsal.Rehearsal, opened *branch.Branch) (store.Update, error) {
+func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, appliedIDs []string, session *execution.Session, rehearsed *rehearsal.Rehearsal, opened *branch.Branch) (store.Update, error) {
 	update := store.Update{State: model.StateRehearsed, RehearsedTimeout: s.Config.RehearsedTimeout.Duration(), Refusal: rehearsed.FailedCheck}
 	if update.Refusal == nil { // A rehearsal can itself exceed "drift max".
 		update.Refusal, _ = errors.AsType[*model.Refusal](execution.CheckDrift(rehearsed.Result, rehearsed.Result, rehearsed.Program.File.Drift))
@@ -154,10 +162,12 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, ses
 	var predicted *model.Plan
 	if update.Refusal == nil {
 		var err error
-		predicted, update.Refusal, err = s.predictPlan(ctx, session, rehearsed)
+		predicted, update.Refusal, err = s.predictJobPlan(ctx, job, session, rehearsed)
 		if err != nil {
 			return store.Update{}, err
 		}
+	}
+	if predicted != nil {
 		update.Strategy = predicted.Strategy
 	}
 	if len(rehearsed.Effects) > 0 {
@@ -186,6 +196,7 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, ses
 		Report:   model.Rehearsal{BranchPoint: opened.Point, BranchHost: opened.Host, ReadTables: rehearsed.ReadTables, Result: rehearsed.Result, Plan: predicted},
 		Evidence: evidence, EvidenceFormat: rehearsal.EvidenceFormat, RowLog: rowLog,
 	}
+	update.Rehearsal.Report.AppliedProposalIDs = appliedIDs
 	return update, err
 }
 
@@ -208,7 +219,7 @@ func (s *Scheduler) openBranch(ctx context.Context, job store.Job) (*branch.Bran
 	// A failed update of the progress text is harmless: the heartbeat detects a lost lease.
 	setProgress := func(progress string) { _ = s.Store.Update(ctx, job.Lease, store.Update{Progress: progress}) }
 	opened, err := s.Fleet.Open(ctx, branch.Request{
-		Principal: job.Submitter, LoginRole: install.RunnerPrefix + job.Role, MinLSN: minLSN, RollsBack: true,
+		Principal: job.Submitter, LoginRole: install.RunnerPrefix + job.Role, MinLSN: minLSN, RollsBack: job.AfterID == "",
 		OnWait: func(status string) {
 			hasWaited = true
 			setProgress(status)

@@ -68,6 +68,8 @@ type Scheduler struct {
 	catalogs   rehearsal.CatalogCache
 	rehearsals workerSet
 	landings   workerSet
+	// seriesRehearsals has a *seriesRehearsal for the ID of each series that this server lands.
+	seriesRehearsals sync.Map
 }
 
 // New returns a Scheduler that is not yet running.

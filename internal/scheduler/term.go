@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/landing"
@@ -30,6 +31,7 @@ type term struct {
 	lander    *landing.Lander
 	stager    *shadow.Stager
 	watches   *watchRegistry
+	followers followerRegistry
 	admission *admissionQueue[*footprint.Footprint]
 
 	done   <-chan struct{}
@@ -43,7 +45,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		return nil, err
 	}
 	t := &term{
-		Scheduler: s, done: ctx.Done(), cancel: cancel,
+		Scheduler: s, done: ctx.Done(), cancel: cancel, followers: followerRegistry{entries: map[string]*followerEntry{}},
 		watches: newWatchRegistry(s.Store, s.index), admission: &admissionQueue[*footprint.Footprint]{capacity: s.Config.MaxLandings},
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
@@ -54,13 +56,15 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	s.Logger.Info("this server is the leader")
 	s.metrics.isLeader.Set(1)
 	s.isLeader.Store(true)
-	t.tasks.Go(func() { _ = s.feed.Run(ctx) }) // It returns nil.
+	t.tasks.Go(func() { _ = s.feed.Run(ctx) })          // It returns nil.
+	t.tasks.Go(func() { _ = t.lander.Preconnect(ctx) }) // A landing repeats what failed, and reports the error.
 	t.tasks.Go(func() {
 		rehearsed, unsubscribe := s.Store.Subscribe(store.SignalLandingWork)
 		defer unsubscribe()
 		s.repeat(ctx, "watch open rehearsals", pollInterval, rehearsed, t.watches.refresh)
 	})
 	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
+	t.tasks.Go(func() { s.repeat(ctx, "keep the results of scans", pollInterval, nil, t.refreshFollowers) })
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {
@@ -70,7 +74,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 			claim: func(ctx context.Context, activeIDs []string, limit int) ([]store.Job, error) {
 				return s.Store.ClaimLandings(ctx, s.serverID, activeIDs, limit)
 			},
-			work: t.land,
+			work: t.dispatchLanding,
 		})
 	})
 	return t, nil
@@ -103,14 +107,15 @@ func (t *term) stop() {
 
 // waitForDatabase returns when a commit can be expected to reach a majority, and
 // the primary's disk to answer. An attempt that blocks customers also needs CPU time there.
-func (t *term) waitForDatabase(ctx context.Context, lease store.Lease, class attemptClass) error {
+func (j *landingJob) waitForDatabase(ctx context.Context, lease store.Lease, class attemptClass) error {
+	work := load.Work{BlocksCustomers: class != attemptUncontended, Duration: execution.SumDurations(j.newest.evidence.Durations)}
 	for reported := ""; ; {
-		problem := t.load.FindObstacle(load.Work{BlocksCustomers: class != attemptUncontended, IsSlow: class == attemptSlow})
+		problem := j.load.FindObstacle(work)
 		if problem == "" {
 			return nil
 		}
 		if problem != reported {
-			if err := t.Store.Update(ctx, lease, store.Update{Progress: "waiting: " + problem}); err != nil {
+			if err := j.Store.Update(ctx, lease, store.Update{Progress: "waiting: " + problem}); err != nil {
 				return err
 			}
 			reported = problem

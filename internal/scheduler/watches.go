@@ -2,13 +2,11 @@ package scheduler
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"sync"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 
@@ -19,14 +17,9 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const (
-	// announcementDelay is the time after which a running rehearsal is watched. It
-	// is far below the time that the index's history covers at full load.
-	announcementDelay = 2 * time.Second
-	// maxCachedEvidenceBytes limits, by their JSON size, the decoded rehearsals
-	// that stay in memory. The others are read again when they land.
-	maxCachedEvidenceBytes = 48 << 20
-)
+// maxCachedEvidenceBytes limits, by their JSON size, the decoded rehearsals
+// that stay in memory. The others are read again when they land.
+const maxCachedEvidenceBytes = 48 << 20
 
 // watchRegistry keeps a watch on each open rehearsal's footprint, so that its
 // seal is up to date whenever the landing is requested.
@@ -201,30 +194,5 @@ func (r *watchRegistry) close() {
 	}
 	for _, watch := range r.preliminaryWatches {
 		watch.Close()
-	}
-}
-
-// rehearsalAnnouncer tells the leader about a rehearsal that runs for longer than announcementDelay.
-type rehearsalAnnouncer struct {
-	runID string
-	timer *time.Timer
-}
-
-func (a *rehearsalAnnouncer) start(ctx context.Context, s *Scheduler, lease store.Lease, point model.BranchPoint, preliminary *footprint.Footprint) {
-	runID := rand.Text()
-	a.runID, a.timer = runID, time.AfterFunc(announcementDelay, func() {
-		encoded, err := json.Marshal(preliminary)
-		if err == nil {
-			err = s.Store.AnnounceRehearsal(ctx, lease, runID, store.RunningRehearsal{BranchPoint: point, Footprint: encoded})
-		}
-		if err != nil && ctx.Err() == nil {
-			s.Logger.Warn("a long rehearsal will be sealed coarsely", "proposal", lease.ProposalID, "error", err)
-		}
-	})
-}
-
-func (a *rehearsalAnnouncer) stop() {
-	if a.timer != nil {
-		a.timer.Stop()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/store"
@@ -33,7 +32,7 @@ func (w *workspaces) getCurrent() landing.Workspace {
 // choosePlan updates w.plan, and opens the workspace that it needs.
 func (w *workspaces) choosePlan(ctx context.Context) (err error) {
 	w.inPlace.SetStaged(w.staged != nil)
-	w.plan, err = w.inPlace.ChoosePlan(ctx)
+	w.inPlace, w.plan, err = w.inPlace.ChooseForm(ctx)
 	if err != nil || (w.plan.Strategy == model.StrategyShadow) == (w.staged != nil) {
 		return err
 	}
@@ -103,35 +102,4 @@ func (w *workspaces) attempt(ctx context.Context) (landing.Outcome, error) {
 func (w *workspaces) close(ctx context.Context) {
 	w.getCurrent().Close(ctx)
 	w.staged = nil
-}
-
-// openScanBranch returns a branch that includes every commit so far.
-func (j *landingJob) openScanBranch(ctx context.Context) (*landing.ScanBranch, error) {
-	job := j.Job
-	err := j.Pool.QueryRow(ctx, `SELECT pg_current_wal_flush_lsn()::text`).Scan(&job.MinLSN)
-	if err != nil {
-		return nil, err
-	}
-	opened, err := j.openBranch(ctx, job)
-	if err != nil {
-		return nil, err
-	}
-	// A failure is harmless: the heartbeat detects a lost lease.
-	_ = j.Store.Update(ctx, j.Lease, store.Update{Progress: "scanning on branch host " + opened.Host})
-	scan := &landing.ScanBranch{}
-	scan.Close = func() {
-		if scan.Session != nil {
-			scan.Session.Close()
-		}
-		go j.closeBranch(context.WithoutCancel(ctx), opened)
-	}
-	scan.Since, err = convertBranchPoint(opened.Point)
-	if err == nil {
-		scan.Session, err = execution.Connect(ctx, opened.ConnConfig, j.Role, "pgland_scan")
-	}
-	if err != nil {
-		scan.Close()
-		return nil, err
-	}
-	return scan, nil
 }

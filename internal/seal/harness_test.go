@@ -169,7 +169,7 @@ func (f *fixture) rehearse(t require.TestingT, source string, maxProbeRows int) 
 func (f *fixture) finishFootprint(t require.TestingT, transaction *execution.Transaction, analysis *footprint.Analysis) *footprint.Footprint {
 	result, err := transaction.FinishFootprint(f.t.Context(), analysis)
 	require.NoError(t, err)
-	if result.IsTraced() {
+	if result.IsTraced {
 		f.tracedCount++
 	}
 	result.Reads = slices.DeleteFunc(result.Reads, func(read footprint.Read) bool { return read.Method == footprint.MethodPredicted })

@@ -37,7 +37,7 @@ const (
 	DefaultHistoryBytes   = 128 << 20
 	DefaultKeyBucketCount = 4 << 20
 	DefaultMaxWatchBytes  = 128 << 20
-	DefaultMaxKeyLogBytes = 256 << 20
+	DefaultMaxKeyLogBytes = 512 << 20
 )
 
 // Options bounds the memory of an [Index]. A zero field selects its default.

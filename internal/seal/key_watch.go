@@ -11,6 +11,9 @@ import (
 // ErrKeysUnknown means that a [KeyWatch] cannot say which rows changed.
 var ErrKeysUnknown = errors.New("the changed keys are unknown")
 
+// ErrKeysLost is an [ErrKeysUnknown] whose cause is in the index, and not in a change of the table.
+var ErrKeysLost = fmt.Errorf("%w", ErrKeysUnknown)
+
 // KeySource selects a table and the columns whose values are listed.
 type KeySource struct {
 	// Name is the table's name in error messages.
@@ -44,7 +47,7 @@ func (x *Index) WatchKeys(source KeySource, since Since) *KeyWatch {
 		cause = "its changes left the history before they were watched"
 	}
 	if cause != "" {
-		watch.err = watch.newUnknownError(cause)
+		watch.err = watch.newError(ErrKeysLost, cause)
 		return watch
 	}
 	watch.coverage = x.coverage
@@ -83,23 +86,23 @@ func (c *coverage) releaseKeys(leaves []uint32) {
 	}
 }
 
-func (w *KeyWatch) newUnknownError(cause string) error {
-	return fmt.Errorf("%w in table %s: %s", ErrKeysUnknown, w.source.Name, cause)
+func (w *KeyWatch) newError(kind error, cause string) error {
+	return fmt.Errorf("%w in table %s: %s", kind, w.source.Name, cause)
 }
 
 // ListKeys returns the distinct values of the source's columns in the old and new
-// rows of the delivered commits that the state after does not contain. A nil value
-// is NULL. after must contain the state at which the watch started.
-func (w *KeyWatch) ListKeys(after Since) ([][]*string, error) {
+// rows of the delivered commits that the state after does not contain.
+// after must contain the state at which the watch started.
+func (w *KeyWatch) ListKeys(after Since) (*KeyList, error) {
 	logs, recent, err := w.copyChunks(&after)
 	if err != nil {
 		return nil, err
 	}
-	keys := keyCollector{columns: w.source.Columns, isListed: map[string]bool{}}
+	keys := keyCollector{columns: w.source.Columns}
 	for _, log := range logs {
 		for _, current := range log.chunks {
 			if current.data == nil {
-				return nil, w.newUnknownError("they exceed the memory for changed keys")
+				return nil, w.newError(ErrKeysLost, "they exceed the memory for changed keys")
 			}
 			for _, entry := range current.listEntries() {
 				if after.includes(entry.commit) {
@@ -118,9 +121,10 @@ func (w *KeyWatch) ListKeys(after Since) ([][]*string, error) {
 		})
 	}
 	if keys.hasUnknownRows {
-		return nil, w.newUnknownError("it was truncated or altered, or the change feed lacks a changed row's key")
+		return nil, w.newError(ErrKeysUnknown, "it was truncated or altered, or the change feed lacks a changed row's key")
 	}
-	return keys.keys, nil
+	keys.list.removeDuplicates()
+	return &keys.list, nil
 }
 
 // copyChunks returns, by leaf OID, the logs, and the history, as far as they can hold a commit that follows after.
@@ -131,7 +135,7 @@ func (w *KeyWatch) copyChunks(after *Since) (map[uint32]*keyLog, []chunk, error)
 		return nil, nil, w.err
 	}
 	if w.coverage != w.index.coverage {
-		return nil, nil, w.newUnknownError("the change feed was interrupted")
+		return nil, nil, w.newError(ErrKeysLost, "the change feed was interrupted")
 	}
 	logs := map[uint32]*keyLog{}
 	for _, oid := range w.source.Leaves {
@@ -160,11 +164,9 @@ func (w *KeyWatch) Close() {
 // keyCollector decodes keys and keeps the distinct values of columns.
 type keyCollector struct {
 	columns        []string
-	keys           [][]*string
-	isListed       map[string]bool
+	list           KeyList
 	hasUnknownRows bool
 	tuple, values  changefeed.Tuple
-	buffer         []byte
 }
 
 func (c *keyCollector) addKey(encoded []byte, layouts []keyLayout) {
@@ -184,16 +186,7 @@ func (c *keyCollector) addKey(encoded []byte, layouts []keyLayout) {
 		}
 		c.values = append(c.values, tuple[index])
 	}
-	c.buffer = appendTuple(c.buffer[:0], c.values)
-	if c.isListed[string(c.buffer)] {
-		return
-	}
-	c.isListed[string(c.buffer)] = true
-	key := make([]*string, len(c.values))
-	for index, value := range c.values {
-		key[index] = copyText(value)
-	}
-	c.keys = append(c.keys, key)
+	c.list.add(c.values)
 }
 
 // copyText returns nil unless value has text.

@@ -20,7 +20,7 @@ var accountKeys = KeySource{Name: "accounts", Leaves: []uint32{accountsOID}, Col
 func listKeyTexts(t require.TestingT, watch *KeyWatch, after Since) (texts []string) {
 	keys, err := watch.ListKeys(after)
 	require.NoError(t, err)
-	for _, key := range keys {
+	for _, key := range keys.DecodeKeys(0, keys.CountKeys()) {
 		texts = append(texts, *key[0])
 	}
 	slices.Sort(texts)
@@ -111,7 +111,8 @@ func TestKeylessTableListsInsertedValues(t *testing.T) {
 	}
 	keys, err := watch.ListKeys(start)
 	require.NoError(t, err)
-	assert.Equal(t, [][]*string{{new("5"), nil}, {new("6"), nil}}, keys)
+	assert.Equal(t, [][]*string{{new("5"), nil}, {new("6"), nil}}, keys.DecodeKeys(0, 3))
+	assert.Equal(t, [][]*string{{new("6"), nil}}, keys.DecodeKeys(1, 1))
 }
 
 func TestOnlyRelevantSchemaChangesConflict(t *testing.T) {
@@ -144,6 +145,6 @@ func BenchmarkKeyLog(b *testing.B) {
 	keys, err := watch.ListKeys(start)
 	require.NoError(b, err)
 	b.ReportMetric(time.Since(startedAt).Seconds(), "list-s")
-	b.ReportMetric(float64(len(keys)), "keys")
+	b.ReportMetric(float64(keys.CountKeys()), "keys")
 	b.ReportMetric(float64(s.getKeyLog(accountsOID).byteCount>>20), "log-MiB")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -20,6 +21,10 @@ const (
 	// copyRowDuration and setupDuration estimate a shadow landing's time.
 	copyRowDuration = 2 * time.Microsecond
 	setupDuration   = 500 * time.Millisecond
+	// maxRowWriteDuration is more than a rehearsal takes to write a row.
+	maxRowWriteDuration = 100 * time.Microsecond
+	// maxReadTableCount bounds the time of planning, which grows faster than the number of foreign keys.
+	maxReadTableCount = 300
 	// minBatchTimeout is the least time that one statement may take on one batch.
 	minBatchTimeout = 5 * time.Second
 	// selectNowSQL returns the transaction's time in a form that no setting affects.
@@ -67,10 +72,23 @@ func (a Assessor) Assess(ctx context.Context, whole *execution.Session, rehearse
 	return nil, err
 }
 
-func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Session, rehearsed *rehearsal.Rehearsal, assessment *rehearsal.ShadowAssessment) error {
+func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Session, rehearsed *rehearsal.Rehearsal, assessment *rehearsal.ShadowAssessment) (err error) {
+	// Planning takes any SQL and shares no state, so its defect must only decline this proposal.
+	defer func() {
+		defect := recover()
+		if defect != nil {
+			err = newDeclination("that fails, which is a defect of pgland: %v", defect)
+		}
+	}()
+	if rehearsed.Program.SetvalMode != footprint.SetvalForbidden || len(rehearsed.Result.Objects) > 0 {
+		return newDeclination("the proposal creates a table, refreshes a view or can call setval")
+	}
+	if len(rehearsed.ReadTables) > maxReadTableCount {
+		return newDeclination("it reads %d tables, and the limit is %d", len(rehearsed.ReadTables), maxReadTableCount)
+	}
 	var now time.Time
 	// whole is idle for as long as the other sessions work.
-	err := whole.GetConnection().QueryRow(ctx, selectNowSQL+`, pg_catalog.set_config('idle_in_transaction_session_timeout', '0', true)`).Scan(&now, nil)
+	err = whole.GetConnection().QueryRow(ctx, selectNowSQL+`, pg_catalog.set_config('idle_in_transaction_session_timeout', '0', true)`).Scan(&now, nil)
 	if err != nil {
 		return err
 	}
@@ -84,20 +102,21 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	if err != nil {
 		return err
 	}
-	expected := expectation{Evidence: &rehearsed.Evidence, writtenTables: assessment.WrittenTables, accessedOIDs: rehearsed.Evidence.AccessedTables}
+	expected := expectation{Evidence: &rehearsed.Evidence, writes: rehearsed.Result.Tables, accessedOIDs: rehearsed.Evidence.AccessedTables}
 	trial.plan, err = newPlan(ctx, trial.workers[0].GetConnection(), rehearsed.Program, expected, now, a.Config)
 	if err != nil {
 		return err
 	}
+	trial.bindScripts()
 	assessment.CopiedRowCount = trial.countCopiedRows()
-	for _, t := range trial.tables {
-		for _, read := range t.lookups {
-			if read.formatKeys == nil {
-				assessment.UnlinkedTables = addDistinct(assessment.UnlinkedTables, read.root.QualifiedName)
-			}
+	for _, read := range trial.listLiveLookups() {
+		if read.isTotal {
+			assessment.UnlinkedTables = addDistinct(assessment.UnlinkedTables, read.root.QualifiedName)
 		}
 	}
-	isLikelyPlan := rehearsedDuration >= max(a.Config.MinDuration.Duration(), time.Duration(assessment.CopiedRowCount)*copyRowDuration/2)
+	// A slow search for few rows lands in place.
+	writeDuration := min(rehearsedDuration, time.Duration(assessment.WrittenRowCount)*maxRowWriteDuration)
+	isLikelyPlan := writeDuration >= max(a.Config.MinDuration.Duration(), time.Duration(assessment.CopiedRowCount)*copyRowDuration/2)
 	assessment.IsCompared = a.MustCompare || isLikelyPlan
 	if !assessment.IsCompared {
 		return nil
@@ -108,7 +127,13 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 // connectWithTimeout limits each statement to timeout. One that is as slow for a batch
 // as for all rows, such as a scan of another table, thereby becomes an obstacle.
 func (a Assessor) connectWithTimeout(ctx context.Context, timeout time.Duration) (*execution.Session, error) {
-	session, err := a.Connect(ctx)
+	loginContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	session, err := a.Connect(loginContext)
+	if err != nil && loginContext.Err() != nil && ctx.Err() == nil {
+		// See pgland.protect_runner_identity.
+		return nil, newDeclination("a second login exceeded %s, as it does if the file has dynamic SQL and a view or policy can use the role's name", timeout)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,26 +1,26 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/model"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const (
 	// Setting statement_index to text makes the capture trigger of any live table fail.
 	enterSQL = `SELECT set_config('pgland.shadow_secret', $1, true), set_config('pgland.statement_index', 'staging', true),
 		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('random_page_cost', '0.25', true),
-		set_config('max_parallel_workers_per_gather', '0', true), set_config('work_mem', '64MB', true)`
-	verifyJobSQL = `SELECT CASE WHEN $1::bigint > 0 THEN pgland_shadow.verify_job($1, $2) END`
+		set_config('max_parallel_workers_per_gather', '0', true), set_config('work_mem', '64MB', true), set_config('jit', 'off', true)`
+	verifyJobSQL = `SELECT pgland_shadow.verify_job($1, $2)`
 	leaveSQL     = `SELECT set_config(name, NULL, true)
-		FROM unnest('{pgland.shadow_secret, pgland.statement_index, plan_cache_mode, random_page_cost, max_parallel_workers_per_gather, work_mem}'::text[]) name`
+		FROM unnest('{pgland.shadow_secret, pgland.statement_index, plan_cache_mode, random_page_cost, max_parallel_workers_per_gather, work_mem, jit,
+		  enable_seqscan, enable_bitmapscan, enable_hashjoin, enable_mergejoin}' || $1::text[]) name`
 	// With 'off', pgland's own statements use indexes whatever the estimates are.
 	allowScansSQL = `SELECT set_config('enable_seqscan', $1, true), set_config('enable_bitmapscan', $1, true),
 		set_config('enable_hashjoin', $1, true), set_config('enable_mergejoin', $1, true)`
@@ -43,11 +43,13 @@ const (
 	modeCompare
 	// modeFinal overwrites them, inside the landing's fence.
 	modeFinal
+	// modeSwap is like modeStage, inside the landing's fence of a job that has no mirror.
+	modeSwap
 	// modeRehearse stores nothing.
 	modeRehearse
 )
 
-func (m repairMode) replacesRows() bool { return m == modeStage || m == modeStart }
+func (m repairMode) replacesRows() bool { return m == modeStage || m == modeStart || m == modeSwap }
 
 func (j *job) getMode() repairMode {
 	if j.mirror.isRunning() {
@@ -65,40 +67,59 @@ type stagingBatch struct {
 	mode repairMode
 	// isRange is true if the rows are staged for the first time.
 	isRange bool
+	// isPartial is true if the batch leaves logged keys unrepaired. The derived tables and the copies
+	// can then be older than its snapshot, so a failure that depends on them may be true of no state.
+	isPartial bool
 	// results are complete once the batch has been sent.
 	results []*batchResult
 	// loadedKeyCount is the number of keys that were read from the logs.
 	loadedKeyCount int64
+	// snapshot is the one from which on they were read.
+	snapshot string
 }
 
-// prepareStatements prepares every statement that batches repeat. Checks are left
-// out, because their rows must arrive as text.
-func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn) error {
+// prepareStatements prepares every statement that the batches of a worker, or else those of the landing's session, repeat.
+func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn, isWorker bool) error {
 	statements := []string{verifyJobSQL, enterSQL, leaveSQL, allowScansSQL, labelRowsSQL}
-	for _, s := range j.scripts {
-		statements = slices.Concat(statements, s.findNextKey[:], s.fillRange[:], s.removeOwn, s.removeDerived, s.removeTerms, s.storeOwn, s.overwriteOwn, s.storeAdded,
-			[]string{s.loadLoggedKeys, s.loadKeys, s.listKeys, s.fillKeys, s.listWrites, s.compare},
-			s.deletions.listChildren, []string{s.deletions.removeKeys, s.deletions.storeKeys})
-		for _, step := range s.steps {
-			if !step.isCheck() || step.violation != nil {
-				statements = append(statements, step.sql)
+	for _, s := range j.listRepairedScripts() {
+		statements = append(statements, s.listRepairStatements(isWorker)...)
+		if isWorker {
+			statements = append(statements, s.listOtherStatements()...)
+		}
+	}
+	for index := 0; !isWorker && index < len(j.inPlaceScripts); index++ {
+		statements = append(statements, j.inPlaceScripts[index].loadChanges, j.inPlaceScripts[index].write)
+	}
+	return pgx.BeginFunc(ctx, connection, func(pgx.Tx) error {
+		settings := &pgx.Batch{}
+		j.queueSettings(settings)
+		err := connection.SendBatch(ctx, settings).Close()
+		if err != nil {
+			return err
+		}
+		for _, sql := range slices.DeleteFunc(statements, func(sql string) bool { return sql == "" }) {
+			_, err = connection.Prepare(ctx, sql, sql)
+			if err != nil {
+				return fmt.Errorf("prepare %.80q: %w", sql, err)
 			}
 		}
-	}
-	for _, sql := range slices.DeleteFunc(statements, func(sql string) bool { return sql == "" }) {
-		if _, err := connection.Prepare(ctx, sql, sql); err != nil {
-			return fmt.Errorf("prepare %.80q: %w", sql, err)
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
-// beginBatch starts a transaction with one snapshot, so that a refusal from it is
-// true of a state that existed.
+func (j *job) listRepairedScripts() []*script {
+	return slices.DeleteFunc(slices.Clone(j.scripts), func(s *script) bool { return s.isConstant })
+}
+
+// beginBatch starts a transaction with one snapshot.
 func (j *job) beginBatch() *stagingBatch {
 	batch := &stagingBatch{Batch: &pgx.Batch{}, job: j, mode: j.getMode()}
 	batch.Queue(beginStagingSQL)
-	batch.Queue(verifyJobSQL, j.id, j.secret)
+	if j.id != 0 {
+		// The lock precedes the snapshot, so no batch of a previous server commits after adopt_job.
+		batch.Queue(`LOCK TABLE ` + j.getProgressName() + ` IN ROW EXCLUSIVE MODE`)
+		batch.Queue(verifyJobSQL, j.id, j.secret)
+	}
 	batch.queueEntry()
 	return batch
 }
@@ -106,39 +127,45 @@ func (j *job) beginBatch() *stagingBatch {
 func (b *stagingBatch) queueEntry() {
 	b.Queue(enterSQL, b.job.secret)
 	b.Queue(allowScansSQL, "off")
+	b.job.queueSettings(b.Batch)
 }
 
-// listScripts returns the scripts whose keys b repairs. The mirror copies a target's
-// own rows unchanged, so nothing about them can differ.
-func (b *stagingBatch) listScripts() []*script {
-	return slices.DeleteFunc(slices.Clone(b.job.scripts), func(s *script) bool { return s.isConstant() || (s.source != nil && !b.mode.replacesRows()) })
+// queueExit undoes queueEntry, in a transaction that continues.
+func (b *stagingBatch) queueExit() {
+	b.Queue(leaveSQL, slices.Collect(maps.Keys(b.job.settings)))
 }
 
 // queueLoggedKeys loads the keys whose changes snapshot does not see.
 func (b *stagingBatch) queueLoggedKeys(snapshot string) {
-	for _, s := range b.listScripts() {
-		furtherKeys := b.job.roundKeys.listKeys(s.OID)
-		if b.mode == modeFinal {
-			furtherKeys = b.job.mirror.differingKeys.listKeys(s.OID)
+	b.snapshot = snapshot
+	for _, s := range b.job.listRepairedScripts() {
+		var furtherKeys []string
+		if b.mode == modeFinal && s.table != nil {
+			furtherKeys = b.job.mirror.differingKeys.listKeys(s.table.OID)
 		}
-		b.Queue(s.loadLoggedKeys, snapshot, furtherKeys).Query(func(rows pgx.Rows) error {
-			rows.Close()
-			if b.loadedKeyCount += rows.CommandTag().RowsAffected(); b.loadedKeyCount > maxLoggedKeys {
-				return &restartError{fmt.Sprintf("more than %d staged rows changed at once", maxLoggedKeys)}
-			}
-			return rows.Err()
-		})
+		b.Queue(s.loadLoggedKeys, snapshot, furtherKeys).Exec(b.countLoadedKeys)
 	}
-	for _, s := range b.job.scripts {
-		for lookup, sql := range s.findUnlinkedChanges {
-			b.Queue(sql, snapshot).QueryRow(func(row pgx.Row) error {
-				var hasChanged bool
-				if err := row.Scan(&hasChanged); err != nil || !hasChanged {
-					return err
-				}
-				return &restartError{fmt.Sprintf("%s changed, and no equality with an indexed column of %s says which rows depend on it", lookup.QualifiedName, s.QualifiedName)}
-			})
-		}
+}
+
+func (b *stagingBatch) countLoadedKeys(tag pgconn.CommandTag) error {
+	b.loadedKeyCount += tag.RowsAffected()
+	if b.loadedKeyCount > maxLoggedKeys {
+		return &restartError{cause: fmt.Sprintf("more than %d staged rows changed at once", maxLoggedKeys)}
+	}
+	return nil
+}
+
+// queueTotalChanges ends the job if a change that b.snapshot does not see can affect any key of s.
+func (b *stagingBatch) queueTotalChanges(s *script) {
+	for _, change := range s.findTotalChanges {
+		b.Queue(change.sql, cmp.Or(b.snapshot, futureSnapshot)).QueryRow(func(row pgx.Row) error {
+			var hasChanged bool
+			err := row.Scan(&hasChanged)
+			if err != nil || !hasChanged {
+				return err
+			}
+			return &restartError{cause: fmt.Sprintf("%s changed, and no equality says which rows of %s depend on it", change.tableName, s.description)}
+		})
 	}
 }
 
@@ -148,134 +175,113 @@ func (b *stagingBatch) queueAll(statements []string) {
 	}
 }
 
-// queueRepair stages the loaded keys again.
+// queueRepair stages the loaded keys of all units again, and the keys that this affects in turn.
 func (b *stagingBatch) queueRepair() {
-	b.Queue(allowScansSQL, "off")
-	b.queueRemoval(b.listScripts()...)
-	b.queueKeys(b.listScripts()...)
+	for _, s := range b.job.scripts {
+		b.Queue(allowScansSQL, "off")
+		b.queueTotalChanges(s)
+		if s.loadDerivedKeys != "" {
+			b.Queue(s.loadDerivedKeys).Exec(b.countLoadedKeys)
+		}
+		if !s.isConstant {
+			b.queueKeys(s)
+		}
+	}
+	b.queueRemoval(b.job.listRepairedScripts()...)
+	b.queueStores(b.job.listRepairedScripts()...)
 }
 
 // overwrites is true if b updates the staged rows of its keys instead of deleting and
 // inserting them. That usually touches no index, but cannot resolve a unique conflict.
-func (b *stagingBatch) overwrites() bool {
-	return b.mode == modeFinal || (b.mode.replacesRows() && !b.isRange && !b.job.canConflict())
+func (b *stagingBatch) overwrites(s *script) bool {
+	return s.isMirrored() && (b.mode == modeFinal || (b.mode.replacesRows() && !b.isRange && !s.table.canConflict()))
 }
 
 // compares is true if the mirror has written the results of s.
-func (b *stagingBatch) compares(s *script) bool { return b.mode == modeCompare && s.isSwapped() }
+func (b *stagingBatch) compares(s *script) bool { return b.mode == modeCompare && s.isMirrored() }
 
 func (b *stagingBatch) queueRemoval(scripts ...*script) {
+	b.Queue(allowScansSQL, "off")
 	for _, s := range scripts {
-		if b.mode != modeStart {
-			b.queueAll(s.removeTerms)
-		}
-		if b.mode.replacesRows() && !b.overwrites() {
+		if b.mode.replacesRows() && !b.overwrites(s) {
 			b.queueAll(s.removeOwn)
 		}
 		if !b.compares(s) {
-			b.queueAll(s.removeDerived)
+			b.queueAll(s.removeAdded)
 		}
 	}
 }
 
-// queueKeys stages the loaded keys, which have been removed.
-func (b *stagingBatch) queueKeys(scripts ...*script) {
-	for _, s := range scripts {
-		b.queueFill(s, s.fillKeys)
+// queueKeys runs the steps for the loaded keys.
+func (b *stagingBatch) queueKeys(s *script) {
+	b.queueFill(s, s.fillKeys)
+	result := b.queueSteps(s, s.repairSteps)
+	b.Queue(s.listKeys).QueryRow(func(row pgx.Row) error { return row.Scan(&result.keys, &result.hashes) })
+}
+
+// queueFill queues a result of formatFill, if s has a table.
+func (b *stagingBatch) queueFill(s *script, sql string, arguments ...any) {
+	if s.projected != nil {
+		b.queueStep(boundStep{stagedStep: s.projected, sql: sql}, nil, arguments...)
+	} else if s.table != nil {
+		b.Queue(sql, arguments...)
 	}
+}
+
+// queueSteps runs steps on the rows in the workspace.
+func (b *stagingBatch) queueSteps(s *script, steps []boundStep) *batchResult {
+	result := b.addResult(s.unit)
 	b.Queue(allowScansSQL, "on")
-	for _, s := range scripts {
-		if result := b.queueWorkspace(s); s.source == nil && b.mode != modeStart {
-			b.Queue(s.listKeys).QueryRow(func(row pgx.Row) error { return row.Scan(&result.keys, &result.hashes) })
-		}
+	for ; len(steps) > 0 && !steps[0].isQuery(); steps = steps[1:] {
+		b.queueBoundStep(steps[0], result)
 	}
-}
-
-// queueWorkspace runs the steps on the rows in the workspace, and stores the result.
-func (b *stagingBatch) queueWorkspace(s *script) *batchResult {
-	result := &batchResult{source: s.table, writes: map[counterName][]int64{}, effects: map[string][]model.Effect{}}
-	b.results = append(b.results, result)
-	b.queueStatements(s)
-	b.queueDeletedKeys(s)
-	if b.mode != modeStart {
-		b.queueQueries(s, result)
-	}
-	b.queueStores(s)
-	return result
-}
-
-// queueQueries applies the rules to the workspace, and fills result.
-func (b *stagingBatch) queueQueries(s *script, result *batchResult) {
-	if b.job.hasBlindWrites(s.table) && b.mode != modeRehearse {
+	if s.listUpdates != "" && b.mode != modeRehearse {
 		b.queueOverwriteRule(s)
 	}
 	if b.compares(s) {
 		b.Queue(allowScansSQL, "off")
 		b.Queue(s.compare).QueryRow(func(row pgx.Row) error {
 			var keys []string
-			return errors.Join(row.Scan(&keys), b.job.mirror.addDifferingKeys(s.OID, keys))
+			return errors.Join(row.Scan(&keys), b.job.mirror.addDifferingKeys(s.table.OID, keys))
 		})
 		b.Queue(allowScansSQL, "on")
 	}
-	for _, step := range s.steps {
-		b.queueQuery(step, result)
+	for _, step := range steps {
+		b.queueBoundStep(step, result)
+	}
+	if s.listRows != "" && b.job.tally.hasAllRows() {
+		b.queueRowWrites(s, result)
 	}
 	if s.listWrites != "" {
-		b.Queue(s.listWrites).Query(func(rows pgx.Rows) error {
-			var name counterName
-			var hashes []int64
-			_, err := pgx.ForEachRow(rows, []any{&name.tableOID, &name.operation, &hashes}, func() error {
-				result.writes[name], hashes = hashes, nil
-				return nil
-			})
-			return err
-		})
+		b.Queue(s.listWrites).Query(result.readWrites)
 	}
+	return result
 }
 
-// queueQuery queues step, unless queueStatements does.
-func (b *stagingBatch) queueQuery(step boundStep, result *batchResult) {
-	switch {
-	case step.dependency != nil || (step.isForRepairs && b.isRange):
-	case step.term > 0 && b.mode == modeRehearse:
-		b.queueStep(step, b.job.findings.readTotal)
-	case step.term > 0:
-		b.queueStep(step, nil)
-	case step.isForRepairs:
-		b.Queue(allowScansSQL, "off")
-		b.queueCheck(step)
-		b.Queue(allowScansSQL, "on")
-	case step.isCheck():
-		b.queueCheck(step)
-	case step.Kind == execution.StepEffect:
-		b.queueStep(step, func(rows pgx.Rows) error { return b.readEffects(step, rows, result) })
-	}
+func (b *stagingBatch) addResult(source *unit) *batchResult {
+	result := newBatchResult(source)
+	b.results = append(b.results, result)
+	return result
 }
 
-func (b *stagingBatch) queueStores(s *script) {
-	switch {
-	case b.overwrites():
-		b.Queue(allowScansSQL, "off")
-		b.queueAll(s.overwriteOwn)
-		b.Queue(allowScansSQL, "on")
-	case b.mode.replacesRows():
-		b.queueAll(s.storeOwn)
-	case b.mode == modeRehearse:
-		b.job.findings.queueWorkspaceDigests(b.Batch, s.table)
-		return
-	}
-	if !b.compares(s) {
-		b.queueAll(s.storeAdded)
-	}
-}
-
-func (b *stagingBatch) queueStatements(s *script) {
-	for _, step := range s.steps {
-		if step.isStatement() {
-			b.Queue(labelRowsSQL, strconv.Itoa(step.Index))
-			b.queueStep(step, nil)
-		} else if step.dependency != nil {
-			b.queueCheck(step)
+// queueStores writes the workspaces of scripts to the copies, from which their keys have been removed.
+func (b *stagingBatch) queueStores(scripts ...*script) {
+	b.Queue(allowScansSQL, "off")
+	for _, s := range scripts {
+		for index := 0; !b.isRange && index < len(s.checkCopy); index++ {
+			b.queueBoundStep(s.checkCopy[index], nil)
+		}
+		switch {
+		case b.overwrites(s):
+			b.queueAll(s.overwriteOwn)
+		case b.mode.replacesRows():
+			b.queueAll(s.storeOwn)
+		case b.mode == modeRehearse:
+			b.queueWorkspaceDigests(s.unit)
+			continue
+		}
+		if !b.compares(s) {
+			b.queueAll(s.storeAdded)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -9,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/shadow/keyed"
 	"github.com/pgland/pgland/model"
 )
 
@@ -49,26 +49,57 @@ func isCausedByRow(code string) bool {
 // restoreTableNames replaces the names of temporary tables in an error's text.
 func (p *plan) restoreTableNames(refusal *model.Refusal) {
 	for _, t := range p.tables {
-		for _, name := range []string{getRelationName(relationWork, t.OID), getRelationName(relationAdded, t.OID)} {
-			if refusal.Message = strings.ReplaceAll(refusal.Message, name, t.Name); strings.HasSuffix(refusal.Table, "."+name) {
+		names := []string{getRelationName(relationWork, t.OID)}
+		for _, added := range t.fragments {
+			names = append(names, getRelationName("added", added.number), getRelationName("inserted", added.number))
+		}
+		for _, name := range names {
+			refusal.Message = strings.ReplaceAll(refusal.Message, `"`+name+`"`, `"`+t.Name+`"`)
+			if strings.HasSuffix(refusal.Table, "."+name) {
 				refusal.Table = t.QualifiedName
 			}
 		}
 	}
 }
 
-func (b *stagingBatch) queueCheck(step boundStep) {
-	b.queueStep(step, func(rows pgx.Rows) error {
-		if step.violation != nil {
-			return findViolation(step, rows)
-		}
-		check := b.job.program.File.Checks[step.Index]
-		result := execution.ReadCheck(check, rows)
-		if !result.Passed {
-			return &failedCheckError{execution.NewCheckRefusal(check, result), result}
-		}
+// queueBoundStep adds the effects of step to result.
+func (b *stagingBatch) queueBoundStep(step boundStep, result *batchResult) {
+	if step.position > 0 {
+		b.Queue(labelRowsSQL, strconv.Itoa(step.position))
+	}
+	switch {
+	case step.deferSQL != "" && b.isPartial:
+		step.sql = step.deferSQL
+		b.queueStep(step, func(rows pgx.Rows) error {
+			rows.Close()
+			b.job.deferredKeyCount.Add(rows.CommandTag().RowsAffected())
+			return nil
+		})
+	case step.kind == kindGuard:
+		b.queueStep(step, step.findViolation)
+	case step.kind == kindCheck:
+		b.queueStep(step, func(rows pgx.Rows) error {
+			check := b.job.program.File.Checks[step.Index]
+			outcome := execution.ReadCheck(check, rows)
+			if !outcome.Passed {
+				return &failedCheckError{execution.NewCheckRefusal(check, outcome), outcome}
+			}
+			return nil
+		})
+	case step.kind == kindEffect:
+		b.queueStep(step, func(rows pgx.Rows) error { return b.readEffects(step, rows, result) })
+	default:
+		b.queueStep(step, nil)
+	}
+}
+
+func (s *stagedStep) findViolation(rows pgx.Rows) error {
+	if !rows.Next() {
 		return nil
-	})
+	}
+	violation := *s.violation
+	violation.Keys = []string{string(rows.RawValues()[0])}
+	return &violation
 }
 
 // failedCheckError is a refusal with the rows for the report.
@@ -96,17 +127,17 @@ func (b *stagingBatch) readEffects(step boundStep, rows pgx.Rows, result *batchR
 }
 
 // queueOverwriteRule compares the updates of the batch with those that the author saw.
-// A row's version after a statement is the one that the next statement replaced.
 func (b *stagingBatch) queueOverwriteRule(s *script) {
-	b.Queue(s.expand(`SELECT pgland_statement, old_row, new_row, is_original FROM (
-		SELECT s.pgland_statement, s.pgland_is_deleted, ROW(%[1]s)::text AS old_row, row_number() OVER versions = 1 AS is_original,
-		       coalesce(lead(ROW(%[1]s)::text) OVER versions, ROW(%[2]s)::text) AS new_row
-		FROM {replaced} s LEFT JOIN {work} t USING ({key})
-		WINDOW versions AS (PARTITION BY {s.key} ORDER BY s.pgland_statement)) updates
-		WHERE NOT pgland_is_deleted ORDER BY pgland_statement`,
-		keyed.JoinColumns("s", s.ListColumnNames()), keyed.JoinColumns("t", s.ListColumnNames()))).Query(func(rows pgx.Rows) error {
-		recorder, write := execution.NewImageRecorder(b.job.program), execution.RowWrite{Table: s.Table}
-		_, err := pgx.ForEachRow(rows, []any{&write.StatementIndex, &write.Before, &write.After, &write.IsOriginal}, func() error { return recorder.Record(write, true) })
+	b.Queue(s.listUpdates).Query(func(rows pgx.Rows) error {
+		recorder := execution.NewImageRecorder(b.job.program)
+		var write execution.RowWrite
+		var tableOID uint32
+		var position int
+		_, err := pgx.ForEachRow(rows, []any{&tableOID, &position, &write.Before, &write.After, &write.IsOriginal, nil}, func() error {
+			write.Table = b.job.program.Catalog.GetTable(tableOID)
+			write.StatementIndex = b.job.statementIndexes[position-1]
+			return recorder.Record(write, true)
+		})
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/rehearsal"
-	"github.com/pgland/pgland/internal/shadow/keyed"
 	"github.com/pgland/pgland/model"
 )
 
@@ -44,8 +44,6 @@ type digests map[feature]int64
 type findings struct {
 	mutex   sync.Mutex
 	digests digests
-	// totals has a row of SQL for each term of each batch.
-	totals []string
 }
 
 // compareWithRehearsal returns a *model.Refusal unless staging gives the result that whole has.
@@ -91,48 +89,72 @@ func (d digests) listDifferences(other digests) []feature {
 
 func (j *job) openComparison(ctx context.Context, connect func(context.Context) (*execution.Session, error)) error {
 	j.stager.ValidateEffect = func(model.Effect) error { return nil } // The rehearsal has validated the effects.
-	batch := &pgx.Batch{}
-	for _, t := range j.tables {
-		if len(t.dependents) > 0 {
-			// Only one session can see the deleted keys.
-			j.workers = j.workers[:1]
-			batch.Queue(`CREATE TEMP TABLE ` + t.getDeletedKeysName(0) + ` (source text COLLATE "C" PRIMARY KEY)`)
+	return j.openWorkers(ctx, connect)
+}
+
+// resetDerivedTables gives each worker of a comparison empty derived tables of its own.
+func (j *job) resetDerivedTables(ctx context.Context) error {
+	for _, worker := range j.workers {
+		batch := j.beginBatch()
+		w := workspace{schema: temporarySchema, isRange: true, onCommit: "PRESERVE ROWS"}
+		for _, created := range j.listJobTables(w) {
+			name := w.getJobName(created.kind, created.number)
+			batch.Queue(`DROP TABLE IF EXISTS ` + name)
+			batch.Queue(w.formatCreation(name, created.query))
+			for _, columns := range created.indexes {
+				batch.Queue(`CREATE INDEX ON ` + name + ` (` + joinColumns("", columns) + `)`)
+			}
+		}
+		err := batch.commit(ctx, worker)
+		if err != nil {
+			return err
 		}
 	}
-	err := j.openWorkers(ctx, connect)
-	if err != nil {
-		return err
+	return nil
+}
+
+// gatherDerivedRows copies the rows that the other workers of a comparison have derived for u to the first.
+func gatherDerivedRows(ctx context.Context, u *unit, workers []*execution.Session) error {
+	for _, derived := range u.listDerivedTables() {
+		name := derived.getReadName(workspace{schema: temporarySchema})
+		for _, worker := range workers[1:] {
+			var rows bytes.Buffer
+			_, err := worker.GetConnection().PgConn().CopyTo(ctx, &rows, `COPY `+name+` TO STDOUT`)
+			if err == nil {
+				_, err = workers[0].GetConnection().PgConn().CopyFrom(ctx, &rows, `COPY `+name+` FROM STDIN`)
+			}
+			if err != nil {
+				return err
+			}
+		}
 	}
-	err = j.workers[0].GetConnection().SendBatch(ctx, batch).Close()
-	if err != nil {
-		return err
-	}
-	return j.bindScripts(ctx, j.workers[0].GetConnection())
+	return nil
 }
 
 func (j *job) computeStagedDigests(ctx context.Context, timeout time.Duration) (digests, error) {
 	j.tally = newTally(j.plan)
-	// A term without rows still needs the columns' types.
-	j.findings = &findings{digests: digests{}, totals: []string{"(0, 0::numeric, 0::bigint)"}}
+	j.findings = &findings{digests: digests{}}
+	err := j.resetDerivedTables(ctx)
+	if err != nil {
+		return nil, err
+	}
 	stagingContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := j.stageRanges(stagingContext, fullSpeed{})
+	err = j.stageRanges(stagingContext, fullSpeed{})
 	if err != nil && ctx.Err() == nil && errors.Is(stagingContext.Err(), context.DeadlineExceeded) {
 		return nil, newDeclination("that takes more than %s, which is over %d times as long as one transaction", timeout, maxSlowdown)
 	}
 	if err != nil {
 		return nil, err
 	}
-	steps, err := j.bindAggregations("(VALUES " + strings.Join(j.findings.totals, ", ") + ") totals (term, value, row_count)")
-	if err != nil {
-		return nil, err
-	}
-	for _, step := range j.fenced {
-		sql := cmp.Or(j.fencedSQL[step], wrapQuery(step, j.program.GetQuery(step).SQL+"\n"))
-		steps = append(steps, boundStep{stagedStep: stagedStep{Step: step}, sql: sql})
-	}
 	batch := j.beginBatch()
-	batch.queueAggregations(steps)
+	batch.Queue(allowScansSQL, "on")
+	fenced := batch.addResult(&unit{})
+	for _, step := range j.fenced {
+		kind := map[execution.StepKind]stepKind{execution.StepCheck: kindCheck, execution.StepEffect: kindEffect}[step.Kind]
+		sql := cmp.Or(j.fencedSQL[step], wrapQuery(step, j.program.GetQuery(step).SQL+"\n"))
+		batch.queueBoundStep(boundStep{stagedStep: &stagedStep{Step: step, kind: kind}, sql: sql}, fenced)
+	}
 	err = batch.commit(ctx, j.workers[0])
 	if err != nil {
 		return nil, err
@@ -144,19 +166,30 @@ func (j *job) computeStagedDigests(ctx context.Context, timeout time.Duration) (
 	return j.findings.digests, err
 }
 
+// comparesOwnRows is also true if reading all of t, which may be nil, is faster than parsing the rows that the rehearsal has captured.
+func (p *plan) comparesOwnRows(t *table) bool {
+	const captureCostRatio = 8
+	return t != nil && (t.isModified() || (t.isSwapped() && p.expected.getWrites(t.Table).Inserted*captureCostRatio > t.countRows()))
+}
+
 func (j *job) computeRehearsedDigests(ctx context.Context, whole *pgx.Conn, rehearsed *rehearsal.Rehearsal) (digests, error) {
 	found := &findings{digests: digests{}}
-	batch := &pgx.Batch{}
-	for _, t := range j.listSwappedTables() {
-		rows := t.expand(`(SELECT * FROM {table} WHERE %s)`, t.getScopeCondition())
-		if t.source != nil {
-			rows = j.program.FormatImage(t.Table, false, 0)
-		}
-		found.queueDigests(batch, t, rows)
+	_, err := whole.Exec(ctx, `SAVEPOINT pgland_digests; SET LOCAL max_parallel_workers_per_gather = 3`)
+	if err != nil {
+		return nil, err
 	}
-	err := whole.SendBatch(ctx, batch).Close()
+	batch := &pgx.Batch{}
+	for _, t := range j.tables {
+		if j.comparesOwnRows(t) {
+			found.queueDigests(batch, t, t.expand(`(SELECT * FROM {table} WHERE %s)`, t.getScopeCondition()))
+		} else if t.isWritten() {
+			found.queueDigests(batch, t, j.program.FormatImage(t.Table, false, 0))
+		}
+	}
+	err = whole.SendBatch(ctx, batch).Close()
+	_, rollbackError := whole.Exec(ctx, `ROLLBACK TO pgland_digests; RELEASE pgland_digests`)
 	found.digests.addOutcome(rehearsed.Result, rehearsed.Effects, j.GeneratesValues)
-	return found.digests, err
+	return found.digests, errors.Join(err, rollbackError)
 }
 
 func (d digests) addOutcome(result model.Result, effects []model.Effect, generatesValues bool) {
@@ -174,24 +207,6 @@ func (d digests) addOutcome(result model.Result, effects []model.Effect, generat
 	}
 }
 
-// mayBeGenerated reports whether a generated value can reach the column of t with the given name.
-func (t *table) mayBeGenerated(name string) bool {
-	if t.source == nil {
-		return t.traits.GeneratesValues && !slices.Contains(t.protectedColumns, name) && (t.isAssigned(name) || len(t.triggers) > 0)
-	}
-	return t.source.traits.GeneratesValues || slices.ContainsFunc(t.generatedDefaults, func(generated string) bool {
-		return generated == name || slices.Contains(t.facts.Columns[name].Inputs, generated)
-	})
-}
-
-// isAlwaysGenerated reports whether each value that is added to the column comes from a default that generates values.
-func (t *table) isAlwaysGenerated(name string) bool {
-	listsColumn := func(step stagedStep) bool {
-		return step.InsertTarget == t.Table && slices.Contains(step.InsertColumns, name)
-	}
-	return slices.Contains(t.generatedDefaults, name) && !t.isTriggerTarget && !slices.ContainsFunc(t.source.steps, listsColumn)
-}
-
 // queueDigests adds the digests of rows, a FROM item with the columns of t. The columns
 // that no generated value can reach have one digest together.
 func (f *findings) queueDigests(batch *pgx.Batch, t *table, rows string) {
@@ -199,7 +214,7 @@ func (f *findings) queueDigests(batch *pgx.Batch, t *table, rows string) {
 	var sums []string
 	addFeature := func(added feature, columns []string) {
 		features = append(features, added)
-		sums = append(sums, `coalesce(pg_catalog.sum(pg_catalog.hashtext(ROW(`+keyed.JoinColumns("", columns)+`)::pg_catalog.text COLLATE "C")), 0)`)
+		sums = append(sums, `coalesce(pg_catalog.sum(pg_catalog.hashtext(ROW(`+joinColumns("", columns)+`)::pg_catalog.text COLLATE "C")), 0)`)
 	}
 	addFeature(feature{description: "the rows of " + t.QualifiedName}, slices.DeleteFunc(t.ListColumnNames(), t.mayBeGenerated))
 	for _, name := range t.ListColumnNames() {
@@ -219,22 +234,16 @@ func (f *findings) queueDigests(batch *pgx.Batch, t *table, rows string) {
 	})
 }
 
-// queueWorkspaceDigests adds the digests of what a batch of t has staged.
-func (f *findings) queueWorkspaceDigests(batch *pgx.Batch, t *table) {
-	if t.isModified() {
-		f.queueDigests(batch, t, t.expand(`{work}`))
+// queueWorkspaceDigests adds the digests of what a batch of u has staged.
+func (b *stagingBatch) queueWorkspaceDigests(u *unit) {
+	if b.job.comparesOwnRows(u.table) {
+		b.job.findings.queueDigests(b.Batch, u.table, u.table.expand(`{work}`))
 	}
-	for _, target := range t.targets {
-		f.queueDigests(batch, target, target.expand(`{added}`))
+	for _, added := range u.fragments {
+		if !added.table.isLocal {
+			b.job.findings.queueDigests(b.Batch, added.table, added.getName(workspace{schema: temporarySchema}))
+		}
 	}
-}
-
-func (f *findings) readTotal(rows pgx.Rows) error {
-	totals, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.totals = append(f.totals, totals...)
-	return err
 }
 
 // fullSpeed is the pacer of a branch, which has no customers, and of the last repairs.

@@ -29,7 +29,7 @@ func TestComparisonExemptsOnlyGeneratedColumns(t *testing.T) {
 	}{
 		"":                                 {},
 		"the column public.customers.risk": {sql: `UPDATE customers SET risk = -1 WHERE id = 999`},
-		"the column public.audit_log.":     {sql: `UPDATE audit_log SET created_at = clock_timestamp() WHERE account_id = 999`},
+		"the rows of public.audit_log":     {sql: `UPDATE audit_log SET created_at = clock_timestamp() WHERE account_id = 999`},
 		"the effects for webhook":          {alter: func(r *rehearsal.Rehearsal) { r.Effects[999].Payload = []byte("-1") }},
 		"the number of updates of public.other": {alter: func(r *rehearsal.Rehearsal) {
 			r.Result.Tables = append(r.Result.Tables, model.TableResult{Table: "public.other", Updated: 1})

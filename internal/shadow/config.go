@@ -39,11 +39,8 @@ type Config struct {
 	MaxCommitDelay duration.Duration `toml:"max_commit_delay"`
 	// SnapshotTimeout is how long a landing waits for old snapshots and lock holders.
 	SnapshotTimeout duration.Duration `toml:"snapshot_timeout"`
-	// AllowsOpenSnapshots makes no swap strict, so that small tables also land beside queries that
-	// always overlap. It is off because a transaction that has rolled back a read can then see both
-	// states, with a COPY that ends before it is cancelled. Turn it on if no client does that. See
-	// journal/shadow-swap.md.
-	AllowsOpenSnapshots bool `toml:"allow_open_snapshots"`
+	// CancelledRoles are the logins whose running statements a swap cancels if they hold its tables.
+	CancelledRoles []string `toml:"cancelled_roles"`
 }
 
 // DefaultConfig returns the default Config.
@@ -57,6 +54,7 @@ func DefaultConfig() Config {
 		MaxWALMegabytesPerSecond: DefaultMaxWALMegabytesPerSecond,
 		MaxCommitDelay:           duration.Duration(DefaultMaxCommitDelay),
 		SnapshotTimeout:          duration.Duration(DefaultSnapshotTimeout),
+		CancelledRoles:           []string{},
 	}
 }
 

@@ -1,28 +1,18 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/shadow/obstacle"
 	"github.com/pgland/pgland/model"
 )
 
 // A constraint between rows holds after the change for one of two reasons. Either its
-// columns are protected, so it holds because it held before, or a rule checks it.
-
-// rule is a check of pgland's own, which follows the statements of a batch.
-type rule struct {
-	// formatQuery returns a query for the keys, as text, that violate the rule.
-	formatQuery func(jobID int64) string
-	violation   *model.Refusal
-	// isForRepairs is true if the query reads the copy, and the loaded keys.
-	isForRepairs bool
-}
+// columns are protected, so it holds because it held before, or a guard checks it.
 
 // newDeclination returns the refusal for staged rows whose fate only the unchanged SQL can decide.
 func newDeclination(format string, arguments ...any) *model.Refusal {
@@ -32,50 +22,54 @@ func newDeclination(format string, arguments ...any) *model.Refusal {
 	}
 }
 
-func findViolation(step boundStep, rows pgx.Rows) error {
-	if !rows.Next() {
-		return nil
-	}
-	violation := *step.violation
-	violation.Keys = []string{string(rows.RawValues()[0])}
-	return &violation
-}
-
-// addConstraints covers the unique indexes, exclusion constraints and foreign keys of each swapped table.
-func (p *plan) addConstraints(context.Context) error {
-	for _, t := range p.listSwappedTables() {
-		for _, index := range t.facts.Indexes {
-			err := t.addIndexRules(index)
-			if err != nil {
-				return err
-			}
+// addConstraints follows the last statement. It covers deferred foreign keys, unique indexes and exclusion constraints.
+func (p *planner) addConstraints(ctx context.Context) error {
+	for _, deferred := range p.deferredGuards {
+		err := p.addGuard(ctx, deferred)
+		if err != nil {
+			return err
 		}
-		for _, key := range t.facts.ForeignKeys {
-			err := p.addForeignKeyRules(t, key)
-			if err != nil {
-				return err
-			}
+	}
+	for _, t := range p.tables {
+		err := cmp.Or(p.protectReferences(t), t.checkGuardedReferences())
+		for index := 0; err == nil && index < len(t.facts.Indexes); index++ {
+			err = p.addIndexGuards(t, t.facts.Indexes[index])
+		}
+		if err == nil && t.writes.Deletes && len(t.fragments) > 0 && p.hasBlindWrites(t) {
+			err = t.addReplacementLookups()
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// hasOneWrite is true if only the final version of each row needs to meet the constraints.
-func (t *table) hasOneWrite() bool {
-	return len(t.listSteps(func(step stagedStep) bool { return step.Updates || step.Deletes })) == 1
+// addReplacementLookups lets the overwrite rule compare each inserted row with the live row that it replaces.
+func (t *table) addReplacementLookups() error {
+	if len(t.ownWrites) > 1 && t.ownWrites[0].position != t.ownWrites[len(t.ownWrites)-1].position {
+		return obstacle.New("Use one DELETE, or MERGE.", "several statements change rows of %s that it can then insert again, which the overwrite rule must see", t.QualifiedName)
+	}
+	t.replacesRows = true
+	for _, added := range t.fragments {
+		added.owner.addLookups(externalRows{table: t, isLive: true, columns: t.ListColumnNames()}, lookup{loggedColumns: t.Key, formatKeys: func(w workspace, changes string) string {
+			return t.expand(`SELECT s.* FROM %s k, LATERAL (SELECT %s FROM %s s WHERE {s=k} OFFSET 0) s`, changes, originColumn, added.getOriginsName(w))
+		}})
+	}
+	return nil
 }
 
-// addIndexRules leaves the uniqueness of the result to the copy's index. Unless a constraint
+// addIndexGuards leaves the uniqueness of the result to the copy's index. Unless a constraint
 // is deferrable, PostgreSQL also rejects a new entry that equals the old entry of a row that
 // it has not updated yet. That depends on the order of the rows, so it is declined.
-func (t *table) addIndexRules(index indexFacts) error {
+func (p *planner) addIndexGuards(t *table, index indexFacts) error {
 	switch {
 	case !t.isModified() || index.IsInherited || (!index.IsUnique && !index.IsExclusion):
 		return nil
 	case !t.isAssigned(index.Columns...):
 		t.protectColumns(index.Columns)
 		return nil
-	case index.IsExclusion || len(index.Entries) == 0 || !t.hasOneWrite():
+	case index.IsExclusion || len(index.Entries) == 0 || t.countEntryWrites(index) > 1:
 		return obstacle.New(obstacle.UseRanges, "it sets one of the columns %s of %s, and cannot check their unique or exclusion constraint",
 			strings.Join(addDistinct(nil, index.Columns...), ", "), t.QualifiedName)
 	case index.IsDeferrable:
@@ -94,12 +88,17 @@ func (t *table) addIndexRules(index indexFacts) error {
 			strings.Join(values, ", "), rows, index.Predicate, others, strings.Join(conditions, " AND "))
 	}
 	violation := newDeclination("it gives a row of %s a unique value that another row has before the change", t.QualifiedName)
-	t.rules = append(t.rules,
-		rule{violation: violation, formatQuery: func(int64) string { return formatQuery(t.expand(`{new}`), t.QualifiedName) }},
-		rule{violation: violation, isForRepairs: true, formatQuery: func(jobID int64) string {
-			return formatQuery("("+t.selectLoadedRows()+")", getObjectName("copy", jobID, t.OID))
-		}})
+	p.addGuardStep(t.unit, func(w workspace) string { return formatQuery(w.expand(t, `{new}`), t.QualifiedName) }, violation)
+	t.unit.copyGuards = append(t.unit.copyGuards, &stagedStep{Step: p.step, kind: kindGuard, violation: violation, format: func(w workspace) string {
+		return formatQuery("("+t.selectLoadedRows()+")", w.expand(t, `(SELECT * FROM {copy} t WHERE %s)`, t.formatIsOwnRow(w)))
+	}})
 	return nil
+}
+
+// countEntryWrites returns the number of statements that can add or remove entries of index.
+// If there is one, only the final version of each row needs to meet its constraint.
+func (t *table) countEntryWrites(index indexFacts) int {
+	return len(slices.DeleteFunc(slices.Clone(t.ownWrites), func(write ownWrite) bool { return !write.deletes && !t.includesColumn(write.columns, index.Columns) }))
 }
 
 // selectLoadedRows returns a query for the live rows of the loaded keys.

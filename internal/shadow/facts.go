@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/shadow/keyed"
+	"github.com/pgland/pgland/internal/relational"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/internal/shadow/obstacle"
 	"github.com/pgland/pgland/internal/shadow/routine"
 )
@@ -64,11 +67,13 @@ type constraintFacts struct {
 	IsValid bool   `json:"is_valid"`
 }
 
-// loadFacts returns an *obstacle.Error if t's definition keeps it from being staged.
-func (p *plan) loadFacts(ctx context.Context, t *table) error {
-	if len(t.Key) == 0 {
-		return obstacle.New("Add a primary key.", "table %s has no key", t.QualifiedName)
+// addTable inspects t, unless p has it. It returns an *obstacle.Error if t's definition keeps it from being staged.
+func (p *planner) addTable(ctx context.Context, t *table) error {
+	if slices.Contains(p.tables, t) {
+		return nil
 	}
+	p.tables = append(p.tables, t)
+	t.loggedTable = &rowlog.Table{Name: t.QualifiedName, Columns: t.ListColumnNames(), Key: t.Key, IsReadable: true}
 	err := t.checkProperties(ctx, p.connection, allowedProperties)
 	if err != nil {
 		return err
@@ -77,8 +82,19 @@ func (p *plan) loadFacts(ctx context.Context, t *table) error {
 	if err != nil {
 		return fmt.Errorf("inspect table %s: %w", t.QualifiedName, err)
 	}
+	if len(p.program.Catalog.ListLeaves(t.OID)) == 0 {
+		return obstacle.New("Create a partition.", "table %s has no partition", t.QualifiedName)
+	}
 	if t.facts.Obstacle != "" {
 		return obstacle.New(obstacle.UseRanges, "table %s cannot be copied: %s", t.QualifiedName, t.facts.Obstacle)
+	}
+	return nil
+}
+
+// requireKey returns an *obstacle.Error unless t's own rows can be staged by key.
+func (t *table) requireKey() error {
+	if len(t.Key) == 0 {
+		return obstacle.New("Add a primary key.", "table %s has no key", t.QualifiedName)
 	}
 	if t.getKeyIndex() == nil || slices.ContainsFunc(t.Key, func(column string) bool { return t.facts.Columns[column].Generation != "" }) {
 		return obstacle.New("Add a plain primary key.", "the key of %s is generated, or has its own operator class or collation", t.QualifiedName)
@@ -86,33 +102,77 @@ func (p *plan) loadFacts(ctx context.Context, t *table) error {
 	return nil
 }
 
-// inspectWrites completes t, whose writes are known, with all that they execute besides statements.
-func (p *plan) inspectWrites(ctx context.Context, t *table) error {
-	err := p.inspectDefaults(ctx, t)
+// recordOwnWrite adds to t the write of the statement bound, with the partitions and the triggers that it reaches.
+func (p *planner) recordOwnWrite(ctx context.Context, t *table, bound *pg.Node, write ownWrite) error {
+	sql, err := relational.DeparseStatement(bound)
 	if err != nil {
 		return err
 	}
-	err = p.selectLeaves(ctx, t)
-	if err != nil || !t.isSwapped() {
+	explained, err := p.explainStatement(ctx, sql)
+	if err != nil {
 		return err
 	}
+	// The planner has pruned with the time of another transaction.
+	t.needsAllLeaves = t.needsAllLeaves || p.routines.ReplaceClock(sql) != p.routines.Rewrite(sql, temporarySchema)
+	t.scannedLeaves = addDistinct(t.scannedLeaves, slices.DeleteFunc(slices.Clone(p.program.Catalog.ListLeaves(t.OID)), explained.omitsTable)...)
+	p.selectLeaves(t)
+	writes := routine.Writes{Updates: len(write.columns) > 0, Deletes: write.deletes, AssignedColumns: write.columns}
+	t.writes = routine.Writes{
+		Updates: t.writes.Updates || writes.Updates, Deletes: t.writes.Deletes || writes.Deletes, AssignedColumns: slices.Concat(t.writes.AssignedColumns, write.columns),
+	}
+	triggers, err := p.inspectTriggers(ctx, t, t.leaves, writes)
+	if err != nil {
+		return err
+	}
+	for _, trigger := range triggers {
+		if writes.Updates && len(trigger.AssignedColumns) > 0 {
+			write.columns = slices.Concat(write.columns, trigger.AssignedColumns)
+			write.nullColumns = slices.DeleteFunc(write.nullColumns, func(name string) bool { return slices.Contains(trigger.AssignedColumns, name) })
+		}
+	}
+	t.ownWrites = append(t.ownWrites, write)
+	return p.addTriggers(ctx, piece{table: t, relation: relationWork}, triggers)
+}
+
+// completeTables follows the last step. It decides which partitions are copied.
+func (p *planner) completeTables(ctx context.Context) error {
+	for _, t := range p.tables {
+		p.selectLeaves(t)
+	}
+	err := p.chooseInPlaceTables(ctx)
+	for index := 0; err == nil && index < len(p.tables); index++ {
+		err = p.completeTable(ctx, p.tables[index])
+	}
+	return err
+}
+
+func (p *planner) completeTable(ctx context.Context, t *table) (err error) {
+	if !t.isWritten() {
+		return nil
+	}
+	t.triggers, err = p.inspectTriggers(ctx, t, t.leaves, t.writes)
+	if err == nil && t.isSwapped() {
+		p.getTableUnit(t)
+		err = t.requireSwappable()
+	}
+	if err != nil {
+		return err
+	}
+	return p.inspectConstraints(ctx, t)
+}
+
+func (t *table) requireSwappable() error {
 	for _, leaf := range t.leaves {
 		cause := t.facts.Leaves[leaf.OID].Obstacle
 		if cause != "" {
 			return obstacle.New(obstacle.UseRanges, "table %s cannot be swapped: %s", leaf.QualifiedName, cause)
 		}
 	}
-	for _, inspect := range []func(context.Context, *table) error{p.inspectConstraints, p.inspectTriggers} {
-		err = inspect(ctx, t)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return t.requireKey()
 }
 
 // inspectConstraints requires that CHECK constraints, domains and generated columns depend on their row alone.
-func (p *plan) inspectConstraints(ctx context.Context, t *table) error {
+func (p *planner) inspectConstraints(ctx context.Context, t *table) error {
 	var expressions []string
 	for _, constraint := range t.facts.Constraints {
 		expressions = append(expressions, constraint.Condition)
@@ -135,125 +195,37 @@ func (p *plan) inspectConstraints(ctx context.Context, t *table) error {
 	return nil
 }
 
-func (p *plan) inspectDefaults(ctx context.Context, t *table) error {
-	if t.source == nil {
-		return nil
-	}
-	if !t.facts.CanInsert || slices.ContainsFunc(t.facts.Indexes, func(index indexFacts) bool { return index.IsExclusion }) {
-		return obstacle.New(obstacle.UseRanges, "it inserts into %s, which has an exclusion constraint or only column privileges", t.QualifiedName)
-	}
-	for _, name := range t.listDefaultedColumns() {
-		column := t.facts.Columns[name]
-		if column.UnusableSequence != "" {
-			return obstacle.New("Grant the role USAGE on that sequence.", "the role cannot use sequence %s", column.UnusableSequence)
-		}
-		traits, err := p.routines.InspectExpression(ctx, column.Default)
-		if err != nil {
-			return err
-		}
-		if traits.ReadsUser && slices.ContainsFunc(t.source.triggers, func(trigger *routine.Trigger) bool { return trigger.IsDefiner }) {
-			return obstacle.New(obstacle.UseRanges, "the default of %s.%s reads the current user, which a trigger changes", t.QualifiedName, name)
-		}
-		p.addTraits(traits, t.source.isSwapped() && column.SequenceOID == 0)
-		if traits.GeneratesValues {
-			t.generatedDefaults = append(t.generatedDefaults, name)
-		}
-		if traits.UsesSequences {
-			t.sequenceOIDs = append(t.sequenceOIDs, column.SequenceOID)
-		}
-	}
-	return nil
-}
-
-// listDefaultedColumns returns the columns of t, a target, whose default some INSERT may use.
-func (t *table) listDefaultedColumns() []string {
-	return slices.DeleteFunc(t.ListColumnNames(), func(name string) bool {
-		omitsColumn := func(step stagedStep) bool {
-			return step.InsertTarget == t.Table && !slices.Contains(step.InsertColumns, name)
-		}
-		return t.facts.Columns[name].Default == "" || (!t.isTriggerTarget && !slices.ContainsFunc(t.source.steps, omitsColumn))
-	})
-}
-
-// selectLeaves keeps the partitions that PostgreSQL's planner cannot rule out, or for a
-// target those that the rehearsal wrote. Planning also checks the role's privileges.
-func (p *plan) selectLeaves(ctx context.Context, t *table) error {
+// selectLeaves keeps the partitions that a statement can modify, and those into which the rehearsal has inserted.
+func (p *plan) selectLeaves(t *table) {
 	t.leaves = p.program.Catalog.ListLeaves(t.OID)
-	if len(t.leaves) == 0 {
-		return obstacle.New("Create a partition.", "table %s has no partition", t.QualifiedName)
-	}
-	// A generated value can select another partition in each execution.
-	needsAll := t.source != nil && slices.ContainsFunc(t.facts.PartitionColumns, t.mayBeGenerated)
-	scannedNames := map[[2]string]bool{}
-	for _, step := range t.steps {
-		if !step.isStatement() || step.dependency != nil {
-			needsAll = needsAll || step.dependency != nil || slices.Contains(step.Images, keyed.ImageCurrent)
-			continue
-		}
-		var explained []struct{ Plan planNode }
-		err := p.connection.QueryRow(ctx, `EXPLAIN (VERBOSE, FORMAT JSON) `+p.routines.ReplaceClock(step.boundSQL)).Scan(&explained)
-		if err != nil {
-			return p.program.TranslateError(step.Step, err)
-		}
-		explained[0].Plan.collectScans(scannedNames)
-		// The planner has pruned with the time of another transaction.
-		needsAll = needsAll || p.routines.ReplaceClock(step.boundSQL) != p.routines.Rewrite(step.boundSQL, temporarySchema)
-	}
+	isTarget := len(t.fragments) > 0
 	selected := slices.DeleteFunc(slices.Clone(t.leaves), func(leaf *catalog.Table) bool {
-		return !scannedNames[[2]string{leaf.Schema, leaf.Name}] && (t.source == nil || !slices.Contains(p.expected.accessedOIDs, leaf.OID))
+		return !slices.Contains(t.scannedLeaves, leaf) && (!isTarget || !slices.Contains(p.expected.accessedOIDs, leaf.OID))
 	})
+	// A generated value can select another partition in each execution.
+	needsAll := t.needsAllLeaves || (isTarget && (len(p.expected.accessedOIDs) == 0 || slices.ContainsFunc(t.facts.PartitionColumns, t.mayBeGenerated)))
 	if !needsAll && len(selected) > 0 {
 		t.leaves = selected
 	}
-	return nil
 }
 
 type planNode struct {
-	Schema   string     `json:"Schema"`
-	Relation string     `json:"Relation Name"`
-	Children []planNode `json:"Plans"`
+	Schema       string     `json:"Schema"`
+	Relation     string     `json:"Relation Name"`
+	ArbiterNames []string   `json:"Conflict Arbiter Indexes"`
+	Children     []planNode `json:"Plans"`
 }
 
-func (n planNode) collectScans(scannedNames map[[2]string]bool) {
-	scannedNames[[2]string{n.Schema, n.Relation}] = true
-	for _, child := range n.Children {
-		child.collectScans(scannedNames)
+// explainStatement has PostgreSQL plan sql, which also checks the role's privileges.
+func (p *planner) explainStatement(ctx context.Context, sql string) (planNode, error) {
+	var explained []struct{ Plan planNode }
+	err := p.connection.QueryRow(ctx, `EXPLAIN (VERBOSE, FORMAT JSON) `+p.routines.ReplaceClock(sql)).Scan(&explained)
+	if err != nil {
+		return planNode{}, p.program.TranslateError(p.step, err)
 	}
+	return explained[0].Plan, nil
 }
 
-// inspectTriggers requires that every leaf fires the same triggers.
-func (p *plan) inspectTriggers(ctx context.Context, t *table) error {
-	const remedy = "Add a condition on the partition key."
-	var expected []string
-	for index, leaf := range t.leaves {
-		var err error
-		t.triggers, err = p.routines.InspectTriggers(ctx, p.program.Catalog, leaf, t.facts.Triggers, t.writes)
-		if err != nil {
-			return err
-		}
-		definitions, err := t.listTriggerDefinitions()
-		if err != nil {
-			return err
-		}
-		if index > 0 && !slices.Equal(definitions, expected) {
-			return obstacle.New(remedy, "the triggers of the partitions of %s differ, or read the partition's name", t.QualifiedName)
-		}
-		// The workspace has the root's layout, which a trigger sees in NEW::text or NEW.*.
-		if len(t.triggers) > 0 && !slices.Equal(leaf.ListColumnNames(), t.ListColumnNames()) {
-			return obstacle.New(remedy, "partition %s has triggers, and another column order than %s", leaf.QualifiedName, t.QualifiedName)
-		}
-		expected = definitions
-	}
-	for _, trigger := range t.triggers {
-		p.addTraits(trigger.Traits, true)
-		t.traits.Add(trigger.Traits)
-		for _, root := range trigger.InsertTargets {
-			err := p.addTarget(t, root, t.firstWriteIndex)
-			if err != nil {
-				return err
-			}
-			p.getTable(root).isTriggerTarget = true
-		}
-	}
-	return nil
+func (n planNode) omitsTable(leaf *catalog.Table) bool {
+	return (n.Schema != leaf.Schema || n.Relation != leaf.Name) && !slices.ContainsFunc(n.Children, func(child planNode) bool { return !child.omitsTable(leaf) })
 }

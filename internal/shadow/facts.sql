@@ -3,15 +3,16 @@ WITH tree AS (SELECT relid::oid AS oid, isleaf FROM pg_partition_tree($1::oid) U
 columns AS NOT MATERIALIZED (SELECT a.* FROM pg_attribute a JOIN tree ON tree.oid = a.attrelid WHERE a.attnum > 0 AND NOT a.attisdropped),
 -- PostgreSQL neither maintains nor reads an index that is not ready.
 indexes AS (
-  SELECT i.*, pgland.list_column_names(indrelid, indkey[0:indnkeyatts - 1]) AS plain_columns,
+  SELECT i.*, c.relname, pgland.list_column_names(indrelid, indkey[0:indnkeyatts - 1]) AS plain_columns,
          indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL
            AND pgland.list_column_names(indrelid, indkey[0:indnkeyatts - 1]) = $2::text[]::name[] AS is_key
   FROM pg_index i JOIN tree ON tree.oid = indrelid JOIN pg_class c ON c.oid = indexrelid
-  WHERE indisready AND NOT starts_with(c.relname, 'pgland_guard_')),
+  WHERE indisready),
 entries AS (
   SELECT indexrelid, position, oprnamespace::regnamespace::text AS operator_schema,
          opcdefault AND oprname = '=' AND indcollation[position] = coalesce(a.attcollation, indcollation[position]) AS is_standard,
-         format('(%s)%s', pg_get_indexdef(indexrelid, position + 1, false), pgland_shadow.format_collation(indcollation[position])) AS expression
+         coalesce(quote_ident(attname),
+           format('(%s)%s', pg_get_indexdef(indexrelid, position + 1, false), pgland_shadow.format_collation(indcollation[position]))) AS expression
   FROM indexes CROSS JOIN generate_series(0, indnkeyatts - 1) position JOIN pg_opclass c ON c.oid = indclass[position]
     JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype AND amopstrategy = 3
     JOIN pg_operator o ON o.oid = amopopr LEFT JOIN pg_attribute a ON attrelid = indrelid AND attnum = indkey[position]
@@ -45,6 +46,7 @@ SELECT json_build_object(
   'indexes', (
     SELECT json_agg(json_build_object(
         'oid', indexrelid::bigint,
+        'name', relname,
         'table_oid', indrelid::bigint,
         'is_key', is_key,
         'is_unique', indisunique,
@@ -81,6 +83,8 @@ SELECT json_build_object(
         'cleared_columns', pgland.list_column_names(conrelid, coalesce(confdelsetcols, conkey)),
         'on_delete', confdeltype,
         'is_match_full', confmatchtype = 'f',
+        'is_deferrable', condeferrable,
+        'is_deferred', condeferred,
         'condition', conditions[1],
         'parent_condition', conditions[2]) ORDER BY k.oid)
     FROM pg_constraint k, LATERAL (SELECT ARRAY(

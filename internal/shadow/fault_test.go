@@ -169,10 +169,10 @@ func TestOnlyTheJobCanWriteItsTables(t *testing.T) {
 		f.ServiceURL: {`SELECT FROM ` + copyName, `SELECT FROM ` + logName, `DELETE FROM ` + copyName, `UPDATE pgland_shadow.relations SET live_oid = 1`},
 		f.AppURL: {
 			`DELETE FROM ` + copyName, `UPDATE ` + copyName + ` SET points = 9`, `DELETE FROM ` + logName, `SELECT pgland_shadow.drop_job(1)`,
-			`SELECT pgland_shadow.detach_job(1, 'accounts')`, `SELECT pgland_shadow.start_log(1, 'accounts')`, `SELECT pgland_shadow.lock_tables(1, '', 'ACCESS EXCLUSIVE')`,
-			`SELECT pgland_shadow.swap_tables(1, '', NULL, false)`, `SELECT pgland_shadow.start_mirror(1, '', '1s', NULL, false)`,
+			`SELECT pgland_shadow.detach_job(1)`, `SELECT pgland_shadow.attach_job(1)`, `SELECT pgland_shadow.lock_tables(1, '', 'ACCESS EXCLUSIVE', false)`,
+			`SELECT pgland_shadow.swap_tables(1, '', NULL, NULL, false)`, `SELECT pgland_shadow.start_mirror(1, '', '1s', NULL, false)`,
 			`SELECT pgland_shadow.create_mirror(1, '', '{}', '{}')`, `SELECT pgland_shadow.stop_mirror(1, '')`, `SELECT pgland_shadow.take_number(1)`,
-			`SELECT pgland_shadow.list_open_snapshots(1, '', '0', '0', false)`, `SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT setval('pgland_shadow.state_1', 1)`,
+			`SELECT pgland_shadow.change_placeholders(1, '{}', '{}')`, `SELECT pgland_shadow.activate_markers(1)`, `SELECT pgland_shadow.begin_swap(1, '')`, `SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT setval('pgland_shadow.state_1', 1)`,
 		},
 	} {
 		connection := pgtest.Connect(t, url)
@@ -230,11 +230,11 @@ func TestEndedJobGetsNoNewObjects(t *testing.T) {
 	current := f.stage(f.submit(addPoint))
 	f.stop()
 	service := pgtest.Connect(t, f.ServiceURL)
-	_, err := service.Exec(t.Context(), `SELECT pgland_shadow.detach_job(1, 'accounts')`)
+	_, err := service.Exec(t.Context(), `SELECT pgland_shadow.detach_job(1)`)
 	require.NoError(t, err)
 	for _, call := range []string{
-		`start_log(1, 'accounts')`, `create_log(1, 'markers', '{name}')`, `create_copy(1, 'markers', '{name}')`,
-		`create_origins(1, 'markers')`, `create_index(1, 'accounts_pkey', true, 0)`,
+		`attach_job(1)`, `create_log(1, 'markers', '{name}')`, `create_copy(1, 'markers', '{name}')`,
+		`create_job_table(1, '', 'rows', 1, 'markers', NULL)`, `create_index(1, 'accounts_pkey', true, 0)`,
 	} {
 		_, err := service.Exec(t.Context(), `SELECT pgland_shadow.`+call)
 		assert.Equal(t, "PL004", sqlstate.GetCode(err), "%s: %v", call, err)
@@ -260,7 +260,7 @@ func TestNoFileIsDeletedUnderALiveTablesLock(t *testing.T) {
 	f.requireLanded(current)
 	const listFilesSQL = `SELECT array_agg(relfilenode ORDER BY relfilenode) FROM pg_class WHERE relpersistence <> 't'`
 	customer, before := pgtest.Connect(t, f.AppURL), f.queryText(listFilesSQL)
-	for index, sql := range []string{`SELECT`, `SELECT pgland_shadow.detach_job(1, 'accounts')`, `SELECT pgland_shadow.drop_job(1)`} {
+	for index, sql := range []string{`SELECT`, `SELECT pgland_shadow.detach_job(1)`, `SELECT pgland_shadow.drop_job(1)`} {
 		_, err := pgtest.Connect(t, f.ServiceURL).Exec(t.Context(), sql)
 		require.NoError(t, err)
 		assert.Equal(t, index < 2, before == f.queryText(listFilesSQL), sql)

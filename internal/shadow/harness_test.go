@@ -52,7 +52,8 @@ const (
 	CREATE TABLE ledger_2 (day int NOT NULL, kind text NOT NULL, amount bigint NOT NULL, account_id int NOT NULL, id bigint NOT NULL);
 	ALTER TABLE ledger ATTACH PARTITION ledger_2 FOR VALUES IN (2);
 	CREATE TABLE audit_log (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, account_id int NOT NULL, balance bigint, created_at timestamptz DEFAULT now());
-	CREATE TABLE markers (name text PRIMARY KEY);
+	-- The deferrable constraint makes a landing swap this table, instead of inserting in place.
+	CREATE TABLE markers (name text PRIMARY KEY, UNIQUE (name) DEFERRABLE);
 	CREATE VIEW open_accounts AS SELECT id, points FROM accounts WHERE status = 'open';
 	INSERT INTO customers SELECT i, i % 5 FROM generate_series(1, 1000) i;
 	INSERT INTO accounts (id, customer_id, balance, handle, document)
@@ -84,8 +85,8 @@ type fixture struct {
 	comparisonCount atomic.Int32
 	// onFence, if set, is called inside each fence, after the last repair.
 	onFence func()
-	// afterMirrorStart and beforeSwap, if set, are called once while the mirror runs:
-	// right after its start, and between the last round and the landing's fence.
+	// afterMirrorStart and beforeSwap, if set, are called once: right after the start
+	// of a mirror, and between the last round and the landing's fence.
 	afterMirrorStart, beforeSwap func()
 	// afterFence, if set, is called once, when a fence has ended.
 	afterFence func()
@@ -136,16 +137,26 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 const isMirrorRunningSQL = `EXISTS (SELECT FROM (SELECT * FROM pgland_shadow.mirrors ORDER BY job_id DESC LIMIT 1) newest
 	WHERE start_id = pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job_id)))`
 
+// isReadySQL is true if the newest job's next fence is its swap.
+const isReadySQL = isMirrorRunningSQL + ` OR EXISTS (SELECT FROM pgland_shadow.relations JOIN pgland_shadow.jobs ON id = job_id
+	WHERE kind = 'placeholder' AND transaction_id IS NULL AND secret_hash <> ''
+	  AND NOT EXISTS (SELECT FROM pg_proc WHERE proname ^@ ('log_' || id || '_') AND strpos(prosrc, 'admit_write') > 0))`
+
+// requireMirror creates a function for which every swap needs the mirror.
+func (f *fixture) requireMirror() {
+	f.Exec(f.t, `CREATE FUNCTION read_any(sql text) RETURNS void LANGUAGE plpgsql STABLE AS 'BEGIN EXECUTE sql; END'`)
+}
+
 func (f *fixture) observeFence() (observeEnd func()) {
-	callOnce := func(hook *func()) {
-		if call := *hook; call != nil && f.queryText(isMirrorRunningSQL) == "true" {
+	callOnce := func(hook *func(), condition string) {
+		if call := *hook; call != nil && f.queryText(condition) == "true" {
 			*hook = nil
 			call()
 		}
 	}
-	callOnce(&f.beforeSwap)
+	callOnce(&f.beforeSwap, isReadySQL)
 	return func() {
-		callOnce(&f.afterMirrorStart)
+		callOnce(&f.afterMirrorStart, isMirrorRunningSQL)
 		if call := f.afterFence; call != nil {
 			f.afterFence = nil
 			call()
@@ -301,7 +312,9 @@ func (f *fixture) waitForCleanup() {
 	f.t.Helper()
 	f.waitUntil(`NOT EXISTS (SELECT FROM pgland_shadow.jobs)`)
 	require.Empty(f.t, f.queryText(`concat(
-		(SELECT string_agg(relname, ' ') FROM pg_class WHERE relname ~ '^pgland_guard' OR (relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d')),
+		(SELECT string_agg(relname, ' ') FROM pg_class WHERE relnamespace = 'pgland_shadow'::regnamespace AND relname ~ '\d'),
+		(SELECT string_agg(stxname, ' ') FROM pg_statistic_ext WHERE stxnamespace = 'pgland_shadow'::regnamespace),
+		(SELECT string_agg(attname, ' ') FROM pg_attribute WHERE attlen = 3),
 		(SELECT string_agg(proname, ' ') FROM pg_proc WHERE pronamespace = 'pgland_shadow'::regnamespace AND proname ~ '\d'),
 		(SELECT string_agg(nspname, ' ') FROM pg_namespace WHERE nspname ~ '^pgland_shadow_'),
 		(SELECT string_agg(tgname, ' ') FROM pg_trigger WHERE tgname ~ '^pgland_shadow'))`))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ const (
 // indexFacts describes an index that PostgreSQL maintains, of a table or one of its partitions.
 type indexFacts struct {
 	OID          uint32 `json:"oid"`
+	Name         string `json:"name"`
 	TableOID     uint32 `json:"table_oid"`
 	IsKey        bool   `json:"is_key"`
 	IsUnique     bool   `json:"is_unique"`
@@ -62,22 +64,46 @@ func (t *table) enforcesIndex(oid uint32) bool {
 }
 
 func (t *table) canViolate(index indexFacts) bool {
-	return index.IsUnique && (t.source != nil || t.isAssigned(index.Columns...))
+	return index.IsUnique && (len(t.fragments) > 0 || t.isAssigned(index.Columns...))
+}
+
+// hasDeferrableIndex is true if t can already have duplicates, from a session that fires no triggers.
+func (t *table) hasDeferrableIndex() bool {
+	return slices.ContainsFunc(t.facts.Indexes, func(index indexFacts) bool { return index.IsDeferrable })
 }
 
 // canConflict reports whether staging a row can violate a unique index.
-func (p *plan) canConflict() bool {
-	return slices.ContainsFunc(p.tables, func(t *table) bool { return slices.ContainsFunc(t.facts.Indexes, t.canViolate) })
+func (t *table) canConflict() bool { return slices.ContainsFunc(t.facts.Indexes, t.canViolate) }
+
+func (p *plan) canConflict() bool { return slices.ContainsFunc(p.tables, (*table).canConflict) }
+
+// canHaveStaleConflict reports whether that can also be because another staged row is outdated.
+func (t *table) canHaveStaleConflict() bool {
+	return slices.ContainsFunc(t.facts.Indexes, func(index indexFacts) bool {
+		return t.canViolate(index) && (t.isAssigned(index.Columns...) || !slices.ContainsFunc(index.Columns, t.isAlwaysGenerated))
+	})
+}
+
+func (x indexFacts) formatEntries() string {
+	var expressions []string
+	for _, entry := range x.Entries {
+		expressions = append(expressions, entry.Expression)
+	}
+	return strings.Join(expressions, ", ")
+}
+
+// formatHasEntry returns the condition that a row can conflict with another.
+func (x indexFacts) formatHasEntry() string {
+	return fmt.Sprintf(`(%s) AND pg_catalog.num_nulls(%s) OPERATOR(pg_catalog.=) 0`, x.Predicate, x.formatEntries())
 }
 
 // listIndexes returns the indexes of t's leaves that staging fills, and those that are built
 // afterwards. A conflict is resolved by key, so it needs every unique index.
-func (p *plan) listIndexes(t *table) (filledOIDs, builtOIDs []uint32) {
-	canConflict := p.canConflict()
+func (t *table) listIndexes() (filledOIDs, builtOIDs []uint32) {
 	for _, index := range t.facts.Indexes {
 		switch {
 		case !slices.ContainsFunc(t.leaves, func(leaf *catalog.Table) bool { return leaf.OID == index.TableOID }):
-		case t.facts.Leaves[index.TableOID].RowCount > maxBuiltRows || (canConflict && t.enforcesIndex(index.OID)):
+		case t.facts.Leaves[index.TableOID].RowCount > maxBuiltRows || (t.canHaveStaleConflict() && t.enforcesIndex(index.OID)):
 			filledOIDs = append(filledOIDs, index.OID)
 		default:
 			builtOIDs = append(builtOIDs, index.OID)
@@ -90,7 +116,7 @@ func (p *plan) listIndexes(t *table) (filledOIDs, builtOIDs []uint32) {
 func (j *job) buildIndexes(ctx context.Context, limiter *throttle) error {
 	keys := &pgx.Batch{}
 	for _, t := range j.listSwappedTables() {
-		_, builtOIDs := j.listIndexes(t)
+		_, builtOIDs := t.listIndexes()
 		for _, oid := range builtOIDs {
 			err := limiter.wait(ctx, 0, 0)
 			if err != nil {
@@ -101,7 +127,7 @@ func (j *job) buildIndexes(ctx context.Context, limiter *throttle) error {
 				return fmt.Errorf("build the indexes: %w", err)
 			}
 		}
-		if !j.canConflict() {
+		if !t.canHaveStaleConflict() {
 			keys.Queue(completeKeySQL, j.id, t.getKeyIndex().OID)
 		}
 	}

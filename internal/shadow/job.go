@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -16,8 +17,10 @@ import (
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
@@ -35,13 +38,16 @@ const (
 	maxBlockerPollInterval = 100 * time.Millisecond
 )
 
-// restartError means that the staged rows are of no further use.
-type restartError struct{ cause string }
+// restartError ends a job's sessions. Unless canResume is true, its staged rows are of no further use.
+type restartError struct {
+	cause     string
+	canResume bool
+}
 
 func (e *restartError) Error() string { return e.cause }
 
 // errMissingLeaf ends a job that has copied only the partitions that the rehearsal inserted into.
-var errMissingLeaf = &restartError{"a row belongs in a partition that the rehearsal did not write"}
+var errMissingLeaf = &restartError{cause: "a row belongs in a partition that the rehearsal did not write"}
 
 // job is one attempt to stage a proposal, from its first object to its swap.
 type job struct {
@@ -57,16 +63,16 @@ type job struct {
 	control *pgx.Conn
 	workers []*execution.Session
 	scripts []*script
-	// termTypes has the type of each term of the sums, by number.
-	termTypes map[int]string
-	// aggregationSteps are evaluated only inside the fence.
-	aggregationSteps []boundStep
+	// inPlaceScripts run in the landing's session. Its early inserts have read in insertedSnapshot.
+	inPlaceScripts   []inPlaceScript
+	insertedSnapshot string
+	violationCount   int
+	// progress is what an earlier server has done of the job.
+	progress progress
 	// findings is nil unless the job is a comparison on a branch. Its id is then 0.
 	findings *findings
-	// pendingKeys are children whose parent's fate has changed. A round moves them to
-	// roundKeys, which it repairs with the logged keys.
-	pendingKeys keySets
-	roundKeys   keySets
+	// deferredKeyCount is not 0 if batches have deferred keys since the last round began.
+	deferredKeyCount atomic.Int64
 	// dependencies has the objects on which the plan depends, and their version before it was made.
 	dependencies   execution.Dependencies
 	hasAlternative bool
@@ -78,49 +84,60 @@ type job struct {
 	// repairedSnapshot sees only transactions whose changes are in the shadow tables.
 	repairedSnapshot string
 	mirror           mirror
-	space            *spaceMonitor
-	lockQueue        lockQueue
-	snapshotGuard    *snapshotGuard
+	lockQueue        fence.LockQueue
+	stopHotRowSearch func()
+	hasFailedToLock  bool
+	space            *load.SpaceWatcher
+	nodes            nodeList
+	yields           yieldCounts
 	// limiter paces large repairs.
 	limiter pacer
 	// hasPassedBarrier is true if every snapshot sees the barrier's last row.
 	hasPassedBarrier bool
-	// snapshotWait is how long waitForSnapshots last took.
+	// snapshotWait is the longest time that waitForSnapshots took.
 	snapshotWait time.Duration
 }
 
 // stage creates the job's objects and stages every row. The caller closes j in any case.
 func (j *job) stage(ctx context.Context) error {
 	j.reportProgress("preparing shadow tables")
+	j.stopHotRowSearch = func() {}
+	defer func() { j.stopHotRowSearch() }()
 	if err := j.connect(ctx); err != nil {
 		return err
 	}
 	if err := j.startSpaceMonitor(ctx); err != nil {
 		return err
 	}
-	j.snapshotGuard = j.newSnapshotGuard()
+	j.nodes = j.stager.listNodes()
 	if err := j.waitUntilSwappable(ctx); err != nil {
 		return err
 	}
-	if err := j.createObjects(ctx); err != nil {
+	j.tally = newTally(j.plan)
+	if j.expected.storesRows {
+		j.tally.rows = j.newRowLog()
+	}
+	setUp := j.createObjects
+	if j.progress.isAdopted() {
+		setUp = j.restoreTally
+	}
+	if err := setUp(ctx); err != nil {
 		return err
 	}
 	failpoint.Inject("shadow_after_setup")
 	var group errgroup.Group
 	group.SetLimit(maxStartingWorkers)
 	for _, worker := range j.workers {
-		group.Go(func() error { return j.prepareStatements(ctx, worker.GetConnection()) })
+		group.Go(func() error { return j.prepareStatements(ctx, worker.GetConnection(), true) })
 	}
 	if err := group.Wait(); err != nil {
-		return err
-	}
-	if err := j.control.QueryRow(ctx, `SELECT pg_current_snapshot()::text`).Scan(&j.repairedSnapshot); err != nil {
 		return err
 	}
 	if err := j.fillCopies(ctx); err != nil {
 		return err
 	}
-	return j.measureMirror(ctx)
+	j.stopHotRowSearch()
+	return j.chooseMirror(ctx)
 }
 
 // fillCopies does all the bulk work, under the throttle.
@@ -174,6 +191,9 @@ func (j *job) connect(ctx context.Context) (err error) {
 	if j.workers[0], err = connect(ctx); err != nil {
 		return err
 	}
+	if err := j.adoptJob(ctx); err != nil {
+		return err
+	}
 	if err := j.buildPlan(ctx, j.workers[0]); err != nil {
 		return err
 	}
@@ -194,7 +214,7 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 				}
 			}
 			connection := j.workers[index].GetConnection()
-			if _, err := connection.Exec(ctx, `SET temp_buffers = '64MB'; SET lock_timeout = '500ms'; SET transaction_timeout = '30s';
+			if _, err := connection.Exec(ctx, setBuffersSQL+`; SET lock_timeout = '500ms'; SET transaction_timeout = '30s';
 				SELECT pgland_shadow.compress_wal('lz4')`); err != nil {
 				return err
 			}
@@ -238,8 +258,10 @@ func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
 	if err != nil {
 		return err
 	}
-	var now time.Time
-	err = connection.QueryRow(ctx, selectNowSQL).Scan(&now)
+	now := j.progress.now
+	if !j.progress.isAdopted() {
+		err = connection.QueryRow(ctx, selectNowSQL).Scan(&now)
+	}
 	if err != nil {
 		return err
 	}
@@ -247,7 +269,7 @@ func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
 	if err != nil {
 		return err
 	}
-	expected := expectation{Evidence: evidence, writtenTables: evidence.Shadow.WrittenTables, isOutdated: !isCurrent}
+	expected := expectation{Evidence: evidence, writes: j.request.AuthorResult.Tables, isOutdated: !isCurrent, storesRows: j.request.AuthorResult.HasAllRows}
 	if !j.needsAllLeaves {
 		expected.accessedOIDs = evidence.AccessedTables
 	}
@@ -255,20 +277,16 @@ func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
 	return err
 }
 
-// bindScripts builds the job's SQL. connection has a workspace.
-func (j *job) bindScripts(ctx context.Context, connection *pgx.Conn) (err error) {
-	for _, t := range j.tables {
-		s, err := j.newScript(t, j.id)
-		if err != nil {
-			return err
-		}
-		j.scripts = append(j.scripts, s)
+// bindScripts builds the job's SQL.
+func (j *job) bindScripts() {
+	j.scripts = nil
+	j.inPlaceScripts = nil
+	for _, u := range j.units {
+		j.scripts = append(j.scripts, j.newScript(u, j.id))
 	}
-	if j.termTypes, err = j.findTermTypes(ctx, connection); err != nil {
-		return err
+	for _, added := range j.listInPlaceFragments() {
+		j.inPlaceScripts = append(j.inPlaceScripts, j.newInPlaceScript(added, j.id))
 	}
-	j.aggregationSteps, err = j.bindAggregations(fmt.Sprintf("pgland_shadow.totals_%d", j.id))
-	return err
 }
 
 // waitForBlockers calls try until it names no blocker, or refuses the proposal. It waits
@@ -304,14 +322,15 @@ func (j *job) waitForBlockers(ctx context.Context, delay, quickTimeout time.Dura
 func (j *job) classifyError(ctx context.Context, err error) error {
 	databaseError, _ := errors.AsType[*pgconn.PgError](err)
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	_, isRestart := errors.AsType[*restartError](err)
 	switch code := sqlstate.GetCode(err); {
 	case isRefusal && refusal.SQLState != "" && j.id != 0:
 		// A schema change can make valid SQL fail.
-		if _, verifyError := j.stager.Pool.Exec(ctx, `SELECT pgland_shadow.verify_job($1, $2)`, j.id, j.secret); verifyError != nil {
-			return &restartError{verifyError.Error()}
+		if _, verifyError := j.stager.Pool.Exec(ctx, verifyJobSQL, j.id, j.secret); verifyError != nil {
+			return &restartError{cause: verifyError.Error()}
 		}
 		return err
-	case isRefusal || errors.Is(err, errMissingLeaf):
+	case isRefusal || isRestart:
 		return err
 	case code == sqlstate.LeaseLost:
 		return store.ErrLeaseLost
@@ -319,31 +338,40 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
 	case code == pgerrcode.DiskFull:
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: "the shadow tables filled the disk", Hint: "Free disk space, or lower shadow.max_copy_gigabytes."}
-	case code == pgerrcode.NotNullViolation || (code == pgerrcode.UniqueViolation && j.plan != nil && j.canConflict()):
+	case code == pgerrcode.UniqueViolation && j.plan != nil && (j.resolvesConflicts || slices.ContainsFunc(j.tables, (*table).hasDeferrableIndex)):
+		return newDeclination("two of its rows conflict: %s", databaseError.Detail)
+	case code == pgerrcode.NotNullViolation || code == pgerrcode.CheckViolation || (code == pgerrcode.UniqueViolation && j.plan != nil && j.canConflict()):
 		return &model.Refusal{
 			Reason: model.ReasonSQLError, SQLState: code, Hint: "Correct the SQL and submit it again.",
 			Message: "the change failed: a staged row violates a constraint: " + databaseError.Detail,
 		}
 	}
-	return &restartError{err.Error()}
+	return &restartError{cause: err.Error(), canResume: j.hasLostSession() && (databaseError == nil || databaseError.SeverityUnlocalized == "FATAL")}
 }
 
-// close ends the job's sessions, and leaves its objects to the cleanup.
-func (j *job) close(ctx context.Context) {
+func (j *job) hasLostSession() bool {
+	return (j.control != nil && j.control.IsClosed()) ||
+		slices.ContainsFunc(j.workers, func(worker *execution.Session) bool { return worker != nil && worker.GetConnection().IsClosed() })
+}
+
+// close ends the job's sessions, and leaves its objects to the cleanup. The proposal's next start can
+// adopt them if canResume is true, ctx has ended or the lease is lost, unless the job has a mirror.
+func (j *job) close(ctx context.Context, canResume bool) {
+	canResume = (canResume || ctx.Err() != nil) && !j.mirror.isNeeded
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
 	if j.closeWorkers(); j.space != nil {
-		j.space.stop()
+		j.space.Stop()
 	}
-	if j.snapshotGuard != nil {
-		j.snapshotGuard.close()
-	}
-	if j.lockQueue.close(ctx); j.control != nil {
+	j.nodes.close()
+	j.lockQueue.Close()
+	if j.control != nil {
 		_ = j.control.Close(ctx) // The socket is closed even if this fails.
 	}
-	if j.id != 0 {
+	if j.id != 0 && !canResume {
 		// If this fails, the end of the lease has the same effect.
-		_, _ = j.stager.Pool.Exec(ctx, `SELECT pgland_shadow.abandon_job($1), set_config('synchronous_commit', 'off', true)`, j.id)
+		_, _ = j.stager.Pool.Exec(ctx, `SELECT pgland_shadow.abandon_job($1), set_config('synchronous_commit', 'off', true)
+			FROM pgland.proposals WHERE id = $2 AND lease_token = $3`, j.id, j.request.Lease.ProposalID, j.request.Lease.Token)
 		j.stager.wakeCleanup()
 	}
 }

@@ -34,20 +34,8 @@ func (s *keySets) listKeys(tableOID uint32) []string {
 	return slices.Collect(maps.Keys(s.keys[tableOID]))
 }
 
-func (s *keySets) isEmpty() bool {
+func (s *keySets) removeAll() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.keys) == 0
-}
-
-// moveKeysTo empties s, and adds its keys to destination unless that is nil.
-func (s *keySets) moveKeysTo(destination *keySets) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for tableOID, keys := range s.keys {
-		if destination != nil {
-			destination.addKeys(tableOID, slices.Collect(maps.Keys(keys)))
-		}
-	}
 	s.keys = nil
 }

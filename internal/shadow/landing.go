@@ -19,10 +19,8 @@ import (
 
 const (
 	// maxJobCount is the number of times that one landing may stage its rows.
-	maxJobCount = 4
-	// A new mirror must outlast every snapshot again. If that takes maxRestartedSnapshotWait
-	// or more, keeping the mirror between attempts costs customers less.
-	maxRestartedSnapshotWait = 500 * time.Millisecond
+	maxJobCount           = 4
+	maxComparisonFailures = 10
 )
 
 // Landing makes the attempts for one proposal. It is not safe for concurrent use.
@@ -114,15 +112,25 @@ func (l *Landing) startComparison(ctx context.Context, stopStaging context.Cance
 	l.comparison = started
 	go func() {
 		defer close(started.isDone)
-		started.err = l.stager.Compare(ctx, l.request)
-		_, isRefusal := errors.AsType[*model.Refusal](started.err)
-		if started.err != nil && !isRefusal {
-			started.err = newDeclination("its result could not be compared on a branch: %v", started.err)
-		}
+		started.err = l.runComparison(ctx)
 		if started.err != nil {
 			stopStaging(started.err)
 		}
 	}()
+}
+
+// runComparison takes a new branch after any error that is not a refusal.
+func (l *Landing) runComparison(ctx context.Context) error {
+	for failureCount := 1; ; failureCount++ {
+		err := l.stager.Compare(ctx, l.request)
+		_, isRefusal := errors.AsType[*model.Refusal](err)
+		if err == nil || isRefusal {
+			return err
+		}
+		if failureCount == maxComparisonFailures || clock.Sleep(ctx, time.Duration(failureCount)*lockRetryDelay) != nil {
+			return newDeclination("its result could not be compared on a branch: %v", err)
+		}
+	}
 }
 
 // findDelay says why the staged job must not swap yet, or returns "".
@@ -140,13 +148,15 @@ func (l *Landing) findDelay(ctx context.Context) (string, error) {
 	return l.job.findPause(ctx)
 }
 
-// newJobReporter returns l.reportProgress, extended by the cause of the last restart.
-func (l *Landing) newJobReporter() func(string) {
-	if l.restartCause == nil {
-		return l.reportProgress
+// reportJobProgress adds to progress why the job was resumed or started again.
+func (l *Landing) reportJobProgress(progress string) {
+	switch {
+	case l.job.progress.isAdopted():
+		progress += fmt.Sprintf(" (resumed after: %v)", cmp.Or(l.restartCause, errors.New("the leader changed")))
+	case l.restartCause != nil:
+		progress += fmt.Sprintf(" (start %d, after: %v)", l.jobCount, l.restartCause)
 	}
-	suffix := fmt.Sprintf(" (start %d, after: %v)", l.jobCount, l.restartCause)
-	return func(progress string) { l.reportProgress(progress + suffix) }
+	l.reportProgress(progress)
 }
 
 func (l *Landing) prepareJob(ctx context.Context) error {
@@ -157,7 +167,7 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 				Message: fmt.Sprintf("the rows were staged %d times in vain, the last time because %v", maxJobCount, l.restartCause),
 			}
 		}
-		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.newJobReporter(), needsAllLeaves: l.needsAllLeaves}
+		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportJobProgress, needsAllLeaves: l.needsAllLeaves}
 		l.job.hasAlternative = l.HasAlternative
 		stagingContext, stopStaging := context.WithCancelCause(ctx)
 		l.job.startComparison = func() { l.startComparison(ctx, stopStaging) }
@@ -166,6 +176,13 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 			return cmp.Or(context.Cause(stagingContext), err)
 		}
 		l.fence = l.stager.Lander.NewLanding(l.job.buildFenceRequest())
+	}
+	if l.job.needsMirror() {
+		l.job.yields.commandCount++
+		err := l.job.enableMirror(ctx)
+		if err != nil {
+			return err
+		}
 	}
 	for reported := ""; ; {
 		cause, err := l.findDelay(ctx)
@@ -195,9 +212,9 @@ func (l *Landing) handleError(ctx context.Context, err error) error {
 		return err
 	}
 	err = l.job.classifyError(ctx, err)
-	if _, isRestart := errors.AsType[*restartError](err); isRestart {
+	if restart, isRestart := errors.AsType[*restartError](err); isRestart {
 		l.stager.Logger.Warn("a shadow landing starts again", "proposal", l.request.Lease.ProposalID, "cause", err)
-		l.job.close(ctx)
+		l.job.close(ctx, restart.canResume)
 		l.job = nil
 		l.restartCause = err
 		l.needsAllLeaves = l.needsAllLeaves || errors.Is(err, errMissingLeaf)
@@ -232,7 +249,7 @@ func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outc
 	for deadline := time.Now().Add(minAttemptWait); isContention(err) && l.job.mirror.isRunning() && time.Now().Before(deadline); {
 		outcome, err = l.fence.Attempt(ctx)
 	}
-	if err != nil && l.job.snapshotWait < maxRestartedSnapshotWait {
+	if err != nil {
 		// Customers need not pay for the mirror until the next attempt. If this fails, it expires.
 		_ = l.job.stopMirror(ctx)
 	}
@@ -240,7 +257,7 @@ func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outc
 		outcome.Result = result
 	}
 	if errors.Is(err, execution.ErrSchemaChanged) {
-		err = &restartError{"the schema or the role's settings changed after the staging"}
+		err = &restartError{cause: "the schema or the role's settings changed after the staging"}
 	}
 	// After any other error the job is as good as before, unless its next step fails.
 	_, isRestart := errors.AsType[*restartError](err)
@@ -254,7 +271,7 @@ func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outc
 // Close releases what l holds. The Stager then removes the job's objects.
 func (l *Landing) Close(ctx context.Context) {
 	if l.job != nil {
-		l.job.close(ctx)
+		l.job.close(ctx, false)
 	}
 	l.stopComparison()
 	if l.hasClaim {

@@ -35,6 +35,7 @@ func TestMigrationsAndWritesSucceedDuringStaging(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startScenario(t, scenario{schema: migratedSQL})
+			f.requireMirror()
 			request := f.submit(incrementSQL)
 			if name == "drop a trigger" {
 				request.AuthorResult.Tables = request.AuthorResult.Tables[1:] // The author expects no events.

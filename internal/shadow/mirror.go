@@ -22,6 +22,8 @@ import (
 const (
 	// mirrorLifetime bounds what customers pay for a mirror whose leader has died.
 	mirrorLifetime = time.Minute
+	// maxReaderWait keeps the mirror short beside reports. One that reads the table later gets an error.
+	maxReaderWait = 100 * time.Millisecond
 	// maxMirrorDuration is the time that mirroring one row may take in a trial.
 	maxMirrorDuration = 2 * time.Millisecond
 	// A trial is repeated because a busy machine only ever makes it slower.
@@ -36,15 +38,22 @@ const (
 	maxObstructedStarts = 10
 )
 
-// mirror is the state of a job's last phase, in which customers' own transactions
-// keep the copies current. Repairs then only compare, and keep the tally.
+// mirror is the state of a job's optional last phase, in which customers' own transactions
+// keep the copies current. Repairs then only compare, and keep the tally. A READ COMMITTED
+// statement that keeps a snapshot from before the swap then needs no error from the guard.
 type mirror struct {
+	// isNeeded is true if the job does not swap without a running mirror.
+	isNeeded bool
 	// obstacle, if set, is why any write stops the mirror.
 	obstacle   string
 	startCount int
 	// startSnapshot is job.repairedSnapshot from before the start. It is empty
 	// while the mirror is off.
 	startSnapshot string
+	// readyAt is the database's time from which on a snapshot gets mirrored rows.
+	readyAt time.Time
+	// markedRowCounts is by leaf.
+	markedRowCounts map[uint32]int
 
 	// differingKeys are left to the landing's fence, by table.
 	differingKeys keySets
@@ -63,23 +72,46 @@ func newLockContention(detail string) error {
 	return &landing.ContentionError{Kind: landing.ContentionLock, Detail: detail}
 }
 
+// chooseMirror follows the staging. It enables the mirror if a function may need it.
+func (j *job) chooseMirror(ctx context.Context) error {
+	readerName, err := findSnapshotReader(ctx, j.control, j.listSwappedOIDs())
+	if err != nil || readerName == "" {
+		return err
+	}
+	return j.enableMirror(ctx)
+}
+
+// enableMirror does nothing if one statement can read both the old and the new files, or
+// the new ones without the rows that the landing inserts in place. The guard must fail that.
+func (j *job) enableMirror(ctx context.Context) error {
+	canTrap, err := j.hasTrappingFunction(ctx)
+	if err != nil || canTrap || j.writesInPlace {
+		return err
+	}
+	j.mirror.isNeeded = true
+	j.mirror.markedRowCounts = map[uint32]int{}
+	for _, step := range []func(context.Context) error{j.createMirror, j.addMirrorCalls, j.measureMirror} {
+		err = step(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // createMirror creates the mirror's functions, or else sets its obstacle.
 func (j *job) createMirror(ctx context.Context) error {
-	if j.callsNextval {
-		j.mirror.obstacle = "it calls nextval elsewhere than as the default of an inserted row"
+	j.mirror.obstacle = j.findMirrorObstacle()
+	if j.mirror.obstacle != "" {
 		return nil
 	}
 	var err error
 	if j.mirror.obstacle, err = j.findUnboundedLookup(ctx); err != nil || j.mirror.obstacle != "" {
 		return err
 	}
-	definitions, err := j.listMirrorDefinitions(j.id)
-	if err != nil {
-		return err
-	}
 	_, err = j.workers[0].GetConnection().Exec(ctx,
 		`SELECT pgland_shadow.create_mirror($1, $2, $3, ARRAY(SELECT s FROM unnest(current_schemas(true)) s WHERE NOT starts_with(s, 'pg_temp_')))`,
-		j.id, j.secret, definitions)
+		j.id, j.secret, j.listMirrorDefinitions(j.id))
 	if err != nil {
 		return fmt.Errorf("create the mirror: %w", err)
 	}
@@ -92,23 +124,16 @@ var lookupRowsQuery string
 // findUnboundedLookup describes a join that can read many rows for one key. No timer
 // can interrupt the mirror, and a trial does not find the key with the most rows.
 func (j *job) findUnboundedLookup(ctx context.Context) (obstacle string, err error) {
-	for _, t := range j.tables {
-		for _, step := range t.steps {
-			if !t.isSwapped() || !step.isStatement() {
+	for _, u := range j.units {
+		for _, read := range u.lookups {
+			if !u.isMirrored() || read.root == nil || read.joinColumns == nil {
 				continue
 			}
-			for _, lookup := range step.Lookups {
-				columns := []string{}
-				if len(lookup.Path) > 0 {
-					columns = lookup.Path[0].SourceColumns
-				}
-				var rowCount int64
-				if err := j.workers[0].GetConnection().QueryRow(ctx, lookupRowsQuery, lookup.Table.OID, columns).Scan(&rowCount); err != nil {
-					return "", err
-				} else if rowCount > maxLookupRows {
-					return fmt.Sprintf("one row of %s can join about %d rows of %s, and the limit in a customer's transaction is %d",
-						t.QualifiedName, rowCount, lookup.Table.QualifiedName, maxLookupRows), nil
-				}
+			var rowCount int64
+			err := j.workers[0].GetConnection().QueryRow(ctx, lookupRowsQuery, read.root.OID, read.joinColumns).Scan(&rowCount)
+			if err != nil || rowCount > maxLookupRows {
+				return fmt.Sprintf("one row of %s can join about %d rows of %s, and the limit in a customer's transaction is %d",
+					u.description, rowCount, read.root.QualifiedName, maxLookupRows), err
 			}
 		}
 	}
@@ -187,12 +212,12 @@ func (j *job) runMirrorTrial(ctx context.Context, t *table, keys []string) (elap
 // reserveValues draws the sequence values that the mirror's added rows will need.
 func (j *job) reserveValues(ctx context.Context) error {
 	var sequenceOIDs []uint32
-	for _, t := range j.tables {
-		if t.source != nil && t.source.isSwapped() {
-			sequenceOIDs = append(sequenceOIDs, t.sequenceOIDs...)
+	for _, u := range j.units {
+		for index := 0; u.isMirrored() && index < len(u.fragments); index++ {
+			sequenceOIDs = append(sequenceOIDs, u.fragments[index].table.sequenceOIDs...)
 		}
 	}
-	if len(sequenceOIDs) == 0 || j.callsNextval {
+	if len(sequenceOIDs) == 0 || j.mirror.obstacle != "" {
 		return nil
 	}
 	batch := j.beginBatch()
@@ -202,6 +227,17 @@ func (j *job) reserveValues(ctx context.Context) error {
 		                taken + least(greatest(2 * taken, $2), $3)) number`, j.id),
 		sequenceOIDs, minReservedValues, maxReservedValues)
 	return batch.commit(ctx, j.workers[0])
+}
+
+// describeEarlierStatement describes a running statement that the mirror does not cover, and for which
+// the swap waits. That is every write, and for maxReaderWait every other statement.
+func (j *job) describeEarlierStatement(ctx context.Context) (description string, err error) {
+	err = j.control.QueryRow(ctx, `
+		SELECT coalesce(min(format('process %s (user %s, application "%s") runs a statement from %s', pid, usename, application_name, date_trunc('second', query_start))), '')
+		FROM pg_stat_activity WHERE datname = current_database() AND state = 'active' AND backend_type = 'client backend' AND query_start < $1
+		  AND NOT starts_with(usename, 'pgland') AND (now() < $1 + $2::interval OR pid IN (SELECT pid FROM pg_locks WHERE mode = 'RowExclusiveLock'))`,
+		j.mirror.readyAt, maxReaderWait).Scan(&description)
+	return description, err
 }
 
 // checkMirror turns the mirror off if a customer's write has stopped it.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -32,6 +31,7 @@ func TestWriteThatCannotBeMirroredStopsOnlyTheMirror(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
+			f.requireMirror()
 			f.beforeSwap = func() {
 				f.write(test.write)
 				assert.Equal(t, "false", f.queryText(isMirrorRunningSQL))
@@ -47,6 +47,7 @@ func TestWriteThatCannotBeMirroredStopsOnlyTheMirror(t *testing.T) {
 
 func TestMirrorLeavesTheCustomersSessionAlone(t *testing.T) {
 	f := newFixture(t, "")
+	f.requireMirror()
 	const stateSQL = `SELECT concat_ws(' ', lastval(), currval('ledger_id_seq'), current_user, current_setting('search_path'), current_setting('TimeZone'),
 		current_setting('lock_timeout'), nullif(current_setting('pgland.shadow_secret', true), ''))`
 	f.afterMirrorStart = func() {
@@ -73,7 +74,7 @@ func TestMirrorLeavesTheCustomersSessionAlone(t *testing.T) {
 // Its snapshot does not see the repair that preceded the mirror.
 func TestWriterWithASnapshotFromBeforeTheMirrorGetsASerializationFailure(t *testing.T) {
 	f := newFixture(t, "")
-	f.allowOldSnapshots()
+	f.requireMirror()
 	var writer *pgx.Conn
 	f.beforeAttempt = func() { writer = beginBareSnapshot(t, f.AppURL) }
 	f.afterMirrorStart = func() {
@@ -95,6 +96,7 @@ func TestChangeThatCannotBeMirroredLandsOnlyOnAnIdleTable(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			f := newFixture(t, `CREATE TABLE events (account_id int); CREATE INDEX ON events (account_id);
 				INSERT INTO events SELECT least(i, 4000) FROM generate_series(1, 20000) i; ANALYZE events;`)
+			f.requireMirror()
 			f.requireLanded(f.newLanding(f.submit(change)))
 			current := f.stage(f.submit(change))
 			var writeAgain func()
@@ -106,10 +108,10 @@ func TestChangeThatCannotBeMirroredLandsOnlyOnAnIdleTable(t *testing.T) {
 	}
 }
 
-// Each reader's snapshot is a few milliseconds older than its first COPY.
-func TestCopyNeverSeesHalfUnderLoad(t *testing.T) {
-	f := newFixture(t, "")
-	f.allowOldSnapshots()
+// Each reader writes a row, and its snapshot is up to 200 ms older than its first lock on a swapped table.
+func TestStableFunctionNeverSeesHalfUnderLoad(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION read_state() RETURNS bigint[] LANGUAGE plpgsql STABLE
+		AS 'BEGIN RETURN ARRAY[(SELECT count(*) FROM markers), (SELECT sum(balance) FROM accounts), (SELECT count(*) FROM ledger_1)]; END';`)
 	request := f.submit(creditChange + `INSERT INTO markers VALUES ('landed')`)
 	deposit := func(connection *pgx.Conn, random *rand.Rand) error {
 		_, err := connection.Exec(t.Context(), `WITH credited AS (UPDATE accounts SET balance = balance + 1 WHERE id = $1) UPDATE customers SET visits = visits + 1 WHERE id = 1`, 1+random.IntN(3))
@@ -117,36 +119,17 @@ func TestCopyNeverSeesHalfUnderLoad(t *testing.T) {
 	}
 	read := func(connection *pgx.Conn, random *rand.Rand) error {
 		var visits int64
-		return pgx.BeginTxFunc(t.Context(), connection, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) error {
-			if err := transaction.QueryRow(t.Context(), `SELECT visits FROM customers, pg_sleep($1) WHERE id = 1`, random.Float64()/5).Scan(&visits); err != nil {
-				return err
-			}
-			landed := int64(len(copyColumn(t, connection, "markers (name)")))
-			assert.Equal(t, accountCount*(100+5*landed)+visits, sumIntegers(t, copyColumn(t, connection, "accounts (balance)")))
-			assert.Len(t, copyColumn(t, connection, "ledger_1 (amount)"), int(accountCount/2+landed*accountCount))
-			return nil
-		})
+		var state [3]int64
+		err := connection.QueryRow(t.Context(), `WITH written AS (UPDATE customers SET risk = risk WHERE id = 2)
+			SELECT visits, read_state() FROM customers, pg_sleep($1) WHERE id = 1`, random.Float64()/5).Scan(&visits, &state)
+		landed := state[0]
+		assert.Equal(t, [3]int64{landed, accountCount*(100+5*landed) + visits, accountCount/2 + landed*accountCount}, state)
+		return err
 	}
 	stop := f.startCustomers(deposit, read, read)
 	f.requireLanded(f.newLanding(request))
 	f.waitForCleanup()
 	stop()
-}
-
-func copyColumn(t *testing.T, connection *pgx.Conn, column string) []string {
-	var output strings.Builder
-	_, err := connection.PgConn().CopyTo(t.Context(), &output, `COPY `+column+` TO STDOUT`)
-	assert.NoError(t, err)
-	return strings.Fields(output.String())
-}
-
-func sumIntegers(t *testing.T, values []string) (total int64) {
-	for _, value := range values {
-		number, err := strconv.ParseInt(value, 10, 64)
-		assert.NoError(t, err)
-		total += number
-	}
-	return total
 }
 
 // At any moment some transaction holds one of the tables and is about to write the other.
@@ -176,6 +159,7 @@ func TestTwoBusyTablesAreLockedDespiteOppositeOrders(t *testing.T) {
 // A dump reads a sequence later than the tables, so a restore can have such a state.
 func TestMirrorStateWithoutAStartFailsNoCustomer(t *testing.T) {
 	f := newFixture(t, "")
+	f.requireMirror()
 	current := f.stage(f.submit(addPoint))
 	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
 		f.Exec(t, `SELECT setval('pgland_shadow.state_1', 1000000000)`)
@@ -191,6 +175,8 @@ func TestCustomersCanWriteOnAStandbyThatIsPromotedDuringALanding(t *testing.T) {
 	cluster := pgtest.NewCluster(t, 2)
 	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL)
 	f := startLeader(t, database, database.ServiceURL)
+	f.requireMirror()
+	f.Exec(t, `UPDATE pgland.settings SET cluster_size = 1`)
 	// The leader must not follow the promotions, and does not wait for standbys that stream as a branch host does.
 	for _, standby := range cluster.Standbys {
 		require.NoError(t, standby.Instance.Follow(database.ServiceURL, pgtest.QueryValue[string](t, standby.Connect(t), `SHOW cluster_name`)))

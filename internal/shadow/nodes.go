@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // silentNodeDelay is how long a node is left out after a timeout.
@@ -23,6 +22,8 @@ type node struct {
 	// state is nil if the node did not answer the last survey.
 	state       *nodeState
 	silentUntil time.Time
+	// gate is nil unless the node is a standby on which one was started.
+	gate *replayGate
 }
 
 // nodeState is the result of pgland_shadow.describe_node.
@@ -36,9 +37,10 @@ type nodeState struct {
 	Followers    []follower `json:"followers"`
 	HasCustomers bool       `json:"has_customers"`
 	// ForeignSlot describes a logical replication slot that would miss a swap.
-	ForeignSlot      string `json:"foreign_slot"`
-	HasWatcher       bool   `json:"has_watcher"`
-	TracksActivities bool   `json:"tracks_activities"`
+	ForeignSlot string `json:"foreign_slot"`
+	// HasExportedSnapshot is true if a session could import a snapshot after it has passed the guard.
+	HasExportedSnapshot bool `json:"has_exported_snapshot"`
+	ClusterSize         int  `json:"cluster_size"`
 }
 
 type follower struct {
@@ -79,14 +81,14 @@ func (l nodeList) close() {
 	}
 }
 
-// surveyNodes updates each node's state for the job jobID.
-func (l nodeList) surveyNodes(ctx context.Context, jobID int64) {
+// surveyNodes updates each node's state.
+func (l nodeList) surveyNodes(ctx context.Context) {
 	l.visitAll(func(n *node) string {
 		n.state = nil
 		if time.Now().Before(n.silentUntil) {
 			return ""
 		}
-		states, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[*nodeState], `SELECT pgland_shadow.describe_node($1)`, jobID)
+		states, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[*nodeState], `SELECT pgland_shadow.describe_node()`)
 		if errors.Is(err, context.DeadlineExceeded) {
 			n.silentUntil = time.Now().Add(silentNodeDelay)
 		}
@@ -95,11 +97,12 @@ func (l nodeList) surveyNodes(ctx context.Context, jobID int64) {
 	})
 }
 
-// findBlocker surveys the nodes. It describes the primary or a streaming standby that has not answered, and
+// findBlocker surveys the nodes. It describes one that has not answered or has an exported snapshot, and
 // returns a *model.Refusal if a logical replication slot on any node would miss the swap.
-func (l nodeList) findBlocker(ctx context.Context, jobID int64) (string, error) {
-	l.surveyNodes(ctx, jobID)
-	if !slices.ContainsFunc(l, func(n *node) bool { return n.state != nil && !n.state.IsStandby }) {
+func (l nodeList) findBlocker(ctx context.Context) (string, error) {
+	l.surveyNodes(ctx)
+	primaryIndex := slices.IndexFunc(l, func(n *node) bool { return n.state != nil && !n.state.IsStandby })
+	if primaryIndex < 0 {
 		return "the primary does not say which standbys stream from it", nil
 	}
 	var identities []string
@@ -112,15 +115,27 @@ func (l nodeList) findBlocker(ctx context.Context, jobID int64) (string, error) 
 		if n.state.ForeignSlot != "" {
 			return "", newDeclination("on %s, %s", n.getAddress(), n.state.ForeignSlot)
 		}
+		if n.state.HasExportedSnapshot {
+			return fmt.Sprintf("a transaction on %s has exported its snapshot", n.getAddress()), nil
+		}
 		identities = append(identities, n.state.Identity)
 		followers = append(followers, n.state.Followers...)
 		if n.state.Upstream != "" {
 			upstreams = append(upstreams, n.state.Upstream+" ")
 		}
 	}
-	if len(followers) <= len(upstreams) {
-		return "", nil
+	clusterSize := l[primaryIndex].state.ClusterSize
+	switch {
+	case len(followers) > len(upstreams):
+		return describeSilentFollower(followers, upstreams), nil
+	case len(identities) < clusterSize:
+		return fmt.Sprintf("only %d of the cluster's %d nodes answer, and a logical replication slot on another would miss the change", len(identities), clusterSize), nil
 	}
+	return "", nil
+}
+
+// describeSilentFollower takes the connection strings of fewer standbys than there are followers.
+func describeSilentFollower(followers []follower, upstreams []string) string {
 	for _, upstream := range upstreams {
 		index := slices.IndexFunc(followers, func(candidate follower) bool {
 			return strings.Contains(upstream, "application_name="+candidate.Name+" ")
@@ -130,36 +145,5 @@ func (l nodeList) findBlocker(ctx context.Context, jobID int64) (string, error) 
 		}
 	}
 	return fmt.Sprintf("the standby %q at %s streams from the cluster, but does not answer or is not in pgland's connection string",
-		followers[0].Name, followers[0].Address), nil
-}
-
-// startWatchers starts pgland_shadow.watch_copies on each surveyed node where that is not
-// running, and then describes such a node.
-func (l nodeList) startWatchers(ctx context.Context, jobID int64) string {
-	return l.visitAll(func(n *node) string {
-		if n.state == nil || n.state.HasWatcher {
-			return ""
-		}
-		err := n.startWatcher(ctx, jobID)
-		return fmt.Sprintf("COPY is not being watched on %s: %v", n.getAddress(), cmp.Or(err, errors.New("the watcher is starting")))
-	})
-}
-
-// startWatcher disconnects without reading a result. The procedure sends nothing, so it
-// runs to its end whatever happens to this server.
-func (n *node) startWatcher(ctx context.Context, jobID int64) error {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	config := n.config.Copy()
-	for _, name := range []string{"statement_timeout", "transaction_timeout", "lock_timeout", "client_connection_check_interval"} {
-		config.RuntimeParams[name] = "0"
-	}
-	config.RuntimeParams["client_min_messages"] = "error"
-	connection, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return err
-	}
-	frontend := connection.PgConn().Frontend()
-	frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf(`CALL pgland_shadow.watch_copies(%d)`, jobID)})
-	return errors.Join(frontend.Flush(), connection.Close(ctx))
+		followers[0].Name, followers[0].Address)
 }

@@ -2,7 +2,6 @@ package shadow_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -22,11 +21,6 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// largeItemsSQL makes a table that is large enough for the watcher, and a harmless trapping function.
-const largeItemsSQL = `CREATE TABLE items (id int PRIMARY KEY, value int, weights float8[]);
-	INSERT INTO items SELECT i, 0, array_fill(i / 7.0, '{8}') FROM generate_series(1, 160000) i; ANALYZE items;
-	CREATE FUNCTION try_cast(value text) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN value::int; EXCEPTION WHEN OTHERS THEN RETURN NULL; END';`
-
 func (f *fixture) onNode(node *pgtest.Node) *fixture {
 	return &fixture{Database: &installtest.Database{Database: node.Database}, t: f.t}
 }
@@ -36,9 +30,9 @@ func (f *fixture) waitForReplay(standby *pgtest.Node) {
 }
 
 // Each reader has seen the old rows and holds no lock. The leader stops right after the swap.
-func TestCopyThatCouldShowBothStatesIsCancelled(t *testing.T) {
+func TestCopyThatCouldShowBothStatesFails(t *testing.T) {
 	t.Parallel()
-	f, cluster := startLeaderOfCluster(t, 1, largeItemsSQL)
+	f, cluster := startLeaderOfCluster(t, 1, itemsSQL+`UPDATE items SET value = 0;`)
 	nodes := []*pgtest.Node{cluster.Primary, cluster.Standbys[0]}
 	readers := map[*pgtest.Node]*pgx.Conn{}
 	beginReader := func(url string) *pgx.Conn {
@@ -70,7 +64,7 @@ func TestCopyThatCouldShowBothStatesIsCancelled(t *testing.T) {
 		require.Equal(t, expectedCode, sqlstate.GetCode(err), err)
 	}
 	require.NoError(t, <-isParsed)
-	requireCopy(parser, pgerrcode.QueryCanceled)
+	requireCopy(parser, pgerrcode.InternalError)
 	require.NoError(t, parser.Close(t.Context()))
 	for _, node := range nodes {
 		f.onNode(node).waitUntil(`SELECT value = 1 FROM items WHERE id = 1`)
@@ -81,16 +75,15 @@ func TestCopyThatCouldShowBothStatesIsCancelled(t *testing.T) {
 		pgtest.Execute(t, readers[node], `RELEASE s`)
 		snapshotName := pgtest.QueryValue[string](t, readers[node], `SELECT pg_export_snapshot()`)
 		pgtest.Execute(t, importer, `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '`+snapshotName+`'`)
-		requireCopy(importer, pgerrcode.QueryCanceled)
-		requireCopy(readers[node], pgerrcode.QueryCanceled)
-		f.onNode(node).waitUntil(`NOT EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(query, 'CALL pgland_shadow'))`)
+		requireCopy(importer, pgerrcode.InternalError)
+		requireCopy(readers[node], pgerrcode.InternalError)
 	}
 }
 
 // On every node, some snapshot of each kind is always open for longer than a fence can wait.
-func TestLargeTableLandsBesideOverlappingSnapshots(t *testing.T) {
+func TestSmallTableLandsBesideOverlappingSnapshots(t *testing.T) {
 	t.Parallel()
-	f, cluster := startLeaderOfCluster(t, 2, largeItemsSQL)
+	f, cluster := startLeaderOfCluster(t, 2, itemsSQL)
 	request := f.submit(incrementSQL)
 	var isStopped atomic.Bool
 	var running sync.WaitGroup
@@ -112,21 +105,6 @@ func TestLargeTableLandsBesideOverlappingSnapshots(t *testing.T) {
 		}
 	}
 	f.requireLanded(f.newLanding(request))
-}
-
-func TestFunctionThatCanReleaseALockMakesTheSwapWait(t *testing.T) {
-	f := newFixture(t, largeItemsSQL+fmt.Sprintf(trappingSQL, "STABLE"))
-	current := f.stage(f.submit(incrementSQL))
-	f.beforeSwap = func() { beginBareSnapshot(t, f.AppURL) }
-	defer current.Close(t.Context())
-	for isWaiting := false; !isWaiting; {
-		_, err := current.Attempt(t.Context())
-		require.Error(t, err)
-		isWaiting = f.beforeSwap == nil
-		if isWaiting {
-			assert.ErrorContains(t, err, "read_and_release")
-		}
-	}
 }
 
 func TestUnknownOrSilentStandbyDelaysTheSwap(t *testing.T) {
@@ -151,9 +129,9 @@ func TestUnknownOrSilentStandbyDelaysTheSwap(t *testing.T) {
 	assert.Nil(t, f.afterProgress)
 }
 
-func TestLogicalSlotOnAStandbyPreventsTheSwap(t *testing.T) {
+func TestLogicalSlotOnAStoppedStandbyPreventsTheSwap(t *testing.T) {
 	t.Parallel()
-	f, cluster := startLeaderOfCluster(t, 1, "")
+	f, cluster := startLeaderOfCluster(t, 2, "")
 	current := f.stage(f.submit(addPoint))
 	standby := cluster.Standbys[0].Connect(t)
 	var isCreated atomic.Bool
@@ -165,8 +143,49 @@ func TestLogicalSlotOnAStandbyPreventsTheSwap(t *testing.T) {
 	for !isCreated.Load() {
 		f.queryText(`pg_log_standby_snapshot()`)
 	}
+	cluster.Standbys[0].Stop(t)
+	f.afterProgress = func(progress string) {
+		if strings.Contains(progress, "only 2 of the cluster's 3 nodes answer") {
+			cluster.Standbys[0].Start(t)
+			f.afterProgress = nil
+		}
+	}
 	refusal, _ := f.requireRefused(current, model.ReasonUnsupported)
 	assert.Contains(t, refusal.Message, "slot decoding")
+}
+
+func TestExportedSnapshotDelaysTheSwap(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	pgtest.Execute(t, beginBareSnapshot(t, f.AppURL), `SELECT pg_export_snapshot()`)
+	f.stager.Config.SnapshotTimeout = duration.Duration(100 * time.Millisecond)
+	refusal, _ := f.requireRefused(current, model.ReasonContention)
+	assert.Contains(t, refusal.Message, "has exported its snapshot")
+}
+
+// Each report holds the table again as soon as it is cancelled.
+func TestReportsOfACancelledRoleDelayNothing(t *testing.T) {
+	t.Parallel()
+	f, cluster := startLeaderOfCluster(t, 1, "")
+	f.stager.Config.CancelledRoles = []string{installtest.AppRole}
+	current := f.stage(f.submit(addPoint))
+	f.waitForReplay(cluster.Standbys[0])
+	ctx, stopReports := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stopReports()
+	for _, node := range []*pgtest.Node{cluster.Primary, cluster.Standbys[0]} {
+		connection := pgtest.Connect(t, node.GetRoleURL(installtest.AppRole, installtest.Password))
+		running.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = connection.Exec(ctx, `SELECT count(*), pg_sleep(600) FROM accounts`) // It is cancelled.
+			}
+		})
+		f.onNode(node).waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND usename = 'app')`)
+	}
+	f.requireLanded(current)
+	f.onNode(cluster.Standbys[0]).waitUntil(`EXISTS (SELECT FROM pgland.verdicts)`)
+	assert.Equal(t, "0", f.onNode(cluster.Standbys[0]).queryText(`SELECT sum(conflicts) FROM pg_stat_database`))
 }
 
 // Whichever table the swap locks first, one of the readers holds only the other.

@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,13 +14,13 @@ const loosenDependenciesSQL = `SELECT pgland_shadow.loosen_job_dependencies($1)`
 
 // createObjects creates the job's tables and functions, and starts its logs.
 func (j *job) createObjects(ctx context.Context) error {
-	j.tally = newTally(j.plan)
 	err := j.control.QueryRow(ctx, `SELECT * FROM pgland_shadow.create_job($1, $2, $3, $4)`,
 		j.request.Lease.ProposalID, j.request.Lease.Token, j.dependencies.ObjectVersion, j.dependencies.ObjectOIDs).Scan(&j.id, &j.secret)
 	if err != nil {
 		return err
 	}
-	err = j.bindScripts(ctx, j.workers[0].GetConnection())
+	j.bindScripts()
+	err = j.createJobTables(ctx)
 	if err != nil {
 		return err
 	}
@@ -32,10 +33,9 @@ func (j *job) createObjects(ctx context.Context) error {
 	for _, rootOID := range slices.Sorted(maps.Keys(logs)) {
 		log := logs[rootOID]
 		batch.Queue(`SELECT pgland_shadow.create_log($1, $2::oid, $3)`, j.id, rootOID, log.loggedColumns)
+		j.queueLogFunctions(batch, rootOID, log)
 		for _, leaf := range log.leaves {
 			loggedOIDs = append(loggedOIDs, leaf.OID)
-			batch.Queue(`SELECT pgland_shadow.create_log_function($1, $2::oid, $3, $4, $5)`,
-				j.id, leaf.OID, log.loggedColumns, log.watchedColumns, j.program.Catalog.GetTable(rootOID).Key)
 		}
 	}
 	batch.Queue(loosenDependenciesSQL, j.id)
@@ -43,27 +43,65 @@ func (j *job) createObjects(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("create the shadow tables: %w", err)
 	}
-	err = j.createMirror(ctx)
-	for index := 0; err == nil && index < len(loggedOIDs); index++ {
-		err = j.waitForBlockers(ctx, lockRetryDelay, quickSnapshotTimeout, func() (string, error) {
-			return j.stager.tryLocking(ctx, &j.control, tableOperation{startLogSQL, j.id, loggedOIDs[index], false})
-		})
+	err = j.startLogs(ctx, loggedOIDs)
+	if err != nil {
+		return err
 	}
-	return err
+	return j.recordStart(ctx)
 }
 
 func (j *job) queueCopy(batch *pgx.Batch, t *table) {
 	for _, leaf := range t.leaves {
 		batch.Queue(`SELECT pgland_shadow.create_copy($1, $2::oid, $3)`, j.id, leaf.OID, t.Key)
 	}
-	filledOIDs, _ := j.listIndexes(t)
+	filledOIDs, _ := t.listIndexes()
 	for _, oid := range filledOIDs {
 		batch.Queue(createIndexSQL, j.id, oid, t.enforcesIndex(oid), 0)
 	}
-	if j.canConflict() {
+	if t.canHaveStaleConflict() {
 		batch.Queue(completeKeySQL, j.id, t.getKeyIndex().OID)
 	}
-	if t.source != nil || len(t.dependents) > 0 {
-		batch.Queue(`SELECT pgland_shadow.create_origins($1, $2::oid)`, j.id, t.OID)
+}
+
+// jobTable describes a table that a job's sessions share. It has the columns of query.
+type jobTable struct {
+	kind    string
+	number  int
+	query   string
+	indexes [][]string
+}
+
+// listJobTables returns each table after those that its query reads.
+func (p *plan) listJobTables(w workspace) []jobTable {
+	var tables []jobTable
+	for _, u := range p.units {
+		for _, derived := range u.listDerivedTables() {
+			tables = append(tables, derived.listJobTables(w)...)
+		}
+		for _, added := range u.listCopiedFragments() {
+			query := added.table.expand(`SELECT %s, {key} FROM %s`, originColumn, added.getName(w))
+			tables = append(tables, jobTable{"origins", added.number, query, [][]string{{originColumn}, added.table.Key}})
+		}
 	}
+	for index := range tables {
+		tables[index].query = p.routines.Rewrite(tables[index].query, w.schema)
+	}
+	return tables
+}
+
+// createJobTables lets the proposal's role derive the columns of each table, and their owner copy those.
+func (j *job) createJobTables(ctx context.Context) error {
+	w := workspace{schema: temporarySchema, jobID: j.id, isRange: true, onCommit: "DROP"}
+	batch := j.beginBatch()
+	for _, created := range j.listJobTables(w) {
+		template := w.getName(created.kind, created.number)
+		indexes, err := json.Marshal(created.indexes)
+		if err != nil {
+			return err
+		}
+		batch.Queue(w.formatCreation(template, created.query))
+		batch.Queue(`SELECT pgland_shadow.create_job_table($1, $2, $3, $4, $5::text::regclass, $6::text::jsonb)`,
+			j.id, j.secret, created.kind, created.number, template, string(indexes))
+	}
+	return batch.commit(ctx, j.workers[0])
 }

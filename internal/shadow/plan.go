@@ -4,17 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/relational"
-	"github.com/pgland/pgland/internal/shadow/keyed"
 	"github.com/pgland/pgland/internal/shadow/obstacle"
 	"github.com/pgland/pgland/internal/shadow/routine"
 	"github.com/pgland/pgland/model"
@@ -23,88 +22,169 @@ import (
 // maxSwappedLeaves bounds the locks and the catalog updates inside the fence.
 const maxSwappedLeaves = 256
 
-// plan divides a proposal into staged steps, grouped by table, and fenced queries.
+const setBuffersSQL = `SET temp_buffers = '64MB'`
+
+// plan divides a proposal into staged steps, grouped by unit, and fenced queries.
 type plan struct {
 	program  *execution.Program
 	expected expectation
-	// connection is used only while the plan is made.
-	connection *pgx.Conn
-	routines   *routine.Inspector
+	routines *routine.Inspector
 	// now is the transaction's time in every step.
 	now time.Time
 	routine.Traits
-	// callsNextval is true if the mirror would have to.
-	callsNextval bool
+	// settings are those that the proposal has changed, by name.
+	settings map[string]string
+	// mirrorObstacle, if set, is why no write can be mirrored.
+	mirrorObstacle string
+	// writeInputs are the derived tables on which written rows depend.
+	writeInputs []*derivedTable
+	// writesInPlace is true if some written table is not swapped. There is then no mirror.
+	writesInPlace bool
+	// resolvesConflicts is true if plain SQL may avoid a unique violation that staging meets.
+	resolvesConflicts bool
 
 	fenced []execution.Step
 	// fencedSQL has the SQL of the fenced steps that read the transaction's time.
 	fencedSQL map[execution.Step]string
-	// tables has each parent of a dependency before its child.
-	tables       []*table
-	aggregations []*aggregation
-	termCount    int
+	// tables are the permanent tables that are written or have a unit.
+	tables []*table
+	// units has each unit after its inputs.
+	units []*unit
+	// statementIndexes has the index in the file of the statement at each position.
+	statementIndexes []int
 	// boundOIDs are the relations that the bound steps name.
 	boundOIDs []uint32
+}
+
+// planner makes a plan, in a transaction that has the proposal's temporary tables without their rows.
+type planner struct {
+	*plan
+	connection *pgx.Conn
+	// step is the one that is being added.
+	step        execution.Step
+	objectCount int
+	// locals has the temporary tables, by OID.
+	locals map[uint32]*table
+	// cuts has the rows of each subtree that was cut.
+	cuts map[*relational.Input][]*derivedTable
+	// constants is the unit of the inserts that read no table, or nil.
+	constants *unit
+	// avoidsAnchors gives inserts units of their own, which breaks a cycle among units.
+	avoidsAnchors bool
+	// defersConstraints is true after SET CONSTRAINTS ALL DEFERRED.
+	defersConstraints bool
+	// deferredGuards follow the last statement.
+	deferredGuards []guard
+	sequenceUses   []sequenceUse
+	triggerActions []triggerAction
+	// functionTableOIDs are the tables that functions and triggers of the current statement read.
+	functionTableOIDs []uint32
+	// lateReadOIDs are those that PostgreSQL can read after a cascade or a trigger action of that statement.
+	lateReadOIDs []uint32
+	// isInConsequence is true while its cascades and trigger actions are added.
+	isInConsequence bool
 }
 
 // expectation is what a plan takes from a rehearsal. None of it is trusted: staging fails if it does not hold.
 type expectation struct {
 	*rehearsal.Evidence
-	// writtenTables has the qualified name of each root table in which a row was written.
-	writtenTables []string
+	// writes has the counts of each root table in which a row was written.
+	writes []model.TableResult
 	// accessedOIDs includes the partitions that received rows. If it is empty, any may.
 	accessedOIDs []uint32
 	// isOutdated is true if the schema or the role's settings have changed since.
 	isOutdated bool
+	// storesRows is true if the landing should store its row writes.
+	storesRows bool
 }
 
-// addTraits takes those of code that runs when a key is staged.
-func (p *plan) addTraits(traits routine.Traits, isMirrored bool) {
-	p.Add(traits)
-	p.callsNextval = p.callsNextval || (isMirrored && traits.UsesSequences)
+func (e expectation) getWrites(root *catalog.Table) model.TableResult {
+	for _, counts := range e.writes {
+		if counts.Table == root.QualifiedName {
+			return counts
+		}
+	}
+	return model.TableResult{}
 }
 
 // newPlan returns a *model.Refusal if the strategy does not fit program.
 // connection is a runner's, and is not in a transaction.
 func newPlan(ctx context.Context, connection *pgx.Conn, program *execution.Program, expected expectation, now time.Time, config Config) (*plan, error) {
-	p := &plan{
-		program:    program,
-		expected:   expected,
-		connection: connection,
-		routines:   routine.NewInspector(connection, now),
-		now:        now,
-		fencedSQL:  map[execution.Step]string{},
-	}
 	if !program.Catalog.HasStandardSettings {
 		return nil, newDeclination("the role's settings change how SQL is parsed, values are printed or triggers fire")
 	}
-	for _, step := range p.selectStagedSteps() {
-		err := p.addStep(ctx, step)
-		if err != nil {
-			return nil, p.explain(err, &step)
-		}
-	}
-	for _, complete := range []func(context.Context) error{p.inspectTables, p.addConstraints, p.addLookups, p.bindFencedSteps} {
-		err := complete(ctx)
-		if err != nil {
-			return nil, p.explain(err, nil)
-		}
-	}
-	err := p.checkSequenceOrder()
+	// This cannot change once a temporary table has been used.
+	_, err := connection.Exec(ctx, setBuffersSQL)
 	if err != nil {
-		return nil, p.explain(err, nil)
+		return nil, err
 	}
-	return p, p.explain(p.checkSize(config), nil)
+	for avoidsAnchors := false; ; avoidsAnchors = true {
+		p := &planner{connection: connection, avoidsAnchors: avoidsAnchors, locals: map[uint32]*table{}, cuts: map[*relational.Input][]*derivedTable{}}
+		p.plan = &plan{
+			program: program, expected: expected, routines: routine.NewInspector(connection, now), now: now,
+			settings: map[string]string{}, fencedSQL: map[execution.Step]string{},
+		}
+		transaction, err := connection.Begin(ctx)
+		if err != nil {
+			return nil, err
+		}
+		step, err := p.addSteps(ctx)
+		if err == nil {
+			err = p.checkSize(config)
+		}
+		rollbackError := transaction.Rollback(ctx)
+		if rollbackError != nil {
+			return nil, errors.Join(err, rollbackError)
+		}
+		if avoidsAnchors || !errors.Is(err, errCycle) {
+			return p.plan, p.explain(err, step)
+		}
+	}
+}
+
+// addSteps returns the step, if any, that has caused its error.
+func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
+	steps := p.program.ListSteps()
+	for index, statement := range p.program.File.Statements {
+		p.step = steps[index]
+		err := p.addStatement(ctx, statement.SQL)
+		if err != nil {
+			return &p.step, err
+		}
+	}
+	err := p.addConstraints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, p.step = range p.selectStagedQueries() {
+		err = p.addQuery(ctx)
+		if err != nil {
+			return &p.step, err
+		}
+	}
+	for _, complete := range []func(context.Context) error{p.completeTables, p.checkLoggedTables, p.bindFencedSteps} {
+		err = complete(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	p.sortUnits()
+	return nil, p.checkSequenceOrder()
 }
 
 // explain turns an error that declines the proposal into a refusal. step may be nil.
 func (p *plan) explain(err error, step *execution.Step) error {
-	remedy := obstacle.UsePlainForm
 	cause, isObstacle := errors.AsType[*obstacle.Error](err)
-	_, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
-	if isObstacle {
-		remedy = cause.Remedy
-	} else if !isUnsupported && !errors.Is(err, relational.ErrNotDeparsable) {
+	unsupported, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
+	rejection, isRejected := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case isObstacle:
+	case isRejected:
+		return rejection
+	case isUnsupported:
+		cause = &obstacle.Error{Remedy: obstacle.UsePlainForm}
+		err = errors.New("it uses " + unsupported.Construct)
+	default:
 		return err
 	}
 	description := "the change"
@@ -113,9 +193,19 @@ func (p *plan) explain(err error, step *execution.Step) error {
 		description, line = p.program.Describe(*step)
 	}
 	return &model.Refusal{
-		Reason: model.ReasonUnsupported, Line: line, Hint: remedy,
+		Reason: model.ReasonUnsupported, Line: line, Hint: cause.Remedy,
 		Message: fmt.Sprintf("%s cannot be staged key by key, because %v", description, err),
 	}
+}
+
+// getPosition returns the number of the current statement. Each statement of a DO block has
+// one, and so have the writes of a foreign key's action and those of a trigger's UPDATE.
+func (p *plan) getPosition() int { return len(p.statementIndexes) }
+
+// takeNumber returns a number for the name of an object.
+func (p *planner) takeNumber() int {
+	p.objectCount++
+	return p.objectCount
 }
 
 func (p *plan) findTable(rootOID uint32) *table {
@@ -126,126 +216,13 @@ func (p *plan) findTable(rootOID uint32) *table {
 	return p.tables[index]
 }
 
-func (p *plan) getTable(root *catalog.Table) *table {
-	if p.findTable(root.OID) == nil {
-		p.tables = append(p.tables, &table{Table: root, firstWriteIndex: math.MaxInt})
-	}
-	return p.findTable(root.OID)
-}
-
 func (p *plan) listSwappedTables() []*table {
 	return slices.DeleteFunc(slices.Clone(p.tables), func(t *table) bool { return !t.isSwapped() })
 }
 
-// addTarget records that source inserts into root, from the statement at statementIndex on.
-func (p *plan) addTarget(source *table, root *catalog.Table, statementIndex int) error {
-	target := p.getTable(root)
-	target.firstWriteIndex = min(target.firstWriteIndex, statementIndex)
-	if target.source == nil {
-		target.source = source
-		target.writes.Inserts = true
-		source.targets = append(source.targets, target)
-	}
-	if target.source != source {
-		return obstacle.New(obstacle.UseProposals, "it inserts into %s from both %s and %s", root.QualifiedName, source.QualifiedName, target.source.QualifiedName)
-	}
-	return nil
-}
-
-// inspectTables adds the tables that cascades and triggers write, and inspects all tables.
-func (p *plan) inspectTables(ctx context.Context) error {
-	for index := 0; index < len(p.tables); index++ { //nolint:intrange // The children of cascades are appended meanwhile.
-		if p.tables[index].isConstant() {
-			continue
-		}
-		err := p.loadFacts(ctx, p.tables[index])
-		if err == nil {
-			err = p.addDependencies(p.tables[index])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for _, t := range slices.Clone(p.tables) {
-		if t.isModified() {
-			err := p.inspectWrites(ctx, t)
-			if err != nil {
-				return err
-			}
-		}
-	}
-	for _, t := range p.tables {
-		err := p.inspectUnmodifiedTable(ctx, t)
-		if err != nil {
-			return err
-		}
-	}
-	return p.sortParentsFirst()
-}
-
-func (p *plan) inspectUnmodifiedTable(ctx context.Context, t *table) error {
-	usesExistingRows := func(step stagedStep) bool {
-		return step.Kind == execution.StepStatement || slices.Contains(step.Images, keyed.ImageCurrent)
-	}
-	switch {
-	case t.source != nil && slices.ContainsFunc(t.steps, usesExistingRows):
-		return obstacle.New("Read the inserted rows from pgland_new, and change the others in a separate proposal.",
-			"it inserts into %s, and also reads or changes the rows that are already there", t.QualifiedName)
-	case t.isModified() || t.isConstant():
-		return nil
-	case t.facts.Columns == nil:
-		err := p.loadFacts(ctx, t)
-		if err != nil {
-			return err
-		}
-	}
-	return p.inspectWrites(ctx, t)
-}
-
-// checkSequenceOrder rejects a change in which PostgreSQL would generate values in an order that
-// batches do not keep: that of ORDER BY, or that of the statements that share a sequence.
-func (p *plan) checkSequenceOrder() error {
-	// The statements without an anchor run in one batch, so they count as one.
-	const constantIndex = -1
-	const unknownOID = 0
-	statementIndexes := map[uint32][]int{}
-	var allIndexes []int
-	for _, t := range p.tables {
-		for _, step := range t.listSteps(stagedStep.isStatement) {
-			index := step.Index
-			if t.isConstant() {
-				index = constantIndex
-			} else if step.IsOrdered && (step.traits.GeneratesValues || len(p.findTable(step.InsertTarget.OID).generatedDefaults) > 0) {
-				return obstacle.New("Remove ORDER BY if the order does not matter.", "it generates identifiers or other values in the order of ORDER BY")
-			}
-			for _, oid := range t.listSequenceOIDs(step) {
-				statementIndexes[oid] = addDistinct(statementIndexes[oid], index)
-				allIndexes = addDistinct(allIndexes, index)
-			}
-		}
-	}
-	for oid, indexes := range statementIndexes {
-		if len(indexes) > 1 || (oid == unknownOID && len(allIndexes) > 1) {
-			return obstacle.New("Insert those rows with one statement.", "several statements draw from one sequence, and their values would interleave")
-		}
-	}
-	return nil
-}
-
-// listSequenceOIDs returns the sequences from which step may draw, with 0 for an unknown one.
-func (t *table) listSequenceOIDs(step stagedStep) []uint32 {
-	var oids []uint32
-	firesTriggers := step.Updates || step.Deletes
-	callsNextval := func(trigger *routine.Trigger) bool { return trigger.UsesSequences }
-	if step.traits.UsesSequences || (firesTriggers && slices.ContainsFunc(t.triggers, callsNextval)) {
-		oids = append(oids, 0)
-	}
-	for _, target := range t.targets {
-		if target.Table == step.InsertTarget || (firesTriggers && target.isTriggerTarget) {
-			oids = append(oids, target.sequenceOIDs...)
-		}
-	}
-	return oids
+func (p *plan) isWhollySwapped(rootOID uint32) bool {
+	t := p.findTable(rootOID)
+	return t != nil && t.isSwapped() && t.hasAllLeaves()
 }
 
 func (p *plan) checkSize(config Config) error {
@@ -269,9 +246,7 @@ func (p *plan) checkSize(config Config) error {
 
 func (p *plan) listSwappedOIDs() (oids []uint32) {
 	for _, t := range p.listSwappedTables() {
-		for _, leaf := range t.leaves {
-			oids = append(oids, leaf.OID)
-		}
+		oids = append(oids, t.listLeafOIDs()...)
 	}
 	return oids
 }
@@ -279,6 +254,9 @@ func (p *plan) listSwappedOIDs() (oids []uint32) {
 // listObjectOIDs returns the relations and functions that the plan has inspected.
 func (p *plan) listObjectOIDs() []uint32 {
 	oids := slices.Concat(p.boundOIDs, p.routines.ListFunctionOIDs())
+	for _, t := range p.tables {
+		oids = append(append(oids, t.OID), t.listLeafOIDs()...)
+	}
 	for rootOID, log := range p.listLogs() {
 		oids = append(oids, rootOID)
 		for _, leaf := range log.leaves {
@@ -290,8 +268,10 @@ func (p *plan) listObjectOIDs() []uint32 {
 
 // countCopiedRows estimates the rows that staging goes through.
 func (p *plan) countCopiedRows() (rowCount int64) {
-	for _, current := range p.tables {
-		rowCount += current.sumLeaves(func(leaf leafFacts) int64 { return leaf.RowCount })
+	for _, t := range p.tables {
+		if t.unit != nil {
+			rowCount += t.countRows()
+		}
 	}
 	return rowCount
 }

@@ -1,14 +1,15 @@
 package shadow
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/shadow/keyed"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/shadow/obstacle"
 	"github.com/pgland/pgland/model"
 )
@@ -32,15 +33,13 @@ type foreignKey struct {
 	ClearedColumns []string `json:"cleared_columns"`
 	OnDelete       string   `json:"on_delete"`
 	IsMatchFull    bool     `json:"is_match_full"`
+	IsDeferrable   bool     `json:"is_deferrable"`
+	IsDeferred     bool     `json:"is_deferred"`
 	// Condition is true if the row "child" references the row "parent". It has the
 	// constraint's own operators, and is empty if the columns' collations differ.
 	Condition string `json:"condition"`
 	// ParentCondition is true if the rows "parent" and "logged" are equal in ParentColumns.
 	ParentCondition string `json:"parent_condition"`
-}
-
-func (k foreignKey) forbidsDeletion() bool {
-	return k.OnDelete == actionNone || k.OnDelete == actionRestrict
 }
 
 // checkForeignKey returns an *obstacle.Error unless queries on root tables can check key.
@@ -54,113 +53,215 @@ func (p *plan) checkForeignKey(key foreignKey) error {
 	return nil
 }
 
-// addForeignKeyRules takes a key of which t is the parent, the child or both.
-func (p *plan) addForeignKeyRules(t *table, key foreignKey) error {
-	if p.program.Catalog.GetRoot(key.ParentOID) == t.Table && t.isModified() {
-		err := p.addParentRule(t, key)
-		if err != nil {
-			return err
-		}
-	}
-	if p.program.Catalog.GetRoot(key.ChildOID) != t.Table {
-		return nil
-	}
-	if t.source == nil && !t.isAssigned(key.ChildColumns...) {
-		t.protectColumns(key.ChildColumns)
-		return nil
-	}
-	return p.addChildRule(t, key)
-}
-
-// newReferenceViolation returns the error that PostgreSQL would raise for a write of t. If other,
-// the other table of the foreign key, is also written, a rule on its live rows cannot be sure.
-func (p *plan) newReferenceViolation(t *table, other *catalog.Table, child *catalog.Table, description string) *model.Refusal {
+// newReferenceViolation returns the error that PostgreSQL would raise. If other, the table
+// of the foreign key that description does not write, is also written, a guard cannot be sure.
+func (p *planner) newReferenceViolation(other, child *catalog.Table, description string) *model.Refusal {
 	staged := p.findTable(other.OID)
-	if staged != nil && staged.isSwapped() {
+	if p.expected.getWrites(other).Table != "" || (staged != nil && staged.isWritten()) {
 		return newDeclination("it %s", description)
 	}
-	_, line := p.program.Describe(execution.Step{Kind: execution.StepStatement, Index: t.firstWriteIndex})
+	_, line := p.program.Describe(p.step)
 	return &model.Refusal{
 		Reason: model.ReasonSQLError, SQLState: pgerrcode.ForeignKeyViolation, Line: line, Table: child.QualifiedName,
 		Message: "the change " + description, Hint: "Correct the SQL or the rows, and submit it again.",
 	}
 }
 
-// addParentRule requires that no live row references a row that is deleted from t.
-func (p *plan) addParentRule(t *table, key foreignKey) error {
-	if t.isAssigned(key.ParentColumns...) {
-		return obstacle.New(obstacle.UseRanges, "it changes a column of %s that foreign key %s references", t.QualifiedName, key.Name)
+// protectReferences requires that only statements change the columns of t's foreign keys, and none those that others reference.
+func (p *plan) protectReferences(t *table) error {
+	for _, key := range t.facts.ForeignKeys {
+		if p.program.Catalog.GetRoot(key.ParentOID) == t.Table {
+			if t.isAssigned(key.ParentColumns...) {
+				return obstacle.New(obstacle.UseRanges, "it changes a column of %s that foreign key %s references", t.QualifiedName, key.Name)
+			}
+			t.protectColumns(key.ParentColumns)
+		}
 	}
-	t.protectColumns(key.ParentColumns)
-	if !t.writes.Deletes || t.findDependent(key) != nil {
-		return nil
+	return nil
+}
+
+// addDeletionRules applies the foreign keys to each table from which rows were deleted at position.
+func (p *planner) addDeletionRules(ctx context.Context, position int) error {
+	for _, parent := range slices.Clone(p.tables) {
+		keys := slices.DeleteFunc(slices.Clone(parent.facts.ForeignKeys), func(key foreignKey) bool { return p.program.Catalog.GetRoot(key.ParentOID) != parent.Table })
+		if len(keys) == 0 || !slices.ContainsFunc(parent.ownWrites, func(write ownWrite) bool { return write.position == position && write.deletes }) {
+			continue
+		}
+		deleted, err := p.addDeletedRows(ctx, parent, keys, position)
+		if err != nil {
+			return err
+		}
+		// PostgreSQL's order among the keys is not reproduced, so those that only check come first.
+		for _, key := range slices.Concat(slices.DeleteFunc(slices.Clone(keys), p.isCascading), slices.DeleteFunc(keys, func(key foreignKey) bool { return !p.isCascading(key) })) {
+			err = p.addDeletionRule(ctx, parent, key, deleted)
+			if err != nil {
+				return fmt.Errorf("it deletes rows that foreign key %s can reference, and %w", key.Name, err)
+			}
+		}
 	}
+	return nil
+}
+
+// isCascading is true if the action of key is staged. Any other action must find no row.
+func (p *planner) isCascading(key foreignKey) bool {
+	child := p.program.Catalog.GetTable(key.ChildOID)
+	return child != nil && key.ChildOID != key.ParentOID &&
+		((key.OnDelete == actionCascade && p.expected.getWrites(child).Deleted > 0) || (key.OnDelete == actionSetNull && p.expected.getWrites(child).Updated > 0))
+}
+
+// addDeletedRows returns a local table with the columns that keys reference, of the rows that were deleted at position.
+func (p *planner) addDeletedRows(ctx context.Context, parent *table, keys []foreignKey, position int) (*table, error) {
+	columns := slices.Clone(parent.Key)
+	for _, key := range keys {
+		columns = addDistinct(columns, key.ParentColumns...)
+	}
+	deleted, err := p.createIntermediate(ctx, p.takeName(), parent.expand(`AS SELECT %s FROM {table} WITH NO DATA`, joinColumns("", columns)))
+	if err != nil {
+		return nil, err
+	}
+	liveColumns := map[string]string{}
+	for _, name := range columns {
+		liveColumns[name] = name
+	}
+	parent.oldColumns = addDistinct(parent.oldColumns, columns...)
+	rows := p.addToFragment(deleted, parent.unit, liveColumns)
+	p.addStep(parent.unit, stagedStep{isOmittedFromMirror: true, format: func(w workspace) string {
+		return w.expand(parent, `INSERT INTO %s SELECT %s, {t.origin} FROM {replaced} t WHERE pgland_statement = %d AND pgland_is_deleted`,
+			rows.getName(w), joinColumns("", columns), position)
+	}})
+	deleted.deletedFrom = parent
+	return deleted, nil
+}
+
+func (p *planner) addDeletionRule(ctx context.Context, parent *table, key foreignKey, deleted *table) error {
 	err := p.checkForeignKey(key)
 	if err != nil {
 		return err
 	}
 	child := p.program.Catalog.GetTable(key.ChildOID)
-	description := fmt.Sprintf("deletes a row of %s that %s references", t.QualifiedName, child.QualifiedName)
-	violation := newDeclination("it %s", description)
-	if key.forbidsDeletion() {
-		violation = p.newReferenceViolation(t, child, child, description)
-	}
-	t.rules = append(t.rules, rule{violation: violation, formatQuery: func(int64) string {
-		deleted := t.expand(`SELECT t.* FROM {replaced} k, LATERAL (SELECT * FROM {table} t WHERE {t=k} OFFSET 0) t WHERE pgland_is_deleted`)
-		if slices.Equal(key.ParentColumns, t.Key) {
-			deleted = t.expand(`SELECT {key} FROM {replaced} WHERE pgland_is_deleted`)
+	if p.isCascading(key) {
+		sql := fmt.Sprintf(`DELETE FROM %s child USING %s parent WHERE %s`, child.QualifiedName, deleted.QualifiedName, key.Condition)
+		if key.OnDelete == actionSetNull {
+			var assignments []string
+			for _, column := range key.ClearedColumns {
+				assignments = append(assignments, syntax.QuoteIdentifier(column)+" = NULL")
+			}
+			sql = fmt.Sprintf(`UPDATE %s child SET %s FROM %s parent WHERE %s`, child.QualifiedName, strings.Join(assignments, ", "), deleted.QualifiedName, key.Condition)
 		}
-		return t.expand(`SELECT ROW({key})::text FROM (%s) parent WHERE EXISTS (SELECT FROM %s child WHERE %s)`, deleted, child.QualifiedName, key.Condition)
-	}})
-	t.lookups = append(t.lookups, lookup{child, key.ChildColumns, key.ChildColumns, func(changes string, _ int64) string {
-		return t.expand(`SELECT t.* FROM (%s) child, LATERAL (SELECT {key} FROM {table} parent WHERE %s OFFSET 0) t`, changes, key.Condition)
-	}})
+		return p.addDataStatement(ctx, sql)
+	}
+	description := fmt.Sprintf("deletes a row of %s that %s references", parent.QualifiedName, child.QualifiedName)
+	added := guard{fmt.Sprintf(`SELECT FROM %s parent JOIN %s child ON %s`, deleted.QualifiedName, child.QualifiedName, key.Condition), newDeclination("it %s", description)}
+	// An insert into the parent can restore the key.
+	if (key.OnDelete == actionNone || key.OnDelete == actionRestrict) && p.expected.getWrites(parent.Table).Inserted == 0 {
+		added.violation = p.newReferenceViolation(child, child, description)
+	}
+	if key.OnDelete == actionNone && (key.IsDeferred || (key.IsDeferrable && p.defersConstraints)) {
+		p.deferredGuards = append(p.deferredGuards, added)
+		return nil
+	}
+	return p.addGuard(ctx, added)
+}
+
+// addReferenceGuards requires a parent for each row that was inserted at position, or whose reference changed.
+func (p *planner) addReferenceGuards(ctx context.Context, position int) error {
+	for _, t := range slices.Clone(p.tables) {
+		for _, key := range t.facts.ForeignKeys {
+			var written []piece
+			if slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool {
+				return write.position == position && t.includesColumn(write.columns, key.ChildColumns) && (key.IsMatchFull || !t.includesColumn(write.nullColumns, key.ChildColumns))
+			}) {
+				written = append(written, piece{table: t, relation: relationNew})
+			}
+			for _, added := range t.fragments {
+				if added.lastPosition == position {
+					written = append(written, piece{table: t, fragment: added})
+				}
+			}
+			for index := 0; index < len(written) && p.program.Catalog.GetRoot(key.ChildOID) == t.Table; index++ {
+				err := p.addReferenceGuard(ctx, written[index], key)
+				if err != nil {
+					return fmt.Errorf("it writes the columns of foreign key %s, and %w", key.Name, err)
+				}
+			}
+		}
+	}
 	return nil
 }
 
-// addChildRule requires a live parent for each row of t that is inserted, or whose reference changes.
-func (p *plan) addChildRule(t *table, key foreignKey) error {
+// referencesOrigin reports whether each row of children references the live row of its origin.
+func (p *planner) referencesOrigin(children piece, key foreignKey, parent *table) bool {
+	return children.getOwner() == parent.unit && (piece{table: parent, relation: relationWork}).isLive(p.getPosition(), key.ParentColumns) &&
+		slices.EqualFunc(key.ChildColumns, key.ParentColumns, func(name, parentName string) bool { return children.findLiveColumn(name) == parentName })
+}
+
+func (p *planner) addReferenceGuard(ctx context.Context, children piece, key foreignKey) error {
 	err := p.checkForeignKey(key)
 	if err != nil {
 		return err
 	}
-	parent := p.program.Catalog.GetTable(key.ParentOID)
-	staged := p.findTable(parent.OID)
-	isOnlyCleared := slices.ContainsFunc(t.steps, func(step stagedStep) bool { return step.Updates && step.dependency != nil })
-	if (t.isModified() && !t.hasOneWrite()) || (staged != nil && staged.writes.Deletes && !isOnlyCleared) {
-		return obstacle.New(obstacle.UseProposals, "it writes references from %s to %s, and also writes the former again or deletes from the latter",
-			t.QualifiedName, parent.QualifiedName)
+	t := children.table
+	owner := children.getOwner()
+	parent, err := p.resolveTable(key.ParentOID, key.Name)
+	if err != nil || p.referencesOrigin(children, key, parent) {
+		return err
 	}
-	written := t.expand(`{new}`)
-	if t.source == nil {
-		written = t.expand(`(SELECT * FROM {new} t WHERE NOT EXISTS (SELECT FROM {table} s WHERE {s=t} AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0))`,
-			keyed.JoinColumns("s", key.ChildColumns), keyed.JoinColumns("t", key.ChildColumns))
+	pieces, _ := p.listTablePieces(parent, relationWork) // Nothing is written at this position.
+	isSibling := func(candidate piece) bool { return candidate.fragment != nil && candidate.fragment.owner == owner }
+	siblingIndex := slices.IndexFunc(pieces, isSibling)
+	parents, err := p.readExternally(ctx, owner, parent, slices.DeleteFunc(slices.Clone(pieces), isSibling), key.ParentColumns, key.ParentColumns)
+	if err != nil {
+		return err
 	}
-	needsParent := `num_nulls(` + keyed.JoinColumns("child", key.ChildColumns) + `) = 0`
+	conditions := `num_nulls(` + joinColumns("child", key.ChildColumns) + `) = 0`
 	if key.IsMatchFull {
-		needsParent = `num_nonnulls(` + keyed.JoinColumns("child", key.ChildColumns) + `) > 0`
+		conditions = `num_nonnulls(` + joinColumns("child", key.ChildColumns) + `) > 0`
 	}
-	isOrphan := fmt.Sprintf(`NOT EXISTS (SELECT FROM %s parent WHERE %s OFFSET 0)`, parent.QualifiedName, key.Condition)
+	if children.fragment == nil {
+		t.guardedReferences = append(t.guardedReferences, guardedReference{key, p.getPosition()})
+	}
 	description := fmt.Sprintf("writes a row of %s whose row in %s does not exist", t.QualifiedName, parent.QualifiedName)
-	owner := t.getOwner()
-	owner.rules = append(owner.rules, rule{violation: p.newReferenceViolation(t, parent, t.Table, description), formatQuery: func(int64) string {
-		return t.expand(`SELECT ROW({key})::text FROM %s child WHERE %s AND %s`, written, needsParent, isOrphan)
-	}})
-	owner.lookups = append(owner.lookups, lookup{parent, key.ParentColumns, key.ParentColumns, func(changes string, jobID int64) string {
-		return t.formatOrphanedKeys(key, parent, changes, jobID)
+	p.addGuardStep(owner, func(w workspace) string {
+		orphans := fmt.Sprintf(`SELECT * FROM %s child WHERE %s AND NOT EXISTS (SELECT FROM %s parent WHERE %s OFFSET 0)`,
+			children.formatRows(w), conditions, parents.format(w), key.Condition)
+		if siblingIndex >= 0 {
+			orphans += fmt.Sprintf(` AND NOT EXISTS (SELECT FROM %s parent WHERE parent.%s = child.%[2]s AND %s)`, pieces[siblingIndex].formatRows(w), originColumn, key.Condition)
+		}
+		// PostgreSQL does not check a reference that stays the same, which a key that is NOT VALID allows to be wrong.
+		isChanged := "true"
+		if children.fragment == nil {
+			isChanged = t.expand(`NOT EXISTS (SELECT FROM {table} s WHERE {s=t} AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0)`,
+				joinColumns("s", key.ChildColumns), joinColumns("t", key.ChildColumns))
+		}
+		return fmt.Sprintf(`SELECT %s FROM (%s OFFSET 0) t WHERE %s`, originColumn, orphans, isChanged)
+	}, p.newReferenceViolation(parent.Table, t.Table, description))
+	if siblingIndex >= 0 {
+		pieces[siblingIndex].fragment.isSearchedByOrigin = true
+	}
+	// Only a parent that is gone matters, so a busy parent table costs no search in the staged rows.
+	owner.addLookups(parents, lookup{loggedColumns: key.ParentColumns, formatKeys: func(w workspace, changes string) string {
+		return fmt.Sprintf(`SELECT t.* FROM (SELECT * FROM %s logged WHERE NOT EXISTS (SELECT FROM %s parent WHERE %s OFFSET 0) OFFSET 0) parent,
+			LATERAL (SELECT child.%s FROM %s child WHERE %s OFFSET 0) t`,
+			changes, parents.format(w), key.ParentCondition, originColumn, children.formatStagedRows(w), key.Condition)
 	}})
 	return nil
 }
 
-// formatOrphanedKeys returns a query for the keys of t's owner whose staged rows in t reference
-// a row among changes that parent no longer has.
-func (t *table) formatOrphanedKeys(key foreignKey, parent *catalog.Table, changes string, jobID int64) string {
-	orphans := t.expand(`SELECT t.* FROM (SELECT * FROM (%s) logged WHERE NOT EXISTS (SELECT FROM %s parent WHERE %s OFFSET 0) OFFSET 0) parent,
-		LATERAL (SELECT {key} FROM %s child WHERE %s OFFSET 0) t`,
-		changes, parent.QualifiedName, key.ParentCondition, getObjectName("copy", jobID, t.OID), key.Condition)
-	if t.source == nil || t.source.isConstant() {
-		return orphans
+// guardedReference is a foreign key whose columns were set in a table's own rows before position.
+type guardedReference struct {
+	foreignKey
+	position int
+}
+
+// checkGuardedReferences requires that the copy has each reference whose parent must exist.
+func (t *table) checkGuardedReferences() error {
+	for _, reference := range t.guardedReferences {
+		if slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool {
+			return write.position > reference.position && (write.deletes || t.includesColumn(write.columns, reference.ChildColumns))
+		}) {
+			return obstacle.New("Set those columns last, with one statement.",
+				"it sets the columns of foreign key %s, and then sets them again or deletes from %s", reference.Name, t.QualifiedName)
+		}
 	}
-	return t.expand(`SELECT (s.source::%s).* FROM (%s) k, LATERAL (SELECT source FROM %s WHERE added_key = ROW({k.key})::text COLLATE "C" OFFSET 0) s`,
-		t.source.expand(`{keys}`), orphans, getObjectName("origins", jobID, t.OID))
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
@@ -17,10 +18,7 @@ import (
 // swap first locks a table of the job's own, which a session on each standby holds until no
 // customer there is between two swapped tables. Queries are not blocked meanwhile.
 const (
-	// A strict swap waits for the replay, so a gate polls more often for fencePollDuration after a fence starts.
-	gatePollInterval  = 10 * time.Millisecond
-	fencePollInterval = 200 * time.Microsecond
-	fencePollDuration = 100 * time.Millisecond
+	gatePollInterval = 5 * time.Millisecond
 	// After idleWait, the gate no longer waits for transactions that hold all tables. After
 	// youngHolderWait, it waits only for those that began before the replay had to wait.
 	idleWait        = 5 * time.Millisecond
@@ -31,20 +29,12 @@ const (
 
 // replayGate is the task that holds a job's gate on one standby.
 type replayGate struct {
-	fenceStarts chan struct{}
 	// hasEnded is set when the job has ended there, or the session has failed.
 	hasEnded atomic.Bool
 }
 
-func (g *replayGate) announceFence() {
-	select {
-	case g.fenceStarts <- struct{}{}:
-	default:
-	}
-}
-
-// startReplayGate returns once a session on standby holds the gate of the job jobID.
-func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64) (*replayGate, error) {
+// startReplayGate returns once a session on standby holds the gate of the job jobID, which swaps tableOIDs.
+func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64, tableOIDs []uint32) (*replayGate, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	config := standby.config.Copy()
@@ -63,13 +53,15 @@ func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64
 		session.close()
 		return nil, err
 	}
-	gate := &replayGate{fenceStarts: make(chan struct{}, 1)}
+	gate := &replayGate{}
 	s.tasks.Go(func() {
 		defer gate.hasEnded.Store(true)
 		defer session.close()
-		for gate.waitUntilReplayIsSafe(s.lifetime, connection, jobID) {
+		for s.waitUntilReplayIsSafe(connection, jobID, tableOIDs) {
 			_, err := connection.Exec(s.lifetime, `ROLLBACK; `+closeGateSQL)
 			for sqlstate.GetCode(err) == pgerrcode.LockNotAvailable {
+				_, _ = connection.Exec(s.lifetime, `ROLLBACK`) // The next statement fails as well.
+				s.cancelHolders(connection, tableOIDs)
 				_, err = connection.Exec(s.lifetime, `ROLLBACK; `+closeGateSQL)
 			}
 			if err != nil {
@@ -80,25 +72,24 @@ func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64
 	return gate, nil
 }
 
+// cancelHolders applies Config.CancelledRoles on the standby of connection.
+func (s *Stager) cancelHolders(connection *pgx.Conn, tableOIDs []uint32) {
+	_, _ = connection.Exec(s.lifetime, cancelHoldersSQL, tableOIDs, s.Config.CancelledRoles, 0) // The replay then only waits longer.
+}
+
 // waitUntilReplayIsSafe returns true when the gate should open for a moment, and
 // false when the job has ended or the session has failed.
-func (g *replayGate) waitUntilReplayIsSafe(ctx context.Context, connection *pgx.Conn, jobID int64) bool {
-	var fenceStartedAt time.Time
-	for ctx.Err() == nil {
-		interval := gatePollInterval
-		if time.Since(fenceStartedAt) < fencePollDuration {
-			interval = fencePollInterval
-		}
-		select {
-		case <-g.fenceStarts:
-			fenceStartedAt = time.Now()
-		case <-time.After(interval):
-		}
+func (s *Stager) waitUntilReplayIsSafe(connection *pgx.Conn, jobID int64, tableOIDs []uint32) bool {
+	ctx := s.lifetime
+	for clock.Sleep(ctx, gatePollInterval) == nil {
 		var waited *time.Duration
 		var hasHolder bool
 		var partialHolderAge *time.Duration
 		var waitsForSnapshot bool
 		err := connection.QueryRow(ctx, `SELECT * FROM pgland_shadow.observe_gate($1)`, jobID).Scan(&waited, &hasHolder, &partialHolderAge, &waitsForSnapshot)
+		if waited != nil {
+			s.cancelHolders(connection, tableOIDs)
+		}
 		switch {
 		case err != nil:
 			return false

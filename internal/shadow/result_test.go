@@ -88,15 +88,17 @@ func TestLandingEqualsSerialExecution(t *testing.T) {
 			_, err := current.Prepare(t.Context())
 			require.NoError(t, err)
 			last := buildHistory(random, 2, 100)
-			f.commitDuringLockWait(last)
-			serial.write(last)
-			for phase, hook := range []*func(){&f.afterMirrorStart, &f.beforeSwap} {
-				// The merge has no index for its join, so each such change makes it start again.
-				writes := slices.DeleteFunc(listWrites(random, 3+phase, 60), func(sql string) bool { return name == "merge" && strings.Contains(sql, "customers") })
-				*hook = func() { writeMirrored(writes, f, serial) }
+			// The merge has no index for its join, so each such change makes it start again.
+			writes := slices.DeleteFunc(listWrites(random, 3, 120), func(sql string) bool { return name == "merge" && strings.Contains(sql, "customers") })
+			f.beforeSwap = func() {
+				writeBoth(strings.Join(writes, ";"))
+				f.commitDuringLockWait(last)
+				f.beforeAttempt()
+				f.beforeAttempt = nil
+				serial.write(last)
 			}
 			result := f.requireLanded(current)
-			require.True(t, f.afterMirrorStart == nil && f.beforeSwap == nil)
+			require.Nil(t, f.beforeSwap)
 
 			serial.config = f.config
 			assert.Equal(t, formatCounts(&serial.rehearse(source).Result), formatCounts(result))

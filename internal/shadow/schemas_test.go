@@ -209,28 +209,41 @@ func TestOrdinarySchemasGiveTheResultOfPlainSQL(t *testing.T) {
 	for name, s := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			f := startScenario(t, s)
-			serial := &fixture{Database: installtest.NewDatabase(t, s.schema), t: t, config: f.config}
-			source := "-- pgland:drift 100%\n" + s.change
-			current := f.stage(f.submit(source))
-			f.write(s.staged)
-			serial.write(s.staged)
-			f.beforeSwap = func() {
-				writeMirrored([]string{s.mirrored}, f, serial)
-				if name != "cascades" {
-					assert.Equal(t, "true", f.queryText(isMirrorRunningSQL), f.queryText(`SELECT min(cause) FROM pgland_shadow.mirror_failures`))
-				}
-			}
-			result := f.requireLanded(current)
-			f.waitForCleanup()
-
-			assert.Equal(t, formatCounts(&serial.rehearse(source).Result), formatCounts(result))
-			change, _, _ := strings.Cut(s.change, "-- pgland:")
-			serial.write(change)
-			assert.Equal(t, serial.queryText(dumpTablesSQL), f.queryText(dumpTablesSQL))
-			assert.Equal(t, "1", f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`), "staging started again")
-			f.requireValidIndexes()
+			f.requireMirror()
+			f.requireResultOfPlainSQL(s, name != "cascades")
 		})
 	}
+}
+
+// requireResultOfPlainSQL lands s. With expectsMirror, the mirror must survive s.mirrored.
+func (f *fixture) requireResultOfPlainSQL(s scenario, expectsMirror bool) {
+	t := f.t
+	serial := &fixture{Database: installtest.NewDatabase(t, s.schema), t: t, config: f.config}
+	source := "-- pgland:drift 100%\n" + s.change
+	current := f.stage(f.submit(source))
+	f.write(s.staged)
+	serial.write(s.staged)
+	f.beforeSwap = func() {
+		writeMirrored([]string{s.mirrored}, f, serial)
+		if expectsMirror {
+			assert.Equal(t, "true", f.queryText(isMirrorRunningSQL), f.queryText(`SELECT min(cause) FROM pgland_shadow.mirror_failures`))
+		}
+	}
+	result := f.requireLanded(current)
+	f.waitForCleanup()
+
+	expected := serial.rehearse(source)
+	assert.Equal(t, formatCounts(&expected.Result), formatCounts(result))
+	f.requireSameEffects(expected.Effects)
+	// Generated values differ, and a captured row has no virtual columns.
+	if !strings.Contains(s.schema, "serial_id") && !s.needsVersion18 {
+		f.requireSameWrites(expected, result)
+	}
+	change, _, _ := strings.Cut(s.change, "-- pgland:")
+	serial.write(change)
+	assert.Equal(t, serial.queryText(dumpTablesSQL), f.queryText(dumpTablesSQL))
+	assert.Equal(t, "1", f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`), "staging started again")
+	f.requireValidIndexes()
 }
 
 // Plain SQL fails after each write, which follows the rehearsal.

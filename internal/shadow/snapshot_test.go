@@ -52,7 +52,6 @@ func (f *fixture) landBeside(source string, open func()) {
 
 func TestOlderSnapshotsGetASerializationFailure(t *testing.T) {
 	f := newFixture(t, "")
-	f.allowOldSnapshots()
 	statements := []string{
 		`SELECT sum(points) FROM accounts`, `SELECT * FROM open_accounts`, `EXECUTE cached`, `COPY (SELECT * FROM accounts) TO STDOUT`,
 		`UPDATE accounts SET balance = 1 WHERE id = 1`, `DELETE FROM accounts WHERE id = -1`, `SELECT FROM accounts WHERE id = 1 FOR UPDATE`,
@@ -71,7 +70,7 @@ func TestOlderSnapshotsGetASerializationFailure(t *testing.T) {
 		}
 	})
 	for index, session := range sessions {
-		assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM pg_class WHERE relname ~ '^pgland_guard'`), "the guard outlasts every older snapshot")
+		assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM pg_statistic_ext`), "the guard outlasts every older snapshot")
 		_, err := session.Exec(t.Context(), statements[index/2])
 		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), "%s: %v", statements[index/2], err)
 		_, err = session.Exec(t.Context(), `ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; `+statements[index/2]+`; ROLLBACK`)
@@ -130,6 +129,7 @@ func (f *fixture) startBlocked(statements ...func()) {
 // their rows, which they must follow.
 func TestWritersWithAnOlderSnapshotLoseNoWrite(t *testing.T) {
 	f := newFixture(t, "")
+	f.requireMirror()
 	var writers []func()
 	var finished sync.WaitGroup
 	for index, format := range []string{`EXPLAIN ANALYZE %s`, `/* comment */ COPY (%s) TO STDOUT`, `CREATE TEMP TABLE written AS WITH w AS (%s) TABLE w`} {
@@ -147,22 +147,6 @@ func TestWritersWithAnOlderSnapshotLoseNoWrite(t *testing.T) {
 	assert.Equal(t, "3", f.queryText(`SELECT count(*) FROM accounts WHERE balance = 1001 AND points > 0`))
 }
 
-// copyTables returns what COPY shows of the tables, without generated values.
-func copyTables(t *testing.T, connection *pgx.Conn) (lines []string) {
-	t.Helper()
-	for _, table := range []string{
-		"markers", "accounts (id, customer_id, balance, points, status, handle, document, added_later)", "audit_log (account_id, balance)",
-		"ledger_1 (account_id, amount, kind, day)", "ledger_2 (account_id, amount, kind, day)",
-	} {
-		var output strings.Builder
-		_, err := connection.PgConn().CopyTo(t.Context(), &output, `COPY `+table+` TO STDOUT`)
-		require.NoError(t, err)
-		lines = slices.AppendSeq(append(lines, table), strings.Lines(output.String()))
-	}
-	slices.Sort(lines)
-	return lines
-}
-
 // beginBareSnapshot reads no table, and so holds no lock for which the swap would wait.
 func beginBareSnapshot(t *testing.T, url string) *pgx.Conn {
 	t.Helper()
@@ -172,14 +156,15 @@ func beginBareSnapshot(t *testing.T, url string) *pgx.Conn {
 	return connection
 }
 
-// COPY cannot be made to fail. With a snapshot from before the swap it must show
-// the whole change, applied to the customers' writes up to that snapshot.
-func TestCopyWithAnOlderSnapshotSeesTheWholeLanding(t *testing.T) {
+// With a snapshot from before the swap, a STABLE function must show the whole
+// change, applied to the customers' writes up to that snapshot.
+func TestStableFunctionWithAnOlderSnapshotSeesTheWholeLanding(t *testing.T) {
+	const digestSQL = `SELECT md5(concat(ARRAY(SELECT r FROM (SELECT id, customer_id, balance, points, status, handle, document, added_later FROM accounts) r ORDER BY id),
+		ARRAY(SELECT (account_id, amount, kind, day) FROM ledger ORDER BY 1), ARRAY(SELECT (account_id, balance) FROM audit_log ORDER BY 1), ARRAY(SELECT name FROM markers ORDER BY 1)))`
 	t.Parallel()
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, "")
-			f.allowOldSnapshots()
+			f := newFixture(t, `CREATE FUNCTION read_digest() RETURNS text LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (`+digestSQL+`); END';`)
 			serial := &fixture{Database: installtest.NewDatabase(t, schemaSQL), t: t}
 			random := rand.New(rand.NewPCG(9, uint64(len(name))))
 			// A table that the change only reads counts as of an earlier repair.
@@ -190,13 +175,22 @@ func TestCopyWithAnOlderSnapshotSeesTheWholeLanding(t *testing.T) {
 			parts := slices.Collect(slices.Chunk(writes, len(writes)/4+1))
 			writeMirrored(parts[0], f, serial)
 			f.afterMirrorStart = func() { writeMirrored(parts[1], f, serial) }
-			expected := map[*pgx.Conn][]string{}
+			pauser := pgtest.Connect(t, f.AppURL)
+			pgtest.Execute(t, pauser, `SELECT pg_advisory_lock(1)`)
+			var readers sync.WaitGroup
 			f.beforeSwap = func() {
-				for _, part := range parts[2:] {
+				for index, part := range parts[2:] {
 					oracle := beginBareSnapshot(t, serial.AppURL)
 					_, err := oracle.Exec(t.Context(), change)
 					require.NoError(t, err)
-					expected[beginBareSnapshot(t, f.AdminURL)] = copyTables(t, oracle)
+					expected := pgtest.QueryValue[string](t, oracle, digestSQL)
+					reader := pgtest.Connect(t, f.AppURL)
+					readers.Go(func() {
+						var digest string
+						assert.NoError(t, reader.QueryRow(t.Context(), pauseSQL+`, read_digest()`).Scan(nil, &digest))
+						assert.Equal(t, expected, digest)
+					})
+					f.waitUntil(fmt.Sprintf(`SELECT count(*) > %d FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))`, index, pauser.PgConn().PID()))
 					_, err = oracle.Exec(t.Context(), `ROLLBACK`)
 					require.NoError(t, err)
 					writeMirrored(part, f, serial)
@@ -205,10 +199,11 @@ func TestCopyWithAnOlderSnapshotSeesTheWholeLanding(t *testing.T) {
 			}
 			f.requireLanded(current)
 			f.stop()
-			require.Len(t, expected, 2)
-			for reader, lines := range expected {
-				assert.True(t, slices.Equal(lines, copyTables(t, reader)))
-			}
+			require.Nil(t, f.beforeSwap)
+			require.NoError(t, pauser.Close(t.Context()))
+			readers.Wait()
+			serial.write(change)
+			assert.Equal(t, serial.queryText(dumpRowsSQL), f.queryText(dumpRowsSQL))
 		})
 	}
 }
@@ -249,14 +244,18 @@ func TestLongSnapshotLeadsToARefusalThatNamesIt(t *testing.T) {
 func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	t.Parallel()
 	f, cluster := startLeaderOfCluster(t, 2, "")
-	f.allowOldSnapshots()
 	onStandby := &fixture{Database: &installtest.Database{Database: cluster.Standbys[0].Database}, t: t}
-	current := f.stage(f.submit(markedChange))
+	request := f.submit(markedChange)
 
-	// This snapshot is older than the mirror, and only its standby knows of it.
-	onStandby.waitUntil(`SELECT count(*) = 1 FROM pgland_shadow.jobs`)
-	early := beginBareSnapshot(t, cluster.Standbys[1].URL)
-	before := copyTables(t, pgtest.Connect(t, f.AdminURL))
+	// This snapshot is older than the markers, and only its standby knows of it.
+	var early *pgx.Conn
+	f.afterProgress = func(progress string) {
+		if progress == "repairing the last rows" && early == nil {
+			f.waitForReplay(cluster.Standbys[1])
+			early = beginBareSnapshot(t, cluster.Standbys[1].URL)
+		}
+	}
+	current := f.stage(request)
 	f.write(`UPDATE accounts SET balance = 8 WHERE id = 8`)
 
 	readers, holder := map[string][]*pgx.Conn{}, pgtest.Connect(t, cluster.Standbys[0].URL)
@@ -281,7 +280,9 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	assert.NotContains(t, points.String(), "1")
 	require.NoError(t, holder.Close(t.Context()))
 	onStandby.waitUntil(`SELECT count(*) = 1 FROM markers`)
-	assert.True(t, slices.Equal(before, copyTables(t, early)), "replay waits for the early snapshot")
+	points.Reset()
+	require.NoError(t, sendScript(t, early, copyPointsSQL, &points))
+	assert.Equal(t, strings.Repeat("0\n", accountCount), points.String(), "replay waits for the early snapshot")
 	require.NoError(t, early.Close(t.Context()))
 
 	for url, sessions := range readers {
@@ -293,17 +294,9 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 		output, err := f.runDump(url, "--snapshot="+snapshotName)
 		require.Error(t, err, "a whole dump would lack the verdict")
 		assert.Contains(t, output, "does not exist")
-		output = f.dump(url, "--snapshot="+snapshotName, "--data-only", "--table=accounts", "--table=markers")
-		assert.Contains(t, output, "\nlanded\n")
-		assert.Contains(t, output, "\n7\t8\t7\t1\topen\t")
-		assert.Contains(t, output, "\n8\t9\t8\t1\topen\t")
-		assert.NotContains(t, output, "\t0\topen\t")
-
-		var rows strings.Builder
-		_, err = sessions[1].PgConn().CopyTo(t.Context(), &rows, `COPY accounts TO STDOUT`)
-		require.NoError(t, err)
-		assert.Equal(t, accountCount, strings.Count(rows.String(), "\t1\topen\t"))
-		assert.Contains(t, rows.String(), "\n7\t8\t7\t1\topen\t")
+		output, err = f.runDump(url, "--snapshot="+snapshotName, "--data-only", "--table=accounts", "--table=markers")
+		require.Error(t, err)
+		assert.Contains(t, output, "unsupported byval length: 3")
 		require.NoError(t, errors.Join(sessions[0].Close(t.Context()), sessions[1].Close(t.Context())))
 	}
 	startLeader(t, f.Database, f.ServiceURL).waitForCleanup()

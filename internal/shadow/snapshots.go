@@ -31,7 +31,8 @@ func isBarrierPassed(ctx context.Context, control *pgx.Conn, jobID int64) (isPas
 	return isPassed, err
 }
 
-// findLongHolderSQL describes a transaction older than $2 that holds one of the tables $1. Readers count if $3 is true.
+// findLongHolderSQL describes a transaction older than $2 that holds one of the tables $1.
+// Running statements of the roles $3 do not count, unless they are superusers.
 const findLongHolderSQL = `
 	SELECT coalesce((
 	  SELECT format('process %s (user %s, application "%s") has held a lock on %s since %s',
@@ -39,25 +40,24 @@ const findLongHolderSQL = `
 	  FROM pg_stat_activity a JOIN pg_locks l USING (pid)
 	  WHERE EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now() - $2::interval)
 	    AND a.datname = current_database() AND a.xact_start < now() - $2::interval AND l.relation = ANY ($1)
-	    AND ($3 OR l.mode NOT IN ('AccessShareLock', 'RowShareLock')) AND l.mode <> 'SIReadLock'
+	    AND l.mode <> 'SIReadLock'
+	    AND (a.state = 'active' AND a.usename IN (SELECT rolname FROM pg_roles WHERE rolname = ANY ($3) AND NOT rolsuper)) IS NOT TRUE
 	    AND (a.backend_type <> 'autovacuum worker' OR a.query LIKE '%wraparound%') LIMIT 1), '')`
-
-// findLongHolder describes a session for which a lock on the tables would wait in vain.
-func findLongHolder(ctx context.Context, control *pgx.Conn, blocksReaders bool, tableOIDs ...uint32) (holder string, err error) {
-	err = control.QueryRow(ctx, findLongHolderSQL, tableOIDs, longHolderAge, blocksReaders).Scan(&holder)
-	return holder, err
-}
 
 // waitUntilSwappable returns once a moment has shown that staging need not be in vain.
 func (j *job) waitUntilSwappable(ctx context.Context) error {
-	return j.waitForBlockers(ctx, longHolderAge/2, quickLockTimeout, func() (string, error) {
-		blocker, err := j.snapshotGuard.nodes.findBlocker(ctx, 0)
-		if err != nil || blocker != "" {
-			return blocker, err
-		}
-		blocker, err = findLongHolder(ctx, j.control, true, j.listSwappedOIDs()...)
-		return cmp.Or(blocker, j.snapshotGuard.findStandbyHolder(ctx)), err
-	})
+	return j.waitForBlockers(ctx, longHolderAge/2, quickLockTimeout, func() (string, error) { return j.findNodeBlocker(ctx) })
+}
+
+// findNodeBlocker describes a node that does not answer, or a long holder of a swapped table on any node.
+func (j *job) findNodeBlocker(ctx context.Context) (string, error) {
+	var blocker string
+	err := j.control.QueryRow(ctx, findLongHolderSQL, j.listSwappedOIDs(), longHolderAge, j.stager.Config.CancelledRoles).Scan(&blocker)
+	if err != nil || blocker != "" {
+		return blocker, err
+	}
+	blocker, err = j.nodes.findBlocker(ctx)
+	return cmp.Or(blocker, j.findStandbyHolder(ctx)), err
 }
 
 // describeOldSnapshot names what most probably keeps the barrier from passing.
@@ -67,6 +67,8 @@ func describeOldSnapshot(ctx context.Context, control *pgx.Conn) (description st
 		  SELECT format('process %s (user %s, application "%s") has an old snapshot or transaction from %s', pid, usename, application_name, date_trunc('second', xact_start))
 		  FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' AND xact_start < now() - $1::interval
 		    AND (backend_xmin IS NOT NULL OR backend_xid IS NOT NULL) ORDER BY xact_start LIMIT 1),
+		  (SELECT format('the standby of replication slot %s is not streaming, and has reported an old snapshot', slot_name)
+		   FROM pg_replication_slots WHERE xmin IS NOT NULL AND NOT active LIMIT 1),
 		  'a transaction, a prepared transaction or a standby''s feedback holds an old snapshot')`, longHolderAge).Scan(&description)
 	return description, err
 }
@@ -76,6 +78,13 @@ func describeOldSnapshot(ctx context.Context, control *pgx.Conn) (description st
 func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
 	if err := j.catchUp(ctx); err != nil {
 		return "", err
+	}
+	// Only a marked row can be lost.
+	if j.mirror.isNeeded || !j.hasPassedBarrier {
+		err = j.addPlaceholders(ctx)
+		if err != nil {
+			return "", err
+		}
 	}
 	if !j.hasPassedBarrier {
 		// Vacuum trusts only a commit that has been flushed.
@@ -88,24 +97,22 @@ func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
 			return describeOldSnapshot(ctx, j.control)
 		}
 	}
-	if blocker, err = findLongHolder(ctx, j.control, true, j.listSwappedOIDs()...); err != nil || blocker != "" {
+	if j.mirror.isRunning() {
+		blocker, err = j.describeEarlierStatement(ctx)
+		if err != nil || blocker != "" {
+			return blocker, err
+		}
+	}
+	blocker, err = j.findNodeBlocker(ctx)
+	if err != nil || blocker != "" {
 		return blocker, err
 	}
-	return j.snapshotGuard.findBlocker(ctx)
+	return j.startReplayGates(ctx), nil
 }
 
-// waitForSnapshots returns when no snapshot is older than this call, so that the
-// mirror will not run for long. It repairs meanwhile.
+// waitForSnapshots returns when a fence has a chance. It repairs meanwhile.
 func (j *job) waitForSnapshots(ctx context.Context) error {
-	if _, err := j.control.Exec(ctx, fmt.Sprintf(`INSERT INTO pgland_shadow.barrier_%d DEFAULT VALUES`, j.id)); err != nil {
-		return err
-	}
-	err := j.snapshotGuard.chooseStrictness(ctx)
-	if err != nil {
-		return err
-	}
-	j.hasPassedBarrier = false
 	startedAt := time.Now()
-	defer func() { j.snapshotWait = time.Since(startedAt) }()
+	defer func() { j.snapshotWait = max(j.snapshotWait, time.Since(startedAt)) }()
 	return j.waitForBlockers(ctx, snapshotPollGap, quickSnapshotTimeout, func() (string, error) { return j.findSwapBlocker(ctx) })
 }

@@ -16,12 +16,8 @@ import (
 )
 
 const (
-	mirrorLockMode, swapLockMode = "SHARE ROW EXCLUSIVE", "ACCESS EXCLUSIVE"
-
-	reserveSQL     = `SELECT pgland_shadow.reserve_tables($1, $2, $3)`
-	lockSQL        = `SELECT pgland_shadow.lock_tables($1, $2, $3)`
 	startMirrorSQL = `SELECT pgland_shadow.start_mirror($1, $2, $3, nullif($4, ''), $5)`
-	swapSQL        = `SELECT pgland_shadow.swap_tables($1, $2, $3, $4)`
+	swapSQL        = `SELECT pgland_shadow.swap_tables($1, $2, $3, $4, $5)`
 	// countReadsSQL grows when this session reads a table in $1.
 	countReadsSQL = `SELECT sum(pg_stat_get_xact_numscans(o) + pg_stat_get_xact_blocks_fetched(o))
 		FROM (SELECT unnest($1::oid[]) UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = ANY ($1::oid[])) accessed (o)`
@@ -50,7 +46,8 @@ func (s *swap) GetProgram() *execution.Program {
 }
 
 func (s *swap) NeedsGate() bool {
-	return len(s.fenced) > 0 || slices.ContainsFunc(s.tables, func(t *table) bool { return (!t.isSwapped() && !t.isConstant()) || len(t.lookups) > 0 })
+	return len(s.fenced) > 0 || s.writesInPlace || slices.ContainsFunc(s.units, func(u *unit) bool { return u.table != nil && !u.table.isSwapped() }) ||
+		slices.ContainsFunc(s.listLiveLookups(), func(read lookup) bool { return !s.isWhollySwapped(read.root.OID) })
 }
 
 // PrepareSession creates a workspace. Emptying a temporary table at commit would
@@ -60,11 +57,14 @@ func (s *swap) PrepareSession(ctx context.Context, session *execution.Session) e
 	if err := s.createWorkspace(ctx, connection, "PRESERVE ROWS"); err != nil {
 		return err
 	}
+	if err := s.prepareInPlaceWrites(ctx, connection); err != nil {
+		return err
+	}
 	if err := connection.QueryRow(ctx, `SELECT 'TRUNCATE ' || string_agg(oid::regclass::text, ', ')
 		FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'`).Scan(&s.clearSQL); err != nil {
 		return err
 	}
-	if err := errors.Join(s.prepareStatements(ctx, connection), s.openLockQueue(ctx)); err != nil {
+	if err := s.prepareStatements(ctx, connection, false); err != nil {
 		return err
 	}
 	// Real keys also compile the triggers.
@@ -79,39 +79,40 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 		return err
 	}
 	batch := s.beginBatch()
-	batch.Queue(lockSQL, s.id, s.secret, "ACCESS SHARE")
-	batch.mode = modeFinal
-	batch.queueRepair()
+	batch.Queue(lockSQL, s.id, s.secret, warmingLockMode, false)
+	if s.mirror.isNeeded {
+		batch.mode = modeFinal
+		batch.queueRepair()
+	}
 	if batch.mode = s.getMode(); loadsKeys {
 		batch.queueLoggedKeys(s.repairedSnapshot)
 	} else {
 		batch.queueLoggedKeys(futureSnapshot)
 	}
 	batch.queueRepair()
-	for _, step := range s.aggregationSteps {
-		batch.queueStep(step, nil)
-	}
-	batch.Queue(leaveSQL)
-	batch.Queue(listOpenSnapshotsSQL, s.id, s.secret, time.Duration(0), time.Duration(0), false)
+	s.queueMarkerRemoval(batch.Batch, true)
 	batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, "", true)
-	batch.Queue(swapSQL, s.id, s.secret, nil, true)
+	batch.Queue(swapSQL, s.id, s.secret, nil, nil, true)
 	return session.GetConnection().SendBatch(ctx, batch.Batch).Close()
 }
 
-// PrepareTransaction starts the mirror, unless it is running, and waits until every
-// snapshot is younger than that start.
+// PrepareTransaction starts the mirror if that is needed, and waits until a fence has a chance.
 func (s *swap) PrepareTransaction(ctx context.Context, session *execution.Session, runFence landing.FenceRunner) error {
+	if s.needsMirror() {
+		return &landing.ContentionError{Kind: landing.ContentionTimeout, Detail: "commands that keep their snapshot wait at each fence"}
+	}
 	if err := s.checkMirror(ctx); err != nil {
 		return err
 	}
-	if !s.mirror.isRunning() {
+	if s.mirror.isNeeded && !s.mirror.isRunning() {
 		if err := s.startMirror(ctx, session, runFence); err != nil {
 			return err
 		}
-		if failpoint.Inject("shadow_after_mirror_start"); session.GetConnection().IsClosed() {
+		if session.GetConnection().IsClosed() {
 			return &landing.ContentionError{Kind: landing.ContentionTimeout, Detail: "the watchdog ended the session as the mirror started"}
 		}
 	}
+	failpoint.Inject("shadow_before_last_round")
 	if err := s.warmFence(ctx, session, false); err != nil {
 		return err
 	}
@@ -143,7 +144,12 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 	}
 	err := runFence(ctx, landing.EarlyFence{
 		Prepare: func(ctx context.Context) error {
-			if _, err := session.GetConnection().Exec(ctx, reserveSQL, s.id, s.secret, mirrorLockMode); err != nil {
+			batch := &pgx.Batch{}
+			err := s.prepareTableLocks(ctx, batch, mirrorLockMode)
+			if err == nil {
+				err = session.GetConnection().SendBatch(ctx, batch).Close()
+			}
+			if err != nil {
 				return err
 			}
 			return s.catchUp(ctx)
@@ -158,14 +164,17 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 		},
 	})
 	s.mirror.startSnapshot = s.repairedSnapshot
-	s.mirror.differingKeys.moveKeysTo(nil)
+	s.mirror.differingKeys.removeAll()
 	if err != nil {
 		// The fence may have committed all the same.
 		return errors.Join(err, s.stopMirror(ctx))
 	}
 	s.mirror.startCount++
-	s.hasPassedBarrier = false
-	return nil
+	err = s.replacePlaceholders(ctx)
+	if err != nil {
+		return err
+	}
+	return s.control.QueryRow(ctx, `SELECT now()`).Scan(&s.mirror.readyAt)
 }
 
 func (s *swap) GetFencedSQL(step execution.Step) string { return s.fencedSQL[step] }
@@ -175,7 +184,15 @@ func (s *swap) GetFencedSQL(step execution.Step) string { return s.fencedSQL[ste
 func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transaction) error {
 	s.reusedCounts = map[string]int64{}
 	batch := &pgx.Batch{}
-	batch.Queue(reserveSQL, s.id, s.secret, swapLockMode)
+	err := s.prepareTableLocks(ctx, batch, swapLockMode)
+	if err != nil {
+		return err
+	}
+	batch.Queue(`SELECT pgland_shadow.begin_swap($1, $2)`, s.id, s.secret)
+	if !s.mirror.isNeeded {
+		s.queueMarkerRemoval(batch, false)
+	}
+	s.queueEarlyInserts(batch)
 	for round := range 2 {
 		isLarge := s.queueEffects(batch, transaction, round == 0) > maxRoundKeys
 		transaction.QueueOwnWrites(batch)
@@ -190,7 +207,7 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 	return nil
 }
 
-// queueEffects makes the outbox match the tally, and returns how many effects it inserts.
+// queueEffects makes the outbox and the stored rows match the tally, and returns how many of both it inserts.
 func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction, isFirst bool) int {
 	keys, effects := s.tally.takeEffects(isFirst)
 	if !isFirst && len(keys) > 0 {
@@ -206,33 +223,32 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 		reusedCounts = map[string]int64{}
 	}
 	transaction.QueueEffects(batch, s.request.Lease.ProposalID, effects, reusedCounts)
-	return len(effects)
+	writes := s.tally.takeWrites(isFirst)
+	transaction.QueueRows(batch, s.request.Lease.ProposalID, writes)
+	return len(effects) + len(writes)
 }
 
 func (s *swap) QueueLocks(batch *pgx.Batch) {
 	s.queueTableLocks(batch, swapLockMode)
-	batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
-	// A session that waits at the gate would count as blocked. Without the gate,
-	// snapshots can end during the repair.
-	if s.snapshotGuard.startStandbyChecks(); s.NeedsGate() {
-		s.snapshotGuard.queuePrimaryCheck(batch)
+	if s.mirror.isNeeded {
+		batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
+		s.queueMarkerRemoval(batch, false)
 	}
 }
-
-func (s *swap) VerifyReaders() error { return s.snapshotGuard.waitForStandbyChecks() }
 
 // QueueRepair runs the fenced steps after the repair, when the secret is gone.
 // The plan expects from the rehearsal that they leave the staged tables alone.
 // Only this execution can prove it.
 func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
-	s.repair = &stagingBatch{Batch: batch, job: s.job, mode: modeFinal}
+	s.repair = &stagingBatch{Batch: batch, job: s.job, mode: modeSwap}
+	if s.mirror.isNeeded {
+		s.repair.mode = modeFinal
+	}
 	s.repair.queueEntry()
 	s.repair.queueLoggedKeys(s.repairedSnapshot)
 	s.repair.queueRepair()
-	s.repair.queueAggregations(s.aggregationSteps)
-	if batch.Queue(leaveSQL); !s.NeedsGate() {
-		s.snapshotGuard.queuePrimaryCheck(batch)
-	}
+	s.repair.queueFencedInserts()
+	s.repair.queueExit()
 	if len(s.fenced) == 0 {
 		return
 	}
@@ -282,5 +298,7 @@ func (s *swap) QueueSwap(batch *pgx.Batch, transaction *execution.Transaction) {
 	if s.UsesTime {
 		stagedAt = &s.now
 	}
-	batch.Queue(swapSQL, s.id, s.secret, stagedAt, false)
+	batch.Queue(swapSQL, s.id, s.secret, stagedAt, s.listYieldKeywords(), false).QueryRow(func(row pgx.Row) error {
+		return s.countYield(row.Scan(nil))
+	})
 }

@@ -1,66 +1,102 @@
 package shadow
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/shadow/keyed"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/internal/shadow/routine"
 )
 
-const temporarySchema = "pg_temp"
-
-// table is a root table whose keys are tracked.
+// table is a root table, or a local one.
 type table struct {
 	*catalog.Table
-	facts tableFacts
+	facts       tableFacts
+	loggedTable *rowlog.Table
+	// unit has the keys of its own rows, those that exist before the change. It is nil if no step needs them.
+	unit *unit
 	// leaves are the leaf tables that the change can affect.
 	leaves []*catalog.Table
-	writes routine.Writes
-	// firstWriteIndex is the index of the first statement that can write the table.
-	firstWriteIndex int
-	// steps are anchored at this table. Statements come first, in order.
-	steps    []stagedStep
-	triggers []*routine.Trigger
-	// traits are those of the statements in steps, and of triggers.
-	traits routine.Traits
-	// lookups are the other reads that the table's keys depend on.
-	lookups []lookup
-	// rules are pgland's own checks of a batch.
-	rules []rule
-	// protectedColumns must keep their values, because a constraint or a lookup relies on that.
-	protectedColumns []string
-	// The steps and triggers of a source insert into its targets.
-	source          *table
-	targets         []*table
-	isTriggerTarget bool
-	// dependents are the foreign keys whose staged children follow this table's deletions.
-	dependents []*dependency
-	// generatedDefaults are a target's columns that differ in each execution.
+	// scannedLeaves has those that PostgreSQL's planner cannot rule out for a statement that modifies the table.
+	scannedLeaves  []*catalog.Table
+	needsAllLeaves bool
+	// writes sums up ownWrites.
+	writes    routine.Writes
+	ownWrites []ownWrite
+	triggers  []*routine.Trigger
+	fragments []*fragment
+	// isInPlace is true if the landing inserts the fragments into the live table.
+	isInPlace bool
+	// replacesRows is true if the overwrite rule applies to a row that is deleted and inserted again.
+	replacesRows bool
+	// oldColumns are those that steps read in rows as they were before a write.
+	oldColumns []string
+	// protectedColumns must keep their values, because a constraint relies on that.
+	protectedColumns  []string
+	guardedReferences []guardedReference
+	// generatedColumns are those to which a generated value can be assigned.
+	generatedColumns []string
+
+	// listedColumns are set by some insert, and defaultedColumns can get their default in some.
+	listedColumns    []string
+	defaultedColumns []string
+	defaultTraits    routine.Traits
+	// generatedDefaults are those of defaultedColumns that differ in each execution.
 	generatedDefaults []string
 	// sequenceOIDs are the sequences of those defaults. 0 stands for an unknown one.
 	sequenceOIDs []uint32
-	// workspaceSchema is empty for a session's temporary tables.
-	workspaceSchema string
+	// isOrdered is true if the SQL defines the order of inserted rows, and isSorted if a local table has that from ORDER BY.
+	isOrdered bool
+	isSorted  bool
+
+	isLocal bool
+	// definitions are the elements of a local table's CREATE TABLE.
+	definitions []string
+	// isIntermediate is true if the statement that fills the local table also reads it.
+	isIntermediate bool
+	// deletedFrom is set if the local table has the rows that were deleted from that table.
+	deletedFrom *table
 }
 
-// constantSource is the source of the rows of INSERT ... VALUES. It is staged once.
-var constantSource = &catalog.Table{QualifiedName: "VALUES"}
+// ownWrite is what the statement at position, with its triggers, does to a table's own rows.
+type ownWrite struct {
+	position int
+	deletes  bool
+	columns  []string
+	// nullColumns are those of columns that it sets to NULL.
+	nullColumns []string
+}
 
-func (t *table) isConstant() bool { return t.Table == constantSource }
+// isModified is true if statements update or delete the table's own rows.
+func (t *table) isModified() bool { return len(t.ownWrites) > 0 }
 
-func (t *table) isSwapped() bool { return t.writes.Inserts || t.writes.Updates || t.writes.Deletes }
+func (t *table) isWritten() bool { return t.isModified() || len(t.fragments) > 0 }
 
-// isModified is true if statements update or delete the table's existing rows.
-func (t *table) isModified() bool { return t.writes.Updates || t.writes.Deletes }
+func (t *table) isWrittenAt(position int) bool {
+	return slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool { return write.position == position }) ||
+		slices.ContainsFunc(t.fragments, func(added *fragment) bool { return added.lastPosition == position })
+}
 
-// getOwner returns the table by whose keys the changes of t are staged.
-func (t *table) getOwner() *table { return cmp.Or(t.source, t) }
+func (t *table) isSwapped() bool { return t.isWritten() && !t.isLocal && !t.isInPlace }
 
-func (t *table) getSchema() string { return cmp.Or(t.workspaceSchema, temporarySchema) }
+func (t *table) getColumn(name string) catalog.Column { return t.Columns[t.FindColumn(name)] }
+
+func (t *table) listLeafOIDs() []uint32 {
+	var oids []uint32
+	for _, leaf := range t.leaves {
+		oids = append(oids, leaf.OID)
+	}
+	return oids
+}
+
+// countRows estimates the rows of t.leaves.
+func (t *table) countRows() int64 {
+	return t.sumLeaves(func(leaf leafFacts) int64 { return leaf.RowCount })
+}
 
 func (t *table) sumLeaves(getValue func(leafFacts) int64) (total int64) {
 	for _, leaf := range t.leaves {
@@ -69,26 +105,22 @@ func (t *table) sumLeaves(getValue func(leafFacts) int64) (total int64) {
 	return total
 }
 
-// expand replaces {keys} and the like by t's workspace relations, {table} by t, {key} by
-// its key columns, {x.key} by those of alias x, {x=y} by the condition that aliases x and y
-// have the same key, and {stored} by the columns that an INSERT can set. It then formats
-// the result with arguments.
+// expand is workspace.expand for a session's temporary tables.
 func (t *table) expand(template string, arguments ...any) string {
-	replacements := []string{"{table}", t.QualifiedName, "{key}", keyed.JoinColumns("", t.Key), "{stored}", keyed.JoinColumns("", t.listStoredColumns())}
-	for _, relation := range []string{relationKeys, relationWork, relationReplaced, relationAdded, relationOld, relationNew} {
-		replacements = append(replacements, "{"+relation+"}", t.getSchema()+"."+getRelationName(relation, t.OID))
+	return workspace{schema: temporarySchema}.expand(t, template, arguments...)
+}
+
+// formatOrigin returns the key of the row named alias, as text.
+func (t *table) formatOrigin(alias string) string {
+	return `ROW(` + joinColumns(alias, t.Key) + `)::pg_catalog.text COLLATE pg_catalog."C"`
+}
+
+// formatNoRows returns an empty FROM item with the columns of t.
+func (t *table) formatNoRows() string {
+	if t.isLocal {
+		return `(SELECT * FROM pg_catalog.jsonb_to_recordset('[]') t (` + strings.ReplaceAll(strings.Join(t.definitions, ", "), " NOT NULL", "") + `))`
 	}
-	aliases := []string{"k", "s", "t"}
-	for _, alias := range aliases {
-		replacements = append(replacements, "{"+alias+".key}", keyed.JoinColumns(alias, t.Key))
-		for _, other := range aliases {
-			replacements = append(replacements, "{"+alias+"="+other+"}", t.formatKeyMatch(t.listKeyColumns(alias), t.listKeyColumns(other)))
-		}
-	}
-	for index := 1; index < len(replacements); index += 2 {
-		replacements[index] = strings.ReplaceAll(replacements[index], "%", "%%")
-	}
-	return fmt.Sprintf(strings.NewReplacer(replacements...).Replace(template), arguments...)
+	return t.expand(`(SELECT * FROM {table} WHERE false)`)
 }
 
 func (t *table) listStoredColumns() []string {
@@ -97,7 +129,7 @@ func (t *table) listStoredColumns() []string {
 
 // formatCopiedColumns returns the columns that a copy stores, qualified by alias unless it is empty.
 func (t *table) formatCopiedColumns(alias string) string {
-	return keyed.JoinColumns(alias, slices.DeleteFunc(t.ListColumnNames(), func(name string) bool { return t.facts.Columns[name].IsVirtual }))
+	return joinColumns(alias, slices.DeleteFunc(t.ListColumnNames(), func(name string) bool { return t.facts.Columns[name].IsVirtual }))
 }
 
 // getLeafCondition selects the rows of t.leaves.
@@ -131,7 +163,7 @@ func (t *table) getKeyIndex() *indexFacts {
 func (t *table) listKeyColumns(alias string) []string {
 	columns := make([]string, len(t.Key))
 	for index := range t.Key {
-		columns[index] = keyed.JoinColumns(alias, t.Key[index:index+1])
+		columns[index] = joinColumns(alias, t.Key[index:index+1])
 	}
 	return columns
 }
@@ -142,7 +174,7 @@ func (t *table) formatKeyMatch(left, right []string) string {
 	var conditions []string
 	for index, name := range t.Key {
 		conditions = append(conditions, t.getKeyIndex().Entries[index].formatComparison(left[index], "=", right[index]))
-		if !keyed.IsCanonical(t.Columns[t.FindColumn(name)]) {
+		if !t.isCanonical(name) {
 			conditions = append(conditions, fmt.Sprintf(`ROW(%s)::text COLLATE "C" = ROW(%s)::text`, left[index], right[index]))
 		}
 	}
@@ -170,11 +202,34 @@ func (t *table) formatKeyBound(operator string, bound []string) string {
 
 // isAssigned reports whether a SET clause changes one of columns, or an input of one that is generated.
 func (t *table) isAssigned(columns ...string) bool {
-	return slices.ContainsFunc(t.writes.AssignedColumns, func(assigned string) bool {
+	return t.includesColumn(t.writes.AssignedColumns, columns)
+}
+
+// includesColumn reports whether changedColumns has one of columns, or an input of one that is generated.
+func (t *table) includesColumn(changedColumns, columns []string) bool {
+	return slices.ContainsFunc(changedColumns, func(changed string) bool {
 		return slices.ContainsFunc(columns, func(name string) bool {
-			return name == assigned || slices.Contains(t.facts.Columns[name].Inputs, assigned)
+			return name == changed || slices.Contains(t.facts.Columns[name].Inputs, changed)
 		})
 	})
+}
+
+// mayBeGenerated reports whether a generated value can reach the column with the given name.
+func (t *table) mayBeGenerated(name string) bool {
+	return t.includesColumn(t.generatedColumns, []string{name})
+}
+
+// isAlwaysGenerated reports whether each value that is added to the column comes from a default that generates values.
+func (t *table) isAlwaysGenerated(name string) bool {
+	return slices.Contains(t.generatedDefaults, name) && !slices.Contains(t.listedColumns, name)
+}
+
+// isCanonical reports whether equal values of the column are certainly identical, unlike 1.0 and 1.00.
+func (t *table) isCanonical(name string) bool {
+	return t.getColumn(name).IsDeterministic && slices.Contains([]uint32{
+		pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.UUIDOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.ByteaOID,
+		pgtype.BoolOID, pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
+	}, t.getColumn(name).TypeOID)
 }
 
 func (t *table) protectColumns(columns []string) {
@@ -189,8 +244,4 @@ func addDistinct[T comparable](list []T, elements ...T) []T {
 		}
 	}
 	return list
-}
-
-func (t *table) listSteps(isSought func(stagedStep) bool) []stagedStep {
-	return slices.DeleteFunc(slices.Clone(t.steps), func(step stagedStep) bool { return !isSought(step) })
 }

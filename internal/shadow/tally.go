@@ -6,7 +6,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -14,17 +17,35 @@ const maxSampleEffects = 5
 
 // batchResult is what staging some keys of one source produced.
 type batchResult struct {
-	source *table
+	source *unit
 	// keys and hashes list the keys of a repair. They are empty for a range.
 	keys   []string
 	hashes []int64
 	// writes has the hash of the source's key once for each row write.
 	writes map[counterName][]int64
-	// effects is by the source's key.
+	// effects and rows are by the source's key.
 	effects map[string][]model.Effect
+	rows    map[string][]rowlog.Write
+}
+
+func newBatchResult(source *unit) *batchResult {
+	return &batchResult{source: source, writes: map[counterName][]int64{}, effects: map[string][]model.Effect{}, rows: map[string][]rowlog.Write{}}
+}
+
+// readWrites takes the result of script.listWrites.
+func (r *batchResult) readWrites(rows pgx.Rows) error {
+	name := counterName{source: r.source}
+	var hashes []int64
+	_, err := pgx.ForEachRow(rows, []any{&name.tableOID, &name.operation, &hashes}, func() error {
+		r.writes[name] = hashes
+		hashes = nil
+		return nil
+	})
+	return err
 }
 
 type counterName struct {
+	source    *unit
 	tableOID  uint32
 	operation int
 }
@@ -74,8 +95,8 @@ func (c *keyCounter) set(hash, count int64) {
 
 type (
 	sourceKey struct {
-		tableOID uint32
-		key      string
+		source *unit
+		key    string
 	}
 	effectKey struct{ destination, idempotencyKey string }
 )
@@ -90,6 +111,8 @@ type payloadUse struct {
 type tally struct {
 	mutex    sync.Mutex
 	counters map[counterName]*keyCounter
+	// rows is nil unless the landing stores them.
+	rows *rowLog
 
 	effectsBySource map[sourceKey][]model.Effect
 	payloads        map[effectKey][]payloadUse
@@ -107,12 +130,12 @@ func newTally(p *plan) *tally {
 		counters: map[counterName]*keyCounter{}, effectsBySource: map[sourceKey][]model.Effect{},
 		payloads: map[effectKey][]payloadUse{}, effectCounts: map[string]int64{}, conflicts: map[effectKey]bool{},
 	}
-	for _, current := range p.tables {
+	for _, current := range p.units {
 		for _, name := range current.listCounters() {
 			t.counters[name] = &keyCounter{repaired: map[int64]int64{}}
 		}
 		for _, step := range current.steps {
-			if step.Kind == execution.StepEffect {
+			if step.kind == kindEffect {
 				t.effectCounts[p.program.File.Effects[step.Index].Destination] = 0
 			}
 		}
@@ -120,16 +143,15 @@ func newTally(p *plan) *tally {
 	return t
 }
 
-// listCounters returns the counts to which t's keys contribute.
-func (t *table) listCounters() (names []counterName) {
-	if t.writes.Updates {
-		names = append(names, counterName{t.OID, operationUpdate})
+// listCounters returns the counts to which the keys of u contribute.
+func (u *unit) listCounters() (names []counterName) {
+	if u.isMirrored() {
+		names = []counterName{{u, u.table.OID, operationUpdate}, {u, u.table.OID, operationDelete}}
 	}
-	if t.writes.Deletes {
-		names = append(names, counterName{t.OID, operationDelete})
-	}
-	for _, target := range t.targets {
-		names = append(names, counterName{target.OID, operationInsert})
+	for _, added := range u.fragments {
+		if !added.table.isLocal {
+			names = append(names, counterName{u, added.table.OID, operationInsert})
+		}
 	}
 	return names
 }
@@ -152,12 +174,13 @@ func (t *tally) record(results []*batchResult) error {
 				t.counters[name].set(hash, counts[hash])
 			}
 		}
+		t.recordRows(result)
 		for _, key := range result.keys {
-			t.setEffects(sourceKey{result.source.OID, key}, result.effects[key])
+			t.setEffects(sourceKey{result.source, key}, result.effects[key])
 		}
 		if result.keys == nil {
 			for key, effects := range result.effects {
-				t.setEffects(sourceKey{result.source.OID, key}, effects)
+				t.setEffects(sourceKey{result.source, key}, effects)
 			}
 		}
 	}
@@ -247,14 +270,15 @@ func (t *tally) addTo(result *model.Result, p *plan, reusedCounts map[string]int
 	for key := range t.conflicts {
 		return execution.NewEffectConflict(key.destination, key.idempotencyKey)
 	}
-	getTotal := func(name counterName) int64 {
-		return cmp.Or(t.counters[name], &keyCounter{}).total
-	}
+	result.HasAllRows = t.rows != nil
 	for _, current := range p.tables {
-		counts := model.TableResult{
-			Table: current.QualifiedName, Inserted: getTotal(counterName{current.OID, operationInsert}),
-			Updated: getTotal(counterName{current.OID, operationUpdate}), Deleted: getTotal(counterName{current.OID, operationDelete}),
+		totals := map[int]int64{}
+		for name, counter := range t.counters {
+			if name.tableOID == current.OID {
+				totals[name.operation] += counter.total
+			}
 		}
+		counts := model.TableResult{Table: current.QualifiedName, Inserted: totals[operationInsert], Updated: totals[operationUpdate], Deleted: totals[operationDelete]}
 		if counts.Inserted+counts.Updated+counts.Deleted > 0 {
 			result.Tables = append(result.Tables, counts)
 		}

@@ -29,13 +29,15 @@ type throttle struct {
 	mayWork atomic.Bool
 }
 
+func (s *Stager) startPacer(ctx context.Context, sessionCount int) *load.Pacer {
+	return s.Load.StartPacer(ctx, load.PaceLimits{
+		MaxConcurrency: sessionCount, MaxCommitDelay: s.Config.MaxCommitDelay.Duration(), MaxWALMegabytesPerSecond: s.Config.MaxWALMegabytesPerSecond,
+	})
+}
+
 func (j *job) startThrottle(ctx context.Context) *throttle {
 	ctx, cancel := context.WithCancel(ctx)
-	config := j.stager.Config
-	t := &throttle{job: j, cancel: cancel}
-	t.pacer = j.stager.Load.StartPacer(ctx, load.PaceLimits{
-		MaxConcurrency: config.WorkerCount, MaxCommitDelay: config.MaxCommitDelay.Duration(), MaxWALMegabytesPerSecond: config.MaxWALMegabytesPerSecond,
-	})
+	t := &throttle{job: j, cancel: cancel, pacer: j.stager.startPacer(ctx, j.stager.Config.WorkerCount)}
 	t.task.Go(func() { t.run(ctx) })
 	return t
 }
@@ -48,7 +50,7 @@ func (t *throttle) stop() {
 
 func (t *throttle) wait(ctx context.Context, rowCount int, elapsed time.Duration) error {
 	t.stagedRowCount.Add(int64(rowCount))
-	for !t.mayWork.Load() && t.job.space.getRefusal() == nil {
+	for !t.mayWork.Load() && t.job.space.GetRefusal() == nil {
 		err := clock.Sleep(ctx, pausePollInterval/10)
 		if err != nil {
 			return err
@@ -58,7 +60,7 @@ func (t *throttle) wait(ctx context.Context, rowCount int, elapsed time.Duration
 	if err != nil {
 		return err
 	}
-	return t.job.space.getRefusal()
+	return t.job.space.GetRefusal()
 }
 
 func (t *throttle) countBuildProcesses() int { return t.pacer.GetUnpacedConcurrency() }

@@ -3,65 +3,144 @@ package shadow
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal/syntax"
-	"github.com/pgland/pgland/internal/shadow/keyed"
+	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/shadow/routine"
 )
 
-// A workspace is a session's set of temporary relations. Each table has:
+// A workspace is a session's set of temporary relations. A table's own rows have:
 //
 //	keys      the keys to repair; its row type is also the type of a key
 //	work      the rows of a batch, with the checks and triggers of a table that is modified
 //	replaced  the rows of work that each statement updated or deleted
-//	added     for a target, the rows that its source's batch inserted
 //	old, new  views for pgland_old and pgland_new
+//
+// Each fragment has one relation, and so have the keys of a unit without a table.
 const (
 	relationKeys     = "keys"
 	relationWork     = "work"
 	relationReplaced = "replaced"
-	relationAdded    = "added"
 	relationOld      = "old"
 	relationNew      = "new"
 
+	temporarySchema = "pg_temp"
+	originColumn    = relational.OriginColumn
 	// partitionConstraintName fails for an added row that belongs in none of a target's leaves.
 	partitionConstraintName = "pgland_has_partition"
 )
 
-// getRelationName returns the name, which needs no quotes, of a workspace relation of the table rootOID.
-func getRelationName(relation string, rootOID uint32) string {
-	return fmt.Sprintf("pgland_staged_%s_%d", relation, rootOID)
+// workspace says for which relations SQL is formatted.
+type workspace struct {
+	schema string
+	// jobID is 0 in a comparison, in which the job's tables are temporary too.
+	jobID int64
+	// isRange is true for keys that are staged for the first time.
+	isRange bool
+	// isMirror is true for the permanent relations in which customers' transactions stage one key.
+	isMirror bool
+	// onCommit is the ON COMMIT action of the temporary tables.
+	onCommit string
+}
+
+func (w workspace) isComparison() bool { return w.jobID == 0 }
+
+// getRelationName returns a name that needs no quotes. number is a table's OID, or else from planner.takeNumber.
+func getRelationName[T int | uint32](kind string, number T) string {
+	return fmt.Sprintf("pgland_staged_%s_%d", kind, number)
+}
+
+func getObjectName[T int | uint32](kind string, jobID int64, number T) string {
+	return fmt.Sprintf("pgland_shadow.%s_%d_%d", kind, jobID, number)
+}
+
+func (w workspace) getName(kind string, number int) string {
+	return w.schema + "." + getRelationName(kind, number)
+}
+
+// getJobName returns the name of a table that all the job's sessions share.
+func (w workspace) getJobName(kind string, number int) string {
+	if w.isComparison() {
+		return w.getName(kind, number)
+	}
+	return getObjectName(kind, w.jobID, number)
+}
+
+// expand replaces {keys} and the like by t's relations, {table} by t, {copy} by its copy, {key} by its key columns,
+// {x.key} by those of alias x, {x.origin} by their text, {x=y} by the condition that aliases x and y have the
+// same key, and {stored} by the columns that an INSERT can set. It then formats the result with arguments.
+func (w workspace) expand(t *table, template string, arguments ...any) string {
+	replacements := []string{
+		"{table}", t.QualifiedName, "{copy}", getObjectName("copy", w.jobID, t.OID), "{key}", joinColumns("", t.Key), "{stored}", joinColumns("", t.listStoredColumns()),
+	}
+	for _, relation := range []string{relationKeys, relationWork, relationReplaced, relationOld, relationNew} {
+		replacements = append(replacements, "{"+relation+"}", w.schema+"."+getRelationName(relation, t.OID))
+	}
+	aliases := []string{"k", "s", "t"}
+	for _, alias := range aliases {
+		replacements = append(replacements, "{"+alias+".key}", joinColumns(alias, t.Key), "{"+alias+".origin}", t.formatOrigin(alias))
+		for _, other := range aliases {
+			if strings.Contains(template, "{"+alias+"="+other+"}") {
+				replacements = append(replacements, "{"+alias+"="+other+"}", t.formatKeyMatch(t.listKeyColumns(alias), t.listKeyColumns(other)))
+			}
+		}
+	}
+	for index := 1; index < len(replacements); index += 2 {
+		replacements[index] = strings.ReplaceAll(replacements[index], "%", "%%")
+	}
+	return fmt.Sprintf(strings.NewReplacer(replacements...).Replace(template), arguments...)
+}
+
+// formatCreation returns the command that creates the table name. query, unless it is empty, has its columns.
+func (w workspace) formatCreation(name, query string) string {
+	if query != "" {
+		query = `AS ` + query + ` WITH NO DATA`
+	}
+	if w.isMirror {
+		return fmt.Sprintf(`CREATE UNLOGGED TABLE %s WITH (autovacuum_enabled = off) %s`, name, query)
+	}
+	return fmt.Sprintf(`CREATE TEMP TABLE %s ON COMMIT %s %s`, name, w.onCommit, query)
+}
+
+func (u *unit) getKeysName(w workspace) string {
+	if u.table != nil {
+		return w.expand(u.table, `{keys}`)
+	}
+	return w.getName("values", u.number)
+}
+
+// queueSettings gives the transaction the proposal's settings.
+func (p *plan) queueSettings(batch *pgx.Batch) {
+	for _, name := range slices.Sorted(maps.Keys(p.settings)) {
+		batch.Queue(`SELECT pg_catalog.set_config($1, $2, true)`, name, p.settings[name])
+	}
 }
 
 // createWorkspace creates the temporary relations. onCommit is their ON COMMIT action.
 func (p *plan) createWorkspace(ctx context.Context, connection *pgx.Conn, onCommit string) error {
-	statements := p.routines.ListDefinitions(temporarySchema)
-	var dependents []string
-	for _, t := range p.tables {
-		if t.isConstant() {
-			continue
+	w := workspace{schema: temporarySchema, onCommit: onCommit}
+	statements := p.routines.ListDefinitions(w.schema)
+	for _, u := range p.units {
+		var keyColumns []string
+		for index, value := range u.keyTypes {
+			keyColumns = append(keyColumns, fmt.Sprintf("%s AS key_%d", value, index))
 		}
-		statements = append(statements, t.expand(`CREATE TEMP TABLE {keys} ON COMMIT %s AS SELECT {key} FROM {table} WITH NO DATA`, onCommit))
-		statements = append(statements, t.listWorkDefinitions("TEMP", "ON COMMIT "+onCommit)...)
-		if t.source != nil {
-			dependents = append(dependents, p.listTargetDefinitions(t, onCommit)...)
-			continue
+		keys := `SELECT ` + strings.Join(keyColumns, ", ")
+		if u.table != nil {
+			keys = u.table.expand(`SELECT {key} FROM {table}`)
 		}
-		definitions, err := p.listSourceDefinitions(t, onCommit)
-		if err != nil {
-			return err
-		}
-		dependents = append(dependents, definitions...)
+		statements = slices.Concat(statements, []string{w.formatCreation(u.getKeysName(w), keys)}, p.listUnitDefinitions(w, u))
 	}
 	batch := &pgx.Batch{}
-	for _, statement := range slices.Concat(statements, dependents) {
+	p.queueSettings(batch)
+	for _, statement := range statements {
 		batch.Queue(statement)
 	}
 	batch.Queue(`SELECT pgland_shadow.loosen_workspace_dependencies()`)
@@ -72,97 +151,128 @@ func (p *plan) createWorkspace(ctx context.Context, connection *pgx.Conn, onComm
 	return nil
 }
 
+// listUnitDefinitions returns the commands that create the relations on which the statements of u run.
+func (p *plan) listUnitDefinitions(w workspace, u *unit) []string {
+	var definitions []string
+	for _, added := range u.fragments {
+		definitions = append(definitions, p.listFragmentRelations(w, added)...)
+	}
+	t := u.table
+	if t == nil {
+		return definitions
+	}
+	definitions = append(definitions, t.listWorkDefinitions(w)...)
+	if u.joinsByKey || w.isMirror {
+		definitions = append(definitions, w.expand(t, `CREATE INDEX ON {work} ({key})`))
+	}
+	if t.isModified() && !w.isMirror {
+		definitions = append(definitions, p.listCaptureDefinitions(w, t)...)
+	}
+	if slices.ContainsFunc(t.triggers, func(trigger *routine.Trigger) bool { return len(trigger.Inserts)+len(trigger.Actions) > 0 }) {
+		definitions = append(definitions, w.listOwnTrigger("origin", u.number,
+			`PERFORM pg_catalog.set_config('pgland.origin', `+t.formatOrigin("old")+`, true); RETURN COALESCE(NEW, OLD);`,
+			w.expand(t, `BEFORE UPDATE OR DELETE ON {work}`), w.expand(t, `AFTER UPDATE OR DELETE ON {work}`))...)
+	}
+	return append(definitions, u.listTriggerDefinitions(w, t.triggers, getRelationName(relationWork, t.OID))...)
+}
+
+// listOwnTrigger returns the definitions of row triggers that execute body before any of the user's fire.
+func (w workspace) listOwnTrigger(kind string, number int, body string, events ...string) []string {
+	name := w.getName(kind, number)
+	definitions := []string{fmt.Sprintf(`CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s`, name, syntax.QuoteLiteral("BEGIN "+body+" END"))}
+	for index, event := range events {
+		definitions = append(definitions, fmt.Sprintf(`CREATE TRIGGER pgland_%d %s FOR EACH ROW EXECUTE FUNCTION %s()`, index, event, name))
+	}
+	return definitions
+}
+
 // listWorkDefinitions returns the commands that create {work}, which must accept every existing row.
 // Unless t is modified, its generated columns are plain ones.
-func (t *table) listWorkDefinitions(persistence, options string) []string {
+func (t *table) listWorkDefinitions(w workspace) []string {
 	layout := `INCLUDING STORAGE INCLUDING COMPRESSION`
 	if t.isModified() {
 		layout += ` INCLUDING CONSTRAINTS INCLUDING GENERATED`
 	}
-	definitions := []string{t.expand(`CREATE %s TABLE {work} (LIKE {table} %s) %s`, persistence, layout, options)}
+	definitions := []string{w.formatCreation(w.expand(t, `{work} (LIKE {table} %s)`, layout), "")}
 	for _, constraint := range t.facts.Constraints {
 		switch {
 		case constraint.IsValid || constraint.TableOID != t.OID:
 		case constraint.NotNullColumn != "":
-			definitions = append(definitions, t.expand(`ALTER TABLE {work} ALTER %s DROP NOT NULL`, syntax.QuoteIdentifier(constraint.NotNullColumn)))
+			definitions = append(definitions, w.expand(t, `ALTER TABLE {work} ALTER %s DROP NOT NULL`, syntax.QuoteIdentifier(constraint.NotNullColumn)))
 		case t.isModified():
-			definitions = append(definitions, t.expand(`ALTER TABLE {work} DROP CONSTRAINT %s`, syntax.QuoteIdentifier(constraint.Name)))
+			definitions = append(definitions, w.expand(t, `ALTER TABLE {work} DROP CONSTRAINT %s`, syntax.QuoteIdentifier(constraint.Name)))
 		}
 	}
 	for _, name := range t.ListColumnNames() {
 		if t.facts.Columns[name].ForbidsToast {
-			definitions = append(definitions, t.expand(`ALTER TABLE {work} ALTER %s SET STORAGE MAIN`, syntax.QuoteIdentifier(name)))
+			definitions = append(definitions, w.expand(t, `ALTER TABLE {work} ALTER %s SET STORAGE MAIN`, syntax.QuoteIdentifier(name)))
 		}
 	}
 	return definitions
 }
 
-// needsOldRows reports whether replaced must hold more than keys.
-func (p *plan) needsOldRows(t *table) bool {
-	return p.hasBlindWrites(t) || slices.ContainsFunc(t.steps, func(step stagedStep) bool { return slices.Contains(step.Images, keyed.ImageOld) })
-}
-
-// hasBlindWrites reports whether the overwrite rule applies to a statement on t.
+// hasBlindWrites reports whether the overwrite rule applies to a write to t's own rows.
 func (p *plan) hasBlindWrites(t *table) bool {
-	return t.isModified() && slices.ContainsFunc(p.program.BlindWrites, func(write execution.BlindWrite) bool {
-		return write.StatementIndex != footprint.InTrigger && write.CanReach(t.Table)
+	return slices.ContainsFunc(p.program.BlindWrites, func(blind execution.BlindWrite) bool {
+		return blind.CanReach(t.Table) && slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool {
+			return blind.StatementIndex != footprint.InTrigger || p.statementIndexes[write.position-1] == footprint.InTrigger
+		})
 	})
 }
 
-func (p *plan) listSourceDefinitions(t *table, onCommit string) ([]string, error) {
-	columns := t.expand(`{key}`)
-	if p.needsOldRows(t) {
-		columns = keyed.JoinColumns("", t.ListColumnNames())
+// listReplacedColumns returns the columns of t that {replaced} has.
+func (p *plan) listReplacedColumns(t *table) []string {
+	if p.hasBlindWrites(t) || p.expected.storesRows {
+		return t.ListColumnNames()
+	}
+	return addDistinct(slices.Clone(t.Key), t.oldColumns...)
+}
+
+// listCaptureDefinitions returns the commands that make the workspace record and check the writes to {work}.
+func (p *plan) listCaptureDefinitions(w workspace, t *table) []string {
+	columns := p.listReplacedColumns(t)
+	firstVersions := `* FROM {replaced}`
+	if len(t.ownWrites) > 1 || p.statementIndexes[t.ownWrites[0].position-1] == footprint.InTrigger {
+		firstVersions = `DISTINCT ON ({key}) * FROM {replaced} ORDER BY {key}, pgland_statement, cmin::text::bigint`
 	}
 	definitions := []string{
-		t.expand(`CREATE TEMP TABLE {replaced} ON COMMIT %s AS SELECT 0 AS pgland_statement, false AS pgland_is_deleted, %s FROM {work} WITH NO DATA`,
-			onCommit, columns),
+		w.formatCreation(w.expand(t, `{replaced}`), w.expand(t, `SELECT 0 AS pgland_statement, false AS pgland_is_deleted, %s FROM {work}`, joinColumns("", columns))),
 		// IS TRUE makes the subquery a hash lookup, whatever the planner estimates.
-		t.expand(`CREATE TEMP VIEW {new} AS SELECT * FROM {work} WHERE ((%s) IN (SELECT %[1]s FROM {replaced})) IS TRUE`, t.formatHashableKey()),
+		w.expand(t, `CREATE TEMP VIEW {new} AS SELECT * FROM {work} WHERE ((%s) IN (SELECT %[1]s FROM {replaced})) IS TRUE`, t.formatHashableKey()),
+		w.expand(t, `CREATE TEMP VIEW {old} AS SELECT `+firstVersions),
 	}
-	if p.needsOldRows(t) {
-		definitions = append(definitions,
-			t.expand(`CREATE TEMP VIEW {old} AS SELECT DISTINCT ON ({key}) %s FROM {replaced} ORDER BY {key}, pgland_statement`, columns))
-		columns = t.formatComputedColumns()
-	}
-	if !t.isModified() {
-		return definitions, nil
+	if t.unit.joinsByKey && len(t.oldColumns) > 0 {
+		definitions = append(definitions, w.expand(t, `CREATE INDEX ON {replaced} ({key})`))
 	}
 	for _, event := range []string{"UPDATE", "DELETE"} {
-		capture := t.expand(`INSERT INTO {replaced} SELECT current_setting('pgland.staged_statement')::integer, %t, %s FROM old_rows`, event == "DELETE", columns)
-		definitions = append(definitions, t.expand(`CREATE TRIGGER capture_%s AFTER %[1]s ON {work} REFERENCING OLD TABLE AS old_rows
+		capture := w.expand(t, `INSERT INTO {replaced} SELECT current_setting('pgland.staged_statement')::integer, %t, %s FROM old_rows`,
+			event == "DELETE", t.formatComputedColumns(columns))
+		definitions = append(definitions, w.expand(t, `CREATE TRIGGER capture_%s AFTER %[1]s ON {work} REFERENCING OLD TABLE AS old_rows
 			EXECUTE FUNCTION pgland_shadow.execute_argument(%s)`, event, syntax.QuoteLiteral(capture)))
 	}
-	definitions = append(definitions, t.listConstraintTriggers(t.expand(`UPDATE ON {work}`))...)
-	// A trigger or a generation expression could do what a SET clause may not.
-	definitions = append(definitions, t.expand(`CREATE TRIGGER protect AFTER UPDATE ON {work} FOR EACH ROW WHEN (NOT record_image_eq(ROW(%s), ROW(%s)))
-		EXECUTE FUNCTION pgland_shadow.execute_argument(%s)`, keyed.JoinColumns("old", t.protectedColumns), keyed.JoinColumns("new", t.protectedColumns),
-		syntax.QuoteLiteral(`SELECT `+formatDeclination("a trigger changes a column of %s that is part of a join, a unique index or a foreign key", t))))
-	if slices.ContainsFunc(t.triggers, func(trigger *routine.Trigger) bool { return len(trigger.InsertTargets) > 0 }) {
-		for _, timing := range []string{"BEFORE", "AFTER"} {
-			definitions = append(definitions,
-				t.expand(`CREATE TRIGGER source_%s %[1]s UPDATE OR DELETE ON {work} FOR EACH ROW EXECUTE FUNCTION pgland_shadow.record_source_row()`, timing))
-		}
+	if len(t.triggers) > 0 {
+		definitions = append(definitions, w.expand(t, `CREATE TRIGGER protect AFTER UPDATE ON {work} FOR EACH ROW WHEN (NOT record_image_eq(ROW(%s), ROW(%s)))
+			EXECUTE FUNCTION pgland_shadow.execute_argument(%s)`, joinColumns("old", t.protectedColumns), joinColumns("new", t.protectedColumns),
+			syntax.QuoteLiteral(`SELECT `+formatDeclination("a trigger changes a column of %s that is unique or referenced", t))))
 	}
-	triggers, err := t.listTriggerDefinitions()
-	return append(definitions, triggers...), err
+	return append(definitions, t.listConstraintTriggers(w.expand(t, `UPDATE ON {work}`))...)
 }
 
 // formatHashableKey returns expressions that identify a key, and that a hash table can hold.
 func (t *table) formatHashableKey() string {
-	if slices.ContainsFunc(t.Key, func(name string) bool { return !keyed.IsCanonical(t.Columns[t.FindColumn(name)]) }) {
-		return t.expand(`ROW({key})::text COLLATE "C"`)
+	if slices.ContainsFunc(t.Key, func(name string) bool { return !t.isCanonical(name) }) {
+		return t.formatOrigin("")
 	}
 	return t.expand(`{key}`)
 }
 
-// formatComputedColumns returns all columns of a transition table, which has NULL for virtual ones.
-func (t *table) formatComputedColumns() string {
-	values := make([]string, len(t.Columns))
-	for index, column := range t.Columns {
-		values[index] = syntax.QuoteIdentifier(column.Name)
-		if t.facts.Columns[column.Name].IsVirtual {
-			values[index] = fmt.Sprintf(`(%s)::%s AS %s`, t.facts.Columns[column.Name].Generation, column.TypeName, values[index])
+// formatComputedColumns returns columns of a transition table, which has NULL for virtual ones.
+func (t *table) formatComputedColumns(columns []string) string {
+	values := make([]string, len(columns))
+	for index, name := range columns {
+		values[index] = syntax.QuoteIdentifier(name)
+		if t.facts.Columns[name].IsVirtual {
+			values[index] = fmt.Sprintf(`(%s)::%s AS %s`, t.facts.Columns[name].Generation, t.getColumn(name).TypeName, values[index])
 		}
 	}
 	return strings.Join(values, ", ")
@@ -175,7 +285,7 @@ func (t *table) listConstraintTriggers(event string) []string {
 		return nil
 	}
 	query := fmt.Sprintf(`SELECT %s FROM (SELECT %s FROM new_rows) written WHERE %s`,
-		formatDeclination("a row of %s violates a constraint that is NOT VALID or on one partition", t), t.formatComputedColumns(), violation)
+		formatDeclination("a row of %s violates a constraint that is NOT VALID or on one partition", t), t.formatComputedColumns(t.ListColumnNames()), violation)
 	return []string{fmt.Sprintf(`CREATE TRIGGER constrain AFTER %s REFERENCING NEW TABLE AS new_rows EXECUTE FUNCTION pgland_shadow.execute_argument(%s)`,
 		event, syntax.QuoteLiteral(query))}
 }
@@ -186,39 +296,67 @@ func formatDeclination(format string, t *table) string {
 	return fmt.Sprintf(`pgland_shadow.decline_change(%s, %s)`, syntax.QuoteLiteral(refusal.Message), syntax.QuoteLiteral(refusal.Hint))
 }
 
-// getTriggerName keeps the order, because triggers fire in that of their names.
-func (t *table) getTriggerName(index int) string { return fmt.Sprintf("user_%06d_%d", index, t.OID) }
-
-func (t *table) listTriggerDefinitions() ([]string, error) {
-	getTarget := func(root *catalog.Table) string {
-		return t.getSchema() + "." + getRelationName(relationAdded, root.OID)
+// listTriggerDefinitions returns copies of triggers that insert into the fragments of u. Their names keep their order.
+func (u *unit) listTriggerDefinitions(w workspace, triggers []*routine.Trigger, relationName string) []string {
+	getTarget := func(name string) string {
+		for _, added := range u.fragments {
+			if added.table.QualifiedName == name || (added.table.isLocal && added.table.Name == name) {
+				return added.getName(w)
+			}
+		}
+		return w.getName("missing", 0)
 	}
 	var definitions []string
-	for index, trigger := range t.triggers {
-		own, err := trigger.ListDefinitions(t.getTriggerName(index), t.getSchema(), getRelationName(relationWork, t.OID), getTarget)
-		if err != nil {
-			return nil, err
-		}
-		definitions = append(definitions, own...)
+	for index, trigger := range triggers {
+		definitions = append(definitions, trigger.ListDefinitions(fmt.Sprintf("user_%06d_%s", index, relationName), w.schema, relationName, getTarget)...)
 	}
-	return definitions, nil
+	return definitions
 }
 
-func (p *plan) listTargetDefinitions(t *table, onCommit string) []string {
-	var sourceFields []string
-	for _, column := range t.source.Key {
-		sourceFields = append(sourceFields, t.source.expand(`(current_setting('pgland.source_row')::{work}).%s`, syntax.QuoteIdentifier(column)))
+// listFragmentDefinitions returns the elements of a CREATE TABLE for rows that are inserted into t.
+func (t *table) listFragmentDefinitions() []string {
+	if t.isLocal {
+		return t.definitions
 	}
-	definitions := []string{
-		t.expand(`CREATE TEMP TABLE {added} (LIKE {table} INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE,
-			%s text COLLATE "C" DEFAULT ROW(%s)::text, CONSTRAINT %s CHECK (%s IS TRUE)) ON COMMIT %s`,
-			keyed.SourceColumn, strings.Join(sourceFields, ", "), partitionConstraintName, t.getLeafCondition(), onCommit),
-		t.expand(`CREATE TEMP VIEW {new} AS SELECT %s FROM {added}`, keyed.JoinColumns("", t.ListColumnNames())),
-		t.expand(`CREATE TEMP VIEW {old} AS SELECT * FROM {new} WHERE false`),
+	return []string{t.expand(`LIKE {table} INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE`)}
+}
+
+func (p *plan) listFragmentRelations(w workspace, f *fragment) []string {
+	t := f.table
+	origin := `pg_catalog.current_setting('pgland.origin')`
+	if f.owner.hasOneKey() {
+		origin = `'()'`
 	}
-	for _, name := range t.listDefaultedColumns() {
-		definitions = append(definitions, t.expand(`ALTER TABLE {added} ALTER %s SET DEFAULT (%s)`,
-			syntax.QuoteIdentifier(name), p.routines.Rewrite(t.facts.Columns[name].Default, temporarySchema)))
+	elements := append(slices.Clip(t.listFragmentDefinitions()), originColumn+` text COLLATE "C" DEFAULT `+origin)
+	if t.isSwapped() && !t.hasAllLeaves() {
+		elements = append(elements, fmt.Sprintf(`CONSTRAINT %s CHECK (%s IS TRUE)`, partitionConstraintName, t.getLeafCondition()))
 	}
-	return append(definitions, t.listConstraintTriggers(t.expand(`INSERT ON {added}`))...)
+	definitions := []string{w.formatCreation(f.getName(w)+" ("+strings.Join(elements, ", ")+")", "")}
+	for _, name := range t.defaultedColumns {
+		value := p.routines.Rewrite(t.facts.Columns[name].Default, w.schema)
+		if w.isMirror && t.facts.Columns[name].SequenceOID != 0 {
+			value = fmt.Sprintf(`%s.take_value(%d)`, w.schema, t.facts.Columns[name].SequenceOID)
+		}
+		definitions = append(definitions, fmt.Sprintf(`ALTER TABLE %s ALTER %s SET DEFAULT (%s)`, f.getName(w), syntax.QuoteIdentifier(name), value))
+	}
+	if w.isMirror || f.isSearchedByOrigin {
+		definitions = append(definitions, fmt.Sprintf(`CREATE INDEX ON %s (%s)`, f.getName(w), originColumn))
+	}
+	if len(f.joinedColumns) > 0 {
+		definitions = append(definitions, fmt.Sprintf(`CREATE INDEX ON %s (%s)`, f.getName(w), joinColumns("", f.joinedColumns)))
+	}
+	return slices.Concat(definitions, t.listConstraintTriggers(`INSERT ON `+f.getName(w)), f.listTriggerDefinitions(w))
+}
+
+// listTriggerDefinitions passes each row through a relation with the table's triggers. It has no originColumn, which they would see.
+func (f *fragment) listTriggerDefinitions(w workspace) []string {
+	if len(f.triggers) == 0 {
+		return nil
+	}
+	name := w.getName("inserted", f.number)
+	body := f.table.expand(`PERFORM pg_catalog.set_config('pgland.origin', NEW.%s, true);
+		INSERT INTO %s AS pgland_row ({stored}) VALUES (%s) RETURNING %s INTO %[3]s; RETURN CASE WHEN FOUND THEN NEW END;`,
+		originColumn, name, joinColumns("new", f.table.listStoredColumns()), joinColumns("pgland_row", f.table.listStoredColumns()))
+	return slices.Concat([]string{w.formatCreation(f.table.expand(`%s (LIKE {table} INCLUDING GENERATED)`, name), "")},
+		f.owner.listTriggerDefinitions(w, f.triggers, getRelationName("inserted", f.number)), w.listOwnTrigger("forward", f.number, body, `BEFORE INSERT ON `+f.getName(w)))
 }

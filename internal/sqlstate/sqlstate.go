@@ -21,6 +21,7 @@ const (
 	EffectConflict   = "PL003"
 	InvalidShadowJob = "PL004"
 	StaleRead        = "PL010"
+	StaleCopy        = "PL020"
 )
 
 var transientPrefixes = []string{

@@ -34,11 +34,18 @@ type Job struct {
 	Age time.Duration
 	// SchemaVersion is the primary's at the claim. It grows with every schema change.
 	SchemaVersion int64
+	// AfterID is the proposal that the submitter asked to land first, or "".
+	AfterID  string
+	IsSeries bool
+	// SeriesID and KeyRange are empty except for a [Part].
+	SeriesID string
+	KeyRange string
 }
 
 const returnJobs = `
 	RETURNING id, lease_token, submitter, role_name, encrypted_source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
-	  pgland.count_schema_changes(), source_hash`
+	  pgland.count_schema_changes(), coalesce(CASE WHEN series_id IS NULL THEN after_id END, ''), strategy = 'series', coalesce(series_id, ''), encrypted_range,
+	  source_hash`
 
 // isOwnBuild is false once another build has replaced the database functions.
 var isOwnBuild = `EXISTS (SELECT FROM pgland.function_set WHERE checksum = '` + install.FunctionChecksum + `')`
@@ -47,13 +54,13 @@ var isOwnBuild = `EXISTS (SELECT FROM pgland.function_set WHERE checksum = '` + 
 // live worker. activeIDs are those on which this server is working. Repeated
 // rehearsals come first, because their landings are waiting.
 func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs []string, limit int, timeout time.Duration) ([]Job, error) {
-	return s.claim(ctx, `
+	return s.claim(ctx, newWrite(), `
 		UPDATE pgland.proposals
 		SET state = 'rehearsing', lease_owner = $1, lease_token = lease_token + 1, version = version + 1,
 		    deadline = CASE state WHEN 'queued' THEN now() + $4 ELSE deadline END
 		WHERE `+isOwnBuild+` AND id = ANY (ARRAY(
 		  SELECT id FROM pgland.proposals p
-		  WHERE state IN ('queued', 'rehearsing') AND id <> ALL (coalesce($2::text[], '{}'))
+		  WHERE state IN ('queued', 'rehearsing') AND id <> ALL (coalesce($2::text[], '{}')) AND `+canRehearse+`
 		    AND NOT EXISTS (SELECT FROM pgland.servers s WHERE s.id = p.lease_owner AND s.id <> $1 AND `+isRecent("$5")+`)
 		  ORDER BY rehearsal_count DESC, sequence_number LIMIT $3 FOR NO KEY UPDATE SKIP LOCKED))`,
 		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(time.Now()))
@@ -70,7 +77,9 @@ func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn st
 // ClaimLandings leases to the leader up to limit proposals that are to be
 // landed, oldest request first, whoever holds them.
 func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []string, limit int) ([]Job, error) {
-	return s.claim(ctx, `
+	batch := newWrite()
+	batch.Queue(`SELECT pgland.advance_successors($1)`, LandingTimeout)
+	return s.claim(ctx, batch, `
 		UPDATE pgland.proposals SET lease_owner = $1, lease_token = lease_token + 1
 		WHERE `+isOwnBuild+` AND EXISTS (SELECT FROM pgland.leader WHERE server_id = $1) AND id = ANY (ARRAY(
 		  SELECT id FROM pgland.proposals WHERE state IN ('sealing', 'landing') AND id <> ALL (coalesce($2::text[], '{}'))
@@ -83,20 +92,19 @@ type claimedRow struct {
 	SourceHash string
 }
 
-func (s *Store) claim(ctx context.Context, update string, arguments ...any) (jobs []Job, err error) {
+func (s *Store) claim(ctx context.Context, batch *pgx.Batch, update string, arguments ...any) (jobs []Job, err error) {
 	cipher, err := s.pool.GetCipher(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var rows []claimedRow
-	batch := newWrite()
 	batch.Queue(update+returnJobs, arguments...).Query(collectInto(&rows, pgx.RowToStructByPos[claimedRow]))
 	if err := s.sendWrite(ctx, s.pool, batch); err != nil {
 		return nil, err
 	}
 	for _, row := range rows {
 		// An approval covers source_hash, so no other file may run.
-		err := cipher.DecryptText(&row.Source)
+		err := errors.Join(cipher.DecryptText(&row.Source), cipher.DecryptText(&row.KeyRange))
 		if err == nil && computeSourceHash(row.Source) == row.SourceHash {
 			jobs = append(jobs, row.Job)
 			continue
@@ -219,9 +227,9 @@ type RehearsalID struct {
 	Number     int
 }
 
-// ListOpenRehearsals returns the first and the newest rehearsal of each open proposal.
+// ListOpenRehearsals returns the first and the newest rehearsal of each open proposal, except a series.
 func (s *Store) ListOpenRehearsals(ctx context.Context) ([]RehearsalID, error) {
 	rows, _ := s.pool.Query(ctx, `
-		SELECT DISTINCT id, unnest(ARRAY[1, rehearsal_count]) FROM pgland.proposals WHERE state IN `+openStates+` AND rehearsal_count > 0`)
+		SELECT DISTINCT id, unnest(ARRAY[1, rehearsal_count]) FROM pgland.proposals WHERE state IN `+openStates+` AND rehearsal_count > 0 AND strategy <> 'series'`)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[RehearsalID])
 }

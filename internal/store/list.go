@@ -24,6 +24,8 @@ type ProposalFilter struct {
 	Submitter string
 	// Table is a table that the first rehearsal wrote, with or without its schema.
 	Table string
+	// SeriesID selects the parts of one series. Without it, no part is listed.
+	SeriesID string
 	// IsByVerdict lists only finished proposals, in the order of their verdicts.
 	IsByVerdict bool
 	Cursor      string
@@ -31,7 +33,8 @@ type ProposalFilter struct {
 }
 
 // searchCondition matches the table name in $6 as it is, and in each schema.
-const searchCondition = `($4 = '' OR strpos(lower(title), lower($4)) > 0) AND ($5 = '' OR lower(submitter) = lower($5))
+const searchCondition = `CASE $7::text WHEN '' THEN series_id IS NULL ELSE series_id = $7 END
+	AND ($4 = '' OR strpos(lower(title), lower($4)) > 0) AND ($5 = '' OR lower(submitter) = lower($5))
 	AND ($6 = '' OR id = ANY (ARRAY(
 	  SELECT proposal_id FROM pgland.rehearsals WHERE number = 1 AND jsonb_path_query_array(report, '$.result.tables[*].table')
 	    ?| ($6::text || ARRAY(SELECT pgland.format_table_name(nspname, $6) FROM pg_catalog.pg_namespace)))))`
@@ -70,7 +73,7 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 		source = byVerdictQuery
 	}
 	rows, _ := s.pool.Query(ctx, `SELECT `+summaryColumns+`, p.position FROM (`+source+`) p`+summaryJoins+`ORDER BY p.position DESC`,
-		pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit+1, filter.Title, filter.Submitter, filter.Table)
+		pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit+1, filter.Title, filter.Submitter, filter.Table, filter.SeriesID)
 	found, err := pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
 		err = row.scanProposal(cipher, source, &row.position)
 		return row, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/model"
 )
 
@@ -12,11 +13,13 @@ import (
 // returns their IDs. The verdicts still need confirmation.
 func (s *Store) ExpireProposals(ctx context.Context) (ids []string, err error) {
 	batch := newWrite()
-	queueRefusal(batch, `deadline < now()`, &model.Refusal{
+	// The time in the queue counts from the predecessor's verdict.
+	queueRefusal(batch, `deadline < now() AND (after_id IS NULL OR state <> 'queued'
+		OR EXISTS (SELECT FROM pgland.verdicts WHERE proposal_id = after_id AND decided_at < now() - $3::interval))`, &model.Refusal{
 		Reason:  model.ReasonExpired,
 		Message: "the proposal's deadline passed before it could land",
 		Hint:    "Submit it again.",
-	}, nil).Query(collectInto(&ids, pgx.RowTo[string]))
+	}, nil, submissionTimeout).Query(collectInto(&ids, pgx.RowTo[string]))
 	err = s.sendWrite(ctx, s.pool, batch)
 	return ids, err
 }
@@ -29,9 +32,11 @@ func (s *Store) DeleteGarbage(ctx context.Context) error {
 	batch.Queue(`DELETE FROM pgland.running_rehearsals r WHERE NOT ` + hasLease)
 	batch.Queue(`DELETE FROM pgland.servers WHERE NOT `+isRecent("$1"), serverRetention)
 	batch.Queue(`SELECT pgland.merge_schema_changes(), pgland.unpublish_requested_tables()`)
-	// This can lock a user table, so it comes last.
-	batch.Queue(`SELECT pgland.republish_requested_table()`)
-	return s.sendWrite(ctx, s.pool, batch)
+	err := s.sendWrite(ctx, s.pool, batch)
+	if err != nil {
+		return err
+	}
+	return fence.RunScript(ctx, s.pool, `SELECT pgland.republish_requested_table()`)
 }
 
 // UpdateDumpMembers lets exactly those roles read pgland's tables that can dump every other table.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -23,9 +24,12 @@ const (
 const (
 	summaryColumns = `p.id, p.title, p.state, coalesce(v.refusal ->> 'reason', ''), p.strategy, p.progress, p.version,
 		p.submitter, p.role_name, p.land_requested_by IS NOT NULL, p.submitted_at, p.deadline,
-		CASE p.state WHEN 'rehearsed' THEN pgland.get_approval(p.id)
-		  ELSE (SELECT pgland.describe_approval(a) FROM pgland.approvals a WHERE proposal_id = p.id ORDER BY approved_at DESC LIMIT 1) END,
-		v.confirmed IS FALSE, r.confirmed IS FALSE`
+		CASE WHEN p.state = 'rehearsed' AND p.series_id IS NULL THEN pgland.get_approval(p.id)
+		  ELSE (SELECT pgland.describe_approval(a) FROM pgland.approvals a WHERE proposal_id = coalesce(p.series_id, p.id) ORDER BY approved_at DESC LIMIT 1) END,
+		v.confirmed IS FALSE, r.confirmed IS FALSE, coalesce(p.after_id, ''),
+		p.after_id IS NOT NULL AND p.state IN ('queued', 'rehearsed') AND NOT pgland.is_unblocked(p.after_id, NULL),
+		CASE p.strategy WHEN 'series' THEN pgland.describe_series(p.id) END,
+		CASE WHEN p.series_id IS NOT NULL THEN jsonb_build_object('series_id', p.series_id, 'number', p.part_number) END`
 	summaryJoins = ` LEFT JOIN pgland.verdicts v ON v.proposal_id = p.id
 		LEFT JOIN pgland.rehearsals r ON r.proposal_id = p.id AND r.number = 1 `
 )
@@ -40,9 +44,11 @@ type proposalRow struct {
 // scanProposal reads summaryColumns, then extraColumns, and hides what is not confirmed.
 func (p *proposalRow) scanProposal(cipher *vault.Cipher, row pgx.Row, extraColumns ...any) error {
 	var hasUnconfirmedRehearsal bool
+	var hasOpenPredecessor bool
 	err := row.Scan(append([]any{
 		&p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
 		&p.Submitter, &p.Role, &p.LandRequested, &p.SubmittedAt, &p.Deadline, &p.Approval, &p.hasUnconfirmedVerdict, &hasUnconfirmedRehearsal,
+		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part,
 	}, extraColumns...)...)
 	switch {
 	case p.hasUnconfirmedVerdict && p.LandRequested:
@@ -54,6 +60,8 @@ func (p *proposalRow) scanProposal(cipher *vault.Cipher, row pgx.Row, extraColum
 		p.Deadline = time.Time{}
 	case p.LandRequested && p.NeedsApproval():
 		p.Progress = approvalProgress
+	case hasOpenPredecessor && (p.LandRequested || p.State == model.StateQueued):
+		p.Progress = "waiting for proposal " + p.AfterID
 	}
 	return cmp.Or(err, cipher.DecryptText(&p.Progress))
 }
@@ -108,6 +116,7 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		return proposalRow{}, err
 	}
 	var details encryptedDetails
+	var landedRange string
 	err = row.scanProposal(cipher, s.pool.QueryRow(ctx, `
 		SELECT `+summaryColumns+`, p.drift_max_count, v.confirmed IS TRUE AND v.retained_since IS NULL,
 		  v.proposal_id IS NULL AND EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.id),
@@ -117,15 +126,21 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		    || coalesce(CASE WHEN v.confirmed THEN v.attempts END, '[]'),
 		  CASE WHEN v.confirmed THEN jsonb_build_object(
 		    'decided_at', v.decided_at, 'executed_at', v.executed_at,
-		    'transaction_id', v.transaction_id::text::numeric, 'fence_ms', v.fence_milliseconds) END
+		    'transaction_id', v.transaction_id::text::numeric, 'fence_ms', v.fence_milliseconds) END,
+		  coalesce(CASE p.strategy WHEN 'series' THEN pgland.get_landed_range(p.id) END, '')
 		FROM pgland.proposals p`+summaryJoins+`WHERE p.id = $1`, id),
 		&row.DriftMaxCount, &row.ValuesRemoved, &row.Paused,
-		&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict)
+		&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict,
+		&landedRange)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return proposalRow{}, ErrNotFound
 	}
 	if err == nil {
 		err = details.decryptInto(cipher, &row.Proposal)
+	}
+	if err == nil && landedRange != "" {
+		err = cipher.DecryptText(&landedRange)
+		err = cmp.Or(err, json.Unmarshal([]byte(landedRange), row.Series))
 	}
 	return row, err
 }

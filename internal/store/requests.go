@@ -37,6 +37,10 @@ type Submission struct {
 	DriftMaxCount int64
 	// HasRowValues makes Source expire with the proposal's other row values.
 	HasRowValues bool
+	// IsSeries is true for a file with a batch directive.
+	IsSeries bool
+	// AfterID, unless it is empty, is the proposal that must land first.
+	AfterID string
 	// Land requests the landing as soon as the rehearsal passes.
 	Land bool
 	// MaxOpenProposals limits the open proposals of all submitters. 0 is no limit.
@@ -50,23 +54,30 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	if err != nil {
 		return model.Proposal{}, err
 	}
+	err = s.checkPredecessor(ctx, submission.AfterID)
+	if err != nil {
+		return model.Proposal{}, err
+	}
 	sourceHash := computeSourceHash(submission.Source)
 	var id string
 	var isSame bool
 	batch := newWrite()
 	batch.Queue(`
 		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline,
-		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values)
-		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11, $12, $13
-		WHERE $9 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+`) < $9
+		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values, strategy, after_id)
+		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11, $12, $13,
+		  CASE WHEN $14 THEN 'series' ELSE '' END, nullif($15, '')
+		WHERE ($9 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+`) < $9)
+		  AND (NOT $14 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND strategy = 'series') < $16)
 		ON CONFLICT (submitter, idempotency_key) DO NOTHING`,
-		strings.ToLower(rand.Text()[:idLength]), submission.Submitter, submission.IdempotencyKey, submission.Role,
+		newProposalID(), submission.Submitter, submission.IdempotencyKey, submission.Role,
 		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals,
-		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues)
+		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount)
 	batch.Queue(`
-		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND (land_requested_by IS NOT NULL OR NOT $5)), false)
+		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND (land_requested_by IS NOT NULL OR NOT $5)
+		  AND coalesce(after_id, '') = $6), false)
 		FROM pgland.proposals WHERE submitter = $1 AND idempotency_key = $2`,
-		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.Land,
+		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.Land, submission.AfterID,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(&id, &isSame) })
 	switch err := s.sendDurableWrite(ctx, batch, SignalRehearsalWork); {
 	case err != nil:
@@ -126,7 +137,7 @@ func (s *Store) refuseOnRequest(ctx context.Context, id, principal string, refus
 	if err := s.sendWrite(ctx, s.pool, batch); err != nil {
 		return model.Proposal{}, fmt.Errorf("store the refusal: %w", err)
 	}
-	if _, err := s.confirmRecords(ctx, false, `proposal_id = $1`, `proposal_id = $1`, id); err != nil {
+	if _, err := s.confirmRecords(ctx, false, `proposal_id = ANY (`+withPartIDs+`)`, `proposal_id = $1`, id); err != nil {
 		return model.Proposal{}, errors.Join(ErrUnconfirmed, err)
 	}
 	return s.GetProposal(ctx, id)
@@ -143,6 +154,8 @@ func queueRefusal(batch *pgx.Batch, condition string, refusal any, result json.R
 		INSERT INTO pgland.verdicts (proposal_id, state, refusal, result) SELECT id, 'refused', $1, $2 FROM refused
 		RETURNING proposal_id`, append([]any{refusal, result}, arguments...)...)
 }
+
+func newProposalID() string { return strings.ToLower(rand.Text()[:idLength]) }
 
 func isValidID(id string) bool {
 	return len(id) == idLength && strings.Trim(id, "abcdefghijklmnopqrstuvwxyz0123456789") == ""

@@ -20,17 +20,21 @@ const (
 
 var (
 	// ErrNotFinished means that the proposal has no verdict.
-	ErrNotFinished = errors.New("only a proposal with a verdict can be forgotten")
+	ErrNotFinished = errors.New("only a proposal with a verdict can be forgotten, and a part only once its series has one")
 	// ErrUndeliveredEffects means that the payload of an effect is still needed.
 	ErrUndeliveredEffects = errors.New("the proposal has effects that are not delivered")
 )
+
+// openSeriesQuery finds the parts whose key ranges their series still needs.
+const openSeriesQuery = `SELECT FROM pgland.proposals part JOIN pgland.proposals series ON series.id = part.series_id WHERE series.state IN ` + openStates
 
 // ExpireValues removes some of the row values that are older than retention. An
 // effect keeps its payload until it is delivered.
 func (s *Store) ExpireValues(ctx context.Context, retention time.Duration) error {
 	batch := newWrite()
 	batch.Queue(`SELECT pgland.remove_row_values(ids) FROM (SELECT array_agg(proposal_id) AS ids FROM (
-		  SELECT proposal_id FROM pgland.verdicts WHERE confirmed AND retained_since < now() - $1::interval ORDER BY retained_since LIMIT $2))
+		  SELECT proposal_id FROM pgland.verdicts WHERE confirmed AND retained_since < now() - $1::interval
+		    AND NOT EXISTS (`+openSeriesQuery+` AND part.id = proposal_id) ORDER BY retained_since LIMIT $2))
 		WHERE ids IS NOT NULL`, retention, removalProposalCount)
 	queueEffectRemoval(batch, `retained_since < now() - $1::interval ORDER BY retained_since`, retention)
 	return s.sendWrite(ctx, s.pool, batch)
@@ -54,20 +58,22 @@ func (s *Store) Forget(ctx context.Context, id, principal string) (model.Proposa
 		return model.Proposal{}, err
 	}
 	var hasUndeliveredEffects bool
-	err = s.pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.effects WHERE proposal_id = $1 AND state <> 'delivered')`, id).Scan(&hasUndeliveredEffects)
+	var hasOpenSeries bool
+	err = s.pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.effects WHERE proposal_id = ANY (`+withPartIDs+`) AND state <> 'delivered'),
+		EXISTS (`+openSeriesQuery+` AND part.id = $1)`, id).Scan(&hasUndeliveredEffects, &hasOpenSeries)
 	switch {
 	case err != nil:
 		return model.Proposal{}, err
-	case !proposal.State.IsFinal():
+	case !proposal.State.IsFinal() || hasOpenSeries:
 		return model.Proposal{}, ErrNotFinished
 	case hasUndeliveredEffects:
 		return model.Proposal{}, ErrUndeliveredEffects
 	}
 	batch := newWrite()
 	batch.Queue(`UPDATE pgland.proposals SET forgotten_by = $2, encrypted_source = '' WHERE id = $1 AND forgotten_by IS NULL`, id, principal)
-	batch.Queue(`SELECT pgland.remove_row_values(ARRAY[$1])`, id)
+	batch.Queue(`SELECT pgland.remove_row_values(`+withPartIDs+`)`, id)
 	for hasMoreEffects := true; hasMoreEffects; batch = newWrite() {
-		queueEffectRemoval(batch, `proposal_id = $1`, id).Exec(func(tag pgconn.CommandTag) error {
+		queueEffectRemoval(batch, `proposal_id = ANY (`+withPartIDs+`)`, id).Exec(func(tag pgconn.CommandTag) error {
 			hasMoreEffects = tag.RowsAffected() == removalEffectCount
 			return nil
 		})

@@ -37,11 +37,11 @@ func (s *Store) ReadRowLog(ctx context.Context, id string, stage model.Stage, re
 		}
 		return err
 	})
-	writes = logs[stage]
+	writes = rowlog.ResolveStaging(logs[stage])
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("read the stored rows: %w", err)
-	case int64(len(writes)) == result.CountWrites():
+	case int64(len(writes)) == result.CountWrites()-result.SummedUpdateCount:
 		return writes, nil
 	case len(writes) == 0:
 		return nil, ErrValuesRemoved

@@ -39,3 +39,56 @@ func (s *Store) GetRunningRehearsal(ctx context.Context, runID string) (running 
 		Scan(&running.BranchPoint, &running.Footprint)
 	return running, err
 }
+
+// OfferViews adds offer to the announced rehearsal runID, for the leader to take over.
+func (s *Store) OfferViews(ctx context.Context, runID string, offer []byte) error {
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return err
+	}
+	batch := newWrite()
+	batch.Queue(`UPDATE pgland.running_rehearsals SET view_offer = $2 WHERE run_id = $1`, runID, cipher.Encrypt(offer))
+	return s.sendWrite(ctx, s.pool, batch)
+}
+
+// ViewOfferID identifies the argument of a call of [Store.OfferViews].
+type ViewOfferID struct{ ProposalID, RunID string }
+
+// ListViewOffers returns the offers of running rehearsals that have no answer.
+func (s *Store) ListViewOffers(ctx context.Context) ([]ViewOfferID, error) {
+	rows, _ := s.pool.Query(ctx, `SELECT proposal_id, run_id FROM pgland.running_rehearsals r WHERE view_offer IS NOT NULL AND `+hasLease)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[ViewOfferID])
+}
+
+// GetViewOffer returns the unanswered offer of the rehearsal runID.
+func (s *Store) GetViewOffer(ctx context.Context, runID string) ([]byte, error) {
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var offer []byte
+	err = s.pool.QueryRow(ctx, `SELECT view_offer FROM pgland.running_rehearsals WHERE run_id = $1 AND view_offer IS NOT NULL`, runID).Scan(&offer)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.Decrypt(offer)
+}
+
+// AnswerViewOffer replaces the offer of the rehearsal runID by the leader's answer.
+func (s *Store) AnswerViewOffer(ctx context.Context, runID string, isAccepted bool) error {
+	batch := newWrite()
+	batch.Queue(`UPDATE pgland.running_rehearsals SET view_offer = NULL, is_offer_accepted = $2 WHERE run_id = $1`, runID, isAccepted)
+	return s.sendWrite(ctx, s.pool, batch)
+}
+
+// GetViewAnswer returns nil until the offer of the rehearsal runID has an answer. A failover discards the offer, which counts as false.
+func (s *Store) GetViewAnswer(ctx context.Context, runID string) (isAccepted *bool, err error) {
+	err = s.pool.QueryRow(ctx, `SELECT count(*) > 0 AND bool_or(is_offer_accepted) FROM pgland.running_rehearsals WHERE run_id = $1`, runID).Scan(&isAccepted)
+	return isAccepted, err
+}
+
+// SelectOpenProposals returns those of proposalIDs that have no verdict.
+func (s *Store) SelectOpenProposals(ctx context.Context, proposalIDs []string) ([]string, error) {
+	rows, _ := s.pool.Query(ctx, `SELECT id FROM pgland.proposals WHERE id = ANY ($1) AND state IN `+openStates, proposalIDs)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}

@@ -1,8 +1,8 @@
 // Package vault encrypts the row values that pgland stores in its own tables.
 //
 // Those tables must be logged to survive a failover, so a publication FOR ALL
-// TABLES includes them. The key is in sequences, which physical replication and
-// pg_dump copy and logical decoding does not.
+// TABLES includes them. One part of the key is in sequences, which physical replication
+// and pg_dump copy and logical decoding does not. Row security protects the other.
 //
 // An encrypted document is a JSON object with the public fields of a record, such
 // as its counts, and the whole record in the field "encrypted". Deleting that

@@ -17,7 +17,7 @@ func RedactResult(result *model.Result) *model.Result {
 	}
 	redacted := &model.Result{
 		Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: []model.EffectResult{},
-		DurationMilliseconds: result.DurationMilliseconds, HasAllRows: result.HasAllRows,
+		DurationMilliseconds: result.DurationMilliseconds, HasAllRows: result.HasAllRows, SummedUpdateCount: result.SummedUpdateCount,
 	}
 	for _, table := range result.Tables {
 		redacted.Tables = append(redacted.Tables, model.TableResult{Table: table.Table, Inserted: table.Inserted, Updated: table.Updated, Deleted: table.Deleted})
@@ -30,12 +30,17 @@ func RedactResult(result *model.Result) *model.Result {
 			Destination: effects.Destination, Count: effects.Count, ReusedCount: effects.ReusedCount, ConflictCount: effects.ConflictCount,
 		})
 	}
+	for _, change := range result.Objects {
+		change.NextValue = nil
+		redacted.Objects = append(redacted.Objects, change)
+	}
 	return redacted
 }
 
 // RedactRehearsal returns a copy of report without row values.
 func RedactRehearsal(report model.Rehearsal) model.Rehearsal {
 	redacted := model.Rehearsal{BranchPoint: report.BranchPoint, BranchHost: report.BranchHost, ReadTables: report.ReadTables, Result: *RedactResult(&report.Result)}
+	redacted.AppliedProposalIDs = report.AppliedProposalIDs
 	if report.Plan != nil {
 		redacted.Plan = &model.Plan{Strategy: report.Plan.Strategy, Chance: report.Plan.Chance, ExpectedMilliseconds: report.Plan.ExpectedMilliseconds}
 	}

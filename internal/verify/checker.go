@@ -88,12 +88,11 @@ type Config struct {
 	// may then move a row between partitions, or write a row twice in a shadow table.
 	ChecksDrift bool
 	// LargeProbeStatement, if set, is a bulk change for a second series of probes,
-	// which take the slower strategies. It also adds readers that use COPY.
+	// which take the slower strategies. It also adds the readers with old snapshots.
 	LargeProbeStatement string
-	// HasGaplessReaders keeps the snapshots of those readers long in spite of
-	// [Checker.LeaveReaderGaps]. It is off because few swaps then commit, which
-	// leaves P3 and the swap's failpoints untested: see journal/fault-audit.md.
-	HasGaplessReaders bool
+	// ForcesEverySwap forces every large probe to the shadow strategy, without a pause between them. That gives
+	// more swaps, but leaves bulk landings in place untested. Set it for faults at the swap: see journal/fault-audit.md.
+	ForcesEverySwap bool
 	// ProbeInterval is the pause between the checker's own proposals, which the
 	// P3 readers watch. Default: DefaultProbeInterval.
 	ProbeInterval time.Duration
@@ -128,8 +127,8 @@ type Checker struct {
 	readCounts readCounts
 	// probeMutex is held for reading while a probe is open.
 	probeMutex sync.RWMutex
-	// readerGapCount counts the open calls of LeaveReaderGaps.
-	readerGapCount atomic.Int32
+	// largeProbeIndex is the number of large probes that have ended.
+	largeProbeIndex atomic.Int64
 	// largeProbeCounts is written only by runLargeProbes.
 	largeProbeCounts map[string]int
 
@@ -169,8 +168,11 @@ func Start(ctx context.Context, config Config) (*Checker, error) {
 	traffic := []func(context.Context){c.runProbes}
 	if config.LargeProbeStatement != "" {
 		traffic = append(traffic, c.runLargeProbes)
+		c.config.Invariants = append([]string{plainCounters.formatInvariant(), mirroredCounters.formatInvariant()}, config.Invariants...)
 		for _, node := range c.nodes {
-			traffic = append(traffic, func(ctx context.Context) { c.runCopyReader(ctx, node) })
+			traffic = append(traffic,
+				func(ctx context.Context) { c.runSnapshotReader(ctx, node, copyKinds) },
+				func(ctx context.Context) { c.runSnapshotReader(ctx, node, queryKinds) })
 		}
 	}
 	var samplers []func(context.Context)
@@ -273,7 +275,11 @@ func (c *Checker) checkPromises(ctx context.Context, report *Report) (err error)
 	c.checkWaits(report)
 	report.PrimaryReadCount, report.StandbyReadCount = c.readCounts.primary.Load(), c.readCounts.standby.Load()
 	report.LargeProbeCounts = c.largeProbeCounts
-	report.CopyReadCount = c.readCounts.copy.Load()
+	report.CopyReadCount = c.readCounts.copy.completed.Load()
+	report.RejectedCopyCount = c.readCounts.copy.rejected.Load()
+	report.OldSnapshotQueryCount = c.readCounts.query.completed.Load()
+	report.RejectedQueryCount = c.readCounts.query.rejected.Load()
+	report.UndecidedRejectionCount = c.readCounts.undecided.Load()
 	report.Violations, report.ViolationCounts = c.violations.getAll()
 	report.Shortfalls = c.listShortfalls(report)
 	return nil

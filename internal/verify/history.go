@@ -15,6 +15,7 @@ const serializationFailure = "40001"
 type history struct {
 	mutex     sync.Mutex
 	proposals map[string]proposalRecord
+	series    map[string]*seriesRecord
 	// acknowledgedTags identifies the customers' acknowledged synchronous commits.
 	acknowledgedTags []int64
 	// interruptions are the calls that paused or ended a database node.
@@ -22,8 +23,11 @@ type history struct {
 }
 
 type proposalRecord struct {
-	source string
-	role   string
+	source   string
+	role     string
+	isSeries bool
+	// part is nil unless pgland generated the proposal for a series.
+	part *model.Part
 	// rehearsed is nil until a client has seen the rehearsal.
 	rehearsed *rehearsedCounts
 	// verdict is the first that a client received, at reportedAt.
@@ -57,7 +61,9 @@ func getVerdict(proposal *model.Proposal) verdict {
 	return result
 }
 
-func newHistory() history { return history{proposals: map[string]proposalRecord{}} }
+func newHistory() history {
+	return history{proposals: map[string]proposalRecord{}, series: map[string]*seriesRecord{}}
+}
 
 func (h *history) getProposal(id string) (proposalRecord, bool) {
 	h.mutex.Lock()
@@ -77,6 +83,8 @@ func (c *Checker) RecordProposal(source string, response *model.Proposal) {
 	defer c.history.mutex.Unlock()
 	record := c.history.proposals[response.ID]
 	record.source, record.role = source, response.Role
+	record.isSeries = response.Series != nil
+	record.part = response.Part
 	if c.config.ChecksDrift && record.rehearsed == nil && response.Rehearsal != nil && response.State != model.StateRefused {
 		record.rehearsed = newRehearsedCounts(response)
 	}

@@ -122,7 +122,7 @@ func (r *logReplayer) addVerdictChange(change commitlog.Change, commit pglogrepl
 func (r *logReplayer) addCustomerChanges(changes []commitlog.Change, commit pglogrepl.LSN) {
 	for _, change := range changes {
 		if strings.HasPrefix(change.Table, probeTablePrefix) {
-			if change.Table != probeListTable {
+			if strings.HasSuffix(change.Table, tokenTableSuffix) {
 				r.violations.addf(PromiseAtomicity, "the commit at %s wrote a probe's row in %s without its verdict", commit, change.Table)
 			}
 			continue
@@ -146,6 +146,14 @@ func (r *logReplayer) checkLanding(ctx context.Context, verdictRow commitlog.Row
 			return fmt.Errorf("get the source of proposal %s: %w", id, err)
 		}
 		record.source, record.role = proposal.Source, proposal.Role
+		record.isSeries = proposal.Series != nil
+		record.part = proposal.Part
+	}
+	if record.isSeries || verdictRow.GetColumn("transaction_id").IsNull {
+		r.checkSeriesVerdict(id, record.isSeries && strings.Contains(record.source, "pgland:batch"), changes)
+		return nil
+	} else if record.part != nil {
+		r.checkPart(record.part, changes)
 	}
 	outcome, err := r.model.CheckLanding(ctx, replay.Landing{
 		Source: record.source, Role: record.role, ExecutedAt: verdictRow.GetColumn("executed_at").Value, Changes: changes,

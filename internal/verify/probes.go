@@ -20,7 +20,7 @@ import (
 // A probe is a proposal that inserts one row into each of two tables. The table
 // checker_probes lists it before it can land. In any snapshot a listed probe has
 // both rows and a landed verdict, or none of the three. A large probe has
-// Config.LargeProbeStatement between its inserts.
+// Config.LargeProbeStatement and an update of a counterTable between its inserts.
 const (
 	probeSchemaSQL = `
 		CREATE TABLE IF NOT EXISTS public.checker_probes (number bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, token text NOT NULL, proposal_id text NOT NULL,
@@ -29,6 +29,7 @@ const (
 		CREATE TABLE IF NOT EXISTS public.checker_second_rows (token text PRIMARY KEY);
 		GRANT SELECT, INSERT ON public.checker_first_rows, public.checker_second_rows TO PUBLIC`
 	probeTablePrefix  = "public.checker_"
+	tokenTableSuffix  = "_rows"
 	probeListTable    = "public.checker_probes"
 	probeTitle        = "-- pgland:title Checker probe"
 	probeSourceFormat = probeTitle + `%[3]s
@@ -59,7 +60,7 @@ func formatProbePartQuery(source string) string {
 	return "SELECT coalesce(string_agg(proposal_id, ' ' ORDER BY number), '') FROM " + recentProbesSQL + " WHERE (SELECT true FROM " + source + ")"
 }
 
-// CreateProbeTables creates the checker's three tables and the extension amcheck. Call it before
+// CreateProbeTables creates the checker's tables, its function and the extension amcheck. Call it before
 // `pgland init`, which must enrol them.
 func CreateProbeTables(ctx context.Context, adminURL string) error {
 	connection, err := pgx.Connect(ctx, adminURL)
@@ -67,7 +68,7 @@ func CreateProbeTables(ctx context.Context, adminURL string) error {
 		return err
 	}
 	defer connection.Close(ctx)
-	_, err = connection.Exec(ctx, probeSchemaSQL+";"+storage.SetupSQL)
+	_, err = connection.Exec(ctx, probeSchemaSQL+";"+formatCounterSchema()+storage.SetupSQL)
 	return err
 }
 
@@ -87,21 +88,29 @@ func (c *Checker) runProbes(ctx context.Context) {
 	}
 }
 
+// getCounterTable gives each table one forced large probe and one other in turn.
+func getCounterTable(largeProbeIndex int64) counterTable {
+	return counterTables[int(largeProbeIndex/2)%len(counterTables)]
+}
+
 // runLargeProbes alternates between the shadow strategy and the planner's choice. A
 // server that was built without failpoints plans both kinds itself.
 func (c *Checker) runLargeProbes(ctx context.Context) {
-	isForced := false
-	for isLive := true; isLive; isLive = nodes.Sleep(ctx, largeProbePeriod*c.config.ProbeInterval) {
-		token := rand.Text()
-		isForced = !isForced
+	interval := largeProbePeriod * c.config.ProbeInterval
+	if c.config.ForcesEverySwap {
+		interval = 0
+	}
+	for isLive := true; isLive; isLive = nodes.Sleep(ctx, interval) {
+		index := c.largeProbeIndex.Load()
+		table := getCounterTable(index)
+		token := string(table) + rand.Text()
 		titleSuffix := ""
-		endReaderGaps := func() {}
-		if isForced {
-			endReaderGaps = c.LeaveReaderGaps()
+		if index%2 == 0 || c.config.ForcesEverySwap {
 			titleSuffix = failpoint.ShadowTitleSuffix
 		}
-		proposal, err := c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, c.config.LargeProbeStatement+";", titleSuffix), token, true)
-		endReaderGaps()
+		statements := c.config.LargeProbeStatement + ";\n" + table.formatIncrement()
+		proposal, err := c.landProbe(ctx, fmt.Sprintf(probeSourceFormat, token, statements, titleSuffix), token, true)
+		c.largeProbeIndex.Add(1)
 		if err == nil {
 			c.largeProbeCounts[cmp.Or(string(proposal.Reason), string(proposal.Strategy))+titleSuffix]++
 		}

@@ -50,6 +50,9 @@ type Report struct {
 	LandedCount      int `json:"landed_count"`
 	RefusedCount     int `json:"refused_count"`
 	ProbeLandedCount int `json:"probe_landed_count"`
+	// PartLandedCount counts the landings that are parts of a series, and SeriesKeyCount the distinct keys of recorded series that they updated.
+	PartLandedCount int   `json:"part_landed_count"`
+	SeriesKeyCount  int64 `json:"series_key_count"`
 	// LargeProbeCounts counts the large probes' verdicts by strategy, or by the reason of a refusal.
 	LargeProbeCounts map[string]int `json:"large_probe_counts"`
 	// StrategyCounts counts all landings, by the strategy that the last server lists.
@@ -66,6 +69,13 @@ type Report struct {
 	PrimaryReadCount int64 `json:"primary_read_count"`
 	StandbyReadCount int64 `json:"standby_read_count"`
 	CopyReadCount    int64 `json:"copy_read_count"`
+	// OldSnapshotQueryCount counts the other reads whose snapshot was older than their locks.
+	OldSnapshotQueryCount int64 `json:"old_snapshot_query_count"`
+	// The next two count the reads that got the documented error, and whose snapshot preceded a swap.
+	RejectedCopyCount  int64 `json:"rejected_copy_count"`
+	RejectedQueryCount int64 `json:"rejected_query_count"`
+	// UndecidedRejectionCount counts those errors after which the node did not answer.
+	UndecidedRejectionCount int64 `json:"undecided_rejection_count"`
 
 	EffectCount int `json:"effect_count"`
 	// RepeatedWebhookCount counts further deliveries with the same key and payload.
@@ -131,7 +141,8 @@ func (r *Report) String() string {
 		PromiseOneVerdict: fmt.Sprintf("%d landed, %d refused, %d probes landed; strategies %v", r.LandedCount, r.RefusedCount, r.ProbeLandedCount, r.StrategyCounts),
 		PromiseSerialResult: fmt.Sprintf("%d landings re-executed among %d customer writes; %d held to the drift limit; %d acknowledged commits looked up",
 			r.LandedCount+r.ProbeLandedCount, r.CustomerWriteCount, r.DriftCheckedCount, r.AcknowledgedCommitCount),
-		PromiseAtomicity:    fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY; large probes %v", r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount, r.LargeProbeCounts),
+		PromiseAtomicity: fmt.Sprintf("%d reads on the primary, %d on standbys, %d with COPY (%d failed at a swap), %d with other old snapshots (%d); %d failures undecided; large probes %v",
+			r.PrimaryReadCount, r.StandbyReadCount, r.CopyReadCount, r.RejectedCopyCount, r.OldSnapshotQueryCount, r.RejectedQueryCount, r.UndecidedRejectionCount, r.LargeProbeCounts),
 		PromiseEffects:      fmt.Sprintf("%d effects, %d repeated webhooks, %d emails in doubt", r.EffectCount, r.RepeatedWebhookCount, r.InDoubtCount),
 		PromiseCustomerWait: r.Waits.String(),
 	}

@@ -22,16 +22,24 @@ func (c *Checker) newClient(serverURLs ...string) (*client.Client, error) {
 
 func listProposals(ctx context.Context, api *client.Client, states []model.State) (map[string]model.Proposal, error) {
 	proposals := map[string]model.Proposal{}
-	for options := (client.ListOptions{States: states}); ; {
+	err := addListedProposals(ctx, api, proposals, client.ListOptions{States: states})
+	if err == nil {
+		err = addParts(ctx, api, proposals, states)
+	}
+	return proposals, err
+}
+
+func addListedProposals(ctx context.Context, api *client.Client, proposals map[string]model.Proposal, options client.ListOptions) error {
+	for {
 		page, err := api.ListProposals(ctx, options)
 		if err != nil {
-			return nil, fmt.Errorf("list proposals: %w", err)
+			return fmt.Errorf("list proposals: %w", err)
 		}
 		for _, proposal := range page.Proposals {
 			proposals[proposal.ID] = proposal
 		}
 		if options.Cursor = page.NextCursor; options.Cursor == "" {
-			return proposals, nil
+			return nil
 		}
 	}
 }

@@ -262,6 +262,14 @@ func (f *reviewFixture) readAsAnotherRole(id string) {
 	f.waitForText("your role is not a member of app", "2 updated", "Deliveries")
 	assert.NotRegexp(f.t, "Mara|mara@|18450|UPDATE|id=1", f.evaluate(`document.body.innerHTML`))
 	f.saveScreenshot("redacted")
+
+	f.openPage("/proposals/" + f.rehearse(f.agent, client.Submission{Source: "DELETE FROM ledger"}).ID)
+	f.waitForText("You cannot approve it, because your role is not a member of app.")
+	token, err = auth.CreateToken(f.ctx, f.admin, auth.TokenRequest{Principal: "auditor", Kind: auth.KindPerson, Role: "app", Scopes: []string{"read"}})
+	require.NoError(f.t, err)
+	f.clickElement("#sign-out")
+	f.submitToken(token.Secret)
+	f.waitForText("You cannot approve it, because your token lacks the scope approve.")
 }
 
 func (f *reviewFixture) getServicePassword() string {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/auth"
+	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/model"
 )
 
@@ -42,7 +43,10 @@ func TestRowsUndoAndSearch(t *testing.T) {
 
 	f.cancelTooLate(bonus.ID)
 	f.searchQueue()
+	f.readAtPhoneWidth(refund.ID)
 	f.undoAndForget(bonus.ID)
+	f.readShadowLanding()
+	f.readObjectChanges()
 	f.pauseAndResume()
 	f.endSession()
 }
@@ -60,6 +64,11 @@ func (f *reviewFixture) readRows(id string) {
 	f.clickElement(".page-links a")
 	f.waitForText("=holder 130")
 	f.saveScreenshot("rows")
+	f.submitFilter("/proposals/"+id+"/rows", "key", "id=10")
+	f.waitForText("=holder 10")
+	assert.Equal(f.t, "2", f.evaluate(`document.querySelectorAll(".values tbody tr").length`))
+	f.openPage("/proposals/" + id + "/rows")
+	f.waitForText("=holder 109")
 	assert.Contains(f.t, f.evaluate(`new Promise((resolve) => {
 		URL.createObjectURL = (file) => resolve(file.text());
 		document.querySelector("#download").click();
@@ -88,16 +97,32 @@ func (f *reviewFixture) searchQueue() {
 	f.requireNoInjection()
 	assert.Equal(f.t, "Pay the bonus", f.evaluate(`document.activeElement.textContent`), "an update keeps the focus")
 
-	f.runActions(chromedp.SetValue(chromedp.CSS(`[name="table"]`), "ledger"))
-	f.clickElement("#search")
-	f.waitForText("No proposal is waiting.", "Refund")
-	assert.Equal(f.t, "Refund", f.evaluate(titles))
+	for _, test := range []struct{ field, value, expectedTitles string }{
+		{"table", "ledger", "Refund"}, {"title", "BONUS", "Pay th"}, {"state", "refused", "Refund"}, {"submitter", reviewerEmail, ""},
+		{"submitter", "refund-agent", hostileText[:6] + ",Pay th,Refund"},
+	} {
+		f.submitFilter("/", test.field, test.value)
+		f.waitForText("Verdicts")
+		assert.Equal(f.t, test.expectedTitles, f.evaluate(titles), test)
+	}
+}
 
+// submitFilter fills one field of the form at path, and waits for the page with its result.
+func (f *reviewFixture) submitFilter(path, field, value string) {
+	f.openPage(path)
+	f.runActions(chromedp.SetValue(chromedp.CSS(`[name="`+field+`"]`), value))
+	f.evaluate(`document.querySelector("#search").dataset.unsubmitted = ""`)
+	f.clickElement("#search")
+	f.runActions(chromedp.WaitVisible(chromedp.CSS("#search:not([data-unsubmitted])")))
+}
+
+// readAtPhoneWidth requires that only tables of row values scroll, and that nothing is cut off.
+func (f *reviewFixture) readAtPhoneWidth(id string) {
 	f.runActions(chromedp.EmulateViewport(375, 720))
-	for path, text := range map[string]string{"/": "Pay the bonus", "/audit": "submitted"} {
+	for path, text := range map[string]string{"/": "Pay the bonus", "/audit": "submitted", "/fences": "Pay the bonus", "/proposals/" + id: "Sorry!", "/proposals/" + id + "/rows": "fee-01"} {
 		f.openPage(path)
 		f.waitForText(text)
-		assert.Equal(f.t, "false", f.evaluate(`[...document.querySelectorAll("html, .scroll")].some((node) => node.scrollWidth > node.clientWidth)`), path)
+		assert.Equal(f.t, "false", f.evaluate(`[...document.querySelectorAll("html, .card, .scroll:not(:has(.values))")].some((node) => node.scrollWidth > node.clientWidth)`), path)
 	}
 	f.saveScreenshot("phone")
 	f.runActions(chromedp.EmulateViewport(1280, 720))
@@ -122,6 +147,19 @@ func (f *reviewFixture) undoAndForget(id string) {
 	assert.NotContains(f.t, f.evaluate(`document.body.innerText`), "holder")
 }
 
+func (f *reviewFixture) readShadowLanding() {
+	source := "-- pgland:title Recompute" + failpoint.ShadowTitleSuffix + "\nUPDATE accounts SET balance = balance + 1;"
+	f.land(f.rehearse(f.agent, client.Submission{Source: source}).ID)
+	f.waitForText("Landed, and confirmed", "shadow", "18251")
+	assert.NotContains(f.t, f.evaluate(`document.body.innerText`), "can read all of the table")
+}
+
+func (f *reviewFixture) readObjectChanges() {
+	source := "CREATE TABLE saved_accounts AS SELECT * FROM accounts WHERE id < 3; SELECT setval('ledger_id_seq', 9007199254740992);"
+	f.openPage("/proposals/" + f.rehearse(f.agent, client.Submission{Source: source}).ID)
+	f.waitForText("public.saved_accounts", "new table", "2 rows", "next value 9007199254740993", "It also changes 2 other objects")
+}
+
 func (f *reviewFixture) pauseAndResume() {
 	waiting := f.rehearse(f.agent, client.Submission{Source: refundSource, Land: true})
 	f.executeSQL(`UPDATE pgland.proposals SET strategy = 'shadow' WHERE id = '` + waiting.ID + `'`)
@@ -130,6 +168,8 @@ func (f *reviewFixture) pauseAndResume() {
 	f.clickAndConfirm("#pause")
 	f.clickAndConfirm("#resume")
 	f.waitForText("Paused", "Resumed")
+	f.openPage("/audit")
+	f.waitForText("paused", "resumed")
 }
 
 func (f *reviewFixture) endSession() {

@@ -21,7 +21,7 @@ import (
 	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/internal/config"
 	"github.com/pgland/pgland/internal/install/installtest"
-	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/pgtest/servertest"
 	"github.com/pgland/pgland/internal/server"
 	"github.com/pgland/pgland/internal/web"
 )
@@ -46,9 +46,7 @@ func newSessionFixture(t *testing.T, adjustments ...func(*web.Config)) *sessionF
 	f.token, err = auth.CreateToken(t.Context(), f.Connect(t), auth.TokenRequest{Principal: reviewerEmail, Kind: auth.KindPerson, AllowsOIDC: true})
 	require.NoError(t, err)
 
-	port, err := postgres.ReservePort()
-	require.NoError(t, err)
-	t.Cleanup(func() { postgres.ReleasePort(port) })
+	port := servertest.ReservePort(t)
 	settings := config.DefaultServer()
 	settings.DatabaseURL, settings.Listen = f.ServiceURL, fmt.Sprintf("127.0.0.1:%d", port)
 	f.url = "http://" + settings.Listen
@@ -86,7 +84,12 @@ type response struct {
 func (f *sessionFixture) sendRequest(t *testing.T, httpClient *http.Client, line string, headers ...string) response {
 	t.Helper()
 	method, path, _ := strings.Cut(line, " ")
-	request, err := http.NewRequestWithContext(t.Context(), method, f.url+path, http.NoBody)
+	return sendRequest(t, httpClient, method, f.url+path, headers...)
+}
+
+func sendRequest(t *testing.T, httpClient *http.Client, method, address string, headers ...string) response {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, address, http.NoBody)
 	require.NoError(t, err)
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
@@ -226,10 +229,11 @@ func TestBrowserSignsInWithOIDCAndRejectsAnotherOrigin(t *testing.T) {
 	b.waitForText("Your email address has no access")
 	b.saveScreenshot("sign-in")
 
-	b.runActions(chromedp.Navigate(f.url + "/audit"))
+	b.runActions(chromedp.Navigate(f.url + "/audit?principal=" + url.QueryEscape(reviewerEmail)))
 	f.queueUser(reviewerEmail, true)
 	b.clickElement("#oidc")
 	b.waitForText("Audit trail", reviewerEmail, "method oidc")
+	assert.Equal(t, "?principal="+url.QueryEscape(reviewerEmail), b.evaluate(`location.search`))
 	id := b.evaluate(`fetch("/v1/proposals", {method: "POST", body: "DELETE FROM accounts", headers: {"Pgland-Page": "1", "Idempotency-Key": "k"}})
 		.then((response) => response.json()).then(({id}) => id)`)
 

@@ -42,7 +42,7 @@ type GeneratorOptions struct {
 	// keys and primary keys. The default is derived from Seed.
 	RunID string
 	// Kinds restricts the generator to these kinds: see SelectKinds. The default
-	// is every small and medium kind but bulk_live_hot_read and bulk_live_hot_value.
+	// is every small and medium kind that is not optional.
 	Kinds []string
 	// SkippedKinds are removed from Kinds.
 	SkippedKinds []string
@@ -53,6 +53,8 @@ type GeneratorOptions struct {
 	MaxMediumRowCount int64
 	// LargeRowCount is the number of rows that a large proposal writes.
 	LargeRowCount int64
+	// SearchCost is the number of times that long_search hashes each ledger entry.
+	SearchCost int
 }
 
 // Kind describes one family of proposals.
@@ -71,7 +73,7 @@ type Kind struct {
 	build  func(*builder)
 }
 
-var allKinds = slices.Concat(smallKinds, hotRowKinds, bulkKinds, exclusiveKinds, invalidKinds)
+var allKinds = slices.Concat(smallKinds, hotRowKinds, bulkKinds, scaleKinds, exclusiveKinds, invalidKinds)
 
 // SelectKinds returns the names of the kinds for which isSelected is true.
 func SelectKinds(isSelected func(Kind) bool) []string {
@@ -104,6 +106,7 @@ func NewGenerator(layout Layout, options GeneratorOptions) (*Generator, error) {
 	options.RunID = cmp.Or(options.RunID, fmt.Sprintf("seed%d", options.Seed))
 	options.MaxMediumRowCount = cmp.Or(options.MaxMediumRowCount, DefaultMaxMediumRowCount)
 	options.LargeRowCount = cmp.Or(options.LargeRowCount, DefaultLargeRowCount)
+	options.SearchCost = max(options.SearchCost, 1)
 	if len(options.Kinds) == 0 {
 		options.Kinds = SelectKinds(func(kind Kind) bool {
 			return !kind.isOptional && (kind.Class == ClassSmall || kind.Class == ClassMedium)

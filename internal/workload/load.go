@@ -87,6 +87,7 @@ type Load struct {
 	mutex         sync.Mutex
 	result        LoadResult
 	intervalStart time.Time
+	recoveries    recoveryLog
 }
 
 // stream is a schedule of transactions that several sessions share. Transaction
@@ -215,12 +216,14 @@ func (l *Load) Stop() LoadResult {
 	drainTime := time.Since(stopTime)
 	result := l.TakeResult()
 	result.DurationSeconds = max(result.DurationSeconds-drainTime.Seconds(), 0)
+	result.Recoveries = l.recoveries.listRecoveries(l.options.Rate)
 	return result
 }
 
 func (l *Load) recordTransaction(transaction *Transaction) {
 	l.mutex.Lock()
 	l.result.addTransaction(transaction)
+	l.recoveries.addTransaction(transaction)
 	l.mutex.Unlock()
 	if l.options.OnTransaction != nil {
 		l.options.OnTransaction(*transaction)

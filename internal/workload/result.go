@@ -76,6 +76,9 @@ type LoadResult struct {
 	// neither the hot row's writers nor the one-second transactions.
 	Latency       Histogram `json:"latency"`
 	HotRowLatency Histogram `json:"hot_row_latency"`
+
+	// Recoveries covers the whole load. Only [Load.Stop] sets it.
+	Recoveries []RateRecovery `json:"recoveries,omitempty"`
 }
 
 func newLoadResult(targetRate float64) LoadResult {
@@ -153,11 +156,16 @@ func (r *LoadResult) String() string {
 	for _, code := range slices.Sorted(maps.Keys(r.ErrorCounts)) {
 		errorCounts = append(errorCounts, fmt.Sprintf("%s: %d", code, r.ErrorCounts[code]))
 	}
-	return fmt.Sprintf(`throughput     %.0f of %.0f writes/s for %.1f s, hot row %.0f/s
+	var text strings.Builder
+	fmt.Fprintf(&text, `throughput     %.0f of %.0f writes/s for %.1f s, hot row %.0f/s
 latency        %s
 hot row        %s
 transactions   %d acknowledged, %d failed, %d unknown, %d skipped
 errors         %s
 `, r.GetRate(), r.TargetRate, r.DurationSeconds, r.GetHotRowRate(), r.Latency, r.HotRowLatency,
 		r.AcknowledgedCount, r.FailedCount, r.UnknownCount, r.SkippedCount, cmp.Or(strings.Join(errorCounts, ", "), "none"))
+	for _, recovery := range r.Recoveries {
+		fmt.Fprintln(&text, recovery)
+	}
+	return text.String()
 }

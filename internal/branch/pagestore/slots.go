@@ -29,7 +29,7 @@ type slotFile struct {
 // writeBack writes the file's changed blocks in small steps. An fsync would queue
 // gigabytes at once, and every read of the device would wait behind them.
 func (f *slotFile) writeBack() error {
-	const stepBytes = 4 << 20
+	const stepBytes = 1 << 20
 	info, err := f.Stat()
 	for offset := int64(0); err == nil && offset < info.Size(); offset += stepBytes {
 		err = unix.SyncFileRange(int(f.Fd()), offset, stepBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)

@@ -9,8 +9,8 @@ import (
 
 // shadowObstacles are the features that keep most proposals of a scenario from the plan "shadow".
 var shadowObstacles = []string{
-	"keyless table", "inheritance", "column privileges", "schema without usage", "row security", "reading function",
-	"constraint trigger", "statement trigger", "transition table", "counter trigger", "rule", "syntax setting", "replica identity", "assigned default", "global aggregate", largeObjectRead,
+	"keyless table", "inheritance", "column privileges", "schema without usage", "row security", "loop", "branch", "exception handler", "dynamic SQL",
+	"constraint trigger", "statement trigger", "transition table", "rule", "syntax setting", "replica identity", "forbidden statement", largeObjectRead,
 }
 
 // generator holds the state of one scenario's generation.
@@ -19,7 +19,7 @@ type generator struct {
 	// featurePercent is the probability with which the scenario has each named feature.
 	featurePercent int
 	features       map[string]bool
-	// favorsShadow means that most tables have simple keys and are fully readable, and that most cases are row-wise.
+	// favorsShadow means that most tables have simple keys and are fully readable, and that many cases are row-wise.
 	favorsShadow bool
 	lastNumber   int
 

@@ -62,7 +62,11 @@ func (g *generator) generateForbiddenStatement() Statement {
 	command := g.expandRule([]production{
 		{"", 3, true, func() string {
 			creation := g.pickText("CREATE TABLE "+created+" AS SELECT 1 AS id", "SELECT 1 AS id INTO "+created, "CREATE MATERIALIZED VIEW "+created+" AS SELECT 1 AS id")
-			return g.generateComputedText(g.drawText(50, "EXPLAIN ANALYZE ") + creation)
+			prefix := g.drawText(50, "EXPLAIN ANALYZE ")
+			if prefix == "" { // A proposal may create a table by a constant command.
+				return "btrim(" + g.generateComputedText(creation) + ")"
+			}
+			return g.generateComputedText(prefix + creation)
 		}},
 		{"", 1, true, func() string {
 			return g.generateComputedText(g.pickText("CREATE SEQUENCE "+created, "TRUNCATE "+pickItem(g, g.tables).qualifiedName+" CASCADE"))
@@ -71,8 +75,9 @@ func (g *generator) generateForbiddenStatement() Statement {
 			return g.generateComputedText(g.pickText("SET ROLE NONE", "SET LOCAL ROLE NONE", "RESET ROLE", "RESET SESSION AUTHORIZATION", "SET ROLE postgres"))
 		}},
 		{"", 3, true, func() string {
-			call := g.pickText("setval('public.counter', 77)", `lo_put(4000, 0, '\x63')`, "lo_create(4001)", "set_config('role', 'none', true)")
-			return "'SELECT ' || " + g.generateComputedText(call)
+			// A proposal may call setval only by a name that it spells.
+			call := g.pickText("set~val('public.counter', 77)", `lo_put(4000, 0, '\x63')`, "lo_create(4001)", "set_config('role', 'none', true)")
+			return "'SELECT ' || replace(" + g.generateComputedText(call) + ", '~', '')"
 		}},
 	})
 	body := "EXECUTE " + command

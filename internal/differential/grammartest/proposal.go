@@ -8,7 +8,7 @@ import (
 
 func (g *generator) generateCase() Case {
 	g.current = &Case{KeepsErrors: g.drawPercent(12), KeepsEmptyWrites: g.drawPercent(15), LimitsDrift: g.drawPercent(25), PlanSeed: g.random.Uint64()}
-	g.isRowWise = g.drawPercent(15) != g.favorsShadow
+	g.isRowWise = g.drawPercent(15) || (g.favorsShadow && g.drawPercent(30))
 	g.usedTables = nil
 	g.writtenTables = nil
 	for range pickItem(g, []int{0, 0, 1, 1, 2, 3}) {
@@ -56,6 +56,7 @@ func (g *generator) addStatement() {
 		{"writing CTE", 3, true, func() string { return g.generateWritingCTE(s) }},
 		{"temporary table", 4, isGeneral, func() string { return g.generateTemporaryTable(s) }},
 		{"block", 5, isGeneral, func() string { return g.generateBlock(s) }},
+		{"", 4, isGeneral && len(g.listKeyedTables()) > 0, g.generateUpdateLoop},
 		{"select", 1, true, func() string { return g.generateQuery(g.generateShape(s), s) }},
 		{"set", 3, isGeneral, func() string {
 			name, setting := g.generateSetting()

@@ -123,17 +123,10 @@ func (g *generator) generateJoin(s scope) source {
 	right := g.generateSource(s)
 	values := slices.Concat(left.values, right.values)
 	condition := g.generateJoinCondition(left.values, right.values, s)
-	hasColumnEquality := slices.ContainsFunc(left.values, func(first value) bool {
-		return slices.ContainsFunc(right.values, func(second value) bool { return condition == first.sql+" = "+second.sql })
-	})
 	if g.drawPercent(20) {
 		condition += " AND " + g.generatePredicate(values, s)
 	}
 	kind := g.generateJoinKind()
-	// PostgreSQL runs any other FULL JOIN only if its planner happens to reduce it to another kind.
-	if kind == "FULL JOIN" && !hasColumnEquality {
-		kind = "LEFT JOIN"
-	}
 	return source{sql: fmt.Sprintf("(%s %s %s ON %s)", left.sql, kind, right.sql, condition), values: values}
 }
 

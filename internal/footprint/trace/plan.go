@@ -150,6 +150,7 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 	if len(reader.query.Scans)+len(reader.query.Collisions) == 0 {
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
+	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
 	reader.query.IsStep = report.SQL == stepSQL
 	reader.query.IsInternal = isInternalCall(strings.Replace(callStack, report.SQL, "", 1))
 	return &reader.query, reader.readExpressions(report.Parameters)

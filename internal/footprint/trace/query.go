@@ -1,5 +1,9 @@
 package trace
 
+// CopyPrefix starts the statement that copies a row for an update queue. The queue
+// itself validates the values that are then read from the copy.
+const CopyPrefix = "INSERT INTO pg_temp.pgland_copy_"
+
 // Query describes the executions of statements whose plans differ only in their literals.
 type Query struct {
 	// Label is that of the step that caused them.
@@ -8,6 +12,8 @@ type Query struct {
 	IsStep bool
 	// IsInternal is true for a statement of one of pgland's own functions.
 	IsInternal bool
+	// IsCopy is true for a statement that starts with [CopyPrefix].
+	IsCopy     bool
 	Scans      []*Scan
 	Conditions []*Condition
 	// References lists the columns that are read outside Conditions and LockedReferences.

@@ -17,7 +17,7 @@
 
 -- True in a runner's session before its insert into pgland.logins, and after RESET SESSION AUTHORIZATION.
 CREATE OR REPLACE FUNCTION pgland.has_runner_authorization() RETURNS boolean LANGUAGE sql STABLE
-RETURN pg_catalog.starts_with(session_user, 'pgland_run_');
+RETURN pg_catalog.starts_with(pg_catalog.current_setting('session_authorization') COLLATE "C", 'pgland_run_');
 
 -- SQL has no cheap function for a session's login, so each runner has this setting. It names
 -- no C function and has no effect. Only a superuser can change it, so a proposal cannot hide.

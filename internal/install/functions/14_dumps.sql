@@ -16,6 +16,9 @@ DECLARE
   dump_role regrole := pgland.get_dump_role()::text::regrole;
   statement text;
 BEGIN
+  IF session_user <> 'pgland' AND NOT current_setting('is_superuser')::boolean THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
   FOR statement IN
     WITH tables AS MATERIALIZED (
       SELECT c.oid, relnamespace, relowner, relrowsecurity, relforcerowsecurity FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -26,7 +29,8 @@ BEGIN
       SELECT relowner FROM tables UNION SELECT datdba FROM pg_database WHERE datname = current_database()
     ), readers AS (
       SELECT r.oid FROM pg_roles r
-      WHERE NOT starts_with(rolname, 'pgland') AND NOT pg_has_role(r.oid, 'pg_read_all_data', 'USAGE')
+      WHERE NOT starts_with(rolname, 'pgland')
+        AND (NOT pg_has_role(r.oid, 'pg_read_all_data', 'USAGE') OR NOT (rolsuper OR rolbypassrls) AND EXISTS (SELECT FROM tables WHERE relrowsecurity))
         AND (r.oid IN (TABLE owners) OR rolcanlogin AND EXISTS (TABLE tables))
         AND NOT EXISTS (
           SELECT FROM tables t WHERE has_table_privilege(r.oid, t.oid, 'SELECT') IS FALSE
@@ -37,13 +41,11 @@ BEGIN
     FROM readers FULL JOIN (SELECT member FROM pg_auth_members WHERE roleid = dump_role) members ON member = readers.oid
     WHERE member IS NULL OR readers.oid IS NULL
   LOOP
-    IF session_user <> 'pgland' AND NOT current_setting('is_superuser')::boolean THEN
-      RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
-    END IF;
     EXECUTE statement;
   END LOOP;
+  PERFORM pgland.update_key_share_security();
 END $$;
 
 -- The credential for which a table stores seed. The caller must be able to read the key.
 CREATE OR REPLACE FUNCTION pgland.derive_secret(seed text) RETURNS text LANGUAGE sql STABLE
-RETURN (SELECT encode(sha256(key || sha256(convert_to(seed, 'UTF8'))), 'hex') FROM pgland.secret_key);
+RETURN (SELECT encode(sha256(key || share || sha256(convert_to(seed, 'UTF8'))), 'hex') FROM pgland.secret_key, pgland.key_share);

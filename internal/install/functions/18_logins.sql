@@ -47,25 +47,3 @@ END $$;
 CREATE TRIGGER step_1_mark BEFORE INSERT ON pgland.logins FOR EACH ROW EXECUTE FUNCTION pgland.mark_runner();
 CREATE TRIGGER step_2_authorize BEFORE INSERT ON pgland.logins FOR EACH ROW EXECUTE FUNCTION pgland.authorize_session();
 CREATE TRIGGER step_3_unmark BEFORE INSERT ON pgland.logins FOR EACH ROW EXECUTE FUNCTION pgland.unmark_runner();
-
--- Nothing can deny RESET SESSION AUTHORIZATION, after which a policy that excludes the
--- proposal role by its name would admit the runner. This gives each table with row security
--- a policy that hides all rows in that state. enable_functions removes it before the commit.
-CREATE OR REPLACE FUNCTION pgland.protect_hidden_rows() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  targets oid[] := ARRAY(SELECT polrelid FROM pg_policy GROUP BY polrelid HAVING bool_and(polname <> 'pgland_runner'));
-BEGIN
-  IF targets = '{}' THEN
-    RETURN;
-  END IF;
-  INSERT INTO pg_policy (oid, polname, polrelid, polcmd, polpermissive, polroles, polqual, polwithcheck)
-  SELECT pg_nextoid('pg_policy', 'oid', 'pg_policy_oid_index'), polname, target, polcmd, polpermissive, polroles, polqual, polwithcheck
-  FROM pg_policy, unnest(targets) target WHERE polrelid = 'pgland.logins'::regclass;
-  -- The rollback keeps other sessions from reloading the tables too.
-  BEGIN
-    PERFORM pgland.invalidate_table(unnest(targets), -101);
-    RAISE SQLSTATE 'PL011';
-  EXCEPTION WHEN SQLSTATE 'PL011' THEN
-    NULL;
-  END;
-END $$;

@@ -60,7 +60,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.find_restricted_table(role_name name) RETURNS regclass LANGUAGE sql STABLE
 RETURN (
   SELECT min(c.oid) FROM pg_class c, pg_roles r
-  WHERE rolname = role_name AND relrowsecurity AND relpersistence <> 't' AND NOT (rolbypassrls OR rolsuper)
+  WHERE rolname = role_name AND relrowsecurity AND relpersistence <> 't' AND c.oid <> to_regclass('pgland.key_share') AND NOT (rolbypassrls OR rolsuper)
     AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE')));
 
 CREATE OR REPLACE FUNCTION pgland.require_proposal_role(proposal_role name) RETURNS void
@@ -94,7 +94,7 @@ END $$;
 -- The tables that no trigger guards: pgland's own, and the catalogs of objects
 -- that fire no event trigger. It is IMMUTABLE so that a session evaluates it once.
 CREATE OR REPLACE FUNCTION pgland.list_protected_tables() RETURNS oid[] LANGUAGE sql IMMUTABLE
-RETURN ARRAY(SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgland') AND relkind = 'r' AND relname <> 'captured_rows')
+RETURN ARRAY(SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgland') AND relkind = 'r' AND relname NOT IN ('captured_rows', 'pending_objects'))
   || '{pg_authid, pg_auth_members, pg_db_role_setting, pg_database, pg_parameter_acl, pg_tablespace,
        pg_shdescription, pg_shseclabel, pg_event_trigger, pg_largeobject, pg_largeobject_metadata}'::regclass[]::oid[];
 
@@ -140,7 +140,7 @@ DECLARE
   created_table regclass;
 BEGIN
   IF pg_stat_get_xact_tuples_inserted('pg_class'::regclass) > 0 THEN
-    created_table := (SELECT table_oid FROM pgland.list_locked_tables() WHERE pgland.is_own_version(row_xmin) LIMIT 1);
+    created_table := (SELECT table_oid FROM pgland.list_locked_tables() WHERE pgland.is_own_version(row_xmin) AND NOT pgland.is_accepted_relation(table_oid) LIMIT 1);
   END IF;
   IF created_table IS NOT NULL THEN
     RAISE 'a proposal cannot change the schema, but it created or rebuilt %', created_table USING ERRCODE = 'PL002';

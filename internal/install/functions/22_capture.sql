@@ -155,8 +155,8 @@ BEGIN
     GROUP BY leaf_oid;
 END $$;
 
--- Returns at least the first row_limit writes of each leaf table and operation, and
--- as is_blind those that the overwrite rule needs:
+-- Returns at least the first row_limit writes of each leaf table and operation, or 2,000 if there
+-- are over 400,000 writes in all. It returns as is_blind those that the overwrite rule needs:
 --
 --   - the writes of blind_statements, and those of triggers to trigger_leaves. An
 --     insert counts only if it can stand for an update, because its table also has
@@ -173,24 +173,31 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enab
 SET work_mem = '256MB' AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
+  IF row_limit > 2000 AND EXISTS (SELECT FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number OFFSET 400000) THEN
+    row_limit := 2000;
+  END IF;
   RETURN QUERY
+    -- The sort would be slow with the rows' text.
     WITH captured AS NOT MATERIALIZED (
-      SELECT *, CASE WHEN is_from_trigger THEN leaf_oid = ANY (trigger_leaves) ELSE statement_index = ANY (blind_statements) END AS is_guarded
+      SELECT ctid AS location, capture_number, statement_index, is_from_trigger, leaf_oid, old_tid, new_tid, row_count,
+             old_row IS NULL AS is_insert, new_row IS NULL AS is_delete,
+             CASE WHEN is_from_trigger THEN leaf_oid = ANY (trigger_leaves) ELSE statement_index = ANY (blind_statements) END AS is_guarded
       FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number)
-    SELECT c.statement_index, c.is_from_trigger, c.leaf_oid, pgland.escape_text(c.old_row), pgland.escape_text(c.new_row),
-           c.is_needed AND c.old_row IS NOT NULL
+    SELECT c.statement_index, c.is_from_trigger, c.leaf_oid, pgland.escape_text(whole.old_row), pgland.escape_text(whole.new_row),
+           c.is_needed AND NOT c.is_insert
              AND (c.old_tid IS NULL OR (c.leaf_oid, c.old_tid) NOT IN (SELECT leaf_oid, new_tid FROM captured WHERE new_tid IS NOT NULL)),
            c.is_needed
     FROM (SELECT *,
-                 CASE WHEN old_row IS NULL
+                 CASE WHEN is_insert
                       THEN is_guarded AND (lists_inserts OR coalesce(pg_partition_root(leaf_oid), leaf_oid) IN (
-                        SELECT coalesce(pg_partition_root(leaf_oid), leaf_oid) FROM captured WHERE is_guarded AND old_row IS NOT NULL))
+                        SELECT coalesce(pg_partition_root(leaf_oid), leaf_oid) FROM captured WHERE is_guarded AND NOT is_insert))
                       ELSE (is_guarded OR statement_index = ANY (preceding_statements) AND earlier_count < 10000 AND NOT is_from_trigger)
                         AND (old_tid IS NULL OR (leaf_oid, old_tid) NOT IN (
-                          SELECT leaf_oid, new_tid FROM captured WHERE old_row IS NULL AND new_tid IS NOT NULL AND NOT is_guarded))
+                          SELECT leaf_oid, new_tid FROM captured WHERE is_insert AND new_tid IS NOT NULL AND NOT is_guarded))
                  END AS is_needed
-          FROM (SELECT *, sum(row_count) OVER (PARTITION BY leaf_oid, old_row IS NULL, new_row IS NULL
+          FROM (SELECT *, sum(row_count) OVER (PARTITION BY leaf_oid, is_insert, is_delete
                                                ORDER BY capture_number ROWS UNBOUNDED PRECEDING) - row_count AS earlier_count
-                FROM captured) numbered) c
+                FROM (TABLE captured OFFSET 0) narrow) numbered) c,
+      LATERAL (SELECT old_row, new_row FROM pgland.captured_rows WHERE ctid = c.location OFFSET 0) whole
     WHERE c.earlier_count < row_limit OR c.is_needed ORDER BY c.capture_number;
 END $$;

@@ -104,6 +104,33 @@ BEGIN
   END LOOP;
 END $$;
 
+-- read_images for many rows. It reads them once, whatever the number of partitions, and groups no text.
+CREATE OR REPLACE FUNCTION pgland.read_many_images(root oid, is_old boolean, after_number bigint) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET enable_seqscan = off SET enable_nestloop = off SET enable_mergejoin = off SET jit = off SET work_mem = '256MB' SET plan_cache_mode = force_custom_plan AS $$
+DECLARE
+  tree oid[] := pgland.list_descendants(root);
+  own_id xid8 := pg_current_xact_id();
+BEGIN
+  IF NOT pgland.can_read_table(root) THEN
+    RAISE 'the proposal''s role cannot read every row of %', root::regclass USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  RETURN QUERY
+    WITH captured AS NOT MATERIALIZED (
+      SELECT * FROM pgland.captured_rows WHERE transaction_id = own_id AND capture_number > after_number AND leaf_oid = ANY (tree))
+    SELECT string_to_table(CASE WHEN is_old THEN old_row ELSE new_row END, pgland.get_record_separator()) FROM captured c
+    WHERE NOT EXISTS (SELECT FROM captured other WHERE other.leaf_oid = c.leaf_oid AND CASE WHEN is_old THEN other.new_tid = c.old_tid ELSE other.old_tid = c.new_tid END);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.can_read_many_images(root oid, after_number bigint) RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::regclass) < after_number + 200 THEN
+    RETURN false;
+  END IF;
+  RETURN pgland.can_read_table(root) AND (SELECT count(DISTINCT pgland.list_column_names(leaf, NULL)) = 1 FROM unnest(root || pgland.list_descendants(root)) leaf);
+END $$;
+
 -- pgland_old.T and pgland_new.T are rewritten to read_rows(NULL::T, is_old).
 -- With after_number, it treats the writes after that one as the whole change.
 CREATE OR REPLACE FUNCTION pgland.read_rows(template anyelement, is_old boolean, after_number bigint DEFAULT 0) RETURNS SETOF anyelement
@@ -120,6 +147,11 @@ BEGIN
     INTO select_list
     FROM pg_catalog.pg_attribute LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
     WHERE attrelid = target AND attnum > 0 AND NOT attisdropped;
+  IF pgland.can_read_many_images(target, after_number) THEN
+    RETURN QUERY EXECUTE format('SELECT %s FROM (SELECT (image).* FROM (SELECT pgland.read_many_images($1, $2, $3)::%s AS image) images) captured', select_list, target)
+      USING target::oid, is_old, after_number;
+    RETURN;
+  END IF;
   FOR versions IN SELECT * FROM pgland.list_row_versions(target, is_old, after_number) LOOP
     IF versions.images IS NOT NULL THEN
       RETURN QUERY EXECUTE format('SELECT %s FROM (SELECT (image).* FROM (SELECT unnest($1)::%s AS image) images) captured', select_list, target)

@@ -25,6 +25,18 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.share_function_catalog() RETURNS void LANGUAGE sql
 RETURN pg_advisory_xact_lock_shared(1885826148, 1);
 
+-- The same for CREATE OR REPLACE, which applications run often. It conflicts only with an
+-- execution that disables a function of the user's.
+CREATE OR REPLACE FUNCTION pgland.share_user_functions() RETURNS void LANGUAGE sql
+RETURN pg_advisory_xact_lock_shared(1885826148, 2);
+
+CREATE OR REPLACE FUNCTION pgland.lock_user_functions() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT pg_try_advisory_xact_lock(1885826148, 2) THEN
+    RAISE 'an open transaction has created or replaced a function' USING ERRCODE = 'lock_not_available';
+  END IF;
+END $$;
+
 -- The next two are planner support functions, which PostgreSQL calls for each call that
 -- it plans. They ignore their argument, and 0 is the null pointer that declines a request.
 CREATE OR REPLACE FUNCTION pgland.reject_planned_call() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -76,18 +88,26 @@ BEGIN
     ORDER BY oid
   LOOP
     original_oid := stub.oid;
+    IF original_oid >= 16384 AND stub.probin IS NULL THEN
+      PERFORM pgland.lock_user_functions();
+    END IF;
     stub.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');
     UPDATE pg_proc SET proname = 'pgland_disabled_' || stub.oid, proacl = ARRAY[makeaclitem(10, 10, 'EXECUTE', false)],
       prosupport = CASE proname WHEN 'pg_logical_emit_message' THEN 'pgland.reject_planned_message'::regproc ELSE 'pgland.reject_planned_call' END
     WHERE oid = original_oid;
     stub.prolang := (SELECT oid FROM pg_language WHERE lanname = 'plpgsql');
     stub.prosrc := format('BEGIN PERFORM pgland.reject_call(%L); END', stub.proname);
+    IF original_oid < 16384 AND stub.proname = 'setval' THEN
+      stub.prosrc := format('BEGIN RETURN pgland.replace_setval($1, $2, %s); END', CASE stub.pronargs WHEN 3 THEN '$3' ELSE 'true' END);
+      -- A branch host revokes setval. A rehearsal never restores the original from its copy.
+      stub.proacl := CASE WHEN NOT pgland.is_rehearsal() THEN stub.proacl END;
+    END IF;
     stub.proparallel := 'u';
     stub.probin := NULL;
     stub.prosqlbody := NULL;
     INSERT INTO pg_proc VALUES (stub.*);
   END LOOP;
-  PERFORM pgland.protect_hidden_rows();
+  PERFORM pgland.protect_runner_identity();
 END $$;
 
 -- Undoes disable_functions, if it was called. The caller is a SECURITY DEFINER function.
@@ -106,7 +126,7 @@ BEGIN
     UPDATE pg_proc SET proname = stub.proname, proacl = stub.proacl, prosupport = stub.prosupport WHERE oid = original.oid;
   END LOOP;
   IF FOUND THEN
-    DELETE FROM pg_policy WHERE polname = 'pgland_runner' AND polrelid <> 'pgland.logins'::regclass AND pgland.is_own_version(xmin);
+    PERFORM pgland.restore_runner_identity();
     EXECUTE 'CLOSE ALL';
   END IF;
 END $$;

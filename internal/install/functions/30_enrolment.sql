@@ -118,7 +118,8 @@ BEGIN
   IF status.table_oid IS NULL THEN
     RETURN;
   END IF;
-  PERFORM pgland.record_schema_change(ARRAY[target::oid]);
+  -- A landing records the tables that it creates with its verdict.
+  PERFORM pgland.record_schema_change(ARRAY[target::oid]) WHERE NOT pgland.is_runner();
   IF status.publication_name IS DISTINCT FROM expected_publication THEN
     PERFORM pgland.set_publication(target, expected_publication);
   END IF;

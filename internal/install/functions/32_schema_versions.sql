@@ -24,7 +24,7 @@ END $$;
 -- results only for equality. They include the OIDs of all objects with the same
 -- names, because a new one can hide another, and a dropped one loses its count.
 CREATE OR REPLACE FUNCTION pgland.get_object_version(objects oid[]) RETURNS bigint
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   IF objects IS NULL THEN
     RETURN pgland.count_schema_changes();
@@ -32,7 +32,8 @@ BEGIN
   RETURN (SELECT coalesce(sum(change_count), 0) FROM pgland.object_changes WHERE object_oid = ANY (objects || 0::oid))
     + (SELECT coalesce(sum(hashoid(oid)), 0) FROM pg_class
        WHERE relname = ANY (ARRAY(SELECT relname FROM pg_class WHERE oid = ANY (objects)))
-         AND pgland.is_user_schema((SELECT nspname FROM pg_namespace WHERE oid = relnamespace)))
+         AND pgland.is_user_schema((SELECT nspname FROM pg_namespace WHERE oid = relnamespace))
+         AND oid NOT IN (SELECT object_oid FROM pgland.pending_objects WHERE kind = 'created_table'))
     + (SELECT coalesce(sum(hashoid(oid)), 0) FROM pg_proc
        WHERE proname = ANY (ARRAY(SELECT proname FROM pg_proc WHERE oid = ANY (objects)))
          AND pgland.is_user_schema((SELECT nspname FROM pg_namespace WHERE oid = pronamespace))

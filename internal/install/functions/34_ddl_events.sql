@@ -192,6 +192,8 @@ BEGIN
       GET DIAGNOSTICS context = PG_CONTEXT;
       PERFORM pgland.share_function_catalog() FROM unnest(routine_keywords) keyword
       WHERE strpos(context, E'\n') > 0 OR strpos(upper(current_query() COLLATE "C"), keyword) > 0 LIMIT 1;
+    ELSIF TG_TAG IN ('CREATE FUNCTION', 'CREATE PROCEDURE') AND NOT pgland.is_runner() THEN
+      PERFORM pgland.share_user_functions();
     ELSIF TG_TAG = 'DROP INDEX' THEN
       PERFORM pgland.wait_until_unpublished(unnest(command_tables));
     ELSIF command_tables <> '{}' THEN
@@ -199,7 +201,8 @@ BEGIN
     END IF;
     is_permanent := pgland.is_runner() AND TG_TAG NOT IN (
       'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'DROP TABLE',
-      'CREATE VIEW', 'DROP VIEW', 'CREATE INDEX', 'DROP INDEX', 'CREATE TRIGGER', 'CREATE FUNCTION', 'DROP FUNCTION');
+      'CREATE VIEW', 'DROP VIEW', 'CREATE INDEX', 'DROP INDEX', 'CREATE TRIGGER', 'CREATE FUNCTION', 'DROP FUNCTION',
+      'CREATE PROCEDURE', 'DROP PROCEDURE', 'COMMENT', 'REFRESH MATERIALIZED VIEW');
   ELSIF TG_EVENT = 'sql_drop' THEN
     is_permanent := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary);
   ELSE
@@ -211,8 +214,12 @@ BEGIN
   IF NOT is_permanent THEN
     RETURN;
   ELSIF pgland.is_runner() THEN
+    IF (CASE TG_EVENT WHEN 'ddl_command_end' THEN pgland.accept_runner_command(TG_TAG) WHEN 'sql_drop' THEN pgland.accept_runner_drop() END) THEN
+      RETURN;
+    END IF;
     PERFORM pgland.raise_violation(format('a proposal cannot change the schema (%s)', TG_TAG), 'Change the schema with your migration tool.');
   END IF;
+  PERFORM pgland.reject_key_share_ddl();
   objects := CASE WHEN TG_EVENT = 'sql_drop' THEN pgland.list_dropped_objects() ELSE pgland.list_altered_objects() END;
   PERFORM pgland.record_schema_change(objects);
   IF is_enrolling THEN

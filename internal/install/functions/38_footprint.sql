@@ -14,6 +14,51 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Changes when a role changes, and when the session reads a large object that it has not
+-- protected. A runner's login rewrites its own row.
+CREATE OR REPLACE FUNCTION pgland.describe_untracked_state(counts_large_object_reads boolean) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = on AS $$
+DECLARE
+  database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+BEGIN
+  RETURN concat_ws(' ', counts_large_object_reads,
+    (SELECT sum(pg_stat_get_xact_numscans(relation)) FROM unnest('{pg_largeobject, pg_largeobject_loid_pn_index,
+       pg_largeobject_metadata, pg_largeobject_metadata_oid_index}'::regclass[]) relation WHERE counts_large_object_reads),
+    (SELECT sum(hashtextextended(xmin::text, 0)) FROM (
+       SELECT xmin FROM pg_authid WHERE NOT starts_with(rolname, 'pgland_')
+       UNION ALL SELECT m.xmin FROM pg_auth_members m WHERE NOT starts_with(pg_get_userbyid(roleid), 'pgland_')
+       UNION ALL SELECT xmin FROM pg_db_role_setting WHERE setdatabase IN (0, database_oid)
+       UNION ALL SELECT xmin FROM pg_database WHERE oid = database_oid
+       UNION ALL SELECT xmin FROM pg_shdescription WHERE classoid <> 'pg_database'::regclass OR objoid = database_oid) versions));
+END $$;
+
+-- Begins a fence with SQL that no analysis has seen, which can read untracked data
+-- that its rehearsal did not. verify_untracked_state ends it.
+CREATE OR REPLACE FUNCTION pgland.watch_untracked_state(secret text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  is_locked boolean := false;
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  BEGIN
+    -- The mode differs from those of lock_catalogs, which cover the whole transaction.
+    LOCK TABLE pg_largeobject_metadata, pg_largeobject IN EXCLUSIVE MODE NOWAIT;
+    is_locked := true;
+  EXCEPTION WHEN lock_not_available THEN
+    NULL;
+  END;
+  PERFORM set_config('pgland.untracked_state', pgland.describe_untracked_state(NOT is_locked), true);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.verify_untracked_state() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  initial_state text := nullif(current_setting('pgland.untracked_state', true), '');
+BEGIN
+  IF initial_state IS NOT NULL AND initial_state <> pgland.describe_untracked_state(split_part(initial_state, ' ', 1)::boolean) THEN
+    RAISE 'a role or a large object that dynamic SQL can have read is being changed' USING ERRCODE = 'lock_not_available';
+  END IF;
+END $$;
+
 -- Turns on or off, for the rest of the transaction, the reports that package trace
 -- reads: auto_explain sends the client the plan of every statement, with the values of
 -- its variables. It returns false if the module is not installed.
@@ -73,4 +118,20 @@ BEGIN
               FROM pg_class WHERE oid >= 16384 AND relkind = 'r'
               UNION ALL SELECT leaf_oid, -row_count FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id()) writes (table_oid, write_count)
         WHERE counts_scans AND write_count <> 0 GROUP BY table_oid) totals));
+END $$;
+
+-- Applies settings until the transaction ends. NULL restores the values before the previous
+-- call, unless a rollback has done so. The search path of the caller can be any.
+CREATE OR REPLACE FUNCTION pgland.apply_settings(settings jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  saved pg_catalog.text := pg_catalog.current_setting('pgland.saved_settings', true);
+BEGIN
+  IF settings IS NULL AND saved OPERATOR(pg_catalog.<>) '' THEN
+    settings := saved;
+    PERFORM pg_catalog.set_config('pgland.saved_settings', '', true);
+  ELSE
+    PERFORM pg_catalog.set_config('pgland.saved_settings', pg_catalog.jsonb_object_agg(key, pg_catalog.current_setting(key))::pg_catalog.text, true)
+    FROM pg_catalog.jsonb_each_text(settings);
+  END IF;
+  PERFORM pg_catalog.set_config(key, value, true) FROM pg_catalog.jsonb_each_text(settings);
 END $$;

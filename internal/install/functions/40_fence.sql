@@ -4,6 +4,7 @@
 --   watch_key               The transaction holds it until it ends.
 --   -watch_key              The watchdog holds it from an interrupt until end_try asks for it.
 --   (1885826146, end_time)  The transaction holds it while it can hold customers' locks.
+--   (1885826159, pid)       The same. The watchdog can test it without reading the lock table.
 
 -- The clock in milliseconds, reduced to fit an advisory lock's key.
 CREATE OR REPLACE FUNCTION pgland.get_clock_milliseconds() RETURNS integer LANGUAGE sql
@@ -17,7 +18,8 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   FOR poll IN 1 .. 100 LOOP
     IF pgland.find_due_deadlock_check(deadlock_timeout, '50ms') IS NULL THEN
-      PERFORM pg_advisory_xact_lock_shared(1885826146, pgland.get_clock_milliseconds() + expected_milliseconds);
+      PERFORM pg_advisory_xact_lock_shared(1885826146, pgland.get_clock_milliseconds() + expected_milliseconds),
+        pg_advisory_xact_lock_shared(1885826159, pg_backend_pid());
       RETURN;
     END IF;
     PERFORM pg_sleep(0.002), pg_stat_clear_snapshot();
@@ -38,16 +40,18 @@ END $$;
 
 -- Follows the rollback to a try's savepoint. The watchdog sends no further cancellation
 -- for an interrupt once this has returned. is_blocking is true if a session still waits
--- for the transaction.
-CREATE OR REPLACE FUNCTION pgland.end_try(watch_key bigint, OUT was_interrupted boolean, OUT is_blocking boolean)
+-- for the transaction, or if a statement that waited has not ended within timeout_milliseconds.
+CREATE OR REPLACE FUNCTION pgland.end_try(watch_key bigint, timeout_milliseconds integer, OUT was_interrupted boolean, OUT is_blocking boolean)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   BEGIN
     was_interrupted := NOT pg_try_advisory_xact_lock_shared(-watch_key);
-    PERFORM pg_advisory_xact_lock_shared(-watch_key);
+    PERFORM set_config('lock_timeout', timeout_milliseconds::text, true), pg_advisory_xact_lock_shared(-watch_key);
     RAISE SQLSTATE 'PL008'; -- This releases the lock.
   EXCEPTION WHEN SQLSTATE 'PL008' THEN
     is_blocking := (pgland.inspect_locks(pg_backend_pid(), watch_key)).waiter_pid IS NOT NULL;
+  WHEN lock_not_available THEN
+    is_blocking := true;
   END;
 END $$;
 

@@ -32,6 +32,17 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.toggle_spin_marker() RETURNS boolean LANGUAGE sql
 RETURN pg_catalog.pg_try_advisory_xact_lock_shared(1885826150, pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())::integer);
 
+-- Returns the transactions that can hold a row whose xmax is locker. SQL cannot tell whether
+-- that is a transaction or a multixact, so it is read as both.
+CREATE OR REPLACE FUNCTION pgland.list_row_holders(locker xid) RETURNS SETOF xid
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN NEXT locker;
+  IF mxid_age(locker) BETWEEN 1 AND (SELECT mxid_age(datminmxid) FROM pg_database WHERE datname = current_database()) THEN
+    RETURN QUERY SELECT xid FROM pg_get_multixact_members(locker) WHERE mode <> 'keysh';
+  END IF;
+END $$;
+
 -- Locks the rows of row_groups, and returns how many of each group exist.
 --
 -- It takes the free rows in order, and then polls all the others at once for spin_time. It
@@ -39,6 +50,9 @@ RETURN pg_catalog.pg_try_advisory_xact_lock_shared(1885826150, pg_catalog.date_p
 -- queue is. A real wait follows, so that the watchdog can name the holder. If
 -- wait_for_committing_holders has timed out, it polls one row after another instead. That
 -- takes longer, but cannot deadlock with customers that lock in the same order.
+--
+-- Polling is no wait in the lock table, so the advisory locks (1885826151, transaction ID) name
+-- the holders for the watchdog, which ends a deadlock with one of them at once.
 CREATE OR REPLACE FUNCTION pgland.lock_rows(secret text, row_groups jsonb, spin_time interval) RETURNS bigint[]
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET lock_timeout = '25ms' SET deadlock_timeout = '2ms' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -68,7 +82,10 @@ BEGIN
     EXECUTE format($query$
       SELECT count(*), jsonb_agg(key) FILTER (WHERE is_locked IS NULL)
       FROM %1$s LEFT JOIN LATERAL (SELECT true %2$s FOR %3$s SKIP LOCKED) locked (is_locked) ON true
-      WHERE is_locked OR EXISTS (SELECT %2$s OFFSET 0)$query$, parts.key_source, parts.lookup, row_group ->> 'mode') INTO row_count, held_keys;
+      WHERE is_locked OR (
+        SELECT count(pg_try_advisory_xact_lock_shared(1885826151, holder::text::oid::integer)) > 0
+        FROM (SELECT xmax %2$s OFFSET 0) found (locker), pgland.list_row_holders(locker) holder)$query$,
+      parts.key_source, parts.lookup, row_group ->> 'mode') INTO row_count, held_keys;
     row_counts := row_counts || row_count;
     CONTINUE WHEN held_keys IS NULL;
     held_count := held_count + jsonb_array_length(held_keys);
@@ -102,17 +119,13 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan
 DECLARE
   lookups text;
   lockers xid[];
-  max_multixact_age integer := (SELECT mxid_age(datminmxid) FROM pg_database WHERE datname = current_database());
 BEGIN
   PERFORM pgland.require_secret(secret);
   SELECT string_agg(format('SELECT locker FROM %s, LATERAL (SELECT xmax %s OFFSET 0) found (locker) WHERE locker <> 0', key_source, lookup), ' UNION ALL ')
     INTO lookups FROM jsonb_array_elements(row_groups) row_group, pgland.format_row_lookup(row_group, row_group -> 'keys');
   WHILE clock_timestamp() BETWEEN statement_timestamp() AND statement_timestamp() + timeout LOOP
     EXECUTE format('SELECT ARRAY(%s)', lookups) INTO lockers;
-    -- SQL cannot tell whether xmax is a transaction or a multixact, so it is read as both.
-    lockers := lockers || ARRAY(
-      SELECT xid FROM (SELECT * FROM unnest(lockers) locker WHERE mxid_age(locker) BETWEEN 1 AND max_multixact_age OFFSET 0) multixacts,
-        pg_get_multixact_members(locker) WHERE mode <> 'keysh');
+    lockers := ARRAY(SELECT pgland.list_row_holders(locker) FROM unnest(lockers) locker);
     IF NOT EXISTS (
       SELECT FROM pg_locks WHERE pid <> pg_backend_pid() GROUP BY pid
       HAVING bool_or(transactionid = ANY (lockers) AND mode = 'ExclusiveLock') AND bool_or(relation = 'pgland.gate'::regclass) IS NOT TRUE)

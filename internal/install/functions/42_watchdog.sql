@@ -49,6 +49,10 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.inspect_locks(guarded_pid integer, watch_key bigint,
   -- A session that waits for guarded_pid, preferably for a row, and about how many do.
   OUT waiter_pid integer, OUT is_row_wait boolean, OUT waiter_count integer,
+  -- The sessions that may wait for it, also behind others.
+  OUT delayed_pids integer[],
+  -- A waiter that holds a row for which guarded_pid polls.
+  OUT deadlocked_pid integer,
   -- The wait of guarded_pid itself. is_ending_try is true if that is in end_try.
   OUT waiting_since timestamptz, OUT blocker_pid integer, OUT is_ending_try boolean,
   -- The time until the expected commit. It is NULL before begin_locking.
@@ -57,13 +61,13 @@ CREATE OR REPLACE FUNCTION pgland.inspect_locks(guarded_pid integer, watch_key b
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   WITH locks AS MATERIALIZED (
-    SELECT pid, granted, waitstart, locktype, classid, objid, objsubid,
+    SELECT pid, granted, waitstart, locktype, classid, objid, objsubid, transactionid,
       (locktype, database, relation, page, tuple, transactionid, classid, objid)::text AS tag
     FROM pg_locks
-    WHERE locktype <> 'virtualxid' AND (pid = guarded_pid OR NOT granted)
+    WHERE locktype <> 'virtualxid' AND (pid = guarded_pid OR NOT granted OR locktype = 'transactionid')
       AND NOT (locktype = 'advisory' AND classid::bigint << 32 | objid::bigint = watch_key)),
   candidates AS MATERIALIZED (
-    SELECT * FROM locks WHERE pid <> guarded_pid AND tag IN (SELECT tag FROM locks WHERE pid = guarded_pid) ORDER BY locktype <> 'transactionid'),
+    SELECT * FROM locks WHERE pid <> guarded_pid AND NOT granted AND tag IN (SELECT tag FROM locks WHERE pid = guarded_pid) ORDER BY locktype <> 'transactionid'),
   waiters AS MATERIALIZED (
     SELECT * FROM candidates
     WHERE guarded_pid = ANY (pg_blocking_pids(pid))
@@ -76,6 +80,11 @@ BEGIN
     (SELECT pid FROM waiters),
     EXISTS (SELECT FROM waiters WHERE locktype = 'transactionid'),
     (SELECT count(*) FROM candidates),
+    ARRAY(SELECT pid FROM candidates UNION ALL
+          SELECT pid FROM locks WHERE locktype IN ('tuple', 'transactionid') AND waitstart > clock_timestamp() - interval '1s'),
+    (SELECT pid FROM locks WHERE granted AND pid IN (SELECT pid FROM candidates WHERE locktype = 'transactionid') AND transactionid::text::oid IN (
+       SELECT objid FROM locks WHERE pid = guarded_pid AND (locktype, classid, objsubid) = ('advisory', 1885826151, 2))
+     LIMIT 1),
     (SELECT waitstart FROM own_wait WHERE NOT is_for_interrupt),
     (SELECT (pg_blocking_pids(guarded_pid))[1] FROM own_wait WHERE NOT is_for_interrupt),
     EXISTS (SELECT FROM own_wait WHERE is_for_interrupt),
@@ -83,7 +92,7 @@ BEGIN
      WHERE pid = guarded_pid AND (locktype, classid, objsubid) = ('advisory', 1885826146, 2)),
     EXISTS (SELECT FROM locks
             WHERE waitstart + current_setting('deadlock_timeout')::interval - clock_timestamp() BETWEEN interval '-10ms' AND interval '25ms')
-  INTO waiter_pid, is_row_wait, waiter_count, waiting_since, blocker_pid, is_ending_try, remaining_time, is_deadlock_check_near;
+  INTO waiter_pid, is_row_wait, waiter_count, delayed_pids, deadlocked_pid, waiting_since, blocker_pid, is_ending_try, remaining_time, is_deadlock_check_near;
 END $$;
 
 -- The watchdog. It runs in a service session until the transaction of guarded_pid
@@ -98,15 +107,22 @@ END $$;
 --
 -- Its first notice has the database's deadlock_timeout, and each later one the cause of an
 -- interrupt. cause is NULL unless end_try has not followed the last interrupt. blocker_pid
--- is the last process for which the transaction was seen waiting.
+-- is the last process for which the transaction was seen waiting. last_wait is how long
+-- a session had been waiting for the transaction when that ended.
 CREATE OR REPLACE FUNCTION pgland.watch_transaction(
   guarded_pid integer, watch_key bigint, interrupt_limit interval, wait_limit interval, lock_limit interval, time_limit interval,
-  OUT cause text, OUT has_terminated boolean, OUT blocker_pid integer)
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '4ms' SET jit = off AS $$
+  OUT cause text, OUT has_terminated boolean, OUT blocker_pid integer, OUT last_wait interval)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '4ms' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   started_at timestamptz := clock_timestamp();
-  unblocked_at timestamptz;
+  previous_poll_at timestamptz;
   polled_at timestamptz;
+  inspected_at timestamptz;
+  -- A statement can wait several times: for a row's queue, for the row, and in the next try.
+  -- So blocked_time accumulates until the statements of delayed_pids at blocked_at have ended.
+  blocked_time interval := '0';
+  blocked_at timestamptz;
+  delayed_pids integer[];
   interrupted_at timestamptz;
   state record;
   -- A session that gives up before interrupt_limit would fail for as long as the
@@ -123,38 +139,66 @@ BEGIN
   IF NOT pgland.wait_until_locked(watch_key, '5s') THEN
     RETURN;
   END IF;
-  unblocked_at := clock_timestamp();
+  polled_at := clock_timestamp();
+  inspected_at := polled_at;
   RAISE INFO '%', current_setting('deadlock_timeout');
   LOOP
     BEGIN
       PERFORM pg_advisory_xact_lock_shared(watch_key);
       EXIT;
     EXCEPTION WHEN lock_not_available THEN
+      previous_poll_at := polled_at;
       polled_at := clock_timestamp();
     END;
     is_announced := is_announced OR pgland.announce_guard(guarded_pid, wait_limit);
-    state := pgland.inspect_locks(guarded_pid, watch_key);
-    blocker_pid := coalesce(state.blocker_pid, blocker_pid);
-    IF cause IS NOT NULL AND state.is_ending_try THEN
-      cause := NULL;
-      checker_pid := NULL;
-      PERFORM pg_advisory_unlock(-watch_key);
+    -- Waits are rare before begin_locking, so only every third poll then reads the lock table.
+    IF cause IS NULL AND waiter_pid IS NULL AND pg_try_advisory_lock(1885826159, guarded_pid) THEN
+      PERFORM pg_advisory_unlock(1885826159, guarded_pid);
+      CONTINUE WHEN polled_at - inspected_at BETWEEN interval '0' AND interval '10ms';
+      previous_poll_at := inspected_at;
     END IF;
+    inspected_at := polled_at;
+    -- On an overloaded machine, reading the lock table can take 10 ms, and delays the release of
+    -- locks. So a wait is taken to continue around the interrupt, and while the backend stays idle.
+    PERFORM pg_stat_clear_snapshot();
+    IF waiter_pid IS NULL OR NOT (
+      blocked_time + (polled_at - previous_poll_at) BETWEEN interrupt_limit - interval '8ms' AND least(interrupt_limit + '5ms', wait_limit) - interval '2ms'
+      OR cause IS NOT NULL AND EXISTS (SELECT FROM pg_stat_get_activity(guarded_pid) a WHERE a.state = 'idle in transaction' AND state_change < interrupted_at))
+    THEN
+      state := pgland.inspect_locks(guarded_pid, watch_key);
+    END IF;
+    blocker_pid := coalesce(state.blocker_pid, blocker_pid);
     row_waiter_pid := CASE WHEN cause IS NOT NULL OR state.remaining_time IS NULL THEN NULL
                            WHEN state.is_row_wait THEN state.waiter_pid ELSE row_waiter_pid END;
-    waiter_pid := coalesce(state.waiter_pid, row_waiter_pid);
-    IF waiter_pid IS NULL THEN
-      unblocked_at := polled_at;
+    IF coalesce(waiter_pid, state.waiter_pid) IS NOT NULL THEN
+      blocked_time := blocked_time + (polled_at - previous_poll_at);
     END IF;
-    waited := CASE WHEN waiter_pid IS NULL THEN '0' ELSE clock_timestamp() - unblocked_at END;
+    waiter_pid := coalesce(state.waiter_pid, row_waiter_pid);
+    IF waiter_pid IS NOT NULL THEN
+      blocked_at := clock_timestamp();
+      delayed_pids := delayed_pids || state.delayed_pids;
+    ELSIF delayed_pids IS NOT NULL THEN
+      SELECT array_agg(pid) INTO delayed_pids FROM pg_stat_get_activity(NULL) a
+        WHERE pid = ANY (delayed_pids) AND a.state = 'active' AND query_start < blocked_at AND NOT starts_with(pg_get_userbyid(usesysid), 'pgland');
+      blocked_time := CASE WHEN delayed_pids IS NULL THEN '0' ELSE blocked_time END;
+    END IF;
+    waited := CASE WHEN waiter_pid IS NULL THEN '0' ELSE blocked_time + (clock_timestamp() - polled_at) END;
+    IF cause IS NOT NULL AND state.is_ending_try AND (delayed_pids IS NULL OR waiter_pid IS NOT NULL) THEN
+      cause := NULL;
+      checker_pid := NULL;
+      state.is_ending_try := false;
+      PERFORM pg_advisory_unlock(-watch_key);
+    END IF;
 
     IF cause IS NULL THEN
       IF state.is_deadlock_check_near AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL) THEN
-        PERFORM pg_stat_clear_snapshot();
         checker_pid := pgland.find_due_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms');
       END IF;
       IF waiter_pid IS NOT NULL AND waited + greatest(state.remaining_time, '0') >= interrupt_limit THEN
         cause := format('process %s was waiting for a lock that the landing held', waiter_pid);
+      ELSIF guarded_pid = ANY (pg_blocking_pids(state.deadlocked_pid)) THEN
+        blocker_pid := state.deadlocked_pid;
+        cause := format('its row locks were in a deadlock with process %s', blocker_pid);
       ELSIF checker_pid IS NOT NULL THEN
         cause := format('process %s had waited for nearly deadlock_timeout, and could have lost a deadlock', checker_pid);
       ELSIF polled_at - state.waiting_since > lock_limit THEN
@@ -162,8 +206,8 @@ BEGIN
       ELSIF polled_at - started_at > time_limit THEN
         cause := format('the transaction ran for longer than %s', time_limit);
       -- Sessions that move on between the calls can look like a cycle, but not
-      -- while the transaction stays in one wait for two polls.
-      ELSIF waiter_pid IS NOT NULL AND polled_at - state.waiting_since > interval '8ms' THEN
+      -- while the transaction stays in one wait for two polls. The search is too slow near the deadline.
+      ELSIF waiter_pid IS NOT NULL AND polled_at - state.waiting_since > interval '8ms' AND interrupt_limit - waited > interval '20ms' THEN
         WITH RECURSIVE blockers (pid) AS (
           SELECT unnest(pg_blocking_pids(guarded_pid)) UNION SELECT unnest(pg_blocking_pids(pid)) FROM blockers)
         SELECT format('it was in a deadlock with process %s', waiter_pid) INTO cause FROM blockers WHERE pid = guarded_pid;
@@ -175,7 +219,7 @@ BEGIN
         may_cancel := pg_try_advisory_lock(-watch_key);
         PERFORM pg_cancel_backend(guarded_pid) WHERE may_cancel;
       END IF;
-    ELSE
+    ELSIF NOT state.is_ending_try THEN
       has_terminated := waited >= wait_limit OR polled_at - interrupted_at > CASE
         WHEN checker_pid IS NOT NULL AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL) THEN interval '8ms'
         ELSE greatest(wait_limit, '250ms') END;
@@ -185,11 +229,18 @@ BEGIN
         PERFORM pg_cancel_backend(guarded_pid);
       END IF;
     END IF;
-    PERFORM set_config('lock_timeout', CASE WHEN cause IS NOT NULL THEN 1
+    PERFORM set_config('lock_timeout', CASE WHEN cause IS NOT NULL AND NOT state.is_ending_try THEN 1
       ELSE greatest(1, least(4, ceil(date_part('epoch', interrupt_limit - waited) * 1000))) END::text, true);
   END LOOP;
+  last_wait := CASE WHEN waiter_pid IS NOT NULL THEN blocked_time + (clock_timestamp() - polled_at) END;
   IF has_terminated THEN
-    PERFORM pg_terminate_backend(guarded_pid);
+    PERFORM pg_terminate_backend(guarded_pid), set_config('lock_timeout', '1s', true);
+    -- The backend keeps its locks until it has rolled back, and its priority only while it is guarded.
+    BEGIN
+      PERFORM pg_advisory_xact_lock_shared(watch_key);
+    EXCEPTION WHEN lock_not_available THEN
+      NULL;
+    END;
   END IF;
   PERFORM pg_advisory_unlock_all();
 EXCEPTION WHEN query_canceled OR OTHERS THEN

@@ -31,10 +31,19 @@ BEGIN
       landed_result := jsonb_set(landed_result, path, to_jsonb(coalesce((landed_result #> path)::bigint, 0) + reused_counts[position]));
     END LOOP;
   END IF;
-  PERFORM pgland.enable_functions();
+  PERFORM pgland.verify_untracked_state(), pgland.enable_functions();
+  PERFORM pgland.apply_pending_objects();
   -- A landing that did not close the gate passes it like any other writer.
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
   INSERT INTO pgland.verdicts (proposal_id, state, result, executed_at, transaction_id, fence_milliseconds, attempts)
     VALUES (proposal, 'landed', landed_result, now(), pg_current_xact_id(),
             date_part('epoch', clock_timestamp() - fence_started_at) * 1000, last_attempts);
+END $$;
+
+-- Captured rows are not encrypted, and a member of pg_read_all_data could read them after the commit.
+CREATE OR REPLACE FUNCTION pgland.delete_captured_rows(secret text, leaves oid[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  DELETE FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND leaf_oid = ANY (leaves);
 END $$;

@@ -10,18 +10,23 @@
 -- 3. The policy applies when the landing starts. The rule that allowed a
 --    landing is then stored as an approval, so a later change does not affect it.
 
--- The counts of a proposal's first rehearsal. kind is an operation, or "effects".
+-- The counts of a model.Result. kind is an operation, the kind of an object change, or "effects".
+CREATE OR REPLACE FUNCTION pgland.list_result_counts(result jsonb) RETURNS TABLE (target text, kind text, count bigint)
+LANGUAGE sql IMMUTABLE
+BEGIN ATOMIC
+  SELECT summary ->> 'table', operation, (summary -> operation)::bigint
+  FROM jsonb_path_query(result, '$.tables[*] ? (exists(@.table))') summary, unnest(ARRAY['inserted', 'updated', 'deleted']) operation
+  WHERE (summary -> operation)::bigint > 0
+  UNION ALL
+  SELECT summary ->> 'destination', 'effects', (summary -> 'count')::bigint FROM jsonb_path_query(result, '$.effects[*] ? (@.count > 0)') summary
+  UNION ALL
+  SELECT change ->> 'name', change ->> 'kind', coalesce((change -> 'row_count')::bigint, 0) FROM jsonb_path_query(result, '$.objects[*]') change;
+END;
+
 CREATE OR REPLACE FUNCTION pgland.list_rehearsed_counts(proposal text) RETURNS TABLE (target text, kind text, count bigint)
 LANGUAGE sql STABLE
 BEGIN ATOMIC
-  SELECT summary ->> 'table', operation, (summary -> operation)::bigint
-  FROM pgland.rehearsals, jsonb_path_query(report, '$.result.tables[*] ? (exists(@.table))') summary,
-       unnest(ARRAY['inserted', 'updated', 'deleted']) operation
-  WHERE proposal_id = proposal AND number = 1 AND (summary -> operation)::bigint > 0
-  UNION ALL
-  SELECT summary ->> 'destination', 'effects', (summary -> 'count')::bigint
-  FROM pgland.rehearsals, jsonb_path_query(report, '$.result.effects[*] ? (@.count > 0)') summary
-  WHERE proposal_id = proposal AND number = 1;
+  SELECT counts.* FROM pgland.rehearsals, pgland.list_result_counts(report -> 'result') counts WHERE proposal_id = proposal AND number = 1;
 END;
 
 -- What a reviewer approves. It is NULL until the proposal has a rehearsal.
@@ -41,6 +46,7 @@ RETURN encode(sha256(convert_to(pgland.get_review_subject(proposal)::text, 'UTF8
 -- The first rule that covers everything that the proposal's landing may write and
 -- send. The counts include the drift limit, which the proposal's author chooses.
 -- With "drift max" the landing can write other tables than the rehearsal, so no rule covers it.
+-- Nor does one cover a series, which is not atomic.
 CREATE OR REPLACE FUNCTION pgland.find_approval_rule(proposal text) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
@@ -50,7 +56,7 @@ BEGIN
              coalesce(array_agg(target) FILTER (WHERE kind = 'effects'), '{}') AS destinations,
              greatest(sum(max_count) FILTER (WHERE kind <> 'effects'), sum(max_count) FILTER (WHERE kind = 'effects'), 0) AS max_count
       FROM pgland.list_rehearsed_counts(proposal), floor(count * (100 + p.drift_percent::numeric) / 100) max_count) totals
-      WHERE p.id = proposal AND p.rehearsal_count > 0 AND p.drift_max_count = 0)
+      WHERE p.id = proposal AND p.rehearsal_count > 0 AND p.drift_max_count = 0 AND p.strategy <> 'series')
     SELECT min(r.name) FROM pgland.approval_rules r, landing
     WHERE r.principals && ARRAY[landing.submitter, '*'] AND landing.max_count <= r.max_rows
       AND ('*' = ANY (r.tables) OR r.tables @> landing.tables)
@@ -67,7 +73,9 @@ BEGIN
     SELECT * INTO stored FROM pgland.approvals WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal);
   END IF;
   IF stored.proposal_id IS NULL THEN
-    IF EXISTS (SELECT FROM pgland.approval_policy WHERE NOT is_required) THEN
+    -- A part exists only if its series was allowed to start.
+    IF EXISTS (SELECT FROM pgland.approval_policy WHERE NOT is_required)
+       OR EXISTS (SELECT FROM pgland.proposals WHERE id = proposal AND series_id IS NOT NULL) THEN
       RETURN '{"state": "not_required"}';
     END IF;
     stored.rule_name := pgland.find_approval_rule(proposal);
@@ -80,6 +88,11 @@ RETURN jsonb_build_object(
   'state', CASE WHEN approval.approver IS NOT NULL THEN 'approved' WHEN approval.rule_name IS NOT NULL THEN 'automatic' ELSE 'pending' END,
   'approver', approval.approver, 'rule', approval.rule_name, 'approved_at', approval.approved_at);
 
+-- False while a proposal's predecessor has no confirmed landing, or its series is paused.
+CREATE OR REPLACE FUNCTION pgland.is_unblocked(predecessor text, series text) RETURNS boolean LANGUAGE sql STABLE
+RETURN (predecessor IS NULL OR EXISTS (SELECT FROM pgland.verdicts WHERE proposal_id = predecessor AND state = 'landed' AND confirmed))
+  AND NOT EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = series);
+
 -- Moves a rehearsed proposal to the state sealing if its landing is both
 -- requested and allowed. The caller has locked the proposal's row, so of a
 -- concurrent request and approval, the later one sees the earlier one.
@@ -89,14 +102,17 @@ DECLARE
   approval jsonb;
 BEGIN
   SELECT pgland.get_approval(id) INTO approval FROM pgland.proposals
-    WHERE id = proposal AND state = 'rehearsed' AND land_requested_by IS NOT NULL;
+    WHERE id = proposal AND state = 'rehearsed' AND land_requested_by IS NOT NULL
+      AND (coalesce(after_id, series_id) IS NULL OR pgland.is_unblocked(after_id, series_id));
   IF NOT FOUND OR approval ->> 'state' = 'pending' THEN
     RETURN;
   ELSIF approval ->> 'state' = 'automatic' THEN
     INSERT INTO pgland.approvals (proposal_id, review_hash, rule_name)
       VALUES (proposal, pgland.get_review_hash(proposal), approval ->> 'rule') ON CONFLICT DO NOTHING;
   END IF;
-  UPDATE pgland.proposals SET state = 'sealing', deadline = now() + landing_timeout, version = version + 1
+  -- The wait for a predecessor does not count towards the landing's position in the queue.
+  UPDATE pgland.proposals SET state = 'sealing', deadline = now() + landing_timeout, version = version + 1,
+      land_requested_at = CASE WHEN after_id IS NULL THEN land_requested_at ELSE now() END
     WHERE id = proposal AND state = 'rehearsed';
 END $$;
 

@@ -62,6 +62,12 @@ BEGIN
   WHEN 'rule_removed' THEN
     details := jsonb_build_object('name', OLD.name);
   END CASE;
+  details := details || coalesce((
+    SELECT CASE WHEN series_id IS NOT NULL THEN jsonb_build_object('series_id', series_id, 'part_number', part_number)
+                WHEN strategy = 'series'
+                THEN jsonb_build_object('after_id', after_id, 'is_atomic', false, 'landed_part_count', pgland.count_landed_parts(id))
+                ELSE jsonb_build_object('after_id', after_id) END
+    FROM pgland.proposals WHERE id = proposal), '{}');
   INSERT INTO pgland.audit_events (occurred_at, action, actor, proposal_id, details)
     VALUES (occurred_at, action, coalesce(actor, ''), proposal, jsonb_strip_nulls(details));
   RETURN NULL;
@@ -69,9 +75,9 @@ END $$;
 
 -- The triggers of one event fire in the order of their names.
 CREATE TRIGGER audit_insert AFTER INSERT ON pgland.proposals FOR EACH ROW
-  EXECUTE FUNCTION pgland.append_audit_event('submitted');
+  WHEN (NEW.series_id IS NULL) EXECUTE FUNCTION pgland.append_audit_event('submitted');
 CREATE TRIGGER audit_insert_with_request AFTER INSERT ON pgland.proposals FOR EACH ROW
-  WHEN (NEW.land_requested_by IS NOT NULL) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
+  WHEN (NEW.land_requested_by IS NOT NULL AND NEW.series_id IS NULL) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
 CREATE TRIGGER audit_request AFTER UPDATE OF land_requested_by ON pgland.proposals FOR EACH ROW
   WHEN (OLD.land_requested_by IS DISTINCT FROM NEW.land_requested_by) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
 CREATE TRIGGER audit_removal AFTER UPDATE OF forgotten_by ON pgland.proposals FOR EACH ROW

@@ -1,15 +1,15 @@
 -- The row values that pgland stores. The package vault describes their encryption.
 
--- The caller must be able to read the sequences.
+-- Logical decoding cannot read the sequences, and row security can hide the share.
 CREATE OR REPLACE FUNCTION pgland.get_encryption_key() RETURNS bytea LANGUAGE sql STABLE
 RETURN (
-  SELECT int8send(a.last_value >> 32) || int8send(b.last_value >> 32) || int8send(c.last_value >> 32) || int8send(d.last_value >> 32)
-  FROM pgland.encryption_key_a a, pgland.encryption_key_b b, pgland.encryption_key_c c, pgland.encryption_key_d d);
+  SELECT int8send(a.last_value >> 32) || int8send(b.last_value >> 32) || int8send(c.last_value >> 32) || int8send(d.last_value >> 32) || share
+  FROM pgland.encryption_key_a a, pgland.encryption_key_b b, pgland.encryption_key_c c, pgland.encryption_key_d d, pgland.key_share);
 
 -- Removes the row values of finished proposals, apart from those in their effects and in files that authors wrote.
 CREATE OR REPLACE FUNCTION pgland.remove_row_values(proposal_ids text[]) RETURNS void LANGUAGE sql
 BEGIN ATOMIC
-  UPDATE pgland.proposals SET version = version + 1, encrypted_source = CASE WHEN source_has_row_values THEN '' ELSE encrypted_source END
+  UPDATE pgland.proposals SET version = version + 1, encrypted_range = '', encrypted_source = CASE WHEN source_has_row_values THEN '' ELSE encrypted_source END
     WHERE id = ANY (proposal_ids);
   UPDATE pgland.verdicts
     SET retained_since = NULL, refusal = refusal - 'encrypted', result = result - 'encrypted',

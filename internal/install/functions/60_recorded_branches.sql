@@ -123,6 +123,12 @@ BEGIN
     HINT = 'Repeat the work on a new branch. If no written value depends on this result, remove the assertion.';
 END $$;
 
+-- Follows a statement that is expected to fail.
+CREATE OR REPLACE FUNCTION pgland.assert_failure(label text, expected_sqlstate text) RETURNS void LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM pgland.raise_stale_read(label, format('it failed with SQLSTATE %s and now succeeds', expected_sqlstate));
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland.assert_row_count(label text, actual bigint, expected bigint) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF actual IS DISTINCT FROM expected THEN

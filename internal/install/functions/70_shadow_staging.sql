@@ -5,13 +5,14 @@
 --
 --   copy_J_T     the shadow table: the rows that table or partition T will have
 --   log_J_T      the keys that transactions wrote in root table T, by transaction ID
---   origins_J_T  which key of the source caused each row that is added to T or, if
---                deletions from T cascade, the deleted keys
---   terms_J      the addends of the checks' sums, and totals_J their changes
+--   origins_J_N  the key that caused each row that fragment N adds to a copy
+--   rows_J_N     derived table N, with blocks_J_N, and changes_J_N its log
+--   deferred_J   keys that a batch has left to the next round
+--   progress_J   what each transaction has staged, so that the job can be resumed
 --   barrier_J    a table whose all-visible flag proves that old snapshots ended
 --   gate_J       the table that a swap locks first: see replay_gate.go
 --
--- 76_shadow_mirror.sql describes the others.
+-- The files on markers, the mirror and the guard describe the others.
 --
 -- The service role creates and drops them through these functions, but cannot
 -- read or write them. The proposal's role can write them only with the job's secret.
@@ -67,8 +68,7 @@ CREATE OR REPLACE FUNCTION pgland_shadow.find_obstacle(target regclass, proposal
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   lineage oid[] := ARRAY(SELECT relid::oid FROM pg_partition_ancestors(target) UNION SELECT target::oid);
-  own_indexes oid[] := ARRAY(SELECT indexrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-                             WHERE indrelid = target AND indisready AND NOT starts_with(c.relname, 'pgland_guard_'));
+  own_indexes oid[] := ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = target AND indisready);
 BEGIN
   RETURN coalesce(
     (SELECT 'it is unlogged, or not a heap table' FROM pg_class c LEFT JOIN pg_am a ON a.oid = c.relam
@@ -81,6 +81,7 @@ BEGIN
        OR EXISTS (SELECT FROM pg_publication_namespace, pg_class c
                   WHERE pnpubid = p.oid AND (c.oid = ANY (lineage) AND pnnspid = c.relnamespace OR pnnspid = 'pgland_shadow'::regnamespace))) LIMIT 1),
     pgland_shadow.find_foreign_slot(),
+    (SELECT 'it has had 1600 columns, and a swap needs one more' WHERE pgland_shadow.get_marker_number(target) > 1600),
     -- It lacks entries for existing duplicates, so a complete one would reject their updates.
     (SELECT format('index %s is invalid, but enforces uniqueness', indexrelid::regclass) FROM pg_index
      WHERE indexrelid = ANY (own_indexes) AND NOT indisvalid AND (indisunique OR indisexclusion) LIMIT 1),
@@ -101,15 +102,15 @@ BEGIN
           FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput' LIMIT 1);
 END $$;
 
-CREATE OR REPLACE FUNCTION pgland_shadow.format_secret_seed(job bigint, proposal text) RETURNS text LANGUAGE sql IMMUTABLE
-RETURN pg_catalog.format('shadow job %s of %s', job, proposal);
+CREATE OR REPLACE FUNCTION pgland_shadow.format_secret_seed(job bigint, proposal text, token bigint) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN pg_catalog.format('shadow job %s of %s, lease %s', job, proposal, token);
 
 CREATE OR REPLACE FUNCTION pgland_shadow.create_job(proposal text, token bigint, planned_version bigint, planned_oids oid[], OUT job bigint, OUT secret text)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
   UPDATE pgland_shadow.counter SET last_job_id = last_job_id + 1 RETURNING last_job_id INTO job;
-  secret := pgland.derive_secret(pgland_shadow.format_secret_seed(job, proposal));
+  secret := pgland.derive_secret(pgland_shadow.format_secret_seed(job, proposal, token));
   INSERT INTO pgland_shadow.jobs
     SELECT job, id, token, role_name, sha256(textsend(secret)), planned_version, NULL, planned_oids FROM pgland.proposals
     WHERE id = proposal AND lease_token = token AND state = 'landing';
@@ -118,16 +119,37 @@ BEGIN
   END IF;
   EXECUTE format($sql$
     CREATE TABLE pgland_shadow.barrier_%1$s () WITH (autovacuum_enabled = off, vacuum_truncate = off);
-    CREATE TABLE pgland_shadow.gate_%1$s ();
-    CREATE UNLOGGED TABLE pgland_shadow.terms_%1$s (
-      source text COLLATE "C", term integer, value numeric CHECK (value > '-Infinity' AND value < 'Infinity')) WITH (autovacuum_enabled = off);
-    CREATE INDEX ON pgland_shadow.terms_%1$s (source);
-    CREATE UNLOGGED TABLE pgland_shadow.totals_%1$s (term integer, value numeric, row_count bigint) WITH (autovacuum_enabled = off)$sql$, job);
+    INSERT INTO pgland_shadow.barrier_%1$s DEFAULT VALUES;
+    CREATE TABLE pgland_shadow.gate_%1$s (is_swapping boolean UNIQUE DEFERRABLE INITIALLY DEFERRED) WITH (autovacuum_enabled = off);
+    CREATE UNLOGGED TABLE pgland_shadow.deferred_%1$s (pgland_transaction_id xid8, unit integer, origin text COLLATE "C") WITH (autovacuum_enabled = off);
+    CREATE INDEX ON pgland_shadow.deferred_%1$s (pgland_transaction_id);
+    CREATE UNLOGGED TABLE pgland_shadow.progress_%1$s (
+      pgland_transaction_id xid8 DEFAULT pg_current_xact_id(), kind text, unit integer, table_oid oid, operation integer, texts text[], hashes bigint[] STORAGE EXTERNAL
+    ) WITH (autovacuum_enabled = off)$sql$, job);
   PERFORM pgland_shadow.set_privileges(format('pgland_shadow.barrier_%s', job), 'INSERT, MAINTAIN', 'pgland'),
           pgland_shadow.set_privileges(format('pgland_shadow.gate_%s', job), 'SELECT', 'pgland'),
-          pgland_shadow.allow_staging(job, format('pgland_shadow.terms_%s', job)),
-          pgland_shadow.allow_staging(job, format('pgland_shadow.totals_%s', job)),
-          pgland_shadow.create_mirror_state(job);
+          pgland_shadow.allow_staging(job, format('pgland_shadow.deferred_%s', job)),
+          pgland_shadow.allow_staging(job, format('pgland_shadow.progress_%s', job)),
+          pgland_shadow.create_mirror_state(job), pgland_shadow.create_guard_function(job);
+END $$;
+
+-- What a mirror has written is not in progress_J.
+CREATE OR REPLACE FUNCTION pgland_shadow.can_resume(job pgland_shadow.jobs) RETURNS boolean LANGUAGE sql STABLE
+RETURN job.secret_hash <> '' AND job.transaction_id IS NULL AND to_regnamespace('pgland_shadow_' || job.id) IS NULL AND job.mirror_start_id IS NULL;
+
+-- Gives the unfinished job of a proposal, if it has one, to the holder of its lease. It waits for
+-- the transactions of the previous holder, whose secret is then no longer valid.
+CREATE OR REPLACE FUNCTION pgland_shadow.adopt_job(proposal text, token bigint, OUT job bigint, OUT secret text)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS $$
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  SELECT j.id INTO job FROM pgland_shadow.jobs j JOIN pgland.proposals p ON p.id = j.proposal_id
+    WHERE p.id = proposal AND p.lease_token = token AND p.state = 'landing' AND pgland_shadow.can_resume(j) ORDER BY j.id DESC LIMIT 1 FOR NO KEY UPDATE OF j;
+  IF FOUND THEN
+    EXECUTE format('LOCK TABLE pgland_shadow.progress_%s IN SHARE MODE', job);
+    secret := pgland.derive_secret(pgland_shadow.format_secret_seed(job, proposal, token));
+    UPDATE pgland_shadow.jobs SET lease_token = token, secret_hash = sha256(textsend(secret)) WHERE id = job;
+  END IF;
 END $$;
 
 -- Returns the role of a job, and keeps the job from ending in this transaction. Whatever
@@ -169,13 +191,14 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET default_tablespace = 
 DECLARE
   copy_name text := format('pgland_shadow.copy_%s_%s', job, target::oid);
   live pg_class := (SELECT c FROM pg_class c WHERE oid = target);
+  marker_number integer := pgland_shadow.get_marker_number(target);
   dropped_name name;
 BEGIN
   IF to_regclass(copy_name) IS NOT NULL THEN
     RETURN copy_name;
   END IF;
   PERFORM set_config('default_tablespace', coalesce((SELECT spcname FROM pg_tablespace WHERE oid = live.reltablespace), ''), true);
-  EXECUTE format('CREATE TABLE %s (%s) %s', copy_name,
+  EXECUTE format('CREATE TABLE %s (%s, pgland_marker integer) %s', copy_name,
     (SELECT string_agg(CASE WHEN attisdropped THEN format('%I boolean', attname) ELSE concat(
          quote_ident(attname), ' ', format_type(atttypid, atttypmod),
          -- SET STORAGE PLAIN leaves existing values that fit on no page.
@@ -185,11 +208,11 @@ BEGIN
          CASE WHEN attnotnull AND attgenerated <> 'v' AND NOT EXISTS (
            SELECT FROM pg_constraint WHERE conrelid = target AND contype = 'n' AND conkey[1] = attnum AND NOT convalidated) THEN ' NOT NULL' END) END,
        ', ' ORDER BY attnum)
-     FROM pg_attribute LEFT JOIN pg_type t ON t.oid = atttypid WHERE attrelid = target AND attnum > 0),
+     FROM pg_attribute LEFT JOIN pg_type t ON t.oid = atttypid WHERE attrelid = target AND attnum > 0 AND attnum < marker_number),
     coalesce('PARTITION BY ' || pg_get_partkeydef(target), (
       SELECT format('WITH (%s)', concat_ws(', ', 'autovacuum_enabled = off', string_agg(format('%I = %L', option_name, option_value), ', ')))
       FROM pg_options_to_table(live.reloptions) WHERE option_name IN ('fillfactor', 'toast_tuple_target'))));
-  FOR dropped_name IN SELECT attname FROM pg_attribute WHERE attrelid = target AND attisdropped LOOP
+  FOR dropped_name IN SELECT attname FROM pg_attribute WHERE attrelid = target AND attisdropped AND attnum < marker_number LOOP
     EXECUTE format('ALTER TABLE %s DROP COLUMN %I', copy_name, dropped_name);
   END LOOP;
   IF live.relispartition THEN
@@ -205,12 +228,11 @@ BEGIN
   RETURN copy_name;
 END $$;
 
--- Creates the empty shadow table of a leaf, and its guard index.
+-- Creates the empty shadow table of a leaf, and the index of its marker.
 CREATE OR REPLACE FUNCTION pgland_shadow.create_copy(job bigint, target regclass, key_columns name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' AS $$
 DECLARE
   obstacle text := pgland_shadow.find_obstacle(target, pgland_shadow.get_reading_role(job, target));
-  index_name text := format('pgland_guard_%s_%s', job, target::oid);
   created regclass;
 BEGIN
   IF obstacle IS NOT NULL THEN
@@ -218,11 +240,10 @@ BEGIN
   END IF;
   created := pgland_shadow.create_table_like(job, target);
   INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, created, pg_relation_filenode(target));
-  -- An index on a key column disables no HOT update.
-  EXECUTE format('CREATE INDEX %s ON %s (%I) WHERE pgland_shadow.reject_old_snapshot(%s)', index_name, created, key_columns[1], job);
-  -- Nothing evaluates it before the swap.
-  UPDATE pg_index SET (indislive, indisready, indisvalid) = (false, false, false) WHERE indexrelid = ('pgland_shadow.' || index_name)::regclass;
-  INSERT INTO pgland_shadow.relations VALUES (job, 'guard', target, ('pgland_shadow.' || index_name)::regclass, pg_relation_filenode(target));
+  EXECUTE format('CREATE INDEX marker_%s_%s ON %s (pgland_marker) WHERE pgland_marker IS NOT NULL', job, target::oid, created);
+  -- A rewrite of the table after the swap needs these names. drop_job restores them.
+  UPDATE pg_class SET relname = format('pg_toast_replaced_%s', oid)
+    WHERE oid IN (SELECT unnest(ARRAY[indrelid, indexrelid]) FROM pg_class live JOIN pg_index ON indrelid = live.reltoastrelid WHERE live.oid = target);
 END $$;
 
 -- Index builds, and repairs of scattered keys, log whole pages. This lasts for the session.
@@ -284,7 +305,7 @@ DECLARE
 BEGIN
   PERFORM pgland_shadow.get_reading_role(job, root);
   FOR statement IN
-    SELECT format('CREATE UNIQUE INDEX index_%1$s_%2$s ON pgland_shadow.copy_%1$s_%3$s %4$s', job, oid, root::oid, pgland_shadow.format_index_method(oid))
+    SELECT format('CREATE UNIQUE INDEX IF NOT EXISTS index_%1$s_%2$s ON pgland_shadow.copy_%1$s_%3$s %4$s', job, oid, root::oid, pgland_shadow.format_index_method(oid))
     FROM pg_class WHERE oid = key_index AND relkind = 'I'
     UNION ALL
     SELECT format('ALTER TABLE %s REPLICA IDENTITY USING INDEX index_%s_%s', indrelid::regclass, job, live_oid)
@@ -296,14 +317,22 @@ BEGIN
   PERFORM pgland_shadow.loosen_job_dependencies(job);
 END $$;
 
-CREATE OR REPLACE FUNCTION pgland_shadow.create_origins(job bigint, target regclass) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Creates a table with the columns of template, a temporary table. indexes is an array of arrays of column names.
+CREATE OR REPLACE FUNCTION pgland_shadow.create_job_table(job bigint, secret text, kind text, number integer, template regclass, indexes jsonb) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET event_triggers = off AS $$
 DECLARE
-  origins_name text := format('pgland_shadow.origins_%s_%s', job, target::oid);
+  table_name text := format('pgland_shadow.%s_%s_%s', kind, job, number);
+  proposal_role name := pgland_shadow.hold_job(job);
+  column_names name[];
 BEGIN
-  PERFORM pgland_shadow.get_reading_role(job, target);
-  EXECUTE format($sql$
-    CREATE UNLOGGED TABLE %1$s (source text COLLATE "C", added_key text COLLATE "C") WITH (autovacuum_enabled = off);
-    CREATE INDEX ON %1$s (source); CREATE INDEX ON %1$s (added_key)$sql$, origins_name);
-  PERFORM pgland_shadow.allow_staging(job, origins_name);
+  PERFORM pgland_shadow.require_secret(job, secret);
+  IF kind NOT IN ('rows', 'blocks', 'changes', 'origins') THEN
+    RAISE 'invalid kind "%"', kind;
+  END IF;
+  EXECUTE format('CREATE UNLOGGED TABLE %s (LIKE %s) WITH (autovacuum_enabled = off, toast_tuple_target = 8160)', table_name, template);
+  FOR column_names IN SELECT ARRAY(SELECT jsonb_array_elements_text(entry)) FROM jsonb_array_elements(nullif(indexes, 'null')) entry LOOP
+    EXECUTE format('CREATE INDEX ON %s (%s)', table_name, pgland_shadow.format_columns('%I', column_names));
+  END LOOP;
+  PERFORM pgland_shadow.allow_staging(job, table_name);
+  EXECUTE format('GRANT MAINTAIN ON %s TO %I', table_name, proposal_role);
 END $$;

@@ -14,7 +14,7 @@ DECLARE
 BEGIN
   -- A crash or a failover empties the log. The row for transaction 0 shows that none did.
   EXECUTE format($sql$
-    CREATE UNLOGGED TABLE %1$s (pgland_transaction_id xid8%2$s) WITH (autovacuum_enabled = off);
+    CREATE UNLOGGED TABLE %1$s (pgland_transaction_id xid8, pgland_changed boolean[]%2$s) WITH (autovacuum_enabled = off);
     CREATE INDEX ON %1$s (pgland_transaction_id); INSERT INTO %1$s VALUES ('0')$sql$, log_name, definitions);
   PERFORM pgland_shadow.set_privileges(log_name, 'SELECT', proposal_role);
 END $$;
@@ -38,27 +38,38 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
   RETURN false;
 END $$;
 
--- Creates the function that start_log attaches to the leaf table target. It records the old
--- and new values of logged_columns. Unless watched_columns is NULL, it skips an update that
--- changes none of them. If target has a copy, it also calls the mirror with key_columns.
+-- Creates the function that attach_job attaches to the leaf table target. It records the old
+-- and new values of logged_columns, and which of watched_columns an update has changed. Unless
+-- has_all_updates is true, it skips one that changes none. If target has a copy and key_columns is not NULL,
+-- it also calls the mirror with those. Otherwise it skips the updates of the rows that add_hot_rows has found.
 -- After a migration has changed one of these columns, it only records that the log has a gap.
-CREATE OR REPLACE FUNCTION pgland_shadow.create_log_function(job bigint, target regclass, logged_columns name[], watched_columns name[], key_columns name[])
+CREATE OR REPLACE FUNCTION pgland_shadow.create_log_function(
+  job bigint, target regclass, logged_columns name[], watched_columns name[], has_all_updates boolean, key_columns name[])
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   root oid := coalesce(pg_partition_root(target), target);
   log regclass;
   function_name text := format('pgland_shadow.log_%s_%s', job, target::oid);
   used_columns name[] := logged_columns || watched_columns;
-  add_row text := 'INSERT INTO %s VALUES (pg_catalog.pg_current_xact_id()%s)';
+  add_row text := 'INSERT INTO %s VALUES (pg_catalog.pg_current_xact_id(), %s%s)';
+  changes text := format($sql$CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN ARRAY[%s]::boolean[] END$sql$,
+    pgland_shadow.format_columns('NOT pg_catalog.record_image_eq(ROW(OLD.%1$I), ROW(NEW.%1$I))', watched_columns));
 BEGIN
   PERFORM pgland_shadow.get_reading_role(job, target);
+  -- A paused leader must not remove the call of its successor's mirror.
+  IF (SELECT strpos(prosrc, 'pgland_shadow.admit_write(') FROM pg_proc WHERE oid = to_regproc(function_name)) > 0 THEN
+    RETURN;
+  END IF;
   log := format('pgland_shadow.log_%s_%s', job, root);
+  changes := CASE WHEN watched_columns = '{}' THEN 'NULL' ELSE changes END;
   -- It runs in customers' transactions, so it has no SET clause and qualifies every name.
-  EXECUTE format('CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS %L', function_name, format($body$
+  EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS %L', function_name, format($body$
     BEGIN
-      IF NOT pgland_shadow.can_log(%6$L::pg_catalog.regclass, %7$L::pg_catalog.regclass, %8$L, %9$L) THEN
+      -- The guard is always false. An INSERT plans no scan, so it has not evaluated it.
+      IF pgland_shadow.guard_%10$s(%6$L::pg_catalog.regclass, false) OR NOT pgland_shadow.can_log(%6$L::pg_catalog.regclass, %7$L::pg_catalog.regclass, %8$L, %9$L) THEN
         INSERT INTO pgland_shadow.mirror_failures VALUES (%10$s, 0, 'the columns of a table changed');
         RETURN NULL;
+      %11$s
       ELSIF TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN
         %1$s
         %2$s;
@@ -67,19 +78,66 @@ BEGIN
       ELSE %2$s;
       END IF;
       %5$s
-      RETURN NULL;
+      RETURN NEW;
     END$body$,
-    CASE WHEN watched_columns IS NOT NULL THEN format('IF %s THEN RETURN NULL; END IF;', pgland_shadow.format_is_unchanged(watched_columns)) END,
-    format(add_row, log, ', ' || pgland_shadow.format_columns('OLD.%I', logged_columns)),
-    format(add_row, log, ', ' || pgland_shadow.format_columns('NEW.%I', logged_columns)),
+    CASE WHEN NOT has_all_updates THEN format('IF %s THEN RETURN NULL; END IF;', pgland_shadow.format_is_unchanged(watched_columns)) END,
+    format(add_row, log, changes, ', ' || pgland_shadow.format_columns('OLD.%I', logged_columns)),
+    format(add_row, log, changes, ', ' || pgland_shadow.format_columns('NEW.%I', logged_columns)),
     pgland_shadow.format_is_unchanged(logged_columns),
     (SELECT pgland_shadow.format_mirror_call(
        job, root, pgland_shadow.format_columns('coalesce(NEW.%1$I, OLD.%1$I)', key_columns), pgland_shadow.format_is_unchanged(key_columns))
-     FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table' AND live_oid = target),
+     FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table' AND live_oid = target AND key_columns IS NOT NULL),
     target::oid, log::oid, used_columns,
-    ARRAY(SELECT (SELECT atttypid FROM pg_attribute WHERE attrelid = target AND attname = used) FROM unnest(used_columns) used), job));
+    ARRAY(SELECT (SELECT atttypid FROM pg_attribute WHERE attrelid = target AND attname = used) FROM unnest(used_columns) used), job,
+    CASE WHEN key_columns IS NULL THEN 'ELSIF ' || pgland_shadow.format_is_hot_update(log, watched_columns) || ' THEN RETURN NEW;' END));
   EXECUTE format('REVOKE ALL ON FUNCTION %s() FROM PUBLIC', function_name);
-  INSERT INTO pgland_shadow.relations VALUES (job, 'log', target, log, pg_relation_filenode(target));
+  INSERT INTO pgland_shadow.relations VALUES (job, 'log', target, log, pg_relation_filenode(target)) ON CONFLICT DO NOTHING;
+END $$;
+
+-- No snapshot sees this transaction ID, so every repair includes the log's entries that have it.
+CREATE OR REPLACE FUNCTION pgland_shadow.get_hot_row_id() RETURNS xid8 LANGUAGE sql IMMUTABLE RETURN '8000000000000000000'::xid8;
+
+-- Gives such an entry to each row of the root table target that 16 transactions among the last 256
+-- entries wrote, up to 8 rows in all. It returns true if it added one. Logging each of those
+-- updates would take place under the row's lock, and so lower the rate that the row can sustain.
+CREATE OR REPLACE FUNCTION pgland_shadow.add_hot_rows(job bigint, target regclass) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
+DECLARE
+  log regclass := format('pgland_shadow.log_%s_%s', job, target::oid);
+  column_list text;
+  added_count integer;
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  -- Equal values of these types are identical, and their JSON text depends on no setting.
+  SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) INTO column_list FROM pg_attribute WHERE attrelid = log AND attnum > 2
+    HAVING bool_and(atttypid = ANY ('{int2, int4, int8, uuid, text, varchar, bool, date, timestamp, timestamptz}'::regtype[]));
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  EXECUTE format($sql$
+    INSERT INTO %1$s SELECT $1, '{}', * FROM (
+      SELECT %2$s FROM (SELECT * FROM %1$s WHERE pgland_transaction_id < $1 ORDER BY pgland_transaction_id DESC LIMIT 256) newest
+      GROUP BY %2$s HAVING count(DISTINCT pgland_transaction_id) >= 16
+      EXCEPT SELECT %2$s FROM %1$s WHERE pgland_transaction_id = $1) hot
+    LIMIT 8 - (SELECT count(*) FROM %1$s WHERE pgland_transaction_id = $1)$sql$, log, column_list) USING pgland_shadow.get_hot_row_id();
+  GET DIAGNOSTICS added_count = ROW_COUNT;
+  RETURN added_count > 0;
+END $$;
+
+-- Returns the condition that a trigger's OLD and NEW both match an entry of add_hot_rows, and have
+-- the same watched_columns. It is NULL if log has no such entry.
+CREATE OR REPLACE FUNCTION pgland_shadow.format_is_hot_update(log regclass, watched_columns name[]) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  condition text;
+BEGIN
+  EXECUTE format($sql$
+    SELECT string_agg((
+      SELECT string_agg(format(CASE WHEN value IS NULL THEN '%%s.%%I IS NULL' ELSE '%%s.%%I OPERATOR(pg_catalog.=) %%L%%s' END,
+                               version, attname, value, CASE WHEN attcollation <> 0 THEN ' COLLATE pg_catalog."C"' END), ' AND ')
+      FROM pg_attribute JOIN jsonb_each_text(to_jsonb(entry.*)) ON key = attname, unnest('{OLD, NEW}'::text[]) version WHERE attrelid = $1 AND attnum > 2), ' OR ')
+    FROM %s entry WHERE pgland_transaction_id = pgland_shadow.get_hot_row_id()$sql$, log) INTO condition USING log;
+  RETURN '(' || condition || ')' || CASE WHEN watched_columns = '{}' THEN '' ELSE ' AND ' || pgland_shadow.format_is_unchanged(watched_columns) END;
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland_shadow.format_is_unchanged(column_names name[]) RETURNS text LANGUAGE sql STABLE
@@ -98,38 +156,43 @@ EXCEPTION WHEN SQLSTATE 'PL008' THEN
   NULL;
 END $$;
 
--- Precedes the fence in which start_log or detach_job runs.
-CREATE OR REPLACE FUNCTION pgland_shadow.interrupt_vacuum(target regclass) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Makes sessions reload the triggers and the guard of target. Its lock excludes only a schema change or a swap.
+CREATE OR REPLACE FUNCTION pgland_shadow.begin_attachment_change(target regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10ms' AS $$
 BEGIN
-  PERFORM pgland_shadow.require_service(), pgland_shadow.cancel_vacuum(target);
+  EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', target);
+  PERFORM pgland.invalidate_table(target, -102);
 END $$;
 
--- Takes a lock that blocks customers, or gives up before they have waited long.
--- The short deadlock_timeout loses every deadlock. The caller is in a fence.
-CREATE OR REPLACE FUNCTION pgland_shadow.lock_briefly(target regclass, lock_mode text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET deadlock_timeout = '2ms' AS $$
-BEGIN
-  EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', target, lock_mode);
-END $$;
-
--- Every transaction that writes target and commits after this one is logged.
-CREATE OR REPLACE FUNCTION pgland_shadow.start_log(job bigint, target regclass) RETURNS void
+-- Gives the logged tables their triggers, and the swapped ones their guards. CREATE TRIGGER would block
+-- writers, so each object is created on a table of the job's and then moved. See attachments.go.
+CREATE OR REPLACE FUNCTION pgland_shadow.attach_job(job bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  gate regclass := 'pgland_shadow.gate_' || job;
+  targets oid[] := ARRAY(SELECT live_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'log');
+  target oid;
 BEGIN
-  PERFORM pgland_shadow.get_reading_role(job, target), pgland_shadow.lock_briefly(target, 'SHARE ROW EXCLUSIVE');
-  EXECUTE format('CREATE TRIGGER pgland_shadow_%1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW EXECUTE FUNCTION pgland_shadow.log_%1$s_%3$s();
-                  ALTER TABLE %2$s ENABLE ALWAYS TRIGGER pgland_shadow_%1$s', job, target, target::oid);
+  PERFORM pgland_shadow.require_service(), pgland_shadow.hold_job(job);
+  FOREACH target IN ARRAY targets LOOP
+    EXECUTE format('CREATE TRIGGER log_%2$s AFTER INSERT OR UPDATE OR DELETE ON %3$s FOR EACH ROW EXECUTE FUNCTION pgland_shadow.log_%1$s_%2$s()', job, target, gate);
+  END LOOP;
+  PERFORM pgland_shadow.create_guard(job, live_oid, gate) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
+  FOREACH target IN ARRAY targets LOOP
+    PERFORM pgland_shadow.begin_attachment_change(target), pgland_shadow.move_guard(format('guard_%s_%s', job, target), target);
+    WITH moved AS (
+      UPDATE pg_trigger SET (tgrelid, tgname, tgenabled) = (target, 'pgland_shadow_' || job, 'A') WHERE tgrelid = gate AND tgname = ('log_' || target)::name RETURNING oid)
+    UPDATE pg_depend SET refobjid = target WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE moved) AND refclassid = 'pg_class'::regclass;
+    UPDATE pg_class SET relhastriggers = true WHERE oid = target AND NOT relhastriggers;
+  END LOOP;
 END $$;
 
 -- Objects are found by name, which also works in a restored dump.
 CREATE OR REPLACE VIEW pgland_shadow.attachments AS
-SELECT job_id, table_oid, bool_or(is_guard) AS has_guard FROM (
-  SELECT j.id, t.tgrelid, false FROM pgland_shadow.jobs j JOIN pg_trigger t ON t.tgname = 'pgland_shadow_' || j.id
-  UNION
-  SELECT j.id, i.indrelid, true FROM pgland_shadow.jobs j, pg_index i JOIN pg_class c ON c.oid = i.indexrelid
-  WHERE c.relnamespace <> 'pgland_shadow'::regnamespace AND starts_with(c.relname, format('pgland_guard_%s_', j.id))
-) attached (job_id, table_oid, is_guard) GROUP BY job_id, table_oid;
+SELECT j.id AS job_id, t.tgrelid AS table_oid FROM pgland_shadow.jobs j JOIN pg_trigger t ON t.tgname = 'pgland_shadow_' || j.id
+UNION
+SELECT j.id, stxrelid FROM pgland_shadow.jobs j JOIN pg_statistic_ext ON stxnamespace = 'pgland_shadow'::regnamespace AND split_part(stxname, '_', 2) = j.id::text
+  AND stxrelid <> to_regclass('pgland_shadow.gate_' || j.id);
 
 -- Makes a job that has not swapped unable to. It returns false for one that has.
 -- A swap in progress holds the row.
@@ -137,51 +200,37 @@ CREATE OR REPLACE FUNCTION pgland_shadow.abandon_job(job bigint) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
-  PERFORM setval(to_regclass(format('pgland_shadow.state_%s', job)), 0);
+  PERFORM setval(state, 0) FROM to_regclass('pgland_shadow.state_' || job) state WHERE pg_sequence_last_value(state) > 0;
   UPDATE pgland_shadow.jobs SET secret_hash = '' WHERE id = job AND transaction_id IS NULL;
   RETURN FOUND;
 END $$;
 
--- Removes a job's trigger and guard from a live table. A commit that deletes a file
--- waits for the disk with its locks held, whatever synchronous_commit is. So the guard
--- moves back to the replaced table, unless a restore has left that out.
---
--- DROP TRIGGER would wait for the table's readers, although only pg_dump reads triggers. So the
--- trigger's rows are deleted instead, and the lock on the barrier shows that no dump is running.
-CREATE OR REPLACE FUNCTION pgland_shadow.detach_job(job bigint, target regclass) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
+-- Removes a job's triggers and guards from the live tables. Only pg_dump reads triggers,
+-- and the lock on the barrier shows that no dump is running.
+CREATE OR REPLACE FUNCTION pgland_shadow.detach_job(job bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  guard regclass;
-  replaced regclass;
+  target oid;
 BEGIN
-  SELECT c.oid, to_regclass(replace(c.relname, 'pgland_guard_', 'pgland_shadow.replaced_')) INTO guard, replaced
-    FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid WHERE i.indrelid = target AND starts_with(c.relname, format('pgland_guard_%s_', job));
   PERFORM pgland_shadow.abandon_job(job);
-  PERFORM pgland_shadow.lock_briefly(barrier, 'ACCESS EXCLUSIVE') FROM to_regclass('pgland_shadow.barrier_' || job) barrier WHERE barrier IS NOT NULL;
-  PERFORM pgland_shadow.lock_briefly(target, CASE WHEN guard IS NULL THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END);
-  WITH removed AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgname = ('pgland_shadow_' || job)::name RETURNING oid)
-  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE removed);
-  -- Makes every session reload the table's triggers and indexes.
-  UPDATE pg_class SET relname = relname WHERE oid = target;
-  IF replaced IS NOT NULL THEN
-    UPDATE pg_index SET (indrelid, indislive, indisready, indisvalid) = (replaced, false, false, false) WHERE indexrelid = guard;
-    UPDATE pg_depend SET refobjid = replaced WHERE classid = 'pg_class'::regclass AND objid = guard AND refclassid = classid;
-    UPDATE pg_class SET relnamespace = 'pgland_shadow'::regnamespace WHERE oid = guard;
-  ELSIF guard IS NOT NULL THEN
-    EXECUTE format('DROP INDEX %s', guard);
-  END IF;
+  EXECUTE coalesce('LOCK TABLE ' || to_regclass('pgland_shadow.barrier_' || job) || ' NOWAIT', '');
+  FOR target IN SELECT table_oid FROM pgland_shadow.attachments WHERE job_id = job LOOP
+    PERFORM pgland_shadow.begin_attachment_change(target), pgland_shadow.detach_guard(job, target);
+    WITH removed AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgname = ('pgland_shadow_' || job)::name RETURNING oid)
+    DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE removed);
+  END LOOP;
 END $$;
 
 -- Drops the remaining objects of a job that has no attachments. It locks no
 -- live table, so the time to unlink large files delays nobody.
 CREATE OR REPLACE FUNCTION pgland_shadow.drop_job(job bigint) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS $$
 DECLARE
   statement text;
 BEGIN
   PERFORM pgland_shadow.abandon_job(job);
   FOR statement IN
-    SELECT format('DROP FUNCTION %s', oid::regprocedure) FROM pg_proc
+    SELECT format('DROP FUNCTION %s CASCADE', oid::regprocedure) FROM pg_proc
     WHERE pronamespace = 'pgland_shadow'::regnamespace AND split_part(proname, '_', 2) = job::text
     UNION ALL
     SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname = 'pgland_shadow_' || job

@@ -4,6 +4,7 @@
 --
 --   state_J            a sequence: the ID of the transaction that started the
 --                      mirror, or 0 if it is off. No rollback undoes a stop.
+--                      The swap negates it.
 --   reserved_J         sequence values for the rows that the mirror inserts, and
 --   taken_J            the number of the next one
 --   pgland_shadow_J    a schema with the proposal's code, owned by its role
@@ -15,7 +16,7 @@
 CREATE OR REPLACE FUNCTION pgland_shadow.create_mirror_state(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format($sql$
-    CREATE SEQUENCE pgland_shadow.state_%1$s MINVALUE 0;
+    CREATE SEQUENCE pgland_shadow.state_%1$s MINVALUE -9223372036854775807;
     CREATE SEQUENCE pgland_shadow.taken_%1$s MINVALUE 0;
     CREATE UNLOGGED TABLE pgland_shadow.reserved_%1$s (
       sequence_oid oid, number bigint, value bigint NOT NULL, PRIMARY KEY (sequence_oid, number)) WITH (autovacuum_enabled = off)$sql$, job);
@@ -55,8 +56,7 @@ BEGIN
   PERFORM pgland_shadow.loosen_dependencies(ARRAY(SELECT oid FROM pg_class WHERE relnamespace = own_schema::regnamespace), own_schema::regnamespace);
 END $$;
 
--- The caller blocks the tables' writers, and has repaired the copies. Once the
--- barrier has passed, every snapshot sees that repair.
+-- The caller blocks the tables' writers, and has repaired the copies.
 CREATE OR REPLACE FUNCTION pgland_shadow.start_mirror(job bigint, secret text, lifetime interval, mirror_obstacle text, is_dry_run boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -64,9 +64,9 @@ DECLARE
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
   DELETE FROM pgland_shadow.mirrors WHERE job_id = job AND NOT is_dry_run;
-  INSERT INTO pgland_shadow.mirrors SELECT job, own_id, pgland_shadow.format_secret_seed(job, proposal_id), clock_timestamp() + lifetime, mirror_obstacle
+  INSERT INTO pgland_shadow.mirrors SELECT job, own_id, pgland_shadow.format_secret_seed(job, proposal_id, lease_token), clock_timestamp() + lifetime, mirror_obstacle
     FROM pgland_shadow.jobs WHERE id = job AND NOT is_dry_run;
-  EXECUTE format('INSERT INTO pgland_shadow.barrier_%s SELECT WHERE $1', job) USING NOT is_dry_run;
+  UPDATE pgland_shadow.jobs SET mirror_start_id = own_id WHERE id = job AND NOT is_dry_run;
   PERFORM setval(format('pgland_shadow.state_%s', job), own_id) WHERE NOT is_dry_run;
 END $$;
 

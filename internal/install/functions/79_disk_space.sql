@@ -46,3 +46,54 @@ BEGIN
            CASE WHEN bool_or(number = 1) THEN wal_growth ELSE 0 END
     FROM unnest(lines[2:]) WITH ORDINALITY listed (line, number), string_to_array(line, ' ') fields GROUP BY 1;
 END $$;
+
+-- Returns the largest table of an ended job, after dropping one of its indexes. It returns NULL if
+-- the job's tables can be dropped at once: they are small, their file system does not discard
+-- freed blocks at once, or it is short of space. The session's settings then suit the table's vacuum.
+CREATE OR REPLACE FUNCTION pgland_shadow.prepare_shrinking(job bigint, OUT target regclass, OUT has_dropped_index boolean)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS $$
+DECLARE
+  job_bytes numeric;
+  statement text;
+BEGIN
+  PERFORM pgland_shadow.abandon_job(job);
+  SELECT own_oid, sum(byte_count) OVER () INTO target, job_bytes
+    FROM pgland_shadow.relations JOIN pg_class ON oid = own_oid AND relnamespace = 'pgland_shadow'::regnamespace, pg_total_relation_size(own_oid) byte_count
+    WHERE job_id = job AND kind = 'table' AND split_part(relname, '_', 2) = job::text ORDER BY byte_count DESC LIMIT 1;
+  -- A publication of all tables would forbid the deletes.
+  IF coalesce(job_bytes, 0) < pg_size_bytes('32MB') OR EXISTS (SELECT FROM pg_publication WHERE puballtables)
+    OR NOT (pgland.get_agent_report() -> 'volumes') @> '[{"discard": true}]'
+    OR EXISTS (SELECT FROM pgland_shadow.list_volumes(ARRAY[target::oid]) WHERE available_bytes < 4 * job_bytes)
+  THEN
+    target := NULL;
+    has_dropped_index := false;
+    RETURN;
+  END IF;
+  has_dropped_index := EXISTS (SELECT FROM pg_index WHERE indrelid = target);
+  FOR statement IN
+    SELECT format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, target) FROM pg_inherits WHERE inhrelid = target
+    UNION ALL
+    SELECT format('ALTER TABLE %s RENAME TO discarded_%s_%s', target, job, oid) FROM pg_class WHERE oid = target AND NOT starts_with(relname, 'discarded_')
+    UNION ALL
+    (SELECT format('DROP INDEX %s', indexrelid::regclass) FROM pg_index WHERE indrelid = target LIMIT 1)
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+  PERFORM pgland_shadow.compress_wal('lz4'), set_config('vacuum_cost_delay', '2ms', false);
+END $$;
+
+-- Deletes the rows in page_count pages of a result of prepare_shrinking, which end end_offset pages
+-- before its end, and returns their number.
+CREATE OR REPLACE FUNCTION pgland_shadow.delete_last_pages(target regclass, page_count integer, end_offset integer, OUT deleted_count bigint)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET session_replication_role = replica SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  end_page bigint := greatest(pg_relation_size(target) / current_setting('block_size')::integer - end_offset, 0);
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  IF NOT starts_with(target::text, 'pgland_shadow.discarded_') THEN
+    RAISE 'table % is not a discarded shadow table', target USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  EXECUTE format('DELETE FROM ONLY %s WHERE ctid >= $1 AND ctid < $2', target) USING
+    format('(%s,0)', greatest(end_page - page_count, 0))::tid, format('(%s,0)', end_page)::tid;
+  GET DIAGNOSTICS deleted_count = ROW_COUNT;
+END $$;

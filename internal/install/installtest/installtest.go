@@ -21,6 +21,9 @@ const (
 // roleMutex serializes changes of roles, which the databases of a server share.
 var roleMutex sync.Mutex
 
+// serversWithLogins has each *postgres.Instance on which an installation has created pgland's logins.
+var serversWithLogins sync.Map
+
 // Database is a test database with pgland installed.
 type Database struct {
 	*pgtest.Database
@@ -53,7 +56,15 @@ func InstallInto(t testing.TB, database *pgtest.Database, schemaSQL string) *Dat
 			GRANT ALL ON SCHEMA public TO app; GRANT ALL ON DATABASE `+database.Name+` TO app`)
 	}()
 	database.Exec(t, "SET ROLE app; "+schemaSQL)
+	_, hasLogins := serversWithLogins.Load(database.Instance)
+	if hasLogins {
+		// Without a password this alters no shared role, so installations can run in parallel.
+		_, err := install.Install(t.Context(), installed.AdminURL, install.Options{Roles: []string{AppRole}, DisablesApproval: true})
+		require.NoError(t, err)
+		return installed
+	}
 	installed.Install(t)
+	serversWithLogins.Store(database.Instance, true)
 	return installed
 }
 

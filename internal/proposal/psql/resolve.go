@@ -1,6 +1,7 @@
 package psql
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,8 @@ type Options struct {
 	// Assignments sets variables as psql's option --set does: NAME=VALUE.
 	Assignments []string
 	// ReadFile returns the text of a file that \copy names. If it is nil, that is an error.
-	ReadFile func(path string) (string, error)
+	// encoding is the value of the option ENCODING, or empty.
+	ReadFile func(path, encoding string) (string, error)
 }
 
 // Error is a defect in a script.
@@ -184,15 +186,10 @@ func (r *resolver) addCopy(command Segment, arguments string) error {
 	if source == "" || strings.EqualFold(source, "program") || strings.EqualFold(source, "pstdin") {
 		return errors.New(`\copy can only read rows, FROM 'file' or FROM STDIN`)
 	}
+	isInline := strings.EqualFold(source, "stdin")
 	r.output.WriteString("COPY " + target + "FROM STDIN")
-	for segment := range NewScanner(options).ListSegments {
-		if segment.Text == ";" || strings.HasPrefix(segment.Text, "--") {
-			break
-		}
-		r.output.WriteString(segment.Text)
-	}
-	r.output.WriteString(";")
-	if strings.EqualFold(source, "stdin") {
+	encoding := r.addCopyOptions(options, isInline)
+	if isInline {
 		return nil
 	}
 	if r.options.ReadFile == nil {
@@ -202,7 +199,7 @@ func (r *resolver) addCopy(command Segment, arguments string) error {
 	if quoted, isQuoted := strings.CutPrefix(source, "'"); isQuoted {
 		path = strings.ReplaceAll(strings.TrimSuffix(quoted, "'"), "''", "'")
 	}
-	text, err := r.options.ReadFile(path)
+	text, err := r.options.ReadFile(path, encoding)
 	if err != nil {
 		return err
 	}
@@ -218,6 +215,25 @@ func (r *resolver) addCopy(command Segment, arguments string) error {
 	r.output.WriteString("\n" + data + endOfDataMarker)
 	r.insertions = append(r.insertions, insertion{line: command.Line, lineCount: CountLineEndings(data) + 1, path: path})
 	return nil
+}
+
+// addCopyOptions ends a COPY statement. It returns the ENCODING of a file, and writes UTF8 instead.
+func (r *resolver) addCopyOptions(options string, isInline bool) (encoding string) {
+	var previous string
+	for segment := range NewScanner(options).ListSegments {
+		text := segment.Text
+		if text == ";" || strings.HasPrefix(text, "--") {
+			break
+		}
+		if !isInline && strings.EqualFold(previous, "encoding") && len(strings.TrimSpace(text)) > 1 {
+			encoding = strings.Trim(text, `'"`)
+			text = "'UTF8'"
+		}
+		previous = cmp.Or(strings.TrimSpace(text), previous)
+		r.output.WriteString(text)
+	}
+	r.output.WriteString(";")
+	return encoding
 }
 
 func (r *resolver) applyCondition(name, text string, line int) error {

@@ -15,6 +15,9 @@ import (
 
 // Procedure is the SQL that is visible in the body of a function or a DO block.
 type Procedure struct {
+	// Source is the body's text. It is empty for BEGIN ATOMIC.
+	Source    string
+	IsPLpgSQL bool
 	// Variables lists the declarations, including parameters. A name can repeat.
 	Variables []Variable
 	// Fragments has the initial values of all variables, then the statements in source order.
@@ -53,6 +56,10 @@ type Variable struct {
 // Fragment is a statement, or an expression written as a SELECT statement.
 type Fragment struct {
 	Node *pg.Node
+	// SQL is the text to which the locations in Node refer, and Start the offset of Node in it.
+	// In PL/pgSQL, it has spaces in place of an INTO clause.
+	SQL   string
+	Start int
 	// Line is counted from 1 at the start of the body.
 	Line int
 	// Target is "name" or "name.field" if the fragment's value is assigned.
@@ -83,7 +90,7 @@ func GetDoBlock(statement *pg.DoStmt) (body, language string) {
 	language = "plpgsql"
 	for _, argument := range statement.Args {
 		if element := argument.GetDefElem(); element.GetDefname() == "as" {
-			body = element.Arg.GetString_().GetSval()
+			body = element.Arg.GetString_().GetSval() + strings.Join(GetNames(element.Arg.GetList().GetItems()), "") // A procedure has a list.
 		} else {
 			language = element.GetArg().GetString_().GetSval()
 		}
@@ -110,7 +117,7 @@ func ParseFunction(definition string, statement *pg.CreateFunctionStmt) (*Proced
 	if language == "plpgsql" {
 		return parseBody(definition, body)
 	}
-	procedure := &Procedure{}
+	procedure := &Procedure{Source: body}
 	for _, parameter := range statement.Parameters {
 		procedure.Variables = append(procedure.Variables, Variable{Name: parameter.GetFunctionParameter().GetName()})
 	}
@@ -152,8 +159,9 @@ func parseBody(definition, body string) (*Procedure, error) {
 	if len(tree) != 1 {
 		return nil, fmt.Errorf("parse PL/pgSQL: found %d functions, expected 1", len(tree))
 	}
+	procedure := &Procedure{Source: body, IsPLpgSQL: true}
 	// The tree does not show ALIAS declarations.
-	procedure := &Procedure{HasHiddenAssignments: slices.ContainsFunc(tokens, func(token *Token) bool { return isWord(token, "alias") })}
+	procedure.HasHiddenAssignments = slices.ContainsFunc(tokens, func(token *Token) bool { return isWord(token, "alias") })
 	if err := procedure.collect("", tree, 1); err != nil {
 		return nil, err
 	}
@@ -320,7 +328,7 @@ func (p *Procedure) addFragment(expression map[string]any, line int) error {
 func (p *Procedure) addStatements(sql string, line int) error {
 	statements, err := Parse(sql)
 	for _, statement := range statements {
-		p.Fragments = append(p.Fragments, Fragment{Node: statement.Node, Line: line})
+		p.Fragments = append(p.Fragments, Fragment{Node: statement.Node, SQL: sql, Start: statement.Start, Line: line})
 	}
 	return err
 }

@@ -95,3 +95,9 @@ func QuoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name,
 func QuoteLiteral(value string) string {
 	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(value) + "'"
 }
+
+// IsHeldCursor reports whether statement has the option WITH HOLD.
+func IsHeldCursor(statement *pg.DeclareCursorStmt) bool {
+	const cursorOptionHold = 0x20
+	return statement.Options&cursorOptionHold != 0
+}

@@ -122,6 +122,15 @@ func (b *backend) queryRow(sql string, typeOIDs []uint32, formats []int16, value
 	return row, err
 }
 
+// closeStatement closes the prepared statement and the portal with this name, if they exist.
+func (b *backend) closeStatement(name string) error {
+	responseCount := 0
+	return b.exchange(func(pgproto3.BackendMessage) bool {
+		responseCount++
+		return responseCount == 2
+	}, &pgproto3.Close{ObjectType: 'S', Name: name}, &pgproto3.Close{ObjectType: 'P', Name: name})
+}
+
 // runToReady sends a Query or Sync message, and returns the rows of its last result.
 func (b *backend) runToReady(request pgproto3.FrontendMessage) (rows [][]*string, err error) {
 	if err := b.send(request); err != nil {

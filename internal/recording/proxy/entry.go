@@ -3,7 +3,6 @@ package proxy
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,9 +23,6 @@ var recordedSettings = []string{
 
 // harmlessFunctions are volatile, but return the same value every time.
 var harmlessFunctions = []string{"pg_sleep", "set_config", "pg_advisory_xact_lock"}
-
-// dataErrorClasses are the SQLSTATE classes of cardinality, data, constraint, view and PL/pgSQL errors.
-var dataErrorClasses = []string{"21", "22", "23", "44", "P0"}
 
 // inspection is the result of pgland.inspect_statement.
 type inspection struct {
@@ -83,14 +79,15 @@ func (s *session) recordPortal(bound *portal) error {
 	if bound.PreparedName != "" {
 		delete(s.statements, bound.PreparedName)
 	}
-	// One problem stands for a cursor: that of its DECLARE, or of its first FETCH if a function opened it.
-	isNewCursor := bound.FetchedCursor != "" && bound.FetchedCursor != s.lastCursor
-	s.lastCursor = cmp.Or(bound.DeclaredCursor, bound.FetchedCursor, s.lastCursor)
+	isNewCursor := s.trackCursors(bound)
 	found := bound.inspection
 	isWrite := bound.Class == record.ClassWrite || found.MayWrite
 	isRecorded := isWrite || isNewCursor || (found.ReadsData || bound.UsesSequence()) && !bound.IsExplain
 	if !isRecorded && len(bound.SettingNames) == 0 || bound.Class == record.ClassIgnored {
 		return nil
+	}
+	if bound.InnerQuery != "" && !isWrite {
+		return s.recordInnerQuery(bound)
 	}
 	entry := &record.Entry{Connection: s.number, SQL: bound.SQL, IsWrite: isWrite, Now: found.Now, LocalNow: found.LocalNow, RowCount: bound.tag.RowsAffected()}
 	entry.Problem = s.findProblem(bound, isWrite)
@@ -108,6 +105,10 @@ func (s *session) recordPortal(bound *portal) error {
 	if err := s.readFinalSettings(entry); err != nil {
 		return err
 	}
+	return s.addEntry(entry)
+}
+
+func (s *session) addEntry(entry *record.Entry) error {
 	if len(entry.SQL) > proposal.MaxSQLBytes {
 		entry.SQL, entry.Problem = fmt.Sprintf("%.1000s", entry.SQL), fmt.Sprintf("it is longer than a proposal file may be (%d bytes)", proposal.MaxSQLBytes)
 	}
@@ -152,23 +153,13 @@ func (s *session) findProblem(bound *portal, isWrite bool) string {
 	return ""
 }
 
-// describeFailure returns an entry if err tells the client something about the data,
-// as a violated constraint does and a misspelt name does not.
-func (s *session) describeFailure(sql string, err error) []*record.Entry {
-	failure, ok := errors.AsType[*statementError](err)
-	if !ok || !slices.Contains(dataErrorClasses, failure.Code[:2]) {
-		return nil
-	}
-	return []*record.Entry{{
-		Connection: s.number, SQL: fmt.Sprintf("%.1000s", sql),
-		Problem: fmt.Sprintf("it failed because of the data (%.300s), and that cannot be asserted; if no later write depends on the failure, omit it", failure.Message),
-	}}
-}
-
 // fillEntry sets the settings, the SQL and the result of entry.
 func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 	if entry.Settings, err = s.recorder.selectChangedSettings(bound.inspection.Settings); err != nil {
 		return err
+	}
+	if bound.CopyFrom != nil {
+		return s.fillCopyEntry(entry, bound)
 	}
 	var binaries []binaryValue
 	parameters := make([]record.Parameter, len(bound.parameters))
@@ -198,7 +189,10 @@ func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 		entry.Result, entry.ReservedKeys = &record.Result{Columns: bound.listColumns(), IsOrdered: bound.IsOrdered}, bound.reservedKeys
 		entry.SetRows(rows)
 	}
-	sql, err := record.InlineParameters(bound.SQL, parameters)
+	sql, err := record.InlineParameters(cmp.Or(bound.InnerQuery, bound.SQL), parameters)
+	if err == nil && bound.IsPositioned {
+		sql, err = record.ReplaceCurrentOf(sql, bound.currentRowCondition)
+	}
 	entry.SQL = cmp.Or(sql, entry.SQL)
 	return err
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,6 +31,14 @@ type portal struct {
 	description  *pgproto3.RowDescription
 	inspection   inspection
 	reservedKeys []record.KeyRange
+	// initialCommitCount is Recorder.commitCount before the portal's snapshot.
+	initialCommitCount int64
+	// isInnerQuery is true for the proxy's own execution of a cursor's query.
+	isInnerQuery bool
+	// currentRowCondition replaces CURRENT OF.
+	currentRowCondition string
+	copyColumns         []copyColumn
+	copyData            []byte
 
 	// The remaining fields are the outcome. completion is nil before the execution.
 	completion pgproto3.BackendMessage
@@ -74,25 +83,20 @@ func (s *session) execute(name string, maxRowCount int) error {
 	return nil
 }
 
-func (s *session) runAndRecord(name string, bound *portal, canStream bool) error {
-	if err := s.reserveKeys(bound); err != nil {
-		return err
+func (s *session) runAndRecord(name string, bound *portal, canStream bool) (err error) {
+	switch {
+	case bound.CopyFrom != nil:
+		err = s.loadCopyColumns(bound)
+	case bound.IsPositioned:
+		err = s.findCurrentRow(bound)
+	default:
+		err = s.reserveKeys(bound)
 	}
-	err := s.runPortal(name, bound, canStream)
-	if failure, ok := errors.AsType[*statementError](err); ok && bound.MayCommit && failure.Where != "" && s.server.TxStatus == 'I' {
-		entry := &record.Entry{Connection: s.number, SQL: bound.SQL, IsWrite: true, Problem: "it failed outside a transaction block, and may have committed a part of its work"}
-		if err := s.storeNow(entry); err != nil {
-			return err
-		}
-	} else if found := bound.inspection; bound.Class == record.ClassWrite || found.ReadsData {
-		for _, entry := range s.describeFailure(bound.SQL, err) {
-			if err := s.storeNow(entry); err != nil {
-				return err
-			}
-		}
+	if err == nil {
+		err = s.runPortal(name, bound, canStream)
 	}
 	if err != nil {
-		return err
+		return cmp.Or(s.recordFailure(bound, err), err)
 	}
 	return s.recordPortal(bound)
 }
@@ -111,7 +115,7 @@ func (s *session) runPortal(name string, bound *portal, canStream bool) error {
 			err = s.collectRow(bound, message, canStream)
 		case *pgproto3.CopyInResponse:
 			s.client.Send(message)
-			err = s.relayCopyData()
+			err = s.relayCopyData(bound)
 		case *pgproto3.CopyData:
 			err = s.sendData(message, len(message.Data))
 		case *pgproto3.CommandComplete:
@@ -134,6 +138,10 @@ func (s *session) collectRow(bound *portal, row *pgproto3.DataRow, canStream boo
 	byteCount := measureRow(row.Values)
 	if bound.byteCount += byteCount; bound.byteCount <= maxResultBytes {
 		bound.rows = append(bound.rows, copyRow(row.Values))
+		return nil
+	}
+	if bound.isInnerQuery {
+		bound.rows = nil
 		return nil
 	}
 	if !canStream {
@@ -166,15 +174,18 @@ func (s *session) limitBuffer(byteCount int) error {
 	return s.client.Flush()
 }
 
-func (s *session) relayCopyData() error {
+func (s *session) relayCopyData(bound *portal) error {
 	if err := s.client.Flush(); err != nil {
 		return err
 	}
 	for {
 		message, err := s.client.Receive()
-		switch message.(type) {
+		switch message := message.(type) {
 		case nil, *pgproto3.Flush, *pgproto3.Sync: // PostgreSQL ignores them during COPY.
 		case *pgproto3.CopyData:
+			if len(bound.copyData) <= maxCopyBytes {
+				bound.copyData = append(bound.copyData, message.Data...)
+			}
 			err = s.server.send(message)
 		case *pgproto3.CopyDone, *pgproto3.CopyFail:
 			return s.server.send(message, &pgproto3.Flush{})

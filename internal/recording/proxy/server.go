@@ -211,7 +211,7 @@ func (s *Server) forwardCancelRequest(ctx context.Context, request *pgproto3.Can
 func (s *Server) runSession(client *clientConnection, startup *pgproto3.StartupMessage, recorder *Recorder) error {
 	current := &session{
 		recorder: recorder, client: client.protocol, number: recorder.connectionCount.Add(1),
-		statements: map[string]*prepared{}, portals: map[string]*portal{}, settingNames: slices.Clone(recordedSettings),
+		statements: map[string]*prepared{}, portals: map[string]*portal{}, settingNames: slices.Clone(recordedSettings), isCursorHeld: map[string]bool{},
 	}
 	defer recorder.countSession()()
 	current.trackSettings(recorder.functionSettingNames)

@@ -13,8 +13,6 @@ import (
 	"github.com/pgland/pgland/internal/recording/record"
 )
 
-// The SQLSTATEs of the proxy's own errors.
-
 // prepared is a prepared statement of the client.
 type prepared struct {
 	*record.Statement
@@ -34,7 +32,8 @@ type session struct {
 	portals    map[string]*portal
 	// settingNames are the settings that are recorded with each statement.
 	settingNames []string
-	lastCursor   string
+	// isCursorHeld has an entry for each cursor whose rows the record accounts for.
+	isCursorHeld map[string]bool
 	// hasFailed is true from an error to the next Sync, while messages are skipped.
 	hasFailed bool
 	// unflushedBytes estimates the size of the client's write buffer.
@@ -171,6 +170,7 @@ func (s *session) bind(message *pgproto3.Bind) error {
 	}
 	s.transaction.recordStart(s.recorder, statement.Class)
 	bound := &portal{prepared: statement, parameters: copyRow(message.Parameters), formats: slices.Clone(message.ParameterFormatCodes)}
+	bound.initialCommitCount = s.recorder.commitCount.Load()
 	// A portal takes its snapshot at Bind, so the writer's lock comes first.
 	if err := s.inspectStatement(bound); err != nil {
 		return err
@@ -214,7 +214,9 @@ func (s *session) synchronize() error {
 	_, failure := s.server.runToReady(&pgproto3.Sync{})
 	err := failure
 	if failure == nil || isStatementError(failure) {
-		if err = s.storeCommitFailure(failure); err == nil && s.server.TxStatus == 'I' {
+		err = nil
+		s.recordCommitFailure(failure)
+		if s.server.TxStatus == 'I' {
 			err = s.endTransaction(failure == nil && !s.hasFailed)
 		}
 	} else {

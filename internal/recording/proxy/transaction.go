@@ -11,13 +11,14 @@ package proxy
 //     ran while another connection committed, it can be stored after a write that
 //     it did not see. Its assertion then fails; it never passes wrongly.
 //  4. A read that followed a write which is then rolled back is executed again
-//     without that write, and the new result is stored.
+//     without that write, and the new result is stored. A failure that followed such
+//     writes is stored with them.
 //  5. The client learns of a commit only after it is stored. If that fails, or
 //     the outcome of a commit is unknown, the branch closes.
 
 import (
-	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -80,7 +81,8 @@ func (s *session) controlTransaction(portalName string, bound *portal) error {
 		if !isStatementError(err) && kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT {
 			s.abandonCommit(err)
 		}
-		return cmp.Or(s.storeCommitFailure(err), err)
+		s.recordCommitFailure(err)
+		return err
 	}
 	switch kind {
 	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
@@ -100,6 +102,7 @@ func (s *session) controlTransaction(portalName string, bound *portal) error {
 // endTransaction requires the result of lockOrderIfWriting.
 func (s *session) endTransaction(isCommitted bool) error {
 	defer func() { s.transaction = transaction{}; clear(s.portals) }()
+	maps.DeleteFunc(s.isCursorHeld, func(_ string, isHeld bool) bool { return !isHeld })
 	if !isCommitted {
 		return s.discardWrites(0, s.queryInHelper)
 	}
@@ -108,14 +111,6 @@ func (s *session) endTransaction(isCommitted bool) error {
 		s.transaction.entries[len(s.transaction.entries)-1].CommitSQL = s.recorder.commitSQL
 	}
 	return s.recorder.store(s.transaction.entries)
-}
-
-// storeCommitFailure records a violated deferred constraint. It requires the result of lockOrderIfWriting.
-func (s *session) storeCommitFailure(failure error) error {
-	if len(s.transaction.entries) == 0 {
-		return nil
-	}
-	return s.recorder.store(s.describeFailure("COMMIT", failure))
 }
 
 // abandonCommit handles the loss of the connection to the branch during what may have been a commit.
@@ -131,7 +126,14 @@ func (s *session) discardWrites(firstIndex int, query func(*record.Entry) ([][]*
 	current := &s.transaction
 	discarded := slices.Clone(current.entries[firstIndex:])
 	current.entries = current.entries[:firstIndex]
+	var undoneWrites []*record.Entry
 	for _, entry := range discarded {
+		if entry.Failure != nil {
+			entry.Failure.PrecedingWrites = slices.Concat(undoneWrites, entry.Failure.PrecedingWrites)
+		}
+		if entry.IsWrite && !entry.IsRolledBack {
+			undoneWrites = append(undoneWrites, entry)
+		}
 		if entry.IsWrite {
 			entry.IsRolledBack = true
 			if !hasReturnedValue(entry) {

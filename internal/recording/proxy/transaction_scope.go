@@ -20,7 +20,7 @@ const (
 		SELECT concat('SET CONSTRAINTS ' || string_agg(name, ', ') || E' IMMEDIATE;\n',
 		              'SET CONSTRAINTS ' || string_agg(name, ', ') FILTER (WHERE condeferred) || E' DEFERRED;\n')
 		FROM (SELECT DISTINCT format('%s.%I', connamespace::regnamespace, conname) AS name, condeferred FROM pg_constraint
-		      WHERE contype = 't' AND condeferrable AND has_schema_privilege(connamespace, 'USAGE') ORDER BY 1) triggers`
+		      WHERE connamespace <> to_regnamespace('pgland') AND contype = 't' AND condeferrable AND has_schema_privilege(connamespace, 'USAGE') ORDER BY 1) triggers`
 )
 
 // loadTransactionScope sets r.commitSQL and r.functionSettingNames.

@@ -110,6 +110,8 @@ func (b *builder) addEntry(entry *Entry) error {
 		return nil
 	case entry.Problem != "":
 		return errors.New(entry.Problem)
+	case entry.Failure != nil && entry.Number > b.lastWriteNumber:
+		return nil
 	case entry.IsRolledBack:
 		return errors.New("it returned rows and was rolled back, so a later write may depend on values that cannot be asserted")
 	case root == nil:
@@ -125,16 +127,15 @@ func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
 	if err := b.generated.checkKeyUses(entry, root); err != nil && !slices.Contains(b.options.Literal, entry.Number) {
 		return fmt.Errorf("%w; or declare statement %d as literal if it is right as it is", err, entry.Number)
 	}
-	sql, err := b.generated.pinValues(entry, root)
-	if err == nil {
-		sql, err = b.wrapInAssertion(entry, root, sql)
-	}
+	sql, err := b.formatEntry(entry, root)
 	if err != nil {
 		return err
 	}
 	settingChanges, kind := b.changeSettings(entry.Settings), "read"
 	if entry.IsWrite {
 		kind = "write"
+	} else if entry.Failure != nil {
+		kind = "failure"
 	}
 	if entry.IsWrite || settingChanges != "" {
 		clear(b.assertedReads)
@@ -147,7 +148,21 @@ func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
 	}
 	b.settings = entry.FinalSettings
 	b.write(entry, fmt.Sprintf("\n-- Statement %d: %s\n%s%s;\n", entry.Number, kind, settingChanges, sql))
+	if root.GetCopyStmt() != nil && entry.Failure == nil {
+		b.write(entry, formatCopyRows(entry.CopyRows))
+	}
 	return nil
+}
+
+func (b *builder) formatEntry(entry *Entry, root *pg.Node) (string, error) {
+	if entry.Failure != nil {
+		return b.formatFailureAssertion(entry)
+	}
+	sql, err := b.generated.pinValues(entry, root)
+	if err != nil {
+		return "", err
+	}
+	return b.wrapInAssertion(entry, root, sql)
 }
 
 // checkTemporaryTables rejects a name that two connections use for a temporary

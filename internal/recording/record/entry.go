@@ -41,6 +41,10 @@ type Entry struct {
 	IsRolledBack bool `json:"is_rolled_back,omitempty"`
 	// Problem says why the statement cannot be replayed.
 	Problem string `json:"problem,omitempty"`
+	// Failure is set if the statement failed because of the data.
+	Failure *Failure `json:"failure,omitempty"`
+	// CopyRows holds the rows of a COPY FROM, in text format. NULL is nil.
+	CopyRows [][]*string `json:"copy_rows,omitempty"`
 	// Settings holds the session's settings that differ from a landing's.
 	Settings map[string]Setting `json:"settings,omitempty"`
 	// FinalSettings is Settings after the statement, whose functions can change them.
@@ -60,6 +64,13 @@ type Entry struct {
 	DrawnKeys []KeyRange `json:"drawn_keys,omitempty"`
 	// ReservedKeys holds the values that the primary's sequences set aside for this statement.
 	ReservedKeys []KeyRange `json:"reserved_keys,omitempty"`
+}
+
+// Failure is an error that a client saw.
+type Failure struct {
+	SQLState string `json:"sqlstate"`
+	// PrecedingWrites holds the earlier writes that were rolled back with the statement.
+	PrecedingWrites []*Entry `json:"preceding_writes,omitempty"`
 }
 
 // KeyRange holds the values from First to Last, inclusive, of a column's sequence.

@@ -90,7 +90,7 @@ func (g *generatedValues) findUnstableValue(entry *Entry, insert *pg.InsertStmt,
 
 // checkKeyUses rejects the ways in which a statement can refer to the wrong row at landing.
 func (g *generatedValues) checkKeyUses(entry *Entry, root *pg.Node) (err error) {
-	for _, found := range g.schema.listLiterals(root) {
+	for _, found := range append(g.schema.listLiterals(root), g.schema.listCopyLiterals(root.GetCopyStmt(), entry.CopyRows)...) {
 		if g.isUnstableKey(found.text, found.column) {
 			origin := g.schema.getOrigin(found.column)
 			return fmt.Errorf("it uses the key %s, which the branch generated for %s.%s and which will differ at landing; get it with INSERT ... VALUES ... RETURNING",

@@ -9,8 +9,6 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-const cursorProblem = "the rows of a cursor cannot be asserted; use SELECT"
-
 // Class says how a statement is recorded.
 type Class int
 
@@ -51,8 +49,16 @@ type Statement struct {
 	IsExplain bool
 	// PreparedName is the name in PREPARE or DEALLOCATE.
 	PreparedName string
-	// DeclaredCursor and FetchedCursor are the names in DECLARE and FETCH.
-	DeclaredCursor, FetchedCursor string
+	// DeclaredCursor, FetchedCursor and ClosedCursor are the names in DECLARE, FETCH and CLOSE.
+	DeclaredCursor string
+	FetchedCursor  string
+	ClosedCursor   string
+	IsCursorHeld   bool
+	// InnerQuery is the query of a DECLARE or a COPY TO.
+	InnerQuery string
+	// IsPositioned is true for a [PositionedWrite].
+	IsPositioned bool
+	CopyFrom     *pg.CopyStmt
 }
 
 // Analyze classifies one statement. Text that it cannot parse is a write with a
@@ -71,6 +77,7 @@ func Analyze(sql string) *Statement {
 
 func (s *Statement) classify(root *pg.Node) {
 	s.Class = ClassWrite
+	s.IsPositioned = GetPositionedWrite(root) != nil
 	switch node := syntax.Unwrap(root).(type) {
 	case *pg.TransactionStmt:
 		s.Class, s.Transaction = ClassTransaction, node
@@ -83,7 +90,7 @@ func (s *Statement) classify(root *pg.Node) {
 	case *pg.DeallocateStmt:
 		s.Class, s.PreparedName = ClassIgnored, node.Name
 	case *pg.VariableShowStmt, *pg.DiscardStmt, *pg.ListenStmt, *pg.UnlistenStmt,
-		*pg.ClosePortalStmt, *pg.VacuumStmt, *pg.LockStmt, *pg.CheckPointStmt:
+		*pg.VacuumStmt, *pg.LockStmt, *pg.CheckPointStmt:
 		s.Class = ClassIgnored
 	case *pg.SelectStmt:
 		s.Class, s.IsOrdered = ClassRead, len(node.SortClause) > 0
@@ -95,13 +102,22 @@ func (s *Statement) classify(root *pg.Node) {
 			return
 		}
 	case *pg.CopyStmt:
-		if s.Problem = "COPY cannot be replayed; use INSERT or SELECT"; !node.IsFrom {
-			s.Class = ClassRead
+		if node.IsFrom {
+			s.CopyFrom = node
+		} else {
+			s.setInnerQuery(formatCopyQuery(node))
 		}
 	case *pg.DeclareCursorStmt:
-		s.Class, s.DeclaredCursor, s.Problem = ClassRead, node.Portalname, cursorProblem
+		s.setInnerQuery(formatStatement(node.Query))
+		s.DeclaredCursor = node.Portalname
+		s.IsCursorHeld = syntax.IsHeldCursor(node)
 	case *pg.FetchStmt:
-		s.Class, s.FetchedCursor, s.Problem = ClassRead, node.Portalname, cursorProblem
+		s.Class = ClassRead
+		s.FetchedCursor = node.Portalname
+		s.Problem = "the rows of a cursor that a function opened cannot be asserted; use DECLARE or SELECT"
+	case *pg.ClosePortalStmt:
+		s.Class = ClassIgnored
+		s.ClosedCursor = node.Portalname
 	case *pg.CallStmt:
 		s.MayCommit = true
 	case *pg.DoStmt:
@@ -120,6 +136,16 @@ func (s *Statement) classify(root *pg.Node) {
 	}
 	if s.Class == ClassRead || s.Class == ClassWrite {
 		syntax.Walk(root, s.inspectNode)
+	}
+}
+
+// setInnerQuery also sets the Problem, which applies if that query cannot be recorded instead.
+func (s *Statement) setInnerQuery(query string, err error) {
+	s.Class = ClassRead
+	s.InnerQuery = query
+	s.Problem = "the query of a cursor or of COPY cannot be asserted if it can write"
+	if err != nil {
+		s.Problem = err.Error()
 	}
 }
 

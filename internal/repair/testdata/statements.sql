@@ -48,6 +48,7 @@ SELECT count(DISTINCT 16), count(*) FROM scratch;
 SELECT id FROM composite WHERE id < count_plain();
 SELECT a, sum(b * count_plain()) FROM keyless GROUP BY a;
 DELETE FROM partitioned p WHERE EXISTS (SELECT FROM keyless k WHERE k.a = p.a AND is_used(k.id + p.b));
+SELECT 3::float8 + 0, '4'::float8 + 0, max(id) FROM plain GROUP BY ROLLUP (3::float8, '4'::float8);
 SELECT p.id, g.total FROM plain p JOIN (SELECT a, sum(b) total FROM keyless GROUP BY ROLLUP (a)) g ON g.a IS NOT DISTINCT FROM p.a;
 WITH RECURSIVE reachable (id) AS (SELECT 1 UNION SELECT p.a FROM plain p JOIN reachable r ON p.id = r.id) SELECT k.* FROM keyless k JOIN reachable USING (id);
 WITH RECURSIVE chain AS (SELECT id, a FROM plain UNION ALL SELECT p.id, p.a FROM plain p JOIN chain c ON p.id = c.a) CYCLE id SET is_cycle USING path
@@ -82,3 +83,10 @@ MERGE INTO plain p USING (SELECT a, sum(b) total FROM composite GROUP BY a) s ON
   WHEN MATCHED AND p.b > 2 THEN DELETE WHEN MATCHED THEN UPDATE SET b = p.b + s.total WHEN NOT MATCHED THEN INSERT VALUES (s.a, 0, s.total);
 CREATE TEMPORARY TABLE sink (x, y) ON COMMIT DROP AS SELECT id, max(id) OVER (PARTITION BY a), b FROM plain;
 SELECT id, a, b INTO TEMPORARY sink FROM plain WHERE b > a;
+
+SELECT min(a), max(b) FILTER (WHERE a > 1), bool_and(a > b), bool_or(a IS NULL), count(DISTINCT a), sum(b), max(7) FROM plain;
+SELECT max(a + b), min(DISTINCT id) FROM keyless HAVING count(*) > 2;
+
+SELECT a, b % 2, sum(a), count(*) FROM plain GROUP BY CUBE (a, b % 2) HAVING a IS DISTINCT FROM 1;
+INSERT INTO sink SELECT coalesce(a, 9), b, max(id) FROM keyless WHERE id > 6 GROUP BY GROUPING SETS ((a, b), (), ROLLUP (b));
+SELECT id, a, a + 1 FROM composite GROUP BY id, GROUPING SETS (a, a + 1);

@@ -6,11 +6,9 @@ import "fmt"
 
 // The remedies that several obstacles suggest.
 const (
-	UseRanges    = "Split the change into proposals over smaller key ranges."
-	UseProposals = "Change the two tables in separate proposals."
+	UseRanges    = "If it need not be atomic, add -- pgland:batch TABLE to land it as a series."
 	UseBuiltIns  = "Write the expression with built-in functions, or read the tables with a join."
 	UsePlainForm = "Write it as a plain UPDATE, DELETE, MERGE or INSERT ... SELECT."
-	Precompute   = "Store those values in a separate table with an earlier proposal, and join it by key."
 )
 
 // Error says why SQL cannot be staged.

@@ -1,7 +1,7 @@
 // Package routine proves that expressions, functions and row triggers give the same
 // result in staging's many transactions as in one, and rewrites them to do so.
 //
-// Code qualifies if it accesses no table and calls only allowlisted built-in functions.
+// Code qualifies if it only queries tables, and calls only allowlisted built-in functions.
 // Where it reads the transaction's time, [Inspector.Rewrite] substitutes a constant, and
 // a user's function that does is replaced by a copy with that substitution.
 //
@@ -41,6 +41,19 @@ type Traits struct {
 	UsesSequences bool
 	// ReadsUser is true for CURRENT_USER and its equivalents.
 	ReadsUser bool
+	// TableNames has the names, without their schemas, of the tables that functions read.
+	TableNames []string
+}
+
+// describe completes "it", or returns "" if the result depends on nothing but rows.
+func (t *Traits) describe() string {
+	switch {
+	case len(t.TableNames) > 0:
+		return "reads the table " + t.TableNames[0]
+	case t.UsesTime || t.GeneratesValues || t.ReadsUser:
+		return "reads the time or the user, or generates values"
+	}
+	return ""
 }
 
 // Add makes t include other.
@@ -49,6 +62,7 @@ func (t *Traits) Add(other Traits) {
 	t.GeneratesValues = t.GeneratesValues || other.GeneratesValues
 	t.UsesSequences = t.UsesSequences || other.UsesSequences
 	t.ReadsUser = t.ReadsUser || other.ReadsUser
+	t.TableNames = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.TableNames, other.TableNames))))
 }
 
 // function is an element of the result of functions.sql.
@@ -151,8 +165,8 @@ func (i *Inspector) InspectStatement(ctx context.Context, bound *relational.Boun
 	return walker.found, err
 }
 
-// InspectExpression inspects sql, which is from pg_get_expr.
-func (i *Inspector) InspectExpression(ctx context.Context, sql string) (Traits, error) {
+// inspectExpression inspects sql, which is from pg_get_expr.
+func (i *Inspector) inspectExpression(ctx context.Context, sql string) (Traits, error) {
 	expression := syntax.ParseExpression(sql)
 	if expression == nil {
 		return Traits{}, obstacle.New(obstacle.UseBuiltIns, "the expression %s cannot be parsed", sql)
@@ -162,14 +176,23 @@ func (i *Inspector) InspectExpression(ctx context.Context, sql string) (Traits, 
 	return walker.found, err
 }
 
-// RequireConstantExpression is InspectExpression for sql that cannot be rewritten, such
+// RequireConstantExpression is inspectExpression for sql that cannot be rewritten, such
 // as a constraint. Its value must depend on its row alone.
 func (i *Inspector) RequireConstantExpression(ctx context.Context, sql string) error {
-	traits, err := i.InspectExpression(ctx, sql)
-	if err == nil && traits != (Traits{}) {
-		return obstacle.New(obstacle.UseRanges, "the constraint or generated column %s reads the time or the user, or generates values", sql)
+	traits, err := i.inspectExpression(ctx, sql)
+	if err == nil && traits.describe() != "" {
+		return obstacle.New(obstacle.UseRanges, "the constraint or generated column %s %s", sql, traits.describe())
 	}
 	return err
+}
+
+// InspectDefault inspects a column's default, which is from pg_get_expr.
+func (i *Inspector) InspectDefault(ctx context.Context, sql string) (Traits, error) {
+	traits, err := i.inspectExpression(ctx, sql)
+	if err == nil && len(traits.TableNames) > 0 {
+		return traits, obstacle.New("List that column in the INSERT.", "the default %s %s", sql, traits.describe())
+	}
+	return traits, err
 }
 
 // InspectType inspects the domain constraints that a value of the type named typeName must meet.
@@ -200,19 +223,6 @@ func (i *Inspector) ListFunctionOIDs() []uint32 {
 	return oids
 }
 
-// GeneratesValues reports whether call, which is part of an inspected statement, may generate values.
-func (i *Inspector) GeneratesValues(call *pg.FuncCall) bool {
-	return slices.ContainsFunc(i.candidates[newCallReference(call)], func(candidate *function) bool {
-		traits := i.traits[inspection{candidate.OID, false}]
-		return traits != nil && traits.GeneratesValues
-	})
-}
-
-// IsAggregate reports whether call, which is part of an inspected statement, may combine several rows.
-func (i *Inspector) IsAggregate(call *pg.FuncCall) bool {
-	return slices.ContainsFunc(i.candidates[newCallReference(call)], func(candidate *function) bool { return candidate.IsAggregate })
-}
-
 // requireConstant inspects the functions of name, whose calls cannot be rewritten.
 func (i *Inspector) requireConstant(ctx context.Context, name reference) error {
 	candidates, err := i.listCandidates(ctx, name)
@@ -228,8 +238,8 @@ func (i *Inspector) requireConstant(ctx context.Context, name reference) error {
 		if err != nil {
 			return err
 		}
-		if traits != (Traits{}) {
-			return obstacle.New(obstacle.UseBuiltIns, "function %s may be called implicitly, and reads the time or the user, or generates values", candidate.Name)
+		if traits.describe() != "" {
+			return obstacle.New(obstacle.UseBuiltIns, "function %s may be called implicitly, and %s", candidate.Name, traits.describe())
 		}
 	}
 	return nil
@@ -263,11 +273,15 @@ func (i *Inspector) inspectFunction(ctx context.Context, called *function, hasUn
 	return walker.found, nil
 }
 
-// InspectFunction inspects the function with the given OID, as any session may call it.
+// InspectFunction requires that the function with the given OID reads no table, whichever session calls it.
 func (i *Inspector) InspectFunction(ctx context.Context, oid uint32) error {
 	candidates, err := i.listCandidates(ctx, newOIDReference(oid))
-	if err == nil && len(candidates) > 0 {
-		_, err = i.inspectFunction(ctx, candidates[0], true)
+	if err != nil || len(candidates) == 0 {
+		return err
+	}
+	traits, err := i.inspectFunction(ctx, candidates[0], true)
+	if err == nil && len(traits.TableNames) > 0 {
+		return obstacle.New(obstacle.UseBuiltIns, "function %s %s", candidates[0].Name, traits.describe())
 	}
 	return err
 }

@@ -135,9 +135,8 @@ func (w *treeWalker) inspectCall(ctx context.Context, call *pg.FuncCall) error {
 	return nil
 }
 
-// inspectBody proves that called names no table. If visitInsert is not nil, the body
-// may also contain INSERT statements that it accepts.
-func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitInsert func(*pg.InsertStmt) error) error {
+// inspectBody passes each statement and expression of called to visitFragment. If that is nil, they must be queries.
+func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitFragment func(*pg.Node) error) error {
 	body, err := parseBody(called)
 	if err != nil {
 		return err
@@ -154,7 +153,14 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitIns
 		}
 	}
 	for _, fragment := range body.Fragments {
-		err = checkFragment(called.Name, fragment.Node, visitInsert)
+		switch {
+		case visitFragment != nil:
+			err = visitFragment(fragment.Node)
+		case isPlainQuery(fragment.Node):
+			w.found.Add(Traits{TableNames: listTableNames(fragment.Node)})
+		default:
+			err = obstacle.New("Write what the function does as plain statements, each for all its rows.", "function %s writes or locks rows, or executes a command", called.Name)
+		}
 		if err != nil {
 			return err
 		}
@@ -167,18 +173,25 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitIns
 	return w.inspectTree(ctx, body.statement.Parameters)
 }
 
-func checkFragment(functionName string, fragment *pg.Node, visitInsert func(*pg.InsertStmt) error) error {
-	insert := fragment.GetInsertStmt()
-	isQuery := fragment.GetSelectStmt() != nil || fragment.GetReturnStmt() != nil
-	namesTable := syntax.Contains(fragment, func(node any) bool {
-		relation, isRelation := node.(*pg.RangeVar)
-		return isRelation && relation != insert.GetRelation()
+// isPlainQuery is true for a query that neither writes nor locks rows.
+func isPlainQuery(fragment *pg.Node) bool {
+	return (fragment.GetSelectStmt() != nil || fragment.GetReturnStmt() != nil) && !syntax.Contains(fragment, func(node any) bool {
+		switch node.(type) {
+		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.IntoClause, *pg.LockingClause, *pg.RangeTableSample:
+			return true
+		}
+		return false
 	})
-	switch {
-	case !namesTable && insert != nil && visitInsert != nil:
-		return visitInsert(insert)
-	case namesTable || !isQuery:
-		return obstacle.New(obstacle.UseBuiltIns, "function %s accesses a table or executes a command", functionName)
-	}
-	return nil
+}
+
+func listTableNames(root any) []string {
+	var names []string
+	syntax.Walk(root, func(node any) bool {
+		relation, isRelation := node.(*pg.RangeVar)
+		if isRelation {
+			names = append(names, relation.Relname)
+		}
+		return true
+	})
+	return names
 }

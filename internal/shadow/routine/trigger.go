@@ -23,7 +23,7 @@ const (
 	eventUpdate  = 1 << 4
 )
 
-const simplifyTrigger = "Split the change into proposals over smaller key ranges, or reduce the trigger to setting columns of NEW and to INSERT ... VALUES."
+const simplifyTrigger = "Simplify the trigger. " + obstacle.UseRanges
 
 // Writes describes what statements do to one table.
 type Writes struct {
@@ -40,10 +40,17 @@ type TriggerRecord struct {
 	Definition  string `json:"definition"`
 }
 
-// Trigger is a row trigger that depends on its own row alone.
+// Trigger is a row trigger whose SQL is known.
 type Trigger struct {
-	// InsertTargets are the root tables into which it inserts.
-	InsertTargets []*catalog.Table
+	Name     string
+	IsBefore bool
+	Inserts  []Insert
+	Queries  []Query
+	Actions  []*Action
+	// AssignedColumns are those of its row that it can change.
+	AssignedColumns []string
+	// CanSkipRow is true if it can keep its row from being written.
+	CanSkipRow bool
 	// TimestampColumns is not empty if all that it does is to set these columns to now().
 	TimestampColumns []string
 	// IsDefiner is true for SECURITY DEFINER. The copy runs as the proposal's role instead.
@@ -58,10 +65,14 @@ type Trigger struct {
 	source string
 	// searchPath is the value of the function's SET clause, or nil.
 	searchPath []string
+	// creation is the CREATE TRIGGER command of a copy, with copyPlaceholder for its schema, name and relation.
+	creation    string
+	actionCount int
 }
 
-// InspectTriggers returns those of records that writes can fire on leaf. Each must be
-// an UPDATE or DELETE row trigger that depends on its own row alone.
+const copyPlaceholder = "pgland_copy_"
+
+// InspectTriggers returns those of records that writes can fire on leaf. Their copies fire only for those writes.
 func (i *Inspector) InspectTriggers(
 	ctx context.Context, tables *catalog.Catalog, leaf *catalog.Table, records []TriggerRecord, writes Writes,
 ) ([]*Trigger, error) {
@@ -80,11 +91,15 @@ func (i *Inspector) InspectTriggers(
 		if !isEffective || !canFire(statement, leaf, writes) {
 			continue
 		}
-		if !statement.Row || statement.Isconstraint || len(statement.TransitionRels) > 0 || writes.Inserts {
-			return nil, obstacle.New(simplifyTrigger, "it fires %s on %s, a statement, constraint or insert trigger", statement.Trigname, leaf.QualifiedName)
+		if !statement.Row || statement.Isconstraint || len(statement.TransitionRels) > 0 {
+			return nil, obstacle.New(obstacle.UseRanges, "it fires %s on %s, which is a statement or constraint trigger, or has a transition table",
+				statement.Trigname, leaf.QualifiedName)
 		}
-		trigger := &Trigger{inspector: i, tables: tables, leaf: leaf, statement: statement}
+		trigger := &Trigger{Name: statement.Trigname, IsBefore: statement.Timing == timingBefore, inspector: i, tables: tables, leaf: leaf, statement: statement}
 		err = trigger.inspect(ctx, record.FunctionOID)
+		if err == nil {
+			err = trigger.prepareCreation(writes)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("it fires trigger %s on %s, and %w", statement.Trigname, leaf.QualifiedName, err)
 		}
@@ -114,7 +129,11 @@ func (t *Trigger) inspect(ctx context.Context, functionOID uint32) error {
 	err = walker.inspectTree(ctx, t.statement.WhenClause)
 	t.Traits = walker.found
 	called := candidates[0]
-	if err != nil || (called.IsBuiltIn && called.Name == "tsvector_update_trigger") {
+	if called.IsBuiltIn && called.Name == "tsvector_update_trigger" {
+		t.AssignedColumns = syntax.GetNames(t.statement.Args[:min(1, len(t.statement.Args))])
+		return err
+	}
+	if err != nil {
 		return err
 	}
 	return t.inspectFunction(ctx, called)
@@ -135,7 +154,7 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 		}
 	}
 	walker := &treeWalker{Inspector: t.inspector, hasUnknownPath: called.hasOwnContext()}
-	err = walker.inspectBody(ctx, called, t.addInsertTarget)
+	err = walker.inspectBody(ctx, called, t.addFragment)
 	if err != nil {
 		return err
 	}
@@ -147,7 +166,13 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 	t.IsDefiner = called.IsDefiner
 	t.source = body.source
 	t.TimestampColumns = t.listTimestampColumns()
-	return nil
+	if t.IsBefore {
+		t.findAssignments(body)
+	}
+	if len(t.Queries)+t.actionCount > 0 && strings.Contains(strings.ToLower(t.source), "use_variable") {
+		return obstacle.New(simplifyTrigger, "its function has #variable_conflict use_variable")
+	}
+	return t.extractActions(called, body)
 }
 
 // findTable resolves a name in the trigger's function. It returns nil if there is no such table.
@@ -163,47 +188,46 @@ func (t *Trigger) findTable(schema, name string) *catalog.Table {
 	return nil
 }
 
-func (t *Trigger) addInsertTarget(insert *pg.InsertStmt) error {
-	target := t.findTable(insert.Relation.Schemaname, insert.Relation.Relname)
-	isPlain := insert.OnConflictClause == nil && len(insert.ReturningList) == 0 && insert.Override != pg.OverridingKind_OVERRIDING_USER_VALUE
-	if !isPlain || target == nil || target.OID != target.RootOID {
-		return obstacle.New(simplifyTrigger, "its INSERT has ON CONFLICT, OVERRIDING USER VALUE or RETURNING, or its target is not a table")
+func (t *Trigger) prepareCreation(writes Writes) (err error) {
+	statement := proto.CloneOf(t.statement)
+	statement.Trigname = copyPlaceholder + "name"
+	// An INSERT into the relation for updates and deletions only copies existing rows.
+	statement.Events &^= eventInsert
+	if writes.Inserts {
+		statement.Events = eventInsert
+		statement.Columns = nil
 	}
-	t.InsertTargets = append(t.InsertTargets, target)
-	return nil
+	statement.Relation.Schemaname = copyPlaceholder + "schema"
+	statement.Relation.Relname = copyPlaceholder + "relation"
+	if t.source != "" {
+		statement.Funcname = []*pg.Node{pg.MakeStrNode(statement.Relation.Schemaname), pg.MakeStrNode(statement.Trigname)}
+	}
+	t.creation, err = relational.DeparseStatement(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
+	return err
 }
 
-// ListDefinitions returns the commands that create a copy of t, and of its function,
-// as name on schema.relationName. getTarget returns the relation that replaces one of t.InsertTargets.
-func (t *Trigger) ListDefinitions(name, schema, relationName string, getTarget func(*catalog.Table) string) ([]string, error) {
-	statement := proto.CloneOf(t.statement)
-	statement.Trigname = name
-	// An INSERT into the relation only copies existing rows.
-	statement.Events &^= eventInsert
-	statement.Relation.Schemaname = schema
-	statement.Relation.Relname = relationName
-	if t.source != "" {
-		statement.Funcname = []*pg.Node{pg.MakeStrNode(schema), pg.MakeStrNode(name)}
-	}
-	creation, err := relational.DeparseStatement(&pg.Node{Node: &pg.Node_CreateTrigStmt{CreateTrigStmt: statement}})
-	if err != nil {
-		return nil, err
-	}
+// ListDefinitions returns the commands that create a copy of t, and of its function, as name on schema.relationName.
+// getTarget returns the relation that replaces the target of an Insert, by its qualified name, or the table of an Action.
+func (t *Trigger) ListDefinitions(name, schema, relationName string, getTarget func(name string) string) []string {
+	creation := strings.NewReplacer(copyPlaceholder+"name", name, copyPlaceholder+"schema", schema, copyPlaceholder+"relation", relationName).Replace(t.creation)
 	creation = t.inspector.Rewrite(creation, schema)
 	if t.source == "" {
-		return []string{creation}, nil
+		return []string{creation}
 	}
 	var settings strings.Builder
 	for index, schemaName := range t.searchPath {
 		settings.WriteString([]string{"SET search_path = ", ", "}[min(index, 1)] + syntax.QuoteLiteral(schemaName))
 	}
 	source := t.inspector.rewriteWords(t.declareTableVariables(), schema, func(tableSchema, tableName string) string {
-		return getTarget(t.findTable(tableSchema, tableName))
+		if t.findTable(tableSchema, tableName) == nil {
+			return getTarget(tableName)
+		}
+		return getTarget(t.findTable(tableSchema, tableName).QualifiedName)
 	})
 	return []string{
 		fmt.Sprintf(`CREATE FUNCTION %s.%s() RETURNS trigger LANGUAGE plpgsql %s AS %s`, schema, name, settings.String(), syntax.QuoteLiteral(source)),
 		creation,
-	}, nil
+	}
 }
 
 // declareTableVariables returns t.source, in a block that gives TG_TABLE_NAME and the like

@@ -50,7 +50,7 @@ func (c *Copy) start(ctx context.Context, settings postgres.Settings) (pglogrepl
 		c.instance.WriteFile("postgresql.auto.conf", ""),
 		c.instance.WriteFile("pg_hba.conf", "host all all 127.0.0.1/32 scram-sha-256\n"),
 		c.instance.Configure(postgres.Settings{"fsync": "off", "full_page_writes": "off", "synchronous_commit": "off", "jit": "off",
-			"shared_buffers": c.formatBufferSize(), "work_mem": "64MB", "max_wal_size": "512MB", "wal_init_zero": "off", "event_triggers": "off"}),
+			"shared_buffers": c.formatBufferSize(), "work_mem": "64MB", "max_parallel_workers_per_gather": "7", "max_wal_size": "512MB", "wal_init_zero": "off", "event_triggers": "off"}),
 		c.instance.Configure(settings),
 	); err != nil {
 		return 0, err

@@ -24,6 +24,7 @@ func splitFile(source string) ([]section, error) {
 	if err != nil {
 		return nil, err
 	}
+	source = removeImageSchemas(source, scanned.GetTokens())
 	var sections []section
 	current, start, end := section{kind: "change"}, int32(0), int32(0)
 	closeSection := func() {
@@ -47,6 +48,21 @@ func splitFile(source string) ([]section, error) {
 	}
 	closeSection()
 	return sections, nil
+}
+
+// removeImageSchemas replaces "public." in pgland_new.public.TABLE by spaces, and likewise for
+// pgland_old. The model has one pair of images for each name, those of the visible table.
+func removeImageSchemas(source string, tokens []*pgquery.ScanToken) string {
+	const schema = "public."
+	for _, token := range tokens {
+		for _, prefix := range []string{"pgland_old.", "pgland_new."} {
+			rest, isQualified := strings.CutPrefix(source[token.GetStart():], prefix+schema)
+			if isQualified {
+				source = source[:token.GetStart()] + prefix + strings.Repeat(" ", len(schema)) + rest
+			}
+		}
+	}
+	return source
 }
 
 func parseDirective(comment string) (kind, argument string) {

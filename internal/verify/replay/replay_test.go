@@ -62,6 +62,11 @@ var steps = []struct {
 		sql: "UPDATE accounts SET balance = 1 WHERE id = 7", expectedEffects: []Effect{{"webhook", "7", "{}"}},
 	},
 	{source: "UPDATE accounts SET balance = 9 WHERE due < now()", sql: "UPDATE accounts SET balance = 9 WHERE id = 1"},
+	{source: "SET LOCAL timezone = 'Asia/Tokyo'; UPDATE accounts SET due = '2021-01-01 09:00' WHERE id = 1", sql: "UPDATE accounts SET due = '2021-01-01 00:00Z' WHERE id = 1"},
+	{
+		source: "SET LOCAL timezone = 'Asia/Tokyo'; UPDATE accounts SET due = '2021-01-01 09:00' WHERE id = 1", sql: "UPDATE accounts SET due = '2021-01-01 09:00Z' WHERE id = 1",
+		expectedMismatch: "new rows of public.accounts",
+	},
 	{sql: "UPDATE accounts SET id = 30 WHERE id = 7; UPDATE accounts SET id = 7 WHERE id = 8; UPDATE accounts SET id = 8 WHERE id = 30"},
 	{sql: "TRUNCATE events; INSERT INTO events VALUES ('b')"},
 }

@@ -20,7 +20,9 @@ CREATE VIEW checker.net_images AS
 SELECT min(root) AS root, bool_and(is_new) AS is_new, min(image::text)::jsonb AS image
 FROM checker.images GROUP BY leaf, version HAVING count(*) = 1;
 
-CREATE FUNCTION checker.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+-- An image's text must not depend on the settings of the proposal.
+CREATE FUNCTION checker.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET timezone = 'UTC' SET extra_float_digits = 1 AS $$
 BEGIN
   IF TG_OP <> 'INSERT' THEN
     INSERT INTO checker.images VALUES (TG_ARGV[0], TG_RELID, OLD.ctid, false, to_jsonb(OLD));

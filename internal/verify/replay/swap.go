@@ -41,7 +41,7 @@ func (d *Database) ResolveSwaps(ctx context.Context, changes []commitlog.Change)
 			if d.swappedJobID = change.New.GetColumn("id").Value; len(d.copies[d.swappedJobID]) == 0 {
 				err = fmt.Errorf("shadow job %s began before the run", d.swappedJobID)
 			}
-		case d.tables[change.Table] != nil:
+		case d.tables[change.Table] != nil && !isPlaceholder(change):
 			err = d.addChange(d.pending, change)
 		}
 		if err != nil {
@@ -49,6 +49,15 @@ func (d *Database) ResolveSwaps(ctx context.Context, changes []commitlog.Change)
 		}
 	}
 	return resolved, nil
+}
+
+// isPlaceholder is true for the insertion and the deletion of a copy's row of NULLs. The log omits
+// NULLs from a key. If such a row survived the swap, the final comparison of the tables would find it.
+func isPlaceholder(change commitlog.Change) bool {
+	if change.Operation == commitlog.Delete {
+		return len(change.OldKey) == 0
+	}
+	return change.New.GetColumn("pgland_marker").Value == "0"
 }
 
 // createCopy relies on the model being a physical copy, with the same OIDs.

@@ -54,12 +54,15 @@ export function createActions(proposal, identity) {
   const isPending = needsApproval(proposal);
   const summary = summarizeResult(proposal);
   return [
-    createButton("cancel", "Cancel proposal", "danger", { title: "Cancel this proposal?", text: "It is refused, and can never land. Its author can submit the file again." }),
+    createButton("cancel", "Cancel proposal", "danger", {
+      title: "Cancel this proposal?",
+      text: proposal.series ? "No further part lands. The parts that have landed stay." : "It is refused, and can never land. Its author can submit the file again.",
+    }),
     !isSubmitter(proposal, identity) && createButton("reject", "Reject", "danger", { title: "Reject this proposal?", text: "It is refused, and its author sees your reason." }),
     proposal.paused
-      ? createButton("resume", "Resume", "plain", { title: "Resume this landing?", text: "Staging continues." })
-      : proposal.strategy === "shadow" && proposal.land_requested &&
-        createButton("pause", "Pause", "plain", { title: "Pause this landing?", text: "Staging stops. The proposal's deadline keeps running." }),
+      ? createButton("resume", "Resume", "plain", { title: "Resume this landing?", text: "It continues where it stopped." })
+      : ["shadow", "series"].includes(proposal.strategy) && proposal.land_requested &&
+        createButton("pause", "Pause", "plain", { title: "Pause this landing?", text: "A part or a swap that has begun can still commit. The proposal's deadline keeps running." }),
     !proposal.land_requested && createButton("land", isPending || !proposal.rehearsal ? "Request landing" : "Land", isPending ? "plain" : "primary", {
       title: "Land this proposal?",
       text: `${summary} It is executed on the primary ${isPending || !proposal.rehearsal ? "as soon as it is rehearsed and approved" : "now"}.`,

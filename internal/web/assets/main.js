@@ -29,7 +29,7 @@ function showNavigation(unresolvedCount) {
 
 function showIdentity(identity) {
   const errorText = element("span.error", { role: "alert" });
-  const signOut = () => callAPI("DELETE", "/session").then(() => location.assign("/"), (error) => replaceContent(errorText, `You are still signed in: ${error.message}`));
+  const signOut = () => callAPI("DELETE", "/session").then(() => location.reload(), (error) => replaceContent(errorText, `You are still signed in: ${error.message}`));
   replaceContent(document.getElementById("identity"), errorText,
     element("span", identity.principal, element("span.muted", ` · role ${identity.role}`)),
     element("button.small", { id: "sign-out", click: signOut }, "Sign out"));

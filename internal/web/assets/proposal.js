@@ -2,10 +2,11 @@
 
 import { createActions, findApprovalObstacle } from "./actions.js";
 import { callAPI, poll } from "./api.js";
-import { createCard, element, replaceContent, setPageTitle } from "./dom.js";
+import { createCard, createProposalLink, element, replaceContent, setPageTitle } from "./dom.js";
 import { createDeliveryTable } from "./effects.js";
 import { createStateBadge, createTime, describeApproval, formatDuration, formatKeys, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
+import { createSeriesBanner, createSeriesCard, describeRefusedWrites } from "./series.js";
 import { createTimelineCard } from "./timeline.js";
 
 const longPollMilliseconds = 5000;
@@ -21,11 +22,11 @@ function createOutcome(proposal, identity) {
   if (verdict?.refusal) {
     const { reason, message, hint, line, sqlstate, table, keys, key_count: keyCount } = verdict.refusal;
     const facts = [line && `line ${line}`, sqlstate && `SQLSTATE ${sqlstate}`, table, keys && formatKeys(keys, keyCount)].filter(Boolean);
-    return createBanner(reason === "cancelled" ? "neutral" : "danger", `Refused: ${formatName(reason)}. Nothing was written and no effect was sent.`, message, facts.join(" · "), hint);
+    return createBanner(reason === "cancelled" ? "neutral" : "danger", `Refused: ${formatName(reason)}. ${describeRefusedWrites(proposal)}`, message, facts.join(" · "), hint);
   }
   if (verdict) {
     return createBanner("success", "Landed, and confirmed on a majority of the database nodes.",
-      `Transaction ${verdict.transaction_id}. The fence lasted ${formatDuration(verdict.fence_ms ?? 0)}.`,
+      !proposal.series && `Transaction ${verdict.transaction_id}. The fence lasted ${formatDuration(verdict.fence_ms ?? 0)}.`,
       verdict.fence_ms > limitMilliseconds && `The limit of ${limitMilliseconds} ms applies to a customer's wait. A fence may last longer while nobody waits for it.`);
   }
   if (needsApproval(proposal)) {
@@ -34,7 +35,7 @@ function createOutcome(proposal, identity) {
       `${summarizeResult(proposal)}${proposal.land_requested ? " It lands as soon as it is approved." : ""}`,
       obstacle && `You cannot approve it, because ${obstacle}.`);
   }
-  if (proposal.state === "rehearsed") {
+  if (proposal.state === "rehearsed" && !proposal.land_requested) {
     return createBanner("active", "Ready to land. Nothing is written yet.", summarizeResult(proposal));
   }
   return createBanner("active.running", `In progress: ${proposal.state}`, proposal.progress);
@@ -46,7 +47,8 @@ function createFactsCard(proposal) {
     ["Submitter", proposal.submitter],
     ["Role", proposal.role],
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
-    ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" ? "" : " (predicted)"}`],
+    ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series ? "" : " (predicted)"}`],
+    ["After", proposal.after_id && [createProposalLink(proposal.after_id), rehearsal?.applied_proposal_ids && ", executed on the branch first"]],
     ["Drift limit", !proposal.redacted && (proposal.drift_max_count ? `each count up to ${proposal.drift_max_count}` : `${proposal.drift_percent ?? 0}% of each count`)],
     ["Data as of", rehearsal && [createTime(rehearsal.branch_point.time), ` on ${rehearsal.branch_host}`]],
     ["Reads", rehearsal?.read_tables?.map((table) => element("div", table))],
@@ -83,16 +85,16 @@ export async function showProposal(content, identity) {
     replaceContent(heading,
       element("div", element("h1", getTitle(proposal)), element("p", createStateBadge(proposal), element("span.muted.identifier", proposal.id))),
       element("div.actions", createActions(proposal, identity)));
-    replaceContent(outcome, createOutcome(proposal, identity));
+    replaceContent(outcome, createOutcome(proposal, identity), createSeriesBanner(proposal));
     if (!shown?.rehearsal || hasVerdict(proposal)) { // The file can be large, and only the rehearsal and a refusal mark lines.
       replaceContent(source, createSourceCard(proposal));
     }
-    replaceContent(report, createRowsCard(proposal), createChecksCard(proposal), createEffectsCard(proposal));
+    replaceContent(report, createSeriesCard(proposal), createRowsCard(proposal), createChecksCard(proposal), createEffectsCard(proposal));
     replaceContent(sidebar, createFactsCard(proposal), createTimelineCard(proposal, events));
     shown = proposal;
     return !hasVerdict(proposal);
   });
-  if (shown.state === "landed") {
+  if (shown.state === "landed" || shown.series?.landed_part_count) {
     await pollDeliveries(deliveries, shown.id, identity);
   }
 }

@@ -2,7 +2,7 @@
 
 import { callAPI, poll } from "./api.js";
 import { createCard, createFilterForm, createPageLinks, createProposalLink, createTable, element, replaceContent, setPageTitle } from "./dom.js";
-import { createStateBadge, createTime, describeApproval, getTitle, needsApproval } from "./format.js";
+import { createStateBadge, createTime, describeApproval, formatQuantity, getTitle, needsApproval } from "./format.js";
 
 const intervalMilliseconds = 2000;
 
@@ -18,7 +18,7 @@ function createRow(proposal) {
     element("td.title", createProposalLink(proposal.id, getTitle(proposal)), element("div.muted.identifier", proposal.id)),
     element("td", createStateBadge(proposal), element("div.muted", proposal.progress ?? describeApproval(proposal))),
     element("td", proposal.submitter, element("div.muted", `role ${proposal.role}`)),
-    element("td", proposal.strategy),
+    element("td", proposal.strategy, proposal.series && element("div.muted", `not atomic, ${formatQuantity(proposal.series.landed_part_count, "part")} landed`)),
     element("td", createTime(proposal.submitted_at)));
 }
 
@@ -28,7 +28,7 @@ async function loadSection({ name, heading, states, order, limit, emptyText }) {
   if (state.length === 0) {
     return undefined;
   }
-  const filter = { title: query.get("title"), table: query.get("table"), submitter: query.get("submitter") };
+  const filter = { title: query.get("title"), table: query.get("table"), submitter: query.get("submitter"), series: query.get("series") };
   const page = await callAPI("GET", "/v1/proposals", { ...filter, state, order, limit, cursor: query.get(name) });
   const rows = page.proposals.toSorted((a, b) => needsApproval(b) - needsApproval(a)).map(createRow);
   return createCard(heading, createTable(["Proposal", "State", "Submitter", "Strategy", "Submitted"], rows, emptyText), createPageLinks(name, page.next_cursor));

@@ -22,13 +22,16 @@ export function summarizeResult(proposal) {
   if (!proposal.rehearsal) {
     return "It has no rehearsal yet.";
   }
-  const { tables, effects } = proposal.rehearsal.result;
+  const { tables, effects, objects } = proposal.rehearsal.result;
   const rowCount = (tables ?? []).reduce((sum, table) => sum + countWrites(table), 0);
   const effectCount = (effects ?? []).reduce((sum, { count }) => sum + count, 0);
   const drift = proposal.drift_max_count ? `; each count, in any table, may be up to ${formatCount(proposal.drift_max_count)} at the landing`
+    : proposal.series ? `; each total may be lower, or higher by ${proposal.drift_percent ?? 0}%`
     : proposal.drift_percent ? `; each count may differ by ${proposal.drift_percent}% at the landing` : "";
-  const undoWarning = proposal.rehearsal.result.has_all_rows && proposal.strategy !== "shadow" ? "" : " No undo will be possible, because its rows will not be stored.";
-  return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${undoWarning}`;
+  const objectWarning = objects ? ` It also changes ${formatQuantity(objects.length, "other object")}, which no undo reverts.` : "";
+  const undoWarning = proposal.series ? " It is a series, which is not atomic, and can be undone only part by part."
+    : proposal.rehearsal.result.has_all_rows && proposal.strategy !== "shadow" ? "" : " No undo will be possible, because its rows will not be stored.";
+  return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${objectWarning}${undoWarning}`;
 }
 
 // The SQL has no syntax colours: a mistake in them could show a statement as a comment.
@@ -88,6 +91,9 @@ function describeMissingSamples(proposal, rehearsed) {
   if (proposal.values_removed) {
     return "The rows have expired or were forgotten.";
   }
+  if (proposal.series && rehearsed?.samples) {
+    return ["Each part has its own rows. These are from the rehearsal:", createSampleTable(rehearsed)];
+  }
   return proposal.strategy === "shadow" && rehearsed?.samples
     ? ["A shadow landing records no rows. These are from the rehearsal:", createSampleTable(rehearsed)]
     : "No sample rows. They are shown only if the proposal's role can read all of the table.";
@@ -114,15 +120,23 @@ export function createRowsCard(proposal) {
   const findRehearsed = ({ table }) => proposal.rehearsal?.result.tables?.find((rehearsed) => rehearsed.table === table);
   return result && createCard(["Rows", createSubtitle(origin)],
     result.tables?.length ? result.tables.map((table) => createTableReport(table, findRehearsed(table), proposal)) : element("p.empty", "No row is written."),
+    result.objects?.map(createObjectReport),
     hasStoredRows(proposal) && element("p.page-links", element("a", { id: "all-rows", href: `/proposals/${proposal.id}/rows` }, "All rows")));
 }
 
+const objectChangeLabels = { created_table: "new table", refreshed_view: "refreshed view", advanced_sequence: "advanced sequence" };
+
+function createObjectReport({ kind, name, row_count: rowCount, next_value: nextValue }) {
+  return element("div.item", element("h3", element("code", name), createBadge("neutral", objectChangeLabels[kind]),
+    rowCount !== undefined && createSubtitle(formatQuantity(rowCount, "row")), nextValue && createSubtitle(`next value ${nextValue}, unless it is past that`)));
+}
+
 export function createChecksCard(proposal) {
-  const result = getResult(proposal);
+  const result = proposal.series ? proposal.rehearsal?.result : getResult(proposal);
   const createCheck = ({ name, passed, columns, failing_rows: rows }) => element("div.item",
     element("h3", passed ? createBadge("success", "passed") : createBadge("danger", "failed"), element("code", name)),
     rows && createValueTable(columns, rows.map((row) => element("tr", createCells(columns, row)))));
-  return result && createCard("Checks", result.checks?.length ? result.checks.map(createCheck) : element("p.empty", "No check was run."));
+  return result && createCard(["Checks", proposal.series && createSubtitle("in the rehearsal; each part runs them again")], result.checks?.length ? result.checks.map(createCheck) : element("p.empty", "No check was run."));
 }
 
 export function createPayload(payload) {
@@ -143,6 +157,6 @@ export function createEffectsCard(proposal) {
     samples && createTable(["Idempotency key", "Payload"], samples.map((effect) =>
       element("tr", element("td.key", element("code", effect.idempotency_key)), element("td", createPayload(effect.payload))))));
   const effects = getResult(proposal)?.effects;
-  const status = { landed: "released", refused: "not sent" }[proposal.state] ?? "sent only after the landing";
+  const status = proposal.series ? "released with each part" : { landed: "released", refused: "not sent" }[proposal.state] ?? "sent only after the landing";
   return effects?.length > 0 && createCard(["Effects", createSubtitle(status)], effects.map(createDestination));
 }

@@ -1,0 +1,64 @@
+-- Markers make COPY fail if its snapshot is older than a swap. See markers.go.
+--
+-- Every copy has a last column pgland_marker, which is NULL except in one row of each leaf.
+-- The swap's transaction removes that value, and gives the live table the column as a dropped
+-- one with an invalid length. COPY fetches every attribute of a row, whatever its column list is,
+-- so it fails on the marked version, which only older snapshots see.
+
+-- Returns the number of the marker column in the copy of target. That of an earlier swap is
+-- reused if it is the last, because a query that fetches a later column would fail too.
+CREATE OR REPLACE FUNCTION pgland_shadow.get_marker_number(target regclass) RETURNS integer LANGUAGE sql STABLE
+RETURN (SELECT attnum + (NOT (attisdropped AND attname = ('pgland_marker_' || attnum)::name))::integer
+        FROM pg_attribute WHERE attrelid = target ORDER BY attnum DESC LIMIT 1);
+
+-- Inserts a row of NULLs with the marker 0 into the leaf copy. The catalog changes, which no
+-- other session sees, exempt it from constraints and indexes, so no user-defined code runs.
+CREATE OR REPLACE FUNCTION pgland_shadow.insert_placeholder(copy regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  required_numbers smallint[] := ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = copy AND attnum > 0 AND attnotnull);
+  index_oids oid[] := ARRAY(SELECT oid FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = copy AND NOT starts_with(relname, 'marker_'));
+  is_partition boolean := (SELECT relispartition FROM pg_class WHERE oid = copy);
+BEGIN
+  UPDATE pg_attribute SET attnotnull = false WHERE attrelid = copy AND attnum = ANY (required_numbers);
+  UPDATE pg_index SET indislive = false WHERE indexrelid = ANY (index_oids);
+  UPDATE pg_class SET relispartition = false WHERE oid = copy;
+  -- A field of a NULL row has its domain's type already, so no constraint is evaluated.
+  EXECUTE (SELECT format('INSERT INTO %s SELECT %s', copy,
+             string_agg(CASE attname WHEN 'pgland_marker' THEN '0' ELSE format('(NULL::%s).%I', copy, attname) END, ', ' ORDER BY attnum))
+           FROM pg_attribute WHERE attrelid = copy AND attnum > 0 AND NOT attisdropped);
+  UPDATE pg_attribute SET attnotnull = true WHERE attrelid = copy AND attnum = ANY (required_numbers);
+  UPDATE pg_index SET indislive = true WHERE indexrelid = ANY (index_oids);
+  UPDATE pg_class SET relispartition = is_partition WHERE oid = copy;
+END $$;
+
+-- Gives placeholders to the copies of added_oids, and removes those of removed_oids.
+-- Once the barrier has passed, every snapshot sees that.
+CREATE OR REPLACE FUNCTION pgland_shadow.change_placeholders(job bigint, added_oids oid[], removed_oids oid[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
+DECLARE
+  copy regclass;
+BEGIN
+  PERFORM pgland_shadow.require_service(), pgland_shadow.hold_job(job);
+  FOR copy IN DELETE FROM pgland_shadow.relations WHERE job_id = job AND kind = 'placeholder' AND live_oid = ANY (removed_oids) RETURNING own_oid LOOP
+    EXECUTE format('DELETE FROM %s WHERE pgland_marker = 0', copy);
+  END LOOP;
+  FOR copy IN
+    INSERT INTO pgland_shadow.relations SELECT job, 'placeholder', live_oid, own_oid, live_filenode FROM pgland_shadow.relations
+    WHERE job_id = job AND kind = 'table' AND live_oid = ANY (added_oids) ON CONFLICT DO NOTHING RETURNING own_oid
+  LOOP
+    PERFORM pgland_shadow.insert_placeholder(copy);
+  END LOOP;
+  EXECUTE format('INSERT INTO pgland_shadow.barrier_%s DEFAULT VALUES', job);
+END $$;
+
+-- The part of a swap that makes the marked versions unreadable. detach_guard restores the length.
+CREATE OR REPLACE FUNCTION pgland_shadow.activate_markers(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pg_attribute SET attlen = 3 FROM pgland_shadow.relations, pg_class copy
+    WHERE job_id = job AND kind = 'table' AND copy.oid = own_oid AND attrelid = live_oid AND attnum = copy.relnatts;
+  INSERT INTO pg_attribute
+    SELECT dropped.* FROM pgland_shadow.relations, pg_class live, pg_attribute marker, jsonb_populate_record(marker, jsonb_build_object(
+      'attrelid', live_oid, 'attname', 'pgland_marker_' || marker.attnum, 'atttypid', 0, 'attisdropped', true, 'attlen', 3, 'attinhcount', 0, 'attislocal', true)) dropped
+    WHERE job_id = job AND kind = 'table' AND live.oid = live_oid AND marker.attrelid = own_oid AND marker.attnum = (live.relnatts + 1)::smallint;
+END $$;

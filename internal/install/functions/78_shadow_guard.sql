@@ -1,0 +1,164 @@
+-- The guard fails a query that would read a swapped table with a snapshot from before the swap.
+--
+-- It is the expression of an extended statistics object, guard_J_T. The expression is IMMUTABLE, so
+-- PostgreSQL evaluates it whenever it plans a scan of the table, with the caller's snapshot. The
+-- swap invalidates every plan.
+
+-- Returns the words of source in lower case, including those in comments and literals.
+CREATE OR REPLACE FUNCTION pgland_shadow.list_words(source text) RETURNS text[] LANGUAGE sql IMMUTABLE PARALLEL SAFE
+RETURN array_remove(string_to_array(translate(lower(source COLLATE "C"), E'\t\n\r\f\x0b!"#$%&''()*+,-./:;<=>?@[\\]^`{|}~', repeat(' ', 36)), ' '), '');
+
+-- True if the caller is planning the client's own query, or is in ANALYZE. The memory in which
+-- the planner evaluates an expression then belongs to the protocol message, and not to a portal.
+CREATE OR REPLACE FUNCTION pgland_shadow.is_planning_client_query() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  statement_id text := date_part('epoch', statement_timestamp());
+  message_names text[] := '{MessageContext, per-parsetree message context}';
+BEGIN
+  IF current_setting('pgland.planned_statement', true) = statement_id THEN
+    RETURN true; -- This is another partition or table of the same query.
+  END IF;
+  -- PostgreSQL 17 names the parent, and 18 lists the ancestors.
+  RETURN (
+    WITH contexts AS MATERIALIZED (
+      SELECT name, to_jsonb(c) AS fields FROM pg_get_backend_memory_contexts() c WHERE name = ANY (message_names || '{ExecutorState, Analyze}'))
+    SELECT set_config('pgland.planned_statement', statement_id, true) FROM contexts own, contexts message
+    WHERE message.name = ANY (message_names) AND (own.name = 'Analyze' OR own.name = 'ExecutorState'
+      AND (own.fields ->> 'parent' = message.name OR (own.fields -> 'path') - -1 = message.fields -> 'path')) LIMIT 1) IS NOT NULL;
+END $$;
+
+-- True if the query that is being planned in READ COMMITTED is known to take a new snapshot
+-- before it executes. frames is the error context of the planner's callers, innermost first.
+-- A function that is not volatile keeps its caller's snapshot, and a utility command its own.
+CREATE OR REPLACE FUNCTION pgland_shadow.renews_snapshot(frames text) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  lines text[] := string_to_array(frames, E'\n');
+  caller_index integer := (SELECT min(index) FROM unnest(lines) WITH ORDINALITY frame (line, index)
+                           WHERE line ^@ ANY ('{PL/pgSQL function, SQL function, PL/Python function, PL/Perl function}'));
+  caller text := coalesce(lines[caller_index], '');
+  query_lines text[] := lines[:coalesce(caller_index - 1, cardinality(lines))];
+  words text[] := pgland_shadow.list_words(array_to_string(query_lines, ' '));
+  caller_name text[];
+BEGIN
+  IF caller = '' AND NOT starts_with(frames, 'SQL ') THEN
+    RETURN pgland_shadow.is_planning_client_query();
+  END IF;
+  -- Only a volatile function or a foreign key can write or lock rows.
+  IF words[2] = 'statement' AND (words[3] IN ('insert', 'update', 'delete', 'merge') OR lines[1] LIKE '% FOR KEY SHARE OF x%') THEN
+    RETURN true;
+  END IF;
+  -- A C function such as query_to_xml has no frame, so the caller must have run the query itself.
+  IF caller = '' OR EXISTS (SELECT FROM unnest(query_lines[2:]) line WHERE line ^@ ANY ('{"SQL ", "PL/pgSQL "}'))
+    OR words[2] = 'statement' AND caller NOT LIKE ALL ('{% at SQL statement, % at PERFORM, % at EXECUTE, % at FOR over %, % at RETURN QUERY, % at OPEN}')
+  THEN
+    RETURN false;
+  END IF;
+  caller_name := parse_ident(substr(caller, strpos(caller, 'function ') + 9), false);
+  RETURN (
+    SELECT bool_and(is_volatile AND NOT used && '{copy, create, declare, execute, explain, refresh}' AND (used && '{insert, merge}' OR 'into' <> ALL (used)))
+    FROM (SELECT true, words UNION ALL
+          SELECT provolatile = 'v', CASE lanname WHEN 'plpgsql' THEN '{}' ELSE pgland_shadow.list_words(prosrc) END
+          FROM pg_proc JOIN pg_language l ON l.oid = prolang
+          WHERE proname = caller_name[cardinality(caller_name)]::name AND lanname NOT IN ('c', 'internal')) code (is_volatile, used));
+END $$;
+
+-- A function that is not volatile is being planned with a snapshot that the guard accepts. If the session may
+-- still hold an older one, in a cursor or an outer statement, the function's next call must be planned again.
+CREATE OR REPLACE FUNCTION pgland_shadow.discard_reusable_plan(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  setting text := 'pgland.first_transaction_after_job_' || job;
+  transaction_start text := date_part('epoch', now());
+BEGIN
+  -- Only the first transaction in which the session meets the swap can have begun before it.
+  IF coalesce(nullif(current_setting(setting, true), ''), set_config(setting, transaction_start, false)) <> transaction_start THEN
+    RETURN;
+  END IF;
+  PERFORM pg_stat_clear_snapshot();
+  IF (SELECT age(backend_xmin) >= age(transaction_id::xid) FROM pg_stat_get_activity(pg_backend_pid()), pgland_shadow.jobs WHERE id = job) THEN
+    DISCARD PLANS;
+  END IF;
+EXCEPTION WHEN invalid_transaction_state OR insufficient_privilege THEN
+  NULL; -- A parallel query and a maintenance command cannot discard plans.
+END $$;
+
+-- True if the caller's snapshot sees the start of a mirror that ran until the swap, and no placeholder in leaf.
+CREATE OR REPLACE FUNCTION pgland_shadow.sees_mirrored_rows(job bigint, leaf regclass) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND mirror_start_id = -pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job)))
+    AND NOT EXISTS (SELECT FROM pgland_shadow.relations WHERE job_id = job AND kind = 'placeholder' AND live_oid = leaf);
+END $$;
+
+-- Follows the swap of leaf. It returns false, or raises an error for a snapshot that does not see the swap.
+-- The mirror helps only a READ COMMITTED statement. A longer transaction can have read the old file, and its predicate locks are on that.
+CREATE OR REPLACE FUNCTION pgland_shadow.reject_old_snapshot(job bigint, leaf regclass, is_scan boolean) RETURNS boolean
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lc_messages = 'C' SET jit = off AS $$
+DECLARE
+  is_old boolean := EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND transaction_id IS NULL);
+  frames text;
+BEGIN
+  IF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted') THEN
+    GET DIAGNOSTICS frames = PG_CONTEXT;
+    frames := array_to_string((string_to_array(frames, E'\n'))[3:], E'\n'); -- Omits this function and guard_J.
+    is_old := is_old AND is_scan AND NOT pgland_shadow.sees_mirrored_rows(job, leaf);
+    IF NOT is_scan OR (frames = '' AND NOT is_old) OR pgland_shadow.renews_snapshot(frames) THEN
+      RETURN false;
+    END IF;
+    PERFORM pgland_shadow.discard_reusable_plan(job);
+  END IF;
+  IF NOT is_old THEN
+    RETURN false;
+  END IF;
+  RAISE 'could not serialize access due to a concurrent pgland landing' USING ERRCODE = 'serialization_failure',
+    DETAIL = 'The table was replaced after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
+END $$;
+
+-- The swap renames each copy. Until then, guard_J reads no table.
+CREATE OR REPLACE FUNCTION pgland_shadow.create_guard_function(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format($sql$
+    CREATE FUNCTION pgland_shadow.guard_%1$s(leaf regclass, is_scan boolean) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $body$BEGIN
+      RETURN pg_catalog.to_regclass(pg_catalog.concat('pgland_shadow.replaced_%1$s_', leaf::pg_catalog.oid)) IS NOT NULL
+        AND pgland_shadow.reject_old_snapshot(%1$s, leaf, is_scan);
+    END$body$;
+    GRANT EXECUTE ON FUNCTION pgland_shadow.guard_%1$s TO PUBLIC$sql$, job);
+END $$;
+
+-- Creates the guard of leaf on the table holder.
+CREATE OR REPLACE FUNCTION pgland_shadow.create_guard(job bigint, leaf oid, holder regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format('CREATE STATISTICS pgland_shadow.guard_%1$s_%2$s ON (pgland_shadow.guard_%1$s(%2$s::oid, true)) FROM %3$s;
+                  ALTER STATISTICS pgland_shadow.guard_%1$s_%2$s SET STATISTICS 0', job, leaf, holder);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland_shadow.move_guard(guard_name text, target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  WITH moved AS (UPDATE pg_statistic_ext SET stxrelid = target WHERE stxname = guard_name::name AND stxnamespace = 'pgland_shadow'::regnamespace RETURNING oid)
+  UPDATE pg_depend SET refobjid = target WHERE classid = 'pg_statistic_ext'::regclass AND objid = (TABLE moved) AND refclassid = 'pg_class'::regclass;
+END $$;
+
+-- A planner that has listed a statistics object fails if that is dropped, so the guard only moves away.
+CREATE OR REPLACE FUNCTION pgland_shadow.detach_guard(job bigint, target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  guard_names name[] := ARRAY(SELECT stxname FROM pg_statistic_ext WHERE stxrelid = target AND stxnamespace = 'pgland_shadow'::regnamespace);
+  own_name name := (SELECT name FROM unnest(guard_names) name WHERE split_part(name, '_', 2) = job::text);
+BEGIN
+  PERFORM pgland_shadow.move_guard(own_name, 'pgland_shadow.gate_' || job);
+  -- A later job may rely on the same column.
+  IF guard_names = ARRAY[own_name] THEN
+    UPDATE pg_attribute SET attlen = 4 WHERE attrelid = target AND attisdropped AND attbyval AND attlen = 3;
+  END IF;
+END $$;
+
+-- Raises an error if a command waits for the caller that the guard or a marker could fail.
+-- The error's column is the command's keyword.
+CREATE OR REPLACE FUNCTION pgland_shadow.yield_to_commands(keywords text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  waiting record;
+BEGIN
+  SELECT pid, keyword INTO waiting FROM pg_stat_get_activity(NULL), unnest(keywords) keyword
+    WHERE CASE WHEN wait_event = 'relation' AND starts_with(lower(left(ltrim(query, E' \t\r\n'), 8)), keyword) THEN pg_backend_pid() = ANY (pg_blocking_pids(pid)) END;
+  IF FOUND THEN
+    RAISE 'process % waits in % with a snapshot from before the swap', waiting.pid, upper(waiting.keyword)
+      USING ERRCODE = 'lock_not_available', COLUMN = waiting.keyword;
+  END IF;
+END $$;

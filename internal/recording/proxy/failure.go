@@ -1,0 +1,59 @@
+package proxy
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/pgland/pgland/internal/recording/record"
+)
+
+// dataErrorClasses are the SQLSTATE classes of cardinality, data, constraint, view and PL/pgSQL errors.
+var dataErrorClasses = []string{"21", "22", "23", "44", "P0"}
+
+// describeFailure returns nil unless err tells the client something about the data,
+// as a violated constraint does. A misspelt name and malformed input to COPY do not.
+func describeFailure(err error) *record.Failure {
+	failure, isStatementError := errors.AsType[*statementError](err)
+	switch {
+	case !isStatementError, strings.HasPrefix(failure.Code, "22") && strings.HasPrefix(failure.Where, "COPY "):
+		return nil
+	case slices.Contains(dataErrorClasses, failure.Code[:2]), failure.Routine == "exec_stmt_raise":
+		return &record.Failure{SQLState: failure.Code}
+	}
+	return nil
+}
+
+// recordFailure records what the client learns from a statement that ended with cause.
+func (s *session) recordFailure(bound *portal, cause error) error {
+	entry := &record.Entry{Connection: s.number, SQL: bound.SQL, Failure: describeFailure(cause)}
+	failure, isStatementError := errors.AsType[*statementError](cause)
+	switch {
+	case isStatementError && bound.MayCommit && failure.Where != "" && s.server.TxStatus == 'I':
+		entry.IsWrite = true
+		entry.Problem = "it failed outside a transaction block, and may have committed a part of its work"
+		return s.storeNow(entry)
+	case entry.Failure == nil || bound.Class != record.ClassWrite && !bound.inspection.ReadsData:
+		return nil
+	}
+	bound.description = nil
+	bound.rows = nil
+	err := s.fillEntry(entry, bound)
+	if err != nil {
+		entry.Problem = err.Error()
+	}
+	entry.FinalSettings = entry.Settings
+	return s.addEntry(entry)
+}
+
+// recordCommitFailure records a violated deferred constraint. The end of the transaction stores it.
+func (s *session) recordCommitFailure(cause error) {
+	failure := describeFailure(cause)
+	if failure == nil || len(s.transaction.entries) == 0 {
+		return
+	}
+	settings := s.transaction.entries[len(s.transaction.entries)-1].FinalSettings
+	s.transaction.entries = append(s.transaction.entries, &record.Entry{
+		Connection: s.number, SQL: "SET CONSTRAINTS ALL IMMEDIATE", Failure: failure, Settings: settings, FinalSettings: settings,
+	})
+}

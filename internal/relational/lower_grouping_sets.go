@@ -1,0 +1,98 @@
+package relational
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// maxGroupingSets limits the aggregates into which one GROUP BY clause is lowered.
+const maxGroupingSets = 8
+
+// listGroupingSets returns the sets of the elements of a GROUP BY clause.
+func listGroupingSets(elements []*pg.Node) [][]*pg.Node {
+	sets := [][]*pg.Node{nil}
+	for _, element := range elements {
+		var products [][]*pg.Node
+		for _, alternative := range listAlternativeSets(element) {
+			products = append(products, mapSlice(sets, func(set []*pg.Node) []*pg.Node { return slices.Concat(set, alternative) })...)
+		}
+		sets = products
+	}
+	return sets
+}
+
+func listAlternativeSets(element *pg.Node) (sets [][]*pg.Node) {
+	content := element.GetGroupingSet().GetContent()
+	switch element.GetGroupingSet().GetKind() {
+	case pg.GroupingSetKind_GROUPING_SET_EMPTY, pg.GroupingSetKind_GROUPING_SET_ROLLUP:
+		for length := range len(content) + 1 {
+			sets = append(sets, listGroupingSets(content[:length])...)
+		}
+	case pg.GroupingSetKind_GROUPING_SET_CUBE:
+		for mask := range 1 << len(content) {
+			sets = append(sets, listGroupingSets(filterSlice(content, func(node *pg.Node) bool { return mask>>slices.Index(content, node)&1 == 1 }))...)
+		}
+	case pg.GroupingSetKind_GROUPING_SET_SETS:
+		sets = slices.Concat(mapSlice(content, listAlternativeSets)...)
+	default:
+		sets = [][]*pg.Node{{element}}
+		if element.GetRowExpr().GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST {
+			sets = listGroupingSets(element.GetRowExpr().Args)
+		}
+	}
+	return sets
+}
+
+// isUnionOfGroupingSets reports whether query has few sets, and no clause that combines their rows.
+func isUnionOfGroupingSets(query *pg.SelectStmt) bool {
+	combinesRows := syntax.Contains(query, func(node any) bool {
+		call, _ := node.(*pg.FuncCall)
+		return call.GetOver() != nil
+	})
+	return !combinesRows && !hasNode[*pg.GroupingFunc](query) && !query.GroupDistinct && len(query.DistinctClause)+len(query.SortClause) == 0 &&
+		query.LimitCount == nil && query.LimitOffset == nil && len(listGroupingSets(query.GroupClause)) <= maxGroupingSets
+}
+
+// lowerGroupingSets returns the UNION ALL of query for each of its sets. Its plan is nil if query is not equal to that.
+func (s *scope) lowerGroupingSets(query *pg.SelectStmt) (united relationPlan) {
+	if !isUnionOfGroupingSets(query) {
+		return united
+	}
+	source := s.lowerSource(query)
+	sets := listGroupingSets(query.GroupClause)
+	members := mapSlice(slices.Concat(sets...), s.lowerExpression)
+	// PostgreSQL does not match a constant inside another expression with a member.
+	hasConstant := slices.ContainsFunc(members, func(member expression) bool { return len(listReferences(member)) == 0 })
+	values := slices.Concat(members...)
+	if hasConstant || !values.isPlain() || !hasKnownTypes(listReferences(values)) {
+		return united
+	}
+	for _, set := range sets {
+		absent := filterSlice(slices.Concat(sets...), func(node *pg.Node) bool {
+			return !slices.ContainsFunc(set, func(member *pg.Node) bool { return proto.Equal(member, node) })
+		})
+		lowered := s.lowerBlock(query, source, set, absent)
+		rows := s.lowerer.project(lowered.source, nil, lowered.values)
+		if united.plan != nil {
+			rows = s.lowerer.newSetOperation(unionAll, united, rows)
+		}
+		united = rows
+	}
+	return united
+}
+
+// hasKnownTypes reports whether [substituteNulls] can replace columns.
+func hasKnownTypes(columns []*column) bool {
+	return !slices.ContainsFunc(columns, func(column *column) bool { return column.dataType.Name == "" })
+}
+
+// substituteNulls replaces each column in value by NULL.
+func substituteNulls(value expression) expression {
+	return substituteAll(value, mapSlice(listReferences(value), func(column *column) definition {
+		return definition{column: column, value: expression{column.dataType.formatCast("NULL")}}
+	}))
+}

@@ -1,0 +1,137 @@
+package series
+
+// A part must not see what another part wrote. If the file reads a table that it also
+// writes, every use of that table must therefore have the key in the same columns.
+
+import (
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// tableUses summarizes the references of a file's statements to one table.
+type tableUses struct {
+	count     int
+	isWritten bool
+	// isRead is true if one is not the target of an INSERT.
+	isRead bool
+	// keyColumns is nil unless all have the key in those columns.
+	keyColumns []string
+}
+
+// checkWrittenTables adds the references of a restricted statement to r.uses.
+func (r *restriction) checkWrittenTables(tree *pg.Node) (err error) {
+	writes := map[*pg.RangeVar]any{}
+	syntax.Walk(tree, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.InsertStmt:
+			writes[node.Relation] = node
+		case *pg.UpdateStmt:
+			writes[node.Relation] = node
+		case *pg.DeleteStmt:
+			writes[node.Relation] = node
+		case *pg.RangeVar:
+			if !r.addUse(node, writes[node]) {
+				err = fmt.Errorf("it reads rows of %s that other parts may write; compare the written column with the key by \"=\"", node.Relname)
+			}
+		}
+		return true
+	})
+	return err
+}
+
+// addUse returns false if parts can now influence each other. write is the statement that has reference as its target, or nil.
+func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
+	table := r.findTable(reference)
+	if table == nil || table.RootOID == r.table.RootOID {
+		return true
+	}
+	_, isInsert := write.(*pg.InsertStmt)
+	uses := r.uses[table.RootOID]
+	if uses.count == 0 {
+		uses.keyColumns = r.referenceKeys[reference]
+	} else if !slices.Equal(uses.keyColumns, r.referenceKeys[reference]) {
+		uses.keyColumns = nil
+	}
+	uses.count++
+	uses.isWritten = uses.isWritten || write != nil
+	uses.isRead = uses.isRead || !isInsert
+	r.uses[table.RootOID] = uses
+	return uses.count == 1 || !uses.isWritten || !uses.isRead || uses.keyColumns != nil
+}
+
+// recordReferenceKeys finds the key's columns in the tables of from, and in its subqueries on one table.
+func (r *restriction) recordReferenceKeys(from *fromClause, nodes []*pg.Node) {
+	syntax.Walk(nodes, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.RangeVar:
+			if r.referenceKeys[node] == nil && from.tables[getAlias(node)] != nil {
+				r.referenceKeys[node] = from.findKeyColumns(getAlias(node))
+			}
+		case *pg.JoinExpr:
+			if node.Jointype == pg.JoinType_JOIN_LEFT {
+				r.recordCorrelation(from, node.Rarg.GetRangeVar(), node.Quals)
+			}
+		case *pg.SelectStmt:
+			if len(node.FromClause) == 1 {
+				r.recordCorrelation(from, node.FromClause[0].GetRangeVar(), node.WhereClause)
+			}
+			return false
+		}
+		return true
+	})
+}
+
+// recordCorrelation finds the columns of reference, which may be nil, that condition equates with the key of outer.
+func (r *restriction) recordCorrelation(outer *fromClause, reference *pg.RangeVar, condition *pg.Node) {
+	if reference == nil || r.findTable(reference) == nil || len(reference.Alias.GetColnames()) > 0 {
+		return
+	}
+	getOwnName := func(operand *pg.Node) string {
+		alias, name := syntax.SplitName(operand.GetColumnRef().GetFields())
+		if (alias == "" || alias == getAlias(reference)) && r.findTable(reference).FindColumn(name) >= 0 {
+			return name
+		}
+		return ""
+	}
+	names := make([]string, len(outer.keyClasses))
+	for _, conjunct := range listConjuncts(condition) {
+		comparison := conjunct.GetAExpr()
+		if comparison.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !isEquality(comparison.Name) {
+			continue
+		}
+		for _, operands := range [][2]*pg.Node{{comparison.Lexpr, comparison.Rexpr}, {comparison.Rexpr, comparison.Lexpr}} {
+			index := slices.IndexFunc(outer.keyClasses, func(class []column) bool { return outer.isMember(class, operands[1]) })
+			if index >= 0 && getOwnName(operands[0]) != "" && getOwnName(operands[1]) == "" {
+				names[index] = getOwnName(operands[0])
+			}
+		}
+	}
+	if !slices.Contains(names, "") {
+		r.referenceKeys[reference] = names
+	}
+}
+
+// recordInsertedKey finds the columns into which insert writes the key. source describes its query.
+func (r *restriction) recordInsertedKey(insert *pg.InsertStmt, source relation) {
+	table := r.findTable(insert.Relation)
+	var outputNames, names []string
+	for _, target := range insert.SelectStmt.GetSelectStmt().GetTargetList() {
+		outputNames = append(outputNames, getOutputName(target.GetResTarget()))
+	}
+	for _, keyName := range source.keyColumns {
+		index := slices.Index(outputNames, keyName)
+		switch {
+		case table == nil || index < 0 || slices.Contains(outputNames, "*") || slices.Contains(outputNames[index+1:], keyName):
+			return
+		case index < len(insert.Cols):
+			names = append(names, insert.Cols[index].GetResTarget().Name)
+		case index < len(table.Columns):
+			names = append(names, table.Columns[index].Name)
+		}
+	}
+	r.referenceKeys[insert.Relation] = names
+}

@@ -1,0 +1,14 @@
+-- Names a function that is not volatile and may read one of the leaf tables $1: directly, through a
+-- parent, a view or a row security policy, or in dynamic SQL.
+WITH RECURSIVE reached (oid) AS (
+  SELECT coalesce(relid::oid, leaf) FROM unnest($1::oid[]) leaf LEFT JOIN pg_partition_ancestors(leaf) ON true
+  UNION
+  SELECT coalesce(ev_class, polrelid) FROM reached JOIN pg_depend ON refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = reached.oid
+    LEFT JOIN pg_rewrite r ON classid = r.tableoid AND objid = r.oid LEFT JOIN pg_policy p ON classid = p.tableoid AND objid = p.oid
+), functions AS MATERIALIZED (
+  SELECT p.oid, pgland_shadow.list_words(coalesce(pg_get_function_sqlbody(p.oid), prosrc)) AS words
+  FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
+  WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal') AND provolatile <> 'v' AND pgland.is_user_schema(nspname)
+), names AS MATERIALIZED (
+  SELECT pgland_shadow.list_words(relname) AS words FROM reached JOIN pg_class USING (oid) UNION SELECT '{execute}')
+SELECT coalesce(min(functions.oid::regprocedure::text), '') FROM functions JOIN names ON functions.words @> names.words

@@ -1,0 +1,41 @@
+package shadow
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// findStandbyHolder describes a query for which a standby's replay, and all queries behind that, would wait.
+func (j *job) findStandbyHolder(ctx context.Context) string {
+	return j.nodes.visitAll(func(n *node) string {
+		if !n.hasStandbyReaders() {
+			return ""
+		}
+		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listSwappedOIDs(), longStandbyHolderAge, j.stager.Config.CancelledRoles)
+		if err != nil {
+			holders = []string{err.Error()}
+		}
+		if holders[0] == "" {
+			return ""
+		}
+		return fmt.Sprintf("on the standby %s, %s", n.getAddress(), holders[0])
+	})
+}
+
+// startReplayGates starts the gates that are missing, and describes a standby on which that failed.
+func (j *job) startReplayGates(ctx context.Context) string {
+	return j.nodes.visitAll(func(n *node) string {
+		isHeld := n.gate != nil && !n.gate.hasEnded.Load()
+		if !n.hasStandbyReaders() || isHeld || (len(j.listSwappedOIDs()) == 1 && len(j.stager.Config.CancelledRoles) == 0) {
+			return ""
+		}
+		gate, err := j.stager.startReplayGate(ctx, n, j.id, j.listSwappedOIDs())
+		if err != nil {
+			return fmt.Sprintf("on the standby %s, queries run and the job is not available: %v", n.getAddress(), err)
+		}
+		n.gate = gate
+		return ""
+	})
+}

@@ -1,0 +1,57 @@
+package shadow_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
+)
+
+// Whenever pgland waits for the table, the customer that it waits for asks for a stronger lock.
+func TestCustomerThatUpgradesItsLockLosesNoDeadlock(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		change     string
+		upgrade    string
+		usesMirror bool
+	}{
+		{addPoint, `ANALYZE accounts (id)`, true}, {addPoint, `LOCK accounts IN SHARE MODE`, true}, {addPoint, `LOCK accounts`, true},
+		{markedChange, `ANALYZE accounts (id)`, true}, {markedChange, `LOCK accounts`, false},
+	} {
+		t.Run(test.upgrade, func(t *testing.T) {
+			f := newFixture(t, "")
+			if test.usesMirror {
+				f.requireMirror()
+			}
+			request, customer := f.submit(test.change), pgtest.Connect(t, f.AdminURL)
+			// pgland does not see the age of this session's transactions.
+			_, err := customer.Exec(t.Context(), `SET track_activities = off`)
+			require.NoError(t, err)
+			var upgrading sync.WaitGroup
+			holdTable := func() {
+				upgrading.Wait()
+				_, err := customer.Exec(t.Context(), `BEGIN; LOCK accounts IN ROW EXCLUSIVE MODE`)
+				require.NoError(t, err)
+				upgrading.Go(func() {
+					for isWaiting := false; !isWaiting && err == nil; {
+						err = customer.QueryRow(t.Context(), `SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = 'accounts'::regclass
+							AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`).Scan(&isWaiting)
+					}
+					_, err = customer.Exec(t.Context(), test.upgrade+`; COMMIT`)
+					if !assert.NoError(t, err) {
+						_, _ = customer.Exec(t.Context(), `ROLLBACK`) // The test has failed.
+					}
+				})
+			}
+			f.beforeSwap = holdTable
+			if test.usesMirror {
+				f.beforeAttempt = holdTable
+			}
+			f.requireLanded(f.newLanding(request))
+			upgrading.Wait()
+		})
+	}
+}

@@ -1,0 +1,82 @@
+package updatequeue
+
+import (
+	_ "embed" // The SQL of the temporary objects is an embedded file.
+	"slices"
+	"strconv"
+	"strings"
+	"text/template"
+
+	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+//go:embed objects.sql
+var objectsSQL string
+
+// formatObjects returns a string literal with the PL/pgSQL block that creates the objects.
+func formatObjects(tables []tableObjects) (string, error) {
+	templates := template.New("objects")
+	formatBody := func(name string, input any) (string, error) {
+		var body strings.Builder
+		err := templates.ExecuteTemplate(&body, name, input)
+		return syntax.QuoteLiteral(body.String()), err
+	}
+	templates.Funcs(template.FuncMap{"quote": syntax.QuoteIdentifier, "literal": syntax.QuoteLiteral, "list": formatColumns, "body": formatBody})
+	template.Must(templates.Parse(objectsSQL))
+	return formatBody(templates.Name(), tables)
+}
+
+// tableObjects is the input of objects.sql for one table. A shape is an index into Statements.
+type tableObjects struct {
+	*footprint.QueuedTable
+	// KeyList has the names that the queue gives the columns of Key, and KeyTypes their types.
+	KeyList  string
+	KeyTypes []string
+	// OperandCount is the greatest number of sums in one statement.
+	OperandCount int
+	// StableShapes lists the queries that read no changed column, so that their position among a key's entries does not matter.
+	StableShapes []int
+	// SummableShapes lists the shapes whose consecutive entries may become one.
+	SummableShapes []int
+}
+
+// newTableObjects takes isGuarded as true if the overwrite rule compares each write of table.
+func newTableObjects(table *footprint.QueuedTable, isGuarded bool) tableObjects {
+	objects := tableObjects{QueuedTable: table}
+	var keyNames []string
+	for index, name := range table.Key {
+		keyNames = append(keyNames, "key_"+strconv.Itoa(index))
+		objects.KeyTypes = append(objects.KeyTypes, table.Columns[table.FindColumn(name)].TypeName)
+	}
+	objects.KeyList = strings.Join(keyNames, ", ")
+	for shape, statement := range table.Statements {
+		objects.OperandCount = max(objects.OperandCount, len(statement.Sums))
+		isStable := len(listAssignedColumns(statement)) == 0 &&
+			!slices.ContainsFunc(statement.ReadColumns, func(name string) bool { return slices.Contains(table.ChangedColumns, name) })
+		if isStable {
+			objects.StableShapes = append(objects.StableShapes, shape)
+		}
+		if isStable || statement.IsSummable && !isGuarded {
+			objects.SummableShapes = append(objects.SummableShapes, shape)
+		}
+	}
+	return objects
+}
+
+// formatColumns returns a list of names, each after prefix.
+func formatColumns(prefix string, names []string) string {
+	references := make([]string, len(names))
+	for index, name := range names {
+		references[index] = prefix + syntax.QuoteIdentifier(name)
+	}
+	return strings.Join(references, ", ")
+}
+
+func listAssignedColumns(statement *footprint.QueuedStatement) []string {
+	names := slices.Clone(statement.ValueColumns)
+	for _, sum := range statement.Sums {
+		names = append(names, sum.Column)
+	}
+	return names
+}

@@ -1,0 +1,30 @@
+// What the page says about a series, which is not atomic, and about its parts.
+
+import { createCard, createProposalLink, createTable, element } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+
+export function describeRefusedWrites({ series }) {
+  return series?.landed_part_count
+    ? `The rows and effects of ${formatQuantity(series.landed_part_count, "part")}${series.landed_keys ? `, for ${series.landed_keys},` : ""} are committed.`
+    : "Nothing was written and no effect was sent.";
+}
+
+export function createSeriesBanner({ series, part }) {
+  if (part) {
+    return element("div.banner.neutral", { id: "series" }, `Part ${part.number} of series `, createProposalLink(part.series_id), ", which is not atomic.");
+  }
+  return series && element("div.banner.warning", { id: "series" }, element("strong", "A series is not atomic."),
+    element("p", "Each range of keys commits separately, with its own checks and effects, and stays if a later one is refused."));
+}
+
+export function createSeriesCard({ id, series }) {
+  if (!series) {
+    return undefined;
+  }
+  const createRow = (name, ...counts) => element("tr", element("td", element("code", name)), counts.map((count) => element("td", formatCount(count))));
+  return createCard(`Committed so far: ${formatQuantity(series.landed_part_count, "part")}`,
+    createTable(["Table", "Inserted", "Updated", "Deleted"],
+      series.landed.tables.map(({ table, inserted, updated, deleted }) => createRow(table, inserted, updated, deleted)), "No row is written."),
+    series.landed.effects.map(({ destination, count }) => element("p.page-links", `${formatQuantity(count, "effect")} released to ${destination}`)),
+    element("p.page-links", element("a", { id: "parts", href: `/?series=${id}` }, "All parts")));
+}
