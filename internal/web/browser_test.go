@@ -3,7 +3,9 @@ package web_test
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -84,28 +86,61 @@ func (b *browser) evaluate(expression string) string {
 	return value
 }
 
+// waitUntil evaluates a JavaScript expression until isExpected accepts its value.
+func (b *browser) waitUntil(description, expression string, isExpected func(value string) bool) {
+	b.t.Helper()
+	deadline := time.Now().Add(waitTimeout)
+	for {
+		// The evaluation fails while a new document loads.
+		value, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](expression))
+		if err == nil && isExpected(value) {
+			return
+		}
+		if time.Now().After(deadline) {
+			require.FailNow(b.t, "timeout", "expected %s (error: %v):\n%s", description, err, value)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
 // waitForText waits until the page's visible text contains every expected text.
 func (b *browser) waitForText(expectedTexts ...string) {
 	b.t.Helper()
-	deadline := time.Now().Add(waitTimeout)
 	for _, expected := range expectedTexts {
-		for {
-			// The evaluation fails while a new document loads.
-			text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.body.innerText`))
-			if strings.Contains(text, expected) {
-				break
-			}
-			if time.Now().After(deadline) {
-				require.FailNow(b.t, "timeout", "expected %q in the page (error: %v):\n%s", expected, err, text)
-			}
-			time.Sleep(pollInterval)
-		}
+		b.waitUntil(fmt.Sprintf("%q in the page", expected), `document.body.innerText`, func(text string) bool { return strings.Contains(text, expected) })
 	}
+}
+
+// useElement waits until a user could point at the element that selector matches, and then
+// runs statements, which name it node. The page replaces its elements whenever a poll returns,
+// so one script finds, tests and uses the element. chromedp's own actions keep a node ID between calls.
+func (b *browser) useElement(selector, statements string) {
+	b.t.Helper()
+	b.waitUntil("a usable element "+selector, fmt.Sprintf(`(() => {
+		const node = document.querySelector(%s);
+		if (!node || node.disabled) return "It is absent or disabled. " + document.body.innerText;
+		node.scrollIntoView({block: "center"});
+		const [box] = node.getClientRects();
+		if (!box || !node.contains(document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2))) return "It is hidden or covered.";
+		%s;
+		return "";
+	})()`, b.quoteString(selector), statements), func(obstacle string) bool { return obstacle == "" })
+}
+
+func (b *browser) quoteString(text string) string {
+	literal, err := json.Marshal(text)
+	require.NoError(b.t, err)
+	return string(literal)
 }
 
 func (b *browser) clickElement(selector string) {
 	b.t.Helper()
-	b.runActions(chromedp.Click(chromedp.CSS(selector)))
+	b.useElement(selector, "node.focus(); node.click()")
+}
+
+func (b *browser) setValue(selector, value string) {
+	b.t.Helper()
+	b.useElement(selector, "node.value = "+b.quoteString(value))
 }
 
 // clickAndConfirm clicks a button, and then the confirmation in its dialog.
@@ -113,12 +148,12 @@ func (b *browser) clickAndConfirm(selector string) {
 	b.t.Helper()
 	b.clickElement(selector)
 	b.clickElement("#confirm")
-	b.runActions(chromedp.WaitNotPresent(chromedp.CSS("dialog")))
+	b.waitUntil("no dialog", `document.querySelector("dialog")?.innerText ?? ""`, func(text string) bool { return text == "" })
 }
 
 func (b *browser) submitToken(token string) {
 	b.t.Helper()
-	b.runActions(chromedp.SetValue(chromedp.CSS("#token"), token))
+	b.setValue("#token", token)
 	b.clickElement("#sign-in")
 }
 

@@ -36,7 +36,7 @@ func TestRowsUndoAndSearch(t *testing.T) {
 	f.clickElement("#reject")
 	f.clickElement("#confirm")
 	f.waitForText("reason", "required")
-	f.runActions(chromedp.SetValue(chromedp.CSS("#reason"), hostileText))
+	f.setValue("#reason", hostileText)
 	f.clickElement("#confirm")
 	f.waitForText("Refused: rejected", "rejected by grace@example.com")
 	f.requireNoInjection()
@@ -110,10 +110,10 @@ func (f *reviewFixture) searchQueue() {
 // submitFilter fills one field of the form at path, and waits for the page with its result.
 func (f *reviewFixture) submitFilter(path, field, value string) {
 	f.openPage(path)
-	f.runActions(chromedp.SetValue(chromedp.CSS(`[name="`+field+`"]`), value))
-	f.evaluate(`document.querySelector("#search").dataset.unsubmitted = ""`)
-	f.clickElement("#search")
-	f.runActions(chromedp.WaitVisible(chromedp.CSS("#search:not([data-unsubmitted])")))
+	f.setValue(`[name="`+field+`"]`, value)
+	f.useElement("#search", `window.isPreviousDocument = true; node.click()`)
+	f.waitUntil("a new document with the form", `String(!window.isPreviousDocument && Boolean(document.querySelector("#search")))`,
+		func(value string) bool { return value == "true" })
 }
 
 // readAtPhoneWidth requires that only tables of row values scroll, and that nothing is cut off.
