@@ -14,10 +14,12 @@ SELECT pgland.escape_text(json_build_object(
       ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = c.oid ORDER BY 1) AS child_oids,
       (SELECT json_agg(json_build_object(
           'name', a.attname,
+          'number', a.attnum,
           'type_oid', a.atttypid::bigint,
           'type_name', format_type(a.atttypid, a.atttypmod),
           'is_not_null', a.attnotnull AND a.attnum <> ALL (unvalidated.column_numbers),
           'is_generated', a.attgenerated <> '',
+          'is_virtual', a.attgenerated = 'v',
           'is_deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true)
         ) ORDER BY a.attnum)
         FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped) AS columns,

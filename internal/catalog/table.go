@@ -57,13 +57,17 @@ type Table struct {
 
 // Column describes one column.
 type Column struct {
-	Name    string `json:"name"`
+	Name string `json:"name"`
+	// Number is pg_attribute.attnum.
+	Number  int    `json:"number"`
 	TypeOID uint32 `json:"type_oid"`
 	// TypeName is format_type's output, with the type modifier.
 	TypeName  string `json:"type_name"`
 	IsNotNull bool   `json:"is_not_null"`
 	// IsGenerated is true for stored and virtual generated columns.
 	IsGenerated bool `json:"is_generated"`
+	// IsVirtual is true for a virtual generated column, which is NULL in a captured row.
+	IsVirtual bool `json:"is_virtual"`
 	// IsDeterministic is false under a collation in which different byte
 	// sequences can be equal.
 	IsDeterministic bool `json:"is_deterministic"`
