@@ -134,4 +134,4 @@ marks its subtransactions as streamed. The abort record then calls pgoutput's `s
 being created. The feed's limit of 256 kB made that easy to reach, and a landing's rollback is such a transaction.
 
 A test reproduces the crash at the same address. It needs the large write in the top-level transaction, and a small one in a
-subtransaction. My first attempt had them the other way round, and passed. The slot is now created without a limit, which is set afterwards.
+subtransaction. My first attempt had them the other way round, and passed. [bug-feed-start-crash.md](bug-feed-start-crash.md) has the fix.

@@ -23,9 +23,6 @@ const (
 	// The unfinished slot retains WAL and its backend does not notice a dead
 	// client, so the server must end the wait.
 	slotLockTimeout = "30s"
-	// creationMemoryLimit is never reached. PostgreSQL 18 crashes, and restarts the whole server, if an
-	// unfinished slot reaches its limit in a subtransaction that was rolled back. slotLockTimeout bounds the changes.
-	creationMemoryLimit = "1TB"
 	// blockSize is the amount of an open transaction that PostgreSQL sends at once.
 	// Sync waits for a block in progress. See journal/change-feed.md.
 	blockSize    = "256kB"
@@ -81,11 +78,14 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Confi
 	maps.Copy(config.RuntimeParams, map[string]string{
 		"client_encoding":           "SQL_ASCII", // no conversion
 		"replication":               "database",
-		"logical_decoding_work_mem": creationMemoryLimit,
+		"logical_decoding_work_mem": blockSize,
 		"lock_timeout":              slotLockTimeout,
 		"idle_session_timeout":      timeout, // applies until streaming starts
 		"wal_sender_timeout":        timeout, // applies afterwards
 	})
+	// PostgreSQL 18.0 to 18.6 crash if an unfinished slot discards an aborted transaction that has
+	// a subtransaction. In this mode it discards none, and writes each change to disk.
+	config.RuntimeParams["debug_logical_replication_streaming"] = "immediate"
 	config.DialFunc = limits.limitBuffer(config.DialFunc)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
@@ -108,9 +108,9 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Confi
 	if err = errors.Join(err, conn.SyncConn(ctx)); err != nil {
 		return nil, fmt.Errorf("create a replication slot: %w", err)
 	}
-	err = conn.Exec(ctx, "SET logical_decoding_work_mem = '"+blockSize+"'").Close()
+	err = conn.Exec(ctx, "SET debug_logical_replication_streaming = buffered").Close()
 	if err != nil {
-		return nil, fmt.Errorf("set the size of streamed blocks: %w", err)
+		return nil, fmt.Errorf("enable the buffering of changes: %w", err)
 	}
 	hijacked, err := conn.Hijack()
 	if err != nil {

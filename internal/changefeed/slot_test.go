@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
@@ -23,7 +24,7 @@ func TestLargeRollbackDuringSlotCreationCrashesNothing(t *testing.T) {
 	go func() {
 		created, err := createSlot(t.Context(), config, Config{ServerTimeout: time.Minute})
 		if err == nil {
-			err = created.socket.Close()
+			t.Cleanup(func() { assert.NoError(t, created.socket.Close()) })
 		}
 		creationErrors <- err
 	}()
@@ -36,5 +37,8 @@ func TestLargeRollbackDuringSlotCreationCrashesNothing(t *testing.T) {
 	pgtest.Execute(t, admin, `BEGIN; SAVEPOINT s; INSERT INTO items VALUES (0); RELEASE s; INSERT INTO items SELECT generate_series(1, 20000); ROLLBACK`)
 	pgtest.Execute(t, second, `COMMIT`)
 	require.NoError(t, pgtest.ReceiveValue(t, creationErrors))
-	pgtest.Execute(t, admin, `SELECT`)
+	// The changes are on disk, so neither the crash nor the WAL sender's memory depends on their size.
+	var spilledBytes int64
+	require.NoError(t, admin.QueryRow(t.Context(), `SELECT spill_bytes FROM pg_stat_replication_slots`).Scan(&spilledBytes))
+	assert.Greater(t, spilledBytes, int64(1<<20))
 }
