@@ -58,6 +58,8 @@ That left exposed every row that the landing updated without having locked it.
 
 ### Every row
 
+This was removed again, because it [kept restarted nodes closed](bug-subtransaction-overflow.md).
+
 Locking first is also incompatible with retries: a customer that waits for a released subtransaction's lock waits for the
 top-level ID, and a rollback to a savepoint does not wake it. Landings therefore use the rejected option now. A recursive
 function gives IDs to 64 subtransactions, and all writes follow in a savepoint. No row needs a lock or a multixact.

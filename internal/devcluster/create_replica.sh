@@ -19,7 +19,7 @@ touch "$partial/standby.signal"
 # Patroni leaves empty targets on a promoted node, which conflict with the one below.
 sed --in-place '/^recovery_target/d' "$partial/postgresql.conf"
 # The copied configuration names the primary's addresses and files. The server stops once it is
-# consistent: if a landing overflowed the cache of subtransactions, connections need later WAL.
+# consistent: if a transaction overflowed the cache of subtransactions, connections need later WAL.
 postgres -D "$partial" -c listen_addresses= -c unix_socket_directories="@partial$$" \
 	-c primary_conninfo= -c hba_file="$partial/pg_hba.conf" -c ident_file="$partial/pg_ident.conf" \
 	-c recovery_target=immediate -c recovery_target_action=shutdown

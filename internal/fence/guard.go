@@ -20,11 +20,10 @@ const (
 
 // Guard is the interface of one guarded transaction. It is not safe for concurrent use.
 type Guard struct {
-	runner      *Runner
-	connection  *pgx.Conn
-	watchdog    *watchdog
-	watchKey    int64
-	updatesRows bool
+	runner     *Runner
+	connection *pgx.Conn
+	watchdog   *watchdog
+	watchKey   int64
 	// timeout bounds a customer's wait.
 	timeout time.Duration
 	// activity says what the transaction is doing, for an error message.
@@ -71,20 +70,9 @@ func (g *Guard) begin(ctx context.Context, transaction Transaction) (startedAt t
 			return startedAt, err
 		}
 	}
-	if transaction.UpdatesRows {
-		batch.Queue(`SELECT pgland.fill_subtransaction_cache()`)
-		g.queueSavepoint(batch, "pgland_writes")
-	}
 	batch.Queue(`SELECT pg_catalog.to_json(pg_catalog.clock_timestamp())`).QueryRow(func(row pgx.Row) error { return row.Scan(&startedAt) })
 	err = g.connection.SendBatch(ctx, batch).Close()
 	return startedAt, err
-}
-
-func (g *Guard) queueSavepoint(batch *pgx.Batch, name string) {
-	batch.Queue(`SAVEPOINT ` + name)
-	if g.updatesRows {
-		batch.Queue(`SELECT pgland.end_later_subtransaction()`)
-	}
 }
 
 // SetActivity names what the transaction is doing, for error messages.

@@ -74,7 +74,7 @@ func (f *fixture) run(body func(context.Context, *fence.Guard) error) error {
 		batch.Queue(`SELECT pgland.begin_execution($1, $2), set_config('pgland.statement_index', '0', true)`, secret, watchKey)
 		return f.connection.SendBatch(ctx, batch).Close()
 	}
-	return f.runner.Run(f.t.Context(), fence.Transaction{Connection: f.connection, Begin: begin, UpdatesRows: true}, body)
+	return f.runner.Run(f.t.Context(), fence.Transaction{Connection: f.connection, Begin: begin}, body)
 }
 
 // executeLocking executes sql outside a fence.
@@ -82,6 +82,16 @@ func (f *fixture) executeLocking(ctx context.Context, guard *fence.Guard, expect
 	f.t.Helper()
 	batch := &pgx.Batch{}
 	require.NoError(f.t, guard.BeginLocking(ctx, batch, expectedDuration))
+	batch.Queue(sql)
+	require.NoError(f.t, f.connection.SendBatch(ctx, batch).Close())
+}
+
+// lockAndExecute locks rows and executes sql, outside a fence.
+func (f *fixture) lockAndExecute(ctx context.Context, guard *fence.Guard, rows []fence.RowLock, sql string) {
+	f.t.Helper()
+	batch := &pgx.Batch{}
+	require.NoError(f.t, guard.BeginLocking(ctx, batch, 0))
+	guard.QueueLocks(batch, fence.Locks{Secret: secret, Rows: rows})
 	batch.Queue(sql)
 	require.NoError(f.t, f.connection.SendBatch(ctx, batch).Close())
 }

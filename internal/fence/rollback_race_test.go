@@ -19,7 +19,7 @@ import (
 )
 
 // updateDuringRollback attaches a debugger to the guarded backend. That stops the backend
-// once its next rollback is in the commit log, until a customer's update has returned.
+// once its next rollback is in the commit log, until a customer's update has returned or waits.
 func (f *fixture) updateDuringRollback() <-chan error {
 	debugger := exec.CommandContext(f.t.Context(), "gdb", "--quiet", "--nx", "--pid", fmt.Sprint(f.connection.PgConn().PID()),
 		"--ex", "break TransactionIdAbortTree", "--ex", `echo ATTACHED\n`, "--ex", "continue", "--ex", "finish", "--ex", `echo STOPPED\n`)
@@ -39,11 +39,20 @@ func (f *fixture) updateDuringRollback() <-chan error {
 	}
 	waitForLine("ATTACHED")
 	customer := pgtest.Connect(f.t, f.AppURL)
+	monitor := f.Connect(f.t)
 	finished := make(chan error, 1)
 	go func() {
 		waitForLine("STOPPED")
-		_, err := customer.Exec(f.t.Context(), `SET lock_timeout = '10s'; `+customerSQL)
-		finished <- errors.Join(err, input.Close(), debugger.Wait())
+		updated := make(chan error, 1)
+		go func() {
+			_, err := customer.Exec(f.t.Context(), customerSQL)
+			updated <- err
+		}()
+		var err error
+		for isWaiting := false; err == nil && !isWaiting && len(updated) == 0; {
+			err = monitor.QueryRow(f.t.Context(), `SELECT pg_blocking_pids($1) <> '{}'`, customer.PgConn().PID()).Scan(&isWaiting)
+		}
+		finished <- errors.Join(err, input.Close(), debugger.Wait(), <-updated)
 	}()
 	return finished
 }
@@ -56,11 +65,11 @@ func TestUpdateThatMeetsARollbackSucceeds(t *testing.T) {
 	}
 	t.Parallel()
 	f := newFixtureOn(t, installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, schemaSQL))
-	require.NoError(t, <-f.startCustomer(`BEGIN; INSERT INTO ledger VALUES (1)`))
 	errRollBack := errors.New("roll back")
 	var customer <-chan error
 	update := func(ctx context.Context, guard *fence.Guard) error {
-		f.executeLocking(ctx, guard, 0, creditSQL)
+		f.lockAndExecute(ctx, guard, f.listAccountLocks(0), creditSQL)
+		require.NoError(t, <-f.startCustomer(`INSERT INTO ledger VALUES (1)`)) // The row gets a multixact.
 		customer = f.updateDuringRollback()
 		return errRollBack
 	}
@@ -73,5 +82,5 @@ func TestUpdateThatMeetsARollbackSucceeds(t *testing.T) {
 		}
 		return nil
 	}))
-	assert.Equal(t, "(800,0)", f.queryText(stateSQL))
+	assert.Equal(t, "(800,3)", f.queryText(stateSQL))
 }

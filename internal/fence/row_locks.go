@@ -151,6 +151,9 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 		return nil
 	})
 	batch.Queue(`SET LOCAL statement_timeout = 0`)
+	if len(groups) > 0 {
+		batch.Queue(`SAVEPOINT pgland_locked`) // See invariant 4.
+	}
 }
 
 // insertHolderWait makes batch wait, before its first lock and its deadline, for a moment

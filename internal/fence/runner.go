@@ -132,9 +132,6 @@ type Transaction struct {
 	// Begin starts the transaction on Connection, and takes the exclusive advisory
 	// lock watchKey until its end. If it is nil, Run starts a READ COMMITTED transaction.
 	Begin func(ctx context.Context, watchKey int64) error
-	// UpdatesRows is true if the body can update customers' rows. Begin must then
-	// call pgland.begin_execution.
-	UpdatesRows bool
 	// LockWait is added to the time that the transaction may wait for one lock while
 	// no customer waits for it.
 	LockWait time.Duration
@@ -153,7 +150,7 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 	}
 	defer r.watchdogs.release(watchdog)
 	guard := &Guard{
-		runner: r, connection: transaction.Connection, watchdog: watchdog, updatesRows: transaction.UpdatesRows,
+		runner: r, connection: transaction.Connection, watchdog: watchdog,
 		watchKey: 1 + rand.Int64N(math.MaxInt64), timeout: r.GetTimeout(), activity: "beginning the transaction",
 	}
 	guardedContext, abort := context.WithCancel(ctx)

@@ -23,9 +23,7 @@ func (g *Guard) Try(ctx context.Context, body func(context.Context) error) error
 		return err
 	}
 	defer finish()
-	batch := &pgx.Batch{}
-	g.queueSavepoint(batch, "pgland_try")
-	err = g.connection.SendBatch(ctx, batch).Close()
+	_, err = g.connection.Exec(ctx, `SAVEPOINT pgland_try`)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package fence_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -106,27 +107,17 @@ func TestDeadlineOfAFailedTryDoesNotEndTheSession(t *testing.T) {
 	assert.Equal(t, "(101,0)", f.queryText(stateSQL))
 }
 
-// protectedRowsSQL counts the accounts whose updater is a subtransaction outside its
-// backend's cache. On any other row with a multixact, an UPDATE that meets the updater's
-// rollback can fail with XX000.
-const protectedRowsSQL = `
-	WITH updaters AS MATERIALIZED (
-	  SELECT transactionid FROM pg_stat_get_backend_idset() backend, pg_stat_get_backend_subxact(backend),
-	    pg_stat_get_activity(pg_stat_get_backend_pid(backend)) JOIN pg_locks USING (pid)
-	  WHERE subxact_overflowed AND subxact_count = 64 AND age(backend_xid) - age(transactionid) > subxact_count)
-	SELECT count(*) FROM accounts, pg_get_multixact_members(xmax) member
-	WHERE member.mode = 'nokeyupd' AND member.xid IN (SELECT transactionid FROM updaters)`
-
-func TestEveryTryUpdatesOutsideTheSubtransactionCache(t *testing.T) {
+// PostgreSQL cannot open a hot standby from a checkpoint at which a cache has overflowed.
+func TestTriesDoNotOverflowTheSubtransactionCache(t *testing.T) {
 	f := newFixture(t)
+	rows := f.listAccountLocks(0)
 	errRetry := errors.New("retry")
 	require.NoError(t, f.run(func(ctx context.Context, guard *fence.Guard) error {
-		for range 3 {
+		for range 70 {
 			require.ErrorIs(t, guard.Try(ctx, func(ctx context.Context) error {
-				f.executeLocking(ctx, guard, 0, `UPDATE accounts SET balance = balance + 1`)
-				require.NoError(t, <-f.startCustomer(`INSERT INTO ledger SELECT id FROM accounts`))
-				assert.Equal(t, "2000", f.queryText(protectedRowsSQL))
-				assert.Equal(t, "1", f.queryText(`SELECT count(DISTINCT xmax::text) FROM accounts`), "multixacts")
+				f.lockAndExecute(ctx, guard, rows, creditSQL)
+				require.Equal(t, "false", f.queryText(fmt.Sprintf(`SELECT subxact_overflowed
+					FROM pg_stat_get_backend_idset() backend, pg_stat_get_backend_subxact(backend) WHERE pg_stat_get_backend_pid(backend) = %d`, f.connection.PgConn().PID())))
 				return errRetry
 			}), errRetry)
 		}

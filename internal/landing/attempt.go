@@ -106,7 +106,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 		options.RehearsedRows = a.request.AuthorRows
 	}
 	transaction := fence.Transaction{
-		Connection: a.session.GetConnection(), UpdatesRows: a.request.Staged == nil,
+		Connection: a.session.GetConnection(),
 		Begin: func(ctx context.Context, watchKey int64) (err error) {
 			options.WatchKey = watchKey
 			options.Cipher, err = a.lander.Pool.GetCipher(ctx)

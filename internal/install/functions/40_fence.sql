@@ -55,25 +55,6 @@ BEGIN
   END;
 END $$;
 
--- Gives transaction IDs to depth nested subtransactions and commits them, which fills the
--- backend's cache of 64. For any later subtransaction, other backends then read "in
--- progress" from the commit log, so they never see it both aborted and in progress. An
--- UPDATE that does fails with "new multixact has more than one updating member".
-CREATE OR REPLACE FUNCTION pgland.fill_subtransaction_cache(depth integer DEFAULT 64) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER AS $$
-BEGIN
-  IF depth OPERATOR(pg_catalog.>) 1 THEN
-    RETURN pgland.fill_subtransaction_cache(depth OPERATOR(pg_catalog.-) 1);
-  END IF;
-  PERFORM FROM pgland.executions WHERE transaction_id OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id() FOR KEY SHARE;
-  IF NOT FOUND THEN
-    RAISE 'fill_subtransaction_cache must follow begin_execution';
-  END IF;
-  RETURN true;
-EXCEPTION WHEN SQLSTATE 'PL008' THEN -- The handler makes the block a subtransaction.
-  RAISE;
-END $$;
-
 -- Starts the fence's deadline. A timer that is already running ignores a new
 -- value, so it is stopped first.
 CREATE OR REPLACE FUNCTION pgland.start_fence(timeout_milliseconds integer) RETURNS timestamptz
@@ -92,16 +73,4 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock
 BEGIN
   PERFORM pgland.require_secret(secret);
   LOCK TABLE pgland.gate IN EXCLUSIVE MODE;
-END $$;
-
--- Follows each savepoint in which rows are updated. Other backends take a transaction ID
--- to be in progress, whatever the commit log says, until a later one has ended. This
--- assigns the savepoint's ID, and ends the next.
-CREATE OR REPLACE FUNCTION pgland.end_later_subtransaction() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM FROM pgland.executions WHERE transaction_id = pg_current_xact_id() FOR SHARE;
-  RAISE SQLSTATE 'PL008';
-EXCEPTION WHEN SQLSTATE 'PL008' THEN
-  NULL;
 END $$;
