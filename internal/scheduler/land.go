@@ -11,6 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
@@ -163,6 +164,13 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		}
 		if ctx.Err() != nil || errors.Is(err, store.ErrLeaseLost) {
 			return err
+		}
+		if sqlstate.GetCode(err) == sqlstate.Paused {
+			err = j.waitForResume(ctx, current)
+			if err != nil {
+				return err
+			}
+			continue
 		}
 
 		j.metrics.attempts.WithLabelValues(outcome.Attempt.Outcome).Inc()

@@ -32,4 +32,6 @@
 //  6. The proposal's SQL runs only as its role: in runner sessions, where it fails
 //     if it writes a live table, and in the mirror. A mirrored row lands only if a
 //     runner session has computed the same.
+//  7. The swap does not rely on 2 or on the event triggers alone. Under its locks, the catalog must
+//     have the objects that were staged, and the row counts of each table and its copy must agree.
 package shadow

@@ -182,3 +182,24 @@ func TestSwapGivesWayToACommandThatItCouldFail(t *testing.T) {
 		})
 	}
 }
+
+// PostgreSQL plans a foreign key's queries, and the functions that they call, under the latest snapshot.
+func TestGuardIsNotDisarmedByAForeignKey(t *testing.T) {
+	t.Parallel()
+	for name, deletion := range map[string]string{"check": `DELETE FROM customers WHERE id = -1`, "action": `DELETE FROM teams`} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `INSERT INTO customers VALUES (-1, 0);
+				CREATE FUNCTION read_points() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (`+readPointsSQL+`); END';
+				CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1);
+				CREATE TABLE seats (team_id int REFERENCES teams ON DELETE SET NULL CHECK (read_points() >= 0)); INSERT INTO seats VALUES (1);`)
+			var reader *pgx.Conn
+			f.beforeSwap = func() {
+				reader = beginBareSnapshot(t, f.AppURL)
+				pgtest.Execute(t, reader, `SAVEPOINT s; `+readPointsSQL+`; ROLLBACK TO s`)
+			}
+			f.requireLanded(f.newLanding(f.submit(addPoint)))
+			_, err := reader.Exec(t.Context(), deletion+`; SELECT read_points()`)
+			require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
+		})
+	}
+}

@@ -83,6 +83,7 @@ type job struct {
 	tally          *tally
 	// repairedSnapshot sees only transactions whose changes are in the shadow tables.
 	repairedSnapshot string
+	rowCounts        rowCounts
 	mirror           mirror
 	lockQueue        fence.LockQueue
 	stopHotRowSearch func()
@@ -167,6 +168,9 @@ func (j *job) fillCopies(ctx context.Context) error {
 	limiter.setPhase("building the indexes")
 	failpoint.Inject("shadow_before_index_build")
 	if err := j.buildIndexes(ctx, limiter); err != nil {
+		return err
+	}
+	if err := j.countRows(ctx); err != nil {
 		return err
 	}
 	failpoint.Inject("shadow_after_staging")

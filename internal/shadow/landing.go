@@ -64,8 +64,8 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 		if err == nil || ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		if isContention(err) {
-			continue // The mirror has stopped.
+		if isContention(err) || errors.Is(err, errPaused) {
+			continue // The mirror has stopped, or the next preparation waits for the pause to end.
 		}
 		if err = l.handleError(ctx, err); l.job != nil || !errors.Is(err, l.restartCause) {
 			return getFailedResult(err), err

@@ -255,7 +255,11 @@ func (p *plan) listSwappedOIDs() (oids []uint32) {
 func (p *plan) listObjectOIDs() []uint32 {
 	oids := slices.Concat(p.boundOIDs, p.routines.ListFunctionOIDs())
 	for _, t := range p.tables {
-		oids = append(append(oids, t.OID), t.listLeafOIDs()...)
+		oids = append(oids, t.OID)
+		// The constraint of a default partition depends on those that are not staged.
+		for _, leaf := range p.program.Catalog.ListLeaves(t.OID) {
+			oids = append(oids, leaf.OID)
+		}
 	}
 	for rootOID, log := range p.listLogs() {
 		oids = append(oids, rootOID)

@@ -80,16 +80,18 @@ func (j *job) repairRound(ctx context.Context, isUndivided bool) (int64, error) 
 	var ownSnapshot string
 	batch := j.beginBatch()
 	batch.Queue(selectSnapshotsSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&snapshot, &ownSnapshot) })
+	var differences map[uint32]int64
+	batch.queueRowCounts(&differences)
 	batch.queueLoggedKeys(j.repairedSnapshot)
 	err := worker.GetConnection().SendBatch(ctx, batch.Batch).Close()
 	if err != nil {
 		worker.Rollback(ctx)
 		return 0, err
 	}
+	j.rowCounts = rowCounts{snapshot: snapshot, differences: differences}
 	keyCount := batch.loadedKeyCount
 	batch.Batch = &pgx.Batch{}
 	if keyCount <= maxRoundKeys || isUndivided {
-		snapshot = ownSnapshot
 		batch.queueRepair()
 	} else {
 		err = j.repairInChunks(ctx, batch)
@@ -103,17 +105,21 @@ func (j *job) repairRound(ctx context.Context, isUndivided bool) (int64, error) 
 	}
 	err = batch.commit(ctx, worker)
 	if err == nil {
-		j.repairedSnapshot = snapshot
+		j.repairedSnapshot = ownSnapshot
 	}
 	return keyCount, err
 }
 
 // repairInChunks commits listing, whose transaction has loaded the keys, and repairs them in parallel.
 // Removing all of them first leaves no outdated row except those that changed after its snapshot.
+//
+// Some keys are found by searching the staged rows, which this changes. So listing logs every key
+// under its own transaction ID, and they stay pending until the whole round has succeeded.
 func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch) error {
 	keys := map[*script][]string{}
 	for _, s := range j.scripts {
 		listing.queueTotalChanges(s)
+		listing.Queue(s.deferLoadedKeys)
 		listing.Queue(`SELECT ROW(k.*)::text FROM ` + s.getKeysName(workspace{schema: temporarySchema}) + ` k ORDER BY ROW(k.*)`).Query(func(rows pgx.Rows) (err error) {
 			keys[s], err = pgx.CollectRows(rows, pgx.RowTo[string])
 			return err

@@ -26,6 +26,8 @@ type script struct {
 	deferKeys        string
 	loadLoggedKeys   string
 	findTotalChanges []totalChange
+	// deferLoadedKeys logs the keys that are loaded.
+	deferLoadedKeys string
 	// loadDerivedKeys adds the keys that the transaction's own repairs of earlier units affect.
 	loadDerivedKeys string
 	listKeys        string
@@ -208,6 +210,7 @@ func (p *plan) buildLoads(s *script, w workspace) {
 	}
 	s.loadKeys = fmt.Sprintf(`INSERT INTO %s SELECT * FROM unnest($1::text[]::%[1]s[])`, keys)
 	s.deferKeys = s.formatDeferral(w, `SELECT unnest($1::text[])`)
+	s.deferLoadedKeys = s.formatDeferral(w, `SELECT ROW(k.*)::text COLLATE "C" FROM `+keys+` k`)
 }
 
 // buildCounts makes the queries for the tally also record their results as the job's progress.

@@ -3,6 +3,7 @@ package shadow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -110,9 +111,18 @@ func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
 	return j.startReplayGates(ctx), nil
 }
 
+// errPaused ends a wait whose timeout must not run during a pause.
+var errPaused = errors.New("the proposal is paused")
+
 // waitForSnapshots returns when a fence has a chance. It repairs meanwhile.
 func (j *job) waitForSnapshots(ctx context.Context) error {
 	startedAt := time.Now()
 	defer func() { j.snapshotWait = max(j.snapshotWait, time.Since(startedAt)) }()
-	return j.waitForBlockers(ctx, snapshotPollGap, quickSnapshotTimeout, func() (string, error) { return j.findSwapBlocker(ctx) })
+	return j.waitForBlockers(ctx, snapshotPollGap, quickSnapshotTimeout, func() (string, error) {
+		pause, err := j.findPause(ctx)
+		if err != nil || pause != "" {
+			return "", cmp.Or(err, errPaused)
+		}
+		return j.findSwapBlocker(ctx)
+	})
 }

@@ -194,10 +194,12 @@ func (j *job) stageRange(ctx context.Context, worker *execution.Session, s *scri
 // commitPart runs one transaction for some keys of s, and records its results. If it fails for a reason
 // that outdated staged rows can have caused, queueDeferral logs its keys instead, unless that returns false.
 func (j *job) commitPart(ctx context.Context, worker *execution.Session, s *script, queue func(*stagingBatch), queueDeferral func(*stagingBatch) bool) error {
+	// No repair follows a comparison, or covers the constant unit.
+	canDefer := j.findings == nil && !s.isConstant
 	var err error
 	for range maxBatchFailures {
 		batch := j.beginBatch()
-		batch.isPartial = j.findings == nil
+		batch.isPartial = canDefer
 		queue(batch)
 		err = batch.commit(ctx, worker)
 		if j.mirror.isRunning() || !isConflict(err) {
@@ -207,7 +209,7 @@ func (j *job) commitPart(ctx context.Context, worker *execution.Session, s *scri
 	_, isRefusal := errors.AsType[*model.Refusal](err)
 	mayBeSpurious := sqlstate.GetCode(err) == pgerrcode.UniqueViolation || (isRefusal && len(s.inputs)+len(s.checkCopy) > 0)
 	deferral := j.beginBatch()
-	if !mayBeSpurious || j.findings != nil {
+	if !mayBeSpurious || !canDefer {
 		return err
 	}
 	if !queueDeferral(deferral) {

@@ -33,6 +33,8 @@ type swap struct {
 	repair *stagingBatch
 	// reusedCounts is by destination.
 	reusedCounts map[string]int64
+	// rowDifferences is rowCounts.differences after that repair.
+	rowDifferences map[uint32]int64
 	// clearSQL empties the temporary tables.
 	clearSQL string
 }
@@ -90,6 +92,7 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 		batch.queueLoggedKeys(futureSnapshot)
 	}
 	batch.queueRepair()
+	batch.queueRowCounts(new(map[uint32]int64))
 	s.queueMarkerRemoval(batch.Batch, true)
 	batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, "", true)
 	batch.Queue(swapSQL, s.id, s.secret, nil, nil, true)
@@ -247,6 +250,7 @@ func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
 	s.repair.queueEntry()
 	s.repair.queueLoggedKeys(s.repairedSnapshot)
 	s.repair.queueRepair()
+	s.repair.queueRowCounts(&s.rowDifferences)
 	s.repair.queueFencedInserts()
 	s.repair.queueExit()
 	if len(s.fenced) == 0 {
@@ -269,6 +273,9 @@ func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
 
 func (s *swap) CompleteResult(result *model.Result) error {
 	if err := s.tally.record(s.repair.results); err != nil {
+		return err
+	}
+	if err := s.verifyRowCounts(s.rowDifferences); err != nil {
 		return err
 	}
 	// A staged check that fails ends the attempt before this.

@@ -263,6 +263,17 @@ func (t *tally) takeEffects(isFirst bool) (keys []effectKey, effects []model.Eff
 	return keys, effects
 }
 
+// getCounts returns the numbers of the writes to target. No batch may be running.
+func (t *tally) getCounts(target *table) model.TableResult {
+	totals := map[int]int64{}
+	for name, counter := range t.counters {
+		if name.tableOID == target.OID {
+			totals[name.operation] += counter.total
+		}
+	}
+	return model.TableResult{Table: target.QualifiedName, Inserted: totals[operationInsert], Updated: totals[operationUpdate], Deleted: totals[operationDelete]}
+}
+
 // addTo adds the counts to result, or returns the refusal for a key with two payloads.
 func (t *tally) addTo(result *model.Result, p *plan, reusedCounts map[string]int64) error {
 	t.mutex.Lock()
@@ -272,13 +283,7 @@ func (t *tally) addTo(result *model.Result, p *plan, reusedCounts map[string]int
 	}
 	result.HasAllRows = t.rows != nil
 	for _, current := range p.tables {
-		totals := map[int]int64{}
-		for name, counter := range t.counters {
-			if name.tableOID == current.OID {
-				totals[name.operation] += counter.total
-			}
-		}
-		counts := model.TableResult{Table: current.QualifiedName, Inserted: totals[operationInsert], Updated: totals[operationUpdate], Deleted: totals[operationDelete]}
+		counts := t.getCounts(current)
 		if counts.Inserted+counts.Updated+counts.Deleted > 0 {
 			result.Tables = append(result.Tables, counts)
 		}

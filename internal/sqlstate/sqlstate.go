@@ -20,6 +20,7 @@ const (
 	Unsupported      = "PL002"
 	EffectConflict   = "PL003"
 	InvalidShadowJob = "PL004"
+	Paused           = "PL005"
 	StaleRead        = "PL010"
 	StaleCopy        = "PL020"
 )

@@ -7,8 +7,8 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// SetPaused durably suspends or resumes the staging of an open proposal. It has
-// an effect only while the proposal lands by the shadow strategy.
+// SetPaused durably suspends or resumes the landing of an open proposal. Once it has
+// returned, a paused proposal commits under no strategy.
 func (s *Store) SetPaused(ctx context.Context, id, principal string, isPaused bool) (model.Proposal, error) {
 	if !isValidID(id) {
 		return model.Proposal{}, ErrNotFound

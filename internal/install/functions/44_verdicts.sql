@@ -1,7 +1,7 @@
 -- The verdict that a landing writes in its own transaction.
 
 -- Does the part of the verdict's work that can precede the fence. It checks the
--- lease, and writes one row.
+-- lease and the pause, and writes one row.
 CREATE OR REPLACE FUNCTION pgland.prepare_landed_verdict(secret text, proposal text, token bigint, used_strategy text)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
@@ -12,6 +12,10 @@ BEGIN
     WHERE id = proposal AND lease_token = token AND state IN ('sealing', 'landing');
   IF NOT FOUND THEN
     RAISE 'lease % on proposal % is no longer held', token, proposal USING ERRCODE = 'PL001';
+  END IF;
+  -- A pause first updates the same row, so it is either visible now or waits for this transaction.
+  IF EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = proposal) THEN
+    RAISE 'proposal % is paused', proposal USING ERRCODE = 'PL005';
   END IF;
 END $$;
 

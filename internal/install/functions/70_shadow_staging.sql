@@ -12,7 +12,7 @@
 --   barrier_J    a table whose all-visible flag proves that old snapshots ended
 --   gate_J       the table that a swap locks first: see replay_gate.go
 --
--- The files on markers, the mirror and the guard describe the others.
+-- The files on verification, markers, the mirror and the guard describe the others.
 --
 -- The service role creates and drops them through these functions, but cannot
 -- read or write them. The proposal's role can write them only with the job's secret.
@@ -130,7 +130,7 @@ BEGIN
           pgland_shadow.set_privileges(format('pgland_shadow.gate_%s', job), 'SELECT', 'pgland'),
           pgland_shadow.allow_staging(job, format('pgland_shadow.deferred_%s', job)),
           pgland_shadow.allow_staging(job, format('pgland_shadow.progress_%s', job)),
-          pgland_shadow.create_mirror_state(job), pgland_shadow.create_guard_function(job);
+          pgland_shadow.create_mirror_state(job), pgland_shadow.create_guard_function(job), pgland_shadow.create_counts(job);
 END $$;
 
 -- What a mirror has written is not in progress_J.
@@ -239,7 +239,7 @@ BEGIN
     RAISE 'table % cannot be swapped: %', target, obstacle USING ERRCODE = 'PL002';
   END IF;
   created := pgland_shadow.create_table_like(job, target);
-  INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, created, pg_relation_filenode(target));
+  INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, created, pg_relation_filenode(target), pgland_shadow.describe_copy(created));
   EXECUTE format('CREATE INDEX marker_%s_%s ON %s (pgland_marker) WHERE pgland_marker IS NOT NULL', job, target::oid, created);
   -- A rewrite of the table after the swap needs these names. drop_job restores them.
   UPDATE pg_class SET relname = format('pg_toast_replaced_%s', oid)

@@ -12,6 +12,7 @@ DECLARE
                       '' ORDER BY array_position(logged_columns, attname))
     FROM pg_attribute WHERE attrelid = target AND attname = ANY (logged_columns));
 BEGIN
+  PERFORM pgland_shadow.record_partitions(job, target);
   -- A crash or a failover empties the log. The row for transaction 0 shows that none did.
   EXECUTE format($sql$
     CREATE UNLOGGED TABLE %1$s (pgland_transaction_id xid8, pgland_changed boolean[]%2$s) WITH (autovacuum_enabled = off);
@@ -74,8 +75,8 @@ BEGIN
         %1$s
         %2$s;
         IF NOT %4$s THEN %3$s; END IF;
-      ELSIF TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %3$s;
-      ELSE %2$s;
+      ELSIF TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %3$s; %12$s
+      ELSE %2$s; %13$s
       END IF;
       %5$s
       RETURN NEW;
@@ -89,7 +90,8 @@ BEGIN
      FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table' AND live_oid = target AND key_columns IS NOT NULL),
     target::oid, log::oid, used_columns,
     ARRAY(SELECT (SELECT atttypid FROM pg_attribute WHERE attrelid = target AND attname = used) FROM unnest(used_columns) used), job,
-    CASE WHEN key_columns IS NULL THEN 'ELSIF ' || pgland_shadow.format_is_hot_update(log, watched_columns) || ' THEN RETURN NEW;' END));
+    CASE WHEN key_columns IS NULL THEN 'ELSIF ' || pgland_shadow.format_is_hot_update(log, watched_columns) || ' THEN RETURN NEW;' END,
+    pgland_shadow.format_live_count(job, target, root, 1), pgland_shadow.format_live_count(job, target, root, -1)));
   EXECUTE format('REVOKE ALL ON FUNCTION %s() FROM PUBLIC', function_name);
   INSERT INTO pgland_shadow.relations VALUES (job, 'log', target, log, pg_relation_filenode(target)) ON CONFLICT DO NOTHING;
 END $$;

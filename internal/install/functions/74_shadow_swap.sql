@@ -111,13 +111,19 @@ END $$;
 -- The duplicate row fails a commit that swap_tables has not preceded.
 CREATE OR REPLACE FUNCTION pgland_shadow.begin_swap(job bigint, secret text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET lock_timeout = '5ms' AS $$
+DECLARE
+  moved_count bigint;
 BEGIN
-  PERFORM pgland_shadow.require_secret(job, secret);
+  PERFORM pgland_shadow.require_secret(job, secret), pgland_shadow.verify_copies(job);
   EXECUTE format('INSERT INTO pgland_shadow.gate_%s VALUES (true), (true)', job);
   UPDATE pg_depend d SET refobjid = pair.other
     FROM pgland_shadow.relations r, LATERAL (VALUES (r.live_oid, r.own_oid), (r.own_oid, r.live_oid)) pair (own, other), pg_class c
     WHERE r.job_id = job AND r.kind = 'table' AND c.oid = pair.own
       AND d.classid = 'pg_class'::regclass AND d.objid = c.reltoastrelid AND d.deptype = 'i';
+  GET DIAGNOSTICS moved_count = ROW_COUNT;
+  IF moved_count <> (SELECT count(*) FROM pgland_shadow.relations JOIN pg_class c ON c.oid IN (live_oid, own_oid) WHERE job_id = job AND kind = 'table' AND reltoastrelid <> 0) THEN
+    RAISE 'a TOAST table was replaced' USING ERRCODE = 'PL004';
+  END IF;
   -- No row change is in the log, so the change feed is told that any row may differ.
   PERFORM pg_logical_emit_message(true, 'pgland.keyless', live_oid::text) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
 END $$;
@@ -134,6 +140,7 @@ DECLARE
   log regclass;
   problem text;
   has_begun boolean;
+  exchanged_count bigint;
 BEGIN
   PERFORM pgland_shadow.verify_job(job, secret);
   FOR log IN SELECT DISTINCT own_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'log' LOOP
@@ -141,14 +148,7 @@ BEGIN
     EXIT WHEN problem IS NOT NULL;
   END LOOP;
   problem := coalesce(problem, pgland_shadow.find_foreign_slot(),
-    (SELECT cause FROM pgland_shadow.mirror_failures WHERE job_id = job AND start_id = 0 LIMIT 1),
-    (SELECT format('table %s was truncated or rewritten', live_oid::regclass) FROM pgland_shadow.relations
-     WHERE job_id = job AND kind = 'log' AND pg_relation_filenode(live_oid) IS DISTINCT FROM live_filenode LIMIT 1), (
-    -- A CREATE INDEX CONCURRENTLY that fails leaves an index but fires no event trigger.
-    SELECT format('index %s was created', c.oid::regclass)
-    FROM pgland_shadow.relations r JOIN pg_index i ON i.indrelid = r.live_oid JOIN pg_class c ON c.oid = i.indexrelid
-    WHERE r.job_id = job AND r.kind = 'table' AND i.indisready
-      AND NOT EXISTS (SELECT FROM pgland_shadow.relations WHERE job_id = job AND kind = 'index' AND live_oid = c.oid) LIMIT 1));
+    (SELECT cause FROM pgland_shadow.mirror_failures WHERE job_id = job AND start_id = 0 LIMIT 1), pgland_shadow.find_live_difference(job));
   IF problem IS NOT NULL THEN
     RAISE '%', problem USING ERRCODE = 'PL004';
   END IF;
@@ -163,6 +163,10 @@ BEGIN
         relname = CASE WHEN c.oid = r.own_oid AND r.kind = 'table' THEN format('replaced_%s_%s', job, r.live_oid)::name ELSE c.relname END
     FROM pgland_shadow.relations r, LATERAL (VALUES (r.live_oid, r.own_oid), (r.own_oid, r.live_oid)) pair (own, other), pg_class other
     WHERE r.job_id = swapped_job AND r.kind IN ('table', 'index') AND c.oid = pair.own AND other.oid = pair.other;
+  GET DIAGNOSTICS exchanged_count = ROW_COUNT;
+  IF exchanged_count <> (SELECT 2 * count(*) FROM pgland_shadow.relations WHERE job_id = swapped_job AND kind IN ('table', 'index')) THEN
+    RAISE 'a table or an index was dropped or replaced' USING ERRCODE = 'PL004';
+  END IF;
   WITH swapped AS (UPDATE pgland_shadow.jobs SET transaction_id = pg_current_xact_id() WHERE id = swapped_job RETURNING proposal_id)
   UPDATE pgland.verdicts v SET executed_at = coalesce(staged_at, executed_at) FROM swapped WHERE v.proposal_id = swapped.proposal_id;
   EXECUTE format('WITH begun AS (DELETE FROM pgland_shadow.gate_%1$s WHERE $1 RETURNING 1) INSERT INTO pgland_shadow.barrier_%1$s SELECT FROM begun RETURNING true', job)

@@ -88,6 +88,15 @@ BEGIN
     AND NOT EXISTS (SELECT FROM pgland_shadow.relations WHERE job_id = job AND kind = 'placeholder' AND live_oid = leaf);
 END $$;
 
+-- True if the snapshot of a REPEATABLE READ or SERIALIZABLE transaction does not see the swap. A foreign key's
+-- queries, and the functions that they call, are planned under the latest snapshot. A volatile function is not.
+CREATE OR REPLACE FUNCTION pgland_shadow.is_transaction_older(job bigint) RETURNS boolean LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND transaction_id IS NULL);
+EXCEPTION WHEN invalid_transaction_state THEN
+  RETURN false; -- A parallel query of a command that writes cannot begin another command. The caller has tested its snapshot.
+END $$;
+
 -- Follows the swap of leaf. It returns false, or raises an error for a snapshot that does not see the swap.
 -- The mirror helps only a READ COMMITTED statement. A longer transaction can have read the old file, and its predicate locks are on that.
 CREATE OR REPLACE FUNCTION pgland_shadow.reject_old_snapshot(job bigint, leaf regclass, is_scan boolean) RETURNS boolean
@@ -104,6 +113,8 @@ BEGIN
       RETURN false;
     END IF;
     PERFORM pgland_shadow.discard_reusable_plan(job);
+  ELSIF NOT is_old THEN
+    is_old := pgland_shadow.is_transaction_older(job);
   END IF;
   IF NOT is_old THEN
     RETURN false;

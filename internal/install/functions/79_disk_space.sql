@@ -71,6 +71,8 @@ BEGIN
   END IF;
   has_dropped_index := EXISTS (SELECT FROM pg_index WHERE indrelid = target);
   FOR statement IN
+    SELECT format('DROP FUNCTION %s CASCADE', counter) FROM to_regproc('pgland_shadow.count_' || job) counter WHERE counter IS NOT NULL
+    UNION ALL
     SELECT format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, target) FROM pg_inherits WHERE inhrelid = target
     UNION ALL
     SELECT format('ALTER TABLE %s RENAME TO discarded_%s_%s', target, job, oid) FROM pg_class WHERE oid = target AND NOT starts_with(relname, 'discarded_')
