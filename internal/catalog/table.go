@@ -5,11 +5,12 @@ import "slices"
 // Kind is pg_class.relkind.
 type Kind string
 
-// The kinds that callers distinguish. A catalog also holds materialized views.
+// The kinds of table.
 const (
-	KindOrdinary    Kind = "r"
-	KindPartitioned Kind = "p"
-	KindForeign     Kind = "f"
+	KindOrdinary         Kind = "r"
+	KindPartitioned      Kind = "p"
+	KindForeign          Kind = "f"
+	KindMaterializedView Kind = "m"
 )
 
 // Coverage says which changes of a leaf table the change feed carries.
@@ -82,6 +83,10 @@ type ForeignKey struct {
 	OnUpdate string `json:"on_update"`
 	OnDelete string `json:"on_delete"`
 }
+
+// IsCovered reports whether the change feed reports every change of a leaf table. The refresh
+// of a materialized view is reported as a schema change.
+func (t *Table) IsCovered() bool { return t.Coverage != CoverageNone || t.Kind == KindMaterializedView }
 
 // FindColumn returns the index of the named column in Columns, or -1.
 func (t *Table) FindColumn(name string) int {

@@ -172,6 +172,7 @@ func (a *analyzer) addReferentialAction(constraint foreignKey, cause *write, env
 		shared.cascade.conjuncts = conjuncts
 		return
 	}
+	shared.isReferentialAction = true
 	shared.cascade = a.newAccess(accessAbsence, child, inner)
 	shared.cascade.columns, shared.cascade.conjuncts = constraint.Columns, conjuncts
 	for index, name := range constraint.Columns {

@@ -97,7 +97,9 @@ func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env env
 	a.readsSettings = a.readsSettings || name == "current_setting"
 	a.callsLastval = a.callsLastval || name == "lastval"
 	a.usesSessionState = a.usesSessionState || name == "currval" || name == "lastval"
-	env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || name == "currval" || name == "lastval" || name == "setseed"
+	if name == "currval" || name == "lastval" || name == "setseed" {
+		env.site.addNontransactionalUse()
+	}
 	env.site.readsCurrval = env.site.readsCurrval || name == "currval"
 	env.site.addUntrackedRead(classifyBuiltinFunction(name))
 	a.looksUpObjects = a.looksUpObjects || readsDefinitions(name)
@@ -189,6 +191,10 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
 	if body.HasExceptionHandler {
 		env.site.catchesErrors, a.catchesErrors, a.usesSessionState = true, true, true
+	}
+	if body.UsesOuterCursor() {
+		a.usesSessionState = true
+		env.site.addNontransactionalUse()
 	}
 	a.declareVariables(body, parameters, env)
 	a.blockCount++

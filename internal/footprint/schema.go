@@ -337,15 +337,12 @@ func (t *tableDefinition) complete(s *schema, oid uint32) error {
 	return s.err
 }
 
-// kindMaterializedView is covered by the change feed, because a refresh is a schema change of the view.
-const kindMaterializedView catalog.Kind = "m"
-
 func describeTable(tables *catalog.Catalog, oid uint32) Table {
 	table := tables.GetTable(oid)
 	description := Table{Name: table.QualifiedName, RootOID: table.RootOID, IsCovered: true}
 	for index, leaf := range tables.ListLeaves(oid) {
 		description.Leaves = append(description.Leaves, leaf.OID)
-		description.IsCovered = description.IsCovered && (leaf.Coverage != catalog.CoverageNone || leaf.Kind == kindMaterializedView)
+		description.IsCovered = description.IsCovered && leaf.IsCovered()
 		identity := slices.Sorted(slices.Values(leaf.ReplicaIdentity))
 		if index == 0 {
 			description.Identity = identity

@@ -34,6 +34,9 @@ type site struct {
 	// isReadOnly is true for a function that is not volatile.
 	isReadOnly bool
 	isTrigger  bool
+	// These decide the site's [Timing]. usesStatementSnapshot is true for a trigger that can
+	// read in the snapshot of its statement, and so without the writes of other triggers.
+	isBeforeTrigger, isDeferrableTrigger, isReferentialAction, usesStatementSnapshot bool
 	// runsInTrigger and runsInStatement say at which trigger depth its writes are captured.
 	runsInTrigger, runsInStatement bool
 }

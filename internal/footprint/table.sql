@@ -57,7 +57,9 @@ SELECT json_build_object(
       'has_custom_equality', i.indisexclusion OR i.indnullsnotdistinct
         OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND NOT collisdeterministic)
         OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (i.indclass) AND NOT opcdefault))
-    FROM pg_index i WHERE i.indrelid = ANY (ARRAY(TABLE tree)) AND (i.indisunique OR i.indisexclusion)),
+    FROM pg_index i WHERE i.indrelid = ANY (ARRAY(TABLE tree)) AND (i.indisunique OR i.indisexclusion)
+      -- An inheritance child has its own definition, and can have further columns.
+      AND (i.indrelid = table_oid OR pg_partition_root(table_oid) IS NOT NULL)),
   'indexes', (
     SELECT json_object_agg(c.relname, json_build_object(
       'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = i.indrelid AND attnum > 0 AND NOT attisdropped

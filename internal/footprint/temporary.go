@@ -114,6 +114,9 @@ func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environmen
 // checkTemporaryDefinition looks for defaults and constraints that could run the user's code later.
 func (a *analyzer) checkTemporaryDefinition(statement any, env environment) {
 	a.hasComplexTemporaryTable = a.hasComplexTemporaryTable || syntax.Contains(statement, canChangeValues)
+	if syntax.Contains(statement, createsSequence) {
+		env.site.sessionUse.HasNontransactionalState = true
+	}
 	if syntax.Contains(statement, func(node any) bool {
 		like, isLike := node.(*pg.TableLikeClause)
 		call, _ := node.(*pg.FuncCall)
@@ -124,6 +127,18 @@ func (a *analyzer) checkTemporaryDefinition(statement any, env environment) {
 	}) {
 		env.markOpaque("a temporary table has defaults or constraints that are not analyzed")
 	}
+}
+
+// createsSequence reports whether a part of a table's definition declares a serial or an identity column.
+func createsSequence(node any) bool {
+	switch node := node.(type) {
+	case *pg.TypeName:
+		_, name := syntax.SplitName(node.Names)
+		return slices.Contains([]string{"smallserial", "serial", "bigserial", "serial2", "serial4", "serial8"}, name)
+	case *pg.Constraint:
+		return node.Contype == pg.ConstrType_CONSTR_IDENTITY
+	}
+	return false
 }
 
 // canChangeValues reports whether a part of a table's definition can give it, or

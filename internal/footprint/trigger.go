@@ -145,7 +145,10 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 	}
 	shared.sessionUse.HasStatementTrigger = !trigger.statement.Row || len(trigger.statement.TransitionRels) > 0
 	shared.isDeferred = trigger.statement.Deferrable
-	shared.changesContext = a.schema.findFunction(trigger.FunctionName, trigger.FunctionOID).changesContext()
+	function := a.schema.findFunction(trigger.FunctionName, trigger.FunctionOID)
+	shared.changesContext = function.changesContext()
+	shared.isBeforeTrigger, shared.isDeferrableTrigger = trigger.isBeforeRow(), trigger.statement.Deferrable
+	shared.usesStatementSnapshot = function.Volatility != "v" || syntax.Contains(trigger.statement.WhenClause, a.isUserCall)
 	env.location.FunctionOID = trigger.FunctionOID
 	assignedFields := listAssignedFields(body, table)
 	if trigger.isBeforeRow() {

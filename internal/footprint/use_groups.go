@@ -18,12 +18,13 @@ const maxUseKeyBytes = 2 << 20
 type useGroups struct {
 	groups       []UseGroup
 	indexes      map[*site]int
+	timings      map[*site]Timing
 	isListed     map[string]bool
 	keyByteCount int
 }
 
 func (a *analyzer) listUseGroups() []UseGroup {
-	result := useGroups{indexes: map[*site]int{}, isListed: map[string]bool{}}
+	result := useGroups{indexes: map[*site]int{}, timings: a.assignTimings(), isListed: map[string]bool{}}
 	indexesByOrigins := map[string]int{}
 	for _, current := range a.sites {
 		key := fmt.Sprint(current.origins)
@@ -57,7 +58,7 @@ func (a *analyzer) listUseGroups() []UseGroup {
 }
 
 func (g *useGroups) addUse(source *access, use TableUse, rows filter.Filter) {
-	use.RootOID = source.table.RootOID
+	use.RootOID, use.Timing = source.table.RootOID, g.timings[source.site]
 	keys := rows.Project(func(name string) bool { return slices.Contains(source.table.Key, name) })
 	if g.keyByteCount+keys.EstimateBytes() <= maxUseKeyBytes {
 		g.keyByteCount += keys.EstimateBytes()
@@ -112,6 +113,12 @@ func (s *site) addDefaultSequences(target *attribute) {
 func (s *site) addSequence(name string) {
 	name = strings.ToLower(strings.Trim(name[strings.LastIndex(name, ".")+1:], `" `))
 	s.sessionUse.Sequences = addNames(s.sessionUse.Sequences, name)
+}
+
+// addNontransactionalUse records a use of session state that no rollback to a savepoint restores.
+func (s *site) addNontransactionalUse() {
+	s.sessionUse.IsBarrier = true
+	s.sessionUse.HasNontransactionalState = true
 }
 
 func (s *site) addTemporaryWrite(name string) {

@@ -40,6 +40,9 @@ type SessionUse struct {
 	Sequences []string `json:"sequences,omitempty"`
 	// IsBarrier is true for a use of settings, cursors, constraint timing or currval.
 	IsBarrier bool `json:"is_barrier,omitempty"`
+	// HasNontransactionalState is true for a use of session state that ROLLBACK TO SAVEPOINT does
+	// not restore: currval, lastval, the random seed, a cursor's position or a temporary sequence.
+	HasNontransactionalState bool `json:"has_nontransactional_state,omitempty"`
 	// HasOpaqueCode is true for code that the analysis does not see. IsOpaque is also true after such code.
 	HasOpaqueCode       bool `json:"has_opaque_code,omitempty"`
 	IsOpaque            bool `json:"is_opaque,omitempty"`
@@ -53,6 +56,8 @@ type TableUse struct {
 	// IsOwn is true for a use by a statement's own text or its views, as opposed to
 	// functions, triggers, constraints, policies and ON CONFLICT.
 	IsOwn bool `json:"is_own,omitempty"`
+	// Timing is equal, and not 0, for uses that run in the same pass over the statement's rows.
+	Timing Timing `json:"timing,omitempty"`
 	// Columns lists what a read tests or returns, and what an update can change.
 	Columns []string `json:"columns,omitempty"`
 	// Keys restricts the rows by the literal values of the table's key.
@@ -152,6 +157,7 @@ func (u *SessionUse) add(other SessionUse) {
 	u.TemporaryWrites = addNames(u.TemporaryWrites, other.TemporaryWrites...)
 	u.Sequences = addNames(u.Sequences, other.Sequences...)
 	u.IsBarrier = u.IsBarrier || other.IsBarrier
+	u.HasNontransactionalState = u.HasNontransactionalState || other.HasNontransactionalState
 	u.HasOpaqueCode = u.HasOpaqueCode || other.HasOpaqueCode
 	u.IsOpaque = u.IsOpaque || other.IsOpaque
 	u.HasStatementTrigger = u.HasStatementTrigger || other.HasStatementTrigger
@@ -193,11 +199,31 @@ func (x *UseIndex) IsDivisible(origin Origin) bool {
 	session := x.getSessionUse(origin)
 	isDivisible := !session.IsBarrier && !session.HasOpaqueCode && !session.HasStatementTrigger && !sharesName(session.TemporaryWrites, session.TemporaryReads)
 	x.visitPairs(origin, origin, func(writer, reader TableUse) {
-		if writer.IsOwn != reader.IsOwn && reader.Kind == UseScan && writer.affects(reader) {
-			isDivisible = false
-		}
+		isDivisible = isDivisible && (canInterleave(writer, reader) || !writer.affects(reader))
 	})
 	return isDivisible
+}
+
+// canInterleave reports whether a division of their statement keeps the result although writer affects other.
+func canInterleave(writer, other TableUse) bool {
+	switch {
+	case writer.IsOwn && other.IsOwn: // The caller proves that.
+		return true
+	case other.Kind == UseImage: // A row trigger has the same OLD and NEW in any order.
+		return true
+	case other.Kind == UseForeignKeyCheck || other.Kind == UseUniqueCheck:
+		// An earlier check of the statement's own rows, or of an insert, can only fail in more cases.
+		if writer.IsOwn || writer.Kind == UseInsert {
+			return true
+		}
+	}
+	return writer.Timing != timingUnknown && writer.Timing == other.Timing
+}
+
+// CanRetryFromSavepoint reports whether a rollback to a savepoint undoes everything of the
+// later parts of the file that any part can observe.
+func (f *Footprint) CanRetryFromSavepoint() bool {
+	return !f.IsOpaque && !slices.ContainsFunc(f.Uses, func(group UseGroup) bool { return group.HasNontransactionalState })
 }
 
 // MayWrite reports whether a part of the file can write the partition tree rootOID.

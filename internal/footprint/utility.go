@@ -13,7 +13,9 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	switch statement.(type) {
 	case *pg.CreateTableAsStmt, *pg.CreateStmt, *pg.AlterTableStmt, *pg.IndexStmt, *pg.DropStmt:
 		a.analyzeEventTriggers(env)
-	case *pg.DeclareCursorStmt, *pg.FetchStmt, *pg.ClosePortalStmt, *pg.ConstraintsSetStmt, *pg.LockStmt:
+	case *pg.DeclareCursorStmt, *pg.FetchStmt, *pg.ClosePortalStmt:
+		env.site.addNontransactionalUse()
+	case *pg.ConstraintsSetStmt, *pg.LockStmt:
 		env.site.sessionUse.IsBarrier = true
 	}
 	a.usesReservedName = a.usesReservedName || syntax.Contains(statement, isReservedName)

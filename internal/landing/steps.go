@@ -136,6 +136,10 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		return
 	}
 	s.tree = tree
+	if uncovered := findUncoveredTable(tree, tables); uncovered != nil {
+		s.rejectView("the change feed does not cover " + uncovered.QualifiedName)
+		rewrite = s.rewrite
+	}
 	if !rewrite.IsViewKept {
 		s.ScanDuration = rewrite.ScanDuration
 	}
@@ -154,6 +158,18 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 	}
 	s.HasAnchor = s.anchor != nil && rewrite.HasParts && tree.GetPreparation() == ""
 	s.LocksAnchor = s.anchor != nil && s.hasUse(s.anchor, footprint.UseUpdate, footprint.UseDelete)
+}
+
+// findUncoveredTable returns a table of tree whose changes would never reach a view, or nil.
+func findUncoveredTable(tree *relational.Tree, tables *catalog.Catalog) *catalog.Table {
+	for _, input := range tree.ListInputs() {
+		for _, leaf := range tables.ListLeaves(input.OID) {
+			if input.Kind == relational.InputTable && !leaf.IsCovered() {
+				return leaf
+			}
+		}
+	}
+	return nil
 }
 
 // findKeyedTable returns the root table that input is, if their keys are the same.
@@ -258,7 +274,7 @@ func (s *step) listInputsWrittenBy(earlier *step, tables *catalog.Catalog) []*re
 
 // changesInput reports whether use, which is of root, can change what input reads.
 func changesInput(use footprint.TableUse, root *catalog.Table, input *relational.Input) bool {
-	if use.Kind != footprint.UseUpdate || len(root.Key) == 0 {
+	if use.Kind != footprint.UseUpdate || len(root.Key) == 0 || input.HasHiddenReads {
 		return isWritingUse(use)
 	}
 	return slices.ContainsFunc(slices.Concat(input.ReadColumns, input.KeyColumns), func(name string) bool {

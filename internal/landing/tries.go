@@ -54,7 +54,7 @@ func (a *attempt) runTries(ctx context.Context) error {
 		a.tryCount++
 		err = a.guard.Try(ctx, a.runTry)
 		contention := findRepeatableFailure(err, prepared)
-		if contention == nil || time.Now().After(deadline) {
+		if contention == nil || time.Now().After(deadline) || a.keepsOrder || !a.request.Evidence.Footprint.CanRetryFromSavepoint() {
 			return err
 		}
 		// Only the end of the transaction shows whether a lock had a long holder.

@@ -9,7 +9,7 @@ import (
 
 // EvidenceFormat is the version of the stored form of [Evidence]. A release that
 // changes a field, or the analysis that fills it, increases it.
-const EvidenceFormat = 2
+const EvidenceFormat = 3
 
 // DecodeEvidence decodes stored evidence. Of another format it returns only the
 // before-images, which record what the author saw and have one encoding in all

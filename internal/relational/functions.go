@@ -65,23 +65,35 @@ func isTimelessRead(tree *pg.Node) bool {
 }
 
 // listUsedNames returns the names of the functions and operators, and of the relations,
-// in the function's body. names is nil unless the body does nothing but query with them.
+// in the function's body and default arguments. names is nil unless those do nothing but query with them.
 func (f Function) listUsedNames() (names, relationNames []string) {
 	statement, err := parseStatement(f.Definition)
 	if err != nil {
 		return nil, nil
 	}
 	body, err := syntax.ParseFunction(f.Definition, statement.Node.GetCreateFunctionStmt())
-	if err != nil || body.HasDynamicSQL || len(body.UntracedTargets) > 0 {
+	if err != nil || body.HasDynamicSQL || len(body.UntracedTargets) > 0 || body.UsesOuterCursor() {
 		return nil, nil
 	}
 	// CASE, BETWEEN and other constructs use these without naming them.
 	names = []string{"=", "<>", "<", "<=", ">", ">="}
+	var trees []*pg.Node
 	for _, fragment := range body.Fragments {
-		if fragment.Node.GetSelectStmt() == nil && fragment.Node.GetReturnStmt() == nil || !isTimelessRead(fragment.Node) {
+		if fragment.Node.GetSelectStmt() == nil && fragment.Node.GetReturnStmt() == nil {
 			return nil, nil
 		}
-		syntax.Walk(fragment.Node, func(node any) bool {
+		trees = append(trees, fragment.Node)
+	}
+	for _, parameter := range statement.Node.GetCreateFunctionStmt().Parameters {
+		if defaultValue := parameter.GetFunctionParameter().Defexpr; defaultValue != nil {
+			trees = append(trees, defaultValue)
+		}
+	}
+	for _, tree := range trees {
+		if !isTimelessRead(tree) {
+			return nil, nil
+		}
+		syntax.Walk(tree, func(node any) bool {
 			switch node := node.(type) {
 			case *pg.RangeVar:
 				relationNames = append(relationNames, node.Relname)
@@ -91,6 +103,8 @@ func (f Function) listUsedNames() (names, relationNames []string) {
 				names = append(names, syntax.GetNames(node.Name)...)
 			case *pg.SubLink:
 				names = append(names, syntax.GetNames(node.OperName)...)
+			case *pg.SortBy:
+				names = append(names, syntax.GetNames(node.UseOp)...)
 			case *pg.A_Indirection: // (value).name can call name(value).
 				names = append(names, syntax.GetNames(node.Indirection)...)
 			case *pg.ColumnRef:
@@ -107,12 +121,16 @@ func (a *analyzer) addFunction(ctx context.Context, function Function) error {
 		return nil
 	}
 	a.result.Functions = append(a.result.Functions, function)
+	// PostgreSQL evaluates a VOLATILE call for each row, even if nothing uses its result. A view does not.
+	if function.Volatility == "v" {
+		return nil
+	}
 	var relationNames []string
 	reachable := []Function{function}
 	for index := 0; index < len(reachable); index++ {
 		names, readNames := reachable[index].listUsedNames()
-		// A VOLATILE function sees the writes of the statement that calls it.
-		if names == nil || len(readNames) > 0 && reachable[index].Volatility == "v" && !a.result.IsCheck {
+		// A VOLATILE function reads in a snapshot of its own, and so not in the state that a view evaluates.
+		if names == nil || len(readNames) > 0 && reachable[index].Volatility == "v" {
 			return nil
 		}
 		relationNames = append(relationNames, readNames...)

@@ -89,6 +89,7 @@ func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
 	tree = &Tree{analysis: analysis, plan: plan, followers: rest, rows: extend(plan.source, plan.subqueries.definitions)}
 	references := mapSlice(tree.listScans(), func(source *scan) *Input { return source.input })
 	for _, call := range listParts[tableCall](listAllExpressions(tree.rows)...) {
+		call.input.HasHiddenReads = true
 		references = append(references, call.input)
 	}
 	for _, input := range references {
@@ -103,6 +104,7 @@ func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
 func (l *lowerer) getInput(described *relation) *Input {
 	if l.inputs[described] == nil {
 		l.inputs[described] = &Input{Kind: described.Kind, Name: described.Name, OID: described.OID, LeafOIDs: described.LeafOIDs, relation: described}
+		l.inputs[described].HasHiddenReads = described.HasRowSecurity
 	}
 	return l.inputs[described]
 }

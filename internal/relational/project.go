@@ -55,7 +55,11 @@ func (p *project) chooseKey() key {
 }
 
 func (p *project) restrict(state *State, restrictions []restriction) selection {
-	pushed, remaining := splitRestrictions(restrictions, func(term term) expression { return substitute(term.value, p.definitions) })
+	pushed, remaining := splitRestrictions(restrictions, func(term term) expression {
+		// In a lateral subquery, a definition can refer to a column that the child lacks.
+		term.value = substitute(term.value, p.definitions)
+		return term.getValueOver(p.child.listColumns())
+	})
 	rows := outerRows{selection: p.child.restrict(state, pushed)}
 	if len(pushed) > 0 {
 		rows.source = p.child

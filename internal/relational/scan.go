@@ -27,8 +27,10 @@ type Input struct {
 	OID  uint32
 	// LeafOIDs lists the table and its descendants, except partitioned tables.
 	LeafOIDs []uint32
-	// ReadColumns lists the columns on which the tree's result depends.
-	ReadColumns []string
+	// ReadColumns lists the columns on which the tree's result depends. With
+	// HasHiddenReads, a function or a policy can read the other columns too.
+	ReadColumns    []string
+	HasHiddenReads bool
 	// KeyColumns lists the columns by which changed rows are reported: the replica
 	// identity, or for a table without one, those of ReadColumns that the change feed carries.
 	KeyColumns []string

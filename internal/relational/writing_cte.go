@@ -118,9 +118,10 @@ func (l *lowerer) addFollower(rest *followers, statement *pg.Node, readable []st
 		case *pg.FuncCall:
 			combinesRows = combinesRows || node.Over != nil || l.isAggregate(node)
 		case *pg.SelectStmt:
-			hasClauses := len(slices.Concat(node.GroupClause, node.DistinctClause, node.SortClause)) > 0
+			// Each part would evaluate a second FROM item again.
+			hasClauses := len(node.FromClause) > 1 || len(slices.Concat(node.GroupClause, node.DistinctClause, node.SortClause)) > 0
 			combinesRows = combinesRows || hasClauses || node.LimitCount != nil || node.LimitOffset != nil || node.HavingClause != nil || node.Larg != nil
-		case *pg.SubLink, *pg.JoinExpr:
+		case *pg.SubLink, *pg.JoinExpr, *pg.RangeFunction, *pg.RangeTableFunc, *pg.JsonTable, *pg.JsonArrayAgg, *pg.JsonObjectAgg, *pg.JsonArrayQueryConstructor:
 			combinesRows = true
 		case *pg.OnConflictClause:
 			combinesRows = combinesRows || node.Action == pg.OnConflictAction_ONCONFLICT_UPDATE

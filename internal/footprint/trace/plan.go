@@ -151,7 +151,8 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
 	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
-	reader.query.IsStep = report.SQL == stepSQL
+	// An SQL-standard function body has no text, and neither has the step of the deferred triggers.
+	reader.query.IsStep = report.SQL == stepSQL && stepSQL != ""
 	reader.query.IsInternal = isInternalCall(strings.Replace(callStack, report.SQL, "", 1))
 	return &reader.query, reader.readExpressions(report.Parameters)
 }

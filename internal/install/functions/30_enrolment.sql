@@ -29,7 +29,8 @@ SELECT
   triggers.enabled_count = 2 AS is_enrolled,
   triggers.total_count > 0 AS has_triggers,
   triggers.has_disabled_trigger,
-  CASE WHEN publication.pubname = 'pgland_keyed' THEN 'keyed'
+  CASE WHEN NOT publication.is_complete THEN 'none'
+       WHEN publication.pubname = 'pgland_keyed' THEN 'keyed'
        WHEN publication.pubname = 'pgland_keyless' AND triggers.reports_keyless THEN 'keyless'
        ELSE 'none' END AS coverage,
   CASE WHEN c.relpersistence <> 'p' THEN 'none'
@@ -47,7 +48,9 @@ CROSS JOIN LATERAL (
          count(*) FILTER (WHERE tgenabled = 'A' AND starts_with(tgname, 'pgland_keyless')) = 2 AS reports_keyless
   FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = 'pgland.capture_row'::regproc) triggers
 LEFT JOIN LATERAL (
-  SELECT p.pubname FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
+  SELECT p.pubname, p.pubinsert AND p.pubtruncate AND (p.pubupdate AND p.pubdelete OR p.pubname = 'pgland_keyless')
+           AND r.prqual IS NULL AND r.prattrs IS NULL AS is_complete
+  FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
   WHERE r.prrelid = c.oid AND p.pubname IN ('pgland_keyed', 'pgland_keyless') LIMIT 1) publication ON true
 WHERE c.relkind = 'r' AND pgland.is_user_schema(n.nspname);
 

@@ -35,6 +35,9 @@ type Procedure struct {
 	// TransactionControlLine is the line of a COMMIT or ROLLBACK, or 0.
 	TransactionControlLine int
 
+	// openedCursors and usedCursors have the numbers of the cursor variables of OPEN, and of FETCH, MOVE and CLOSE.
+	openedCursors, usedCursors []int
+
 	branchCount int
 	// depth is the number of statement lists around the node that is being collected.
 	depth int
@@ -83,6 +86,11 @@ func (f Fragment) ListTargets() []string {
 		return []string{f.Target}
 	}
 	return f.IntoTargets
+}
+
+// UsesOuterCursor reports whether the body fetches from, moves or closes a cursor variable that it does not open.
+func (p *Procedure) UsesOuterCursor() bool {
+	return slices.ContainsFunc(p.usedCursors, func(number int) bool { return !slices.Contains(p.openedCursors, number) })
 }
 
 // GetDoBlock returns the body and the language of a DO statement.
@@ -285,6 +293,10 @@ func (p *Procedure) recordNode(key string, object map[string]any, line int) {
 		p.TransactionControlLine = line
 	case "PLpgSQL_stmt_getdiag", "PLpgSQL_stmt_foreach_a", "PLpgSQL_stmt_call":
 		p.HasHiddenAssignments = true
+	case "PLpgSQL_stmt_open":
+		p.openedCursors = append(p.openedCursors, int(getField[float64](object, "curvar")))
+	case "PLpgSQL_stmt_fetch", "PLpgSQL_stmt_close":
+		p.usedCursors = append(p.usedCursors, int(getField[float64](object, "curvar")))
 	case "PLpgSQL_exception_block":
 		p.HasExceptionHandler = true
 	}
