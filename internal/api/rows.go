@@ -170,7 +170,7 @@ func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*
 		case len(page.Rows) == limit:
 			page.NextCursor = fmt.Sprintf("%s-%d", l.stage, index)
 		default:
-			page.Columns[table.Name] = table.Columns
+			page.Columns[table.Name] = table.ListParsedColumns()
 			page.Rows = append(page.Rows, model.RowWrite{
 				Table: table.Name, Operation: change.GetOperation(), RowChange: change,
 				Key: cmp.Or(table.FormatRowKey(change.Before), table.FormatRowKey(change.After)),

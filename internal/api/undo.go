@@ -32,6 +32,9 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	if err != nil {
 		return nil, err
 	}
+	for _, object := range proposal.Verdict.Result.Objects {
+		notes = append(notes, "The landing "+object.Describe()+". That is not reverted.")
+	}
 	schema, err := undo.LoadSchema(ctx, current.Pool)
 	if err != nil {
 		return nil, err

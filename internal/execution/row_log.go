@@ -3,6 +3,7 @@ package execution
 import (
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/internal/vault"
@@ -53,6 +54,18 @@ func encryptWrites(cipher *vault.Cipher, writes []rowlog.Write, rehearsed rowlog
 	return chunks
 }
 
+// DescribeLoggedTable returns the description of the stored records of leaf, whose root table is root.
+func DescribeLoggedTable(root, leaf *catalog.Table, isReadable bool) *rowlog.Table {
+	table := &rowlog.Table{Name: root.QualifiedName, Columns: leaf.ListColumnNames(), Key: root.Key, IsReadable: isReadable, OID: root.OID}
+	for _, column := range leaf.Columns {
+		table.ColumnNumbers = append(table.ColumnNumbers, root.Columns[root.FindColumn(column.Name)].Number)
+		if column.IsVirtual {
+			table.VirtualColumns = append(table.VirtualColumns, column.Name)
+		}
+	}
+	return table
+}
+
 func (p *Program) convertWrites(writes []RowWrite, isReadable map[uint32]bool) []rowlog.Write {
 	converted := make([]rowlog.Write, len(writes))
 	tables := map[uint32]*rowlog.Table{}
@@ -60,8 +73,7 @@ func (p *Program) convertWrites(writes []RowWrite, isReadable map[uint32]bool) [
 	for index, write := range writes {
 		table := tables[write.Table.OID]
 		if table == nil {
-			root := p.Catalog.GetTable(write.Table.RootOID)
-			table = &rowlog.Table{Name: root.QualifiedName, Columns: write.Table.ListColumnNames(), Key: root.Key, IsReadable: isReadable[root.OID]}
+			table = DescribeLoggedTable(p.Catalog.GetTable(write.Table.RootOID), write.Table, isReadable[write.Table.RootOID])
 			tables[write.Table.OID] = table
 		}
 		stored := rowlog.Write{Table: table, IsFromTrigger: write.StatementIndex == footprint.InTrigger, Before: write.Before, After: write.After}

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
@@ -13,8 +14,15 @@ func (t *Transaction) recordSample(root *catalog.Table, change model.RowChange) 
 		return
 	}
 	result := t.capture.tables[root.OID]
-	if result.Columns == nil {
-		result.Columns = root.ListColumnNames()
+	change = model.RowChange{Before: maps.Clone(change.Before), After: maps.Clone(change.After)}
+	result.Columns = nil
+	for _, column := range root.Columns {
+		if column.IsVirtual { // A captured row does not have its value.
+			delete(change.Before, column.Name)
+			delete(change.After, column.Name)
+		} else {
+			result.Columns = append(result.Columns, column.Name)
+		}
 	}
 	result.Samples = addSample(result.Samples, change)
 }

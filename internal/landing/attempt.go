@@ -1,6 +1,7 @@
 package landing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +157,7 @@ func (a *attempt) verifyOutcome() error {
 	if err := outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages); err != nil {
 		return err
 	}
-	if err := a.transaction.VerifyChecks(); err != nil {
+	if err := cmp.Or(a.transaction.VerifyChecks(), a.program.VerifyTargets(outcome.Result)); err != nil {
 		return err
 	}
 	return execution.CheckDrift(a.request.AuthorResult, outcome.Result, a.request.File.Drift)

@@ -20,10 +20,11 @@ const (
 	directiveDrift     = "drift"
 	directiveOverwrite = "overwrite"
 	directiveBatch     = "batch"
+	directiveTarget    = "target"
 )
 
 var directiveNames = []string{
-	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite, directiveBatch,
+	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite, directiveBatch, directiveTarget,
 }
 
 // directive is a parsed directive. An ordinary comment has an empty name.
@@ -184,5 +185,21 @@ func (p *fileParser) setBatch(found directive) error {
 		return newError(found.line, "pgland:batch needs one TABLE or SCHEMA.TABLE, found %.80q", found.argument)
 	}
 	p.file.Batch = &Batch{Schema: names[count-2], Table: names[count-1], Line: found.line}
+	return nil
+}
+
+func (p *fileParser) addTarget(found directive) error {
+	name := found.argument
+	index := strings.LastIndexFunc(name, unicode.IsSpace)
+	isAppendOnly := index >= 0 && strings.EqualFold(strings.TrimSpace(name[index:]), AppendOnlyOption)
+	if isAppendOnly {
+		name = name[:index]
+	}
+	names := parseQualifiedName(name)
+	count := len(names)
+	if count != 2 && count != 3 {
+		return newError(found.line, "pgland:target needs one TABLE or SCHEMA.TABLE, optionally followed by %q, found %.80q", AppendOnlyOption, found.argument)
+	}
+	p.file.Targets = append(p.file.Targets, Target{Schema: names[count-2], Table: names[count-1], IsAppendOnly: isAppendOnly, Line: found.line})
 	return nil
 }

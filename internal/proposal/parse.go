@@ -167,8 +167,13 @@ func (p *fileParser) splitSections() ([]section, error) {
 			err = p.addOverwrite(found)
 		case directiveBatch:
 			err = p.setBatch(found)
+		case directiveTarget:
+			err = p.addTarget(found)
 		}
 		p.addError(err)
+	}
+	if p.file.Batch != nil && len(p.file.Targets) > 0 {
+		p.addError(newError(p.file.Targets[0].Line, "pgland:target cannot be combined with pgland:batch"))
 	}
 	sections[len(sections)-1].end = len(p.text)
 	return sections, nil

@@ -58,6 +58,8 @@ type File struct {
 	Effects    []Effect
 	Drift      Drift
 	Overwrites []Overwrite
+	// Targets are the only tables that the change may write. It may write any if there are none.
+	Targets []Target
 	// Batch is nil unless the file lands as a series.
 	Batch *Batch
 	// Notes says what was ignored or translated, in the order of the file.
@@ -123,6 +125,18 @@ type Drift struct {
 type SeriesCounts struct {
 	Rehearsed model.Result
 	Landed    model.Result
+}
+
+// AppendOnlyOption is the word of a target directive that sets Target.IsAppendOnly.
+const AppendOnlyOption = "append"
+
+// Target names a table that the change may write, as [Overwrite] does.
+type Target struct {
+	Schema string
+	Table  string
+	// IsAppendOnly requires that the change inserts a row, and updates and deletes none.
+	IsAppendOnly bool
+	Line         int
 }
 
 // Batch names the table by whose keys a series is divided, as [Overwrite] does.

@@ -5,6 +5,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -185,7 +186,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := rehearsal.refuseUnloggedReads(ctx, connection); err != nil {
 		return nil, err
 	}
-	rehearsal.FailedCheck, _ = errors.AsType[*model.Refusal](transaction.VerifyChecks())
+	rehearsal.FailedCheck, _ = errors.AsType[*model.Refusal](cmp.Or(transaction.VerifyChecks(), program.VerifyTargets(outcome.Result)))
 	if err := rehearsal.listTables(ctx, connection); err != nil {
 		return nil, err
 	}

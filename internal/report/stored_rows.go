@@ -24,6 +24,22 @@ func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 		fmt.Fprintln(output, "\nThis landing cannot be undone.", StoredRowsRule)
 	case proposal.Verdict == nil && proposal.Rehearsal != nil && !proposal.Rehearsal.Result.HasAllRows:
 		fmt.Fprintln(output, "\nWARNING: no undo will be possible.", StoredRowsRule)
+	case proposal.Rehearsal != nil && !proposal.Redacted && !proposal.ValuesRemoved && proposal.State != model.StateRefused:
+		writeHiddenTableWarnings(output, proposal.Rehearsal.Result.Tables)
+	}
+}
+
+// writeHiddenTableWarnings names the tables whose rows are not stored, and which therefore have no samples.
+func writeHiddenTableWarnings(output io.Writer, tables []model.TableResult) {
+	for _, table := range tables {
+		if len(table.Samples) > 0 {
+			continue
+		}
+		exception := ""
+		if table.Updated+table.Deleted == 0 {
+			exception = ", unless it is a log to which only triggers append"
+		}
+		fmt.Fprintf(output, "\nWARNING: no undo is possible, because the role cannot read every row of %s%s.\n", Escape(table.Table), exception)
 	}
 }
 

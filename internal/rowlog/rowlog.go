@@ -25,6 +25,12 @@ type Table struct {
 	// IsReadable is false if the proposal's role could not read all of the table.
 	// Its records are then empty.
 	IsReadable bool
+	// OID is that of the root table, and ColumnNumbers has its attnum for each of Columns. They
+	// tell a table or a column from a later one with its name. Schema version 28 stored neither.
+	OID           uint32 `json:",omitempty"`
+	ColumnNumbers []int  `json:",omitempty"`
+	// VirtualColumns are NULL in every record, whatever their values.
+	VirtualColumns []string `json:",omitempty"`
 }
 
 // Write is one insert, update or delete.
@@ -45,7 +51,16 @@ func (w Write) Parse() (change model.RowChange, err error) {
 	if err == nil {
 		change.After, err = ParseRecord(w.Table.Columns, w.After)
 	}
+	for _, column := range w.Table.VirtualColumns {
+		delete(change.Before, column)
+		delete(change.After, column)
+	}
 	return change, err
+}
+
+// ListParsedColumns returns the columns of the rows from Write.Parse.
+func (t *Table) ListParsedColumns() []string {
+	return slices.DeleteFunc(slices.Clone(t.Columns), func(column string) bool { return slices.Contains(t.VirtualColumns, column) })
 }
 
 // ParseRecord parses record_out's text for a row with these columns. It returns nil for nil.

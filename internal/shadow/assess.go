@@ -147,6 +147,9 @@ func (a Assessor) RehearseAndCompare(ctx context.Context, session *execution.Ses
 	_, err := rehearsal.Run(ctx, session, file, validateEffect, func(rehearsed *rehearsal.Rehearsal) error {
 		if rehearsed.FailedCheck != nil {
 			index := slices.IndexFunc(rehearsed.Result.Checks, func(check model.CheckResult) bool { return !check.Passed })
+			if index < 0 {
+				return rehearsed.FailedCheck
+			}
 			return &failedCheckError{rehearsed.FailedCheck, rehearsed.Result.Checks[index]}
 		}
 		assessment, err := a.Assess(ctx, session, rehearsed)

@@ -9,8 +9,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/relational"
-	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/internal/shadow/obstacle"
 	"github.com/pgland/pgland/internal/shadow/routine"
 )
@@ -73,7 +73,7 @@ func (p *planner) addTable(ctx context.Context, t *table) error {
 		return nil
 	}
 	p.tables = append(p.tables, t)
-	t.loggedTable = &rowlog.Table{Name: t.QualifiedName, Columns: t.ListColumnNames(), Key: t.Key, IsReadable: true}
+	t.loggedTable = execution.DescribeLoggedTable(t.Table, t.Table, true)
 	err := t.checkProperties(ctx, p.connection, allowedProperties)
 	if err != nil {
 		return err

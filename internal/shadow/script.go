@@ -104,7 +104,7 @@ func (p *plan) newScript(u *unit, jobID int64) *script {
 	}
 	for _, added := range u.fragments {
 		if added.table.replacesRows {
-			s.listUpdates = added.table.expand(`SELECT %d::oid, %d, ROW(%s)::text, NULL, true, NULL FROM %s k, LATERAL (SELECT * FROM {table} t WHERE {t=k} OFFSET 0) t UNION ALL %s`,
+			s.listUpdates = added.table.expand(`SELECT %d::oid, %d, pgland.format_record(ROW(%s))::text, NULL, true, NULL FROM %s k, LATERAL (SELECT * FROM {table} t WHERE {t=k} OFFSET 0) t UNION ALL %s`,
 				added.table.OID, added.table.ownWrites[0].position, joinColumns("t", added.table.ListColumnNames()), added.getName(w), s.listUpdates)
 		}
 	}
@@ -156,15 +156,16 @@ func (u *unit) formatRowWrites(w workspace, isSelected func(*table) bool) string
 	var queries []string
 	if u.isMirrored() && isSelected(u.table) {
 		// A row's version after a write is the one that the next write replaced.
-		queries = append(queries, u.table.expand(`(SELECT %d::oid, s.pgland_statement, ROW(%s)::text,
-			  CASE WHEN NOT s.pgland_is_deleted THEN coalesce(lead(ROW(%[2]s)::text) OVER versions, ROW(%s)::text) END, row_number() OVER versions = 1, {s.origin}
+		queries = append(queries, u.table.expand(`(SELECT %d::oid, s.pgland_statement, pgland.format_record(ROW(%s))::text,
+			  CASE WHEN NOT s.pgland_is_deleted THEN coalesce(lead(pgland.format_record(ROW(%[2]s))::text) OVER versions, pgland.format_record(ROW(%s))::text) END,
+			  row_number() OVER versions = 1, {s.origin}
 			FROM {replaced} s LEFT JOIN {work} t ON {s=t}
 			WINDOW versions AS (PARTITION BY {s.key} ORDER BY s.pgland_statement, s.cmin::text::bigint) ORDER BY s.pgland_statement, s.cmin::text::bigint)`,
 			u.table.OID, joinColumns("s", u.table.ListColumnNames()), joinColumns("t", u.table.ListColumnNames())))
 	}
 	for _, added := range u.fragments {
 		if !added.table.isLocal && isSelected(added.table) {
-			queries = append(queries, fmt.Sprintf(`SELECT %d::oid, %d, NULL::text, ROW(%s)::text, true, %s FROM %s`,
+			queries = append(queries, fmt.Sprintf(`SELECT %d::oid, %d, NULL::text, pgland.format_record(ROW(%s))::text, true, %s FROM %s`,
 				added.table.OID, added.lastPosition, joinColumns("", added.table.ListColumnNames()), originColumn, added.getName(w)))
 		}
 	}

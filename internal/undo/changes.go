@@ -42,7 +42,7 @@ type version struct {
 func listNetChanges(schema *Schema, writes []rowlog.Write) (changes []*change, err error) {
 	// unpaired has the inserts and deletes by key. One of each makes an update.
 	unpaired := map[version]*change{}
-	for _, chain := range listChains(writes) {
+	for _, chain := range listChains(writes, findPartitionMoves(schema, writes)) {
 		next, err := combineChain(schema, chain)
 		if err != nil {
 			return nil, err
@@ -50,15 +50,9 @@ func listNetChanges(schema *Schema, writes []rowlog.Write) (changes []*change, e
 		stored := chain[0].Table
 		key := version{stored.Name, cmp.Or(stored.FormatRowKey(next.landed), stored.FormatRowKey(next.original))}
 		other := unpaired[key]
-		isUpdate := next.getOperation() == model.OperationUpdate
 		switch {
 		case len(next.columns) == 0:
-		case isUpdate && len(stored.Key) == 0: // Only its whole content identifies the row.
-			columns := listWritableColumns(next.table, stored)
-			changes = append(changes,
-				&change{table: next.table, landed: next.landed, columns: columns, isFromTrigger: next.isFromTrigger},
-				&change{table: next.table, original: next.original, columns: columns, isFromTrigger: next.isFromTrigger})
-		case isUpdate || len(stored.Key) == 0:
+		case next.getOperation() == model.OperationUpdate || len(stored.Key) == 0:
 			changes = append(changes, next)
 		case other == nil:
 			unpaired[key] = next
@@ -67,13 +61,20 @@ func listNetChanges(schema *Schema, writes []rowlog.Write) (changes []*change, e
 			other.mergeOpposite(next)
 		}
 	}
+	for _, c := range slices.Clone(changes) {
+		if c.getOperation() == model.OperationUpdate && c.changesAny(c.table.identityColumns) {
+			changes = append(changes, &change{table: c.table, original: c.original, columns: c.table.storedColumns, isFromTrigger: c.isFromTrigger})
+			c.original = nil
+			c.columns = c.table.storedColumns
+		}
+	}
 	markRecreatedRows(changes)
 	return slices.DeleteFunc(changes, func(c *change) bool { return len(c.columns) == 0 }), nil
 }
 
 func listTablesWithTriggers(changes []*change) (tables []*table) {
 	for _, c := range changes {
-		if len(c.table.triggerTypes) > 0 && !slices.Contains(tables, c.table) {
+		if len(c.table.triggers) > 0 && !slices.Contains(tables, c.table) {
 			tables = append(tables, c.table)
 		}
 	}
@@ -105,8 +106,8 @@ func (c *change) mergeOpposite(other *change) {
 
 // listChains groups writes into sequences in which each one replaces the version
 // that the previous one created. It does not rely on their order, because a trigger's
-// write can be captured before the write that fired it.
-func listChains(writes []rowlog.Write) (chains [][]rowlog.Write) {
+// write can be captured before the write that fired it. moves is from findPartitionMoves.
+func listChains(writes []rowlog.Write, moves map[int]int) (chains [][]rowlog.Write) {
 	successors := map[version][]int{}
 	// surplus counts the versions that existed before the landing.
 	surplus := map[version]int{}
@@ -124,12 +125,22 @@ func listChains(writes []rowlog.Write) (chains [][]rowlog.Write) {
 		for record != nil && len(successors[version{table, *record}]) > 0 {
 			key := version{table, *record}
 			chain = append(chain, writes[successors[key][0]])
+			if insertIndex, isMove := moves[successors[key][0]]; isMove {
+				chain = append(chain, writes[insertIndex])
+			}
 			successors[key] = successors[key][1:]
 			record = chain[len(chain)-1].After
 		}
 		return chain
 	}
-	for _, write := range writes {
+	isMoved := map[int]bool{}
+	for _, insertIndex := range moves {
+		isMoved[insertIndex] = true
+	}
+	for index, write := range writes {
+		if isMoved[index] {
+			continue
+		}
 		if write.Before == nil {
 			chains = append(chains, extendChain([]rowlog.Write{write}, write.Table.Name, write.After))
 		} else if key := (version{write.Table.Name, *write.Before}); surplus[key] > 0 {
@@ -142,6 +153,32 @@ func listChains(writes []rowlog.Write) (chains [][]rowlog.Write) {
 		chains = append(chains, extendChain(nil, write.Table.Name, write.Before))
 	}
 	return slices.DeleteFunc(chains, func(chain []rowlog.Write) bool { return len(chain) == 0 })
+}
+
+// findPartitionMoves maps the index of a delete to that of an insert if both are one update that moved a row to another
+// partition. The insert is the table's next write in that statement, and their keys differ only in the partition key.
+func findPartitionMoves(schema *Schema, writes []rowlog.Write) map[int]int {
+	moves := map[int]int{}
+	previousIndexes := map[*table]int{}
+	for index, write := range writes {
+		target := schema.tables[write.Table.Name]
+		if write.StartsStatement {
+			clear(previousIndexes)
+		}
+		previousIndex, hasPrevious := previousIndexes[target]
+		previousIndexes[target] = index
+		key := slices.DeleteFunc(slices.Clone(target.Key), func(column string) bool { return slices.Contains(target.partitionColumns, column) })
+		if !hasPrevious || write.Before != nil || writes[previousIndex].After != nil || len(key) == 0 || len(key) == len(target.Key) {
+			continue
+		}
+		deleted, deleteErr := writes[previousIndex].Parse()
+		inserted, insertErr := write.Parse()
+		isChanged := func(column string) bool { return !isEqualValue(deleted.Before[column], inserted.After[column]) }
+		if deleteErr == nil && insertErr == nil && !slices.ContainsFunc(key, isChanged) {
+			moves[previousIndex] = index
+		}
+	}
+	return moves
 }
 
 // combineChain returns the change that reverts chain. It has no columns if there is nothing to revert.
@@ -165,7 +202,7 @@ func combineChain(schema *Schema, chain []rowlog.Write) (*change, error) {
 	combined.original = versions[0]
 	combined.landed = versions[len(versions)-1]
 	if combined.original != nil || combined.landed != nil {
-		combined.columns = listWritableColumns(combined.table, stored)
+		combined.columns = slices.Clone(combined.table.storedColumns)
 	}
 	if combined.getOperation() != model.OperationUpdate {
 		return combined, nil
@@ -175,19 +212,9 @@ func combineChain(schema *Schema, chain []rowlog.Write) (*change, error) {
 		versions = []model.Row{combined.landed}
 	}
 	combined.columns = slices.DeleteFunc(combined.columns, func(column string) bool {
-		return !slices.ContainsFunc(versions, func(row model.Row) bool { return !isEqualValue(row[column], combined.original[column]) })
+		return !slices.ContainsFunc(versions, func(row model.Row) bool { return row != nil && !isEqualValue(row[column], combined.original[column]) })
 	})
 	return combined, nil
-}
-
-// listWritableColumns omits generated columns, and those that were added after the landing.
-func listWritableColumns(target *table, stored *rowlog.Table) (columns []string) {
-	for _, column := range target.Columns {
-		if !column.IsGenerated && (len(stored.Columns) == len(target.Columns) || slices.Contains(stored.Columns, column.Name)) {
-			columns = append(columns, column.Name)
-		}
-	}
-	return columns
 }
 
 func isEqualValue(first, second *string) bool {

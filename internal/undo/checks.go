@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/rowlog"
+	"github.com/pgland/pgland/model"
 )
 
 // ending holds the SQL that follows the steps.
@@ -15,44 +18,48 @@ type ending struct {
 	valueQueries     []string
 	referenceQueries []string
 	resultQueries    []string
+	outcomeQueries   []string
 }
 
 func (e ending) String() string {
 	return strings.Join(e.corrections, "") + formatCheck("unchanged_since_landing", e.valueQueries) +
-		formatCheck("unreferenced_since_landing", e.referenceQueries) + formatCheck("restored_despite_triggers", e.resultQueries)
+		formatCheck("unreferenced_since_landing", e.referenceQueries) + formatCheck("restored_despite_triggers", e.resultQueries) +
+		formatCheck("nothing_else_changed", e.outcomeQueries)
 }
 
-// buildEnding also writes the data tables that the ending needs.
-func (f *fileWriter) buildEnding(changes []*change) (e ending) {
-	var tables []*table
+// buildEnding also writes the data tables that the ending needs. tables has those of all changes.
+func (f *fileWriter) buildEnding(schema *Schema, tables []*table, changes []*change) (e ending) {
 	changesByTable := map[*table][]*change{}
 	for _, change := range changes {
-		if changesByTable[change.table] == nil {
-			tables = append(tables, change.table)
-		}
 		changesByTable[change.table] = append(changesByTable[change.table], change)
 	}
-	// A correction can fire triggers too, so the tables without any come last.
-	slices.SortStableFunc(tables, func(a, b *table) int { return len(b.triggerTypes) - len(a.triggerTypes) })
+	// A correction can fire triggers too, so a table comes before those that its triggers write.
+	reachedCounts := map[*table]int{}
+	for _, t := range tables {
+		reachedCounts[t] = schema.countReachedTables(t, tables)
+		if len(e.corrections) == 0 && slices.ContainsFunc(t.triggers, func(current trigger) bool { return current.IsDeferrable }) {
+			e.corrections = append(e.corrections, "\n-- Deferred triggers run before the corrections.\nSET CONSTRAINTS ALL IMMEDIATE;\n")
+		}
+	}
+	tables = slices.SortedStableFunc(slices.Values(tables), func(a, b *table) int { return reachedCounts[b] - reachedCounts[a] })
 	tablesWithTriggers := listTablesWithTriggers(changes)
 	for _, t := range tables {
-		landed := f.writeValueSet(t, landedImage, filterChanges(changesByTable[t], func(c *change) bool { return c.landed != nil }))
-		e.valueQueries = append(e.valueQueries,
-			landed.formatQuery(), f.buildAbsenceQuery(t, filterChanges(changesByTable[t], func(c *change) bool { return c.landed == nil })))
-		if slices.ContainsFunc(changesByTable[t], func(c *change) bool { return c.isExposedToTriggers(tablesWithTriggers) }) {
-			restored := f.writeValueSet(t, restoredImage, filterChanges(changesByTable[t], func(c *change) bool { return c.original != nil }))
+		own := changesByTable[t]
+		landed := f.writeValueSet(t, landedImage, filterChanges(own, func(c *change) bool { return c.landed != nil }))
+		e.valueQueries = append(e.valueQueries, landed.formatQuery(), f.buildAbsenceQuery(t, own))
+		if slices.ContainsFunc(own, func(c *change) bool { return c.isExposedToTriggers(tablesWithTriggers) }) {
+			restored := f.writeValueSet(t, restoredImage, filterChanges(own, func(c *change) bool { return c.original != nil }))
 			e.corrections = append(e.corrections, restored.formatCorrection())
-			// A BEFORE trigger may replace restored values of its own row, such as updated_at.
-			if !t.hasTrigger(triggerBeforeRow) {
-				e.resultQueries = append(e.resultQueries, restored.formatQuery())
-			}
+			e.resultQueries = append(e.resultQueries, restored.formatQuery())
+		} else {
+			e.resultQueries = append(e.resultQueries, f.writeValueSet(t, restoredImage, filterOperation(own, model.OperationInsert)).formatQuery())
 		}
-		hasDeletes := slices.ContainsFunc(changesByTable[t], func(c *change) bool { return c.original == nil })
 		for _, key := range t.referencingKeys {
-			if hasDeletes && key.OnDelete != actionNoAction && key.OnDelete != actionRestrict {
+			if len(filterOperation(own, model.OperationDelete)) > 0 && key.OnDelete != actionNoAction && key.OnDelete != actionRestrict {
 				e.referenceQueries = append(e.referenceQueries, f.buildReferenceQuery(key, changesByTable[key.child]))
 			}
 		}
+		e.outcomeQueries = append(e.outcomeQueries, f.buildOutcomeQuery(t, own))
 	}
 	return e
 }
@@ -71,16 +78,27 @@ func filterChanges(changes []*change, isIncluded func(*change) bool) []*change {
 
 // formatFailingRow returns the select list of a check. valueFormat is that of a key column for formatColumns.
 func (t *table) formatFailingRow(key []string, valueFormat string) string {
-	return fmt.Sprintf(`SELECT %s AS "table", concat(%s) AS "key"`, syntax.QuoteLiteral(t.QualifiedName), t.formatColumns(key, ", ', ', ", "{label}, "+valueFormat))
+	return fmt.Sprintf(`SELECT %s AS "table", %s AS "key"`, syntax.QuoteLiteral(t.QualifiedName), t.formatKeyText(key, valueFormat))
+}
+
+func (t *table) formatKeyText(key []string, valueFormat string) string {
+	return "concat(" + t.formatColumns(key, ", ', ', ", "{label}, "+valueFormat) + ")"
 }
 
 // buildAbsenceQuery finds the deleted keys that are in use again, where the insert would not fail on them.
-func (f *fileWriter) buildAbsenceQuery(t *table, inserts []*change) string {
-	if !hasRecreatedRows(inserts) {
+func (f *fileWriter) buildAbsenceQuery(t *table, changes []*change) string {
+	logged := rowlog.Table{Key: t.Key}
+	// The landing itself can have given a deleted key to another row.
+	isLandedKey := map[string]bool{}
+	for _, c := range changes {
+		isLandedKey[logged.FormatRowKey(c.landed)] = true
+	}
+	inserts := filterChanges(changes, func(c *change) bool { return c.landed == nil && !isLandedKey[logged.FormatRowKey(c.original)] })
+	if len(t.Key) == 0 || len(inserts) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s FROM %s u JOIN pgland_old.%s t ON %s", t.formatFailingRow(t.Key, "{old}"),
-		f.writeDataTable(t, t.listDataColumns(prefixOriginal, t.Key), inserts), t.QualifiedName, t.formatColumns(t.Key, " AND ", "t.{column} = {old}"))
+	return fmt.Sprintf("%s FROM %s u JOIN %s t ON %s", t.formatFailingRow(t.Key, "{old}"), f.writeDataTable(t, group{t, model.OperationInsert}.listDataColumns(inserts), inserts),
+		t.formatImages(proposal.OldImageSchema), t.formatColumns(t.Key, " AND ", "t.{column} = {old}"))
 }
 
 // buildReferenceQuery finds the references to a deleted row that the landing did not

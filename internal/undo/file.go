@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strconv"
@@ -33,7 +34,8 @@ const (
 // fileWriter builds a proposal file.
 type fileWriter struct {
 	strings.Builder
-	dataTableCount int
+	// dataTables has the name of each data table by the hash of its definition and its sorted rows.
+	dataTables map[[sha256.Size]byte]string
 }
 
 func (f *fileWriter) writeHeader(landing Landing, notes []string) {
@@ -42,6 +44,32 @@ func (f *fileWriter) writeHeader(landing Landing, notes []string) {
 		fmt.Fprintf(f, "-- %s\n", report.Escape(note))
 	}
 	f.WriteString("-- A column old_X has the value before the landing, and new_X the value after it.\n")
+}
+
+// writeTargets lists the only tables that the undo may write.
+func (f *fileWriter) writeTargets(tables, logs []*table) {
+	for _, t := range tables {
+		fmt.Fprintf(f, "-- pgland:target %s\n", t.formatDirectiveName())
+	}
+	for _, log := range logs {
+		fmt.Fprintf(f, "-- pgland:target %s %s\n", log.formatDirectiveName(), proposal.AppendOnlyOption)
+	}
+}
+
+// formatDirectiveName returns the qualified name without a line break or another invisible character.
+func (t *table) formatDirectiveName() string {
+	if !strings.ContainsFunc(t.QualifiedName, func(character rune) bool { return !unicode.IsGraphic(character) }) {
+		return t.QualifiedName
+	}
+	names := []string{t.Schema, t.Name}
+	for index, name := range names {
+		names[index] = `U&"`
+		for _, character := range name {
+			names[index] += fmt.Sprintf(`\+%06x`, character)
+		}
+		names[index] += `"`
+	}
+	return strings.Join(names, ".")
 }
 
 // dataColumn is a column of a temporary table that has one row for each change.
@@ -115,24 +143,27 @@ func listChangedColumns(changes []*change) (common, partial []string) {
 	return common, partial
 }
 
-// writeDataTable creates and fills a temporary table, and returns its name.
+// writeDataTable creates and fills a temporary table, unless the file has an equal one, and returns its name.
 func (f *fileWriter) writeDataTable(target *table, columns []dataColumn, changes []*change) string {
-	f.dataTableCount++
-	name := dataTablePrefix + strconv.Itoa(f.dataTableCount)
 	fields := make([]string, len(columns))
 	for index, column := range columns {
 		fields[index] = column.template + " AS " + column.name
 	}
-	fmt.Fprintf(f, "\n%s%d AS\nSELECT %s FROM %s WITH NO DATA;\n", createDataTablePrefix, f.dataTableCount, strings.Join(fields, ", "), target.QualifiedName)
-	fmt.Fprintf(f, "COPY %s FROM STDIN;\n", name)
-	for _, change := range changes {
+	query := fmt.Sprintf("SELECT %s FROM %s", strings.Join(fields, ", "), target.QualifiedName)
+	lines := make([]string, len(changes))
+	for lineIndex, change := range changes {
 		for index, column := range columns {
 			fields[index] = formatField(column.getValue(change))
 		}
-		f.WriteString(strings.Join(fields, "\t") + "\n")
+		lines[lineIndex] = strings.Join(fields, "\t") + "\n"
 	}
-	f.WriteString("\\.\n")
-	return name
+	hash := sha256.Sum256([]byte(query + "\n" + strings.Join(slices.Sorted(slices.Values(lines)), "")))
+	if f.dataTables[hash] == "" {
+		number := len(f.dataTables) + 1
+		f.dataTables[hash] = dataTablePrefix + strconv.Itoa(number)
+		fmt.Fprintf(f, "\n%s%d AS\n%s WITH NO DATA;\nCOPY %s FROM STDIN;\n%s\\.\n", createDataTablePrefix, number, query, f.dataTables[hash], strings.Join(lines, ""))
+	}
+	return f.dataTables[hash]
 }
 
 var fieldEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`, "\t", `\t`)

@@ -70,7 +70,7 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 	require.NoError(t, err)
 	batch := &pgx.Batch{}
 	transaction.QueueSteps(batch, rehearsed.Program.ListSteps())
-	batch.Queue(`SELECT allow_commit()`)
+	batch.Queue(`SELECT public.allow_commit()`)
 	batch.Queue(`COMMIT`)
 	batch.Queue(`DISCARD TEMP`)
 	require.NoError(t, transaction.Send(ctx, batch))

@@ -182,7 +182,7 @@ func newGroupComparison(nodes []*node) func(a, b group) int {
 	getRank := func(g group) (rank int) {
 		isKeyless := len(g.table.Key) == 0
 		for _, isLater := range []bool{
-			!isKeyless || g.operation != model.OperationDelete, isKeyless, isWrittenByTriggers[g.table], len(g.table.triggerTypes) == 0,
+			!isKeyless || g.operation != model.OperationDelete, isKeyless, isWrittenByTriggers[g.table], len(g.table.triggers) == 0,
 		} {
 			rank *= 2
 			if isLater {

@@ -7,6 +7,18 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+// maxSingleUpdates is the number of conflicting updates in a landing up to which each is reverted by a statement of its own.
+const maxSingleUpdates = 100
+
+// isConflictingUpdate reports whether c can need an order that the values of plain unique indexes do not show.
+func (c *change) isConflictingUpdate() bool {
+	return c.getOperation() == model.OperationUpdate && c.changesAny(c.table.conflictColumns)
+}
+
+func countConflictingUpdates(changes []*change) int {
+	return len(filterChanges(changes, (*change).isConflictingUpdate))
+}
+
 // orderStepsByPhase reverts writes through the intermediate values with which the
 // landing avoided a cycle, as in a swap of two unique values.
 func orderStepsByPhase(schema *Schema, writes []rowlog.Write) (steps []step, err error) {
@@ -33,13 +45,35 @@ func listPhaseStarts(schema *Schema, writes []rowlog.Write) ([]int, error) {
 	statementStart := 0
 	// lastChanges has the index of the last write that changed a constrained column of a version's row.
 	lastChanges := map[version]int{}
+	singles := make([]*change, len(writes))
+	for index, write := range writes {
+		var err error
+		if singles[index], err = combineChain(schema, []rowlog.Write{write}); err != nil {
+			return nil, err
+		}
+	}
+	splitsStatements := countConflictingUpdates(singles) <= maxSingleUpdates
+	// lastConflicts has the index of each table's last conflicting update.
+	lastConflicts := map[*table]int{}
+	splitAfter := func(earlierIndex, index int) {
+		switch {
+		case earlierIndex < starts[len(starts)-1]:
+		case earlierIndex < statementStart:
+			starts = append(starts, statementStart)
+		default:
+			starts = append(starts, index)
+		}
+	}
 	for index, write := range writes {
 		if write.StartsStatement {
 			statementStart = index
 		}
-		single, err := combineChain(schema, []rowlog.Write{write})
-		if err != nil {
-			return nil, err
+		single := singles[index]
+		if single.isConflictingUpdate() {
+			if earlierIndex, hasEarlier := lastConflicts[single.table]; hasEarlier && (splitsStatements || earlierIndex < statementStart) {
+				splitAfter(earlierIndex, index)
+			}
+			lastConflicts[single.table] = index
 		}
 		lastChange := 0
 		hasChanged := false
@@ -47,12 +81,8 @@ func listPhaseStarts(schema *Schema, writes []rowlog.Write) ([]int, error) {
 			lastChange, hasChanged = lastChanges[version{write.Table.Name, *write.Before}]
 		}
 		if single.getOperation() != model.OperationUpdate || slices.ContainsFunc(single.columns, single.table.isConstrained) {
-			switch {
-			case !hasChanged || lastChange < starts[len(starts)-1]:
-			case lastChange < statementStart:
-				starts = append(starts, statementStart)
-			default:
-				starts = append(starts, index)
+			if hasChanged {
+				splitAfter(lastChange, index)
 			}
 			lastChange = index
 			hasChanged = true

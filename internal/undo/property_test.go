@@ -56,9 +56,9 @@ var statementTemplates = []string{
 }
 
 // drawScript returns a block that skips each statement that violates a constraint.
-func drawScript(t *rapid.T, minCount, maxCount int) string {
+func drawScript(t *rapid.T, templates []string, minCount, maxCount int) string {
 	script := "SELECT;"
-	for _, statement := range rapid.SliceOfN(rapid.SampledFrom(statementTemplates), minCount, maxCount).Draw(t, "templates") {
+	for _, statement := range rapid.SliceOfN(rapid.SampledFrom(templates), minCount, maxCount).Draw(t, "templates") {
 		for strings.Contains(statement, "#") {
 			statement = strings.Replace(statement, "#", strconv.Itoa(rapid.IntRange(1, 8).Draw(t, "number")), 1)
 		}
@@ -127,11 +127,11 @@ func TestUndoRestoresEveryTableAndKeepsCustomersWrites(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pgtest.Execute(f.t, f.customer, propertyRowsSQL)
 		original := f.readState()
-		source := drawScript(t, 1, 6)
+		source := drawScript(t, statementTemplates, 1, 6)
 		writes, _, refusal := f.commit(t, source)
 		require.NoError(t, refusal)
 		landed := f.readState()
-		customerScript := drawScript(t, 0, 2)
+		customerScript := drawScript(t, statementTemplates, 0, 2)
 		pgtest.Execute(f.t, f.customer, customerScript)
 		expected, conflicts := revertState(original, landed, f.readState())
 

@@ -2,6 +2,7 @@ package undo
 
 import (
 	"context"
+	_ "embed"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,28 +18,18 @@ const (
 	actionCascade  = "c"
 )
 
-// The bits of pg_trigger.tgtype.
-const (
-	triggerBeforeRow = 1<<0 | 1<<1
-	triggerInsert    = 1 << 2
-	triggerDelete    = 1 << 3
-	triggerUpdate    = 1 << 4
-)
+//go:embed details.sql
+var detailsQuery string
 
-const detailsQuery = `
-	SELECT
-	  (SELECT json_agg(json_build_object('oid', indrelid::bigint, 'columns', ARRAY(
-	     SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY attname)))
-	   FROM pg_index WHERE indisunique AND indimmediate AND indexprs IS NULL),
-	  (SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'type', tgtype))
-	   FROM pg_trigger WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, 'pgland_')),
-	  EXISTS (SELECT FROM pg_constraint WHERE condeferrable AND NOT condeferred AND contype <> 't'),
-	  getdatabaseencoding() = 'UTF8'`
-
-// Schema describes the tables as they are now.
+// Schema describes the tables as they are now. It serves one call of Build.
 type Schema struct {
+	catalog *catalog.Catalog
 	// tables has the root tables, by qualified name.
 	tables                  map[string]*table
+	viewTriggers            []trigger
+	functions               map[uint32]function
+	functionOIDs            map[string][]uint32
+	writesByFunction        map[uint32]*functionWrites
 	hasDeferrableConstraint bool
 	isUTF8                  bool
 }
@@ -50,8 +41,37 @@ type table struct {
 	referencingKeys []*foreignKey
 	// uniqueColumns has the columns of each unique index that cannot be deferred.
 	uniqueColumns [][]string
-	// triggerTypes has the pg_trigger.tgtype of the user's triggers.
-	triggerTypes []int
+	// conflictColumns are in such an index with an expression or a predicate, or in an exclusion constraint.
+	conflictColumns []string
+	// identityColumns are GENERATED ALWAYS AS IDENTITY, so no update can set them.
+	identityColumns  []string
+	partitionColumns []string
+	triggers         []trigger
+
+	// Build sets the other fields for the tables that the landing wrote.
+
+	// storedColumns omits generated columns, and those that were added after the landing.
+	storedColumns  []string
+	stampedColumns []string
+	// writtenChildren are the inheritance children in whose trees the landing wrote.
+	writtenChildren []*table
+}
+
+type columnList struct {
+	OID     uint32   `json:"oid"`
+	Columns []string `json:"columns"`
+	IsPlain bool     `json:"is_plain"`
+}
+
+// details is the result of detailsQuery.
+type details struct {
+	Indexes                 []columnList `json:"indexes"`
+	IdentityColumns         []columnList `json:"identity_columns"`
+	PartitionColumns        []columnList `json:"partition_columns"`
+	Triggers                []trigger    `json:"triggers"`
+	Functions               []function   `json:"functions"`
+	HasDeferrableConstraint bool         `json:"has_deferrable_constraint"`
+	IsUTF8                  bool         `json:"is_utf8"`
 }
 
 type foreignKey struct {
@@ -66,18 +86,17 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 	if err != nil {
 		return nil, err
 	}
-	var indexes []struct {
-		OID     uint32
-		Columns []string
-	}
-	var triggers []struct {
-		OID  uint32
-		Type int
-	}
-	schema := &Schema{tables: map[string]*table{}}
-	err = querier.QueryRow(ctx, detailsQuery).Scan(&indexes, &triggers, &schema.hasDeferrableConstraint, &schema.isUTF8)
-	if err != nil {
+	var loaded details
+	if err := querier.QueryRow(ctx, detailsQuery).Scan(&loaded); err != nil {
 		return nil, fmt.Errorf("read the unique indexes and triggers: %w", err)
+	}
+	schema := &Schema{
+		catalog: tables, tables: map[string]*table{}, functions: map[uint32]function{}, functionOIDs: map[string][]uint32{},
+		writesByFunction: map[uint32]*functionWrites{}, hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8,
+	}
+	for _, current := range loaded.Functions {
+		schema.functions[current.OID] = current
+		schema.functionOIDs[current.Name] = append(schema.functionOIDs[current.Name], current.OID)
 	}
 	rootsByOID := map[uint32]*table{}
 	for _, member := range tables.Tables {
@@ -92,19 +111,38 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 			addForeignKey(&foreignKey{ForeignKey: key, child: rootsByOID[member.OID], parent: rootsByOID[key.ReferencedOID]})
 		}
 	}
-	for _, index := range indexes {
+	for _, current := range loaded.Triggers {
+		if root := rootsByOID[current.TableOID]; root != nil {
+			root.triggers = append(root.triggers, current)
+		} else {
+			schema.viewTriggers = append(schema.viewTriggers, current)
+		}
+	}
+	loaded.addColumnLists(rootsByOID)
+	return schema, nil
+}
+
+func (d details) addColumnLists(rootsByOID map[uint32]*table) {
+	for _, index := range d.Indexes {
 		root := rootsByOID[index.OID]
-		if root != nil && !slices.ContainsFunc(root.uniqueColumns, func(columns []string) bool { return slices.Equal(columns, index.Columns) }) {
+		switch {
+		case root == nil:
+		case !index.IsPlain:
+			root.conflictColumns = mergeColumns(root.conflictColumns, index.Columns)
+		case !slices.ContainsFunc(root.uniqueColumns, func(columns []string) bool { return slices.Equal(columns, index.Columns) }):
 			root.uniqueColumns = append(root.uniqueColumns, index.Columns)
 		}
 	}
-	for _, trigger := range triggers {
-		root := rootsByOID[trigger.OID]
-		if root != nil && !slices.Contains(root.triggerTypes, trigger.Type) {
-			root.triggerTypes = append(root.triggerTypes, trigger.Type)
+	for _, identity := range d.IdentityColumns {
+		if root := rootsByOID[identity.OID]; root != nil {
+			root.identityColumns = mergeColumns(root.identityColumns, identity.Columns)
 		}
 	}
-	return schema, nil
+	for _, partitioning := range d.PartitionColumns {
+		if root := rootsByOID[partitioning.OID]; root != nil {
+			root.partitionColumns = mergeColumns(root.partitionColumns, partitioning.Columns)
+		}
+	}
 }
 
 // addForeignKey ignores the copies of a key that partitions have.
@@ -118,21 +156,36 @@ func addForeignKey(key *foreignKey) {
 	}
 }
 
-// checkWrite returns an *Error if write cannot be expressed in the present schema.
-func (s *Schema) checkWrite(write rowlog.Write) error {
-	target := s.tables[write.Table.Name]
+// checkTable returns an *Error if the rows of stored cannot be expressed in the present schema.
+func (s *Schema) checkTable(stored *rowlog.Table) error {
+	target := s.tables[stored.Name]
 	if target == nil {
-		return newError("table %s was dropped or renamed", write.Table.Name)
+		return newError("table %s was dropped or renamed", stored.Name)
 	}
-	for index, column := range write.Table.Columns {
-		isUnmoved := index < len(target.Columns) && target.Columns[index].Name == column
-		if !isUnmoved && target.FindColumn(column) < 0 {
-			return newError("column %q of table %s was dropped or renamed", column, write.Table.Name)
+	if stored.OID != 0 && stored.OID != target.OID {
+		return newError("table %s was dropped or renamed, or restored from a dump, and another table has its name", stored.Name)
+	}
+	for index, column := range stored.Columns {
+		currentIndex := target.FindColumn(column)
+		if currentIndex < 0 || stored.OID != 0 && stored.ColumnNumbers[index] != target.Columns[currentIndex].Number {
+			return newError("column %q of table %s was dropped or renamed", column, stored.Name)
 		}
 	}
-	if !slices.Equal(target.Key, write.Table.Key) {
-		return newError("table %s has another primary key", write.Table.Name)
+	// Without numbers, only the order of the columns shows that a new one has the name of an old one.
+	isPrefixOf := func(leaf *catalog.Table) bool {
+		return len(leaf.Columns) >= len(stored.Columns) && slices.Equal(leaf.ListColumnNames()[:len(stored.Columns)], stored.Columns)
 	}
+	if stored.OID == 0 && !isPrefixOf(target.Table) && !slices.ContainsFunc(s.catalog.ListLeaves(target.OID), isPrefixOf) {
+		return newError("a column of table %s was dropped or renamed, and another column has its name", stored.Name)
+	}
+	if !slices.Equal(target.Key, stored.Key) {
+		return newError("table %s has another primary key", stored.Name)
+	}
+	return nil
+}
+
+// checkRecords returns an *Error if a proposal file cannot contain the rows of write.
+func (s *Schema) checkRecords(write rowlog.Write) error {
 	for _, record := range []*string{write.Before, write.After} {
 		// pgland.escape_text writes such a character as <0xE9>.
 		if !s.isUTF8 && record != nil && strings.Contains(*record, "<0x") {
@@ -142,22 +195,27 @@ func (s *Schema) checkWrite(write rowlog.Write) error {
 	return nil
 }
 
-// firesTriggerOnInverse reports whether one trigger fires on both write and its inverse.
-func (t *table) firesTriggerOnInverse(write rowlog.Write) bool {
-	events := triggerInsert | triggerDelete
-	if write.Before != nil && write.After != nil {
-		events = triggerUpdate
+func (t *table) listUngeneratedColumns() (columns []string) {
+	for _, column := range t.Columns {
+		if !column.IsGenerated {
+			columns = append(columns, column.Name)
+		}
 	}
-	return t.hasTrigger(events)
+	return columns
 }
 
-func (t *table) hasTrigger(bits int) bool {
-	return slices.ContainsFunc(t.triggerTypes, func(triggerType int) bool { return triggerType&bits == bits })
+// getIdentifyingColumns returns the key, or for a keyless table all that is stored of a row.
+func (t *table) getIdentifyingColumns() []string {
+	if len(t.Key) == 0 {
+		return t.storedColumns
+	}
+	return t.Key
 }
 
 // isConstrained reports whether column is in a unique index or a foreign key.
 func (t *table) isConstrained(column string) bool {
-	return slices.ContainsFunc(t.uniqueColumns, func(columns []string) bool { return slices.Contains(columns, column) }) ||
+	return slices.Contains(t.conflictColumns, column) ||
+		slices.ContainsFunc(t.uniqueColumns, func(columns []string) bool { return slices.Contains(columns, column) }) ||
 		slices.ContainsFunc(t.foreignKeys, func(key *foreignKey) bool { return slices.Contains(key.Columns, column) })
 }
 

@@ -5,8 +5,12 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/model"
 )
+
+// minLoopSteps is the number of consecutive steps of one group from which they are written as a loop.
+const minLoopSteps = 20
 
 // writeSteps writes one data table for each group, and then the statements.
 func (f *fileWriter) writeSteps(steps []step) {
@@ -20,7 +24,8 @@ func (f *fileWriter) writeSteps(steps []step) {
 	}
 	dataTables := map[group]string{}
 	var statements []string
-	for index, step := range steps {
+	for index := 0; index < len(steps); index++ {
+		step := steps[index]
 		changes := changesByGroup[step.group]
 		hasSeveralSteps := len(changes) > len(step.changes)
 		if dataTables[step.group] == "" {
@@ -31,50 +36,81 @@ func (f *fileWriter) writeSteps(steps []step) {
 			dataTables[step.group] = f.writeDataTable(step.table, columns, changes)
 		}
 		source := dataTables[step.group]
-		if hasSeveralSteps {
-			source = fmt.Sprintf("(SELECT * FROM %s WHERE step = %d)", source, index+1)
+		run := steps[index : index+countEqualGroups(steps[index:])]
+		switch {
+		case len(run) >= minLoopSteps:
+			statements = append(statements, formatLoop(source, run, index+1))
+			index += len(run) - 1
+		case hasSeveralSteps:
+			statements = append(statements, step.formatStatement(fmt.Sprintf("(SELECT * FROM %s WHERE step = %d) u", source, index+1)))
+		default:
+			statements = append(statements, step.formatStatement(source+" u"))
 		}
-		statements = append(statements, step.formatStatement(source+" u"))
 	}
 	for _, statement := range statements {
 		fmt.Fprintf(f, "\n%s;\n", statement)
 	}
 }
 
+// countEqualGroups returns the number of leading steps that have the group of the first.
+func countEqualGroups(steps []step) (count int) {
+	for count < len(steps) && steps[count].group == steps[0].group {
+		count++
+	}
+	return count
+}
+
+// formatLoop returns the statements that run consecutive steps of one group, of which the first has firstNumber.
+func formatLoop(dataTable string, run []step, firstNumber int) string {
+	combined := step{group: run[0].group}
+	for _, current := range run {
+		combined.changes = append(combined.changes, current.changes...)
+	}
+	statement := combined.formatStatement(fmt.Sprintf("(SELECT * FROM %s WHERE step = step_number) u", dataTable))
+	body := fmt.Sprintf("BEGIN FOR step_number IN %d..%d LOOP\n%s;\nEND LOOP; END", firstNumber, firstNumber+len(run)-1, statement)
+	return fmt.Sprintf("CREATE INDEX ON %[1]s (step);\nANALYZE %[1]s;\nDO %s", dataTable, syntax.QuoteLiteral(body))
+}
+
+// listDataColumns starts with the columns that identify a row.
 func (g group) listDataColumns(changes []*change) []dataColumn {
 	t := g.table
 	common, partial := listChangedColumns(changes)
-	switch {
-	case g.operation == model.OperationInsert:
-		return t.listDataColumns(prefixOriginal, mergeColumns(common, t.Key))
-	case g.operation == model.OperationUpdate:
-		return slices.Concat(
-			t.listDataColumns(prefixKey, t.Key), t.listDataColumns(prefixOriginal, slices.Concat(common, partial)), t.listDataColumns(prefixChanged, partial))
-	case len(t.Key) == 0:
-		return t.listDataColumns(prefixLanded, common)
+	switch g.operation {
+	case model.OperationInsert:
+		return t.listDataColumns(prefixOriginal, mergeColumns(t.Key, common))
+	case model.OperationUpdate:
+		return slices.Concat(t.listDataColumns(prefixKey, t.getIdentifyingColumns()),
+			t.listDataColumns(prefixOriginal, slices.Concat(common, partial)), t.listDataColumns(prefixChanged, partial))
 	}
-	return t.listDataColumns(prefixKey, t.Key)
+	return t.listDataColumns(prefixKey, t.getIdentifyingColumns())
 }
 
 // formatStatement returns the step's SQL. source is a FROM item with its data, named u.
 func (s step) formatStatement(source string) string {
 	t := s.table
 	common, partial := listChangedColumns(s.changes)
-	hasKey := t.formatColumns(t.Key, " AND ", "t.{column} = {key}")
-	switch {
-	case s.operation == model.OperationInsert:
+	if s.operation == model.OperationInsert {
 		return s.formatInsert(source, common)
-	case s.operation == model.OperationUpdate:
-		return fmt.Sprintf("UPDATE %s t SET %s\nFROM %s WHERE %s", t.formatTarget(), t.formatAssignments(common, partial), source, hasKey)
-	case len(t.Key) > 0:
-		return fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", t.formatTarget(), source, hasKey)
 	}
-	// Of several equal rows, only as many are deleted as the landing wrote.
-	return fmt.Sprintf(`DELETE FROM %[1]s WHERE (tableoid, ctid) IN (
-  SELECT table_oid, tuple_id FROM (
-    SELECT t.tableoid AS table_oid, t.ctid AS tuple_id, row_number() OVER (PARTITION BY u.content) <= u.row_count AS is_deleted
-    FROM %[1]s t JOIN (SELECT ROW(%[3]s)::text AS content, count(*) AS row_count FROM %[2]s GROUP BY 1) u ON ROW(%[4]s)::text = u.content) matches
-  WHERE is_deleted)`, t.formatTarget(), source, t.formatColumns(common, ", ", "{new}"), t.formatColumns(common, ", ", "t.{column}"))
+	isMatched := t.formatColumns(t.Key, " AND ", "t.{column} = {key}")
+	if len(t.Key) == 0 {
+		source = t.formatKeylessSource(source)
+		isMatched = "t.tableoid = u.table_oid AND t.ctid = u.tuple_id"
+	}
+	if s.operation == model.OperationUpdate {
+		return fmt.Sprintf("UPDATE %s t SET %s\nFROM %s WHERE %s", t.formatTarget(), t.formatAssignments(common, partial), source, isMatched)
+	}
+	return fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", t.formatTarget(), source, isMatched)
+}
+
+// formatKeylessSource adds to each row of source the location of one row of t with its content. Of
+// several equal rows, only as many are found as the landing wrote.
+func (t *table) formatKeylessSource(source string) string {
+	return fmt.Sprintf(`(
+  SELECT * FROM (SELECT *, %[3]s AS content, row_number() OVER (PARTITION BY %[3]s) AS number FROM %[2]s) u JOIN (
+    SELECT t.tableoid AS table_oid, t.ctid AS tuple_id, %[4]s AS content, row_number() OVER (PARTITION BY %[4]s) AS number
+    FROM %[1]s t WHERE %[4]s IN (SELECT %[3]s FROM %[2]s)) locations USING (content, number)) u`, t.formatTarget(), source,
+		"ROW("+t.formatColumns(t.storedColumns, ", ", "{key}")+")::text", "ROW("+t.formatColumns(t.storedColumns, ", ", "t.{column}")+")::text")
 }
 
 func (t *table) formatAssignments(common, partial []string) string {

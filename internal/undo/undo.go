@@ -1,16 +1,20 @@
 // Package undo writes the proposal file that reverts a landing.
 //
-// The file is plain SQL, and needs no privilege or support beyond that of any
-// proposal. Its statements set absolute values by key, so they also correct what
-// triggers and cascades do meanwhile. Its checks compare pgland_old with the values
-// that the landing left, so a later write to one of them refuses the undo.
+// The file needs no privilege beyond that of any proposal. Its statements set absolute
+// values by key, so they also correct what triggers and cascades do meanwhile. It does
+// not rely on them: its checks compare all rows that it wrote with the inverse of the
+// landing, and its target directives refuse a write to any other table.
 package undo
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
@@ -29,23 +33,19 @@ type Landing struct {
 	ID     string
 	Title  string
 	Writes []rowlog.Write
-	// Notes describe the effects that it released.
+	// Notes describe the effects that it released, and what else no undo reverts.
 	Notes []string
 }
 
 // Build returns the file that reverts landing, or an *Error.
 func Build(schema *Schema, landing Landing) (model.Undo, error) {
-	for _, write := range landing.Writes {
-		if err := schema.checkWrite(write); err != nil {
-			return model.Undo{}, err
-		}
+	tables, writesByTable, err := schema.groupWrites(landing.Writes)
+	if err != nil {
+		return model.Undo{}, err
 	}
-	notes := slices.Clone(landing.Notes)
-	leftTables := listTablesLeftToTriggers(schema, landing.Writes)
-	for _, name := range leftTables {
-		notes = append(notes, fmt.Sprintf("The writes to %s are not reverted. Triggers made them, and the undo fires triggers again.", name))
-	}
-	writes := slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return slices.Contains(leftTables, write.Table.Name) })
+	logs := slices.DeleteFunc(slices.Clone(tables), func(t *table) bool { return !schema.isLog(t, writesByTable) })
+	tables = slices.DeleteFunc(tables, func(t *table) bool { return slices.Contains(logs, t) })
+	writes := slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return slices.Contains(logs, schema.tables[write.Table.Name]) })
 	changes, err := listNetChanges(schema, writes)
 	if err != nil {
 		return model.Undo{}, err
@@ -54,46 +54,71 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 		return model.Undo{}, newError("it changed no value")
 	}
 	steps, hasCycle := orderSteps(changes)
-	if hasCycle {
+	if hasCycle || countConflictingUpdates(changes) > 1 {
 		steps, err = orderStepsByPhase(schema, writes)
 	}
 	if err != nil {
 		return model.Undo{}, err
 	}
-	var file fileWriter
+	notes := slices.Concat(landing.Notes, describeExceptions(tables, logs))
+	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}}
 	file.writeHeader(landing, notes)
-	ending := file.buildEnding(changes)
+	file.writeTargets(tables, logs)
+	ending := file.buildEnding(schema, tables, changes)
 	if schema.hasDeferrableConstraint {
 		file.WriteString("\nSET CONSTRAINTS ALL DEFERRED;\n")
 	}
 	file.writeSteps(steps)
-	return model.Undo{Source: file.String() + ending.String(), Notes: notes}, nil
+	source := file.String() + ending.String()
+	if _, err := proposal.Parse([]byte(source)); err != nil {
+		return model.Undo{}, newError("the file that reverts it would be rejected: %v", err)
+	}
+	return model.Undo{Source: source, Notes: notes}, nil
 }
 
 // IsUndoFile reports whether source has the data of a file from Build.
 func IsUndoFile(source string) bool { return strings.Contains(source, createDataTablePrefix) }
 
-// listTablesLeftToTriggers returns the logs, such as an audit table or a ledger, to
-// which the undo's own triggers will add the reversal. Deleting the original entries
-// too would revert twice. A log is a table that only triggers wrote, if they only
-// inserted or the role cannot read it, and if it references no table with inserted rows.
-func listTablesLeftToTriggers(schema *Schema, writes []rowlog.Write) (names []string) {
-	firesTriggerAgain := false
-	isLog := map[*table]bool{}
-	hasInserts := map[*table]bool{}
+// groupWrites returns the written tables in the order of their first writes, and sets their remaining fields.
+func (s *Schema) groupWrites(writes []rowlog.Write) (tables []*table, writesByTable map[*table][]rowlog.Write, err error) {
+	writesByTable = map[*table][]rowlog.Write{}
+	isChecked := map[*rowlog.Table]bool{}
 	for _, write := range writes {
-		target := schema.tables[write.Table.Name]
-		wasLog, isKnown := isLog[target]
-		isLog[target] = (wasLog || !isKnown) && write.IsFromTrigger && (write.Before == nil || write.After != nil && !write.Table.IsReadable)
-		hasInserts[target] = hasInserts[target] || write.Before == nil
-		firesTriggerAgain = firesTriggerAgain || !write.IsFromTrigger && target.firesTriggerOnInverse(write)
+		if !isChecked[write.Table] {
+			isChecked[write.Table] = true
+			err = s.checkTable(write.Table)
+		}
+		if err = cmp.Or(err, s.checkRecords(write)); err != nil {
+			return nil, nil, err
+		}
+		target := s.tables[write.Table.Name]
+		if writesByTable[target] == nil {
+			tables = append(tables, target)
+			target.storedColumns = slices.DeleteFunc(target.listUngeneratedColumns(), func(column string) bool { return !slices.Contains(write.Table.Columns, column) })
+			target.stampedColumns = s.listStampedColumns(target)
+		}
+		writesByTable[target] = append(writesByTable[target], write)
 	}
-	for target, isCandidate := range isLog {
-		referencesInserts := slices.ContainsFunc(target.foreignKeys, func(key *foreignKey) bool { return hasInserts[key.parent] && !isLog[key.parent] })
-		if firesTriggerAgain && isCandidate && !referencesInserts {
-			names = append(names, target.QualifiedName)
+	isWritten := func(leaf *catalog.Table) bool { return writesByTable[s.tables[leaf.QualifiedName]] != nil }
+	for _, parent := range tables {
+		for _, oid := range parent.ChildOIDs {
+			if parent.Kind != catalog.KindPartitioned && slices.ContainsFunc(s.catalog.ListLeaves(oid), isWritten) {
+				parent.writtenChildren = append(parent.writtenChildren, s.tables[s.catalog.GetTable(oid).QualifiedName])
+			}
 		}
 	}
-	slices.Sort(names)
-	return names
+	return tables, writesByTable, nil
+}
+
+// describeExceptions declares everything in which the undo may differ from the inverse of the landing.
+func describeExceptions(tables, logs []*table) (notes []string) {
+	for _, log := range logs {
+		notes = append(notes, fmt.Sprintf("The writes to %s are not reverted. Triggers appended them, and the undo's triggers must append to it too.", log.QualifiedName))
+	}
+	for _, t := range tables {
+		for _, column := range t.stampedColumns {
+			notes = append(notes, fmt.Sprintf("Column %s of %s gets the value that a BEFORE trigger sets, which can differ from the original one.", quoteName(column), t.QualifiedName))
+		}
+	}
+	return notes
 }

@@ -34,11 +34,20 @@ type valueSet struct {
 
 func (f *fileWriter) writeValueSet(t *table, expected image, changes []*change) valueSet {
 	values := valueSet{table: t, image: expected}
-	if len(changes) > 0 {
-		values.common, values.partial = listChangedColumns(changes)
-		values.dataTable = f.writeDataTable(t, slices.Concat(
-			t.listDataColumns(expected.prefix, mergeColumns(t.Key, slices.Concat(values.common, values.partial))),
-			t.listDataColumns(prefixChanged, values.partial)), changes)
+	if len(changes) == 0 {
+		return values
+	}
+	values.common, values.partial = listChangedColumns(changes)
+	if len(t.Key) == 0 {
+		values.common = t.storedColumns
+		values.partial = nil
+	}
+	values.dataTable = f.writeDataTable(t, slices.Concat(
+		t.listDataColumns(expected.prefix, mergeColumns(t.Key, slices.Concat(values.common, values.partial))),
+		t.listDataColumns(prefixChanged, values.partial)), changes)
+	if expected == restoredImage {
+		values.common = t.removeStampedColumns(values.common)
+		values.partial = t.removeStampedColumns(values.partial)
 	}
 	return values
 }
@@ -56,7 +65,7 @@ func (v valueSet) formatKeyCondition() string {
 
 // formatQuery finds the rows whose image is absent or differs.
 func (v valueSet) formatQuery() string {
-	images := v.image.schema + "." + v.QualifiedName
+	images := v.formatImages(v.image.schema)
 	expected := v.formatValues(v.image.placeholder)
 	actual := v.formatValues("t.{column}")
 	switch {
@@ -72,7 +81,8 @@ func (v valueSet) formatQuery() string {
 
 // formatCorrection returns the statement that sets the original values where they differ, or "".
 func (v valueSet) formatCorrection() string {
-	assignments := v.formatAssignments(mergeColumns(v.Key, v.common)[len(v.Key):], mergeColumns(v.Key, v.partial)[len(v.Key):])
+	fixed := mergeColumns(v.Key, v.identityColumns)
+	assignments := v.formatAssignments(mergeColumns(fixed, v.common)[len(fixed):], mergeColumns(fixed, v.partial)[len(fixed):])
 	if assignments == "" || len(v.Key) == 0 {
 		return ""
 	}

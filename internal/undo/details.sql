@@ -1,0 +1,24 @@
+-- What an undo needs beyond the catalog package. Each oid is that of a table or a partition.
+SELECT pgland.escape_text(json_build_object(
+  'indexes', (
+    SELECT json_agg(json_build_object('oid', indrelid::bigint, 'is_plain', indexprs IS NULL AND indpred IS NULL AND NOT indisexclusion, 'columns', ARRAY(
+      SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND (
+        attnum = ANY (indkey[0:indnkeyatts - 1]) OR (indexprs IS NOT NULL OR indpred IS NOT NULL) AND attnum IN (
+          SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refobjid = indrelid))
+      ORDER BY attname)))
+    FROM pg_index WHERE (indisunique OR indisexclusion) AND indimmediate),
+  'identity_columns', (
+    SELECT json_agg(json_build_object('oid', attrelid::bigint, 'columns', ARRAY[attname])) FROM pg_attribute WHERE attidentity = 'a' AND NOT attisdropped),
+  'partition_columns', (
+    SELECT json_agg(json_build_object('oid', partrelid::bigint, 'columns', pgland.list_column_names(partrelid, partattrs::int2[]))) FROM pg_partitioned_table),
+  'triggers', (
+    SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'type', tgtype, 'is_deferrable', tgdeferrable, 'function_oid', tgfoid::bigint,
+      'arguments', string_to_array(encode(tgargs, 'escape'), '\000')))
+    FROM pg_trigger WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, 'pgland_')),
+  'functions', (
+    SELECT json_agg(json_build_object('oid', p.oid::bigint, 'name', proname, 'definition', pg_get_functiondef(p.oid)))
+    FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+    WHERE lanname IN ('sql', 'plpgsql') AND pgland.is_user_schema(nspname)),
+  'has_deferrable_constraint', EXISTS (SELECT FROM pg_constraint WHERE condeferrable AND NOT condeferred AND contype <> 't'),
+  'is_utf8', getdatabaseencoding() = 'UTF8'
+)::text)::json

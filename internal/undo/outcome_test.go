@@ -1,0 +1,230 @@
+package undo_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
+)
+
+const (
+	stampSQL = `CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';`
+	// ledgerSQL appends each change of a balance to a ledger.
+	ledgerSQL = `
+		CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE TABLE ledger (account_id int REFERENCES accounts, amount int);
+		CREATE FUNCTION append_entry() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO ledger VALUES (NEW.id, NEW.balance - OLD.balance); RETURN NULL; END';
+		CREATE TRIGGER append_entry AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION append_entry(); INSERT INTO accounts VALUES (1, 0);`
+	accountViewSQL = `
+		CREATE VIEW account_view AS SELECT * FROM accounts;
+		CREATE FUNCTION write_account() RETURNS trigger LANGUAGE plpgsql AS
+		  'BEGIN INSERT INTO accounts VALUES (NEW.id, NEW.balance) ON CONFLICT (id) DO UPDATE SET balance = NEW.balance; RETURN NEW; END';
+		CREATE TRIGGER write_account INSTEAD OF INSERT OR UPDATE ON account_view FOR EACH ROW EXECUTE FUNCTION write_account();`
+	ledgerQuery = `SELECT string_agg(balance::text, ' ') || ' ' || (SELECT sum(amount) || ' ' || count(*) FROM ledger) FROM accounts`
+)
+
+// undoCase is a landing, what follows it, and the outcome of its undo.
+type undoCase struct {
+	schema, change, later string
+	// query returns expected after an undo that lands. Without query, the undo is refused, and its message or its keys contain expected.
+	query, expected string
+}
+
+func runUndoCases(t *testing.T, cases map[string]undoCase) {
+	t.Parallel()
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, test.schema)
+			writes, _, refusal := f.commit(t, test.change)
+			require.NoError(t, refusal)
+			pgtest.Execute(t, f.customer, test.later+";")
+			file, err := f.buildUndo(t, writes)
+			require.NoError(t, err)
+			_, failingKeys, refusal := f.commit(t, file.Source)
+			if test.query == "" {
+				require.Error(t, refusal, "%.6000s", file.Source)
+				assert.Contains(t, fmt.Sprint(refusal, failingKeys), test.expected)
+				return
+			}
+			require.NoError(t, refusal, "%v\n%.6000s", failingKeys, file.Source)
+			assert.Equal(t, test.expected, pgtest.QueryValue[string](t, f.customer, test.query), "%.6000s", file.Source)
+		})
+	}
+}
+
+func TestUndoIsRefusedIfItWritesMoreThanTheInverse(t *testing.T) {
+	const productsSQL = `
+		CREATE TABLE products (id serial PRIMARY KEY, sku text UNIQUE); INSERT INTO products (sku) VALUES ('a');
+		CREATE TABLE orders (id int PRIMARY KEY, sku text REFERENCES products (sku) ON DELETE CASCADE ON UPDATE SET NULL);`
+	runUndoCases(t, map[string]undoCase{
+		"a cascade from a replaced parent": {
+			schema: productsSQL, change: `DELETE FROM products; INSERT INTO products (sku) VALUES ('a')`,
+			later: `INSERT INTO orders VALUES (7, 'a')`, expected: "deletes 1 rows of table public.orders, which no pgland:target names (id=7)",
+		},
+		"the same in a table that the landing wrote": {
+			schema: productsSQL, change: `DELETE FROM products; INSERT INTO products (sku) VALUES ('a'); INSERT INTO orders VALUES (1)`,
+			later: `INSERT INTO orders VALUES (7, 'a')`, expected: "nothing_else_changed returned 1 row [public.orders id=7]",
+		},
+		"a key change that clears a later reference": {
+			schema: productsSQL, change: `UPDATE products SET sku = 'b'`, later: `INSERT INTO orders VALUES (7, 'b')`, expected: "public.orders, which no pgland:target names (id=7)",
+		},
+		"the same in another column of a restored row": {
+			schema: productsSQL + `ALTER TABLE orders ADD amount int; INSERT INTO orders VALUES (7)`,
+			change: `UPDATE products SET sku = 'b'; UPDATE orders SET amount = 1`, later: `UPDATE orders SET sku = 'b'`, expected: "[public.orders id=7]",
+		},
+		"the same in an added column of a keyless table": {
+			schema: productsSQL + `CREATE TABLE tags (label text)`, change: `UPDATE products SET sku = 'b'; INSERT INTO tags VALUES ('x')`,
+			later: `ALTER TABLE tags ADD sku text REFERENCES products (sku) ON UPDATE SET NULL; INSERT INTO tags VALUES ('y', 'b')`, expected: "public.tags (y,b)",
+		},
+		"rows that a trigger rebuilds with new keys": {
+			schema: `CREATE TABLE invoices (id int PRIMARY KEY, amount int); CREATE TABLE instalments (id serial PRIMARY KEY, amount int);
+				CREATE FUNCTION rebuild() RETURNS trigger LANGUAGE plpgsql AS
+				  'BEGIN DELETE FROM instalments; INSERT INTO instalments (amount) VALUES (NEW.amount); RETURN NULL; END';
+				CREATE TRIGGER rebuild AFTER INSERT OR UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION rebuild(); INSERT INTO invoices VALUES (1, 100)`,
+			change: `UPDATE invoices SET amount = 80`, expected: "nothing_else_changed returned 1 row [public.instalments id=",
+		},
+		"a BEFORE trigger that replaces a restored value": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, amount int); INSERT INTO t VALUES (1, -5);
+				CREATE FUNCTION limit_amount() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.amount < 0 THEN NEW.amount := 0; END IF; RETURN NEW; END';
+				CREATE TRIGGER limit_amount BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION limit_amount()`,
+			change: `UPDATE t SET amount = 1`, expected: "[public.t id=1]",
+		},
+		"a ledger with a direct entry": {schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO ledger VALUES (1, 0)`, expected: "public.ledger (1,-10)"},
+		"a ledger that gets no reversal": {
+			schema: strings.Replace(ledgerSQL, "FOR EACH ROW", "FOR EACH ROW WHEN (NEW.balance > 0)", 1),
+			change: `UPDATE accounts SET balance = 10`, expected: "appends no row to table public.ledger",
+		},
+	})
+}
+
+func TestUndoRestoresValuesBesideTriggers(t *testing.T) {
+	const totalsSQL = stampSQL + `
+		CREATE TABLE customers (id int PRIMARY KEY, total int DEFAULT 0, updated_at timestamptz);
+		CREATE TABLE orders (id int PRIMARY KEY, total int DEFAULT 0);
+		CREATE TABLE items (id int PRIMARY KEY, order_id int REFERENCES orders ON DELETE CASCADE, amount int);
+		CREATE FUNCTION sum_items() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+		  UPDATE orders SET total = total - OLD.amount WHERE id = OLD.order_id; UPDATE orders SET total = total + NEW.amount WHERE id = NEW.order_id; RETURN NULL; END';
+		CREATE FUNCTION sum_orders() RETURNS trigger LANGUAGE plpgsql AS
+		  'BEGIN UPDATE customers SET total = total - coalesce(OLD.total, 0) + coalesce(NEW.total, 0); RETURN NULL; END';
+		CREATE TRIGGER stamp BEFORE UPDATE ON customers FOR EACH ROW EXECUTE FUNCTION stamp();
+		CREATE TRIGGER sum_orders AFTER INSERT OR UPDATE OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION sum_orders();
+		CREATE CONSTRAINT TRIGGER sum_items AFTER INSERT OR UPDATE OR DELETE ON items %s FOR EACH ROW EXECUTE FUNCTION sum_items();
+		INSERT INTO customers VALUES (1); INSERT INTO orders VALUES (1), (2); INSERT INTO items VALUES (1, 1, 50), (2, 2, 7)`
+	const totalsQuery = `SELECT total || ' ' || (SELECT sum(total) FROM orders) FROM customers`
+	runUndoCases(t, map[string]undoCase{
+		"totals of two levels": {schema: fmt.Sprintf(totalsSQL, ""), change: `DELETE FROM orders WHERE id = 1`, query: totalsQuery, expected: "57 57"},
+		"a deferred trigger":   {schema: fmt.Sprintf(totalsSQL, "INITIALLY DEFERRED"), change: `INSERT INTO items VALUES (3, 1, 40)`, query: totalsQuery, expected: "57 57"},
+		"a ledger beside an inserted account": {
+			schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO accounts VALUES (2, 0)`, query: ledgerQuery, expected: "0 0 2",
+		},
+		"a ledger behind a view": {schema: ledgerSQL + accountViewSQL, change: `UPDATE account_view SET balance = 10`, query: ledgerQuery, expected: "0 0 2"},
+		"an insert through a view beside an unrelated trigger": {
+			schema: stampSQL + `CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE TABLE t (id int PRIMARY KEY, a int, updated_at timestamptz);
+				CREATE TRIGGER stamp BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp(); INSERT INTO t VALUES (1, 1);` + accountViewSQL,
+			change: `INSERT INTO account_view VALUES (1, 5); UPDATE t SET a = 2`, query: `SELECT a || ' ' || (SELECT count(*) FROM accounts) FROM t`, expected: "1 0",
+		},
+		"a version number and a user": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, a int, version int, editor text); INSERT INTO t VALUES (1, 1, 1, 'x');
+				CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version = OLD.version + 1; NEW.editor := current_user; RETURN NEW; END';
+				CREATE TRIGGER stamp BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp()`,
+			change: `UPDATE t SET a = 2`, query: `SELECT a || ' ' || version FROM t`, expected: "1 3",
+		},
+	})
+}
+
+func TestUndoUpdatesRowsInPlace(t *testing.T) {
+	runUndoCases(t, map[string]undoCase{
+		"a keyless parent with an added column": {
+			schema: `CREATE TABLE p (id int UNIQUE, name text); CREATE TABLE c (id int REFERENCES p (id) ON DELETE CASCADE); INSERT INTO p VALUES (1, 'a'); INSERT INTO c VALUES (1)`,
+			change: `UPDATE p SET name = 'b'`, later: `ALTER TABLE p ADD phone int; UPDATE p SET phone = 5`, query: `SELECT p::text FROM p JOIN c USING (id)`, expected: "(1,a,5)",
+		},
+		"a row that moved to another partition": {
+			schema: `CREATE TABLE t (id int, region text, note text, PRIMARY KEY (id, region)) PARTITION BY LIST (region);
+				CREATE TABLE t1 PARTITION OF t FOR VALUES IN ('east'); CREATE TABLE t2 PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 'east', 'old'), (2, 'east', 'old')`,
+			change: `UPDATE t SET region = 'west'`, later: `UPDATE t SET note = 'new'`, query: `SELECT t::text FROM t WHERE id = 2`, expected: "(2,east,new)",
+		},
+	})
+}
+
+func TestUndoOrdersItsWritesAsConstraintsRequire(t *testing.T) {
+	const flagsSQL = `CREATE TABLE t (id int PRIMARY KEY, owner_id int, is_default boolean); INSERT INTO t VALUES (1, 1, true), (2, 1, false);`
+	const flagChange = `UPDATE t SET is_default = false WHERE id = 1; UPDATE t SET is_default = true WHERE id = 2;`
+	const flagQuery = `SELECT id::text FROM t WHERE is_default`
+	runUndoCases(t, map[string]undoCase{
+		"a partial index": {schema: flagsSQL + `CREATE UNIQUE INDEX ON t (owner_id) WHERE is_default`, change: flagChange, query: flagQuery, expected: "1"},
+		"an exclusion constraint, in one statement": {
+			schema: flagsSQL + `ALTER TABLE t ADD EXCLUDE (owner_id WITH =) WHERE (is_default)`, change: "DO 'BEGIN " + flagChange + " END'", query: flagQuery, expected: "1",
+		},
+		"a long chain of unique values": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, position int UNIQUE); INSERT INTO t SELECT id, id FROM generate_series(1, 8000) id`,
+			change: `UPDATE t SET position = position - 1`, query: `SELECT count(*)::text FROM t WHERE position = id`, expected: "8000",
+		},
+		"a replaced row with an identity column": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, revision int GENERATED ALWAYS AS IDENTITY); INSERT INTO t VALUES (7)`,
+			change: `DELETE FROM t; INSERT INTO t VALUES (7)`, query: `SELECT t::text FROM t`, expected: "(7,1)",
+		},
+		"a deleted key that another row got, beside triggers": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, name text); CREATE TABLE counts (id int PRIMARY KEY, n int); INSERT INTO counts VALUES (1, 0);
+				CREATE FUNCTION recount() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = (SELECT count(*) FROM t); RETURN NULL; END';
+				CREATE FUNCTION do_nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+				CREATE TRIGGER recount AFTER INSERT OR DELETE ON t EXECUTE FUNCTION recount();
+				CREATE TRIGGER do_nothing AFTER UPDATE ON counts EXECUTE FUNCTION do_nothing(); INSERT INTO t VALUES (1, 'a'), (2, 'b')`,
+			change: `DELETE FROM t WHERE id = 1; UPDATE t SET id = 1`, query: `SELECT string_agg(name, '' ORDER BY id) FROM t`, expected: "ab",
+		},
+	})
+}
+
+func TestUndoDoesNotDependOnTheSettingsOfTheLanding(t *testing.T) {
+	runUndoCases(t, map[string]undoCase{
+		"two time zones and formats of bytes": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, a int, b int, times tstzrange DEFAULT '[2026-01-01,)', data bytea DEFAULT 'x'); INSERT INTO t VALUES (1, 0, 0)`,
+			change: `UPDATE t SET a = 1; SET TIME ZONE 'Asia/Tokyo'; SET bytea_output = escape; UPDATE t SET b = 1`, query: `SELECT a || ' ' || b FROM t`, expected: "0 0",
+		},
+		"a search path": {
+			schema: `CREATE SCHEMA other; CREATE TABLE other.t (id int PRIMARY KEY, target regclass); CREATE TABLE t (); INSERT INTO other.t VALUES (1, 'other.t')`,
+			change: `SET search_path = other; DELETE FROM t`, query: `SELECT target::text FROM other.t`, expected: "other.t",
+		},
+		"a line break in a table's name": {
+			schema: "CREATE TABLE \"a\nb\" (id int)", change: "INSERT INTO \"a\nb\" VALUES (1)", query: "SELECT count(*)::text FROM \"a\nb\"", expected: "0",
+		},
+	})
+}
+
+func TestUndoNoticesThatANameWasReused(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 2)`)
+	writes, _, refusal := f.commit(t, `DELETE FROM t`)
+	require.NoError(t, refusal)
+	releasedWrites := slices.Clone(writes) // Schema version 28 stored only names.
+	releasedWrites[0].Table = new(*writes[0].Table)
+	releasedWrites[0].Table.OID = 0
+	releasedWrites[0].Table.ColumnNumbers = nil
+	_, err := f.buildUndo(t, releasedWrites)
+	require.NoError(t, err)
+
+	pgtest.Execute(t, f.customer, `ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD a int`)
+	_, err = f.buildUndo(t, writes)
+	assert.ErrorContains(t, err, `column "a" of table public.t was dropped or renamed`)
+	_, err = f.buildUndo(t, releasedWrites)
+	assert.ErrorContains(t, err, "another column has its name")
+	pgtest.Execute(t, f.customer, `ALTER TABLE t RENAME TO u; CREATE TABLE t (id int PRIMARY KEY, a int)`)
+	_, err = f.buildUndo(t, writes)
+	assert.ErrorContains(t, err, "another table has its name")
+}
+
+func TestStoredRowsOmitVirtualColumns(t *testing.T) {
+	f := newFixture(t, "")
+	if pgtest.QueryValue[int](t, f.admin, `SELECT current_setting('server_version_num')::int`) < 180000 {
+		t.Skip("PostgreSQL 18 introduced virtual generated columns")
+	}
+	pgtest.Execute(t, f.customer, `CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) VIRTUAL)`)
+	writes, _, refusal := f.commit(t, `INSERT INTO t VALUES (1)`)
+	require.NoError(t, refusal)
+	change, err := writes[0].Parse()
+	require.NoError(t, err)
+	assert.NotContains(t, change.After, "twice")
+	assert.Equal(t, []string{"id"}, writes[0].Table.ListParsedColumns())
+}

@@ -1,0 +1,187 @@
+package undo
+
+// What this file concludes from the bodies of triggers only selects the statements and
+// the declarations of an undo. A wrong conclusion makes the undo's checks refuse it.
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// The bits of pg_trigger.tgtype.
+const (
+	triggerBeforeRow = 1<<0 | 1<<1
+	triggerInsert    = 1 << 2
+	triggerDelete    = 1 << 3
+	triggerUpdate    = 1 << 4
+)
+
+// trigger is one of the user's enabled triggers.
+type trigger struct {
+	// TableOID is that of a table, a partition or a view.
+	TableOID     uint32   `json:"oid"`
+	Type         int      `json:"type"`
+	IsDeferrable bool     `json:"is_deferrable"`
+	FunctionOID  uint32   `json:"function_oid"`
+	Arguments    []string `json:"arguments"`
+}
+
+func (t trigger) hasType(bits int) bool { return t.Type&bits == bits }
+
+// function is one of the user's functions in SQL or PL/pgSQL.
+type function struct {
+	OID        uint32 `json:"oid"`
+	Name       string `json:"name"`
+	Definition string `json:"definition"`
+}
+
+// parseBody returns nil if the function's body is not visible.
+func (f function) parseBody() *syntax.Procedure {
+	statements, err := syntax.Parse(f.Definition)
+	if err != nil || len(statements) != 1 {
+		return nil
+	}
+	body, err := syntax.ParseFunction(f.Definition, statements[0].Node.GetCreateFunctionStmt())
+	if err != nil {
+		return nil
+	}
+	return body
+}
+
+// functionWrites has the names, without a schema, of the tables that a function and its callees write.
+type functionWrites struct {
+	inserted map[string]bool
+	// modified has the tables with updates or deletes.
+	modified map[string]bool
+	// hasHiddenSQL is true if it can write other tables too.
+	hasHiddenSQL bool
+}
+
+func (s *Schema) getFunctionWrites(oid uint32) *functionWrites {
+	writes := s.writesByFunction[oid]
+	if writes == nil {
+		writes = &functionWrites{inserted: map[string]bool{}, modified: map[string]bool{}}
+		s.writesByFunction[oid] = writes
+		s.addFunctionWrites(writes, oid, map[uint32]bool{})
+	}
+	return writes
+}
+
+func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, isVisited map[uint32]bool) {
+	if isVisited[oid] {
+		return
+	}
+	isVisited[oid] = true
+	body := s.functions[oid].parseBody()
+	writes.hasHiddenSQL = writes.hasHiddenSQL || body == nil || body.HasDynamicSQL
+	if body == nil {
+		return
+	}
+	for _, fragment := range body.Fragments {
+		syntax.Walk(fragment.Node, func(node any) bool {
+			switch node := node.(type) {
+			case *pg.InsertStmt:
+				writes.inserted[node.Relation.Relname] = true
+			case interface{ GetReturningList() []*pg.Node }:
+				if statement, hasTarget := node.(interface{ GetRelation() *pg.RangeVar }); hasTarget {
+					writes.modified[statement.GetRelation().GetRelname()] = true
+				}
+			case *pg.FuncCall:
+				_, name := syntax.SplitName(node.Funcname)
+				for _, calleeOID := range s.functionOIDs[name] {
+					s.addFunctionWrites(writes, calleeOID, isVisited)
+				}
+			}
+			return true
+		})
+	}
+}
+
+// countReachedTables returns the number of tables that the triggers of start write, directly or through other triggers.
+func (s *Schema) countReachedTables(start *table, tables []*table) int {
+	isReached := map[*table]bool{}
+	for pending := []*table{start}; len(pending) > 0; pending = pending[1:] {
+		for _, current := range pending[0].triggers {
+			writes := s.getFunctionWrites(current.FunctionOID)
+			for _, target := range tables {
+				isWritten := writes.inserted[target.Name] || writes.modified[target.Name] || writes.hasHiddenSQL && !current.hasType(triggerBeforeRow)
+				if isWritten && !isReached[target] {
+					isReached[target] = true
+					pending = append(pending, target)
+				}
+			}
+		}
+	}
+	return len(isReached)
+}
+
+// listStampedColumns returns the columns in which a BEFORE trigger of t records the
+// write itself, such as its time, user or version number. No statement can restore them.
+func (s *Schema) listStampedColumns(t *table) []string {
+	isStamped := map[string]bool{}
+	for _, current := range t.triggers {
+		if !current.hasType(triggerBeforeRow) {
+			continue
+		}
+		// Such are the arguments of the extensions moddatetime and insert_username.
+		body := s.functions[current.FunctionOID].parseBody()
+		for _, argument := range current.Arguments {
+			isStamped[argument] = isStamped[argument] || body == nil || t.isTimestampColumn(argument)
+		}
+		if body == nil {
+			continue
+		}
+		for _, fragment := range body.Fragments {
+			for _, target := range fragment.ListTargets() {
+				if column, isField := strings.CutPrefix(target, "new."); isField && isStamp(fragment.Node, column, t.isTimestampColumn(column)) {
+					isStamped[column] = true
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isStamped)), func(column string) bool {
+		return !isStamped[column] || t.FindColumn(column) < 0 || slices.Contains(t.Key, column)
+	})
+}
+
+func (t *table) isTimestampColumn(name string) bool {
+	index := t.FindColumn(name)
+	return index >= 0 && (t.Columns[index].TypeOID == pgtype.TimestampOID || t.Columns[index].TypeOID == pgtype.TimestamptzOID)
+}
+
+// sessionFunctions have arguments, and return what depends on the write and not on the data.
+var sessionFunctions = []string{"current_setting", "nextval"}
+
+// isStamp reports whether value, which a trigger assigns to NEW.column, records the write. A value
+// that follows from a table or from the row's other new values must end up as it was before the landing.
+func isStamp(value *pg.Node, column string, isTimestamp bool) bool {
+	followsFromData := false
+	recordsWrite := false
+	syntax.Walk(value, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.RangeVar:
+			followsFromData = true
+		case *pg.SQLValueFunction:
+			recordsWrite = true
+		case *pg.FuncCall:
+			_, name := syntax.SplitName(node.Funcname)
+			recordsWrite = recordsWrite || len(node.Args) == 0 || slices.Contains(sessionFunctions, name)
+		case *pg.A_Expr: // A version number.
+			_, operator := syntax.SplitName(node.Name)
+			recordsWrite = recordsWrite || operator == "+" && node.Rexpr.GetAConst().GetIval().GetIval() == 1
+		case *pg.ColumnRef:
+			names := syntax.GetNames(node.Fields)
+			isOtherColumn := names[len(names)-1] != column
+			followsFromData = followsFromData || names[0] == "new" && isOtherColumn
+			recordsWrite = recordsWrite || len(names) == 1 && isTimestamp || names[0] == "old" && isOtherColumn
+		}
+		return true
+	})
+	return recordsWrite && !followsFromData
+}

@@ -1,0 +1,15 @@
+# An undo beside triggers left wrong totals and ledgers
+
+Found by independent model testers.
+
+**Symptom.** A balance was reverted twice by a deferred trigger, a total of two levels stayed wrong, rebuilt rows were duplicated, and ledger entries were both deleted and reversed, or kept without a reversal.
+
+**Cause.** Any `BEFORE` trigger exempted its whole table from the check. Corrections ran before deferred triggers, in an order that ignored which trigger writes which table. One flag for the whole landing decided which tables were logs, and nothing verified that guess.
+
+**Fix.** No table is exempt. Only a column in which a `BEFORE` trigger records the write is, and the file names it. Deferred triggers fire before the corrections, which follow the triggers' writes. A table is a log only if triggers that insert into it fire on each write and on its inverse, and the landing of the undo verifies that they appended and did nothing else.
+
+Rejected: exempting every column that a `BEFORE` trigger assigns. A trigger that limits an amount would then hide that the amount was not restored.
+
+**Cost.** An undo is refused if triggers rebuild rows under new keys, if the landing wrote a ledger both directly and through a trigger, or if a trigger updated a table that the role cannot read. The first two landed a wrong result before.
+
+**Test.** `TestUndoRestoresValuesBesideTriggers` and `TestUndoIsRefusedIfItWritesMoreThanTheInverse` in `internal/undo`.
