@@ -21,6 +21,8 @@ type observations struct {
 	filledImages map[imageTable]bool
 	// summedCounts has, by root OID, the number of queued updates that were summed into others.
 	summedCounts map[uint32]int64
+	// hasEndedChange is true once the deferred triggers have run.
+	hasEndedChange bool
 }
 
 func newObservations(program *Program) observations {
@@ -34,7 +36,7 @@ func (o observations) clone() observations {
 	return observations{
 		capture: o.capture.clone(), images: o.images.clone(), effects: o.effects.clone(), checks: maps.Clone(o.checks),
 		durations: maps.Clone(o.durations), queuedEffectCounts: maps.Clone(o.queuedEffectCounts), filledImages: maps.Clone(o.filledImages),
-		summedCounts: maps.Clone(o.summedCounts),
+		summedCounts: maps.Clone(o.summedCounts), hasEndedChange: o.hasEndedChange,
 	}
 }
 

@@ -25,9 +25,6 @@ func (t *Transaction) QueuePermissions(batch *pgx.Batch, isOpaque bool) {
 }
 
 func (t *Transaction) queueObjectChanges(batch *pgx.Batch) {
-	if !t.canChangeObjects {
-		return
-	}
 	batch.Queue(`SELECT * FROM pgland.describe_pending_objects($1)`, t.options.IsRehearsal).Query(func(rows pgx.Rows) (err error) {
 		t.objectChanges, err = pgx.AppendRows([]model.ObjectChange(nil), rows, pgx.RowToStructByPos[model.ObjectChange])
 		return err

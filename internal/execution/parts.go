@@ -43,6 +43,7 @@ func (t *Transaction) QueueParts(batch *pgx.Batch, parts []Part, isEndOfChange b
 		t.session.queuePlanDiscard(batch)
 		t.QueueOwnWrites(batch)
 	}
+	t.queueTimingCheck(batch, false)
 	statements := slices.DeleteFunc(slices.Clone(parts), func(part Part) bool { return part.Step.Kind != StepStatement })
 	queries := slices.DeleteFunc(slices.Clone(parts), func(part Part) bool { return part.Step.Kind == StepStatement })
 	if len(statements) > 0 || isEndOfChange {
@@ -60,7 +61,8 @@ func (t *Transaction) QueueParts(batch *pgx.Batch, parts []Part, isEndOfChange b
 		t.queueMark(batch, func() Step { return part.Step }, -1)
 	}
 	t.tracer.QueueStop(batch)
-	t.queueObjectChanges(batch)
+	t.queueEpilogue(batch, len(queries) > 0)
+	t.queueTimingCheck(batch, true)
 	t.queueAudit(batch)
 }
 
@@ -120,13 +122,6 @@ func queueStep(batch *pgx.Batch, bound boundStep, readRows func(pgx.Rows) error)
 		}
 		return translateStepError(rows.Err(), bound)
 	})
-}
-
-// queueDeferredTriggers runs now what COMMIT would run, so that the checks see
-// its writes and nothing of the proposal's is left to run after them.
-func (t *Transaction) queueDeferredTriggers(batch *pgx.Batch) {
-	t.tracer.QueueDeferredTriggers(batch)
-	queueStep(batch, boundStep{sql: `SELECT pgland.run_deferred_triggers()`, description: "a deferred constraint or trigger"}, discardRows)
 }
 
 func (t *Transaction) findSlowestStatement() Step {

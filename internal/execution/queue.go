@@ -35,6 +35,7 @@ func (p *Program) SetQueue(queue *updatequeue.Queue) {
 // transaction of t. That must be in its state before the first step.
 func (t *Transaction) ContinueWith(ctx context.Context, program *Program) (*Transaction, error) {
 	next := &Transaction{Secret: t.Secret, StartedAt: t.StartedAt, session: t.session, program: program, options: t.options, observations: newObservations(program)}
+	next.hasDeferrableTriggers = t.hasDeferrableTriggers
 	next.options.RecordsRows = true
 	next.options.RecordsKeys = true
 	batch := &pgx.Batch{}

@@ -66,6 +66,8 @@ type Transaction struct {
 	// objectChanges is read after each batch of parts, if canChangeObjects.
 	objectChanges    []model.ObjectChange
 	canChangeObjects bool
+	// hasDeferrableTriggers is true if a table of the user's had one when the execution began.
+	hasDeferrableTriggers bool
 	// markTime and markWriteCount are the database's clock and the number of
 	// captured writes at the most recent mark.
 	markTime       time.Time
@@ -95,6 +97,7 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 	}
 	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.to_json(pg_catalog.now())`, transaction.Secret, cmp.Or(options.WatchKey, NewWatchKey())).
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &transaction.StartedAt) })
+	transaction.queueDeferredTriggerSetup(batch)
 	if !options.IsRehearsal {
 		transaction.QueuePermissions(batch, isOpaque)
 	}

@@ -126,6 +126,7 @@ func (a *attempt) commit(ctx context.Context) error {
 	if a.request.Staged != nil {
 		a.request.Staged.QueueSwap(batch, a.transaction)
 	}
+	a.transaction.QueueLateWriteCheck(batch)
 	a.guard.QueueCommit(batch)
 	return a.transaction.Send(ctx, batch)
 }

@@ -94,7 +94,7 @@ END $$;
 -- The tables that no trigger guards: pgland's own, and the catalogs of objects
 -- that fire no event trigger. It is IMMUTABLE so that a session evaluates it once.
 CREATE OR REPLACE FUNCTION pgland.list_protected_tables() RETURNS oid[] LANGUAGE sql IMMUTABLE
-RETURN ARRAY(SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgland') AND relkind = 'r' AND relname NOT IN ('captured_rows', 'pending_objects'))
+RETURN ARRAY(SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgland') AND relkind = 'r' AND relname NOT IN ('captured_rows', 'pending_objects', 'trigger_events'))
   || '{pg_authid, pg_auth_members, pg_db_role_setting, pg_database, pg_parameter_acl, pg_tablespace,
        pg_shdescription, pg_shseclabel, pg_event_trigger, pg_largeobject, pg_largeobject_metadata}'::regclass[]::oid[];
 
@@ -172,37 +172,4 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.evaluate_stored_query(OUT result jsonb) LANGUAGE plpgsql STABLE AS $$
 BEGIN
   EXECUTE pg_catalog.current_setting('pgland.query') INTO STRICT result USING pg_catalog.current_setting('pgland.query_argument')::pg_catalog.jsonb;
-END $$;
-
--- Runs the triggers that COMMIT would run. One of them can defer others again,
--- but only by writing a row. There is no SET clause, because they would inherit it.
-CREATE OR REPLACE FUNCTION pgland.run_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  write_count bigint;
-BEGIN
-  LOOP
-    write_count := pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass);
-    SET CONSTRAINTS ALL IMMEDIATE;
-    EXIT WHEN write_count OPERATOR(pg_catalog.=) pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass);
-  END LOOP;
-END $$;
-
--- Checks the deferred foreign keys of the rows written so far, and the deferred triggers
--- of trigger_tables, so that the fence does not have to. They stay deferred, and a
--- violation is left for a later statement to repair. SET CONSTRAINTS goes by name, so a
--- name that another constraint shares is skipped.
-CREATE OR REPLACE FUNCTION pgland.check_deferred_constraints(trigger_tables oid[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  names text := (
-    SELECT string_agg(name, ', ') FROM (
-      SELECT format('%s.%I', connamespace::regnamespace, conname) AS name FROM pg_catalog.pg_constraint
-      GROUP BY connamespace, conname
-      HAVING bool_and(condeferred AND (contype = 'f' OR contype = 't' AND coalesce(pg_partition_root(conrelid), conrelid) = ANY (trigger_tables)))
-        AND has_schema_privilege(connamespace, 'USAGE')) deferred);
-BEGIN
-  IF names IS NOT NULL THEN
-    EXECUTE format('SET CONSTRAINTS %1$s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
-  END IF;
-EXCEPTION WHEN foreign_key_violation THEN
-  NULL;
 END $$;
