@@ -42,3 +42,19 @@ func TestBranchHasTheSettingsAndTheLockTableOfThePrimary(t *testing.T) {
 	onBranch = connectRunner(f.openBranch(runnerRole).ConnConfig)
 	assert.Equal(t, pgtest.QueryValue[[]string](t, connectRunner(primaryConfig), settingsSQL), pgtest.QueryValue[[]string](t, onBranch, settingsSQL))
 }
+
+func TestHostResolvesNoNameThroughTheConfiguredSearchPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0, postgres.Settings{"search_path": "public, pg_catalog"})
+	f.database.Exec(t, `
+		CREATE TABLE public.callers (name name); GRANT INSERT ON public.callers TO PUBLIC;
+		CREATE FUNCTION public.divide(dividend integer, divisor integer) RETURNS integer LANGUAGE sql
+		BEGIN ATOMIC INSERT INTO public.callers VALUES (current_user); SELECT pg_catalog.int4div(dividend, divisor); END;
+		CREATE OPERATOR public./ (leftarg = integer, rightarg = integer, function = public.divide)`)
+	branchtest.RunHost(t, f.newConfig())
+	onBranch, err := pgx.ConnectConfig(f.ctx, f.openBranch(installtest.AppRole).ConnConfig)
+	require.NoError(t, err)
+	defer onBranch.Close(f.ctx)
+	assert.Equal(t, "public, pg_catalog", pgtest.QueryValue[string](t, onBranch, `SHOW search_path`))
+	assert.Zero(t, pgtest.QueryValue[int](t, f.database.Connect(t), `SELECT count(*) FROM public.callers`))
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/report"
 )
 
@@ -75,6 +76,7 @@ func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*co
 			return newUsageError("DATABASE_URL is invalid: %v", err)
 		}
 		config.RuntimeParams["application_name"] = "pgland_token"
+		config.RuntimeParams["search_path"] = primary.SystemSearchPath
 		// A revocation must survive a failover.
 		config.RuntimeParams["synchronous_commit"] = "on"
 		connection, err := pgx.ConnectConfig(command.Context(), config)

@@ -39,7 +39,7 @@ func TestRolesThatCouldDumpStillCan(t *testing.T) {
 	service := pgtest.Connect(t, database.ServiceURL)
 	pgtest.Execute(t, service, `SELECT pgland.update_dump_members()`)
 	database.Exec(t, `INSERT INTO pgland.branch_hosts (name, token_seed, status) VALUES ('host', 'seed', '{}')`)
-	key := pgtest.QueryValue[string](t, service, `SELECT encode(key, 'hex') FROM pgland.secret_key`)
+	key := pgtest.QueryValue[string](t, service, `SELECT encode(substr(pgland.unseal_key(key), 5), 'hex') FROM pgland.secret_key`)
 	for _, role := range []string{installtest.AppRole, backup.Config().User, member.Config().User} {
 		dump, err := runAs(t, database.Database, role, "pg_dump")
 		require.NoError(t, err, "%.500s", dump)

@@ -11,7 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/pgtest"
 )
 
-const secretsSQL = `SELECT concat(pgland.get_encryption_key(), pgland.derive_secret('seed'))`
+const secretsSQL = `SELECT concat(pgland.get_encryption_key())`
 
 func TestRowSecurityHidesTheKeyFromReadersOfAllData(t *testing.T) {
 	t.Parallel()

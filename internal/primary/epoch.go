@@ -29,6 +29,7 @@ func newEpoch(host *host) (*epoch, error) {
 	config := host.config.Copy()
 	config.ConnConfig.DialFunc = bindDialer(ctx, config.ConnConfig.DialFunc)
 	connConfig := config.ConnConfig.Copy()
+	connConfig.RuntimeParams["search_path"] = SystemSearchPath
 	maps.Copy(config.ConnConfig.RuntimeParams, serviceSettings)
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {

@@ -22,6 +22,10 @@ const (
 	defaultConnectTimeout = 5 * time.Second
 )
 
+// SystemSearchPath is the search_path of every privileged session. With the database's, a
+// role that can create a function or an operator could run it as the session's user.
+const SystemSearchPath = "pg_catalog, pg_temp"
+
 // serviceSettings are sent in the startup packet, where they take precedence
 // over ALTER DATABASE, ALTER ROLE and postgresql.conf.
 var serviceSettings = map[string]string{
@@ -36,7 +40,7 @@ var serviceSettings = map[string]string{
 	"IntervalStyle":                       "postgres",
 	"jit":                                 "off",
 	"lock_timeout":                        "10s",
-	"search_path":                         "pg_catalog, pg_temp",
+	"search_path":                         SystemSearchPath,
 	"standard_conforming_strings":         "on",
 	"statement_timeout":                   "30s",
 	"synchronous_commit":                  "on",

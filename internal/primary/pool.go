@@ -189,8 +189,8 @@ func (p *Pool) WatchPrimary(ctx context.Context) (context.Context, context.Cance
 }
 
 // GetConnConfig returns a copy of the connection settings for the current
-// primary only. It has none of the session settings of a [Pool], so a session
-// gets the defaults of its role and database. The session's socket is closed
+// primary only. Of the session settings of a [Pool] it has only the search_path, so a session
+// gets the other defaults of its role and database. The session's socket is closed
 // when this primary is lost, and the copy cannot connect after that. Keep its
 // DialFunc, OnNotice and AfterConnect.
 func (p *Pool) GetConnConfig() (*pgx.ConnConfig, error) {

@@ -41,7 +41,7 @@ func TestSessionsIgnoreDatabaseDefaults(t *testing.T) {
 	dedicated, err := pgx.ConnectConfig(t.Context(), config)
 	require.NoError(t, err)
 	require.NoError(t, dedicated.QueryRow(t.Context(), query).Scan(&settings))
-	assert.Equal(t, "off|serializable|other|on|pgland_server", settings)
+	assert.Equal(t, "off|serializable|pg_catalog, pg_temp|on|pgland_server", settings)
 
 	pool.Close()
 	assert.ErrorIs(t, pool.QueryRow(t.Context(), query).Scan(&settings), primary.ErrClosed)

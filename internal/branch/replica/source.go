@@ -13,6 +13,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch/wal"
 	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/primary"
 )
 
 const (
@@ -38,18 +39,24 @@ type profile struct {
 	loadedAt time.Time
 }
 
+// setSearchPathQuery returns the source of the session's search_path, and sets that to $1. It
+// runs under the database's search_path, so every name and operator is qualified.
+const setSearchPathQuery = `
+SELECT source, pg_catalog.set_config('search_path', $1, false) FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'search_path'`
+
 // profileQuery selects the parameters that recovery depends on, and those of
 // the primary's configuration that can affect a statement. They are not read
 // from files, which may lie outside the data directory or name the primary's paths.
+// $1 is the result of setSearchPathQuery.
 //
 // The lock table has max_locks_per_transaction entries for each process, and a branch
 // has at least 30 processes. It gets the primary's size, up to a million entries.
 const profileQuery = `
 SELECT (SELECT pg_catalog.jsonb_object_agg(name, setting) FROM (
-          SELECT name, setting FROM pg_catalog.pg_settings
+          SELECT name, CASE name WHEN 'search_path' THEN reset_val ELSE setting END AS setting FROM pg_catalog.pg_settings
           WHERE name IN ('max_prepared_transactions', 'max_pred_locks_per_transaction',
                          'max_replication_slots', 'max_active_replication_origins', 'track_commit_timestamp')
-             OR source IN ('configuration file', 'command line', 'environment variable')
+             OR CASE name WHEN 'search_path' THEN $1 ELSE source END IN ('configuration file', 'command line', 'environment variable')
                 AND (context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges'))
           UNION ALL
           -- A configuration file accepts only one dot in a name.
@@ -132,11 +139,17 @@ func (r *Replica) loadProfile(ctx context.Context) (wal.Layout, error) {
 		return 0, err
 	}
 	config.RuntimeParams["application_name"] = r.options.ApplicationName
+	// A startup parameter would hide the configured search_path. SET leaves it in reset_val.
+	delete(config.RuntimeParams, "search_path")
 	connection, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return 0, err
 	}
 	defer connection.Close(ctx)
+	var searchPathSource string
+	if err := connection.QueryRow(ctx, setSearchPathQuery, primary.SystemSearchPath).Scan(&searchPathSource, nil); err != nil {
+		return 0, fmt.Errorf("set the search_path: %w", err)
+	}
 	var (
 		settings     postgres.Settings
 		superuser    *string
@@ -145,7 +158,7 @@ func (r *Replica) loadProfile(ctx context.Context) (wal.Layout, error) {
 		segmentSize  uint64
 		loadedAt     time.Time
 	)
-	if err := connection.QueryRow(ctx, profileQuery).Scan(&settings, &superuser, &majorVersion, &pageSize, &segmentSize, &loadedAt); err != nil {
+	if err := connection.QueryRow(ctx, profileQuery, searchPathSource).Scan(&settings, &superuser, &majorVersion, &pageSize, &segmentSize, &loadedAt); err != nil {
 		return 0, fmt.Errorf("read the primary's settings: %w", err)
 	}
 	switch binaries := r.options.Binaries; {

@@ -46,6 +46,10 @@ BEGIN
   PERFORM pgland.update_key_share_security();
 END $$;
 
--- The credential for which a table stores seed. The caller must be able to read the key.
+-- The only conversions of the key's type. A member of pg_read_all_data can select the key, but cannot call these.
+CREATE OR REPLACE FUNCTION pgland.seal_key(key bytea) RETURNS gtsvector LANGUAGE internal STRICT AS 'byteasend';
+CREATE OR REPLACE FUNCTION pgland.unseal_key(key gtsvector) RETURNS bytea LANGUAGE internal STABLE STRICT AS 'byteasend';
+
+-- The credential for which a table stores seed.
 CREATE OR REPLACE FUNCTION pgland.derive_secret(seed text) RETURNS text LANGUAGE sql STABLE
-RETURN (SELECT encode(sha256(key || share || sha256(convert_to(seed, 'UTF8'))), 'hex') FROM pgland.secret_key, pgland.key_share);
+RETURN (SELECT encode(sha256(pgland.unseal_key(key) || sha256(convert_to(seed, 'UTF8'))), 'hex') FROM pgland.secret_key);

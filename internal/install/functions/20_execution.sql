@@ -85,8 +85,9 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.require_secret(secret text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pgland.executions
-                 WHERE transaction_id = pg_current_xact_id() AND secret_hash = sha256(textsend(secret))) THEN
+  IF NOT pgland.is_runner()
+    OR NOT EXISTS (SELECT FROM pgland.executions WHERE transaction_id = pg_current_xact_id() AND secret_hash = sha256(textsend(secret)))
+  THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
 END $$;

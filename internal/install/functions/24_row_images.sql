@@ -180,6 +180,7 @@ BEGIN
   ELSIF owner_name IS NULL THEN
     EXECUTE format('CREATE TEMPORARY TABLE %1$I USING heap AS SELECT (NULL::%2$s).* WITH NO DATA;
                     GRANT SELECT, INSERT, DELETE, MAINTAIN ON pg_temp.%1$I TO PUBLIC', table_name, target);
+    PERFORM pgland.disable_untrusted_statistics(format('pg_temp.%I', table_name));
     IF key_columns <> '{}' THEN
       EXECUTE format('CREATE INDEX ON pg_temp.%I (%s)', table_name, (SELECT string_agg(quote_ident(name), ', ') FROM unnest(key_columns) name));
     END IF;

@@ -2,18 +2,6 @@
 -- materialized views and advanced sequences. Each has a row in pgland.pending_objects until
 -- the verdict. journal/object-changes.md has the options.
 
-CREATE OR REPLACE FUNCTION pgland.require_superuser() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  IF NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
-    RAISE 'only pgland can write %', TG_RELID::regclass USING ERRCODE = 'insufficient_privilege';
-  END IF;
-  RETURN NULL;
-END $$;
-
--- A member of pg_write_all_data needs no grant.
-CREATE TRIGGER require_superuser BEFORE INSERT OR UPDATE OR DELETE ON pgland.pending_objects EXECUTE FUNCTION pgland.require_superuser();
-ALTER TABLE pgland.pending_objects ENABLE ALWAYS TRIGGER require_superuser;
-
 -- Lets the execution create tables with table_names. sequence_mode is a footprint.SetvalMode. It writes one row.
 CREATE OR REPLACE FUNCTION pgland.allow_object_changes(secret text, table_names name[], sequence_mode text, is_on_branch boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

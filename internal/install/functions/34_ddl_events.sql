@@ -220,6 +220,7 @@ BEGIN
     PERFORM pgland.raise_violation(format('a proposal cannot change the schema (%s)', TG_TAG), 'Change the schema with your migration tool.');
   END IF;
   PERFORM pgland.reject_key_share_ddl();
+  PERFORM pgland_shadow.reject_mirror_ddl() WHERE TG_EVENT = 'ddl_command_end';
   objects := CASE WHEN TG_EVENT = 'sql_drop' THEN pgland.list_dropped_objects() ELSE pgland.list_altered_objects() END;
   PERFORM pgland.record_schema_change(objects);
   IF is_enrolling THEN

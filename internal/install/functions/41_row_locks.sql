@@ -1,5 +1,5 @@
--- Row locks for a fence. The rows can belong to tables that only a SECURITY DEFINER
--- trigger may write. row_groups is an array of objects:
+-- Row locks for a fence. A lookup can run the table's code, so it runs as the proposal's role, or as
+-- the owner of a table that only a SECURITY DEFINER trigger may write. row_groups is an array of objects:
 --   table    the table's OID
 --   columns  the names of its key columns
 --   keys     an array of the text of those columns for each row
@@ -12,12 +12,13 @@ BEGIN
   IF row_group ->> 'mode' NOT IN ('UPDATE', 'NO KEY UPDATE', 'SHARE', 'KEY SHARE') THEN
     RAISE 'invalid lock mode "%"', row_group ->> 'mode';
   END IF;
-  -- A cast to a domain would run its constraints as the caller's owner. The
-  -- equality operator of an extension's type is not on the search path.
+  -- jsonb_to_record calls the type's input function, where a cast could be any user's. The base type on both
+  -- sides leaves no choice of operator. The equality operator of an extension's type is not on the search path.
   SELECT format('jsonb_array_elements(%L) keys (key)', keys),
          format('FROM %s locked_table WHERE %s', (row_group ->> 'table')::oid::regclass,
-           string_agg(format('locked_table.%I OPERATOR(%s.=) (keys.key ->> %s)::%s', attname,
-             coalesce(equality.schema_name, 'pg_catalog'), position - 1, format_type(pg_basetype(atttypid), -1)), ' AND '))
+           string_agg(format('locked_table.%1$I::%4$s OPERATOR(%2$s.=) ' || CASE WHEN pg_basetype(atttypid)::oid < 16384 THEN '(keys.key ->> %3$s)::%4$s'
+             ELSE $sql$(SELECT value FROM jsonb_to_record(jsonb_build_object('value', keys.key ->> %3$s)) parsed (value %4$s))$sql$ END,
+             attname, coalesce(equality.schema_name, 'pg_catalog'), position - 1, format_type(pg_basetype(atttypid), -1)), ' AND '))
     INTO key_source, lookup
     FROM jsonb_array_elements_text(row_group -> 'columns') WITH ORDINALITY AS k (name, position)
     JOIN pg_attribute ON attrelid = (row_group ->> 'table')::oid AND attname = k.name::name
@@ -53,9 +54,8 @@ END $$;
 --
 -- Polling is no wait in the lock table, so the advisory locks (1885826151, transaction ID) name
 -- the holders for the watchdog, which ends a deadlock with one of them at once.
-CREATE OR REPLACE FUNCTION pgland.lock_rows(secret text, row_groups jsonb, spin_time interval) RETURNS bigint[]
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-SET lock_timeout = '25ms' SET deadlock_timeout = '2ms' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+CREATE OR REPLACE FUNCTION pgland.lock_permitted_rows(row_groups jsonb, spin_time interval) RETURNS bigint[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '25ms' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   row_group jsonb;
   parts record;
@@ -67,7 +67,6 @@ DECLARE
   waits text[];
   is_complete boolean;
 BEGIN
-  PERFORM pgland.require_secret(secret);
   FOR row_group IN SELECT jsonb_array_elements(row_groups) LOOP
     parts := pgland.format_row_lookup(row_group, row_group -> 'keys');
     IF current_setting('pgland.locks_in_order', true) = 'true' THEN
@@ -108,19 +107,18 @@ BEGIN
   END IF;
   EXECUTE 'SELECT ' || array_to_string(waits, ' + ');
   -- A holder can have deleted its row.
-  RETURN pgland.lock_rows(secret, row_groups, spin_time);
+  RETURN pgland.lock_permitted_rows(row_groups, spin_time);
 END $$;
 
 -- Returns, without locking anything, when every transaction that holds a row of row_groups
 -- has passed the gate, or after timeout. Such a transaction takes no further lock, so
 -- lock_rows cannot deadlock with it, in whatever order customers lock rows.
-CREATE OR REPLACE FUNCTION pgland.wait_for_committing_holders(secret text, row_groups jsonb, timeout interval) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+CREATE OR REPLACE FUNCTION pgland.wait_for_permitted_rows(row_groups jsonb, timeout interval) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   lookups text;
   lockers xid[];
 BEGIN
-  PERFORM pgland.require_secret(secret);
   SELECT string_agg(format('SELECT locker FROM %s, LATERAL (SELECT xmax %s OFFSET 0) found (locker) WHERE locker <> 0', key_source, lookup), ' UNION ALL ')
     INTO lookups FROM jsonb_array_elements(row_groups) row_group, pgland.format_row_lookup(row_group, row_group -> 'keys');
   WHILE clock_timestamp() BETWEEN statement_timestamp() AND statement_timestamp() + timeout LOOP
@@ -135,4 +133,77 @@ BEGIN
     PERFORM pg_sleep(0.001);
   END LOOP;
   PERFORM set_config('pgland.locks_in_order', 'true', true);
+END $$;
+
+-- True if the role can look up and lock every row of row_group. The key's text is parsed as that role, which for the
+-- table's owner must not run the constraints of a domain that is nested in the key's type.
+CREATE OR REPLACE FUNCTION pgland.can_lock_rows(role_oid oid, row_group jsonb, is_owner boolean) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+  target oid := row_group ->> 'table';
+BEGIN
+  RETURN pgland.can_role_read_table(role_oid, target) AND has_any_column_privilege(role_oid, target, 'UPDATE') AND NOT EXISTS (
+    SELECT FROM pg_attribute WHERE attrelid = target AND atttypid >= 16384 AND row_group -> 'columns' ? attname AND EXISTS (
+      SELECT FROM pg_type WHERE oid = pg_basetype(atttypid)
+        AND (NOT has_schema_privilege(role_oid, typnamespace, 'USAGE') OR is_owner AND NOT pgland.is_trusted_type(oid))));
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.can_lock_all_rows(row_groups jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN NOT EXISTS (
+    SELECT FROM jsonb_array_elements(row_groups) row_group WHERE NOT pgland.can_lock_rows(to_regrole(quote_ident(current_user)), row_group, false));
+END $$;
+
+-- Calls lock_permitted_rows, or wait_for_permitted_rows if is_wait, for each run of row_groups with the same owner. If even
+-- the owner cannot lock a group, as under FORCE ROW LEVEL SECURITY, its count is 0. The caller then closes the gate instead.
+CREATE OR REPLACE FUNCTION pgland.lock_rows_as_owners(secret text, row_groups jsonb, duration interval, is_wait boolean) RETURNS bigint[]
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+  run record;
+  row_counts bigint[] := '{}';
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  FOR run IN
+    SELECT owner_oid, jsonb_agg(row_group ORDER BY position) AS groups FROM (
+      SELECT *, position - row_number() OVER (PARTITION BY owner_oid ORDER BY position) AS run_number FROM (
+        SELECT *, (SELECT relowner FROM pg_class WHERE oid = (row_group ->> 'table')::oid AND pgland.can_lock_rows(relowner, row_group, true)) AS owner_oid
+        FROM jsonb_array_elements(row_groups) WITH ORDINALITY listed (row_group, position)) owned) numbered
+    GROUP BY owner_oid, run_number ORDER BY min(position)
+  LOOP
+    IF run.owner_oid IS NULL THEN
+      row_counts := row_counts || array_fill(0::bigint, ARRAY[jsonb_array_length(run.groups)]);
+    ELSIF is_wait THEN
+      PERFORM pgland.execute_as(run.owner_oid, format('SELECT pgland.wait_for_permitted_rows(%L, %L)', run.groups, duration));
+    ELSE
+      row_counts := row_counts || pgland.execute_as(run.owner_oid, format('SELECT pgland.lock_permitted_rows(%L, %L)', run.groups, duration))::bigint[];
+    END IF;
+  END LOOP;
+  RETURN row_counts;
+END $$;
+
+-- Only a superuser can set deadlock_timeout. NULL restores the runner's.
+CREATE OR REPLACE FUNCTION pgland.set_deadlock_detection(secret text, is_enabled boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.require_secret(secret), set_config('deadlock_timeout', CASE WHEN is_enabled THEN '2ms' END, true);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.lock_rows(secret text, row_groups jsonb, spin_time interval, OUT row_counts bigint[])
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.set_deadlock_detection(secret, true);
+  row_counts := CASE WHEN pgland.can_lock_all_rows(row_groups) THEN pgland.lock_permitted_rows(row_groups, spin_time)
+                     ELSE pgland.lock_rows_as_owners(secret, row_groups, spin_time, false) END;
+  PERFORM pgland.set_deadlock_detection(secret, false);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.wait_for_committing_holders(secret text, row_groups jsonb, timeout interval) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pgland.can_lock_all_rows(row_groups) THEN
+    PERFORM pgland.wait_for_permitted_rows(row_groups, timeout);
+  ELSE
+    PERFORM pgland.lock_rows_as_owners(secret, row_groups, timeout, true);
+  END IF;
 END $$;

@@ -43,16 +43,25 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION pgland_shadow.require_secret(job bigint, secret text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.require_write_secret(job bigint, secret text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND secret_hash = sha256(textsend(secret)) AND transaction_id IS NULL) THEN
     RAISE 'shadow job % has ended, or the caller is not pgland', job USING ERRCODE = 'PL004';
   END IF;
 END $$;
 
+-- The mirror has the secret in customers' sessions, where it must allow nothing but writes of the job's tables.
+CREATE OR REPLACE FUNCTION pgland_shadow.require_secret(job bigint, secret text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland_shadow.require_write_secret(job, secret);
+  IF NOT EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND role_name = pgland.get_proposal_role()) THEN
+    RAISE 'only a runner of the role of shadow job % can call this function', job USING ERRCODE = 'insufficient_privilege';
+  END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland_shadow.authorize_write() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM pgland_shadow.require_secret(TG_ARGV[0]::bigint, current_setting('pgland.shadow_secret', true));
+  PERFORM pgland_shadow.require_write_secret(TG_ARGV[0]::bigint, current_setting('pgland.shadow_secret', true));
   RETURN NULL;
 END $$;
 
@@ -333,6 +342,6 @@ BEGIN
   FOR column_names IN SELECT ARRAY(SELECT jsonb_array_elements_text(entry)) FROM jsonb_array_elements(nullif(indexes, 'null')) entry LOOP
     EXECUTE format('CREATE INDEX ON %s (%s)', table_name, pgland_shadow.format_columns('%I', column_names));
   END LOOP;
-  PERFORM pgland_shadow.allow_staging(job, table_name);
+  PERFORM pgland_shadow.allow_staging(job, table_name), pgland.disable_untrusted_statistics(table_name);
   EXECUTE format('GRANT MAINTAIN ON %s TO %I', table_name, proposal_role);
 END $$;

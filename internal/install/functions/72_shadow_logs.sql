@@ -17,7 +17,7 @@ BEGIN
   EXECUTE format($sql$
     CREATE UNLOGGED TABLE %1$s (pgland_transaction_id xid8, pgland_changed boolean[]%2$s) WITH (autovacuum_enabled = off);
     CREATE INDEX ON %1$s (pgland_transaction_id); INSERT INTO %1$s VALUES ('0')$sql$, log_name, definitions);
-  PERFORM pgland_shadow.set_privileges(log_name, 'SELECT', proposal_role);
+  PERFORM pgland_shadow.set_privileges(log_name, 'SELECT', proposal_role), pgland.disable_untrusted_statistics(log_name);
 END $$;
 
 -- Returns format(template, name) for each of column_names, as a list.

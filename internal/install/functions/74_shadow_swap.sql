@@ -198,10 +198,16 @@ BEGIN
   UPDATE pg_trigger SET tgenabled = 'D' WHERE oid = ANY (ARRAY(SELECT oid FROM unnest(disabled)));
   PERFORM pgland.invalidate_table(tgrelid, -101) FROM unnest(disabled) GROUP BY tgrelid;
   FOR leaf IN SELECT DISTINCT unnest(table_oids) LOOP
-    EXECUTE format('DELETE FROM ONLY %s WHERE ctid = ANY ($1)', leaf)
-      USING ARRAY(SELECT location FROM unnest(table_oids, locations) removed (table_oid, location) WHERE table_oid = leaf);
+    -- The role may lack the privilege to delete, and the planner can run the owner's code.
+    IF leaf <> ALL (tree) OR pgland.execute_as((SELECT relowner FROM pg_class WHERE oid = leaf), format(
+      'WITH deleted AS (DELETE FROM ONLY %s WHERE ctid = ANY (%L::tid[]) RETURNING xmin) SELECT bool_and(pgland.is_own_version(xmin)) FROM deleted',
+      leaf, ARRAY(SELECT location FROM unnest(table_oids, locations) removed (table_oid, location) WHERE table_oid = leaf)))::boolean IS NOT TRUE
+    THEN
+      RAISE 'this transaction has not inserted the rows to delete from %', leaf USING ERRCODE = 'insufficient_privilege';
+    END IF;
   END LOOP;
   EXECUTE format('SELECT %s', inserter);
+  PERFORM pgland.require_system_search_path();
   UPDATE pg_trigger t SET tgenabled = earlier.tgenabled FROM unnest(disabled) earlier WHERE t.oid = earlier.oid;
   PERFORM pgland.invalidate_table(tgrelid, -101) FROM unnest(disabled) GROUP BY tgrelid;
 END $$;

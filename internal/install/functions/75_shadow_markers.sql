@@ -11,22 +11,43 @@ CREATE OR REPLACE FUNCTION pgland_shadow.get_marker_number(target regclass) RETU
 RETURN (SELECT attnum + (NOT (attisdropped AND attname = ('pgland_marker_' || attnum)::name))::integer
         FROM pg_attribute WHERE attrelid = target ORDER BY attnum DESC LIMIT 1);
 
--- Inserts a row of NULLs with the marker 0 into the leaf copy. The catalog changes, which no
--- other session sees, exempt it from constraints and indexes, so no user-defined code runs.
-CREATE OR REPLACE FUNCTION pgland_shadow.insert_placeholder(copy regclass) RETURNS void
+-- Precedes the superuser's write of a copy. The live table's owner owns the copy, and could have attached code to it.
+-- The lock keeps that from happening afterwards.
+CREATE OR REPLACE FUNCTION pgland_shadow.require_plain_copy(copy regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', copy);
+  IF EXISTS (SELECT FROM pg_class WHERE oid = copy AND (relhasrules OR relhassubclass OR relchecks > 0 OR relnamespace <> 'pgland_shadow'::regnamespace))
+    -- Only a superuser can attach one of pgland's SECURITY DEFINER functions.
+    OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = copy AND NOT (prosecdef AND pronamespace = 'pgland_shadow'::regnamespace))
+    OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = copy) OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = copy)
+    OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = copy AND attname = 'pgland_marker' AND atttypid <> 'integer'::regtype)
+    OR EXISTS (SELECT FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = copy AND starts_with(relname, 'marker_')
+               AND (indexprs IS NOT NULL OR pg_get_expr(indpred, indrelid) <> '(pgland_marker IS NOT NULL)'))
+  THEN
+    RAISE 'the shadow table % was altered', copy USING ERRCODE = 'PL004';
+  END IF;
+END $$;
+
+-- Inserts a row of NULLs with the marker 0 into the leaf copy if is_added, or else deletes it. The catalog
+-- changes, which no other session sees, exempt it from constraints and indexes, so no user-defined code runs.
+CREATE OR REPLACE FUNCTION pgland_shadow.write_placeholder(copy regclass, is_added boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   required_numbers smallint[] := ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = copy AND attnum > 0 AND attnotnull);
-  index_oids oid[] := ARRAY(SELECT oid FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = copy AND NOT starts_with(relname, 'marker_'));
-  is_partition boolean := (SELECT relispartition FROM pg_class WHERE oid = copy);
+  index_oids oid[];
+  is_partition boolean;
 BEGIN
+  PERFORM pgland_shadow.require_plain_copy(copy);
+  index_oids := ARRAY(SELECT oid FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = copy AND indislive AND NOT starts_with(relname, 'marker_'));
+  is_partition := (SELECT relispartition FROM pg_class WHERE oid = copy);
   UPDATE pg_attribute SET attnotnull = false WHERE attrelid = copy AND attnum = ANY (required_numbers);
   UPDATE pg_index SET indislive = false WHERE indexrelid = ANY (index_oids);
   UPDATE pg_class SET relispartition = false WHERE oid = copy;
   -- A field of a NULL row has its domain's type already, so no constraint is evaluated.
-  EXECUTE (SELECT format('INSERT INTO %s SELECT %s', copy,
-             string_agg(CASE attname WHEN 'pgland_marker' THEN '0' ELSE format('(NULL::%s).%I', copy, attname) END, ', ' ORDER BY attnum))
-           FROM pg_attribute WHERE attrelid = copy AND attnum > 0 AND NOT attisdropped);
+  EXECUTE CASE WHEN NOT is_added THEN format('DELETE FROM ONLY %s WHERE pgland_marker = 0', copy) ELSE (
+    SELECT format('INSERT INTO %s SELECT %s', copy,
+      string_agg(CASE attname WHEN 'pgland_marker' THEN '0' ELSE format('(NULL::%s).%I', copy, attname) END, ', ' ORDER BY attnum))
+    FROM pg_attribute WHERE attrelid = copy AND attnum > 0 AND NOT attisdropped) END;
   UPDATE pg_attribute SET attnotnull = true WHERE attrelid = copy AND attnum = ANY (required_numbers);
   UPDATE pg_index SET indislive = true WHERE indexrelid = ANY (index_oids);
   UPDATE pg_class SET relispartition = is_partition WHERE oid = copy;
@@ -41,13 +62,13 @@ DECLARE
 BEGIN
   PERFORM pgland_shadow.require_service(), pgland_shadow.hold_job(job);
   FOR copy IN DELETE FROM pgland_shadow.relations WHERE job_id = job AND kind = 'placeholder' AND live_oid = ANY (removed_oids) RETURNING own_oid LOOP
-    EXECUTE format('DELETE FROM %s WHERE pgland_marker = 0', copy);
+    PERFORM pgland_shadow.write_placeholder(copy, false);
   END LOOP;
   FOR copy IN
     INSERT INTO pgland_shadow.relations SELECT job, 'placeholder', live_oid, own_oid, live_filenode FROM pgland_shadow.relations
     WHERE job_id = job AND kind = 'table' AND live_oid = ANY (added_oids) ON CONFLICT DO NOTHING RETURNING own_oid
   LOOP
-    PERFORM pgland_shadow.insert_placeholder(copy);
+    PERFORM pgland_shadow.write_placeholder(copy, true);
   END LOOP;
   EXECUTE format('INSERT INTO pgland_shadow.barrier_%s DEFAULT VALUES', job);
 END $$;

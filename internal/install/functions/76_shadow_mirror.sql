@@ -42,6 +42,7 @@ BEGIN
       AS 'DECLARE statement text; BEGIN FOREACH statement IN ARRAY $1 LOOP EXECUTE statement; END LOOP; END';
     ALTER FUNCTION %1$s.execute_all OWNER TO %2$I$sql$, own_schema, proposal_role, path);
   EXECUTE format('SELECT %s.execute_all($1)', own_schema) USING definitions;
+  PERFORM pgland.require_system_search_path();
   EXECUTE format('DROP FUNCTION %1$s.execute_all; REVOKE CREATE ON SCHEMA %1$s FROM %2$I', own_schema, proposal_role);
   PERFORM pgland_shadow.set_privileges(oid, 'SELECT', proposal_role) FROM pg_class WHERE relnamespace = own_schema::regnamespace AND relkind = 'r';
   FOR created IN SELECT oid FROM pg_proc WHERE pronamespace = own_schema::regnamespace AND starts_with(proname, 'mirror_') LOOP
@@ -80,7 +81,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland_shadow.stop_mirror(job bigint, secret text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM pgland_shadow.require_secret(job, secret);
+  PERFORM pgland_shadow.require_write_secret(job, secret);
   PERFORM setval(format('pgland_shadow.state_%s', job), 0);
 END $$;
 
@@ -162,10 +163,10 @@ RETURN pg_catalog.format($body$
 CREATE OR REPLACE FUNCTION pgland_shadow.take_number(job bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  counter regclass := format('pgland_shadow.taken_%s', job);
+  counter regclass := to_regclass('pgland_shadow.taken_' || job);
   number bigint;
 BEGIN
-  PERFORM pgland_shadow.require_secret(job, current_setting('pgland.shadow_secret', true));
+  PERFORM pgland_shadow.require_write_secret(job, current_setting('pgland.shadow_secret', true));
   LOOP
     number := pg_sequence_last_value(counter);
     PERFORM pg_advisory_xact_lock(counter::oid::integer, number::integer);

@@ -95,6 +95,10 @@ BEGIN
   IF NOT starts_with(target::text, 'pgland_shadow.discarded_') THEN
     RAISE 'table % is not a discarded shadow table', target USING ERRCODE = 'insufficient_privilege';
   END IF;
+  PERFORM pgland_shadow.require_plain_copy(target);
+  IF EXISTS (SELECT FROM pg_index WHERE indrelid = target) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = target) THEN
+    RAISE 'the shadow table % still has an index or a parent', target USING ERRCODE = 'PL004';
+  END IF;
   EXECUTE format('DELETE FROM ONLY %s WHERE ctid >= $1 AND ctid < $2', target) USING
     format('(%s,0)', greatest(end_page - page_count, 0))::tid, format('(%s,0)', end_page)::tid;
   GET DIAGNOSTICS deleted_count = ROW_COUNT;

@@ -2,7 +2,7 @@
 --
 -- It first removes whatever the administrator's default privileges gave to other
 -- roles. Functions guard themselves, and customers' triggers call some of them, so
--- everyone may execute all but trigger functions.
+-- everyone may execute all but trigger functions and those listed at the end.
 
 DO $$
 DECLARE
@@ -10,6 +10,10 @@ DECLARE
 BEGIN
   IF to_regrole(pgland.get_dump_role()) IS NULL THEN
     EXECUTE format('CREATE ROLE %I', pgland.get_dump_role());
+  END IF;
+  -- After a restore without privileges, a member of pg_read_all_data can have read the key.
+  IF has_function_privilege('public', 'pgland.unseal_key'::regproc, 'EXECUTE') THEN
+    REFRESH MATERIALIZED VIEW pgland.secret_key;
   END IF;
   FOR statement IN
     SELECT DISTINCT format('REVOKE ALL ON %s FROM %s', c.oid::regclass, coalesce(nullif(a.grantee, 0)::regrole::text, 'PUBLIC'))
@@ -51,3 +55,19 @@ REVOKE INSERT, UPDATE, DELETE ON pgland.audit_events, pgland.approval_policy, pg
 GRANT USAGE ON ALL SEQUENCES IN SCHEMA pgland TO pgland;
 REVOKE USAGE ON pgland.encryption_key_a, pgland.encryption_key_b, pgland.encryption_key_c, pgland.encryption_key_d FROM pgland;
 GRANT SELECT ON pgland.encryption_key_a, pgland.encryption_key_b, pgland.encryption_key_c, pgland.encryption_key_d TO pgland;
+-- Only an execution's own functions write these. The leader deletes the garbage.
+REVOKE INSERT, UPDATE ON pgland.executions, pgland.captured_rows, pgland.pending_objects, pgland.trigger_events FROM pgland;
+
+-- A test of session_user would also admit a table owner's code, which an index build or a vacuum runs in the service role's session.
+DO $$
+DECLARE
+  service_functions constant text := 'pgland.check_history, pgland.derive_secret, pgland.get_custom_settings, pgland.read_process_status,
+    pgland.republish_requested_table, pgland.reserve_keys, pgland.terminate_realtime_runners, pgland.unpublish_requested_tables,
+    pgland.unseal_key, pgland.update_dump_members,
+    pgland_shadow.abandon_job, pgland_shadow.add_hot_rows, pgland_shadow.adopt_job, pgland_shadow.attach_job, pgland_shadow.change_placeholders,
+    pgland_shadow.complete_key, pgland_shadow.create_copy, pgland_shadow.create_index, pgland_shadow.create_job, pgland_shadow.create_log,
+    pgland_shadow.create_log_function, pgland_shadow.delete_last_pages, pgland_shadow.describe_node, pgland_shadow.detach_job, pgland_shadow.drop_job,
+    pgland_shadow.list_volumes, pgland_shadow.loosen_job_dependencies, pgland_shadow.prepare_shrinking, pgland_shadow.request_lock, pgland_shadow.stop_mirror';
+BEGIN
+  EXECUTE format('REVOKE ALL ON FUNCTION %1$s, pgland.seal_key FROM PUBLIC; GRANT EXECUTE ON FUNCTION %1$s TO pgland', service_functions);
+END $$;
