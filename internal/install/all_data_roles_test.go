@@ -2,6 +2,7 @@ package install_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,6 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/internal/vault"
 )
 
 func TestReaderOfAllDataCannotDeriveCredentials(t *testing.T) {
@@ -38,6 +40,28 @@ func TestUpgradeReplacesTheKeyOfCredentials(t *testing.T) {
 	exposed := pgtest.QueryValue[string](t, database.Connect(t), deriveSQL)
 	upgraded := installtest.InstallInto(t, database, "")
 	assert.NotEqual(t, exposed, pgtest.QueryValue[string](t, pgtest.Connect(t, upgraded.ServiceURL), deriveSQL))
+}
+
+func TestUpgradeReplacesAnEncryptionKeyWithoutAShare(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL)
+	admin := database.Connect(t)
+	pgtest.Execute(t, admin, `ALTER TABLE pgland.key_share DISABLE TRIGGER reject_write; UPDATE pgland.key_share SET share = ''`)
+	exposed, err := vault.LoadCipher(t.Context(), admin)
+	require.NoError(t, err)
+	migration, err := os.ReadFile("migrations/0037_sealed_key.sql")
+	require.NoError(t, err)
+	pgtest.Execute(t, admin, `ALTER TABLE pgland.key_share DROP is_added_later; DROP FUNCTION pgland.seal_key CASCADE;
+		CREATE MATERIALIZED VIEW pgland.secret_key AS SELECT;`+string(migration))
+	upgraded, err := vault.LoadCipher(t.Context(), admin)
+	require.NoError(t, err)
+
+	plaintext, err := upgraded.Decrypt(exposed.Encrypt([]byte("earlier")))
+	require.NoError(t, err)
+	assert.Equal(t, "earlier", string(plaintext))
+	assert.Equal(t, exposed.ComputeKeyDigest("key"), upgraded.ComputeKeyDigest("key"))
+	_, err = exposed.Decrypt(upgraded.Encrypt([]byte("later")))
+	require.Error(t, err)
 }
 
 func TestWriterOfAllDataCannotWriteOwnTables(t *testing.T) {

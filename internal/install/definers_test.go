@@ -50,7 +50,7 @@ var (
 	// publicDefiners reach only the caller's own session or execution, or versions, counts and states that hold no row value.
 	publicDefiners = strings.Fields(`
 		pgland.apply_privileged_setting pgland.can_read_many_images pgland.compute_settings_digest pgland.count_deferrable_writes
-		pgland.count_row_writes pgland.end_later_subtransaction pgland.fill_subtransaction_cache pgland.find_restore_cause
+		pgland.count_row_writes pgland.find_restore_cause
 		pgland.get_database_identity pgland.get_object_version pgland.get_schema_version pgland.get_session_version pgland.has_landed
 		pgland.is_rehearsal pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
 		pgland.list_row_versions pgland.list_sequence_positions pgland.raise_violation pgland.read_images pgland.read_many_images
@@ -59,7 +59,7 @@ var (
 
 	// qualifiedDefiners set no search_path, and so qualify every name and operator.
 	qualifiedDefiners = strings.Fields(`
-		pgland.capture_row pgland.capture_statement pgland.fill_subtransaction_cache pgland.pass_gate pgland.register_write pgland.report_keyless_write`)
+		pgland.capture_row pgland.capture_statement pgland.pass_gate pgland.register_write pgland.report_keyless_write`)
 )
 
 type definer struct {

@@ -29,21 +29,37 @@ import (
 // TextPrefix starts each encrypted text.
 const TextPrefix = "encrypted:"
 
-const keyBytes = 32
+const (
+	keyBytes = 32
+	// sequenceKeyBytes is the length of the part of the secret that is in sequences.
+	sequenceKeyBytes = 32
+)
 
 // Cipher holds the keys of one database. It is safe for concurrent use.
 type Cipher struct {
 	aead      cipher.AEAD
 	digestKey []byte
+	// earlierAEAD is nil unless an upgrade has added the key's second part. It decrypts the values from before that.
+	earlierAEAD cipher.AEAD
 }
 
 // LoadCipher reads the database's key.
 func LoadCipher(ctx context.Context, querier catalog.Querier) (*Cipher, error) {
 	var secret []byte
-	if err := querier.QueryRow(ctx, `SELECT pgland.get_encryption_key()`).Scan(&secret); err != nil {
+	var isShareAddedLater bool
+	if err := querier.QueryRow(ctx, `SELECT pgland.get_encryption_key(), is_added_later FROM pgland.key_share`).Scan(&secret, &isShareAddedLater); err != nil {
 		return nil, fmt.Errorf("read the encryption key: %w", err)
 	}
-	return newCipher(secret)
+	current, err := newCipher(secret)
+	if err != nil || !isShareAddedLater {
+		return current, err
+	}
+	earlier, err := newCipher(secret[:sequenceKeyBytes])
+	if err != nil {
+		return nil, err
+	}
+	// The digest of an idempotency key must never change.
+	return &Cipher{aead: current.aead, digestKey: earlier.digestKey, earlierAEAD: earlier.aead}, nil
 }
 
 func newCipher(secret []byte) (*Cipher, error) {
@@ -67,6 +83,9 @@ func (c *Cipher) Encrypt(plaintext []byte) []byte {
 // Decrypt reverses Encrypt.
 func (c *Cipher) Decrypt(ciphertext []byte) ([]byte, error) {
 	compressed, err := c.aead.Open(nil, nil, ciphertext, nil)
+	if err != nil && c.earlierAEAD != nil {
+		compressed, err = c.earlierAEAD.Open(nil, nil, ciphertext, nil)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("a stored value is damaged, or a sequence pgland.encryption_key_* was altered: %w", err)
 	}

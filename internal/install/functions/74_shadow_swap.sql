@@ -15,7 +15,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland_shadow.verify_job(job bigint, secret text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM pgland_shadow.require_secret(job, secret);
+  PERFORM pgland_shadow.require_write_secret(job, secret);
   IF (SELECT schema_version <> pgland.get_object_version(object_oids) FROM pgland_shadow.jobs WHERE id = job) THEN
     RAISE 'the definition of an object that it uses changed' USING ERRCODE = 'PL004';
   END IF;
@@ -31,7 +31,7 @@ DECLARE
   statement text;
 BEGIN
   PERFORM FROM pgland_shadow.jobs WHERE id = job FOR NO KEY UPDATE;
-  PERFORM pgland_shadow.verify_job(job, secret);
+  PERFORM pgland_shadow.require_secret(job, secret), pgland_shadow.verify_job(job, secret);
   PERFORM pgland_shadow.cancel_vacuum(live_oid) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
   FOR statement IN
     SELECT format('LOCK TABLE ONLY %s IN %s MODE', root, CASE lock_mode WHEN 'ACCESS EXCLUSIVE' THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END)
@@ -142,7 +142,7 @@ DECLARE
   has_begun boolean;
   exchanged_count bigint;
 BEGIN
-  PERFORM pgland_shadow.verify_job(job, secret);
+  PERFORM pgland_shadow.require_secret(job, secret), pgland_shadow.verify_job(job, secret);
   FOR log IN SELECT DISTINCT own_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'log' LOOP
     EXECUTE format($sql$SELECT 'the database restarted' WHERE NOT EXISTS (SELECT FROM %s WHERE pgland_transaction_id = '0')$sql$, log) INTO problem;
     EXIT WHEN problem IS NOT NULL;

@@ -12,3 +12,8 @@ SELECT pgland.seal_key(bytea '\x01000001' || uuid_send(gen_random_uuid()) || uui
 
 -- The secrets of unfinished staging jobs derive from the old key.
 UPDATE pgland_shadow.jobs SET secret_hash = '' WHERE transaction_id IS NULL;
+
+-- An installation that had encrypted values has no key share, so its whole encryption key was readable too.
+-- It gets one for new values. Earlier values, and all digests, keep the key without it.
+ALTER TABLE pgland.key_share ADD is_added_later boolean NOT NULL DEFAULT false;
+UPDATE pgland.key_share SET share = uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()), is_added_later = true WHERE share = '';
