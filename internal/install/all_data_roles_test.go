@@ -3,6 +3,7 @@ package install_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,6 +36,7 @@ func TestReaderOfAllDataCannotDeriveCredentials(t *testing.T) {
 
 func TestUpgradeReplacesTheKeyOfCredentials(t *testing.T) {
 	t.Parallel()
+	installtest.NewDatabase(t, "") // It creates the roles that the old schema needs.
 	database := newVersion19Database(t)
 	const deriveSQL = `SELECT pgland.derive_secret('seed')`
 	exposed := pgtest.QueryValue[string](t, database.Connect(t), deriveSQL)
@@ -49,7 +51,9 @@ func TestUpgradeReplacesAnEncryptionKeyWithoutAShare(t *testing.T) {
 	pgtest.Execute(t, admin, `ALTER TABLE pgland.key_share DISABLE TRIGGER reject_write; UPDATE pgland.key_share SET share = ''`)
 	exposed, err := vault.LoadCipher(t.Context(), admin)
 	require.NoError(t, err)
-	migration, err := os.ReadFile("migrations/0037_sealed_key.sql")
+	paths, err := filepath.Glob("migrations/*_sealed_key.sql")
+	require.NoError(t, err)
+	migration, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
 	pgtest.Execute(t, admin, `ALTER TABLE pgland.key_share DROP is_added_later; DROP FUNCTION pgland.seal_key CASCADE;
 		CREATE MATERIALIZED VIEW pgland.secret_key AS SELECT;`+string(migration))
