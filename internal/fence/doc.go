@@ -26,4 +26,6 @@
 //     rollback cannot fail a customer's UPDATE (journal/customer-errors.md). No subtransaction cache overflows for that.
 //  5. No savepoint that contains a write is released. A customer would then wait for the
 //     top-level transaction ID, which a rollback to a savepoint does not release.
+//  6. While a Runner exists, the session watchdog terminates any other session of a runner for
+//     which a customer waits. That includes a transaction whose own watchdog has died.
 package fence

@@ -66,6 +66,7 @@ type Runner struct {
 	Options
 	limiter   *limiter
 	watchdogs watchdogPool
+	sessions  *sessionWatchdog
 	// lockOrder holds the lockOrder of the next fence.
 	lockOrder atomic.Uint32
 }
@@ -76,11 +77,17 @@ func NewRunner(options Options) *Runner {
 	if options.Load != nil {
 		waitForDrain = options.Load.WaitForDrain
 	}
-	return &Runner{Options: options, limiter: newLimiter(options.Limits.FenceShare, waitForDrain)}
+	return &Runner{
+		Options: options, limiter: newLimiter(options.Limits.FenceShare, waitForDrain),
+		sessions: startSessionWatchdog(options.Database, options.Limits.FenceTimeout),
+	}
 }
 
 // Close closes the Runner's sessions. No transaction may be running.
-func (r *Runner) Close() { r.watchdogs.close() }
+func (r *Runner) Close() {
+	r.sessions.stop()
+	r.watchdogs.close()
+}
 
 // AddWatchdog connects a watchdog for a later transaction.
 func (r *Runner) AddWatchdog(ctx context.Context) error {
@@ -176,7 +183,18 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 	err = body(guardedContext, guard)
 	guard.rollBack(ctx)
 	// The session must not be used again while the watchdog can still signal it.
-	return guard.applyReport(err, <-reports)
+	report := <-reports
+	if report.err != nil && ctx.Err() == nil {
+		report.err = errors.Join(report.err, r.terminateTransaction(ctx, pid, guard.watchKey))
+	}
+	return guard.applyReport(err, report)
+}
+
+// terminateTransaction ends the session pid if it still holds watchKey. Its code can catch a cancellation.
+func (r *Runner) terminateTransaction(ctx context.Context, pid uint32, watchKey int64) error {
+	ctx, cancel := context.WithTimeout(ctx, rollbackTimeout)
+	defer cancel()
+	return r.Database.QueryRow(ctx, `SELECT CASE WHEN NOT pg_try_advisory_xact_lock_shared($1) THEN pg_terminate_backend($2) END`, watchKey, pid).Scan(nil)
 }
 
 // applyReport returns the error of a transaction whose body returned err.

@@ -67,18 +67,27 @@ type watchdogReport struct {
 	err      error
 }
 
-func connectWatchdog(ctx context.Context, database Database) (*watchdog, error) {
+// getWatchdogConfig returns the settings of a session that no timer and no lost client ends.
+func getWatchdogConfig(database Database, applicationName string) (*pgx.ConnConfig, error) {
 	config, err := database.GetConnConfig()
 	if err != nil {
 		return nil, err
 	}
-	w := &watchdog{started: make(chan string, 1)}
-	w.resetInterrupt()
-	config.OnNotice = w.handleNotice
-	config.RuntimeParams["application_name"] = WatchdogApplicationName
+	config.RuntimeParams["application_name"] = applicationName
 	for _, name := range []string{"statement_timeout", "transaction_timeout", "idle_session_timeout", "client_connection_check_interval"} {
 		config.RuntimeParams[name] = "0"
 	}
+	return config, nil
+}
+
+func connectWatchdog(ctx context.Context, database Database) (*watchdog, error) {
+	config, err := getWatchdogConfig(database, WatchdogApplicationName)
+	if err != nil {
+		return nil, err
+	}
+	w := &watchdog{}
+	w.resetInterrupt()
+	config.OnNotice = w.handleNotice
 	w.connection, err = pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("connect the watchdog: %w", err)
@@ -99,7 +108,10 @@ func (w *watchdog) handleNotice(_ *pgconn.PgConn, notice *pgconn.Notice) {
 		return
 	}
 	if notice.Detail == "" {
-		w.started <- notice.Message
+		select {
+		case w.started <- notice.Message:
+		default: // A login trigger can send notices too.
+		}
 		return
 	}
 	customerWait, _ := time.ParseDuration(notice.Detail) // The function formats valid values.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,8 +20,6 @@ const (
 	maxSnapshotAge = time.Second
 	// followInterval is the time between the rounds of an observer that no try is using.
 	followInterval = 100 * time.Millisecond
-	// yieldInterval is the time between the checks for DDL that waits for an observer.
-	yieldInterval = 15 * time.Millisecond
 	// feedTimeout limits an observer's wait for the change feed.
 	feedTimeout = 5 * time.Second
 )
@@ -38,7 +35,6 @@ type observer struct {
 	isSpareReady bool
 	// queryTimeout is 0 if queries are not limited.
 	queryTimeout time.Duration
-	yielding     sync.WaitGroup
 	lifetime     context.Context
 	stop         context.CancelFunc
 }
@@ -62,7 +58,6 @@ func (l *Lander) startObserver(ctx context.Context, source ViewSource, addViews 
 		err = o.acquireSessions(ctx, source)
 	}
 	if err == nil {
-		o.startYielding(followContext)
 		err = addViews(o)
 	}
 	if err != nil {
@@ -181,7 +176,6 @@ func (o *observer) follow(ctx context.Context) {
 		o.err = errObserverStopped
 	}
 	o.removeViews()
-	o.yielding.Wait() // Its cancellation must not reach the sessions' next user.
 	for _, session := range o.sessions {
 		if session != nil {
 			o.lander.sessions.release(session)
@@ -195,20 +189,4 @@ type unlockingReader struct{ repair.Reader }
 func (r unlockingReader) Queue(batch *pgx.Batch, query relational.Query, destination *[]relational.Row) {
 	r.Reader.Queue(batch, query, destination)
 	batch.Queue(`ROLLBACK TO SAVEPOINT pgland_reads`)
-}
-
-// startYielding cancels, until ctx ends, any query of o for which DDL waits. Customers'
-// writes would queue behind that DDL.
-func (o *observer) startYielding(ctx context.Context) {
-	pids := []uint32{o.sessions[0].GetConnection().PgConn().PID(), o.sessions[1].GetConnection().PgConn().PID()}
-	o.yielding.Go(func() {
-		for clock.Sleep(ctx, yieldInterval) == nil {
-			// pgx would close the connection if ctx ended. After an error, the next check follows.
-			checkContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxSnapshotAge)
-			_, _ = o.lander.Pool.Exec(checkContext, `
-				SELECT pg_cancel_backend(blocker) FROM pg_stat_get_activity(NULL), unnest(pg_blocking_pids(pid)) blocker
-				WHERE wait_event_type = 'Lock' AND wait_event = 'relation' AND blocker = ANY ($1::int4[])`, pids)
-			cancel()
-		}
-	})
 }

@@ -73,8 +73,8 @@ const (
 
 func TestSlowCheckOnBusyTablesIsRepairedByKey(t *testing.T) {
 	t.Parallel()
-	const validChange = `UPDATE accounts SET balance = balance + CASE id WHEN 2 THEN 5 ELSE -5 END WHERE id IN (2, 3);
-		INSERT INTO ledger (account_id, amount) VALUES (2, 5), (3, -5);`
+	const validChange = `UPDATE accounts SET balance = balance + CASE id WHEN %[1]d THEN 5 ELSE -5 END WHERE id IN (%[1]d, %[2]d);
+		INSERT INTO ledger (account_id, amount) VALUES (%[1]d, 5), (%[2]d, -5);`
 	const sumOfEntries = `SELECT id FROM accounts a WHERE balance <> 100 + coalesce((SELECT sum(amount) FROM ledger l WHERE l.account_id = a.id), 0)`
 	for name, test := range map[string]struct{ check, breakingWrite string }{
 		"per row":     {`SELECT id FROM accounts WHERE balance::text LIKE '9999%'`, `UPDATE accounts SET balance = 9999 WHERE id = 90`},
@@ -85,8 +85,9 @@ func TestSlowCheckOnBusyTablesIsRepairedByKey(t *testing.T) {
 		for placement, slowIndexes := range map[string][]int{"fenced change": {3}, "early change": {0, 1, 2, 3}} {
 			t.Run(name+"/"+placement, func(t *testing.T) {
 				f := newFixture(t, transferSchemaSQL)
-				source := validChange + "SELECT pause();\n-- pgland:check invariant\n" + test.check
-				valid, invalid := f.prepare(source, slowIndexes...), f.prepare(source, slowIndexes...)
+				rest := "SELECT pause();\n-- pgland:check invariant\n" + test.check
+				// The planner would take rows that the first landing has just written to be busy.
+				valid, invalid := f.prepare(fmt.Sprintf(validChange, 2, 3)+rest, slowIndexes...), f.prepare(fmt.Sprintf(validChange, 4, 5)+rest, slowIndexes...)
 				f.startTraffic(transferSQL)
 				require.NoError(t, f.attemptOnce(valid))
 				f.write(test.breakingWrite)

@@ -187,6 +187,9 @@ func (t *term) acceptOffer(ctx context.Context, entry *followerEntry) error {
 	if err == nil {
 		err = json.Unmarshal(encoded, &offer)
 	}
+	if err == nil {
+		err = t.fences.WaitForSessionWatchdog(ctx)
+	}
 	if err != nil {
 		return err
 	}

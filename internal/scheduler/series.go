@@ -28,11 +28,15 @@ type seriesJob struct {
 
 // dispatchLanding works on a claimed proposal, which may be a series.
 func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
+	err := t.fences.WaitForSessionWatchdog(ctx)
+	if err != nil {
+		return err
+	}
 	if !job.IsSeries {
 		return t.land(ctx, job)
 	}
 	defer t.seriesRehearsals.Delete(job.ProposalID)
-	err := (&seriesJob{term: t, Job: job}).run(ctx)
+	err = (&seriesJob{term: t, Job: job}).run(ctx)
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
 	if isRefusal {
 		return t.saveOutcome(ctx, job.Lease, store.Update{Refusal: refusal})

@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/clock"
 )
 
 const (
@@ -22,11 +20,6 @@ const (
 	// snapshot for a few seconds at this size, which slows a hot row.
 	maxBuiltRows   = 20_000_000
 	vacuumInterval = time.Second
-	// yieldSQL cancels process $1 if it delays a command such as DROP TYPE, which drops a copy.
-	yieldSQL = `SELECT pg_cancel_backend($1) FROM pg_stat_activity a
-		WHERE CASE WHEN wait_event = 'relation' THEN $1 = ANY (pg_blocking_pids(pid))
-		  AND EXISTS (SELECT FROM pg_locks WHERE pid = a.pid AND NOT granted AND mode = 'AccessExclusiveLock') END`
-	yieldInterval = 20 * time.Millisecond
 )
 
 // indexFacts describes an index that PostgreSQL maintains, of a table or one of its partitions.
@@ -154,21 +147,4 @@ func (j *job) vacuumUntil(ctx context.Context, isStaged <-chan struct{}) error {
 		}
 	}
 	return nil
-}
-
-// yieldToMigrations interrupts the control session's vacuum or index build when a migration waits
-// for it, because that may have locked a live table. It does so until stop is called.
-func (j *job) yieldToMigrations(ctx context.Context) (stop func()) {
-	polling, cancel := context.WithCancel(ctx)
-	controlPID := int32(j.control.PgConn().PID())
-	var task sync.WaitGroup
-	task.Go(func() {
-		for clock.Sleep(polling, yieldInterval) == nil {
-			_, _ = j.stager.Pool.Exec(ctx, yieldSQL, controlPID) // The next poll repeats it.
-		}
-	})
-	return func() {
-		cancel()
-		task.Wait()
-	}
 }

@@ -148,7 +148,6 @@ func (j *job) fillCopies(ctx context.Context) error {
 		return err
 	}
 	defer j.stager.copySlots.Release(1)
-	defer j.yieldToMigrations(ctx)()
 	limiter, isStaged := j.startThrottle(ctx), make(chan struct{})
 	j.limiter = limiter
 	defer func() { limiter.stop(); j.limiter = fullSpeed{} }()

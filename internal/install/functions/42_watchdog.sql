@@ -214,10 +214,11 @@ BEGIN
       END IF;
       IF cause IS NOT NULL THEN
         interrupted_at := polled_at;
-        RAISE INFO '%', cause USING DETAIL = extract(epoch FROM waited) || 's', HINT = state.waiter_count;
         -- This fails once finish_fence has passed.
         may_cancel := pg_try_advisory_lock(-watch_key);
         PERFORM pg_cancel_backend(guarded_pid) WHERE may_cancel;
+        -- This comes last, because it ends the session if the client is gone. watch_sessions then takes over.
+        RAISE INFO '%', cause USING DETAIL = extract(epoch FROM waited) || 's', HINT = state.waiter_count;
       END IF;
     ELSIF NOT state.is_ending_try THEN
       has_terminated := waited >= wait_limit OR polled_at - interrupted_at > CASE
