@@ -7,6 +7,7 @@
 //
 //	kill  sends SIGKILL to the process
 //	stop  sends SIGSTOP to the process
+//	panic panics in the calling goroutine
 //	on    makes IsEnabled(NAME) true, which turns on a deliberate defect
 //
 // If PGLAND_FAILPOINT_URL is set, it names a controller: an HTTP server in the

@@ -36,8 +36,8 @@ func parseFailpoints(list string) map[string]*failpoint {
 			countText = "1"
 		}
 		count, err := strconv.ParseInt(countText, 10, 64)
-		if _, isSignal := signals[action]; err != nil || (!isSignal && action != "on") {
-			panic(fmt.Sprintf("PGLAND_FAILPOINTS entry %q is not NAME=kill|stop|on[@COUNT]", entry))
+		if _, isSignal := signals[action]; err != nil || (!isSignal && action != "on" && action != "panic") {
+			panic(fmt.Sprintf("PGLAND_FAILPOINTS entry %q is not NAME=kill|stop|panic|on[@COUNT]", entry))
 		}
 		parsed[name] = &failpoint{action: action}
 		parsed[name].remaining.Store(count)
@@ -53,6 +53,9 @@ func Inject(name string) {
 		return
 	}
 	slog.Warn("failpoint reached", "name", name, "action", point.action)
+	if point.action == "panic" {
+		panic("failpoint " + name)
+	}
 	_ = syscall.Kill(os.Getpid(), signals[point.action])
 	time.Sleep(signalDeliveryDelay)
 }

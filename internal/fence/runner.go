@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/panics"
 )
 
 // DefaultTimeout leaves a backend with real-time priority time to release its locks, and a
@@ -180,13 +181,14 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 			abort()
 		}
 	}()
-	err = body(guardedContext, guard)
+	err = panics.Call(func() error { return body(guardedContext, guard) })
 	guard.rollBack(ctx)
 	// The session must not be used again while the watchdog can still signal it.
 	report := <-reports
 	if report.err != nil && ctx.Err() == nil {
 		report.err = errors.Join(report.err, r.terminateTransaction(ctx, pid, guard.watchKey))
 	}
+	defer panics.Resume(err)
 	return guard.applyReport(err, report)
 }
 

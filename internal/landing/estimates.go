@@ -215,8 +215,21 @@ func listIndexes(count int) []int {
 	return indexes
 }
 
+func (l *Landing) buildHeatMap() *heatMap {
+	views := l.getTracker()
+	views.mutex.Lock()
+	defer views.mutex.Unlock()
+	return newHeatMap(l.steps, l.program.Catalog, l.updatedKeys, views.views)
+}
+
 // measureLoad reads how recently customers wrote the rows that the steps need.
 func (l *Landing) measureLoad(ctx context.Context) error {
+	slots := l.lander.sessions.getMeasurementSlots()
+	err := slots.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer slots.Release(1)
 	session, err := l.lander.sessions.acquire(ctx, l.request.Role)
 	if err != nil {
 		return err
@@ -226,10 +239,12 @@ func (l *Landing) measureLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	views := l.getTracker()
-	views.mutex.Lock()
-	heat := newHeatMap(l.steps, l.program.Catalog, l.updatedKeys, views.views)
-	views.mutex.Unlock()
+	// The rows of a locked table stay cold. The session's reset removes the setting.
+	_, err = session.GetConnection().Exec(ctx, `SET lock_timeout = '100ms'`)
+	if err != nil {
+		return err
+	}
+	heat := l.buildHeatMap()
 	startedAt := time.Now()
 	samples, err := l.lander.Clock.listSamples(ctx, l.lander.Pool)
 	if err == nil {

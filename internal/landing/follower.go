@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/repair"
 	"github.com/pgland/pgland/internal/seal"
@@ -121,7 +122,7 @@ func (f *Follower) run(ctx context.Context, work func(context.Context) error) er
 	defer f.mutex.Unlock()
 	err := f.Err()
 	if err == nil {
-		err = work(ctx)
+		err = panics.Call(func() error { return work(ctx) })
 	}
 	if err != nil {
 		f.end(err)

@@ -11,10 +11,7 @@ const maxForcedFailures = 8
 
 // useForcedLoad replaces measurements by a test's decisions.
 func (l *Landing) useForcedLoad() {
-	views := l.getTracker()
-	views.mutex.Lock()
-	l.heat = newHeatMap(l.steps, l.program.Catalog, l.updatedKeys, views.views)
-	views.mutex.Unlock()
+	l.heat = l.buildHeatMap()
 	l.heat.assignLevels(func(key string) plan.Level {
 		switch {
 		case l.forcedPlan.DrawBoolean("cold row", key):

@@ -110,7 +110,8 @@ func (h *heatMap) addView(stepIndex int, anchor *catalog.Table, view *repair.Vie
 }
 
 func (h *heatMap) addRow(stepIndex int, table *catalog.Table, key relational.Row, level plan.Level) {
-	if slices.Contains(key, nil) {
+	// The table's key can have changed since the rehearsal. The attempt then plans again.
+	if slices.Contains(key, nil) || (len(table.Key) > 0 && len(key) != len(table.Key)) {
 		return
 	}
 	if h.tables[table] == nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/repair"
 )
@@ -58,7 +59,7 @@ func (l *Lander) startObserver(ctx context.Context, source ViewSource, addViews 
 		err = o.acquireSessions(ctx, source)
 	}
 	if err == nil {
-		err = addViews(o)
+		err = panics.Call(func() error { return addViews(o) })
 	}
 	if err != nil {
 		o.err = err
@@ -135,7 +136,7 @@ func (o *observer) runRound(ctx context.Context, inputs map[int]repair.Changes) 
 		cancel()
 	}
 	if err == nil {
-		err = o.advanceTo(ctx, next, inputs)
+		err = panics.Call(func() error { return o.advanceTo(ctx, next, inputs) })
 	}
 	if err == nil {
 		err = o.keepSnapshot(ctx)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install"
@@ -16,7 +18,8 @@ const (
 	// ApplicationName identifies landing sessions in pg_stat_activity.
 	ApplicationName = "pgland_landing"
 	// maxIdleSessions, over all roles, bounds the connections that wait for work.
-	maxIdleSessions = 8
+	maxIdleSessions     = 8
+	maxMeasurementCount = 2
 	// connectInterval is about the CPU time of a new session's first attempt. Several
 	// at once, as after a failover, would starve a fence and its watchdog.
 	connectInterval  = 60 * time.Millisecond
@@ -53,8 +56,19 @@ type sessionPool struct {
 
 	mutex sync.Mutex
 	// idle is ordered from the least to the most recently used.
-	idle        []*guardedSession
-	connectedAt time.Time
+	idle             []*guardedSession
+	connectedAt      time.Time
+	measurementSlots *semaphore.Weighted
+}
+
+// getMeasurementSlots returns a slot for each session that may read the age of rows at once.
+func (p *sessionPool) getMeasurementSlots() *semaphore.Weighted {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.measurementSlots == nil {
+		p.measurementSlots = semaphore.NewWeighted(maxMeasurementCount)
+	}
+	return p.measurementSlots
 }
 
 // takeIdle returns the most recently used session of role. Without one, it

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/repair"
 )
@@ -78,7 +79,10 @@ func (r *Replay) startPrescans(ctx context.Context, program *execution.Program, 
 		}
 		for index, step := range steps {
 			if err == nil {
-				prescans[index].scanStep(ctx, session.GetConnection(), program, step, now)
+				err = panics.Call(func() error {
+					prescans[index].scanStep(ctx, session.GetConnection(), program, step, now)
+					return nil
+				})
 			}
 			close(prescans[index].done)
 		}

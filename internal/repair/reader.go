@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/seal"
 )
@@ -163,7 +163,7 @@ func readStates(ctx context.Context, readers [2]Reader, queries [2][]relational.
 			restoreSettings()
 		}
 	}
-	var group errgroup.Group
+	var group panics.Group
 	for connection, batch := range batches {
 		group.Go(func() error { return connection.SendBatch(ctx, batch).Close() })
 	}

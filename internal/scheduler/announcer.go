@@ -14,6 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/repair"
 	"github.com/pgland/pgland/internal/store"
@@ -64,7 +65,7 @@ func (a *rehearsalAnnouncer) start(ctx context.Context, preliminary *footprint.F
 		return a.Store.AnnounceRehearsal(ctx, a.job.Lease, a.runID, store.RunningRehearsal{BranchPoint: a.opened.Point, Footprint: encoded})
 	})
 	a.timer = time.AfterFunc(announcementDelay, func() {
-		err := a.announce()
+		err := panics.Call(a.announce)
 		if err != nil && ctx.Err() == nil {
 			a.Logger.Warn("a long rehearsal will be sealed coarsely", "proposal", a.job.ProposalID, "error", err)
 		}

@@ -12,12 +12,12 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/repair"
 	"github.com/pgland/pgland/internal/store"
@@ -167,7 +167,7 @@ func (t *term) startFollower(ctx context.Context, id store.ViewOfferID) {
 	registry.entries[id.RunID] = entry
 	t.tasks.Go(func() {
 		startedAt := time.Now()
-		err := t.acceptOffer(lifetime, entry)
+		err := panics.Call(func() error { return t.acceptOffer(lifetime, entry) })
 		err = errors.Join(err, t.Store.AnswerViewOffer(ctx, id.RunID, err == nil))
 		if err == nil {
 			t.Logger.Info("the results of a rehearsal's scans are current", "proposal", id.ProposalID, "catch_up", time.Since(startedAt))
@@ -243,7 +243,7 @@ func (s *Scheduler) connectScanBranch(ctx context.Context, opened *branch.Branch
 		}
 		go s.closeBranch(context.WithoutCancel(ctx), opened)
 	}
-	var logins errgroup.Group
+	var logins panics.Group
 	for index := range sessions {
 		logins.Go(func() (err error) {
 			sessions[index], err = execution.Connect(ctx, opened.ConnConfig, role, "pgland_scan")

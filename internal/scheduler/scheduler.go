@@ -28,6 +28,7 @@ import (
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/outbox"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/seal"
@@ -153,7 +154,7 @@ func (s *Scheduler) repeat(ctx context.Context, task string, interval time.Durat
 	defer ticker.Stop()
 	var lastMessage string
 	for {
-		if err := step(ctx); err == nil {
+		if err := panics.Call(func() error { return step(ctx) }); err == nil {
 			lastMessage = ""
 		} else if ctx.Err() == nil && err.Error() != lastMessage {
 			lastMessage = err.Error()

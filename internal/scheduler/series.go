@@ -45,6 +45,11 @@ func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
 }
 
 func (j *seriesJob) run(ctx context.Context) error {
+	err := j.acquireSlot(ctx, j.connections.series, j.Lease)
+	if err != nil {
+		return err
+	}
+	defer j.connections.series.Release(1)
 	config, err := j.Pool.GetConnConfig()
 	if err != nil {
 		return err

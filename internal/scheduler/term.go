@@ -27,12 +27,13 @@ const (
 // term is a period in which this server is the leader on one primary.
 type term struct {
 	*Scheduler
-	fences    *fence.Runner
-	lander    *landing.Lander
-	stager    *shadow.Stager
-	watches   *watchRegistry
-	followers followerRegistry
-	admission *admissionQueue[*footprint.Footprint]
+	fences      *fence.Runner
+	lander      *landing.Lander
+	stager      *shadow.Stager
+	watches     *watchRegistry
+	followers   followerRegistry
+	connections connectionSlots
+	admission   *admissionQueue[*footprint.Footprint]
 
 	done   <-chan struct{}
 	cancel context.CancelFunc
@@ -40,12 +41,16 @@ type term struct {
 }
 
 func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
+	connections, err := s.loadConnectionSlots(ctx)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel, err := s.Pool.WatchPrimary(ctx)
 	if err != nil {
 		return nil, err
 	}
 	t := &term{
-		Scheduler: s, done: ctx.Done(), cancel: cancel, followers: followerRegistry{entries: map[string]*followerEntry{}},
+		Scheduler: s, connections: connections, done: ctx.Done(), cancel: cancel, followers: followerRegistry{entries: map[string]*followerEntry{}},
 		watches: newWatchRegistry(s.Store, s.index), admission: &admissionQueue[*footprint.Footprint]{capacity: s.Config.MaxLandings},
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})

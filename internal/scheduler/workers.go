@@ -11,7 +11,9 @@ import (
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/store"
+	"github.com/pgland/pgland/model"
 )
 
 const (
@@ -89,7 +91,7 @@ func (s *Scheduler) runQueue(ctx context.Context, queue jobQueue) {
 			failpoint.Inject("scheduler_after_claim")
 			jobContext, remove := queue.workers.add(ctx, job.Lease)
 			group.Go(func() {
-				if err := queue.work(jobContext, job); err != nil && jobContext.Err() == nil && !errors.Is(err, store.ErrLeaseLost) {
+				if err := s.runJob(jobContext, queue, job); err != nil && jobContext.Err() == nil && !errors.Is(err, store.ErrLeaseLost) {
 					s.Logger.Warn("a job failed and will be claimed again", "job", queue.name, "proposal", job.ProposalID, "error", err)
 					_ = clock.Sleep(jobContext, pollInterval)
 				}
@@ -99,6 +101,25 @@ func (s *Scheduler) runQueue(ctx context.Context, queue jobQueue) {
 		}
 		return err
 	})
+}
+
+// runJob refuses a proposal whose job panics.
+func (s *Scheduler) runJob(ctx context.Context, queue jobQueue, job store.Job) error {
+	err := panics.Call(func() error { return queue.work(ctx, job) })
+	recovered := panics.Find(err)
+	if recovered == nil {
+		return err
+	}
+	return s.saveOutcome(ctx, job.Lease, store.Update{Refusal: s.reportPanic(job, recovered)})
+}
+
+// reportPanic logs recovered, and returns the refusal of its job.
+func (s *Scheduler) reportPanic(job store.Job, recovered *panics.Error) *model.Refusal {
+	s.Logger.Error("a job panicked", "proposal", job.ProposalID, "value", recovered.Value, "stack", recovered.Stack)
+	return &model.Refusal{
+		Reason: model.ReasonInternalError, Message: "the proposal met a defect of pgland: " + recovered.Error(),
+		Hint: "Nothing was changed. The server's log has the stack trace for a bug report.",
+	}
 }
 
 // saveOutcome applies update, and confirms the rehearsal or refusal in it. The

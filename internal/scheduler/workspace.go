@@ -5,7 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
@@ -20,6 +23,8 @@ type workspaces struct {
 	// staged is nil unless shadow tables are in use.
 	staged landing.Workspace
 	plan   plan.Plan
+	// slots is the kind of which the job holds one, or nil.
+	slots *semaphore.Weighted
 }
 
 func (w *workspaces) getCurrent() landing.Workspace {
@@ -31,6 +36,7 @@ func (w *workspaces) getCurrent() landing.Workspace {
 
 // choosePlan updates w.plan, and opens the workspace that it needs.
 func (w *workspaces) choosePlan(ctx context.Context) (err error) {
+	defer w.updateSlot(ctx)
 	w.inPlace.SetStaged(w.staged != nil)
 	w.inPlace, w.plan, err = w.inPlace.ChooseForm(ctx)
 	if err != nil || (w.plan.Strategy == model.StrategyShadow) == (w.staged != nil) {
@@ -52,6 +58,10 @@ func (w *workspaces) choosePlan(ctx context.Context) (err error) {
 // prepare does the work that precedes an attempt's admission. The result, which
 // may be nil, belongs to a refusal.
 func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
+	err := w.waitForSlot(ctx)
+	if err != nil {
+		return nil, err
+	}
 	startedAt := time.Now()
 	result, err := w.getCurrent().Prepare(ctx)
 	obstacle := w.ruleOutShadow(ctx, err)
@@ -64,6 +74,9 @@ func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
 	}}})
 	if err == nil {
 		err = w.choosePlan(ctx)
+	}
+	if err == nil {
+		err = w.waitForSlot(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -85,7 +98,15 @@ func (w *workspaces) ruleOutShadow(ctx context.Context, err error) *model.Refusa
 }
 
 func (w *workspaces) attempt(ctx context.Context) (landing.Outcome, error) {
-	outcome, err := w.getCurrent().Attempt(ctx, w.job.unsavedAttempts...)
+	var outcome landing.Outcome
+	err := panics.Call(func() (err error) {
+		outcome, err = w.getCurrent().Attempt(ctx, w.job.unsavedAttempts...)
+		return err
+	})
+	if recovered := panics.Find(err); recovered != nil {
+		outcome.Attempt = model.Attempt{Stage: model.StageLanding, StartedAt: time.Now(), Outcome: string(model.ReasonInternalError)}
+		return outcome, w.job.reportPanic(w.job.Job, recovered)
+	}
 	_, isContention := errors.AsType[*landing.ContentionError](err)
 	if isContention && w.staged != nil {
 		w.inPlace.RecordShadowFailure()
@@ -100,6 +121,7 @@ func (w *workspaces) attempt(ctx context.Context) (landing.Outcome, error) {
 }
 
 func (w *workspaces) close(ctx context.Context) {
+	defer w.releaseSlot()
 	w.getCurrent().Close(ctx)
 	w.staged = nil
 }

@@ -2,12 +2,12 @@ package shadow
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/panics"
 )
 
 const minHotRowInterval = 15 * time.Millisecond
@@ -59,7 +59,7 @@ func (j *job) addMirrorCalls(ctx context.Context) error {
 func (j *job) exemptHotRows(ctx context.Context) (stop func()) {
 	polling, cancel := context.WithCancel(ctx)
 	logs := j.listLogs()
-	var task sync.WaitGroup
+	var task panics.WaitGroup
 	task.Go(func() {
 		for startedAt := time.Now(); clock.Sleep(polling, min(minHotRowInterval+time.Since(startedAt)/20, time.Second)) == nil; {
 			for rootOID, log := range logs {

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/model"
 )
@@ -58,7 +59,7 @@ func (j *job) compareWithRehearsal(
 	timeout := max(minComparisonTimeout, maxSlowdown*execution.SumDurations(rehearsed.Evidence.Durations))
 	var expected digests
 	var rehearsedError error
-	var reading sync.WaitGroup
+	var reading panics.WaitGroup
 	reading.Go(func() { expected, rehearsedError = j.computeRehearsedDigests(ctx, whole, rehearsed) })
 	staged, err := j.computeStagedDigests(ctx, timeout)
 	reading.Wait()

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/clock"
@@ -21,6 +20,7 @@ import (
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/load"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
@@ -126,7 +126,7 @@ func (j *job) stage(ctx context.Context) error {
 		return err
 	}
 	failpoint.Inject("shadow_after_setup")
-	var group errgroup.Group
+	var group panics.Group
 	group.SetLimit(maxStartingWorkers)
 	for _, worker := range j.workers {
 		group.Go(func() error { return j.prepareStatements(ctx, worker.GetConnection(), true) })
@@ -151,7 +151,7 @@ func (j *job) fillCopies(ctx context.Context) error {
 	limiter, isStaged := j.startThrottle(ctx), make(chan struct{})
 	j.limiter = limiter
 	defer func() { limiter.stop(); j.limiter = fullSpeed{} }()
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := panics.NewGroup(ctx)
 	group.Go(func() error { return j.vacuumUntil(groupContext, isStaged) })
 	group.Go(func() error {
 		if err := j.stageRanges(groupContext, limiter); err != nil {
@@ -207,7 +207,7 @@ func (j *job) connect(ctx context.Context) (err error) {
 func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*execution.Session, error)) error {
 	// A small table is not worth more sessions.
 	j.workers = j.workers[:min(int64(len(j.workers)), 1+j.countCopiedRows()/rowsPerWorker)]
-	var group errgroup.Group
+	var group panics.Group
 	group.SetLimit(maxStartingWorkers)
 	for index := range j.workers {
 		group.Go(func() (err error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
@@ -112,7 +113,7 @@ func (l *Landing) startComparison(ctx context.Context, stopStaging context.Cance
 	l.comparison = started
 	go func() {
 		defer close(started.isDone)
-		started.err = l.runComparison(ctx)
+		started.err = panics.Call(func() error { return l.runComparison(ctx) })
 		if started.err != nil {
 			stopStaging(started.err)
 		}
@@ -208,6 +209,7 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 
 // handleError classifies err, and ends the job if staging must start again.
 func (l *Landing) handleError(ctx context.Context, err error) error {
+	panics.Resume(err) // That of the comparison.
 	if l.job == nil {
 		return err
 	}

@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/panics"
 )
 
 // silentNodeDelay is how long a node is left out after a timeout.
@@ -67,7 +68,7 @@ func (n *node) hasStandbyReaders() bool {
 // visitAll calls visit for all nodes at once, and returns the first result that is not empty.
 func (l nodeList) visitAll(visit func(*node) string) string {
 	results := make([]string, len(l))
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	for index, visited := range l {
 		group.Go(func() { results[index] = visit(visited) })
 	}

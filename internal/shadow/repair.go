@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/model"
 )
 
@@ -174,7 +174,7 @@ func (j *job) runChunks(ctx context.Context, s *script, keys []string, queue fun
 		return nil
 	}
 	failures := make([]error, len(j.workers))
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	for index, worker := range j.workers {
 		group.Go(func() { failures[index] = runWorker(worker) })
 	}

@@ -10,10 +10,10 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
 )
@@ -142,7 +142,7 @@ func (j *job) stageUnit(ctx context.Context, s *script, workers []*execution.Ses
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewGroup(ctx)
 	for _, worker := range workers {
 		group.Go(func() error { return j.runWorker(ctx, worker, s, cursor, limiter) })
 	}

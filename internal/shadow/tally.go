@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
@@ -189,7 +190,7 @@ func (t *tally) record(results []*batchResult) error {
 
 // sortCounters does now what the first repair would do with the mutex held.
 func (t *tally) sortCounters() {
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	for _, counter := range t.counters {
 		for index := range counter.staged {
 			group.Go(func() { counter.sortShard(index) })

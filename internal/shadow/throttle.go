@@ -3,12 +3,12 @@ package shadow
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/load"
+	"github.com/pgland/pgland/internal/panics"
 )
 
 const (
@@ -21,7 +21,7 @@ type throttle struct {
 	job            *job
 	pacer          *load.Pacer
 	cancel         context.CancelFunc
-	task           sync.WaitGroup
+	task           panics.WaitGroup
 	stagedRowCount atomic.Int64
 	// phase replaces the share in the progress, once every row is staged.
 	phase atomic.Pointer[string]

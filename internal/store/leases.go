@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -45,7 +46,23 @@ type Job struct {
 const returnJobs = `
 	RETURNING id, lease_token, submitter, role_name, encrypted_source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
 	  pgland.count_schema_changes(), coalesce(CASE WHEN series_id IS NULL THEN after_id END, ''), strategy = 'series', coalesce(series_id, ''), encrypted_range,
-	  source_hash`
+	  source_hash, crash_count`
+
+// A proposal can crash its server, as by using all memory, and the others that run there share its
+// count. From suspectCrashCount on they therefore run one at a time, and at maxCrashCount one is refused.
+const (
+	suspectCrashCount = 4
+	maxCrashCount     = 8
+)
+
+// countCrashSQL is true if the owner of a lease went silent without handing it over. $1 is the claiming server.
+var countCrashSQL = `EXISTS (SELECT FROM pgland.servers WHERE id = lease_owner AND id <> $1 AND NOT ` + isRecent("'"+LeaderTimeout.String()+"'") + `)`
+
+// formatIsolation is the SQL condition that a proposal in one of states is no suspect, or the oldest one.
+func formatIsolation(states string) string {
+	return fmt.Sprintf(`(crash_count < %[1]d OR id = (
+		SELECT id FROM pgland.proposals WHERE state IN %[2]s AND crash_count >= %[1]d ORDER BY sequence_number LIMIT 1))`, suspectCrashCount, states)
+}
 
 // isOwnBuild is false once another build has replaced the database functions.
 var isOwnBuild = `EXISTS (SELECT FROM pgland.function_set WHERE checksum = '` + install.FunctionChecksum + `')`
@@ -57,10 +74,12 @@ func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs 
 	return s.claim(ctx, newWrite(), `
 		UPDATE pgland.proposals
 		SET state = 'rehearsing', lease_owner = $1, lease_token = lease_token + 1, version = version + 1,
+		    crash_count = crash_count + (`+countCrashSQL+`)::int,
 		    deadline = CASE state WHEN 'queued' THEN now() + $4 ELSE deadline END
 		WHERE `+isOwnBuild+` AND id = ANY (ARRAY(
 		  SELECT id FROM pgland.proposals p
 		  WHERE state IN ('queued', 'rehearsing') AND id <> ALL (coalesce($2::text[], '{}')) AND `+canRehearse+`
+		    AND `+formatIsolation(`('rehearsing')`)+`
 		    AND NOT EXISTS (SELECT FROM pgland.servers s WHERE s.id = p.lease_owner AND s.id <> $1 AND `+isRecent("$5")+`)
 		  ORDER BY rehearsal_count DESC, sequence_number LIMIT $3 FOR NO KEY UPDATE SKIP LOCKED))`,
 		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(time.Now()))
@@ -80,9 +99,11 @@ func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []
 	batch := newWrite()
 	batch.Queue(`SELECT pgland.advance_successors($1)`, LandingTimeout)
 	return s.claim(ctx, batch, `
-		UPDATE pgland.proposals SET lease_owner = $1, lease_token = lease_token + 1
+		UPDATE pgland.proposals SET lease_owner = $1, lease_token = lease_token + 1,
+		    crash_count = crash_count + (strategy <> 'series' AND `+countCrashSQL+`)::int
 		WHERE `+isOwnBuild+` AND EXISTS (SELECT FROM pgland.leader WHERE server_id = $1) AND id = ANY (ARRAY(
 		  SELECT id FROM pgland.proposals WHERE state IN ('sealing', 'landing') AND id <> ALL (coalesce($2::text[], '{}'))
+		    AND `+formatIsolation(`('sealing', 'landing')`)+`
 		  ORDER BY land_requested_at, sequence_number LIMIT $3 FOR NO KEY UPDATE SKIP LOCKED))`,
 		serverID, activeIDs, limit)
 }
@@ -90,6 +111,7 @@ func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []
 type claimedRow struct {
 	Job
 	SourceHash string
+	CrashCount int
 }
 
 func (s *Store) claim(ctx context.Context, batch *pgx.Batch, update string, arguments ...any) (jobs []Job, err error) {
@@ -105,11 +127,19 @@ func (s *Store) claim(ctx context.Context, batch *pgx.Batch, update string, argu
 	for _, row := range rows {
 		// An approval covers source_hash, so no other file may run.
 		err := errors.Join(cipher.DecryptText(&row.Source), cipher.DecryptText(&row.KeyRange))
-		if err == nil && computeSourceHash(row.Source) == row.SourceHash {
+		var refusal *model.Refusal
+		switch {
+		case err != nil || computeSourceHash(row.Source) != row.SourceHash:
+			refusal = &model.Refusal{Reason: model.ReasonUnsupported, Message: "the stored file is not the one that was submitted", Hint: "Submit it again."}
+		case row.CrashCount >= maxCrashCount:
+			refusal = &model.Refusal{
+				Reason: model.ReasonInternalError, Message: fmt.Sprintf("%d servers stopped responding while they worked on this proposal", row.CrashCount),
+				Hint: "Check their logs and their memory before you submit it again.",
+			}
+		default:
 			jobs = append(jobs, row.Job)
 			continue
 		}
-		refusal := &model.Refusal{Reason: model.ReasonUnsupported, Message: "the stored file is not the one that was submitted", Hint: "Submit it again."}
 		s.logger.Error(refusal.Message, "proposal", row.ProposalID, "error", errors.Join(err, s.Update(ctx, row.Lease, Update{Refusal: refusal})))
 	}
 	return jobs, nil
@@ -161,6 +191,7 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 		  UPDATE pgland.proposals SET
 		    version = version + 1, progress = $3, strategy = coalesce(nullif($4, ''), strategy),
 		    rehearsal_count = rehearsal_count + ($6::jsonb IS NOT NULL)::int,
+		    crash_count = CASE WHEN $6 IS NULL THEN crash_count ELSE 0 END,
 		    state = coalesce(nullif($8, ''), state),
 		    deadline = CASE $8 WHEN 'rehearsed' THEN now() + $9 ELSE deadline END,
 		    min_lsn = CASE $8 WHEN 'queued' THEN pg_current_wal_insert_lsn() ELSE min_lsn END,

@@ -1,0 +1,55 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/model"
+)
+
+// No landing can commit while the test holds the gate, so all of them are open at once.
+func TestLandingsBeyondTheConnectionLimitWait(t *testing.T) {
+	t.Parallel()
+	const proposalCount, slotCount = 6, 3
+	options := devclustertest.NewOptions(t)
+	options.Settings = postgres.Settings{"max_connections": "100"}
+	h := startHarness(t, options, longFenceTOML+"\nscheduler.contention_timeout = '1h'\nscheduler.shadow.enabled = false")
+	var ids []string
+	for index := range proposalCount {
+		rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: fmt.Sprintf("SELECT count(*) FROM generate_series(1, 5000000);\nINSERT INTO totals VALUES (%d)", index)}, nil)
+		require.NoError(t, err)
+		ids = append(ids, rehearsed.ID)
+	}
+	holder, err := h.database.Begin(h.ctx)
+	require.NoError(t, err)
+	_, err = holder.Exec(h.ctx, `LOCK pgland.gate IN ROW SHARE MODE`)
+	require.NoError(t, err)
+	var landings errgroup.Group
+	for _, id := range ids {
+		landings.Go(func() error {
+			landed, err := h.api.Land(h.ctx, id, nil)
+			if err == nil {
+				assert.Equal(t, model.StateLanded, landed.State)
+			}
+			return err
+		})
+	}
+	h.waitUntil("the landings without a slot to wait", func() bool {
+		waitingCount := 0
+		for _, id := range ids {
+			if h.getProgress(id) == "waiting for other landings to release their connections" {
+				waitingCount++
+			}
+		}
+		return waitingCount == proposalCount-slotCount
+	})
+	require.NoError(t, holder.Rollback(h.ctx))
+	require.NoError(t, landings.Wait())
+}
