@@ -23,6 +23,9 @@ func TestSlowCrossCheckKeepsTheRehearsalOpen(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
+			// The database stands for a branch, which has no session watchdog.
+			f.stager.Lander.Fences.Close()
+			f.Exec(t, `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pgland_session_watchdog'`)
 			file, err := proposal.Parse([]byte(`UPDATE customers SET risk = risk + 1`))
 			require.NoError(t, err)
 			whole := f.connectRunner()

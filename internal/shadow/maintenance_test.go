@@ -63,7 +63,8 @@ func TestCommandsWorkOnATableWithAMarker(t *testing.T) {
 				assert.Equal(t, pgerrcode.InternalError, sqlstate.GetCode(sendScript(t, session, sql, &strings.Builder{})), sql)
 			}
 			require.NoError(t, reader.Close(t.Context()))
-			f.waitUntil(`NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND pid <> pg_backend_pid())`)
+			// The session watchdog always has a recent snapshot.
+			f.waitUntil(`NOT EXISTS (SELECT FROM pg_stat_activity WHERE age(backend_xmin) >= age('` + f.queryText(`SELECT pg_current_xact_id()::xid`) + `'::xid) AND pid <> pg_backend_pid())`)
 			runAll(rewrites...)
 			startLeader(t, f.Database, f.ServiceURL).waitForCleanup()
 			runAll(commands...)
