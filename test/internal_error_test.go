@@ -24,25 +24,31 @@ func TestRepeatedFailureOfABranchIsAnInternalError(t *testing.T) {
 	assert.Equal(t, model.ReasonInternalError, refused.Reason)
 }
 
-// Each failpoint is reached once, the last one in a goroutine of the job.
+// The last failpoint is in a goroutine of the job.
 func TestPanicEndsOnlyItsProposal(t *testing.T) {
 	t.Parallel()
-	h := newConfiguredHarness(t, longFenceTOML+alwaysShadow+"\nscheduler.max_landings = 1",
-		"rehearsal_before_save=panic", "landing_inside_fence=panic", "shadow_after_batch=panic")
+	h := newConfiguredHarness(t, longFenceTOML+alwaysShadow+"\nscheduler.max_landings = 1", "rehearsal_before_save=panic", "landing_inside_fence=panic")
 	h.execute(walletsSQL)
 	require.NoError(t, h.Install(h.ctx))
-	const stagedSource = "-- pgland:title points" + failpoint.ShadowTitleSuffix + "\nUPDATE wallets SET points = points + 1"
-	for _, source := range []string{creditSource, creditSource, stagedSource} {
-		refused, err := h.api.Run(h.ctx, client.Submission{Source: source}, nil)
+	runProposal := func(source string) *model.Proposal {
+		proposal, err := h.api.Run(h.ctx, client.Submission{Source: source}, nil)
 		require.NoError(t, err)
-		require.Equal(t, model.ReasonInternalError, refused.Reason)
+		return proposal
 	}
-	for _, source := range []string{creditSource, stagedSource} {
-		landed, err := h.api.Run(h.ctx, client.Submission{Source: source}, nil)
-		require.NoError(t, err)
-		require.Equal(t, model.StateLanded, landed.State)
+	for range 2 {
+		require.Equal(t, model.ReasonInternalError, runProposal(creditSource).Reason)
 	}
+	require.Equal(t, model.StateLanded, runProposal(creditSource).State)
 	assert.EqualValues(t, 105, h.queryInteger(`SELECT balance FROM accounts WHERE id = 1`))
+
+	const stagedSource = "-- pgland:title points" + failpoint.ShadowTitleSuffix + "\nUPDATE wallets SET points = points + 1"
+	rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: stagedSource}, nil)
+	require.NoError(t, err)
+	h.restartServer("shadow_after_batch=panic")
+	refused, err := h.api.Land(h.ctx, rehearsed.ID, nil)
+	require.NoError(t, err)
+	require.Equal(t, model.ReasonInternalError, refused.Reason)
+	require.Equal(t, model.StateLanded, runProposal(stagedSource).State)
 	assert.EqualValues(t, walletCount, h.queryInteger(`SELECT sum(points) FROM wallets`))
 	h.waitForShadowCleanup()
 }
