@@ -304,7 +304,7 @@ func TestUnreplayableStatementsAreNamed(t *testing.T) {
 		{"CURRENT OF with a new key", `BEGIN; DECLARE c CURSOR FOR TABLE accounts; FETCH c; UPDATE accounts SET id = 0 WHERE CURRENT OF c; COMMIT;`, 2, "primary key"},
 		{"a sequence", `SELECT nextval('items_id_seq');` + write, 1, "value of a sequence"},
 		{"a write through a view", `TABLE crediting;`, 1, "wrote through a view"},
-		{"a write through a view that was rolled back", `BEGIN;` + write + `SAVEPOINT a; TABLE crediting; ROLLBACK TO a;` + write + `COMMIT;`, 2, "read-only transaction"},
+		{"a write through a view that was rolled back", `BEGIN;` + write + `SAVEPOINT a; TABLE crediting; ROLLBACK TO a;` + write + `COMMIT;`, 2, "returned rows and was rolled back"},
 		{"pg_notify", `SELECT pg_notify('channel', 'text');`, 1, "function pg_notify is not allowed"},
 		{"EXPLAIN ANALYZE of a write", `EXPLAIN ANALYZE DELETE FROM items;`, 1, "EXPLAIN ANALYZE"},
 		{"a volatile read", `SELECT id FROM accounts ORDER BY random() LIMIT 1;` + write, 1, "volatile function random"},

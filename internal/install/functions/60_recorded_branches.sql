@@ -2,9 +2,22 @@
 --
 -- SQLSTATE PL010: a recorded read has another result.
 
--- Returns the value of each setting in a JSON array of names.
-CREATE OR REPLACE FUNCTION pgland.read_settings(names jsonb) RETURNS jsonb LANGUAGE sql
-RETURN (SELECT jsonb_object_agg(name, coalesce(current_setting(name, true), '')) FROM jsonb_array_elements_text(names) name);
+-- Returns what a statement of a client's session can change besides rows. The settings are those in a JSON array of
+-- names, because pg_settings omits custom ones, and every other that the session has set and that a landing does not control.
+CREATE OR REPLACE FUNCTION pgland.read_session_state(names jsonb) RETURNS jsonb LANGUAGE sql
+RETURN jsonb_build_object(
+  'settings', (
+    SELECT jsonb_object_agg(name, coalesce(current_setting(name, true), '')) FROM (
+      SELECT jsonb_array_elements_text(names)
+      UNION SELECT lower(name) FROM pg_settings
+      WHERE source IN ('client', 'session') AND NOT pgland.is_reserved_setting(name) AND name <> 'temp_buffers') recorded (name)),
+  'temporary_tables', (
+    SELECT jsonb_object_agg(relname, pg_relation_size(oid) > 0) FROM pg_class
+    WHERE pg_my_temp_schema() <> 0 AND relnamespace = pg_my_temp_schema() AND relkind = 'r'),
+  'cursors', (SELECT jsonb_agg(name) FROM pg_cursors),
+  'write_count', (
+    SELECT sum(1 + pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation))
+    FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation >= 16384 AND relation NOT IN (SELECT seqrelid FROM pg_sequence)));
 
 -- Runs on a branch, in the client's session, before each statement that can be
 -- recorded. One transaction at a time holds the advisory lock and may write, so
@@ -35,9 +48,21 @@ BEGIN
       WHERE oid >= first_user_oid AND relname = ANY (ARRAY(SELECT jsonb_array_elements_text(request->'relations')::name))),
     'isolation', current_setting('transaction_isolation'),
     'now', now()::text,
-    'local_now', localtimestamp::text,
-    'settings', pgland.read_settings(request->'settings'));
+    'local_now', localtimestamp::text) || pgland.read_session_state(request->'settings');
 END $$;
+
+-- The text of the users' functions, defaults, constraints, policies, trigger conditions, views and rules.
+CREATE OR REPLACE FUNCTION pgland.list_stored_code() RETURNS SETOF text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH user_schemas AS (SELECT oid FROM pg_namespace WHERE pgland.is_user_schema(nspname)),
+       user_relations AS (SELECT oid FROM pg_class WHERE relnamespace IN (TABLE user_schemas))
+  SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc WHERE pronamespace IN (TABLE user_schemas)
+  UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid IN (TABLE user_relations)
+  UNION ALL SELECT typdefault FROM pg_type WHERE typdefault IS NOT NULL AND typnamespace IN (TABLE user_schemas)
+  UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c' AND connamespace IN (TABLE user_schemas)
+  UNION ALL SELECT concat(pg_get_expr(polqual, polrelid), ' ', pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE polrelid IN (TABLE user_relations)
+  UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgqual IS NOT NULL AND NOT starts_with(tgname, 'pgland_') AND tgrelid IN (TABLE user_relations)
+  UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_class IN (TABLE user_relations)
+$$;
 
 -- Each ascending sequence that fills a column, and its last value.
 CREATE OR REPLACE FUNCTION pgland.list_column_sequences() RETURNS TABLE (sequence_oid oid, table_oid oid, number integer, last bigint)

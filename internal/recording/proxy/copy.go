@@ -68,7 +68,7 @@ func (s *session) fillCopyEntry(entry *record.Entry, bound *portal) (err error) 
 			}
 		}
 	}
-	err = s.recorder.convertToText(binaries, entry.Settings)
+	err = s.recorder.convertToExactText(binaries, entry.Settings)
 	if err == nil {
 		entry.CopyRows = rows
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/recording/record"
+	"github.com/pgland/pgland/internal/relational"
 )
 
 const (
@@ -72,7 +73,7 @@ func (s *session) findCurrentRow(bound *portal) error {
 		return err
 	}
 	*write.Returning = []*pg.Node{pg.MakeResTargetNodeWithVal(syntax.ParseExpression(*row[0]), 0)}
-	probeSQL, err := syntax.FormatStatement(parsed[0].Node)
+	probeSQL, err := relational.DeparseStatement(parsed[0].Node)
 	if err == nil {
 		_, err = s.server.queryRow("SAVEPOINT "+ownName, nil, nil, nil)
 	}

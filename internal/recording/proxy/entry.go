@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -15,11 +14,14 @@ import (
 )
 
 // recordedSettings change the meaning of SQL or the text of a value. Each
-// session adds the custom settings that it names.
+// session adds the custom settings that it names, and any other that it sets.
 var recordedSettings = []string{
 	"search_path", "timezone", "datestyle", "intervalstyle", "extra_float_digits", "bytea_output", "lc_monetary", "lc_numeric", "lc_time",
 	"array_nulls", "transform_null_equals", "default_text_search_config", "role", "client_encoding", "standard_conforming_strings",
 }
+
+// voidOID is that of the type void.
+const voidOID = 2278
 
 // harmlessFunctions are volatile, but return the same value every time.
 var harmlessFunctions = []string{"pg_sleep", "set_config", "pg_advisory_xact_lock"}
@@ -29,20 +31,12 @@ type inspection struct {
 	// MayWrite is true if the statement calls a user's volatile function.
 	MayWrite bool `json:"may_write"`
 	// ReadsData is false for a query of only catalogs and built-in functions.
-	ReadsData        bool              `json:"reads_data"`
-	VolatileFunction string            `json:"volatile_function"`
-	Isolation        string            `json:"isolation"`
-	Now              string            `json:"now"`
-	LocalNow         string            `json:"local_now"`
-	Settings         map[string]string `json:"settings"`
-}
-
-func (s *session) trackSettings(names []string) {
-	for _, name := range names {
-		if name = strings.ToLower(name); record.IsCustomSetting(name) && !slices.Contains(s.settingNames, name) {
-			s.settingNames = append(s.settingNames, name)
-		}
-	}
+	ReadsData        bool   `json:"reads_data"`
+	VolatileFunction string `json:"volatile_function"`
+	Isolation        string `json:"isolation"`
+	Now              string `json:"now"`
+	LocalNow         string `json:"local_now"`
+	sessionState
 }
 
 // inspectStatement fills bound.inspection, and waits until the transaction is
@@ -54,6 +48,7 @@ func (s *session) inspectStatement(bound *portal) error {
 	if limit := s.recorder.maxRecordBytes; s.recorder.recordBytes.Load()+s.transaction.byteCount > limit {
 		return s.failStatement(pgerrcode.ProgramLimitExceeded, fmt.Sprintf("the branch's record has reached max_record_bytes (%d): propose it, and continue on a new branch", limit))
 	}
+	s.trackSettings(bound.SettingNames)
 	functions := slices.DeleteFunc(slices.Clone(bound.Functions), func(name string) bool { return slices.Contains(harmlessFunctions, name) })
 	request, err := json.Marshal(map[string]any{
 		"functions": functions, "relations": bound.Relations, "settings": s.settingNames,
@@ -69,7 +64,9 @@ func (s *session) inspectStatement(bound *portal) error {
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal([]byte(*row[0]), &bound.inspection)
+	err = json.Unmarshal([]byte(*row[0]), &bound.inspection)
+	s.forgetClosedCursors(bound.inspection.sessionState)
+	return err
 }
 
 // recordPortal adds a statement that has succeeded to the record, or to the
@@ -91,9 +88,12 @@ func (s *session) recordPortal(bound *portal) error {
 	}
 	entry := &record.Entry{Connection: s.number, SQL: bound.SQL, IsWrite: isWrite, Now: found.Now, LocalNow: found.LocalNow, RowCount: bound.tag.RowsAffected()}
 	entry.Problem = s.findProblem(bound, isWrite)
-	if err := s.detectHiddenWrite(entry); err != nil {
+	final, err := s.readState()
+	if err != nil {
 		return err
 	}
+	s.detectHiddenWrite(entry, final.WriteCount > found.WriteCount)
+	settingCount := len(s.settingNames)
 	if err := s.fillEntry(entry, bound); err != nil {
 		entry.Problem = cmp.Or(entry.Problem, err.Error())
 	} else if len(bound.SettingNames) > 0 { // The name can be a parameter.
@@ -102,7 +102,12 @@ func (s *session) recordPortal(bound *portal) error {
 	if !isRecorded {
 		return nil
 	}
-	if err := s.readFinalSettings(entry); err != nil {
+	if len(s.settingNames) > settingCount {
+		if final, err = s.readState(); err != nil {
+			return err
+		}
+	}
+	if err := s.setFinalState(entry, final); err != nil {
 		return err
 	}
 	return s.addEntry(entry)
@@ -123,17 +128,16 @@ func (s *session) addEntry(entry *record.Entry) error {
 	return nil
 }
 
-// detectHiddenWrite asks the commit gate whether a read was its transaction's first
-// write. A later one is replayed in order, or fails in discardWrites.
-func (s *session) detectHiddenWrite(entry *record.Entry) error {
-	if entry.IsWrite || len(s.transaction.entries) > 0 {
-		return nil
+// detectHiddenWrite makes a write of a read that has written rows. As the first of its
+// transaction, it did so without the lock that orders the writers.
+func (s *session) detectHiddenWrite(entry *record.Entry, hasWritten bool) {
+	if entry.IsWrite || !hasWritten {
+		return
 	}
-	row, err := s.server.queryRow("SELECT pg_catalog.current_setting('pgland.has_ticket', true)", nil, nil, nil)
-	if err == nil && row[0] != nil && *row[0] == "on" {
-		entry.IsWrite, entry.Problem = true, "it wrote through a view or a function that is not declared VOLATILE"
+	entry.IsWrite = true
+	if len(s.transaction.entries) == 0 {
+		entry.Problem = "it wrote through a view or a function that is not declared VOLATILE"
 	}
-	return err
 }
 
 func (s *session) findProblem(bound *portal, isWrite bool) string {
@@ -150,7 +154,7 @@ func (s *session) findProblem(bound *portal, isWrite bool) string {
 	case isWrite && found.Isolation != "" && found.Isolation != "read committed" && s.transaction.initialCommitCount != s.recorder.getCommitCount():
 		return fmt.Sprintf("its %s transaction does not see a write that another connection has committed", found.Isolation)
 	}
-	return ""
+	return bound.findParseProblem()
 }
 
 // fillEntry sets the settings, the SQL and the result of entry.
@@ -158,6 +162,7 @@ func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 	if entry.Settings, err = s.recorder.selectChangedSettings(bound.inspection.Settings); err != nil {
 		return err
 	}
+	entry.TemporaryTables = bound.inspection.TemporaryTables
 	if bound.CopyFrom != nil {
 		return s.fillCopyEntry(entry, bound)
 	}
@@ -173,6 +178,10 @@ func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 			binaries = append(binaries, binaryValue{bound.parameterOIDs[index], &parameters[index].Value})
 		}
 	}
+	if err := s.recorder.convertToExactText(binaries, entry.Settings); err != nil {
+		return fmt.Errorf("a binary parameter cannot be converted to text: %w", err)
+	}
+	binaries = nil
 	rows := make([][]*string, len(bound.rows))
 	for rowIndex, row := range bound.rows {
 		rows[rowIndex] = slices.Clone(row)
@@ -187,6 +196,7 @@ func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 	}
 	if bound.description != nil {
 		entry.Result, entry.ReservedKeys = &record.Result{Columns: bound.listColumns(), IsOrdered: bound.IsOrdered}, bound.reservedKeys
+		entry.Result.IsVoid = !slices.ContainsFunc(bound.description.Fields, func(field pgproto3.FieldDescription) bool { return field.DataTypeOID != voidOID })
 		entry.SetRows(rows)
 	}
 	sql, err := record.InlineParameters(cmp.Or(bound.InnerQuery, bound.SQL), parameters)

@@ -43,6 +43,7 @@ func (s *session) recordFailure(bound *portal, cause error) error {
 		entry.Problem = err.Error()
 	}
 	entry.FinalSettings = entry.Settings
+	entry.FinalTemporaryTables = entry.TemporaryTables
 	return s.addEntry(entry)
 }
 
@@ -52,8 +53,9 @@ func (s *session) recordCommitFailure(cause error) {
 	if failure == nil || len(s.transaction.entries) == 0 {
 		return
 	}
-	settings := s.transaction.entries[len(s.transaction.entries)-1].FinalSettings
+	last := s.transaction.entries[len(s.transaction.entries)-1]
 	s.transaction.entries = append(s.transaction.entries, &record.Entry{
-		Connection: s.number, SQL: "SET CONSTRAINTS ALL IMMEDIATE", Failure: failure, Settings: settings, FinalSettings: settings,
+		Connection: s.number, SQL: "SET CONSTRAINTS ALL IMMEDIATE", Failure: failure, Settings: last.FinalSettings, FinalSettings: last.FinalSettings,
+		TemporaryTables: s.transaction.entries[0].TemporaryTables,
 	})
 }

@@ -28,7 +28,7 @@ type Recorder struct {
 	maxRecordBytes int64
 	// commitSQL is the value of record.Entry.CommitSQL.
 	commitSQL string
-	// functionSettingNames are the custom settings that the user's functions name.
+	// functionSettingNames are the custom settings that the user's stored code names.
 	functionSettingNames []string
 
 	// lifetime ends when the branch closes, which closes every session.
@@ -67,7 +67,7 @@ func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int6
 	r.idleSince.Store(new(time.Now()))
 	helperConfig := config.Copy()
 	maps.Copy(helperConfig.RuntimeParams, map[string]string{
-		"application_name": "pgland_recorder", "client_encoding": "UTF8", "extra_float_digits": "1", "standard_conforming_strings": "on",
+		"application_name": "pgland_recorder", "client_encoding": "UTF8",
 		"role": "none", "idle_session_timeout": "0", "statement_timeout": "1min", "lock_timeout": "5s",
 	})
 	var err error
@@ -76,7 +76,7 @@ func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int6
 	}
 	r.lifetime, r.end = context.WithCancelCause(ctx)
 	context.AfterFunc(r.lifetime, func() { _ = r.helper.Conn.Close() })
-	rows, err := r.helper.query(`SET DateStyle = ISO; SELECT pgland.find_role_problem(session_user)`)
+	rows, err := r.helper.query(`SELECT pgland.find_role_problem(session_user)`)
 	if err == nil && rows[0][0] != nil {
 		err = fmt.Errorf("role %q cannot use a branch: %s", config.User, *rows[0][0])
 	}
@@ -232,6 +232,14 @@ func (r *Recorder) selectChangedSettings(values map[string]string) (map[string]r
 type binaryValue struct {
 	typeOID uint32
 	value   **string
+}
+
+// convertToExactText is convertToText for input, whose text must mean the same value under settings.
+func (r *Recorder) convertToExactText(values []binaryValue, settings map[string]record.Setting) error {
+	exact := map[string]record.Setting{}
+	maps.Copy(exact, settings)
+	maps.Copy(exact, map[string]record.Setting{"datestyle": {Value: "ISO"}, "extra_float_digits": {Value: "1"}, "intervalstyle": {Value: "postgres"}})
+	return r.convertToText(values, exact)
 }
 
 // convertToText replaces each value by its text format. PostgreSQL converts

@@ -17,6 +17,8 @@ import (
 type prepared struct {
 	*record.Statement
 	parameterOIDs []uint32
+	// parseSettings are those of the session when it was prepared. It is nil if they do not matter.
+	parseSettings map[string]string
 }
 
 // session relays one client's connection. It forwards one message at a time and
@@ -83,7 +85,11 @@ func (s *session) handleMessage(message pgproto3.FrontendMessage) error {
 		}
 		return s.synchronize()
 	case *pgproto3.Parse:
-		return s.acknowledge(&pgproto3.ParseComplete{}, s.parse(message))
+		err := s.parse(message)
+		if err == nil {
+			err = s.readParseSettings(message.Name)
+		}
+		return s.acknowledge(&pgproto3.ParseComplete{}, err)
 	case *pgproto3.Bind:
 		return s.acknowledge(&pgproto3.BindComplete{}, s.bind(message))
 	case *pgproto3.Execute:

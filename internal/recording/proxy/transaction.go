@@ -109,6 +109,7 @@ func (s *session) endTransaction(isCommitted bool) error {
 	if slices.ContainsFunc(s.transaction.entries, func(entry *record.Entry) bool { return entry.IsWrite && !entry.IsRolledBack }) {
 		s.recorder.commitCount.Add(1)
 		s.transaction.entries[len(s.transaction.entries)-1].CommitSQL = s.recorder.commitSQL
+		s.transaction.entries[len(s.transaction.entries)-1].EndsTransaction = true
 	}
 	return s.recorder.store(s.transaction.entries)
 }
@@ -162,11 +163,10 @@ func (s *session) discardWrites(firstIndex int, query func(*record.Entry) ([][]*
 	return s.recorder.store(kept)
 }
 
-// hasReturnedValue is false for the result of a function of type void, which is an empty string.
+// hasReturnedValue is false for a function of type void, and for RETURNING without a row, which shows only the row count.
+// NULL and the absence of a function's rows tell the client something about the data too.
 func hasReturnedValue(entry *record.Entry) bool {
-	return entry.Result != nil && (entry.Result.Digest != "" || slices.ContainsFunc(slices.Concat(entry.Result.Rows...), func(value *string) bool {
-		return value != nil && *value != ""
-	}))
+	return entry.Result != nil && !entry.Result.IsVoid && (entry.RowCount > 0 || record.Analyze(entry.SQL).Class != record.ClassWrite)
 }
 
 func (s *session) queryInHelper(entry *record.Entry) (rows [][]*string, err error) {

@@ -25,7 +25,7 @@ func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (stri
 	label := fmt.Sprintf("'statement %d'", entry.Number)
 	countAssertion := fmt.Sprintf("pgland.assert_row_count(%s, count(*), %d)", label, entry.RowCount)
 	if entry.Result == nil {
-		if entry.RowCount > maxAssertedRowCount || !hasVariableRowCount(root) {
+		if entry.RowCount > maxAssertedRowCount || !b.generated.schema.hasVariableRowCount(root) {
 			return sql, nil
 		}
 		return wrapInQuery(sql+"\nRETURNING 1", "", countAssertion), nil
@@ -87,9 +87,9 @@ func wrapInQuery(sql, columnList, targets string) string {
 	return fmt.Sprintf("%s%s%s AS (\n%s\n)\nSELECT %s\nFROM %[2]s", prefix, resultName, columnList, body, targets)
 }
 
-func hasVariableRowCount(root *pg.Node) bool {
+func (s *Schema) hasVariableRowCount(root *pg.Node) bool {
 	if insert := root.GetInsertStmt(); insert != nil {
-		return insert.OnConflictClause != nil || insert.SelectStmt != nil && listValuesRows(insert) == nil
+		return !s.insertsEveryRow(insert.Relation) || insert.OnConflictClause != nil || insert.SelectStmt != nil && listValuesRows(insert) == nil
 	}
 	return root.GetUpdateStmt() != nil || root.GetDeleteStmt() != nil || root.GetMergeStmt() != nil
 }

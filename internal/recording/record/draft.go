@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -43,12 +44,15 @@ type builder struct {
 	assertedReads map[string]bool
 	// tableConnections maps each temporary table to the connection that created it.
 	tableConnections map[string]int64
+	temporaryTables  map[string]*temporaryTable
+	draws            drawHistory
 }
 
 // BuildDraft returns the proposal file for entries. options.Title is required.
 func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) model.Draft {
 	b := &builder{
-		options: options, assertedReads: map[string]bool{}, tableConnections: map[string]int64{},
+		options: options, assertedReads: map[string]bool{}, tableConnections: map[string]int64{}, temporaryTables: map[string]*temporaryTable{},
+		draws:     drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
 		generated: &generatedValues{schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}},
 	}
 	for _, number := range slices.Concat(options.Omit, options.Literal) {
@@ -73,12 +77,15 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 		default:
 			b.addProblem(entry, err.Error())
 		}
+		if entry.EndsTransaction {
+			b.trackCommit(entry.Connection)
+		}
 		if entry.CommitSQL != "" {
 			b.write(entry, "\n-- The client committed here.\n"+entry.CommitSQL)
 			clear(b.assertedReads)
 		}
 	}
-	if resets := b.changeSettings(nil); resets != "" {
+	if resets := b.changeSettings(nil) + b.formatFinalDrops(); resets != "" {
 		b.write(nil, "\n"+resets)
 	}
 	if len(b.problems) == 0 {
@@ -92,6 +99,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 
 func (b *builder) addEntry(entry *Entry) error {
 	b.generated.addEntry(entry)
+	currentValueError := b.draws.checkCurrentValue(entry, b.generated.schema.usesCurrentValue)
 	parsed, err := syntax.Parse(entry.SQL)
 	var root *pg.Node
 	if len(parsed) == 1 {
@@ -117,6 +125,9 @@ func (b *builder) addEntry(entry *Entry) error {
 	case root == nil:
 		return fmt.Errorf("pgland cannot parse it: %w", err)
 	}
+	if err := cmp.Or(b.generated.checkKeyUses(entry, root), currentValueError); err != nil && !slices.Contains(b.options.Literal, entry.Number) {
+		return fmt.Errorf("%w; or declare statement %d as literal if it is right as it is", err, entry.Number)
+	}
 	return b.addStatement(entry, root)
 }
 
@@ -124,16 +135,18 @@ func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
 	if err := b.checkTemporaryTables(entry, root); err != nil {
 		return err
 	}
-	if err := b.generated.checkKeyUses(entry, root); err != nil && !slices.Contains(b.options.Literal, entry.Number) {
-		return fmt.Errorf("%w; or declare statement %d as literal if it is right as it is", err, entry.Number)
-	}
 	sql, err := b.formatEntry(entry, root)
 	if err != nil {
 		return err
 	}
-	settingChanges, kind := b.changeSettings(entry.Settings), "read"
+	tableChanges, err := b.synchronizeTemporaryTables(entry)
+	if err != nil {
+		return err
+	}
+	settingChanges, kind := tableChanges+b.changeSettings(entry.Settings), "read"
 	if entry.IsWrite {
 		kind = "write"
+		b.trackTemporaryTables(entry)
 	} else if entry.Failure != nil {
 		kind = "failure"
 	}
@@ -171,7 +184,7 @@ func (b *builder) checkTemporaryTables(entry *Entry, root *pg.Node) (err error) 
 	syntax.Walk(root, func(node any) bool {
 		if relation, ok := node.(*pg.RangeVar); ok && (relation.Schemaname == "" || relation.Schemaname == "pg_temp") {
 			if connection, exists := b.tableConnections[relation.Relname]; exists && connection != entry.Connection {
-				err = fmt.Errorf("another connection has a temporary table named %q, and a landing is one session", relation.Relname)
+				err = newSharedTableError(relation.Relname)
 			} else if relation.Relpersistence == "t" || relation.Schemaname == "pg_temp" {
 				b.tableConnections[relation.Relname] = entry.Connection
 			}
@@ -185,17 +198,21 @@ func (b *builder) checkTemporaryTables(entry *Entry, root *pg.Node) (err error) 
 func (b *builder) changeSettings(settings map[string]Setting) string {
 	values := map[string]string{}
 	for name, previous := range b.settings {
-		values[name] = previous.Default
+		// The setting of an extension has no value before its library is loaded. NULL restores the default.
+		values[name] = "NULL"
+		if previous.Default != "" {
+			values[name] = QuoteText(previous.Default)
+		}
 	}
 	for name, setting := range settings {
-		if values[name] = setting.Value; b.settings[name] == setting {
+		if values[name] = QuoteText(setting.Value); b.settings[name] == setting {
 			delete(values, name)
 		}
 	}
 	b.settings = settings
 	var statements strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		fmt.Fprintf(&statements, "SELECT set_config(%s, %s, true);\n", QuoteText(name), QuoteText(values[name]))
+		fmt.Fprintf(&statements, "SELECT set_config(%s, %s, true);\n", QuoteText(name), values[name])
 	}
 	return statements.String()
 }

@@ -49,6 +49,11 @@ type Entry struct {
 	Settings map[string]Setting `json:"settings,omitempty"`
 	// FinalSettings is Settings after the statement, whose functions can change them.
 	FinalSettings map[string]Setting `json:"final_settings,omitempty"`
+	// TemporaryTables and FinalTemporaryTables are those of the session before and after the statement.
+	TemporaryTables      TemporaryTables `json:"temporary_tables,omitempty"`
+	FinalTemporaryTables TemporaryTables `json:"final_temporary_tables,omitempty"`
+	// EndsTransaction is true for the last entry of a writing transaction.
+	EndsTransaction bool `json:"ends_transaction,omitempty"`
 	// CommitSQL is set on the last entry of a writing transaction. It fires the
 	// deferred triggers, as that transaction's commit did.
 	CommitSQL string `json:"commit_sql,omitempty"`
@@ -93,6 +98,8 @@ type Result struct {
 	Rows      [][]*string `json:"rows,omitempty"`
 	Digest    string      `json:"digest,omitempty"`
 	IsOrdered bool        `json:"is_ordered,omitempty"`
+	// IsVoid is true if every column has the type void.
+	IsVoid bool `json:"is_void,omitempty"`
 }
 
 // Column is a column of a Result. TableOID is 0 unless it is a plain reference

@@ -99,7 +99,7 @@ func (g *generatedValues) checkKeyUses(entry *Entry, root *pg.Node) (err error) 
 	}
 	// Without an earlier key in the session, such a function fails instead.
 	if (g.hasPinnedKey || entry.ReservedKeys != nil) && entry.IsWrite && g.hasUnpinnedInsert && g.schema.usesCurrentValue {
-		return errors.New("a function in the database calls currval or lastval, which at landing would not return the key that an INSERT ... RETURNING returned")
+		return errors.New("a function or a default in the database calls currval or lastval, which at landing would not return the key that an INSERT ... RETURNING returned")
 	}
 	syntax.Walk(root, func(node any) bool {
 		if call, ok := node.(*pg.FuncCall); ok && g.hasPinnedKey {

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/relational"
 )
 
 // pinValues returns entry's SQL, changed so that it inserts the generated values
@@ -64,7 +65,7 @@ func (g *generatedValues) selectPinnedValues(entry *Entry, insert *pg.InsertStmt
 	for rowIndex, row := range entry.Result.Rows {
 		kind := g.schema.classifyExpression(g.schema.findSource(insert, column, rowIndex))
 		if row[index] != nil && (kind == expressionVolatile && containsKey(entry.ReservedKeys, column.Column, *row[index]) ||
-			kind == expressionArbitrary && !column.isNamedByTrigger && !isUsedOnConflict(insert, column)) {
+			kind == expressionArbitrary && !column.isNamedByTrigger && !isUsedOnConflict(insert, column) && !g.isGeneratedOnConflict(insert, column)) {
 			values[rowIndex] = row[index]
 		}
 	}
@@ -72,6 +73,14 @@ func (g *generatedValues) selectPinnedValues(entry *Entry, insert *pg.InsertStmt
 		return nil // A query has no DEFAULT for the other rows.
 	}
 	return values
+}
+
+// isGeneratedOnConflict reports whether DO UPDATE gives column a new generated value, which a pinned one would not replace.
+func (g *generatedValues) isGeneratedOnConflict(insert *pg.InsertStmt, column *columnDefinition) bool {
+	return slices.ContainsFunc(insert.GetOnConflictClause().GetTargetList(), func(node *pg.Node) bool {
+		assignment := node.GetResTarget()
+		return assignment.Name == column.name && (assignment.Val.GetSetToDefault() != nil || g.schema.classifyExpression(assignment.Val) != expressionDeterministic)
+	})
 }
 
 // isUsedOnConflict reports whether ON CONFLICT can use the proposed value of column
@@ -138,9 +147,7 @@ func appendToQuery(insert *pg.InsertStmt, column *columnDefinition, values []*st
 
 // formatStatement returns root as SQL whose literals have no line breaks, as in the record.
 func formatStatement(root *pg.Node) (string, error) {
-	tree, _ := pg.Parse("SELECT") // It is valid.
-	tree.Stmts[0].Stmt = root
-	sql, err := pg.Deparse(tree)
+	sql, err := relational.DeparseStatement(root)
 	if err != nil {
 		return "", err
 	}

@@ -3,6 +3,7 @@ package record
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -19,8 +20,10 @@ type Schema struct {
 	tables  map[string][]*tableDefinition // by unqualified name
 	// opaqueFunctions maps the names of volatile functions to true, and those of users' stable ones to false.
 	opaqueFunctions map[string]bool
-	// usesCurrentValue is true if the source of a user's function mentions currval or lastval.
+	// usesCurrentValue is true if a user's function, default, rule or view mentions currval or lastval.
 	usesCurrentValue bool
+	// skippingRelations names the relations with a trigger or a rule that can skip the insert of a row.
+	skippingRelations []string
 }
 
 type tableDefinition struct {
@@ -80,12 +83,22 @@ func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) 
 		return nil, fmt.Errorf("read the columns of tables: %w", err)
 	}
 	rows, _ = database.Query(ctx, `
-		SELECT json_object_agg(proname, provolatile = 'v' ORDER BY provolatile), bool_or(pgland.is_user_schema(nspname) AND lower(prosrc) LIKE ANY ('{%currval%, %lastval%}'))
-		FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE provolatile = 'v' OR provolatile = 's' AND p.oid >= 16384`)
-	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue}, func() error { return nil }); err != nil {
+		SELECT json_object_agg(proname, provolatile = 'v' ORDER BY provolatile),
+		       EXISTS (SELECT FROM pgland.list_stored_code() code WHERE lower(code) LIKE ANY ('{%currval%, %lastval%}')),
+		       ARRAY(SELECT relname::text FROM pg_class c WHERE relkind = 'f'
+		         OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND is_instead)
+		         OR relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgtype & 7 = 7)
+		         OR relkind = 'p' AND EXISTS (SELECT FROM pg_trigger WHERE pg_partition_root(tgrelid) = pg_partition_root(c.oid) AND tgtype & 7 = 7))
+		FROM pg_proc p WHERE provolatile = 'v' OR provolatile = 's' AND p.oid >= 16384`)
+	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue, &schema.skippingRelations}, func() error { return nil }); err != nil {
 		return nil, fmt.Errorf("read the volatile functions: %w", err)
 	}
 	return schema, nil
+}
+
+// insertsEveryRow reports whether no relation with this name can skip a row. That includes every view.
+func (s *Schema) insertsEveryRow(relation *pg.RangeVar) bool {
+	return !slices.Contains(s.skippingRelations, relation.Relname)
 }
 
 // findTable returns nil unless the name fits exactly one table.

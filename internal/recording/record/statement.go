@@ -36,9 +36,11 @@ type Statement struct {
 	Insert *pg.InsertStmt
 	// Relations and Functions are unqualified names.
 	Relations, Functions []string
-	// SettingNames are the settings that the statement sets by a literal name.
+	// SettingNames are the settings that the statement sets or reads by a literal name.
 	SettingNames []string
 	IsOrdered    bool
+	// DependsOnParseSettings is true if a literal can be a time, an amount of money or an array.
+	DependsOnParseSettings bool
 	// LocksRows is true for FOR UPDATE and the like.
 	LocksRows bool
 	// MustRunAlone is true if no other statement may precede it in its transaction.
@@ -122,6 +124,7 @@ func (s *Statement) classify(root *pg.Node) {
 		s.MayCommit = true
 	case *pg.DoStmt:
 		body, _ := syntax.GetDoBlock(node)
+		s.SettingNames = ListSettingNames(body)
 		procedure, err := syntax.ParseDoBlock(body)
 		s.MayCommit = err == nil && procedure.TransactionControlLine > 0
 		for index := 0; err == nil && index < len(procedure.Fragments); index++ {
@@ -153,6 +156,8 @@ func (s *Statement) inspectNode(node any) bool {
 	switch node := node.(type) {
 	case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.IntoClause:
 		s.Class = ClassWrite
+	case *pg.A_Const:
+		s.DependsOnParseSettings = s.DependsOnParseSettings || strings.ContainsAny(node.GetSval().GetSval(), "0123456789{")
 	case *pg.LockingClause:
 		s.LocksRows = true
 	case *pg.RangeVar:
@@ -166,13 +171,10 @@ func (s *Statement) inspectNode(node any) bool {
 		if name == "setval" || name == "pg_notify" || name == "lowrite" || strings.HasPrefix(name, "lo_") {
 			s.Class = ClassWrite
 		}
-		if name == "set_config" && len(node.Args) > 0 {
+		if (name == "set_config" || name == "current_setting") && len(node.Args) > 0 {
 			setting, _ := syntax.GetStringConstant(node.Args[0])
 			s.SettingNames = append(s.SettingNames, setting)
 		}
-	}
-	if created, ok := node.(interface{ GetOncommit() pg.OnCommitAction }); ok && created.GetOncommit() == pg.OnCommitAction_ONCOMMIT_DELETE_ROWS {
-		s.Problem = "ON COMMIT DELETE ROWS has another meaning in a landing, which is one transaction"
 	}
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/relational"
 )
 
 // Parameter is the value of a placeholder such as $1.
@@ -138,6 +139,11 @@ func ListSettingNames(body string) (names []string) {
 		if IsCustomSetting(name) {
 			names = append(names, name)
 		}
+		// A string can be dynamic SQL.
+		if token := tokens[index]; token.Token == pg.Token_SCONST && strings.Contains(getWord(index), "set") {
+			text, _ := syntax.GetStringConstant(syntax.ParseExpression(body[token.Start:token.End]))
+			names = append(names, ListSettingNames(text)...)
+		}
 	}
 	return names
 }
@@ -148,17 +154,17 @@ func RemoveRowLocks(sql string) string {
 	if !Analyze(sql).LocksRows {
 		return sql
 	}
-	tree, err := pg.Parse(sql)
+	parsed, err := syntax.Parse(sql)
 	if err != nil {
 		return sql
 	}
-	syntax.Walk(tree.Stmts, func(node any) bool {
+	syntax.Walk(parsed[0].Node, func(node any) bool {
 		if query, ok := node.(*pg.SelectStmt); ok {
 			query.LockingClause = nil
 		}
 		return true
 	})
-	rewritten, _ := pg.Deparse(tree)
+	rewritten, _ := relational.DeparseStatement(parsed[0].Node)
 	return cmp.Or(rewritten, sql)
 }
 

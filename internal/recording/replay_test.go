@@ -1,0 +1,218 @@
+package recording_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/model"
+)
+
+var (
+	replaySeed      = flag.Uint64("replay.seed", 1, "the first seed of TestRandomSessionsLandTheRowsOfTheirBranch")
+	replayCaseCount = flag.Uint64("replay.cases", 12, "its number of seeds")
+)
+
+const (
+	replaySchemaSQL = `
+		SET ROLE app;
+		CREATE EXTENSION pg_trgm;
+		CREATE TABLE notes (id serial PRIMARY KEY, body text, tenant text DEFAULT nullif(current_setting('app.tenant', true), ''));
+		CREATE TABLE replies (note_id int REFERENCES notes ON DELETE CASCADE, body text);
+		CREATE TABLE payments (reference int PRIMARY KEY, paid_at timestamptz DEFAULT now());
+		CREATE FUNCTION skip_duplicate() RETURNS trigger LANGUAGE plpgsql AS
+		  'BEGIN RETURN CASE WHEN NOT EXISTS (SELECT FROM payments WHERE reference = NEW.reference) THEN NEW END; END';
+		CREATE TRIGGER skip_duplicate BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION skip_duplicate();
+		CREATE FUNCTION find_payment(int) RETURNS int LANGUAGE sql AS 'SELECT min(reference) FROM payments WHERE reference = $1';
+		CREATE FUNCTION credit_quietly(int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN PERFORM credit($1); RETURN 1; END';
+		CREATE FUNCTION credit_batch(account int, action text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+		  EXECUTE 'CREATE TEMP TABLE IF NOT EXISTS batch (id int) ON COMMIT ' || action;
+		  INSERT INTO batch VALUES (account);
+		  UPDATE accounts SET balance = balance + 5 WHERE id IN (TABLE batch);
+		END $$;
+		CREATE FUNCTION open_accounts(result refcursor) RETURNS refcursor LANGUAGE plpgsql AS 'BEGIN OPEN result FOR TABLE accounts; RETURN result; END';`
+	// replayRowsQuery omits generated keys, but not what they link.
+	replayRowsQuery = `SELECT concat_ws(E'\n',
+		(SELECT string_agg(a::text, ' ' ORDER BY id) FROM public.accounts a WHERE id < 10),
+		(SELECT string_agg(line, ' ' ORDER BY line) FROM (SELECT (n.body, tenant, r.body)::text AS line FROM notes n LEFT JOIN replies r ON note_id = id) lines))`
+)
+
+func newReplayFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, replaySchemaSQL)
+	return f
+}
+
+// requireEqualRows lands the record, and requires that the primary then has the branch's rows.
+func (b *testBranch) requireEqualRows() {
+	b.t.Helper()
+	expected := pgtest.QueryValue[string](b.t, b.connect(), replayRowsQuery)
+	b.land()
+	require.Equal(b.t, expected, b.fixture.queryText(b.t, replayRowsQuery))
+}
+
+func (b *testBranch) requireProblem(expected string) {
+	b.t.Helper()
+	draft := b.getDraft(model.DraftOptions{})
+	require.Contains(b.t, fmt.Sprint(draft.Problems), expected, draft.Source)
+	_, err := b.fixture.api.DropBranch(b.t.Context(), b.Name)
+	require.NoError(b.t, err)
+}
+
+func TestRecordLandsTheRowsOfItsBranch(t *testing.T) {
+	f := newReplayFixture(t)
+	for name, script := range map[string]string{
+		"a commit drops a function's table":   `SELECT credit_batch(1, 'DROP'); SELECT credit_batch(2, 'DROP');`,
+		"a commit empties a function's table": `SELECT credit_batch(1, 'DELETE ROWS'); SELECT credit_batch(2, 'DELETE ROWS');`,
+		"DISCARD drops a table":               `SELECT credit_batch(1, 'PRESERVE ROWS'); DISCARD TEMP; SELECT credit_batch(2, 'PRESERVE ROWS');`,
+		"a dropped table hid a permanent one": `CREATE TEMP TABLE accounts ON COMMIT DROP AS TABLE public.accounts; UPDATE accounts SET balance = balance + 1 WHERE id = 1;`,
+		"a local setting of a DO block": `DO $$ BEGIN PERFORM set_config('app.tenant', 'acme', true); INSERT INTO notes (body) VALUES ('private'); END $$;
+			INSERT INTO notes (body) VALUES ('shared');`,
+		"parentheses beside a pinned key": `INSERT INTO notes (body) SELECT ((id < 0 AND id > NULL) IS NOT NULL)::text || ((id > NULL AND id > 0) IS NULL)::text
+			FROM accounts WHERE id = 1 RETURNING id;`,
+		"repeated writes of a stable function": `BEGIN; SELECT credit(1); SELECT credit_quietly(2); SELECT credit_quietly(2); COMMIT;`,
+		"any setting": `SET timezone_abbreviations = 'India'; SET quote_all_identifiers = on; SET xmlbinary = hex;
+			INSERT INTO notes (body) VALUES (concat('2026-01-01 12:00 IST'::timestamptz, quote_ident('a'), xmlelement(name a, 'x'::bytea)));`,
+		"a setting of an extension": `SET pg_trgm.similarity_threshold = 0.9; INSERT INTO notes (body) VALUES (('word' % 'words')::text);`,
+		"an upsert that returns a new time": `INSERT INTO receipts (reference) VALUES ('r'); UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+			INSERT INTO receipts (reference) VALUES ('r') ON CONFLICT (reference) DO UPDATE SET issued_at = clock_timestamp() RETURNING issued_at;`,
+	} {
+		f.run(name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(script), "ERROR")
+			b.requireEqualRows()
+		})
+	}
+	f.Exec(t, `ALTER ROLE app SET DateStyle = 'SQL, DMY'; ALTER ROLE app SET extra_float_digits = 0`)
+	f.run("a role with other formats", func(t *testing.T, b *testBranch) {
+		connection := b.connect()
+		execute(t, connection, `INSERT INTO notes (body) VALUES (($1::float8 - 0.3)::text)`, float64(float32(0.1))+0.2)
+		execute(t, connection, `SET DateStyle = ISO`)
+		execute(t, connection, `INSERT INTO notes (body) VALUES ('paid on ' || $1::date)`, time.Date(2026, 3, 4, 0, 0, 0, 0, time.UTC))
+		b.requireEqualRows()
+	})
+}
+
+func TestRecordAssertsWhatTheClientSaw(t *testing.T) {
+	f := newReplayFixture(t)
+	f.run("the row count of an insert that a trigger can skip", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`INSERT INTO payments VALUES (1); SELECT credit(1);`)
+		b.requireStaleRead(`INSERT INTO payments VALUES (1)`, "statement 1")
+	})
+	f.run("a cursor's query with its parentheses", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`BEGIN; DECLARE c CURSOR FOR SELECT id FROM accounts WHERE id = 2 AND (note = '' AND balance > 0) IS NULL; SELECT credit(1); COMMIT;`)
+		b.requireStaleRead(`UPDATE accounts SET note = 'x' WHERE id = 2`, "statement 1")
+	})
+}
+
+func TestRecordThatOneSessionCannotRepeatIsRejected(t *testing.T) {
+	f := newReplayFixture(t)
+	f.Exec(t, `GRANT SET ON PARAMETER session_replication_role TO app`)
+	for expected, script := range map[string]string{
+		"returned rows and was rolled back": `BEGIN; SELECT find_payment(7); ROLLBACK; INSERT INTO payments VALUES (7);`,
+		"session_replication_role":          `SET session_replication_role = replica; SELECT credit(1);`,
+		"cursor that a function opened":     `BEGIN; DECLARE c CURSOR FOR SELECT 1; CLOSE ALL; SELECT open_accounts('c'); FETCH c; SELECT credit(1); COMMIT;`,
+	} {
+		f.run(expected, func(_ *testing.T, b *testBranch) {
+			b.runPsql(script)
+			b.requireProblem(expected)
+		})
+	}
+	f.run("currval after another connection's insert", func(t *testing.T, b *testBranch) {
+		first := b.connect()
+		execute(t, first, `INSERT INTO notes (body) VALUES ('first')`)
+		execute(t, b.connect(), `INSERT INTO notes (body) VALUES ('second')`)
+		execute(t, first, `INSERT INTO replies VALUES (currval('notes_id_seq'), 'to the first')`)
+		b.requireProblem("after another connection has used a sequence")
+	})
+	f.run("a literal that was prepared in another time zone", func(t *testing.T, b *testBranch) {
+		connection := b.connect()
+		_, err := connection.Prepare(t.Context(), "insert", `INSERT INTO payments VALUES (9, '2026-01-01 12:00')`)
+		require.NoError(t, err)
+		execute(t, connection, `SET timezone = 'Asia/Tokyo'`)
+		execute(t, connection, "insert")
+		b.requireProblem("prepared under another value of timezone")
+	})
+	f.Exec(t, `ALTER TABLE notes ADD number text; ALTER TABLE notes ALTER number SET DEFAULT currval('notes_id_seq')`)
+	f.run("currval in a default after a pinned key", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`INSERT INTO notes (body) VALUES ('a'); INSERT INTO notes (body) VALUES ('b') RETURNING id;`)
+		b.requireProblem("calls currval or lastval")
+	})
+}
+
+// In a statement, each # becomes a random number.
+var replayTemplates = []string{
+	`UPDATE accounts SET balance = balance + # WHERE id = #`,
+	`UPDATE accounts SET note = current_setting('app.tenant', true) || '!' WHERE id = # AND current_setting('app.tenant', true) <> ''`,
+	`SELECT credit_batch(#, 'DROP')`,
+	`SELECT credit_batch(#, 'DELETE ROWS')`,
+	`SELECT credit_batch(#, 'PRESERVE ROWS')`,
+	`SELECT credit(#); SELECT credit_quietly(1); SELECT credit_quietly(1)`,
+	`SELECT balance FROM accounts WHERE id = #`,
+	`INSERT INTO notes (body) VALUES ('#')`,
+	`INSERT INTO notes (body) SELECT ((note = '' AND id > #) IS NULL)::text FROM accounts WHERE id = # RETURNING id`,
+	`INSERT INTO notes (body) VALUES (timestamptz '2026-01-0# 12:00 IST')`,
+	`INSERT INTO replies VALUES (currval('notes_id_seq'), '#')`,
+	`DO $$ BEGIN PERFORM set_config('app.tenant', '#', true); END $$`,
+	`SET app.tenant = '#'`,
+	`SET timezone_abbreviations = 'India'`,
+	`SET LOCAL timezone = '#'`,
+	`SAVEPOINT s; SELECT credit(#); ROLLBACK TO s`,
+}
+
+// runRandomTransaction ignores the errors of its statements, as a client may.
+func runRandomTransaction(t *testing.T, random *rand.Rand, connection *pgx.Conn) {
+	script := "BEGIN"
+	for range 1 + random.IntN(3) {
+		script += "; " + replayTemplates[random.IntN(len(replayTemplates))]
+	}
+	for strings.Contains(script, "#") {
+		script = strings.Replace(script, "#", strconv.Itoa(1+random.IntN(4)), 1)
+	}
+	end := []string{"COMMIT", "COMMIT", "COMMIT", "COMMIT", "ROLLBACK"}[random.IntN(5)]
+	_, err := connection.Exec(t.Context(), script)
+	t.Log(connection.PgConn().PID(), script, end, err)
+	execute(t, connection, end)
+}
+
+func TestRandomSessionsLandTheRowsOfTheirBranch(t *testing.T) {
+	f := newReplayFixture(t)
+	landedCount := 0
+	for seed := *replaySeed; seed < *replaySeed+*replayCaseCount; seed++ {
+		f.Exec(t, `DELETE FROM notes`)
+		f.run(fmt.Sprint("seed ", seed), func(t *testing.T, b *testBranch) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			connections := []*pgx.Conn{b.connect(), b.connect()}
+			for range 2 + random.IntN(5) {
+				runRandomTransaction(t, random, connections[random.IntN(5)/4])
+			}
+			expected := pgtest.QueryValue[string](t, b.connect(), replayRowsQuery)
+			draft := b.getDraft(model.DraftOptions{})
+			_, err := f.api.DropBranch(t.Context(), b.Name)
+			require.NoError(t, err)
+			t.Log(draft.Problems, draft.Source)
+			if len(draft.Problems) > 0 {
+				return
+			}
+			proposal, err := f.api.Run(t.Context(), client.Submission{Source: draft.Source}, nil)
+			require.NoError(t, err)
+			t.Log(proposal.Verdict.Refusal)
+			if proposal.State == model.StateLanded {
+				landedCount++
+				assert.Equal(t, expected, f.queryText(t, replayRowsQuery))
+			}
+		})
+	}
+	t.Logf("%d of %d records landed", landedCount, *replayCaseCount)
+	assert.GreaterOrEqual(t, uint64(landedCount), *replayCaseCount/2)
+}
