@@ -81,6 +81,6 @@ func TestReservedKeysGoToNobodyElse(t *testing.T) {
 	assert.Zero(t, queryInteger(t, service, `SELECT count(`+reserve+`)`, int64(1)<<40), "a branch cannot use up the sequence")
 	for _, call := range []string{`reserve_keys('orders_id_seq'::regclass, 0, 1)`, `advance_branch_sequence('orders_id_seq'::regclass, 1)`} {
 		_, err := customer.Exec(t.Context(), `SELECT pgland.`+call)
-		require.ErrorContains(t, err, "can call this function")
+		require.ErrorContains(t, err, "SQLSTATE 42501")
 	}
 }
