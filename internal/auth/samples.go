@@ -3,46 +3,68 @@ package auth
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/model"
 )
 
-// RemoveUnreadableSamples removes the sample rows of each table that the
-// proposal's role cannot now read in full. An execution samples only what the role
+// RemoveUnreadableSamples removes the sample rows, keys and values of each table that the
+// proposal's role cannot now read in full. An execution reports only what the role
 // can read then, so this applies later revocations and row security to the history.
 func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
-	var results []*model.Result
-	if proposal.Rehearsal != nil {
-		results = append(results, &proposal.Rehearsal.Result)
-	}
-	if proposal.Verdict != nil && proposal.Verdict.Result != nil {
-		results = append(results, proposal.Verdict.Result)
-	}
-	var names []string
-	for _, result := range results {
-		for _, table := range result.Tables {
-			if len(table.Samples) > 0 {
-				names = append(names, table.Table)
-			}
-		}
-	}
-	if len(names) == 0 {
+	removals := listRemovals(proposal)
+	if len(removals) == 0 {
 		return nil
 	}
-	readableNames, err := ListReadableTables(ctx, database, proposal.Role, names)
+	readableNames, err := ListReadableTables(ctx, database, proposal.Role, slices.Collect(maps.Keys(removals)))
 	if err != nil {
 		return err
 	}
-	for _, result := range results {
-		for index, table := range result.Tables {
-			if !slices.Contains(readableNames, table.Table) {
-				result.Tables[index].Samples, result.Tables[index].Columns = nil, nil
+	for name, functions := range removals {
+		if !slices.Contains(readableNames, name) {
+			for _, removeValues := range functions {
+				removeValues()
 			}
 		}
 	}
 	return nil
+}
+
+// listRemovals returns, by the table's qualified name, functions that remove its values from proposal.
+func listRemovals(proposal *model.Proposal) map[string][]func() {
+	removals := map[string][]func(){}
+	add := func(table string, valueCount int, removeValues func()) {
+		if table != "" && valueCount > 0 {
+			removals[table] = append(removals[table], removeValues)
+		}
+	}
+	addResult := func(result *model.Result) {
+		for index := 0; result != nil && index < len(result.Tables); index++ {
+			table := &result.Tables[index]
+			add(table.Table, len(table.Samples), func() { table.Samples, table.Columns = nil, nil })
+		}
+	}
+	if proposal.Rehearsal != nil {
+		addResult(&proposal.Rehearsal.Result)
+	}
+	for _, attempt := range proposal.Attempts {
+		for index, conflict := range attempt.Conflicts {
+			add(conflict.Table, len(conflict.Keys), func() { attempt.Conflicts[index].Keys = nil })
+		}
+	}
+	if proposal.Verdict == nil {
+		return removals
+	}
+	addResult(proposal.Verdict.Result)
+	if refusal := proposal.Verdict.Refusal; refusal != nil {
+		add(refusal.Table, len(refusal.Keys), func() {
+			refusal.Keys = nil
+			refusal.Message = fmt.Sprintf("the details are hidden, because role %q cannot read every row of %s", proposal.Role, refusal.Table)
+		})
+	}
+	return removals
 }
 
 // ListReadableTables returns those of the qualified names of which role can now read every row and column.

@@ -94,3 +94,9 @@ func TestServiceRoleCannotRegisterAnExecution(t *testing.T) {
 	_, err = database.Connect(t).Exec(t.Context(), registerSQL+`; SELECT pgland.close_gate('secret')`)
 	require.ErrorContains(t, err, "only pgland can call", "a secret is valid only in a runner's session")
 }
+
+func TestServerLogOmitsTheFailedStatementsOfRunners(t *testing.T) {
+	t.Parallel()
+	runner := pgtest.Connect(t, installtest.NewDatabase(t, "").RunnerURL)
+	assert.Equal(t, "panic terse", pgtest.QueryValue[string](t, runner, `SELECT current_setting('log_min_error_statement') || ' ' || current_setting('log_error_verbosity')`))
+}

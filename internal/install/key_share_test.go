@@ -75,3 +75,13 @@ func TestDumpRoleCannotAlterTheKeyShareThatItOwns(t *testing.T) {
 	}
 	pgtest.Execute(t, member, `SELECT FROM pgland.key_share; CREATE TABLE unrelated ()`)
 }
+
+func TestMigrationCanAnalyzeTheWholeDatabase(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL+`; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY`)
+	database.Exec(t, `ALTER DATABASE `+database.Name+` OWNER TO app`)
+	owner := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, owner, `BEGIN; ANALYZE; CREATE INDEX ON accounts (balance); COMMIT`)
+	_, err := owner.Exec(t.Context(), `ALTER TABLE pgland.key_share ALTER share SET STATISTICS 100`)
+	require.ErrorContains(t, err, "SQLSTATE 42501")
+}

@@ -87,6 +87,10 @@ func createRunners(ctx context.Context, transaction pgx.Tx, newRoles []string) (
 		SELECT format('ALTER ROLE %I SET backtrace_functions = pgland_runner', rolname) -- For pgland.is_runner.
 		FROM pg_roles WHERE starts_with(rolname, $2) AND ('backtrace_functions=pgland_runner' = ANY (rolconfig)) IS NOT TRUE
 		UNION ALL
+		-- A failed statement and an error's details hold row values, which nothing could remove from the server's log.
+		SELECT format('ALTER ROLE %1$I SET log_min_error_statement = panic; ALTER ROLE %1$I SET log_error_verbosity = terse', rolname)
+		FROM pg_roles WHERE starts_with(rolname, $2) AND ('log_error_verbosity=terse' = ANY (rolconfig)) IS NOT TRUE
+		UNION ALL
 		SELECT format('GRANT CONNECT ON DATABASE %I TO %I', d.datname, r.rolname)
 		FROM pg_database d, pg_roles r
 		WHERE d.datname = current_database() AND (r.rolname = $1 OR r.rolname IN (SELECT runner_name FROM pgland.roles))

@@ -60,3 +60,15 @@ func TestImageTablesRunNoUserCodeAsSuperuser(t *testing.T) {
 		SELECT id FROM pgland_new.slots n JOIN pgland_old.slots o USING (id) WHERE n.booking_count <> o.booking_count + 1`))
 	assert.Equal(t, 300, pgtest.QueryValue[int](t, f.customer, `SELECT sum(booking_count) FROM slots`))
 }
+
+func TestQueueReplacesNoFunctionOfAnotherOwner(t *testing.T) {
+	f := newFixture(t, noteTriggerSQL)
+	f.queuesUpdates = true
+	f.rewritesSteps = true
+	f.Exec(t, `DO $$ BEGIN EXECUTE (SELECT format('ALTER FUNCTION %s OWNER TO CURRENT_USER', tgfoid::regproc)
+		FROM pg_trigger WHERE tgrelid = 'notes'::regclass AND NOT tgname ^@ 'pgland'); END $$`)
+	rehearsed, err := f.rehearse(insertNotesSQL)
+	require.NoError(t, err)
+	assert.Nil(t, rehearsed.Evidence.Queued)
+	assert.Contains(t, rehearsed.Evidence.QueueObstacle, "does not own function")
+}

@@ -2,9 +2,11 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -113,9 +115,14 @@ func (d *dispatcher) collectResult(finished result) {
 	}
 	// Of consecutive retries, only the 1st, 2nd, 4th, 8th and so on are logged.
 	if finished.err != nil && d.failureCount&(d.failureCount-1) == 0 {
+		// Nothing can remove row values from a log. The key, a recipient and a reply can hold them.
+		cause := "see `pgland effects list`"
+		if networkError, isNetworkError := errors.AsType[net.Error](finished.err); isNetworkError {
+			cause = networkError.Error()
+		}
 		d.outbox.logger.Warn("effect not delivered", "destination", d.name, "proposal", finished.claim.proposalID,
-			"key", finished.claim.effect.IdempotencyKey, "attempt", finished.claim.attemptCount,
-			"state", finished.state, "error", finished.err)
+			"delivery", finished.claim.id, "attempt", finished.claim.attemptCount,
+			"state", finished.state, "error", cause)
 	}
 }
 

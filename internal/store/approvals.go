@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/pgland/pgland/model"
 )
@@ -21,13 +23,16 @@ var (
 
 // Approve durably records that approver reviewed the file and the counts that
 // reviewHash identifies, and starts the landing if that is requested. It changes
-// nothing if the proposal has an approval with that hash.
+// nothing if the proposal has a valid approval with that hash.
 func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (model.Proposal, error) {
 	if !isValidID(id) {
 		return model.Proposal{}, ErrNotFound
 	}
+	if err := s.checkApprover(ctx, id, approver); err != nil {
+		return model.Proposal{}, err
+	}
 	const isApprovable = `state = 'rehearsed' AND EXISTS (SELECT FROM pgland.rehearsals WHERE proposal_id = $1 AND number = 1 AND confirmed)`
-	var exists, isSubmitter, isApproved, isRehearsed bool
+	var exists, isApproved, isRehearsed bool
 	batch := newWrite()
 	batch.Queue(`SELECT FROM pgland.proposals WHERE id = $1 FOR NO KEY UPDATE`, id)
 	// The wait for approval does not count towards the landing's position in the queue.
@@ -35,23 +40,21 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 		WITH approved AS (
 		  INSERT INTO pgland.approvals (proposal_id, review_hash, approver)
 		  SELECT id, $3, $2 FROM pgland.proposals
-		  WHERE id = $1 AND `+isApprovable+` AND lower(submitter) <> lower($2) AND pgland.get_review_hash(id) = $3
-		  ON CONFLICT DO NOTHING RETURNING proposal_id)
+		  WHERE id = $1 AND `+isApprovable+` AND pgland.get_review_hash(id) = $3 AND (pgland.find_stored_approval(id)).proposal_id IS NULL
+		  RETURNING proposal_id)
 		UPDATE pgland.proposals SET version = version + 1, land_requested_at = CASE WHEN land_requested_by IS NOT NULL THEN now() END
 		WHERE id = (SELECT proposal_id FROM approved)`, id, approver, reviewHash)
 	batch.Queue(`
-		SELECT count(*) > 0, count(*) FILTER (WHERE lower(submitter) = lower($2)) > 0, count(*) FILTER (WHERE `+isApprovable+`) > 0,
-		       EXISTS (SELECT FROM pgland.approvals WHERE proposal_id = $1 AND review_hash = $3)
-		FROM pgland.proposals WHERE id = $1`, id, approver, reviewHash,
-	).QueryRow(func(row pgx.Row) error { return row.Scan(&exists, &isSubmitter, &isRehearsed, &isApproved) })
+		SELECT count(*) > 0, count(*) FILTER (WHERE `+isApprovable+`) > 0,
+		       (pgland.find_stored_approval($1)).review_hash IS NOT DISTINCT FROM $2
+		FROM pgland.proposals WHERE id = $1`, id, reviewHash,
+	).QueryRow(func(row pgx.Row) error { return row.Scan(&exists, &isRehearsed, &isApproved) })
 	queueLandingStart(batch, id)
 	switch err := s.sendDurableWrite(ctx, batch, SignalLandingWork, id); {
 	case err != nil:
 		return model.Proposal{}, fmt.Errorf("store the approval: %w", err)
 	case !exists:
 		return model.Proposal{}, ErrNotFound
-	case isSubmitter:
-		return model.Proposal{}, ErrSelfApproval
 	case isApproved:
 		return s.GetProposal(ctx, id)
 	case isRehearsed:
@@ -59,6 +62,24 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 	}
 	return model.Proposal{}, ErrNotApprovable
 }
+
+// checkApprover returns ErrSelfApproval if approver is the submitter, ignoring case and Unicode
+// normalization. The database's lower() folds only ASCII in the locale C.
+func (s *Store) checkApprover(ctx context.Context, id, approver string) error {
+	var submitter string
+	err := s.pool.QueryRow(ctx, `SELECT submitter FROM pgland.proposals WHERE id = $1`, id).Scan(&submitter)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return ErrNotFound
+	case err != nil:
+		return fmt.Errorf("read the submitter: %w", err)
+	case foldName(submitter) == foldName(approver):
+		return ErrSelfApproval
+	}
+	return nil
+}
+
+func foldName(name string) string { return norm.NFD.String(cases.Fold().String(norm.NFD.String(name))) }
 
 // queueLandingStart moves a rehearsed proposal to StateSealing if its landing is
 // requested and approved.
@@ -70,7 +91,8 @@ func queueLandingStart(batch *pgx.Batch, id string) {
 // and gives every rehearsed proposal a new version. Call it after a change of the
 // policy has committed. Servers notice by polling.
 func ApplyPolicy(ctx context.Context, connection *pgx.Conn) error {
-	batch := newWrite()
+	// Nothing would repeat a start that a failover has lost, so this keeps the session's synchronous commit.
+	batch := &pgx.Batch{}
 	// The locks wait for the transactions that may have read the old policy.
 	batch.Queue(`
 		UPDATE pgland.proposals SET version = version + 1 WHERE id = ANY (ARRAY(

@@ -30,8 +30,8 @@ END $$;
 CREATE TRIGGER reject_write BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON pgland.key_share EXECUTE FUNCTION pgland.reject_key_share_write();
 ALTER TABLE pgland.key_share ENABLE ALWAYS TRIGGER reject_write;
 
--- Ends each DDL command. A command that changes a table, or attaches code to it, keeps
--- one of these locks.
+-- Ends each DDL command. A command that changes a table, or attaches code to it, keeps one of these locks, or leaves
+-- a row in the catalogs below. The lock SHARE UPDATE EXCLUSIVE shows nothing, because ANALYZE takes it too.
 CREATE OR REPLACE FUNCTION pgland.reject_key_share_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   target oid := to_regclass('pgland.key_share');
@@ -43,7 +43,9 @@ BEGIN
   THEN
     RETURN;
   ELSIF target IS NULL OR NOT has_table_privilege('pgland', target, 'SELECT') OR EXISTS (
-    SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = target AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'))
+    SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = target AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock', 'ShareUpdateExclusiveLock'))
+    OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'share' AND attstattarget IS DISTINCT FROM 0)
+    OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = target) OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = target)
   THEN
     RAISE 'pgland.key_share cannot be changed' USING ERRCODE = 'insufficient_privilege';
   END IF;

@@ -5,6 +5,7 @@
 
 -- bodies has the original and the rewritten source by the function's OID. A rewritten function
 -- runs as the proposal's role whoever calls it, so its body has no privilege beyond that role's.
+-- The role must have the owner's privileges, with which it could replace the function anyway.
 -- The original is kept in pg_proc, which no role that may run proposals can write.
 CREATE OR REPLACE FUNCTION pgland.replace_functions(secret text, bodies jsonb) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
@@ -28,6 +29,8 @@ BEGIN
       AND pgland.is_user_schema((SELECT nspname FROM pg_namespace n WHERE n.oid = pronamespace));
     IF NOT FOUND THEN
       RAISE 'function % cannot be replaced, or has changed since the rehearsal', function_oid::regprocedure;
+    ELSIF NOT pg_has_role(role_oid, original.proowner, 'USAGE') THEN
+      RAISE 'role % does not own function %', role_oid::regrole, function_oid::regprocedure USING ERRCODE = 'insufficient_privilege';
     END IF;
     UPDATE pg_proc SET prosrc = body ->> 'rewritten', prosecdef = true, proowner = role_oid WHERE oid = function_oid;
     original.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');

@@ -9,6 +9,7 @@
 --    covers the role, the file and the first rehearsal's counts.
 -- 3. The policy applies when the landing starts. The rule that allowed a
 --    landing is then stored as an approval, so a later change does not affect it.
+-- 4. Until the landing starts, a person's approval also needs a valid token with which they could have given it.
 
 -- The counts of a model.Result. kind is an operation, the kind of an object change, or "effects".
 CREATE OR REPLACE FUNCTION pgland.list_result_counts(result jsonb) RETURNS TABLE (target text, kind text, count bigint)
@@ -63,15 +64,26 @@ BEGIN
       AND ('*' = ANY (r.destinations) OR r.destinations @> landing.destinations));
 END $$;
 
+-- Returns the stored approval that counts, or NULL. A token that was created after an approval does not revive it.
+CREATE OR REPLACE FUNCTION pgland.find_stored_approval(proposal text, OUT stored pgland.approvals)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pgland.approvals WHERE proposal_id = proposal) THEN
+    SELECT * INTO stored FROM pgland.approvals
+    WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal)
+      AND (approver IS NULL OR (SELECT state <> 'rehearsed' FROM pgland.proposals WHERE id = proposal) OR EXISTS (
+        SELECT FROM pgland.tokens WHERE principal = approver AND 'approve' = ANY (scopes) AND created_at <= approved_at
+          AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE))
+    ORDER BY approved_at DESC LIMIT 1;
+  END IF;
+END $$;
+
 -- Decides whether the proposal may start to land now. The result is a model.Approval.
 CREATE OR REPLACE FUNCTION pgland.get_approval(proposal text) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  stored pgland.approvals;
+  stored pgland.approvals := pgland.find_stored_approval(proposal);
 BEGIN
-  IF EXISTS (SELECT FROM pgland.approvals WHERE proposal_id = proposal) THEN
-    SELECT * INTO stored FROM pgland.approvals WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal);
-  END IF;
   IF stored.proposal_id IS NULL THEN
     -- A part exists only if its series was allowed to start.
     IF EXISTS (SELECT FROM pgland.approval_policy WHERE NOT is_required)
@@ -106,9 +118,9 @@ BEGIN
       AND (coalesce(after_id, series_id) IS NULL OR pgland.is_unblocked(after_id, series_id));
   IF NOT FOUND OR approval ->> 'state' = 'pending' THEN
     RETURN;
-  ELSIF approval ->> 'state' = 'automatic' THEN
+  ELSIF approval ->> 'state' = 'automatic' AND approval ->> 'approved_at' IS NULL THEN
     INSERT INTO pgland.approvals (proposal_id, review_hash, rule_name)
-      VALUES (proposal, pgland.get_review_hash(proposal), approval ->> 'rule') ON CONFLICT DO NOTHING;
+      VALUES (proposal, pgland.get_review_hash(proposal), approval ->> 'rule');
   END IF;
   -- The wait for a predecessor does not count towards the landing's position in the queue.
   UPDATE pgland.proposals SET state = 'sealing', deadline = now() + landing_timeout, version = version + 1,

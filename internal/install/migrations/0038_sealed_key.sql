@@ -15,5 +15,5 @@ UPDATE pgland_shadow.jobs SET secret_hash = '' WHERE transaction_id IS NULL;
 
 -- An installation that had encrypted values has no key share, so its whole encryption key was readable too.
 -- It gets one for new values. Earlier values, and all digests, keep the key without it.
-ALTER TABLE pgland.key_share ADD is_added_later boolean NOT NULL DEFAULT false;
+ALTER TABLE pgland.key_share ADD is_added_later boolean NOT NULL DEFAULT false, ALTER is_added_later SET STATISTICS 0, REPLICA IDENTITY FULL;
 UPDATE pgland.key_share SET share = uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()), is_added_later = true WHERE share = '';

@@ -1,0 +1,72 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/auth"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/store"
+	"github.com/pgland/pgland/model"
+)
+
+func TestApprovalLapsesWithTheApproversTokens(t *testing.T) {
+	t.Parallel()
+	f := newReviewFixture(t)
+	for _, assignment := range []string{`revoked_at = now()`, `expires_at = now()`} {
+		proposal := f.rehearse(t, client.Submission{Source: validSource}, newResult(1))
+		_, err := f.reviewer.Approve(t.Context(), proposal.ID, proposal.ReviewHash)
+		require.NoError(t, err)
+		f.Exec(t, `UPDATE pgland.tokens SET `+assignment+` WHERE principal = 'grace'`)
+		f.reviewer = f.createClient(t, "grace", auth.KindPerson)
+		proposal, err = f.client.RequestLanding(t.Context(), proposal.ID)
+		require.NoError(t, err)
+		require.True(t, proposal.NeedsApproval(), assignment)
+
+		proposal, err = f.reviewer.Approve(t.Context(), proposal.ID, proposal.ReviewHash)
+		require.NoError(t, err)
+		assert.Equal(t, model.StateSealing, proposal.State, assignment)
+	}
+}
+
+func TestNamesThatDifferInUnicodeCaseCannotApproveEachOther(t *testing.T) {
+	t.Parallel()
+	f := newReviewFixture(t)
+	f.client = f.createClient(t, "\u00c9lodie", auth.KindPerson)
+	proposal := f.rehearse(t, client.Submission{Source: validSource}, newResult(1))
+	for _, name := range []string{"\u00e9lodie", "e\u0301lodie"} {
+		_, err := f.createClient(t, name, auth.KindPerson).Approve(t.Context(), proposal.ID, proposal.ReviewHash)
+		assert.Contains(t, requireProblem(t, err, model.ErrorForbidden).Detail, "other than its submitter")
+	}
+}
+
+func TestPolicyStartsLandingsWithASynchronousCommit(t *testing.T) {
+	t.Parallel()
+	f := newReviewFixture(t)
+	f.rehearse(t, client.Submission{Source: validSource, Land: true}, newResult(1))
+	admin := f.Connect(t)
+	pgtest.Execute(t, admin, `INSERT INTO pgland.approval_policy (is_required) VALUES (false); SET synchronous_commit = on;
+		CREATE FUNCTION require_synchronous() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT current_setting('synchronous_commit') = 'on'; RETURN NULL; END $$;
+		CREATE TRIGGER require_synchronous AFTER UPDATE ON pgland.proposals EXECUTE FUNCTION require_synchronous()`)
+	require.NoError(t, store.ApplyPolicy(t.Context(), admin))
+}
+
+func TestKeysAndValuesOfRefusalsFollowCurrentPrivileges(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	const value = "hidden-value"
+	id := f.storeVerdict(t, &model.Refusal{Reason: model.ReasonOverwrite, Table: "public.accounts", Keys: []string{value}, Message: "the row has " + value})
+	f.Exec(t, `UPDATE pgland.attempts SET attempt = jsonb_set(attempt, '{conflicts}', '[{"table": "public.accounts", "keys": ["`+value+`"]}]')`)
+	proposal, err := f.client.GetProposal(t.Context(), id)
+	require.NoError(t, err)
+	assert.Contains(t, proposal.Verdict.Refusal.Message, value)
+	assert.Contains(t, encodeJSON(t, proposal.Attempts), value)
+
+	f.Exec(t, `ALTER TABLE accounts OWNER TO CURRENT_USER`)
+	proposal, err = f.client.GetProposal(t.Context(), id)
+	require.NoError(t, err)
+	assert.NotContains(t, encodeJSON(t, proposal), value)
+}

@@ -1,0 +1,13 @@
+# An approval outlived its approver's tokens
+
+Found by an independent model tester.
+
+**Symptom.** A proposal landed on the approval of a person whose tokens had all been revoked. A related lead: a policy change started landings with an asynchronous commit, which a failover could lose.
+
+**Cause.** `get_approval` compared only the review hash.
+
+**Fix.** Until the landing starts, an approval needs a valid token of its approver, with the scope `approve`, that is older than the approval. A proposal can get another approval. `ApplyPolicy` commits synchronously.
+
+**Cost.** Replacing a person's token voids their approvals of proposals that have not started to land.
+
+**Tests.** `TestApprovalLapsesWithTheApproversTokens` and `TestPolicyStartsLandingsWithASynchronousCommit` in internal/api.
