@@ -86,3 +86,21 @@ func (s *Scheduler) applyPredecessor(ctx context.Context, opened *branch.Branch,
 	}
 	return isApplied, err
 }
+
+// getCatalogCache returns an empty cache for a branch with applied predecessors. They can
+// raise its schema version to one that the primary reaches with another catalog.
+func (s *Scheduler) getCatalogCache(appliedIDs []string) *rehearsal.CatalogCache {
+	if len(appliedIDs) > 0 {
+		return &rehearsal.CatalogCache{}
+	}
+	return &s.catalogs
+}
+
+// newDriftNoneRefusal is for a rehearsal with applied predecessors. No seal covers the rows that only its branch has.
+func newDriftNoneRefusal(afterID string) *model.Refusal {
+	return &model.Refusal{
+		Reason:  model.ReasonUnsupported,
+		Message: fmt.Sprintf("the proposal has `drift none`, but its result depends on the landing of proposal %s, which can differ from a rehearsal", afterID),
+		Hint:    "Submit it again when that proposal has landed, or use `-- pgland:drift 0%`.",
+	}
+}

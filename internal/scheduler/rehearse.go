@@ -109,12 +109,15 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	s.metrics.branchSeconds.Observe(time.Since(startedAt).Seconds())
 	defer func() { go s.closeBranch(context.WithoutCancel(ctx), opened) }()
 
+	if file.Drift.None && len(appliedIDs) > 0 {
+		return store.Update{}, newDriftNoneRefusal(job.AfterID)
+	}
 	session, err := execution.Connect(ctx, opened.ConnConfig, job.Role, "pgland_rehearsal")
 	if err != nil {
 		return store.Update{}, err
 	}
 	defer session.Close()
-	tables, err := s.catalogs.Load(ctx, session.GetConnection(), job.Role, opened.Point.Timeline)
+	tables, err := s.getCatalogCache(appliedIDs).Load(ctx, session.GetConnection(), job.Role, opened.Point.Timeline)
 	if err != nil {
 		return store.Update{}, errors.Join(err, opened.Err(ctx))
 	}
