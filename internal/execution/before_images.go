@@ -10,15 +10,16 @@ import (
 	"github.com/pgland/pgland/internal/footprint"
 )
 
-// keylessRow is the key under which a keyless table has all of its writes.
-const keylessRow = ""
-
 // BeforeImages holds the blind writes of an execution, by the qualified name of their root table.
 type BeforeImages map[string]*TableImages
 
 // TableImages holds the blind writes to one table.
 type TableImages struct {
 	IsReadable bool `json:"is_readable"`
+	// Key names the columns by which Rows is indexed. See formatRowKey.
+	Key []string `json:"key,omitempty"`
+	// Formats has getValueFormat of each of Columns. Images of evidence format 2 lack it, and Key.
+	Formats map[string]string `json:"formats,omitempty"`
 	// Columns gives meaning to the column indexes in Rows.
 	Columns []string `json:"columns"`
 	// Rows has, by key, the encoded columnWrite values in the order of capture.
@@ -41,7 +42,7 @@ type imageValue string
 
 const (
 	valueNull imageValue = "N"
-	// valueAbsent is the old value in an inserted row.
+	// valueAbsent is the old value of an inserted row in images of evidence format 2.
 	valueAbsent imageValue = "-"
 )
 
@@ -67,8 +68,6 @@ func (v imageValue) describe() string {
 	switch {
 	case v == valueNull:
 		return "NULL"
-	case v == valueAbsent:
-		return "no value"
 	case v[0] == prefixHash:
 		return fmt.Sprintf("a value with hash %x", string(v[1:]))
 	}
@@ -84,10 +83,11 @@ const (
 	columnShift = 3
 )
 
-func (t *TableImages) appendWrite(data []byte, column string, write columnWrite) []byte {
-	index := slices.Index(t.Columns, column)
+func (t *TableImages) appendWrite(data []byte, column blindColumn, write columnWrite) []byte {
+	index := slices.Index(t.Columns, column.name)
 	if index < 0 {
-		index, t.Columns = len(t.Columns), append(t.Columns, column)
+		index, t.Columns = len(t.Columns), append(t.Columns, column.name)
+		t.Formats[column.name] = column.format
 	}
 	header := uint64(index<<columnShift | int(write.kind)<<kindShift)
 	if write.isOriginal {

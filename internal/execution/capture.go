@@ -92,6 +92,11 @@ func (c capture) clone() capture {
 	return c
 }
 
+// HasChunks reports whether a statement trigger captured any write.
+func (t *Transaction) HasChunks() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.capture.leaves)), func(leaf *leafCapture) bool { return leaf.hasChunks })
+}
+
 // keepsWrites is true while all writes fit in Options.KeptWriteLimit.
 func (t *Transaction) keepsWrites() bool {
 	limit := t.options.KeptWriteLimit
@@ -115,8 +120,8 @@ func (t *Transaction) queueCapture(batch *pgx.Batch) {
 		}
 		return t.readCounts(rows)
 	})
-	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, $4, $5, $6, $7)`,
-		append([]any{t.Secret, afterNumber, rowLimit}, t.images.listCaptureFilter()...)...,
+	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, $4, $5, $6, $7, $8, nullif($9, '')::pg_catalog.xid8)`,
+		append([]any{t.Secret, afterNumber, rowLimit}, t.images.startBatch()...)...,
 	).Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, t.recordWrite) })
 }
 
@@ -180,7 +185,7 @@ func (t *Transaction) readCapturedWrites(rows pgx.Rows, visit func(capturedWrite
 	var isFromTrigger bool
 	var oldImages *string
 	var newImages *string
-	destinations := []any{&write.topStatementIndex, &isFromTrigger, &leafOID, &oldImages, &newImages, &write.IsOriginal, &write.isBlind}
+	destinations := []any{&write.topStatementIndex, &isFromTrigger, &leafOID, &oldImages, &newImages, &write.IsOriginal, &write.isBlind, &write.isUnchanged}
 	_, err := pgx.ForEachRow(rows, destinations, func() error {
 		write.Table = t.program.Catalog.GetTable(leafOID)
 		if write.Table == nil {
@@ -224,12 +229,6 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 	if t.keepsWrites() {
 		t.capture.keptWrites = append(t.capture.keptWrites, write.RowWrite)
 		t.capture.keptByteCount += write.countBytes()
-	}
-	if t.options.RecordsKeys && !write.isBlind && write.Before == nil {
-		err := t.images.recordInsert(write.RowWrite)
-		if err != nil {
-			return err
-		}
 	}
 	if write.isBlind {
 		err := t.images.Record(write.RowWrite, t.capture.isReadable[root.OID])
@@ -299,6 +298,6 @@ func (t *Transaction) QueueWrites(batch *pgx.Batch, afterNumber int64, visit fun
 		}
 		return visit(ParsedWrite{Table: write.Table, Before: before, After: after, IsEscaped: t.session.isEscaped(write.Before, write.After)})
 	}
-	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, '{}', '{}', '{}', false)`, t.Secret, afterNumber, math.MaxInt64).
+	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, '{}', '{}', '{}', '{}', '{}', NULL)`, t.Secret, afterNumber, math.MaxInt64).
 		Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, visitWrite) })
 }

@@ -60,11 +60,11 @@ func (r *ImageRecorder) clone() *ImageRecorder {
 	copied := *r
 	copied.Images = cloneValues(r.Images, func(images *TableImages) *TableImages {
 		return &TableImages{
-			IsReadable: images.IsReadable, Columns: slices.Clip(images.Columns), Rows: cloneValues(images.Rows, slices.Clip),
+			IsReadable: images.IsReadable, Key: images.Key, Formats: maps.Clone(images.Formats), Columns: slices.Clip(images.Columns), Rows: cloneValues(images.Rows, slices.Clip),
 			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites),
 		}
 	})
-	copied.insertedKeys = maps.Clone(r.insertedKeys)
+	copied.lineage = r.lineage.clone()
 	copied.deletedRows = maps.Clone(r.deletedRows)
 	copied.hasDroppedDeletes = maps.Clone(r.hasDroppedDeletes)
 	copied.lastDeletes = maps.Clone(r.lastDeletes)

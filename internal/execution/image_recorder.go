@@ -1,12 +1,12 @@
 package execution
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
-	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -14,6 +14,9 @@ import (
 const (
 	maxImageRows  = 2_000_000
 	maxImageBytes = 128 << 20
+	// Past these, no old value of a delete or of a footprint.BlindPreceding write is added. Rows are counted per table.
+	maxPrecedingRows  = 100_000
+	maxPrecedingBytes = 16 << 20
 )
 
 // BlindWrite names columns to which the overwrite rule applies.
@@ -27,8 +30,10 @@ type RowWrite struct {
 	Table *catalog.Table
 	// Before and After are in record_out's text, or nil.
 	Before, After *string
-	// IsOriginal is false if the execution itself created the version in Before.
+	// IsOriginal is false if a write of the same batch created the version in Before.
 	IsOriginal bool
+	// isUnchanged is true if the version in Before precedes Program.OldestRunningXID.
+	isUnchanged bool
 }
 
 // ImageRecorder builds the [BeforeImages] of one execution from its row writes.
@@ -37,16 +42,20 @@ type ImageRecorder struct {
 
 	program *Program
 	columns map[writeSource][]blindColumn
-	// insertedKeys has the rows that the execution created. Their writes overwrite nothing,
-	// and which of them the capture lists depends on the division into batches.
-	insertedKeys map[rowKey]bool
-	// deletedRows holds the deletes that an insert can still turn into an update.
-	// Past the limits they are dropped, which matters only if an insert follows.
-	deletedRows         map[rowKey]RowWrite
+	lineage rowLineage
+	// deletedRows holds, under each unique key, the deletes that an insert can still turn into
+	// an update. Past the limits they are dropped, which matters only if an insert follows.
+	deletedRows         map[rowKey]*replacedRow
 	deletedBytes        int
 	hasDroppedDeletes   map[uint32]bool
-	lastDeletes         map[writeSource]RowWrite
+	lastDeletes         map[writeSource]*replacedRow
 	rowCount, byteCount int
+}
+
+// replacedRow is the old version of an update or a delete. It is immutable.
+type replacedRow struct {
+	RowWrite
+	identity string
 }
 
 type writeSource struct {
@@ -60,15 +69,16 @@ type rowKey struct {
 }
 
 type blindColumn struct {
-	name string
-	kind footprint.BlindKind
+	name   string
+	kind   footprint.BlindKind
+	format string
 }
 
 // NewImageRecorder returns a recorder for the blind writes of program.
 func NewImageRecorder(program *Program) *ImageRecorder {
 	return &ImageRecorder{
 		Images: BeforeImages{}, program: program, columns: map[writeSource][]blindColumn{},
-		insertedKeys: map[rowKey]bool{}, deletedRows: map[rowKey]RowWrite{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]RowWrite{},
+		lineage: newRowLineage(), deletedRows: map[rowKey]*replacedRow{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]*replacedRow{},
 	}
 }
 
@@ -92,8 +102,8 @@ func (r *ImageRecorder) listColumns(source writeSource) []blindColumn {
 		}
 	}
 	for _, column := range root.Columns {
-		if kind := kinds[column.Name]; kind != 0 && kind != footprint.BlindExempt && !column.IsGenerated && !slices.Contains(root.Key, column.Name) {
-			columns = append(columns, blindColumn{column.Name, kind})
+		if kind := kinds[column.Name]; kind != 0 && kind != footprint.BlindExempt && !column.IsGenerated {
+			columns = append(columns, blindColumn{column.Name, kind, getValueFormat(r.program.Catalog, column)})
 		}
 	}
 	r.columns[source] = columns
@@ -104,38 +114,49 @@ func (r *ImageRecorder) listColumns(source writeSource) []blindColumn {
 func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 	root := r.program.Catalog.GetTable(write.Table.RootOID)
 	source := writeSource{write.StatementIndex, root.OID}
-	if len(r.listColumns(source)) == 0 {
+	isBlind := len(r.listColumns(source)) > 0
+	lastDelete := r.lastDeletes[source]
+	delete(r.lastDeletes, source)
+	if !isBlind && write.Before != nil && write.After != nil && !r.lineage.followsUpdates(root) {
 		return nil
 	}
-	before, after, err := write.ParseRows()
+	before, after, err := parseImageRows(write)
 	if err != nil {
 		return err
 	}
-	lastDelete := r.lastDeletes[source]
-	delete(r.lastDeletes, source)
+	var replaced *replacedRow
 	switch {
-	case after == nil:
-		r.lastDeletes[source] = write
-		r.recordDelete(rowKey{root.OID, formatRowKey(root, before)}, write)
-		return nil
+	case write.isUnchanged:
+		replaced = &replacedRow{write, exemptRow}
 	case before != nil:
-		return r.recordUpdate(source, write, before, after, isReadable)
-	case r.hasDroppedDeletes[root.OID]:
+		replaced = &replacedRow{write, r.lineage.removeVersion(root, before, write.IsOriginal)}
+	case isBlind && r.hasDroppedDeletes[root.OID]:
 		return newImageLimitRefusal(root)
+	default:
+		if replaced, before, err = r.removeDeletedRow(write, after, lastDelete); err != nil {
+			return err
+		}
 	}
-	deleted, isReplaced := r.deletedRows[rowKey{root.OID, formatRowKey(root, after)}]
-	if !isReplaced && lastDelete.Table != nil && lastDelete.Table != write.Table {
-		deleted, isReplaced = lastDelete, true // An update moved the row to another partition.
+	if replaced == nil {
+		r.lineage.addVersion(root, after, exemptRow)
+		return nil
 	}
-	if !isReplaced {
-		write.IsOriginal = true
-		return r.recordUpdate(source, write, nil, after, isReadable)
+	if after == nil {
+		if r.lastDeletes[source] = replaced; !isBlind || replaced.identity == exemptRow {
+			return nil
+		}
+		r.recordDelete(root, before, replaced)
+		// The old values are evidence also for an execution that alone inserts the row again.
+		return r.recordUpdate(source, replaced, before, nil, isReadable)
 	}
-	if before, err = parseRecord(deleted.Table, deleted.Before); err != nil {
-		return err
+	// Whether any other update is listed depends on the division into batches, so it must not affect an identity.
+	if isBlind || write.Before == nil || len(root.Key) == 0 || replaced.identity != formatRowKey(root, before) {
+		r.lineage.addVersion(root, after, replaced.identity)
 	}
-	delete(r.deletedRows, rowKey{root.OID, formatRowKey(root, before)})
-	return r.recordUpdate(source, deleted, before, after, isReadable)
+	if !isBlind || replaced.identity == exemptRow {
+		return nil
+	}
+	return r.recordUpdate(source, replaced, before, after, isReadable)
 }
 
 func (w RowWrite) countBytes() (byteCount int) {
@@ -166,57 +187,69 @@ func (w RowWrite) ParseRows() (before, after model.Row, err error) {
 	return before, after, err
 }
 
-func (r *ImageRecorder) recordInsert(write RowWrite) error {
-	root := r.program.Catalog.GetTable(write.Table.RootOID)
-	if len(root.Key) == 0 || !slices.ContainsFunc(r.program.BlindWrites, func(blind BlindWrite) bool { return blind.CanReach(root) }) {
-		return nil
-	}
-	row, err := parseRecord(write.Table, write.After)
-	r.insertedKeys[rowKey{root.OID, formatRowKey(root, row)}] = true
-	return err
-}
-
-func (r *ImageRecorder) recordDelete(key rowKey, write RowWrite) {
-	if key.key == keylessRow {
+func (r *ImageRecorder) recordDelete(root *catalog.Table, row model.Row, deleted *replacedRow) {
+	keys := listUniqueValues(root, row)
+	if len(keys) == 0 {
 		return
 	}
-	if r.deletedBytes += len(*write.Before); len(r.deletedRows) >= maxImageRows || r.deletedBytes > maxImageBytes {
-		r.hasDroppedDeletes[key.rootOID] = true
+	if r.deletedBytes += len(*deleted.Before); len(r.deletedRows) >= maxImageRows*len(keys) || r.deletedBytes > maxImageBytes {
+		r.hasDroppedDeletes[root.OID] = true
 		return
 	}
-	r.deletedRows[key] = write
+	for _, key := range keys {
+		r.deletedRows[key] = deleted
+	}
 }
 
-// recordUpdate records that source replaced before, which is nil for a new row, by after.
-// first is the write that removed before.
-func (r *ImageRecorder) recordUpdate(source writeSource, first RowWrite, before, after model.Row, isReadable bool) error {
-	root := r.program.Catalog.GetTable(source.rootOID)
-	key := formatRowKey(root, before)
-	if before == nil {
-		if key = formatRowKey(root, after); key == keylessRow {
-			return nil
-		}
+// removeDeletedRow returns the row that insert replaces, and its values, or nil if after is a new row.
+// lastDelete is the preceding write of the same statement and table, if that is a delete.
+func (r *ImageRecorder) removeDeletedRow(insert RowWrite, after model.Row, lastDelete *replacedRow) (deleted *replacedRow, before model.Row, err error) {
+	root := r.program.Catalog.GetTable(insert.Table.RootOID)
+	for _, key := range listUniqueValues(root, after) {
+		deleted = cmp.Or(deleted, r.deletedRows[key])
 	}
-	if r.insertedKeys[rowKey{root.OID, key}] {
-		return nil
+	if deleted == nil && lastDelete != nil && lastDelete.Table != insert.Table {
+		deleted = lastDelete // An update moved the row to another partition.
 	}
+	if deleted == nil {
+		return nil, nil, nil
+	}
+	before, _, err = parseImageRows(deleted.RowWrite)
+	for _, key := range listUniqueValues(root, before) {
+		delete(r.deletedRows, key)
+	}
+	deleted = new(*deleted)
+	deleted.IsOriginal = false // The delete was the row's first write.
+	return deleted, before, err
+}
+
+// recordUpdate records that source replaced before, the values of replaced, by after, which is nil for a delete.
+func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, before, after model.Row, isReadable bool) error {
+	root, key := r.program.Catalog.GetTable(source.rootOID), replaced.identity
 	images := r.Images[root.QualifiedName]
 	if images == nil {
-		images = &TableImages{IsReadable: isReadable, Rows: map[string][]byte{}}
+		images = &TableImages{IsReadable: isReadable, Key: root.Key, Formats: map[string]string{}, Rows: map[string][]byte{}}
 		r.Images[root.QualifiedName] = images
 	}
 	data, isRecorded := images.Rows[key]
 	previousLength := len(data)
-	unreadColumns := r.listColumns(writeSource{first.StatementIndex, root.OID})
+	unreadColumns := r.listColumns(writeSource{replaced.StatementIndex, root.OID})
 	for _, column := range r.listColumns(source) {
-		if first.StatementIndex != source.statementIndex && !slices.ContainsFunc(unreadColumns, func(unread blindColumn) bool { return unread.name == column.name }) {
+		if replaced.StatementIndex != source.statementIndex && !slices.ContainsFunc(unreadColumns, func(unread blindColumn) bool { return unread.name == column.name }) {
 			continue
 		}
-		write := columnWrite{kind: column.kind, isOriginal: first.IsOriginal, before: valueAbsent, after: newImageValue(after[column.name])}
-		if before != nil {
-			write.before = newImageValue(before[column.name])
+		if after == nil {
+			column.kind = footprint.BlindPreceding
 		}
-		data = images.appendWrite(data, column.name, write)
+		if column.kind == footprint.BlindPreceding && (len(images.Rows) >= maxPrecedingRows || r.byteCount >= maxPrecedingBytes) {
+			continue
+		}
+		data = images.appendWrite(data, column, columnWrite{
+			kind: column.kind, isOriginal: replaced.IsOriginal, before: newImageValue(before[column.name]), after: newImageValue(after[column.name]),
+		})
+	}
+	if len(data) == previousLength {
+		return nil
 	}
 	images.Rows[key] = data
 	if count := len(images.uncomparedKeys); count == 0 || images.uncomparedKeys[count-1] != key {
@@ -231,11 +264,6 @@ func (r *ImageRecorder) recordUpdate(source writeSource, first RowWrite, before,
 	return nil
 }
 
-func formatRowKey(root *catalog.Table, row model.Row) string {
-	values, _ := rowlog.GetValues(row, root.Key)
-	return rowlog.FormatKey(root.Key, values)
-}
-
 func newImageLimitRefusal(root *catalog.Table) error {
 	return &model.Refusal{
 		Reason: model.ReasonUnsupported, Table: root.QualifiedName,
@@ -245,24 +273,40 @@ func newImageLimitRefusal(root *catalog.Table) error {
 	}
 }
 
-// listCaptureFilter returns the arguments with which pgland.list_captured_rows
-// selects the writes that Record needs.
-func (r *ImageRecorder) listCaptureFilter() []any {
-	blindStatements, precedingStatements, triggerLeaves := []int32{}, []int32{}, []uint32{}
+// startBatch returns the arguments with which pgland.list_captured_rows
+// selects the writes of the next batch that Record needs.
+func (r *ImageRecorder) startBatch() []any {
+	r.lineage.batchNumber++
+	blindStatements, precedingStatements := []int32{}, []int32{}
+	// isReached and isReachedInTrigger are by BlindWrite.Table.
+	isReached, isReachedInTrigger := map[string]bool{}, map[string]bool{}
 	for _, write := range r.program.BlindWrites {
 		switch index := int32(write.StatementIndex); {
 		case write.Kind == footprint.BlindExempt:
-		case index == footprint.InTrigger:
-			for _, table := range r.program.Catalog.Tables {
-				if write.Kind != footprint.BlindPreceding && write.CanReach(r.program.Catalog.GetRoot(table.OID)) {
-					triggerLeaves = append(triggerLeaves, table.OID)
-				}
-			}
 		case write.Kind == footprint.BlindPreceding:
 			precedingStatements = append(precedingStatements, index)
+		case index == footprint.InTrigger:
+			isReached[write.Table], isReachedInTrigger[write.Table] = true, true
 		default:
-			blindStatements = append(blindStatements, index)
+			isReached[write.Table], blindStatements = true, append(blindStatements, index)
 		}
 	}
-	return []any{blindStatements, precedingStatements, triggerLeaves, len(r.deletedRows) > 0}
+	triggerLeaves, trackedLeaves, followedLeaves := []uint32{}, []uint32{}, []uint32{}
+	for _, table := range r.program.Catalog.Tables {
+		if len(isReached) == 0 {
+			break
+		}
+		root := r.program.Catalog.GetRoot(table.OID)
+		if !isReached[""] && !isReached[root.QualifiedName] {
+			continue
+		}
+		trackedLeaves = append(trackedLeaves, table.OID)
+		if isReachedInTrigger[""] || isReachedInTrigger[root.QualifiedName] {
+			triggerLeaves = append(triggerLeaves, table.OID)
+		}
+		if r.lineage.followsUpdates(root) {
+			followedLeaves = append(followedLeaves, table.OID)
+		}
+	}
+	return []any{blindStatements, precedingStatements, triggerLeaves, trackedLeaves, followedLeaves, r.program.OldestRunningXID}
 }

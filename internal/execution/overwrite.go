@@ -2,9 +2,11 @@ package execution
 
 // This file applies the overwrite rule to the images of two executions.
 //
-// A column that the analysis proved constant is overwritten if its old value
-// differs. Any other blind write is overwritten if its old value differs and its
-// new value does not: then the customer's change had no effect on the result.
+// A blind write passes only on evidence from the rehearsal. A column that the
+// analysis proved constant is overwritten if its old value differs. Any other
+// blind write is overwritten if its old value differs and its new value does not:
+// then the customer's change had no effect on the result. Without such evidence,
+// every write that changes a value is an overwrite.
 
 import (
 	"bytes"
@@ -22,7 +24,8 @@ const maxReportedKeys = 10
 
 // overwrite is a blind write that replaces another value than in the rehearsal.
 type overwrite struct {
-	column             string
+	column string
+	// rehearsed is empty if the rehearsal has no corresponding write.
 	rehearsed, current imageValue
 }
 
@@ -32,12 +35,9 @@ type overwrite struct {
 func (b BeforeImages) CheckOverwrites(rehearsed BeforeImages) error {
 	var refusal error
 	for _, table := range slices.Sorted(maps.Keys(b)) {
-		current := b[table]
-		if rehearsed[table] == nil {
-			continue
-		}
-		if current.compareWrittenRows(rehearsed[table]); refusal == nil && len(current.overwrites) > 0 {
-			refusal = current.buildRefusal(table)
+		current, reference := b[table], cmp.Or(rehearsed[table], &TableImages{})
+		if current.compareWrittenRows(reference); refusal == nil && len(current.overwrites) > 0 {
+			refusal = current.buildRefusal(table, reference)
 		}
 	}
 	return refusal
@@ -50,16 +50,13 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 	hasSameColumns := slices.Equal(t.Columns, rehearsed.Columns)
 	for _, key := range t.uncomparedKeys {
 		delete(t.overwrites, key)
-		if rehearsed.Rows[key] == nil || hasSameColumns && bytes.Equal(t.Rows[key], rehearsed.Rows[key]) {
+		if hasSameColumns && bytes.Equal(t.Rows[key], rehearsed.Rows[key]) {
 			continue
-		}
-		compare := findOverwrite
-		if key == keylessRow {
-			compare = findKeylessOverwrite
 		}
 		currentWrites, rehearsedWrites := t.decodeWrites(key), rehearsed.decodeWrites(key)
 		for _, column := range t.Columns {
-			if found, isFound := compare(rehearsedWrites[column], currentWrites[column]); isFound {
+			comparison := writeComparison{isKeyless: len(t.Key) == 0, hasOtherFormat: t.hasOtherFormat(rehearsed, column)}
+			if found, isFound := comparison.findOverwrite(rehearsedWrites[column], currentWrites[column]); isFound {
 				found.column = column
 				t.overwrites[key] = found
 				break
@@ -69,20 +66,44 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 	t.uncomparedKeys = nil
 }
 
-// findOverwrite compares the writes of one column of one row.
-func findOverwrite(rehearsed, current []columnWrite) (found overwrite, isFound bool) {
+// hasOtherFormat reports whether a value of column can have another text than in rehearsed.
+func (t *TableImages) hasOtherFormat(rehearsed *TableImages, column string) bool {
+	format, isKnown := rehearsed.Formats[column]
+	return isKnown && format != t.Formats[column]
+}
+
+// writeComparison compares the writes of one column of one row.
+type writeComparison struct {
+	// isKeyless is true if the writes can be those of several equal rows.
+	isKeyless bool
+	// hasOtherFormat is true if a different text is no evidence of a different new value.
+	hasOtherFormat bool
+}
+
+func (c writeComparison) findOverwrite(rehearsed, current []columnWrite) (found overwrite, isFound bool) {
+	// Stored images can have the inserts of an upsert, which replaced no value.
+	rehearsed = slices.DeleteFunc(rehearsed, func(write columnWrite) bool { return write.before == valueAbsent })
 	isOriginal := func(write columnWrite) bool { return write.isOriginal }
 	rehearsedIndex, currentIndex := slices.IndexFunc(rehearsed, isOriginal), slices.IndexFunc(current, isOriginal)
 	if rehearsedIndex >= 0 && currentIndex >= 0 {
-		if found = (overwrite{rehearsed: rehearsed[rehearsedIndex].before, current: current[currentIndex].before}); found.rehearsed == found.current {
+		found = overwrite{rehearsed: rehearsed[rehearsedIndex].before, current: current[currentIndex].before}
+	}
+	hasMoreRows := c.isKeyless && countOriginalWrites(current) > countOriginalWrites(rehearsed)
+	rehearsed, current = removePrecedingWrites(rehearsed), removePrecedingWrites(current)
+	hasSurplus := len(current) > len(rehearsed)
+	if found.rehearsed != "" && found.rehearsed == found.current {
+		if !hasMoreRows || !hasSurplus {
 			return overwrite{}, false
 		}
+		found = overwrite{}
 	}
-	rehearsed, current = removePrecedingWrites(rehearsed), removePrecedingWrites(current)
+	if index := slices.IndexFunc(current, columnWrite.changesValue); hasSurplus && index >= 0 {
+		return cmp.Or(found, overwrite{current: current[index].before}), true
+	}
 	for offset := range min(len(rehearsed), len(current)) {
 		// If the number of writes has changed, they correspond from one end or the other.
 		for _, pair := range [][2]columnWrite{{rehearsed[offset], current[offset]}, {rehearsed[len(rehearsed)-1-offset], current[len(current)-1-offset]}} {
-			if discardsChange(pair[0], pair[1]) {
+			if c.discardsChange(pair[0], pair[1]) {
 				return cmp.Or(found, overwrite{rehearsed: pair[0].before, current: pair[1].before}), true
 			}
 		}
@@ -90,20 +111,31 @@ func findOverwrite(rehearsed, current []columnWrite) (found overwrite, isFound b
 	return overwrite{}, false
 }
 
+func countOriginalWrites(writes []columnWrite) (count int) {
+	for _, write := range writes {
+		if write.isOriginal {
+			count++
+		}
+	}
+	return count
+}
+
 func removePrecedingWrites(writes []columnWrite) []columnWrite {
 	return slices.DeleteFunc(writes, func(write columnWrite) bool { return write.kind == footprint.BlindPreceding })
 }
 
-func discardsChange(rehearsed, current columnWrite) bool {
+func (c writeComparison) discardsChange(rehearsed, current columnWrite) bool {
 	switch {
-	case rehearsed.before == current.before || current.before == valueAbsent:
+	case rehearsed.before == current.before:
 		return false
-	case rehearsed.kind == footprint.BlindConstant && current.kind == footprint.BlindConstant:
+	case current.kind == footprint.BlindConstant:
 		return true
+	case c.hasOtherFormat:
+		return current.changesValue() || rehearsed.changesValue() && current.after.isNumber()
 	case rehearsed.after != current.after:
 		return false
 	}
-	return current.changesValue() || rehearsed.before != valueAbsent && current.after.isNumber()
+	return current.changesValue() || current.after.isNumber()
 }
 
 // changesValue is false if the customer has set the very value that the write
@@ -116,46 +148,52 @@ func (v imageValue) isNumber() bool {
 	return v[0] == prefixText && err == nil
 }
 
-// findKeylessOverwrite compares the writes of one column in rows that cannot be
-// matched. Among those that get the same value, one old value missing and
-// another one added is what a changed row looks like.
-func findKeylessOverwrite(rehearsed, current []columnWrite) (overwrite, bool) {
-	type transition struct{ before, after imageValue }
-	surplus := map[transition]int{}
-	for side, writes := range [][]columnWrite{rehearsed, current} {
-		for _, write := range removePrecedingWrites(writes) {
-			if write.kind == footprint.BlindConstant {
-				write.after = valueAbsent
-			}
-			surplus[transition{write.before, write.after}] += 2*side - 1
-		}
-	}
-	hasMissing := map[imageValue]bool{}
-	for change, count := range surplus {
-		hasMissing[change.after] = hasMissing[change.after] || count < 0
-	}
-	for change, count := range surplus {
-		if count > 0 && hasMissing[change.after] && (change.before != change.after || change.after.isNumber()) {
-			return overwrite{}, true
-		}
-	}
-	return overwrite{}, false
-}
-
-func (t *TableImages) buildRefusal(table string) *model.Refusal {
+func (t *TableImages) buildRefusal(table string, rehearsed *TableImages) *model.Refusal {
 	keys := slices.Sorted(maps.Keys(t.overwrites))
 	first := t.overwrites[keys[0]]
 	name := table + "." + first.column
 	refusal := &model.Refusal{
 		Reason: model.ReasonOverwrite, Table: table,
 		Message: fmt.Sprintf("the change sets %s to a constant, but it has changed since the rehearsal", name),
-		Hint: fmt.Sprintf("Compute the new value from the current one, or submit again after reviewing it. To replace it regardless, add `-- pgland:overwrite %s`.",
-			name),
+		Hint: fmt.Sprintf("Compute the new value from the current one, test the old value in the WHERE clause, or submit again after reviewing it. "+
+			"To replace it regardless, add `-- pgland:overwrite %s`.", name),
 	}
-	if t.IsReadable && keys[0] != keylessRow {
-		refusal.Message += fmt.Sprintf(": row %s had %s and now has %s", keys[0], first.rehearsed.describe(), first.current.describe())
+	prefix := fmt.Sprintf("the change sets %s without provably reading it, and ", name)
+	switch {
+	case rehearsed.Formats != nil && !slices.Equal(t.Key, rehearsed.Key):
+		refusal.Message = prefix + "the old values of the rehearsal no longer apply, because the table's key has changed"
+	case t.hasOtherFormat(rehearsed, first.column):
+		refusal.Message = prefix + "the old values of the rehearsal no longer apply, because the column's type or a setting has changed"
+	case !slices.Contains(rehearsed.Columns, first.column):
+		refusal.Message = prefix + "the rehearsal replaced no value of that column, so the rows or the schema have changed"
+	case first.rehearsed == "":
+		refusal.Message = prefix + "replaces a value that the rehearsal did not see"
+	}
+	if !t.IsReadable {
+		return refusal
+	}
+	row := "a row"
+	if len(t.Key) > 0 {
+		row = "row " + keys[0]
 		refusal.Keys = keys[:min(len(keys), maxReportedKeys)]
 		refusal.KeyCount = int64(len(keys))
 	}
+	if first.rehearsed == "" {
+		refusal.Message += fmt.Sprintf(": %s has %s", row, first.current.describe())
+	} else {
+		refusal.Message += fmt.Sprintf(": %s had %s and now has %s", row, first.rehearsed.describe(), first.current.describe())
+	}
 	return refusal
+}
+
+// HasOnlyUnmatchedRows reports whether each overwrite that CheckOverwrites found lacks a write in the rehearsal.
+func (b BeforeImages) HasOnlyUnmatchedRows() bool {
+	for _, images := range b {
+		for _, found := range images.overwrites {
+			if found.rehearsed != "" {
+				return false
+			}
+		}
+	}
+	return true
 }

@@ -30,6 +30,8 @@ type overwriteFixture struct {
 	t        *testing.T
 	session  *execution.Session
 	customer *pgx.Conn
+	// timeZone is that of compareExecution, or empty for the default.
+	timeZone string
 }
 
 func newOverwriteFixture(t *testing.T) *overwriteFixture {
@@ -49,35 +51,69 @@ func newOverwriteFixture(t *testing.T) *overwriteFixture {
 // findOverwrite rehearses source, commits customerWrite, and executes source again
 // in two batches, as a landing does. It returns the overwrite rule's refusal or nil.
 func (f *overwriteFixture) findOverwrite(t require.TestingT, source, customerWrite string, earlyCount int) *model.Refusal {
-	ctx := f.t.Context()
-	_, err := f.customer.Exec(ctx, `CALL reset_rows()`)
-	require.NoError(t, err)
+	f.execute(t, `CALL reset_rows()`)
+	rehearsed := f.rehearse(t, source)
+	f.execute(t, customerWrite)
+	return f.compareExecution(t, rehearsed, rehearsed, earlyCount)
+}
+
+func (f *overwriteFixture) execute(t require.TestingT, sql string) {
+	_, err := f.customer.Exec(f.t.Context(), sql)
+	require.NoError(t, err, sql)
+}
+
+// rehearse returns a rehearsal whose evidence was encoded and decoded.
+func (f *overwriteFixture) rehearse(t require.TestingT, source string) *rehearsal.Rehearsal {
 	file, err := proposal.Parse([]byte(source))
 	require.NoError(t, err, source)
-	rehearsed, err := rehearsal.Run(ctx, f.session, file, nil)
+	rehearsed, err := rehearsal.Run(f.t.Context(), f.session, file, nil)
 	require.NoError(t, err, source)
 	stored, err := json.Marshal(rehearsed.Evidence)
 	require.NoError(t, err)
-	var evidence rehearsal.Evidence
-	require.NoError(t, json.Unmarshal(stored, &evidence))
-	_, err = f.customer.Exec(ctx, customerWrite)
-	require.NoError(t, err, customerWrite)
+	rehearsed.Evidence = rehearsal.Evidence{}
+	require.NoError(t, json.Unmarshal(stored, &rehearsed.Evidence))
+	return rehearsed
+}
 
-	program, err := execution.NewProgram(file, rehearsed.Program.Catalog, evidence.BlindWrites)
+// compareExecution executes the file of newest, with earlyCount steps in the first batch, and compares it with first.
+func (f *overwriteFixture) compareExecution(t require.TestingT, newest, first *rehearsal.Rehearsal, earlyCount int) *model.Refusal {
+	ctx := f.t.Context()
+	program, err := execution.NewProgram(newest.Program.File, newest.Program.Catalog, newest.Evidence.BlindWrites)
 	require.NoError(t, err)
 	defer f.session.Rollback(ctx)
 	transaction, err := f.session.Begin(ctx, program, execution.Options{})
 	require.NoError(t, err)
+	if f.timeZone != "" {
+		_, err = f.session.GetConnection().Exec(ctx, `SELECT set_config('TimeZone', $1, true)`, f.timeZone)
+		require.NoError(t, err)
+	}
 	steps := program.ListSteps()
 	earlyCount = min(earlyCount, len(steps))
 	for _, part := range [][]execution.Step{steps[:earlyCount], steps[earlyCount:]} {
 		batch := &pgx.Batch{}
 		transaction.QueueSteps(batch, part)
-		require.NoError(t, transaction.Send(ctx, batch), source)
-		err = transaction.GetOutcome().BeforeImages.CheckOverwrites(evidence.BeforeImages)
+		require.NoError(t, transaction.Send(ctx, batch), "%+v", program.File.Statements)
+		err = transaction.GetOutcome().BeforeImages.CheckOverwrites(first.Evidence.BeforeImages)
 	}
 	refusal, _ := errors.AsType[*model.Refusal](err)
 	return refusal
+}
+
+// overwriteCase expects a refusal whose message contains expected, or none if that is empty.
+type overwriteCase struct{ source, customerWrite, expected string }
+
+// verifyCases runs each case with each division into two batches.
+func (f *overwriteFixture) verifyCases(cases []overwriteCase) {
+	for _, test := range cases {
+		for earlyCount := range strings.Count(test.source, "; ") + 1 {
+			refusal := f.findOverwrite(f.t, test.source, test.customerWrite, earlyCount)
+			if test.expected == "" {
+				assert.Nil(f.t, refusal, test.source)
+			} else if assert.NotNil(f.t, refusal, test.source) {
+				assert.Contains(f.t, refusal.Message, test.expected, test.source)
+			}
+		}
+	}
 }
 
 func formatDynamic(sql string) string { return "SELECT run($sql$" + sql + "$sql$)" }
@@ -94,7 +130,7 @@ func TestOverwriteRule(t *testing.T) {
 		insertRow  = `INSERT INTO accounts (id, balance, points) VALUES (9, 50, 0)`
 		moveEvent  = `UPDATE events SET day = 2, amount = 0 WHERE id = 1`
 	)
-	for _, test := range []struct{ source, customerWrite, expected string }{
+	f.verifyCases([]overwriteCase{
 		{setBalance, addBalance, "balance to a constant, but it has changed since the rehearsal: row id=1 had '100' and now has '105'"},
 		{formatDynamic(setBalance), addBalance, "row id=1 had '100' and now has '105'"},
 		{formatDynamic(`UPDATE accounts SET status = 'open'`), setStatus, "row id=1 had 'open' and now has 'frozen'"},
@@ -110,7 +146,7 @@ func TestOverwriteRule(t *testing.T) {
 		{`UPDATE accounts SET balance = balance * 2; ` + setBalance, addBalance, "id=1"},
 		{replace, addBalance, "id=1"},
 		{formatDynamic(replace), addBalance, "id=1"},
-		{upsert, insertRow, "row id=9 had no value and now has '50'"},
+		{upsert, insertRow, "row id=9 has '50'"},
 		{formatDynamic(upsert), insertRow, "id=9"},
 		{moveEvent, `UPDATE events SET amount = 11`, "id=1, day=1"},
 		{formatDynamic(moveEvent), `UPDATE events SET amount = 11`, "id=1, day=1"},
@@ -122,27 +158,18 @@ func TestOverwriteRule(t *testing.T) {
 		{formatDynamic(`UPDATE accounts SET balance = balance + 5`), addBalance, ""},
 		{formatDynamic(`UPDATE accounts SET balance = balance + 5`), `UPDATE accounts SET balance = 0`, ""},
 		{formatDynamic(`UPDATE accounts SET status = 'frozen'`), setStatus, ""},
-		{formatDynamic(`UPDATE notes SET version = version + 1`), setNote, ""},
+		{`UPDATE notes SET version = version + 1`, setNote, ""},
 		{formatDynamic(`UPDATE events SET day = 2 WHERE id = 1`), `UPDATE events SET amount = 11`, ""},
 		{`UPDATE accounts SET points = balance; ` + setBalance, addBalance, ""},
 		{`UPDATE accounts SET status = 'new' WHERE id = 4 AND status <> 'new'`, setStatus, ""},
 		{`UPDATE accounts SET balance = (SELECT sum(amount) FROM events)`, addBalance, ""},
-		{`INSERT INTO events VALUES (3, 1, 5); UPDATE accounts SET balance = (SELECT sum(amount) FROM events)`, addBalance, ""},
+		{`INSERT INTO events VALUES (3, 1, 5); UPDATE accounts SET balance = (SELECT sum(amount) FROM events)`, addBalance + `; INSERT INTO events VALUES (4, 1, 5)`, ""},
 		{`UPDATE accounts SET token = random() WHERE id = 1; UPDATE accounts SET token = 'x' WHERE id = 1`, addBalance, ""},
 		{formatDynamic(`UPDATE accounts SET token = random() WHERE id = 1; UPDATE accounts SET token = 'x' WHERE id = 1`), addBalance, ""},
 		{`WITH d AS (DELETE FROM events RETURNING *) INSERT INTO corrections SELECT id, amount FROM d; INSERT INTO events SELECT id, 1, amount FROM corrections`,
 			`UPDATE events SET amount = 11`, ""},
 		{`DO $$ BEGIN UPDATE accounts SET status = 'new' WHERE id = 1; UPDATE accounts SET balance = balance + 1 WHERE id = 2; END $$`, setStatus + ` WHERE id = 2`, ""},
-	} {
-		for earlyCount := range strings.Count(test.source, "; ") + 1 {
-			refusal := f.findOverwrite(t, test.source, test.customerWrite, earlyCount)
-			if test.expected == "" {
-				assert.Nil(t, refusal, test.source)
-			} else if assert.NotNil(t, refusal, test.source) {
-				assert.Contains(t, refusal.Message, test.expected, test.source)
-			}
-		}
-	}
+	})
 }
 
 // cellWrite sets or increases one column of one account.

@@ -33,6 +33,10 @@ type Program struct {
 	File        *proposal.File
 	Catalog     *catalog.Catalog
 	BlindWrites []BlindWrite
+	// OldestRunningXID, unless it is empty, is an xid8 such that the first rehearsal saw the writes of all earlier transactions.
+	OldestRunningXID string
+	// CapturesEachRow forbids the capture by statement, which lacks the age of each row version.
+	CapturesEachRow bool
 	// Dependencies is nil if no analysis of the current schema exists.
 	Dependencies *Dependencies
 	SetvalMode   footprint.SetvalMode
@@ -101,7 +105,7 @@ func (p *Program) bindQueries() (err error) {
 
 // listBulkTables returns the tables whose writes by step a statement trigger captures.
 func (p *Program) listBulkTables(step Step) (oids []uint32) {
-	if p.Dependencies == nil || step.Kind != StepStatement {
+	if p.Dependencies == nil || p.CapturesEachRow || step.Kind != StepStatement {
 		return nil
 	}
 	for oid, index := range p.Dependencies.SoleWriters {

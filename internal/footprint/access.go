@@ -49,8 +49,10 @@ type access struct {
 	provenReads map[tableColumn][]*access
 	// branch is that of the environment.
 	branch string
-	// isSoleTable is true if no join or LIMIT restricts the rows further.
-	isSoleTable bool
+	// selection is set for the only table of a query level.
+	selection *selection
+	// hasSeveralReferences is true in a CTE that is used more than once.
+	hasSeveralReferences bool
 	// hasInexactCondition is true if the conjuncts are a proper superset of the WHERE clause.
 	hasInexactCondition bool
 	// residuals lists the inexact conditions that depend on the row alone.
@@ -74,8 +76,6 @@ type access struct {
 	firstRows *rowLimit
 	// tupleSource is an access whose tuple IDs select the rows.
 	tupleSource *access
-	// conditionText is the normalized WHERE clause of a sole table.
-	conditionText string
 	// lockMode is the row lock that the access needs. "" stands for SHARE.
 	lockMode string
 

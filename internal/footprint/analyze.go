@@ -265,7 +265,9 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 	case statement.GetSelectStmt() == nil: // Nothing reads the result of a top-level RETURNING.
 		a.analyzeStatement(statement, env)
 	default:
-		a.analyzeStatement(statement, env).markAll(env)
+		output := a.analyzeStatement(statement, env)
+		output.markAll(env)
+		output.consumeRows(false, env)
 	}
 }
 

@@ -26,6 +26,8 @@ type column struct {
 	literals []*pg.Node
 	// inputs are further columns that reading this one reads.
 	inputs []*column
+	// isUncertain is true if it may read only some of inputs, or none. It then proves no read.
+	isUncertain bool
 	// isConstant is true if the values depend only on the file's text.
 	isConstant bool
 	// isCurrent is true if each value follows from the database's current data, the
@@ -82,6 +84,11 @@ func (c *column) markVersion() {
 
 // deriveColumn returns a column with unknown values that reads inputs.
 func deriveColumn(name string, inputs ...*column) *column { return &column{name: name, inputs: inputs} }
+
+// deriveUncertainColumn is deriveColumn for a name that can denote any one of candidates, or something else.
+func deriveUncertainColumn(name string, candidates ...*column) *column {
+	return &column{name: name, inputs: candidates, isUncertain: true}
+}
 
 // versionColumns are the system columns that change in an update that keeps every value.
 var versionColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax"}

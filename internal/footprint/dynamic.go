@@ -43,7 +43,9 @@ func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool 
 	env.scope = &scope{commonTables: env.scope.commonTables}
 	env.depth++
 	for _, statement := range statements {
-		a.analyzeStatement(statement.Node, env).markAll(env)
+		output := a.analyzeStatement(statement.Node, env)
+		output.markAll(env)
+		output.consumeRows(true, env)
 	}
 	return true
 }

@@ -20,6 +20,12 @@ var (
 func (a *analyzer) readExpression(root any, env environment) {
 	syntax.Walk(root, func(node any) bool {
 		a.readsUser = a.readsUser || isUserNode(node)
+		if env.provesReads && isFilteredAggregate(node) {
+			conditional := env
+			conditional.provesReads = false
+			a.readExpression(node, conditional)
+			return false
+		}
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			a.resolveColumn(node, env).mark(env)
@@ -75,6 +81,7 @@ func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation,
 	}
 	output, inner := a.analyzeSelectLevel(link.Subselect.GetSelectStmt(), env)
 	a.subLinkOutputs[link] = output
+	output.consumeRows(link.SubLinkType != pg.SubLinkType_EXPR_SUBLINK && link.SubLinkType != pg.SubLinkType_ARRAY_SUBLINK, env)
 	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
 		output.markAll(env)
 	}

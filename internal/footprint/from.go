@@ -39,7 +39,7 @@ func (a *analyzer) analyzeFromItem(item *pg.Node, lateral *scope, env environmen
 	case *pg.RangeTableSample:
 		a.readExpression(slices.Concat(node.Args, []*pg.Node{node.Repeatable}), inner)
 		sampled := a.analyzeFromItem(node.Relation, lateral, env)
-		sampled.output.markAll(env) // An update moves a row into or out of the sample.
+		sampled.output.markAll(environment{}) // An update moves a row into or out of the sample.
 		return sampled
 	case *pg.RangeFunction:
 		a.readExpression(node.Functions, inner)
@@ -107,7 +107,7 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 	output := &env.scope.output
 	names := syntax.GetNames(join.UsingClause)
 	if join.IsNatural && output.isOpen() {
-		output.markAll(env)
+		output.markAll(environment{})
 		*output = *newOpenRelation()
 		return
 	}
@@ -147,6 +147,7 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 func (a *analyzer) openRelation(name *pg.RangeVar, env environment) *relation {
 	var opened *relation
 	if common := env.scope.findCommonTable(name.Relname); common != nil && name.Schemaname == "" {
+		common.recordReference()
 		opened = common.copyRelation()
 	} else if reference, isImage := proposal.GetImageReference(name); isImage {
 		opened = a.openImage(reference, env)

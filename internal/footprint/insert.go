@@ -14,6 +14,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	if statement.SelectStmt != nil {
 		source = a.analyzeStatement(statement.SelectStmt, env)
 		source.markAll(env)
+		source.consumeRows(false, env)
 	}
 	target := a.openTarget(statement.Relation, env)
 	env.scope.addItems(newItemScope(target))

@@ -72,28 +72,34 @@ func resolveOverwrites(overwrites []proposal.Overwrite, tables *catalog.Catalog)
 	return allowed, nil
 }
 
+func (w *write) addBlindColumn(name string, isConstant bool) {
+	if w.blindColumns = addNames(w.blindColumns, name); isConstant {
+		w.constantColumns = addNames(w.constantColumns, name)
+	}
+}
+
 // recordBlindColumns completes the blind columns of a write that is about to
 // run: it removes those that were read, and adds those that BEFORE triggers set.
 func (a *analyzer) recordBlindColumns(current *write, env environment) {
 	table := current.target.table
+	for _, name := range current.blindColumns { // A constant is one also if the old value was read.
+		a.blindColumns[tableColumn{table.RootOID, name}] = true
+	}
 	if current.operation == operationDelete {
 		current.blindColumns = table.ListColumnNames()
 	}
 	if current.operation != operationInsert {
-		current.blindColumns = slices.DeleteFunc(current.blindColumns, func(name string) bool { return a.isReadProven(current.target, name) })
+		current.blindColumns = slices.DeleteFunc(current.blindColumns, func(name string) bool { return a.isReadProven(current.target, name, env) })
 		current.constantColumns = intersectNames(current.constantColumns, current.blindColumns)
-	}
-	if current.operation == operationDelete {
-		return
-	}
-	for _, name := range current.blindColumns {
-		a.blindColumns[tableColumn{table.RootOID, name}] = true
 	}
 	if current.operation == operationUpdate {
 		assigned := a.classifyTriggerAssignments(table, env)
 		current.constantColumns = subtractNames(current.constantColumns, slices.Concat(assigned.blind, assigned.computed))
 		current.blindColumns = addNames(current.blindColumns, assigned.blind...)
 		current.computedColumns = addNames(current.computedColumns, assigned.computed...)
+		for _, name := range assigned.blind {
+			a.blindColumns[tableColumn{table.RootOID, name}] = true
+		}
 	}
 }
 
@@ -144,6 +150,7 @@ func (a *analyzer) listBlindWrites(allowed map[tableColumn]bool) []BlindWrite {
 		set.addUpdates(rootOID, writes.updates)
 		set.addReplacements(rootOID, writes)
 	}
+	set.addCursorWrites(a.sites, a.rootSites)
 	set.addPrecedingUpdates(a.writes)
 	if _, hasHiddenWrites := set[blindWriteKey{InTrigger, 0, BlindUntraced}]; hasHiddenWrites {
 		for column := range allowed {
@@ -176,20 +183,40 @@ func (s blindWriteSet) addUpdates(rootOID uint32, updates []*write) {
 	}
 }
 
-// addReplacements adds the deletes and inserts that can replace a row by one with the same key.
+// addReplacements adds the deletes and inserts that can replace a row by one with the same unique key.
 func (s blindWriteSet) addReplacements(rootOID uint32, writes *writeSet) {
 	var insertedColumns []string
 	for _, insert := range writes.inserts {
-		key := insert.target.table.Key
-		if len(writes.deletes) > 0 && len(key) > 0 && !containsAny(key, insert.generatedColumns) &&
-			writes.deletes[0].target.site.origins[0].getOrder() <= insert.target.site.getLastOrder() {
-			columns := subtractNames(insert.blindColumns, key)
-			s.add(insert.target.site, rootOID, BlindUntraced, columns)
-			insertedColumns = addNames(insertedColumns, columns...)
+		if len(writes.deletes) == 0 || writes.deletes[0].target.site.origins[0].getOrder() > insert.target.site.getLastOrder() && !insert.target.site.isDeferred {
+			continue
+		}
+		for _, key := range insert.target.table.UniqueKeys {
+			if !containsAny(key, insert.generatedColumns) {
+				columns := subtractNames(insert.blindColumns, key)
+				s.add(insert.target.site, rootOID, BlindUntraced, columns)
+				insertedColumns = addNames(insertedColumns, columns...)
+			}
 		}
 	}
 	for _, deletion := range writes.deletes {
 		s.add(deletion.target.site, rootOID, BlindUntraced, intersectNames(deletion.blindColumns, insertedColumns))
+	}
+}
+
+// addCursorWrites gives the blind writes of a statement that opens a cursor to all later
+// statements. The functions in a cursor's query run in the statement that fetches its rows.
+func (s blindWriteSet) addCursorWrites(sites []*site, rootSites map[Origin]*site) {
+	opensCursor := map[int]bool{}
+	for _, current := range sites {
+		for _, origin := range current.origins {
+			opensCursor[origin.getOrder()] = opensCursor[origin.getOrder()] || current.opensCursor
+		}
+	}
+	for key, columns := range maps.Clone(s) {
+		for index := key.statementIndex + 1; opensCursor[key.statementIndex] && rootSites[Origin{PartChange, index}] != nil; index++ {
+			later := blindWriteKey{index, key.rootOID, BlindUntraced}
+			s[later] = addNames(s[later], columns...)
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ func TestBlindWrites(t *testing.T) {
 		"CREATE TEMP TABLE w (i int, b int); INSERT INTO w VALUES (1, 5); UPDATE accounts SET balance = w.b FROM w":     "2 accounts balance",
 		"UPDATE funds SET amount = 105 WHERE account = 1":                                                               "0 accounts balance",
 		"UPDATE events_all SET kind = 'x'":                                                                              "0 events kind",
+		"UPDATE accounts SET tags[1] = 'a'":                                                                             "0 accounts tags",
 		// These reads are of another row, too late, or not in the change's text.
 		"SELECT balance FROM accounts WHERE id = 2;" + setBalance:                          "1 accounts balance",
 		"SELECT balance FROM accounts WHERE id % 2 = 0;" + setBalance:                      "1 accounts balance",
@@ -54,7 +55,7 @@ func TestBlindWrites(t *testing.T) {
 
 		"-- pgland:overwrite accounts.balance\n" + setBalance:                                                                             "",
 		"-- pgland:overwrite public.events_all.kind\nUPDATE events SET kind = 'x'":                                                        "",
-		"UPDATE accounts SET balance = balance + 5, status = status || 'x', tags[1] = 'a'":                                                "",
+		"UPDATE accounts SET balance = balance + 5, status = status || 'x'":                                                               "",
 		"UPDATE accounts SET balance = random(), updated_at = current_date, status = id":                                                  "",
 		"UPDATE accounts SET balance = (SELECT sum(amount) FROM ledger)":                                                                  "",
 		setBalance + " AND balance = 100":                                                                                                 "",

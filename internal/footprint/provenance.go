@@ -14,6 +14,24 @@ import (
 // lookupOperators return a part of their left operand.
 var lookupOperators = []string{"->", "->>", "#>", "#>>"}
 
+// combiningFunctions are the built-in functions whose result follows from each argument.
+// For any other, only the first argument counts: a later one can select among its constants.
+var combiningFunctions = []string{
+	"age", "concat", "concat_ws", "date_bin", "date_part", "date_trunc", "extract", "format", "json_build_array", "json_build_object",
+	"jsonb_build_array", "jsonb_build_object", "make_date", "make_interval", "timezone",
+}
+
+// changingFunctions are the built-in functions, besides those of the clock and generatorFunctions, that return a new value.
+var changingFunctions = []string{"random", "random_normal", "array_sample", "array_shuffle", "currval", "lastval", "pg_current_xact_id", "txid_current"}
+
+var timeTypes = []string{"date", "time", "timetz", "timestamp", "timestamptz"}
+
+// isClockCast reports whether cast reads the clock, as 'now'::timestamptz does.
+func isClockCast(cast *pg.TypeCast) bool {
+	schema, name := syntax.SplitName(cast.TypeName.GetNames())
+	return cast.Arg.GetAConst() != nil && isTimeNode(cast.Arg.GetAConst()) && slices.Contains(timeTypes, name) && (schema == "" || schema == "pg_catalog")
+}
+
 // isConstant reports whether the values of the expressions in root depend only
 // on the file's text. A CASE that selects among constants is constant.
 func (a *analyzer) isConstant(root any, env environment) bool {
@@ -38,7 +56,7 @@ func (a *analyzer) isConstant(root any, env environment) bool {
 		case *pg.A_Const: // 'now' is more often text than a timestamp, unless it is cast.
 			return false
 		case *pg.TypeCast:
-			isConstant = isConstant && !isTimeNode(syntax.Unwrap(node.Arg))
+			isConstant = isConstant && !isClockCast(node)
 		}
 		isConstant = isConstant && !isTimeNode(node)
 		return isConstant
@@ -77,20 +95,20 @@ func (a *analyzer) isCurrent(root any, env environment) (isCurrent bool) {
 			output := a.subLinkOutputs[node]
 			isCurrent = output != nil && output.isCurrent()
 		case *pg.A_Expr:
-			if _, operator := syntax.SplitName(node.Name); !slices.Contains(lookupOperators, operator) {
+			if _, operator := syntax.SplitName(node.Name); !slices.Contains(lookupOperators, operator) && node.Kind != pg.A_Expr_Kind_AEXPR_NULLIF {
 				return true
 			}
 			isCurrent = a.isCurrent(node.Lexpr, env)
 		case *pg.FuncCall:
 			isCurrent = a.isCurrentCall(node, env)
-			return true
+		case *pg.MinMaxExpr:
+			isCurrent = !slices.ContainsFunc(node.Args, func(argument *pg.Node) bool { return !a.isCurrent(argument, env) })
 		case *pg.TypeCast:
-			isCurrent = isTimeNode(syntax.Unwrap(node.Arg))
+			isCurrent = isClockCast(node)
 			return true
 		case *pg.SQLValueFunction:
 			isCurrent = isTimeNode(node) || env.isSessionCurrent
-		case *pg.SelectStmt:
-		default:
+		case *pg.ResTarget, *pg.MultiAssignRef, *pg.List, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.CollateClause, *pg.A_ArrayExpr, *pg.RowExpr, *pg.SortBy:
 			return true
 		}
 		return false
@@ -100,11 +118,19 @@ func (a *analyzer) isCurrent(root any, env environment) (isCurrent bool) {
 
 func (a *analyzer) isCurrentCall(call *pg.FuncCall, env environment) bool {
 	_, name := syntax.SplitName(call.Funcname)
-	if slices.Contains(generatorFunctions, name) || a.isBuiltinCall(call) && (isTimeNode(call) || a.isVolatileCall(call) || env.isSessionCurrent && name == "current_setting") {
+	switch {
+	case slices.Contains(generatorFunctions, name):
 		return true
+	case !a.isBuiltinCall(call):
+		return false
+	case isTimeNode(call) && len(call.Args) < 2 || slices.Contains(changingFunctions, name) || env.isSessionCurrent && name == "current_setting":
+		return true
+	case slices.Contains(combiningFunctions, name):
+		return a.isCurrent(call.Args, env)
+	case len(call.Args) > 0:
+		return a.isCurrent(call.Args[0], env)
+	case call.AggStar:
+		return !env.scope.output.hasUnknownWidth && env.scope.output.isCurrent()
 	}
-	// An aggregate over a table follows from its current rows, whatever the proposal added to them.
-	return a.canCall(call, func(function *functionDefinition) bool { return function.IsAggregate }) &&
-		slices.ContainsFunc(env.scope.output.columns, func(current *column) bool { return current.access != nil && current.access.kind == accessScan }) &&
-		(call.AggStar || slices.ContainsFunc(listCertainColumns(call.Args, env.scope), func(current *column) bool { return current.access != nil }))
+	return call.Over != nil && a.isCurrent(call.Over.OrderClause, env)
 }

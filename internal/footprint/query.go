@@ -25,7 +25,7 @@ func (a *analyzer) enterLevel(with *pg.WithClause, env environment) environment 
 		output.renameColumns(definition.Aliascolnames, env)
 		output.base = nil
 		if with.Recursive {
-			output.markAll(env)
+			output.markAll(environment{})
 		} else {
 			tables[definition.Ctename] = output
 		}
@@ -61,9 +61,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 				current.selectingColumns = current.columns
 			}
 		}
-		if !isLimited {
-			recordSoleTable(sole, query.WhereClause, env)
-		}
+		wholeSelection := a.findWholeSelection(query, sole, env)
 		if query == env.location.Fragment.Node.GetSelectStmt() { // An outer query's conditions can be evaluated before the lock.
 			recordRowLocks(query, env.scope)
 		}
@@ -73,7 +71,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 				a.recordRechecks(item.base, query)
 			}
 		}
-		output.base = sole
+		output.base, output.wholeSelection = sole, wholeSelection
 		recordRowLimit(query, output, env.scope)
 	}
 	isReduced := isLimited || len(query.DistinctClause) > 0 || len(query.GroupClause) > 0 || query.HavingClause != nil ||

@@ -4,7 +4,6 @@ package footprint
 // writes. A footprint may over-approximate reads. This must under-approximate them.
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -19,7 +18,7 @@ const maxReadCandidates = 256
 
 // prove records that the column is read in every row.
 func (c *column) prove() {
-	if c.isProven || c.versionName != "" {
+	if c.isProven || c.isUncertain || c.versionName != "" {
 		return
 	}
 	if c.isProven = true; c.access != nil && c.access.kind == accessScan && !slices.Contains(c.access.provenColumns, c.attribute.Name) {
@@ -47,6 +46,22 @@ func (r *relation) resetProvenColumns(names []string) {
 	for _, current := range r.columns {
 		current.isProven = false
 	}
+}
+
+// isFilteredAggregate reports whether node is a call whose arguments are evaluated for only some rows.
+func isFilteredAggregate(node any) bool {
+	call, isCall := node.(*pg.FuncCall)
+	return isCall && call.AggFilter != nil
+}
+
+// recordReference notes a further use of a CTE. Its references share the accesses, but each can read other rows.
+func (r *relation) recordReference() {
+	for _, current := range r.columns {
+		if r.isReferenced && current.access != nil {
+			current.access.hasSeveralReferences = true
+		}
+	}
+	r.isReferenced = true
 }
 
 func isConjunction(node any) bool {
@@ -85,6 +100,8 @@ func listCertainColumns(root any, level *scope) (columns []*column) {
 			addCommonColumns(append(slices.Clone(node.Args), node.Defresult))
 		case *pg.CoalesceExpr:
 			addCommonColumns(node.Args[:1])
+		case *pg.FuncCall:
+			return !isFilteredAggregate(node)
 		case *pg.SelectStmt:
 		default:
 			return true
@@ -94,30 +111,9 @@ func listCertainColumns(root any, level *scope) (columns []*column) {
 	return columns
 }
 
-// recordSoleTable notes that condition alone decides which rows of sole are read.
-func recordSoleTable(sole *access, condition *pg.Node, env environment) {
-	if sole == nil || !env.provesReads {
-		return
-	}
-	if sole.isSoleTable = true; condition == nil || !sole.hasInexactCondition && !sole.hasQueries() {
-		return
-	}
-	if sole.conditionText = formatExpression(condition); sole.conditionText == "" {
-		return
-	}
-	syntax.Walk(condition, func(node any) bool {
-		if reference, isReference := node.(*pg.ColumnRef); isReference {
-			if variable := env.scope.findVariable(syntax.GetNames(reference.Fields)[0]); variable != nil {
-				sole.conditionText += fmt.Sprintf(" %p %d", variable, variable.version)
-			}
-		}
-		return true
-	})
-}
-
 // isReadProven reports whether the code so far has certainly read the column
 // name in every row that target writes.
-func (a *analyzer) isReadProven(target *access, name string) bool {
+func (a *analyzer) isReadProven(target *access, name string, env environment) bool {
 	if slices.Contains(target.provenColumns, name) {
 		return true
 	}
@@ -125,17 +121,19 @@ func (a *analyzer) isReadProven(target *access, name string) bool {
 	writtenRows := target.getLiteralFilter()
 	return slices.ContainsFunc(readers[max(0, len(readers)-maxReadCandidates):], func(reader *access) bool {
 		switch {
-		case reader == target || !slices.Contains(reader.provenColumns, name) || !strings.HasPrefix(target.branch, reader.branch):
+		case reader == target || !slices.Contains(reader.provenColumns, name) || reader.hasSeveralReferences || !strings.HasPrefix(target.branch, reader.branch):
 			return false
 		case isJoinedByKey(target, reader) || isJoinedByKey(reader, target):
 			return true
-		case !reader.isSoleTable || reader.table != target.table && reader.table.OID != reader.table.RootOID:
+		case reader.selection == nil || !reader.selection.isConsumed || reader.table != target.table && reader.table.OID != reader.table.RootOID:
+			return false
+		case reader.selection.enclosingScope != nil && reader.selection.enclosingScope != env.scope:
 			return false
 		case reader.hasInexactCondition || reader.hasQueries():
-			return reader.conditionText != "" && reader.conditionText == target.conditionText
+			return reader.selection.text != "" && target.selection != nil && reader.selection.text == target.selection.text && a.selectsSameRows(reader, target, "")
 		}
 		// A test of the column itself is the read, so it does not narrow the rows that are read.
-		return writtenRows.Implies(reader.getLiteralFilter().Project(func(tested string) bool { return tested != name }))
+		return writtenRows.Implies(reader.getLiteralFilter().Project(func(tested string) bool { return tested != name })) && a.selectsSameRows(reader, target, name)
 	})
 }
 

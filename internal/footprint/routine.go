@@ -199,7 +199,10 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	a.declareVariables(body, parameters, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
-	isInLoop := env.mayRepeat
+	isInLoop, provesReads := env.mayRepeat, env.provesReads
+	if body.HasReturn { // The code after the body can run although a part of the body has not.
+		outerBranch += fmt.Sprint(blockNumber, "/")
+	}
 	for _, fragment := range body.Fragments {
 		if getReturnedName(fragment) != "" {
 			continue // A trigger that returns its row does not read it.
@@ -211,11 +214,15 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		env.mayRepeat = isInLoop || fragment.Branch != "" || fragment.Target != "" || fragment.IsCondition
 		env.location.Body = body
 		env.location.Fragment = fragment
+		env.provesReads = provesReads && !fragment.IsCursor
+		env.site.opensCursor = env.site.opensCursor || fragment.IsCursor && (fragment.IsDynamicSQL || a.callsWriter(fragment.Node))
 		output := a.analyzeStatement(fragment.Node, env)
+		output.consumeRows(len(fragment.ListTargets()) > 0, env)
 		a.markStoredColumns(output, env)
 		env.scope.assignVariables(fragment, output)
 		a.assignText(fragment, env)
 		hasUnknownSQL = fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, env) || hasUnknownSQL
+		a.hasHiddenWrites = a.hasHiddenWrites || hasUnknownSQL && !env.site.isReadOnly
 	}
 	if hasUnknownSQL {
 		env.markOpaque("EXECUTE runs SQL that is computed at run time")

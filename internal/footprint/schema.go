@@ -169,6 +169,8 @@ type triggerDefinition struct {
 	Definition   string `json:"definition"`
 	FunctionName string `json:"function_name"`
 	FunctionOID  uint32 `json:"function_oid"`
+	// IsConditional is true if it may not fire in some partition, because it is disabled there or absent.
+	IsConditional bool `json:"is_conditional"`
 
 	// statement is nil if the definition cannot be parsed.
 	statement *pg.CreateTrigStmt

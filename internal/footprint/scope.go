@@ -23,6 +23,10 @@ type relation struct {
 	isTable bool
 	// temporaryName is set for a temporary table.
 	temporaryName string
+	// wholeSelection is set if each row that it selects reaches this relation.
+	wholeSelection *selection
+	// isReferenced is true for a CTE after its first use.
+	isReferenced bool
 }
 
 func newOpenRelation() *relation { return &relation{hasUnknownWidth: true} }
@@ -69,7 +73,7 @@ func (r *relation) findColumn(name string) *column {
 	case 1:
 		return matches[0]
 	}
-	return deriveColumn(name, matches...)
+	return deriveUncertainColumn(name, matches...)
 }
 
 // getColumn is findColumn for a column that must exist. An unknown name can be
@@ -78,7 +82,7 @@ func (r *relation) getColumn(name string) *column {
 	if found := r.findColumn(name); found != nil {
 		return found
 	}
-	return &column{name: name, inputs: r.columns, versionName: getVersionName(name), isConstant: r.isOpen() && r.isConstant()}
+	return &column{name: name, inputs: r.columns, isUncertain: name != "*", versionName: getVersionName(name), isConstant: r.isOpen() && r.isConstant()}
 }
 
 // copyRelation returns a copy with its own columns, so that each FROM item can
@@ -111,6 +115,7 @@ func (r *relation) applyAlias(alias *pg.Alias, env environment) *relation {
 
 func (r *relation) renameColumns(names []*pg.Node, env environment) {
 	if len(names) > 0 && r.hasUnknownWidth {
+		env.provesReads = false // The query need not use the renamed columns.
 		r.markAll(env)
 		r.columns, r.areUnknownConstant = nil, r.isConstant()
 	}
@@ -205,13 +210,13 @@ func (s *scope) resolve(reference *pg.ColumnRef) *column {
 		found = item.getColumn(name)
 	} else if len(qualifier) > 1 { // pgland_new.SCHEMA.TABLE.COLUMN, or a label
 		if item := s.findRelation(qualifier[len(qualifier)-1:]); item != nil {
-			found = deriveColumn(name, item.columns...)
+			found = deriveUncertainColumn(name, item.columns...)
 		}
 	}
 	variable := s.findVariable(names[0])
 	switch {
 	case variable != nil && found != nil: // #variable_conflict decides.
-		found = deriveColumn(name, found)
+		found = deriveUncertainColumn(name, found)
 	case variable != nil && len(qualifier) == 0:
 		return variable
 	case variable != nil && variable.fields != nil && len(qualifier) == 1:
@@ -237,7 +242,7 @@ func getOrUnknown(found *column) *column {
 
 func (s *scope) resolveUnqualified(name string) *column {
 	if name == "*" || name == "tableoid" || slices.Contains(versionColumns, name) {
-		found := &column{name: name, versionName: getVersionName(name)}
+		found := &column{name: name, isUncertain: name != "*", versionName: getVersionName(name)}
 		for level := s; level != nil && (name != "*" || level == s); level = level.parent {
 			if name != "*" && len(found.inputs) == 0 && len(level.relations) == 1 && level.relations[0].isTable {
 				return level.relations[0].getColumn(name)
@@ -250,7 +255,7 @@ func (s *scope) resolveUnqualified(name string) *column {
 	var innerCandidate, found *column
 	for level := s; level != nil && found == nil; level = level.parent {
 		if found = level.output.findColumn(name); found == nil && level.output.isOpen() && innerCandidate == nil {
-			innerCandidate = &column{name: name, isConstant: level.output.areUnknownConstant}
+			innerCandidate = &column{name: name, isUncertain: true, isConstant: level.output.areUnknownConstant}
 		}
 	}
 	if item := s.findRelation([]string{name}); found == nil && item != nil {

@@ -31,6 +31,8 @@ type site struct {
 	// inlinesNestedCode is true if the plan of the site's own statement can have a nested access.
 	inlinesNestedCode bool
 	hasImplicitAccess bool
+	// opensCursor is true if the site leaves a query, which may write, for later statements to run.
+	opensCursor bool
 	// isReadOnly is true for a function that is not volatile.
 	isReadOnly bool
 	isTrigger  bool

@@ -45,7 +45,9 @@ func (a *analyzer) openFilteredTarget(name *pg.RangeVar, from []*pg.Node, condit
 		a.recordRechecks(target.base, condition)
 	}
 	if len(from) == 0 {
-		recordSoleTable(target.base, condition, env)
+		if selected := a.recordSelection(target.base, condition, env); selected != nil {
+			selected.isConsumed = name.Inh
+		}
 	}
 	return target
 }
@@ -74,8 +76,11 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		name := assigned.attribute.Name
 		update.columns = addNames(update.columns, name)
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
-			assigned.mark(env)
+			assigned.mark(environment{}) // That is no read of the part that is replaced.
 			a.readExpression(node, env)
+			if !a.isCurrent(value, env) {
+				update.addBlindColumn(name, a.isConstant(value, env))
+			}
 			continue
 		}
 		if sum := parseSum(value, assigned, env.scope); sum != nil {
@@ -96,9 +101,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			update.computedColumns = addNames(update.computedColumns, name)
 			continue
 		}
-		if update.blindColumns = addNames(update.blindColumns, name); source.isConstant {
-			update.constantColumns = addNames(update.constantColumns, name)
-		}
+		update.addBlindColumn(name, source.isConstant)
 	}
 	update.assignedColumns = update.columns
 	a.addWrite(update, env)

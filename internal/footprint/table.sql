@@ -38,7 +38,10 @@ SELECT json_build_object(
     JOIN pg_attribute ON attrelid = partrelid AND attnum > 0 AND (attnum = ANY (partattrs) OR partexprs IS NOT NULL)
     WHERE partrelid = ANY (ARRAY(TABLE tree))),
   'triggers', ARRAY(
-    SELECT json_build_object('definition', pg_get_triggerdef(g.oid), 'function_name', p.proname, 'function_oid', p.oid::bigint)
+    SELECT json_build_object('definition', pg_get_triggerdef(g.oid), 'function_name', p.proname, 'function_oid', p.oid::bigint,
+      'is_conditional', ARRAY(TABLE tree) <> ARRAY(SELECT t FROM unnest(ARRAY(TABLE tree)) t WHERE EXISTS (
+        SELECT FROM pg_trigger WHERE tgrelid = t AND tgname = g.tgname AND tgfoid = g.tgfoid
+          AND tgenabled IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END))))
     FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
     WHERE g.tgrelid = ANY (ARRAY(TABLE tree)) AND NOT g.tgisinternal AND g.tgparentid = 0
       AND p.pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace)

@@ -53,17 +53,15 @@ func (a *analyzer) classifyTriggerAssignments(table *tableDefinition, env enviro
 		}, table)...)
 		env = env.enterDefinition()
 		env.scope.relations, env.isSessionCurrent = a.openTriggerRows(table), true
-		isSelective := len(trigger.statement.Columns) > 0 || referencesField(trigger.statement.WhenClause)
-		hasFieldCondition := slices.ContainsFunc(body.Fragments, func(fragment syntax.Fragment) bool {
-			return fragment.IsCondition && referencesField(fragment.Node)
-		})
+		isConditional := trigger.IsConditional || len(trigger.statement.Columns) > 0 || trigger.statement.WhenClause != nil
 		for _, fragment := range body.Fragments {
+			isConditional = isConditional || fragment.IsReturn
 			fields := listAssignedFields(&syntax.Procedure{Variables: body.Variables, Fragments: []syntax.Fragment{fragment}}, table)
 			switch {
 			case len(fields) == 0:
 			case len(fields) > 1 || !a.isCurrent(fragment.Node.GetSelectStmt().GetTargetList(), env):
 				result.blind = addNames(result.blind, fields...)
-			case isSelective || hasFieldCondition:
+			case isConditional || fragment.Branch != "" && !isUpdateTest(fragment.Guard):
 				result.computed = addNames(result.computed, fields...)
 			default:
 				result.computed, result.derived = addNames(result.computed, fields...), addNames(result.derived, fields...)
@@ -83,10 +81,8 @@ func (a *analyzer) openTriggerRows(table *tableDefinition) []*relation {
 	return []*relation{oldRow, newRow}
 }
 
-// referencesField reports whether an expression has a reference such as NEW.status.
-func referencesField(root *pg.Node) bool {
-	return syntax.Contains(root, func(node any) bool {
-		reference, isReference := node.(*pg.ColumnRef)
-		return isReference && len(reference.Fields) > 1 && reference.Fields[len(reference.Fields)-1].GetAStar() == nil
-	})
+// isUpdateTest reports whether condition, which may be nil, is the fragment of TG_OP = 'UPDATE'.
+func isUpdateTest(condition *pg.Node) bool {
+	expression := getSoleTarget(condition)
+	return expression != nil && formatExpression(expression) == "tg_op = 'UPDATE'"
 }

@@ -33,6 +33,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		}
 		output := a.analyzeStatement(node.Query, env)
 		output.markAll(env)
+		output.consumeRows(false, env)
 		a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
 	case *pg.CreateStmt:
 		a.declareEmptyTable(node, env)
@@ -49,7 +50,9 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.VariableSetStmt:
 		a.recordSetting(node.Name, env)
 	case *pg.DeclareCursorStmt:
+		env.provesReads = false // Nothing need fetch the rows.
 		a.analyzeStatement(node.Query, env).markAll(env)
+		env.site.opensCursor = true
 	case *pg.ConstraintsSetStmt:
 		a.usesSessionState = true
 	case *pg.DropStmt:

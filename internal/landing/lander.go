@@ -59,7 +59,8 @@ func (l *Lander) Close() {
 func (l *Lander) getCatalog(ctx context.Context, role string, outdated *catalog.Catalog, evidence *rehearsal.Evidence) (*catalog.Catalog, error) {
 	l.catalogMutex.Lock()
 	defer l.catalogMutex.Unlock()
-	if cached := l.catalogs[role]; cached != nil && cached != outdated && cached.SchemaVersion >= evidence.SchemaVersion {
+	cached := l.catalogs[role]
+	if cached != nil && cached != outdated && cached.SchemaVersion >= evidence.SchemaVersion && cached.SettingsDigest == evidence.Dependencies.SettingsDigest {
 		return cached, nil
 	}
 	session, err := l.sessions.acquire(ctx, role)

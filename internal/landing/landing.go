@@ -24,6 +24,8 @@ type Request struct {
 	// AuthorResult and AuthorEvidence are from the rehearsal that the author saw.
 	AuthorResult   model.Result
 	AuthorEvidence *rehearsal.Evidence
+	// OldestRunningXID is that of execution.Program.
+	OldestRunningXID string
 	// AuthorRows is optional. See execution.Options.RehearsedRows.
 	AuthorRows rowlog.Dictionary
 	// Evidence is from the newest rehearsal.
@@ -122,10 +124,15 @@ func (l *Landing) bindProgram(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	program, err := execution.NewProgram(l.request.File, tables, l.request.AuthorEvidence.BlindWrites)
+	blindWrites, err := l.listBlindWrites(ctx, tables)
 	if err != nil {
 		return err
 	}
+	program, err := execution.NewProgram(l.request.File, tables, blindWrites)
+	if err != nil {
+		return err
+	}
+	program.OldestRunningXID = l.request.OldestRunningXID
 	program.SetvalMode = evidence.SetvalMode
 	program.SetQueue(evidence.Queue)
 	l.program = program
@@ -270,7 +277,7 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	if err == nil {
 		err = current.run(ctx)
 	}
-	err = l.reviewError(err)
+	err = l.reviewError(current.reviewOverwrite(err))
 	outcome = Outcome{Strategy: l.getStrategy(), Result: current.result}
 	contention, isContention := errors.AsType[*ContentionError](err)
 	if isContention {
@@ -301,6 +308,9 @@ func (l *Landing) verifyEvidence(ctx context.Context, session *guardedSession) e
 		return err
 	}
 	l.keepsOrder = true
+	if l.program != nil {
+		l.outdatedCatalog = l.program.Catalog
+	}
 	l.program = nil
 	if l.evidence.Queue != nil {
 		return execution.ErrSchemaChanged

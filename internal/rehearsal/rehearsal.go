@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -164,7 +165,8 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := program.VerifyImageNames(outcome.Result); err != nil {
 		return nil, err
 	}
-	if err := exemptDerivedColumns(ctx, connection, program, outcome); err != nil {
+	program.BlindWrites, err = exemptDerivedColumns(ctx, connection, tables, program.BlindWrites, slices.Sorted(maps.Keys(outcome.Writes)))
+	if err != nil {
 		return nil, err
 	}
 	executed, err := transaction.FinishFootprint(ctx, analysis)
@@ -209,11 +211,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 // connection is in the transaction that is about to execute program. configure
 // is called before the baseline is recorded.
 func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Program, configure func(*footprint.Analysis)) (*footprint.Analysis, error) {
-	analysis, err := footprint.Analyze(ctx, connection, program.File, program.Catalog)
-	if fileError, ok := errors.AsType[*proposal.Error](err); ok {
-		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: fileError.Message, Line: fileError.Line}
-	} else if err != nil {
-		return nil, fmt.Errorf("analyse the proposal: %w", err)
+	analysis, err := analyzeFile(ctx, connection, program.File, program.Catalog)
+	if err != nil {
+		return nil, err
 	}
 	configure(analysis)
 	if err := analysis.RecordBaseline(ctx, connection); err != nil {
@@ -232,26 +232,6 @@ func prepareSteps(ctx context.Context, transaction *execution.Transaction, analy
 		return nil
 	}
 	return transaction.Send(ctx, batch)
-}
-
-// exemptDerivedColumns completes program.BlindWrites for the tables that hidden
-// writes reached, which are known only after the execution.
-func exemptDerivedColumns(ctx context.Context, connection *pgx.Conn, program *execution.Program, outcome execution.Outcome) error {
-	if !slices.ContainsFunc(program.BlindWrites, func(write execution.BlindWrite) bool { return write.Table == "" }) {
-		return nil
-	}
-	for oid := range outcome.Writes {
-		columns, err := footprint.ListDerivedColumns(ctx, connection, program.Catalog, oid)
-		if err != nil {
-			return fmt.Errorf("analyse the triggers: %w", err)
-		}
-		if len(columns) > 0 {
-			program.BlindWrites = append(program.BlindWrites, execution.BlindWrite{
-				StatementIndex: footprint.InTrigger, Table: program.Catalog.GetTable(oid).QualifiedName, Columns: columns, Kind: footprint.BlindExempt,
-			})
-		}
-	}
-	return nil
 }
 
 // executeProgram executes the statements, and then the queries with the SQL that suits the number of writes.

@@ -62,7 +62,8 @@ func (j *landingJob) run(ctx context.Context) error {
 	request := landing.Request{
 		Lease: j.Lease, Role: j.Role, File: file,
 		AuthorResult: j.first.report.Result, AuthorEvidence: &j.first.evidence, Evidence: &j.newest.evidence,
-		Shadow: j.describeShadow(&j.newest.evidence), OpenBranch: j.newBranchOpener(j.Submitter, j.Role),
+		OldestRunningXID: j.OldestRunningXID,
+		Shadow:           j.describeShadow(&j.newest.evidence), OpenBranch: j.newBranchOpener(j.Submitter, j.Role),
 		Follower: j.followers.findFollower(j.newest.evidence.RunID),
 	}
 	if j.newest.report.Plan != nil {

@@ -41,11 +41,15 @@ type Job struct {
 	// SeriesID and KeyRange are empty except for a [Part].
 	SeriesID string
 	KeyRange string
+	// OldestRunningXID is an xid8 from the submission, for a part that of its series, or empty.
+	// All earlier transactions had ended by then.
+	OldestRunningXID string
 }
 
 const returnJobs = `
 	RETURNING id, lease_token, submitter, role_name, encrypted_source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
 	  pgland.count_schema_changes(), coalesce(CASE WHEN series_id IS NULL THEN after_id END, ''), strategy = 'series', coalesce(series_id, ''), encrypted_range,
+	  coalesce((SELECT s.oldest_running_xid::text FROM pgland.proposals s WHERE s.id = coalesce(proposals.series_id, proposals.id)), ''),
 	  source_hash, crash_count`
 
 // A proposal can crash its server, as by using all memory, and the others that run there share its

@@ -12,13 +12,17 @@ CREATE TABLE invoices (PRIMARY KEY (id)) INHERITS (documents);
 CREATE TABLE corrections (id int, amount bigint);
 CREATE TABLE audit (content text);
 
-CREATE PROCEDURE reset_rows() LANGUAGE sql AS $$
+CREATE PROCEDURE reset_rows() LANGUAGE plpgsql AS $$ BEGIN
   DELETE FROM accounts; DELETE FROM notes; DELETE FROM events; DELETE FROM documents;
   INSERT INTO accounts (id, balance, points) SELECT id, 100, 100 FROM generate_series(1, 4) id;
   INSERT INTO notes VALUES (1, 'first', 1), (2, 'second', 1);
   INSERT INTO events VALUES (1, 1, 10), (2, 1, 20);
   INSERT INTO invoices VALUES (1, 'draft');
-$$;
+  DELETE FROM subscriptions; DELETE FROM coupons; DELETE FROM deliveries;
+  INSERT INTO subscriptions (email, plan) VALUES ('ada', 'trial');
+  INSERT INTO coupons VALUES ('spring', 5);
+  INSERT INTO deliveries VALUES (1, '2030-01-01 00:00+00', 'today');
+END $$;
 
 CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
@@ -72,3 +76,30 @@ CREATE RULE apply AS ON INSERT TO rule_view DO INSTEAD UPDATE accounts SET
   balance = CASE WHEN NEW.target <> 'balance' THEN balance WHEN NEW.is_relative THEN balance + NEW.amount ELSE NEW.amount END,
   points = CASE WHEN NEW.target <> 'points' THEN points WHEN NEW.is_relative THEN points + NEW.amount ELSE NEW.amount END
   WHERE id = NEW.account;
+
+CREATE TABLE subscriptions (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, email text NOT NULL UNIQUE, plan text NOT NULL, seats int[] DEFAULT '{1,1}');
+CREATE TABLE coupons (code text UNIQUE, amount int);
+CREATE TYPE delivery_slot AS ENUM ('today', 'tomorrow', 'cancelled');
+CREATE TABLE deliveries (id int, due_at timestamptz, slot delivery_slot, starts_on date, ends_on date, PRIMARY KEY (id, due_at));
+
+CREATE FUNCTION stamp_start() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF TG_OP = 'INSERT' THEN NEW.starts_on := current_date; END IF;
+  RETURN NEW;
+END $$;
+CREATE TRIGGER stamp_start BEFORE INSERT OR UPDATE ON deliveries FOR EACH ROW EXECUTE FUNCTION stamp_start();
+CREATE FUNCTION stamp_end() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.ends_on := current_date; RETURN NEW; END $$;
+CREATE TRIGGER stamp_end BEFORE UPDATE ON deliveries FOR EACH ROW EXECUTE FUNCTION stamp_end();
+ALTER TABLE deliveries DISABLE TRIGGER stamp_end;
+
+CREATE FUNCTION set_balance(account int, balance bigint) RETURNS void LANGUAGE plpgsql AS $$
+#variable_conflict use_variable
+BEGIN UPDATE accounts SET balance = balance WHERE id = account; END $$;
+CREATE FUNCTION get_list_price(account int) RETURNS bigint LANGUAGE sql RETURN 105;
+
+CREATE FUNCTION stamp_item() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.balance := random(); RETURN NEW; END $$;
+CREATE FUNCTION stamp_inserted_item() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF TG_OP = 'INSERT' THEN NEW.balance := random(); END IF;
+  RETURN NEW;
+END $$;

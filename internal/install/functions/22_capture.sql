@@ -34,7 +34,9 @@ BEGIN
     CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN NEW.ctid END,
     pg_catalog.textin(pg_catalog.record_out(OLD)),
     pg_catalog.textin(pg_catalog.record_out(NEW)),
-    pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass) OPERATOR(pg_catalog.+) 1);
+    pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass) OPERATOR(pg_catalog.+) 1,
+    1,
+    CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN OLD.xmin END);
   RETURN NULL;
 END $$;
 
@@ -158,16 +160,17 @@ END $$;
 -- Returns at least the first row_limit writes of each leaf table and operation, or 2,000 if there
 -- are over 400,000 writes in all. It returns as is_blind those that the overwrite rule needs:
 --
---   - the writes of blind_statements, and those of triggers to trigger_leaves. An
---     insert counts only if it can stand for an update, because its table also has
---     such an update or delete, or with lists_inserts;
---   - the first updates of preceding_statements.
+--   - the writes of blind_statements, and those of triggers to trigger_leaves, and the first updates of
+--     preceding_statements, all as far as they are to tracked_leaves;
+--   - the writes from which the caller learns which rows of tracked_leaves the proposal created: inserts,
+--     deletes, updates of versions from after after_number, and all updates of followed_leaves.
 --
--- A write of a row that the proposal inserted is never blind. An update that moves
--- a row to another partition is captured as a delete and an insert.
+-- is_unchanged is true if the replaced version is from before oldest_running_xid, which may be NULL.
+-- An update that moves a row to another partition is captured as a delete and an insert.
 CREATE OR REPLACE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_limit bigint,
-  blind_statements integer[], preceding_statements integer[], trigger_leaves oid[], lists_inserts boolean)
-RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_images text, new_images text, is_original boolean, is_blind boolean)
+  blind_statements integer[], preceding_statements integer[], trigger_leaves oid[], tracked_leaves oid[], followed_leaves oid[],
+  oldest_running_xid xid8)
+RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_images text, new_images text, is_original boolean, is_blind boolean, is_unchanged boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan
 -- NOT IN takes quadratic time unless the planner expects its hash table to fit.
 SET work_mem = '256MB' AS $$
@@ -186,18 +189,18 @@ BEGIN
     SELECT c.statement_index, c.is_from_trigger, c.leaf_oid, pgland.escape_text(whole.old_row), pgland.escape_text(whole.new_row),
            c.is_needed AND NOT c.is_insert
              AND (c.old_tid IS NULL OR (c.leaf_oid, c.old_tid) NOT IN (SELECT leaf_oid, new_tid FROM captured WHERE new_tid IS NOT NULL)),
-           c.is_needed
+           c.is_needed,
+           -- A frozen version from an earlier epoch can look recent, but no recent one can look old.
+           coalesce(oldest_running_xid <= pg_current_xact_id() AND age(whole.old_xmin) > age(oldest_running_xid::xid), false)
     FROM (SELECT *,
-                 CASE WHEN is_insert
-                      THEN is_guarded AND (lists_inserts OR coalesce(pg_partition_root(leaf_oid), leaf_oid) IN (
-                        SELECT coalesce(pg_partition_root(leaf_oid), leaf_oid) FROM captured WHERE is_guarded AND NOT is_insert))
-                      ELSE (is_guarded OR statement_index = ANY (preceding_statements) AND earlier_count < 10000 AND NOT is_from_trigger)
-                        AND (old_tid IS NULL OR (leaf_oid, old_tid) NOT IN (
-                          SELECT leaf_oid, new_tid FROM captured WHERE is_insert AND new_tid IS NOT NULL AND NOT is_guarded))
+                 CASE WHEN leaf_oid <> ALL (tracked_leaves) THEN false
+                      WHEN is_guarded OR is_insert OR is_delete OR leaf_oid = ANY (followed_leaves) THEN true
+                      WHEN statement_index = ANY (preceding_statements) AND earlier_count < 10000 AND NOT is_from_trigger THEN true
+                      ELSE old_tid IS NOT NULL AND (leaf_oid, old_tid) IN (SELECT leaf_oid, new_tid FROM captured WHERE new_tid IS NOT NULL)
                  END AS is_needed
           FROM (SELECT *, sum(row_count) OVER (PARTITION BY leaf_oid, is_insert, is_delete
                                                ORDER BY capture_number ROWS UNBOUNDED PRECEDING) - row_count AS earlier_count
                 FROM (TABLE captured OFFSET 0) narrow) numbered) c,
-      LATERAL (SELECT old_row, new_row FROM pgland.captured_rows WHERE ctid = c.location OFFSET 0) whole
+      LATERAL (SELECT old_row, new_row, old_xmin FROM pgland.captured_rows WHERE ctid = c.location OFFSET 0) whole
     WHERE c.earlier_count < row_limit OR c.is_needed ORDER BY c.capture_number;
 END $$;

@@ -32,13 +32,16 @@ type Procedure struct {
 	// HasDynamicSQL is true if the body executes a string that is not a literal.
 	HasDynamicSQL       bool
 	HasExceptionHandler bool
+	// HasReturn is true if a PL/pgSQL body has a RETURN statement.
+	HasReturn bool
 	// TransactionControlLine is the line of a COMMIT or ROLLBACK, or 0.
 	TransactionControlLine int
 
 	// openedCursors and usedCursors have the numbers of the cursor variables of OPEN, and of FETCH, MOVE and CLOSE.
 	openedCursors, usedCursors []int
 
-	branchCount int
+	branchCount     int
+	assignmentEpoch int
 	// depth is the number of statement lists around the node that is being collected.
 	depth int
 }
@@ -78,6 +81,13 @@ type Fragment struct {
 	// Branch names the conditional statement lists around the fragment. An earlier
 	// fragment has certainly run if its Branch is a prefix of this one.
 	Branch string
+	// Guard is the condition of the IF whose THEN list is the only one in Branch, or nil.
+	Guard *pg.Node
+	// IsCursor is true for the query of a cursor, which runs only as far as its rows are fetched.
+	IsCursor bool
+	// AssignmentEpoch differs between two fragments if a variable can change between them,
+	// other than by the fragments that lie between them.
+	AssignmentEpoch int
 }
 
 // ListTargets returns everything that the fragment assigns.
@@ -216,6 +226,10 @@ func (p *Procedure) collect(key string, value any, line int) error {
 		return p.addFragment(object, line)
 	}
 	p.recordNode(key, object, line)
+	if slices.Contains(epochKeys, key) {
+		p.assignmentEpoch++
+		defer func() { p.assignmentEpoch++ }()
+	}
 	fragmentCount := len(p.Fragments)
 	for _, childKey := range slices.SortedFunc(maps.Keys(object), compareChildKeys) {
 		if err := p.collectChild(key, childKey, object, line); err != nil {
@@ -266,6 +280,7 @@ func (p *Procedure) collectChild(key, childKey string, object map[string]any, li
 	if childKey == "dynquery" || childKey == "query" && (key == "PLpgSQL_stmt_dynexecute" || key == "PLpgSQL_stmt_dynfors") {
 		p.addDynamicQuery(len(p.Fragments) - 1)
 	}
+	p.recordContext(key, childKey, fragmentCount)
 	// EXIT can leave a block that has a label.
 	isCertain := key == "PLpgSQL_function" || key == "PLpgSQL_stmt_block" && object["exceptions"] == nil && object["label"] == nil
 	isBranch := !isCertain && slices.Contains(statementListKeys, childKey)
@@ -278,28 +293,6 @@ func (p *Procedure) collectChild(key, childKey string, object map[string]any, li
 		}
 	}
 	return nil
-}
-
-func (p *Procedure) recordNode(key string, object map[string]any, line int) {
-	switch key {
-	case "PLpgSQL_var", "PLpgSQL_rec":
-		p.Variables = append(p.Variables, Variable{
-			Name: getField[string](object, "refname"),
-			Type: getField[string](object, "datatype", "PLpgSQL_type", "typname"),
-		})
-	case "PLpgSQL_row":
-		p.recordTarget(map[string]any{key: object})
-	case "PLpgSQL_stmt_commit", "PLpgSQL_stmt_rollback":
-		p.TransactionControlLine = line
-	case "PLpgSQL_stmt_getdiag", "PLpgSQL_stmt_foreach_a", "PLpgSQL_stmt_call":
-		p.HasHiddenAssignments = true
-	case "PLpgSQL_stmt_open":
-		p.openedCursors = append(p.openedCursors, int(getField[float64](object, "curvar")))
-	case "PLpgSQL_stmt_fetch", "PLpgSQL_stmt_close":
-		p.usedCursors = append(p.usedCursors, int(getField[float64](object, "curvar")))
-	case "PLpgSQL_exception_block":
-		p.HasExceptionHandler = true
-	}
 }
 
 func (p *Procedure) recordTarget(target any) {
@@ -340,7 +333,7 @@ func (p *Procedure) addFragment(expression map[string]any, line int) error {
 func (p *Procedure) addStatements(sql string, line int) error {
 	statements, err := Parse(sql)
 	for _, statement := range statements {
-		p.Fragments = append(p.Fragments, Fragment{Node: statement.Node, SQL: sql, Start: statement.Start, Line: line})
+		p.Fragments = append(p.Fragments, Fragment{Node: statement.Node, SQL: sql, Start: statement.Start, Line: line, AssignmentEpoch: p.assignmentEpoch})
 	}
 	return err
 }
@@ -378,7 +371,10 @@ func (p *Procedure) addAssignment(sql string, line int) error {
 	}
 	p.HasHiddenAssignments = p.HasHiddenAssignments || target.GetColumnRef() == nil
 	name := strings.Join(GetNames(target.GetColumnRef().GetFields()), ".")
-	p.Fragments = append(p.Fragments, Fragment{Node: statements[0].Node, Line: line, Target: name})
+	p.Fragments = append(p.Fragments, Fragment{Node: statements[0].Node, Line: line, Target: name, AssignmentEpoch: p.assignmentEpoch})
+	if p.HasHiddenAssignments { // The target can be an alias.
+		p.assignmentEpoch++
+	}
 	return nil
 }
 

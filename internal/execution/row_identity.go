@@ -1,0 +1,148 @@
+package execution
+
+// This file identifies the rows of one execution for the overwrite rule.
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/rowlog"
+	"github.com/pgland/pgland/model"
+)
+
+// exemptRow is the identity of a row that the execution inserted, or that nobody has written
+// since before the first rehearsal. Its writes overwrite nothing.
+const exemptRow = ""
+
+// fixedFormatTypes have a text, after parseImageRows, that no setting of the role changes.
+var fixedFormatTypes = []uint32{
+	pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID,
+	pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.UUIDOID, pgtype.JSONOID, pgtype.JSONBOID,
+	pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
+}
+
+// getValueFormat returns what determines the text of the values of column.
+func getValueFormat(tables *catalog.Catalog, column catalog.Column) string {
+	if slices.Contains(fixedFormatTypes, column.TypeOID) {
+		return column.TypeName
+	}
+	return column.TypeName + " " + tables.SettingsDigest
+}
+
+// parseImageRows is ParseRows with each timestamptz in UTC.
+func parseImageRows(write RowWrite) (before, after model.Row, err error) {
+	before, after, err = write.ParseRows()
+	for _, column := range write.Table.Columns {
+		for _, row := range []model.Row{before, after} {
+			if column.TypeOID == pgtype.TimestamptzOID && row[column.Name] != nil {
+				row[column.Name] = new(convertToUTC(*row[column.Name]))
+			}
+		}
+	}
+	return before, after, err
+}
+
+// convertToUTC returns text itself unless it is a finite ISO timestamp with a four-digit year.
+func convertToUTC(text string) string {
+	const layout = "2006-01-02 15:04:05.999999"
+	if strings.HasSuffix(text, "+00") {
+		return text
+	}
+	for _, offsetLayout := range []string{"-07", "-07:00", "-07:00:00"} {
+		if parsed, err := time.Parse(layout+offsetLayout, text); err == nil {
+			return parsed.UTC().Format(layout + "-07")
+		}
+	}
+	return text
+}
+
+// formatRowKey returns the key of row. In a keyless table, that is a hash of all its values.
+func formatRowKey(root *catalog.Table, row model.Row) string {
+	if values, hasKey := rowlog.GetValues(row, root.Key); hasKey && len(root.Key) > 0 {
+		return rowlog.FormatKey(root.Key, values)
+	}
+	var encoded []byte
+	for _, column := range root.Columns {
+		value := newImageValue(row[column.Name])
+		encoded = append(append(encoded, byte(len(value))), value...)
+	}
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(encoded)))
+}
+
+// rowLineage has the identity of each row for which its current key is not: an exemptRow,
+// or one whose key the execution changed. Beyond maxImageRows entries it
+// adds none, so that a later write of such a row needs evidence like any other.
+type rowLineage struct {
+	origins map[originKey]*rowOrigin
+	// hasOrigins is by root OID.
+	hasOrigins  map[uint32]bool
+	batchNumber int
+}
+
+type originKey struct {
+	rootOID uint32
+	keyHash uint64
+}
+
+// rowOrigin is immutable. next is for an equal row.
+type rowOrigin struct {
+	identity    string
+	batchNumber int
+	next        *rowOrigin
+}
+
+func newRowLineage() rowLineage {
+	return rowLineage{origins: map[originKey]*rowOrigin{}, hasOrigins: map[uint32]bool{}}
+}
+
+func (l *rowLineage) clone() rowLineage {
+	return rowLineage{origins: maps.Clone(l.origins), hasOrigins: maps.Clone(l.hasOrigins), batchNumber: l.batchNumber}
+}
+
+// removeVersion returns the identity of the row that a write replaces. isOriginal is that of the [RowWrite].
+func (l *rowLineage) removeVersion(root *catalog.Table, row model.Row, isOriginal bool) string {
+	identity := formatRowKey(root, row)
+	key := originKey{root.OID, xxhash.Sum64String(identity)}
+	origin := l.origins[key]
+	if origin == nil || isOriginal && origin.batchNumber == l.batchNumber {
+		return identity
+	}
+	if l.origins[key] = origin.next; origin.next == nil {
+		delete(l.origins, key)
+	}
+	return origin.identity
+}
+
+// addVersion records that the row with this identity now has the values of row.
+func (l *rowLineage) addVersion(root *catalog.Table, row model.Row, identity string) {
+	currentKey := formatRowKey(root, row)
+	if identity == currentKey || len(l.origins) >= maxImageRows {
+		return
+	}
+	key := originKey{root.OID, xxhash.Sum64String(currentKey)}
+	l.origins[key] = &rowOrigin{identity: identity, batchNumber: l.batchNumber, next: l.origins[key]}
+	l.hasOrigins[root.OID] = true
+}
+
+// followsUpdates reports whether an update of root can change an entry.
+func (l *rowLineage) followsUpdates(root *catalog.Table) bool {
+	return len(root.Key) == 0 || l.hasOrigins[root.OID]
+}
+
+// listUniqueValues returns the text of each unique key of root that has no NULL in row.
+func listUniqueValues(root *catalog.Table, row model.Row) (keys []rowKey) {
+	for _, columns := range root.UniqueKeys {
+		if values, isComplete := rowlog.GetValues(row, columns); isComplete {
+			keys = append(keys, rowKey{root.OID, rowlog.FormatKey(columns, values)})
+		}
+	}
+	return keys
+}

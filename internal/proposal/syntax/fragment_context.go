@@ -1,0 +1,50 @@
+package syntax
+
+// This file records what the nodes of a PL/pgSQL tree say about its fragments and variables.
+
+import "slices"
+
+// epochKeys are the PL/pgSQL statements that repeat their body, or assign variables without a [Fragment].
+var epochKeys = []string{
+	"PLpgSQL_stmt_loop", "PLpgSQL_stmt_while", "PLpgSQL_stmt_fori", "PLpgSQL_stmt_fors", "PLpgSQL_stmt_forc", "PLpgSQL_stmt_foreach_a",
+	"PLpgSQL_stmt_dynfors", "PLpgSQL_stmt_dynexecute", "PLpgSQL_stmt_fetch", "PLpgSQL_stmt_getdiag", "PLpgSQL_stmt_call",
+}
+
+// recordContext sets IsCursor and Guard in the fragments from firstIndex on, which are those
+// of the child childKey of a node of the type key. Their Branch does not include that child yet.
+func (p *Procedure) recordContext(key, childKey string, firstIndex int) {
+	for index := firstIndex; index < len(p.Fragments); index++ {
+		fragment := &p.Fragments[index]
+		fragment.IsCursor = fragment.IsCursor || key == "PLpgSQL_stmt_open" || childKey == "cursor_explicit_expr"
+		switch {
+		case childKey == "then_body" && fragment.Branch == "" && firstIndex > 0:
+			fragment.Guard = p.Fragments[firstIndex-1].Node
+		case slices.Contains(statementListKeys, childKey) && key != "PLpgSQL_function" && key != "PLpgSQL_stmt_block":
+			fragment.Guard = nil
+		}
+	}
+}
+
+func (p *Procedure) recordNode(key string, object map[string]any, line int) {
+	switch key {
+	case "PLpgSQL_var", "PLpgSQL_rec":
+		p.Variables = append(p.Variables, Variable{
+			Name: getField[string](object, "refname"),
+			Type: getField[string](object, "datatype", "PLpgSQL_type", "typname"),
+		})
+	case "PLpgSQL_row":
+		p.recordTarget(map[string]any{key: object})
+	case "PLpgSQL_stmt_commit", "PLpgSQL_stmt_rollback":
+		p.TransactionControlLine = line
+	case "PLpgSQL_stmt_getdiag", "PLpgSQL_stmt_foreach_a", "PLpgSQL_stmt_call":
+		p.HasHiddenAssignments = true
+	case "PLpgSQL_stmt_open":
+		p.openedCursors = append(p.openedCursors, int(getField[float64](object, "curvar")))
+	case "PLpgSQL_stmt_fetch", "PLpgSQL_stmt_close":
+		p.usedCursors = append(p.usedCursors, int(getField[float64](object, "curvar")))
+	case "PLpgSQL_stmt_return":
+		p.HasReturn = p.HasReturn || object["lineno"] != nil // The parser adds one without a line at the end.
+	case "PLpgSQL_exception_block":
+		p.HasExceptionHandler = true
+	}
+}
