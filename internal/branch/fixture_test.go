@@ -92,10 +92,19 @@ func (f *fixture) getFlushLSN() (lsn pglogrepl.LSN) {
 	return lsn
 }
 
+// getInsertLSN returns a record boundary, which a flush position need not be.
+func (f *fixture) getInsertLSN() (lsn pglogrepl.LSN) {
+	f.t.Helper()
+	f.waitUntil("the primary answers", func() bool {
+		return f.pool.QueryRow(f.ctx, "SELECT pg_current_wal_insert_lsn()").Scan(&lsn) == nil
+	})
+	return lsn
+}
+
 // openBranch opens a branch of the present moment.
 func (f *fixture) openBranch(loginRole string) *branch.Branch {
 	f.t.Helper()
-	minLSN := f.getFlushLSN()
+	minLSN := f.getInsertLSN()
 	opened, err := f.fleet.Open(f.ctx, branch.Request{Principal: "test", LoginRole: loginRole, MinLSN: minLSN})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = opened.Close(f.ctx) })

@@ -61,7 +61,7 @@ type Request struct {
 	Principal string
 	// LoginRole is the only role that can log in to the branch.
 	LoginRole string
-	// MinLSN is a flushed position of the primary that the branch must include.
+	// MinLSN is a position of the primary. The branch includes every commit that ends at or before it.
 	// If a failover has discarded it, the branch includes the new primary's
 	// current position. With 0, the branch is at most 30 seconds old.
 	MinLSN pglogrepl.LSN
@@ -140,12 +140,18 @@ func (f *Fleet) Open(ctx context.Context, request Request) (*Branch, error) {
 	}
 }
 
+// positionQuery returns a flushed position, which is at least $1 if the primary's WAL reaches that far. Hosts
+// receive only flushed WAL, and an asynchronous commit can precede $1.
+const positionQuery = `
+	SELECT CASE WHEN $1::pg_lsn > pg_current_wal_flush_lsn() AND $1::pg_lsn <= pg_current_wal_insert_lsn()
+	            THEN pg_logical_emit_message(false, 'pgland.flush', '', true) ELSE pg_current_wal_flush_lsn() END, ` + primary.TimelineSQL
+
 // tryHosts asks each ready host once, in order of preference.
 func (f *Fleet) tryHosts(ctx context.Context, request Request, reportWait func(string)) (*Branch, error) {
 	queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	message := hostapi.OpenRequest{Principal: request.Principal, LoginRole: request.LoginRole, RollsBack: request.RollsBack}
-	err := f.database.QueryRow(queryContext, `SELECT pg_current_wal_flush_lsn(), `+primary.TimelineSQL).Scan(&message.MinLSN, &message.Timeline)
+	err := f.database.QueryRow(queryContext, positionQuery, request.MinLSN).Scan(&message.MinLSN, &message.Timeline)
 	if err != nil {
 		return nil, fmt.Errorf("read the primary's position: %w", err)
 	}

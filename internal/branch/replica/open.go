@@ -36,10 +36,15 @@ type Clone struct {
 	replayEnd wal.LSN
 }
 
-// GetPoint returns the earliest point, from minLSN on, whose data the Clone
-// has. minLSN must not exceed Position, before which no further record ends.
+// GetPoint returns the record boundary up to which the Clone has the data. minLSN must not
+// exceed Position, before which no further record ends. The point precedes minLSN only if
+// that lies inside a record, as a flush position can. The Clone lacks that record.
 func (c *Clone) GetPoint(minLSN wal.LSN) wal.Point {
-	return c.follower.log.History.GetPoint(max(c.replayEnd, minLSN))
+	log := c.follower.log
+	if log.Layout.AreEquivalent(c.replayEnd, minLSN) {
+		return log.History.GetPoint(max(c.replayEnd, minLSN))
+	}
+	return log.History.GetPoint(c.replayEnd)
 }
 
 // IsObsolete reports whether replication has restarted. The same positions may

@@ -58,6 +58,11 @@ func (l Layout) getSegmentCapacity() uint64 {
 	return uint64(l)/PageSize*(PageSize-shortPageHeaderSize) - (longPageHeaderSize - shortPageHeaderSize)
 }
 
+// AreEquivalent reports whether at most a page header lies between two positions.
+func (l Layout) AreEquivalent(left, right LSN) bool {
+	return l.toStreamOffset(left) == l.toStreamOffset(right)
+}
+
 // toStreamOffset returns the number of record bytes before lsn.
 func (l Layout) toStreamOffset(lsn LSN) uint64 {
 	inSegment, inPage := uint64(lsn)%uint64(l), uint64(lsn)%PageSize
