@@ -1,7 +1,8 @@
 // Package catalog describes the user's tables as one session sees them.
 //
 // A [Catalog] is an immutable snapshot. It stays correct for as long as
-// pgland.get_schema_version() returns its SchemaVersion, so callers can cache it.
+// pgland.get_schema_version() returns its SchemaVersion, so callers can cache it. An
+// execution detects the two exceptions: a table from EXPLAIN ANALYZE, and a pending detach.
 package catalog
 
 import (
@@ -33,6 +34,8 @@ type Catalog struct {
 	HasStandardSettings bool `json:"has_standard_settings"`
 	// SearchPath is the loading session's effective search path.
 	SearchPath []string `json:"search_path"`
+	// DetachingOIDs lists, in order, the partitions whose concurrent detach has not ended.
+	DetachingOIDs []uint32 `json:"detaching_oids"`
 	// Tables is ordered by OID.
 	Tables []*Table `json:"tables"`
 
@@ -46,7 +49,7 @@ type Catalog struct {
 func (c *Catalog) WithSearchPath(searchPath []string) *Catalog {
 	return &Catalog{
 		SchemaVersion: c.SchemaVersion, SettingsDigest: c.SettingsDigest, HasStandardSettings: c.HasStandardSettings, SearchPath: searchPath,
-		Tables: c.Tables, tablesByOID: c.tablesByOID, tablesByName: c.tablesByName,
+		DetachingOIDs: c.DetachingOIDs, Tables: c.Tables, tablesByOID: c.tablesByOID, tablesByName: c.tablesByName,
 	}
 }
 

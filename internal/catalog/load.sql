@@ -2,6 +2,7 @@ SELECT pgland.escape_text(json_build_object(
   'schema_version', pgland.get_schema_version(),
   'settings_digest', current_setting('pgland.settings_digest', true),
   'has_standard_settings', pgland.has_standard_settings(),
+  'detaching_oids', pgland.list_detaching_partitions(NULL)::bigint[],
   'search_path', current_schemas(false),
   'tables', (SELECT json_agg(described ORDER BY described.oid) FROM (
     SELECT

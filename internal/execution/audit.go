@@ -22,6 +22,8 @@ type audit struct {
 	violationCount      int64
 	initialAccessCounts map[uint32]int64
 	accessedTables      []uint32
+	// unreportedStateHash is the first result of pgland.hash_unreported_state.
+	unreportedStateHash *int64
 }
 
 // sessionState is what the audit compares before and after the proposal's code.
@@ -93,13 +95,16 @@ func (t *Transaction) queueState(batch *pgx.Batch, verify func(sessionState) err
 // settings, and dependencies that are older than the catalog.
 func (t *Transaction) queueDependencyCheck(batch *pgx.Batch) {
 	dependencies := cmp.Or(t.program.Dependencies, &Dependencies{})
+	t.queueUnreportedChangeCheck(batch)
+	t.queueDetachCheck(batch, dependencies.ObjectOIDs)
+	hasVersion := dependencies.ObjectOIDs != nil || dependencies.SettingsDigest != ""
 	batch.Queue(`SELECT pgland.get_object_version($1)`, dependencies.ObjectOIDs).QueryRow(func(row pgx.Row) error {
 		var version int64
 		err := row.Scan(&version)
 		hasOtherSettings := slices.ContainsFunc([]string{t.program.Catalog.SettingsDigest, dependencies.SettingsDigest}, func(digest string) bool {
 			return digest != "" && digest != t.session.settingsDigest
 		})
-		if err == nil && (hasOtherSettings || dependencies.ObjectOIDs != nil && version != dependencies.ObjectVersion) {
+		if err == nil && (hasOtherSettings || hasVersion && version != dependencies.ObjectVersion) {
 			return ErrSchemaChanged
 		}
 		return err
@@ -133,6 +138,7 @@ func (t *Transaction) queueAudit(batch *pgx.Batch) {
 		}
 		return nil
 	})
+	t.queueUnreportedChangeCheck(batch)
 	t.queueAccesses(batch, t.recordAccess)
 }
 

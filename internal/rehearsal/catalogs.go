@@ -32,12 +32,16 @@ func (c *CatalogCache) Load(ctx context.Context, connection *pgx.Conn, role stri
 		var version int64
 		var searchPath []string
 		var settingsDigest string
+		var tableCount int
+		var detachingOIDs []uint32
 		err := connection.QueryRow(ctx, `SELECT pgland.get_schema_version(), pg_catalog.current_schemas(false),
-			coalesce(pg_catalog.current_setting('pgland.settings_digest', true), '')`).Scan(&version, &searchPath, &settingsDigest)
+			coalesce(pg_catalog.current_setting('pgland.settings_digest', true), ''), pgland.count_user_tables(), pgland.list_detaching_partitions(NULL)`).
+			Scan(&version, &searchPath, &settingsDigest, &tableCount, &detachingOIDs)
 		if err != nil {
 			return nil, err
 		}
-		if version == cached.SchemaVersion && slices.Equal(searchPath, cached.SearchPath) && settingsDigest == cached.SettingsDigest {
+		if version == cached.SchemaVersion && slices.Equal(searchPath, cached.SearchPath) && settingsDigest == cached.SettingsDigest &&
+			tableCount == len(cached.Tables) && slices.Equal(detachingOIDs, cached.DetachingOIDs) {
 			return cached.Catalog, nil
 		}
 	}

@@ -5,7 +5,8 @@
 -- makes UPDATE fail on each new partition that has no replica identity.
 
 CREATE OR REPLACE FUNCTION pgland.is_user_schema(schema_name name) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN NOT (pg_catalog.starts_with(schema_name, 'pg_') OR pg_catalog.starts_with(schema_name, 'pgland_shadow') OR schema_name IN ('information_schema', 'pgland'));
+RETURN NOT (pg_catalog.starts_with(schema_name, 'pg_') OR schema_name IN ('information_schema', 'pgland', 'pgland_shadow')
+  OR pg_catalog.rtrim(schema_name, '0123456789') = 'pgland_shadow_');
 
 -- An index with a generated column does not count. The change feed omits that
 -- column, and PostgreSQL 18 then rejects UPDATE and DELETE on a published table.

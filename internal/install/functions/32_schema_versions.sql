@@ -27,9 +27,10 @@ CREATE OR REPLACE FUNCTION pgland.get_object_version(objects oid[]) RETURNS bigi
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   IF objects IS NULL THEN
-    RETURN pgland.count_schema_changes();
+    RETURN pgland.count_schema_changes() + pgland.hash_unreported_state(NULL, NULL);
   END IF;
   RETURN (SELECT coalesce(sum(change_count), 0) FROM pgland.object_changes WHERE object_oid = ANY (objects || 0::oid))
+    + pgland.hash_unreported_state(objects, NULL)
     + (SELECT coalesce(sum(hashoid(oid)), 0) FROM pg_class
        WHERE relname = ANY (ARRAY(SELECT relname FROM pg_class WHERE oid = ANY (objects)))
          AND pgland.is_user_schema((SELECT nspname FROM pg_namespace WHERE oid = relnamespace))
