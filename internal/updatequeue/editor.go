@@ -22,6 +22,8 @@ var (
 	queryEnds = []string{"", ";", "loop", "into"}
 )
 
+const restoreFoundSQL = " FOUND := pgland_found;"
+
 // editor rewrites one body.
 type editor struct {
 	// statement is any statement of the body.
@@ -157,9 +159,12 @@ func formatPrefix(table *footprint.QueuedTable, shape int, qualifier string, cat
 		values += fmt.Sprintf(", pg_catalog.numeric_mul(%s, %d)", operand, len(sum.Added)-len(sum.Subtracted))
 	}
 	tableRows, copiedRows, err := formatRows(rows, statement.Name, table.OID)
-	load := fmt.Sprintf("pg_temp.pgland_load_%d(%s, pg_catalog.num_nulls(%s)) %s",
+	load := fmt.Sprintf("pg_temp.pgland_load_%d(%s, pg_catalog.num_nulls(%s)) %s;",
 		table.OID, formatColumns(qualifier, table.Key), formatColumns(qualifier, slices.Concat(table.Key, statement.ReadColumns)), tableRows)
-	prefix := fmt.Sprintf("%s; INSERT INTO pg_temp.pgland_queue_%d SELECT %d, pg_catalog.pg_trigger_depth()::boolean, %s %s;", load, table.OID, shape, values, copiedRows)
+	if statement.Body.IsPLpgSQL {
+		load += restoreFoundSQL // The operands and conditions can read FOUND.
+	}
+	prefix := fmt.Sprintf("%s INSERT INTO pg_temp.pgland_queue_%d SELECT %d, pg_catalog.pg_trigger_depth()::boolean, %s %s;", load, table.OID, shape, values, copiedRows)
 	// A query that only locks rows has no error to hide.
 	if catchesErrors && (update != nil || len(statement.ReadColumns) > 0) {
 		prefix += " INSERT INTO pg_temp.pgland_marks DEFAULT VALUES;"
@@ -167,7 +172,7 @@ func formatPrefix(table *footprint.QueuedTable, shape int, qualifier string, cat
 	if !statement.Body.IsPLpgSQL {
 		return "SELECT " + prefix, err
 	}
-	return " DECLARE pgland_found boolean := FOUND; BEGIN PERFORM " + prefix + " FOUND := pgland_found; END; ", err
+	return " DECLARE pgland_found boolean := FOUND; BEGIN PERFORM " + prefix + restoreFoundSQL + " END; ", err
 }
 
 // formatRows returns the clauses of rows twice. The first also checks that name is the

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"text/template"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
@@ -22,7 +24,7 @@ func formatObjects(tables []tableObjects) (string, error) {
 		err := templates.ExecuteTemplate(&body, name, input)
 		return syntax.QuoteLiteral(body.String()), err
 	}
-	templates.Funcs(template.FuncMap{"quote": syntax.QuoteIdentifier, "literal": syntax.QuoteLiteral, "list": formatColumns, "body": formatBody})
+	templates.Funcs(template.FuncMap{"quote": syntax.QuoteIdentifier, "literal": syntax.QuoteLiteral, "list": formatColumns, "body": formatBody, "lockMode": formatLockMode})
 	template.Must(templates.Parse(objectsSQL))
 	return formatBody(templates.Name(), tables)
 }
@@ -62,6 +64,21 @@ func newTableObjects(table *footprint.QueuedTable, isGuarded bool) tableObjects 
 		}
 	}
 	return objects
+}
+
+// formatLockMode returns the row lock with which a query is replayed: the strongest of its own, and one that protects its ReadColumns.
+func formatLockMode(statement *footprint.QueuedStatement) string {
+	strength := pg.LockClauseStrength_LCS_FORKEYSHARE
+	if len(statement.ReadColumns) > 0 {
+		strength = pg.LockClauseStrength_LCS_FORSHARE
+	}
+	for _, clause := range statement.Fragment.Node.GetSelectStmt().GetLockingClause() {
+		strength = max(strength, clause.GetLockingClause().GetStrength())
+	}
+	return map[pg.LockClauseStrength]string{
+		pg.LockClauseStrength_LCS_FORKEYSHARE: "KEY SHARE", pg.LockClauseStrength_LCS_FORSHARE: "SHARE",
+		pg.LockClauseStrength_LCS_FORNOKEYUPDATE: "NO KEY UPDATE", pg.LockClauseStrength_LCS_FORUPDATE: "UPDATE",
+	}[strength]
 }
 
 // formatColumns returns a list of names, each after prefix.

@@ -98,7 +98,7 @@ BEGIN
     {{- if or .ValueColumns .Sums}}
     RETURNING pg_catalog.record_image_eq(ROW({{list "t." .ReadColumns}}), ROW({{list "(entry.new_row)." .ReadColumns}}))
     {{- else}}
-    FOR {{if not .ReadColumns}}KEY {{end}}SHARE
+    FOR {{lockMode .}}
     {{- end}} INTO is_equal;
   {{- end}}
   END CASE;
