@@ -19,6 +19,10 @@ const multixactRoutine = "MultiXactIdCreateFromMembers"
 // triggerFunctions run inside the proposal's statements.
 var triggerFunctions = []string{"pgland.register_write(", "pgland.report_keyless_write(", "pgland.capture_row(", "pgland.capture_statement("}
 
+// storageSourceFiles are the files of PostgreSQL that report an unexpected errno as XX000. A branch
+// whose page store has died gets ENOTCONN or ECONNABORTED.
+var storageSourceFiles = []string{"md.c", "fd.c", "smgr.c", "buffile.c", "bufmgr.c", "slru.c", "xlog.c", "relmapper.c", "twophase.c"}
+
 // RewriteError is an error of SQL that pgland derived from a step. Only the step as
 // written can show whether the author caused it, so it does not unwrap to its Refusal.
 type RewriteError struct {
@@ -96,6 +100,10 @@ func isInternal(databaseError *pgconn.PgError) bool {
 		return false
 	case pgerrcode.DataCorrupted, pgerrcode.IndexCorrupted:
 		return true
+	case pgerrcode.InternalError:
+		if slices.Contains(storageSourceFiles, databaseError.File) {
+			return true
+		}
 	}
 	return slices.ContainsFunc(triggerFunctions, func(name string) bool { return strings.Contains(databaseError.Where, name) })
 }

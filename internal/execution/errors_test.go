@@ -12,6 +12,12 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+func TestFailureOfTheFileSystemIsNoRefusal(t *testing.T) {
+	t.Parallel()
+	cause := &pgconn.PgError{SeverityUnlocalized: "ERROR", Code: pgerrcode.InternalError, File: "md.c", Message: "Transport endpoint is not connected"}
+	assert.NotErrorAs(t, new(execution.Program).TranslateError(execution.Step{}, cause), new(*model.Refusal))
+}
+
 func TestErrorsThatOtherSessionsCauseAreNoRefusals(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {

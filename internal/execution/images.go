@@ -3,9 +3,13 @@ package execution
 import (
 	"fmt"
 	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/model"
 )
 
@@ -23,7 +27,8 @@ func (p *Program) UseSmallImages(readableTables []string, expected model.Result)
 
 // VerifyImageNames returns a *model.Refusal if a check or an effect names the
 // images of a table that result does not write, by a name that also fits a table
-// that it does write. Such a check would pass without seeing any row.
+// that it does write. Such a check would pass without seeing any row. If the file sets
+// its search path, it may not write both tables either.
 func (p *Program) VerifyImageNames(result model.Result) error {
 	for _, step := range p.ListSteps()[len(p.File.Statements):] {
 		_, err := p.GetQuery(step).Rewrite(func(reference proposal.ImageReference) (string, error) {
@@ -38,15 +43,29 @@ func (p *Program) VerifyImageNames(result model.Result) error {
 
 func (p *Program) checkImageName(reference proposal.ImageReference, result model.Result) error {
 	resolved := p.Catalog.FindTable("", reference.Table)
-	if reference.Schema != "" || resolved == nil || CountWrites(result.Tables, resolved.QualifiedName) > 0 {
+	if reference.Schema != "" || resolved == nil {
 		return nil
 	}
 	for _, table := range p.Catalog.Tables {
-		if table.Name == reference.Table && CountWrites(result.Tables, table.QualifiedName) > 0 {
+		if table != resolved && table.Name == reference.Table && CountWrites(result.Tables, table.QualifiedName) > 0 &&
+			(CountWrites(result.Tables, resolved.QualifiedName) == 0 || p.setsSearchPath()) {
 			return fmt.Errorf("the row image %q is that of %s, but the change writes %s", reference.Table, resolved.QualifiedName, table.QualifiedName)
 		}
 	}
 	return nil
+}
+
+// setsSearchPath reports whether a statement of the file sets search_path, or has a string, such as a DO block, that names it.
+func (p *Program) setsSearchPath() bool {
+	return slices.ContainsFunc(p.File.Statements, func(statement proposal.Statement) bool {
+		parsed, err := syntax.Parse(statement.SQL)
+		return err != nil || syntax.Contains(parsed[0].Node, func(node any) bool {
+			setting, _ := node.(*pg.VariableSetStmt)
+			constant, _ := node.(*pg.A_Const)
+			text, _ := node.(*pg.String)
+			return strings.Contains(strings.ToLower(setting.GetName()+constant.GetSval().GetSval()+text.GetSval()), "search_path")
+		})
+	})
 }
 
 func (p *Program) newImageRefusal(step Step, cause error) *model.Refusal {
