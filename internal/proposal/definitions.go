@@ -217,18 +217,19 @@ func (v *validator) validateBody(options []*pg.Node, context validationContext, 
 	if isSyntaxError && syntaxError.ExceedsLimit {
 		return newError(line, "in the DO block or function, %v", err)
 	}
-	if err != nil {
-		return nil //nolint:nilerr // The body may be valid; the rehearsal decides.
-	}
 	for _, option := range options {
 		if option.GetDefElem().GetDefname() == "as" {
 			line = context.getLine(option.GetDefElem().Location)
 		}
 	}
+	context.blockDepth++
+	if err != nil { // The body may be valid; the rehearsal decides.
+		body, _ := syntax.GetDoBlock(&pg.DoStmt{Args: options})
+		return v.validateUnparsedBody(body, line, context)
+	}
 	if procedure.TransactionControlLine > 0 {
 		return newError(line+procedure.TransactionControlLine-1, transactionMessage)
 	}
-	context.blockDepth++
 	for _, fragment := range procedure.Fragments {
 		context.getLine = func(int32) int { return line + fragment.Line - 1 }
 		err = v.validate(fragment.Node, context)

@@ -17,7 +17,7 @@ func TestWhatOneSerialTransactionDoesNotNeedIsOmittedAndNoted(t *testing.T) {
 		source, expected string
 		noteLines        []int
 	}{
-		{"BEGIN ISOLATION LEVEL SERIALIZABLE;\nSET LOCAL lock_timeout = '2s';\nLOCK t;\nSAVEPOINT a;\nDELETE FROM t;\nCOMMIT;\nVACUUM ANALYZE t", "DELETE FROM t", []int{1, 2, 3, 4, 6, 7}},
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ;\nSET LOCAL lock_timeout = '2s';\nLOCK t;\nSAVEPOINT a;\nDELETE FROM t;\nCOMMIT;\nVACUUM ANALYZE t", "DELETE FROM t", []int{1, 2, 3, 4, 6, 7}},
 		{"\\timing on\r\n\\set ON_ERROR_STOP on\r\n\\echo 'it''s; done'\r\nEXPLAIN DELETE FROM t;\r\nSELECT 1 \\gx\r\nSELECT 2", "SELECT 1; SELECT 2", []int{1, 3, 4}},
 		{"SET LOCAL app.actor = 'a'; DELETE FROM t;\n-- pgland:check a\nSELECT 1;\nCOMMIT;", "SET LOCAL app.actor = 'a'; DELETE FROM t", []int{4}},
 		{"SELECT skip locked, 1 nowait FROM t, skip\nFOR NO KEY UPDATE OF t, skip SKIP LOCKED FOR SHARE NOWAIT", "SELECT skip locked, 1 nowait FROM t, skip FOR NO KEY UPDATE OF t, skip FOR SHARE", []int{2, 2}},
@@ -47,6 +47,11 @@ func TestScriptWithoutAClearMeaningIsRejected(t *testing.T) {
 		{"ABORT", "never lands"},
 		{"DO $$ BEGIN ROLLBACK; END $$", "transaction control"},
 		{"SAVEPOINT a; ROLLBACK TO a", "transaction control"},
+		{"BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM t; COMMIT", "SERIALIZABLE is not supported"},
+		{"SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; DELETE FROM t", "SERIALIZABLE is not supported"},
+		{"SET default_transaction_isolation = 'Serializable'; DELETE FROM t", "SERIALIZABLE is not supported"},
+		{"DO $$ DECLARE r t%ROWTYPE; BEGIN r.a := 1; NOTIFY changes; END $$", "NOTIFY are not allowed"},
+		{"DO $$ DECLARE r t%ROWTYPE; BEGIN r.a := 1; IF true THEN PERFORM set_config('role', 'a', true); END IF; END $$", "role changes"},
 		{"BEGIN READ ONLY", "transaction control"},
 		{"EXPLAIN ANALYZE DELETE FROM t", "not allowed"},
 		{"SET LOCAL app.tenant = 1; COMMIT; DELETE FROM t", "COMMIT would end"},

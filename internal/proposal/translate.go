@@ -19,6 +19,9 @@ var ignoredSettings = []string{"*_timeout", "synchronous_commit", "application_n
 
 // explainOmission returns the note for a statement that is not executed, or "".
 func (p *fileParser) explainOmission(statement *pg.Node) string {
+	if requestsSerializable(statement) {
+		return ""
+	}
 	switch node := syntax.Unwrap(statement).(type) {
 	case *pg.TransactionStmt:
 		switch node.Kind {
@@ -40,6 +43,16 @@ func (p *fileParser) explainOmission(statement *pg.Node) string {
 			"EXPLAIN is ignored: it does not execute its statement.")
 	}
 	return ""
+}
+
+// requestsSerializable reports whether statement selects the isolation level SERIALIZABLE.
+func requestsSerializable(statement *pg.Node) bool {
+	isSetting := slices.Contains([]string{"transaction", "session characteristics", "transaction_isolation", "default_transaction_isolation"},
+		strings.ToLower(statement.GetVariableSetStmt().GetName()))
+	return (isSetting || statement.GetTransactionStmt() != nil) && syntax.Contains(statement, func(node any) bool {
+		constant, _ := node.(*pg.A_Const)
+		return strings.EqualFold(constant.GetSval().GetSval(), "serializable")
+	})
 }
 
 func isReadOnly(options []*pg.Node) bool {

@@ -17,9 +17,11 @@ const (
 	// maxBlockDepth limits DO blocks inside DO blocks.
 	maxBlockDepth = 8
 
-	copyMessage        = "COPY is not allowed in a DO block"
-	transactionMessage = "this form of transaction control is not allowed: pgland runs the whole proposal in one read-write transaction"
-	rollbackMessage    = "a file with ROLLBACK never lands: delete it, and use `pgland submit` to see the result without landing it"
+	copyMessage         = "COPY is not allowed in a DO block"
+	transactionMessage  = "this form of transaction control is not allowed: pgland runs the whole proposal in one read-write transaction"
+	serializableMessage = "SERIALIZABLE is not supported: a landing sees every earlier commit, but cannot make an open transaction fail with 40001; " +
+		"use LOCK TABLE or FOR UPDATE to exclude open transactions"
+	rollbackMessage = "a file with ROLLBACK never lands: delete it, and use `pgland submit` to see the result without landing it"
 )
 
 // assertionFunctions are the only objects of the schema pgland that a file may name.
@@ -71,6 +73,9 @@ func (v *validator) validate(statement *pg.Node, context validationContext) erro
 
 // checkStatementType returns the reason for rejecting statement, or "".
 func (v *validator) checkStatementType(statement *pg.Node, line int) string {
+	if requestsSerializable(statement) {
+		return serializableMessage
+	}
 	switch node := syntax.Unwrap(statement).(type) {
 	case *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.CallStmt,
 		*pg.ConstraintsSetStmt, *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.ReturnStmt:
