@@ -3,9 +3,13 @@ package execution
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // Dependencies has the definitions on which the analysis of a rehearsal depends,
@@ -25,9 +29,15 @@ type Dependencies struct {
 	// CallsImmutableFunction is true if it can call a user's IMMUTABLE function. A
 	// session caches the result, although such a function can read a table.
 	CallsImmutableFunction bool `json:"calls_immutable_function,omitempty"`
+	// HasClockLiteral is true if a stored function can have a literal such as 'now', whose value a session's plans keep.
+	HasClockLiteral bool `json:"has_clock_literal,omitempty"`
 	// SoleWriters is the result of footprint.Analysis.ListSoleWriters.
 	SoleWriters map[uint32]int `json:"sole_writers,omitempty"`
 }
+
+const dependenciesQuery = `
+	SELECT pgland.get_object_version($1), pgland.has_immutable_function($1),
+	  ARRAY(SELECT pgland.escape_text(prosrc) FROM pg_catalog.pg_proc WHERE oid OPERATOR(pg_catalog.=) ANY ($1) AND oid OPERATOR(pg_catalog.>=) 16384)`
 
 // LoadDependencies returns the dependencies of an execution in this session.
 func (s *Session) LoadDependencies(ctx context.Context, executed *footprint.Footprint, soleWriters map[uint32]int) (*Dependencies, error) {
@@ -35,12 +45,22 @@ func (s *Session) LoadDependencies(ctx context.Context, executed *footprint.Foot
 		ObjectOIDs: executed.SchemaObjects, SettingsDigest: s.settingsDigest, IsOpaque: executed.IsOpaque,
 		ChangesSettings: executed.ChangesSettings || executed.DefinesSettings, SoleWriters: soleWriters,
 	}
-	err := s.connection.QueryRow(ctx, `SELECT pgland.get_object_version($1), pgland.has_immutable_function($1)`, dependencies.ObjectOIDs).
-		Scan(&dependencies.ObjectVersion, &dependencies.CallsImmutableFunction)
+	var sources []string
+	err := s.connection.QueryRow(ctx, dependenciesQuery, dependencies.ObjectOIDs).Scan(&dependencies.ObjectVersion, &dependencies.CallsImmutableFunction, &sources)
 	if err != nil {
 		return nil, fmt.Errorf("read the version of the proposal's tables and functions: %w", err)
 	}
+	dependencies.HasClockLiteral = dependencies.IsOpaque || dependencies.ObjectOIDs == nil || slices.ContainsFunc(sources, hasClockLiteral)
 	return dependencies, nil
+}
+
+// hasClockLiteral is also true if source cannot be divided into tokens.
+func hasClockLiteral(source string) bool {
+	tokens, err := syntax.Scan(source)
+	return err != nil || slices.ContainsFunc(tokens, func(token *syntax.Token) bool {
+		isString := token.Token == pg.Token_SCONST || token.Token == pg.Token_USCONST
+		return isString && syntax.HasClockWord(source[token.Start:max(token.Start, token.End)])
+	})
 }
 
 // HasSchemaChanged reports whether DDL may have affected one of the objects. It is true for nil.

@@ -139,11 +139,13 @@ func (s *Session) IsCurrent(ctx context.Context) bool {
 func (s *Session) recordUse(dependencies *Dependencies) {
 	s.isUseKnown = true
 	s.hasState = s.hasState || dependencies.leavesSessionState()
-	s.hasStalePlans = s.hasStalePlans || dependencies == nil || dependencies.CallsImmutableFunction
+	s.hasStalePlans = s.hasStalePlans || dependencies == nil || dependencies.CallsImmutableFunction || dependencies.HasClockLiteral
 }
 
-// queuePlanDiscard removes the results of IMMUTABLE functions from the session's plans.
+// queuePlanDiscard removes the results of IMMUTABLE functions and of literals such as 'now'
+// from the session's plans. It also removes the values of currval that a dry run has left.
 func (s *Session) queuePlanDiscard(batch *pgx.Batch) {
+	batch.Queue(`DISCARD SEQUENCES`)
 	if s.hasStalePlans {
 		batch.Queue(`DISCARD PLANS`)
 	}
@@ -168,7 +170,12 @@ func (s *Session) Reset(ctx context.Context) error {
 		return ErrSessionNotReusable
 	}
 	s.isUseKnown = false
-	_, err := s.connection.Exec(ctx, fmt.Sprintf(`
+	var hasLocalBuffers bool
+	err := s.connection.QueryRow(ctx, `SELECT pgland.has_local_buffers()`).Scan(&hasLocalBuffers)
+	if err != nil || hasLocalBuffers {
+		return cmp.Or(err, ErrSessionNotReusable)
+	}
+	_, err = s.connection.Exec(ctx, fmt.Sprintf(`
 		RESET ROLE; RESET ALL; CLOSE ALL; DEALLOCATE ALL; UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES;
 		SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed(%.17f), pg_catalog.set_config('pgland.settings_digest', '%s', false);
 		SELECT pgland.apply_login_settings()`, rand.Float64(), s.settingsDigest))

@@ -115,3 +115,16 @@ func TestRewriteIsNotUsedUnderOtherSettingsThanInTheRehearsal(t *testing.T) {
 	f.requireLanded(request)
 	assert.Equal(t, "{0,1}", f.queryText(`SELECT array_agg(count ORDER BY id) FROM events`))
 }
+
+func TestClockLiteralOfAFunctionIsNotThatOfAnEarlierProposal(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION add_note() RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO notes VALUES (8, timestamptz 'now' = now()); END $$;`)
+	f.landInOrder(`SELECT add_note()`, `SELECT add_note()`)
+	assert.Equal(t, "{true,true}", f.queryText(`SELECT array_agg(note) FROM notes WHERE account_id = 8`))
+}
+
+func TestTemporaryTableOfAnEarlierProposalDoesNotFixTempBuffers(t *testing.T) {
+	const change = `CREATE TEMP TABLE t AS SELECT 8 AS id; INSERT INTO notes SELECT id FROM t`
+	f := newFixture(t, "")
+	f.landInOrder(change, `SET temp_buffers = '64MB';`+change)
+	assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM notes WHERE account_id = 8`))
+}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -160,11 +159,8 @@ func countClockLiterals(statement *pg.Node) int {
 	literals := map[int32]bool{}
 	syntax.Walk(statement, func(node any) bool {
 		constant, _ := node.(*pg.A_Const)
-		text := constant.GetSval().GetSval()
-		for word := range strings.FieldsFuncSeq(strings.ToLower(text), func(character rune) bool { return !unicode.IsLetter(character) }) {
-			if slices.Contains([]string{"now", "today", "tomorrow", "yesterday"}, word) {
-				literals[constant.Location] = true
-			}
+		if syntax.HasClockWord(constant.GetSval().GetSval()) {
+			literals[constant.Location] = true
 		}
 		return true
 	})

@@ -108,6 +108,18 @@ BEGIN
   RETURN concat_ws(' ', extract(epoch FROM pg_conf_load_time()), pgland.count_schema_changes(), hashtextextended(pgland.describe_login(), 0));
 END $$;
 
+-- True once the session has used a temporary table's pages. temp_buffers cannot change from then on.
+CREATE OR REPLACE FUNCTION pgland.has_local_buffers() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM set_config('temp_buffers', CASE current_setting('temp_buffers') WHEN '1MB' THEN '2MB' ELSE '1MB' END, true);
+  RAISE SQLSTATE 'PL011';
+EXCEPTION
+  WHEN SQLSTATE 'PL011' THEN
+    RETURN false;
+  WHEN invalid_parameter_value THEN
+    RETURN true;
+END $$;
+
 -- Equal in two new sessions, on a branch or the primary, in which SQL means the same.
 CREATE OR REPLACE FUNCTION pgland.compute_settings_digest(session_search_path text) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
