@@ -15,7 +15,9 @@ func TestReplayTakesTheLockThatTheQueuedQueryNames(t *testing.T) {
 	f.queuesUpdates = true
 	request := f.prepare(formatLoop(`PERFORM FROM accounts WHERE id = 50 FOR UPDATE; UPDATE accounts SET balance = balance + 1 WHERE id = n;`), 0)
 	var lockError error
-	f.beforeFence = func() { _, lockError = f.customer.Exec(t.Context(), `SELECT FROM accounts WHERE id = 50 FOR KEY SHARE NOWAIT`) }
+	f.beforeFence = func() {
+		_, lockError = f.customer.Exec(t.Context(), `SELECT FROM accounts WHERE id = 50 FOR KEY SHARE NOWAIT`)
+	}
 	_, err := f.findDividedReplay(request, false).Attempt(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, pgerrcode.LockNotAvailable, sqlstate.GetCode(lockError))

@@ -1,0 +1,11 @@
+# A pooled session kept an earlier proposal's 'now' and its temp_buffers
+
+**Found by** an independent model tester: a function wrote the time of an earlier proposal, and `SET temp_buffers` was refused.
+
+**Cause.** Plans were discarded only for `IMMUTABLE` functions, but a plan also keeps the value of a literal such as `'now'`. No command releases a session's local buffers.
+
+**Fix.** Plans are discarded if a string in a function that the proposal can call has such a word. A session that has local buffers is closed.
+
+**Cost.** The landing after one that used a temporary table, including the table for a large row image, needs another session. A proposal with such a function plans pgland's own statements again.
+
+**Test.** `TestClockLiteralOfAFunctionIsNotThatOfAnEarlierProposal` and `TestTemporaryTableOfAnEarlierProposalDoesNotFixTempBuffers`.

@@ -1,0 +1,13 @@
+# Catalog changes without an event trigger went unnoticed
+
+**Found by** an independent model tester: stale sums landed beside `DETACH PARTITION CONCURRENTLY` and `REASSIGN OWNED`, and `drift none` did not refuse.
+
+**Cause.** Versions counted only the commands that end with an event trigger. The first commit of a concurrent detach has none, and neither have changes of owners and roles.
+
+**Fix.** The version of a set of objects includes a hash of their pending detaches, of the owners that decide which rows are visible, and of those owners' attributes and memberships. Each audit of a landing compares that hash again, with the memberships of the proposal's role. A concurrent detach passes the gate with its first commit.
+
+**Not done.** Changes of roles and of a function's owner do not pass the gate. One that commits between the last audit and the landing's commit is ordered after the landing.
+
+**Cost.** One more function call in each audit. It scans `pg_class` and `pg_proc` if the proposal can depend on any object. After such a change the file runs as written.
+
+**Test.** `TestEarlyStepIsRepeatedAfterUnreportedChange`, `TestDriftNoneRefusesAfterUnreportedChange` and `TestFirstCommitOfConcurrentDetachPassesTheGate`.
