@@ -58,3 +58,12 @@ func TestHostResolvesNoNameThroughTheConfiguredSearchPath(t *testing.T) {
 	assert.Equal(t, "public, pg_catalog", pgtest.QueryValue[string](t, onBranch, `SHOW search_path`))
 	assert.Zero(t, pgtest.QueryValue[int](t, f.database.Connect(t), `SELECT count(*) FROM public.callers`))
 }
+
+func TestBranchHasAConfiguredSettingThatTheHostsRoleOverrides(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0, postgres.Settings{"timezone": "Asia/Tokyo", "app.region": "eu"})
+	f.Primary.Exec(t, `ALTER ROLE pgland SET timezone = 'UTC'; ALTER ROLE pgland SET app.region = 'us'`)
+	branchtest.RunHost(t, f.newConfig())
+	onBranch := f.connect(f.openBranch(installtest.AppRole))
+	assert.Equal(t, "Asia/Tokyo eu", pgtest.QueryValue[string](t, onBranch, `SELECT current_setting('timezone') || ' ' || current_setting('app.region')`))
+}

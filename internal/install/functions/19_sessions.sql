@@ -82,13 +82,20 @@ BEGIN
           WHERE starts_with(name, 'plpgsql.') OR name NOT IN (SELECT lower(s.name COLLATE "C") FROM pg_settings s WHERE context <> 'user'));
 END $$;
 
--- find_custom_settings for a branch host.
+-- find_custom_settings for a branch host. It adds the values of the configuration files
+-- that ALTER DATABASE or ALTER ROLE hides from the caller's session.
 CREATE OR REPLACE FUNCTION pgland.get_custom_settings() RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT pg_has_role(session_user, 'pgland', 'USAGE') THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
-  RETURN pgland.find_custom_settings();
+  RETURN pgland.find_custom_settings() || (
+    SELECT coalesce(jsonb_object_agg(lower(f.name COLLATE "C"), f.setting ORDER BY f.seqno), '{}')
+    FROM pg_file_settings f LEFT JOIN pg_settings s ON lower(s.name COLLATE "C") = lower(f.name COLLATE "C")
+    WHERE f.applied AND (s.name IS NULL OR s.context = 'user' OR s.name IN ('session_replication_role', 'lo_compat_privileges'))
+      AND lower(f.name COLLATE "C") IN (
+        SELECT lower(split_part(entry, '=', 1) COLLATE "C") FROM pg_db_role_setting, unnest(setconfig) entry
+        WHERE setrole IN (0, to_regrole(quote_ident(session_user))::oid) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))));
 END $$;
 
 -- Describes the role as far as that can change the meaning of SQL. No event trigger sees it change.
