@@ -60,6 +60,9 @@ func newTryState() tryState { return tryState{reusedCounts: map[string]int64{}} 
 func (a *attempt) run(ctx context.Context) error {
 	a.finishFence = func() {}
 	defer func() { a.finishFence() }()
+	if err := a.verifyAuthorEvidence(ctx, a.session); err != nil {
+		return err
+	}
 	if a.request.Staged != nil {
 		return a.runStaged(ctx)
 	}
@@ -157,7 +160,7 @@ func (a *attempt) verifyOutcome() error {
 	if err := outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages); err != nil {
 		return err
 	}
-	if err := cmp.Or(a.transaction.VerifyChecks(), a.program.VerifyTargets(outcome.Result)); err != nil {
+	if err := cmp.Or(a.program.VerifyImageNames(outcome.Result), a.transaction.VerifyChecks(), a.program.VerifyTargets(outcome.Result)); err != nil {
 		return err
 	}
 	return execution.CheckDrift(a.request.AuthorResult, outcome.Result, a.request.File.Drift)

@@ -27,3 +27,16 @@ func TestFullJoinOfImagesNeedsNoEquality(t *testing.T) {
 		SELECT FROM pgland_old.accounts earlier FULL JOIN pgland_new.accounts later ON earlier.balance > later.balance WHERE earlier.id > 0 AND later.id > 0`
 	f.requireLanded(f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id = 1;` + check))
 }
+
+func TestImageNameMustNotDependOnTheFilesSearchPath(t *testing.T) {
+	f := newFixture(t, `CREATE SCHEMA tenant; CREATE TABLE tenant.accounts (LIKE accounts INCLUDING ALL);`)
+	const source = `SET search_path = tenant; UPDATE accounts SET balance = balance - 10;
+		-- pgland:check no_negative_balance
+		SELECT id FROM pgland_new.accounts WHERE balance < 0`
+	request := f.prepare("-- pgland:drift max 100\n" + source)
+	f.write(`INSERT INTO tenant.accounts VALUES (1, 5)`)
+	f.requireRefused(request, model.ReasonSQLError)
+
+	_, err := f.rehearse(`UPDATE accounts SET balance = balance + 1 WHERE id = 1;` + source)
+	assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "tenant.accounts")
+}

@@ -57,6 +57,14 @@ func runForEachUnreportedChange(t *testing.T, test func(f *fixture, sumQuery str
 	}
 }
 
+func TestDriftNoneRefusesAfterUnreportedChange(t *testing.T) {
+	runForEachUnreportedChange(t, func(f *fixture, sumQuery string, applyChange func()) {
+		request := f.prepare("-- pgland:drift none\nINSERT INTO notes VALUES ((" + sumQuery + "), 'sum')")
+		applyChange()
+		f.requireRefused(request, model.ReasonDrift)
+	})
+}
+
 func TestEarlyStepIsRepeatedAfterUnreportedChange(t *testing.T) {
 	runForEachUnreportedChange(t, func(f *fixture, sumQuery string, applyChange func()) {
 		request := f.prepare("INSERT INTO notes VALUES (("+sumQuery+"), 'sum'); SELECT pause()", 0, 1)
@@ -68,6 +76,13 @@ func TestEarlyStepIsRepeatedAfterUnreportedChange(t *testing.T) {
 		f.requireLanded(request)
 		assert.Equal(f.t, "40", f.queryText(`SELECT account_id FROM notes WHERE note = 'sum'`))
 	})
+}
+
+func TestDriftNoneRefusesAfterChangedSetting(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.prepare("-- pgland:drift none\nUPDATE accounts SET balance = balance - coalesce(current_setting('billing.fee', true)::int, 1) WHERE id = 1")
+	pgtest.Execute(t, f.Connect(t), `ALTER DATABASE `+f.queryText(`SELECT quote_ident(current_database())`)+` SET billing.fee = 50`)
+	f.requireRefused(request, model.ReasonDrift)
 }
 
 func TestTableWithoutEventTriggerIsNotUsed(t *testing.T) {
