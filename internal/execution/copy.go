@@ -1,8 +1,10 @@
 package execution
 
 import (
+	"context"
 	"fmt"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/proposal"
@@ -15,15 +17,35 @@ func (p *Program) checkCopyTargets() error {
 	for _, target := range p.File.CopyTargets {
 		for _, table := range p.Catalog.Tables {
 			if table.HasInsertRule && table.Name == target.Table {
-				return &model.Refusal{
-					Reason: model.ReasonUnsupported, Line: target.Line, Table: table.QualifiedName,
-					Message: fmt.Sprintf("%s has a rule on INSERT, which COPY would bypass and pgland cannot", table.QualifiedName),
-					Hint:    "If the rule should apply, COPY into a temporary table and INSERT from it.",
-				}
+				return newCopyRuleRefusal(target, table.QualifiedName)
 			}
 		}
 	}
 	return nil
+}
+
+// VerifyCopyViews is checkCopyTargets for views, which the catalog does not have.
+func (p *Program) VerifyCopyViews(ctx context.Context, connection *pgx.Conn) error {
+	for _, target := range p.File.CopyTargets {
+		var name *string
+		err := connection.QueryRow(ctx, `SELECT min(c.oid::pg_catalog.regclass::text) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_rewrite ON ev_class = c.oid
+			WHERE relname = $1 AND relkind = 'v' AND ev_type = '3'`, target.Table).Scan(&name)
+		if err != nil {
+			return fmt.Errorf("read the rules of views: %w", err)
+		}
+		if name != nil {
+			return newCopyRuleRefusal(target, *name)
+		}
+	}
+	return nil
+}
+
+func newCopyRuleRefusal(target proposal.CopyTarget, name string) *model.Refusal {
+	return &model.Refusal{
+		Reason: model.ReasonUnsupported, Line: target.Line, Table: name,
+		Message: fmt.Sprintf("%s has a rule on INSERT, which COPY would bypass and pgland cannot", name),
+		Hint:    "If the rule should apply, COPY into a temporary table and INSERT from it.",
+	}
 }
 
 // findCopyTarget returns that of the COPY at line, or nil.

@@ -30,14 +30,20 @@ var commandRemedies = map[string]string{
 // extractSQL sets p.text to script without its meta-commands and the data of COPY.
 func (p *fileParser) extractSQL(script string) error {
 	var text strings.Builder
+	hasPendingSQL := false
 	for segment := range psql.NewScanner(script).ListSegments {
 		switch segment.Kind {
 		case psql.SegmentData:
 			p.dataSegments = append(p.dataSegments, segment)
 			p.newlineOffsets = append(p.newlineOffsets, slices.Repeat([]int{text.Len() - 1}, psql.CountLineEndings(segment.Text))...)
 		case psql.SegmentCommand:
-			text.WriteString(p.translateCommand(segment))
+			replacement := p.translateCommand(segment, hasPendingSQL)
+			hasPendingSQL = hasPendingSQL && replacement != ";"
+			text.WriteString(replacement)
 		default:
+			if content := strings.TrimSpace(segment.Text); content != "" && !strings.HasPrefix(content, "--") {
+				hasPendingSQL = content != ";"
+			}
 			text.WriteString(segment.Text)
 		}
 		if text.Len() > MaxSQLBytes {
@@ -50,11 +56,14 @@ func (p *fileParser) extractSQL(script string) error {
 	return nil
 }
 
-// translateCommand returns the SQL that replaces a meta-command.
-func (p *fileParser) translateCommand(command psql.Segment) string {
+// translateCommand returns the SQL that replaces a meta-command. hasPendingSQL is true inside a statement.
+func (p *fileParser) translateCommand(command psql.Segment, hasPendingSQL bool) string {
 	switch name, arguments := command.GetCommand(); {
 	case name == "set" || name == "unset": // psql.Resolve has applied them.
 	case (name == "g" || name == "gx") && arguments == "":
+		if !hasPendingSQL {
+			p.addError(newError(command.Line, `\%s after a semicolon would repeat the previous statement; delete one of them, or write the statement again`, name))
+		}
 		return ";"
 	case matchesAny(displayCommands, name), name == "encoding" && isUTF8(arguments):
 		p.addNote(command.Line, fmt.Sprintf(`\%.20s is ignored: it affects only psql.`, name))

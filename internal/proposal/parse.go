@@ -22,6 +22,7 @@ type section struct {
 }
 
 type fileParser struct {
+	transactions transactionTracker
 	// text is the file's SQL, without meta-commands and data.
 	text           string
 	newlineOffsets []int
@@ -67,6 +68,7 @@ func (p *fileParser) parseScript(script string) error {
 	for _, current := range sections {
 		p.addError(p.parseSection(current))
 	}
+	p.addError(p.checkOpenTransaction())
 	return p.validator.checkEndOfFile()
 }
 
@@ -190,7 +192,9 @@ func (p *fileParser) parseSection(current section) error {
 			if len(p.file.Statements) >= MaxStatements {
 				return newError(p.getLine(statement.start), "the change has more than %d statements; use multi-row statements", MaxStatements)
 			}
+			statementCount := len(p.file.Statements)
 			p.addError(p.addStatement(statement))
+			p.trackTransactions(statement, len(p.file.Statements) > statementCount)
 		}
 		return nil
 	case !isComplete:
@@ -204,6 +208,7 @@ func (p *fileParser) parseSection(current section) error {
 			return newError(p.getLine(statement.start), "pgland:%s takes one query; give this one its own directive", current.name)
 		}
 		p.addNote(p.getLine(statement.start), commitNote)
+		p.trackTransactions(statement, false)
 	}
 	if err := p.validateStatement(statements[0], true); err != nil {
 		return err

@@ -65,6 +65,8 @@ type File struct {
 	// Notes says what was ignored or translated, in the order of the file.
 	Notes       []model.LineMessage
 	CopyTargets []CopyTarget
+	// InnerCommitLine is that of the last omitted COMMIT that precedes a part of the change, or of its DO block. It can be 0.
+	InnerCommitLine int
 	// CreatedTableNames has the names, without a schema, of the permanent tables that the file may create.
 	CreatedTableNames []string
 }

@@ -173,6 +173,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(program.VerifyInnerCommit(ctx, connection, executed.SchemaObjects), program.VerifyCopyViews(ctx, connection)); err != nil {
+		return nil, err
+	}
 	rehearsal := &Rehearsal{Program: program, outcome: outcome, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{
 		SchemaVersion: tables.SchemaVersion, Footprint: executed,
 		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),

@@ -37,7 +37,7 @@ func (v variables) splitArguments(text string) (arguments []string, err error) {
 func (v variables) readArgumentPart(text string) (value string, length int, err error) {
 	if length := measureVariable(text); length > 0 {
 		value, _ := v.substitute(text[:length])
-		return value, length, nil
+		return value, length, v.checkReference(text[:length])
 	}
 	switch text[0] {
 	case '`':

@@ -128,7 +128,7 @@ func (r *resolver) addSegment(segment Segment, variableDepth int) error {
 
 func (r *resolver) addVariable(reference Segment, depth int) error {
 	text, isRaw := r.variables.substitute(reference.Text)
-	if err := r.countExpansion(text); err != nil {
+	if err := cmp.Or(r.variables.checkReference(reference.Text), r.countExpansion(text)); err != nil {
 		return err
 	}
 	if lineCount := CountLineEndings(text); lineCount > 0 {
@@ -203,12 +203,15 @@ func (r *resolver) addCopy(command Segment, arguments string) error {
 	if err != nil {
 		return err
 	}
-	// What follows that line would otherwise become SQL.
+	// What follows that line would otherwise become SQL. In CSV, it is a row since PostgreSQL 18.
 	dataLength, length := measureData(text)
-	if length < len(text) {
-		return fmt.Errorf(`line %d of %s is \., which would end the data`, CountLineEndings(text[:dataLength])+1, path)
+	if length < len(text) || dataLength < length && strings.Contains(strings.ToLower(options), "csv") {
+		return fmt.Errorf(`line %d of %s is \., which would end the data; delete that line, or in CSV put it in quotes`, CountLineEndings(text[:dataLength])+1, path)
 	}
 	data := text[:dataLength]
+	if trailingCount := len(data) - len(strings.TrimRight(data, `\`)); trailingCount%2 == 1 && !strings.Contains(strings.ToLower(options), "csv") {
+		return fmt.Errorf(`%s ends in a backslash that escapes nothing; delete or double it`, path)
+	}
 	if data != "" && !strings.HasSuffix(data, "\n") {
 		data += "\n"
 	}

@@ -2,6 +2,7 @@ package psql
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -37,6 +38,21 @@ func (v variables) setValue(name, value string) error {
 	}
 	v[name] = value
 	return nil
+}
+
+// sessionVariables are set by psql itself, from its connection and its last statement.
+var sessionVariables = []string{
+	"DBNAME", "ENCODING", "ERROR", "HOST", "LASTOID", "LAST_ERROR_MESSAGE", "LAST_ERROR_SQLSTATE", "PORT", "ROW_COUNT", "SERVER_VERSION_NAME",
+	"SERVER_VERSION_NUM", "SERVICE", "SHELL_ERROR", "SHELL_EXIT_CODE", "SQLSTATE", "USER", "VERSION", "VERSION_NAME", "VERSION_NUM",
+}
+
+// checkReference rejects a reference to one of sessionVariables that the script has not set.
+func (v variables) checkReference(reference string) error {
+	name := strings.Trim(reference, `:'"{?}`)
+	if _, isSet := v[name]; isSet || !slices.Contains(sessionVariables, name) {
+		return nil
+	}
+	return fmt.Errorf("psql's own variable %s has no value in a proposal; use SQL or a DO block, or pass a value with --set NAME=VALUE", name)
 }
 
 // substitute returns the text for a reference, or the reference itself if its

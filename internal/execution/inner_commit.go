@@ -1,0 +1,62 @@
+package execution
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/model"
+)
+
+// invokedCodeQuery returns the names and bodies of the functions among the OIDs $1, or of all users' functions if that is NULL.
+const invokedCodeQuery = `
+	SELECT pgland.escape_text('the function ' || proname), pgland.escape_text(coalesce(pg_catalog.pg_get_function_sqlbody(p.oid), prosrc))
+	FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
+	WHERE pgland.is_user_schema(nspname) AND ($1::oid[] IS NULL OR p.oid = ANY ($1)) ORDER BY p.oid`
+
+const deferredTriggerQuery = `
+	SELECT pgland.escape_text(min(tgname::text)) FROM pg_catalog.pg_trigger
+	WHERE tginitdeferred AND NOT tgisinternal AND tgenabled <> 'D' AND NOT starts_with(tgname, 'pgland_')
+	  AND ($1::oid[] IS NULL OR tgfoid = ANY ($1)) AND (tgrelid = ANY ($1) OR pg_catalog.pg_partition_root(tgrelid) = ANY ($1) OR $1 IS NULL)`
+
+// VerifyInnerCommit returns a *model.Refusal if the file has a COMMIT before the end of its change, and ignoring
+// that can change the result. objectOIDs has the relations and functions that it can use, and is nil if that is any.
+func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, objectOIDs []uint32) error {
+	if p.File.InnerCommitLine == 0 {
+		return nil
+	}
+	type code struct{ Owner, Text string }
+	rows, _ := connection.Query(ctx, invokedCodeQuery, objectOIDs)
+	codes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[code])
+	var triggerName *string
+	if err == nil {
+		err = connection.QueryRow(ctx, deferredTriggerQuery, objectOIDs).Scan(&triggerName)
+	}
+	if err != nil {
+		return fmt.Errorf("read the code that the proposal can invoke: %w", err)
+	}
+	refuse := func(format string, arguments ...any) error {
+		return &model.Refusal{
+			Reason: model.ReasonUnsupported, Line: p.File.InnerCommitLine,
+			Message: "COMMIT would " + fmt.Sprintf(format, arguments...) + ", but the whole proposal is one transaction",
+			Hint:    "Submit each transaction as a proposal, or delete the COMMIT if the change is right in one transaction.",
+		}
+	}
+	if triggerName != nil {
+		return refuse("fire the deferred trigger %s", *triggerName)
+	}
+	var statements []code
+	for _, statement := range p.File.Statements {
+		if statement.Line <= p.File.InnerCommitLine && findCopyTarget(p.File, statement.Line) == nil {
+			statements = append(statements, code{fmt.Sprint("the statement on line ", statement.Line), statement.SQL})
+		}
+	}
+	for _, current := range append(statements, codes...) {
+		if construct := proposal.FindTransactionState(current.Text); construct != "" {
+			return refuse("end the %s in %s", construct, current.Owner)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+-- script: transactions without state
+BEGIN;
+UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+COMMIT;
+BEGIN;
+SELECT set_config('app.actor', 'a', true);
+UPDATE accounts SET balance = balance + 1 WHERE id = 2;
+COMMIT;
+-- script: a function's temporary table
+-- refused: COMMIT would end the ON COMMIT in the function add_to_batch
+BEGIN;
+SELECT public.add_to_batch(1);
+COMMIT;
+SELECT public.add_to_batch(2);
+-- script: a function's local setting, in a loop
+-- refused: COMMIT would end the set_config with is_local in the function set_actor
+DO $$ BEGIN FOR index IN 1..2 LOOP PERFORM public.set_actor(); COMMIT; END LOOP; END $$;
+-- script: dynamic SQL
+-- refused: COMMIT would end the SET LOCAL in the statement on line 2
+DO $$ BEGIN EXECUTE 'SET LOCAL app.actor = ' || 1; END $$;
+COMMIT;
+UPDATE accounts SET balance = balance + 1 WHERE id = 2;
+-- script: a deferred trigger
+-- refused: COMMIT would fire the deferred trigger settle
+INSERT INTO public.settlements VALUES (1);
+COMMIT;
+INSERT INTO public.settlements VALUES (2);

@@ -1,0 +1,35 @@
+package proposal_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/psql"
+)
+
+func TestScriptThatPsqlWouldRunDifferentlyIsRejected(t *testing.T) {
+	t.Parallel()
+	for source, expected := range map[string]string{
+		"BEGIN;\nDELETE FROM t;\n-- COMMIT;":                         "has no COMMIT",
+		"BEGIN;\nDELETE FROM t;\n\\quit\nCOMMIT;":                    "has no COMMIT",
+		"BEGIN; DELETE FROM t; COMMIT AND CHAIN; DELETE FROM u;":     "has no COMMIT",
+		"BEGIN; DELETE FROM t;\n-- pgland:check a\nSELECT 1 LIMIT 0": "has no COMMIT",
+		"DELETE FROM t; -- again\n\\g":                               "would repeat the previous statement",
+		"DELETE FROM t \\g\n\\g":                                     "would repeat the previous statement",
+		"DELETE FROM t;\n\\set count :ROW_COUNT":                     "own variable ROW_COUNT",
+		"DELETE FROM t WHERE :{?USER}":                               "own variable USER",
+	} {
+		_, err := proposal.Parse([]byte(source))
+		assert.ErrorContains(t, err, expected, source)
+	}
+}
+
+func TestDataFileWithAnAmbiguousEndIsRejected(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ options, data, expected string }{{"", `a\`, "ends in a backslash"}, {"CSV", "a\n\\.\n", "would end the data"}} {
+		_, err := proposal.Resolve([]byte(`\copy t FROM 'file' `+test.options), psql.Options{ReadFile: func(_, _ string) (string, error) { return test.data, nil }})
+		assert.ErrorContains(t, err, test.expected)
+	}
+}

@@ -1,0 +1,15 @@
+# Ignoring a COMMIT applied a batch twice
+
+Found by independent model testers.
+
+**Symptom.** A function's temporary table with `ON COMMIT DROP` kept its rows across a script's `COMMIT`.
+
+**Cause.** Only the file's own text was searched for state that a commit ends.
+
+**Fix.** The rehearsal searches every function that the footprint can reach, and the strings in them and in the file. If the footprint is opaque, it searches all functions. A deferred trigger that the file can fire is a refusal too.
+
+Rejected: emulating the commit. The catalog does not say which temporary table has an `ON COMMIT` action, nor which value of a setting is local.
+
+**Cost.** A loop with `COMMIT` is refused if any trigger of its tables makes a local setting or is deferred, even where that changes nothing. A keyword that dynamic SQL assembles from pieces is not found.
+
+**Test.** `TestInnerCommitIsIgnoredOnlyIfItEndsNothing` in `internal/proposal/scripttest`.
