@@ -109,3 +109,18 @@ func TestWritesThatWaitForAStandbyLeaveConnectionsForReads(t *testing.T) {
 	submitters.Wait()
 	assert.Equal(t, submissionCount, f.countProposals(t))
 }
+
+func TestFormerPrimaryAnswersNothingButItsStatus(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 1)
+	f := serveDatabase(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL))
+	id := f.submitProposal(t, validSource).ID
+	// The server does not know the standby's address, so it cannot see the promotion.
+	cluster.Standbys[0].Exec(t, `SELECT pg_promote()`)
+	for _, path := range []string{"/v1/proposals/" + id, "/v1/proposals/aaaaaaaaaaaa", "/v1/proposals", "/v1/identity"} {
+		status, body := f.sendRequest(t, http.MethodGet, path, f.token)
+		assert.Equal(t, http.StatusServiceUnavailable, status, body)
+		assert.Contains(t, body, "majority")
+	}
+	f.waitForStatus(t, "/v1/status", http.StatusOK)
+}

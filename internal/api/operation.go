@@ -123,6 +123,12 @@ func (a *API) authenticateCall(ctx huma.Context, current *call) (err error) {
 	}
 	lookupContext, cancel := context.WithTimeout(ctx.Context(), a.options.Config.DatabaseTimeout.Duration())
 	defer cancel()
+	// A former primary lacks later verdicts and revocations. The status must explain a missing majority.
+	if ctx.Operation().OperationID != statusOperationID {
+		if err := current.Pool.ConfirmMajority(lookupContext); err != nil {
+			return err
+		}
+	}
 	if current.principal, err = authenticate(lookupContext, current.Pool, strings.TrimSpace(token)); err != nil {
 		return err
 	}

@@ -14,9 +14,11 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+const statusOperationID = "get-status"
+
 func (a *API) addStatusOperation() {
 	addOperation(a, huma.Operation{
-		OperationID: "get-status", Method: http.MethodGet, Path: "/v1/status", Summary: "Get the state of the installation",
+		OperationID: statusOperationID, Method: http.MethodGet, Path: "/v1/status", Summary: "Get the state of the installation",
 	}, getStatus)
 }
 

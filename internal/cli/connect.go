@@ -76,6 +76,7 @@ func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*co
 			return newUsageError("DATABASE_URL is invalid: %v", err)
 		}
 		config.RuntimeParams["application_name"] = "pgland_token"
+		config.RuntimeParams["client_encoding"] = "UTF8"
 		config.RuntimeParams["search_path"] = primary.SystemSearchPath
 		// A revocation must survive a failover.
 		config.RuntimeParams["synchronous_commit"] = "on"

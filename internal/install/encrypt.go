@@ -89,6 +89,10 @@ func encryptEffect(cipher *vault.Cipher, values []string) ([]string, error) {
 // transactions, because a long one would slow customers' frequently written rows.
 // It can be interrupted and called again. No server works meanwhile.
 func encryptStoredValues(ctx context.Context, connection *pgx.Conn) error {
+	// Until here, the connection reads the names of tables in the database's encoding. Servers decrypt UTF-8.
+	if _, err := connection.Exec(ctx, `SET client_encoding = 'UTF8'`); err != nil {
+		return err
+	}
 	cipher, err := vault.LoadCipher(ctx, connection)
 	if err != nil {
 		return err
@@ -106,7 +110,7 @@ func encryptStoredValues(ctx context.Context, connection *pgx.Conn) error {
 			return fmt.Errorf("encrypt the row values in pgland.%s: %w", conversion.table, err)
 		}
 	}
-	return nil
+	return repairStoredText(ctx, connection, cipher)
 }
 
 // convertTable can need several passes, because an exiting server's update moves a row to another page.

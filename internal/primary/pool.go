@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pgland/pgland/internal/vault"
 )
@@ -47,6 +48,7 @@ type Pool struct {
 	goroutines sync.WaitGroup
 	history    *history // nil without WithHistory
 	cipher     atomic.Pointer[vault.Cipher]
+	freshness  freshness
 
 	mutex   sync.Mutex
 	hosts   []*host
@@ -70,6 +72,7 @@ func Connect(ctx context.Context, url string, logger *slog.Logger, options ...Op
 	}
 	probeCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	pool := &Pool{logger: logger, cancel: cancel, hosts: hosts, probed: make(chan struct{})}
+	pool.freshness.turn = semaphore.NewWeighted(1)
 	for _, option := range options {
 		option(pool)
 	}

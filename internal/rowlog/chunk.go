@@ -1,6 +1,6 @@
 package rowlog
 
-// A chunk is a sequence of writes. Each has a varint with its table's index and its
+// A chunk is formatMarker and a sequence of writes. Each has a varint with its table's index and its
 // flags, then its records. The first write of a table in a chunk has that Table's
 // JSON, after a varint with its length, before its records. With flagRehearsed, the index
 // of a similar write of the rehearsal precedes them too. That write, the previous write of
@@ -28,6 +28,9 @@ const (
 	flagRetraction = flagFromTrigger
 )
 
+// formatMarker is no header of a write, so it distinguishes a chunk from those of version_28.go.
+const formatMarker = 0
+
 var errInvalidChunk = errors.New("a chunk of stored rows is invalid")
 
 // Encoder builds chunks. Its zero value is ready for use.
@@ -48,6 +51,9 @@ func (e *Encoder) Append(write Write) (isFull bool) {
 	if e.tableIndexes == nil {
 		e.tableIndexes = map[*Table]uint64{}
 		e.expectedWrites = map[writeSequence]*rehearsedWrite{}
+	}
+	if len(e.chunk) == 0 {
+		e.chunk = append(e.chunk, formatMarker)
 	}
 	if write.Staging != e.staging {
 		e.appendStaging(write.Staging)
@@ -109,6 +115,7 @@ func (e *Encoder) TakeChunk() []byte {
 
 type decoder struct {
 	remainder []byte
+	tables    map[uint64]*Table
 	err       error
 }
 
@@ -142,11 +149,35 @@ func (d *decoder) readBytes(length uint64) []byte {
 	return text
 }
 
+// readWrite returns the write with this header, without its records.
+func (d *decoder) readWrite(header uint64) Write {
+	write := Write{Table: d.tables[header>>tableIndexShift], IsFromTrigger: header&flagFromTrigger != 0, StartsStatement: header&flagStartsStatement != 0}
+	if write.Table == nil {
+		write.Table = &Table{}
+		d.tables[header>>tableIndexShift] = write.Table
+		if err := json.Unmarshal(d.readBytes(d.readNumber()), write.Table); err != nil {
+			d.err = errInvalidChunk
+		}
+	}
+	return write
+}
+
+func (d *decoder) readRehearsedWrite(rehearsed []Write) Write {
+	index := d.readNumber()
+	if index >= uint64(len(rehearsed)) {
+		d.err = errInvalidChunk
+		return Write{}
+	}
+	return rehearsed[index]
+}
+
 // DecodeChunk appends the writes in chunk to writes. rehearsed has the writes of the encoder's Dictionary.
 func DecodeChunk(writes []Write, chunk []byte, rehearsed []Write) ([]Write, error) {
-	tables := map[uint64]*Table{}
+	if len(chunk) == 0 || chunk[0] != formatMarker {
+		return decodeVersion28Chunk(writes, chunk, rehearsed)
+	}
 	var previous records
-	d := decoder{remainder: chunk}
+	d := decoder{remainder: chunk[1:], tables: map[uint64]*Table{}}
 	var staging Staging
 	for len(d.remainder) > 0 && d.err == nil {
 		header := d.readNumber()
@@ -154,21 +185,11 @@ func DecodeChunk(writes []Write, chunk []byte, rehearsed []Write) ([]Write, erro
 			staging = Staging{Position: d.readLength(math.MaxInt32), StatementIndex: d.readLength(math.MaxInt32), IsRetraction: header&flagRetraction != 0}
 			continue
 		}
-		write := Write{Staging: staging, Table: tables[header>>tableIndexShift], IsFromTrigger: header&flagFromTrigger != 0, StartsStatement: header&flagStartsStatement != 0}
-		if write.Table == nil {
-			write.Table = &Table{}
-			tables[header>>tableIndexShift] = write.Table
-			if err := json.Unmarshal(d.readBytes(d.readNumber()), write.Table); err != nil {
-				return nil, err
-			}
-		}
+		write := d.readWrite(header)
+		write.Staging = staging
 		var base records
 		if header&flagRehearsed != 0 {
-			index := d.readNumber()
-			if index >= uint64(len(rehearsed)) {
-				return nil, errInvalidChunk
-			}
-			base = rehearsed[index].getStoredRecords()
+			base = d.readRehearsedWrite(rehearsed).getStoredRecords()
 		}
 		if header&flagBefore != 0 {
 			write.Before = d.readDifference(newBases(base.before, previous.before, ""))
