@@ -195,6 +195,25 @@ func TestSeriesCanBePausedResumedAndCancelled(t *testing.T) {
 	require.Len(t, listed.Proposals, 1)
 }
 
+func TestSeriesIsAnalyzedAgainAfterASchemaChange(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createWallets()
+	h.execute(fmt.Sprintf(`INSERT INTO wallets SELECT %d + id FROM wallets`, seriesRowCount))
+	id := h.rehearseAfter("", pointSource).ID
+	_, err := h.api.Pause(h.ctx, id)
+	require.NoError(t, err)
+	_, err = h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL("SELECT count(*) = 4 FROM pgland.proposals WHERE series_id = $1 AND state = 'rehearsed'", id)
+	h.execute(`CREATE FUNCTION count_points() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM max(points) FROM wallets WHERE id = 1; RETURN NULL; END $$;
+		CREATE TRIGGER count_points AFTER UPDATE ON wallets FOR EACH ROW EXECUTE FUNCTION count_points()`)
+	_, err = h.api.Resume(h.ctx, id)
+	require.NoError(t, err)
+	stopped := h.landWithReason(id, model.ReasonUnsupported)
+	require.Contains(t, stopped.Verdict.Refusal.Message, "other parts may write")
+}
+
 func TestProposalIsRehearsedOnAndLandsAfterItsPredecessors(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)

@@ -14,6 +14,8 @@ import (
 // maxUseKeyBytes limits the key filters of all uses. Further uses cover all rows.
 const maxUseKeyBytes = 2 << 20
 
+var useKindsByOperation = map[operation]UseKind{operationInsert: UseInsert, operationUpdate: UseUpdate, operationDelete: UseDelete}
+
 // useGroups merges the uses of the sites that have the same origins.
 type useGroups struct {
 	groups       []UseGroup
@@ -43,13 +45,12 @@ func (a *analyzer) listUseGroups() []UseGroup {
 			result.addUse(current, TableUse{Kind: current.getUseKind(), IsOwn: current.isOwn(), Columns: current.listUsedColumns()}, current.getLiteralFilter())
 		}
 	}
-	kinds := map[operation]UseKind{operationInsert: UseInsert, operationUpdate: UseUpdate, operationDelete: UseDelete}
 	for _, current := range a.writes {
 		rows := current.target.getLiteralFilter()
 		if current.operation == operationInsert {
 			rows = current.getInsertedRows()
 		}
-		result.addUse(current.target, TableUse{Kind: kinds[current.operation], IsOwn: !current.target.isNested, Columns: current.columns}, rows)
+		result.addUse(current.target, TableUse{Kind: useKindsByOperation[current.operation], IsOwn: !current.target.isNested, Columns: current.columns}, rows)
 	}
 	if a.IsOpaque() {
 		result.groups = append(result.groups, UseGroup{Origins: a.opaqueOrigins, SessionUse: SessionUse{IsOpaque: true}})

@@ -132,6 +132,13 @@ func describeLandedKeys(landed series.Part) string {
 }
 
 func (j *seriesJob) addPart(ctx context.Context, step series.Step) error {
+	isCurrent, err := j.division.IsCurrent(ctx, j.session.GetConnection())
+	if err == nil && !isCurrent {
+		err = j.bindDivision(ctx)
+	}
+	if err != nil {
+		return err
+	}
 	keyRange, err := j.division.FindNextRange(ctx, j.session.GetConnection(), step.Previous.Range, step.KeyCount)
 	if err != nil {
 		return err

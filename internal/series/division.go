@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/relational"
@@ -27,8 +28,9 @@ type Division struct {
 	table       *catalog.Table
 	tables      *catalog.Catalog
 	hasKeyCheck bool
-	// aggregateNames has the name of every aggregate function in any schema.
-	aggregateNames []string
+	// These have the name of every aggregate function, volatile function and view in any schema.
+	aggregateNames, volatileNames, viewNames []string
+	nestedUses                               *footprint.NestedUses
 }
 
 // Bind returns the division of file, or a *model.Refusal if its meaning in parts is unclear.
@@ -67,9 +69,17 @@ func Bind(ctx context.Context, querier catalog.Querier, tables *catalog.Catalog,
 	var hasBeforeTrigger bool
 	// The bits 1, 2 and 16 of tgtype are FOR EACH ROW, BEFORE and UPDATE.
 	err = querier.QueryRow(ctx, `SELECT ARRAY(SELECT DISTINCT proname::pg_catalog.text FROM pg_catalog.pg_proc WHERE prokind = 'a'),
+		ARRAY(SELECT DISTINCT proname::pg_catalog.text FROM pg_catalog.pg_proc WHERE provolatile = 'v'),
+		ARRAY(SELECT DISTINCT relname::pg_catalog.text FROM pg_catalog.pg_class WHERE relkind = 'v'),
 		EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ($1::pg_catalog.oid[]) AND tgtype & 19 = 19)`, leafOIDs).
-		Scan(&d.aggregateNames, &hasBeforeTrigger)
+		Scan(&d.aggregateNames, &d.volatileNames, &d.viewNames, &hasBeforeTrigger)
 	if err != nil {
+		return nil, err
+	}
+	d.nestedUses, err = footprint.AnalyzeNestedUses(ctx, querier, file, tables)
+	if fileError, isFileError := errors.AsType[*proposal.Error](err); isFileError {
+		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: fileError.Message, Line: fileError.Line}
+	} else if err != nil {
 		return nil, err
 	}
 	d.hasKeyCheck = hasBeforeTrigger || slices.ContainsFunc(table.Key, func(name string) bool { return table.Columns[table.FindColumn(name)].IsGenerated })
@@ -78,6 +88,12 @@ func Bind(ctx context.Context, querier catalog.Querier, tables *catalog.Catalog,
 	}
 	_, err = d.FormatPart(KeyRange{Key: d.key})
 	return d, err
+}
+
+// IsCurrent is false if a schema change, such as a new trigger, has outdated what Bind proved.
+func (d *Division) IsCurrent(ctx context.Context, querier catalog.Querier) (isCurrent bool, err error) {
+	err = querier.QueryRow(ctx, `SELECT pgland.get_schema_version() = $1`, d.tables.SchemaVersion).Scan(&isCurrent)
+	return isCurrent, err
 }
 
 // buildKeyCheck returns the check that keeps a trigger from moving a row into another part's range.
@@ -112,21 +128,24 @@ func (d *Division) restrictFile(keyRange KeyRange) (part *proposal.File, tempora
 	current := newRestriction(d, keyRange)
 	for index := range part.Statements {
 		statement := &part.Statements[index]
-		err := current.rewriteSQL(&statement.SQL, current.restrictStatement)
+		err := current.rewriteSQL(&statement.SQL, footprint.Origin{Part: footprint.PartChange, Index: index}, (*restriction).restrictCommand)
 		if err != nil {
 			return nil, nil, d.newRefusal("the statement", statement.Line, err)
 		}
 	}
 	for index := range part.Checks {
-		// A check that cannot be restricted is an invariant, and runs whole in every part.
-		_ = current.rewriteSQL(&part.Checks[index].SQL, current.restrictCheck)
+		check := &part.Checks[index]
+		err := current.rewriteCheck(&check.SQL, footprint.Origin{Part: footprint.PartCheck, Index: index})
+		if err != nil {
+			return nil, nil, d.newRefusal("check "+check.Name, check.Line, err)
+		}
 	}
 	if d.hasKeyCheck {
 		part.Checks[len(part.Checks)-1] = d.buildKeyCheck(keyRange)
 	}
 	for index := range part.Effects {
 		effect := &part.Effects[index]
-		err := current.rewriteSQL(&effect.SQL, current.restrictQuery)
+		err := current.forkQuery().rewriteSQL(&effect.SQL, footprint.Origin{Part: footprint.PartEffect, Index: index}, (*restriction).restrictQuery)
 		if err != nil {
 			return nil, nil, d.newRefusal("effect "+effect.Destination, effect.Line, err)
 		}

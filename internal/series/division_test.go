@@ -36,6 +36,20 @@ const schemaSQL = `
 	CREATE TRIGGER move_row BEFORE UPDATE ON moving FOR EACH ROW EXECUTE FUNCTION move_row();
 	CREATE FUNCTION add_entry(account int) RETURNS void LANGUAGE sql AS 'INSERT INTO ledger VALUES (account, 1)';
 	CREATE FUNCTION add_account(account int) RETURNS void LANGUAGE sql AS 'INSERT INTO accounts VALUES (-account, 1, 1)';
+	CREATE FUNCTION count_entries(account int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM ledger WHERE account_id = account';
+	CREATE FUNCTION get_total(owner int) RETURNS int STABLE LANGUAGE sql AS 'SELECT total FROM owners WHERE id = owner';
+	CREATE FUNCTION sum_targets() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT sum(id) FROM targets); END';
+	CREATE TABLE marking (id int PRIMARY KEY, value int);
+	CREATE FUNCTION mark_owner() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE owners SET total = 1 WHERE id = NEW.id % 3; RETURN NULL; END $$;
+	CREATE TRIGGER mark_owner AFTER UPDATE ON marking FOR EACH ROW EXECUTE FUNCTION mark_owner();
+	CREATE FUNCTION log_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO entries DEFAULT VALUES; RETURN NULL; END $$;
+	CREATE TRIGGER log_delete AFTER DELETE ON marking EXECUTE FUNCTION log_write();
+	CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes ON DELETE SET NULL);
+	CREATE TABLE orders (id int PRIMARY KEY);
+	CREATE TABLE order_lines (order_id int REFERENCES orders ON DELETE CASCADE);
+	CREATE TRIGGER log_delete AFTER DELETE ON order_lines FOR EACH ROW EXECUTE FUNCTION log_write();
+	INSERT INTO orders VALUES (1), (2);
+	INSERT INTO order_lines TABLE orders;
 	INSERT INTO accounts SELECT n * 3, n % 4, n * 7 % 11 FROM generate_series(1, 40) n;
 	INSERT INTO owners SELECT n, n FROM generate_series(0, 2) n;
 	INSERT INTO cards SELECT n, (n % 25 + 1) * 3, n FROM generate_series(1, 60) n;
@@ -71,6 +85,7 @@ var divisibleSources = []string{
 	batchAccounts + "BEGIN; CREATE TEMP TABLE fees (id int, fee int);\nCOPY fees FROM stdin (FORMAT csv);\n3,1\n90,2\n\\.\n" +
 		"UPDATE accounts SET balance = balance - fee FROM fees WHERE fees.id = accounts.id; COMMIT",
 	batchAccounts + `INSERT INTO ledger (amount, account_id) SELECT 5, id FROM accounts LEFT JOIN ledger l ON l.account_id = id WHERE l.amount IS NULL`,
+	batchAccounts + `UPDATE accounts SET balance = balance + get_total(owner_id)`,
 	batchAccounts + `SELECT add_entry(id) FROM accounts WHERE balance > 2`,
 	`-- pgland:batch public."Odd %s"` + "\n" + `UPDATE "Odd %s" SET value = value + 1`,
 	"-- pgland:batch empty\nUPDATE empty SET value = value + 1",
@@ -139,9 +154,10 @@ func TestPartsOfRandomSizesEqualTheFile(t *testing.T) {
 	_, err := finder.Exec(t.Context(), `SET DateStyle = 'SQL, DMY'; SET TimeZone = 'Asia/Kolkata'`)
 	require.NoError(t, err)
 	connection := pgtest.Connect(t, database.AppURL)
+	binder := connectRunner(t, database).GetConnection()
 	initialRows := executeSources(t, connection)
 	for index, source := range divisibleSources {
-		division, err := bindSource(t, finder, source)
+		division, err := bindSource(t, binder, source)
 		require.NoError(t, err, source)
 		var parts []string
 		var previous *series.KeyRange
@@ -173,8 +189,12 @@ func TestRehearsalAcceptsDivisibleFiles(t *testing.T) {
 		-- pgland:effect webhook
 		SELECT 'e' || id AS idempotency_key, to_jsonb(e) AS payload FROM pgland_new.entries e;
 		-- pgland:effect webhook
-		SELECT 'a' || id AS idempotency_key, to_jsonb(balance) AS payload FROM accounts`
-	for _, source := range append([]string{generated}, divisibleSources...) {
+		SELECT 'a' || id AS idempotency_key, to_jsonb(balance) AS payload FROM accounts;
+		-- pgland:effect webhook
+		SELECT 'd' || n.id AS idempotency_key, to_jsonb(n.balance - o.balance) AS payload FROM pgland_new.accounts n JOIN pgland_old.accounts o USING (id);
+		-- pgland:effect webhook
+		SELECT 's' || a.id AS idempotency_key, to_jsonb(count(*)) AS payload FROM pgland_new.entries e JOIN accounts a ON a.id = e.account_id GROUP BY a.id`
+	for _, source := range append([]string{generated, "-- pgland:batch orders\nDELETE FROM orders"}, divisibleSources...) {
 		assert.NoError(t, rehearseSource(t, database, source), source)
 	}
 }
@@ -206,7 +226,7 @@ func TestUnclearFilesAreRefusedWithTheReason(t *testing.T) {
 		"DELETE FROM cards WHERE account_id NOT IN (SELECT id FROM accounts)":                                                  "every part would repeat it",
 		"UPDATE accounts SET balance = 0 WHERE id IN (SELECT id FROM accounts LIMIT 5)":                                        "LIMIT",
 		"INSERT INTO accounts SELECT -id FROM accounts":                                                                        "inserts into that table",
-		"SELECT add_account(id) FROM accounts":                                                                                 "inserts into that table",
+		"SELECT add_account(id) FROM accounts":                                                                                 "public.accounts that other parts may write",
 		"INSERT INTO ledger SELECT 0, sum(balance) FROM accounts":                                                              "aggregates",
 		"INSERT INTO ledger SELECT owner_id, 1 FROM accounts GROUP BY owner_id":                                                "aggregates",
 		"INSERT INTO ledger SELECT DISTINCT owner_id, 1 FROM accounts":                                                         "DISTINCT",
@@ -217,11 +237,11 @@ func TestUnclearFilesAreRefusedWithTheReason(t *testing.T) {
 		"WITH a AS (SELECT * FROM accounts) INSERT INTO ledger SELECT a.id, b.id FROM a, a b":                                  "joins two queries",
 		"WITH accounts AS (SELECT 1 AS id) INSERT INTO ledger SELECT id, 1 FROM accounts":                                      "rename it",
 		"DO $$ BEGIN " + update + " END $$":                                                                                    "needs no loop",
-		"UPDATE accounts a SET balance = a.balance + average.balance FROM average":                                             "differs in the column public.accounts.balance",
+		"UPDATE accounts a SET balance = a.balance + average.balance FROM average":                                             "uses the view average",
 		update + "-- pgland:check done\nSELECT FROM accounts HAVING min(balance) = 0":                                          "a part fails, although the whole file does not: check done",
 		effect + "SELECT 'done' AS idempotency_key, '{}' AS payload":                                                           "every part would repeat it",
 		effect + "SELECT 'n' AS idempotency_key, to_jsonb(count(*)) AS payload FROM pgland_new.accounts":                       "aggregates",
-		effect + "SELECT owner_id AS idempotency_key, to_jsonb(sum(id)) AS payload FROM pgland_new.accounts GROUP BY owner_id": "a part fails",
+		effect + "SELECT owner_id AS idempotency_key, to_jsonb(sum(id)) AS payload FROM pgland_new.accounts GROUP BY owner_id": "aggregates",
 	} {
 		expectedMessages[batchAccounts+sql] = message
 	}
@@ -252,7 +272,44 @@ func TestRangesEndAtTheInitialLastKeyAndNeedAnUnchangedKey(t *testing.T) {
 	assert.ErrorContains(t, err, "was altered during the series")
 }
 
-// A restriction would hide the pairs of rows from different parts.
+// Bind executes nothing, so no refusal depends on the data or on the bounds of the compared parts.
+func TestDependentPartsAreRefusedWithoutAComparison(t *testing.T) {
+	t.Parallel()
+	connection := connectRunner(t, installtest.NewDatabase(t, schemaSQL)).GetConnection()
+	const (
+		check  = batchAccounts + "CREATE TEMP TABLE targets AS TABLE accounts; INSERT INTO ledger SELECT id, 1 FROM targets;\n-- pgland:check c\n"
+		effect = batchAccounts + "UPDATE accounts SET balance = balance + 1; INSERT INTO ledger SELECT id, 1 FROM accounts;\n-- pgland:effect webhook\n" +
+			"SELECT '' AS idempotency_key, to_jsonb(query) AS payload FROM ("
+	)
+	for _, test := range [][2]string{
+		{check + "SELECT FROM targets HAVING sum(balance) > 999", "all rows of a temporary table"},
+		{check + "SELECT WHERE sum_targets() > 999", "all rows of a temporary table"},
+		{batchAccounts + "INSERT INTO owners SELECT owner_id, id FROM accounts ON CONFLICT DO NOTHING", "ON CONFLICT"},
+		{effect + "SELECT sum(balance) FROM pgland_new.accounts GROUP BY owner_id) query", "aggregates"},
+		{effect + "SELECT DISTINCT amount FROM pgland_new.ledger) query", "DISTINCT"},
+		{effect + "SELECT (SELECT sum(balance) FROM accounts b WHERE b.owner_id = a.owner_id) FROM pgland_new.accounts a) query", "reads other rows"},
+		{effect + "SELECT (SELECT count(*) FROM ledger) FROM pgland_new.accounts) query", "other parts may write"},
+		{effect + "SELECT (SELECT count(*) FROM pgland_new.ledger) FROM accounts) query", "only the rows of one part"},
+		{effect + "SELECT FROM pgland_new.accounts a JOIN pgland_old.accounts b USING (owner_id)) query", "joins two queries"},
+		{effect + "SELECT count_entries(owner_id) FROM pgland_new.accounts) query", "other parts may write"},
+		{batchAccounts + "CREATE TEMP TABLE run AS SELECT gen_random_uuid() AS token; INSERT INTO entries (token) SELECT token FROM accounts, run", "volatile"},
+		{batchAccounts + "CREATE TEMP TABLE run (n int, token uuid DEFAULT gen_random_uuid()); DELETE FROM accounts", "volatile"},
+		{batchAccounts + "UPDATE accounts SET balance = (SELECT nextval('entries_id_seq'))", "volatile"},
+		{batchAccounts + "UPDATE accounts SET balance = n FROM random() n", "volatile"},
+		{batchAccounts + "INSERT INTO ledger SELECT id, count_entries(owner_id) FROM accounts", "other parts may write"},
+		{batchAccounts + "SELECT add_entry(id) FROM accounts WHERE NOT EXISTS (SELECT FROM ledger WHERE account_id = owner_id)", "other parts may write"},
+		{batchAccounts + "UPDATE accounts SET balance = length(query_to_xml('TABLE accounts', true, true, '')::text)", "unknown"},
+		{batchAccounts + "UPDATE accounts SET balance = set_config('app.total', id::text, true)::int", "setting"},
+		{"-- pgland:batch marking\nUPDATE marking SET value = value + 1", "public.owners that other parts may write"},
+		{"-- pgland:batch marking\nDELETE FROM marking", "statement trigger"},
+		{"-- pgland:batch nodes\nDELETE FROM nodes", "public.nodes that other parts may write"},
+	} {
+		_, err := bindSource(t, connection, test[0])
+		assert.ErrorContains(t, err, test[1], test[0])
+	}
+}
+
+// A restriction would hide the pairs of rows from different parts, or the writes of a later part.
 func TestChecksThatCompareRowsAreNotRestricted(t *testing.T) {
 	t.Parallel()
 	connection := connectRunner(t, installtest.NewDatabase(t, schemaSQL)).GetConnection()
@@ -260,8 +317,12 @@ func TestChecksThatCompareRowsAreNotRestricted(t *testing.T) {
 		`SELECT FROM accounts a WHERE EXISTS (SELECT FROM accounts b WHERE b.balance = a.balance AND b.id > a.id)`,
 		`SELECT FROM accounts a WHERE EXISTS (SELECT FROM pgland_new.accounts b WHERE b.balance = a.balance AND b.id <> a.id)`,
 		`SELECT FROM (SELECT * FROM accounts) a JOIN pgland_new.accounts b ON b.balance = a.balance AND b.id <> a.id`,
+		`SELECT FROM accounts a WHERE NOT EXISTS (SELECT FROM owners o WHERE o.id = a.owner_id)`,
+		`SELECT FROM accounts WHERE get_total(owner_id) IS NULL`,
+		`SELECT FROM accounts a, average WHERE a.balance > average.balance * 9`,
 	} {
-		division, err := bindSource(t, connection, batchAccounts+"UPDATE accounts SET balance = id;\n-- pgland:check distinct\n"+check)
+		const change = "UPDATE accounts SET balance = id; DELETE FROM owners o USING accounts a WHERE o.id = a.owner_id AND a.id = 90;\n"
+		division, err := bindSource(t, connection, batchAccounts+change+"-- pgland:check distinct\n"+check)
 		require.NoError(t, err)
 		keyRange, err := division.FindNextRange(t.Context(), connection, nil, 2)
 		require.NoError(t, err)

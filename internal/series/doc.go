@@ -12,6 +12,6 @@
 //  3. A part starts to land only when its predecessor's landing is on a majority of nodes.
 //  4. The cursor is the range of the last landed part, so it commits with that part's
 //     writes. With 1 to 3, the landed ranges have no gap and no overlap.
-//  5. Only the forms in restrict.go are divided, and only after [Division.Rehearse] has
-//     found that the parts give the file's rows, check outcomes and effects.
+//  5. Only the forms in restrict.go are divided, and only if no part can read what another
+//     writes. [Division.Rehearse] also compares the parts with the file on a branch.
 package series

@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -21,13 +22,13 @@ type column struct {
 // fromClause describes the rows that a query's FROM and WHERE clauses produce.
 type fromClause struct {
 	isDivided bool
-	// hasImage is true if an item is a row image, which of whose columns identify the part is not known.
-	hasImage bool
+	// joinedItems has the key columns of each divided item after the first, by alias.
+	joinedItems map[string][]string
 	// keyClasses has, for each key column, the columns that equal it in every row.
 	keyClasses [][]column
 	// conditions holds the conjuncts that are true for every row.
 	conditions []*pg.Node
-	// tables holds the items that are permanent tables, by alias.
+	// tables holds the items that are permanent tables or their images, by alias.
 	tables map[string]*catalog.Table
 	// aliases names every item.
 	aliases []string
@@ -47,8 +48,33 @@ func (r *restriction) findTemporaryTable(reference *pg.RangeVar) (relation, bool
 	return relation{}, false
 }
 
-// findContent returns the zero relation unless reference denotes a WITH query or a temporary table.
+// findImageTable returns nil unless reference denotes a row image.
+func (r *restriction) findImageTable(reference *pg.RangeVar) *catalog.Table {
+	if !isImageReference(reference) {
+		return nil
+	} else if reference.Catalogname != "" {
+		return r.tables.FindTable(reference.Schemaname, reference.Relname)
+	}
+	table, _ := r.tables.ResolveImageTable(reference.Relname) // The rehearsal reports an unknown name.
+	return table
+}
+
+// describeImage has no key columns unless every write of table has the key in the same columns. table may be nil.
+func (r *restriction) describeImage(table *catalog.Table) relation {
+	switch {
+	case table == nil || r.nestedUses.IsWritten[table.RootOID]:
+		return relation{isDivided: true}
+	case table.RootOID == r.table.RootOID:
+		return relation{isDivided: true, keyColumns: r.key.Columns}
+	}
+	return relation{isDivided: true, keyColumns: r.uses[table.RootOID].keyColumns}
+}
+
+// findContent returns the zero relation unless reference denotes a row image, a WITH query or a temporary table.
 func (r *restriction) findContent(reference *pg.RangeVar) relation {
+	if isImageReference(reference) {
+		return r.describeImage(r.findImageTable(reference))
+	}
 	content, isTemporary := r.findTemporaryTable(reference)
 	if !isTemporary && reference.Schemaname == "" {
 		return r.withQueries[reference.Relname]
@@ -67,7 +93,9 @@ func (r *restriction) findTable(reference *pg.RangeVar) *catalog.Table {
 
 // restrictFrom restricts the divided items, and adds the range's condition to the WHERE clause in condition.
 func (r *restriction) restrictFrom(items []*pg.Node, condition **pg.Node) (*fromClause, error) {
-	from := &fromClause{keyClasses: make([][]column, len(r.key.Columns)), tables: map[string]*catalog.Table{}, conditions: listConjuncts(*condition)}
+	from := &fromClause{
+		keyClasses: make([][]column, len(r.key.Columns)), tables: map[string]*catalog.Table{}, conditions: listConjuncts(*condition), joinedItems: map[string][]string{},
+	}
 	var err error
 	for _, item := range items {
 		err = cmp.Or(err, r.addItem(from, item, false))
@@ -92,6 +120,11 @@ func (r *restriction) restrictFrom(items []*pg.Node, condition **pg.Node) (*from
 		}
 	}
 	from.completeKeyClasses()
+	for alias, keyColumns := range from.joinedItems {
+		if keyColumns == nil || !slices.Equal(from.findKeyColumns(alias), keyColumns) {
+			err = cmp.Or(err, errors.New("it joins two queries on that table other than by the key, so it would miss the pairs of rows from different parts"))
+		}
+	}
 	r.recordReferenceKeys(from, slices.Concat(items, from.conditions))
 	return from, err
 }
@@ -131,8 +164,13 @@ func (r *restriction) addItem(from *fromClause, item *pg.Node, isNullable bool) 
 		return err
 	case isNullable:
 		return errors.New("an outer join would miss the rows of the other parts")
-	case from.isDivided && !from.hasImage:
-		return errors.New("it joins two queries on that table, so it would miss the pairs of rows from different parts")
+	case from.isDivided:
+		_, isRepeated := from.joinedItems[alias.GetAliasname()] // Subqueries need no alias.
+		if isRepeated {
+			content.keyColumns = nil
+		}
+		from.joinedItems[alias.GetAliasname()] = content.keyColumns
+		return nil
 	}
 	from.addDividedItem(alias.GetAliasname(), content)
 	return nil
@@ -144,6 +182,7 @@ func (r *restriction) addJoin(from *fromClause, join *pg.JoinExpr, isNullable bo
 	}
 	if join.Jointype == pg.JoinType_JOIN_INNER && !isNullable {
 		from.conditions = append(from.conditions, listConjuncts(join.Quals)...)
+		from.conditions = append(from.conditions, listUsingConditions(join)...)
 	}
 	isFull := join.Jointype == pg.JoinType_JOIN_FULL
 	return cmp.Or(
@@ -151,18 +190,27 @@ func (r *restriction) addJoin(from *fromClause, join *pg.JoinExpr, isNullable bo
 		r.addItem(from, join.Rarg, isNullable || isFull || join.Jointype == pg.JoinType_JOIN_LEFT))
 }
 
-// addReference returns the content of a WITH query or a temporary table, and records any other relation in from.
+// listUsingConditions returns the equalities of a USING clause between two named relations.
+func listUsingConditions(join *pg.JoinExpr) (conditions []*pg.Node) {
+	left, right := join.Larg.GetRangeVar(), join.Rarg.GetRangeVar()
+	if left == nil || right == nil {
+		return nil
+	}
+	for _, name := range syntax.GetNames(join.UsingClause) {
+		conditions = append(conditions, syntax.ParseExpression(fmt.Sprintf("%s.%[3]s = %[2]s.%[3]s",
+			syntax.QuoteIdentifier(getAlias(left)), syntax.QuoteIdentifier(getAlias(right)), syntax.QuoteIdentifier(name))))
+	}
+	return conditions
+}
+
+// addReference returns the result of findContent, and records a permanent table or its image in from.
 func (r *restriction) addReference(from *fromClause, reference *pg.RangeVar, isNullable bool) relation {
-	table := r.findTable(reference)
+	table := cmp.Or(r.findTable(reference), r.findImageTable(reference))
 	content := r.findContent(reference)
 	r.restrictedReferences[reference] = content.isDivided
-	switch {
-	case isImageReference(reference):
-		from.hasImage = true
-		from.isDivided = from.isDivided || !isNullable
-	case table != nil && len(reference.Alias.GetColnames()) == 0:
+	if table != nil && len(reference.Alias.GetColnames()) == 0 {
 		from.tables[getAlias(reference)] = table
-		if table == r.table && !isNullable {
+		if table == r.table && !isNullable && !content.isDivided {
 			from.batchReferences = append(from.batchReferences, reference)
 		}
 	}
@@ -184,10 +232,7 @@ func (r *restriction) addSemiJoin(from *fromClause, link *pg.SubLink) error {
 	}
 	targets := link.Subselect.GetSelectStmt().TargetList
 	from.isDivided = true
-	if output.keyColumns == nil && syntax.Contains(link.Subselect, isImageReference) {
-		from.hasImage = true
-		return nil
-	} else if output.keyColumns == nil || len(operands) != len(targets) {
+	if output.keyColumns == nil || len(operands) != len(targets) {
 		return errors.New("the query after IN does not return the key, so several parts could select the same row")
 	}
 	for keyIndex, name := range output.keyColumns {
@@ -268,11 +313,10 @@ func (f *fromClause) findKeyColumns(alias string) (names []string) {
 }
 
 // containsKey reports whether rows with equal values of expressions belong to the same part.
-// For a row image, any grouping may have that property, and the comparison decides.
 func (f *fromClause) containsKey(expressions []*pg.Node) bool {
 	for _, class := range f.keyClasses {
 		if !slices.ContainsFunc(expressions, func(expression *pg.Node) bool { return f.isMember(class, expression) }) {
-			return f.hasImage && len(expressions) > 0
+			return false
 		}
 	}
 	return true

@@ -8,18 +8,20 @@ package series
 //   - a divided subquery, WITH query or temporary table; or
 //   - a row image, which has only the rows of its own part.
 //
-// Expressions are never changed. What they, triggers, views and functions read and write
-// is left to the comparison in compare.go.
+// Expressions are never changed. written_tables.go proves that the tables which they name are
+// independent of the other parts, and [footprint.NestedUses] does so for functions and triggers.
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/relational"
 )
@@ -39,7 +41,8 @@ type restriction struct {
 	// restrictedReferences has the references that are divided FROM items, or that read no row.
 	restrictedReferences map[*pg.RangeVar]bool
 	// referenceKeys has, for a reference to another table, the columns that equal the key in each row that it uses.
-	referenceKeys map[*pg.RangeVar][]string
+	referenceKeys  map[*pg.RangeVar][]string
+	dividedQueries map[*pg.SelectStmt]bool
 	// uses is by the OID of the root table.
 	uses map[uint32]tableUses
 }
@@ -54,12 +57,19 @@ type relation struct {
 func newRestriction(division *Division, keyRange KeyRange) *restriction {
 	return &restriction{
 		Division: division, keyRange: keyRange, temporaryTables: map[string]relation{}, restrictedReferences: map[*pg.RangeVar]bool{},
-		referenceKeys: map[*pg.RangeVar][]string{}, uses: map[uint32]tableUses{},
+		referenceKeys: map[*pg.RangeVar][]string{}, uses: map[uint32]tableUses{}, dividedQueries: map[*pg.SelectStmt]bool{},
 	}
 }
 
-// rewriteSQL applies restrict to the tree of sql. After an error, sql is unchanged.
-func (r *restriction) rewriteSQL(sql *string, restrict func(*pg.Node) error) error {
+// forkQuery returns the restriction for a check or an effect, whose reads no later step can affect.
+func (r *restriction) forkQuery() *restriction {
+	forked := *r
+	forked.uses = maps.Clone(r.uses)
+	return &forked
+}
+
+// rewriteSQL applies restrict to the tree of sql, which is the step origin. After an error, sql is unchanged.
+func (r *restriction) rewriteSQL(sql *string, origin footprint.Origin, restrict func(*restriction, *pg.Node) error) error {
 	statements, err := syntax.Parse(*sql)
 	if err != nil {
 		return err
@@ -67,20 +77,44 @@ func (r *restriction) rewriteSQL(sql *string, restrict func(*pg.Node) error) err
 	tree := statements[0].Node
 	original := proto.Clone(tree)
 	r.withQueries = map[string]relation{}
-	err = restrict(tree)
-	switch {
-	case err != nil:
+	err = restrict(r, tree)
+	if err != nil || tree.GetVariableSetStmt() != nil || tree.GetConstraintsSetStmt() != nil {
 		return err
-	case syntax.Contains(tree, r.isPartialReference):
-		return errors.New("a subquery would see only the rows of one part; join them in FROM instead")
-	case proto.Equal(tree, original) || syntax.Contains(tree, isImageReference):
-		return nil // A query on row images must compare them with all other rows.
+	}
+	if syntax.Contains(tree, r.isPartialReference) {
+		return errors.New("a subquery or an outer join would see only the rows of one part; join them by the key in FROM instead")
+	}
+	err = cmp.Or(r.checkReferences(tree), r.checkRelationKinds(tree), r.checkWrittenTables(tree), r.checkVolatileCalls(tree, false), r.nestedUses.Obstacles[origin])
+	if err != nil || proto.Equal(tree, original) {
+		return err
 	}
 	restricted, err := relational.DeparseStatement(tree)
 	if err == nil {
 		*sql = restricted
 	}
 	return err
+}
+
+// rewriteCheck leaves a check that cannot be restricted unchanged. It is an invariant, and runs whole in every part.
+func (r *restriction) rewriteCheck(sql *string, origin footprint.Origin) error {
+	cause := r.forkQuery().rewriteSQL(sql, origin, (*restriction).restrictCheck)
+	if cause == nil {
+		return nil
+	}
+	statements, err := syntax.Parse(*sql)
+	if err != nil {
+		return err
+	}
+	for name, content := range r.temporaryTables {
+		isRead := r.nestedUses.MayReadTemporaryTable[origin] || syntax.Contains(statements[0].Node, func(node any) bool {
+			reference, _ := node.(*pg.RangeVar)
+			return reference.GetRelname() == name
+		})
+		if content.isDivided && isRead {
+			return fmt.Errorf("it needs all rows of a temporary table, which has only those of one part: %w", cause)
+		}
+	}
+	return nil
 }
 
 // restrictQuery restricts a tree that must be divided.
@@ -99,12 +133,7 @@ func (r *restriction) restrictCheck(tree *pg.Node) error {
 	query.LimitCount = nil
 	err := r.restrictQuery(tree)
 	query.LimitCount = limit
-	return cmp.Or(err, r.checkReferences(tree))
-}
-
-func (r *restriction) restrictStatement(tree *pg.Node) error {
-	err := r.restrictCommand(tree)
-	return cmp.Or(err, r.checkReferences(tree), r.checkWrittenTables(tree))
+	return err
 }
 
 func (r *restriction) checkReferences(tree *pg.Node) error {
@@ -114,7 +143,7 @@ func (r *restriction) checkReferences(tree *pg.Node) error {
 	return nil
 }
 
-// isPartialReference is true for a reference to a divided WITH query or temporary table that is no divided FROM item.
+// isPartialReference is true for a reference to a row image, or a divided WITH query or temporary table, that is no divided FROM item.
 func (r *restriction) isPartialReference(node any) bool {
 	reference, isReference := node.(*pg.RangeVar)
 	return isReference && !r.restrictedReferences[reference] && r.findContent(reference).isDivided
@@ -189,7 +218,9 @@ func (r *restriction) restrictNode(tree *pg.Node) (relation, error) {
 	}
 	switch node := node.(type) {
 	case *pg.SelectStmt:
-		return r.restrictSelect(node)
+		output, err := r.restrictSelect(node)
+		r.dividedQueries[node] = output.isDivided
+		return output, err
 	case *pg.InsertStmt:
 		return r.restrictInsert(node)
 	case *pg.UpdateStmt:
@@ -298,6 +329,8 @@ func (r *restriction) restrictInsert(node *pg.InsertStmt) (relation, error) {
 		return relation{}, errInsertsKeys
 	case isTemporary:
 		return relation{}, errors.New("it fills a temporary table from a query; use CREATE TEMPORARY TABLE AS")
+	case node.OnConflictClause != nil:
+		return relation{}, errors.New("ON CONFLICT reads rows that other parts may write; use WHERE NOT EXISTS with a comparison of the key")
 	case node.SelectStmt == nil:
 		return relation{}, errNotDivided
 	}

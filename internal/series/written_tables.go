@@ -56,11 +56,15 @@ func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
 	} else if !slices.Equal(uses.keyColumns, r.referenceKeys[reference]) {
 		uses.keyColumns = nil
 	}
+	if slices.ContainsFunc(uses.keyColumns, func(name string) bool { return slices.Contains(r.nestedUses.ChangedColumns[table.RootOID], name) }) {
+		uses.keyColumns = nil
+	}
 	uses.count++
 	uses.isWritten = uses.isWritten || write != nil
 	uses.isRead = uses.isRead || !isInsert
 	r.uses[table.RootOID] = uses
-	return uses.count == 1 || !uses.isWritten || !uses.isRead || uses.keyColumns != nil
+	_, isUpdate := write.(*pg.UpdateStmt)
+	return uses.count == 1 && !isUpdate || !uses.isWritten || !uses.isRead || uses.keyColumns != nil
 }
 
 // recordReferenceKeys finds the key's columns in the tables of from, and in its subqueries on one table.
