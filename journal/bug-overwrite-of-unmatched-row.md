@@ -14,7 +14,7 @@ The rule matched rows by the text of their key, and skipped each row and table t
 ## Fix
 
 A blind write without a counterpart in the rehearsal is refused if it changes the value. An insert in the rehearsal is no counterpart. Rows that the
-proposal itself created are followed through all batches, because the skip had also covered them. A `timestamptz` is compared in UTC. The images record
+proposal itself created are followed through all batches, because the skip had also covered them. Rows are captured in UTC. The images record
 each column's type, so that another text of the new value is not taken for another value.
 
 A row whose `xmin` precedes the oldest transaction that was open at the submission needs no counterpart. Transition tables have no `xmin`, so an attempt

@@ -41,6 +41,9 @@ A property test expresses random constant and relative writes in 20 ways. Its or
 Its 117th case was a miss: a relative update inside `CASE` counted as a read for a later constant. After that fix, 2,000
 cases (446 overwrites) had neither a miss nor a false refusal.
 
+A second property test varies the key, partitions, upserts, triggers, migrations and the time zone. Its oracle also knows only what each write means.
+`go test ./internal/execution -run AcrossSchemas -rapid.checks 5000 -v` prints its false refusals.
+
 ## Open
 
 The images stop at 2 million rows or 128 MiB, and the proposal is then refused. Ten million rows would need 16 bytes

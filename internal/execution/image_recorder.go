@@ -120,7 +120,7 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 	if !isBlind && write.Before != nil && write.After != nil && !r.lineage.followsUpdates(root) {
 		return nil
 	}
-	before, after, err := parseImageRows(write)
+	before, after, err := write.ParseRows()
 	if err != nil {
 		return err
 	}
@@ -214,7 +214,7 @@ func (r *ImageRecorder) removeDeletedRow(insert RowWrite, after model.Row, lastD
 	if deleted == nil {
 		return nil, nil, nil
 	}
-	before, _, err = parseImageRows(deleted.RowWrite)
+	before, err = parseRecord(deleted.Table, deleted.Before)
 	for _, key := range listUniqueValues(root, before) {
 		delete(r.deletedRows, key)
 	}

@@ -7,8 +7,6 @@ import (
 	"encoding/hex"
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -22,7 +20,7 @@ import (
 // since before the first rehearsal. Its writes overwrite nothing.
 const exemptRow = ""
 
-// fixedFormatTypes have a text, after parseImageRows, that no setting of the role changes.
+// fixedFormatTypes have a captured text that no setting of the role changes.
 var fixedFormatTypes = []uint32{
 	pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID,
 	pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.UUIDOID, pgtype.JSONOID, pgtype.JSONBOID,
@@ -35,33 +33,6 @@ func getValueFormat(tables *catalog.Catalog, column catalog.Column) string {
 		return column.TypeName
 	}
 	return column.TypeName + " " + tables.SettingsDigest
-}
-
-// parseImageRows is ParseRows with each timestamptz in UTC.
-func parseImageRows(write RowWrite) (before, after model.Row, err error) {
-	before, after, err = write.ParseRows()
-	for _, column := range write.Table.Columns {
-		for _, row := range []model.Row{before, after} {
-			if column.TypeOID == pgtype.TimestamptzOID && row[column.Name] != nil {
-				row[column.Name] = new(convertToUTC(*row[column.Name]))
-			}
-		}
-	}
-	return before, after, err
-}
-
-// convertToUTC returns text itself unless it is a finite ISO timestamp with a four-digit year.
-func convertToUTC(text string) string {
-	const layout = "2006-01-02 15:04:05.999999"
-	if strings.HasSuffix(text, "+00") {
-		return text
-	}
-	for _, offsetLayout := range []string{"-07", "-07:00", "-07:00:00"} {
-		if parsed, err := time.Parse(layout+offsetLayout, text); err == nil {
-			return parsed.UTC().Format(layout + "-07")
-		}
-	}
-	return text
 }
 
 // formatRowKey returns the key of row. In a keyless table, that is a hash of all its values.

@@ -258,7 +258,7 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 		}
 	}
 	statement := parseStatement(sql)
-	env.provesReads = !a.writesBackup(statement)
+	env.provesReads = !createsBackup(statement.GetSelectStmt().GetIntoClause())
 	switch {
 	case statement == nil:
 		env.markOpaque("a statement cannot be parsed")

@@ -23,10 +23,15 @@ type createdObjects struct {
 	// usedFunctionNames has the names that were resolved. Shared code is analyzed only once.
 	usedFunctionNames map[string]bool
 	functionCount     uint32
+	// backupNames has the unqualified name of each permanent table that a statement may create.
+	backupNames map[string]bool
 }
 
 func newCreatedObjects() createdObjects {
-	return createdObjects{temporaryFunctions: map[string][]*functionDefinition{}, temporaryViews: map[string]*pg.ViewStmt{}, usedFunctionNames: map[string]bool{}}
+	return createdObjects{
+		temporaryFunctions: map[string][]*functionDefinition{}, temporaryViews: map[string]*pg.ViewStmt{},
+		usedFunctionNames: map[string]bool{}, backupNames: map[string]bool{},
+	}
 }
 
 // addTemporaryFunctions returns the stored and the temporary functions with this name.
@@ -80,6 +85,7 @@ func (a *analyzer) summarizeTemporaryFunction(function *functionDefinition) code
 // getCreatedTableKey returns the key in temporaryTables of a table that a statement creates.
 // isNew is false if a permanent table has that name already.
 func (a *analyzer) getCreatedTableKey(name *pg.RangeVar, env environment) (key string, isNew bool) {
+	a.schema.backupNames[name.Relname] = a.schema.backupNames[name.Relname] || !hasTemporaryName(name)
 	if hasTemporaryName(name) {
 		return name.Relname, true
 	}
@@ -138,14 +144,20 @@ func (a *analyzer) findBackupKey(name *pg.RangeVar) string {
 	return ""
 }
 
-// writesBackup reports whether statement fills a new permanent table. Nobody
-// decides anything from such a read, so it exempts no write from the overwrite rule.
-func (a *analyzer) writesBackup(statement *pg.Node) bool {
-	into := cmp.Or(statement.GetCreateTableAsStmt().GetInto(), statement.GetSelectStmt().GetIntoClause())
-	if into != nil {
-		return !hasTemporaryName(into.Rel)
+// createsBackup reports whether into, which may be nil, is a permanent table. Nobody decides
+// anything from the read that fills a backup, so it exempts no write from the overwrite rule.
+func createsBackup(into *pg.IntoClause) bool { return into != nil && !hasTemporaryName(into.Rel) }
+
+// fillsBackup reports whether statement inserts into a permanent table that the file
+// creates, even if it already exists, or copies whole rows into any permanent table.
+func (a *analyzer) fillsBackup(statement *pg.InsertStmt) bool {
+	name := statement.Relation
+	if name.Schemaname == temporarySchema || name.Schemaname == "" && a.temporaryTables[name.Relname] != nil {
+		return false
 	}
-	return statement.GetInsertStmt() != nil && a.findBackupKey(statement.GetInsertStmt().Relation) != ""
+	return a.schema.backupNames[name.Relname] || slices.ContainsFunc(statement.SelectStmt.GetSelectStmt().GetTargetList(), func(target *pg.Node) bool {
+		return isStar(target.GetResTarget().GetVal())
+	})
 }
 
 func hasTemporaryName(name *pg.RangeVar) bool {

@@ -12,9 +12,11 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	env = a.enterLevel(statement.WithClause, env)
 	source := &relation{}
 	if statement.SelectStmt != nil {
-		source = a.analyzeStatement(statement.SelectStmt, env)
-		source.markAll(env)
-		source.consumeRows(false, env)
+		sourceEnv := env
+		sourceEnv.provesReads = env.provesReads && !a.fillsBackup(statement)
+		source = a.analyzeStatement(statement.SelectStmt, sourceEnv)
+		source.markAll(sourceEnv)
+		source.consumeRows(false, sourceEnv)
 	}
 	target := a.openTarget(statement.Relation, env)
 	env.scope.addItems(newItemScope(target))

@@ -31,6 +31,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 			a.declareTemporaryTable(&pg.IntoClause{Rel: node.Into.Rel}, &relation{}, node.IfNotExists, env).contents = nil
 			break
 		}
+		env.provesReads = env.provesReads && !createsBackup(node.Into)
 		output := a.analyzeStatement(node.Query, env)
 		output.markAll(env)
 		output.consumeRows(false, env)

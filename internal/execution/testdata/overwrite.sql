@@ -10,6 +10,7 @@ ALTER TABLE events ATTACH PARTITION events_2 FOR VALUES IN (2);
 CREATE TABLE documents (id int PRIMARY KEY, title text);
 CREATE TABLE invoices (PRIMARY KEY (id)) INHERITS (documents);
 CREATE TABLE corrections (id int, amount bigint);
+CREATE TABLE archived_accounts (LIKE accounts);
 CREATE TABLE audit (content text);
 
 CREATE PROCEDURE reset_rows() LANGUAGE plpgsql AS $$ BEGIN

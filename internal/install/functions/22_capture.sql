@@ -14,11 +14,10 @@
 CREATE OR REPLACE FUNCTION pgland.get_record_separator() RETURNS text LANGUAGE sql IMMUTABLE RETURN E'\n\\\n';
 
 -- record_out calls no user-defined cast, which would run as this function's owner.
--- Its text, with these settings, means the same value under any others.
+-- 22_record_text.sql gives this function and capture_statement the settings that fix its text.
 CREATE OR REPLACE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 -- During a trace, the insert would otherwise be planned and reported for each row.
-SET plan_cache_mode = force_generic_plan SET auto_explain.log_min_duration = -1
-SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS $$
+SET plan_cache_mode = force_generic_plan SET auto_explain.log_min_duration = -1 AS $$
 BEGIN
   IF TG_LEVEL COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'STATEMENT' THEN
     PERFORM pgland.raise_violation(pg_catalog.format('a proposal cannot truncate table %s', TG_RELID::pg_catalog.regclass), 'Use DELETE.');
@@ -41,10 +40,8 @@ BEGIN
 END $$;
 
 -- Stores a statement's transition tables as chunks. PostgreSQL appends the old and
--- the new version of an updated row at the same index. There is no SET search_path,
--- because the text of a regclass column depends on it.
-CREATE OR REPLACE FUNCTION pgland.capture_statement() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS $$
+-- the new version of an updated row at the same index.
+CREATE OR REPLACE FUNCTION pgland.capture_statement() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
   -- first_rows has the old rows, or the new ones of an insert. second_rows has the new rows of an update.
   first_rows pg_catalog.text[];
