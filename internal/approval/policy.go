@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -140,11 +141,20 @@ func resolveTable(ctx context.Context, transaction pgx.Tx, table string) (qualif
 	if table == Wildcard {
 		return table, nil
 	}
+	// The session's search_path has only the system's schemas.
+	var names []string
 	err = transaction.QueryRow(ctx, `
-		SELECT pgland.format_table_name(nspname, relname) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-		WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p') AND NOT relispartition`, table).Scan(&qualifiedName)
-	if errors.Is(err, pgx.ErrNoRows) {
+		SELECT array_agg(pgland.format_table_name(nspname, relname) ORDER BY nspname)
+		FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+		WHERE parse_ident($1)::name[] IN (ARRAY[relname], ARRAY[nspname, relname])
+		  AND relkind IN ('r', 'p') AND NOT relispartition AND pgland.is_user_schema(nspname)`, table).Scan(&names)
+	switch {
+	case err != nil:
+		return "", err
+	case len(names) == 0:
 		return "", errors.New("it does not exist, or is a view or a partition")
+	case len(names) > 1:
+		return "", fmt.Errorf("several schemas have it: write %s", strings.Join(names, " or "))
 	}
-	return qualifiedName, err
+	return names[0], nil
 }

@@ -14,6 +14,7 @@ import (
 
 func TestUpgradeStoresTextAsUTF8AndRepairsOtherText(t *testing.T) {
 	t.Parallel()
+	installtest.NewDatabase(t, "") // It creates the logins.
 	released := pgtest.NewEncodedDatabase(t, "LATIN1")
 	released.Exec(t, installtest.ReadVersion19Schema(t))
 	released.Exec(t, `
