@@ -26,9 +26,15 @@ func TestRowSecurityHidesTheKeyFromReadersOfAllData(t *testing.T) {
 	dump, err := runAs(t, database.Database, analyst.Config().User, "pg_dump")
 	require.NoError(t, err, "%.500s", dump)
 
+	requireHiddenKey := func() {
+		_, err := analyst.Exec(t.Context(), secretsSQL)
+		require.ErrorContains(t, err, "cannot read pgland's encryption key")
+		_, err = runAs(t, database.Database, analyst.Config().User, "pg_dump", "--enable-row-security")
+		require.Error(t, err, "a dump without the key must fail")
+	}
 	database.Exec(t, `ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; ANALYZE`)
 	pgtest.Execute(t, service, `SELECT pgland.update_dump_members()`)
-	assert.Empty(t, pgtest.QueryValue[string](t, analyst, secretsSQL))
+	requireHiddenKey()
 	assert.Zero(t, pgtest.QueryValue[int](t, analyst, `SELECT count(*) FROM pg_statistic WHERE starelid = 'pgland.key_share'::regclass`))
 	for _, role := range []string{installtest.AppRole, backup.Config().User, owner.Config().User} {
 		dump, err := runAs(t, database.Database, role, "pg_dump")
@@ -39,7 +45,7 @@ func TestRowSecurityHidesTheKeyFromReadersOfAllData(t *testing.T) {
 	database.Exec(t, `DELETE FROM pgland.function_set`)
 	_, err = install.Install(t.Context(), database.URL, install.Options{})
 	require.NoError(t, err)
-	assert.Empty(t, pgtest.QueryValue[string](t, analyst, secretsSQL))
+	requireHiddenKey()
 	assert.Equal(t, expected, pgtest.QueryValue[string](t, service, secretsSQL))
 
 	database.Exec(t, `ALTER TABLE accounts DISABLE ROW LEVEL SECURITY; SELECT pgland.update_dump_members()`)
@@ -84,4 +90,12 @@ func TestMigrationCanAnalyzeTheWholeDatabase(t *testing.T) {
 	pgtest.Execute(t, owner, `BEGIN; ANALYZE; CREATE INDEX ON accounts (balance); COMMIT`)
 	_, err := owner.Exec(t.Context(), `ALTER TABLE pgland.key_share ALTER share SET STATISTICS 100`)
 	require.ErrorContains(t, err, "SQLSTATE 42501")
+}
+
+func TestRowSecurityOfAPartitionedTableLeavesDumpsWorking(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL+`; ALTER TABLE ledger ENABLE ROW LEVEL SECURITY`)
+	backup := connectNewRole(t, database, `GRANT pg_read_all_data TO %s`)
+	dump, err := runAs(t, database.Database, backup.Config().User, "pg_dump")
+	require.NoError(t, err, "%.500s", dump)
 }

@@ -84,3 +84,14 @@ func TestReservedKeysGoToNobodyElse(t *testing.T) {
 		require.ErrorContains(t, err, "SQLSTATE 42501")
 	}
 }
+
+func TestBranchesUseABoundedShareOfASequence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE SEQUENCE wide_ids AS bigint; CREATE TABLE narrow (id smallint DEFAULT nextval('wide_ids'))`)
+	service, admin := pgtest.Connect(t, f.ServiceURL), f.Connect(t)
+	for range 10 {
+		pgtest.Execute(t, service, `SELECT pgland.reserve_keys('public.wide_ids'::regclass, 0, 100)`)
+	}
+	assert.EqualValues(t, 300, queryInteger(t, admin, `SELECT last_value FROM wide_ids`))
+}

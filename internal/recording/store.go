@@ -119,7 +119,7 @@ type branchStore struct {
 // ReserveKeys retries. An attempt that fails can leave a gap in the sequence.
 func (s branchStore) ReserveKeys(ctx context.Context, request proxy.KeyRequest) (keys *record.KeyRange, err error) {
 	err = retry(ctx, func(ctx context.Context) error {
-		return s.writeDurably(ctx, &keys, `SELECT pgland.reserve_keys($1, $2, $3)`, request.SequenceOID, request.Position, request.Count)
+		return s.writeDurably(ctx, &keys, `SELECT pgland.reserve_keys($1, $2, $3, $4)`, request.SequenceOID, request.Position, request.Count, s.id)
 	})
 	if keys != nil {
 		keys.Column = request.Column

@@ -18,9 +18,11 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/klauspost/compress/snappy"
 
 	"github.com/pgland/pgland/internal/catalog"
@@ -47,7 +49,11 @@ type Cipher struct {
 func LoadCipher(ctx context.Context, querier catalog.Querier) (*Cipher, error) {
 	var secret []byte
 	var isShareAddedLater bool
-	if err := querier.QueryRow(ctx, `SELECT pgland.get_encryption_key(), is_added_later FROM pgland.key_share`).Scan(&secret, &isShareAddedLater); err != nil {
+	err := querier.QueryRow(ctx, `SELECT pgland.get_encryption_key(), is_added_later FROM pgland.key_share`).Scan(&secret, &isShareAddedLater)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil, errors.New("the table pgland.key_share is empty, so a part of the encryption key is missing: restore that table's data")
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read the encryption key: %w", err)
 	}
 	current, err := newCipher(secret)

@@ -10,6 +10,17 @@
 CREATE OR REPLACE FUNCTION pgland.get_dump_role() RETURNS name LANGUAGE sql STABLE
 RETURN (SELECT 'pgland_dump_' || oid FROM pg_database WHERE datname = current_database());
 
+-- The user's tables whose rows pg_dump reads. It reads no partitioned table, and omits those of extensions.
+CREATE OR REPLACE FUNCTION pgland.list_dumped_tables()
+RETURNS TABLE (oid oid, relnamespace oid, relowner oid, relrowsecurity boolean, relforcerowsecurity boolean)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY
+    SELECT c.oid, c.relnamespace, c.relowner, c.relrowsecurity, c.relforcerowsecurity FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+    WHERE relkind = 'r' AND pgland.is_user_schema(nspname)
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e');
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland.update_dump_members() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
@@ -21,10 +32,7 @@ BEGIN
   END IF;
   FOR statement IN
     WITH tables AS MATERIALIZED (
-      SELECT c.oid, relnamespace, relowner, relrowsecurity, relforcerowsecurity FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE relkind = 'r' AND pgland.is_user_schema(nspname)
-        -- pg_dump omits the tables of extensions.
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+      SELECT * FROM pgland.list_dumped_tables()
     ), owners AS MATERIALIZED (
       SELECT relowner FROM tables UNION SELECT datdba FROM pg_database WHERE datname = current_database()
     ), readers AS (

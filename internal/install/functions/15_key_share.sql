@@ -5,11 +5,19 @@
 -- owns it. The two guards below leave that owner nothing but reading.
 -- journal/row-values.md has the options.
 
+-- With an empty result instead, pg_dump --enable-row-security would silently omit the key.
+CREATE OR REPLACE FUNCTION pgland.reject_key_share_read() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'role "%" cannot read pgland''s encryption key, because row security applies to it', current_user
+    USING ERRCODE = 'insufficient_privilege', HINT = 'Dump the database as a role with BYPASSRLS, or without the schema pgland.';
+END $$;
+
+ALTER POLICY pgland_service ON pgland.key_share USING (CASE WHEN current_user = 'pgland' THEN true ELSE pgland.reject_key_share_read() END);
+
 CREATE OR REPLACE FUNCTION pgland.update_key_share_security() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off SET lock_timeout = '100ms' AS $$
 DECLARE
-  has_row_security boolean := EXISTS (
-    SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relrowsecurity AND pgland.is_user_schema(nspname));
+  has_row_security boolean := EXISTS (SELECT FROM pgland.list_dumped_tables() WHERE relrowsecurity);
   expected_owner regrole := CASE WHEN has_row_security THEN pgland.get_dump_role()::text::regrole
                                  ELSE (SELECT nspowner FROM pg_namespace WHERE nspname = 'pgland') END;
 BEGIN

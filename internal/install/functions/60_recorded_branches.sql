@@ -98,10 +98,32 @@ BEGIN
       AND has_column_privilege(session_user, table_oid, attnum, 'INSERT'));
 END $$;
 
+-- Records that branches of owner_name use drawn_count values of a sequence. It returns false instead if that would bring
+-- them above 1% of its range, or all branches above 5%. A column that the sequence fills can have a smaller range.
+CREATE OR REPLACE FUNCTION pgland.charge_reserved_keys(definition pg_sequence, owner_name text, drawn_count numeric) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  name text := definition.seqrelid::regclass;
+  max_value numeric := least(definition.seqmax, (
+    SELECT min(CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff END)
+    FROM pgland.list_column_sequences() JOIN pg_attribute ON attrelid = table_oid AND attnum = number WHERE sequence_oid = definition.seqrelid));
+  share numeric := drawn_count * definition.seqincrement / greatest(max_value - definition.seqstart, 1);
+BEGIN
+  PERFORM pg_advisory_xact_lock(1885826160, definition.seqrelid::integer);
+  IF (SELECT coalesce(sum(range_share), 0) + share > 0.05 OR coalesce(sum(range_share) FILTER (WHERE principal = owner_name), 0) + share > 0.01
+      FROM pgland.reserved_keys WHERE sequence_name = name)
+  THEN
+    RETURN false;
+  END IF;
+  INSERT INTO pgland.reserved_keys VALUES (name, owner_name, share)
+    ON CONFLICT (sequence_name, principal) DO UPDATE SET range_share = reserved_keys.range_share + share;
+  RETURN true;
+END $$;
+
 -- Runs on the primary. Takes key_count consecutive values above branch_position out of
 -- a sequence, and returns the first and the last. It returns NULL rather than use up
 -- a noticeable part of the sequence.
-CREATE OR REPLACE FUNCTION pgland.reserve_keys(target oid, branch_position bigint, key_count integer) RETURNS jsonb
+CREATE OR REPLACE FUNCTION pgland.reserve_keys(target oid, branch_position bigint, key_count integer, branch_id text DEFAULT NULL) RETURNS jsonb
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   definition pg_sequence := (SELECT s FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid WHERE seqrelid = target AND relpersistence = 'p');
@@ -114,6 +136,8 @@ BEGIN
   last_key := coalesce(pg_sequence_last_value(definition.seqrelid), definition.seqstart::numeric - 1);
   drawn_count := key_count + ceil(greatest(branch_position - last_key, 0) / definition.seqincrement);
   IF (drawn_count <= least(1000000, (definition.seqmax - last_key) / definition.seqincrement / 100) AND NOT definition.seqcycle) IS NOT TRUE THEN
+    RETURN NULL;
+  ELSIF NOT pgland.charge_reserved_keys(definition, coalesce((SELECT principal FROM pgland.recorded_branches WHERE id = branch_id), ''), drawn_count) THEN
     RETURN NULL;
   END IF;
   -- One nextval takes the whole block into this session's cache. ALTER SEQUENCE would
