@@ -9,6 +9,9 @@
 
 -- Returns the tokens from byte offset start to the next semicolon. Words are in lowercase,
 -- identifiers keep their quotes, and comments are omitted. Every server encoding is a superset of ASCII.
+--
+-- start can lie in data, where each scan must be short. So the result is empty unless it begins
+-- with ALTER TABLE or DROP INDEX, and it ends where those words recur, which they do in no command.
 CREATE OR REPLACE FUNCTION pgland.list_tokens(source bytea, start integer) RETURNS text[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -62,6 +65,10 @@ BEGIN
     token := convert_from(substr(source, token_index, index - token_index), getdatabaseencoding());
     token := CASE WHEN delimiter IN ('''', '"') THEN token ELSE lower(token COLLATE "C") END;
     tokens := array_append(tokens, token);
+    IF cardinality(tokens) <= 2 AND tokens NOT IN ('{alter}', '{alter, table}', '{drop}', '{drop, index}') THEN
+      RETURN '{}';
+    END IF;
+    EXIT WHEN cardinality(tokens) > 2 AND token = tokens[2] AND tokens[cardinality(tokens) - 1] = tokens[1];
   END LOOP;
   RETURN tokens;
 END $$;
@@ -119,14 +126,14 @@ BEGIN
     commands := pgland.list_unpublishing_commands(current_query(), keyword);
     EXECUTE format('SET LOCAL pgland.scanned_query = %L', jsonb_build_object(cache_key, commands));
   END IF;
-  RETURN QUERY
-    SELECT DISTINCT command.* FROM (
-      SELECT commands || pgland.list_unpublishing_commands(context, keyword)
-      UNION ALL
-      -- The context names a SQL function, but does not quote its statement.
-      SELECT pgland.list_unpublishing_commands(prosrc, keyword) FROM pg_proc
-      WHERE strpos(context, E'\n') > 0 AND oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')
-        AND strpos(context, proname) > 0) sources (found_commands), jsonb_to_recordset(found_commands) command (kind text, name text);
+  commands := commands || pgland.list_unpublishing_commands(context, keyword);
+  -- The context names a SQL function, but does not quote its statement. An administrator can hide function bodies.
+  IF strpos(context, E'\n') > 0 AND has_table_privilege('pg_proc', 'SELECT') AND has_table_privilege('pg_language', 'SELECT') THEN
+    commands := commands || (
+      SELECT coalesce(jsonb_agg(command), '[]') FROM pg_proc, jsonb_array_elements(pgland.list_unpublishing_commands(prosrc, keyword)) command
+      WHERE oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql') AND strpos(context, proname) > 0);
+  END IF;
+  RETURN QUERY SELECT DISTINCT * FROM jsonb_to_recordset(commands) command (kind text, name text);
 END $$;
 
 -- Returns the tables that a command of this kind on target must unpublish. An owner has
