@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +25,8 @@ const (
 	backlogInterval = time.Second
 	// maxBranchAge bounds the old page versions that a Follower's branch keeps on its host.
 	maxBranchAge = time.Minute
+	// A Follower waits for its next branch for between one and two times minSecondBranchTimeout.
+	minSecondBranchTimeout = 15 * time.Second
 	// maxUnproductiveRounds is the number of rounds in a row that may leave no fewer keys than they found.
 	maxUnproductiveRounds = 2
 	// maxPrefetchRounds bounds the reads that load a branch's pages before views move to the primary.
@@ -206,7 +210,19 @@ func (f *Follower) catchUp(ctx context.Context, mustMove bool) error {
 
 // moveToNewBranch is one round.
 func (f *Follower) moveToNewBranch(ctx context.Context) error {
-	newer, err := f.source.openVerified(ctx, f.lander.Index)
+	// Followers that hold every allowed branch would wait for each other. The jitter lets one give up first.
+	timeout := minSecondBranchTimeout + rand.N(minSecondBranchTimeout)
+	source := f.source
+	source.OpenBranch = func(ctx context.Context) (*ScanBranch, error) {
+		openContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		opened, err := f.source.OpenBranch(openContext)
+		if err != nil && ctx.Err() == nil && openContext.Err() != nil {
+			return nil, fmt.Errorf("no second branch was available within %s: %w", timeout.Round(time.Second), err)
+		}
+		return opened, err
+	}
+	newer, err := source.openVerified(ctx, f.lander.Index)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,8 @@ func Connect(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error)
 	for _, name := range []string{"statement_timeout", "transaction_timeout", "idle_session_timeout"} {
 		config.RuntimeParams[name] = "0"
 	}
+	// A server's shutdown waits for each WAL sender, and so for a silent host until this has passed.
+	config.RuntimeParams["wal_sender_timeout"] = "10s"
 	return pgconn.ConnectConfig(ctx, config)
 }
 

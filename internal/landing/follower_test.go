@@ -1,0 +1,21 @@
+package landing
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFollowerStopsWaitingForASecondBranch(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		source := ViewSource{OpenBranch: func(ctx context.Context) (*ScanBranch, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}}
+		follower := &Follower{lander: NewLander(Options{}), source: source}
+		require.ErrorContains(t, follower.moveToNewBranch(t.Context()), "no second branch")
+	})
+}
