@@ -20,6 +20,8 @@ const (
 	maxSampleRows = 5
 	// maxRecordedRows, per leaf table, is far more than fits in a fence.
 	maxRecordedRows = 2000
+	// maxRowChangeBytes, over all tables, bounds the memory of whole rows that narrow a footprint.
+	maxRowChangeBytes = 64 << 20
 	// maxRowLocks, over all statements and tables, bounds the size of the evidence.
 	maxRowLocks = 50_000
 	// maxRecordedKeys, per leaf table, covers a change of medium size.
@@ -44,6 +46,9 @@ type capture struct {
 	leaves      map[uint32]*leafCapture
 	rowLocks    []RowLock
 	updatedKeys []UpdatedKeys
+	// rowChangeByteCount is the length of the records in rowChanges.
+	rowChangeByteCount int
+	widestWrite        WidestWrite
 
 	writeCount    int64
 	keptWrites    []RowWrite
@@ -230,6 +235,9 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 		t.capture.keptWrites = append(t.capture.keptWrites, write.RowWrite)
 		t.capture.keptByteCount += write.countBytes()
 	}
+	if write.Before != nil && write.countBytes() > t.capture.widestWrite.ByteCount {
+		t.capture.widestWrite = WidestWrite{Table: root.QualifiedName, ByteCount: write.countBytes()}
+	}
 	if write.isBlind {
 		err := t.images.Record(write.RowWrite, t.capture.isReadable[root.OID])
 		if err != nil {
@@ -259,7 +267,8 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 	if isSample {
 		t.recordSample(root, change)
 	}
-	if recordsRow && leaf.rowCount <= maxRecordedRows && !t.session.isEscaped(write.Before, write.After) {
+	if recordsRow && leaf.rowCount <= maxRecordedRows && t.capture.rowChangeByteCount < maxRowChangeBytes && !t.session.isEscaped(write.Before, write.After) {
+		t.capture.rowChangeByteCount += write.countBytes()
 		t.capture.rowChanges[root.OID] = append(t.capture.rowChanges[root.OID], change)
 	}
 	if recordsRow && len(t.capture.rowLocks) < maxRowLocks {

@@ -49,8 +49,14 @@ func (t *Transaction) FinishFootprint(ctx context.Context, analysis *footprint.A
 
 // loadWrittenRows adds to writes the rows of the root tables in isSelected.
 func (t *Transaction) loadWrittenRows(ctx context.Context, isSelected map[uint32]bool, writes map[uint32]footprint.WrittenRows) error {
+	byteCount := 0
 	addWrite := func(write capturedWrite) error {
 		if !isSelected[write.Table.RootOID] {
+			return nil
+		}
+		byteCount += write.countBytes()
+		if byteCount > maxRowChangeBytes {
+			writes[write.Table.RootOID] = footprint.WrittenRows{}
 			return nil
 		}
 		before, after, err := write.ParseRows()

@@ -32,6 +32,7 @@ type Outcome struct {
 	// UpdatedKeys has the keys of each table's first updated or deleted rows, except
 	// keys without a UTF-8 form. The counts in Result tell whether it is complete.
 	UpdatedKeys []UpdatedKeys
+	WidestWrite WidestWrite
 	// RowWrites has every write, in the order of capture, if HasAllRowWrites. That
 	// is false beyond Options.KeptWriteLimit.
 	RowWrites       []RowWrite
@@ -64,7 +65,7 @@ func (t *Transaction) GetOutcome() Outcome {
 	outcome := Outcome{
 		Result: result, Effects: t.effects.effects, BeforeImages: t.images.Images, Durations: t.durations,
 		AccessedTables: t.audit.accessedTables, RowLocks: t.capture.rowLocks, UpdatedKeys: t.capture.updatedKeys, Writes: writes,
-		HasAllRowWrites: t.keepsWrites(), IsReadable: t.capture.isReadable,
+		HasAllRowWrites: t.keepsWrites(), IsReadable: t.capture.isReadable, WidestWrite: t.capture.widestWrite,
 	}
 	if outcome.HasAllRowWrites {
 		outcome.RowWrites = t.capture.keptWrites

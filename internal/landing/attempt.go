@@ -66,6 +66,9 @@ func (a *attempt) run(ctx context.Context) error {
 	if a.request.Staged != nil {
 		return a.runStaged(ctx)
 	}
+	if err := a.request.Evidence.WidestWrite.CheckInPlace(); err != nil {
+		return err
+	}
 	if !a.IsUncontended() {
 		err := a.waitForBudget(ctx)
 		if err == nil {

@@ -129,9 +129,7 @@ func (a *attempt) runEarlyParts(ctx context.Context) (err error) {
 		// The parts take their keys and values from the views, and the warm rows must not
 		// wait for the feed to decode the cold ones.
 		if slices.ContainsFunc(a.plan.ListSteps(phase), func(index int) bool { return !a.steps[index].IsQuery }) {
-			a.executor.tracker.mutex.Lock()
-			err = a.catchUp(ctx, func(ctx context.Context) error { return a.lander.Index.WaitForFeed(ctx, a.early.since) })
-			a.executor.tracker.mutex.Unlock()
+			err = a.catchUpBeforePhase(ctx)
 		}
 		if err == nil {
 			err = a.runPhase(ctx, phase)
@@ -141,6 +139,12 @@ func (a *attempt) runEarlyParts(ctx context.Context) (err error) {
 		}
 	}
 	return a.completeEarlyReads(ctx)
+}
+
+func (a *attempt) catchUpBeforePhase(ctx context.Context) error {
+	a.executor.tracker.mutex.Lock()
+	defer a.executor.tracker.mutex.Unlock()
+	return a.catchUp(ctx, func(ctx context.Context) error { return a.lander.Index.WaitForFeed(ctx, a.early.since) })
 }
 
 func isStatementPart(part execution.Part) bool { return part.Step.Kind == execution.StepStatement }

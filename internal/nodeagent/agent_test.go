@@ -119,7 +119,7 @@ func TestPriorityThatAStoppedAgentLeftEndsTheSession(t *testing.T) {
 	normal := pgtest.Connect(t, database.RunnerURL)
 	require.NoError(t, setPriority(int(raised.PgConn().PID()), priorityGuarded, 0))
 	_, err := normal.Exec(t.Context(), `SELECT pgland.terminate_realtime_runners()`)
-	require.ErrorContains(t, err, "only pgland")
+	require.ErrorContains(t, err, "SQLSTATE 42501")
 	_, err = pgtest.Connect(t, database.ServiceURL).Exec(t.Context(), `SELECT pgland.terminate_realtime_runners()`)
 	require.NoError(t, err)
 	_, err = raised.Exec(t.Context(), `SELECT pg_sleep(60)`)

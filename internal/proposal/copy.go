@@ -14,7 +14,11 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-const commonDelimiters = ";,\t|"
+const (
+	commonDelimiters = ";,\t|"
+	// maxArrayBytes ends a literal. PostgreSQL cannot be interrupted while it parses one.
+	maxArrayBytes = 128 << 10
+)
 
 // fieldEscaper escapes a quoted field of a record, inside a quoted element of an array.
 var fieldEscaper = strings.NewReplacer(`\`, `\\\\`, `"`, `\"\"`)
@@ -28,8 +32,8 @@ type copyOptions struct {
 	forceNull, forceNotNull []string
 }
 
-// translateCopy returns the SQL that replaces a COPY statement. All rows are one
-// literal, which is quick to parse at any size. Its type is that of an empty
+// translateCopy returns the SQL that replaces a COPY statement. The rows are an
+// array literal, or several that pass through a temporary table. Their type is that of an empty
 // temporary table with the target's columns, so PostgreSQL converts each field with
 // the input function and the type modifier that COPY would use.
 func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, error) {
@@ -61,10 +65,18 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 	p.validator.recordWrite(statement.Relation)
 	p.file.CopyTargets = append(p.file.CopyTargets, CopyTarget{Table: statement.Relation.Relname, Line: line, FieldCount: rows.fieldCount, DelimiterAdvice: rows.delimiterAdvice})
 	p.addNote(line, fmt.Sprintf("COPY runs as one INSERT (row count: %d).", rows.count))
-	return []string{
-		fmt.Sprintf("CREATE TEMP TABLE %s AS SELECT %s FROM %s WITH NO DATA", rowType, selectList, target),
-		fmt.Sprintf("INSERT INTO %s%s OVERRIDING SYSTEM VALUE SELECT * FROM pg_catalog.unnest(%s::%s[])", target, columnList, syntax.QuoteLiteral(rows.array), rowType),
-	}, nil
+	statements := []string{fmt.Sprintf("CREATE TEMP TABLE %s AS SELECT %s FROM %s WITH NO DATA", rowType, selectList, target)}
+	insert := fmt.Sprintf("INSERT INTO %s%s OVERRIDING SYSTEM VALUE ", target, columnList)
+	if len(rows.arrays) == 1 {
+		return append(statements, insert+fmt.Sprintf("SELECT * FROM pg_catalog.unnest(%s::%s[])", syntax.QuoteLiteral(rows.arrays[0]), rowType)), nil
+	}
+	dataTable := fmt.Sprintf("pg_temp.pgland_data_%d", line)
+	statements = append(statements, fmt.Sprintf("CREATE TEMP TABLE %s (position pg_catalog.int4, items %s[])", dataTable, rowType))
+	for position, array := range rows.arrays {
+		statements = append(statements, fmt.Sprintf("INSERT INTO %s VALUES (%d, %s)", dataTable, position, syntax.QuoteLiteral(array)))
+	}
+	return append(statements, insert+fmt.Sprintf(
+		"SELECT pgland_item.* FROM (SELECT items FROM %s ORDER BY position) pgland_arrays, pg_catalog.unnest(pgland_arrays.items) pgland_item", dataTable)), nil
 }
 
 // joinIdentifiers quotes the names that are not empty.
@@ -161,9 +173,9 @@ func (o copyOptions) listColumns(option *pg.DefElem) ([]string, error) {
 
 // copyRows is the data of one COPY.
 type copyRows struct {
-	// array is an array of records.
-	array string
-	count int
+	// arrays has the records in one or more arrays.
+	arrays []string
+	count  int
 	// These have the meaning that they have in a CopyTarget.
 	fieldCount      int
 	delimiterAdvice string
@@ -175,7 +187,14 @@ func (o copyOptions) formatRows(segment psql.Segment) (rows copyRows, err error)
 		return rows, newError(segment.Line, `the data of COPY has no line \. after it, so the rest of the file would be read as rows`)
 	}
 	var output strings.Builder
+	endArray := func() {
+		rows.arrays = append(rows.arrays, "{"+strings.TrimSuffix(output.String(), ",")+"}")
+		output.Reset()
+	}
 	offset, err := o.readRows(data, func(row []*string) {
+		if output.Len() >= maxArrayBytes {
+			endArray()
+		}
 		if rows.count == 0 {
 			rows.fieldCount = len(row)
 			rows.delimiterAdvice = suggestDelimiter(row)
@@ -186,7 +205,7 @@ func (o copyOptions) formatRows(segment psql.Segment) (rows copyRows, err error)
 	if err != nil {
 		return rows, newError(segment.Line+psql.CountLineEndings(data[:offset]), "in the data of COPY, %v", err)
 	}
-	rows.array = "{" + strings.TrimSuffix(output.String(), ",") + "}"
+	endArray()
 	return rows, nil
 }
 

@@ -44,7 +44,7 @@ func (r *Replay) RunQueued(ctx context.Context, rehearsed *Rehearsal, queue *upd
 	executed.IsTraced = rehearsed.Evidence.Footprint.IsTraced
 	return &Rehearsal{Program: program, Result: outcome.Result, Evidence: Evidence{
 		Queue: queue, SetvalMode: program.SetvalMode, SchemaVersion: rehearsed.Evidence.SchemaVersion, Dependencies: &dependencies, Footprint: executed,
-		Durations: outcome.ListDurations(program), RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys,
+		Durations: outcome.ListDurations(program), RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, WidestWrite: outcome.WidestWrite,
 		AccessedTables: rehearsed.Evidence.AccessedTables, ReadableTables: rehearsed.Evidence.ReadableTables,
 	}}, replay, program.UseSmallImages(rehearsed.Evidence.ReadableTables, rehearsed.Result)
 }

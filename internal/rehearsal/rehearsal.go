@@ -47,6 +47,7 @@ type Evidence struct {
 	RowLocks       []execution.RowLock     `json:"row_locks"`
 	AccessedTables []uint32                `json:"accessed_tables"`
 	UpdatedKeys    []execution.UpdatedKeys `json:"updated_keys"`
+	WidestWrite    execution.WidestWrite   `json:"widest_write,omitzero"`
 	// ReadableTables names the accessed tables whose every row the role may see.
 	ReadableTables []string `json:"readable_tables"`
 	// Elapsed is the time from the request for a branch to the end of the rehearsal.
@@ -179,7 +180,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	rehearsal := &Rehearsal{Program: program, outcome: outcome, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{
 		SchemaVersion: tables.SchemaVersion, Footprint: executed,
 		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),
-		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, AccessedTables: outcome.AccessedTables,
+		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, WidestWrite: outcome.WidestWrite, AccessedTables: outcome.AccessedTables,
 	}}
 	rehearsal.Evidence.Dependencies, err = session.LoadDependencies(ctx, rehearsal.Evidence.Footprint, program.Dependencies.SoleWriters)
 	if err != nil {
