@@ -255,6 +255,10 @@ func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outc
 		// Customers need not pay for the mirror until the next attempt. If this fails, it expires.
 		_ = l.job.stopMirror(ctx)
 	}
+	// Under the mirror, a fence overwrites staged rows in any order. The next ordinary repair finds a real violation.
+	if sqlstate.GetCode(err) == pgerrcode.UniqueViolation && l.job.mirror.isNeeded {
+		err = newLockContention("a staged row conflicted with one that was outdated")
+	}
 	if result := getFailedResult(err); result != nil {
 		outcome.Result = result
 	}

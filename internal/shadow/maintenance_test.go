@@ -88,3 +88,14 @@ func TestTableWithoutRoomForAMarkerIsNotSwapped(t *testing.T) {
 		EXECUTE (SELECT 'ALTER TABLE items ' || string_agg('DROP c' || i, ', ') FROM generate_series(4, 1600) i); END$$;`})
 	assert.ErrorContains(t, f.rehearse(incrementSQL).Evidence.Shadow.Obstacle, "1600 columns")
 }
+
+// LIKE copies the guard, which the cleanup must remove from the new table too.
+func TestTableThatWasCreatedLikeASwappedOneKeepsNoGuard(t *testing.T) {
+	f := newFixture(t, "")
+	reader := f.landAndStop(addPoint)
+	f.write(`CREATE TABLE cloned (LIKE accounts INCLUDING ALL); INSERT INTO cloned (id, customer_id, balance) VALUES (1, 1, 1)`)
+	f.Exec(t, `ALTER TABLE cloned ALTER balance TYPE numeric`)
+	require.NoError(t, reader.Close(t.Context()))
+	startLeader(t, f.Database, f.ServiceURL).waitForCleanup()
+	assert.Equal(t, "0 1", f.queryText(`(SELECT count(*) FROM pg_statistic_ext) || ' ' || (SELECT count(*) FROM cloned)`))
+}

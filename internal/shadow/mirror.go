@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,8 @@ const (
 	maxMirrorDuration = 2 * time.Millisecond
 	// A trial is repeated because a busy machine only ever makes it slower.
 	mirrorTrialCount, mirrorTrialKeyCount = 20, 2
+	// mirrorTrialKeyStep is the number of keys that are skipped after a trial has failed.
+	mirrorTrialKeyStep = 100
 	// maxLookupRows is the number of joined rows that one key may read there.
 	maxLookupRows = 10_000
 	// maxDifferingKeys is more than a fence can repair.
@@ -152,19 +155,13 @@ func (j *job) measureMirror(ctx context.Context) error {
 		if !t.isModified() {
 			continue
 		}
-		keys, err := j.listTrialKeys(ctx, t)
+		fastest, err := j.findFastestTrial(ctx, t)
 		if err != nil {
-			return err
+			return fmt.Errorf("try the mirror: %w", err)
 		}
-		fastest := time.Duration(1<<63 - 1)
-		for count := 0; count < mirrorTrialCount && fastest > maxMirrorDuration; count++ {
-			elapsed, err := j.runMirrorTrial(ctx, t, keys)
-			if err != nil {
-				return fmt.Errorf("try the mirror: %w", err)
-			}
-			fastest = min(fastest, elapsed)
-		}
-		if fastest > maxMirrorDuration {
+		if fastest == math.MaxInt64 {
+			j.mirror.obstacle = "each of its trials failed on a row of " + t.QualifiedName
+		} else if fastest > maxMirrorDuration {
 			j.mirror.obstacle = fmt.Sprintf("it takes %s for one row of %s, and the limit in a customer's transaction is %s",
 				fastest.Round(100*time.Microsecond), t.QualifiedName, maxMirrorDuration)
 		}
@@ -172,11 +169,32 @@ func (j *job) measureMirror(ctx context.Context) error {
 	return nil
 }
 
-// listTrialKeys returns the first keys of t, and as many that the rehearsal wrote.
-func (j *job) listTrialKeys(ctx context.Context, t *table) ([]string, error) {
-	queries := []string{t.expand(`(SELECT {key} FROM {table} WHERE %s ORDER BY {key} LIMIT %d)`, t.getScopeCondition(), mirrorTrialKeyCount)}
+// findFastestTrial takes other keys after a row's error. The copy is outdated, so only a repair can judge that.
+func (j *job) findFastestTrial(ctx context.Context, t *table) (time.Duration, error) {
+	fastest := time.Duration(math.MaxInt64)
+	for count, offset := 0, 0; count < mirrorTrialCount && fastest > maxMirrorDuration; count++ {
+		keys, err := j.listTrialKeys(ctx, t, offset)
+		if err != nil {
+			return 0, err
+		}
+		elapsed, err := j.runMirrorTrial(ctx, t, keys)
+		switch {
+		case err == nil:
+			fastest = min(fastest, elapsed)
+		case isCausedByRow(sqlstate.GetCode(err)) || isConflict(err):
+			offset += mirrorTrialKeyStep
+		default:
+			return 0, err
+		}
+	}
+	return fastest, nil
+}
+
+// listTrialKeys returns the keys of t from offset on. If that is 0, it adds as many that the rehearsal wrote.
+func (j *job) listTrialKeys(ctx context.Context, t *table, offset int) ([]string, error) {
+	queries := []string{t.expand(`(SELECT {key} FROM {table} WHERE %s ORDER BY {key} OFFSET %d LIMIT %d)`, t.getScopeCondition(), offset, mirrorTrialKeyCount)}
 	for _, lock := range j.request.Evidence.RowLocks {
-		if lock.TableOID != t.OID || !slices.Equal(lock.Columns, t.Key) || len(queries) > mirrorTrialKeyCount {
+		if offset > 0 || lock.TableOID != t.OID || !slices.Equal(lock.Columns, t.Key) || len(queries) > mirrorTrialKeyCount {
 			continue
 		}
 		literals := make([]string, len(t.Key))

@@ -27,6 +27,9 @@ func TestWriteThatCannotBeMirroredStopsOnlyTheMirror(t *testing.T) {
 	for name, test := range map[string]struct{ write, undo, cause string }{
 		"error":      {`UPDATE accounts SET balance = 0 WHERE id = 1`, `UPDATE accounts SET balance = 50 WHERE id = 1`, "SQLSTATE 22012"},
 		"key change": {`DELETE FROM ledger WHERE account_id = 1; UPDATE accounts SET id = -1, balance = 50 WHERE id = 1`, `SELECT`, "changed a key"},
+		"large row": {
+			`UPDATE accounts SET document = repeat('x', 2000000), balance = 50 WHERE id = 1`, `SELECT`, "SQLSTATE " + pgerrcode.ProgramLimitExceeded,
+		},
 		"many rows":  {`UPDATE accounts SET balance = CASE id WHEN 1 THEN 50 ELSE balance END`, `SELECT`, "more rows than it can follow"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -198,4 +201,28 @@ func TestCustomersCanWriteOnAStandbyThatIsPromotedDuringALanding(t *testing.T) {
 	f.beforeSwap = func() { promoteAndWrite(cluster.Standbys[1]) }
 	f.requireLanded(current)
 	require.Nil(t, f.beforeSwap)
+}
+
+// The copy still has the earlier positions when the mirror's trial stages the table's first keys.
+func TestConflictInTheMirrorsTrialRefusesNothing(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `ALTER TABLE items ADD UNIQUE (value) DEFERRABLE;`})
+	f.requireMirror()
+	// The job creates the mirror between its last round and the trial.
+	f.Exec(t, `CREATE FUNCTION reorder() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN
+		  IF to_regnamespace('pgland_shadow_1') IS NOT NULL THEN UPDATE public.items SET value = 4 - id WHERE id <= 3; END IF; END$$;
+		CREATE EVENT TRIGGER reorder ON ddl_command_end WHEN TAG IN ('REVOKE') EXECUTE FUNCTION reorder()`)
+	f.requireLanded(f.newLanding(f.submit(`UPDATE items SET value = value + 1 WHERE id > 10`)))
+	assert.Equal(t, "3", f.queryText(`SELECT value FROM items WHERE id = 1`))
+}
+
+// The fence overwrites the two staged rows one after the other.
+func TestUniqueValuesThatMoveThroughAJoinUnderTheMirrorLand(t *testing.T) {
+	s := scenario{
+		schema:   itemsSQL + `ALTER TABLE items ADD code int UNIQUE; CREATE TABLE codes (id int PRIMARY KEY, code int); INSERT INTO codes SELECT id, id FROM items;`,
+		change:   `UPDATE items SET code = codes.code FROM codes WHERE codes.id = items.id`,
+		mirrored: `UPDATE codes SET code = 3 - id WHERE id <= 2`,
+	}
+	f := startScenario(t, s)
+	f.requireMirror()
+	f.requireResultOfPlainSQL(s, true)
 }

@@ -41,7 +41,11 @@ type nodeState struct {
 	ForeignSlot string `json:"foreign_slot"`
 	// HasExportedSnapshot is true if a session could import a snapshot after it has passed the guard.
 	HasExportedSnapshot bool `json:"has_exported_snapshot"`
-	ClusterSize         int  `json:"cluster_size"`
+	// StartingDump describes a pg_dump that a swap would fail.
+	StartingDump string `json:"starting_dump"`
+	// InactiveSlot is the physical slot of a standby that is not streaming, and has a logical slot.
+	InactiveSlot string `json:"inactive_slot"`
+	ClusterSize  int    `json:"cluster_size"`
 }
 
 type follower struct {
@@ -98,7 +102,7 @@ func (l nodeList) surveyNodes(ctx context.Context) {
 	})
 }
 
-// findBlocker surveys the nodes. It describes one that has not answered or has an exported snapshot, and
+// findBlocker surveys the nodes. It describes one that has not answered or has an exported snapshot or a dump, and
 // returns a *model.Refusal if a logical replication slot on any node would miss the swap.
 func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 	l.surveyNodes(ctx)
@@ -109,6 +113,7 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 	var identities []string
 	var upstreams []string
 	var followers []follower
+	var inactiveSlot string
 	for _, n := range l {
 		if n.state == nil || slices.Contains(identities, n.state.Identity) {
 			continue
@@ -119,6 +124,10 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 		if n.state.HasExportedSnapshot {
 			return fmt.Sprintf("a transaction on %s has exported its snapshot", n.getAddress()), nil
 		}
+		if n.state.StartingDump != "" {
+			return fmt.Sprintf("on %s, %s", n.getAddress(), n.state.StartingDump), nil
+		}
+		inactiveSlot = cmp.Or(inactiveSlot, n.state.InactiveSlot)
 		identities = append(identities, n.state.Identity)
 		followers = append(followers, n.state.Followers...)
 		if n.state.Upstream != "" {
@@ -131,6 +140,8 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 		return describeSilentFollower(followers, upstreams), nil
 	case len(identities) < clusterSize:
 		return fmt.Sprintf("only %d of the cluster's %d nodes answer, and a logical replication slot on another would miss the change", len(identities), clusterSize), nil
+	case inactiveSlot != "":
+		return fmt.Sprintf("the standby of replication slot %s is not streaming, and has a logical replication slot that could miss the change", inactiveSlot), nil
 	}
 	return "", nil
 }

@@ -129,20 +129,24 @@ func TestUnknownOrSilentStandbyDelaysTheSwap(t *testing.T) {
 	assert.Nil(t, f.afterProgress)
 }
 
-func TestLogicalSlotOnAStoppedStandbyPreventsTheSwap(t *testing.T) {
-	t.Parallel()
-	f, cluster := startLeaderOfCluster(t, 2, "")
-	current := f.stage(f.submit(addPoint))
-	standby := cluster.Standbys[0].Connect(t)
+func (f *fixture) createLogicalSlot(node *pgtest.Node) {
+	standby := node.Connect(f.t)
 	var isCreated atomic.Bool
 	go func() {
-		_, err := standby.Exec(t.Context(), `SELECT pg_create_logical_replication_slot('decoding', 'test_decoding')`)
-		assert.NoError(t, err)
+		_, err := standby.Exec(f.t.Context(), `SELECT pg_create_logical_replication_slot('decoding', 'test_decoding')`)
+		assert.NoError(f.t, err)
 		isCreated.Store(true)
 	}()
 	for !isCreated.Load() {
 		f.queryText(`pg_log_standby_snapshot()`)
 	}
+}
+
+func TestLogicalSlotOnAStoppedStandbyPreventsTheSwap(t *testing.T) {
+	t.Parallel()
+	f, cluster := startLeaderOfCluster(t, 2, "")
+	current := f.stage(f.submit(addPoint))
+	f.createLogicalSlot(cluster.Standbys[0])
 	cluster.Standbys[0].Stop(t)
 	f.afterProgress = func(progress string) {
 		if strings.Contains(progress, "only 2 of the cluster's 3 nodes answer") {

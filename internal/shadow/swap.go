@@ -85,6 +85,7 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 	if s.mirror.isNeeded {
 		batch.mode = modeFinal
 		batch.queueRepair()
+		batch.queueMirrorCoverageCheck(futureSnapshot)
 	}
 	if batch.mode = s.getMode(); loadsKeys {
 		batch.queueLoggedKeys(s.repairedSnapshot)
@@ -251,6 +252,9 @@ func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
 	s.repair.queueLoggedKeys(s.repairedSnapshot)
 	s.repair.queueRepair()
 	s.repair.queueRowCounts(&s.rowDifferences)
+	if s.mirror.isNeeded {
+		s.repair.queueMirrorCoverageCheck(s.mirror.startSnapshot)
+	}
 	s.repair.queueFencedInserts()
 	s.repair.queueExit()
 	if len(s.fenced) == 0 {

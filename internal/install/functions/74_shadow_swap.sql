@@ -174,6 +174,10 @@ BEGIN
   IF has_begun IS NULL AND NOT is_dry_run THEN
     RAISE 'swap_tables must follow begin_swap';
   END IF;
+  problem := pgland_shadow.find_starting_dump();
+  IF problem IS NOT NULL AND NOT is_dry_run THEN
+    RAISE '%', problem USING ERRCODE = 'lock_not_available';
+  END IF;
   PERFORM pgland_shadow.yield_to_commands(yield_keywords);
   PERFORM pgland_shadow.require_mirror(job), setval(format('pgland_shadow.state_%s', job), -start_id) FROM pgland_shadow.mirrors WHERE job_id = swapped_job;
 END $$;

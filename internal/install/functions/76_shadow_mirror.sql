@@ -85,6 +85,14 @@ BEGIN
   PERFORM setval(format('pgland_shadow.state_%s', job), 0);
 END $$;
 
+-- Keeps the swap of this transaction from recording that the mirror ran until then. The caller has locked the tables.
+CREATE OR REPLACE FUNCTION pgland_shadow.reject_mirrored_snapshots(job bigint, secret text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland_shadow.require_secret(job, secret);
+  DELETE FROM pgland_shadow.mirrors WHERE job_id = job;
+END $$;
+
 -- Raises an error with the cause unless the mirror has run since its last start.
 CREATE OR REPLACE FUNCTION pgland_shadow.require_mirror(job bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -142,7 +150,7 @@ END $$;
 
 -- Returns the part of a log's trigger function that calls the mirror. An error's
 -- message can contain the customer's values, so only its SQLSTATE is recorded.
-CREATE OR REPLACE FUNCTION pgland_shadow.format_mirror_call(job bigint, target oid, key_list text, is_same_key text) RETURNS text LANGUAGE sql IMMUTABLE
+CREATE OR REPLACE FUNCTION pgland_shadow.format_mirror_call(job bigint, target oid, key_list text, is_same_key text) RETURNS text LANGUAGE sql STABLE
 RETURN pg_catalog.format($body$
   IF pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s') OPERATOR(pg_catalog.>) 0 THEN
     DECLARE
@@ -150,13 +158,18 @@ RETURN pg_catalog.format($body$
       secret pg_catalog.text := pgland_shadow.admit_write(
         %1$s, pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s'), TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND NOT %4$s);
     BEGIN
-      IF secret IS NOT NULL AND pgland_shadow_%1$s.mirror_%2$s(secret, TG_OP OPERATOR(pg_catalog.=) 'INSERT', %3$s) THEN
+      -- No timer can interrupt the copying of a large row.
+      IF secret IS NOT NULL AND pg_catalog.int8gt(%5$s, 1048576) THEN
+        RAISE program_limit_exceeded;
+      ELSIF secret IS NOT NULL AND pgland_shadow_%1$s.mirror_%2$s(secret, TG_OP OPERATOR(pg_catalog.=) 'INSERT', %3$s) THEN
         secret := pgland_shadow.add_mirror_cost(started_at);
       END IF;
     EXCEPTION WHEN OTHERS OR assert_failure THEN
       PERFORM pgland_shadow.record_mirror_failure(%1$s, pg_catalog.concat('a write met the error SQLSTATE ', SQLSTATE));
     END;
-  END IF;$body$, job, target, key_list, is_same_key);
+  END IF;$body$, job, target, key_list, is_same_key, (
+    SELECT concat('0::pg_catalog.int8', string_agg(format(' OPERATOR(pg_catalog.+) coalesce(pg_catalog.pg_column_size(NEW.%I), 0)', attname), ''))
+    FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND attlen = -1 AND NOT attisdropped AND attgenerated <> 'v'));
 
 -- Replaces nextval in the mirror, where that would change what currval and lastval
 -- return to the customer. Whoever locks a number while it is the next one takes it.

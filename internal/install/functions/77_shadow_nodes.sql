@@ -1,5 +1,13 @@
 -- What a shadow landing runs on every database node. See nodes.go and replay_gate.go.
 
+-- Describes a pg_dump that may not have locked its tables yet, or returns NULL. A swap after its snapshot would fail it.
+CREATE OR REPLACE FUNCTION pgland_shadow.find_starting_dump() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  RETURN (SELECT format('process %s runs pg_dump', pid) FROM pg_stat_get_activity(NULL)
+          WHERE application_name = 'pg_dump' AND NOT starts_with(query, 'COPY ') AND datid = (SELECT oid FROM pg_database WHERE datname = current_database()) LIMIT 1);
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland_shadow.describe_node() RETURNS json
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -14,8 +22,10 @@ BEGIN
       FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.usename <> 'pgland' AND replay_lsn IS NOT NULL),
     'has_customers', EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' AND usename <> 'pgland'),
     'foreign_slot', pgland_shadow.find_foreign_slot(),
-    'has_exported_snapshot', EXISTS (SELECT FROM pg_ls_dir('pg_snapshots') name WHERE pg_read_file('pg_snapshots/' || name, true)
-      LIKE (SELECT format(E'%%\ndbid:%s\n%%', oid) FROM pg_database WHERE datname = current_database())),
+    'has_exported_snapshot', EXISTS (SELECT FROM pgland_shadow.list_exported_snapshots()),
+    'starting_dump', pgland_shadow.find_starting_dump(),
+    -- A standby reports a catalog_xmin only if it has a logical slot.
+    'inactive_slot', (SELECT min(slot_name) FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active AND catalog_xmin IS NOT NULL),
     'cluster_size', (SELECT cluster_size FROM pgland.settings));
 END $$;
 

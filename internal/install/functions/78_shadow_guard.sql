@@ -62,6 +62,22 @@ BEGIN
           WHERE proname = caller_name[cardinality(caller_name)]::name AND lanname NOT IN ('c', 'internal')) code (is_volatile, used));
 END $$;
 
+-- Makes the session plan its statements again, also the one that is being planned.
+CREATE OR REPLACE FUNCTION pgland_shadow.discard_plans() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  DISCARD PLANS;
+EXCEPTION WHEN invalid_transaction_state OR insufficient_privilege THEN
+  NULL; -- A parallel query and a maintenance command cannot discard plans.
+END $$;
+
+-- Returns the xmin of each snapshot of this database that a transaction on this node has exported.
+CREATE OR REPLACE FUNCTION pgland_shadow.list_exported_snapshots() RETURNS SETOF xid LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT split_part(split_part(content, E'\nxmin:', 2), E'\n', 1)::xid
+    FROM pg_ls_dir('pg_snapshots') name, pg_read_file('pg_snapshots/' || name, true) content
+    WHERE name NOT LIKE '%.tmp' AND content LIKE (SELECT format(E'%%\ndbid:%s\n%%', oid) FROM pg_database WHERE datname = current_database());
+END $$;
+
 -- A function that is not volatile is being planned with a snapshot that the guard accepts. If the session may
 -- still hold an older one, in a cursor or an outer statement, the function's next call must be planned again.
 CREATE OR REPLACE FUNCTION pgland_shadow.discard_reusable_plan(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -75,10 +91,10 @@ BEGIN
   END IF;
   PERFORM pg_stat_clear_snapshot();
   IF (SELECT age(backend_xmin) >= age(transaction_id::xid) FROM pg_stat_get_activity(pg_backend_pid()), pgland_shadow.jobs WHERE id = job) THEN
-    DISCARD PLANS;
+    PERFORM pgland_shadow.discard_plans();
   END IF;
 EXCEPTION WHEN invalid_transaction_state OR insufficient_privilege THEN
-  NULL; -- A parallel query and a maintenance command cannot discard plans.
+  NULL; -- A parallel query cannot change a setting.
 END $$;
 
 -- True if the caller's snapshot sees the start of a mirror that ran until the swap, and no placeholder in leaf.
@@ -105,6 +121,11 @@ DECLARE
   is_old boolean := EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND transaction_id IS NULL);
   frames text;
 BEGIN
+  -- A cached plan does not evaluate the guard, and the session's next transaction could import an older snapshot.
+  IF EXISTS (SELECT FROM pgland_shadow.list_exported_snapshots() exported (oldest_id)
+             WHERE age(oldest_id) >= (SELECT age(transaction_id::xid) FROM pgland_shadow.jobs WHERE id = job)) THEN
+    PERFORM pgland_shadow.discard_plans();
+  END IF;
   IF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted') THEN
     GET DIAGNOSTICS frames = PG_CONTEXT;
     frames := array_to_string((string_to_array(frames, E'\n'))[3:], E'\n'); -- Omits this function and guard_J.
