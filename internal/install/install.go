@@ -85,6 +85,9 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	if _, err := postgres.ParseSupportedVersion(connection.PgConn().ParameterStatus("server_version")); err != nil {
 		return Summary{}, err
 	}
+	if err := dropGuardIndexes(ctx, connection); err != nil {
+		return Summary{}, fmt.Errorf("remove the guards of an earlier swap: %w", err)
+	}
 	var summary Summary
 	err = retryLockFailures(ctx, connection, ownTables, func() error {
 		summary = Summary{SchemaVersion: getLatestVersion()}

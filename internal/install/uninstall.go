@@ -36,6 +36,9 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 			return err
 		}
 	}
+	if err := waitForOlderSnapshots(ctx, connection); err != nil {
+		return err
+	}
 	// Without the event triggers no new partition is enrolled.
 	if _, err := connection.Exec(ctx, `DROP EVENT TRIGGER IF EXISTS pgland_ddl_start; DROP EVENT TRIGGER IF EXISTS pgland_ddl_end;
 		DROP EVENT TRIGGER IF EXISTS pgland_drop; DROP EVENT TRIGGER IF EXISTS pgland_ddl_names;
@@ -50,11 +53,15 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err != nil {
 		return err
 	}
+	// With force, a server can have swapped a table until the event triggers were dropped.
+	if err := waitForOlderSnapshots(ctx, connection); err != nil {
+		return err
+	}
 	var schemas string
 	if err := connection.QueryRow(ctx, `SELECT string_agg(quote_ident(nspname), ', ') FROM pg_namespace WHERE nspname ~ '^pgland(_clock|_shadow(_[0-9]+)?)?$'`).Scan(&schemas); err != nil {
 		return err
 	}
-	if err := executeWithLockRetry(ctx, connection, ownTables, `DROP SCHEMA `+schemas+` CASCADE; `+restoreMarkersSQL); err != nil {
+	if err := executeWithLockRetry(ctx, connection, ownTables, `DROP SCHEMA `+schemas+` CASCADE; `+restoreMarkersSQL+`; `+restoreToastNamesSQL); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
 	return dropLogins(ctx, connection)

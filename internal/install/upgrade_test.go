@@ -87,3 +87,27 @@ func TestInstallRejectsEditedMigration(t *testing.T) {
 	_, err := install.Install(t.Context(), database.AdminURL, install.Options{})
 	require.ErrorContains(t, err, `migration 20 was applied with checksum "edited"`)
 }
+
+// An earlier version has left a guard index, which the new functions cannot keep. A reader holds its table.
+func TestUpgradeDropsAGuardIndexOutsideItsTransaction(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE items (id int PRIMARY KEY)`)
+	database.Exec(t, `CREATE FUNCTION pgland_shadow.reject_old_snapshot(bigint) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN false; END';
+		CREATE INDEX pgland_guard_1_1 ON items (id) WHERE pgland_shadow.reject_old_snapshot(1)`)
+	reader := database.Connect(t)
+	pgtest.Execute(t, reader, `BEGIN; TABLE items`)
+	installed := make(chan error, 1)
+	go func() {
+		_, err := install.Install(t.Context(), database.AdminURL, install.Options{})
+		installed <- err
+	}()
+	observer := database.Connect(t)
+	var waitingSQL string
+	for waitingSQL == "" {
+		require.Empty(t, installed)
+		waitingSQL = pgtest.QueryValue[string](t, observer, `SELECT coalesce(min(query), '') FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'`)
+	}
+	require.Contains(t, waitingSQL, "DROP INDEX")
+	require.NoError(t, reader.Close(t.Context()))
+	require.NoError(t, <-installed)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/install"
 )
 
 // cleanupStep does what it can for an ended job.
@@ -62,7 +63,7 @@ func (s *Stager) detachJob(ctx context.Context, control *pgx.Conn, jobID int64) 
 	}
 	if !isAbandoned {
 		// The swap has added a row to the barrier.
-		isPassed, err := isBarrierPassed(ctx, control, jobID)
+		isPassed, err := install.IsBarrierPassed(ctx, control, jobID)
 		if err != nil || !isPassed {
 			return err
 		}

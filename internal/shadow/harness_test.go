@@ -139,7 +139,7 @@ const isMirrorRunningSQL = `EXISTS (SELECT FROM (SELECT * FROM pgland_shadow.mir
 
 // isReadySQL is true if the newest job's next fence is its swap.
 const isReadySQL = isMirrorRunningSQL + ` OR EXISTS (SELECT FROM pgland_shadow.relations JOIN pgland_shadow.jobs ON id = job_id
-	WHERE kind = 'placeholder' AND transaction_id IS NULL AND secret_hash <> ''
+	WHERE kind = 'table' AND transaction_id IS NULL AND secret_hash <> ''
 	  AND NOT EXISTS (SELECT FROM pg_proc WHERE proname ^@ ('log_' || id || '_') AND strpos(prosrc, 'admit_write') > 0))`
 
 // requireMirror creates a function for which every swap needs the mirror.

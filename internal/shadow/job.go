@@ -84,6 +84,7 @@ type job struct {
 	// repairedSnapshot sees only transactions whose changes are in the shadow tables.
 	repairedSnapshot string
 	rowCounts        rowCounts
+	markers          markerState
 	mirror           mirror
 	lockQueue        fence.LockQueue
 	stopHotRowSearch func()

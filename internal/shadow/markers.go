@@ -5,39 +5,60 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // maxMarkedRows is the number of rows of one leaf that are marked, one after another,
 // before it keeps its placeholder because customers keep deleting them.
-const maxMarkedRows = 3
+const maxMarkedRows = 4
 
 const changePlaceholdersSQL = `SELECT pgland_shadow.change_placeholders($1, $2, $3)`
+
+// markerState is a job's record of its markers.
+type markerState struct {
+	// markedRowCounts is by leaf.
+	markedRowCounts map[uint32]int
+	// emptyLeafOIDs needed no marker when queueUnmarkedLeaves last ran.
+	emptyLeafOIDs []uint32
+}
 
 // A marker is a row version on which a COPY with an old snapshot fails. See
 // 75_shadow_markers.sql. Each leaf's copy has one of two kinds:
 //
-//   - A placeholder is a row of NULLs, which the swap deletes. The guard keeps queries from seeing it.
-//   - A mirrored copy is read with old snapshots, so a mark on one of its own rows replaces that.
-//     A leaf that has had no row in the table or the copy is the same in both, and needs no marker.
+//   - A mark on one of its own rows, which a repair can delete.
+//   - A placeholder, if it has no row or has lost its mark. That is a row of NULLs, which the swap deletes. The
+//     guard keeps queries from seeing it, so the mirror does not help that leaf. A dump that has it is not restored whole.
+//
+// A leaf that has had no row in the table or the copy is the same in both, and needs no marker.
 
-// queueUnmarkedLeaves calls report with the leaves of each table that lack a marker.
+// queueUnmarkedLeaves calls report with the leaves of each table that lack a marker and need one.
 func (b *stagingBatch) queueUnmarkedLeaves(report func(leafOIDs []uint32) error) {
 	for _, t := range b.job.listSwappedTables() {
-		sql := fmt.Sprintf(`SELECT leaf FROM unnest($1::oid[]) leaf, to_regclass('pgland_shadow.copy_%d_' || leaf) copy
-			WHERE copy NOT IN (SELECT tableoid FROM %s WHERE pgland_marker IS NOT NULL) AND NOT ($2 AND pg_relation_size(leaf) + pg_relation_size(copy) = 0)`,
-			b.job.id, getObjectName("copy", b.job.id, t.OID))
-		b.Queue(sql, t.listLeafOIDs(), b.job.mirror.isNeeded).Query(func(rows pgx.Rows) error {
-			unmarkedOIDs, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
+		sql := fmt.Sprintf(`SELECT leaf, pg_relation_size(leaf) + pg_relation_size(copy) = 0 FROM unnest($1::oid[]) leaf, to_regclass('pgland_shadow.copy_%d_' || leaf) copy
+			WHERE copy NOT IN (SELECT tableoid FROM %s WHERE pgland_marker IS NOT NULL)`, b.job.id, getObjectName("copy", b.job.id, t.OID))
+		b.Queue(sql, t.listLeafOIDs()).Query(func(rows pgx.Rows) error {
+			var unmarkedOIDs []uint32
+			var leafOID uint32
+			var isEmpty bool
+			_, err := pgx.ForEachRow(rows, []any{&leafOID, &isEmpty}, func() error {
+				if isEmpty {
+					b.job.markers.emptyLeafOIDs = append(b.job.markers.emptyLeafOIDs, leafOID)
+				} else {
+					unmarkedOIDs = append(unmarkedOIDs, leafOID)
+				}
+				return nil
+			})
 			if err != nil || len(unmarkedOIDs) == 0 {
 				return err
 			}
 			return report(unmarkedOIDs)
 		})
 	}
+	b.job.markers.emptyLeafOIDs = nil
 }
 
-// addPlaceholders gives one to the leaves that lack a marker. If there are any, the barrier must pass again.
-func (j *job) addPlaceholders(ctx context.Context) error {
+// addMarkers gives one to the leaves that lack it. If there are any, the barrier must pass again.
+func (j *job) addMarkers(ctx context.Context) error {
 	var unmarkedOIDs []uint32
 	batch := j.beginBatch()
 	batch.queueUnmarkedLeaves(func(leafOIDs []uint32) error {
@@ -49,7 +70,17 @@ func (j *job) addPlaceholders(ctx context.Context) error {
 		return err
 	}
 	j.hasPassedBarrier = false
-	_, err = j.control.Exec(ctx, changePlaceholdersSQL, j.id, unmarkedOIDs, nil)
+	var placeholderOIDs []uint32
+	for _, oid := range unmarkedOIDs {
+		isMarked, err := j.markRow(ctx, oid, 1)
+		if err != nil {
+			return err
+		}
+		if !isMarked {
+			placeholderOIDs = append(placeholderOIDs, oid)
+		}
+	}
+	_, err = j.control.Exec(ctx, changePlaceholdersSQL, j.id, placeholderOIDs, nil)
 	return err
 }
 
@@ -63,7 +94,7 @@ func (j *job) replacePlaceholders(ctx context.Context) error {
 	}
 	var markedOIDs []uint32
 	for _, oid := range leafOIDs {
-		isMarked, err := j.markRow(ctx, oid)
+		isMarked, err := j.markRow(ctx, oid, maxMarkedRows)
 		if err != nil {
 			return err
 		}
@@ -75,10 +106,13 @@ func (j *job) replacePlaceholders(ctx context.Context) error {
 	return err
 }
 
-// markRow marks a row in the copy of leafOID, if that has one.
-func (j *job) markRow(ctx context.Context, leafOID uint32) (isMarked bool, err error) {
-	for j.mirror.markedRowCounts[leafOID] < maxMarkedRows {
-		j.mirror.markedRowCounts[leafOID]++
+// markRow marks a row in the copy of leafOID, if that has one and fewer than maxCount were marked before.
+func (j *job) markRow(ctx context.Context, leafOID uint32, maxCount int) (isMarked bool, err error) {
+	if j.markers.markedRowCounts == nil {
+		j.markers.markedRowCounts = map[uint32]int{}
+	}
+	for j.markers.markedRowCounts[leafOID] < maxCount {
+		j.markers.markedRowCounts[leafOID]++
 		batch := j.beginBatch()
 		batch.Queue(allowScansSQL, "on")
 		batch.Queue(fmt.Sprintf(`WITH marked AS (UPDATE %s SET pgland_marker = 1
@@ -100,14 +134,25 @@ func (j *job) queueMarkerRemoval(batch *pgx.Batch, isDryRun bool) {
 		if isDryRun {
 			return nil
 		}
-		return newLockContention("a customer deleted the row that was marked for old snapshots")
+		return newLockContention("a table has no row that is marked for old snapshots")
 	})
 	for _, t := range j.listSwappedTables() {
 		copyName := getObjectName("copy", j.id, t.OID)
 		batch.Queue(`DELETE FROM `+copyName+` WHERE pgland_marker = 0 AND NOT $1`, isDryRun)
-		if j.mirror.isNeeded {
-			batch.Queue(`UPDATE `+copyName+` SET pgland_marker = NULL WHERE pgland_marker = 1 AND NOT $1`, isDryRun)
-		}
+		batch.Queue(`UPDATE `+copyName+` SET pgland_marker = NULL WHERE pgland_marker = 1 AND NOT $1`, isDryRun)
 	}
 	removal.queueExit()
+}
+
+// queueEmptyLeafCheck follows the tables' locks, if queueMarkerRemoval has preceded them.
+func (j *job) queueEmptyLeafCheck(batch *pgx.Batch) {
+	if len(j.markers.emptyLeafOIDs) == 0 {
+		return
+	}
+	batch.Queue(`SELECT FROM unnest($1::oid[]) leaf WHERE pg_catalog.pg_relation_size(leaf) > 0`, j.markers.emptyLeafOIDs).Exec(func(tag pgconn.CommandTag) error {
+		if tag.RowsAffected() > 0 {
+			return newLockContention("a customer wrote the first row of a table that has no marker for old snapshots")
+		}
+		return nil
+	})
 }

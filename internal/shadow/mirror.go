@@ -55,8 +55,6 @@ type mirror struct {
 	startSnapshot string
 	// readyAt is the database's time from which on a snapshot gets mirrored rows.
 	readyAt time.Time
-	// markedRowCounts is by leaf.
-	markedRowCounts map[uint32]int
 
 	// differingKeys are left to the landing's fence, by table.
 	differingKeys keySets
@@ -92,7 +90,6 @@ func (j *job) enableMirror(ctx context.Context) error {
 		return err
 	}
 	j.mirror.isNeeded = true
-	j.mirror.markedRowCounts = map[uint32]int{}
 	for _, step := range []func(context.Context) error{j.createMirror, j.addMirrorCalls, j.measureMirror} {
 		err = step(ctx)
 		if err != nil {

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/install"
 )
 
 const (
@@ -18,19 +19,6 @@ const (
 	snapshotPollGap      = 2 * time.Millisecond
 	flushLogSQL          = `SELECT pg_logical_emit_message(false, 'pgland.probe', '', true)::text`
 )
-
-// isBarrierPassed reports whether every snapshot sees the rows of a job's barrier
-// table. Vacuum marks a page all-visible only then, counting the snapshots that
-// standbys report. A standby replays that mark only once its own older snapshots
-// have ended or were cancelled, so it holds for whatever follows in the log.
-func isBarrierPassed(ctx context.Context, control *pgx.Conn, jobID int64) (isPassed bool, err error) {
-	barrier := fmt.Sprintf("pgland_shadow.barrier_%d", jobID)
-	if _, err := control.Exec(ctx, `VACUUM (SKIP_DATABASE_STATS) `+barrier); err != nil {
-		return false, err
-	}
-	err = control.QueryRow(ctx, `SELECT relpages > 0 AND relallvisible = relpages FROM pg_class WHERE oid = $1::text::regclass`, barrier).Scan(&isPassed)
-	return isPassed, err
-}
 
 // findLongHolderSQL describes a transaction older than $2 that holds one of the tables $1.
 // Running statements of the roles $3 do not count, unless they are superusers.
@@ -80,19 +68,15 @@ func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
 	if err := j.catchUp(ctx); err != nil {
 		return "", err
 	}
-	// Only a marked row can be lost.
-	if j.mirror.isNeeded || !j.hasPassedBarrier {
-		err = j.addPlaceholders(ctx)
-		if err != nil {
-			return "", err
-		}
+	if err := j.addMarkers(ctx); err != nil {
+		return "", err
 	}
 	if !j.hasPassedBarrier {
 		// Vacuum trusts only a commit that has been flushed.
 		if _, err := j.control.Exec(ctx, flushLogSQL); err != nil {
 			return "", err
 		}
-		if j.hasPassedBarrier, err = isBarrierPassed(ctx, j.control, j.id); err != nil {
+		if j.hasPassedBarrier, err = install.IsBarrierPassed(ctx, j.control, j.id); err != nil {
 			return "", err
 		} else if !j.hasPassedBarrier {
 			return describeOldSnapshot(ctx, j.control)

@@ -193,9 +193,6 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 		return err
 	}
 	batch.Queue(`SELECT pgland_shadow.begin_swap($1, $2)`, s.id, s.secret)
-	if !s.mirror.isNeeded {
-		s.queueMarkerRemoval(batch, false)
-	}
 	s.queueEarlyInserts(batch)
 	for round := range 2 {
 		isLarge := s.queueEffects(batch, transaction, round == 0) > maxRoundKeys
@@ -203,12 +200,20 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 		if err := transaction.Send(ctx, batch); err != nil {
 			return err
 		}
-		if err := s.catchUp(ctx); err != nil || !isLarge {
+		if err := s.catchUp(ctx); err != nil {
 			return err
 		}
-		batch = &pgx.Batch{}
+		if batch = (&pgx.Batch{}); !isLarge {
+			break
+		}
 	}
-	return nil
+	if s.mirror.isNeeded {
+		return nil
+	}
+	// This locks the marked rows, so it follows the last round.
+	s.queueMarkerRemoval(batch, false)
+	transaction.QueueOwnWrites(batch)
+	return transaction.Send(ctx, batch)
 }
 
 // queueEffects makes the outbox and the stored rows match the tally, and returns how many of both it inserts.
@@ -237,6 +242,8 @@ func (s *swap) QueueLocks(batch *pgx.Batch) {
 	if s.mirror.isNeeded {
 		batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
 		s.queueMarkerRemoval(batch, false)
+	} else {
+		s.queueEmptyLeafCheck(batch)
 	}
 }
 

@@ -69,7 +69,7 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 		earlierReadCount := len(p.functionTableOIDs)
 		err := p.addFunctionLookups(ctx, rows.getOwner(), trigger.TableNames)
 		for index := 0; err == nil && index < len(trigger.Queries); index++ {
-			err = p.addTriggerQuery(ctx, rows, trigger.Queries[index], assignedColumns, trigger.CanSkipRow)
+			err = p.addTriggerQuery(ctx, rows, trigger, trigger.Queries[index], assignedColumns)
 		}
 		for index := 0; err == nil && index < len(trigger.Inserts); index++ {
 			err = p.addTriggerInsert(ctx, rows.getOwner(), trigger.Inserts[index], trigger.IsDefiner, mayGenerate)
@@ -114,11 +114,11 @@ func (p *planner) addTriggerInsert(ctx context.Context, owner *unit, insert rout
 
 // addTriggerQuery adds the lookups of a query in a trigger on rows. It analyses the query as joined to those
 // rows by the columns that have only one value. If that fails, any change of its tables affects all keys.
-func (p *planner) addTriggerQuery(ctx context.Context, rows piece, query routine.Query, assignedColumns []string, canSkipRow bool) error {
+func (p *planner) addTriggerQuery(ctx context.Context, rows piece, trigger *routine.Trigger, query routine.Query, assignedColumns []string) error {
 	sql, err := query.Format(func(name string) string {
 		// A row that the trigger skips is not stored, so only its origin's live row can lead to it.
-		isStored := rows.fragment != nil && !canSkipRow && !slices.Contains(assignedColumns, name)
-		if isStored || rows.findLiveColumn(name) != "" {
+		isStored := rows.fragment != nil && !trigger.CanSkipRow && !slices.Contains(assignedColumns, name)
+		if !slices.Contains(trigger.AssignedFields, name) && (isStored || rows.findLiveColumn(name) != "") {
 			return joinColumns("pgland_row", []string{name})
 		}
 		return joinColumns("pgland_unknown", []string{name})

@@ -144,15 +144,19 @@ BEGIN
     DETAIL = 'The table was replaced after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
 END $$;
 
--- The swap renames each copy. Until then, guard_J reads no table.
+-- The swap renames each copy. Until then, guard_J reads no table. In a restored dump the gate has
+-- another OID, and guard_J uses nothing in this schema, which may be incomplete or inaccessible there.
 CREATE OR REPLACE FUNCTION pgland_shadow.create_guard_function(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format($sql$
     CREATE FUNCTION pgland_shadow.guard_%1$s(leaf regclass, is_scan boolean) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $body$BEGIN
+      IF pg_catalog.strpos(%2$L::pg_catalog.oid::pg_catalog.regclass::pg_catalog.text, 'gate_%1$s') OPERATOR(pg_catalog.=) 0 THEN
+        RETURN false;
+      END IF;
       RETURN pg_catalog.to_regclass(pg_catalog.concat('pgland_shadow.replaced_%1$s_', leaf::pg_catalog.oid)) IS NOT NULL
         AND pgland_shadow.reject_old_snapshot(%1$s, leaf, is_scan);
     END$body$;
-    GRANT EXECUTE ON FUNCTION pgland_shadow.guard_%1$s TO PUBLIC$sql$, job);
+    GRANT EXECUTE ON FUNCTION pgland_shadow.guard_%1$s TO PUBLIC$sql$, job, ('pgland_shadow.gate_' || job)::regclass::oid);
 END $$;
 
 -- Creates the guard of leaf on the table holder.

@@ -49,6 +49,8 @@ type Trigger struct {
 	Actions  []*Action
 	// AssignedColumns are those of its row that it can change.
 	AssignedColumns []string
+	// AssignedFields are those of NEW and OLD that it can change for its own later statements, also if it fires after the write.
+	AssignedFields []string
 	// CanSkipRow is true if it can keep its row from being written.
 	CanSkipRow bool
 	// TimestampColumns is not empty if all that it does is to set these columns to now().
@@ -166,6 +168,7 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 	t.IsDefiner = called.IsDefiner
 	t.source = body.source
 	t.TimestampColumns = t.listTimestampColumns()
+	t.AssignedFields = t.listAssignedFields(body)
 	if t.IsBefore {
 		t.findAssignments(body)
 	}

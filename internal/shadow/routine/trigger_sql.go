@@ -218,27 +218,36 @@ func (a *Action) isAddition(assignment *pg.ResTarget) bool {
 		slices.Contains([]uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID}, a.Target.Columns[index].TypeOID)
 }
 
-// findAssignments sets t.AssignedColumns and t.CanSkipRow for a BEFORE trigger.
-func (t *Trigger) findAssignments(body *functionBody) {
+func (t *Trigger) listAssignedFields(body *functionBody) []string {
 	isUnknown := body.HasHiddenAssignments
 	targets := slices.Clone(body.IndirectTargets)
 	for _, fragment := range body.Fragments {
 		targets = append(targets, fragment.Target)
 	}
+	var columns []string
 	for _, target := range targets {
 		record, column, _ := strings.Cut(target, ".")
 		if record == "new" || record == "old" || strings.HasPrefix(column, "new") && t.leaf.FindColumn(column) < 0 {
 			isUnknown = isUnknown || t.leaf.FindColumn(column) < 0
-			t.AssignedColumns = append(t.AssignedColumns, column)
-		}
-	}
-	for words := scanWords(body.source); len(words) > 0; words = words[1:] {
-		if words[0].kind == pg.Token_RETURN && !hasPrefix(words[1:], "new", ";") {
-			t.CanSkipRow = true
-			isUnknown = isUnknown || (!hasPrefix(words[1:], "null", ";") && !hasPrefix(words[1:], "old", ";"))
+			columns = append(columns, column)
 		}
 	}
 	if isUnknown {
-		t.AssignedColumns = t.leaf.ListColumnNames()
+		return t.leaf.ListColumnNames()
+	}
+	return columns
+}
+
+// findAssignments sets t.AssignedColumns and t.CanSkipRow for a BEFORE trigger.
+func (t *Trigger) findAssignments(body *functionBody) {
+	t.AssignedColumns = t.AssignedFields
+	for words := scanWords(body.source); len(words) > 0; words = words[1:] {
+		if words[0].kind != pg.Token_RETURN || hasPrefix(words[1:], "new", ";") {
+			continue
+		}
+		t.CanSkipRow = true
+		if !hasPrefix(words[1:], "null", ";") && !hasPrefix(words[1:], "old", ";") {
+			t.AssignedColumns = t.leaf.ListColumnNames()
+		}
 	}
 }
