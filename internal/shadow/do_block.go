@@ -71,6 +71,7 @@ type doBlock struct {
 	*planner
 	datums []blockNode
 	// typeNames and values have the type, and an expression for the present value, of each variable.
+	// As an output column, that expression has the variable's name.
 	typeNames map[string]string
 	values    map[string]string
 }
@@ -115,7 +116,7 @@ func (b *doBlock) declareVariable(ctx context.Context, datum blockNode) error {
 		return newBlockObstacle("a variable that is a record, NOT NULL, or declared with %TYPE")
 	}
 	b.typeNames[variable.Name] = typeName
-	b.values[variable.Name] = "CAST(NULL AS " + typeName + ")"
+	b.values[variable.Name] = fmt.Sprintf("(SELECT CAST(NULL AS %s) AS %s)", typeName, syntax.QuoteIdentifier(variable.Name))
 	if variable.Default == nil {
 		return nil
 	}
@@ -206,10 +207,39 @@ func (b *doBlock) substituteVariables(sql string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	syntax.Replace(node, func(reference *pg.Node) *pg.Node {
-		return syntax.ParseExpression(b.values[strings.Join(syntax.GetNames(reference.GetColumnRef().GetFields()), ".")])
-	})
+	if b.hasUnprovenName(node) {
+		return "", newBlockObstacle("a variable's name alone in ORDER BY, GROUP BY or DISTINCT ON, or in a definition")
+	}
+	syntax.Replace(node, func(reference *pg.Node) *pg.Node { return syntax.ParseExpression(b.findValue(reference)) })
 	return relational.DeparseStatement(node)
+}
+
+// findValue returns the expression for the variable that reference, which may be nil, names. It is "" for any other node.
+func (b *doBlock) findValue(reference *pg.Node) string {
+	return b.values[strings.Join(syntax.GetNames(reference.GetColumnRef().GetFields()), ".")]
+}
+
+// hasUnprovenName is true if statement has a variable's name where PostgreSQL
+// can take it for a column's without asking PL/pgSQL, which then rejects nothing.
+func (b *doBlock) hasUnprovenName(statement *pg.Node) bool {
+	hasParameters := true
+	switch statement.Node.(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_CreateTableAsStmt:
+	default:
+		hasParameters = false
+	}
+	return syntax.Contains(statement, func(node any) bool {
+		column, isColumn := node.(*pg.ColumnRef)
+		query, _ := node.(*pg.SelectStmt)
+		return (isColumn && !hasParameters && b.isVariableItem(&pg.Node{Node: &pg.Node_ColumnRef{ColumnRef: column}})) ||
+			slices.ContainsFunc(slices.Concat(query.GetSortClause(), query.GetGroupClause(), query.GetDistinctClause()), b.isVariableItem)
+	})
+}
+
+// isVariableItem reports whether an item of ORDER BY, GROUP BY or DISTINCT ON is a variable's name, or a list with one.
+func (b *doBlock) isVariableItem(item *pg.Node) bool {
+	return b.findValue(cmp.Or(item.GetSortBy().GetNode(), item)) != "" ||
+		slices.ContainsFunc(slices.Concat(item.GetGroupingSet().GetContent(), item.GetRowExpr().GetArgs()), b.isVariableItem)
 }
 
 func (b *doBlock) addSQL(ctx context.Context, sql string) error {
@@ -227,7 +257,7 @@ func (b *doBlock) assignRow(ctx context.Context, names []string, with, query str
 	values := map[string]string{}
 	for index, name := range names {
 		definitions = append(definitions, fmt.Sprintf("value_%d %s", index, b.typeNames[name]))
-		values[name] = fmt.Sprintf("(SELECT %s.value_%d FROM %s.%[1]s)", tableName, index, temporarySchema)
+		values[name] = fmt.Sprintf("(SELECT %s.value_%d AS %s FROM %s.%[1]s)", tableName, index, syntax.QuoteIdentifier(name), temporarySchema)
 	}
 	_, err := b.createIntermediate(ctx, tableName, "("+strings.Join(definitions, ", ")+")")
 	if err == nil {

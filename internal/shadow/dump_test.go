@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
 )
@@ -19,7 +20,7 @@ import (
 // restoreDump restores a full dump of the database into a new one, and returns that and pg_restore's error.
 func (f *fixture) restoreDump(arguments ...string) (*pgtest.Database, error) {
 	path := filepath.Join(f.t.TempDir(), "dump")
-	f.dump(f.AdminURL, "--format=custom", "--file="+path)
+	require.NoError(f.t, exec.CommandContext(f.t.Context(), f.Instance.Binaries.GetPath("pg_dump"), "--format=custom", "--file="+path, f.AdminURL).Run())
 	restored := pgtest.NewDatabase(f.t)
 	output, err := exec.CommandContext(f.t.Context(), f.Instance.Binaries.GetPath("pg_restore"), append(arguments, "--dbname="+restored.URL, path)...).CombinedOutput()
 	f.t.Logf("%.500s", output)
@@ -60,7 +61,7 @@ func TestGuardInARestoredDumpIsInactive(t *testing.T) {
 	f.landAndStop(addPoint)
 	restored, err := f.restoreDump("--no-privileges")
 	require.NoError(t, err)
-	restored.Exec(t, `SET ROLE app; SELECT count(*) FROM accounts; UPDATE accounts SET handle = NULL WHERE id < 0`)
+	assert.Equal(t, accountCount, pgtest.QueryValue[int](t, pgtest.Connect(t, restored.GetRoleURL(installtest.AppRole, installtest.Password)), `SELECT count(*) FROM accounts`))
 }
 
 func TestUninstallWaitsForSnapshotsThatAreOlderThanASwap(t *testing.T) {

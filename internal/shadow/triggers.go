@@ -115,10 +115,11 @@ func (p *planner) addTriggerInsert(ctx context.Context, owner *unit, insert rout
 // addTriggerQuery adds the lookups of a query in a trigger on rows. It analyses the query as joined to those
 // rows by the columns that have only one value. If that fails, any change of its tables affects all keys.
 func (p *planner) addTriggerQuery(ctx context.Context, rows piece, trigger *routine.Trigger, query routine.Query, assignedColumns []string) error {
-	sql, err := query.Format(func(name string) string {
+	sql, err := query.Format(func(field routine.Field) string {
+		name := field.Column
 		// A row that the trigger skips is not stored, so only its origin's live row can lead to it.
 		isStored := rows.fragment != nil && !trigger.CanSkipRow && !slices.Contains(assignedColumns, name)
-		if !slices.Contains(trigger.AssignedFields, name) && (isStored || rows.findLiveColumn(name) != "") {
+		if trigger.HasRowValue(field) && (isStored || rows.findLiveColumn(name) != "") {
 			return joinColumns("pgland_row", []string{name})
 		}
 		return joinColumns("pgland_unknown", []string{name})

@@ -192,16 +192,3 @@ func TestMirrorComparesAColumnThatIsOnlySometimesGenerated(t *testing.T) {
 		INSERT INTO entries (id) SELECT -id FROM items WHERE id < 9;` + incrementSQL)))
 	assert.Equal(t, "2", f.queryText(`SELECT reference FROM entries WHERE id = 50`))
 }
-
-// The trigger looks up another value than the one that is stored.
-func TestLookupByAFieldThatAnAfterTriggerAssignsIsNotStale(t *testing.T) {
-	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE rates (code text PRIMARY KEY, rate int); INSERT INTO rates VALUES ('default', 3);
-		CREATE TABLE history (id int PRIMARY KEY, rate int);
-		CREATE FUNCTION record_rate() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-		  NEW.note := 'default'; INSERT INTO history SELECT NEW.id, rate FROM rates WHERE code = NEW.note; RETURN NULL; END$$;
-		CREATE TRIGGER recorded AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION record_rate();`})
-	current := f.stage(f.submit(incrementSQL))
-	f.write(`UPDATE rates SET rate = 9`)
-	f.requireLanded(current)
-	assert.Equal(t, "9", f.queryText(`SELECT min(rate) FROM history`))
-}

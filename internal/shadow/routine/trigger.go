@@ -49,8 +49,6 @@ type Trigger struct {
 	Actions  []*Action
 	// AssignedColumns are those of its row that it can change.
 	AssignedColumns []string
-	// AssignedFields are those of NEW and OLD that it can change for its own later statements, also if it fires after the write.
-	AssignedFields []string
 	// CanSkipRow is true if it can keep its row from being written.
 	CanSkipRow bool
 	// TimestampColumns is not empty if all that it does is to set these columns to now().
@@ -63,6 +61,9 @@ type Trigger struct {
 	tables    *catalog.Catalog
 	leaf      *catalog.Table
 	statement *pg.CreateTrigStmt
+	writes    Writes
+	// assignedFields are those of NEW and OLD that it can change for its own later statements, also if it fires after the write.
+	assignedFields []string
 	// source is empty for a built-in function, which is not copied.
 	source string
 	// searchPath is the value of the function's SET clause, or nil.
@@ -97,7 +98,7 @@ func (i *Inspector) InspectTriggers(
 			return nil, obstacle.New(obstacle.UseRanges, "it fires %s on %s, which is a statement or constraint trigger, or has a transition table",
 				statement.Trigname, leaf.QualifiedName)
 		}
-		trigger := &Trigger{Name: statement.Trigname, IsBefore: statement.Timing == timingBefore, inspector: i, tables: tables, leaf: leaf, statement: statement}
+		trigger := &Trigger{Name: statement.Trigname, IsBefore: statement.Timing == timingBefore, inspector: i, tables: tables, leaf: leaf, statement: statement, writes: writes}
 		err = trigger.inspect(ctx, record.FunctionOID)
 		if err == nil {
 			err = trigger.prepareCreation(writes)
@@ -168,7 +169,7 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 	t.IsDefiner = called.IsDefiner
 	t.source = body.source
 	t.TimestampColumns = t.listTimestampColumns()
-	t.AssignedFields = t.listAssignedFields(body)
+	t.assignedFields = t.listAssignedFields(body)
 	if t.IsBefore {
 		t.findAssignments(body)
 	}

@@ -65,9 +65,15 @@ func replaceFields(root *pg.Node, format func(Field) string) *pg.Node {
 	return root
 }
 
-// Format returns the query with formatColumn(name) in place of NEW.name and OLD.name.
-func (q Query) Format(formatColumn func(name string) string) (string, error) {
-	return relational.DeparseStatement(replaceFields(q.node, func(field Field) string { return formatColumn(field.Column) }))
+// Format returns the query with the result of formatField in place of each field of NEW and OLD.
+func (q Query) Format(formatField func(Field) string) (string, error) {
+	return relational.DeparseStatement(replaceFields(q.node, formatField))
+}
+
+// HasRowValue is false if field can differ from its row's column, because the trigger assigns it or its record can be NULL.
+func (t *Trigger) HasRowValue(field Field) bool {
+	canBeNull := (field.Record == "new" && t.writes.Deletes && t.statement.Events&eventDelete != 0) || (field.Record == "old" && t.writes.Inserts)
+	return !canBeNull && !slices.Contains(t.assignedFields, field.Column)
 }
 
 // Join returns the statement for the rows of calls, which has a column for each field.
@@ -240,7 +246,7 @@ func (t *Trigger) listAssignedFields(body *functionBody) []string {
 
 // findAssignments sets t.AssignedColumns and t.CanSkipRow for a BEFORE trigger.
 func (t *Trigger) findAssignments(body *functionBody) {
-	t.AssignedColumns = t.AssignedFields
+	t.AssignedColumns = t.assignedFields
 	for words := scanWords(body.source); len(words) > 0; words = words[1:] {
 		if words[0].kind != pg.Token_RETURN || hasPrefix(words[1:], "new", ";") {
 			continue

@@ -1,0 +1,54 @@
+package shadow_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// Each trigger looks up another value than the one that is stored.
+func TestLookupByAFieldThatIsNotStoredIsNotStale(t *testing.T) {
+	t.Parallel()
+	const lookupSQL = `INSERT INTO history SELECT coalesce(NEW.id, OLD.id), rate FROM rates WHERE code = `
+	for name, test := range map[string]struct{ body, change string }{
+		"assigned after the write": {`NEW.note := 'default'; ` + lookupSQL + `NEW.note`, incrementSQL},
+		"NEW of a deletion":        {lookupSQL + `coalesce(NEW.note, 'default')`, `DELETE FROM items`},
+		"OLD of an insert":         {lookupSQL + `coalesce(OLD.note, 'default')`, `INSERT INTO items SELECT -id, value, note FROM items`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE rates (code text PRIMARY KEY, rate int); INSERT INTO rates VALUES ('default', 3);
+				CREATE TABLE history (id int PRIMARY KEY, rate int);
+				CREATE FUNCTION record_rate() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN ` + test.body + `; RETURN NULL; END$$;
+				CREATE TRIGGER recorded AFTER INSERT OR UPDATE OR DELETE ON items FOR EACH ROW EXECUTE FUNCTION record_rate();`})
+			current := f.stage(f.submit(test.change))
+			f.write(`UPDATE rates SET rate = 9`)
+			f.requireLanded(current)
+			assert.Equal(t, "9", f.queryText(`SELECT min(rate) FROM history`))
+		})
+	}
+}
+
+// The rehearsal has one fee, so the comparison cannot notice another order or grouping.
+func TestVariableThatPostgreSQLMayNotSubstituteIsAnObstacle(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE fees (id int PRIMARY KEY, fee int, day int); INSERT INTO fees VALUES (1, 1, 1);`})
+	for _, statement := range []string{
+		`SELECT f.fee, f.day INTO fee, day FROM fees f ORDER BY day DESC LIMIT 1`,
+		`SELECT sum(q.fee) INTO fee FROM (SELECT DISTINCT ON (day) f.fee, f.day FROM fees f) q`,
+		`SELECT count(*) INTO fee FROM (SELECT f.id + 1 AS day FROM (SELECT id FROM fees) f GROUP BY GROUPING SETS ((day), (f.id + 1))) q`,
+		`CREATE TEMP TABLE limited (fee int CHECK (fee > 0)); fee := 1`,
+	} {
+		rehearsed := f.rehearse(`DO $$DECLARE fee int; day int; BEGIN ` + statement + `; UPDATE items SET value = value + fee; END$$`)
+		require.NotNil(t, rehearsed.Evidence.Shadow.Obstacle, statement)
+		assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, "a variable's name", statement)
+	}
+}
+
+// Otherwise the subquery's name would refer to the column of items.
+func TestVariableGivesItsNameToAnOutputColumn(t *testing.T) {
+	s := scenario{
+		schema: itemsSQL + `UPDATE items SET value = 7;`, staged: `UPDATE items SET value = 8 WHERE id = 1`,
+		change: `DO $$DECLARE value int := 7; BEGIN CREATE TEMP TABLE chosen AS SELECT value; END$$; UPDATE items SET note = (SELECT value FROM chosen)`,
+	}
+	startScenario(t, s).requireResultOfPlainSQL(s, false)
+}
