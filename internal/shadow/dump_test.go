@@ -74,3 +74,10 @@ func TestUninstallWaitsForSnapshotsThatAreOlderThanASwap(t *testing.T) {
 	_, err := reader.Exec(t.Context(), readPointsSQL)
 	require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
 }
+
+// The old rows have a value in a dropped column, and none in a column that was added with a default.
+func TestReplacedTableCanBeRead(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `ALTER TABLE items DROP value, ADD points int NOT NULL DEFAULT 7;`})
+	f.landAndStop(`UPDATE items SET points = points + 1`)
+	assert.Equal(t, "n9 7", f.queryText(`SELECT note || ' ' || points FROM `+f.getOwnName("items")+` WHERE id = 9`))
+}

@@ -29,6 +29,8 @@ const (
 	maxMirrorDuration = 2 * time.Millisecond
 	// A trial is repeated because a busy machine only ever makes it slower.
 	mirrorTrialCount, mirrorTrialKeyCount = 20, 2
+	// Up to maxBorderlineDuration, the machine's load may be the only cause, so there are more trials.
+	maxMirrorTrialCount, maxBorderlineDuration = 300, 3 * maxMirrorDuration
 	// mirrorTrialKeyStep is the number of keys that are skipped after a trial has failed.
 	mirrorTrialKeyStep = 100
 	// maxLookupRows is the number of joined rows that one key may read there.
@@ -169,7 +171,10 @@ func (j *job) measureMirror(ctx context.Context) error {
 // findFastestTrial takes other keys after a row's error. The copy is outdated, so only a repair can judge that.
 func (j *job) findFastestTrial(ctx context.Context, t *table) (time.Duration, error) {
 	fastest := time.Duration(math.MaxInt64)
-	for count, offset := 0, 0; count < mirrorTrialCount && fastest > maxMirrorDuration; count++ {
+	for count, offset := 0, 0; count < maxMirrorTrialCount && fastest > maxMirrorDuration; count++ {
+		if count >= mirrorTrialCount && fastest > maxBorderlineDuration {
+			break
+		}
 		keys, err := j.listTrialKeys(ctx, t, offset)
 		if err != nil {
 			return 0, err

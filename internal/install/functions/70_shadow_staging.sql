@@ -224,6 +224,11 @@ BEGIN
   FOR dropped_name IN SELECT attname FROM pg_attribute WHERE attrelid = target AND attisdropped AND attnum < marker_number LOOP
     EXECUTE format('ALTER TABLE %s DROP COLUMN %I', copy_name, dropped_name);
   END LOOP;
+  -- After the swap this table has the old rows, which pg_dump reads. They can have values of dropped columns, and lack those of added ones.
+  UPDATE pg_attribute own SET (attlen, attbyval, attalign, atthasmissing, attmissingval) =
+      (CASE WHEN a.attisdropped AND a.attbyval AND a.attlen = 3 THEN 4 ELSE a.attlen END, a.attbyval, a.attalign, a.atthasmissing, a.attmissingval)
+    FROM pg_attribute a
+    WHERE own.attrelid = copy_name::regclass AND a.attrelid = target AND a.attnum = own.attnum AND a.attnum < marker_number AND (a.attisdropped OR a.atthasmissing);
   IF live.relispartition THEN
     EXECUTE format('ALTER TABLE %s ATTACH PARTITION %s %s', pgland_shadow.create_table_like(job, (SELECT inhparent FROM pg_inherits WHERE inhrelid = target)),
                    copy_name, pg_get_expr(live.relpartbound, target));
