@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
 )
@@ -105,4 +106,14 @@ func TestRoleSettingThatChangesBeforeTheSwapRestartsStaging(t *testing.T) {
 	f, _ := startLeaderOfCluster(t, 0, "")
 	f.beforeAttempt = func() { f.Exec(t, `ALTER ROLE app SET app.bonus = 5`) }
 	f.requireLanded(f.newLanding(f.submit(addPoint)))
+}
+
+// This is expected to fail: the job's tables keep a column of the type until the cleanup.
+func TestCompositeTypeCanBeAlteredDuringStaging(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TYPE pair AS (first int, second int); ALTER TABLE items ADD bounds pair;`})
+	current := f.stage(f.submit(incrementSQL))
+	defer current.Close(t.Context())
+	_, err := f.Connect(t).Exec(t.Context(), `ALTER TABLE items DROP bounds; ALTER TYPE pair ALTER ATTRIBUTE first TYPE bigint`)
+	require.ErrorContains(t, err, "uses it", "the known failure is gone: require success here")
+	t.Skip("expected failure: ", err)
 }

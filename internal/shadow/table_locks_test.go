@@ -3,11 +3,14 @@ package shadow_test
 import (
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 // Whenever pgland waits for the table, the customer that it waits for asks for a stronger lock.
@@ -53,5 +56,28 @@ func TestCustomerThatUpgradesItsLockLosesNoDeadlock(t *testing.T) {
 			f.requireLanded(f.newLanding(request))
 			upgrading.Wait()
 		})
+	}
+}
+
+// This is expected to fail: after a failed try, a swap of several tables holds a weak lock on each while it waits.
+func TestCustomerThatUpgradesItsLockDuringALaterTryLosesNoDeadlock(t *testing.T) {
+	f := newFixture(t, "")
+	customer := pgtest.Connect(t, f.AdminURL)
+	pgtest.Execute(t, customer, `SET track_activities = off; SET lock_timeout = '1ms'`)
+	var upgrading sync.WaitGroup
+	var err error
+	f.beforeSwap = func() {
+		pgtest.Execute(t, customer, `BEGIN; LOCK accounts IN ROW EXCLUSIVE MODE; SAVEPOINT s`)
+		upgrading.Go(func() {
+			for deadline := time.Now().Add(testTimeout / 4); sqlstate.GetCode(err) != pgerrcode.DeadlockDetected && time.Now().Before(deadline); {
+				_, err = customer.Exec(t.Context(), `ROLLBACK TO s; SELECT pg_sleep(0.002); LOCK accounts; ROLLBACK TO s`)
+			}
+			assert.NoError(t, customer.Close(t.Context()))
+		})
+	}
+	f.requireLanded(f.newLanding(f.submit(markedChange)))
+	upgrading.Wait()
+	if sqlstate.GetCode(err) == pgerrcode.DeadlockDetected {
+		t.Skip("expected failure: ", err)
 	}
 }
