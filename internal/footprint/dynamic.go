@@ -166,7 +166,9 @@ func listTriggerTexts(trigger *triggerDefinition, table *tableDefinition) map[st
 func (a *analyzer) findCallsInText(root any, env environment) {
 	syntax.Walk(root, func(node any) bool {
 		if literal, isLiteral := node.(*pg.A_Const); isLiteral {
-			a.recordIrreversibleCall(proposal.FindIrreversibleCall(literal.GetSval().GetSval()), env)
+			text := literal.GetSval().GetSval()
+			a.recordIrreversibleCall(proposal.FindIrreversibleCall(text), env)
+			env.site.readsCurrval = env.site.readsCurrval || mentionsName(text, "currval") || mentionsName(text, "lastval")
 		}
 		return true
 	})

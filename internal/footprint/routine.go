@@ -100,7 +100,7 @@ func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env env
 	if name == "currval" || name == "lastval" || name == "setseed" {
 		env.site.addNontransactionalUse()
 	}
-	env.site.readsCurrval = env.site.readsCurrval || name == "currval"
+	env.site.readsCurrval = env.site.readsCurrval || name == "currval" || name == "lastval"
 	env.site.addUntrackedRead(classifyBuiltinFunction(name))
 	a.looksUpObjects = a.looksUpObjects || readsDefinitions(name)
 	a.readsSystemTables = a.readsSystemTables || a.looksUpObjects

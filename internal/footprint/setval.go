@@ -14,8 +14,10 @@ const (
 	SetvalForbidden SetvalMode = ""
 	// SetvalDeferred moves the sequence with the verdict.
 	SetvalDeferred SetvalMode = "deferred"
-	// SetvalImmediate is for a proposal that can use a sequence after the call.
+	// SetvalImmediate is for a proposal that can use a sequence after the call, or roll the call back and go on.
 	SetvalImmediate SetvalMode = "immediate"
+	// SetvalBeforeCurrval refuses the call, because currval and lastval could differ from PostgreSQL's after it.
+	SetvalBeforeCurrval SetvalMode = "before_currval"
 )
 
 // recordIrreversibleCall notes that the site can call the named function, unless name is empty.
@@ -39,13 +41,18 @@ func (a *analyzer) resolveSetvalCalls() {
 	for _, current := range a.setvalSites {
 		firstOrder = min(firstOrder, current.origins[0].getOrder())
 	}
+	canRunLater := func(current *site) bool { return current.isDeferred || current.getLastOrder() >= firstOrder }
 	usesSequenceLater := func(current *site) bool {
-		usesSequence := len(current.sessionUse.Sequences) > 0 || current.readsCurrval || slices.Contains(current.untrackedKinds, UntrackedSequences)
-		return (usesSequence || current.opaqueReason != "") && (current.isDeferred || current.getLastOrder() >= firstOrder)
+		usesSequence := len(current.sessionUse.Sequences) > 0 || slices.Contains(current.untrackedKinds, UntrackedSequences)
+		return (usesSequence || current.opaqueReason != "") && canRunLater(current)
 	}
-	a.SetvalMode = SetvalDeferred
-	if slices.ContainsFunc(a.sites, usesSequenceLater) {
+	switch {
+	case slices.ContainsFunc(a.sites, func(current *site) bool { return current.readsCurrval && canRunLater(current) }):
+		a.SetvalMode = SetvalBeforeCurrval
+	case slices.ContainsFunc(a.sites, usesSequenceLater), slices.ContainsFunc(a.setvalSites, func(current *site) bool { return current.catchesErrors }):
 		a.SetvalMode = SetvalImmediate
+	default:
+		a.SetvalMode = SetvalDeferred
 	}
 	for _, current := range a.setvalSites {
 		current.addSequence(anyName)
