@@ -82,6 +82,8 @@ type Proposal struct {
 	Paused bool `json:"paused,omitempty"`
 
 	Source string `json:"source,omitempty"`
+	// DataLines has the long runs of COPY data in Source. Only the operation get-proposal sets it.
+	DataLines []LineRange `json:"data_lines,omitempty"`
 	// DriftPercent is the file's limit on the difference between the counts of
 	// the landing and those of Rehearsal.
 	DriftPercent float64 `json:"drift_percent,omitempty"`
@@ -135,6 +137,12 @@ type Plan struct {
 	Risk *Refusal `json:"risk,omitempty"`
 	// BatchTable, if set, is a table by whose keys the file could land as a series instead.
 	BatchTable string `json:"batch_table,omitempty"`
+}
+
+// LineRange is the lines of a file from First to Last, inclusive, counted from 1.
+type LineRange struct {
+	First int `json:"first"`
+	Last  int `json:"last"`
 }
 
 // PlanStep says how one statement, check or effect query runs.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +22,9 @@ const tokenHint = "Set PGLAND_TOKEN to a token from `pgland token create`."
 // SessionScheme is the Authorization scheme under which the web page's handler
 // passes the secret of a browser session.
 const SessionScheme = "Session"
+
+// shownPrincipalHeader has the escaped name that the web page shows. All tabs of a browser share one session.
+const shownPrincipalHeader = "Pgland-Principal"
 
 // call is the state of one authenticated request.
 type call struct {
@@ -131,6 +135,11 @@ func (a *API) authenticateCall(ctx huma.Context, current *call) (err error) {
 	}
 	if current.principal, err = authenticate(lookupContext, current.Pool, strings.TrimSpace(token)); err != nil {
 		return err
+	}
+	if shown := ctx.Header(shownPrincipalHeader); shown != "" {
+		if name, _ := url.PathUnescape(shown); name != current.principal.Name {
+			return newProblem(model.ErrorUnauthenticated, "this browser has signed in as another person since the page was loaded")
+		}
 	}
 	return current.checkScope(getScope(ctx.Operation()))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/pgland/pgland/internal/auth"
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
@@ -78,6 +79,14 @@ func listProposals(ctx context.Context, current *call, input *listProposalsInput
 }
 
 func (a *API) getProposal(ctx context.Context, current *call, input *getProposalInput) (*model.Proposal, error) {
+	found, err := a.waitForProposal(ctx, current, input)
+	if err == nil {
+		found.DataLines = proposal.ListDataLines(found.Source)
+	}
+	return found, err
+}
+
+func (a *API) waitForProposal(ctx context.Context, current *call, input *getProposalInput) (*model.Proposal, error) {
 	if input.getWait() == 0 {
 		stored, err := current.Store.GetProposal(ctx, input.ID)
 		return current.filterProposal(ctx, stored, err)

@@ -39,7 +39,7 @@ func (*RowLogInput) getWait() time.Duration { return rowLogTimeout }
 type RowFilterInput struct {
 	RowLogInput
 	Table string `query:"table" doc:"A written table, with or without its schema."`
-	Key   string `query:"key" doc:"The row's key before or after the write: 4, id=4, or a=1,b=x."`
+	Key   string `query:"key" doc:"Values of the row before or after the write: 4 for a key column, id=4 for any column, or a=1,b=x."`
 }
 
 type listRowsInput struct {

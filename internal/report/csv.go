@@ -54,7 +54,7 @@ func disableFormula(value string) string {
 	if strings.IndexAny(visible, formulaCharacters) != 0 && strings.IndexAny(value, "\t\r") != 0 {
 		return value
 	}
-	if _, err := strconv.ParseFloat(value, 64); err == nil && strings.Trim(value, "-.0123456789") == "" {
+	if _, err := strconv.ParseFloat(value, 64); err == nil && value[0] == '-' && strings.Trim(value, "+-.0123456789e") == "" {
 		return value
 	}
 	return "'" + value

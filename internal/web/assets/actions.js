@@ -2,28 +2,40 @@
 
 import { callAPI } from "./api.js";
 import { confirmAction, element } from "./dom.js";
-import { hasVerdict, needsApproval } from "./format.js";
+import { formatName, hasVerdict, needsApproval } from "./format.js";
 import { hasStoredRows, summarizeResult } from "./result.js";
 
 // actionScopes has the actions whose scope has another name.
 const actionScopes = { reject: "approve", pause: "cancel", resume: "land", undo: "submit" };
 
+// undoRequests has the submission for each proposal, so that a repeated one creates no second proposal.
+const undoRequests = new Map();
+
 async function submitUndo(id) {
-  const { source } = await callAPI("GET", `/v1/proposals/${id}/undo`);
-  const headers = { "Content-Type": "application/sql", "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
-  const submitted = await callAPI("POST", "/v1/proposals", {}, headers, source);
+  if (!undoRequests.has(id)) {
+    const { source } = await callAPI("GET", `/v1/proposals/${id}/undo`);
+    undoRequests.set(id, { source, key: crypto.getRandomValues(new Uint32Array(4)).join("-") });
+  }
+  const { source, key } = undoRequests.get(id);
+  const submitted = await callAPI("POST", "/v1/proposals", {}, { "Content-Type": "application/sql", "Idempotency-Key": key }, source);
+  undoRequests.delete(id);
   location.assign(`/proposals/${submitted.id}`);
 }
+
+// refusalReasons has the reason with which each action refuses a proposal.
+const refusalReasons = { cancel: "cancelled", reject: "rejected" };
 
 async function runAction(id, name, query) {
   if (name === "undo") {
     return submitUndo(id);
   }
-  const { state } = await callAPI("POST", `/v1/proposals/${id}/${name}`, query);
+  const { state, reason } = await callAPI("POST", `/v1/proposals/${id}/${name}`, query);
   if (name === "forget") {
     location.reload(); // The long poll has ended with the verdict.
-  } else if (state === "landed" && (name === "cancel" || name === "reject")) {
+  } else if (refusalReasons[name] && state === "landed") {
     throw new Error("The proposal has already landed.");
+  } else if (refusalReasons[name] && state === "refused" && reason !== refusalReasons[name]) {
+    throw new Error(`The proposal was already refused for another reason: ${formatName(reason)}.`);
   }
 }
 
@@ -69,7 +81,7 @@ export function createActions(proposal, identity) {
     }),
     isPending && !isSubmitter(proposal, identity) && createButton("approve", proposal.land_requested ? "Approve and land" : "Approve", "primary", {
       title: "Approve this proposal?",
-      text: `${summary} ${proposal.land_requested ? "Its landing is requested, and starts now." : "It lands when that is requested, which may be at once."}`,
+      text: `${summary} ${proposal.paused ? "It is paused, and lands only after it is resumed." : proposal.land_requested ? "Its landing is requested, and starts now." : "It lands when that is requested, which may be at once."}`,
     }, { review_hash: proposal.review_hash }),
   ];
 }

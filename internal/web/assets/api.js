@@ -12,6 +12,13 @@ export class APIError extends Error {
   }
 }
 
+const pageHeaders = { "Pgland-Page": "1" };
+
+// setShownPrincipal makes every later request fail if the browser's session is another person's.
+export function setShownPrincipal(name) {
+  pageHeaders["Pgland-Principal"] = encodeURIComponent(name);
+}
+
 // preserveNumber keeps the digits of a number in a payload that a double would change.
 function preserveNumber(_key, value, context) {
   const isChanged = typeof value === "number" && context?.source && String(value) !== context.source;
@@ -26,7 +33,7 @@ export async function callAPI(method, path, query = {}, headers = {}, requestBod
     response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
       method,
       body: requestBody,
-      headers: { "Pgland-Page": "1", ...headers },
+      headers: { ...pageHeaders, ...headers },
       signal: AbortSignal.timeout(requestTimeoutMilliseconds),
     });
     const text = await response.text();
@@ -35,7 +42,7 @@ export async function callAPI(method, path, query = {}, headers = {}, requestBod
     throw new APIError(0, "The server did not answer.");
   }
   if (!response.ok) {
-    throw new APIError(response.status, body?.detail ?? `The server answered with status ${response.status}.`);
+    throw new APIError(response.status, [body?.detail ?? `The server answered with status ${response.status}.`, response.status !== 401 && body?.hint].filter(Boolean).join("\n"));
   }
   return body;
 }

@@ -11,6 +11,17 @@ function formatCodePoint(character) {
   return "U+" + character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0");
 }
 
+// showOuterSpaces returns a value with the spaces at its ends made visible.
+export function showOuterSpaces(text) {
+  const start = text.search(/[^ ]|$/);
+  let end = text.length;
+  while (end > start && text[end - 1] === " ") {
+    end--;
+  }
+  const createMark = (count) => count > 0 && element("span.code-point", formatCodePoint(" "), count > 1 && ` × ${count}`);
+  return [createMark(start), text.slice(start, end), createMark(text.length - end)];
+}
+
 // escapeText replaces invisible characters where markup is not possible.
 export function escapeText(text) {
   return text.split(invisiblePattern).map((part, index) => (index % 2 ? `[${formatCodePoint(part)}]` : part)).join("");
@@ -73,7 +84,7 @@ export function createFilterForm(fields) {
     : element("input", { name, type: "search", placeholder: label, "aria-label": label, value: query.get(name) ?? "" }));
   const applyFilter = (event) => {
     event.preventDefault();
-    location.search = new URLSearchParams([...new FormData(event.currentTarget)].filter(([, value]) => value));
+    location.search = new URLSearchParams([...new FormData(event.currentTarget)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value));
   };
   return element("form.filter", { role: "search", submit: applyFilter }, fields.map(createField), element("button", { id: "search" }, "Search"));
 }
@@ -122,17 +133,24 @@ export function setPageTitle(title) {
 // dialog stays open, with the error, if action fails.
 export function confirmAction({ title, text, label, tone = "primary", input, action }) {
   const errorText = element("p.error", { role: "alert" });
-  const runAction = async ({ currentTarget: button }) => {
-    button.disabled = true;
+  // Once the request is sent, closing the dialog would not take it back.
+  let isRunning = false;
+  const setRunning = (value) => {
+    isRunning = value;
+    dialog.querySelectorAll("button").forEach((button) => { button.disabled = value; });
+  };
+  const runAction = async () => {
+    setRunning(true);
     try {
       await action();
       dialog.close();
     } catch (error) {
-      replaceContent(errorText, error.message);
-      button.disabled = false;
+      const isOutcomeUnknown = error.status === 0 || error.status >= 500;
+      replaceContent(errorText, error.message, isOutcomeUnknown && " The action may have taken effect. It is safe to repeat it.");
+      setRunning(false);
     }
   };
-  const dialog = element("dialog", { close: () => dialog.remove(), "aria-label": title },
+  const dialog = element("dialog", { close: () => dialog.remove(), cancel: (event) => isRunning && event.preventDefault(), "aria-label": title },
     element("h2", title), element("p", text), input, errorText,
     element("div.actions",
       element("button", { click: () => dialog.close() }, "Back"),

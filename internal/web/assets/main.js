@@ -1,7 +1,7 @@
 // Signs in, and shows the page that the path names. Each link loads a new
 // document, so a page's polling needs no cleanup.
 
-import { callAPI, poll, retryTransient } from "./api.js";
+import { callAPI, poll, retryTransient, setShownPrincipal } from "./api.js";
 import { showAudit } from "./audit.js";
 import { createBadge, element, replaceContent } from "./dom.js";
 import { showEffects } from "./effects.js";
@@ -45,6 +45,7 @@ async function refreshStatus() {
 let identity;
 try {
   identity = await retryTransient(() => callAPI("GET", "/v1/identity"));
+  setShownPrincipal(identity.principal);
   showIdentity(identity);
   showNavigation(0);
   const show = pages.find(({ path }) => path === location.pathname)?.show ?? (location.pathname.endsWith("/rows") ? showRows : showProposal);

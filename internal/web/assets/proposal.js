@@ -32,13 +32,20 @@ function createOutcome(proposal, identity) {
   if (needsApproval(proposal)) {
     const obstacle = findApprovalObstacle(proposal, identity);
     return createBanner("warning", `Waiting for ${obstacle ? "approval by another person" : "your approval"}. Nothing is written yet.`,
-      `${summarizeResult(proposal)}${proposal.land_requested ? " It lands as soon as it is approved." : ""}`,
+      `${summarizeResult(proposal)}${proposal.paused ? " It is paused." : proposal.land_requested ? " It lands as soon as it is approved." : ""}`,
       obstacle && `You cannot approve it, because ${obstacle}.`);
   }
   if (proposal.state === "rehearsed" && !proposal.land_requested) {
     return createBanner("active", "Ready to land. Nothing is written yet.", summarizeResult(proposal));
   }
   return createBanner("active.running", `In progress: ${proposal.state}`, proposal.progress);
+}
+
+function createRiskBanner(proposal) {
+  const { chance, risk } = proposal.rehearsal?.plan ?? {};
+  return risk && !hasVerdict(proposal) && element("div.banner.warning",
+    element("strong", `Under the current traffic, each try lands with a chance of ${Math.round(100 * chance)}%.`),
+    [`Line ${risk.line}: ${risk.message}`, risk.keys && formatKeys(risk.keys), risk.hint].map((line) => Boolean(line) && element("p", line)));
 }
 
 function createFactsCard(proposal) {
@@ -49,7 +56,7 @@ function createFactsCard(proposal) {
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
     ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series ? "" : " (predicted)"}`],
     ["After", proposal.after_id && [createProposalLink(proposal.after_id), rehearsal?.applied_proposal_ids && ", executed on the branch first"]],
-    ["Drift limit", !proposal.redacted && (proposal.drift_max_count ? `each count up to ${proposal.drift_max_count}` : `${proposal.drift_percent ?? 0}% of each count`)],
+    ["Drift limit", !proposal.redacted && (proposal.drift_max_count ? `each count up to ${proposal.drift_max_count}` : proposal.drift_percent ? `${proposal.drift_percent}% of each count` : "no count may differ")],
     ["Data as of", rehearsal && [createTime(rehearsal.branch_point.time), ` on ${rehearsal.branch_host}`]],
     ["Reads", rehearsal?.read_tables?.map((table) => element("div", table))],
     ["Expires", proposal.deadline && createTime(proposal.deadline)],
@@ -85,7 +92,7 @@ export async function showProposal(content, identity) {
     replaceContent(heading,
       element("div", element("h1", getTitle(proposal)), element("p", createStateBadge(proposal), element("span.muted.identifier", proposal.id))),
       element("div.actions", createActions(proposal, identity)));
-    replaceContent(outcome, createOutcome(proposal, identity), createSeriesBanner(proposal));
+    replaceContent(outcome, createOutcome(proposal, identity), createSeriesBanner(proposal), createRiskBanner(proposal));
     if (!shown?.rehearsal || hasVerdict(proposal)) { // The file can be large, and only the rehearsal and a refusal mark lines.
       replaceContent(source, createSourceCard(proposal));
     }

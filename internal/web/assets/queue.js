@@ -29,9 +29,10 @@ async function loadSection({ name, heading, states, order, limit, emptyText }) {
     return undefined;
   }
   const filter = { title: query.get("title"), table: query.get("table"), submitter: query.get("submitter"), series: query.get("series") };
+  const isFiltered = Object.values(filter).some(Boolean) || state.length < states.length;
   const page = await callAPI("GET", "/v1/proposals", { ...filter, state, order, limit, cursor: query.get(name) });
   const rows = page.proposals.toSorted((a, b) => needsApproval(b) - needsApproval(a)).map(createRow);
-  return createCard(heading, createTable(["Proposal", "State", "Submitter", "Strategy", "Submitted"], rows, emptyText), createPageLinks(name, page.next_cursor));
+  return createCard(heading, createTable(["Proposal", "State", "Submitter", "Strategy", "Submitted"], rows, isFiltered ? "No proposal in this state matches the search." : emptyText), createPageLinks(name, page.next_cursor));
 }
 
 export function showQueue(content) {

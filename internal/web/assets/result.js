@@ -1,6 +1,6 @@
 // A proposal's file, and the rows, checks and effects of its latest execution.
 
-import { createBadge, createCard, createTable, element } from "./dom.js";
+import { createBadge, createCard, createTable, element, showOuterSpaces } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 
 const operations = ["inserted", "updated", "deleted"];
@@ -24,7 +24,7 @@ export function summarizeResult(proposal) {
   }
   const { tables, effects, objects } = proposal.rehearsal.result;
   const rowCount = (tables ?? []).reduce((sum, table) => sum + countWrites(table), 0);
-  const effectCount = (effects ?? []).reduce((sum, { count }) => sum + count, 0);
+  const effectCount = (effects ?? []).reduce((sum, { count, reused_count: reusedCount = 0 }) => sum + count - reusedCount, 0);
   const drift = proposal.drift_max_count ? `; each count, in any table, may be up to ${formatCount(proposal.drift_max_count)} at the landing`
     : proposal.series ? `; each total may be lower, or higher by ${proposal.drift_percent ?? 0}%`
     : proposal.drift_percent ? `; each count may differ by ${proposal.drift_percent}% at the landing` : "";
@@ -36,9 +36,11 @@ export function summarizeResult(proposal) {
   return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${objectWarning}${undoWarning}`;
 }
 
-// The SQL has no syntax colours: a mistake in them could show a statement as a comment.
-const sourcePageLineCount = 20000;
+// Every line of SQL is shown. Of long COPY data, the page shows the first lines, and more on request.
+const initialDataLineCount = 20;
+const dataPageLineCount = 5000;
 
+// The SQL has no syntax colours: a mistake in them could show a statement as a comment.
 export function createSourceCard(proposal) {
   if (proposal.redacted) {
     return createCard("SQL", element("p.empty", `SQL, rows, payloads and error details are hidden: your role is not a member of ${proposal.role}.`));
@@ -48,30 +50,35 @@ export function createSourceCard(proposal) {
   }
   const lines = proposal.source.replace(/(\r\n?|\n)$/, "").split(/\r\n?|\n/);
   const notes = Map.groupBy(proposal.rehearsal?.result.notes ?? [], (note) => note.line);
-  const list = element("ol.source");
-  const button = element("button");
-  const showMoreLines = () => {
-    const start = list.childElementCount;
-    list.append(...lines.slice(start, start + sourcePageLineCount).map((line, index) => {
-      const lineNumber = start + index + 1;
-      const node = element("li", line, notes.get(lineNumber)?.map((note) => element("div.line-note", note.message)));
+  const createLines = (first, last) => {
+    const fragment = document.createDocumentFragment();
+    for (let lineNumber = first; lineNumber <= last; lineNumber++) {
+      const line = lines[lineNumber - 1];
+      const node = element("li", { value: lineNumber }, line, notes.get(lineNumber)?.map((note) => element("div.line-note", note.message)));
       node.classList.toggle("directive", line.startsWith("-- pgland:"));
       node.classList.toggle("at-fault", lineNumber === proposal.verdict?.refusal?.line);
-      return node;
-    }));
-    button.textContent = `Show more (${formatQuantity(lines.length - list.childElementCount, "line")} not shown)`;
-    if (list.childElementCount === lines.length) {
-      button.remove();
+      fragment.append(node);
     }
+    return fragment;
   };
-  const card = createCard(["SQL", createSubtitle(formatQuantity(lines.length, "line"))], list, button);
-  button.addEventListener("click", showMoreLines);
-  showMoreLines();
-  return card;
+  const createFold = (first, last) => {
+    const end = Math.min(last, first + dataPageLineCount - 1);
+    const showMore = () => fold.replaceWith(createLines(first, end), ...(end < last ? [createFold(end + 1, last)] : []));
+    const fold = element("li.fold", element("button", { click: showMore }, `Show more (${formatCount(last - first + 1)} lines of data not shown)`));
+    return fold;
+  };
+  const list = element("ol.source");
+  let nextLineNumber = 1;
+  for (const { first, last } of proposal.data_lines ?? []) {
+    list.append(createLines(nextLineNumber, first + initialDataLineCount - 1), createFold(first + initialDataLineCount, last - 1));
+    nextLineNumber = last;
+  }
+  list.append(createLines(nextLineNumber, lines.length));
+  return createCard(["SQL", createSubtitle(formatQuantity(lines.length, "line"))], list);
 }
 
 function createCells(columns, row, otherRow) {
-  return columns.map((column) => element(otherRow && row[column] !== otherRow[column] ? "td.changed" : "td", row[column] ?? element("span.null", "NULL")));
+  return columns.map((column) => element(otherRow && row[column] !== otherRow[column] ? "td.changed" : "td", typeof row[column] === "string" ? showOuterSpaces(row[column]) : element("span.null", "NULL")));
 }
 
 function createValueTable(headings, rows) {
@@ -142,9 +149,9 @@ export function createChecksCard(proposal) {
 }
 
 export function createPayload(payload) {
-  if (typeof payload?.subject === "string" && typeof payload.body === "string") { // An email.
+  if (payload?.to && typeof payload.subject === "string" && typeof payload.body === "string") { // An email.
     const { body, ...headers } = payload;
-    const createHeader = ([name, value]) => element("div", element("span.muted", `${name}: `), typeof value === "string" ? value : JSON.stringify(value));
+    const createHeader = ([name, value]) => element("div", element("span.muted", `${name}: `), ["to", "subject"].includes(name) && typeof value === "string" ? value : JSON.stringify(value));
     return [Object.entries(headers).map(createHeader), element("div.email-body", body)];
   }
   return payload !== undefined && element("code.payload", JSON.stringify(payload, null, 1).replace(/\n */g, " "));

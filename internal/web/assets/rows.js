@@ -28,14 +28,14 @@ export async function showRows(content) {
   const list = element("div");
   replaceContent(content,
     element("div.heading", element("h1", "Rows of proposal ", createProposalLink(id)), createDownloadButton(id, filter, errorText)),
-    createFilterForm([["table", "Table"], ["key", "Key, such as 4 or id=4"]]), errorText, list);
+    createFilterForm([["table", "Table"], ["key", "Key, such as 4, or column=value"]]), errorText, list);
   try {
     const page = await retryTransient(() => callAPI("GET", `/v1/proposals/${id}/rows`, { ...filter, cursor: query.get("cursor") }));
     replaceContent(list,
       page.hidden_tables?.map((table) => element("p.banner.warning", `The rows of ${table} are left out, because the proposal's role cannot read all of that table.`)),
       Object.entries(page.columns).map(([table, columns]) => createCard([element("code", table), element("span.subtitle", `in the ${page.stage}`)],
         createSampleTable({ columns, samples: page.rows.filter((row) => row.table === table) }))),
-      page.rows.length === 0 && element("p.empty", "No row matches."),
+      page.rows.length === 0 && element("p.empty", "No written row has this key. To search another column, type column=value."),
       createPageLinks("cursor", page.next_cursor));
   } catch (error) {
     if (error.status !== 400) {
