@@ -57,7 +57,7 @@ func (l *Landing) planLocks(expected []execution.RowLock, needsGate bool) (locks
 		add(lock, false)
 	}
 	keyedReads, areAllReadsKeyed := l.request.Evidence.Footprint.GetKeyedReads()
-	closesGate = needsGate || l.needsGate || !areAllReadsKeyed
+	closesGate = needsGate || l.needsGate || !areAllReadsKeyed || len(l.request.File.TableLocks) > 0
 	if !closesGate {
 		for _, read := range keyedReads {
 			for _, key := range read.Keys {

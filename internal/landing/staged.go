@@ -125,6 +125,7 @@ func (a *attempt) runEarlyFence(ctx context.Context, early EarlyFence) error {
 }
 
 func (a *attempt) queueTableLocks(batch *pgx.Batch) {
+	a.queueFileLocks(batch)
 	if a.request.Staged != nil {
 		a.guard.QueueActivity(batch, "locking the tables to swap")
 		a.request.Staged.QueueLocks(batch)

@@ -59,7 +59,8 @@ type File struct {
 	Drift      Drift
 	Overwrites []Overwrite
 	// Targets are the only tables that the change may write. It may write any if there are none.
-	Targets []Target
+	Targets    []Target
+	TableLocks []TableLock
 	// Batch is nil unless the file lands as a series.
 	Batch *Batch
 	// Notes says what was ignored or translated, in the order of the file.

@@ -60,6 +60,7 @@ func (p *fileParser) validateStatement(statement fileStatement, isQuery bool) er
 func (p *fileParser) addStatement(statement fileStatement) error {
 	line := p.getLine(statement.start)
 	if note := p.explainOmission(statement.node); note != "" {
+		p.addTableLocks(statement.node)
 		p.addNote(line, note)
 		if note == commitNote && p.validator.hasTransactionState {
 			p.statefulCommitLine = line

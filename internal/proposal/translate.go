@@ -35,7 +35,7 @@ func (p *fileParser) explainOmission(statement *pg.Node) string {
 	case *pg.VariableSetStmt:
 		return selectMessage(isIgnoredSetting(node), "The setting is ignored: pgland controls it.")
 	case *pg.LockStmt:
-		return "LOCK is ignored: the proposal has the result that it would have alone."
+		return lockNote
 	case *pg.VacuumStmt:
 		return selectMessage(!p.validator.analyzesTemporaryTables(node), "VACUUM and ANALYZE of permanent tables are ignored: run them after the landing.")
 	case *pg.ExplainStmt:
@@ -192,6 +192,7 @@ func (p *fileParser) omitBlockStatement(code []byte, tokens []*syntax.Token, lin
 		note = "pg_sleep between batches is ignored: pgland paces the landing."
 	}
 	if note != "" {
+		p.addTableLocks(statements[0].Node)
 		replaceTokens(code, tokens[:end], "NULL")
 		p.addNote(line, note)
 	}

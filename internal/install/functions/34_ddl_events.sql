@@ -186,6 +186,10 @@ BEGIN
     command_tables := coalesce(nullif(current_setting('pgland.command_tables', true), ''), '{}');
   END IF;
   IF TG_EVENT = 'ddl_command_start' THEN
+    IF TG_TAG = 'ALTER TABLE' AND current_setting('pgland.has_ticket', true) IS DISTINCT FROM 'on' AND NOT pgland.is_runner() THEN
+      -- DETACH PARTITION CONCURRENTLY hides the partition with a commit that precedes ddl_command_end.
+      PERFORM pgland.register_write() WHERE strpos(upper(current_query() COLLATE "C"), 'DETACH') > 0;
+    END IF;
     IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
       -- The view's query may write, in a security-restricted operation that cannot take a ticket.
       PERFORM pgland.register_write();

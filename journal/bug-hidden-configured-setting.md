@@ -1,0 +1,13 @@
+# A branch lost a configured setting
+
+**Found by** an independent model tester: rehearsals ran in GMT although the primary's configuration had Asia/Tokyo.
+
+**Cause.** The host copied the settings whose source in its own session was the configuration. `ALTER DATABASE` or `ALTER ROLE pgland` hides that source.
+
+**Fix.** The host reads such values from `pg_file_settings`.
+
+**Not done.** A hidden value from the server's command line is still lost.
+
+**Cost.** None.
+
+**Test.** `TestBranchHasAConfiguredSettingThatTheHostsRoleOverrides`.
