@@ -219,6 +219,9 @@ func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.Fi
 	if a.schema.err != nil {
 		return nil, a.schema.err
 	}
+	if err := a.rejectSkipLocked(); err != nil {
+		return nil, err
+	}
 	if a.irreversibleFunction != "" {
 		return nil, &proposal.Error{Message: fmt.Sprintf(
 			"a function, a trigger or dynamic SQL that the proposal invokes can call %s, whose effect a refusal could not undo", a.irreversibleFunction)}

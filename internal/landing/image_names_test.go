@@ -3,6 +3,7 @@ package landing_test
 import (
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pgland/pgland/model"
@@ -39,4 +40,13 @@ func TestImageNameMustNotDependOnTheFilesSearchPath(t *testing.T) {
 
 	_, err := f.rehearse(`UPDATE accounts SET balance = balance + 1 WHERE id = 1;` + source)
 	assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "tenant.accounts")
+}
+
+// This test is expected to fail. A row image is cast to its table's row type, which evaluates the domain's constraint.
+func TestOldImageHasRowsThatViolateAnUnvalidatedDomain(t *testing.T) {
+	f := newFixture(t, `CREATE DOMAIN address AS text; CREATE TABLE users (id int PRIMARY KEY, email address); INSERT INTO users VALUES (1, 'ann');
+		ALTER DOMAIN address ADD CHECK (VALUE LIKE '%@%') NOT VALID;`)
+	_, err := f.rehearse("UPDATE users SET email = email || '@example.com';\n-- pgland:check c\nSELECT FROM pgland_old.users WHERE email = ''")
+	assert.Equal(t, pgerrcode.CheckViolation, requireRefusal(t, err, model.ReasonSQLError).SQLState)
+	t.Skip("expected failure: the valid proposal is refused")
 }

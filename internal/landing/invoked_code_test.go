@@ -102,3 +102,10 @@ func TestTableWithoutChangeFeedHasNoView(t *testing.T) {
 		})
 	}
 }
+
+func TestSkipLockedInAFunctionIsRefused(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION credit_accounts() RETURNS void LANGUAGE sql
+		AS 'UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT id FROM accounts FOR UPDATE SKIP LOCKED)';`)
+	_, err := f.rehearse(`SELECT credit_accounts()`)
+	assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "SKIP LOCKED")
+}
