@@ -224,3 +224,17 @@ func TestNewRejectsAnInvalidConfig(t *testing.T) {
 		assert.ErrorContains(t, err, expected)
 	}
 }
+
+func TestSlowTransferExtendsTheResponseTimeout(t *testing.T) {
+	t.Parallel()
+	const responseTimeout = 20 * time.Millisecond
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		// That is longer than the timeout can grow, and 1 MiB may take 16 s.
+		time.Sleep(25 * responseTimeout)
+		_, _ = io.Copy(io.Discard, request.Body)
+		replyWithProposal(model.StateQueued, false)(writer, request)
+	})
+	api := newClient(t, client.Config{ResponseTimeout: responseTimeout, RetryTimeout: 10 * time.Second}, url)
+	_, err := api.Submit(t.Context(), client.Submission{Source: strings.Repeat("x", 1<<20)})
+	require.NoError(t, err)
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -97,7 +98,7 @@ func (c *Client) getRetryTimeout() time.Duration {
 // sendAttempt sends request to server once and decodes a successful answer into response.
 func (c *Client) sendAttempt(ctx context.Context, server *url.URL, request request, timeout time.Duration, response any) *attemptError {
 	timeout += request.pollDuration
-	attemptContext, cancel := context.WithTimeout(ctx, timeout)
+	attemptContext, deadline, cancel := withTransferDeadline(ctx, timeout)
 	defer cancel()
 	var isConnected atomic.Bool
 	attemptContext = httptrace.WithClientTrace(attemptContext, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
@@ -105,13 +106,14 @@ func (c *Client) sendAttempt(ctx context.Context, server *url.URL, request reque
 		c.hasConnected.Store(true)
 	}})
 
-	failure, err := c.exchangeMessages(attemptContext, server, request, response)
+	failure, err := c.exchangeMessages(attemptContext, server, request, response, deadline)
 	if err == nil {
 		return failure
 	}
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		err = urlError.Err
 	}
+	err = cmp.Or(context.Cause(attemptContext), err)
 	failure = &attemptError{
 		problem:      model.Problem{Code: model.ErrorUnavailable, Detail: fmt.Sprintf("server %s: %v", server.Host, err)},
 		cause:        err,
@@ -132,13 +134,16 @@ func (c *Client) sendAttempt(ctx context.Context, server *url.URL, request reque
 }
 
 // exchangeMessages returns an attemptError if the server answered with an error
-// status, and an error if no complete answer arrived.
-func (c *Client) exchangeMessages(ctx context.Context, server *url.URL, request request, response any) (*attemptError, error) {
+// status, and an error if no complete answer arrived. progress receives both bodies as they are transferred.
+func (c *Client) exchangeMessages(ctx context.Context, server *url.URL, request request, response any, progress io.Writer) (*attemptError, error) {
 	target := server.JoinPath(request.path)
 	target.RawQuery = request.query.Encode()
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, target.String(), bytes.NewReader(request.body))
 	if err != nil {
 		return nil, err
+	}
+	if len(request.body) > 0 {
+		httpRequest.Body = io.NopCloser(io.TeeReader(httpRequest.Body, progress))
 	}
 	if request.header != nil {
 		httpRequest.Header = request.header.Clone()
@@ -152,7 +157,7 @@ func (c *Client) exchangeMessages(ctx context.Context, server *url.URL, request 
 
 	status := httpResponse.StatusCode
 	if status >= http.StatusOK && status < http.StatusMultipleChoices {
-		body, err := io.ReadAll(httpResponse.Body)
+		body, err := io.ReadAll(io.TeeReader(httpResponse.Body, progress))
 		if err != nil {
 			return nil, err
 		}
