@@ -44,6 +44,7 @@ const schemaSQL = `
 	CREATE TRIGGER mark_owner AFTER UPDATE ON marking FOR EACH ROW EXECUTE FUNCTION mark_owner();
 	CREATE FUNCTION log_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO entries DEFAULT VALUES; RETURN NULL; END $$;
 	CREATE TRIGGER log_delete AFTER DELETE ON marking EXECUTE FUNCTION log_write();
+	CREATE TABLE estimates (account_id real, total int);
 	CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes ON DELETE SET NULL);
 	CREATE TABLE orders (id int PRIMARY KEY);
 	CREATE TABLE order_lines (order_id int REFERENCES orders ON DELETE CASCADE);
@@ -300,6 +301,8 @@ func TestDependentPartsAreRefusedWithoutAComparison(t *testing.T) {
 		{batchAccounts + "SELECT add_entry(id) FROM accounts WHERE NOT EXISTS (SELECT FROM ledger WHERE account_id = owner_id)", "other parts may write"},
 		{batchAccounts + "UPDATE accounts SET balance = length(query_to_xml('TABLE accounts', true, true, '')::text)", "unknown"},
 		{batchAccounts + "UPDATE accounts SET balance = set_config('app.total', id::text, true)::int", "setting"},
+		{batchAccounts + "INSERT INTO ledger SELECT DISTINCT ON (id) owner_id AS id, 1 FROM accounts", "DISTINCT"},
+		{batchAccounts + "UPDATE estimates e SET total = total + 1 FROM accounts a WHERE e.account_id = a.id", "other parts may write"},
 		{"-- pgland:batch marking\nUPDATE marking SET value = value + 1", "public.owners that other parts may write"},
 		{"-- pgland:batch marking\nDELETE FROM marking", "statement trigger"},
 		{"-- pgland:batch nodes\nDELETE FROM nodes", "public.nodes that other parts may write"},

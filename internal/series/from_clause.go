@@ -358,3 +358,13 @@ func getOutputName(target *pg.ResTarget) string {
 	_, name := syntax.SplitName(target.Val.GetColumnRef().GetFields())
 	return cmp.Or(target.Name, name)
 }
+
+// resolveOutputName returns the expression of the output column that expression names, or else expression.
+func resolveOutputName(expression *pg.Node, targets []*pg.Node) *pg.Node {
+	alias, name := syntax.SplitName(expression.GetColumnRef().GetFields())
+	index := slices.IndexFunc(targets, func(target *pg.Node) bool { return getOutputName(target.GetResTarget()) == name })
+	if alias != "" || name == "" || index < 0 {
+		return expression
+	}
+	return targets[index].GetResTarget().Val
+}

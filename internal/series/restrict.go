@@ -291,7 +291,10 @@ func (r *restriction) restrictSetOperation(node *pg.SelectStmt) (relation, error
 
 func listDistinctExpressions(node *pg.SelectStmt) (expressions []*pg.Node) {
 	if node.DistinctClause[0].Node != nil {
-		return node.DistinctClause
+		for _, expression := range node.DistinctClause {
+			expressions = append(expressions, resolveOutputName(expression, node.TargetList))
+		}
+		return expressions
 	}
 	for _, target := range node.TargetList {
 		expressions = append(expressions, target.GetResTarget().Val)

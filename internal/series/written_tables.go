@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -35,7 +37,7 @@ func (r *restriction) checkWrittenTables(tree *pg.Node) (err error) {
 			writes[node.Relation] = node
 		case *pg.RangeVar:
 			if !r.addUse(node, writes[node]) {
-				err = fmt.Errorf("it reads rows of %s that other parts may write; compare the written column with the key by \"=\"", node.Relname)
+				err = fmt.Errorf("it reads rows of %s that other parts may write; compare an unchanged column of the key's type with the key by \"=\"", node.Relname)
 			}
 		}
 		return true
@@ -56,7 +58,7 @@ func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
 	} else if !slices.Equal(uses.keyColumns, r.referenceKeys[reference]) {
 		uses.keyColumns = nil
 	}
-	if slices.ContainsFunc(uses.keyColumns, func(name string) bool { return slices.Contains(r.nestedUses.ChangedColumns[table.RootOID], name) }) {
+	if !r.canIdentifyPart(table, uses.keyColumns) {
 		uses.keyColumns = nil
 	}
 	uses.count++
@@ -65,6 +67,35 @@ func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
 	r.uses[table.RootOID] = uses
 	_, isUpdate := write.(*pg.UpdateStmt)
 	return uses.count == 1 && !isUpdate || !uses.isWritten || !uses.isRead || uses.keyColumns != nil
+}
+
+// canIdentifyPart reports whether the named columns of table stay unchanged, and can equal only one key.
+func (r *restriction) canIdentifyPart(table *catalog.Table, names []string) bool {
+	if len(names) != len(r.key.Columns) {
+		return false
+	}
+	for keyIndex, name := range names {
+		index := table.FindColumn(name)
+		if index < 0 || slices.Contains(r.nestedUses.ChangedColumns[table.RootOID], name) {
+			return false
+		}
+		keyColumn := r.table.Columns[r.table.FindColumn(r.key.Columns[keyIndex])]
+		if !table.Columns[index].IsDeterministic || getComparisonType(table.Columns[index]) != getComparisonType(keyColumn) {
+			return false
+		}
+	}
+	return true
+}
+
+// getComparisonType is equal for the columns between which no cast merges values.
+func getComparisonType(column catalog.Column) string {
+	switch column.TypeOID {
+	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID:
+		return "bigint"
+	case pgtype.VarcharOID:
+		return "text"
+	}
+	return column.TypeName
 }
 
 // recordReferenceKeys finds the key's columns in the tables of from, and in its subqueries on one table.
