@@ -52,7 +52,7 @@ func TestFirstRowOfAPartitionDelaysTheSwapUntilItIsMarked(t *testing.T) {
 		f.write(`INSERT INTO events VALUES (5000, 0)`)
 		f.afterFence = func() { assert.Equal(t, "0", f.queryText(`SELECT sum(amount) FROM events`)) }
 	}
-	f.requireLanded(f.newLanding(f.submit(`UPDATE events SET amount = 1`)))
+	f.requireLanded(f.newLanding(f.submit(`UPDATE events SET amount = amount + 1`)))
 	assert.Equal(t, "4501", f.queryText(`SELECT sum(amount) FROM events`))
 }
 
