@@ -46,7 +46,7 @@ var (
 		pgland.set_capture_level pgland.set_deadlock_detection pgland.set_tracing pgland.watch_untracked_state
 		pgland_shadow.begin_swap pgland_shadow.create_job_table pgland_shadow.create_mirror pgland_shadow.delete_effects pgland_shadow.lock_tables
 		pgland_shadow.reserve_tables pgland_shadow.start_mirror pgland_shadow.swap_tables pgland_shadow.take_number pgland_shadow.verify_job
-		pgland_shadow.create_row_count_view pgland_shadow.reject_mirrored_snapshots pgland_shadow.write_in_place`)
+		pgland_shadow.create_row_count_view pgland_shadow.finish_swap pgland_shadow.reject_mirrored_snapshots pgland_shadow.write_in_place`)
 
 	// publicDefiners reach only the caller's own session or execution, or versions, counts and states that hold no row value.
 	publicDefiners = strings.Fields(`

@@ -125,8 +125,9 @@ func (a *attempt) commit(ctx context.Context) error {
 	}
 	if a.request.Staged != nil {
 		a.request.Staged.QueueSwap(batch, a.transaction)
+	} else {
+		a.transaction.QueueLateWriteCheck(batch)
 	}
-	a.transaction.QueueLateWriteCheck(batch)
 	a.guard.QueueCommit(batch)
 	return a.transaction.Send(ctx, batch)
 }

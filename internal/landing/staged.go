@@ -36,7 +36,7 @@ type Staged interface {
 	QueueRepair(batch *pgx.Batch, queueFencedSteps func())
 	// CompleteResult adds the staged steps to the result of the fenced ones.
 	CompleteResult(result *model.Result) error
-	// QueueSwap follows the verdict and precedes the commit.
+	// QueueSwap follows the verdict and precedes the commit. It includes transaction.QueueLateWriteCheck.
 	QueueSwap(batch *pgx.Batch, transaction *execution.Transaction)
 }
 

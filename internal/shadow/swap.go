@@ -17,7 +17,8 @@ import (
 
 const (
 	startMirrorSQL = `SELECT pgland_shadow.start_mirror($1, $2, $3, nullif($4, ''), $5)`
-	swapSQL        = `SELECT pgland_shadow.swap_tables($1, $2, $3, $4, $5)`
+	swapSQL        = `SELECT pgland_shadow.swap_tables($1, $2, $3, $4)`
+	finishSwapSQL  = `SELECT pgland_shadow.finish_swap($1)`
 	// countReadsSQL grows when this session reads a table in $1.
 	countReadsSQL = `SELECT sum(pg_stat_get_xact_numscans(o) + pg_stat_get_xact_blocks_fetched(o))
 		FROM (SELECT unnest($1::oid[]) UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = ANY ($1::oid[])) accessed (o)`
@@ -96,7 +97,8 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 	batch.queueRowCounts(new(map[uint32]int64))
 	s.queueMarkerRemoval(batch.Batch, true)
 	batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, "", true)
-	batch.Queue(swapSQL, s.id, s.secret, nil, nil, true)
+	batch.Queue(swapSQL, s.id, s.secret, nil, true)
+	batch.Queue(finishSwapSQL, nil)
 	return session.GetConnection().SendBatch(ctx, batch.Batch).Close()
 }
 
@@ -316,7 +318,9 @@ func (s *swap) QueueSwap(batch *pgx.Batch, transaction *execution.Transaction) {
 	if s.UsesTime {
 		stagedAt = &s.now
 	}
-	batch.Queue(swapSQL, s.id, s.secret, stagedAt, s.listYieldKeywords(), false).QueryRow(func(row pgx.Row) error {
+	batch.Queue(swapSQL, s.id, s.secret, stagedAt, false)
+	transaction.QueueLateWriteCheck(batch)
+	batch.Queue(finishSwapSQL, s.listYieldKeywords()).QueryRow(func(row pgx.Row) error {
 		return s.countYield(row.Scan(nil))
 	})
 }

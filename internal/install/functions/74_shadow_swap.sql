@@ -132,7 +132,7 @@ END $$;
 -- object keeps its OID, so whatever refers to it is unaffected. The caller has
 -- called begin_swap and lock_tables, repaired the copies and inserted the verdict. A dry run
 -- executes the same statements for no row, which plans them.
-CREATE OR REPLACE FUNCTION pgland_shadow.swap_tables(job bigint, secret text, staged_at timestamptz, yield_keywords text[], is_dry_run boolean)
+CREATE OR REPLACE FUNCTION pgland_shadow.swap_tables(job bigint, secret text, staged_at timestamptz, is_dry_run boolean)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET lock_timeout = '5ms' AS $$
 DECLARE
@@ -174,12 +174,25 @@ BEGIN
   IF has_begun IS NULL AND NOT is_dry_run THEN
     RAISE 'swap_tables must follow begin_swap';
   END IF;
+END $$;
+
+-- Follows swap_tables, directly before COMMIT, because what it observes can change and no rollback undoes its
+-- setval. In any other transaction, such as a dry run, it changes nothing.
+CREATE OR REPLACE FUNCTION pgland_shadow.finish_swap(yield_keywords text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET lock_timeout = '5ms' AS $$
+DECLARE
+  job bigint := (SELECT id FROM pgland_shadow.jobs WHERE transaction_id = pg_current_xact_id());
+  problem text;
+BEGIN
+  IF NOT pgland.is_runner() THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
   problem := pgland_shadow.find_starting_dump();
-  IF problem IS NOT NULL AND NOT is_dry_run THEN
+  IF problem IS NOT NULL AND job IS NOT NULL THEN
     RAISE '%', problem USING ERRCODE = 'lock_not_available';
   END IF;
   PERFORM pgland_shadow.yield_to_commands(yield_keywords);
-  PERFORM pgland_shadow.require_mirror(job), setval(format('pgland_shadow.state_%s', job), -start_id) FROM pgland_shadow.mirrors WHERE job_id = swapped_job;
+  PERFORM pgland_shadow.require_mirror(job), setval(format('pgland_shadow.state_%s', job), -start_id) FROM pgland_shadow.mirrors WHERE job_id = job;
 END $$;
 
 -- Deletes the rows at locations in table_oids, which this transaction has inserted into root, and calls inserter, which
