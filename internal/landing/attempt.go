@@ -160,10 +160,10 @@ func (a *attempt) verifyOutcome() error {
 			return err
 		}
 	}
-	if err := outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages); err != nil {
+	if err := cmp.Or(a.program.VerifyImageNames(outcome.Result), outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)); err != nil {
 		return err
 	}
-	if err := cmp.Or(a.program.VerifyImageNames(outcome.Result), a.transaction.VerifyChecks(), a.program.VerifyTargets(outcome.Result)); err != nil {
+	if err := cmp.Or(a.transaction.VerifyChecks(), a.program.VerifyTargets(outcome.Result)); err != nil {
 		return err
 	}
 	return execution.CheckDrift(a.request.AuthorResult, outcome.Result, a.request.File.Drift)
