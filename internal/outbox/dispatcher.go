@@ -21,8 +21,7 @@ const (
 	reservedSlotDivisor = 4
 	// renewalsPerLease is how often a lease is extended during its duration.
 	renewalsPerLease = 5
-	// shutdownTimeout is the time that running attempts get to finish, and then
-	// the time for recording their results.
+	// shutdownTimeout is the time for recording the results of the last attempts.
 	shutdownTimeout = 3 * time.Second
 )
 
@@ -52,9 +51,8 @@ type dispatcher struct {
 func (d *dispatcher) dispatchEffects(ctx context.Context) {
 	// An interrupted attempt can leave an email in doubt, so attempts and the
 	// recording of their results outlive ctx.
-	attemptCtx, cancelAttempts := extendContext(ctx, shutdownTimeout)
-	defer cancelAttempts()
-	updateCtx, cancelUpdates := extendContext(attemptCtx, shutdownTimeout)
+	attemptCtx := context.WithoutCancel(ctx)
+	updateCtx, cancelUpdates := extendContext(ctx, d.destination.Timeout.Duration()+shutdownTimeout)
 	defer cancelUpdates()
 	defer d.sender.closeIdleConnections()
 
@@ -68,9 +66,15 @@ func (d *dispatcher) dispatchEffects(ctx context.Context) {
 		d.waitForWork(ctx, ticker.C)
 	}
 	for len(d.running) > 0 {
-		d.collectResult(<-d.finished)
+		select {
+		case finished := <-d.finished:
+			d.collectResult(finished)
+		case <-ticker.C:
+			d.updateQueue(updateCtx, 0)
+		}
 	}
 	if len(d.unrecorded) > 0 {
+		defer time.AfterFunc(shutdownTimeout, cancelUpdates).Stop()
 		d.updateQueue(updateCtx, 0)
 	}
 }

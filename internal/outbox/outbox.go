@@ -66,7 +66,7 @@ func New(pool *primary.Pool, config Config, logger *slog.Logger, registerer prom
 }
 
 // Run delivers effects until ctx ends, through any database failure. It then
-// gives running attempts 3 s to finish, records their results and returns nil.
+// waits for the running attempts, records their results and returns nil.
 // Close the pool only afterwards.
 func (o *Outbox) Run(ctx context.Context) error {
 	var goroutines sync.WaitGroup

@@ -11,6 +11,7 @@ package outbox
 //     a majority. So every later primary knows of the attempt.
 //  4. A row returns from 'submitting' or 'in_doubt' to 'pending' only through
 //     that token, when the email is known not to be accepted, or an operator.
+//     The operator must wait until the token's holder has disconnected.
 //  5. A delivery is a fact, and is recorded whoever holds the lease.
 //  6. All commits are asynchronous, so no row lock is held during a wait for
 //     standbys: a landing that reuses a key would wait on it. If a failover
@@ -102,7 +103,7 @@ WHERE sequence_number = ANY (ARRAY(
 // The state is compared through a function so that the planner cannot choose
 // the index of pending effects, which it would have to scan completely.
 const markSubmittingQuery = `
-UPDATE pgland.effects SET state = 'submitting', next_attempt_at = now() + $3::interval
+UPDATE pgland.effects SET state = 'submitting', next_attempt_at = now() + $3::interval, submission_pid = pg_backend_pid(), submitted_at = now()
 WHERE sequence_number = $1 AND claim_token = $2 AND starts_with(state, 'pending')`
 
 // claim is the lease on one effect for one attempt.
