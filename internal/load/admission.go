@@ -3,6 +3,8 @@ package load
 import (
 	"fmt"
 	"time"
+
+	"github.com/pgland/pgland/internal/primary"
 )
 
 const (
@@ -50,7 +52,11 @@ func (h *History) FindObstacle(work Work, limits Limits) string {
 		return "checking the database nodes"
 	}
 	sample := h.getLastSample()
-	quorumError := sample.Quorum.Check()
+	var earlierQuorum primary.Quorum
+	if earlierCount := len(h.samples) - len(h.listRecentSamples(primary.SilenceTimeout)); earlierCount > 0 {
+		earlierQuorum = h.samples[earlierCount-1].Quorum
+	}
+	_, quorumError := sample.Quorum.CheckProgress(earlierQuorum)
 	switch {
 	case quorumError != nil:
 		return quorumError.Error()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pgland/pgland/internal/nodeagent"
+	"github.com/pgland/pgland/internal/primary"
 )
 
 var testLimits = Limits{MaxReplicationLag: time.Second, MaxSchedulingDelay: 20 * time.Millisecond}
@@ -117,4 +118,19 @@ func TestOnlyRepeatedFailuresOnASaturatedPrimaryCauseAPause(t *testing.T) {
 	assert.Equal(t, 2*time.Second, history.getOverloadPause(5))
 	history.addSamples(Sample{Agent: &nodeagent.Report{CPUPressure: 70}}, 0, time.Second)
 	assert.Zero(t, history.getOverloadPause(5))
+}
+
+func TestLandingsWaitWhileTheStandbysAreSilent(t *testing.T) {
+	var history History
+	findObstacle := func(duration time.Duration, standbyLSN primary.LSN) string {
+		history.addSamples(Sample{Quorum: primary.Quorum{
+			ClusterSize: 3, SynchronousStandbyNames: "ANY 1 (node2, node3)", FlushLSN: 100,
+			Standbys: []primary.Standby{{Name: "node2", FlushLSN: standbyLSN}, {Name: "node3", FlushLSN: 50}},
+		}}, 0, duration)
+		return history.FindObstacle(Work{}, testLimits)
+	}
+	assert.Empty(t, findObstacle(primary.SilenceTimeout/2, 60))
+	assert.Contains(t, findObstacle(primary.SilenceTimeout, 60), "no majority")
+	assert.Empty(t, findObstacle(SampleInterval, 70))
+	assert.Empty(t, findObstacle(2*primary.SilenceTimeout, 100))
 }

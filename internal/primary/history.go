@@ -84,6 +84,12 @@ func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn) (cause s
 	return cause, err
 }
 
+// parseConfirmedTimeline returns the timeline that a cause from pgland.check_history names, or 0.
+func parseConfirmedTimeline(restoreCause string) (timeline uint32) {
+	_, _ = fmt.Sscanf(restoreCause, "it lacks commits that a server confirmed on timeline %d", &timeline)
+	return timeline
+}
+
 func (h *history) getMark(identity string) (historyMark, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

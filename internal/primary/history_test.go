@@ -73,6 +73,11 @@ func (f *historyFixture) requireAdoption(expectedCause string) {
 		require.ErrorIs(f.t, err, install.ErrRestored)
 		require.ErrorContains(f.t, err, expectedCause)
 	}
+	f.adoptDatabase()
+}
+
+func (f *historyFixture) adoptDatabase() {
+	f.t.Helper()
 	summary, err := install.Install(f.t.Context(), f.URL, install.Options{})
 	require.NoError(f.t, err)
 	assert.EqualValues(f.t, 1, summary.Adoption.InDoubtEffectCount)
@@ -84,8 +89,9 @@ func TestRunningServerNeverSelectsARevertedDisk(t *testing.T) {
 	t.Parallel()
 	f := newHistoryFixture(t, 0)
 	f.stateDirectory = ""
-	revert := f.takeDiskSnapshot()
 	pool := f.startServer()
+	revert := f.takeDiskSnapshot()
+	require.Eventually(t, func() bool { return confirmOnce(t.Context(), pool) == nil }, waitTimeout, pollInterval)
 	revert()
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		_, err := pool.Exec(t.Context(), `SELECT`)
@@ -137,7 +143,13 @@ func TestRestartedServerRefusesAFormerPrimary(t *testing.T) {
 	f.Primary.Start(t)
 	// Failed confirmations on the former primary draw numbers too.
 	f.Primary.Exec(t, `SELECT count(nextval('pgland.confirmations')) FROM generate_series(1, 100000)`)
-	f.requireAdoption("confirmed on timeline 2")
+	for _, stateDirectory := range []string{f.stateDirectory, t.TempDir()} {
+		_, err := f.connect(stateDirectory)
+		require.ErrorIs(t, err, primary.ErrNoPrimary)
+		require.ErrorContains(t, err, "lacks the commits that were confirmed on timeline 2")
+		require.NotErrorIs(t, err, install.ErrRestored, "the new primary may only be unreachable")
+	}
+	f.adoptDatabase()
 }
 
 func TestPointInTimeRecoveryIsDetectedWithoutAHistory(t *testing.T) {
@@ -168,4 +180,26 @@ func TestNewServerDistrustsAnUnattendedDatabase(t *testing.T) {
 	require.Len(t, paths, 1)
 	require.NoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
 	f.requireAdoption("cannot rule out a restore")
+}
+
+func TestNewServerDistrustsARecentlyRevertedDisk(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	revert := f.takeDiskSnapshot()
+	f.Primary.Exec(t, `UPDATE pgland.effects SET state = 'delivered'`)
+	revert()
+	f.requireAdoption("cannot rule out a restore")
+}
+
+func TestServerWithAHistoryAdmitsNewServersAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.startServer().Close()
+	f.Primary.Stop(t)
+	f.Primary.Start(t)
+	_, err := f.connect(t.TempDir())
+	require.ErrorIs(t, err, install.ErrRestored)
+	f.startServer().Close()
+	_, err = f.connect(t.TempDir())
+	require.NoError(t, err)
 }

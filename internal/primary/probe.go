@@ -183,16 +183,19 @@ func (p *Pool) hasProbedAllHosts() bool {
 func (p *Pool) describeMissingPrimary() error {
 	states := make([]string, len(p.hosts))
 	for index, host := range p.hosts {
+		confirmedTimeline := max(p.confirmedTimeline, parseConfirmedTimeline(host.state.restoreCause))
+		// Another host may be the primary of that timeline, and only be unreachable.
+		isFormerPrimary := len(p.hosts) > 1 && (host.state.timeline < parseConfirmedTimeline(host.state.restoreCause) || p.isAbandoned(host.state))
 		switch {
 		case host.err != nil:
 			states[index] = fmt.Sprintf("%s: %s", host.address, strings.Join(strings.Fields(host.err.Error()), " "))
 		case host.state.timeline == 0:
 			states[index] = host.address + " is a standby"
-		case host.state.restoreCause != "" && (len(p.hosts) == 1 || !p.isAbandoned(host.state)):
+		case host.state.restoreCause != "" && !isFormerPrimary:
 			return fmt.Errorf("%w: %s: %w (%s)", ErrNoPrimary, host.address, install.ErrRestored, host.state.restoreCause)
-		case host.state.timeline < p.confirmedTimeline:
+		case host.state.timeline < confirmedTimeline:
 			states[index] = fmt.Sprintf("%s is on timeline %d, and lacks the commits that were confirmed on timeline %d; if they are lost for good, run `pgland init` and restart this process",
-				host.address, host.state.timeline, p.confirmedTimeline)
+				host.address, host.state.timeline, confirmedTimeline)
 		default:
 			states[index] = fmt.Sprintf("%s is on timeline %d, but timeline %d exists",
 				host.address, host.state.timeline, p.highestTimeline)

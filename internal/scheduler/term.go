@@ -41,6 +41,9 @@ type term struct {
 }
 
 func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
+	if err := s.Store.TerminateLandingSessions(ctx, s.serverID); err != nil {
+		return nil, err
+	}
 	connections, err := s.loadConnectionSlots(ctx)
 	if err != nil {
 		return nil, err

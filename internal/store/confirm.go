@@ -12,6 +12,9 @@ import (
 // confirmationDelay leaves a new record to the worker that wrote it.
 const confirmationDelay = 100 * time.Millisecond
 
+// maxConcurrentConfirmations limits the pooled connections that workers occupy while they wait for standbys.
+const maxConcurrentConfirmations = 3
+
 // sendDurableWrite is sendWrite that also proves the write durable. Workers may
 // act on the signals before that, because whatever they write comes later in
 // the log.
@@ -42,6 +45,10 @@ func (s *Store) ConfirmAbandoned(ctx context.Context) (hasVerdict bool, err erro
 // confirmRecords saves a round trip if expectsRecords, at the price of a
 // synchronous commit even when there are none.
 func (s *Store) confirmRecords(ctx context.Context, expectsRecords bool, verdictCondition, rehearsalCondition string, argument any) (bool, error) {
+	if err := s.confirmationSlots.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer s.confirmationSlots.Release(1)
 	connection, err := s.pool.Acquire(ctx)
 	if err != nil {
 		return false, err

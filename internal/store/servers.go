@@ -95,6 +95,16 @@ func (s *Store) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) (isLeade
 	return isLeader, lost, err
 }
 
+// TerminateLandingSessions ends the open transactions of a former leader's landings, unless serverID is no longer
+// the leader. They cannot commit a verdict, and the creation of the change feed's slot would wait for them.
+func (s *Store) TerminateLandingSessions(ctx context.Context, serverID string) error {
+	_, err := s.pool.Exec(ctx, `
+		SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE datname = current_database() AND backend_xid IS NOT NULL AND EXISTS (SELECT FROM pgland.leader WHERE server_id = $1)
+		  AND (usename IN (SELECT runner_name FROM pgland.roles) OR usename = session_user AND application_name = 'pgland_landing')`, serverID)
+	return err
+}
+
 // RemoveServer hands a server's leadership and leases to the others at once.
 func (s *Store) RemoveServer(ctx context.Context, serverID string) error {
 	batch := newWrite()

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pgland/pgland/internal/primary"
 )
@@ -45,11 +46,13 @@ type Store struct {
 	pool       *primary.Pool
 	logger     *slog.Logger
 	signals    signalHub
+	// confirmationSlots admits maxConcurrentConfirmations calls of confirmRecords.
+	confirmationSlots *semaphore.Weighted
 }
 
 // New returns a Store. Until Run is called, waits fall back on polling.
 func New(pool *primary.Pool, logger *slog.Logger) *Store {
-	return &Store{pool: pool, logger: logger}
+	return &Store{pool: pool, logger: logger, confirmationSlots: semaphore.NewWeighted(maxConcurrentConfirmations)}
 }
 
 type batchSender interface {

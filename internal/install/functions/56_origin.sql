@@ -8,7 +8,8 @@
 -- 3. A server has confirmed a higher number or timeline than the database has.
 --    That covers every physical backup, and a failover that lost commits.
 -- 4. A server that has never confirmed anything here finds open work, and no server
---    has seen the database since 10 minutes ago or since its last start.
+--    has seen the database since its last start. That is only a suspicion, which a
+--    server with a history removes if the database has all that it confirmed.
 
 CREATE OR REPLACE FUNCTION pgland.get_database_identity() RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -55,25 +56,30 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin pgland.origin := (SELECT o FROM pgland.origin o);
   cause text := pgland.find_restore_cause();
+  suspicion_prefix constant text := 'no server has seen it since';
+  has_history boolean := confirmed_number >= origin.first_confirmation;
+  is_unchecked boolean := origin.checked_at < pg_postmaster_start_time();
 BEGIN
   IF session_user <> 'pgland' THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
-  ELSIF cause IS NOT NULL THEN
+  ELSIF cause IS NOT NULL AND NOT (has_history AND starts_with(cause, suspicion_prefix)) THEN
     RETURN cause;
-  ELSIF confirmed_number >= origin.first_confirmation THEN
-    IF confirmed_timeline > pgland.get_timeline() OR confirmed_number > pg_sequence_last_value('pgland.confirmations') THEN
-      cause := format('it lacks commits that a server confirmed on timeline %s', confirmed_timeline);
-    END IF;
-  ELSIF origin.checked_at < least(now() - interval '10 minutes', pg_postmaster_start_time())
+  ELSIF has_history THEN
+    cause := CASE WHEN confirmed_timeline > pgland.get_timeline() OR confirmed_number > pg_sequence_last_value('pgland.confirmations')
+                  THEN format('it lacks commits that a server confirmed on timeline %s', confirmed_timeline) END;
+  ELSIF is_unchecked
     AND (EXISTS (SELECT FROM pgland.proposals WHERE state IN ('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing'))
          OR EXISTS (SELECT FROM pgland.effects WHERE state = 'pending'))
   THEN
-    cause := format('no server has seen it since %s, it has open proposals or pending effects, '
-                    'and a server without a history in its state_directory cannot rule out a restore', origin.checked_at);
+    cause := format('%s %s, it has open proposals or pending effects, '
+                    'and a server without a history in its state_directory cannot rule out a restore', suspicion_prefix, origin.checked_at);
   END IF;
-  IF cause IS NOT NULL OR origin.checked_at NOT BETWEEN now() - interval '1 minute' AND now() THEN
+  IF cause IS DISTINCT FROM origin.restore_cause OR is_unchecked OR origin.checked_at NOT BETWEEN now() - interval '1 minute' AND now() THEN
     PERFORM set_config('synchronous_commit', 'off', true);
-    UPDATE pgland.origin SET checked_at = now(), restore_cause = coalesce(restore_cause, cause);
+    -- A concurrent check takes precedence over one without a history. No check removes evidence.
+    UPDATE pgland.origin o SET checked_at = now(), restore_cause = cause
+    WHERE starts_with(coalesce(o.restore_cause, suspicion_prefix), suspicion_prefix) AND (has_history OR o.checked_at = origin.checked_at);
+    RETURN pgland.find_restore_cause();
   END IF;
   RETURN cause;
 END $$;
