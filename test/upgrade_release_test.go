@@ -18,12 +18,13 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const releaseCommit = "c0a533a"
+// savedReleaseCommit has the schema of TestUpgradeOfASavedRelease.
+const savedReleaseCommit = "c0a533a"
 
 var shouldSaveRelease = flag.Bool("save-release", false, "rewrite "+releaseStatePath+" in TestUpgradeOfARunningRelease")
 
-// buildRelease builds the previous release from the repository's history, or skips the test.
-func buildRelease(t *testing.T) (executable string) {
+// buildRelease builds a release from the repository's history, or skips the test.
+func buildRelease(t *testing.T, releaseCommit string) (executable string) {
 	t.Helper()
 	directory := pgtest.NewDirectory(t)
 	archive := filepath.Join(directory, "source.tar")
@@ -42,7 +43,16 @@ func buildRelease(t *testing.T) (executable string) {
 
 func TestUpgradeOfARunningRelease(t *testing.T) {
 	t.Parallel()
-	release := buildRelease(t)
+	for _, releaseCommit := range []string{savedReleaseCommit, "3f4b5f6"} {
+		t.Run(releaseCommit, func(t *testing.T) {
+			t.Parallel()
+			upgradeRunningRelease(t, releaseCommit)
+		})
+	}
+}
+
+func upgradeRunningRelease(t *testing.T, releaseCommit string) {
+	release := buildRelease(t, releaseCommit)
 	u := newUpgrade(t)
 	initialization := exec.Command(release, "init", "--role", "app")
 	initialization.Env = append(os.Environ(), "DATABASE_URL="+u.GetDatabaseURL(), "PGLAND_DATABASE_PASSWORD="+u.servicePassword)
@@ -57,18 +67,40 @@ func TestUpgradeOfARunningRelease(t *testing.T) {
 	lockHolder := pgtest.Connect(t, u.GetAppURL())
 	u.createOpenProposals(func() { pgtest.Execute(t, lockHolder, `BEGIN; SELECT FROM accounts WHERE id = 6 FOR UPDATE`) })
 	state := u.readReleaseState()
-	if *shouldSaveRelease {
+	if *shouldSaveRelease && releaseCommit == savedReleaseCommit {
 		content, err := json.Marshal(state)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(releaseStatePath, content, 0o600))
 	}
 
+	var expectedRows string
+	if releaseCommit != savedReleaseCommit { // That one stored no rows.
+		expectedRows = u.readStoredRows(state)
+	}
 	u.installUnderTraffic()
 	pgtest.Execute(t, lockHolder, `COMMIT`)
 	// The old server must not send the encrypted effect before it exits.
 	require.NoError(t, u.SetReceiverBehavior(u.ctx, receiver.DestinationWebhook, receiver.Behavior{Mode: receiver.ModeNormal}))
 	u.waitUntil("the old server has exited", func() bool { return !u.Servers[0].IsRunning() })
 	u.verifyUpgrade(state)
+	if expectedRows != "" {
+		require.Equal(t, expectedRows, u.readStoredRows(state))
+		undo, err := u.api.GetUndo(u.ctx, state.Proposals["delivered"].ID)
+		require.NoError(t, err)
+		require.Equal(t, model.StateLanded, u.runSource(undo.Source).State)
+		require.EqualValues(t, 100, u.queryInteger(`SELECT balance FROM accounts WHERE id = 1`))
+	}
+}
+
+// readStoredRows returns the stored rows of a landed and of an open proposal, which the upgrade's checks refuse.
+func (u *upgrade) readStoredRows(state releaseState) (rows string) {
+	for _, title := range []string{"delivered", "overwrites"} {
+		exported, err := u.api.ExportRows(u.ctx, state.Proposals[title].ID, client.RowFilter{})
+		require.NoError(u.t, err)
+		require.Contains(u.t, string(exported), "100", title)
+		rows += string(exported)
+	}
+	return rows
 }
 
 // rehearseAndApprove returns the ID of an approved proposal, or of one that its rehearsal refused.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/pgland/pgland/internal/doctor"
 	"github.com/pgland/pgland/internal/nodeagent"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/model"
@@ -49,7 +50,11 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 	if err != nil {
 		return nil, err
 	}
-	status.Problems = append(status.Problems, listProblems(status)...)
+	obstacles, err := doctor.ListObstacles(ctx, current.Pool)
+	if err != nil {
+		return nil, err
+	}
+	status.Problems = append(status.Problems, slices.Concat(obstacles, listProblems(status))...)
 	return status, nil
 }
 

@@ -94,6 +94,7 @@ func TestDamagedInstallation(t *testing.T) {
 		{"feed_coverage", `CREATE UNLOGGED TABLE cache (id int PRIMARY KEY)`, "public.cache", false},
 		{"table_keys", `CREATE TABLE history (note text)`, "public.history", false},
 		{"schema_triggers", `ALTER EVENT TRIGGER pgland_drop DISABLE`, "pgland_drop", true},
+		{"owner", `CREATE ROLE former_superuser SUPERUSER; ALTER EVENT TRIGGER pgland_ddl_end OWNER TO former_superuser; ALTER ROLE former_superuser NOSUPERUSER`, "former_superuser", true},
 		{"commit_gate", `ALTER TABLE pgland.commit_tickets DISABLE TRIGGER ALL`, "pgland_pass_gate", true},
 		{"publications", `ALTER PUBLICATION pgland_keyed SET (publish = 'insert')`, "pgland_keyed", false},
 		{"schema", `INSERT INTO pgland.migrations VALUES (1000)`, "has version 1000", false},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -69,11 +70,18 @@ func (i *inspection) checkSchema(ctx context.Context) error {
 func (i *inspection) checkEventTriggers(ctx context.Context) error {
 	return i.applyRules(ctx, objectRule{
 		check: "schema_triggers", level: LevelError,
-		query: `SELECT unnest('{pgland_ddl_start, pgland_ddl_end, pgland_drop}'::text[])
+		query: `SELECT unnest('{` + strings.Join(install.EventTriggerNames, ",") + `}'::text[])
 		        EXCEPT SELECT evtname FROM pg_event_trigger WHERE evtenabled = 'A' ORDER BY 1`,
 		problem: "no proposal can run, because event triggers are missing or not enabled always",
 		success: "pgland's event triggers are enabled",
-		fix:     "Run `pgland init`. If one is missing: " + reinstallFix,
+		fix:     "Run `pgland init`.",
+	}, objectRule{
+		check: "owner", level: LevelError,
+		query: `SELECT DISTINCT quote_ident(rolname) FROM pg_event_trigger JOIN pg_roles r ON r.oid = evtowner
+		        WHERE evtname = 'pgland_ddl_end' AND NOT rolsuper`,
+		problem: "schema changes fail, because the owner of pgland's objects is no longer a superuser",
+		success: "a superuser owns pgland's objects",
+		fix:     "Run `pgland init`.",
 	}, objectRule{
 		check: "commit_gate", level: LevelError,
 		query: `SELECT 'pgland_pass_gate' WHERE NOT EXISTS (
@@ -93,7 +101,7 @@ func (i *inspection) checkPublications(ctx context.Context) error {
 		          AND pubupdate = (pubname = 'pgland_keyed') AND pubdelete = pubupdate ORDER BY 1`,
 		problem: "the change feed is incomplete, because publications are missing or altered",
 		success: "pgland's publications are intact",
-		fix:     reinstallFix,
+		fix:     "Drop a publication that was altered, and run `pgland init`.",
 	}, objectRule{
 		check: "all_tables_publications", level: LevelWarning,
 		query:   `SELECT quote_ident(pubname) FROM pg_publication WHERE puballtables ORDER BY 1`,

@@ -97,3 +97,14 @@ func TestTablesAreRestoredBesidePgland(t *testing.T) {
 	require.NoError(t, err, output)
 	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), countUnenrolledSQL))
 }
+
+// This is expected to fail: pg_dump locks pgland's tables, which needs a privilege on them.
+func TestOwnerWithForcedRowSecurityDumpsTheSchema(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE documents (id int PRIMARY KEY); ALTER TABLE documents ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	output, err := runAs(t, database.Database, installtest.AppRole, "pg_dump", "--schema-only", "--exclude-schema=pgland*")
+	require.NoError(t, err, output)
+	output, _ = runAs(t, database.Database, installtest.AppRole, "pg_dump", "--schema-only")
+	require.Contains(t, output, "permission denied", "the known failure is gone: require success here")
+	t.Skip("expected failure: ", output)
+}

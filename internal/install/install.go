@@ -30,8 +30,12 @@ const (
 	installLockKey = 0x70676c616e64
 	// The installation's transaction locks only objects that customers' writes do not
 	// use. Their DDL reads a view, so this transaction must lose a deadlock with it.
-	beginInstallationSQL = `BEGIN; SET LOCAL lock_timeout = '250ms'; SET LOCAL deadlock_timeout = '1ms'`
+	beginInstallationSQL = `BEGIN; SET LOCAL lock_timeout = '250ms'; SET LOCAL deadlock_timeout = '1ms';
+		SET LOCAL client_encoding = 'UTF8'` // The names of roles are UTF-8. Those of users' tables need not have such a form.
 )
+
+// EventTriggerNames lists the event triggers of a complete installation.
+var EventTriggerNames = []string{"pgland_ddl_start", "pgland_ddl_end", "pgland_drop", "pgland_ddl_names"}
 
 // Options says what Install adds. The zero value keeps the current settings.
 type Options struct {
@@ -40,8 +44,8 @@ type Options struct {
 	// Password becomes the password of every pgland login. If it is empty,
 	// logins keep theirs, and the first installation generates one.
 	Password string
-	// ClusterSize is the number of database nodes. If it is 0, it is raised to
-	// the primary plus the physical standbys that are connected.
+	// ClusterSize is the number of database nodes. If it is 0, the first installation
+	// counts the primary and the physical standbys that are connected.
 	ClusterSize int
 	// DisablesApproval lets proposals land without approval, unless an
 	// administrator has set a policy. It is for development databases.
@@ -88,13 +92,13 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	if err := dropGuardIndexes(ctx, connection); err != nil {
 		return Summary{}, fmt.Errorf("remove the guards of an earlier swap: %w", err)
 	}
-	var summary Summary
-	err = retryLockFailures(ctx, connection, ownTables, func() error {
-		summary = Summary{SchemaVersion: getLatestVersion()}
-		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{BeginQuery: beginInstallationSQL}, func(transaction pgx.Tx) error {
-			return installSchema(ctx, transaction, options, &summary)
-		})
-	})
+	if err := reassignObjects(ctx, connection); err != nil {
+		return Summary{}, err
+	}
+	if err := replaceOutdatedTriggers(ctx, connection); err != nil {
+		return Summary{}, err
+	}
+	summary, err := commitSchema(ctx, connection, options)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -111,6 +115,24 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	return summary, saveFunctionChecksum(ctx, connection)
 }
 
+// commitSchema repeats installSchema until it commits.
+func commitSchema(ctx context.Context, connection *pgx.Conn, options Options) (summary Summary, err error) {
+	if err := CheckVersion(ctx, connection); err != nil && !errors.Is(err, ErrNotInstalled) {
+		stop, err := startTerminatingConflicts(ctx, connection)
+		if err != nil {
+			return Summary{}, err
+		}
+		defer stop()
+	}
+	err = retryLockFailures(ctx, connection, ownTables, func() error {
+		summary = Summary{SchemaVersion: getLatestVersion()}
+		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{BeginQuery: beginInstallationSQL}, func(transaction pgx.Tx) error {
+			return installSchema(ctx, transaction, options, &summary)
+		})
+	})
+	return summary, err
+}
+
 // installSchema does everything but the enrolment of tables.
 func installSchema(ctx context.Context, transaction pgx.Tx, options Options, summary *Summary) (err error) {
 	if !options.AllowsAllTablesPublication {
@@ -125,6 +147,9 @@ func installSchema(ctx context.Context, transaction pgx.Tx, options Options, sum
 		return err
 	}
 	if err := upgradeSchema(ctx, transaction, summary); err != nil {
+		return err
+	}
+	if err := createMissingPublications(ctx, transaction); err != nil {
 		return err
 	}
 	if summary.Adoption, err = adoptRestoredDatabase(ctx, transaction, options.IsRestored); err != nil {
@@ -166,6 +191,7 @@ func connectAdmin(ctx context.Context, adminURL string) (*pgx.Conn, error) {
 	config.RuntimeParams["application_name"] = "pgland_install"
 	config.RuntimeParams["search_path"] = "pg_catalog"
 	config.RuntimeParams["default_transaction_isolation"] = "read committed"
+	config.RuntimeParams["default_transaction_read_only"] = "off"
 	config.RuntimeParams["jit"] = "off"
 	connection, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
@@ -191,7 +217,7 @@ func prepareAdminSession(ctx context.Context, connection *pgx.Conn) error {
 	case !isSuperuser:
 		return fmt.Errorf("role %q is not a superuser, which PostgreSQL requires for event triggers", connection.Config().User)
 	}
-	_, err = connection.Exec(ctx, `SELECT pg_advisory_lock($1)`, installLockKey)
+	_, err = connection.Exec(ctx, setOwnerRoleSQL+`, pg_advisory_lock($1)`, installLockKey)
 	return err
 }
 
@@ -200,7 +226,7 @@ func prepareAdminSession(ctx context.Context, connection *pgx.Conn) error {
 func enableEventTriggers(ctx context.Context, transaction pgx.Tx) error {
 	return executeGenerated(ctx, transaction, `
 		SELECT format('ALTER EVENT TRIGGER %I ENABLE ALWAYS; SELECT pgland.record_schema_change()', evtname)
-		FROM pg_event_trigger WHERE evtfoid = to_regproc('pgland.handle_ddl_event') AND evtenabled <> 'A'`)
+		FROM pg_event_trigger WHERE evtname = ANY ($1) AND evtenabled <> 'A'`, EventTriggerNames)
 }
 
 func saveClusterSize(ctx context.Context, transaction pgx.Tx, requestedSize int) (size int, err error) {
@@ -210,7 +236,7 @@ func saveClusterSize(ctx context.Context, transaction pgx.Tx, requestedSize int)
 		FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
 		WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL AND NOT starts_with(r.application_name, 'pgland_')
 		ON CONFLICT (is_singleton) DO UPDATE
-		SET cluster_size = coalesce(nullif($1, 0), greatest(settings.cluster_size, excluded.cluster_size))
+		SET cluster_size = coalesce(nullif($1, 0), settings.cluster_size)
 		RETURNING cluster_size`, requestedSize).Scan(&size)
 	if err != nil {
 		return 0, fmt.Errorf("save the cluster size: %w", err)

@@ -54,7 +54,7 @@ func describeLockHolders(ctx context.Context, connection *pgx.Conn, table string
 		  SELECT format('process %s of %s, application %L, %s, in a transaction for %s',
 		    pid, coalesce(usename, backend_type), application_name, state, date_trunc('second', now() - xact_start)) AS holder
 		  FROM pg_stat_activity WHERE datname = current_database() AND pid IN (
-		    SELECT pid FROM pg_locks WHERE granted AND (relation::regclass::text = $1 OR $2 AND starts_with(relation::regclass::text, 'pgland')))
+		    SELECT pid FROM pg_locks WHERE granted AND (relation::regclass::text = $1 OR $2 AND (starts_with(relation::regclass::text, 'pgland') OR classid = 'pg_publication'::regclass)))
 		  ORDER BY xact_start LIMIT 3)`, table, table == ownTables).Scan(&description)
 	if err != nil {
 		return err.Error()

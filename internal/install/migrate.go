@@ -64,7 +64,12 @@ func upgradeSchema(ctx context.Context, transaction pgx.Tx, summary *Summary) er
 	if err := checkUpgradable(ctx, transaction, installedVersion); err != nil {
 		return err
 	}
-	if installedVersion == getLatestVersion() {
+	var hasEventTriggers bool
+	err = transaction.QueryRow(ctx, `SELECT $1::text[] <@ ARRAY(SELECT evtname::text FROM pg_event_trigger)`, EventTriggerNames).Scan(&hasEventTriggers)
+	if err != nil {
+		return err
+	}
+	if installedVersion == getLatestVersion() && hasEventTriggers {
 		err := checkFunctions(ctx, transaction)
 		if !errors.Is(err, ErrOtherFunctions) {
 			return err
@@ -139,7 +144,13 @@ func createSchema(ctx context.Context, transaction pgx.Tx) error {
 	switch {
 	case hasMigrations && hasOrdinaryOwner:
 		return errors.New("the schema pgland was restored by a role that is not a superuser, and is incomplete: run `pgland uninstall --force` first")
-	case err != nil || hasMigrations:
+	case err != nil:
+		return err
+	case hasMigrations:
+		version, err := getInstalledVersion(ctx, transaction)
+		if err == nil && version == 0 {
+			return errors.New("the schema pgland was restored without its rows: run `pgland uninstall --force` first")
+		}
 		return err
 	case hasSchema:
 		return errors.New("the database has a schema named pgland that pgland did not create: rename it")

@@ -30,3 +30,11 @@ func setReplicaIdentities(ctx context.Context, transaction pgx.Tx) error {
 		WHERE relnamespace = 'pgland'::regnamespace AND relkind = 'r' AND relpersistence = 'p' AND relnatts > 0
 		  AND relreplident = 'd' AND pgland.find_identity_index(oid) IS NULL`)
 }
+
+// createMissingPublications repairs an interrupted removal. The enrolment then publishes the tables again.
+func createMissingPublications(ctx context.Context, transaction pgx.Tx) error {
+	return executeGenerated(ctx, transaction, `
+		SELECT format('CREATE PUBLICATION %I WITH (publish = %L)', name, operations)
+		FROM (VALUES ('pgland_keyed', 'insert, update, delete, truncate'), ('pgland_keyless', 'insert, truncate')) expected (name, operations)
+		WHERE name NOT IN (SELECT pubname FROM pg_publication)`)
+}

@@ -108,7 +108,10 @@ func createRunner(ctx context.Context, transaction pgx.Tx, role string) error {
 		return fmt.Errorf("its name is longer than %d bytes", maxIdentifierBytes-len(RunnerPrefix))
 	}
 	var problem *string
-	if err := transaction.QueryRow(ctx, `SELECT pgland.find_role_problem($1)`, role).Scan(&problem); err != nil {
+	if err := transaction.QueryRow(ctx, `
+		SELECT coalesce(pgland.find_role_problem($1::text), CASE WHEN convert_to($1, getdatabaseencoding()) <> convert_to($1, 'UTF8') THEN
+		  format('its name is not ASCII, and PostgreSQL does not convert the names of logins to the encoding %s', getdatabaseencoding()) END)`,
+		role).Scan(&problem); err != nil {
 		return err
 	}
 	if problem != nil {

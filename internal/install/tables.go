@@ -13,7 +13,8 @@ import (
 
 const (
 	// listEnrolledTablesSQL also works after a restore that lacks some of pgland's objects.
-	listEnrolledTablesSQL   = `SELECT DISTINCT tgrelid::regclass::text FROM pg_trigger WHERE tgfoid = to_regproc('pgland.capture_row')`
+	listEnrolledTablesSQL = `SELECT DISTINCT format('%I.%I', nspname, relname) FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
+		JOIN pg_namespace n ON n.oid = relnamespace WHERE tgfoid = to_regproc('pgland.capture_row')`
 	listUnenrolledTablesSQL = `SELECT table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
 		OR NOT pgland.list_expected_triggers(expected_coverage) <@ pgland.list_current_triggers(table_oid)`
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -13,6 +14,10 @@ import (
 
 // restoreMarkersSQL does what pgland_shadow.detach_guard has not done after a swap.
 const restoreMarkersSQL = `UPDATE pg_catalog.pg_attribute SET attlen = 4 WHERE attisdropped AND attbyval AND attlen = 3`
+
+// dropSchemasSQL lists the schemas in each attempt, because a running server creates and drops those of its jobs.
+const dropSchemasSQL = `DO $$ BEGIN EXECUTE (SELECT 'DROP SCHEMA IF EXISTS ' || string_agg(quote_ident(nspname), ', ') || ' CASCADE'
+	FROM pg_namespace WHERE nspname ~ '^pgland(_clock|_shadow(_[0-9]+)?)?$'); END $$`
 
 // Uninstall removes every object that Install created, including the history of
 // proposals. It keeps a login that another database of the cluster still uses.
@@ -25,9 +30,11 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	}
 	defer func() { _ = connection.Close(ctx) }()
 
-	switch err := checkTables(ctx, connection); {
+	err = checkTables(ctx, connection)
+	switch versionError, isVersionError := errors.AsType[*VersionError](err); {
 	case errors.Is(err, ErrNotInstalled):
 		return dropLogins(ctx, connection)
+	case isVersionError && versionError.Installed == 0: // A dump of the schema has no rows.
 	case err != nil:
 		return err
 	}
@@ -40,9 +47,8 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 		return err
 	}
 	// Without the event triggers no new partition is enrolled.
-	if _, err := connection.Exec(ctx, `DROP EVENT TRIGGER IF EXISTS pgland_ddl_start; DROP EVENT TRIGGER IF EXISTS pgland_ddl_end;
-		DROP EVENT TRIGGER IF EXISTS pgland_drop; DROP EVENT TRIGGER IF EXISTS pgland_ddl_names;
-		DROP PUBLICATION IF EXISTS pgland_keyed, pgland_keyless`); err != nil {
+	dropSQL := `DROP EVENT TRIGGER IF EXISTS ` + strings.Join(EventTriggerNames, `; DROP EVENT TRIGGER IF EXISTS `)
+	if err := executeWithLockRetry(ctx, connection, ownTables, dropSQL+`; DROP PUBLICATION IF EXISTS pgland_keyed, pgland_keyless`); err != nil {
 		return fmt.Errorf("drop the event triggers and publications: %w", err)
 	}
 	_, err = alterTables(ctx, connection, listEnrolledTablesSQL, func(table string) string {
@@ -57,11 +63,12 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err := waitForOlderSnapshots(ctx, connection); err != nil {
 		return err
 	}
-	var schemas string
-	if err := connection.QueryRow(ctx, `SELECT string_agg(quote_ident(nspname), ', ') FROM pg_namespace WHERE nspname ~ '^pgland(_clock|_shadow(_[0-9]+)?)?$'`).Scan(&schemas); err != nil {
+	stop, err := startTerminatingConflicts(ctx, connection)
+	if err != nil {
 		return err
 	}
-	if err := executeWithLockRetry(ctx, connection, ownTables, `DROP SCHEMA `+schemas+` CASCADE; `+restoreMarkersSQL+`; `+restoreToastNamesSQL); err != nil {
+	defer stop()
+	if err := executeWithLockRetry(ctx, connection, ownTables, dropSchemasSQL+`; `+restoreMarkersSQL+`; `+restoreToastNamesSQL); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
 	return dropLogins(ctx, connection)

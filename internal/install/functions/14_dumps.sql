@@ -1,6 +1,6 @@
 -- Keeps pg_dump working for roles that are not superusers.
 --
--- pg_dump fails on a table that it cannot read. A login that can read every user
+-- pg_dump fails on a table that it cannot read. A role that can read every user
 -- table, and so could dump the database before pgland was installed, therefore
 -- becomes a member of a role that can read pgland's tables. Their sample rows show
 -- it nothing new, and they hold no credential in a usable form.
@@ -39,7 +39,7 @@ BEGIN
       SELECT r.oid FROM pg_roles r
       WHERE NOT starts_with(rolname, 'pgland')
         AND (NOT pg_has_role(r.oid, 'pg_read_all_data', 'USAGE') OR NOT (rolsuper OR rolbypassrls) AND EXISTS (SELECT FROM tables WHERE relrowsecurity))
-        AND (r.oid IN (TABLE owners) OR rolcanlogin AND EXISTS (TABLE tables))
+        AND (r.oid IN (TABLE owners) OR r.oid >= 16384 AND EXISTS (TABLE tables))
         AND NOT EXISTS (
           SELECT FROM tables t WHERE has_table_privilege(r.oid, t.oid, 'SELECT') IS FALSE
             OR has_schema_privilege(r.oid, relnamespace, 'USAGE') IS FALSE

@@ -19,7 +19,9 @@ CREATE OR REPLACE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql
 -- During a trace, the insert would otherwise be planned and reported for each row.
 SET plan_cache_mode = force_generic_plan SET auto_explain.log_min_duration = -1 AS $$
 BEGIN
-  IF TG_LEVEL COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'STATEMENT' THEN
+  IF NOT pgland.is_runner() THEN
+    RETURN NULL; -- Any owner can attach this function, and omit the trigger's condition.
+  ELSIF TG_LEVEL COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'STATEMENT' THEN
     PERFORM pgland.raise_violation(pg_catalog.format('a proposal cannot truncate table %s', TG_RELID::pg_catalog.regclass), 'Use DELETE.');
   ELSIF pgland.has_runner_authorization() THEN
     PERFORM pgland.raise_violation('a proposal cannot change its session authorization', 'Use RESET ROLE.');

@@ -92,6 +92,8 @@ RETURN '{pgland_write, pgland_truncate}'::name[] || CASE WHEN coverage = 'keyles
 -- create tables would wait for each other, and could deadlock.
 CREATE OR REPLACE FUNCTION pgland.set_publication(target regclass, publication_name name) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+  publication_oid oid;
 BEGIN
   -- This changes nothing, but locks the table and makes every session and change feed reload it.
   EXECUTE format('ALTER TABLE ONLY %s RESET (pgland)', target);
@@ -101,10 +103,14 @@ BEGIN
   DELETE FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass AND objid IN (TABLE removed);
   IF publication_name IS NOT NULL THEN
     -- pg_get_object_address takes a shared lock, which keeps the publication from being dropped.
+    BEGIN
+      publication_oid := objid FROM pg_get_object_address('publication', ARRAY[publication_name::text], '{}');
+    EXCEPTION WHEN undefined_object THEN
+      RETURN; -- pgland is being removed. The table's coverage stays 'none'.
+    END;
     WITH added AS (
       INSERT INTO pg_publication_rel (oid, prpubid, prrelid)
-      SELECT pg_nextoid('pg_publication_rel', 'oid', 'pg_publication_rel_oid_index'), objid, target
-      FROM pg_get_object_address('publication', ARRAY[publication_name::text], '{}') RETURNING oid, prpubid)
+      VALUES (pg_nextoid('pg_publication_rel', 'oid', 'pg_publication_rel_oid_index'), publication_oid, target) RETURNING oid, prpubid)
     INSERT INTO pg_depend (classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype)
     SELECT 'pg_publication_rel'::regclass, added.oid, 0, refclassid, refobjid, 0, 'a'
     FROM added, LATERAL (VALUES ('pg_publication'::regclass, prpubid), ('pg_class', target::oid)) referenced (refclassid, refobjid);

@@ -4,6 +4,7 @@
 -- published table. DROP INDEX CONCURRENTLY commits the loss of a replica identity long
 -- before it ends, and UPDATE on a published table fails from then on. Such a table must
 -- leave the publication first, but ddl_command_start is told nothing about the command.
+-- So must a table that a dump adds to pgland's publication, after its triggers have enrolled it.
 --
 -- These functions run with the privileges of the command's user.
 
@@ -11,7 +12,7 @@
 -- identifiers keep their quotes, and comments are omitted. Every server encoding is a superset of ASCII.
 --
 -- start can lie in data, where each scan must be short. So the result is empty unless it begins
--- with ALTER TABLE or DROP INDEX, and it ends where those words recur, which they do in no command.
+-- with ALTER TABLE, ALTER PUBLICATION or DROP INDEX, and it ends where those words recur, which they do in no command.
 CREATE OR REPLACE FUNCTION pgland.list_tokens(source bytea, start integer) RETURNS text[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -65,7 +66,7 @@ BEGIN
     token := convert_from(substr(source, token_index, index - token_index), getdatabaseencoding());
     token := CASE WHEN delimiter IN ('''', '"') THEN token ELSE lower(token COLLATE "C") END;
     tokens := array_append(tokens, token);
-    IF cardinality(tokens) <= 2 AND tokens NOT IN ('{alter}', '{alter, table}', '{drop}', '{drop, index}') THEN
+    IF cardinality(tokens) <= 2 AND tokens NOT IN ('{alter}', '{alter, table}', '{alter, publication}', '{drop}', '{drop, index}') THEN
       RETURN '{}';
     END IF;
     EXIT WHEN cardinality(tokens) > 2 AND token = tokens[2] AND tokens[cardinality(tokens) - 1] = tokens[1];
@@ -99,7 +100,7 @@ DECLARE
   lowercase_source text := lower(source COLLATE "C");
   source_bytes bytea;
 BEGIN
-  IF lowercase_source LIKE ANY ('{%unlogged%, %expression%, %concurrently%}') IS NOT TRUE THEN
+  IF lowercase_source LIKE ANY ('{%unlogged%, %expression%, %concurrently%, %publication pgland_key%}') IS NOT TRUE THEN
     RETURN '[]';
   END IF;
   source_bytes := convert_to(source, getdatabaseencoding());
@@ -109,7 +110,7 @@ BEGIN
       FROM string_to_table(lowercase_source, keyword) WITH ORDINALITY parts (part, position))
     SELECT coalesce(jsonb_agg(jsonb_build_object('kind', kind, 'name', pgland.parse_relation_name(tokens[name_index:name_index + 30]))), '[]')
     FROM commands, (VALUES ('table', 'alter table % set unlogged%', 3), ('tree', 'alter table % set expression %', 3),
-                           ('index', 'drop index concurrently %', 4)) kinds (kind, pattern, name_index)
+                           ('index', 'drop index concurrently %', 4), ('table', 'alter publication pgland_key% add table only %', 6)) kinds (kind, pattern, name_index)
     WHERE array_to_string(tokens, ' ') LIKE pattern);
 END $$;
 
@@ -168,5 +169,6 @@ BEGIN
   EXECUTE pg_catalog.format('SET LOCAL pgland.command_tables = %L', tables);
 END $$;
 
-CREATE EVENT TRIGGER pgland_ddl_names ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP INDEX') EXECUTE FUNCTION pgland.find_command_tables();
+CREATE EVENT TRIGGER pgland_ddl_names ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'ALTER PUBLICATION', 'DROP INDEX')
+EXECUTE FUNCTION pgland.find_command_tables();
 ALTER EVENT TRIGGER pgland_ddl_names ENABLE ALWAYS;

@@ -182,7 +182,7 @@ BEGIN
     RETURN; -- The service role's only DDL is for shadow tables, which affect no proposal.
   ELSIF TG_TAG = 'REINDEX' AND current_setting('transaction_read_only')::boolean AND NOT pgland.is_runner() THEN
     RETURN; -- Nothing can be recorded. It changes no result, and a swap verifies its indexes itself.
-  ELSIF TG_TAG IN ('ALTER TABLE', 'DROP INDEX') AND NOT is_enrolling AND NOT pgland.is_runner() THEN
+  ELSIF TG_TAG IN ('ALTER TABLE', 'ALTER PUBLICATION', 'DROP INDEX') AND NOT is_enrolling AND NOT pgland.is_runner() THEN
     command_tables := coalesce(nullif(current_setting('pgland.command_tables', true), ''), '{}');
   END IF;
   IF TG_EVENT = 'ddl_command_start' THEN

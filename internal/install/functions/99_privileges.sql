@@ -43,7 +43,7 @@ BEGIN
     EXECUTE statement;
   END LOOP;
   -- The dump of a table includes its triggers.
-  EXECUTE format('GRANT EXECUTE ON FUNCTION pgland.capture_row TO %I', pgland.get_dump_role());
+  GRANT EXECUTE ON FUNCTION pgland.capture_row TO PUBLIC;
 END $$;
 REVOKE CREATE ON SCHEMA pgland FROM PUBLIC;
 GRANT USAGE ON SCHEMA pgland, pgland_shadow TO PUBLIC;

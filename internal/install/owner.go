@@ -1,0 +1,41 @@
+package install
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const (
+	// setOwnerRoleSQL makes the bootstrap superuser own what the session creates. No other role is sure to stay a superuser.
+	setOwnerRoleSQL = `SELECT set_config('role', pg_get_userbyid(10), false)`
+
+	// listOwnerChangesSQL finds the installed objects of other roles, unless such a role restored them: it cannot create
+	// event triggers. Tables precede their sequences. pgland.update_key_share_security chooses the dump role for one table.
+	listOwnerChangesSQL = `
+		SELECT format('ALTER %s %s OWNER TO %I', type, identity, pg_get_userbyid(10))
+		FROM pg_shdepend, pg_identify_object(classid, objid, objsubid)
+		WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND deptype = 'o'
+		  AND NOT starts_with(pg_get_userbyid(refobjid), 'pgland_dump_') AND identity !~ '_[0-9]+([_(]|$)'
+		  AND (schema IN ('pgland', 'pgland_shadow') OR type = 'schema' AND identity IN ('pgland', 'pgland_shadow')
+		       OR type = 'publication' AND identity IN ('pgland_keyed', 'pgland_keyless') OR type = 'event trigger' AND identity = ANY ($1))
+		  AND EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pgland.handle_ddl_event'))
+		ORDER BY type = 'sequence'`
+)
+
+// reassignObjects gives the bootstrap superuser what an earlier release, or a restore, left to another role.
+// Each object has its own transaction, because customers' writes lock some of them.
+func reassignObjects(ctx context.Context, connection *pgx.Conn) error {
+	rows, _ := connection.Query(ctx, listOwnerChangesSQL, EventTriggerNames)
+	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return fmt.Errorf("list the owners of pgland's objects: %w", err)
+	}
+	for _, statement := range statements {
+		if err := executeWithLockRetry(ctx, connection, ownTables, `SET LOCAL event_triggers = off; `+statement); err != nil {
+			return fmt.Errorf("%s: %w", statement, err)
+		}
+	}
+	return nil
+}

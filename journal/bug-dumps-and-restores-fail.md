@@ -1,0 +1,15 @@
+# Some dumps and restores failed after `init`
+
+Found by an independent model tester.
+
+**Symptom.** `pg_dump --role` with a role that cannot log in failed. So did the restore of one schema from a full dump, and that of a role's own table.
+
+**Cause.** Only logins joined the dump role, and only its members could attach the trigger function. The restore of the triggers published the table before the dump's own `ALTER PUBLICATION`.
+
+**Fix.** Any role can join. Anyone may attach `pgland.capture_row`, which does nothing outside a runner's session. The event trigger unpublishes a table before that command.
+
+Not fixed: `pg_dump --schema-only` by a role that cannot read every row, such as the owner of a table with `FORCE ROW LEVEL SECURITY`. It locks pgland's tables, and every privilege that permits the lock also permits reading or writing them.
+
+**Cost.** One more test for each row that is captured singly.
+
+**Test.** `TestRoleWithoutLoginCanStillDump`, `TestSchemaIsRestoredFromAFullDump` and `TestRoleRestoresItsOwnTable` in `internal/install`.
