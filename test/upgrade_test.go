@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/auth"
 	"github.com/pgland/pgland/internal/devcluster/devclustertest"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
@@ -109,6 +110,10 @@ func TestUpgradeOfASavedRelease(t *testing.T) {
 	for _, table := range releaseTables {
 		u.insertRows(table, state.Tables[table])
 	}
+	// An open proposal's approval counts only while its approver has a token from before it.
+	_, err = auth.CreateToken(u.ctx, pgtest.Connect(t, u.GetDatabaseURL()), auth.TokenRequest{Principal: "grace", Kind: auth.KindPerson})
+	require.NoError(t, err)
+	u.execute(`UPDATE pgland.tokens SET created_at = (SELECT min(approved_at) FROM pgland.approvals) WHERE principal = 'grace'`)
 	// The saved times and log positions are from another day and another cluster.
 	u.execute(`UPDATE pgland.proposals SET deadline = now() + interval '1 hour', min_lsn = pg_current_wal_insert_lsn();
 		UPDATE pgland.effects SET next_attempt_at = now()`)
