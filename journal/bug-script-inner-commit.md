@@ -10,6 +10,9 @@ Found by independent model testers.
 
 Rejected: emulating the commit. The catalog does not say which temporary table has an `ON COMMIT` action, nor which value of a setting is local.
 
+Failed attempt: scanning each string as SQL. A second tester showed that a piece which ends inside a quotation has no tokens, and that plain data was
+searched too. Strings are now split into words, and only if some invoked code has `EXECUTE`.
+
 **Cost.** A loop with `COMMIT` is refused if any trigger of its tables makes a local setting or is deferred, even where that changes nothing. A keyword that dynamic SQL assembles from pieces is not found.
 
 **Test.** `TestInnerCommitIsIgnoredOnlyIfItEndsNothing` in `internal/proposal/scripttest`.

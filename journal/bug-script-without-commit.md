@@ -8,6 +8,8 @@ Found by independent model testers.
 
 **Fix.** A transaction that is open at the end of the file is an error.
 
+The first fix missed `\set AUTOCOMMIT off`, which a second tester found.
+
 **Cost.** A file that relied on this needs a `COMMIT`.
 
 **Test.** `TestScriptThatPsqlWouldRunDifferentlyIsRejected` in `internal/proposal`.

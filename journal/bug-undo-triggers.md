@@ -10,6 +10,10 @@ Found by independent model testers.
 
 Rejected: exempting every column that a `BEFORE` trigger assigns. A trigger that limits an amount would then hide that the amount was not restored.
 
+Failed attempt: judging a log by the events of its triggers alone. A second tester's trigger fired only when an order became paid, and the undo of two
+opposite updates kept one credit and added another. A condition on the rows now makes the table no log, unless it only compares `OLD` with `NEW`.
+That tester also showed that the first fix refused three forms of a modification time.
+
 **Cost.** An undo is refused if triggers rebuild rows under new keys, if the landing wrote a ledger both directly and through a trigger, or if a trigger updated a table that the role cannot read. The first two landed a wrong result before.
 
 **Test.** `TestUndoRestoresValuesBesideTriggers` and `TestUndoIsRefusedIfItWritesMoreThanTheInverse` in `internal/undo`.

@@ -3,6 +3,7 @@ package execution
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -10,11 +11,17 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// invokedCodeQuery returns the names and bodies of the functions among the OIDs $1, or of all users' functions if that is NULL.
+// invokedCodeQuery returns the code of the functions, views, rules and defaults of the OIDs $1, or all if that is NULL.
 const invokedCodeQuery = `
 	SELECT pgland.escape_text('the function ' || proname), pgland.escape_text(coalesce(pg_catalog.pg_get_function_sqlbody(p.oid), prosrc))
 	FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-	WHERE pgland.is_user_schema(nspname) AND ($1::oid[] IS NULL OR p.oid = ANY ($1)) ORDER BY p.oid`
+	WHERE pgland.is_user_schema(nspname) AND ($1::oid[] IS NULL OR p.oid = ANY ($1))
+	UNION ALL
+	SELECT pgland.escape_text('the definition of ' || relname), pgland.escape_text(code)
+	FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace, LATERAL (
+	  SELECT pg_catalog.pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid
+	  UNION ALL SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid) definitions (code)
+	WHERE pgland.is_user_schema(nspname) AND ($1::oid[] IS NULL OR c.oid = ANY ($1)) ORDER BY 1`
 
 const deferredTriggerQuery = `
 	SELECT pgland.escape_text(min(tgname::text)) FROM pg_catalog.pg_trigger
@@ -53,8 +60,15 @@ func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, o
 			statements = append(statements, code{fmt.Sprint("the statement on line ", statement.Line), statement.SQL})
 		}
 	}
-	for _, current := range append(statements, codes...) {
-		if construct := proposal.FindTransactionState(current.Text); construct != "" {
+	codes = append(statements, codes...)
+	words := make([]proposal.CodeWords, len(codes))
+	for index, current := range codes {
+		words[index] = proposal.ListCodeWords(current.Text)
+	}
+	// A string can be passed to the function that executes it.
+	hasDynamicSQL := slices.ContainsFunc(words, proposal.CodeWords.HasDynamicSQL)
+	for index, current := range codes {
+		if construct := words[index].FindTransactionState(hasDynamicSQL); construct != "" {
 			return refuse("end the %s in %s", construct, current.Owner)
 		}
 	}

@@ -41,7 +41,7 @@ func (p *fileParser) extractSQL(script string) error {
 			hasPendingSQL = hasPendingSQL && replacement != ";"
 			text.WriteString(replacement)
 		default:
-			if content := strings.TrimSpace(segment.Text); content != "" && !strings.HasPrefix(content, "--") {
+			if content := strings.TrimSpace(segment.Text); content != "" && !strings.HasPrefix(content, "--") && !strings.HasPrefix(content, "/*") {
 				hasPendingSQL = content != ";"
 			}
 			text.WriteString(segment.Text)
@@ -60,6 +60,7 @@ func (p *fileParser) extractSQL(script string) error {
 func (p *fileParser) translateCommand(command psql.Segment, hasPendingSQL bool) string {
 	switch name, arguments := command.GetCommand(); {
 	case name == "set" || name == "unset": // psql.Resolve has applied them.
+		p.transactions.trackAutocommit(command.Line, arguments)
 	case (name == "g" || name == "gx") && arguments == "":
 		if !hasPendingSQL {
 			p.addError(newError(command.Line, `\%s after a semicolon would repeat the previous statement; delete one of them, or write the statement again`, name))

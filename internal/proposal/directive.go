@@ -200,6 +200,9 @@ func (p *fileParser) addTarget(found directive) error {
 	if count != 2 && count != 3 {
 		return newError(found.line, "pgland:target needs one TABLE or SCHEMA.TABLE, optionally followed by %q, found %.80q", AppendOnlyOption, found.argument)
 	}
+	if slices.ContainsFunc(p.file.Targets, func(target Target) bool { return target.Schema == names[count-2] && target.Table == names[count-1] }) {
+		return newError(found.line, "duplicate pgland:target %.80q", name)
+	}
 	p.file.Targets = append(p.file.Targets, Target{Schema: names[count-2], Table: names[count-1], IsAppendOnly: isAppendOnly, Line: found.line})
 	return nil
 }

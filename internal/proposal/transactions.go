@@ -2,6 +2,7 @@ package proposal
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,6 +14,31 @@ type transactionTracker struct {
 	// beginLine is that of the BEGIN that has no COMMIT yet, and commitLine that of the last COMMIT. Either can be 0.
 	beginLine  int
 	commitLine int
+	// autocommitChanges is in the order of the file.
+	autocommitChanges []autocommitChange
+}
+
+// autocommitChange is an assignment to psql's variable AUTOCOMMIT. While that is off, a statement begins a transaction.
+type autocommitChange struct {
+	line int
+	isOn bool
+}
+
+// trackAutocommit follows the arguments of \set or \unset. A value that is not plainly true counts as false.
+func (t *transactionTracker) trackAutocommit(line int, arguments string) {
+	if words := strings.Fields(strings.ReplaceAll(arguments, "'", "")); len(words) > 0 && words[0] == "AUTOCOMMIT" {
+		isOn := len(words) == 2 && slices.Contains([]string{"on", "true", "yes", "1"}, strings.ToLower(words[1]))
+		t.autocommitChanges = append(t.autocommitChanges, autocommitChange{line: line, isOn: isOn})
+	}
+}
+
+func (t *transactionTracker) isAutocommitOff(line int) (isOff bool) {
+	for _, change := range t.autocommitChanges {
+		if change.line < line {
+			isOff = !change.isOn
+		}
+	}
+	return isOff
 }
 
 // trackTransactions follows a statement of the file, after it has been added. isExecuted is false if it was omitted.
@@ -22,13 +48,16 @@ func (p *fileParser) trackTransactions(statement fileStatement, isExecuted bool)
 	case pg.TransactionStmtKind_TRANS_STMT_BEGIN, pg.TransactionStmtKind_TRANS_STMT_START:
 		p.transactions.beginLine = line
 	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
-		p.transactions = transactionTracker{}
+		p.transactions.beginLine = 0
 		if control.Chain {
 			p.transactions.beginLine = line
 		}
 		if len(p.file.Statements) > 0 {
 			p.transactions.commitLine = line
 		}
+	}
+	if isExecuted && p.transactions.beginLine == 0 && p.transactions.isAutocommitOff(line) {
+		p.transactions.beginLine = line
 	}
 	switch {
 	case !isExecuted:
@@ -63,48 +92,5 @@ func (p *fileParser) checkOpenTransaction() error {
 		return nil
 	}
 	return newError(p.transactions.beginLine,
-		"this transaction has no COMMIT, so psql would roll it back; add COMMIT or delete BEGIN, and use `pgland submit` to see the result without landing it")
-}
-
-// FindTransactionState returns the first construct in SQL or PL/pgSQL code whose effect a COMMIT would end, or "".
-// It also searches string literals, which can be parts of dynamic SQL and therefore cannot be parsed.
-func FindTransactionState(code string) string {
-	tokens, _ := syntax.Scan(code) // Text that cannot be scanned is no SQL.
-	for index, token := range tokens {
-		next := pg.Token_NUL
-		if index+1 < len(tokens) {
-			next = tokens[index+1].Token
-		}
-		switch {
-		case token.Token == pg.Token_SET && next == pg.Token_LOCAL:
-			return "SET LOCAL"
-		case token.Token == pg.Token_SET && next == pg.Token_CONSTRAINTS:
-			return "SET CONSTRAINTS"
-		case token.Token == pg.Token_ON && next == pg.Token_COMMIT && (index+2 == len(tokens) || tokens[index+2].Token != pg.Token_PRESERVE):
-			return "ON COMMIT"
-		case token.Token == pg.Token_IDENT && getTokenText([]byte(code), token) == "set_config" && !endsWithFalse(tokens[index+1:]):
-			return "set_config with is_local"
-		case token.Token == pg.Token_SCONST:
-			text, _ := syntax.GetStringConstant(syntax.ParseExpression(code[token.Start:token.End]))
-			if found := FindTransactionState(text); found != "" {
-				return found
-			}
-		}
-	}
-	return ""
-}
-
-// endsWithFalse reports whether the last argument of the list that begins tokens is the literal false.
-func endsWithFalse(tokens []*syntax.Token) bool {
-	depth := 0
-	end := slices.IndexFunc(tokens, func(token *syntax.Token) bool {
-		switch token.Token {
-		case pg.Token_ASCII_40:
-			depth++
-		case pg.Token_ASCII_41:
-			depth--
-		}
-		return depth == 0
-	})
-	return end >= 2 && tokens[end-1].Token == pg.Token_FALSE_P && tokens[end-2].Token == pg.Token_ASCII_44
+		"this transaction has no COMMIT, so psql would roll it back; add COMMIT, or delete BEGIN or AUTOCOMMIT, and use `pgland submit` to see the result without landing it")
 }

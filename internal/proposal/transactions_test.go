@@ -12,14 +12,16 @@ import (
 func TestScriptThatPsqlWouldRunDifferentlyIsRejected(t *testing.T) {
 	t.Parallel()
 	for source, expected := range map[string]string{
-		"BEGIN;\nDELETE FROM t;\n-- COMMIT;":                         "has no COMMIT",
-		"BEGIN;\nDELETE FROM t;\n\\quit\nCOMMIT;":                    "has no COMMIT",
-		"BEGIN; DELETE FROM t; COMMIT AND CHAIN; DELETE FROM u;":     "has no COMMIT",
-		"BEGIN; DELETE FROM t;\n-- pgland:check a\nSELECT 1 LIMIT 0": "has no COMMIT",
-		"DELETE FROM t; -- again\n\\g":                               "would repeat the previous statement",
-		"DELETE FROM t \\g\n\\g":                                     "would repeat the previous statement",
-		"DELETE FROM t;\n\\set count :ROW_COUNT":                     "own variable ROW_COUNT",
-		"DELETE FROM t WHERE :{?USER}":                               "own variable USER",
+		"BEGIN;\nDELETE FROM t;\n-- COMMIT;":                           "has no COMMIT",
+		"BEGIN;\nDELETE FROM t;\n\\quit\nCOMMIT;":                      "has no COMMIT",
+		"BEGIN; DELETE FROM t; COMMIT AND CHAIN; DELETE FROM u;":       "has no COMMIT",
+		"BEGIN; DELETE FROM t;\n-- pgland:check a\nSELECT 1 LIMIT 0":   "has no COMMIT",
+		"\\set AUTOCOMMIT off\nDELETE FROM t; COMMIT; DELETE FROM u;":  "has no COMMIT",
+		"-- pgland:target t append\n-- pgland:target t\nDELETE FROM t": "duplicate pgland:target",
+		"DELETE FROM t; -- again\n\\g":                                 "would repeat the previous statement",
+		"DELETE FROM t \\g\n\\g":                                       "would repeat the previous statement",
+		"DELETE FROM t;\n\\set count :ROW_COUNT":                       "own variable ROW_COUNT",
+		"DELETE FROM t WHERE :{?USER}":                                 "own variable USER",
 	} {
 		_, err := proposal.Parse([]byte(source))
 		assert.ErrorContains(t, err, expected, source)

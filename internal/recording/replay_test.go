@@ -28,6 +28,8 @@ const (
 		SET ROLE app;
 		CREATE EXTENSION pg_trgm;
 		CREATE TABLE notes (id serial PRIMARY KEY, body text, tenant text DEFAULT nullif(current_setting('app.tenant', true), ''));
+		CREATE VIEW note_bodies AS SELECT body FROM notes;
+		CREATE RULE insert_note AS ON INSERT TO note_bodies DO INSTEAD INSERT INTO notes (body) VALUES (NEW.body);
 		CREATE TABLE replies (note_id int REFERENCES notes ON DELETE CASCADE, body text);
 		CREATE TABLE payments (reference int PRIMARY KEY, paid_at timestamptz DEFAULT now());
 		CREATE FUNCTION skip_duplicate() RETURNS trigger LANGUAGE plpgsql AS
@@ -75,8 +77,12 @@ func TestRecordLandsTheRowsOfItsBranch(t *testing.T) {
 	for name, script := range map[string]string{
 		"a commit drops a function's table":   `SELECT credit_batch(1, 'DROP'); SELECT credit_batch(2, 'DROP');`,
 		"a commit empties a function's table": `SELECT credit_batch(1, 'DELETE ROWS'); SELECT credit_batch(2, 'DELETE ROWS');`,
-		"DISCARD drops a table":               `SELECT credit_batch(1, 'PRESERVE ROWS'); DISCARD TEMP; SELECT credit_batch(2, 'PRESERVE ROWS');`,
-		"a dropped table hid a permanent one": `CREATE TEMP TABLE accounts ON COMMIT DROP AS TABLE public.accounts; UPDATE accounts SET balance = balance + 1 WHERE id = 1;`,
+		"a rollback leaves pages in an emptied table": `SELECT credit_batch(1, 'DELETE ROWS'); BEGIN; INSERT INTO batch VALUES (3); ROLLBACK;
+			SELECT credit_batch(2, 'DELETE ROWS');`,
+		"two connections use a table that a commit drops": "SELECT credit_batch(1, 'DROP');\n\\connect\nSELECT credit_batch(2, 'DROP');",
+		"an insert that a rule replaces":                  `INSERT INTO note_bodies VALUES ('through a rule');`,
+		"DISCARD drops a table":                           `SELECT credit_batch(1, 'PRESERVE ROWS'); DISCARD TEMP; SELECT credit_batch(2, 'PRESERVE ROWS');`,
+		"a dropped table hid a permanent one":             `CREATE TEMP TABLE accounts ON COMMIT DROP AS TABLE public.accounts; UPDATE accounts SET balance = balance + 1 WHERE id = 1;`,
 		"a local setting of a DO block": `DO $$ BEGIN PERFORM set_config('app.tenant', 'acme', true); INSERT INTO notes (body) VALUES ('private'); END $$;
 			INSERT INTO notes (body) VALUES ('shared');`,
 		"parentheses beside a pinned key": `INSERT INTO notes (body) SELECT ((id < 0 AND id > NULL) IS NOT NULL)::text || ((id > NULL AND id > 0) IS NULL)::text

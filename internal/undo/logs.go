@@ -2,7 +2,11 @@ package undo
 
 import (
 	"slices"
+	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/rowlog"
 )
 
@@ -24,14 +28,14 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 		if source == target {
 			continue
 		}
-		visibleEvents, hiddenEvents := s.getAppendingEvents(source, target)
+		visibleEvents, hiddenEvents, directedEvents := s.getAppendingEvents(source, target)
 		for _, write := range writes {
 			events := triggerInsert | triggerDelete
 			if write.Before != nil && write.After != nil {
 				events = triggerUpdate
 			}
 			isSymmetric := (visibleEvents|hiddenEvents)&events == events
-			if !isSymmetric && visibleEvents&events != 0 {
+			if directedEvents&events != 0 || !isSymmetric && visibleEvents&events != 0 {
 				return false
 			}
 			appendsAgain = appendsAgain || isSymmetric
@@ -40,19 +44,56 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 	return appendsAgain && !s.referencesInsertedRow(target, writesByTable)
 }
 
-// getAppendingEvents returns the events on source whose triggers insert into target, and those whose triggers may do so.
-func (s *Schema) getAppendingEvents(source, target *table) (visibleEvents, hiddenEvents int) {
+// getAppendingEvents returns the events on source whose triggers insert into target, those whose triggers may do
+// so, and those whose triggers do so under a condition that can differ between a write and its inverse.
+func (s *Schema) getAppendingEvents(source, target *table) (visibleEvents, hiddenEvents, directedEvents int) {
 	for _, current := range source.triggers {
 		writes := s.getFunctionWrites(current.FunctionOID)
 		switch {
 		case writes.modified[target.Name]:
+		case writes.dependsOnDirection || current.hasDirectedCondition():
+			if writes.inserted[target.Name] {
+				directedEvents |= current.Type
+			}
 		case writes.inserted[target.Name]:
 			visibleEvents |= current.Type
 		case writes.hasHiddenSQL:
 			hiddenEvents |= current.Type
 		}
 	}
-	return visibleEvents, hiddenEvents
+	return visibleEvents, hiddenEvents, directedEvents
+}
+
+func (t trigger) hasDirectedCondition() bool {
+	statements, err := syntax.Parse(t.ConditionalDefinition)
+	return err != nil || len(statements) > 0 && dependsOnDirection(statements[0].Node.GetCreateTrigStmt().GetWhenClause())
+}
+
+// dependsOnDirection reports whether condition reads anything but the trigger's own variables,
+// such as TG_OP, and whether a value differs between OLD and NEW.
+func dependsOnDirection(condition *pg.Node) (depends bool) {
+	syntax.Walk(condition, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.A_Expr:
+			_, operator := syntax.SplitName(node.Name)
+			left := syntax.GetNames(node.Lexpr.GetColumnRef().GetFields())
+			right := syntax.GetNames(node.Rexpr.GetColumnRef().GetFields())
+			comparesVersions := len(left) > 0 && len(right) > 0 && slices.Equal(left[1:], right[1:]) && slices.Contains([]string{"oldnew", "newold"}, left[0]+right[0])
+			return !comparesVersions || operator != "=" && operator != "<>"
+		case *pg.ColumnRef:
+			depends = depends || !strings.HasPrefix(syntax.GetNames(node.Fields)[0], "tg_")
+		}
+		return true
+	})
+	return depends
+}
+
+// receivesAppends reports whether a trigger of a written table visibly inserts into target.
+func (s *Schema) receivesAppends(target *table, tables []*table) bool {
+	return slices.ContainsFunc(tables, func(source *table) bool {
+		visibleEvents, _, directedEvents := s.getAppendingEvents(source, target)
+		return visibleEvents|directedEvents != 0
+	})
 }
 
 // referencesInsertedRow reports whether a new row of target references a row that the undo deletes.

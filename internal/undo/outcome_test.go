@@ -95,8 +95,12 @@ func TestUndoIsRefusedIfItWritesMoreThanTheInverse(t *testing.T) {
 		},
 		"a ledger with a direct entry": {schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO ledger VALUES (1, 0)`, expected: "public.ledger (1,-10)"},
 		"a ledger that gets no reversal": {
-			schema: strings.Replace(ledgerSQL, "FOR EACH ROW", "FOR EACH ROW WHEN (NEW.balance > 0)", 1),
-			change: `UPDATE accounts SET balance = 10`, expected: "appends no row to table public.ledger",
+			schema: strings.Replace(ledgerSQL, "FOR EACH ROW", "FOR EACH ROW WHEN (current_setting('app.audit', true) = 'on')", 1),
+			change: `SET LOCAL app.audit = 'on'; UPDATE accounts SET balance = 10`, expected: "appends no row to table public.ledger",
+		},
+		"a ledger whose trigger fires in one direction": {
+			schema: strings.Replace(ledgerSQL, "FOR EACH ROW", "FOR EACH ROW WHEN (NEW.balance > OLD.balance)", 1) + `INSERT INTO accounts VALUES (2, 20)`,
+			change: `UPDATE accounts SET balance = 10`, expected: "public.ledger (2,10)",
 		},
 	})
 }
@@ -120,6 +124,20 @@ func TestUndoRestoresValuesBesideTriggers(t *testing.T) {
 		"a deferred trigger":   {schema: fmt.Sprintf(totalsSQL, "INITIALLY DEFERRED"), change: `INSERT INTO items VALUES (3, 1, 40)`, query: totalsQuery, expected: "57 57"},
 		"a ledger beside an inserted account": {
 			schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO accounts VALUES (2, 0)`, query: ledgerQuery, expected: "0 0 2",
+		},
+		"a ledger with symmetric conditions": {
+			schema: strings.NewReplacer("FOR EACH ROW", "FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*)",
+				"'BEGIN INSERT INTO ledger", "'BEGIN IF TG_NARGS > 0 OR NEW.balance = OLD.balance THEN RETURN NULL; END IF; INSERT INTO ledger").Replace(ledgerSQL),
+			change: `UPDATE accounts SET balance = 10`, query: ledgerQuery, expected: "0 0 2",
+		},
+		"other forms of a modification time": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, a int, copied timestamptz, compared timestamptz, populated timestamptz); INSERT INTO t VALUES (1, 1);
+				CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE copy record; BEGIN
+				  NEW.compared := CASE WHEN NEW IS DISTINCT FROM OLD THEN now() ELSE OLD.compared END;
+				  NEW := jsonb_populate_record(NEW, jsonb_build_object('populated', now()));
+				  copy := NEW; copy.copied := now(); RETURN copy; END $$;
+				CREATE TRIGGER stamp BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp()`,
+			change: `UPDATE t SET a = 2`, query: `SELECT a::text FROM t`, expected: "1",
 		},
 		"a ledger behind a view": {schema: ledgerSQL + accountViewSQL, change: `UPDATE account_view SET balance = 10`, query: ledgerQuery, expected: "0 0 2"},
 		"an insert through a view beside an unrelated trigger": {

@@ -30,6 +30,8 @@ type trigger struct {
 	IsDeferrable bool     `json:"is_deferrable"`
 	FunctionOID  uint32   `json:"function_oid"`
 	Arguments    []string `json:"arguments"`
+	// ConditionalDefinition is CREATE TRIGGER, if the trigger has WHEN.
+	ConditionalDefinition string `json:"conditional_definition"`
 }
 
 func (t trigger) hasType(bits int) bool { return t.Type&bits == bits }
@@ -61,6 +63,8 @@ type functionWrites struct {
 	modified map[string]bool
 	// hasHiddenSQL is true if it can write other tables too.
 	hasHiddenSQL bool
+	// dependsOnDirection is true if it has a condition that can hold for a write and not for its inverse.
+	dependsOnDirection bool
 }
 
 func (s *Schema) getFunctionWrites(oid uint32) *functionWrites {
@@ -84,9 +88,11 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, isVisited
 		return
 	}
 	for _, fragment := range body.Fragments {
+		writes.dependsOnDirection = writes.dependsOnDirection || fragment.IsCondition && dependsOnDirection(fragment.Node)
 		syntax.Walk(fragment.Node, func(node any) bool {
 			switch node := node.(type) {
 			case *pg.InsertStmt:
+				writes.dependsOnDirection = writes.dependsOnDirection || dependsOnDirection(node.GetSelectStmt().GetSelectStmt().GetWhereClause())
 				writes.inserted[node.Relation.Relname] = true
 			case interface{ GetReturningList() []*pg.Node }:
 				if statement, hasTarget := node.(interface{ GetRelation() *pg.RangeVar }); hasTarget {
@@ -132,22 +138,37 @@ func (s *Schema) listStampedColumns(t *table) []string {
 		// Such are the arguments of the extensions moddatetime and insert_username.
 		body := s.functions[current.FunctionOID].parseBody()
 		for _, argument := range current.Arguments {
-			isStamped[argument] = isStamped[argument] || body == nil || t.isTimestampColumn(argument)
+			isStamped[argument] = isStamped[argument] || body == nil && len(current.Arguments) == 1 || t.isTimestampColumn(argument)
 		}
 		if body == nil {
 			continue
 		}
 		for _, fragment := range body.Fragments {
-			for _, target := range fragment.ListTargets() {
-				if column, isField := strings.CutPrefix(target, "new."); isField && isStamp(fragment.Node, column, t.isTimestampColumn(column)) {
-					isStamped[column] = true
-				}
+			for _, column := range t.listAssignedColumns(fragment) {
+				isStamped[column] = isStamped[column] || isStamp(fragment.Node, column, t.isTimestampColumn(column))
 			}
 		}
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(isStamped)), func(column string) bool {
 		return !isStamped[column] || t.FindColumn(column) < 0 || slices.Contains(t.Key, column)
 	})
+}
+
+// listAssignedColumns returns the fields that fragment assigns in any record, which can be a copy of NEW. An
+// assignment to all of NEW, as with jsonb_populate_record, counts for the timestamp columns that it names in strings.
+func (t *table) listAssignedColumns(fragment syntax.Fragment) (columns []string) {
+	for _, target := range fragment.ListTargets() {
+		if _, column, isField := strings.Cut(target, "."); isField {
+			columns = append(columns, column)
+		}
+	}
+	syntax.Walk(fragment.Node, func(node any) bool {
+		if constant, ok := node.(*pg.A_Const); ok && fragment.Target == "new" && t.isTimestampColumn(constant.GetSval().GetSval()) {
+			columns = append(columns, constant.GetSval().GetSval())
+		}
+		return true
+	})
+	return columns
 }
 
 func (t *table) isTimestampColumn(name string) bool {
@@ -177,7 +198,7 @@ func isStamp(value *pg.Node, column string, isTimestamp bool) bool {
 			recordsWrite = recordsWrite || operator == "+" && node.Rexpr.GetAConst().GetIval().GetIval() == 1
 		case *pg.ColumnRef:
 			names := syntax.GetNames(node.Fields)
-			isOtherColumn := names[len(names)-1] != column
+			isOtherColumn := len(names) > 1 && names[1] != column && node.Fields[1].GetAStar() == nil
 			followsFromData = followsFromData || names[0] == "new" && isOtherColumn
 			recordsWrite = recordsWrite || len(names) == 1 && isTimestamp || names[0] == "old" && isOtherColumn
 		}

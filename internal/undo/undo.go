@@ -60,7 +60,7 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	if err != nil {
 		return model.Undo{}, err
 	}
-	notes := slices.Concat(landing.Notes, describeExceptions(tables, logs))
+	notes := slices.Concat(landing.Notes, schema.describeExceptions(tables, logs))
 	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}}
 	file.writeHeader(landing, notes)
 	file.writeTargets(tables, logs)
@@ -111,11 +111,15 @@ func (s *Schema) groupWrites(writes []rowlog.Write) (tables []*table, writesByTa
 }
 
 // describeExceptions declares everything in which the undo may differ from the inverse of the landing.
-func describeExceptions(tables, logs []*table) (notes []string) {
+func (s *Schema) describeExceptions(tables, logs []*table) (notes []string) {
 	for _, log := range logs {
 		notes = append(notes, fmt.Sprintf("The writes to %s are not reverted. Triggers appended them, and the undo's triggers must append to it too.", log.QualifiedName))
 	}
 	for _, t := range tables {
+		if s.receivesAppends(t, tables) {
+			notes = append(notes, fmt.Sprintf("Triggers append to %s, but not certainly for each write and its inverse. "+
+				"The undo deletes the landing's rows in it, and is refused if its own triggers append others.", t.QualifiedName))
+		}
 		for _, column := range t.stampedColumns {
 			notes = append(notes, fmt.Sprintf("Column %s of %s gets the value that a BEFORE trigger sets, which can differ from the original one.", quoteName(column), t.QualifiedName))
 		}

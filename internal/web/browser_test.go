@@ -140,7 +140,7 @@ func (b *browser) clickElement(selector string) {
 
 func (b *browser) setValue(selector, value string) {
 	b.t.Helper()
-	b.useElement(selector, "node.value = "+b.quoteString(value))
+	b.useElement(selector, fmt.Sprintf(`node.value = %[1]s; if (node.value !== %[1]s) return "It has another value."`, b.quoteString(value)))
 }
 
 // clickAndConfirm clicks a button, and then the confirmation in its dialog.
@@ -148,7 +148,7 @@ func (b *browser) clickAndConfirm(selector string) {
 	b.t.Helper()
 	b.clickElement(selector)
 	b.clickElement("#confirm")
-	b.waitUntil("no dialog", `document.querySelector("dialog")?.innerText ?? ""`, func(text string) bool { return text == "" })
+	b.waitUntil("no dialog", `document.querySelector("dialog")?.outerHTML ?? ""`, func(text string) bool { return text == "" })
 }
 
 func (b *browser) submitToken(token string) {

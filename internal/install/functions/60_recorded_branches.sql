@@ -2,6 +2,10 @@
 --
 -- SQLSTATE PL010: a recorded read has another result.
 
+-- Says for each table of a session's temporary schema whether it has pages. target is 0 without such a schema.
+CREATE OR REPLACE FUNCTION pgland.list_temporary_tables(target oid) RETURNS jsonb LANGUAGE sql
+RETURN (SELECT coalesce(jsonb_object_agg(relname, pg_relation_size(oid) > 0), '{}') FROM pg_class WHERE target <> 0 AND relnamespace = target AND relkind = 'r');
+
 -- Returns what a statement of a client's session can change besides rows. The settings are those in a JSON array of
 -- names, because pg_settings omits custom ones, and every other that the session has set and that a landing does not control.
 CREATE OR REPLACE FUNCTION pgland.read_session_state(names jsonb) RETURNS jsonb LANGUAGE sql
@@ -11,9 +15,8 @@ RETURN jsonb_build_object(
       SELECT jsonb_array_elements_text(names)
       UNION SELECT lower(name) FROM pg_settings
       WHERE source IN ('client', 'session') AND NOT pgland.is_reserved_setting(name) AND name <> 'temp_buffers') recorded (name)),
-  'temporary_tables', (
-    SELECT jsonb_object_agg(relname, pg_relation_size(oid) > 0) FROM pg_class
-    WHERE pg_my_temp_schema() <> 0 AND relnamespace = pg_my_temp_schema() AND relkind = 'r'),
+  'temporary_schema_oid', pg_my_temp_schema()::bigint,
+  'temporary_tables', pgland.list_temporary_tables(pg_my_temp_schema()),
   'cursors', (SELECT jsonb_agg(name) FROM pg_cursors),
   'write_count', (
     SELECT sum(1 + pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation))

@@ -164,7 +164,9 @@ func (r *resolver) addCommand(command Segment) error {
 		return r.addCopy(command, text)
 	}
 	arguments, err := r.variables.splitArguments(text)
-	if err != nil {
+	if name != "set" && errors.Is(err, errSessionVariable) {
+		err = nil // The command only displays it, or is rejected later.
+	} else if err != nil {
 		return err
 	}
 	switch {

@@ -1,6 +1,7 @@
 package psql
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -25,6 +26,9 @@ func parseAssignments(assignments []string) (variables, error) {
 		if !hasValue {
 			return nil, fmt.Errorf("the variable %.60q has no value, expected NAME=VALUE", assignment)
 		}
+		if name == "AUTOCOMMIT" { // The stored file would not show it.
+			return nil, errors.New(`the variable AUTOCOMMIT cannot be passed; write BEGIN and COMMIT, or \set AUTOCOMMIT off, in the file`)
+		}
 		if err := parsed.setValue(name, value); err != nil {
 			return nil, err
 		}
@@ -46,13 +50,15 @@ var sessionVariables = []string{
 	"SERVER_VERSION_NUM", "SERVICE", "SHELL_ERROR", "SHELL_EXIT_CODE", "SQLSTATE", "USER", "VERSION", "VERSION_NAME", "VERSION_NUM",
 }
 
+var errSessionVariable = errors.New("has no value in a proposal; use SQL or a DO block, or pass a value with --set NAME=VALUE")
+
 // checkReference rejects a reference to one of sessionVariables that the script has not set.
 func (v variables) checkReference(reference string) error {
 	name := strings.Trim(reference, `:'"{?}`)
 	if _, isSet := v[name]; isSet || !slices.Contains(sessionVariables, name) {
 		return nil
 	}
-	return fmt.Errorf("psql's own variable %s has no value in a proposal; use SQL or a DO block, or pass a value with --set NAME=VALUE", name)
+	return fmt.Errorf("psql's own variable %s %w", name, errSessionVariable)
 }
 
 // substitute returns the text for a reference, or the reference itself if its

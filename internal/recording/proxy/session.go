@@ -36,6 +36,8 @@ type session struct {
 	settingNames []string
 	// isCursorHeld has an entry for each cursor whose rows the record accounts for.
 	isCursorHeld map[string]bool
+	// temporarySchemaOID is as of the last recorded statement.
+	temporarySchemaOID uint32
 	// hasFailed is true from an error to the next Sync, while messages are skipped.
 	hasFailed bool
 	// unflushedBytes estimates the size of the client's write buffer.

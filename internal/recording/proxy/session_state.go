@@ -17,7 +17,9 @@ var literalSettings = []string{"timezone", "timezone_abbreviations", "datestyle"
 type sessionState struct {
 	Settings        map[string]string      `json:"settings"`
 	TemporaryTables record.TemporaryTables `json:"temporary_tables"`
-	Cursors         []string               `json:"cursors"`
+	// TemporarySchemaOID is 0 until the session creates a temporary object.
+	TemporarySchemaOID uint32   `json:"temporary_schema_oid"`
+	Cursors            []string `json:"cursors"`
 	// WriteCount increases with each row that the session writes, and each table that it opens for writing.
 	WriteCount int64 `json:"write_count"`
 }
@@ -48,9 +50,29 @@ func (s *session) readState() (state sessionState, err error) {
 
 // setFinalState completes entry, whose statement has run.
 func (s *session) setFinalState(entry *record.Entry, final sessionState) (err error) {
+	s.temporarySchemaOID = final.TemporarySchemaOID
 	entry.FinalTemporaryTables = final.TemporaryTables
 	entry.FinalSettings, err = s.recorder.selectChangedSettings(final.Settings)
 	return err
+}
+
+// readCommittedTables returns the session's temporary tables just after a commit. It uses the
+// helper, because a query in the client's session would begin the client's next transaction.
+func (s *session) readCommittedTables() (tables record.TemporaryTables, err error) {
+	if s.temporarySchemaOID == 0 {
+		return nil, nil
+	}
+	err = s.recorder.useHelper(nil, func() error {
+		rows, err := s.recorder.helper.query(fmt.Sprintf("SELECT pgland.list_temporary_tables(%d)", s.temporarySchemaOID))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal([]byte(*rows[0][0]), &tables)
+	})
+	if err != nil {
+		s.recorder.end(fmt.Errorf("a transaction could not be recorded: %w", err))
+	}
+	return tables, s.recorder.Err()
 }
 
 // readParseSettings remembers the settings under which the client has just prepared the statement with this name.

@@ -108,8 +108,13 @@ func (s *session) endTransaction(isCommitted bool) error {
 	}
 	if slices.ContainsFunc(s.transaction.entries, func(entry *record.Entry) bool { return entry.IsWrite && !entry.IsRolledBack }) {
 		s.recorder.commitCount.Add(1)
-		s.transaction.entries[len(s.transaction.entries)-1].CommitSQL = s.recorder.commitSQL
-		s.transaction.entries[len(s.transaction.entries)-1].EndsTransaction = true
+		last := s.transaction.entries[len(s.transaction.entries)-1]
+		last.CommitSQL = s.recorder.commitSQL
+		last.EndsTransaction = true
+		var err error
+		if last.CommittedTemporaryTables, err = s.readCommittedTables(); err != nil {
+			return err
+		}
 	}
 	return s.recorder.store(s.transaction.entries)
 }

@@ -28,6 +28,10 @@ func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (stri
 		if entry.RowCount > maxAssertedRowCount || !b.generated.schema.hasVariableRowCount(root) {
 			return sql, nil
 		}
+		if write, ok := syntax.Unwrap(root).(interface{ GetRelation() *pg.RangeVar }); ok && slices.Contains(b.generated.schema.ruleRelations, write.GetRelation().Relname) {
+			return "DO " + quoteWithDollars("block", fmt.Sprintf(" DECLARE pgland_count bigint; BEGIN\n  EXECUTE %s;\n  GET DIAGNOSTICS pgland_count = ROW_COUNT;\n"+
+				"  PERFORM pgland.assert_row_count(%s, pgland_count, %d);\nEND ", quoteWithDollars("sql", sql), label, entry.RowCount)), nil
+		}
 		return wrapInQuery(sql+"\nRETURNING 1", "", countAssertion), nil
 	}
 	if _, isWrite := syntax.Unwrap(root).(interface{ GetReturningList() []*pg.Node }); !isWrite && root.GetSelectStmt() == nil {

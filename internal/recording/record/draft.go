@@ -77,11 +77,8 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 		default:
 			b.addProblem(entry, err.Error())
 		}
-		if entry.EndsTransaction {
-			b.trackCommit(entry.Connection)
-		}
-		if entry.CommitSQL != "" {
-			b.write(entry, "\n-- The client committed here.\n"+entry.CommitSQL)
+		if commitSQL := entry.CommitSQL + b.formatCommitActions(entry); commitSQL != "" {
+			b.write(entry, "\n-- The client committed here.\n"+commitSQL)
 			clear(b.assertedReads)
 		}
 	}

@@ -54,6 +54,8 @@ type Entry struct {
 	FinalTemporaryTables TemporaryTables `json:"final_temporary_tables,omitempty"`
 	// EndsTransaction is true for the last entry of a writing transaction.
 	EndsTransaction bool `json:"ends_transaction,omitempty"`
+	// CommittedTemporaryTables are those of the session after that transaction's commit.
+	CommittedTemporaryTables TemporaryTables `json:"committed_temporary_tables,omitempty"`
 	// CommitSQL is set on the last entry of a writing transaction. It fires the
 	// deferred triggers, as that transaction's commit did.
 	CommitSQL string `json:"commit_sql,omitempty"`

@@ -24,6 +24,8 @@ type Schema struct {
 	usesCurrentValue bool
 	// skippingRelations names the relations with a trigger or a rule that can skip the insert of a row.
 	skippingRelations []string
+	// ruleRelations names those with a rule on a write, which a WITH clause cannot contain.
+	ruleRelations []string
 }
 
 type tableDefinition struct {
@@ -88,9 +90,10 @@ func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) 
 		       ARRAY(SELECT relname::text FROM pg_class c WHERE relkind = 'f'
 		         OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND is_instead)
 		         OR relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgtype & 7 = 7)
-		         OR relkind = 'p' AND EXISTS (SELECT FROM pg_trigger WHERE pg_partition_root(tgrelid) = pg_partition_root(c.oid) AND tgtype & 7 = 7))
+		         OR relkind = 'p' AND EXISTS (SELECT FROM pg_trigger WHERE pg_partition_root(tgrelid) = pg_partition_root(c.oid) AND tgtype & 7 = 7)),
+		       ARRAY(SELECT relname::text FROM pg_class c JOIN pg_rewrite ON ev_class = c.oid WHERE ev_type <> '1')
 		FROM pg_proc p WHERE provolatile = 'v' OR provolatile = 's' AND p.oid >= 16384`)
-	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue, &schema.skippingRelations}, func() error { return nil }); err != nil {
+	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue, &schema.skippingRelations, &schema.ruleRelations}, func() error { return nil }); err != nil {
 		return nil, fmt.Errorf("read the volatile functions: %w", err)
 	}
 	return schema, nil

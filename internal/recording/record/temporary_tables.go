@@ -19,37 +19,29 @@ type TemporaryTables map[string]bool
 type temporaryTable struct {
 	connection int64
 	hasPages   bool
-	// hasSeenCommit is true from the end of a transaction to the connection's next statement.
-	hasSeenCommit bool
 }
 
-// synchronizeTemporaryTables returns the statements that give the landing the
-// temporary tables with which entry started.
+// synchronizeTemporaryTables drops the temporary tables that the session no longer had when entry started.
 func (b *builder) synchronizeTemporaryTables(entry *Entry) (string, error) {
 	var statements strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(b.temporaryTables)) {
-		table := b.temporaryTables[name]
-		hasPages, exists := entry.TemporaryTables[name]
+		_, exists := entry.TemporaryTables[name]
 		_, isCreated := entry.FinalTemporaryTables[name]
-		quotedName := "pg_temp." + syntax.QuoteIdentifier(name)
-		switch {
-		case table.connection != entry.Connection && (isCreated || b.generated.schema.tables[name] != nil):
+		isOwn := b.temporaryTables[name].connection == entry.Connection
+		if !isOwn && (isCreated || b.generated.schema.tables[name] != nil) {
 			return "", newSharedTableError(name)
-		case table.connection != entry.Connection:
-			continue
-		case !exists:
-			fmt.Fprintf(&statements, "DROP TABLE %s CASCADE;\n", quotedName)
-			delete(b.temporaryTables, name)
-		case table.hasPages && !hasPages:
-			fmt.Fprintf(&statements, "DELETE FROM %s WHERE true;\n", quotedName)
-		case table.hasSeenCommit && !hasPages:
-			// It is unknown whether the commit would have deleted the rows that the table has at landing.
-			fmt.Fprintf(&statements, "SELECT pgland.assert_row_count(%s, count(*), 0) FROM %s;\n", QuoteText("the temporary table "+name), quotedName)
 		}
-		table.hasPages = table.hasPages && hasPages
-		table.hasSeenCommit = false
+		if isOwn && !exists {
+			statements.WriteString(b.dropTemporaryTable(name))
+		}
 	}
 	return statements.String(), nil
+}
+
+func (b *builder) dropTemporaryTable(name string) string {
+	delete(b.temporaryTables, name)
+	delete(b.tableConnections, name)
+	return "DROP TABLE pg_temp." + syntax.QuoteIdentifier(name) + " CASCADE;\n"
 }
 
 func newSharedTableError(name string) error {
@@ -64,11 +56,26 @@ func (b *builder) trackTemporaryTables(entry *Entry) {
 	}
 }
 
-// trackCommit follows the end of a writing transaction.
-func (b *builder) trackCommit(connection int64) {
-	for _, table := range b.temporaryTables {
-		table.hasSeenCommit = table.hasSeenCommit || table.connection == connection
+// formatCommitActions returns the statements that do to temporary tables what the commit after entry did.
+func (b *builder) formatCommitActions(entry *Entry) string {
+	var statements strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(b.temporaryTables)) {
+		table := b.temporaryTables[name]
+		hasPages, exists := entry.CommittedTemporaryTables[name]
+		quotedName := "pg_temp." + syntax.QuoteIdentifier(name)
+		switch {
+		case !entry.EndsTransaction || table.connection != entry.Connection || hasPages:
+			continue
+		case !exists:
+			statements.WriteString(b.dropTemporaryTable(name))
+		case table.hasPages:
+			fmt.Fprintf(&statements, "DELETE FROM %s WHERE true;\n", quotedName)
+		default: // It is unknown whether the commit would have deleted the rows that the table has at landing.
+			fmt.Fprintf(&statements, "SELECT pgland.assert_row_count(%s, count(*), 0) FROM %s;\n", QuoteText("the temporary table "+name), quotedName)
+		}
+		table.hasPages = false
 	}
+	return statements.String()
 }
 
 // formatFinalDrops drops the temporary tables that would hide a permanent one from the file's checks.
@@ -76,7 +83,7 @@ func (b *builder) formatFinalDrops() string {
 	var statements strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(b.temporaryTables)) {
 		if b.generated.schema.tables[name] != nil {
-			fmt.Fprintf(&statements, "DROP TABLE pg_temp.%s CASCADE;\n", syntax.QuoteIdentifier(name))
+			statements.WriteString(b.dropTemporaryTable(name))
 		}
 	}
 	return statements.String()

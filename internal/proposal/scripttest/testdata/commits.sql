@@ -25,3 +25,14 @@ UPDATE accounts SET balance = balance + 1 WHERE id = 2;
 INSERT INTO public.settlements VALUES (1);
 COMMIT;
 INSERT INTO public.settlements VALUES (2);
+-- script: dynamic SQL that ends inside a quotation
+-- refused: COMMIT would end the SET LOCAL in the statement on line 2
+DO $$ BEGIN EXECUTE 'SET LOCAL app.actor = ''' || 1 || ''''; END $$;
+COMMIT;
+UPDATE accounts SET balance = balance + 1 WHERE id = 2;
+-- script: a text that resembles a clause
+BEGIN;
+UPDATE accounts SET balance = balance + length('charged on commit') WHERE id = 1;
+\echo :ROW_COUNT
+COMMIT;
+UPDATE accounts SET balance = balance + 1 WHERE id = 2;
