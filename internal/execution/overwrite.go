@@ -68,6 +68,10 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 
 // hasOtherFormat reports whether a value of column can have another text than in rehearsed.
 func (t *TableImages) hasOtherFormat(rehearsed *TableImages, column string) bool {
+	// Evidence format 2 has its values in the text form of the proposal's own settings.
+	if rehearsed.Formats == nil {
+		return slices.Contains(rehearsed.Columns, column) && !slices.Contains([]string{"smallint", "integer", "bigint", "text", "boolean"}, t.Formats[column])
+	}
 	format, isKnown := rehearsed.Formats[column]
 	return isKnown && format != t.Formats[column]
 }

@@ -1,6 +1,10 @@
 package execution_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 const (
 	addDeposit     = `UPDATE accounts SET balance = balance + 900 WHERE id = 1`
@@ -114,4 +118,15 @@ func TestOverwriteRuleRejectsFalseProofs(t *testing.T) {
 		{formatDynamic(`UPDATE deliveries SET ends_on = '2020-01-01'`), `UPDATE deliveries SET ends_on = '2040-01-01'`, "deliveries.ends_on"},
 		{`UPDATE deliveries SET ends_on = 'tomorrow'::date`, `UPDATE deliveries SET ends_on = '2040-01-01'`, ""},
 	}...))
+}
+
+func TestOverwriteRuleTrustsNoTextOfAnEarlierRelease(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `CREATE TABLE terms (id int PRIMARY KEY, ends_at timestamptz); INSERT INTO terms VALUES (1, '2030-01-01 00:00Z')`)
+	// The earlier text of a value in another time zone resembles that of another value.
+	first := f.rehearse(t, formatDynamic(`UPDATE terms SET ends_at = '2031-01-01 09:00Z'`))
+	first.Evidence.BeforeImages["public.terms"].Formats = nil
+	f.execute(t, `UPDATE terms SET ends_at = '2040-01-01 00:00Z'`)
+	newest := f.rehearse(t, formatDynamic(`UPDATE terms SET ends_at = '2031-01-01 00:00Z'`))
+	require.NotNil(t, f.compareExecution(t, newest, first, 0))
 }

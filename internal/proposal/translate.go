@@ -188,12 +188,14 @@ func (p *fileParser) omitBlockStatement(code []byte, tokens []*syntax.Token, lin
 		return ""
 	}
 	note = p.explainOmission(statements[0].Node)
+	replacement := "NULL"
 	if hasLoop && isSleep(statements[0].Node.GetSelectStmt()) {
 		note = "pg_sleep between batches is ignored: pgland paces the landing."
+		replacement = "PERFORM 1" // It sets FOUND and ROW_COUNT as the call does.
 	}
 	if note != "" {
 		p.addTableLocks(statements[0].Node)
-		replaceTokens(code, tokens[:end], "NULL")
+		replaceTokens(code, tokens[:end], replacement)
 		p.addNote(line, note)
 	}
 	return note
