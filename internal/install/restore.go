@@ -56,7 +56,7 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared b
 	refusal := model.Refusal{
 		Reason:  model.ReasonCancelled,
 		Message: "the database was restored, upgraded or copied while the proposal was open",
-		Hint:    "Submit it again. The original database may have landed it and sent its effects.",
+		Hint:    "The original database may have landed it and sent its effects, and the landed parts of a series remain. Submit only what is missing.",
 	}
 	adoption := Adoption{Cause: cause}
 	err = transaction.QueryRow(ctx, `

@@ -203,3 +203,16 @@ func TestServerWithAHistoryAdmitsNewServersAfterARestart(t *testing.T) {
 	_, err = f.connect(t.TempDir())
 	require.NoError(t, err)
 }
+
+// This is expected to fail: a history that ends before the backup cannot show what followed it.
+func TestServerWithAnOlderHistoryDistrustsARevertedDisk(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.startServer().Close()
+	revert := f.takeDiskSnapshot()
+	f.Primary.Exec(t, `UPDATE pgland.effects SET state = 'delivered'`)
+	revert()
+	_, err := f.connect(f.stateDirectory)
+	require.NoError(t, err, "the known failure is gone: require install.ErrRestored here")
+	t.Skip("expected failure: the server uses the restored database")
+}
