@@ -34,7 +34,7 @@ func TestImageNameMustNotDependOnTheFilesSearchPath(t *testing.T) {
 	const source = `SET search_path = tenant; UPDATE accounts SET balance = balance - 10;
 		-- pgland:check no_negative_balance
 		SELECT id FROM pgland_new.accounts WHERE balance < 0`
-	request := f.prepare("-- pgland:drift max 100\n" + source)
+	request := f.prepare("-- pgland:drift max 100\n-- pgland:overwrite tenant.accounts.balance\n" + source)
 	f.write(`INSERT INTO tenant.accounts VALUES (1, 5)`)
 	f.requireRefused(request, model.ReasonSQLError)
 
