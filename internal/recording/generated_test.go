@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 )
 
@@ -87,9 +88,8 @@ func TestReservedKeysGoToNobodyElse(t *testing.T) {
 
 func TestBranchesUseABoundedShareOfASequence(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.Exec(t, `CREATE SEQUENCE wide_ids AS bigint; CREATE TABLE narrow (id smallint DEFAULT nextval('wide_ids'))`)
-	service, admin := pgtest.Connect(t, f.ServiceURL), f.Connect(t)
+	database := installtest.NewDatabase(t, `CREATE SEQUENCE wide_ids AS bigint; CREATE TABLE narrow (id smallint DEFAULT nextval('wide_ids'))`)
+	service, admin := pgtest.Connect(t, database.ServiceURL), database.Connect(t)
 	for range 10 {
 		pgtest.Execute(t, service, `SELECT pgland.reserve_keys('public.wide_ids'::regclass, 0, 100)`)
 	}
