@@ -31,7 +31,7 @@ Environment:
   PGLAND_URL       server URL, or several separated by commas
   PGLAND_TOKEN     bearer token
   PGLAND_CA_FILE   certificate authority of the servers (default: the system's)
-  DATABASE_URL     administrator's connection, for init, doctor, uninstall, token and policy
+  DATABASE_URL     administrator's connection, for init, doctor, uninstall, token, policy and branch-host drain
 
 Exit codes: 0 success, 1 error or unknown outcome, 2 usage or invalid file, 3 refused.`
 

@@ -34,7 +34,7 @@ const (
 type Config struct {
 	// MaxRehearsals is the number of rehearsals that this server runs at once.
 	MaxRehearsals int `toml:"max_rehearsals"`
-	// AllowsOldData lets a first rehearsal use data up to 30 s old, if that has the
+	// AllowsOldData lets a first rehearsal use data up to 25 s old, if that has the
 	// author's landings and the current schema. On a busy database it saves the
 	// half second or more that the present moment takes. It is off because a report
 	// could then omit a row that the author has just written with another tool. Turn
