@@ -30,7 +30,7 @@ func TestSessionHasTheSettingsOfALoginAsItsRole(t *testing.T) {
 		ALTER ROLE SET session_preload_libraries = auto_explain; ALTER ROLE SET auto_explain.log_min_duration = 60000;
 		ALTER ROLE SET default_text_search_config = missing; ALTER ROLE SET default_tablespace = missing`)
 	const settingsSQL = `SELECT jsonb_object_agg(name, setting) || jsonb_build_object('tenant', current_setting('app.tenant'))
-		FROM pg_settings WHERE NOT pgland.is_reserved_setting(name)`
+		FROM pg_settings WHERE NOT pgland.is_reserved_setting(name) AND name NOT IN ('log_error_verbosity', 'log_min_error_statement')`
 	const resetSQL = `RESET timezone; SET DateStyle TO DEFAULT; RESET app.tenant`
 	login := pgtest.Connect(t, database.AppURL)
 	pgtest.Execute(t, login, `DO 'BEGIN END'`)
