@@ -6,8 +6,8 @@ Found by an independent model tester.
 
 **Cause.** `get_approval` compared only the review hash.
 
-**Fix.** Until the landing starts, an approval needs a valid token of its approver, with the scope `approve`, that is older than the approval. A proposal can get another approval. `ApplyPolicy` commits synchronously.
+**Fix.** Until the landing starts, an approval needs a valid token of its approver, with the scope `approve`, that is older than the approval and whose role can access the proposal. A first fix omitted the role, which a second tester found. A proposal can get another approval. `ApplyPolicy` commits synchronously.
 
 **Cost.** Replacing a person's token voids their approvals of proposals that have not started to land.
 
-**Tests.** `TestApprovalLapsesWithTheApproversTokens` and `TestPolicyStartsLandingsWithASynchronousCommit` in internal/api.
+**Tests.** `TestApprovalLapsesWithTheApproversTokens`, `TestTokenForAnUnrelatedRoleKeepsNoApprovalValid` and `TestPolicyStartsLandingsWithASynchronousCommit` in internal/api.

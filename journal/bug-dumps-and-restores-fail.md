@@ -8,6 +8,8 @@ Found by an independent model tester.
 
 **Fix.** Any role can join. Anyone may attach `pgland.capture_row`, which does nothing outside a runner's session. The event trigger unpublishes a table before that command.
 
+A second tester found that the member of a group with `BYPASSRLS` then inherited the dump role, though not the attribute. That attribute now counts only if each member that inherits has it too, or can become the group (`TestMemberThatRowSecurityRestrictsInheritsNoDumpRole`).
+
 Not fixed: `pg_dump --schema-only` by a role that cannot read every row, such as the owner of a table with `FORCE ROW LEVEL SECURITY`. It locks pgland's tables, and every privilege that permits the lock also permits reading or writing them.
 
 **Cost.** One more test for each row that is captured singly.

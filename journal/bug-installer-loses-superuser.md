@@ -8,6 +8,8 @@ Found by an independent model tester.
 
 **Fix.** The bootstrap superuser, which cannot lose the attribute, owns everything. `init` reassigns the objects of earlier installations, and `doctor` checks the owner.
 
+A second tester found that `ALTER TABLE ... OWNER TO` never got its lock on the gate's two tables under traffic. Their catalog rows are now updated directly (`TestOwnerChangeWaitsForNoCustomer`).
+
 **Cost.** One short transaction for each object, once.
 
 **Test.** `TestInstallerCanLoseTheSuperuserAttribute` in `internal/install`.

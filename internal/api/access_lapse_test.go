@@ -32,6 +32,23 @@ func TestApprovalLapsesWithTheApproversTokens(t *testing.T) {
 	}
 }
 
+func TestTokenForAnUnrelatedRoleKeepsNoApprovalValid(t *testing.T) {
+	t.Parallel()
+	f := newReviewFixture(t)
+	otherRole := pgtest.NewName("other")
+	f.Exec(t, `CREATE ROLE `+otherRole+`; INSERT INTO pgland.roles VALUES ('`+otherRole+`', 'unused')`)
+	_, err := auth.CreateToken(t.Context(), f.Connect(t), auth.TokenRequest{Principal: "grace", Kind: auth.KindPerson, Role: otherRole})
+	require.NoError(t, err)
+	proposal := f.rehearse(t, client.Submission{Source: validSource}, newResult(1))
+	_, err = f.reviewer.Approve(t.Context(), proposal.ID, proposal.ReviewHash)
+	require.NoError(t, err)
+
+	f.Exec(t, `UPDATE pgland.tokens SET revoked_at = now() WHERE principal = 'grace' AND role_name = 'app'`)
+	proposal, err = f.client.RequestLanding(t.Context(), proposal.ID)
+	require.NoError(t, err)
+	assert.True(t, proposal.NeedsApproval())
+}
+
 func TestNamesThatDifferInUnicodeCaseCannotApproveEachOther(t *testing.T) {
 	t.Parallel()
 	f := newReviewFixture(t)

@@ -1,9 +1,11 @@
 package install_test
 
 import (
+	"context"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -100,6 +102,25 @@ func TestInstallerCanLoseTheSuperuserAttribute(t *testing.T) {
 	pgtest.Execute(t, admin, `CREATE TABLE orders (id int PRIMARY KEY); DROP ROLE dba`)
 }
 
+func TestOwnerChangeWaitsForNoCustomer(t *testing.T) {
+	t.Parallel()
+	database := newOwnCluster(t)
+	admin := database.Connect(t)
+	pgtest.Execute(t, admin, `CREATE ROLE dba SUPERUSER; SET event_triggers = off;
+		ALTER TABLE pgland.gate OWNER TO dba; ALTER TABLE pgland.commit_tickets OWNER TO dba; RESET event_triggers`)
+	customer := database.Connect(t)
+	pgtest.Execute(t, customer, `BEGIN; INSERT INTO accounts VALUES (1); SET CONSTRAINTS ALL IMMEDIATE`)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := install.Install(ctx, database.AdminURL, install.Options{})
+	require.NoError(t, err)
+	pgtest.Execute(t, admin, `DROP ROLE dba`)
+	pgtest.Execute(t, customer, `INSERT INTO accounts VALUES (2); COMMIT`)
+	assert.Equal(t, []string{"10"}, pgtest.QueryValue[[]string](t, admin, `SELECT array_agg(DISTINCT role::text)
+		FROM pg_class c JOIN pg_type t ON c.reltype IN (t.oid, t.typelem), aclexplode(relacl), unnest(ARRAY[relowner, typowner, grantor]) role
+		WHERE c.oid IN ('pgland.gate'::regclass, 'pgland.commit_tickets'::regclass)`))
+}
+
 func TestInstallRecreatesEventTriggersAndPublications(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, schemaSQL)
@@ -173,6 +194,18 @@ func TestRoleWithoutLoginCanStillDump(t *testing.T) {
 	database.Exec(t, `CREATE ROLE `+backupRole+`; GRANT SELECT ON ALL TABLES IN SCHEMA public TO `+backupRole+`; SELECT pgland.update_dump_members()`)
 	output, err := exec.CommandContext(t.Context(), database.Instance.Binaries.GetPath("pg_dump"), "--dbname", database.URL, "--role", backupRole).CombinedOutput()
 	require.NoError(t, err, "%.500s", output)
+}
+
+func TestMemberThatRowSecurityRestrictsInheritsNoDumpRole(t *testing.T) {
+	t.Parallel()
+	database := newOwnCluster(t)
+	admin := database.Connect(t)
+	const canReadSQL = `SELECT has_table_privilege('analyst', 'pgland.proposals', 'SELECT')`
+	pgtest.Execute(t, admin, `ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE ROLE readers BYPASSRLS; GRANT SELECT ON accounts TO readers;
+		CREATE ROLE analyst LOGIN IN ROLE readers; SELECT pgland.update_dump_members()`)
+	assert.True(t, pgtest.QueryValue[bool](t, admin, canReadSQL), "SET ROLE shows the member every row")
+	pgtest.Execute(t, admin, `GRANT readers TO analyst WITH SET FALSE; SELECT pgland.update_dump_members()`)
+	assert.False(t, pgtest.QueryValue[bool](t, admin, canReadSQL))
 }
 
 func TestSchemaIsRestoredFromAFullDump(t *testing.T) {

@@ -22,11 +22,30 @@ const (
 		       OR type = 'publication' AND identity IN ('pgland_keyed', 'pgland_keyless') OR type = 'event trigger' AND identity = ANY ($1))
 		  AND EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pgland.handle_ddl_event'))
 		ORDER BY type = 'sequence'`
+
+	// reassignGateSQL does what ALTER TABLE ... OWNER TO does for the two tables that every writing transaction locks. Under traffic
+	// that command never gets its lock. The tables have no column, index or sequence.
+	reassignGateSQL = `
+		WITH tables AS (
+			UPDATE pg_class SET relowner = 10, relacl = (
+				SELECT array_agg(makeaclitem(grantee, 10, privileges, false))
+				FROM (SELECT CASE grantee WHEN relowner THEN 10 ELSE grantee END AS grantee, string_agg(privilege_type, ',') AS privileges
+				      FROM aclexplode(relacl) GROUP BY 1) grants)
+			WHERE oid IN (to_regclass('pgland.gate'), to_regclass('pgland.commit_tickets')) AND relowner <> 10
+			  AND EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pgland.handle_ddl_event'))
+			RETURNING oid, reltype
+		), types AS (
+			UPDATE pg_type SET typowner = 10 FROM tables WHERE reltype IN (pg_type.oid, typelem))
+		DELETE FROM pg_shdepend USING tables
+		WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND classid = 'pg_class'::regclass AND objid = tables.oid AND deptype = 'o'`
 )
 
 // reassignObjects gives the bootstrap superuser what an earlier release, or a restore, left to another role.
 // Each object has its own transaction, because customers' writes lock some of them.
 func reassignObjects(ctx context.Context, connection *pgx.Conn) error {
+	if _, err := connection.Exec(ctx, reassignGateSQL); err != nil {
+		return fmt.Errorf("change the owner of the commit gate: %w", err)
+	}
 	rows, _ := connection.Query(ctx, listOwnerChangesSQL, EventTriggerNames)
 	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {

@@ -67,6 +67,19 @@ func TestNestedDeferredTriggersFireInTheOrderOfCommit(t *testing.T) {
 	}
 }
 
+// A round names every deferred constraint of the database, which takes too long for a fence.
+func TestNoRoundRunsWithoutAWriteThatAConstraintTriggerWatches(t *testing.T) {
+	f := newFixture(t, nestedTriggersSQL)
+	session := f.connectRunner()
+	defer session.Close()
+	connection := session.GetConnection()
+	pgtest.Execute(t, connection, `BEGIN; SELECT pgland.begin_execution('secret', 1), set_config('pgland.statement_index', '0', true);
+		SELECT pgland.prepare_deferred_triggers(), pgland.track_constraint_timing(false); INSERT INTO parents VALUES (1)`)
+	lookupCount := pgtest.QueryValue[string](t, connection, `SELECT pgland.count_constraint_lookups()`)
+	pgtest.Execute(t, connection, `SELECT pgland.run_deferred_triggers()`)
+	assert.Equal(t, lookupCount, pgtest.QueryValue[string](t, connection, `SELECT pgland.count_constraint_lookups()`))
+}
+
 func TestNestedDeferredTriggersWithUnknownTimingAreRefused(t *testing.T) {
 	f := newFixture(t, nestedTriggersSQL+`INSERT INTO parents VALUES (1), (2);`)
 	for _, prefix := range []string{`SET CONSTRAINTS run_subtask DEFERRED;`, `SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED;`} {

@@ -35,6 +35,10 @@ BEGIN
       SELECT * FROM pgland.list_dumped_tables()
     ), owners AS MATERIALIZED (
       SELECT relowner FROM tables UNION SELECT datdba FROM pg_database WHERE datname = current_database()
+    ), bypassing_roles AS MATERIALIZED (
+      -- A member inherits the dump role, but not BYPASSRLS.
+      SELECT r.oid FROM pg_roles r WHERE rolbypassrls AND NOT EXISTS (
+        SELECT FROM pg_roles m WHERE NOT m.rolbypassrls AND pg_has_role(m.oid, r.oid, 'USAGE') AND NOT pg_has_role(m.oid, r.oid, 'SET'))
     ), readers AS (
       SELECT r.oid FROM pg_roles r
       WHERE NOT starts_with(rolname, 'pgland')
@@ -43,7 +47,7 @@ BEGIN
         AND NOT EXISTS (
           SELECT FROM tables t WHERE has_table_privilege(r.oid, t.oid, 'SELECT') IS FALSE
             OR has_schema_privilege(r.oid, relnamespace, 'USAGE') IS FALSE
-            OR relrowsecurity AND NOT rolbypassrls AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE'))))
+            OR relrowsecurity AND r.oid NOT IN (TABLE bypassing_roles) AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE'))))
     SELECT CASE WHEN member IS NULL THEN format('GRANT %s TO %s WITH INHERIT TRUE, SET FALSE', dump_role, readers.oid::regrole)
                 ELSE format('REVOKE %s FROM %s', dump_role, member::regrole) END
     FROM readers FULL JOIN (SELECT member FROM pg_auth_members WHERE roleid = dump_role) members ON member = readers.oid

@@ -118,11 +118,22 @@ BEGIN
   RETURN true;
 END $$;
 
--- Returns a number that grows with each write that can queue a deferrable event.
+-- False if no deferrable trigger of the user's can have an event. The order of the other events is then of no consequence.
+CREATE OR REPLACE FUNCTION pgland.has_constraint_trigger_writes() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('pgland.trigger_order', true) = 'unneeded' AND pg_stat_get_xact_tuples_inserted('pg_trigger'::regclass) = 0 THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (
+    SELECT FROM pg_constraint WHERE contype = 't' AND condeferrable AND connamespace <> 'pgland'::regnamespace
+      AND pg_stat_get_xact_tuples_inserted(conrelid) + pg_stat_get_xact_tuples_deleted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) > 0);
+END $$;
+
+-- Returns a number that grows with each write that can queue a deferrable event, once a trigger of the user's can have one.
 CREATE OR REPLACE FUNCTION pgland.count_deferrable_writes() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET auto_explain.log_min_duration = -1 AS $$
 BEGIN
-  IF current_setting('pgland.trigger_order', true) = 'unneeded' AND pg_stat_get_xact_tuples_inserted('pg_trigger'::regclass) = 0 THEN
+  IF NOT pgland.has_constraint_trigger_writes() THEN
     RETURN 0;
   END IF;
   RETURN (
@@ -136,7 +147,7 @@ CREATE OR REPLACE FUNCTION pgland.run_deferred_triggers() RETURNS void LANGUAGE 
 DECLARE
   write_count bigint;
 BEGIN
-  WHILE pgland.request_trigger_round() LOOP
+  WHILE pgland.has_constraint_trigger_writes() AND pgland.request_trigger_round() LOOP
     -- handle_trigger_event uses two command IDs.
     EXIT WHEN pgland.fire_selected_triggers() OPERATOR(pg_catalog.=) 2;
   END LOOP;

@@ -73,7 +73,9 @@ BEGIN
     WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal)
       AND (approver IS NULL OR (SELECT state <> 'rehearsed' FROM pgland.proposals WHERE id = proposal) OR EXISTS (
         SELECT FROM pgland.tokens WHERE principal = approver AND 'approve' = ANY (scopes) AND created_at <= approved_at
-          AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE))
+          AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE
+          AND pg_has_role(to_regrole(quote_ident(tokens.role_name)),
+                          (SELECT to_regrole(quote_ident(role_name)) FROM pgland.proposals WHERE id = proposal), 'USAGE, SET')))
     ORDER BY approved_at DESC LIMIT 1;
   END IF;
 END $$;
