@@ -135,7 +135,8 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 }
 
 const isMirrorRunningSQL = `EXISTS (SELECT FROM (SELECT * FROM pgland_shadow.mirrors ORDER BY job_id DESC LIMIT 1) newest
-	WHERE start_id = pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job_id)))`
+	WHERE start_id = abs(pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job_id)))
+	  AND EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job_id AND transaction_id IS NULL))`
 
 // isReadySQL is true if the newest job's next fence is its swap.
 const isReadySQL = isMirrorRunningSQL + ` OR EXISTS (SELECT FROM pgland_shadow.relations JOIN pgland_shadow.jobs ON id = job_id

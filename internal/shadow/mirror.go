@@ -210,12 +210,14 @@ func (j *job) listTrialKeys(ctx context.Context, t *table, offset int) ([]string
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// runMirrorTrial returns the longest time for one of keys.
+// runMirrorTrial returns the longest time for one of keys. An untimed call comes first, because the first call
+// in a transaction also takes its locks and fills the CPU's caches. That time depends on the machine's load, and not on the row.
 func (j *job) runMirrorTrial(ctx context.Context, t *table, keys []string) (elapsed time.Duration, err error) {
 	defer j.workers[0].Rollback(ctx)
 	batch := j.beginBatch()
 	sql := t.expand(`SELECT date_part('epoch', clock_timestamp()), %s($2, false, {k.key}), date_part('epoch', clock_timestamp())
 		FROM unnest($1::text[]::{keys}[]) k`, getMirrorName(j.id, t.OID))
+	batch.Queue(sql, keys[:min(1, len(keys))], j.secret)
 	batch.Queue(sql, keys, j.secret).Query(func(rows pgx.Rows) error {
 		var startSeconds float64
 		var endSeconds float64

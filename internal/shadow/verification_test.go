@@ -2,6 +2,7 @@ package shadow_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -113,9 +114,10 @@ func TestWrongRowCountRestartsStaging(t *testing.T) {
 		for _, isLate := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", after the count: ", isLate), func(t *testing.T) {
 				f := startScenario(t, scenario{schema: itemsSQL})
-				runEvent := func() {
+				// A phase is reported again after each progress interval and each failed attempt.
+				runEvent := sync.OnceFunc(func() {
 					f.Exec(t, fmt.Sprintf(test.event, f.getOwnName("items"), f.queryText(`SELECT own_oid::regclass FROM pgland_shadow.relations WHERE kind = 'log'`)))
-				}
+				})
 				f.afterProgress = func(progress string) {
 					if progress == map[bool]string{false: "building the indexes", true: "repairing the last rows"}[isLate] {
 						runEvent()

@@ -204,7 +204,12 @@ BEGIN
   PERFORM pgland_shadow.require_service();
   PERFORM setval(state, 0) FROM to_regclass('pgland_shadow.state_' || job) state WHERE pg_sequence_last_value(state) > 0;
   UPDATE pgland_shadow.jobs SET secret_hash = '' WHERE id = job AND transaction_id IS NULL;
-  RETURN FOUND;
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  -- A swap that was rolled back has left the mirror running.
+  PERFORM setval(state, 0) FROM to_regclass('pgland_shadow.state_' || job) state WHERE pg_sequence_last_value(state) < 0;
+  RETURN true;
 END $$;
 
 -- Removes a job's triggers and guards from the live tables. Only pg_dump reads triggers,

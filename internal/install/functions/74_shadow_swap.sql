@@ -176,8 +176,8 @@ BEGIN
   END IF;
 END $$;
 
--- Follows swap_tables, directly before COMMIT, because what it observes can change and no rollback undoes its
--- setval. In any other transaction, such as a dry run, it changes nothing.
+-- Follows swap_tables, directly before COMMIT, because what it observes can change.
+-- In any other transaction, such as a dry run, it changes nothing.
 CREATE OR REPLACE FUNCTION pgland_shadow.finish_swap(yield_keywords text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET lock_timeout = '5ms' AS $$
 DECLARE
@@ -193,6 +193,10 @@ BEGIN
   END IF;
   PERFORM pgland_shadow.yield_to_commands(yield_keywords);
   PERFORM pgland_shadow.require_mirror(job), setval(format('pgland_shadow.state_%s', job), -start_id) FROM pgland_shadow.mirrors WHERE job_id = job;
+  -- After reject_mirrored_snapshots, the state can still be negative from a swap that was rolled back.
+  IF NOT FOUND THEN
+    PERFORM setval(state, 0) FROM to_regclass('pgland_shadow.state_' || job) state WHERE pg_sequence_last_value(state) < 0;
+  END IF;
 END $$;
 
 -- Deletes the rows at locations in table_oids, which this transaction has inserted into root, and calls inserter, which

@@ -4,7 +4,7 @@
 --
 --   state_J            a sequence: the ID of the transaction that started the
 --                      mirror, or 0 if it is off. No rollback undoes a stop.
---                      The swap negates it.
+--                      The swap negates it. The mirror ends only if that commits.
 --   reserved_J         sequence values for the rows that the mirror inserts, and
 --   taken_J            the number of the next one
 --   pgland_shadow_J    a schema with the proposal's code, owned by its role
@@ -97,7 +97,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland_shadow.require_mirror(job bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pgland_shadow.mirrors WHERE job_id = job AND start_id = pg_sequence_last_value(format('pgland_shadow.state_%s', job))) THEN
+  IF NOT EXISTS (SELECT FROM pgland_shadow.mirrors WHERE job_id = job AND start_id = abs(pg_sequence_last_value(format('pgland_shadow.state_%s', job)))) THEN
     RAISE 'the mirror stopped, because %', coalesce(
       (SELECT cause FROM pgland_shadow.mirror_failures JOIN pgland_shadow.mirrors USING (job_id, start_id) WHERE job_id = job LIMIT 1),
       'of a transaction that has not committed') USING ERRCODE = 'lock_not_available';
@@ -152,11 +152,14 @@ END $$;
 -- message can contain the customer's values, so only its SQLSTATE is recorded.
 CREATE OR REPLACE FUNCTION pgland_shadow.format_mirror_call(job bigint, target oid, key_list text, is_same_key text) RETURNS text LANGUAGE sql STABLE
 RETURN pg_catalog.format($body$
-  IF pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s') OPERATOR(pg_catalog.>) 0 THEN
+  -- The swap renames each copy, so a negative state without that name is from a swap that was rolled back.
+  IF pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s') OPERATOR(pg_catalog.<>) 0
+    AND pg_catalog.to_regclass(pg_catalog.concat('pgland_shadow.replaced_%1$s_', TG_RELID)) IS NULL
+  THEN
     DECLARE
       started_at pg_catalog.timestamptz := pg_catalog.clock_timestamp();
       secret pg_catalog.text := pgland_shadow.admit_write(
-        %1$s, pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s'), TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND NOT %4$s);
+        %1$s, pg_catalog.abs(pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s')), TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND NOT %4$s);
     BEGIN
       -- No timer can interrupt the copying of a large row.
       IF secret IS NOT NULL AND pg_catalog.int8gt(%5$s, 1048576) THEN
