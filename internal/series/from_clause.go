@@ -94,7 +94,7 @@ func (r *restriction) findTable(reference *pg.RangeVar) *catalog.Table {
 // restrictFrom restricts the divided items, and adds the range's condition to the WHERE clause in condition.
 func (r *restriction) restrictFrom(items []*pg.Node, condition **pg.Node) (*fromClause, error) {
 	from := &fromClause{
-		keyClasses: make([][]column, len(r.key.Columns)), tables: map[string]*catalog.Table{}, conditions: listConjuncts(*condition), joinedItems: map[string][]string{},
+		keyClasses: make([][]column, len(r.key.Columns)), tables: map[string]*catalog.Table{}, conditions: syntax.ListConjuncts(*condition), joinedItems: map[string][]string{},
 	}
 	var err error
 	for _, item := range items {
@@ -113,7 +113,7 @@ func (r *restriction) restrictFrom(items []*pg.Node, condition **pg.Node) (*from
 		from.addDividedItem(alias, relation{isDivided: true, keyColumns: r.key.Columns})
 		r.restrictedReferences[reference] = true
 		// The range comes first, so that PostgreSQL tests it before conditions of the same cost.
-		conjuncts := slices.Concat(listConjuncts(syntax.ParseExpression(r.keyRange.formatCondition(alias))), listConjuncts(*condition))
+		conjuncts := slices.Concat(syntax.ListConjuncts(syntax.ParseExpression(r.keyRange.formatCondition(alias))), syntax.ListConjuncts(*condition))
 		*condition = conjuncts[0]
 		if len(conjuncts) > 1 {
 			*condition = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, conjuncts, 0)
@@ -127,18 +127,6 @@ func (r *restriction) restrictFrom(items []*pg.Node, condition **pg.Node) (*from
 	}
 	r.recordReferenceKeys(from, slices.Concat(items, from.conditions))
 	return from, err
-}
-
-func listConjuncts(condition *pg.Node) (conjuncts []*pg.Node) {
-	if condition == nil {
-		return nil
-	} else if condition.GetBoolExpr().GetBoolop() != pg.BoolExprType_AND_EXPR {
-		return []*pg.Node{condition}
-	}
-	for _, argument := range condition.GetBoolExpr().Args {
-		conjuncts = append(conjuncts, listConjuncts(argument)...)
-	}
-	return conjuncts
 }
 
 // addItem adds a FROM item. isNullable is true if an outer join can replace its columns by nulls.
@@ -181,7 +169,7 @@ func (r *restriction) addJoin(from *fromClause, join *pg.JoinExpr, isNullable bo
 		return errors.New("it has a join with an alias")
 	}
 	if join.Jointype == pg.JoinType_JOIN_INNER && !isNullable {
-		from.conditions = append(from.conditions, listConjuncts(join.Quals)...)
+		from.conditions = append(from.conditions, syntax.ListConjuncts(join.Quals)...)
 		from.conditions = append(from.conditions, listUsingConditions(join)...)
 	}
 	isFull := join.Jointype == pg.JoinType_JOIN_FULL

@@ -133,7 +133,7 @@ func (r *restriction) recordCorrelation(outer *fromClause, reference *pg.RangeVa
 		return ""
 	}
 	names := make([]string, len(outer.keyClasses))
-	for _, conjunct := range listConjuncts(condition) {
+	for _, conjunct := range syntax.ListConjuncts(condition) {
 		comparison := conjunct.GetAExpr()
 		if comparison.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !isEquality(comparison.Name) {
 			continue

@@ -119,7 +119,7 @@ func (p *planner) addTriggerQuery(ctx context.Context, rows piece, trigger *rout
 		name := field.Column
 		// A row that the trigger skips is not stored, so only its origin's live row can lead to it.
 		isStored := rows.fragment != nil && !trigger.CanSkipRow && !slices.Contains(assignedColumns, name)
-		if trigger.HasRowValue(field) && (isStored || rows.findLiveColumn(name) != "") {
+		if trigger.HasRowValue(query, field) && (isStored || rows.findLiveColumn(name) != "") {
 			return joinColumns("pgland_row", []string{name})
 		}
 		return joinColumns("pgland_unknown", []string{name})

@@ -14,6 +14,8 @@ func TestLookupByAFieldThatIsNotStoredIsNotStale(t *testing.T) {
 	for name, test := range map[string]struct{ body, change string }{
 		"assigned after the write": {`NEW.note := 'default'; ` + lookupSQL + `NEW.note`, incrementSQL},
 		"NEW of a deletion":        {lookupSQL + `coalesce(NEW.note, 'default')`, `DELETE FROM items`},
+		"NEW in a disjunction":     {lookupSQL + `NEW.note OR code = 'default'`, `DELETE FROM items`},
+		"NEW in a subquery":        {lookupSQL + `coalesce((SELECT r.code FROM rates r WHERE r.code = NEW.note), 'default')`, `DELETE FROM items`},
 		"OLD of an insert":         {lookupSQL + `coalesce(OLD.note, 'default')`, `INSERT INTO items SELECT -id, value, note FROM items`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -27,6 +29,41 @@ func TestLookupByAFieldThatIsNotStoredIsNotStale(t *testing.T) {
 			assert.Equal(t, "9", f.queryText(`SELECT min(rate) FROM history`))
 		})
 	}
+}
+
+// The query of the other operation's branch finds no row, because its record is NULL.
+func TestLookupByANullRecordDoesNotRestartStaging(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]string{"delete": `DELETE FROM items WHERE id > 1`, "insert": `INSERT INTO items SELECT -id, value, note FROM items`} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE rates (id int PRIMARY KEY, rate int); INSERT INTO rates SELECT id, 3 FROM items;
+				CREATE INDEX ON items (value); CREATE TABLE history (id int PRIMARY KEY, rate int);
+				CREATE FUNCTION record_rate() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+				  IF TG_OP = 'DELETE' THEN INSERT INTO history VALUES (OLD.id, (SELECT rate FROM rates WHERE id = OLD.value));
+				  ELSE INSERT INTO history VALUES (NEW.id, (SELECT rate FROM rates WHERE rate > 0 AND NEW.value = id)); END IF;
+				  RETURN NULL; END$$;
+				CREATE TRIGGER recorded AFTER INSERT OR UPDATE OR DELETE ON items FOR EACH ROW EXECUTE FUNCTION record_rate();`})
+			current := f.stage(f.submit(change))
+			f.write(`UPDATE rates SET rate = 9 WHERE id = 7`)
+			f.requireLanded(current)
+			assert.Equal(t, "7", f.queryText(`SELECT abs(id) FROM history WHERE rate = 9`))
+			assert.Equal(t, "1", f.getJobCount())
+		})
+	}
+}
+
+func TestLookupByANullRecordWithAnEqualityThatIsNotStrictIsNotStale(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE rates (code text PRIMARY KEY, rate int); INSERT INTO rates VALUES ('0', 3);
+		CREATE TABLE history (id int PRIMARY KEY, rate int);
+		CREATE FUNCTION matches_code(text, int) RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT $1 OPERATOR(pg_catalog.=) coalesce($2, 0)::text';
+		CREATE OPERATOR = (LEFTARG = text, RIGHTARG = int, FUNCTION = matches_code);
+		CREATE FUNCTION record_rate() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+		  INSERT INTO history SELECT OLD.id, rate FROM rates WHERE code = NEW.value; RETURN NULL; END$$;
+		CREATE TRIGGER recorded AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION record_rate();`})
+	current := f.stage(f.submit(`DELETE FROM items`))
+	f.write(`UPDATE rates SET rate = 9`)
+	f.requireLanded(current)
+	assert.Equal(t, "9", f.queryText(`SELECT min(rate) FROM history`))
 }
 
 // The rehearsal has one fee, so the comparison cannot notice another order or grouping.

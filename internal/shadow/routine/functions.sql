@@ -18,6 +18,7 @@ SELECT coalesce(json_agg(json_build_object(
     'name', proname,
     'is_built_in', p.oid < 16384 AND pronamespace = 'pg_catalog'::regnamespace,
     'is_aggregate', prokind IN ('a', 'w'),
+    'is_strict', proisstrict,
     'volatility', provolatile,
     'language', lanname,
     'min_argument_count', pronargs - pronargdefaults,

@@ -71,6 +71,7 @@ type function struct {
 	Name             string `json:"name"`
 	IsBuiltIn        bool   `json:"is_built_in"`
 	IsAggregate      bool   `json:"is_aggregate"`
+	IsStrict         bool   `json:"is_strict"`
 	Volatility       string `json:"volatility"`
 	Language         string `json:"language"`
 	MinArgumentCount int    `json:"min_argument_count"`

@@ -64,6 +64,8 @@ type Trigger struct {
 	writes    Writes
 	// assignedFields are those of NEW and OLD that it can change for its own later statements, also if it fires after the write.
 	assignedFields []string
+	// hasStrictEquality is true if every user-defined cast and comparison returns NULL for a NULL argument.
+	hasStrictEquality bool
 	// source is empty for a built-in function, which is not copied.
 	source string
 	// searchPath is the value of the function's SET clause, or nil.
@@ -165,6 +167,11 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 	if slices.Contains(t.searchPath, "$user") || (called.IsDefiner && (walker.found.ReadsUser || t.searchPath == nil)) {
 		return obstacle.New(simplifyTrigger, "its function depends on the current user, directly or through its search path")
 	}
+	implicitFunctions, err := t.inspector.listCandidates(ctx, reference{kind: "implicit"})
+	if err != nil {
+		return err
+	}
+	t.hasStrictEquality = !slices.ContainsFunc(implicitFunctions, func(candidate *function) bool { return !candidate.IsStrict })
 	t.Add(walker.found)
 	t.IsDefiner = called.IsDefiner
 	t.source = body.source

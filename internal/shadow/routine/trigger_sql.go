@@ -71,9 +71,28 @@ func (q Query) Format(formatField func(Field) string) (string, error) {
 }
 
 // HasRowValue is false if field can differ from its row's column, because the trigger assigns it or its record can be NULL.
-func (t *Trigger) HasRowValue(field Field) bool {
+// A NULL record does not matter if query then finds no row, whatever its tables contain.
+func (t *Trigger) HasRowValue(query Query, field Field) bool {
 	canBeNull := (field.Record == "new" && t.writes.Deletes && t.statement.Events&eventDelete != 0) || (field.Record == "old" && t.writes.Inserts)
-	return !canBeNull && !slices.Contains(t.assignedFields, field.Column)
+	return (!canBeNull || t.requiresRecord(query, field.Record)) && !slices.Contains(t.assignedFields, field.Column)
+}
+
+// requiresRecord is true if query has no subquery, and its WHERE clause requires an equality with an unassigned field of record.
+func (t *Trigger) requiresRecord(query Query, record string) bool {
+	root := query.node.GetSelectStmt()
+	hasSubquery := syntax.Contains(query.node, func(node any) bool {
+		nested, isQuery := node.(*pg.SelectStmt)
+		return isQuery && nested != root
+	})
+	isField := func(operand *pg.Node) bool {
+		names := syntax.GetNames(operand.GetColumnRef().GetFields())
+		return len(names) == 2 && names[0] == record && t.leaf.FindColumn(names[1]) >= 0 && !slices.Contains(t.assignedFields, names[1])
+	}
+	return t.hasStrictEquality && !hasSubquery && slices.ContainsFunc(syntax.ListConjuncts(root.WhereClause), func(condition *pg.Node) bool {
+		comparison := condition.GetAExpr()
+		_, operator := syntax.SplitName(comparison.GetName())
+		return comparison.GetKind() == pg.A_Expr_Kind_AEXPR_OP && operator == "=" && (isField(comparison.Lexpr) || isField(comparison.Rexpr))
+	})
 }
 
 // Join returns the statement for the rows of calls, which has a column for each field.
