@@ -2,8 +2,10 @@ package shadow_test
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +82,42 @@ func TestReplacedTableCanBeRead(t *testing.T) {
 	f := startScenario(t, scenario{schema: itemsSQL + `ALTER TABLE items DROP value, ADD points int NOT NULL DEFAULT 7;`})
 	f.landAndStop(`UPDATE items SET points = points + 1`)
 	assert.Equal(t, "n9 7", f.queryText(`SELECT note || ' ' || points FROM `+f.getOwnName("items")+` WHERE id = 9`))
+}
+
+// A repair deletes the marked row from the copy, also for an update if the table has a unique column that the change assigns.
+func TestDumpCanBeRestoredAfterWritesOfTheMarkedRow(t *testing.T) {
+	t.Parallel()
+	for name, write := range map[string]string{
+		"delete":      `DELETE FROM items WHERE id = %s`,
+		"update":      `UPDATE items SET note = note || '!' WHERE id = %s`,
+		"large round": `UPDATE items SET note = note || '!' WHERE id = %s OR id <= 3000`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + `ALTER TABLE items ADD UNIQUE (value);`})
+			current := f.stage(f.submit(`UPDATE items SET value = -value`))
+			for range 5 {
+				f.write(fmt.Sprintf(write, f.queryText(`SELECT id FROM `+f.getOwnName("items")+` WHERE pgland_marker = 1`)))
+				_, err := current.Prepare(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, "{1}", f.queryText(`SELECT array_agg(pgland_marker) FROM `+f.getOwnName("items")+` WHERE pgland_marker IS NOT NULL`))
+			}
+			_, err := f.restoreDump("--single-transaction")
+			require.NoError(t, err)
+			reader := beginBareSnapshot(t, f.AppURL)
+			f.requireLanded(current)
+			assert.Equal(t, pgerrcode.InternalError, sqlstate.GetCode(sendScript(t, reader, `COPY items (id) TO STDOUT`, &strings.Builder{})))
+		})
+	}
+}
+
+// With --inserts, pg_dump reads each table through a cursor, after it has locked all of them.
+func TestDumpOfAnotherTableWithInsertsDoesNotDelayTheSwap(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	dump := beginBareSnapshot(t, f.AppURL+"&application_name=pg_dump")
+	for _, sql := range []string{`DECLARE _pg_dump_cursor CURSOR FOR SELECT * FROM ONLY markers`, `FETCH 100 FROM _pg_dump_cursor`} {
+		pgtest.Execute(t, dump, sql)
+		require.Empty(t, f.queryText(`pgland_shadow.find_starting_dump()`), sql)
+	}
+	f.requireLanded(current)
 }

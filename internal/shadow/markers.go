@@ -3,6 +3,7 @@ package shadow
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -25,7 +26,7 @@ type markerState struct {
 // A marker is a row version on which a COPY with an old snapshot fails. See
 // 75_shadow_markers.sql. Each leaf's copy has one of two kinds:
 //
-//   - A mark on one of its own rows, which a repair can delete.
+//   - A mark on one of its own rows, which a repair moves to another row if it deletes that one. The mirror does not.
 //   - A placeholder, if it has no row or has lost its mark. That is a row of NULLs, which the swap deletes. The
 //     guard keeps queries from seeing it, so the mirror does not help that leaf. A dump that has it is not restored whole.
 //
@@ -114,16 +115,32 @@ func (j *job) markRow(ctx context.Context, leafOID uint32, maxCount int) (isMark
 	for j.markers.markedRowCounts[leafOID] < maxCount {
 		j.markers.markedRowCounts[leafOID]++
 		batch := j.beginBatch()
-		batch.Queue(allowScansSQL, "on")
-		batch.Queue(fmt.Sprintf(`WITH marked AS (UPDATE %s SET pgland_marker = 1
-			WHERE ctid = (SELECT ctid FROM (SELECT ctid FROM %[1]s WHERE pgland_marker IS NULL LIMIT 1000) first_rows ORDER BY hashtid(ctid) LIMIT 1) RETURNING 1)
-			SELECT EXISTS (TABLE marked)`, getObjectName("copy", j.id, leafOID))).QueryRow(func(row pgx.Row) error { return row.Scan(&isMarked) })
+		batch.Queue(`SELECT pgland_shadow.mark_row($1::text::regclass)`, getObjectName("copy", j.id, leafOID)).QueryRow(func(row pgx.Row) error { return row.Scan(&isMarked) })
 		err = batch.commit(ctx, j.workers[0])
 		if !isConflict(err) {
 			return isMarked, err
 		}
 	}
 	return false, nil
+}
+
+// queueKeepingMarks calls queueWrites, and then marks another row in each leaf whose marked row those writes have
+// deleted. Both commit together, so every snapshot sees a marker, and the barrier need not pass again.
+func (b *stagingBatch) queueKeepingMarks(queueWrites func()) {
+	tables := b.job.listSwappedTables()
+	if b.mode != modeStage || len(tables) == 0 {
+		queueWrites()
+		return
+	}
+	var queries []string
+	for _, t := range tables {
+		queries = append(queries, `SELECT tableoid FROM `+getObjectName("copy", b.job.id, t.OID)+` WHERE pgland_marker = 1`)
+	}
+	markedCopiesSQL := strings.Join(queries, " UNION ALL ")
+	b.Queue(`SELECT set_config('pgland.marked_copies', ARRAY(` + markedCopiesSQL + `)::text, true)`)
+	queueWrites()
+	b.Queue(`SELECT pgland_shadow.mark_row(copy_oid)
+		FROM (SELECT unnest(current_setting('pgland.marked_copies')::oid[]) EXCEPT (` + markedCopiesSQL + `)) unmarked (copy_oid)`)
 }
 
 // queueMarkerRemoval is part of the swap's transaction. Unless isDryRun, it fails if a marker is missing.

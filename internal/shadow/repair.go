@@ -92,7 +92,7 @@ func (j *job) repairRound(ctx context.Context, isUndivided bool) (int64, error) 
 	keyCount := batch.loadedKeyCount
 	batch.Batch = &pgx.Batch{}
 	if keyCount <= maxRoundKeys || isUndivided {
-		batch.queueRepair()
+		batch.queueKeepingMarks(batch.queueRepair)
 	} else {
 		err = j.repairInChunks(ctx, batch)
 		if err != nil {
@@ -161,7 +161,7 @@ func (j *job) runChunks(ctx context.Context, s *script, keys []string, queue fun
 			startedAt := time.Now()
 			err = j.commitPart(ctx, worker, s, func(batch *stagingBatch) {
 				batch.Queue(s.loadKeys, chunk)
-				queue(batch, s)
+				batch.queueKeepingMarks(func() { queue(batch, s) })
 			}, func(batch *stagingBatch) bool {
 				batch.Queue(s.deferKeys, chunk)
 				return true

@@ -5,7 +5,8 @@ CREATE OR REPLACE FUNCTION pgland_shadow.find_starting_dump() RETURNS text LANGU
 BEGIN
   PERFORM pg_stat_clear_snapshot();
   RETURN (SELECT format('process %s runs pg_dump', pid) FROM pg_stat_get_activity(NULL)
-          WHERE application_name = 'pg_dump' AND NOT starts_with(query, 'COPY ') AND datid = (SELECT oid FROM pg_database WHERE datname = current_database()) LIMIT 1);
+          WHERE application_name = 'pg_dump' AND NOT query ^@ ANY ('{"COPY ", "DECLARE _pg_dump_cursor ", "FETCH ", CLOSE _pg_dump_cursor}')
+            AND datid = (SELECT oid FROM pg_database WHERE datname = current_database()) LIMIT 1);
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland_shadow.describe_node() RETURNS json
