@@ -13,7 +13,7 @@ waits for them, so no partial result counts as complete. The proposal is refused
 For crashes that cannot be recovered, each claim counts a previous owner that went silent without handing the proposal over. All proposals on
 a crashed server share that count, so from four they run one at a time, and at eight one is refused.
 
-**Cost.** A landing that is open during eight crashes with another cause is refused too. A panic in the change feed still ends the server.
+**Cost.** A landing that is open during eight crashes with another cause is refused too.
 
 **Tests.** `TestKeyThatGainedAColumnAfterTheRehearsalIsNotMeasured` in `internal/landing`, `TestPanicEndsOnlyItsProposal` in `test`, and
 `TestProposalThatCrashesEveryServerIsRefusedAndOthersContinue` in `internal/store`.

@@ -25,6 +25,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgland/pgland/internal/panics"
 )
 
 const readBufferSize = 256 << 10
@@ -96,9 +98,9 @@ func (f *Feed) runStream(ctx context.Context) error {
 	f.metrics.streaming.Set(1)
 
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { cancel(stream.writeMarkers(ctx, markerConn)) })
-	goroutines.Go(func() { cancel(stream.monitorSlot(ctx)) })
-	cancel(stream.receiveMessages(frontend, decoder))
+	goroutines.Go(func() { cancel(f.recoverPanic(func() error { return stream.writeMarkers(ctx, markerConn) })) })
+	goroutines.Go(func() { cancel(f.recoverPanic(func() error { return stream.monitorSlot(ctx) })) })
+	cancel(f.recoverPanic(func() error { return stream.receiveMessages(frontend, decoder) }))
 
 	cause := context.Cause(ctx)
 	f.setState(nil, cause)
@@ -107,6 +109,16 @@ func (f *Feed) runStream(ctx context.Context) error {
 	f.consumer.EndCoverage(cause)
 	goroutines.Wait()
 	return cause
+}
+
+// recoverPanic logs a panic in task and returns it as an error. That ends the
+// coverage, so the Consumer discards whatever state the panic has left.
+func (f *Feed) recoverPanic(task func() error) error {
+	err := panics.Call(task)
+	if recovered := panics.Find(err); recovered != nil {
+		f.logger.Error("the change feed panicked", "error", recovered, "stack", recovered.Stack)
+	}
+	return err
 }
 
 func startReplication(frontend *pgproto3.Frontend, slot *slot) error {
