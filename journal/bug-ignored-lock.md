@@ -8,6 +8,6 @@
 
 **Not done.** `ACCESS EXCLUSIVE` is taken as `EXCLUSIVE`, because it would block the sessions that keep the landing's views current. It therefore does not wait for a transaction that has only read the table.
 
-**Cost.** A proposal with `LOCK` closes the gate, and cannot land while writers or a vacuum always hold the table.
+**Cost.** A proposal with `LOCK` closes the gate, and cannot land while writers or a manual or anti-wraparound vacuum always hold the table.
 
 **Test.** `TestLockWaitsForOpenWriters`.

@@ -79,7 +79,11 @@ func newFixture(t testing.TB, extraSchemaSQL string) *fixture {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}
-	database := installtest.NewDatabase(t, schemaSQL+extraSchemaSQL)
+	return startFixture(t, installtest.NewDatabase(t, schemaSQL+extraSchemaSQL))
+}
+
+func startFixture(t testing.TB, database *installtest.Database) *fixture {
+	t.Helper()
 	logger := slog.New(slog.DiscardHandler)
 	pool, err := primary.Connect(t.Context(), database.ServiceURL, logger)
 	require.NoError(t, err)

@@ -2,12 +2,15 @@ package landing_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/postgres"
 )
 
 func TestLockWaitsForOpenWriters(t *testing.T) {
@@ -34,6 +37,24 @@ func TestLockWaitsForOpenWriters(t *testing.T) {
 			assert.Equal(t, "{90}", f.queryText(`SELECT array_agg(id) FROM accounts WHERE id > 80`))
 		})
 	}
+}
+
+func TestLockCancelsAnAutovacuum(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 0, postgres.Settings{"autovacuum_naptime": "1s"})
+	f := startFixture(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL+`;
+		CREATE TABLE orders (id int) WITH (autovacuum_enabled = off, autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1, fillfactor = 10);
+		INSERT INTO orders SELECT generate_series(1, 100000)`))
+	request := f.prepare(`LOCK orders IN SHARE MODE; UPDATE accounts SET balance = balance + 1 WHERE id = 1`)
+	admin := f.Connect(t)
+	pgtest.Execute(t, admin, `ALTER TABLE orders SET (autovacuum_enabled = on)`)
+	const workerSQL = `SELECT pid FROM pg_stat_progress_vacuum WHERE relid = 'orders'::regclass`
+	pgtest.WaitUntilTrue(t, admin, `SELECT EXISTS (`+workerSQL+`)`)
+	// On a busy machine the worker can need longer than one attempt's lock timeout to end.
+	require.Eventually(t, func() bool {
+		_, err := f.lander.NewLanding(request).Attempt(t.Context())
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestFirstCommitOfConcurrentDetachPassesTheGate(t *testing.T) {
