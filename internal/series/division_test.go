@@ -3,6 +3,7 @@ package series_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -83,6 +84,8 @@ var divisibleSources = []string{
 	batchAccounts + `SET LOCAL work_mem = '8MB'; SET CONSTRAINTS ALL IMMEDIATE; CREATE TEMP TABLE fees (owner_id int, fee int); INSERT INTO fees VALUES (1, 3), (2, 4);
 		CREATE TEMP TABLE targets AS SELECT a.id, fee FROM accounts a JOIN fees USING (owner_id); CREATE INDEX ON targets (id); ANALYZE targets;
 		INSERT INTO ledger SELECT * FROM targets; UPDATE accounts a SET balance = balance - t.fee FROM targets t WHERE t.id = a.id`,
+	batchAccounts + "CREATE TEMP TABLE fees (id int, label text);\nCOPY fees FROM stdin (FORMAT csv);\n3," + strings.Repeat("x", 140_000) + "\n90,y\n\\.\n" +
+		`UPDATE accounts a SET balance = length(label) FROM fees f WHERE f.id = a.id`,
 	batchAccounts + "BEGIN; CREATE TEMP TABLE fees (id int, fee int);\nCOPY fees FROM stdin (FORMAT csv);\n3,1\n90,2\n\\.\n" +
 		"UPDATE accounts SET balance = balance - fee FROM fees WHERE fees.id = accounts.id; COMMIT",
 	batchAccounts + `INSERT INTO ledger (amount, account_id) SELECT 5, id FROM accounts LEFT JOIN ledger l ON l.account_id = id WHERE l.amount IS NULL`,

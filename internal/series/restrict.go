@@ -185,16 +185,21 @@ func (r *restriction) restrictCommand(tree *pg.Node) error {
 		return errors.Join(err, r.addTemporaryTable(node.Into.Rel, output))
 	case *pg.InsertStmt:
 		target, isTemporary := r.findTemporaryTable(node.Relation)
-		if isTemporary && !target.isDivided && !syntax.Contains(node.SelectStmt, isTableReference) && node.WithClause == nil {
+		if isTemporary && !target.isDivided && !syntax.Contains(node.SelectStmt, r.isVariableReference) && node.WithClause == nil {
 			return nil
 		}
 	}
 	return r.restrictQuery(tree)
 }
 
-func isTableReference(node any) bool {
-	_, isReference := node.(*pg.RangeVar)
-	return isReference
+// isVariableReference is true for a reference to anything but a temporary table that is not divided.
+func (r *restriction) isVariableReference(node any) bool {
+	reference, isReference := node.(*pg.RangeVar)
+	if !isReference {
+		return false
+	}
+	content, isTemporary := r.findTemporaryTable(reference)
+	return !isTemporary || content.isDivided
 }
 
 func (r *restriction) addTemporaryTable(name *pg.RangeVar, content relation) error {
