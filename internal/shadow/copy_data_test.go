@@ -1,7 +1,6 @@
 package shadow_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,7 @@ func TestChangeCanReadCopyDataOnShadowTables(t *testing.T) {
 		"UPDATE accounts a SET balance = balance + fee FROM fees f WHERE f.id = a.id"
 	var failure error
 	if obstacle := f.rehearse(source).Evidence.Shadow.Obstacle; obstacle != nil {
-		failure = fmt.Errorf("%+v", obstacle)
+		failure = obstacle
 	} else {
 		_, failure = f.finish(f.newLanding(f.submit(source)))
 	}
