@@ -53,3 +53,32 @@ func TestLandingsBeyondTheConnectionLimitWait(t *testing.T) {
 	require.NoError(t, holder.Rollback(h.ctx))
 	require.NoError(t, landings.Wait())
 }
+
+func TestPausedSeriesReleaseTheirConnectionSlots(t *testing.T) {
+	t.Parallel()
+	const slotCount = 2
+	options := devclustertest.NewOptions(t)
+	options.Settings = postgres.Settings{"max_connections": "100"}
+	h := startHarness(t, options, longFenceTOML)
+	h.execute(`CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0)`)
+	h.execute(`INSERT INTO wallets SELECT generate_series(1, 10)`)
+	const source = batchWallets + `UPDATE wallets SET points = points + 1`
+	var pausedIDs []string
+	for range slotCount {
+		id := h.rehearseAfter("", source).ID
+		_, err := h.api.Pause(h.ctx, id)
+		require.NoError(t, err)
+		_, err = h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitForSQL("SELECT count(*) > 0 FROM pgland.proposals WHERE series_id = $1", id)
+		pausedIDs = append(pausedIDs, id)
+	}
+	h.waitForSQL("SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'pgland_series'")
+	h.landWithReason(h.rehearseAfter("", source).ID, "")
+	for _, id := range pausedIDs {
+		_, err := h.api.Resume(h.ctx, id)
+		require.NoError(t, err)
+		h.landWithReason(id, "")
+	}
+	require.EqualValues(t, 10*(slotCount+1), h.queryInteger("SELECT sum(points) FROM wallets"))
+}

@@ -20,7 +20,7 @@ type seriesJob struct {
 	*term
 	store.Job
 	rehearsed model.Result
-	// session finds the key ranges on the primary.
+	// session finds the key ranges on the primary. The job holds a connection slot unless it is nil.
 	session  *execution.Session
 	division *series.Division
 	progress string
@@ -45,21 +45,11 @@ func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
 }
 
 func (j *seriesJob) run(ctx context.Context) error {
-	err := j.acquireSlot(ctx, j.connections.series, j.Lease)
+	err := j.openSession(ctx)
 	if err != nil {
 		return err
 	}
-	defer j.connections.series.Release(1)
-	config, err := j.Pool.GetConnConfig()
-	if err != nil {
-		return err
-	}
-	config.User = install.RunnerPrefix + j.Role
-	j.session, err = execution.Connect(ctx, config, j.Role, "pgland_series")
-	if err != nil {
-		return err
-	}
-	defer j.session.Close()
+	defer j.closeSession()
 	err = j.bindDivision(ctx)
 	// The end of each landing job sends this signal.
 	signalled, unsubscribe := j.Store.Subscribe(store.SignalLandingWork)
@@ -73,15 +63,57 @@ func (j *seriesJob) run(ctx context.Context) error {
 			return j.finishSeries(ctx)
 		case step.FailedID != "":
 			return j.refuseSeries(ctx, step)
+		case step.KeyCount > 0 && j.session == nil:
+			err = j.openSession(ctx) // The step can be outdated after the wait for a slot.
 		case step.KeyCount > 0:
 			err = j.addPart(ctx, step)
 		default:
+			err = j.closeSessionIfPaused(ctx)
 			select {
 			case <-ctx.Done():
 			case <-signalled:
 			case <-time.After(pollInterval):
 			}
 		}
+	}
+	return err
+}
+
+// openSession waits for a connection slot, and connects.
+func (j *seriesJob) openSession(ctx context.Context) error {
+	j.progress = "" // A wait for the slot replaces the stored text.
+	err := j.acquireSlot(ctx, j.connections.series, j.Lease)
+	if err != nil {
+		return err
+	}
+	config, err := j.Pool.GetConnConfig()
+	if err == nil {
+		config.User = install.RunnerPrefix + j.Role
+		j.session, err = execution.Connect(ctx, config, j.Role, "pgland_series")
+	}
+	if err != nil {
+		j.session = nil
+		j.connections.series.Release(1)
+	}
+	return err
+}
+
+func (j *seriesJob) closeSession() {
+	if j.session != nil {
+		j.session.Close()
+		j.session = nil
+		j.connections.series.Release(1)
+	}
+}
+
+// closeSessionIfPaused gives the connection slot of a paused series to the others.
+func (j *seriesJob) closeSessionIfPaused(ctx context.Context) error {
+	if j.session == nil {
+		return nil
+	}
+	isPaused, err := j.Store.IsPaused(ctx, j.ProposalID)
+	if isPaused {
+		j.closeSession()
 	}
 	return err
 }

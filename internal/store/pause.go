@@ -27,3 +27,9 @@ func (s *Store) SetPaused(ctx context.Context, id, principal string, isPaused bo
 	}
 	return s.GetProposal(ctx, id)
 }
+
+// IsPaused reports whether the landing of the proposal id is suspended.
+func (s *Store) IsPaused(ctx context.Context, id string) (isPaused bool, err error) {
+	err = s.pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = $1)`, id).Scan(&isPaused)
+	return isPaused, err
+}
