@@ -2,6 +2,8 @@
 
 PACKAGES ?= ./...
 TEST_FLAGS ?=
+# The seed of the property tests. 0 draws a new one, as plain `go test` does.
+export RAPID_SEED ?= 1
 # Tests start PostgreSQL servers, so few run at once: 2 packages with 2 tests each on
 # 2 cores, 5 with 9 on 32. Each test in test/ has a whole cluster and real deadlines,
 # so that package runs alone, with one test for every 4 cores.

@@ -68,6 +68,10 @@ var triggerStatementTemplates = []string{
 func TestUndoBesideTriggersAndCascadesLandsOnlyTheInverse(t *testing.T) {
 	f := newFixture(t, triggerSchemaSQL)
 	readState := func() state { return pgtest.QueryValue[state](f.t, f.customer, triggerStateQuery) }
+	// A write that leaves the totals unchanged still changes these times.
+	readTimes := func() string {
+		return pgtest.QueryValue[string](f.t, f.customer, `SELECT array_agg(updated_at ORDER BY id)::text FROM customers`)
+	}
 	outcomeCounts := map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		pgtest.Execute(f.t, f.customer, triggerRowsSQL)
@@ -75,10 +79,10 @@ func TestUndoBesideTriggersAndCascadesLandsOnlyTheInverse(t *testing.T) {
 		source := drawScript(t, triggerStatementTemplates, 1, 4)
 		writes, _, refusal := f.commit(t, source)
 		require.NoError(t, refusal)
-		landed := readState()
+		landed, landedTimes := readState(), readTimes()
 		customerScript := drawScript(t, triggerStatementTemplates, 0, 2)
 		pgtest.Execute(f.t, f.customer, customerScript)
-		current := readState()
+		current, currentTimes := readState(), readTimes()
 		expected, conflicts := revertState(original, landed, current)
 
 		file, err := f.buildUndo(t, writes)
@@ -90,7 +94,7 @@ func TestUndoBesideTriggersAndCascadesLandsOnlyTheInverse(t *testing.T) {
 		t.Log(source, customerScript, file.Source)
 		_, failingKeys, refusal := f.commit(t, file.Source)
 		if refusal != nil {
-			require.NotEqual(t, landed, current, "refused without a later write: %v %v", refusal, failingKeys)
+			require.NotEqual(t, []any{landed, landedTimes}, []any{current, currentTimes}, "refused without a later write: %v %v", refusal, failingKeys)
 			outcomeCounts["refused"]++
 			return
 		}
