@@ -2,6 +2,8 @@ package test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -81,4 +83,29 @@ func TestPausedSeriesReleaseTheirConnectionSlots(t *testing.T) {
 		h.landWithReason(id, "")
 	}
 	require.EqualValues(t, 10*(slotCount+1), h.queryInteger("SELECT sum(points) FROM wallets"))
+}
+
+// This is expected to fail: the sessions of a paused shadow landing keep repairing, so it keeps the only slot.
+func TestPausedShadowLandingReleasesItsConnectionSlot(t *testing.T) {
+	options := devclustertest.NewOptions(t)
+	options.Settings = postgres.Settings{"max_connections": "100"}
+	h := startHarness(t, options, alwaysShadow)
+	h.execute(walletsSQL)
+	require.NoError(t, h.Install(h.ctx))
+	h.startWalletCustomer(t)
+	var ids []string
+	for index, expectedProgress := range []string{"paused by ", "waiting for other landings to release their connections"} {
+		id := h.rehearseAfter("", fmt.Sprintf(addPointsFormat, index)).ID
+		_, err := h.api.Pause(h.ctx, id)
+		require.NoError(t, err)
+		_, err = h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitUntil("the progress "+expectedProgress, func() bool { return strings.Contains(h.getProgress(id), expectedProgress) })
+		ids = append(ids, id)
+	}
+	for _, id := range slices.Backward(ids) {
+		_, err := h.api.Cancel(h.ctx, id)
+		require.NoError(t, err)
+	}
+	t.Skip("expected failure: the second landing waits for the slot of the paused one")
 }

@@ -37,6 +37,10 @@ func newShadowHarness(t *testing.T, extraTOML string) (h *harness, stopCustomer 
 	h.execute(walletsSQL)
 	require.NoError(t, h.Install(h.ctx))
 	h.startChecker(singleProbe)
+	return h, h.startWalletCustomer(t)
+}
+
+func (h *harness) startWalletCustomer(t *testing.T) (stopCustomer func()) {
 	var isStopped atomic.Bool
 	var customer sync.WaitGroup
 	pool := pgtest.NewPool(t, h.GetAppURL())
@@ -49,7 +53,7 @@ func newShadowHarness(t *testing.T, extraTOML string) (h *harness, stopCustomer 
 	})
 	stopCustomer = func() { isStopped.Store(true); customer.Wait() }
 	t.Cleanup(stopCustomer)
-	return h, stopCustomer
+	return stopCustomer
 }
 
 func (h *harness) waitForShadowCleanup() {
