@@ -19,6 +19,7 @@ import (
 const (
 	DefaultMaxRetainedWALBytes = 4 << 30
 	DefaultServerTimeout       = 10 * time.Second
+	DefaultBlockSizeBytes      = 4 << 20
 )
 
 // reconnectDelay separates the end of one stream from the start of the next.
@@ -50,6 +51,10 @@ type Config struct {
 	// ReceiveBufferBytes makes the feed read in bursts through a buffer of this size.
 	// Zero does so only over loopback.
 	ReceiveBufferBytes int
+	// BlockSizeBytes is the amount of an open transaction that PostgreSQL sends at once.
+	// Sync waits for a block in progress, but PostgreSQL visits every subtransaction
+	// of the transaction for each block. See journal/bug-subtransactions-stall-feed.md.
+	BlockSizeBytes int
 }
 
 // Feed streams changes to one [Consumer]. Its methods are safe for concurrent
@@ -75,6 +80,7 @@ type feedState struct {
 func New(pool *primary.Pool, consumer Consumer, config Config, logger *slog.Logger, registerer prometheus.Registerer) *Feed {
 	config.MaxRetainedWALBytes = cmp.Or(config.MaxRetainedWALBytes, DefaultMaxRetainedWALBytes)
 	config.ServerTimeout = cmp.Or(config.ServerTimeout, DefaultServerTimeout)
+	config.BlockSizeBytes = cmp.Or(config.BlockSizeBytes, DefaultBlockSizeBytes)
 	feed := &Feed{pool: pool, consumer: consumer, config: config, logger: logger, metrics: newMetrics(registerer)}
 	feed.setState(nil, errNotRunning)
 	return feed

@@ -151,7 +151,7 @@ func waitForCoverage(t testing.TB, feed *changefeed.Feed) changefeed.Position {
 func startFixture(t *testing.T, cluster *pgtest.Cluster) *fixture {
 	t.Helper()
 	f := &fixture{recorder: newRecorder(), cluster: cluster}
-	f.feed = runFeed(t, getServiceURL(cluster), f.recorder, changefeed.Config{})
+	f.feed = runFeed(t, getServiceURL(cluster), f.recorder, changefeed.Config{BlockSizeBytes: 256 << 10})
 	require.Equal(t, waitForCoverage(t, f.feed), pgtest.ReceiveValue(t, f.starts))
 	return f
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/changefeed"
 	"github.com/pgland/pgland/internal/pgtest"
 )
 
@@ -63,4 +64,30 @@ func TestOversizedTransactionIsReducedToItsTables(t *testing.T) {
 
 	f.cluster.Primary.Exec(t, `INSERT INTO early VALUES (2)`)
 	assert.Equal(t, []string{"insert early new(*id=2)"}, f.syncChanges(t))
+}
+
+// PostgreSQL visits every subtransaction for each block, so the number of blocks determines the feed's lag.
+func TestTransactionWithManySubtransactionsHasFewBlocks(t *testing.T) {
+	t.Parallel()
+	cluster := installCluster(t, 0, itemsSchema)
+	f := &fixture{recorder: newRecorder(), cluster: cluster}
+	f.feed = runFeed(t, getServiceURL(cluster), f.recorder, changefeed.Config{})
+	waitForCoverage(t, f.feed)
+	countBlocks := func(rowCount int) int {
+		cluster.Primary.Exec(t, `TRUNCATE items`)
+		f.syncChanges(t)
+		const countSQL = `SELECT sum(stream_count)::int FROM pg_stat_replication_slots`
+		initialCount := pgtest.QueryValue[int](t, cluster.Connect(t), countSQL)
+		cluster.Primary.Exec(t, fmt.Sprintf(`DO $$ BEGIN FOR id IN 1..%d LOOP
+			BEGIN INSERT INTO items VALUES (id); EXCEPTION WHEN unique_violation THEN NULL; END; END LOOP; END $$`, rowCount))
+		require.Len(t, f.syncChanges(t), rowCount)
+		return pgtest.QueryValue[int](t, cluster.Connect(t), countSQL) - initialCount
+	}
+	blockCount := countBlocks(40_000)
+	require.LessOrEqual(t, blockCount, 3)
+
+	t.Run("block count is independent of the row count", func(t *testing.T) {
+		require.Greater(t, countBlocks(100_000), blockCount)
+		t.Skip("expected failure: the decoding time is still quadratic in the number of subtransactions")
+	})
 }

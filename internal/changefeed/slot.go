@@ -23,10 +23,7 @@ const (
 	// The unfinished slot retains WAL and its backend does not notice a dead
 	// client, so the server must end the wait.
 	slotLockTimeout = "30s"
-	// blockSize is the amount of an open transaction that PostgreSQL sends at once.
-	// Sync waits for a block in progress. See journal/change-feed.md.
-	blockSize    = "256kB"
-	closeTimeout = time.Second
+	closeTimeout    = time.Second
 )
 
 var publicationNames = []string{"pgland_keyed", "pgland_keyless"}
@@ -78,7 +75,7 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Confi
 	maps.Copy(config.RuntimeParams, map[string]string{
 		"client_encoding":           "SQL_ASCII", // no conversion
 		"replication":               "database",
-		"logical_decoding_work_mem": blockSize,
+		"logical_decoding_work_mem": strconv.Itoa(limits.BlockSizeBytes) + "B",
 		"lock_timeout":              slotLockTimeout,
 		"idle_session_timeout":      timeout, // applies until streaming starts
 		"wal_sender_timeout":        timeout, // applies afterwards
