@@ -4,10 +4,10 @@
 
 **Cause.** The clause was removed only from the file.
 
-**Fix.** The analysis refuses a proposal that can reach the clause in a function or a trigger.
+**Fix.** The analysis refuses a proposal that can reach the clause in a function, a trigger, a view or dynamic SQL. For SQL that is computed at run time, it examines the string constants, and the trace examines the text of each executed statement.
 
-**Not done.** Dynamic SQL and views are not examined for the clause.
+**Not done.** The clause is missed in a view whose name is computed at run time, because a plan does not show a wait policy. It is also missed in computed text that no trace sees. `TestSkipLockedInAViewWithAComputedNameIsRefused` is an expected failure.
 
 **Cost.** Such a proposal is refused even if no row is locked.
 
-**Test.** `TestSkipLockedInAFunctionIsRefused`.
+**Test.** `TestSkipLockedInAFunctionIsRefused` and `TestSkipLockedInAViewOrInDynamicSQLIsRefused`.

@@ -52,6 +52,8 @@ type Session struct {
 	settingsDigest string
 	// version is pgland.get_session_version() at the login.
 	version string
+	// hasSerializableDefault is pgland.has_serializable_default() at the login.
+	hasSerializableDefault bool
 
 	// isUseKnown is true if Begin or Matches was called since the last Reset.
 	isUseKnown    bool
@@ -115,7 +117,8 @@ func (s *Session) authorize(ctx context.Context) error {
 // initialize returns the role's settings that can be startup parameters.
 func (s *Session) initialize(ctx context.Context) (settings map[string]string, err error) {
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT pgland.get_session_version()`).QueryRow(func(row pgx.Row) error { return row.Scan(&s.version) })
+	batch.Queue(`SELECT pgland.get_session_version(), pgland.has_serializable_default()`).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&s.version, &s.hasSerializableDefault) })
 	batch.Queue(`SELECT pg_catalog.json_object_agg(name, value) FROM pgland.apply_login_settings()`).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&settings) })
 	batch.Queue(`SELECT pg_catalog.set_config('pgland.settings_digest', pgland.compute_settings_digest(pg_catalog.current_setting('search_path')), false)`).

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"math"
 	mathrand "math/rand/v2"
 	"time"
@@ -80,6 +81,14 @@ type Transaction struct {
 func (s *Session) Begin(ctx context.Context, program *Program, options Options) (*Transaction, error) {
 	transaction := &Transaction{
 		Secret: rand.Text(), session: s, program: program, options: options, observations: newObservations(program),
+	}
+	if s.hasSerializableDefault && !program.File.SelectsIsolationLevel {
+		return transaction, &model.Refusal{
+			Reason: model.ReasonUnsupported,
+			Message: fmt.Sprintf("default_transaction_isolation is serializable for role %q, but a landing cannot make an open transaction fail with 40001",
+				s.role),
+			Hint: "Start the change with SET TRANSACTION ISOLATION LEVEL READ COMMITTED, and use LOCK TABLE or FOR UPDATE to exclude open transactions.",
+		}
 	}
 	batch := &pgx.Batch{}
 	if s.connection.PgConn().TxStatus() == 'I' {

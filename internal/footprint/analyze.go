@@ -126,6 +126,8 @@ type analyzer struct {
 	// irreversibleFunction is one that stored code calls and that no proposal may.
 	irreversibleFunction string
 	setvalSites          []*site
+	// skipLockedTarget names a table that can be read with SKIP LOCKED, or is empty.
+	skipLockedTarget string
 	// callsUnrepeatable is true after a call whose result can differ for equal arguments.
 	callsUnrepeatable bool
 	// usesReservedName is true if a call or a utility statement can name a temporary object of pgland.
@@ -219,8 +221,8 @@ func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.Fi
 	if a.schema.err != nil {
 		return nil, a.schema.err
 	}
-	if err := a.rejectSkipLocked(); err != nil {
-		return nil, err
+	if a.skipLockedTarget != "" {
+		return nil, &proposal.Error{Message: a.describeSkipLocked()}
 	}
 	if a.irreversibleFunction != "" {
 		return nil, &proposal.Error{Message: fmt.Sprintf(

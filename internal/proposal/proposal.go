@@ -61,6 +61,8 @@ type File struct {
 	// Targets are the only tables that the change may write. It may write any if there are none.
 	Targets    []Target
 	TableLocks []TableLock
+	// SelectsIsolationLevel is true if the file overrides default_transaction_isolation before its first statement.
+	SelectsIsolationLevel bool
 	// Batch is nil unless the file lands as a series.
 	Batch *Batch
 	// Notes says what was ignored or translated, in the order of the file.

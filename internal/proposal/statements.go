@@ -61,6 +61,7 @@ func (p *fileParser) addStatement(statement fileStatement) error {
 	line := p.getLine(statement.start)
 	if note := p.explainOmission(statement.node); note != "" {
 		p.addTableLocks(statement.node)
+		p.file.SelectsIsolationLevel = p.file.SelectsIsolationLevel || len(p.file.Statements) == 0 && selectsIsolationLevel(statement.node)
 		p.addNote(line, note)
 		if note == commitNote && p.validator.hasTransactionState {
 			p.statefulCommitLine = line

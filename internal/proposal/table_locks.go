@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 const lockNote = "LOCK is taken just before the commit. It waits for open writers, and for no plain reader."
@@ -18,6 +20,18 @@ type TableLock struct {
 	IncludesChildren bool
 	// Mode is the text between IN and MODE.
 	Mode string
+}
+
+// FormatStatement returns a LOCK statement for l.
+func (l TableLock) FormatStatement() string {
+	name := syntax.QuoteIdentifier(l.Table)
+	if l.Schema != "" {
+		name = syntax.QuoteIdentifier(l.Schema) + "." + name
+	}
+	if !l.IncludesChildren {
+		name = "ONLY " + name
+	}
+	return "LOCK TABLE " + name + " IN " + l.Mode + " MODE"
 }
 
 // addTableLocks records the tables of statement if that is a LOCK.

@@ -78,8 +78,8 @@ func hasCommitInBody(statement *pg.Node) bool {
 	}
 	body, _ := syntax.GetDoBlock(block)
 	tokens, _ := syntax.Scan(body) // The validation reports an error.
-	for index := 1; index < len(tokens); index++ {
-		if tokens[index].Token == pg.Token_COMMIT && precedesStatement([]byte(body), tokens[index-1]) {
+	for index, isStart := range findStatementStarts([]byte(body), tokens) {
+		if isStart && tokens[index].Token == pg.Token_COMMIT {
 			return true
 		}
 	}

@@ -55,6 +55,17 @@ func requestsSerializable(statement *pg.Node) bool {
 	})
 }
 
+// selectsIsolationLevel reports whether statement sets the isolation level of the current transaction.
+func selectsIsolationLevel(statement *pg.Node) bool {
+	setting := statement.GetVariableSetStmt()
+	options := statement.GetTransactionStmt().GetOptions()
+	if strings.EqualFold(setting.GetName(), "transaction") {
+		options = setting.Args
+	}
+	return strings.EqualFold(setting.GetName(), "transaction_isolation") && len(setting.Args) > 0 ||
+		slices.ContainsFunc(options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "transaction_isolation" })
+}
+
 func isReadOnly(options []*pg.Node) bool {
 	return slices.ContainsFunc(options, func(option *pg.Node) bool {
 		return option.GetDefElem().GetDefname() == "transaction_read_only" && option.GetDefElem().Arg.GetAConst().GetIval().GetIval() == 1
@@ -121,6 +132,7 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 		offset += start
 	}
 	tokens, _ := syntax.Scan(string(code)) // The validation reports an error.
+	isStart := findStatementStarts(code, tokens)
 	hasLoop := false
 	for index, token := range tokens {
 		hasLoop = hasLoop || getTokenText(code, token) == "loop"
@@ -129,11 +141,28 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 			replaceTokens(code, policy, "")
 			p.addNote(line, "SKIP LOCKED and NOWAIT are ignored: the proposal has the result that it would have alone.")
 		}
-		if isBlock && index > 0 && precedesStatement(code, tokens[index-1]) && p.omitBlockStatement(code, tokens[index:], line, hasLoop) == commitNote {
+		if isBlock && index > 0 && isStart[index] && p.omitBlockStatement(code, tokens[index:], line, hasLoop) == commitNote {
 			commitLine = line
 		}
 	}
 	return string(text), commitLine
+}
+
+// HasSkipLocked reports whether sql, which can be a part of a statement, has a locking clause with SKIP LOCKED.
+func HasSkipLocked(sql string) bool {
+	if !strings.Contains(strings.ToLower(sql), "locked") {
+		return false
+	}
+	tokens, err := syntax.Scan(sql)
+	if err != nil { // The part begins or ends inside a literal or a quoted name.
+		tokens, _ = syntax.Scan(strings.NewReplacer(`'`, " ", `"`, " ").Replace(sql))
+	}
+	for index := range tokens {
+		if policy := findWaitPolicy(tokens[index:]); len(policy) > 0 && policy[0].Token == pg.Token_SKIP {
+			return true
+		}
+	}
+	return false
 }
 
 // findWaitPolicy returns the tokens SKIP LOCKED or NOWAIT of the locking clause that begins tokens.
@@ -164,8 +193,29 @@ func findWaitPolicy(tokens []*syntax.Token) []*syntax.Token {
 	return nil
 }
 
-func precedesStatement(code []byte, token *syntax.Token) bool {
-	return slices.Contains([]string{";", "begin", "then", "else", "loop"}, getTokenText(code, token))
+// findStatementStarts returns, for each token of a PL/pgSQL body, whether a statement can begin with it.
+// A declaration and the label after END LOOP are not statements.
+func findStatementStarts(code []byte, tokens []*syntax.Token) []bool {
+	isStart := make([]bool, len(tokens))
+	isInDeclarations := false
+	previous := ";"
+	for index, token := range tokens {
+		text := getTokenText(code, token)
+		followsBoundary := slices.Contains([]string{";", "begin", "then", "else", "loop"}, previous)
+		switch {
+		case isInDeclarations:
+			isInDeclarations = text != "begin" || previous != ";" && previous != "declare"
+		case text == "declare":
+			// After THEN or ELSE of a CASE expression it names a column, and an operator or a keyword such as END follows.
+			precedesName := index+1 < len(tokens) && (tokens[index+1].Token == pg.Token_IDENT || tokens[index+1].KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD)
+			isInDeclarations = previous == ">>" || followsBoundary && (precedesName || previous != "then" && previous != "else")
+		case previous == "loop" && index > 2 && tokens[index-2].Token == pg.Token_END_P && tokens[index-3].Token == pg.Token_ASCII_59:
+		default:
+			isStart[index] = followsBoundary
+		}
+		previous = text
+	}
+	return isStart
 }
 
 func getTokenText(code []byte, token *syntax.Token) string {

@@ -10,17 +10,18 @@ import (
 )
 
 // proceduralKeywords begin statements of PL/pgSQL that would mean something else in SQL.
-var proceduralKeywords = []string{"begin", "end", "declare", "execute"}
+var proceduralKeywords = []string{"begin", "end", "execute"}
 
 // validateUnparsedBody validates each SQL statement that the tokens of body show. The PL/pgSQL
 // parser has no catalog, so it fails for valid bodies too, such as one that assigns to a field of a %ROWTYPE variable.
 func (v *validator) validateUnparsedBody(body string, line int, context validationContext) error {
 	code := []byte(body)
 	tokens, _ := syntax.Scan(body) // The rehearsal reports an error.
+	isStart := findStatementStarts(code, tokens)
 	end, validatedEnd := 0, 0
 	for index, token := range tokens {
 		keyword := getTokenText(code, token)
-		if index < validatedEnd || index > 0 && !precedesStatement(code, tokens[index-1]) || slices.Contains(proceduralKeywords, keyword) {
+		if index < validatedEnd || !isStart[index] || slices.Contains(proceduralKeywords, keyword) {
 			continue
 		}
 		for end < index || end < len(tokens) && tokens[end].Token != pg.Token_ASCII_59 {

@@ -176,6 +176,12 @@ func (d *Division) FormatPart(keyRange KeyRange) (string, error) {
 		fmt.Fprintf(&source, "-- pgland:overwrite %s\n", strings.Join(names, "."))
 	}
 	source.WriteString("-- pgland:change\n")
+	if part.SelectsIsolationLevel {
+		source.WriteString("SET TRANSACTION ISOLATION LEVEL READ COMMITTED;\n")
+	}
+	for _, lock := range part.TableLocks {
+		fmt.Fprintf(&source, "%s;\n", lock.FormatStatement())
+	}
 	for _, statement := range part.Statements {
 		fmt.Fprintf(&source, "%s;\n", statement.SQL)
 	}

@@ -45,7 +45,7 @@ func (g *generator) generateDefaultSetting() string {
 	owner := g.pickText("ROLE app", "ROLE app IN DATABASE app", "DATABASE app")
 	if g.drawFeature("syntax setting", 6) {
 		// A proposal may not set these itself.
-		return "ALTER " + owner + " SET " + g.pickText("standard_conforming_strings = off", "default_transaction_isolation = serializable")
+		return "ALTER " + owner + " SET " + g.pickText("standard_conforming_strings = off", "default_transaction_isolation = 'repeatable read'")
 	}
 	if g.drawPercent(10) {
 		return "ALTER " + owner + " RESET ALL"

@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/pgland/pgland/internal/proposal"
 )
 
 type planReport struct {
@@ -151,6 +153,7 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
 	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
+	reader.query.SkipsLockedRows = strings.Contains(text, `"LockRows"`) && proposal.HasSkipLocked(report.SQL)
 	// An SQL-standard function body has no text, and neither has the step of the deferred triggers.
 	reader.query.IsStep = report.SQL == stepSQL && stepSQL != ""
 	reader.query.IsInternal = isInternalCall(strings.Replace(callStack, report.SQL, "", 1))

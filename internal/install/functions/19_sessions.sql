@@ -18,6 +18,21 @@ BEGIN
   ORDER BY 1, setrole DESC, setdatabase DESC;
 END $$;
 
+-- True if a login as the session's proposal role gets default_transaction_isolation = serializable.
+-- A runner overrides that setting at its login, which hides the server's value.
+CREATE OR REPLACE FUNCTION pgland.has_serializable_default() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN 'serializable' = lower(coalesce(
+    (SELECT value FROM pgland.list_login_settings() WHERE name = 'default_transaction_isolation'),
+    (SELECT split_part(option, '=', 2) FROM string_to_table(pg_read_file('postmaster.opts', true), '"') WITH ORDINALITY options (option, option_number)
+     WHERE lower(replace(split_part(option, '=', 1), '-', '_') COLLATE "C")
+       IN ('default_transaction_isolation', '__default_transaction_isolation', '_cdefault_transaction_isolation')
+     ORDER BY option_number DESC LIMIT 1),
+    (SELECT setting FROM pg_file_settings WHERE lower(name COLLATE "C") = 'default_transaction_isolation' ORDER BY seqno DESC LIMIT 1),
+    '') COLLATE "C");
+END $$;
+
 -- True for a setting on which a landing's time limit, durability or audit depends.
 CREATE OR REPLACE FUNCTION pgland.is_reserved_setting(name text) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN starts_with(name, 'pgland.') OR name NOT LIKE '%.%' AND name LIKE ANY ('{
