@@ -218,6 +218,7 @@ func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.Fi
 	for index, effect := range file.Effects {
 		analyzePart(Origin{PartEffect, index}, effect.SQL)
 	}
+	a.searchUnparsedFunctions()
 	if a.schema.err != nil {
 		return nil, a.schema.err
 	}

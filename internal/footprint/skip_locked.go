@@ -5,9 +5,12 @@ package footprint
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal"
 )
 
 // recordSkipLocked sets skipLockedTarget if query has SKIP LOCKED. accesses are those of its FROM clause.
@@ -17,6 +20,30 @@ func (a *analyzer) recordSkipLocked(query *pg.SelectStmt, accesses []*access) {
 	}
 	if len(accesses) > 0 && slices.ContainsFunc(query.LockingClause, skipsLockedRows) {
 		a.skipLockedTarget = accesses[0].table.QualifiedName
+	}
+}
+
+// searchUnparsedFunctions sets skipLockedTarget if the text of a consulted function that does not parse has SKIP LOCKED.
+func (a *analyzer) searchUnparsedFunctions() {
+	if a.schema.err != nil || !slices.ContainsFunc(a.sites, func(current *site) bool { return current.opaqueReason != "" }) {
+		return
+	}
+	var functions []struct {
+		OID    uint32 `json:"oid"`
+		Name   string `json:"name"`
+		Source string `json:"source"`
+	}
+	a.schema.err = a.schema.querier.QueryRow(a.schema.ctx, `
+		SELECT pg_catalog.json_agg(pg_catalog.json_build_object('oid', oid::pg_catalog.int8, 'name', proname, 'source', prosrc))
+		FROM pg_catalog.pg_proc WHERE oid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.oid[])`,
+		slices.Collect(maps.Keys(a.schema.objects))).Scan(&functions)
+	for _, function := range functions {
+		if !proposal.HasSkipLocked(function.Source) {
+			continue
+		}
+		if definition := a.schema.findFunction(function.Name, function.OID); definition != nil && definition.body == nil {
+			a.skipLockedTarget = "a table"
+		}
 	}
 }
 

@@ -12,6 +12,10 @@ import (
 const skipLockedSchema = `CREATE VIEW unlocked_accounts AS SELECT id FROM accounts FOR UPDATE SKIP LOCKED;
 	CREATE TABLE queries (sql text);
 	INSERT INTO queries VALUES ('SELECT id FROM accounts FOR SHARE SKIP LOCKED');
+	CREATE FUNCTION lock_rows(table_name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+		EXECUTE format('SELECT FROM %1$I FOR UPDATE SKIP LOCKED', table_name); END $$;
+	CREATE FUNCTION lock_accounts() RETURNS void LANGUAGE plpgsql AS $$ DECLARE account accounts%ROWTYPE; BEGIN
+		account.id := 1; PERFORM FROM accounts FOR UPDATE SKIP LOCKED; END $$;
 	GRANT SELECT, UPDATE ON unlocked_accounts, queries TO PUBLIC;`
 
 func TestSkipLockedInAViewOrInDynamicSQLIsRefused(t *testing.T) {
@@ -21,7 +25,9 @@ func TestSkipLockedInAViewOrInDynamicSQLIsRefused(t *testing.T) {
 		"constant text": `DO $$ BEGIN EXECUTE 'SELECT id FROM accounts FOR UPDATE SKIP ' || 'LOCKED'; END $$`,
 		"text that the rehearsal does not reach": `DO $$ BEGIN IF EXISTS (SELECT FROM accounts WHERE balance < 0) THEN
 			EXECUTE 'SELECT id FROM accounts WHERE ''1'' = ''' || (SELECT count(*) FROM queries) || ''' FOR UPDATE SKIP LOCKED'; END IF; END $$`,
-		"text from a table": `DO $$ BEGIN EXECUTE (SELECT sql FROM queries); END $$`,
+		"format with a position":   `SELECT lock_rows('accounts') FROM accounts WHERE balance < 0`,
+		"body that does not parse": `SELECT lock_accounts() FROM accounts WHERE balance < 0`,
+		"text from a table":        `DO $$ BEGIN EXECUTE (SELECT sql FROM queries); END $$`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := f.rehearse(source)
