@@ -21,7 +21,7 @@ None.
 
 ## Cost
 
-None for an insert that lists its columns, into a table that the file does not create. That is still a read, as when a balance moves to a ledger and is set to 0.
+None. [A later fix](bug-overwrite-after-unused-read.md) covers an insert that lists its columns.
 
 ## Test
 

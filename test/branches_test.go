@@ -69,6 +69,8 @@ func TestRehearsalOnOldDataSeesTheAuthorsLandingsAndTheSchema(t *testing.T) {
 		assert.EqualValues(t, 1, landAndCount(fmt.Sprintf("UPDATE accounts SET balance = balance + 1 WHERE id = 1 AND balance = %d", balance)))
 	}
 
+	assert.Zero(t, h.queryInteger("SELECT count(oldest_running_xid) FROM pgland.proposals"), "an old row version must not exempt a write from the overwrite rule")
+
 	t.Log("A refusal is repeated on the present data.")
 	h.rehearse(doubleBalance)
 	h.execute("INSERT INTO accounts VALUES (11, 0)")

@@ -45,6 +45,9 @@ type Table struct {
 	Key []string `json:"key"`
 	// UniqueKeys has the columns of each unique index without expressions. The primary key is the first.
 	UniqueKeys [][]string `json:"unique_keys"`
+	// HasInexactUniqueKey is true if two rows of the partition tree can collide in a unique index although
+	// none of the root's UniqueKeys has the same text in both: by an expression, a custom equality or NULLs.
+	HasInexactUniqueKey bool `json:"has_inexact_unique_key"`
 	// ReplicaIdentity names the columns of the replica identity index.
 	ReplicaIdentity []string `json:"replica_identity"`
 	// HasFullIdentity is true for REPLICA IDENTITY FULL.

@@ -26,7 +26,9 @@ type TableImages struct {
 	Rows map[string][]byte `json:"rows"`
 
 	uncomparedKeys []string
-	overwrites     map[string]overwrite
+	// unchangedKeys has the rows whose version precedes Program.OldestRunningXID. They need no counterpart in the rehearsal.
+	unchangedKeys map[string]bool
+	overwrites    map[string]overwrite
 }
 
 // columnWrite is one write of one column of one row.
@@ -36,6 +38,9 @@ type columnWrite struct {
 	isOriginal    bool
 	before, after imageValue
 }
+
+// kindLiteral is the kind of a columnWrite whose [BlindWrite] has HasLiteralValues.
+const kindLiteral footprint.BlindKind = 0
 
 // imageValue is a short, nonempty text that differs for different values.
 type imageValue string

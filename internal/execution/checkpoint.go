@@ -61,11 +61,13 @@ func (r *ImageRecorder) clone() *ImageRecorder {
 	copied.Images = cloneValues(r.Images, func(images *TableImages) *TableImages {
 		return &TableImages{
 			IsReadable: images.IsReadable, Key: images.Key, Formats: maps.Clone(images.Formats), Columns: slices.Clip(images.Columns), Rows: cloneValues(images.Rows, slices.Clip),
-			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites),
+			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites), unchangedKeys: maps.Clone(images.unchangedKeys),
 		}
 	})
 	copied.lineage = r.lineage.clone()
 	copied.deletedRows = maps.Clone(r.deletedRows)
+	copied.inexactDeletes = cloneValues(r.inexactDeletes, slices.Clip)
+	copied.unchangedRows = maps.Clone(r.unchangedRows)
 	copied.hasDroppedDeletes = maps.Clone(r.hasDroppedDeletes)
 	copied.lastDeletes = maps.Clone(r.lastDeletes)
 	return &copied

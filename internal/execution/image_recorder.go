@@ -43,9 +43,13 @@ type ImageRecorder struct {
 	program *Program
 	columns map[writeSource][]blindColumn
 	lineage rowLineage
+	// unchangedRows has the identity of each row of a write with isUnchanged.
+	unchangedRows map[rowKey]bool
 	// deletedRows holds, under each unique key, the deletes that an insert can still turn into
 	// an update. Past the limits they are dropped, which matters only if an insert follows.
-	deletedRows         map[rowKey]*replacedRow
+	deletedRows map[rowKey]*replacedRow
+	// inexactDeletes has, by the OID of a root with HasInexactUniqueKey, the deletes that any new row can replace.
+	inexactDeletes      map[uint32][]*replacedRow
 	deletedBytes        int
 	hasDroppedDeletes   map[uint32]bool
 	lastDeletes         map[writeSource]*replacedRow
@@ -56,6 +60,8 @@ type ImageRecorder struct {
 type replacedRow struct {
 	RowWrite
 	identity string
+	// hasUnknownSuccessor is true for a deleted row that an inserted one may replace.
+	hasUnknownSuccessor bool
 }
 
 type writeSource struct {
@@ -79,6 +85,7 @@ func NewImageRecorder(program *Program) *ImageRecorder {
 	return &ImageRecorder{
 		Images: BeforeImages{}, program: program, columns: map[writeSource][]blindColumn{},
 		lineage: newRowLineage(), deletedRows: map[rowKey]*replacedRow{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]*replacedRow{},
+		inexactDeletes: map[uint32][]*replacedRow{}, unchangedRows: map[rowKey]bool{},
 	}
 }
 
@@ -89,6 +96,7 @@ func (r *ImageRecorder) listColumns(source writeSource) []blindColumn {
 		return columns
 	}
 	root, kinds := r.program.Catalog.GetTable(source.rootOID), map[string]footprint.BlindKind{}
+	hasLiteralValues := map[string]bool{}
 	for _, write := range r.program.BlindWrites {
 		names := write.Columns
 		if write.Table == "" {
@@ -99,10 +107,14 @@ func (r *ImageRecorder) listColumns(source writeSource) []blindColumn {
 		}
 		for _, name := range names {
 			kinds[name] = max(kinds[name], write.Kind)
+			hasLiteralValues[name] = hasLiteralValues[name] || write.HasLiteralValues
 		}
 	}
 	for _, column := range root.Columns {
 		if kind := kinds[column.Name]; kind != 0 && kind != footprint.BlindExempt && !column.IsGenerated {
+			if hasLiteralValues[column.Name] {
+				kind = kindLiteral
+			}
 			columns = append(columns, blindColumn{column.Name, kind, getValueFormat(r.program.Catalog, column)})
 		}
 	}
@@ -127,9 +139,12 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 	var replaced *replacedRow
 	switch {
 	case write.isUnchanged:
-		replaced = &replacedRow{write, exemptRow}
+		replaced = &replacedRow{RowWrite: write, identity: formatRowKey(root, before)}
+		if len(r.unchangedRows) < maxImageRows {
+			r.unchangedRows[rowKey{root.OID, replaced.identity}] = true
+		}
 	case before != nil:
-		replaced = &replacedRow{write, r.lineage.removeVersion(root, before, write.IsOriginal)}
+		replaced = &replacedRow{RowWrite: write, identity: r.lineage.removeVersion(root, before, write.IsOriginal)}
 	case isBlind && r.hasDroppedDeletes[root.OID]:
 		return newImageLimitRefusal(root)
 	default:
@@ -139,7 +154,10 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 	}
 	if replaced == nil {
 		r.lineage.addVersion(root, after, exemptRow)
-		return nil
+		if !isBlind {
+			return nil
+		}
+		return r.recordInexactReplacements(root, isReadable)
 	}
 	if after == nil {
 		if r.lastDeletes[source] = replaced; !isBlind || replaced.identity == exemptRow {
@@ -189,16 +207,40 @@ func (w RowWrite) ParseRows() (before, after model.Row, err error) {
 
 func (r *ImageRecorder) recordDelete(root *catalog.Table, row model.Row, deleted *replacedRow) {
 	keys := listUniqueValues(root, row)
-	if len(keys) == 0 {
+	if len(keys) == 0 && !root.HasInexactUniqueKey {
 		return
 	}
-	if r.deletedBytes += len(*deleted.Before); len(r.deletedRows) >= maxImageRows*len(keys) || r.deletedBytes > maxImageBytes {
+	if r.deletedBytes += len(*deleted.Before); len(r.deletedRows) >= maxImageRows*max(len(keys), 1) || r.deletedBytes > maxImageBytes {
 		r.hasDroppedDeletes[root.OID] = true
 		return
 	}
 	for _, key := range keys {
 		r.deletedRows[key] = deleted
 	}
+	if root.HasInexactUniqueKey {
+		r.inexactDeletes[root.OID] = append(r.inexactDeletes[root.OID], deleted)
+	}
+}
+
+// recordInexactReplacements records each deleted row of root that no insert has matched as
+// replaced by constants. Only the server could tell which of them collides with a new row.
+func (r *ImageRecorder) recordInexactReplacements(root *catalog.Table, isReadable bool) error {
+	for _, deleted := range r.inexactDeletes[root.OID] {
+		before, err := parseRecord(deleted.Table, deleted.Before)
+		if err != nil {
+			return err
+		}
+		if keys := listUniqueValues(root, before); len(keys) > 0 && r.deletedRows[keys[0]] != deleted {
+			continue
+		}
+		replaced := *deleted
+		replaced.IsOriginal, replaced.hasUnknownSuccessor = false, true
+		if err := r.recordUpdate(writeSource{deleted.StatementIndex, root.OID}, &replaced, before, nil, isReadable); err != nil {
+			return err
+		}
+	}
+	delete(r.inexactDeletes, root.OID)
+	return nil
 }
 
 // removeDeletedRow returns the row that insert replaces, and its values, or nil if after is a new row.
@@ -228,7 +270,7 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 	root, key := r.program.Catalog.GetTable(source.rootOID), replaced.identity
 	images := r.Images[root.QualifiedName]
 	if images == nil {
-		images = &TableImages{IsReadable: isReadable, Key: root.Key, Formats: map[string]string{}, Rows: map[string][]byte{}}
+		images = &TableImages{IsReadable: isReadable, Key: root.Key, Formats: map[string]string{}, Rows: map[string][]byte{}, unchangedKeys: map[string]bool{}}
 		r.Images[root.QualifiedName] = images
 	}
 	data, isRecorded := images.Rows[key]
@@ -238,7 +280,9 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 		if replaced.StatementIndex != source.statementIndex && !slices.ContainsFunc(unreadColumns, func(unread blindColumn) bool { return unread.name == column.name }) {
 			continue
 		}
-		if after == nil {
+		if replaced.hasUnknownSuccessor && column.kind != footprint.BlindPreceding {
+			column.kind = footprint.BlindConstant
+		} else if after == nil {
 			column.kind = footprint.BlindPreceding
 		}
 		if column.kind == footprint.BlindPreceding && (len(images.Rows) >= maxPrecedingRows || r.byteCount >= maxPrecedingBytes) {
@@ -251,7 +295,9 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 	if len(data) == previousLength {
 		return nil
 	}
-	images.Rows[key] = data
+	if images.Rows[key] = data; r.unchangedRows[rowKey{root.OID, key}] {
+		images.unchangedKeys[key] = true
+	}
 	if count := len(images.uncomparedKeys); count == 0 || images.uncomparedKeys[count-1] != key {
 		images.uncomparedKeys = append(images.uncomparedKeys, key)
 	}

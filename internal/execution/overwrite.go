@@ -5,8 +5,8 @@ package execution
 // A blind write passes only on evidence from the rehearsal. A column that the
 // analysis proved constant is overwritten if its old value differs. Any other
 // blind write is overwritten if its old value differs and its new value does not:
-// then the customer's change had no effect on the result. Without such evidence,
-// every write that changes a value is an overwrite.
+// then the customer's change had no effect on the result. A literal of dynamic SQL
+// counts as the same new value. Without such evidence, every write that changes a value is an overwrite.
 
 import (
 	"bytes"
@@ -56,6 +56,9 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 		currentWrites, rehearsedWrites := t.decodeWrites(key), rehearsed.decodeWrites(key)
 		for _, column := range t.Columns {
 			comparison := writeComparison{isKeyless: len(t.Key) == 0, hasOtherFormat: t.hasOtherFormat(rehearsed, column)}
+			if t.unchangedKeys[key] && (len(rehearsedWrites[column]) == 0 || comparison.hasOtherFormat) {
+				continue
+			}
 			if found, isFound := comparison.findOverwrite(rehearsedWrites[column], currentWrites[column]); isFound {
 				found.column = column
 				t.overwrites[key] = found
@@ -136,7 +139,7 @@ func (c writeComparison) discardsChange(rehearsed, current columnWrite) bool {
 		return true
 	case c.hasOtherFormat:
 		return current.changesValue() || rehearsed.changesValue() && current.after.isNumber()
-	case rehearsed.after != current.after:
+	case rehearsed.after != current.after && (current.kind != kindLiteral || !current.changesValue()):
 		return false
 	}
 	return current.changesValue() || current.after.isNumber()

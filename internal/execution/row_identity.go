@@ -16,8 +16,7 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// exemptRow is the identity of a row that the execution inserted, or that nobody has written
-// since before the first rehearsal. Its writes overwrite nothing.
+// exemptRow is the identity of a row that the execution inserted. Its writes overwrite nothing.
 const exemptRow = ""
 
 // fixedFormatTypes have a captured text that no setting of the role changes.

@@ -99,6 +99,7 @@ func (a *Analysis) ChangesMeaning() bool {
 // analyzer holds what is needed only during Analyze.
 type analyzer struct {
 	*Analysis
+	analysisPass
 	schema *schema
 	sites  []*site
 	// sharedSites holds the sites of functions, triggers and constraints by a key
@@ -153,6 +154,10 @@ type environment struct {
 	branch string
 	// mayRepeat is true in a DO block wherever code that follows in the text can have run before.
 	mayRepeat bool
+	// isInLoop is mayRepeat within or below a body that has a loop.
+	isInLoop bool
+	// searchPath is analysisPass.searchPath in the file's own text, and nil in stored SQL.
+	searchPath []string
 	// location has the current statement of a function or a DO block.
 	location Location
 	// isSessionCurrent makes the session's user and settings count as current data.
@@ -174,7 +179,7 @@ func (e environment) markUnknownReads(format string, arguments ...any) {
 
 // enterDefinition returns the environment for SQL that is stored in the catalog.
 func (e environment) enterDefinition() environment {
-	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, isInline: e.isInline, branch: e.branch, mayRepeat: e.mayRepeat}
+	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, isInline: e.isInline, branch: e.branch, mayRepeat: e.mayRepeat, isInLoop: e.isInLoop}
 }
 
 // Analyze determines what file can read and write. querier must be the session
@@ -192,22 +197,24 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 	return a.Analysis, nil
 }
 
-func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog) (*analyzer, error) {
+func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, pass analysisPass) (*analyzer, error) {
 	allowedColumns, err := resolveOverwrites(file.Overwrites, tables)
 	if err != nil {
 		return nil, err
 	}
 	a := newAnalyzer(ctx, querier, tables)
+	a.analysisPass = pass
 	implicit := a.analyzeImplicitCode()
 	var origins []Origin
 	analyzePart := func(origin Origin, sql string) {
 		siteCount := len(a.sites)
-		env := environment{site: a.newSite(), scope: &scope{}, provesReads: true, isInline: true, branch: "file/"}
+		env := environment{site: a.newSite(), scope: &scope{}, provesReads: true, isInline: true, branch: "file/", searchPath: a.searchPath}
 		*env.site = implicit
 		origins = append(origins, origin)
 		a.rootSites[origin] = env.site
 		a.analyzeFileText(sql, env)
 		a.hasHiddenWrites = a.hasHiddenWrites || slices.ContainsFunc(a.sites[siteCount:], (*site).isHidingWrites)
+		a.verifyLoopProofs()
 	}
 	for index, statement := range file.Statements {
 		analyzePart(Origin{PartChange, index}, statement.SQL)
@@ -239,7 +246,7 @@ func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.Fi
 	a.resolveSetvalCalls()
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()
-	a.BlindWrites = a.listBlindWrites(allowedColumns)
+	a.BlindWrites = append(a.listBlindWrites(allowedColumns), a.listParameterWrites()...)
 	return a, nil
 }
 
@@ -264,6 +271,7 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 		}
 	}
 	statement := parseStatement(sql)
+	a.recordSearchPath(statement.GetVariableSetStmt())
 	env.provesReads = !createsBackup(statement.GetSelectStmt().GetIntoClause())
 	switch {
 	case statement == nil:
@@ -272,7 +280,7 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 		a.analyzeStatement(statement, env)
 	default:
 		output := a.analyzeStatement(statement, env)
-		output.markAll(env)
+		output.markResult(env)
 		output.consumeRows(false, env)
 	}
 }

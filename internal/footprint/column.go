@@ -33,6 +33,8 @@ type column struct {
 	// isCurrent is true if each value follows from the database's current data, the
 	// clock or a volatile function. If neither is true, the source is unknown.
 	isCurrent bool
+	// isFromStar is true for an output column that only * selects.
+	isFromStar bool
 	// isGenerated is true for a fresh unique value, such as nextval's.
 	isGenerated bool
 	// isDefault is true for the keyword DEFAULT in every row of an INSERT.
@@ -116,7 +118,7 @@ func (c *column) getTupleAccess() *access {
 func (c *column) copyValues(name string) *column {
 	return &column{
 		name: name, access: c.access, attribute: c.attribute, literals: c.literals, isConstant: c.isConstant, isCurrent: c.isCurrent,
-		isStored: true, isMarked: true, isProven: true,
+		isStored: true, isMarked: true, isProven: c.isProven || !c.isFromStar,
 	}
 }
 

@@ -152,12 +152,63 @@ func createsBackup(into *pg.IntoClause) bool { return into != nil && !hasTempora
 // creates, even if it already exists, or copies whole rows into any permanent table.
 func (a *analyzer) fillsBackup(statement *pg.InsertStmt) bool {
 	name := statement.Relation
-	if name.Schemaname == temporarySchema || name.Schemaname == "" && a.temporaryTables[name.Relname] != nil {
+	if a.isTemporaryTable(name) {
 		return false
 	}
 	return a.schema.backupNames[name.Relname] || slices.ContainsFunc(statement.SelectStmt.GetSelectStmt().GetTargetList(), func(target *pg.Node) bool {
 		return isStar(target.GetResTarget().GetVal())
 	})
+}
+
+func (a *analyzer) isTemporaryTable(name *pg.RangeVar) bool {
+	return name.Schemaname == temporarySchema || name.Schemaname == "" && a.temporaryTables[name.Relname] != nil
+}
+
+// markInsertedValues marks source, the result of the query of statement, whose accesses are readers. Any
+// permanent table can be a backup or a log, so only an operand of arithmetic is proven to be read.
+func (a *analyzer) markInsertedValues(statement *pg.InsertStmt, source *relation, readers []*access, env environment) {
+	if a.isTemporaryTable(statement.Relation) {
+		source.markResult(env)
+		return
+	}
+	operandNames := listOperandNames(statement.SelectStmt)
+	for _, current := range source.columns {
+		if current.access != nil && !slices.Contains(operandNames, current.attribute.Name) {
+			current.mark(environment{})
+		} else {
+			current.mark(env)
+		}
+	}
+	source.markAll(environment{})
+	for _, reader := range readers {
+		if reader.site == env.site {
+			reader.provenColumns = intersectNames(reader.provenColumns, operandNames)
+		}
+	}
+}
+
+// listOperandNames returns the column names inside the arithmetic operators and the calls of sum in root.
+func listOperandNames(root *pg.Node) (names []string) {
+	syntax.Walk(root, func(node any) bool {
+		var operation string
+		switch node := node.(type) {
+		case *pg.A_Expr:
+			_, operation = syntax.SplitName(node.Name)
+		case *pg.FuncCall:
+			_, operation = syntax.SplitName(node.Funcname)
+		}
+		if !slices.Contains([]string{"+", "-", "*", "/", "sum"}, operation) {
+			return true
+		}
+		syntax.Walk(node, func(operand any) bool {
+			if reference, isReference := operand.(*pg.ColumnRef); isReference {
+				names = addNames(names, reference.Fields[len(reference.Fields)-1].GetString_().GetSval())
+			}
+			return true
+		})
+		return false
+	})
+	return names
 }
 
 func hasTemporaryName(name *pg.RangeVar) bool {

@@ -44,7 +44,7 @@ func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool 
 	env.depth++
 	for _, statement := range statements {
 		output := a.analyzeStatement(statement.Node, env)
-		output.markAll(env)
+		output.markResult(env)
 		output.consumeRows(true, env)
 	}
 	return true
@@ -171,6 +171,7 @@ func (a *analyzer) findCallsInText(root any, env environment) {
 			if proposal.HasSkipLocked(text) {
 				a.skipLockedTarget = "a table"
 			}
+			a.changesSettings = a.changesSettings || mentionsName(text, "search_path")
 			env.site.readsCurrval = env.site.readsCurrval || mentionsName(text, "currval") || mentionsName(text, "lastval")
 		}
 		return true

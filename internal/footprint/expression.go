@@ -30,7 +30,7 @@ func (a *analyzer) readExpression(root any, env environment) {
 		case *pg.ColumnRef:
 			a.resolveColumn(node, env).mark(env)
 			return false
-		case *pg.CaseExpr, *pg.CoalesceExpr, *pg.BoolExpr:
+		case *pg.CaseExpr, *pg.CoalesceExpr, *pg.BoolExpr, *pg.A_Expr:
 			if !env.provesReads || isConjunction(node) {
 				break
 			}

@@ -196,7 +196,11 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 		return candidate.Schema == name.Schemaname || name.Schemaname == "" && (candidate.IsVisible || len(candidates) == 1)
 	})
 	if name.Schemaname == "" && len(candidates) > 1 {
-		a.ambiguousSites = append(a.ambiguousSites, env.site)
+		if found := findInSearchPath(candidates, env.searchPath); found >= 0 {
+			index = found
+		} else {
+			a.ambiguousSites = append(a.ambiguousSites, env.site)
+		}
 	}
 	if index < 0 {
 		env.markOpaque("the table %s is unknown", name.Relname)
@@ -227,7 +231,7 @@ func (a *analyzer) openTable(table *tableDefinition, env environment) *relation 
 	opened.isTable = true
 	for _, current := range opened.columns {
 		// Shared code is analyzed once, but can run again after further writes.
-		current.isCurrent = !env.site.isShared && a.holdsCurrentData(table, current.name)
+		current.isCurrent = !env.site.isShared && a.holdsCurrentData(table, current.name, env)
 	}
 	a.readPolicies(opened, env)
 	if table.hasInheritanceChildren() {

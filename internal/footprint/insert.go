@@ -14,9 +14,10 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	if statement.SelectStmt != nil {
 		sourceEnv := env
 		sourceEnv.provesReads = env.provesReads && !a.fillsBackup(statement)
+		accessCount := len(a.accesses)
 		source = a.analyzeStatement(statement.SelectStmt, sourceEnv)
-		source.markAll(sourceEnv)
 		source.consumeRows(false, sourceEnv)
+		a.markInsertedValues(statement, source, a.accesses[accessCount:], sourceEnv)
 	}
 	target := a.openTarget(statement.Relation, env)
 	env.scope.addItems(newItemScope(target))

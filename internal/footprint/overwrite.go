@@ -39,6 +39,8 @@ type BlindWrite struct {
 	Table   string    `json:"table,omitempty"`
 	Columns []string  `json:"columns,omitempty"`
 	Kind    BlindKind `json:"kind"`
+	// HasLiteralValues is true for a BlindUntraced write whose new values do not depend on the old ones.
+	HasLiteralValues bool `json:"has_literal_values,omitempty"`
 }
 
 // CanReach reports whether the write can be to the table root.
@@ -148,7 +150,7 @@ func (a *analyzer) listBlindWrites(allowed map[tableColumn]bool) []BlindWrite {
 	}
 	for rootOID, writes := range a.writeSets {
 		set.addUpdates(rootOID, writes.updates)
-		set.addReplacements(rootOID, writes)
+		set.addReplacements(a.catalog.GetTable(rootOID), writes)
 	}
 	set.addCursorWrites(a.sites, a.rootSites)
 	set.addPrecedingUpdates(a.writes)
@@ -184,13 +186,18 @@ func (s blindWriteSet) addUpdates(rootOID uint32, updates []*write) {
 }
 
 // addReplacements adds the deletes and inserts that can replace a row by one with the same unique key.
-func (s blindWriteSet) addReplacements(rootOID uint32, writes *writeSet) {
+func (s blindWriteSet) addReplacements(root *catalog.Table, writes *writeSet) {
+	rootOID := root.OID
 	var insertedColumns []string
 	for _, insert := range writes.inserts {
 		if len(writes.deletes) == 0 || writes.deletes[0].target.site.origins[0].getOrder() > insert.target.site.getLastOrder() && !insert.target.site.isDeferred {
 			continue
 		}
-		for _, key := range insert.target.table.UniqueKeys {
+		keys := insert.target.table.UniqueKeys
+		if root.HasInexactUniqueKey { // Any inserted row can replace any deleted one.
+			keys = [][]string{nil}
+		}
+		for _, key := range keys {
 			if !containsAny(key, insert.generatedColumns) {
 				columns := subtractNames(insert.blindColumns, key)
 				s.add(insert.target.site, rootOID, BlindUntraced, columns)
@@ -250,7 +257,7 @@ func (s blindWriteSet) list(tables *catalog.Catalog) (writes []BlindWrite) {
 		if key.rootOID == 0 {
 			writes = append(writes, BlindWrite{StatementIndex: key.statementIndex, Kind: key.kind})
 		} else if len(s[key]) > 0 {
-			writes = append(writes, BlindWrite{key.statementIndex, tables.GetTable(key.rootOID).QualifiedName, s[key], key.kind})
+			writes = append(writes, BlindWrite{StatementIndex: key.statementIndex, Table: tables.GetTable(key.rootOID).QualifiedName, Columns: s[key], Kind: key.kind})
 		}
 	}
 	return writes

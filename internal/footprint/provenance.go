@@ -18,7 +18,7 @@ var lookupOperators = []string{"->", "->>", "#>", "#>>"}
 // For any other, only the first argument counts: a later one can select among its constants.
 var combiningFunctions = []string{
 	"age", "concat", "concat_ws", "date_bin", "date_part", "date_trunc", "extract", "format", "json_build_array", "json_build_object",
-	"jsonb_build_array", "jsonb_build_object", "make_date", "make_interval", "timezone",
+	"jsonb_build_array", "jsonb_build_object", "make_date", "make_interval", "timezone", "to_tsvector", "json_to_tsvector", "jsonb_to_tsvector",
 }
 
 // changingFunctions are the built-in functions, besides those of the clock and generatorFunctions, that return a new value.
@@ -69,8 +69,9 @@ func (a *analyzer) isVolatileCall(call *pg.FuncCall) bool {
 }
 
 // holdsCurrentData is false for a column in which the proposal may have stored a constant.
-func (a *analyzer) holdsCurrentData(table *tableDefinition, name string) bool {
-	return !a.hasHiddenWrites && !a.blindColumns[tableColumn{table.RootOID, name}]
+func (a *analyzer) holdsCurrentData(table *tableDefinition, name string, env environment) bool {
+	column := tableColumn{table.RootOID, name}
+	return a.acceptProof(loopProof{column: column}, env, func() bool { return !a.hasHiddenWrites && !a.blindColumns[column] })
 }
 
 // isCurrent reports whether, for every row, one of the expressions in root

@@ -177,6 +177,7 @@ func (a *analyzer) analyzeTargets(targets []*pg.Node, env environment) *relation
 		if !isStar(target.Val) {
 			value := *a.analyzeValue(target.Val, env)
 			value.name = cmp.Or(target.Name, getOutputName(target.Val))
+			value.isFromStar = false
 			output.columns = append(output.columns, &value)
 			continue
 		}
@@ -185,7 +186,10 @@ func (a *analyzer) analyzeTargets(targets []*pg.Node, env environment) *relation
 			a.readExpression(target.Val, env)
 			expanded = newOpenRelation()
 		}
-		output.columns = append(output.columns, expanded.copyRelation().columns...)
+		for _, current := range expanded.copyRelation().columns {
+			current.isFromStar = true
+			output.columns = append(output.columns, current)
+		}
 		if expanded.hasUnknownWidth {
 			output.hasUnknownWidth = true
 			output.areUnknownConstant = output.areUnknownConstant && expanded.areUnknownConstant

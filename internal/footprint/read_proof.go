@@ -64,9 +64,38 @@ func (r *relation) recordReference() {
 	r.isReferenced = true
 }
 
+// isConjunction reports whether node is an operator whose result depends on each of its operands in every row that passes it.
 func isConjunction(node any) bool {
-	expression, isBoolean := node.(*pg.BoolExpr)
-	return isBoolean && expression.Boolop != pg.BoolExprType_OR_EXPR
+	switch node := node.(type) {
+	case *pg.BoolExpr:
+		return node.Boolop == pg.BoolExprType_AND_EXPR || node.Boolop == pg.BoolExprType_NOT_EXPR && node.Args[0].GetBoolExpr() == nil
+	case *pg.A_Expr:
+		return len(listAlternatives(node)) == 0
+	}
+	return false
+}
+
+// listAlternatives returns the items of "IN (...)" or "ANY (ARRAY[...])".
+func listAlternatives(expression *pg.A_Expr) []*pg.Node {
+	if expression.Kind != pg.A_Expr_Kind_AEXPR_IN && expression.Kind != pg.A_Expr_Kind_AEXPR_OP_ANY {
+		return nil
+	}
+	return slices.Concat(expression.Rexpr.GetList().GetItems(), expression.Rexpr.GetAArrayExpr().GetElements())
+}
+
+// pushNegation returns an expression that equals "NOT negated".
+func pushNegation(negated *pg.BoolExpr) *pg.Node {
+	if negated.Boolop == pg.BoolExprType_NOT_EXPR {
+		return negated.Args[0]
+	}
+	operator, operands := pg.BoolExprType_AND_EXPR, []*pg.Node{}
+	if negated.Boolop == operator {
+		operator = pg.BoolExprType_OR_EXPR
+	}
+	for _, argument := range negated.Args {
+		operands = append(operands, pg.MakeBoolExprNode(pg.BoolExprType_NOT_EXPR, []*pg.Node{argument}, 0))
+	}
+	return pg.MakeBoolExprNode(operator, operands, 0)
 }
 
 func proveCertainColumns(root any, env environment) {
@@ -94,7 +123,17 @@ func listCertainColumns(root any, level *scope) (columns []*column) {
 			if isConjunction(node) {
 				return true
 			}
-			addCommonColumns(node.Args)
+			if node.Boolop == pg.BoolExprType_NOT_EXPR {
+				addCommonColumns([]*pg.Node{pushNegation(node.Args[0].GetBoolExpr())})
+			} else {
+				addCommonColumns(node.Args)
+			}
+		case *pg.A_Expr:
+			if isConjunction(node) {
+				return true
+			}
+			columns = append(columns, listCertainColumns(node.Lexpr, level)...)
+			addCommonColumns(listAlternatives(node))
 		case *pg.CaseExpr:
 			columns = append(columns, listCertainColumns([]*pg.Node{node.Arg, node.Args[0].GetCaseWhen().GetExpr()}, level)...)
 			addCommonColumns(append(slices.Clone(node.Args), node.Defresult))
@@ -119,6 +158,11 @@ func (a *analyzer) isReadProven(target *access, name string, env environment) bo
 	}
 	readers := a.provenReads[tableColumn{target.table.RootOID, name}]
 	writtenRows := target.getLiteralFilter()
+	keepsSelection := func(reader *access, ignoredColumn string) bool {
+		readerEnv := env
+		readerEnv.isInLoop = env.isInLoop && reader.branch != target.branch // Otherwise each iteration repeats the read.
+		return a.acceptProof(loopProof{column: tableColumn{target.table.RootOID, name}, isRead: true}, readerEnv, func() bool { return a.selectsSameRows(reader, target, ignoredColumn) })
+	}
 	return slices.ContainsFunc(readers[max(0, len(readers)-maxReadCandidates):], func(reader *access) bool {
 		switch {
 		case reader == target || !slices.Contains(reader.provenColumns, name) || reader.hasSeveralReferences || !strings.HasPrefix(target.branch, reader.branch):
@@ -130,10 +174,10 @@ func (a *analyzer) isReadProven(target *access, name string, env environment) bo
 		case reader.selection.enclosingScope != nil && reader.selection.enclosingScope != env.scope:
 			return false
 		case reader.hasInexactCondition || reader.hasQueries():
-			return reader.selection.text != "" && target.selection != nil && reader.selection.text == target.selection.text && a.selectsSameRows(reader, target, "")
+			return reader.selection.text != "" && target.selection != nil && reader.selection.text == target.selection.text && keepsSelection(reader, "")
 		}
 		// A test of the column itself is the read, so it does not narrow the rows that are read.
-		return writtenRows.Implies(reader.getLiteralFilter().Project(func(tested string) bool { return tested != name })) && a.selectsSameRows(reader, target, name)
+		return writtenRows.Implies(reader.getLiteralFilter().Project(func(tested string) bool { return tested != name })) && keepsSelection(reader, name)
 	})
 }
 
@@ -152,5 +196,5 @@ func isJoinedByKey(left, right *access) bool {
 		}
 	}
 	collect(combineTerms(filter.OperatorAnd, left.conjuncts...))
-	return len(left.table.Key) > 0 && containsAll(joined, left.table.Key)
+	return left.tupleSource == right || len(left.table.Key) > 0 && containsAll(joined, left.table.Key)
 }

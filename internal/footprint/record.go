@@ -14,12 +14,18 @@ import (
 // markStoredColumns marks the columns of output, the result of env's statement, that can matter.
 func (a *analyzer) markStoredColumns(output *relation, env environment) {
 	targets := env.location.Fragment.IntoTargets
-	if len(targets) != 1 || !a.keepsColumnNames(env.scope.variables[targets[0]], output) {
+	switch {
+	case len(targets) == 0:
+		output.markResult(env)
+		return
+	case len(targets) > 1:
 		output.markAll(env)
 		return
 	}
 	fields, isUsedWhole := listUsedFields(env.location.Body.Source, targets[0])
-	output.markSelected(env, func(_ int, name string) bool { return isUsedWhole || slices.Contains(fields, strings.ToLower(name)) })
+	isUsedWhole = isUsedWhole || !a.keepsColumnNames(env.scope.variables[targets[0]], output)
+	output.proveResult(fields, env)
+	output.markSelected(environment{}, func(_ int, name string) bool { return isUsedWhole || slices.Contains(fields, strings.ToLower(name)) })
 }
 
 // keepsColumnNames reports whether variable has one assignment, after which its fields have the names of output's columns.

@@ -3,6 +3,7 @@ SELECT coalesce(json_agg(json_build_object(
   'oid', c.oid::bigint,
   'schema', n.nspname,
   'is_visible', pg_table_is_visible(c.oid),
+  'has_schema_usage', has_schema_privilege(n.oid, 'USAGE'),
   'is_sequence', c.relkind = 'S',
   'view_definition', CASE WHEN c.relkind = 'v' AND pgland.is_user_schema(n.nspname) THEN pg_get_viewdef(c.oid) END,
   'intercepts_writes', c.relhastriggers

@@ -199,7 +199,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	a.declareVariables(body, parameters, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
-	isInLoop, provesReads := env.mayRepeat, env.provesReads
+	isInLoop, provesReads, hasOuterLoop := env.mayRepeat, env.provesReads, env.isInLoop
 	if body.HasReturn { // The code after the body can run although a part of the body has not.
 		outerBranch += fmt.Sprint(blockNumber, "/")
 	}
@@ -212,6 +212,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		}
 		// The Branch of a declaration or of WHILE's condition does not show the loop around it.
 		env.mayRepeat = isInLoop || fragment.Branch != "" || fragment.Target != "" || fragment.IsCondition
+		env.isInLoop = hasOuterLoop || body.HasLoop && env.mayRepeat
 		env.location.Body = body
 		env.location.Fragment = fragment
 		env.provesReads = provesReads && !fragment.IsCursor

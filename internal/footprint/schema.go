@@ -120,6 +120,7 @@ type relationDefinition struct {
 	OID            uint32 `json:"oid"`
 	Schema         string `json:"schema"`
 	IsVisible      bool   `json:"is_visible"`
+	HasSchemaUsage bool   `json:"has_schema_usage"`
 	IsSequence     bool   `json:"is_sequence"`
 	ViewDefinition string `json:"view_definition"`
 	// InterceptsWrites is true for a view with triggers, rules or defaults.

@@ -2,6 +2,7 @@ package footprint
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -47,13 +48,25 @@ func (r *relation) isCurrent() bool {
 
 func (r *relation) markAll(env environment) { deriveColumn("", r.columns...).mark(env) }
 
-// markSelected is markAll if only the selected columns can affect the result. For the
-// overwrite rule, the author has still read all of them.
+// markSelected is markAll if only the selected columns can affect the result.
 func (r *relation) markSelected(env environment, isSelected func(index int, name string) bool) {
 	for index, current := range r.columns {
 		if isSelected(index, current.name) {
 			current.mark(env)
-		} else if env.provesReads {
+		}
+	}
+}
+
+// markResult is markAll for the result of a statement. A column that only * selects proves no read, because nothing need use it.
+func (r *relation) markResult(env environment) {
+	r.markAll(environment{})
+	r.proveResult(nil, env)
+}
+
+// proveResult proves the reads of the columns that the select list names, and of those in usedFields, which is in lower case.
+func (r *relation) proveResult(usedFields []string, env environment) {
+	for _, current := range r.columns {
+		if env.provesReads && (!current.isFromStar || slices.Contains(usedFields, strings.ToLower(current.name))) {
 			current.prove()
 		}
 	}

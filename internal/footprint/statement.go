@@ -102,6 +102,9 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			continue
 		}
 		update.addBlindColumn(name, source.isConstant)
+		if isDynamicParameter(value, env) {
+			update.parameterColumns = addNames(update.parameterColumns, name)
+		}
 	}
 	update.assignedColumns = update.columns
 	a.addWrite(update, env)
@@ -205,7 +208,9 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 			}
 		}
 		// A clause reads only its own rows, and tests those that earlier clauses leave.
-		if clause.MatchKind != previousKind {
+		if clause.MatchKind != previousKind && clause.MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE {
+			target.resetProvenColumns(nil) // Any one conjunct of the join condition can have rejected these rows.
+		} else if clause.MatchKind != previousKind {
 			target.resetProvenColumns(joinColumns)
 		}
 		a.readExpression(clause.Condition, clauseEnv)

@@ -47,21 +47,29 @@ func (a *analyzer) classifyTriggerAssignments(table *tableDefinition, env enviro
 		if body == nil || !returnsOnly(body, "new", "old", "null") {
 			return triggerAssignments{blind: table.ListColumnNames()}
 		}
-		// These are the fields that INTO clauses and aliases set.
+		untracedTargets := body.IndirectTargets
+		for _, fragment := range body.Fragments {
+			untracedTargets = subtractNames(untracedTargets, fragment.IntoTargets)
+		}
+		// These are the fields that FETCH and aliases set.
 		result.blind = addNames(result.blind, listAssignedFields(&syntax.Procedure{
-			Variables: body.Variables, IndirectTargets: body.IndirectTargets, HasHiddenAssignments: body.HasHiddenAssignments,
+			Variables: body.Variables, IndirectTargets: slices.Concat(untracedTargets, body.UntracedTargets), HasHiddenAssignments: body.HasHiddenAssignments,
 		}, table)...)
 		env = env.enterDefinition()
-		env.scope.relations, env.isSessionCurrent = a.openTriggerRows(table), true
+		env.scope.relations, env.isSessionCurrent = a.openTriggerRows(table, env), true
 		isConditional := trigger.IsConditional || len(trigger.statement.Columns) > 0 || trigger.statement.WhenClause != nil
 		for _, fragment := range body.Fragments {
 			isConditional = isConditional || fragment.IsReturn
-			fields := listAssignedFields(&syntax.Procedure{Variables: body.Variables, Fragments: []syntax.Fragment{fragment}}, table)
+			fields := listAssignedFields(&syntax.Procedure{Variables: body.Variables, IndirectTargets: fragment.IntoTargets, Fragments: []syntax.Fragment{fragment}}, table)
+			value := getSoleTarget(fragment.Node)
+			isCertain := !isConditional && (fragment.Branch == "" || isUpdateTest(fragment.Guard))
 			switch {
 			case len(fields) == 0:
-			case len(fields) > 1 || !a.isCurrent(fragment.Node.GetSelectStmt().GetTargetList(), env):
+			case len(fields) == 1 && isCertain && a.isRowFunction(value, fields[0]):
+				result.computed, result.derived = addNames(result.computed, fields...), addNames(result.derived, fields...)
+			case len(fields) > 1 || len(fragment.IntoTargets) > 0 && value == nil || !a.isCurrent(fragment.Node.GetSelectStmt().GetTargetList(), env):
 				result.blind = addNames(result.blind, fields...)
-			case isConditional || fragment.Branch != "" && !isUpdateTest(fragment.Guard):
+			case !isCertain:
 				result.computed = addNames(result.computed, fields...)
 			default:
 				result.computed, result.derived = addNames(result.computed, fields...), addNames(result.derived, fields...)
@@ -71,12 +79,29 @@ func (a *analyzer) classifyTriggerAssignments(table *tableDefinition, env enviro
 	return result
 }
 
+// isRowFunction reports whether value, which may be nil, is a built-in function of columns of NEW other than
+// field. If every update assigns it, field has no value of its own, and the rule covers those columns.
+func (a *analyzer) isRowFunction(value *pg.Node, field string) bool {
+	return value.GetColumnRef() == nil && syntax.Contains(value, isNodeOf[*pg.ColumnRef]) && !syntax.Contains(value, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.ColumnRef:
+			names := syntax.GetNames(node.Fields)
+			return len(names) != 2 || names[0] != "new" || names[1] == field || names[1] == "*"
+		case *pg.FuncCall:
+			return !a.isBuiltinCall(node)
+		case *pg.SubLink, *pg.ParamRef:
+			return true
+		}
+		return false
+	})
+}
+
 // openTriggerRows returns OLD and NEW with only the sources of their values.
-func (a *analyzer) openTriggerRows(table *tableDefinition) []*relation {
+func (a *analyzer) openTriggerRows(table *tableDefinition, env environment) []*relation {
 	oldRow, newRow := &relation{name: "old"}, &relation{name: "new"}
 	for _, name := range table.ListColumnNames() {
 		oldRow.columns = append(oldRow.columns, &column{name: name, isCurrent: true})
-		newRow.columns = append(newRow.columns, &column{name: name, isCurrent: a.holdsCurrentData(table, name)})
+		newRow.columns = append(newRow.columns, &column{name: name, isCurrent: a.holdsCurrentData(table, name, env)})
 	}
 	return []*relation{oldRow, newRow}
 }

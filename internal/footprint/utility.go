@@ -33,7 +33,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		}
 		env.provesReads = env.provesReads && !createsBackup(node.Into)
 		output := a.analyzeStatement(node.Query, env)
-		output.markAll(env)
+		output.markResult(env)
 		output.consumeRows(false, env)
 		a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
 	case *pg.CreateStmt:
@@ -94,6 +94,9 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	isNeutral := IsNeutralSetting(name) ||
 		isCustom && !slices.Contains(a.schema.getImplicitCode().ExtensionNames, prefix) && prefix != "plpgsql"
 	a.changesSettings = a.changesSettings || !isNeutral
+	if slices.Contains([]string{"", "search_path", "role", "session_authorization"}, name) {
+		a.pathChangeCount++
+	}
 	if name == "" || name == "standard_conforming_strings" {
 		env.markUnknownReads("a setting can change how SQL is parsed")
 	}

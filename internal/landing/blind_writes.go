@@ -28,7 +28,13 @@ func (l *Landing) listBlindWrites(ctx context.Context, tables *catalog.Catalog) 
 	if _, err := session.Matches(ctx, evidence.Dependencies); err != nil { // The pool keeps only a session that made this call.
 		return nil, err
 	}
-	return rehearsal.ListBlindWrites(ctx, session.GetConnection(), l.request.File, tables, evidence.AccessedTables)
+	writes, err := rehearsal.ListBlindWrites(ctx, session.GetConnection(), l.request.File, tables, evidence.AccessedTables)
+	for _, write := range evidence.BlindWrites {
+		if write.HasLiteralValues { // Only a trace finds some of these.
+			writes = append(writes, write)
+		}
+	}
+	return writes, err
 }
 
 // reviewOverwrite returns err, unless that is an overwrite that another attempt may

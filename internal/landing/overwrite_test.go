@@ -86,3 +86,28 @@ func TestOverwriteRulePassesUnchangedRows(t *testing.T) {
 		}
 	}
 }
+
+// A row version can be older than the submission although the rehearsal did not see it.
+func TestOverwriteRuleDistrustsOldRowVersions(t *testing.T) {
+	t.Parallel()
+	const schema = `
+		CREATE TABLE prices (id int PRIMARY KEY, amount int NOT NULL);
+		INSERT INTO prices VALUES (1, 100);
+		CREATE TABLE new_prices (LIKE prices INCLUDING ALL);
+		INSERT INTO new_prices VALUES (1, 100), (2, 9000)`
+	const source = `UPDATE prices SET amount = 105`
+	t.Run("rehearsal on old data", func(t *testing.T) {
+		f := newFixture(t, schema)
+		request := f.prepare(source)
+		f.write(`UPDATE prices SET amount = 9000`)
+		request.OldestRunningXID = f.queryText(`SELECT pg_current_xact_id()`)
+		assert.Contains(t, f.requireRefused(request, model.ReasonOverwrite).Message, "now has '9000'")
+	})
+	t.Run("renamed table", func(t *testing.T) {
+		f := newFixture(t, schema)
+		request := f.prepare(source)
+		request.OldestRunningXID = f.queryText(`SELECT pg_current_xact_id()`)
+		f.write(`ALTER TABLE prices RENAME TO old_prices; ALTER TABLE new_prices RENAME TO prices`)
+		assert.Contains(t, f.requireRefused(request, model.ReasonOverwrite).Message, "id=2 has '9000'")
+	})
+}

@@ -170,6 +170,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
+	program.BlindWrites = slices.Concat(program.BlindWrites, analysis.ListTracedLiteralWrites())
 	executed, err := transaction.FinishFootprint(ctx, analysis)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,6 +83,9 @@ func (s *Scheduler) rehearseOnEarliestBranch(ctx context.Context, job store.Job)
 	if s.Config.AllowsOldData && job.RehearsalCount == 0 {
 		lsn, schemaVersion, err := s.Store.GetAuthorPosition(ctx, job.Submitter)
 		if err != nil {
+			return store.Update{}, err
+		}
+		if err := s.Store.ClearOldestRunningXID(ctx, cmp.Or(job.SeriesID, job.ProposalID)); err != nil {
 			return store.Update{}, err
 		}
 		relaxed := job

@@ -97,6 +97,12 @@ func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn st
 	return lsn, schemaVersion, err
 }
 
+// ClearOldestRunningXID empties [Job.OldestRunningXID] of a proposal whose first rehearsal may miss writes from before its submission.
+func (s *Store) ClearOldestRunningXID(ctx context.Context, proposalID string) error {
+	_, err := s.pool.Exec(ctx, `UPDATE pgland.proposals SET oldest_running_xid = NULL WHERE id = $1 AND oldest_running_xid IS NOT NULL`, proposalID)
+	return err
+}
+
 // ClaimLandings leases to the leader up to limit proposals that are to be
 // landed, oldest request first, whoever holds them.
 func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []string, limit int) ([]Job, error) {

@@ -12,6 +12,7 @@ CREATE TABLE invoices (PRIMARY KEY (id)) INHERITS (documents);
 CREATE TABLE corrections (id int, amount bigint);
 CREATE TABLE archived_accounts (LIKE accounts);
 CREATE TABLE audit (content text);
+CREATE SCHEMA tenant;
 
 CREATE PROCEDURE reset_rows() LANGUAGE plpgsql AS $$ BEGIN
   DELETE FROM accounts; DELETE FROM notes; DELETE FROM events; DELETE FROM documents;

@@ -152,6 +152,7 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 	if len(reader.query.Scans)+len(reader.query.Collisions) == 0 {
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
+	reader.query.sql = report.SQL
 	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
 	reader.query.SkipsLockedRows = strings.Contains(text, `"LockRows"`) && proposal.HasSkipLocked(report.SQL)
 	// An SQL-standard function body has no text, and neither has the step of the deferred triggers.

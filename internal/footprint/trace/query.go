@@ -28,6 +28,11 @@ type Query struct {
 	FunctionNames []string
 	// Collisions lists the tables in which ON CONFLICT found a row that it may not have written.
 	Collisions []Relation
+	// Assignments has the columns of the SET clauses, and is true for those that get only
+	// literals and parameters. It is set only by a recorder that counts scans.
+	Assignments map[string]bool
+
+	sql string
 }
 
 // Relation names a table.

@@ -65,6 +65,8 @@ type Recorder struct {
 	step      *step
 	queries   map[string]*Query
 	byteCount int
+	// assignmentsBySQL caches the results of findAssignments.
+	assignmentsBySQL map[string]map[string]bool
 	// subtransactionID is the highest that PostgreSQL has reported. They are consecutive within a transaction.
 	subtransactionID int
 }
@@ -97,7 +99,7 @@ type counters struct {
 func NewRecorder(connection *pgconn.PgConn, secret string, countsScans bool) *Recorder {
 	return &Recorder{
 		Trace:      Trace{Labels: map[int]bool{}, ScanCounts: map[uint32]int64{}, UndoneWriteCounts: map[uint32]int64{}},
-		connection: connection, secret: secret, countsScans: countsScans, queries: map[string]*Query{},
+		connection: connection, secret: secret, countsScans: countsScans, queries: map[string]*Query{}, assignmentsBySQL: map[string]map[string]bool{},
 	}
 }
 
@@ -210,6 +212,7 @@ func (r *Recorder) addPlan(text, callStack string) {
 		return
 	}
 	query.Label = r.step.label
+	query.Assignments, query.sql = r.findAssignments(query), ""
 	merged := r.findShape(query)
 	for index, scan := range query.Scans {
 		r.step.scanCounts[merged.Scans[index]] += scan.searchCount

@@ -164,7 +164,7 @@ END $$;
 --   - the writes from which the caller learns which rows of tracked_leaves the proposal created: inserts,
 --     deletes, updates of versions from after after_number, and all updates of followed_leaves.
 --
--- is_unchanged is true if the replaced version is from before oldest_running_xid, which may be NULL.
+-- is_unchanged is true if the replaced version and its table's catalog rows are from before oldest_running_xid, which may be NULL.
 -- An update that moves a row to another partition is captured as a delete and an insert.
 CREATE OR REPLACE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_limit bigint,
   blind_statements integer[], preceding_statements integer[], trigger_leaves oid[], tracked_leaves oid[], followed_leaves oid[],
@@ -173,8 +173,19 @@ RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_images text, 
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan
 -- NOT IN takes quadratic time unless the planner expects its hash table to fit.
 SET work_mem = '256MB' AS $$
+DECLARE
+  unchanged_leaves oid[];
 BEGIN
   PERFORM pgland.require_secret(secret);
+  -- A swap, a rename or ATTACH PARTITION makes rows visible later than their xmin says. Each updates one of these catalog rows.
+  IF oldest_running_xid IS NOT NULL AND cardinality(tracked_leaves) > 0 THEN
+    unchanged_leaves := ARRAY(SELECT t.oid FROM pg_class t WHERE t.oid = ANY (ARRAY(
+      SELECT DISTINCT leaf_oid FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number
+    )) AND NOT EXISTS (
+      SELECT FROM pg_class a JOIN pg_namespace n ON n.oid = a.relnamespace
+      WHERE a.oid = ANY (t.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(t.oid)))
+        AND least(age(a.xmin), age(n.xmin)) <= age(oldest_running_xid::xid)));
+  END IF;
   IF row_limit > 2000 AND EXISTS (SELECT FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number OFFSET 400000) THEN
     row_limit := 2000;
   END IF;
@@ -190,7 +201,8 @@ BEGIN
              AND (c.old_tid IS NULL OR (c.leaf_oid, c.old_tid) NOT IN (SELECT leaf_oid, new_tid FROM captured WHERE new_tid IS NOT NULL)),
            c.is_needed,
            -- A frozen version from an earlier epoch can look recent, but no recent one can look old.
-           coalesce(oldest_running_xid <= pg_current_xact_id() AND age(whole.old_xmin) > age(oldest_running_xid::xid), false)
+           coalesce(oldest_running_xid <= pg_current_xact_id() AND age(whole.old_xmin) > age(oldest_running_xid::xid)
+             AND c.leaf_oid = ANY (unchanged_leaves), false)
     FROM (SELECT *,
                  CASE WHEN leaf_oid <> ALL (tracked_leaves) THEN false
                       WHEN is_guarded OR is_insert OR is_delete OR leaf_oid = ANY (followed_leaves) THEN true

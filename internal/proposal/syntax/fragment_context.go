@@ -4,11 +4,14 @@ package syntax
 
 import "slices"
 
-// epochKeys are the PL/pgSQL statements that repeat their body, or assign variables without a [Fragment].
-var epochKeys = []string{
+// loopKeys are the PL/pgSQL statements that repeat their body.
+var loopKeys = []string{
 	"PLpgSQL_stmt_loop", "PLpgSQL_stmt_while", "PLpgSQL_stmt_fori", "PLpgSQL_stmt_fors", "PLpgSQL_stmt_forc", "PLpgSQL_stmt_foreach_a",
-	"PLpgSQL_stmt_dynfors", "PLpgSQL_stmt_dynexecute", "PLpgSQL_stmt_fetch", "PLpgSQL_stmt_getdiag", "PLpgSQL_stmt_call",
+	"PLpgSQL_stmt_dynfors",
 }
+
+// epochKeys are loopKeys and the statements that assign variables without a [Fragment].
+var epochKeys = slices.Concat(loopKeys, []string{"PLpgSQL_stmt_dynexecute", "PLpgSQL_stmt_fetch", "PLpgSQL_stmt_getdiag", "PLpgSQL_stmt_call"})
 
 // recordContext sets IsCursor and Guard in the fragments from firstIndex on, which are those
 // of the child childKey of a node of the type key. Their Branch does not include that child yet.
@@ -26,6 +29,7 @@ func (p *Procedure) recordContext(key, childKey string, firstIndex int) {
 }
 
 func (p *Procedure) recordNode(key string, object map[string]any, line int) {
+	p.HasLoop = p.HasLoop || slices.Contains(loopKeys, key)
 	switch key {
 	case "PLpgSQL_var", "PLpgSQL_rec":
 		p.Variables = append(p.Variables, Variable{

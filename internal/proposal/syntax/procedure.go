@@ -34,6 +34,7 @@ type Procedure struct {
 	HasExceptionHandler bool
 	// HasReturn is true if a PL/pgSQL body has a RETURN statement.
 	HasReturn bool
+	HasLoop   bool
 	// TransactionControlLine is the line of a COMMIT or ROLLBACK, or 0.
 	TransactionControlLine int
 

@@ -1,0 +1,122 @@
+package footprint
+
+// This file covers what the overwrite rule cannot learn from one pass over the file in text order.
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// loopProof names the proofs, inside loops, that a column holds current data or, with isRead, that it was read.
+type loopProof struct {
+	column tableColumn
+	isRead bool
+}
+
+type pendingProof struct {
+	loopProof
+	isValid func() bool
+}
+
+// analysisPass is the state of one pass over the file.
+type analysisPass struct {
+	// refutedProofs is shared by the passes.
+	refutedProofs map[loopProof]bool
+	// pendingProofs holds those of the current statement.
+	pendingProofs []pendingProof
+	// followsSearchPath makes names resolve by the latest top-level SET search_path.
+	// Only the blind writes of such a pass are used.
+	followsSearchPath bool
+	// searchPath is that setting's value, or nil.
+	searchPath []string
+	// Of the pathChangeCount changes that can affect name resolution, literalPathCount have set searchPath.
+	pathChangeCount, literalPathCount int
+}
+
+// analyzeFile repeats the analysis until it relies on no proof that a loop refutes.
+func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog) (*analyzer, error) {
+	repeatPasses := func(followsSearchPath bool) (*analyzer, error) {
+		refutedProofs := map[loopProof]bool{}
+		for {
+			refutedCount := len(refutedProofs)
+			a, err := runAnalysisPass(ctx, querier, file, tables, analysisPass{refutedProofs: refutedProofs, followsSearchPath: followsSearchPath})
+			if err != nil || len(refutedProofs) == refutedCount {
+				return a, err
+			}
+		}
+	}
+	a, err := repeatPasses(false)
+	if err != nil || len(a.ambiguousSites) == 0 || a.literalPathCount == 0 {
+		return a, err
+	}
+	resolved, err := repeatPasses(true)
+	if err != nil {
+		return nil, err
+	}
+	if resolved.pathChangeCount == resolved.literalPathCount && !resolved.hasHiddenWrites {
+		a.BlindWrites = resolved.BlindWrites
+	}
+	return a, nil
+}
+
+// acceptProof returns isValid(). In a loop, the code that follows in the text
+// can have run before, so verifyLoopProofs calls isValid again.
+func (a *analyzer) acceptProof(proof loopProof, env environment, isValid func() bool) bool {
+	if env.isInLoop && a.refutedProofs[proof] || !isValid() {
+		return false
+	}
+	if env.isInLoop {
+		a.pendingProofs = append(a.pendingProofs, pendingProof{proof, isValid})
+	}
+	return true
+}
+
+// verifyLoopProofs runs after each statement of the file.
+func (a *analyzer) verifyLoopProofs() {
+	for _, pending := range a.pendingProofs {
+		if !a.refutedProofs[pending.loopProof] && !pending.isValid() {
+			a.refutedProofs[pending.loopProof] = true
+		}
+	}
+	a.pendingProofs = nil
+}
+
+// recordSearchPath handles a top-level statement, which may be nil, if it sets search_path to schema names.
+func (a *analyzer) recordSearchPath(statement *pg.VariableSetStmt) {
+	if statement.GetName() != "search_path" || statement.GetKind() != pg.VariableSetKind_VAR_SET_VALUE {
+		return
+	}
+	var schemaNames []string
+	for _, argument := range statement.Args {
+		name, isString := syntax.GetStringConstant(argument)
+		if !isString || name == "$user" {
+			return
+		}
+		schemaNames = append(schemaNames, name)
+	}
+	if a.literalPathCount++; a.followsSearchPath {
+		a.searchPath = schemaNames
+	}
+}
+
+// findInSearchPath returns the index of the candidate that an unqualified name denotes under searchPath, or -1 if that is unknown.
+func findInSearchPath(candidates []relationDefinition, searchPath []string) int {
+	if searchPath == nil || slices.ContainsFunc(candidates, func(candidate relationDefinition) bool { return candidate.Schema == "pg_catalog" }) {
+		return -1
+	}
+	for _, schemaName := range searchPath {
+		index := slices.IndexFunc(candidates, func(candidate relationDefinition) bool {
+			return candidate.Schema == schemaName && candidate.HasSchemaUsage
+		})
+		if index >= 0 {
+			return index
+		}
+	}
+	return -1
+}
