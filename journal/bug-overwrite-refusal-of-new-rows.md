@@ -5,7 +5,7 @@ Found by an independent model tester, and the first case by reading the code.
 ## How it showed
 
 After a customer's insert, `overwrite` refused a relative update that followed `SET search_path`, if several schemas had the table's name. It also refused
-a backfill guarded by `IS NULL` that went by `ctid`, or whose table had a `to_tsvector` trigger or one with `SELECT now() INTO`.
+a backfill guarded by `IS NULL` that went by `ctid`, assigned a field of a `%ROWTYPE` variable, or whose table had a `to_tsvector` trigger or one with `SELECT now() INTO`.
 
 ## Cause
 
@@ -13,7 +13,8 @@ The analysis classified these writes as blind, and a blind write needs a counter
 
 ## Fix
 
-A further analysis resolves names by a top-level `SET search_path`, unless other code can change the path. `ctid` counts as a key. A trigger's `INTO` is classified
+A further analysis resolves names by a top-level `SET search_path`, unless other code can change the path. It parses such a variable of a `DO` block as a record.
+`ctid` counts as a key. A trigger's `INTO` is classified
 by its value, and a column that every update computes from other columns is derived.
 
 The test also showed a miss after dynamic SQL had set the path. Dynamic SQL whose strings name `search_path` now counts as changing it.
@@ -26,7 +27,7 @@ Treating every ambiguous name after hidden code as hidden would have refused rel
 
 One more analysis for such a file.
 
-A block that assigns a field of a `%ROWTYPE` variable cannot be parsed, so its guarded backfill is still refused in a new row. So is a relative update
+A stored function that assigns a field of a `%ROWTYPE` variable cannot be parsed, so its guarded backfill is still refused in a new row. So is a relative update
 after `SET search_path` in a file that also has hidden writes.
 
 ## Test

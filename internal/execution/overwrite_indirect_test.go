@@ -130,7 +130,10 @@ func TestOverwriteRuleRejectsUnusedReads(t *testing.T) {
 	newOverwriteFixture(t).verifyCases(cases)
 }
 
-const insertCoupon = `INSERT INTO coupons VALUES (gen_random_uuid())`
+const (
+	insertCoupon  = `INSERT INTO coupons VALUES (gen_random_uuid())`
+	rowTypeUpdate = `DECLARE r public.coupons%ROWTYPE; BEGIN r.amount := 1; UPDATE coupons SET amount = r.amount`
+)
 
 func TestOverwriteRulePassesGuardedBackfills(t *testing.T) {
 	f := newOverwriteFixture(t)
@@ -144,7 +147,9 @@ func TestOverwriteRulePassesGuardedBackfills(t *testing.T) {
 		{`UPDATE articles SET title = name WHERE title IS NULL`, insertArticle, ""},
 		{`UPDATE articles SET title = 'none' WHERE title IS NULL`, insertArticle, ""},
 		{`UPDATE coupons SET amount = 1 WHERE ctid IN (SELECT ctid FROM coupons WHERE amount IS NULL LIMIT 10)`, insertCoupon, ""},
+		{`DO $$` + rowTypeUpdate + ` WHERE amount IS NULL; END $$`, insertCoupon, ""},
 
+		{`DO $$` + rowTypeUpdate + `; END $$`, insertCoupon, "coupons.amount"},
 		{`UPDATE articles SET title = 'none'`, insertArticle, "articles.title"},
 		{`UPDATE coupons SET amount = 1 WHERE ctid IN (SELECT ctid FROM coupons LIMIT 10)`, insertCoupon, "coupons.amount"},
 	})
@@ -152,6 +157,7 @@ func TestOverwriteRulePassesGuardedBackfills(t *testing.T) {
 
 func TestOverwriteRuleKnownBugs(t *testing.T) {
 	f := newOverwriteFixture(t)
+	f.execute(t, `CREATE FUNCTION fill_coupons() RETURNS void LANGUAGE plpgsql AS $$`+rowTypeUpdate+` WHERE amount IS NULL; END $$`)
 	for _, test := range []struct {
 		name, source, customerWrite string
 		expectsRefusal              bool
@@ -166,8 +172,8 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 			`CREATE TEMP TABLE saved AS SELECT id, balance FROM accounts; INSERT INTO corrections TABLE saved; ` + replaceBalance, addDeposit, true,
 		},
 		{
-			"a guarded backfill in a block that assigns a field of a ROWTYPE variable",
-			`DO $$ DECLARE r coupons%ROWTYPE; BEGIN r.amount := 1; UPDATE coupons SET amount = r.amount WHERE amount IS NULL; END $$`, insertCoupon, false,
+			"a guarded backfill in a function that assigns a field of a ROWTYPE variable",
+			`SELECT fill_coupons()`, insertCoupon, false,
 		},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -30,9 +30,10 @@ type analysisPass struct {
 	refutedProofs map[loopProof]bool
 	// pendingProofs holds those of the current statement.
 	pendingProofs []pendingProof
-	// followsSearchPath makes names resolve by the latest top-level SET search_path.
-	// Only the blind writes of such a pass are used.
-	followsSearchPath bool
+	// followsSearchPath makes names resolve by the latest top-level SET search_path, and replacesRowTypes
+	// selects syntax.ParseDoBlockWithRowTypes. Only the blind writes of such a pass are used.
+	followsSearchPath, replacesRowTypes bool
+	hasUnparsedBlock                    bool
 	// searchPath is that setting's value, or nil.
 	searchPath []string
 	// Of the pathChangeCount changes that can affect name resolution, literalPathCount have set searchPath.
@@ -41,28 +42,41 @@ type analysisPass struct {
 
 // analyzeFile repeats the analysis until it relies on no proof that a loop refutes.
 func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog) (*analyzer, error) {
-	repeatPasses := func(followsSearchPath bool) (*analyzer, error) {
-		refutedProofs := map[loopProof]bool{}
+	repeatPasses := func(pass analysisPass) (*analyzer, error) {
+		pass.refutedProofs = map[loopProof]bool{}
 		for {
-			refutedCount := len(refutedProofs)
-			a, err := runAnalysisPass(ctx, querier, file, tables, analysisPass{refutedProofs: refutedProofs, followsSearchPath: followsSearchPath})
-			if err != nil || len(refutedProofs) == refutedCount {
+			refutedCount := len(pass.refutedProofs)
+			a, err := runAnalysisPass(ctx, querier, file, tables, pass)
+			if err != nil || len(pass.refutedProofs) == refutedCount {
 				return a, err
 			}
 		}
 	}
-	a, err := repeatPasses(false)
-	if err != nil || len(a.ambiguousSites) == 0 || a.literalPathCount == 0 {
-		return a, err
-	}
-	resolved, err := repeatPasses(true)
+	a, err := repeatPasses(analysisPass{})
 	if err != nil {
 		return nil, err
 	}
-	if resolved.pathChangeCount == resolved.literalPathCount && !resolved.hasHiddenWrites {
+	pass := analysisPass{followsSearchPath: len(a.ambiguousSites) > 0 && a.literalPathCount > 0, replacesRowTypes: a.hasUnparsedBlock}
+	if !pass.followsSearchPath && !pass.replacesRowTypes {
+		return a, nil
+	}
+	resolved, err := repeatPasses(pass)
+	if err != nil {
+		return nil, err
+	}
+	if !pass.followsSearchPath || resolved.pathChangeCount == resolved.literalPathCount && !resolved.hasHiddenWrites {
 		a.BlindWrites = resolved.BlindWrites
 	}
 	return a, nil
+}
+
+func (a *analyzer) parseDoBlock(text string) (*syntax.Procedure, error) {
+	body, err := syntax.ParseDoBlock(text)
+	if err != nil && a.replacesRowTypes {
+		return syntax.ParseDoBlockWithRowTypes(text)
+	}
+	a.hasUnparsedBlock = a.hasUnparsedBlock || err != nil
+	return body, err
 }
 
 // acceptProof returns isValid(). In a loop, the code that follows in the text

@@ -173,7 +173,7 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 		env.markOpaque("a DO block in %s is not analyzed", language)
 		return
 	}
-	body, err := syntax.ParseDoBlock(text)
+	body, err := a.parseDoBlock(text)
 	if err != nil {
 		env.markOpaque("a DO block is not analyzed: %v", err)
 		return

@@ -94,7 +94,7 @@ func TestOverwriteRuleDistrustsOldRowVersions(t *testing.T) {
 		CREATE TABLE prices (id int PRIMARY KEY, amount int NOT NULL);
 		INSERT INTO prices VALUES (1, 100);
 		CREATE TABLE new_prices (LIKE prices INCLUDING ALL);
-		INSERT INTO new_prices VALUES (1, 100), (2, 9000)`
+		INSERT INTO new_prices VALUES (2, 9000)`
 	const source = `UPDATE prices SET amount = 105`
 	t.Run("rehearsal on old data", func(t *testing.T) {
 		f := newFixture(t, schema)
