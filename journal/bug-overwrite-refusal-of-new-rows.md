@@ -15,7 +15,7 @@ The analysis classified these writes as blind, and a blind write needs a counter
 
 A further analysis resolves names by a top-level `SET search_path`, unless other code can change the path. It parses such a variable of a `DO` block as a record.
 `ctid` counts as a key. A trigger's `INTO` is classified
-by its value, and a column that every update computes from other columns is derived.
+by its value, and a column that every update computes from other columns is derived. A guard also covers what a trigger makes of the new value.
 
 The test also showed a miss after dynamic SQL had set the path. Dynamic SQL whose strings name `search_path` now counts as changing it.
 
@@ -27,9 +27,9 @@ Treating every ambiguous name after hidden code as hidden would have refused rel
 
 One more analysis for such a file.
 
-A stored function that assigns a field of a `%ROWTYPE` variable cannot be parsed, so its guarded backfill is still refused in a new row. So is a relative update
+A stored function that assigns a field of a `%ROWTYPE` variable cannot be parsed, so its guarded backfill is still refused in a new row. So are one by `WHERE CURRENT OF`, and a relative update
 after `SET search_path` in a file that also has hidden writes.
 
 ## Test
 
-`TestOverwriteRuleFollowsSearchPath` and `TestOverwriteRulePassesGuardedBackfills` in internal/execution. `TestOverwriteRuleKnownBugs` has the `%ROWTYPE` case.
+`TestOverwriteRuleFollowsSearchPath` and `TestOverwriteRulePassesGuardedBackfills` in internal/execution. `TestOverwriteRuleKnownBugs` has the first two remaining cases.

@@ -111,6 +111,7 @@ func TestOverwriteRuleRejectsUnusedReads(t *testing.T) {
 	for _, source := range []string{
 		formatLoop(`UPDATE accounts SET balance = 105 WHERE id = r.id`),
 		`DO $$ BEGIN PERFORM * FROM accounts WHERE id = 1 FOR UPDATE; ` + replaceBalance + `; END $$`,
+		`SELECT count(a.*) FROM accounts a; ` + replaceBalance,
 		`SELECT * FROM accounts WHERE id = 1 FOR UPDATE; ` + replaceBalance,
 		createTargets + `INSERT INTO archived_accounts SELECT * FROM targets; ` + replaceBalance,
 		`UPDATE accounts SET balance = 105 WHERE NOT (id <> 1 AND balance <> 5)`,
@@ -140,7 +141,7 @@ func TestOverwriteRulePassesGuardedBackfills(t *testing.T) {
 	f.execute(t, `
 		CREATE TABLE articles (id serial PRIMARY KEY, name text, title text, search tsvector, updated_at timestamptz);
 		CREATE FUNCTION maintain_article() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-		  NEW.search := to_tsvector('english', NEW.title); SELECT now() INTO NEW.updated_at; RETURN NEW; END $$;
+		  NEW.title := lower(NEW.title); NEW.search := to_tsvector('english', NEW.title); SELECT now() INTO NEW.updated_at; RETURN NEW; END $$;
 		CREATE TRIGGER maintain BEFORE INSERT OR UPDATE ON articles FOR EACH ROW EXECUTE FUNCTION maintain_article()`)
 	const insertArticle = `INSERT INTO articles (name) VALUES ('report')`
 	f.verifyCases([]overwriteCase{
@@ -165,6 +166,16 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		{
 			"a changed dynamic constant beside a relative update of its column",
 			`SELECT run(format('UPDATE accounts SET balance = %s WHERE id = 1; UPDATE accounts SET balance = balance + 1 WHERE id = 2', ` + selectAmount + `))`, changeBoth, true,
+		},
+		{
+			"a new row that takes the key of a deleted one",
+			`INSERT INTO accounts (id, balance, points) VALUES (9, 105, 0); DELETE FROM accounts WHERE id = 1; UPDATE accounts SET id = 1 WHERE id = 9`, addDeposit, true,
+		},
+		{"a constant as the fallback of an aggregate", `UPDATE accounts SET balance = (SELECT coalesce(max(amount), 105) FROM corrections)`, addDeposit, true},
+		{
+			"a guarded backfill by WHERE CURRENT OF",
+			`DO $$ DECLARE c CURSOR FOR SELECT FROM coupons WHERE amount IS NULL FOR UPDATE; BEGIN
+			 FOR r IN c LOOP UPDATE coupons SET amount = 1 WHERE CURRENT OF c; END LOOP; END $$`, insertCoupon, false,
 		},
 		{"a changed constant as a function's argument", `SELECT apply(1, 'balance', false, ` + selectAmount + `)`, changeBoth, true},
 		{

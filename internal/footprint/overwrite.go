@@ -87,6 +87,7 @@ func (a *analyzer) recordBlindColumns(current *write, env environment) {
 	for _, name := range current.blindColumns { // A constant is one also if the old value was read.
 		a.blindColumns[tableColumn{table.RootOID, name}] = true
 	}
+	replacedColumns := slices.Clone(current.blindColumns)
 	if current.operation == operationDelete {
 		current.blindColumns = table.ListColumnNames()
 	}
@@ -97,7 +98,8 @@ func (a *analyzer) recordBlindColumns(current *write, env environment) {
 	if current.operation == operationUpdate {
 		assigned := a.classifyTriggerAssignments(table, env)
 		current.constantColumns = subtractNames(current.constantColumns, slices.Concat(assigned.blind, assigned.computed))
-		current.blindColumns = addNames(current.blindColumns, assigned.blind...)
+		guardedColumns := subtractNames(replacedColumns, current.blindColumns) // Their old value was read, whatever a trigger makes of the new one.
+		current.blindColumns = addNames(current.blindColumns, subtractNames(assigned.blind, guardedColumns)...)
 		current.computedColumns = addNames(current.computedColumns, assigned.computed...)
 		for _, name := range assigned.blind {
 			a.blindColumns[tableColumn{table.RootOID, name}] = true

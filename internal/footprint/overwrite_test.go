@@ -61,7 +61,7 @@ func TestBlindWrites(t *testing.T) {
 		setBalance + " AND balance = 100":                                                                                                 "",
 		"UPDATE funds SET amount = 105 WHERE amount = 100":                                                                                "",
 		"SELECT balance FROM accounts WHERE id BETWEEN 1 AND 5 FOR UPDATE;" + setBalance:                                                  "",
-		"SELECT * FROM accounts WHERE id % 2 = 0; UPDATE accounts SET balance = 1 WHERE id % 2 = 0":                                       "",
+		"SELECT balance FROM accounts WHERE id % 2 = 0; UPDATE accounts SET balance = 1 WHERE id % 2 = 0":                                 "",
 		"UPDATE accounts SET balance = 105 WHERE id IN (SELECT id FROM accounts WHERE balance = 100)":                                     "",
 		"DO $$ DECLARE b int; BEGIN SELECT balance INTO b FROM accounts WHERE id = 1; IF b = 100 THEN " + setBalance + "; END IF; END $$": "",
 		"DO $$ DECLARE b int; BEGIN SELECT sum(amount) INTO b FROM ledger; UPDATE accounts SET balance = b; END $$":                       "",

@@ -48,10 +48,12 @@ func (r *relation) resetProvenColumns(names []string) {
 	}
 }
 
-// isFilteredAggregate reports whether node is a call whose arguments are evaluated for only some rows.
+// isFilteredAggregate reports whether node is a call whose arguments are evaluated for only some rows, or
+// count(name.*), which uses no column.
 func isFilteredAggregate(node any) bool {
 	call, isCall := node.(*pg.FuncCall)
-	return isCall && call.AggFilter != nil
+	_, name := syntax.SplitName(call.GetFuncname())
+	return isCall && (call.AggFilter != nil || name == "count" && slices.ContainsFunc(call.Args, isStar))
 }
 
 // recordReference notes a further use of a CTE. Its references share the accesses, but each can read other rows.
