@@ -57,6 +57,17 @@ func TestLockCancelsAnAutovacuum(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
+// This is expected to fail: after a SET the landing does not know the search path, and locks the name in every schema.
+func TestLockAfterSetLocksOneSchema(t *testing.T) {
+	f := newFixture(t, `; CREATE SCHEMA tenant CREATE TABLE notes (account_id int)`)
+	const update = `UPDATE accounts SET balance = balance + 1 WHERE id = 1`
+	pgtest.Execute(t, f.Connect(t), `BEGIN; INSERT INTO tenant.notes VALUES (1)`)
+	f.requireLanded(f.prepare(`SET search_path = public; LOCK public.notes;` + update))
+	_, err := f.lander.NewLanding(f.prepare(`SET search_path = public; LOCK notes;` + update)).Attempt(t.Context())
+	require.ErrorAs(t, err, new(*landing.ContentionError), "the known failure is gone: require a landing here")
+	t.Skip("expected failure: ", err)
+}
+
 func TestFirstCommitOfConcurrentDetachPassesTheGate(t *testing.T) {
 	f := newFixture(t, "")
 	gateHolder, migration := f.Connect(t), f.Connect(t)
