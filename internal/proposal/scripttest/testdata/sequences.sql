@@ -95,6 +95,7 @@ INSERT INTO plans (code) VALUES ('business');
 SELECT setval('invoice_numbers', 2000);
 DO $$ BEGIN EXECUTE btrim('UPDATE plans SET code = lastval() WHERE id = 1'); END $$;
 -- script: currval before
-INSERT INTO plans (code) VALUES ('business');
-DELETE FROM plans WHERE id = currval('plans_id_seq');
+CREATE TEMP TABLE numbered (id serial);
+INSERT INTO numbered DEFAULT VALUES;
+UPDATE plans SET code = code || currval('numbered_id_seq');
 SELECT setval('plans_id_seq', 1000);
