@@ -26,7 +26,9 @@ BEGIN
     'has_exported_snapshot', EXISTS (SELECT FROM pgland_shadow.list_exported_snapshots()),
     'starting_dump', pgland_shadow.find_starting_dump(),
     -- A standby reports a catalog_xmin only if it has a logical slot.
-    'inactive_slot', (SELECT min(slot_name) FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active AND catalog_xmin IS NOT NULL),
+    -- A standby's feedback never has a catalog_xmin without an xmin. The checker's slot does.
+    'inactive_slot', (SELECT min(slot_name) FROM pg_replication_slots
+                      WHERE slot_type = 'physical' AND NOT active AND catalog_xmin IS NOT NULL AND xmin IS NOT NULL),
     'cluster_size', (SELECT cluster_size FROM pgland.settings));
 END $$;
 
