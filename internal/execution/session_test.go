@@ -28,9 +28,10 @@ func TestSessionHasTheSettingsOfALoginAsItsRole(t *testing.T) {
 		ALTER ROLE SET session_replication_role = replica; ALTER ROLE SET plpgsql.variable_conflict = use_column;
 		ALTER ROLE SET standard_conforming_strings = off; ALTER ROLE SET transform_null_equals = on; ALTER ROLE SET bytea_output = escape;
 		ALTER ROLE SET session_preload_libraries = auto_explain; ALTER ROLE SET auto_explain.log_min_duration = 60000;
-		ALTER ROLE SET default_text_search_config = missing; ALTER ROLE SET default_tablespace = missing`)
+		ALTER ROLE SET default_text_search_config = missing; ALTER ROLE SET default_tablespace = missing;
+		ALTER DATABASE SET log_min_error_statement = error; ALTER ROLE SET log_error_verbosity = 'verbose'`)
 	const settingsSQL = `SELECT jsonb_object_agg(name, setting) || jsonb_build_object('tenant', current_setting('app.tenant'))
-		FROM pg_settings WHERE NOT pgland.is_reserved_setting(name) AND name NOT IN ('log_error_verbosity', 'log_min_error_statement')`
+		FROM pg_settings WHERE NOT pgland.is_reserved_setting(name)`
 	const resetSQL = `RESET timezone; SET DateStyle TO DEFAULT; RESET app.tenant`
 	login := pgtest.Connect(t, database.AppURL)
 	pgtest.Execute(t, login, `DO 'BEGIN END'`)
@@ -41,6 +42,8 @@ func TestSessionHasTheSettingsOfALoginAsItsRole(t *testing.T) {
 	assert.Equal(t, expected, pgtest.QueryValue[map[string]string](t, session.GetConnection(), settingsSQL))
 	pgtest.Execute(t, session.GetConnection(), resetSQL)
 	assert.Equal(t, expected, pgtest.QueryValue[map[string]string](t, session.GetConnection(), settingsSQL))
+	assert.Equal(t, "panic terse", pgtest.QueryValue[string](t, session.GetConnection(),
+		`SELECT current_setting('log_min_error_statement') || ' ' || current_setting('log_error_verbosity')`))
 }
 
 func TestSessionTakesTheRoleThatALoginWould(t *testing.T) {

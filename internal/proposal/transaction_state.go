@@ -23,8 +23,10 @@ func ListCodeWords(code string) (result CodeWords) {
 	if err != nil {
 		return CodeWords{words: []string{"execute"}, literalWords: splitWords(code)}
 	}
-	definesBody := len(tokens) > 0 && (tokens[0].Token == pg.Token_DO || tokens[0].Token == pg.Token_CREATE)
-	for _, token := range tokens {
+	definesBody := false
+	for index, token := range tokens {
+		isBlock := index > 0 && tokens[index-1].Token == pg.Token_DO && (token.Token == pg.Token_SCONST || token.Token == pg.Token_LANGUAGE)
+		definesBody = (definesBody || isBlock || token.Token == pg.Token_CREATE) && token.Token != pg.Token_ASCII_59
 		if token.Token != pg.Token_SCONST {
 			result.words = append(result.words, strings.Trim(getTokenText([]byte(code), token), `"`))
 			continue

@@ -14,6 +14,8 @@ type transactionTracker struct {
 	// beginLine is that of the BEGIN that has no COMMIT yet, and commitLine that of the last COMMIT. Either can be 0.
 	beginLine  int
 	commitLine int
+	// isEmpty is true if an ignored statement began the transaction, and only such statements have followed.
+	isEmpty bool
 	// autocommitChanges is in the order of the file.
 	autocommitChanges []autocommitChange
 }
@@ -46,7 +48,7 @@ func (p *fileParser) trackTransactions(statement fileStatement, isExecuted bool)
 	line := p.getLine(statement.start)
 	switch control := statement.node.GetTransactionStmt(); control.GetKind() {
 	case pg.TransactionStmtKind_TRANS_STMT_BEGIN, pg.TransactionStmtKind_TRANS_STMT_START:
-		p.transactions.beginLine = line
+		p.transactions.beginLine, p.transactions.isEmpty = line, false
 	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
 		p.transactions.beginLine = 0
 		if control.Chain {
@@ -56,9 +58,10 @@ func (p *fileParser) trackTransactions(statement fileStatement, isExecuted bool)
 			p.transactions.commitLine = line
 		}
 	}
-	if isExecuted && p.transactions.beginLine == 0 && p.transactions.isAutocommitOff(line) {
-		p.transactions.beginLine = line
+	if statement.node.GetTransactionStmt() == nil && p.transactions.beginLine == 0 && p.transactions.isAutocommitOff(line) {
+		p.transactions.beginLine, p.transactions.isEmpty = line, true
 	}
+	p.transactions.isEmpty = p.transactions.isEmpty && !isExecuted
 	switch {
 	case !isExecuted:
 	case hasCommitInBody(statement.node):
@@ -88,7 +91,7 @@ func hasCommitInBody(statement *pg.Node) bool {
 
 // checkOpenTransaction rejects a script whose last transaction psql would roll back.
 func (p *fileParser) checkOpenTransaction() error {
-	if p.transactions.beginLine == 0 {
+	if p.transactions.beginLine == 0 || p.transactions.isEmpty {
 		return nil
 	}
 	return newError(p.transactions.beginLine,

@@ -77,6 +77,9 @@ func TestRecordLandsTheRowsOfItsBranch(t *testing.T) {
 	for name, script := range map[string]string{
 		"a commit drops a function's table":   `SELECT credit_batch(1, 'DROP'); SELECT credit_batch(2, 'DROP');`,
 		"a commit empties a function's table": `SELECT credit_batch(1, 'DELETE ROWS'); SELECT credit_batch(2, 'DELETE ROWS');`,
+		"a commit empties tables with a foreign key": `CREATE TEMP TABLE parts (id int PRIMARY KEY) ON COMMIT DELETE ROWS;
+			CREATE TEMP TABLE parts_used (id int REFERENCES parts) ON COMMIT DELETE ROWS;
+			BEGIN; INSERT INTO parts VALUES (1); INSERT INTO parts_used VALUES (1); UPDATE accounts SET balance = balance + 1 WHERE id IN (TABLE parts_used); COMMIT;`,
 		"a rollback leaves pages in an emptied table": `SELECT credit_batch(1, 'DELETE ROWS'); BEGIN; INSERT INTO batch VALUES (3); ROLLBACK;
 			SELECT credit_batch(2, 'DELETE ROWS');`,
 		"two connections use a table that a commit drops": "SELECT credit_batch(1, 'DROP');\n\\connect\nSELECT credit_batch(2, 'DROP');",

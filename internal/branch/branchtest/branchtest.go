@@ -6,6 +6,7 @@ package branchtest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -71,7 +72,12 @@ func RunHost(t testing.TB, config host.Config) (stop func()) {
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: config.LogLevel})).With("host", config.Name)
 	ctx, cancel := context.WithCancel(context.Background())
 	var runner sync.WaitGroup
-	runner.Go(func() { assert.NoError(t, host.Run(ctx, config, logger)) })
+	runner.Go(func() {
+		// A short test can end while the host is starting.
+		if err := host.Run(ctx, config, logger); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+			assert.NoError(t, err)
+		}
+	})
 	stop = func() { cancel(); runner.Wait() }
 	t.Cleanup(stop)
 	return stop

@@ -33,11 +33,11 @@ BEGIN
     '') COLLATE "C");
 END $$;
 
--- True for a setting on which a landing's time limit, durability or audit depends.
+-- True for a setting on which a landing's time limit, durability, privacy or audit depends.
 CREATE OR REPLACE FUNCTION pgland.is_reserved_setting(name text) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN starts_with(name, 'pgland.') OR name NOT LIKE '%.%' AND name LIKE ANY ('{
   %timeout, application_name, backtrace_functions, client%, commit%, default_transaction%, event_triggers, exit_on_error, jit,
-  session_authorization, stats_fetch_consistency, synchronous_commit, tcp%, track%, transaction%}');
+  log_error_verbosity, log_min_error_statement, session_authorization, stats_fetch_consistency, synchronous_commit, tcp%, track%, transaction%}');
 
 -- Applies one login setting as a superuser, which some need, also once a library defines them.
 CREATE OR REPLACE FUNCTION pgland.apply_privileged_setting(setting_name text) RETURNS void

@@ -12,13 +12,17 @@ import (
 var errSecondCommand = errors.New("a second backslash follows the meta-command; put what follows it on its own line")
 
 // splitArguments returns the arguments of a meta-command, with quotes removed and variables substituted.
+// It returns errSessionVariable only if text has no other error.
 func (v variables) splitArguments(text string) (arguments []string, err error) {
 	totalLength := 0
+	var variableError error
 	for text != "" {
 		var argument strings.Builder
 		for text != "" && text[0] != ' ' && text[0] != '\t' {
 			value, length, err := v.readArgumentPart(text)
-			if err != nil {
+			if errors.Is(err, errSessionVariable) {
+				variableError = err
+			} else if err != nil {
 				return nil, err
 			}
 			totalLength += len(value)
@@ -30,6 +34,9 @@ func (v variables) splitArguments(text string) (arguments []string, err error) {
 		}
 		arguments = append(arguments, argument.String())
 		text = strings.TrimLeft(text, " \t")
+	}
+	if variableError != nil {
+		return nil, variableError
 	}
 	return arguments, nil
 }

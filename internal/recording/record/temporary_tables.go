@@ -59,6 +59,7 @@ func (b *builder) trackTemporaryTables(entry *Entry) {
 // formatCommitActions returns the statements that do to temporary tables what the commit after entry did.
 func (b *builder) formatCommitActions(entry *Entry) string {
 	var statements strings.Builder
+	var deletions []string
 	for _, name := range slices.Sorted(maps.Keys(b.temporaryTables)) {
 		table := b.temporaryTables[name]
 		hasPages, exists := entry.CommittedTemporaryTables[name]
@@ -69,13 +70,27 @@ func (b *builder) formatCommitActions(entry *Entry) string {
 		case !exists:
 			statements.WriteString(b.dropTemporaryTable(name))
 		case table.hasPages:
-			fmt.Fprintf(&statements, "DELETE FROM %s WHERE true;\n", quotedName)
+			deletions = append(deletions, "DELETE FROM "+quotedName+" WHERE true")
 		default: // It is unknown whether the commit would have deleted the rows that the table has at landing.
 			fmt.Fprintf(&statements, "SELECT pgland.assert_row_count(%s, count(*), 0) FROM %s;\n", QuoteText("the temporary table "+name), quotedName)
 		}
 		table.hasPages = false
 	}
-	return statements.String()
+	return statements.String() + joinDeletions(deletions)
+}
+
+// joinDeletions returns one statement for all deletions, at whose end the foreign keys between their tables hold.
+func joinDeletions(deletions []string) string {
+	if len(deletions) == 0 {
+		return ""
+	}
+	var statement strings.Builder
+	separator := "WITH"
+	for index, deletion := range deletions[1:] {
+		fmt.Fprintf(&statement, "%s deleted_%d AS (%s)\n", separator, index+1, deletion)
+		separator = ","
+	}
+	return statement.String() + deletions[0] + ";\n"
 }
 
 // formatFinalDrops drops the temporary tables that would hide a permanent one from the file's checks.
