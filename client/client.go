@@ -113,6 +113,8 @@ func New(config Config) (*Client, error) {
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     time.Minute,
 		TLSClientConfig:     tlsConfig,
+		// A proxy that ignores the header Expect gets the body on a retry, once the response timeout has grown beyond this.
+		ExpectContinueTimeout: 2 * time.Second,
 	}
 	httpClient := &http.Client{
 		Transport: transport,

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -225,10 +226,28 @@ func TestNewRejectsAnInvalidConfig(t *testing.T) {
 	}
 }
 
+func TestLargeUploadLeavesAPausedServerAfterTheResponseTimeout(t *testing.T) {
+	t.Parallel()
+	// The kernel accepts connections and data for a listener that nobody serves.
+	paused, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer paused.Close()
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		replyWithProposal(model.StateQueued, false)(writer, request)
+	})
+	api := newClient(t, client.Config{ResponseTimeout: 200 * time.Millisecond}, "http://"+paused.Addr().String(), url)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	_, err = api.Submit(ctx, client.Submission{Source: strings.Repeat("x", 2<<20)})
+	require.NoError(t, err)
+}
+
 func TestSlowTransferExtendsTheResponseTimeout(t *testing.T) {
 	t.Parallel()
 	const responseTimeout = 20 * time.Millisecond
 	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = request.Body.Read(make([]byte, 1))
 		// That is longer than the timeout can grow, and 1 MiB may take 16 s.
 		time.Sleep(25 * responseTimeout)
 		_, _ = io.Copy(io.Discard, request.Body)

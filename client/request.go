@@ -149,6 +149,10 @@ func (c *Client) exchangeMessages(ctx context.Context, server *url.URL, request 
 		httpRequest.Header = request.header.Clone()
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
+	if len(request.body) > minTransferBytesPerSecond {
+		// The kernel of a paused server would accept megabytes, and each would extend the deadline.
+		httpRequest.Header.Set("Expect", "100-continue")
+	}
 	httpResponse, err := c.httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,8 @@ Found by an independent model tester.
 
 Rejected: a timeout since the last byte. The kernel accepts the last megabytes of an upload at once, and sends them for much longer than that.
 
-**Cost.** With a large file, a command leaves a paused server later: a second later for each 64 KiB that the kernels' buffers have accepted.
+A second tester found that a paused server's kernel accepted 4 MB, so a command waited 65 s for it. A large request now has `Expect: 100-continue`.
 
-**Test.** `TestSlowTransferExtendsTheResponseTimeout` in `client`.
+**Cost.** One more round trip for a large request. A command leaves a server that pauses during the upload a second later for each 64 KiB that it has sent.
+
+**Test.** `TestSlowTransferExtendsTheResponseTimeout` and `TestLargeUploadLeavesAPausedServerAfterTheResponseTimeout` in `client`.
