@@ -11,7 +11,7 @@ Found by independent model testers.
 Rejected: executing the file on a second branch at the same point, and comparing all rows. Generated values differ between the two, so the comparison would need the same exemptions that it is meant to check, and a closed branch has no rows to compare.
 
 Failed attempt: noticing a commit's effect only at the connection's next statement. A second tester showed that a rolled-back insert in between hid the
-truncation. The tables are now read just after each commit.
+truncation. The tables are now read just after each commit. A third tester found that one `DELETE` for each emptied table violated a foreign key between them, so they are one statement.
 
 **Cost.** Each recorded statement reads `pg_settings` and `pg_locks` twice.
 

@@ -8,6 +8,8 @@ Found by independent model testers.
 
 **Fix.** The first four are errors. The sleep is replaced by `PERFORM 1`.
 
+A first fix let `\echo :ROW_COUNT` discard the rest of its line, such as a `\q`, which a second tester found. That line is now rejected.
+
 Not fixed: `current_query()` in a trigger still shows the `INSERT` that stands for a `COPY`.
 
 **Cost.** None.

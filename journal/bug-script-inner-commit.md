@@ -11,7 +11,8 @@ Found by independent model testers.
 Rejected: emulating the commit. The catalog does not say which temporary table has an `ON COMMIT` action, nor which value of a setting is local.
 
 Failed attempt: scanning each string as SQL. A second tester showed that a piece which ends inside a quotation has no tokens, and that plain data was
-searched too. Strings are now split into words, and only if some invoked code has `EXECUTE`.
+searched too. Strings are now split into words, and only if some invoked code has `EXECUTE`. A third tester found that this omitted a `DO` block inside a function
+(`TestTransactionStateIsFoundInNestedBodiesButNotInData`).
 
 **Cost.** A loop with `COMMIT` is refused if any trigger of its tables makes a local setting or is deferred, even where that changes nothing. A keyword that dynamic SQL assembles from pieces is not found.
 

@@ -8,7 +8,7 @@ Found by independent model testers.
 
 **Fix.** A transaction that is open at the end of the file is an error.
 
-The first fix missed `\set AUTOCOMMIT off`, which a second tester found.
+The first fix missed `\set AUTOCOMMIT off`, which a second tester found. A third found that an ignored statement, such as `SET lock_timeout`, begins that transaction too.
 
 **Cost.** A file that relied on this needs a `COMMIT`.
 
