@@ -14,6 +14,11 @@ Failed attempt: judging a log by the events of its triggers alone. A second test
 opposite updates kept one credit and added another. A condition on the rows now makes the table no log, unless it only compares `OLD` with `NEW`.
 That tester also showed that the first fix refused three forms of a modification time.
 
+Failed attempt: testing only `IF`, `WHEN` and the outermost `WHERE`, and accepting any test of `TG_OP`. A third tester's ledger gained a credit through a join condition,
+and through a branch for `INSERT` alone. Audit triggers with a cast, a row comparison or `CASE TG_OP` were refused. The body is now pruned for each event,
+each filter of an appending statement is tested, and a comparison is symmetric if its operands are equal trees once `OLD` and `NEW` are exchanged.
+So an inner join to another table, or `ON CONFLICT`, makes the table no log. The appended values are not analysed.
+
 **Cost.** An undo is refused if triggers rebuild rows under new keys, if the landing wrote a ledger both directly and through a trigger, or if a trigger updated a table that the role cannot read. The first two landed a wrong result before.
 
-**Test.** `TestUndoRestoresValuesBesideTriggers` and `TestUndoIsRefusedIfItWritesMoreThanTheInverse` in `internal/undo`.
+**Test.** `TestUndoRestoresValuesBesideTriggers` and `TestUndoIsRefusedIfItWritesMoreThanTheInverse` in `internal/undo`, and `symmetry_test.go` there.

@@ -13,7 +13,7 @@ SELECT pgland.escape_text(json_build_object(
     SELECT json_agg(json_build_object('oid', partrelid::bigint, 'columns', pgland.list_column_names(partrelid, partattrs::int2[]))) FROM pg_partitioned_table),
   'triggers', (
     SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'type', tgtype, 'is_deferrable', tgdeferrable, 'function_oid', tgfoid::bigint,
-      'conditional_definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,
+      'conditional_definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END, 'old_table', tgoldtable, 'new_table', tgnewtable,
       'arguments', string_to_array(encode(tgargs, 'escape'), '\000')))
     FROM pg_trigger WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, 'pgland_')),
   'functions', (

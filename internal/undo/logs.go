@@ -2,7 +2,6 @@ package undo
 
 import (
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -48,44 +47,77 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 // so, and those whose triggers do so under a condition that can differ between a write and its inverse.
 func (s *Schema) getAppendingEvents(source, target *table) (visibleEvents, hiddenEvents, directedEvents int) {
 	for _, current := range source.triggers {
-		writes := s.getFunctionWrites(current.FunctionOID)
-		switch {
-		case writes.modified[target.Name]:
-		case writes.dependsOnDirection || current.hasDirectedCondition():
-			if writes.inserted[target.Name] {
-				directedEvents |= current.Type
+		if s.getFunctionWrites(current.FunctionOID).modified[target.Name] {
+			continue
+		}
+		for event := range operationNames {
+			if !current.hasType(event) {
+				continue
 			}
-		case writes.inserted[target.Name]:
-			visibleEvents |= current.Type
-		case writes.hasHiddenSQL:
-			hiddenEvents |= current.Type
+			writes := s.getEventWrites(current, event)
+			switch {
+			case writes.dependsOnDirection:
+				if writes.inserted[target.Name] {
+					directedEvents |= event
+				}
+			case writes.inserted[target.Name]:
+				visibleEvents |= event
+			case writes.hasHiddenSQL:
+				hiddenEvents |= event
+			}
 		}
 	}
 	return visibleEvents, hiddenEvents, directedEvents
 }
 
-func (t trigger) hasDirectedCondition() bool {
-	statements, err := syntax.Parse(t.ConditionalDefinition)
-	return err != nil || len(statements) > 0 && dependsOnDirection(statements[0].Node.GetCreateTrigStmt().GetWhenClause())
+// getEventWrites returns the writes that are reachable when current fires for event.
+func (s *Schema) getEventWrites(current trigger, event int) *functionWrites {
+	key := triggerEvent{current.FunctionOID, current.Type, event, current.ConditionalDefinition, current.OldTable, current.NewTable}
+	writes := s.writesByEvent[key]
+	if writes == nil {
+		call := current.buildInvocation(event)
+		statements, err := syntax.Parse(current.ConditionalDefinition)
+		writes = &functionWrites{inserted: map[string]bool{}, modified: map[string]bool{}}
+		writes.dependsOnDirection = err != nil || len(statements) > 0 && call.dependsOnDirection(statements[0].Node.GetCreateTrigStmt().GetWhenClause())
+		s.addFunctionWrites(writes, current.FunctionOID, call, map[uint32]bool{})
+		s.writesByEvent[key] = writes
+	}
+	return writes
 }
 
-// dependsOnDirection reports whether condition reads anything but the trigger's own variables,
-// such as TG_OP, and whether a value differs between OLD and NEW.
-func dependsOnDirection(condition *pg.Node) (depends bool) {
-	syntax.Walk(condition, func(node any) bool {
-		switch node := node.(type) {
-		case *pg.A_Expr:
-			_, operator := syntax.SplitName(node.Name)
-			left := syntax.GetNames(node.Lexpr.GetColumnRef().GetFields())
-			right := syntax.GetNames(node.Rexpr.GetColumnRef().GetFields())
-			comparesVersions := len(left) > 0 && len(right) > 0 && slices.Equal(left[1:], right[1:]) && slices.Contains([]string{"oldnew", "newold"}, left[0]+right[0])
-			return !comparesVersions || operator != "=" && operator != "<>"
-		case *pg.ColumnRef:
-			depends = depends || !strings.HasPrefix(syntax.GetNames(node.Fields)[0], "tg_")
+// triggerEvent has all that the result of getEventWrites depends on.
+type triggerEvent struct {
+	functionOID                               uint32
+	triggerType, event                        int
+	conditionalDefinition, oldTable, newTable string
+}
+
+// isDirectedFragment reports whether fragment of body can make a trigger append for a write and not for its inverse.
+func (s *Schema) isDirectedFragment(fragment syntax.Fragment, body *syntax.Procedure, call invocation) bool {
+	if fragment.IsCondition {
+		return call.dependsOnDirection(fragment.Node)
+	}
+	isLoopQuery := body.HasLoop && (fragment.IntoTargets != nil || fragment.IsCursor)
+	if !isLoopQuery && !syntax.Contains(fragment.Node, s.insertsRows) {
+		return false
+	}
+	return call.hasDirectedFilter(fragment.Node) || syntax.Contains(fragment.Node, func(node any) bool {
+		switch node.(type) {
+		case *pg.CaseExpr, *pg.CoalesceExpr, *pg.BoolExpr, *pg.SubLink: // These evaluate their operands conditionally.
+			return syntax.Contains(node, s.insertsRows)
 		}
-		return true
+		return false
 	})
-	return depends
+}
+
+// insertsRows reports whether node is INSERT, or the call of a function that visibly inserts.
+func (s *Schema) insertsRows(node any) bool {
+	if call, isCall := node.(*pg.FuncCall); isCall {
+		_, name := syntax.SplitName(call.Funcname)
+		return slices.ContainsFunc(s.functionOIDs[name], func(oid uint32) bool { return len(s.getFunctionWrites(oid).inserted) > 0 })
+	}
+	_, isInsert := node.(*pg.InsertStmt)
+	return isInsert
 }
 
 // receivesAppends reports whether a trigger of a written table visibly inserts into target.

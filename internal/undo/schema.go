@@ -30,6 +30,7 @@ type Schema struct {
 	functions               map[uint32]function
 	functionOIDs            map[string][]uint32
 	writesByFunction        map[uint32]*functionWrites
+	writesByEvent           map[triggerEvent]*functionWrites
 	hasDeferrableConstraint bool
 	isUTF8                  bool
 }
@@ -92,7 +93,8 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 	}
 	schema := &Schema{
 		catalog: tables, tables: map[string]*table{}, functions: map[uint32]function{}, functionOIDs: map[string][]uint32{},
-		writesByFunction: map[uint32]*functionWrites{}, hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8,
+		writesByFunction: map[uint32]*functionWrites{},
+		writesByEvent:    map[triggerEvent]*functionWrites{}, hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8,
 	}
 	for _, current := range loaded.Functions {
 		schema.functions[current.OID] = current

@@ -16,7 +16,8 @@ import (
 
 // The bits of pg_trigger.tgtype.
 const (
-	triggerBeforeRow = 1<<0 | 1<<1
+	triggerRow       = 1 << 0
+	triggerBeforeRow = triggerRow | 1<<1
 	triggerInsert    = 1 << 2
 	triggerDelete    = 1 << 3
 	triggerUpdate    = 1 << 4
@@ -32,6 +33,9 @@ type trigger struct {
 	Arguments    []string `json:"arguments"`
 	// ConditionalDefinition is CREATE TRIGGER, if the trigger has WHEN.
 	ConditionalDefinition string `json:"conditional_definition"`
+	// OldTable and NewTable name the transition tables, or are empty.
+	OldTable string `json:"old_table"`
+	NewTable string `json:"new_table"`
 }
 
 func (t trigger) hasType(bits int) bool { return t.Type&bits == bits }
@@ -72,27 +76,33 @@ func (s *Schema) getFunctionWrites(oid uint32) *functionWrites {
 	if writes == nil {
 		writes = &functionWrites{inserted: map[string]bool{}, modified: map[string]bool{}}
 		s.writesByFunction[oid] = writes
-		s.addFunctionWrites(writes, oid, map[uint32]bool{})
+		s.addFunctionWrites(writes, oid, invocation{}, map[uint32]bool{})
 	}
 	return writes
 }
 
-func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, isVisited map[uint32]bool) {
+func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, call invocation, isVisited map[uint32]bool) {
 	if isVisited[oid] {
 		return
 	}
 	isVisited[oid] = true
 	body := s.functions[oid].parseBody()
+	if body != nil {
+		if pruned, err := body.PruneBranches(s.functions[oid].Definition, call.evaluate); err == nil {
+			body = pruned
+		} else {
+			writes.dependsOnDirection = true
+		}
+	}
 	writes.hasHiddenSQL = writes.hasHiddenSQL || body == nil || body.HasDynamicSQL
 	if body == nil {
 		return
 	}
 	for _, fragment := range body.Fragments {
-		writes.dependsOnDirection = writes.dependsOnDirection || fragment.IsCondition && dependsOnDirection(fragment.Node)
+		writes.dependsOnDirection = writes.dependsOnDirection || s.isDirectedFragment(fragment, body, call)
 		syntax.Walk(fragment.Node, func(node any) bool {
 			switch node := node.(type) {
 			case *pg.InsertStmt:
-				writes.dependsOnDirection = writes.dependsOnDirection || dependsOnDirection(node.GetSelectStmt().GetSelectStmt().GetWhereClause())
 				writes.inserted[node.Relation.Relname] = true
 			case interface{ GetReturningList() []*pg.Node }:
 				if statement, hasTarget := node.(interface{ GetRelation() *pg.RangeVar }); hasTarget {
@@ -101,7 +111,7 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, isVisited
 			case *pg.FuncCall:
 				_, name := syntax.SplitName(node.Funcname)
 				for _, calleeOID := range s.functionOIDs[name] {
-					s.addFunctionWrites(writes, calleeOID, isVisited)
+					s.addFunctionWrites(writes, calleeOID, invocation{}, isVisited)
 				}
 			}
 			return true

@@ -2,7 +2,6 @@ package syntax
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -167,16 +166,9 @@ func parseBody(definition, body string) (*Procedure, error) {
 			return nil, errors.New("parse PL/pgSQL: the tree omits the initial value of a record variable")
 		}
 	}
-	text, err := pg.ParsePlPgSqlToJSON(definition)
+	tree, err := parseTree(definition)
 	if err != nil {
-		return nil, fmt.Errorf("parse PL/pgSQL: %w", err)
-	}
-	var tree []any
-	if err := json.Unmarshal([]byte(text), &tree); err != nil {
-		return nil, fmt.Errorf("decode PL/pgSQL tree: %w", err)
-	}
-	if len(tree) != 1 {
-		return nil, fmt.Errorf("parse PL/pgSQL: found %d functions, expected 1", len(tree))
+		return nil, err
 	}
 	procedure := &Procedure{Source: body, IsPLpgSQL: true}
 	// The tree does not show ALIAS declarations.
