@@ -13,3 +13,5 @@ Not fixed: a copy still gets the placeholder if it has no row left to mark, or l
 **Cost.** Two more statements in each repair outside the fence. They were not measured.
 
 **Test.** `TestDumpCanBeRestoredAfterWritesOfTheMarkedRow` in internal/shadow.
+
+The first version of the fix set its own `search_path`, under which an index expression did not find its functions. A second tester found that (`TestRowIsMarkedUnderTheSearchPathOfTheProposal`).

@@ -30,3 +30,5 @@ and a new row that an update gives the key of a deleted one is not paired with i
 ## Test
 
 `TestOverwriteRuleRejectsUnusedReads` and `TestOverwriteRuleRejectsCopiesAsReads` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining cases.
+
+A third tester found that a field which the code assigns before any use counted as read. It no longer does (`TestFieldThatIsAssignedBeforeItsUseIsNoRead`).

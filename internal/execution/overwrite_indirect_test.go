@@ -69,6 +69,24 @@ func TestOverwriteRuleRejectsCopiesAsReads(t *testing.T) {
 	})
 }
 
+func formatRecordUpdate(typeText, statements string) string {
+	return `DO $$ DECLARE r ` + typeText + `; BEGIN SELECT * INTO r FROM accounts WHERE id = 1; ` + statements + `; END $$`
+}
+
+func TestFieldThatIsAssignedBeforeItsUseIsNoRead(t *testing.T) {
+	const storeField = `; UPDATE accounts SET balance = r.balance WHERE id = 1`
+	f := newOverwriteFixture(t)
+	for _, typeText := range []string{"record", "accounts%ROWTYPE"} {
+		f.verifyCases([]overwriteCase{
+			{formatRecordUpdate(typeText, `r.balance := 105`+storeField), addDeposit, "accounts.balance"},
+			{formatRecordUpdate(typeText, `IF found THEN r.balance = 105; END IF`+storeField), addDeposit, "accounts.balance"},
+			{formatRecordUpdate(typeText, `SELECT 105 INTO r.balance`+storeField), addDeposit, "accounts.balance"},
+
+			{formatRecordUpdate(typeText, `r.balance := r.balance + 5`+storeField), addDeposit, ""},
+		})
+	}
+}
+
 func TestOverwriteRuleFollowsSearchPath(t *testing.T) {
 	f := newOverwriteFixture(t)
 	f.execute(t, `CREATE TABLE tenant.accounts (id serial PRIMARY KEY, balance int NOT NULL); INSERT INTO tenant.accounts (balance) VALUES (1)`)
@@ -170,6 +188,15 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		{
 			"a new row that takes the key of a deleted one",
 			`INSERT INTO accounts (id, balance, points) VALUES (9, 105, 0); DELETE FROM accounts WHERE id = 1; UPDATE accounts SET id = 1 WHERE id = 9`, addDeposit, true,
+		},
+		{"a count of whole rows as a read", `SELECT count(a) FROM accounts a WHERE id = 1; ` + replaceBalance, addDeposit, true},
+		{
+			"a field that only a branch which is not taken uses",
+			formatRecordUpdate("accounts%ROWTYPE", `r.points := 0; IF r.id < 0 THEN RAISE NOTICE '%', r.balance; END IF; UPDATE accounts SET balance = 105 WHERE id = 1`), addDeposit, true,
+		},
+		{
+			"a parameter of EXECUTE that follows from current data",
+			`DO $$ BEGIN EXECUTE 'UPDATE accounts SET balance = $1 WHERE id = 1' USING (SELECT sum(amount) FROM events); END $$`, changeBoth, false,
 		},
 		{"a constant as the fallback of an aggregate", `UPDATE accounts SET balance = (SELECT coalesce(max(amount), 105) FROM corrections)`, addDeposit, true},
 		{

@@ -110,6 +110,15 @@ func TestDumpCanBeRestoredAfterWritesOfTheMarkedRow(t *testing.T) {
 	}
 }
 
+func TestRowIsMarkedUnderTheSearchPathOfTheProposal(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `
+		CREATE FUNCTION trim_text(value text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT btrim(value)';
+		CREATE FUNCTION normalize_note(value text) RETURNS text IMMUTABLE STRICT LANGUAGE plpgsql AS 'BEGIN RETURN trim_text(value); END';
+		ALTER TABLE items ADD label text;
+		CREATE UNIQUE INDEX ON items (normalize_note(label));`})
+	f.requireLanded(f.stage(f.submit(`UPDATE items SET label = id`)))
+}
+
 // With --inserts, pg_dump reads each table through a cursor, after it has locked all of them.
 func TestDumpOfAnotherTableWithInsertsDoesNotDelayTheSwap(t *testing.T) {
 	f := newFixture(t, "")

@@ -28,15 +28,16 @@ BEGIN
   END IF;
 END $$;
 
--- Marks one of the first rows of the leaf copy. It returns false if that has no unmarked row. It runs as the caller.
-CREATE OR REPLACE FUNCTION pgland_shadow.mark_row(copy regclass) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = on AS $$
+-- Marks one of the first rows of the leaf copy. It returns false if that has no unmarked row. It runs as the caller,
+-- and keeps the caller's search_path for the copy's index expressions.
+CREATE OR REPLACE FUNCTION pgland_shadow.mark_row(copy regclass) RETURNS boolean LANGUAGE plpgsql SET enable_seqscan = on AS $$
 DECLARE
   marked_count bigint;
 BEGIN
-  EXECUTE format('UPDATE %s SET pgland_marker = 1
-    WHERE ctid = (SELECT ctid FROM (SELECT ctid FROM %1$s WHERE pgland_marker IS NULL LIMIT 1000) first_rows ORDER BY hashtid(ctid) LIMIT 1)', copy);
+  EXECUTE pg_catalog.format('UPDATE %s SET pgland_marker = 1
+    WHERE ctid OPERATOR(pg_catalog.=) (SELECT ctid FROM (SELECT ctid FROM %1$s WHERE pgland_marker IS NULL LIMIT 1000) first_rows ORDER BY pg_catalog.hashtid(ctid) LIMIT 1)', copy);
   GET DIAGNOSTICS marked_count = ROW_COUNT;
-  RETURN marked_count > 0;
+  RETURN marked_count OPERATOR(pg_catalog.>) 0;
 END $$;
 
 -- Inserts a row of NULLs with the marker 0 into the leaf copy if is_added, or else deletes it. The catalog
