@@ -4,10 +4,8 @@
 
 **Cause.** The host copied the settings whose source in its own session was the configuration. `ALTER DATABASE` or `ALTER ROLE pgland` hides that source.
 
-**Fix.** The host reads such values from `pg_file_settings`.
-
-**Not done.** A hidden value from the server's command line is still lost.
+**Fix.** The host reads such values from `pg_file_settings`, and those of the server's command line from `postmaster.opts`. Of the abbreviated options it knows `-e` and `-S`.
 
 **Cost.** None.
 
-**Test.** `TestBranchHasAConfiguredSettingThatTheHostsRoleOverrides`.
+**Tests.** `TestBranchHasAConfiguredSettingThatTheHostsRoleOverrides` and `TestBranchHasACommandLineSettingThatTheHostsRoleOverrides`.

@@ -6,8 +6,8 @@
 
 **Fix.** The landing takes the file's locks at the start of its fence, with a timeout of 15 ms. Its reads are validated after that.
 
-**Not done.** `ACCESS EXCLUSIVE` is taken as `EXCLUSIVE`, because it would block the sessions that keep the landing's views current. It therefore does not wait for a transaction that has only read the table.
+`ACCESS EXCLUSIVE` was at first taken as `EXCLUSIVE`, so it did not wait for a transaction that had only read the table. It is now taken as written. The sessions that keep views current read tables inside the fence, so a plan with views starts with `EXCLUSIVE` and upgrades the lock before its verdict. Testing `pg_locks` for readers instead would admit one between the test and the commit.
 
-**Cost.** A proposal with `LOCK` closes the gate, and cannot land while writers or a manual or anti-wraparound vacuum always hold the table.
+**Cost.** A proposal with `LOCK` closes the gate, and cannot land while writers or a manual or anti-wraparound vacuum always hold the table. In the default mode that includes readers. With views, a transaction that reads the table during the fence and then waits at the gate fails the try. Neither rate was measured.
 
-**Test.** `TestLockWaitsForOpenWriters`.
+**Tests.** `TestLockWaitsForOpenWriters` and `TestAccessExclusiveLockWaitsForOpenReaders`.

@@ -1,9 +1,11 @@
-# After a SET, LOCK locks the table of that name in every schema
+# After a SET, LOCK locked the table of that name in every schema
 
 **Found by** an independent model tester: another tenant's open transaction failed each attempt.
 
-**Cause.** The landing takes the lock apart from the file's statements, so after any setting it does not know the search path.
+**Cause.** The landing takes the lock apart from the file's statements, so after any setting it did not know the search path.
 
-**Not fixed.** Naming the schema in the `LOCK` avoids it. The parser could determine the search path where only `SET` statements with literal values precede the `LOCK`.
+**Fix.** Each lock records its position in the file. The landing follows the `SET` and `RESET` statements before it, and the footprint says which other statements can change a setting. Only after one of those is the name still locked in every schema. A part of a series keeps each `LOCK` in its position.
 
-**Test.** `TestLockAfterSetLocksOneSchema` is an expected failure.
+**Cost.** Not measured.
+
+**Test.** `TestLockUsesTheSearchPathOfItsPosition`.

@@ -4,10 +4,12 @@
 
 **Cause.** The clause was removed only from the file.
 
-**Fix.** The analysis refuses a proposal that can reach the clause in a function, a trigger, a view or dynamic SQL. A function that does not parse is searched by its tokens. For SQL that is computed at run time, it examines the string constants, and the trace examines the text of each executed statement.
+**Fix.** The analysis refuses a proposal that can reach the clause in a function, a trigger, a view or dynamic SQL that it can fold. A function that does not parse is searched by its tokens.
 
-**Not done.** The clause is missed in a view whose name is computed at run time, because a plan does not show a wait policy. It is also missed in computed text that no trace sees. `TestSkipLockedInAViewWithAComputedNameIsRefused` is an expected failure.
+A first version searched the string constants beside other dynamic SQL, and the texts in the rehearsal's trace. It missed a computed clause that only the landing reached and a view with a computed name, and it refused a mere data string with those words. `EXPLAIN` shows no wait policy, but `debug_print_plan` does. Every execution of opaque code now has that setting on, and a `:waitPolicy 1` in a dump refuses the proposal. `debug_print_rewritten` is cheaper, but leaves the views of `CREATE TABLE AS` and `DECLARE` unexpanded.
 
-**Cost.** Such a proposal is refused even if no row is locked.
+**Not done.** A dump has the level `LOG`, so a function or a `DO` block that raises `client_min_messages` suppresses it. For such code the strings are still searched, and so are the traced texts and the views that the rehearsal has locked. That misses a text which is computed from data, and which only the landing reaches: `TestSkipLockedThatOnlyTheLandingReachesWithoutMessagesIsRefused` is an expected failure.
 
-**Test.** `TestSkipLockedInAFunctionIsRefused` and `TestSkipLockedInAViewOrInDynamicSQLIsRefused`.
+**Cost.** Such a proposal is refused even if no row is locked. A landing with 1,000 dynamic statements took 281 to 367 ms instead of 215 to 218 ms, in three runs on a busy machine. While opaque code runs, its session writes only `FATAL` messages to the server's log.
+
+**Tests.** `TestSkipLockedInAFunctionIsRefused`, and internal/landing/skip_locked_test.go.

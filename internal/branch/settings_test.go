@@ -1,6 +1,9 @@
 package branch_test
 
 import (
+	"os/exec"
+	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -12,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/process"
 )
 
 func TestBranchHasTheSettingsAndTheLockTableOfThePrimary(t *testing.T) {
@@ -66,4 +70,35 @@ func TestBranchHasAConfiguredSettingThatTheHostsRoleOverrides(t *testing.T) {
 	branchtest.RunHost(t, f.newConfig())
 	onBranch := f.connect(f.openBranch(installtest.AppRole))
 	assert.Equal(t, "Asia/Tokyo eu", pgtest.QueryValue[string](t, onBranch, `SELECT current_setting('timezone') || ' ' || current_setting('app.region')`))
+}
+
+// restartPrimaryWithArguments passes arguments on the server's command line.
+func (f *fixture) restartPrimaryWithArguments(arguments ...string) {
+	f.t.Helper()
+	instance := f.Primary.Instance
+	f.Primary.Stop(f.t)
+	command := exec.Command(instance.Binaries.GetPath("postgres"), "-D", postgres.WorkingDirectoryPath,
+		"-p", strconv.Itoa(instance.Port), "-c", "listen_addresses=127.0.0.1", "-c", "unix_socket_directories=")
+	command.Args = append(command.Args, arguments...)
+	release, err := postgres.RunInDirectory(command, instance.DataDirectory)
+	require.NoError(f.t, err)
+	defer release()
+	command.SysProcAttr.Pdeathsig = syscall.SIGQUIT
+	_, err = process.Start(command)
+	require.NoError(f.t, err)
+	f.getFlushLSN()
+}
+
+func TestBranchHasACommandLineSettingThatTheHostsRoleOverrides(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0, postgres.Settings{"timezone": "Europe/Paris"})
+	f.restartPrimaryWithArguments("-c", "timezone=Asia/Seoul", "-c", "TimeZone=Asia/Tokyo", "--extra-float-digits=-2", "-capp.region=a=b c",
+		"-c", `search_path="$user", "Shop"`, "-e", "-S", "8192")
+	f.Primary.Exec(t, `ALTER ROLE pgland SET timezone = 'UTC'; ALTER ROLE pgland SET extra_float_digits = 3; ALTER ROLE pgland SET app.region = 'us';
+		ALTER ROLE pgland SET search_path = public; ALTER ROLE pgland SET datestyle = 'ISO, YMD'; ALTER ROLE pgland SET work_mem = '1MB'`)
+	branchtest.RunHost(t, f.newConfig())
+	const settingsSQL = `SELECT array_agg(current_setting(name)) FROM unnest('{timezone, extra_float_digits, app.region, search_path, datestyle, work_mem}'::text[]) name`
+	expected := []string{"Asia/Tokyo", "-2", "a=b c", `"$user", "Shop"`, "ISO, DMY", "8MB"}
+	require.Equal(t, expected, pgtest.QueryValue[[]string](t, pgtest.Connect(t, f.database.AppURL), settingsSQL))
+	assert.Equal(t, expected, pgtest.QueryValue[[]string](t, f.connect(f.openBranch(installtest.AppRole)), settingsSQL))
 }

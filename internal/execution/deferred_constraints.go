@@ -26,7 +26,7 @@ func (t *Transaction) queueTimingCheck(batch *pgx.Batch, isEnd bool) {
 func (t *Transaction) queueDeferredTriggers(batch *pgx.Batch) {
 	t.hasEndedChange = true
 	t.tracer.QueueDeferredTriggers(batch)
-	queueStep(batch, boundStep{sql: `SELECT pgland.run_deferred_triggers()`, description: deferredDescription}, discardRows)
+	t.queueUserCode(batch, boundStep{sql: `SELECT pgland.run_deferred_triggers()`, description: deferredDescription}, discardRows)
 }
 
 // queueEpilogue runs the last of a batch's SQL that can invoke the user's code: the description of
@@ -39,7 +39,7 @@ func (t *Transaction) queueEpilogue(batch *pgx.Batch, hasQueries bool) {
 		return
 	}
 	if t.hasEndedChange {
-		queueStep(batch, boundStep{sql: `SELECT pgland.fire_pending_triggers()`, description: deferredDescription}, discardRows)
+		t.queueUserCode(batch, boundStep{sql: `SELECT pgland.fire_pending_triggers()`, description: deferredDescription}, discardRows)
 	}
 	batch.Queue(markQuery, "-1").QueryRow(func(row pgx.Row) error {
 		var writeCount int64
@@ -63,7 +63,7 @@ func (*Transaction) QueueLateWriteCheck(batch *pgx.Batch) {
 func (t *Transaction) CheckDeferredConstraints(ctx context.Context, rootOIDs []uint32) error {
 	batch := &pgx.Batch{}
 	t.tracer.QueueDeferredTriggers(batch)
-	queueStep(batch, boundStep{sql: `SELECT pgland.check_deferred_constraints($1)`, arguments: []any{rootOIDs}, description: deferredDescription}, discardRows)
+	t.queueUserCode(batch, boundStep{sql: `SELECT pgland.check_deferred_constraints($1)`, arguments: []any{rootOIDs}, description: deferredDescription}, discardRows)
 	t.tracer.QueueStop(batch)
 	return t.Send(ctx, batch)
 }

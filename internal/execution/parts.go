@@ -111,7 +111,7 @@ func (t *Transaction) queuePart(batch *pgx.Batch, part Part, readRows func(pgx.R
 		defer batch.Queue(setLevel, t.Secret, bulkTableOIDs, false)
 	}
 	t.tracer.QueueStep(batch, part.Step.GetOrigin(), bound.sql)
-	queueStep(batch, bound, readRows)
+	t.queueUserCode(batch, bound, readRows)
 }
 
 func queueStep(batch *pgx.Batch, bound boundStep, readRows func(pgx.Rows) error) {

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/pgland/pgland/internal/footprint/trace"
 )
 
 const (
@@ -59,6 +57,8 @@ type Session struct {
 	isUseKnown    bool
 	hasState      bool
 	hasStalePlans bool
+	// hasPlannedSkipLocked is true once the dump of a plan has had SKIP LOCKED.
+	hasPlannedSkipLocked bool
 }
 
 // Connect opens a session with config, whose user is the runner of role. Every
@@ -90,7 +90,8 @@ func logIn(ctx context.Context, config *pgx.ConnConfig, role, applicationName st
 	config = config.Copy()
 	// Unnamed statements cost no extra round trip, and a proposal cannot replace them.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
-	config.OnNotice = trace.HandleNotice
+	session := &Session{}
+	config.OnNotice = session.handleNotice
 	// The parameters of the server's URL and environment, such as PGTZ, are not the role's.
 	config.RuntimeParams = maps.Clone(reservedSettings)
 	maps.Copy(config.RuntimeParams, settings)
@@ -100,7 +101,9 @@ func logIn(ctx context.Context, config *pgx.ConnConfig, role, applicationName st
 	config.RuntimeParams["role"] = role
 	config.RuntimeParams["application_name"] = applicationName
 	connection, err := pgx.ConnectConfig(ctx, config)
-	return &Session{connection: connection, role: role}, err
+	session.connection = connection
+	session.role = role
+	return session, err
 }
 
 // authorize makes the role the session_user. It closes the session if it fails.
@@ -169,7 +172,7 @@ func (s *Session) Rollback(ctx context.Context) {
 // error, such as ErrSessionNotReusable, the session must be closed.
 func (s *Session) Reset(ctx context.Context) error {
 	s.Rollback(ctx)
-	if s.hasState || !s.isUseKnown {
+	if s.hasState || s.hasPlannedSkipLocked || !s.isUseKnown {
 		return ErrSessionNotReusable
 	}
 	s.isUseKnown = false

@@ -96,7 +96,7 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 	}
 	s.queuePlanDiscard(batch)
 	s.recordUse(program.Dependencies)
-	isOpaque := program.Dependencies == nil || program.Dependencies.IsOpaque
+	isOpaque := program.isOpaque()
 	replacesFunctions := program.Queue != nil && len(program.Queue.Functions) > 0
 	if isOpaque || replacesFunctions || program.SetvalMode != footprint.SetvalForbidden {
 		batch.Queue(`SELECT pgland.lock_function_catalog()`)

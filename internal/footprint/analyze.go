@@ -1,6 +1,7 @@
 package footprint
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -129,6 +130,10 @@ type analyzer struct {
 	setvalSites          []*site
 	// skipLockedTarget names a table that can be read with SKIP LOCKED, or is empty.
 	skipLockedTarget string
+	// hasSkipLockedString is true if a string beside dynamic SQL has SKIP LOCKED.
+	hasSkipLockedString bool
+	// setsMessageLevel is true if the code can change messageLevelSetting.
+	setsMessageLevel bool
 	// callsUnrepeatable is true after a call whose result can differ for equal arguments.
 	callsUnrepeatable bool
 	// usesReservedName is true if a call or a utility statement can name a temporary object of pgland.
@@ -229,8 +234,8 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 	if a.schema.err != nil {
 		return nil, a.schema.err
 	}
-	if a.skipLockedTarget != "" {
-		return nil, &proposal.Error{Message: a.describeSkipLocked()}
+	if a.skipLockedTarget != "" || a.hasSkipLockedString && a.setsMessageLevel {
+		return nil, &proposal.Error{Message: DescribeSkipLocked(cmp.Or(a.skipLockedTarget, "a table"))}
 	}
 	if a.irreversibleFunction != "" {
 		return nil, &proposal.Error{Message: fmt.Sprintf(

@@ -168,9 +168,8 @@ func (a *analyzer) findCallsInText(root any, env environment) {
 		if literal, isLiteral := node.(*pg.A_Const); isLiteral {
 			text := literal.GetSval().GetSval()
 			a.recordIrreversibleCall(proposal.FindIrreversibleCall(text), env)
-			if proposal.HasSkipLocked(text) {
-				a.skipLockedTarget = "a table"
-			}
+			a.hasSkipLockedString = a.hasSkipLockedString || proposal.HasSkipLocked(text)
+			a.setsMessageLevel = a.setsMessageLevel || mentionsName(text, messageLevelSetting)
 			a.changesSettings = a.changesSettings || mentionsName(text, "search_path")
 			env.site.readsCurrval = env.site.readsCurrval || mentionsName(text, "currval") || mentionsName(text, "lastval")
 		}

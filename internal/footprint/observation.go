@@ -61,8 +61,9 @@ func (a *Analysis) analyzeTrace(ctx context.Context, session Session, written ma
 			o.addQuery(query)
 		}
 	}
+	o.searchLockedViews(recorded.Queries)
 	if o.skipLockedTarget != "" {
-		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: o.describeSkipLocked()}
+		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: DescribeSkipLocked(o.skipLockedTarget)}
 	}
 	result := &observation{failure: recorded.Failure, untrackedKinds: o.sharedSite.untrackedKinds}
 	if result.failure != "" {

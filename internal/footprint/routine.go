@@ -87,6 +87,7 @@ func (a *analyzer) recordFunctionSettings(function *functionDefinition) {
 	a.hasFunctionSettings = a.hasFunctionSettings || function.changesContext()
 	for _, name := range function.SettingNames {
 		a.definesSettings = a.definesSettings || strings.Contains(name, ".")
+		a.setsMessageLevel = a.setsMessageLevel || name == messageLevelSetting
 		a.hasValueSettings = a.hasValueSettings || name != "search_path"
 	}
 }

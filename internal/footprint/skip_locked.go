@@ -1,16 +1,26 @@
 package footprint
 
 // The result of a read with SKIP LOCKED depends on open transactions, which no seal sees.
-// The parser removes the clause from the file, and this file finds it everywhere else.
+// The parser removes the clause from the file, and this file finds it in the code that the analysis
+// sees. Package execution finds the rest in the dumps of plans, unless that code suppresses them.
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/footprint/trace"
 	"github.com/pgland/pgland/internal/proposal"
+)
+
+const (
+	// SkipLockedField is LockWaitSkip in the text of a node tree. A name in that text has its spaces escaped.
+	SkipLockedField = " :waitPolicy 1 "
+	// messageLevelSetting can keep the dump of a plan from the client.
+	messageLevelSetting = "client_min_messages"
 )
 
 // recordSkipLocked sets skipLockedTarget if query has SKIP LOCKED. accesses are those of its FROM clause.
@@ -47,8 +57,18 @@ func (a *analyzer) searchUnparsedFunctions() {
 	}
 }
 
-// describeSkipLocked returns the message that refuses a proposal with a skipLockedTarget.
-func (a *analyzer) describeSkipLocked() string {
+// searchLockedViews sets skipLockedTarget if opaque code has locked rows, and the session has used a view with SKIP LOCKED.
+func (o *observer) searchLockedViews(queries []*trace.Query) {
+	if o.schema.err != nil || !o.predicted.IsOpaque() || !slices.ContainsFunc(queries, func(query *trace.Query) bool { return query.LocksRows && !query.IsInternal }) {
+		return
+	}
+	var viewName string
+	o.schema.err = o.schema.querier.QueryRow(o.schema.ctx, `SELECT pgland.find_used_view($1)`, SkipLockedField).Scan(&viewName)
+	o.skipLockedTarget = cmp.Or(o.skipLockedTarget, viewName)
+}
+
+// DescribeSkipLocked returns the message that refuses a proposal which can read target with SKIP LOCKED.
+func DescribeSkipLocked(target string) string {
 	return fmt.Sprintf("a function, a trigger, a view or dynamic SQL that the proposal invokes reads %s with SKIP LOCKED, "+
-		"so its result depends on open transactions; put those statements in the file", a.skipLockedTarget)
+		"so its result depends on open transactions; put those statements in the file", target)
 }

@@ -220,6 +220,13 @@ func canInterleave(writer, other TableUse) bool {
 	return writer.Timing != timingUnknown && writer.Timing == other.Timing
 }
 
+// MayChangeSettings is false if the part origin cannot change a setting.
+func (f *Footprint) MayChangeSettings(origin Origin) bool {
+	return len(f.Uses) == 0 || slices.ContainsFunc(f.Uses, func(group UseGroup) bool {
+		return (group.IsBarrier || group.IsOpaque) && slices.Contains(group.Origins, origin)
+	})
+}
+
 // CanRetryFromSavepoint reports whether a rollback to a savepoint undoes everything of the
 // later parts of the file that any part can observe.
 func (f *Footprint) CanRetryFromSavepoint() bool {

@@ -74,7 +74,7 @@ func (a *analyzer) analyzeEventTriggers(env environment) {
 }
 
 var neutralSettings = []string{
-	"application_name", "client_min_messages", "jit", "maintenance_work_mem", "max_parallel_workers_per_gather",
+	"application_name", "client_min_messages", "debug_pretty_print", "debug_print_plan", "jit", "maintenance_work_mem", "max_parallel_workers_per_gather",
 	"plan_cache_mode", "random_page_cost", "synchronous_commit", "temp_buffers", "work_mem",
 }
 
@@ -89,6 +89,7 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	prefix, _, isCustom := strings.Cut(name, ".")
 	a.usesSessionState = true
 	a.changesAnySetting = true
+	a.setsMessageLevel = a.setsMessageLevel || name == "" || name == messageLevelSetting
 	env.site.sessionUse.IsBarrier = true
 	a.definesSettings = a.definesSettings || name == "" || isCustom
 	isNeutral := IsNeutralSetting(name) ||

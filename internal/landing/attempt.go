@@ -27,8 +27,9 @@ type attempt struct {
 	transaction *execution.Transaction
 	guard       *fence.Guard
 	// executor is nil on shadow tables.
-	executor *executor
-	early    earlyReads
+	executor  *executor
+	early     earlyReads
+	fileLocks []fileLock
 	tryState
 	tryCount int
 	// finishFence lets the next attempt that waits for the budget start.
@@ -129,6 +130,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	}
 	err := a.lander.Fences.Run(ctx, transaction, func(ctx context.Context, guard *fence.Guard) error {
 		a.guard = guard
+		a.fileLocks = listFileLocks(a.request.File, a.request.Evidence.Footprint, a.program.Catalog.SearchPath)
 		if err := a.lockCatalogs(ctx); err != nil {
 			return err
 		}

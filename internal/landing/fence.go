@@ -120,6 +120,7 @@ func (a *attempt) commit(ctx context.Context) error {
 	batch := &pgx.Batch{}
 	// A cursor WITH HOLD would run the proposal's code during COMMIT.
 	batch.Queue(`CLOSE ALL`)
+	a.queueFileLockUpgrades(batch)
 	if err := a.queueVerdict(batch, a.guard.GetFenceStart()); err != nil {
 		return err
 	}

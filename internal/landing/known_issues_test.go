@@ -66,16 +66,6 @@ func TestUnscheduledBackendReleasesItsRowLocksAtTheFenceTimeout(t *testing.T) {
 	t.Skip("expected failure: the customer waited for the landing's row lock for ", lockTimeout)
 }
 
-// This is expected to fail: the landing takes ACCESS EXCLUSIVE as EXCLUSIVE.
-func TestAccessExclusiveLockWaitsForOpenReaders(t *testing.T) {
-	f := newFixture(t, "")
-	request := f.prepare(`LOCK notes IN ACCESS EXCLUSIVE MODE; DELETE FROM notes WHERE account_id = 1`)
-	f.write(`BEGIN; TABLE notes`)
-	f.requireLanded(request)
-	require.Equal(t, 1, pgtest.QueryValue[int](t, f.customer, `SELECT count(*) FROM notes`))
-	t.Skip("expected failure: the proposal landed while a reader held ACCESS SHARE on the locked table")
-}
-
 // This is expected to fail: the capture prints both row versions, and bytea has two characters for each byte.
 func TestRowWithAnUnchangedLargeValueCanBeUpdated(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE files (id int PRIMARY KEY, name text, content bytea);

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/model"
 )
@@ -14,6 +13,8 @@ const skipLockedSchema = `CREATE VIEW unlocked_accounts AS SELECT id FROM accoun
 	INSERT INTO queries VALUES ('SELECT id FROM accounts FOR SHARE SKIP LOCKED');
 	CREATE FUNCTION lock_rows(table_name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
 		EXECUTE format('SELECT FROM %1$I FOR UPDATE SKIP LOCKED', table_name); END $$;
+	CREATE FUNCTION lock_rows_quietly(table_name text) RETURNS void LANGUAGE sql SET client_min_messages = warning AS 'SELECT lock_rows(table_name)';
+	CREATE FUNCTION run_quietly(command text) RETURNS void LANGUAGE plpgsql SET client_min_messages = warning AS $$ BEGIN EXECUTE command; END $$;
 	CREATE FUNCTION lock_accounts() RETURNS void LANGUAGE plpgsql AS $$ DECLARE account accounts%ROWTYPE; BEGIN
 		account.id := 1; PERFORM FROM accounts FOR UPDATE SKIP LOCKED; END $$;
 	GRANT SELECT, UPDATE ON unlocked_accounts, queries TO PUBLIC;`
@@ -23,11 +24,9 @@ func TestSkipLockedInAViewOrInDynamicSQLIsRefused(t *testing.T) {
 	for name, source := range map[string]string{
 		"view":          `UPDATE accounts SET balance = balance + 1 WHERE id IN (TABLE unlocked_accounts)`,
 		"constant text": `DO $$ BEGIN EXECUTE 'SELECT id FROM accounts FOR UPDATE SKIP ' || 'LOCKED'; END $$`,
-		"text that the rehearsal does not reach": `DO $$ BEGIN IF EXISTS (SELECT FROM accounts WHERE balance < 0) THEN
-			EXECUTE 'SELECT id FROM accounts WHERE ''1'' = ''' || (SELECT count(*) FROM queries) || ''' FOR UPDATE SKIP LOCKED'; END IF; END $$`,
-		"format with a position":   `SELECT lock_rows('accounts') FROM accounts WHERE balance < 0`,
-		"body that does not parse": `SELECT lock_accounts() FROM accounts WHERE balance < 0`,
-		"text from a table":        `DO $$ BEGIN EXECUTE (SELECT sql FROM queries); END $$`,
+		"unreached text in a function that suppresses messages": `SELECT lock_rows_quietly('accounts') FROM accounts WHERE balance < 0`,
+		"body that does not parse":                              `SELECT lock_accounts() FROM accounts WHERE balance < 0`,
+		"text from a table":                                     `DO $$ BEGIN EXECUTE (SELECT sql FROM queries); END $$`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := f.rehearse(source)
@@ -38,10 +37,61 @@ func TestSkipLockedInAViewOrInDynamicSQLIsRefused(t *testing.T) {
 		UPDATE accounts SET balance = balance + 1 WHERE id = 1; END $$`))
 }
 
-// This test is expected to fail. The analysis does not know the view's name, and a plan does not show a wait policy.
 func TestSkipLockedInAViewWithAComputedNameIsRefused(t *testing.T) {
 	f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'TABLE unlocked_accounts';`)
-	_, err := f.rehearse(`DO $$ BEGIN EXECUTE (SELECT sql FROM queries); END $$`)
-	require.NoError(t, err)
-	t.Skip("expected failure: the proposal is accepted, although it can omit a locked row")
+	const execution = `DO $$ BEGIN EXECUTE (SELECT sql FROM queries); END $$`
+	for _, source := range []string{
+		execution,
+		`SET client_min_messages = warning;` + execution,
+		`DO $$ BEGIN EXECUTE 'CREATE TEMPORARY TABLE claimed AS ' || (SELECT sql FROM queries); END $$`,
+		`DO $$ BEGIN EXECUTE (SELECT sql FROM queries); RAISE division_by_zero; EXCEPTION WHEN OTHERS THEN END $$`,
+		`SELECT run_quietly(sql) FROM queries`,
+	} {
+		_, err := f.rehearse(source)
+		assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "SKIP LOCKED", source)
+	}
+}
+
+func TestSkipLockedThatOnlyTheLandingReachesIsRefused(t *testing.T) {
+	f := newFixture(t, skipLockedSchema+`
+		CREATE FUNCTION run_query() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE (SELECT sql FROM queries); RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER run_query AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION run_query();`)
+	for _, source := range []string{
+		`DO $$ BEGIN EXECUTE (SELECT sql FROM queries); END $$`,
+		`INSERT INTO notes VALUES (1)`,
+		`SELECT lock_rows('accounts') FROM accounts WHERE balance < 0`,
+		`DO $$ BEGIN IF EXISTS (SELECT FROM accounts WHERE balance < 0) THEN
+			EXECUTE 'SELECT id FROM accounts WHERE ''1'' = ''' || (SELECT count(*) FROM queries) || ''' FOR UPDATE SKIP LOCKED'; END IF; END $$`,
+	} {
+		for _, slowIndexes := range [][]int{nil, {0}} {
+			f.write(`UPDATE queries SET sql = 'SELECT 1'; UPDATE accounts SET balance = 1 WHERE id = 1`)
+			request := f.prepare(source, slowIndexes...)
+			f.write(`UPDATE queries SET sql = 'TABLE unlocked_accounts'; UPDATE accounts SET balance = -1 WHERE id = 1`)
+			assert.Contains(t, f.requireRefused(request, model.ReasonSQLError).Message, "SKIP LOCKED", source)
+		}
+	}
+}
+
+func TestDynamicSQLWithoutSkipLockedLands(t *testing.T) {
+	f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'SELECT id FROM accounts WHERE id = 1';`)
+	for _, statements := range []string{
+		`EXECUTE query; INSERT INTO notes VALUES (1, 'use FOR UPDATE SKIP LOCKED')`,
+		`EXECUTE query || ' AND status <> ''FOR UPDATE SKIP LOCKED'' FOR UPDATE'`,
+		`EXECUTE query || ' AND status <> '':waitPolicy 1 '' FOR UPDATE NOWAIT'`,
+		`EXECUTE 'SELECT 1 AS ":waitPolicy 1 " FROM (' || query || ' FOR SHARE) locked'`,
+		`RAISE LOG 'plan:' USING DETAIL = ' :waitPolicy 1 '; EXECUTE query`,
+		`EXECUTE query; INSERT INTO ledger (account_id, amount) VALUES (1, 1)`,
+		`PERFORM run_quietly(query || ' FOR UPDATE')`,
+	} {
+		f.requireLanded(f.prepare(`DO $$ DECLARE query text := (SELECT sql FROM queries); BEGIN ` + statements + `; END $$`))
+	}
+}
+
+// This is expected to fail: the function's client_min_messages keeps the dump of the plan from the client.
+func TestSkipLockedThatOnlyTheLandingReachesWithoutMessagesIsRefused(t *testing.T) {
+	f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'SELECT 1';`)
+	request := f.prepare(`SELECT run_quietly(sql) FROM queries`)
+	f.write(`UPDATE queries SET sql = 'TABLE unlocked_accounts'`)
+	f.requireLanded(request)
+	t.Skip("expected failure: the proposal landed, although it can omit a locked row")
 }

@@ -57,15 +57,54 @@ func TestLockCancelsAnAutovacuum(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
-// This is expected to fail: after a SET the landing does not know the search path, and locks the name in every schema.
-func TestLockAfterSetLocksOneSchema(t *testing.T) {
+func TestAccessExclusiveLockWaitsForOpenReaders(t *testing.T) {
+	t.Parallel()
+	const deletion = `DELETE FROM accounts WHERE id > 80 AND NOT EXISTS (SELECT FROM notes WHERE account_id = id);`
+	for name, slowIndexes := range map[string][]int{"direct": nil, "view": {0}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			request := f.prepare(`LOCK notes, accounts;`+deletion, slowIndexes...)
+			reader := f.Connect(t)
+			pgtest.Execute(t, reader, `BEGIN; TABLE notes`)
+			f.requireLanded(f.prepare(`LOCK notes IN EXCLUSIVE MODE; INSERT INTO notes VALUES (85)`))
+			_, err := f.lander.NewLanding(request).Attempt(t.Context())
+			require.ErrorAs(t, err, new(*landing.ContentionError))
+			pgtest.Execute(t, reader, `INSERT INTO notes VALUES (90); COMMIT`)
+			// The fence then has to evaluate the view, in sessions that read both tables.
+			f.beforeFence = func() { f.write(`UPDATE accounts SET balance = balance + 1 WHERE id = 99`) }
+			f.requireLanded(request)
+			assert.Equal(t, "{85,90}", f.queryText(`SELECT array_agg(id ORDER BY id) FROM accounts WHERE id > 80`))
+		})
+	}
+}
+
+func TestLockUsesTheSearchPathOfItsPosition(t *testing.T) {
 	f := newFixture(t, `; CREATE SCHEMA tenant CREATE TABLE notes (account_id int)`)
-	const update = `UPDATE accounts SET balance = balance + 1 WHERE id = 1`
+	const update = `UPDATE public.accounts SET balance = balance + 1 WHERE id = 1;`
+	const setComputedPath = `SELECT set_config('search_path', lower('TENANT'), true);`
 	pgtest.Execute(t, f.Connect(t), `BEGIN; INSERT INTO tenant.notes VALUES (1)`)
-	f.requireLanded(f.prepare(`SET search_path = public; LOCK public.notes;` + update))
-	_, err := f.lander.NewLanding(f.prepare(`SET search_path = public; LOCK notes;` + update)).Attempt(t.Context())
-	require.ErrorAs(t, err, new(*landing.ContentionError), "the known failure is gone: require a landing here")
-	t.Skip("expected failure: ", err)
+	for source, locksTenant := range map[string]bool{
+		`SET search_path = public; LOCK notes;`:                                 false,
+		`SET LOCAL search_path = "$user", missing, public, tenant; LOCK notes;`: false,
+		`SET search_path = tenant; RESET search_path; LOCK notes;`:              false,
+		`SET timezone = 'Asia/Tokyo';` + update + `LOCK notes;`:                 false,
+		`LOCK notes; SET search_path = tenant;`:                                 false,
+		`LOCK notes;` + setComputedPath:                                         false,
+		setComputedPath + `SET SCHEMA 'public'; LOCK notes;`:                    false,
+		`SET search_path = tenant, public;` + update + `LOCK notes;`:            true,
+		`LOCK notes; SET search_path = tenant; LOCK notes; RESET search_path;`:  true,
+		`SET search_path = public;` + setComputedPath + `LOCK notes;`:           true,
+		`DO $$ BEGIN SET search_path = tenant; LOCK notes; END $$;`:             true,
+		`SET search_path = tenant; SET search_path FROM CURRENT; LOCK notes;`:   true,
+	} {
+		request := f.prepare(source + update)
+		if !locksTenant {
+			f.requireLanded(request)
+			continue
+		}
+		_, err := f.lander.NewLanding(request).Attempt(t.Context())
+		require.ErrorAs(t, err, new(*landing.ContentionError), source)
+	}
 }
 
 func TestFirstCommitOfConcurrentDetachPassesTheGate(t *testing.T) {

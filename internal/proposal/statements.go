@@ -60,7 +60,7 @@ func (p *fileParser) validateStatement(statement fileStatement, isQuery bool) er
 func (p *fileParser) addStatement(statement fileStatement) error {
 	line := p.getLine(statement.start)
 	if note := p.explainOmission(statement.node); note != "" {
-		p.addTableLocks(statement.node)
+		p.addTableLocks(statement.node, len(p.file.Statements))
 		p.file.SelectsIsolationLevel = p.file.SelectsIsolationLevel || len(p.file.Statements) == 0 && selectsIsolationLevel(statement.node)
 		p.addNote(line, note)
 		if note == commitNote && p.validator.hasTransactionState {

@@ -8,10 +8,16 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-const lockNote = "LOCK is taken just before the commit. It waits for open writers, and for no plain reader."
+const lockNote = "LOCK is taken just before the commit. It waits for the open transactions that hold a conflicting lock."
 
-// lockModes is in the order of PostgreSQL's lock levels. ACCESS EXCLUSIVE would also exclude pgland's own readers.
-var lockModes = []string{"ACCESS SHARE", "ROW SHARE", "ROW EXCLUSIVE", "SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE"}
+// The two strongest values of [TableLock.Mode].
+const (
+	LockExclusive       = "EXCLUSIVE"
+	LockAccessExclusive = "ACCESS EXCLUSIVE"
+)
+
+// lockModes is in the order of PostgreSQL's lock levels.
+var lockModes = []string{"ACCESS SHARE", "ROW SHARE", "ROW EXCLUSIVE", "SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", LockExclusive, LockAccessExclusive}
 
 // TableLock is one table of a LOCK statement. A landing takes it at the start of its fence.
 type TableLock struct {
@@ -20,6 +26,9 @@ type TableLock struct {
 	IncludesChildren bool
 	// Mode is the text between IN and MODE.
 	Mode string
+	// StatementCount is the number of [File.Statements] that start before the LOCK, and so
+	// can change its search path. It is 0 if Schema is set.
+	StatementCount int
 }
 
 // FormatStatement returns a LOCK statement for l.
@@ -34,12 +43,14 @@ func (l TableLock) FormatStatement() string {
 	return "LOCK TABLE " + name + " IN " + l.Mode + " MODE"
 }
 
-// addTableLocks records the tables of statement if that is a LOCK.
-func (p *fileParser) addTableLocks(statement *pg.Node) {
+// addTableLocks records the tables of statement if that is a LOCK. statementCount is [TableLock.StatementCount].
+func (p *fileParser) addTableLocks(statement *pg.Node, statementCount int) {
 	for _, node := range statement.GetLockStmt().GetRelations() {
 		table := node.GetRangeVar()
-		level := min(int(statement.GetLockStmt().Mode), len(lockModes))
-		lock := TableLock{Schema: table.Schemaname, Table: table.Relname, IncludesChildren: table.Inh, Mode: lockModes[level-1]}
+		lock := TableLock{Schema: table.Schemaname, Table: table.Relname, IncludesChildren: table.Inh, Mode: lockModes[statement.GetLockStmt().Mode-1]}
+		if lock.Schema == "" {
+			lock.StatementCount = statementCount
+		}
 		if !slices.Contains(p.file.TableLocks, lock) {
 			p.file.TableLocks = append(p.file.TableLocks, lock)
 		}

@@ -244,7 +244,7 @@ func (p *fileParser) omitBlockStatement(code []byte, tokens []*syntax.Token, lin
 		replacement = "PERFORM 1" // It sets FOUND and ROW_COUNT as the call does.
 	}
 	if note != "" {
-		p.addTableLocks(statements[0].Node)
+		p.addTableLocks(statements[0].Node, len(p.file.Statements)+1)
 		replaceTokens(code, tokens[:end], replacement)
 		p.addNote(line, note)
 	}

@@ -148,6 +148,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		return nil, err
 	}
 	program.BlindWrites = analysis.BlindWrites
+	program.Dependencies.IsOpaque = analysis.IsOpaque()
 	program.Dependencies.SoleWriters = analysis.ListSoleWriters()
 	err = transaction.StartTrace(ctx, analysis)
 	if err != nil {

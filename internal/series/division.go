@@ -179,11 +179,15 @@ func (d *Division) FormatPart(keyRange KeyRange) (string, error) {
 	if part.SelectsIsolationLevel {
 		source.WriteString("SET TRANSACTION ISOLATION LEVEL READ COMMITTED;\n")
 	}
-	for _, lock := range part.TableLocks {
-		fmt.Fprintf(&source, "%s;\n", lock.FormatStatement())
-	}
-	for _, statement := range part.Statements {
-		fmt.Fprintf(&source, "%s;\n", statement.SQL)
+	for index := range len(part.Statements) + 1 {
+		for _, lock := range part.TableLocks {
+			if lock.StatementCount == index {
+				fmt.Fprintf(&source, "%s;\n", lock.FormatStatement())
+			}
+		}
+		if index < len(part.Statements) {
+			fmt.Fprintf(&source, "%s;\n", part.Statements[index].SQL)
+		}
 	}
 	for _, check := range part.Checks {
 		fmt.Fprintf(&source, "-- pgland:check %s\n%s;\n", check.Name, check.SQL)

@@ -23,6 +23,6 @@ func TestPartKeepsTheLocksAndTheIsolationLevelOfItsFile(t *testing.T) {
 	require.NoError(t, err)
 	assert.True(t, part.SelectsIsolationLevel)
 	assert.Equal(t, []proposal.TableLock{
-		{Schema: "public", Table: "Rates", Mode: "SHARE"}, {Table: "accounts", IncludesChildren: true, Mode: "EXCLUSIVE"},
+		{Schema: "public", Table: "Rates", Mode: "SHARE"}, {Table: "accounts", IncludesChildren: true, Mode: "ACCESS EXCLUSIVE"},
 	}, part.TableLocks)
 }

@@ -154,7 +154,8 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 	}
 	reader.query.sql = report.SQL
 	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
-	reader.query.SkipsLockedRows = strings.Contains(text, `"LockRows"`) && proposal.HasSkipLocked(report.SQL)
+	reader.query.LocksRows = strings.Contains(text, `"LockRows"`)
+	reader.query.SkipsLockedRows = reader.query.LocksRows && proposal.HasSkipLocked(report.SQL)
 	// An SQL-standard function body has no text, and neither has the step of the deferred triggers.
 	reader.query.IsStep = report.SQL == stepSQL && stepSQL != ""
 	reader.query.IsInternal = isInternalCall(strings.Replace(callStack, report.SQL, "", 1))

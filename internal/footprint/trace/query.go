@@ -14,7 +14,8 @@ type Query struct {
 	IsInternal bool
 	// IsCopy is true for a statement that starts with [CopyPrefix].
 	IsCopy bool
-	// SkipsLockedRows is true if the statement locks rows and its text has SKIP LOCKED.
+	// LocksRows is true if the statement has a locking clause, and SkipsLockedRows if its text also has SKIP LOCKED.
+	LocksRows       bool
 	SkipsLockedRows bool
 	Scans           []*Scan
 	Conditions      []*Condition

@@ -18,6 +18,21 @@ BEGIN
   ORDER BY 1, setrole DESC, setdatabase DESC;
 END $$;
 
+-- Returns the settings of the server's command line, with their names in lower case. postmaster.opts
+-- has each argument in double quotes, without escapes. -e and -S are abbreviations of settings.
+CREATE OR REPLACE FUNCTION pgland.list_command_line_settings() RETURNS TABLE (name text, value text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT DISTINCT ON (1) lower(replace(split_part(assignment, '=', 1), '-', '_') COLLATE "C") COLLATE "default", substr(assignment, strpos(assignment, '=') + 1)
+  FROM (SELECT argument_number, CASE WHEN lag(argument) OVER (ORDER BY argument_number) IN ('-c', '-S')
+                                     THEN lag(argument) OVER (ORDER BY argument_number) || argument ELSE argument END AS option
+        FROM string_to_table(left(pg_read_file('postmaster.opts', true), -2), '" "') WITH ORDINALITY arguments (argument, argument_number)) options,
+    LATERAL (SELECT CASE WHEN left(option, 2) IN ('-c', '--') THEN substr(option, 3) WHEN left(option, 2) = '-S' AND option <> '-S' THEN 'work_mem=' || substr(option, 3)
+                         WHEN option = '-e' THEN 'datestyle=euro' END) assignments (assignment)
+  WHERE strpos(assignment, '=') > 0
+  ORDER BY 1, argument_number DESC;
+END $$;
+
 -- True if a login as the session's proposal role gets default_transaction_isolation = serializable.
 -- A runner overrides that setting at its login, which hides the server's value.
 CREATE OR REPLACE FUNCTION pgland.has_serializable_default() RETURNS boolean
@@ -25,10 +40,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN 'serializable' = lower(coalesce(
     (SELECT value FROM pgland.list_login_settings() WHERE name = 'default_transaction_isolation'),
-    (SELECT split_part(option, '=', 2) FROM string_to_table(pg_read_file('postmaster.opts', true), '"') WITH ORDINALITY options (option, option_number)
-     WHERE lower(replace(split_part(option, '=', 1), '-', '_') COLLATE "C")
-       IN ('default_transaction_isolation', '__default_transaction_isolation', '_cdefault_transaction_isolation')
-     ORDER BY option_number DESC LIMIT 1),
+    (SELECT value FROM pgland.list_command_line_settings() WHERE name = 'default_transaction_isolation'),
     (SELECT setting FROM pg_file_settings WHERE lower(name COLLATE "C") = 'default_transaction_isolation' ORDER BY seqno DESC LIMIT 1),
     '') COLLATE "C");
 END $$;
@@ -83,11 +95,7 @@ CREATE OR REPLACE FUNCTION pgland.find_custom_settings() RETURNS jsonb LANGUAGE 
 DECLARE
   names text[] := ARRAY(
     SELECT DISTINCT lower(name COLLATE "C") FROM (
-      SELECT name FROM pg_file_settings
-      UNION ALL
-      -- The file has each argument in double quotes. A setting follows -c or --, or is an argument of its own.
-      SELECT unnest(ARRAY[argument, substr(argument, 3)])
-      FROM string_to_table(pg_read_file('postmaster.opts', true), '"') option, replace(split_part(option, '=', 1), '-', '_') argument) configured
+      SELECT name FROM pg_file_settings UNION ALL SELECT name FROM pgland.list_command_line_settings()) configured
     WHERE name LIKE '%.%' AND current_setting(name, true) IS NOT NULL);
 BEGIN
   IF names = '{}' THEN
@@ -97,17 +105,18 @@ BEGIN
           WHERE starts_with(name, 'plpgsql.') OR name NOT IN (SELECT lower(s.name COLLATE "C") FROM pg_settings s WHERE context <> 'user'));
 END $$;
 
--- find_custom_settings for a branch host. It adds the values of the configuration files
--- that ALTER DATABASE or ALTER ROLE hides from the caller's session.
+-- find_custom_settings for a branch host. It adds the values of the configuration files and the
+-- command line that ALTER DATABASE or ALTER ROLE hides from the caller's session.
 CREATE OR REPLACE FUNCTION pgland.get_custom_settings() RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT pg_has_role(session_user, 'pgland', 'USAGE') THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
   RETURN pgland.find_custom_settings() || (
-    SELECT coalesce(jsonb_object_agg(lower(f.name COLLATE "C"), f.setting ORDER BY f.seqno), '{}')
-    FROM pg_file_settings f LEFT JOIN pg_settings s ON lower(s.name COLLATE "C") = lower(f.name COLLATE "C")
-    WHERE f.applied AND (s.name IS NULL OR s.context = 'user' OR s.name IN ('session_replication_role', 'lo_compat_privileges'))
+    SELECT coalesce(jsonb_object_agg(lower(f.name COLLATE "C"), f.setting ORDER BY f.seqno NULLS LAST), '{}')
+    FROM (SELECT name, setting, seqno FROM pg_file_settings WHERE applied UNION ALL SELECT name, value, NULL FROM pgland.list_command_line_settings()) f
+      LEFT JOIN pg_settings s ON lower(s.name COLLATE "C") = lower(f.name COLLATE "C")
+    WHERE (s.name IS NULL OR s.context = 'user' OR s.name IN ('session_replication_role', 'lo_compat_privileges'))
       AND lower(f.name COLLATE "C") IN (
         SELECT lower(split_part(entry, '=', 1) COLLATE "C") FROM pg_db_role_setting, unnest(setconfig) entry
         WHERE setrole IN (0, to_regrole(quote_ident(session_user))::oid) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))));
