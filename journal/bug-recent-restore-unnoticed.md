@@ -1,15 +1,26 @@
-# New servers did not notice a recent restore
+# Servers did not notice a restore
 
 A documented limit, found by the developers.
 
-**Symptom.** If only servers without a history saw a physical restore, and the backup was under ten minutes old, they sent its pending effects again.
+**Symptom.** Servers sent a restored database's pending effects again if none of them had confirmed a commit after the backup: they were new, or had been stopped before it.
 
-**Cause.** The ten minutes were a tolerance for restarts, and proved nothing.
+**Cause.** New servers tolerated ten minutes without a check, which proved nothing. Any history, however old, counted as proof that no restore had happened.
 
-**Fix.** Every physical restore starts PostgreSQL. A server without a history distrusts a database with open work that no server has checked since that start. A server with a history removes the suspicion if the database has all that it confirmed.
+**Fix.** Every physical restore starts PostgreSQL.
 
-Not covered: a server whose own history is older than the backup accepts the database. Only `pgland init --restored` helps then.
+- A server without a current history distrusts a database with open work that no server has checked since that start. A history is not current if the database has a
+  heartbeat of another server from over 10 s after its end. That server ran at the time of a possible backup, so it has the evidence, or removes the suspicion.
+- PostgreSQL keeps the label of the base backup from which it started. If the label has the present timeline, the node was not promoted, so it is a restore and no failover.
 
-**Cost.** If PostgreSQL restarts with open work, and every server restarts without its `state_directory`, an operator must run `pgland init`.
+**What no fix can detect.** Take two executions. In one, all servers stop, PostgreSQL restarts, and server A starts. In the other, all servers stop, the disk is
+snapshotted, server B starts and sends an email, the disk is reverted, and A starts while B stays away. A reads the same bytes in both, from the database's disk and from its own.
+It must continue in the first, so it sends the email in the second. A recovery to the end of an incomplete WAL archive equals a promotion in the same way.
+Only B, the receiver or the operator knows more. B stops all servers when it returns, and `pgland init --restored` is the operator's statement.
 
-**Test.** `TestNewServerDistrustsARecentlyRevertedDisk` and `TestServerWithAHistoryAdmitsNewServersAfterARestart` in `internal/primary`.
+Rejected: the change time of the data directory's files. A block-level snapshot keeps it, and a recursive `chown` at a container's start changes it, so ordinary restarts would need an operator.
+
+**Cost.** If PostgreSQL restarts with open work, a server that stopped or was cut off over 10 s before another waits until that one has checked the database. If that one never returns, or every server has
+lost its `state_directory`, an operator must run `pgland init`. Each server rewrites its history file five times a second, and syncs it once. The time is not measured.
+
+**Test.** `TestServerThatStoppedBeforeAnotherDistrustsARevertedDisk`, `TestBaseBackupIsDetectedWithoutAnyLaterHistory` and their neighbours in `internal/primary/history_test.go`.
+`TestServerWithAnOlderHistoryDistrustsARevertedDisk` is the undetectable case, and an expected failure.

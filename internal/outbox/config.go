@@ -47,6 +47,8 @@ type Config struct {
 	// MaxRetryDelay limits the delay between two attempts for one effect, which
 	// doubles from 250 ms. Zero selects DefaultMaxRetryDelay.
 	MaxRetryDelay duration.Duration `toml:"max_retry_delay,omitempty"`
+	// StateDirectory is the server's state_directory. If it is empty, no later process can prove that this one has exited.
+	StateDirectory string `toml:"-"`
 }
 
 // Destination is a webhook or an SMTP server. A zero field selects its default.

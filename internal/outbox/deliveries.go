@@ -44,18 +44,13 @@ var stateConditions = map[model.DeliveryState]string{
 	model.DeliveryFailed:    `state = 'failed'`,
 }
 
-// hasConnectedSenderCondition holds for a row e whose server has reported no result, and has not closed the session
-// that recorded the submission. A paused server keeps its sessions, and sends the final dot when it resumes.
-const hasConnectedSenderCondition = `(claim_token IS NOT NULL AND submission_pid IS NOT NULL AND EXISTS (
-	SELECT FROM pg_stat_get_activity(e.submission_pid) a WHERE a.backend_start <= e.submitted_at AND pg_get_userbyid(a.usesysid) = session_user))`
-
 var resolveQueries = map[model.Resolution]string{
 	model.ResolutionDelivered: `
 		UPDATE pgland.effects e SET state = 'delivered', delivered_at = now(), claim_token = NULL, resolved_by = $2
 		WHERE sequence_number = $1 AND state <> 'delivered' AND last_error <> '' AND attempt_count >= $3`,
 	model.ResolutionResend: `
 		UPDATE pgland.effects e SET state = 'pending', next_attempt_at = now(), claim_token = NULL, resolved_by = $2
-		WHERE sequence_number = $1 AND state IN ('in_doubt', 'failed') AND attempt_count = $3 AND NOT ` + hasConnectedSenderCondition,
+		WHERE sequence_number = $1 AND state IN ('in_doubt', 'failed') AND attempt_count = $3 AND NOT ` + hasOpenSubmissionCondition,
 }
 
 // Filter selects deliveries. A zero field selects all.
@@ -160,11 +155,12 @@ func (o *Outbox) ResolveDelivery(ctx context.Context, id int64, attemptCount int
 	}
 	delivery, err := o.GetDelivery(ctx, id)
 	if err == nil && !isChanged {
-		var pid int
-		if o.pool.QueryRow(ctx, `SELECT submission_pid FROM pgland.effects e WHERE sequence_number = $1 AND state = 'in_doubt' AND `+
-			hasConnectedSenderCondition, id).Scan(&pid) == nil {
-			return model.Delivery{}, fmt.Errorf("%w: the server that began delivery %d is still connected as database process %d, and may yet send it: "+
-				"let that server resume, or kill it; if its machine is gone, call pg_terminate_backend(%[3]d)", ErrNotResolvable, id, pid)
+		var senderID string
+		if o.pool.QueryRow(ctx, `SELECT sender_id FROM pgland.effects WHERE sequence_number = $1 AND state = 'in_doubt' AND `+
+			hasOpenSubmissionCondition, id).Scan(&senderID) == nil {
+			return model.Delivery{}, fmt.Errorf("%w: the server process %[3]s began delivery %[2]d, and may yet send it: "+
+				"let that process resume, or restart it with the same state_directory; if it is certain to have exited and that directory is lost, "+
+				"run `UPDATE pgland.effects SET sender_id = NULL WHERE sender_id = '%[3]s'` as a superuser", ErrNotResolvable, id, senderID)
 		}
 		return model.Delivery{}, fmt.Errorf("%w: delivery %d is %s with attempt_count %d, not in_doubt or failed with attempt_count %d",
 			ErrNotResolvable, id, delivery.State, delivery.AttemptCount, attemptCount)

@@ -148,6 +148,9 @@ func (d *dispatcher) updateQueue(ctx context.Context, claimLimit int) []*claim {
 		d.outbox.logger.Warn("outbox cannot be updated", "destination", d.name, "error", err)
 	}
 	if d.isDatabaseFailing = err != nil; !d.isDatabaseFailing {
+		for _, recorded := range d.unrecorded {
+			d.outbox.process.openTokens.Delete(recorded.claim.token)
+		}
 		d.unrecorded = nil
 	}
 	if len(claims) > 0 {
@@ -180,7 +183,8 @@ func (d *dispatcher) recordSubmission(ctx context.Context, claim *claim) error {
 	leaseEnd := time.Now().Add(leaseDuration)
 	ctx, cancel := context.WithDeadline(ctx, leaseEnd)
 	defer cancel()
-	isChanged, err := executeConfirmed(ctx, d.outbox.pool, markSubmittingQuery, claim.id, claim.token, leaseDuration)
+	d.outbox.process.openTokens.Store(claim.token, true)
+	isChanged, err := executeConfirmed(ctx, d.outbox.pool, markSubmittingQuery, claim.id, claim.token, leaseDuration, d.outbox.process.id)
 	if err != nil {
 		return fmt.Errorf("record the attempt on a majority: %w", err)
 	}

@@ -31,6 +31,7 @@ type Outbox struct {
 	pool            *primary.Pool
 	logger          *slog.Logger
 	metrics         *metrics
+	process         *senderProcess
 	dispatchers     []*dispatcher
 	submissionSlots chan struct{}
 	maxRetryDelay   time.Duration
@@ -41,8 +42,12 @@ type Outbox struct {
 // New returns an Outbox that is not yet running. It fails if config is invalid.
 // registerer may be nil.
 func New(pool *primary.Pool, config Config, logger *slog.Logger, registerer prometheus.Registerer) (*Outbox, error) {
+	process, err := newSenderProcess(config.StateDirectory)
+	if err != nil {
+		return nil, err
+	}
 	outbox := &Outbox{
-		pool: pool, logger: logger, metrics: newMetrics(registerer),
+		pool: pool, logger: logger, process: process, metrics: newMetrics(registerer),
 		submissionSlots: make(chan struct{}, maxConcurrentSubmissions),
 		maxRetryDelay:   cmp.Or(config.MaxRetryDelay.Duration(), DefaultMaxRetryDelay),
 		pollInterval:    defaultPollInterval,
@@ -73,6 +78,7 @@ func (o *Outbox) Run(ctx context.Context) error {
 	for _, dispatcher := range o.dispatchers {
 		goroutines.Go(func() { dispatcher.dispatchEffects(ctx) })
 	}
+	goroutines.Go(func() { o.releasePeriodically(ctx) })
 	o.reportBacklog(ctx)
 	goroutines.Wait()
 	return nil

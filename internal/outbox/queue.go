@@ -103,7 +103,7 @@ WHERE sequence_number = ANY (ARRAY(
 // The state is compared through a function so that the planner cannot choose
 // the index of pending effects, which it would have to scan completely.
 const markSubmittingQuery = `
-UPDATE pgland.effects SET state = 'submitting', next_attempt_at = now() + $3::interval, submission_pid = pg_backend_pid(), submitted_at = now()
+UPDATE pgland.effects SET state = 'submitting', next_attempt_at = now() + $3::interval, sender_id = $4
 WHERE sequence_number = $1 AND claim_token = $2 AND starts_with(state, 'pending')`
 
 // claim is the lease on one effect for one attempt.

@@ -76,14 +76,24 @@ func (s *smtpSender) sendEffect(ctx context.Context, effect model.Effect, record
 	if err != nil {
 		return newRetryOutcome(err)
 	}
+	// After a close or an exit of this process, the kernel would go on sending a queued final dot, even after a resend.
+	setLinger(session.socket, 0)
 	stopWatching := watchContext(ctx, session.socket)
 	result := s.submitEmail(ctx, session.Client, email, effect, recordSubmission)
 	if stopWatching() && result.state == model.DeliveryDelivered {
+		setLinger(session.socket, -1)
 		s.addSession(session)
 	} else {
 		_ = session.socket.Close()
 	}
 	return result
+}
+
+// setLinger is [net.TCPConn.SetLinger]. It fails only on a closed socket, which sends nothing.
+func setLinger(socket net.Conn, seconds int) {
+	if connection, isTCP := socket.(*net.TCPConn); isTCP {
+		_ = connection.SetLinger(seconds)
+	}
 }
 
 // watchContext interrupts socket when ctx ends. stop returns false if it has.

@@ -10,6 +10,8 @@ package primary
 //     selected. So no statement reaches it, not even a heartbeat.
 //  4. The verdict is stored on that node, where it stops the other servers too,
 //     until `pgland init` adopts the database.
+//  5. The time of the last successful comparison is kept too. A server that stopped
+//     while others went on cannot know what they did after a backup.
 
 import (
 	"context"
@@ -30,9 +32,11 @@ const (
 	historyInterval = time.Second
 	// numberQuery draws more than the 32 values that PostgreSQL logs in advance, so
 	// a backup from before any confirmation has a lower number.
-	numberQuery = `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`
+	numberQuery       = `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`
+	checkHistoryQuery = `
+		SELECT coalesce(pgland.check_history($1, $2, to_timestamp(nullif($3::bigint, 0) / 1e6)), ''), (extract(epoch FROM now()) * 1e6)::bigint`
 	// markFormat has a fixed width, so one write replaces the file's content.
-	markFormat = "%10d %20d\n"
+	markFormat = "%10d %20d %20d\n"
 )
 
 // historyMark is the highest timeline and number that were confirmed.
@@ -51,7 +55,9 @@ type history struct {
 	mutex    sync.Mutex
 	identity string
 	mark     historyMark
-	file     *os.File
+	// checkTime is the database's clock at the last check without a restore cause, in Unix microseconds, or 0.
+	checkTime int64
+	file      *os.File
 }
 
 // Option configures [Connect].
@@ -69,11 +75,18 @@ func WithHistory(directory string) Option {
 func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn) (cause string, err error) {
 	var identity string
 	var mark historyMark
+	var checkTime int64
 	if err = conn.QueryRow(ctx, `SELECT pgland.get_database_identity()`).Scan(&identity); err == nil {
-		mark, err = h.getMark(identity)
+		mark, checkTime, err = h.getMark(identity)
 	}
 	if err == nil { // The mark is older than the node's answer, so a sound node is never below it.
-		err = conn.QueryRow(ctx, `SELECT coalesce(pgland.check_history($1, $2), '')`, mark.timeline, mark.number).Scan(&cause)
+		err = conn.QueryRow(ctx, checkHistoryQuery, mark.timeline, mark.number, checkTime).Scan(&cause, &checkTime)
+	}
+	if err == nil && cause == "" {
+		h.mutex.Lock()
+		h.checkTime = checkTime
+		h.mutex.Unlock()
+		h.raiseMark(historyMark{}) // It only requests a save.
 	}
 	if pgError, ok := errors.AsType[*pgconn.PgError](err); ok {
 		switch pgError.Code {
@@ -90,27 +103,27 @@ func parseConfirmedTimeline(restoreCause string) (timeline uint32) {
 	return timeline
 }
 
-func (h *history) getMark(identity string) (historyMark, error) {
+func (h *history) getMark(identity string) (mark historyMark, checkTime int64, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if identity == h.identity {
-		return h.mark, nil
+		return h.mark, h.checkTime, nil
 	}
-	var mark historyMark
 	if h.directory != "" {
 		file, err := os.OpenFile(filepath.Join(h.directory, "history-"+identity), os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
-			return historyMark{}, fmt.Errorf("open the history in state_directory: %w", err)
+			return historyMark{}, 0, fmt.Errorf("open the history in state_directory: %w", err)
 		}
 		// A file that a power loss has damaged counts as empty.
 		if _, err := fmt.Fscan(file, &mark.timeline, &mark.number); err != nil {
 			mark = historyMark{}
 		}
-		_ = h.file.Close() // It can be nil.
+		_, _ = fmt.Fscan(file, &checkTime) // A file of an earlier version has none.
+		_ = h.file.Close()                 // It can be nil.
 		h.file = file
 	}
-	h.identity, h.mark = identity, mark
-	return mark, nil
+	h.identity, h.mark, h.checkTime = identity, mark, checkTime
+	return mark, checkTime, nil
 }
 
 func (h *history) raiseMark(mark historyMark) {
@@ -128,12 +141,12 @@ func (h *history) raiseMark(mark historyMark) {
 // saveMark does not hold the mutex during the write, so a slow disk delays no Confirm.
 func (h *history) saveMark(isSynced bool) error {
 	h.mutex.Lock()
-	file, mark := h.file, h.mark
+	file, mark, checkTime := h.file, h.mark, h.checkTime
 	h.mutex.Unlock()
 	if file == nil {
 		return nil
 	}
-	_, err := fmt.Fprintf(io.NewOffsetWriter(file, 0), markFormat, mark.timeline, mark.number)
+	_, err := fmt.Fprintf(io.NewOffsetWriter(file, 0), markFormat, mark.timeline, mark.number, checkTime)
 	if err == nil && isSynced {
 		err = file.Sync()
 	}

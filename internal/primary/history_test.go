@@ -1,11 +1,13 @@
 package primary_test
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -204,7 +206,81 @@ func TestServerWithAHistoryAdmitsNewServersAfterARestart(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// This is expected to fail: a history that ends before the backup cannot show what followed it.
+// insertHeartbeat records that another server ran a minute after the last check in stateDirectory.
+func (f *historyFixture) insertHeartbeat() {
+	paths, _ := filepath.Glob(filepath.Join(f.stateDirectory, "history-*"))
+	require.Len(f.t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(f.t, err)
+	var timeline, number, checkTime int64
+	_, _ = fmt.Sscan(string(content), &timeline, &number, &checkTime)
+	require.NoError(f.t, os.WriteFile(paths[0], fmt.Appendln(nil, timeline, number, checkTime-time.Minute.Microseconds()), 0o600))
+	f.Primary.Exec(f.t, `INSERT INTO pgland.servers VALUES ('other', 'other', now())`)
+}
+
+func TestServerThatStoppedBeforeAnotherDistrustsARevertedDisk(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.startServer().Close()
+	f.insertHeartbeat()
+	revert := f.takeDiskSnapshot()
+	f.Primary.Exec(t, `UPDATE pgland.effects SET state = 'delivered'`)
+	revert()
+	f.requireAdoption("cannot rule out a restore")
+}
+
+func TestServerThatRanLastAdmitsOtherServersAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.startServer().Close()
+	lastServer := &historyFixture{Cluster: f.Cluster, t: t, stateDirectory: t.TempDir()}
+	pool := lastServer.startServer()
+	f.insertHeartbeat()
+	pool.Close()
+	f.Primary.Kill(t)
+	f.Primary.Start(t)
+	_, err := f.connect(f.stateDirectory)
+	require.ErrorIs(t, err, install.ErrRestored)
+	lastServer.startServer().Close()
+	f.startServer().Close()
+}
+
+func TestServerThatStoppedBeforeAnotherAcceptsAFailover(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 1)
+	f.Primary.Exec(t, `UPDATE pgland.origin SET checked_at = now()`)
+	f.startServer().Close()
+	f.insertHeartbeat()
+	f.Primary.Kill(t)
+	f.Standbys[0].Promote(t)
+	_, err := f.connect(f.stateDirectory)
+	require.NoError(t, err)
+}
+
+func TestBaseBackupIsDetectedWithoutAnyLaterHistory(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.startServer().Close()
+	instance := f.Primary.Instance
+	backupDirectory := instance.DataDirectory + ".backup"
+	output, err := exec.CommandContext(t.Context(), instance.Binaries.GetPath("pg_basebackup"),
+		"--pgdata", backupDirectory, "--dbname", f.Primary.URL, "--checkpoint", "fast", "--no-sync").CombinedOutput()
+	require.NoError(t, err, string(output))
+	f.Primary.Exec(t, `UPDATE pgland.effects SET state = 'delivered'`)
+	f.Primary.Kill(t)
+	// Under root, PostgreSQL runs as another user.
+	require.NoError(t, exec.CommandContext(t.Context(), "chown", "-R", "--reference", instance.DataDirectory, backupDirectory).Run())
+	require.NoError(t, os.RemoveAll(instance.DataDirectory))
+	require.NoError(t, os.Rename(backupDirectory, instance.DataDirectory))
+	f.Primary.Start(t)
+	f.requireAdoption("base backup")
+
+	f.Primary.Kill(t)
+	f.Primary.Start(t)
+	f.startServer().Close()
+}
+
+// This is expected to fail: a disk snapshot from a time without a running server equals the disk after a restart.
 func TestServerWithAnOlderHistoryDistrustsARevertedDisk(t *testing.T) {
 	t.Parallel()
 	f := newHistoryFixture(t, 0)

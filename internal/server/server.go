@@ -101,7 +101,9 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) runServices(ctx context.Context, pool *primary.Pool) error {
 	registerMajorityGauge(ctx, s.registry, pool)
 	proposals := store.New(pool, s.logger)
-	effects, err := outbox.New(pool, s.config.Effects, s.logger, s.registry)
+	outboxConfig := s.config.Effects
+	outboxConfig.StateDirectory = s.config.StateDirectory
+	effects, err := outbox.New(pool, outboxConfig, s.logger, s.registry)
 	if err != nil {
 		return fmt.Errorf("start the outbox: %w", err)
 	}

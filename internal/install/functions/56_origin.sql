@@ -1,15 +1,17 @@
 -- Detection of a restored database, which may have forgotten landings and sent
 -- effects. Servers do not use one until `pgland init` has adopted it.
 --
--- There are four kinds of evidence:
+-- There are five kinds of evidence:
 --
 -- 1. The identity has changed: a dump, pg_upgrade or CREATE DATABASE ... TEMPLATE.
 -- 2. The timeline history has a recovery that stopped at a target.
 -- 3. A server has confirmed a higher number or timeline than the database has.
 --    That covers every physical backup, and a failover that lost commits.
--- 4. A server that has never confirmed anything here finds open work, and no server
---    has seen the database since its last start. That is only a suspicion, which a
---    server with a history removes if the database has all that it confirmed.
+-- 4. The primary was started from a base backup of its own timeline. A standby that was
+--    cloned from one gets a new timeline at its promotion.
+-- 5. A server finds open work, no server has seen the database since its last start, and the
+--    server's history is missing or ends before another server's last heartbeat. That is only a
+--    suspicion, which a server with a current history removes if the database has all that it confirmed.
 
 CREATE OR REPLACE FUNCTION pgland.get_database_identity() RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -28,6 +30,7 @@ BEGIN ATOMIC
   DELETE FROM pgland.origin;
   INSERT INTO pgland.origin VALUES (true, pgland.get_database_identity(), pgland.get_timeline(),
     setval('pgland.confirmations', greatest(nextval('pgland.confirmations'), (extract(epoch FROM now()) * 1e6)::bigint)));
+  UPDATE pgland.origin SET backup_label = encode(sha256(pg_read_binary_file('backup_label.old', true)), 'hex');
 END;
 
 -- Returns the stored or database-internal evidence of a restore, or NULL.
@@ -35,9 +38,15 @@ CREATE OR REPLACE FUNCTION pgland.find_restore_cause() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin pgland.origin := (SELECT o FROM pgland.origin o);
+  -- PostgreSQL gives backup_label this name when it starts from a backup. Its text can have any encoding.
+  backup_label bytea := pg_read_binary_file('backup_label.old', true);
 BEGIN
   IF origin.database_identity IS DISTINCT FROM pgland.get_database_identity() THEN
     RETURN 'it was loaded from a dump, upgraded or copied';
+  ELSIF position(format(E'\nSTART TIMELINE: %s\n', pgland.get_timeline())::bytea IN backup_label) > 0
+    AND encode(sha256(backup_label), 'hex') IS DISTINCT FROM origin.backup_label
+  THEN
+    RETURN 'it was started from a base backup';
   END IF;
   -- A line of a history file has a parent timeline, an LSN, and why recovery ended there.
   RETURN coalesce(origin.restore_cause, (
@@ -49,36 +58,44 @@ BEGIN
 END $$;
 
 -- Compares the database with the highest timeline and number that the calling
--- server has confirmed, which are 0 if it knows none. It stores evidence of a
--- restore for the other servers, and returns find_restore_cause.
-CREATE OR REPLACE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint) RETURNS text
+-- server has confirmed, which are 0 if it knows none. last_checked_at is the time of that server's
+-- last successful check, or NULL. It stores evidence of a restore for the other servers, and returns find_restore_cause.
+CREATE OR REPLACE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint, last_checked_at timestamptz DEFAULT NULL) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin pgland.origin := (SELECT o FROM pgland.origin o);
   cause text := pgland.find_restore_cause();
   suspicion_prefix constant text := 'no server has seen it since';
   has_history boolean := confirmed_number >= origin.first_confirmation;
+  -- The margin covers a history file's last unsynced second, and servers that fail together. A failover can set the clock back.
+  has_current_history boolean := has_history
+    AND NOT EXISTS (SELECT FROM pgland.servers WHERE heartbeat_at BETWEEN last_checked_at + interval '10 seconds' AND now());
   is_unchecked boolean := origin.checked_at < pg_postmaster_start_time();
 BEGIN
   IF session_user <> 'pgland' THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   ELSIF cause IS NOT NULL AND NOT (has_history AND starts_with(cause, suspicion_prefix)) THEN
     RETURN cause;
-  ELSIF has_history THEN
-    cause := CASE WHEN confirmed_timeline > pgland.get_timeline() OR confirmed_number > pg_sequence_last_value('pgland.confirmations')
-                  THEN format('it lacks commits that a server confirmed on timeline %s', confirmed_timeline) END;
+  ELSIF has_history AND (confirmed_timeline > pgland.get_timeline() OR confirmed_number > pg_sequence_last_value('pgland.confirmations')) THEN
+    has_current_history := true;
+    cause := format('it lacks commits that a server confirmed on timeline %s', confirmed_timeline);
+  ELSIF has_current_history THEN
+    cause := NULL;
+  ELSIF cause IS NOT NULL THEN
+    RETURN cause;
   ELSIF is_unchecked
     AND (EXISTS (SELECT FROM pgland.proposals WHERE state IN ('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing'))
          OR EXISTS (SELECT FROM pgland.effects WHERE state = 'pending'))
   THEN
     cause := format('%s %s, it has open proposals or pending effects, '
-                    'and a server without a history in its state_directory cannot rule out a restore', suspicion_prefix, origin.checked_at);
+                    'and a server without a current history in its state_directory cannot rule out a restore; '
+                    'after a restart of PostgreSQL, start the server that ran last', suspicion_prefix, origin.checked_at);
   END IF;
   IF cause IS DISTINCT FROM origin.restore_cause OR is_unchecked OR origin.checked_at NOT BETWEEN now() - interval '1 minute' AND now() THEN
     PERFORM set_config('synchronous_commit', 'off', true);
-    -- A concurrent check takes precedence over one without a history. No check removes evidence.
+    -- A concurrent check takes precedence over one without a current history. No check removes evidence.
     UPDATE pgland.origin o SET checked_at = now(), restore_cause = cause
-    WHERE starts_with(coalesce(o.restore_cause, suspicion_prefix), suspicion_prefix) AND (has_history OR o.checked_at = origin.checked_at);
+    WHERE starts_with(coalesce(o.restore_cause, suspicion_prefix), suspicion_prefix) AND (has_current_history OR o.checked_at = origin.checked_at);
     RETURN pgland.find_restore_cause();
   END IF;
   RETURN cause;
