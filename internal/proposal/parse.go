@@ -61,6 +61,9 @@ func (p *fileParser) parseScript(script string) error {
 	if err := p.extractSQL(script); err != nil {
 		return err
 	}
+	if err := syntax.CheckOperatorCount(p.text); err != nil {
+		return newError(0, "%v", err)
+	}
 	sections, err := p.splitSections()
 	if err != nil {
 		return err
