@@ -13,6 +13,8 @@ import (
 const (
 	// maxOperatorCount limits a tree, in which views and common table expressions count once for each reference.
 	maxOperatorCount = 1000
+	// minExpansionLimit is how often a common table expression can always be expanded. See checkExpansions.
+	minExpansionLimit = 8
 	// maxDriverCount limits the common table expressions that are tried as the driver of a statement.
 	maxDriverCount = 10
 	// maxValueKeyLength limits a key that is chosen among columns which identify nothing.
@@ -24,6 +26,8 @@ type lowerer struct {
 	analysis *Analysis
 	columns  columnFactory
 	inputs   map[*relation]*Input
+	// commonTableReferences has the shared operator of each reference to a common table expression.
+	commonTableReferences []operator
 }
 
 // reject ends the lowering with an [*UnsupportedError], which catchRejection returns.
@@ -87,6 +91,7 @@ func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
 	}
 	markUsed(plan.inputs...)
 	tree = &Tree{analysis: analysis, plan: plan, followers: rest, rows: extend(plan.source, plan.subqueries.definitions)}
+	l.checkExpansions(tree.rows)
 	references := mapSlice(tree.listScans(), func(source *scan) *Input { return source.input })
 	for _, call := range listParts[tableCall](listAllExpressions(tree.rows)...) {
 		call.input.HasHiddenReads = true
@@ -99,6 +104,20 @@ func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
 		input.ScanCount++
 	}
 	return tree, nil
+}
+
+// checkExpansions rejects a tree that expands a common table expression more often than the statement
+// has references. Only nested references multiply, and the SQL then grows exponentially with their depth.
+func (l *lowerer) checkExpansions(root operator) {
+	expansionCounts := map[operator]int{}
+	for _, source := range listOperators(root) {
+		expansionCounts[source]++
+	}
+	for _, shared := range l.commonTableReferences {
+		if expansionCounts[shared] > max(minExpansionLimit, len(l.commonTableReferences)) {
+			reject("nested common table expressions that would be expanded %d times", expansionCounts[shared])
+		}
+	}
 }
 
 func (l *lowerer) getInput(described *relation) *Input {

@@ -69,6 +69,7 @@ func (s *scope) lowerTable(table *pg.RangeVar) relationPlan {
 	lowerCommonTable := s.findCommonTable(table)
 	if lowerCommonTable != nil {
 		shared := lowerCommonTable()
+		s.lowerer.commonTableReferences = append(s.lowerer.commonTableReferences, shared.plan)
 		return s.lowerer.project(shared.plan, shared.names, listColumnValues(shared.columns))
 	}
 	described := s.lowerer.analysis.findRelation(table)
