@@ -3,6 +3,7 @@ package devcluster
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/process"
+	"github.com/pgland/pgland/model"
 )
 
 // Kind is what a process does.
@@ -267,7 +269,10 @@ func (p *Process) probe(ctx context.Context) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	// A drained branch host stays unready until an operator resumes it, even after a restart.
+	var readiness struct{ Status model.BranchHostState }
+	isDrained := p.Kind == KindBranchHost && json.NewDecoder(response.Body).Decode(&readiness) == nil && readiness.Status == model.BranchHostDraining
+	if response.StatusCode != http.StatusOK && !isDrained {
 		return fmt.Errorf("%s answered %s", request.URL, response.Status)
 	}
 	return nil

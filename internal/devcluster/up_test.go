@@ -82,6 +82,7 @@ func TestCommandLine(t *testing.T) {
 		require.Equal(t, expectedMode, info.Mode().Perm(), path)
 	}
 
+	requireSuccess(env + `"$pgland" branch-host drain ` + cluster.BranchHosts[0].Name) // The next `up` must not wait for its resumption.
 	requireSuccess(down + down)
 	for _, id := range tree {
 		require.False(t, id.IsRunning(), "process %d", id.PID)
