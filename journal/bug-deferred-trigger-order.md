@@ -10,6 +10,8 @@ Found by an independent model tester.
 
 A second tester found that a round took 80 ms among 2,000 deferred foreign keys, also for a change that queued no event. Rounds now run only after a write to a table with a deferrable trigger (`TestNoRoundRunsWithoutAWriteThatAConstraintTriggerWatches`).
 
-**Cost.** The refusal above. Each round reads `pg_constraint` three times, and names every deferred constraint, so in such a database a change that does queue an event can be refused under traffic. Fewer triggers run before the fence.
+A change that did queue one event there was still refused with `contention` after 123 s, under 300 inserts a second. A round now names the smaller of two sets: the initially deferred constraints, or the other deferrable ones after `ALL DEFERRED`. The early check of foreign keys names only those of written tables. The same change then landed in its first attempt (`TestDeferredTriggerNamesNoUnrelatedConstraint`).
+
+**Cost.** The refusal above. Each round reads `pg_constraint` several times. A database with thousands of constraints in both sets still has slow rounds. Fewer triggers run before the fence.
 
 **Tests.** `TestNestedDeferredTriggersFireInTheOrderOfCommit`, `TestNestedDeferredTriggersWithUnknownTimingAreRefused` and `TestDeferredTriggerDoesNotPrecedeAnEarlierOneThatWrites` in internal/landing.

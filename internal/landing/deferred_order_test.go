@@ -2,6 +2,7 @@ package landing_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -52,12 +53,24 @@ const lateTriggerSQL = `
 const createStepsSQL = `SELECT execute_command('CREATE TEMPORARY TABLE steps (step int);
 	CREATE CONSTRAINT TRIGGER run_step AFTER INSERT ON steps INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION run_step()');`
 
+const unrelatedForeignKeyCount = 100
+
+// formatForeignKeys returns DDL for unrelatedForeignKeyCount foreign keys with the clause timing.
+func formatForeignKeys(timing string) string {
+	return "CREATE TABLE links (id int PRIMARY KEY" + strings.Repeat(", FOREIGN KEY (id) REFERENCES links "+timing, unrelatedForeignKeyCount) + ");"
+}
+
 func TestNestedDeferredTriggersFireInTheOrderOfCommit(t *testing.T) {
 	t.Parallel()
-	for name, prefix := range map[string]string{"initial timing": "", "all deferred": "SET CONSTRAINTS ALL DEFERRED;"} {
+	for name, test := range map[string]struct{ schemaSQL, prefix string }{
+		"initial timing":             {},
+		"all deferred":               {prefix: "SET CONSTRAINTS ALL DEFERRED;"},
+		"many deferred constraints":  {schemaSQL: formatForeignKeys("INITIALLY DEFERRED")},
+		"many immediate constraints": {schemaSQL: formatForeignKeys("DEFERRABLE")},
+	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, nestedTriggersSQL)
-			source := prefix + `INSERT INTO tasks VALUES ('a'); INSERT INTO tasks VALUES ('b');`
+			f := newFixture(t, nestedTriggersSQL+test.schemaSQL)
+			source := test.prefix + `INSERT INTO tasks VALUES ('a'); INSERT INTO tasks VALUES ('b');`
 			f.write(`BEGIN;` + source + `COMMIT`)
 			expected := f.queryText(`TABLE trigger_log`)
 			f.write(`DELETE FROM subtasks; DELETE FROM parents; UPDATE trigger_log SET entries = ''`)
@@ -67,7 +80,22 @@ func TestNestedDeferredTriggersFireInTheOrderOfCommit(t *testing.T) {
 	}
 }
 
-// A round names every deferred constraint of the database, which takes too long for a fence.
+// SET CONSTRAINTS with the names of thousands of constraints takes longer than a fence.
+func TestDeferredTriggerNamesNoUnrelatedConstraint(t *testing.T) {
+	t.Parallel()
+	for _, timing := range []string{"INITIALLY DEFERRED", "DEFERRABLE"} {
+		t.Run(timing, func(t *testing.T) {
+			session := newFixture(t, nestedTriggersSQL+formatForeignKeys(timing)).connectRunner()
+			defer session.Close()
+			connection := session.GetConnection()
+			pgtest.Execute(t, connection, `BEGIN; SELECT pgland.begin_execution('secret', 1), set_config('pgland.statement_index', '0', true);
+				SELECT pgland.prepare_deferred_triggers(); INSERT INTO tasks VALUES ('a'); SELECT pgland.check_deferred_constraints('{}');
+				SELECT pgland.track_constraint_timing(false); SELECT pgland.run_deferred_triggers()`)
+			assert.Less(t, pgtest.QueryValue[int](t, connection, `SELECT pgland.count_constraint_lookups()::integer`), unrelatedForeignKeyCount)
+		})
+	}
+}
+
 func TestNoRoundRunsWithoutAWriteThatAConstraintTriggerWatches(t *testing.T) {
 	f := newFixture(t, nestedTriggersSQL)
 	session := f.connectRunner()

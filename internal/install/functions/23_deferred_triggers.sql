@@ -40,14 +40,25 @@ RETURN CASE
   WHEN current_setting('pgland.constraint_lookup_count', true) IS DISTINCT FROM pgland.count_constraint_lookups()
   THEN set_config('pgland.trigger_order', 'unknown', true) END;
 
--- Returns the argument of SET CONSTRAINTS for the initially deferred constraints, or NULL if another one has the name of one.
-CREATE OR REPLACE FUNCTION pgland.format_deferred_constraints() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Returns the argument of SET CONSTRAINTS for the deferrable constraints whose condeferred is is_deferred, or NULL
+-- if one with another timing has the name of one.
+CREATE OR REPLACE FUNCTION pgland.format_constraint_names(is_deferred boolean) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
-    SELECT CASE WHEN bool_and(is_deferred) THEN string_agg(name, ', ') END
-    FROM (SELECT format('%s.%I', connamespace::regnamespace, conname) AS name, bool_and(condeferred) AS is_deferred FROM pg_constraint
-          WHERE conname = ANY (ARRAY(SELECT conname FROM pg_constraint WHERE condeferred)) AND NOT pg_is_other_temp_schema(connamespace)
-          GROUP BY connamespace, conname HAVING bool_or(condeferred)) constraints);
+    SELECT CASE WHEN bool_and(is_uniform) THEN string_agg(name, ', ') END
+    FROM (SELECT format('%s.%I', connamespace::regnamespace, conname) AS name, bool_and(condeferred = is_deferred) AS is_uniform FROM pg_constraint
+          WHERE conname = ANY (ARRAY(SELECT conname FROM pg_constraint WHERE condeferrable AND condeferred = is_deferred)) AND NOT pg_is_other_temp_schema(connamespace)
+          GROUP BY connamespace, conname HAVING bool_or(condeferrable AND condeferred = is_deferred)) constraints);
+END $$;
+
+-- Returns the SQL that restores the initial timing after SET CONSTRAINTS ALL IMMEDIATE, or NULL if there is none.
+-- Each name costs about 40 microseconds, so it names the smaller of the two sets. pgland has a constraint in each.
+CREATE OR REPLACE FUNCTION pgland.format_timing_reset() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN coalesce(
+    CASE WHEN (SELECT 2 * count(*) FILTER (WHERE condeferred) > count(*) FROM pg_constraint WHERE condeferrable)
+         THEN 'SET CONSTRAINTS ALL DEFERRED; SET CONSTRAINTS ' || pgland.format_constraint_names(false) || ' IMMEDIATE' END,
+    'SET CONSTRAINTS ' || pgland.format_constraint_names(true) || ' DEFERRED');
 END $$;
 
 -- Follows begin_execution. It returns true if the caller must call track_constraint_timing.
@@ -71,7 +82,7 @@ BEGIN
   -- The probe fires at once, and sets 'initial', unless all constraints are deferred.
   PERFORM set_config('pgland.trigger_order', 'all', true), pgland.insert_trigger_event('probe');
   IF current_setting('pgland.trigger_order') = 'initial' THEN
-    IF pgland.format_deferred_constraints() IS NULL THEN
+    IF pgland.format_timing_reset() IS NULL THEN
       RETURN set_config('pgland.trigger_order', 'unknown', true) IS NULL;
     END IF;
   END IF;
@@ -86,7 +97,7 @@ BEGIN
   IF NEW.kind = 'probe' THEN
     PERFORM set_config('pgland.trigger_order', 'initial', true) WHERE state = 'all';
   ELSIF state IN ('all', 'initial') THEN
-    EXECUTE format('SET CONSTRAINTS %s DEFERRED', CASE state WHEN 'all' THEN 'ALL' ELSE pgland.format_deferred_constraints() END);
+    EXECUTE CASE state WHEN 'all' THEN 'SET CONSTRAINTS ALL DEFERRED' ELSE pgland.format_timing_reset() END;
     PERFORM set_config('pgland.trigger_order', 'queued', true), pgland.insert_trigger_event('round'), pgland.track_constraint_timing(false);
   ELSE
     PERFORM set_config('pgland.trigger_order', 'unknown', true);
@@ -118,6 +129,10 @@ BEGIN
   RETURN true;
 END $$;
 
+-- False if the transaction has written no row of target itself.
+CREATE OR REPLACE FUNCTION pgland.has_written_table(target oid) RETURNS boolean LANGUAGE sql
+RETURN pg_stat_get_xact_tuples_inserted(target) + pg_stat_get_xact_tuples_deleted(target) + pg_stat_get_xact_tuples_updated(target) > 0;
+
 -- False if no deferrable trigger of the user's can have an event. The order of the other events is then of no consequence.
 CREATE OR REPLACE FUNCTION pgland.has_constraint_trigger_writes() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -126,7 +141,7 @@ BEGIN
   END IF;
   RETURN EXISTS (
     SELECT FROM pg_constraint WHERE contype = 't' AND condeferrable AND connamespace <> 'pgland'::regnamespace
-      AND pg_stat_get_xact_tuples_inserted(conrelid) + pg_stat_get_xact_tuples_deleted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) > 0);
+      AND pgland.has_written_table(conrelid));
 END $$;
 
 -- Returns a number that grows with each write that can queue a deferrable event, once a trigger of the user's can have one.
@@ -185,6 +200,7 @@ DECLARE
       SELECT format('%s.%I', connamespace::regnamespace, conname) AS name FROM pg_catalog.pg_constraint
       GROUP BY connamespace, conname
       HAVING bool_and(condeferred AND (contype = 'f' OR contype = 't' AND coalesce(pg_partition_root(conrelid), conrelid) = ANY (trigger_tables)))
+        AND bool_or(condeferred AND (pgland.has_written_table(conrelid) OR pgland.has_written_table(confrelid)))
         AND has_schema_privilege(connamespace, 'USAGE')) deferred);
 BEGIN
   IF names IS NOT NULL THEN
