@@ -17,7 +17,7 @@ That tester also showed that the first fix refused three forms of a modification
 Failed attempt: testing only `IF`, `WHEN` and the outermost `WHERE`, and accepting any test of `TG_OP`. A third tester's ledger gained a credit through a join condition,
 and through a branch for `INSERT` alone. Audit triggers with a cast, a row comparison or `CASE TG_OP` were refused. The body is now pruned for each event,
 each filter of an appending statement is tested, and a comparison is symmetric if its operands are equal trees once `OLD` and `NEW` are exchanged.
-So an inner join to another table, or `ON CONFLICT`, makes the table no log. The appended values are not analysed.
+So an inner join to another table, or `ON CONFLICT`, makes the table no log.
 
 **Cost.** An undo is refused if triggers rebuild rows under new keys, if the landing wrote a ledger both directly and through a trigger, or if a trigger updated a table that the role cannot read. The first two landed a wrong result before.
 

@@ -188,31 +188,33 @@ func combineChain(schema *Schema, chain []rowlog.Write) (*change, error) {
 		return nil, newError("its role cannot read every row of table %s, which it wrote", stored.Name)
 	}
 	combined := &change{table: schema.tables[stored.Name]}
-	hasDirectWrite := false
-	var versions []model.Row
+	var rows, directRows, triggerRows []model.RowChange
 	for _, write := range chain {
-		rows, err := write.Parse()
+		next, err := write.Parse()
 		if err != nil {
 			return nil, err
 		}
-		versions = append(versions, rows.Before, rows.After)
-		combined.isFromTrigger = combined.isFromTrigger || write.IsFromTrigger
-		hasDirectWrite = hasDirectWrite || !write.IsFromTrigger
+		rows = append(rows, next)
+		if write.IsFromTrigger {
+			triggerRows = append(triggerRows, next)
+		} else {
+			directRows = append(directRows, next)
+		}
 	}
-	combined.original = versions[0]
-	combined.landed = versions[len(versions)-1]
+	combined.isFromTrigger = len(triggerRows) > 0
+	combined.original = rows[0].Before
+	combined.landed = rows[len(rows)-1].After
 	if combined.original != nil || combined.landed != nil {
 		combined.columns = slices.Clone(combined.table.storedColumns)
 	}
 	if combined.getOperation() != model.OperationUpdate {
 		return combined, nil
 	}
-	// If a statement cancelled a trigger's write, the undo must cancel that trigger's next one.
-	if !hasDirectWrite || !combined.isFromTrigger {
-		versions = []model.Row{combined.landed}
-	}
 	combined.columns = slices.DeleteFunc(combined.columns, func(column string) bool {
-		return !slices.ContainsFunc(versions, func(row model.Row) bool { return row != nil && !isEqualValue(row[column], combined.original[column]) })
+		isChanged := func(row model.RowChange) bool { return !isEqualValue(row.Before[column], row.After[column]) }
+		// If a statement cancelled a trigger's write, the undo must cancel that trigger's next one.
+		isCancelled := slices.ContainsFunc(directRows, isChanged) && slices.ContainsFunc(triggerRows, isChanged)
+		return !isCancelled && isEqualValue(combined.original[column], combined.landed[column])
 	})
 	return combined, nil
 }

@@ -19,12 +19,13 @@ type ending struct {
 	referenceQueries []string
 	resultQueries    []string
 	outcomeQueries   []string
+	amountQueries    []string
 }
 
 func (e ending) String() string {
 	return strings.Join(e.corrections, "") + formatCheck("unchanged_since_landing", e.valueQueries) +
 		formatCheck("unreferenced_since_landing", e.referenceQueries) + formatCheck("restored_despite_triggers", e.resultQueries) +
-		formatCheck("nothing_else_changed", e.outcomeQueries)
+		formatCheck("nothing_else_changed", e.outcomeQueries) + formatCheck("ledger_amounts_cancel", e.amountQueries)
 }
 
 // buildEnding also writes the data tables that the ending needs. tables has those of all changes.

@@ -9,6 +9,13 @@ SELECT pgland.escape_text(json_build_object(
     FROM pg_index WHERE (indisunique OR indisexclusion) AND indimmediate),
   'identity_columns', (
     SELECT json_agg(json_build_object('oid', attrelid::bigint, 'columns', ARRAY[attname])) FROM pg_attribute WHERE attidentity = 'a' AND NOT attisdropped),
+  'numeric_columns', (
+    SELECT json_agg(json_build_object('oid', oid::bigint, 'columns', ARRAY(
+      SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+      WHERE attrelid = c.oid AND attnum > 0 AND typoutput = ANY ('{int2out,int4out,int8out,numeric_out,float4out,float8out,cash_out}'::regproc[]))))
+    FROM pg_class c WHERE relkind IN ('r', 'p') AND NOT relispartition),
+  'document_table_oids', ARRAY(
+    SELECT DISTINCT attrelid::bigint FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE typname IN ('json', 'jsonb', 'hstore')),
   'partition_columns', (
     SELECT json_agg(json_build_object('oid', partrelid::bigint, 'columns', pgland.list_column_names(partrelid, partattrs::int2[]))) FROM pg_partitioned_table),
   'triggers', (
@@ -17,7 +24,8 @@ SELECT pgland.escape_text(json_build_object(
       'arguments', string_to_array(encode(tgargs, 'escape'), '\000')))
     FROM pg_trigger WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, 'pgland_')),
   'functions', (
-    SELECT json_agg(json_build_object('oid', p.oid::bigint, 'name', proname, 'definition', pg_get_functiondef(p.oid)))
+    SELECT json_agg(json_build_object('oid', p.oid::bigint, 'name', proname, 'definition', pg_get_functiondef(p.oid), 'parameter_names', ARRAY(
+      SELECT name FROM unnest(proargnames, proargmodes) parameters (name, mode) WHERE name IS NOT NULL AND coalesce(mode, 'i') NOT IN ('o', 't'))))
     FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
     WHERE lanname IN ('sql', 'plpgsql') AND pgland.is_user_schema(nspname)),
   'has_deferrable_constraint', EXISTS (SELECT FROM pg_constraint WHERE condeferrable AND NOT condeferred AND contype <> 't'),

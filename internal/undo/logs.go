@@ -13,7 +13,7 @@ import (
 // triggers will append the reversal. Deleting the landing's entries too would revert twice.
 //
 // The undo is refused unless its triggers then append to target and do nothing else to it. It is also
-// refused if they append to a table that is no log. writesByTable has all writes of the landing.
+// refused if they append to a table that is no log. writesByTable has all writes of the landing. It sets target.lacksInverseEntries.
 func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) bool {
 	if slices.ContainsFunc(writesByTable[target], func(write rowlog.Write) bool { return !write.IsFromTrigger || write.Before != nil }) {
 		return false
@@ -28,19 +28,44 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 			continue
 		}
 		visibleEvents, hiddenEvents, directedEvents := s.getAppendingEvents(source, target)
+		isHistory := s.appendsOneRowForUpdate(source, target)
 		for _, write := range writes {
 			events := triggerInsert | triggerDelete
 			if write.Before != nil && write.After != nil {
 				events = triggerUpdate
 			}
 			isSymmetric := (visibleEvents|hiddenEvents)&events == events
-			if directedEvents&events != 0 || !isSymmetric && visibleEvents&events != 0 {
+			lacksInverse := !isSymmetric && visibleEvents&events != 0
+			if directedEvents&events != 0 || lacksInverse && !isHistory {
 				return false
 			}
+			target.lacksInverseEntries = target.lacksInverseEntries || lacksInverse
 			appendsAgain = appendsAgain || isSymmetric
 		}
 	}
 	return appendsAgain && !s.referencesInsertedRow(target, writesByTable)
+}
+
+// appendsOneRowForUpdate reports whether target is a history of source. If it gets one row for an update, that row is
+// a version, or it has a computed difference, which must cancel. So the inverse of an insert or a delete needs no row.
+func (s *Schema) appendsOneRowForUpdate(source, target *table) bool {
+	rowCount := 0
+	for _, current := range source.triggers {
+		if !current.hasType(triggerUpdate) {
+			continue
+		}
+		writes := s.getEventWrites(current, triggerUpdate)
+		for _, insert := range writes.flow.inserts {
+			if insert.Relation.Relname != target.Name {
+				continue
+			}
+			if writes.dependsOnDirection || insert.SelectStmt == nil {
+				return false
+			}
+			rowCount += len(listRows(insert.SelectStmt.GetSelectStmt()))
+		}
+	}
+	return rowCount == 1
 }
 
 // getAppendingEvents returns the events on source whose triggers insert into target, those whose triggers may do

@@ -75,14 +75,19 @@ func (v *valueIndex) findNodes(target *table, columns []string, row model.Row, r
 	return v.adders[key], v.removers[key]
 }
 
-// buildGraph orders changes as foreign keys and unique indexes require.
-func buildGraph(changes []*change) (nodes []*node) {
-	index := valueIndex{nodesByTable: map[*table][]*node{}, adders: map[version]*node{}, removers: map[version]*node{}, isIndexed: map[version]bool{}}
+func indexChanges(changes []*change) (nodes []*node, index valueIndex) {
+	index = valueIndex{nodesByTable: map[*table][]*node{}, adders: map[version]*node{}, removers: map[version]*node{}, isIndexed: map[version]bool{}}
 	for _, change := range changes {
 		n := &node{change: change}
 		nodes = append(nodes, n)
 		index.nodesByTable[n.table] = append(index.nodesByTable[n.table], n)
 	}
+	return nodes, index
+}
+
+// buildGraph orders changes as foreign keys and unique indexes require.
+func buildGraph(changes []*change) []*node {
+	nodes, index := indexChanges(changes)
 	for _, n := range nodes {
 		for _, key := range n.table.foreignKeys {
 			if !n.changesAny(key.Columns) || index.nodesByTable[key.parent] == nil {

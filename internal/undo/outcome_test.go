@@ -96,6 +96,10 @@ func TestUndoIsRefusedIfItWritesMoreThanTheInverse(t *testing.T) {
 		"a ledger with a direct entry": {schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO ledger VALUES (1, 0)`, expected: "public.ledger (1,-10)"},
 		"a ledger that gets no reversal": {
 			schema: strings.Replace(ledgerSQL, "FOR EACH ROW", "FOR EACH ROW WHEN (current_setting('app.audit', true) = 'on')", 1),
+			change: `SET LOCAL app.audit = 'on'; UPDATE accounts SET balance = 10`, expected: "public.ledger account_id=1, sum of amount=10",
+		},
+		"a history that gets no new version": {
+			schema: strings.NewReplacer("FOR EACH ROW", "FOR EACH ROW WHEN (current_setting('app.audit', true) = 'on')", " - OLD.balance", "").Replace(ledgerSQL),
 			change: `SET LOCAL app.audit = 'on'; UPDATE accounts SET balance = 10`, expected: "appends no row to table public.ledger",
 		},
 		"a ledger whose trigger fires in one direction": {
@@ -159,6 +163,17 @@ func TestUndoUpdatesRowsInPlace(t *testing.T) {
 		"a keyless parent with an added column": {
 			schema: `CREATE TABLE p (id int UNIQUE, name text); CREATE TABLE c (id int REFERENCES p (id) ON DELETE CASCADE); INSERT INTO p VALUES (1, 'a'); INSERT INTO c VALUES (1)`,
 			change: `UPDATE p SET name = 'b'`, later: `ALTER TABLE p ADD phone int; UPDATE p SET phone = 5`, query: `SELECT p::text FROM p JOIN c USING (id)`, expected: "(1,a,5)",
+		},
+		"a reference that the landing set again after replacing its parent": {
+			schema: triggerSchemaSQL + ";" + triggerRowsSQL,
+			change: `WITH deleted AS (DELETE FROM products WHERE id = 3 RETURNING *) INSERT INTO products SELECT id + 10, sku FROM deleted;
+				DELETE FROM lines WHERE id = 4; UPDATE lines SET amount = amount + 6; UPDATE lines SET sku = 3`,
+			query: `SELECT string_agg(p.id::text, '' ORDER BY l.id) FROM lines l JOIN products p USING (sku)`, expected: "1234",
+		},
+		"a later write to a counter without a net change": {
+			schema: propertySchemaSQL + ";" + propertyRowsSQL,
+			change: `UPDATE orders SET account_id = 2 WHERE id = 1; UPDATE accounts SET note = 'x'`, later: `UPDATE orders SET account_id = 3 WHERE id = 1`,
+			query: `SELECT string_agg(concat(order_count, note), '' ORDER BY id) FROM accounts`, expected: "11300",
 		},
 		"a row that moved to another partition": {
 			schema: `CREATE TABLE t (id int, region text, note text, PRIMARY KEY (id, region)) PARTITION BY LIST (region);

@@ -19,6 +19,18 @@ func countConflictingUpdates(changes []*change) int {
 	return len(filterChanges(changes, (*change).isConflictingUpdate))
 }
 
+// movesReferencedValue reports whether changes take a referenced value from one row and give it to another. The
+// foreign key's action then also writes references that have no net change, and only their phases restore those.
+func movesReferencedValue(changes []*change) bool {
+	nodes, index := indexChanges(changes)
+	return slices.ContainsFunc(nodes, func(n *node) bool {
+		return slices.ContainsFunc(n.table.referencingKeys, func(key *foreignKey) bool {
+			adder, remover := index.findNodes(n.table, key.ReferencedColumns, n.landed, key.ReferencedColumns)
+			return adder != nil && remover != nil && adder != remover
+		})
+	})
+}
+
 // orderStepsByPhase reverts writes through the intermediate values with which the
 // landing avoided a cycle, as in a swap of two unique values.
 func orderStepsByPhase(schema *Schema, writes []rowlog.Write) (steps []step, err error) {

@@ -47,13 +47,23 @@ type table struct {
 	// identityColumns are GENERATED ALWAYS AS IDENTITY, so no update can set them.
 	identityColumns  []string
 	partitionColumns []string
-	triggers         []trigger
+	numericColumns   []string
+	// hasDocumentColumn is true if a column of json, jsonb or hstore can hold a whole row.
+	hasDocumentColumn bool
+	triggers          []trigger
 
 	// Build sets the other fields for the tables that the landing wrote.
 
 	// storedColumns omits generated columns, and those that were added after the landing.
 	storedColumns  []string
 	stampedColumns []string
+	// In a log, the sum of each of amountColumns must be restored for each value of accountColumns.
+	amountColumns  []string
+	accountColumns []string
+	// hasOnlyDifferences is true if each amount is a difference between the new and the old row.
+	hasOnlyDifferences bool
+	// lacksInverseEntries is true if a log got a row for an insert or a delete, and gets none for its inverse, or the reverse.
+	lacksInverseEntries bool
 	// writtenChildren are the inheritance children in whose trees the landing wrote.
 	writtenChildren []*table
 }
@@ -68,6 +78,8 @@ type columnList struct {
 type details struct {
 	Indexes                 []columnList `json:"indexes"`
 	IdentityColumns         []columnList `json:"identity_columns"`
+	NumericColumns          []columnList `json:"numeric_columns"`
+	DocumentTableOIDs       []uint32     `json:"document_table_oids"`
 	PartitionColumns        []columnList `json:"partition_columns"`
 	Triggers                []trigger    `json:"triggers"`
 	Functions               []function   `json:"functions"`
@@ -138,6 +150,16 @@ func (d details) addColumnLists(rootsByOID map[uint32]*table) {
 	for _, identity := range d.IdentityColumns {
 		if root := rootsByOID[identity.OID]; root != nil {
 			root.identityColumns = mergeColumns(root.identityColumns, identity.Columns)
+		}
+	}
+	for _, numeric := range d.NumericColumns {
+		if root := rootsByOID[numeric.OID]; root != nil {
+			root.numericColumns = numeric.Columns
+		}
+	}
+	for _, oid := range d.DocumentTableOIDs {
+		if root := rootsByOID[oid]; root != nil {
+			root.hasDocumentColumn = true
 		}
 	}
 	for _, partitioning := range d.PartitionColumns {

@@ -105,8 +105,13 @@ func (i invocation) comparesVersions(comparison *pg.A_Expr) bool {
 	if _, operator := syntax.SplitName(comparison.Name); operator != "=" && operator != "<>" || !slices.Contains(kinds, comparison.Kind) {
 		return false
 	}
-	left := i.normalizeOperand(comparison.Lexpr, map[string]string{"old": "old", "new": "new"})
-	right := i.normalizeOperand(comparison.Rexpr, map[string]string{"old": "new", "new": "old"})
+	return i.hasOppositeOperands(comparison)
+}
+
+// hasOppositeOperands reports whether the operands of operation are one expression over the old and over the new row.
+func (i invocation) hasOppositeOperands(operation *pg.A_Expr) bool {
+	left := i.normalizeOperand(operation.Lexpr, map[string]string{"old": "old", "new": "new"})
+	right := i.normalizeOperand(operation.Rexpr, map[string]string{"old": "new", "new": "old"})
 	return left != nil && right != nil && proto.Equal(left, right)
 }
 

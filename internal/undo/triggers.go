@@ -1,7 +1,7 @@
 package undo
 
-// What this file concludes from the bodies of triggers only selects the statements and
-// the declarations of an undo. A wrong conclusion makes the undo's checks refuse it.
+// What this file concludes from the bodies of triggers selects the statements of an undo, which its
+// checks verify, and the exceptions from those checks, which its notes declare.
 
 import (
 	"maps"
@@ -45,6 +45,8 @@ type function struct {
 	OID        uint32 `json:"oid"`
 	Name       string `json:"name"`
 	Definition string `json:"definition"`
+	// ParameterNames has those of the input parameters.
+	ParameterNames []string `json:"parameter_names"`
 }
 
 // parseBody returns nil if the function's body is not visible.
@@ -69,6 +71,7 @@ type functionWrites struct {
 	hasHiddenSQL bool
 	// dependsOnDirection is true if it has a condition that can hold for a write and not for its inverse.
 	dependsOnDirection bool
+	flow               valueFlow
 }
 
 func (s *Schema) getFunctionWrites(oid uint32) *functionWrites {
@@ -98,6 +101,7 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, call invo
 	if body == nil {
 		return
 	}
+	writes.flow.addBody(body)
 	for _, fragment := range body.Fragments {
 		writes.dependsOnDirection = writes.dependsOnDirection || s.isDirectedFragment(fragment, body, call)
 		syntax.Walk(fragment.Node, func(node any) bool {
@@ -111,6 +115,7 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, call invo
 			case *pg.FuncCall:
 				_, name := syntax.SplitName(node.Funcname)
 				for _, calleeOID := range s.functionOIDs[name] {
+					writes.flow.addCall(node, s.functions[calleeOID])
 					s.addFunctionWrites(writes, calleeOID, invocation{}, isVisited)
 				}
 			}

@@ -54,17 +54,27 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 		return model.Undo{}, newError("it changed no value")
 	}
 	steps, hasCycle := orderSteps(changes)
-	if hasCycle || countConflictingUpdates(changes) > 1 {
+	if hasCycle || countConflictingUpdates(changes) > 1 || movesReferencedValue(changes) {
 		steps, err = orderStepsByPhase(schema, writes)
 	}
 	if err != nil {
 		return model.Undo{}, err
+	}
+	for _, log := range logs {
+		schema.setAmountColumns(log, tables, logs)
 	}
 	notes := slices.Concat(landing.Notes, schema.describeExceptions(tables, logs))
 	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}}
 	file.writeHeader(landing, notes)
 	file.writeTargets(tables, logs)
 	ending := file.buildEnding(schema, tables, changes)
+	for _, log := range logs {
+		query, err := file.buildAmountQuery(log, writesByTable[log])
+		if err != nil {
+			return model.Undo{}, err
+		}
+		ending.amountQueries = append(ending.amountQueries, query)
+	}
 	if schema.hasDeferrableConstraint {
 		file.WriteString("\nSET CONSTRAINTS ALL DEFERRED;\n")
 	}
@@ -114,6 +124,10 @@ func (s *Schema) groupWrites(writes []rowlog.Write) (tables []*table, writesByTa
 func (s *Schema) describeExceptions(tables, logs []*table) (notes []string) {
 	for _, log := range logs {
 		notes = append(notes, fmt.Sprintf("The writes to %s are not reverted. Triggers appended them, and the undo's triggers must append to it too.", log.QualifiedName))
+		for _, column := range log.amountColumns {
+			notes = append(notes, fmt.Sprintf("Triggers compute column %s of %s, so its sum must be restored. "+
+				"If it is no amount, remove it from the check ledger_amounts_cancel.", quoteName(column), log.QualifiedName))
+		}
 	}
 	for _, t := range tables {
 		if s.receivesAppends(t, tables) {

@@ -1,0 +1,79 @@
+package undo
+
+// A log's rows stay because the undo's triggers append their reversal. A value that those triggers
+// only copy records a row. Any number that they compute may be an amount, so the check
+// ledger_amounts_cancel requires that its sum over the rows of the landing and of the undo is 0.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/rowlog"
+)
+
+// classifyLogColumn returns the kind of the values that the triggers of sources append to column of log.
+func (s *Schema) classifyLogColumn(log *table, column string, sources []*table) (kind valueKind) {
+	for _, source := range sources {
+		// Hidden SQL is taken to compute amounts unless log can hold whole rows of source.
+		isHistory := log.hasDocumentColumn || !slices.ContainsFunc(source.Columns, func(own catalog.Column) bool { return log.FindColumn(own.Name) < 0 })
+		for _, current := range source.triggers {
+			writes := s.getFunctionWrites(current.FunctionOID)
+			kind = max(kind, writes.flow.classifyColumn(log, column))
+			if writes.hasHiddenSQL && !current.hasType(triggerBeforeRow) && !isHistory && !s.receivesAppends(log, sources) {
+				return kindComputed
+			}
+		}
+	}
+	return kind
+}
+
+// setAmountColumns sets log.amountColumns and log.accountColumns. tables has the written tables that are no logs.
+func (s *Schema) setAmountColumns(log *table, tables, logs []*table) {
+	sources := slices.Concat(tables, logs)
+	log.hasOnlyDifferences = true
+	for _, column := range log.storedColumns {
+		isAccount := slices.ContainsFunc(log.foreignKeys, func(key *foreignKey) bool {
+			return slices.Contains(key.Columns, column) && !slices.Contains(logs, key.parent)
+		})
+		switch kind := s.classifyLogColumn(log, column, sources); {
+		case isAccount && kind == kindCopied:
+			log.accountColumns = append(log.accountColumns, column)
+		case kind >= kindDifference && slices.Contains(log.numericColumns, column) && !log.isConstrained(column):
+			log.hasOnlyDifferences = log.hasOnlyDifferences && kind == kindDifference
+			log.amountColumns = append(log.amountColumns, column)
+		}
+	}
+}
+
+// buildAmountQuery finds the accounts of log whose amounts do not cancel. writes are those of the landing to log.
+func (f *fileWriter) buildAmountQuery(log *table, writes []rowlog.Write) (string, error) {
+	isReadable := !slices.ContainsFunc(writes, func(write rowlog.Write) bool { return !write.Table.IsReadable })
+	switch {
+	case len(log.amountColumns) == 0, !isReadable && log.hasOnlyDifferences && !log.lacksInverseEntries:
+		return "", nil
+	case !isReadable:
+		return fmt.Sprintf(`SELECT %s AS "table", 'the role cannot read the amounts; compare them, and delete this query' AS "key"`, syntax.QuoteLiteral(log.QualifiedName)), nil
+	}
+	entries := make([]*change, len(writes))
+	for index, write := range writes {
+		rows, err := write.Parse()
+		if err != nil {
+			return "", err
+		}
+		entries[index] = &change{landed: rows.After}
+	}
+	columns := slices.Concat(log.accountColumns, log.amountColumns)
+	key := joinNonEmpty(", ', ', ", log.formatColumns(log.accountColumns, ", ', ', ", "{label}, t.{column}"),
+		log.formatColumns(log.amountColumns, ", ', ', ", "'sum of ', {label}, sum(t.{column})"))
+	grouping := ""
+	if len(log.accountColumns) > 0 {
+		grouping = "GROUP BY " + log.formatColumns(log.accountColumns, ", ", "t.{column}") + " "
+	}
+	return fmt.Sprintf("SELECT %s AS \"table\", concat(%s) AS \"key\" FROM (\n  SELECT %s FROM %s t\n  UNION ALL SELECT * FROM %s) t\n%sHAVING %s",
+		syntax.QuoteLiteral(log.QualifiedName), key, log.formatColumns(columns, ", ", "t.{column}"), log.formatImages(proposal.NewImageSchema),
+		f.writeDataTable(log, log.listDataColumns(prefixLanded, columns), entries), grouping,
+		log.formatColumns(log.amountColumns, " OR ", "sum(t.{column}::numeric) <> 0")), nil
+}

@@ -1,0 +1,80 @@
+package undo_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+// buildAmountCase returns a case whose trigger has events and body. Without expected, the amounts must not cancel.
+func buildAmountCase(events, body, change, expected string) undoCase {
+	test := undoCase{change: change, expected: "ledger_amounts_cancel", schema: fmt.Sprintf(`
+		CREATE DOMAIN cents AS bigint; CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1), (2);
+		CREATE TABLE accounts (id int PRIMARY KEY, owner_id int, balance int); INSERT INTO accounts VALUES (1, 1, 0), (2, 2, 10);
+		CREATE TABLE ledger (owner_id int REFERENCES owners, amount cents);
+		CREATE FUNCTION append_amount(owner int, value bigint) RETURNS void LANGUAGE sql AS 'INSERT INTO ledger VALUES (owner, $2)';
+		CREATE FUNCTION append_entry() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE value int; entry ledger; BEGIN %s; RETURN NULL; END $$;
+		CREATE TRIGGER append_entry AFTER %s ON accounts FOR EACH ROW EXECUTE FUNCTION append_entry()`, body, events)}
+	if expected != "" {
+		test.query, test.expected = `SELECT count(*) || ' ' || sum(balance) FROM accounts, (SELECT FROM ledger) entries`, expected
+	}
+	return test
+}
+
+const (
+	// transferChange moves 10 from one account to the other, so the landing and its undo append equal sets of values.
+	transferChange = `UPDATE accounts SET balance = 10 - balance`
+	creditValue    = `greatest(NEW.balance - OLD.balance, 0)`
+	appendDelta    = `INSERT INTO ledger VALUES (coalesce(NEW.owner_id, OLD.owner_id), coalesce(NEW.balance, 0) - coalesce(OLD.balance, 0))`
+)
+
+func TestUndoIsRefusedIfComputedAmountsDoNotCancel(t *testing.T) {
+	cases := map[string]undoCase{
+		"a delete without an inverse entry": buildAmountCase("UPDATE OR DELETE", appendDelta, transferChange+`; DELETE FROM accounts WHERE id = 2`, ""),
+		"amounts that cancel only in total": buildAmountCase("UPDATE", appendDelta, `UPDATE accounts SET balance = 5, owner_id = 2 WHERE id = 1`, ""),
+	}
+	for name, body := range map[string]string{
+		"CASE":          `INSERT INTO ledger (amount) VALUES (CASE WHEN NEW.balance > 0 THEN 10 ELSE 0 END)`,
+		"a variable":    `value := ` + creditValue + `; INSERT INTO ledger VALUES (1, value)`,
+		"SELECT INTO":   `SELECT 1, ` + creditValue + ` INTO entry; INSERT INTO ledger SELECT entry.*`,
+		"a field":       `entry.amount := ` + creditValue + `; INSERT INTO ledger VALUES (entry.*)`,
+		"an argument":   `PERFORM append_amount(value => ` + creditValue + `, owner => 1)`,
+		"a subquery":    `INSERT INTO ledger SELECT 1, credit FROM (SELECT ` + creditValue + `) credits (credit)`,
+		"a second row":  `INSERT INTO ledger VALUES (1, 0), (2, ` + creditValue + `)`,
+		"dynamic SQL":   `EXECUTE format('INSERT INTO %I VALUES (1, $1)', 'ledger') USING ` + creditValue,
+		"an aggregate":  `INSERT INTO ledger SELECT 1, sum(balance) FROM accounts`,
+		"a loop's rows": `FOR value IN SELECT ` + creditValue + ` LOOP INSERT INTO ledger VALUES (1, value); END LOOP`,
+	} {
+		cases[name] = buildAmountCase("UPDATE", body, transferChange, "")
+	}
+	runUndoCases(t, cases)
+}
+
+func TestUndoKeepsRecordedValuesAndAmountsThatCancel(t *testing.T) {
+	cases := map[string]undoCase{
+		"two updates of a row":          buildAmountCase("UPDATE", appendDelta, `UPDATE accounts SET balance = 3; UPDATE accounts SET balance = 4`, "12 60"),
+		"a history of updates, deletes": buildAmountCase("UPDATE OR DELETE", `INSERT INTO ledger VALUES (1, OLD.balance)`, transferChange+`; DELETE FROM accounts WHERE id = 1`, "8 40"),
+		"a history of inserts, updates": buildAmountCase("INSERT OR UPDATE", `INSERT INTO ledger VALUES (1, NEW.balance)`, transferChange+`; INSERT INTO accounts VALUES (3)`, "10 50"),
+	}
+	for name, body := range map[string]string{
+		"a difference":      appendDelta,
+		"a variable":        `value := NEW.balance; PERFORM FROM jsonb_each(to_jsonb(NEW)); INSERT INTO ledger VALUES (1, value)`,
+		"a transaction ID":  `entry := ROW(1, txid_current()); INSERT INTO ledger VALUES (entry.*)`,
+		"an argument":       `PERFORM append_amount(NEW.owner_id, NEW.id)`,
+		"a JSON field":      `INSERT INTO ledger (amount) VALUES ((to_jsonb(NEW) ->> 'id')::int)`,
+		"a branch by TG_OP": `INSERT INTO ledger (amount) VALUES (CASE WHEN TG_OP = 'DELETE' THEN OLD.id ELSE NEW.id END)`,
+		"a lookup":          `INSERT INTO ledger (amount) VALUES ((SELECT id FROM owners WHERE id = NEW.owner_id))`,
+	} {
+		cases[name] = buildAmountCase("UPDATE", body, transferChange, "8 40")
+	}
+	audit := buildAmountCase("UPDATE", `entry.amount := txid_current(); entry.details := to_jsonb(NEW); INSERT INTO ledger VALUES (entry.*)`, transferChange, "8 40")
+	audit.schema += `; ALTER TABLE ledger ADD details jsonb`
+	cases["an audit trigger whose body is not visible"] = audit
+	runUndoCases(t, cases)
+}
+
+func TestUndoIsRefusedIfItCannotReadComputedAmounts(t *testing.T) {
+	test := buildAmountCase("UPDATE", `INSERT INTO ledger VALUES (1, `+creditValue+`)`, transferChange, "")
+	test.schema += `; REVOKE SELECT ON ledger FROM CURRENT_USER`
+	test.expected = "the role cannot read the amounts"
+	runUndoCases(t, map[string]undoCase{"a credit": test})
+}
