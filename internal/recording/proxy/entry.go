@@ -88,6 +88,9 @@ func (s *session) recordPortal(bound *portal) error {
 	}
 	entry := &record.Entry{Connection: s.number, SQL: bound.SQL, IsWrite: isWrite, Now: found.Now, LocalNow: found.LocalNow, RowCount: bound.tag.RowsAffected()}
 	entry.Problem = s.findProblem(bound, isWrite)
+	if err := s.readLastTransactionTime(entry); err != nil {
+		return err
+	}
 	final, err := s.readState()
 	if err != nil {
 		return err

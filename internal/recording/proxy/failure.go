@@ -31,7 +31,7 @@ func (s *session) recordFailure(bound *portal, cause error) error {
 	switch {
 	case isStatementError && bound.MayCommit && failure.Where != "" && s.server.TxStatus == 'I':
 		entry.IsWrite = true
-		entry.Problem = "it failed outside a transaction block, and may have committed a part of its work"
+		entry.Problem = partialCommitMessage
 		return s.storeNow(entry)
 	case entry.Failure == nil || bound.Class != record.ClassWrite && !bound.inspection.ReadsData:
 		return nil

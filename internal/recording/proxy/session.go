@@ -135,6 +135,7 @@ func (s *session) runSimpleQuery(sql string) error {
 	if len(statements) <= 1 {
 		statements = []syntax.Statement{{End: len(sql)}}
 	}
+	s.transaction.hasOtherStatement = s.transaction.hasOtherStatement || len(statements) > 1
 	for _, statement := range statements {
 		err := s.parse(&pgproto3.Parse{Query: sql[statement.Start:statement.End]})
 		if err == nil {
@@ -181,6 +182,9 @@ func (s *session) bind(message *pgproto3.Bind) error {
 	bound.initialCommitCount = s.recorder.commitCount.Load()
 	// A portal takes its snapshot at Bind, so the writer's lock comes first.
 	if err := s.inspectStatement(bound); err != nil {
+		return err
+	}
+	if err := s.allowInnerCommit(bound); err != nil {
 		return err
 	}
 	err := s.server.exchange(func(response pgproto3.BackendMessage) bool {

@@ -33,6 +33,10 @@ type transaction struct {
 	byteCount  int64
 	savepoints []savepoint
 	hasStarted bool
+	// hasOtherStatement is true if the next statement that the client binds is not alone in the transaction.
+	hasOtherStatement bool
+	// hasSessionLock is true if the writer's lock outlasts a commit.
+	hasSessionLock bool
 	// initialCommitCount is Recorder.commitCount before the transaction's first snapshot.
 	initialCommitCount int64
 }
@@ -103,6 +107,9 @@ func (s *session) controlTransaction(portalName string, bound *portal) error {
 func (s *session) endTransaction(isCommitted bool) error {
 	defer func() { s.transaction = transaction{}; clear(s.portals) }()
 	maps.DeleteFunc(s.isCursorHeld, func(_ string, isHeld bool) bool { return !isHeld })
+	if err := s.finishInnerCommit(isCommitted); err != nil {
+		return err
+	}
 	if !isCommitted {
 		return s.discardWrites(0, s.queryInHelper)
 	}

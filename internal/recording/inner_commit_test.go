@@ -1,0 +1,29 @@
+package recording_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+func TestProceduralCodeCommitsOnABranch(t *testing.T) {
+	f := newFixture(t)
+	f.Exec(t, `CREATE TABLE batches (id int UNIQUE DEFERRABLE INITIALLY DEFERRED); GRANT ALL ON batches TO PUBLIC`)
+	f.run("a loop lands, and releases the writer's lock", func(t *testing.T, b *testBranch) {
+		execute(t, b.connect(), `DO 'BEGIN FOR id IN 1..2 LOOP INSERT INTO batches VALUES (id); COMMIT; END LOOP; END'`)
+		execute(t, b.connect(), `INSERT INTO batches VALUES (3)`)
+		b.land()
+		assert.Equal(t, "6", f.queryText(t, `SELECT sum(id)::text FROM batches`))
+	})
+	f.run("a failure of the last commit is reported", func(t *testing.T, b *testBranch) {
+		connection := b.connect()
+		_, err := connection.Exec(t.Context(), `DO 'BEGIN INSERT INTO batches VALUES (7); COMMIT; INSERT INTO batches VALUES (7); END'`)
+		require.ErrorContains(t, err, "duplicate key")
+		assert.EqualValues(t, 1, queryInteger(t, connection, `SELECT count(*) FROM batches WHERE id = 7`))
+		assert.Contains(t, fmt.Sprint(b.getDraft(model.DraftOptions{}).Problems), "may have committed a part")
+	})
+}
