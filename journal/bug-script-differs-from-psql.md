@@ -10,8 +10,9 @@ Found by independent model testers.
 
 A first fix let `\echo :ROW_COUNT` discard the rest of its line, such as a `\q`, which a second tester found. That line is now rejected.
 
-Not fixed: `current_query()` in a trigger still shows the `INSERT` that stands for a `COPY`.
+An audit trigger that stores `current_query()` got the whole data file in each row, 93 MB for 1,500 rows. The data of a permanent table's `COPY` now always
+passes through a temporary table. The text is still that of an `INSERT`: only a real `COPY` sets it, and that would wait for the server while it holds row locks.
 
-**Cost.** None.
+**Cost.** A small `COPY` takes two more statements. Their time was not measured.
 
-**Test.** `TestScriptThatPsqlWouldRunDifferentlyIsRejected` and `TestDataFileWithAnAmbiguousEndIsRejected` in `internal/proposal`, and `TestCopyIntoAViewWithARuleIsRefused` in `internal/proposal/scripttest`.
+**Test.** `TestScriptThatPsqlWouldRunDifferentlyIsRejected` and `TestDataFileWithAnAmbiguousEndIsRejected` in `internal/proposal`, and `TestCopyIntoAViewWithARuleIsRefused` and `TestTriggerOfCopySeesNoDataInCurrentQuery` in `internal/proposal/scripttest`.

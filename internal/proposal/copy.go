@@ -32,8 +32,8 @@ type copyOptions struct {
 	forceNull, forceNotNull []string
 }
 
-// translateCopy returns the SQL that replaces a COPY statement. The rows are an
-// array literal, or several that pass through a temporary table. Their type is that of an empty
+// translateCopy returns the SQL that replaces a COPY statement. The rows are
+// array literals, which pass through a temporary table. Their type is that of an empty
 // temporary table with the target's columns, so PostgreSQL converts each field with
 // the input function and the type modifier that COPY would use.
 func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, error) {
@@ -67,7 +67,8 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 	p.addNote(line, fmt.Sprintf("COPY runs as one INSERT (row count: %d).", rows.count))
 	statements := []string{fmt.Sprintf("CREATE TEMP TABLE %s AS SELECT %s FROM %s WITH NO DATA", rowType, selectList, target)}
 	insert := fmt.Sprintf("INSERT INTO %s%s OVERRIDING SYSTEM VALUE ", target, columnList)
-	if len(rows.arrays) == 1 {
+	// A trigger can store current_query() with each row, so the INSERT of a permanent table contains no data.
+	if len(rows.arrays) == 1 && p.validator.isTemporaryRelation(statement.Relation) {
 		return append(statements, insert+fmt.Sprintf("SELECT * FROM pg_catalog.unnest(%s::%s[])", syntax.QuoteLiteral(rows.arrays[0]), rowType)), nil
 	}
 	dataTable := fmt.Sprintf("pg_temp.pgland_data_%d", line)

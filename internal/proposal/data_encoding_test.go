@@ -20,7 +20,7 @@ func translateDataFile(options, content string) string {
 	if err != nil {
 		return err.Error()
 	}
-	return file.Statements[1].SQL
+	return file.Statements[len(file.Statements)-2].SQL
 }
 
 func TestSpreadsheetFileIsReadOrExplained(t *testing.T) {

@@ -53,8 +53,8 @@ func TestTranslatedCopyEqualsCopy(t *testing.T) {
 			})
 			actual := listRows(func() error {
 				file, err := proposal.Parse([]byte("\\set a 1\n" + statement + ";\n" + data + "\\.\n"))
-				if err == nil {
-					_, err = connection.Exec(ctx, file.Statements[0].SQL+";"+file.Statements[1].SQL)
+				for index := 0; err == nil && index < len(file.Statements); index++ {
+					_, err = connection.Exec(ctx, file.Statements[index].SQL)
 				}
 				return err
 			})

@@ -3,6 +3,8 @@ package scripttest_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestInnerCommitIsIgnoredOnlyIfItEndsNothing(t *testing.T) {
@@ -24,4 +26,13 @@ func TestCopyIntoAViewWithARuleIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.runPsql(t, `CREATE VIEW public.numbers AS SELECT 1 AS id; CREATE RULE ignore AS ON INSERT TO public.numbers DO INSTEAD NOTHING`)
 	f.compareWithPsql(t, "-- refused: has a rule on INSERT\nCOPY public.numbers FROM STDIN;\n1\n\\.\n")
+}
+
+func TestTriggerOfCopySeesNoDataInCurrentQuery(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `CREATE TABLE public.contacts (email text PRIMARY KEY);
+		CREATE FUNCTION public.reject_data() RETURNS trigger LANGUAGE plpgsql AS
+		  'BEGIN ASSERT strpos(current_query(), NEW.email) = 0; RETURN NULL; END';
+		CREATE TRIGGER reject_data AFTER INSERT ON public.contacts FOR EACH ROW EXECUTE FUNCTION public.reject_data()`)
+	require.Nil(t, f.land(t, f.rehearse(t, "COPY public.contacts FROM STDIN;\nann@example.com\n\\.\n")).Verdict.Refusal)
 }
