@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -96,20 +97,27 @@ func parseHosts(url string) ([]*host, error) {
 	connConfig.RuntimeParams["application_name"] = applicationNamePrefix + "server"
 	installWarningRecorder(&connConfig.Config)
 
-	first := &pgconn.FallbackConfig{Host: connConfig.Host, Port: connConfig.Port, TLSConfig: connConfig.TLSConfig}
 	var hosts []*host
-	hostsByAddress := map[string]*host{}
-	for _, target := range append([]*pgconn.FallbackConfig{first}, connConfig.Fallbacks...) {
-		_, address := pgconn.NetworkAddress(target.Host, target.Port)
-		if known := hostsByAddress[address]; known != nil {
-			known.config.ConnConfig.Fallbacks = append(known.config.ConnConfig.Fallbacks, target)
+	for _, target := range listTargets(connConfig) {
+		address := formatAddress(target)
+		if slices.ContainsFunc(hosts, func(known *host) bool { return known.address == address }) {
 			continue
 		}
+		// pgx finds a client certificate by the address of a tls.Config, so the targets must be those of the copy.
 		config := base.Copy()
+		variants := slices.DeleteFunc(listTargets(config.ConnConfig), func(variant *pgconn.FallbackConfig) bool { return formatAddress(variant) != address })
 		config.ConnConfig.Host, config.ConnConfig.Port = target.Host, target.Port
-		config.ConnConfig.TLSConfig, config.ConnConfig.Fallbacks = target.TLSConfig, nil
-		hostsByAddress[address] = &host{address: address, config: config}
-		hosts = append(hosts, hostsByAddress[address])
+		config.ConnConfig.TLSConfig, config.ConnConfig.Fallbacks = variants[0].TLSConfig, variants[1:]
+		hosts = append(hosts, &host{address: address, config: config})
 	}
 	return hosts, nil
+}
+
+func listTargets(config *pgx.ConnConfig) []*pgconn.FallbackConfig {
+	return append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
+}
+
+func formatAddress(target *pgconn.FallbackConfig) string {
+	_, address := pgconn.NetworkAddress(target.Host, target.Port)
+	return address
 }

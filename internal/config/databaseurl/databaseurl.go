@@ -4,6 +4,7 @@ package databaseurl
 
 import (
 	"errors"
+	"fmt"
 	"net/url"
 	"os"
 	"strings"
@@ -14,6 +15,11 @@ import (
 // PasswordVariable is the environment variable that holds the password of
 // pgland's database logins.
 const PasswordVariable = "PGLAND_DATABASE_PASSWORD"
+
+// unsupportedParameters are those of libpq that pgx sends to the server as settings, which fails each login.
+var unsupportedParameters = strings.Fields(`fallback_application_name gssdelegation gssencmode gsslib hostaddr keepalives keepalives_count
+	keepalives_idle keepalives_interval load_balance_hosts requirepeer requiressl ssl_max_protocol_version ssl_min_protocol_version
+	sslcompression sslcrl sslcrldir sslkeylogfile`)
 
 // ApplyEnvironment returns connectionString, a URL or a list of keywords and
 // values, with the password from [PasswordVariable] if that is set.
@@ -38,9 +44,15 @@ func Validate(connectionString string) error {
 	if connectionString == "" {
 		return errors.New(`database_url is required, for example "postgres://pgland@db1,db2,db3/payments"`)
 	}
-	if _, err := pgconn.ParseConfig(connectionString); err != nil {
+	config, err := pgconn.ParseConfig(connectionString)
+	if err != nil {
 		// The outer error quotes the connection string, with imperfect redaction.
 		return errors.Join(errors.New("database_url is not a valid PostgreSQL connection string"), errors.Unwrap(err))
+	}
+	for _, name := range unsupportedParameters {
+		if _, isSet := config.RuntimeParams[name]; isSet {
+			return fmt.Errorf("database_url has the libpq parameter %s, which pgland does not support; remove it", name)
+		}
 	}
 	return nil
 }

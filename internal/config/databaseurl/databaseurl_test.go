@@ -33,3 +33,9 @@ func TestValidateDoesNotQuoteThePassword(t *testing.T) {
 		assert.NotContains(t, err.Error(), "hunter2")
 	}
 }
+
+func TestValidateNamesAnUnsupportedParameter(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, databaseurl.Validate("postgres://db1/payments?sslmode=require&pool_max_conns=4&work_mem=8MB"))
+	require.ErrorContains(t, databaseurl.Validate("postgres://db1/payments?keepalives_idle=5"), "parameter keepalives_idle")
+}
