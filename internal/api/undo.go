@@ -28,9 +28,14 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	if err != nil {
 		return nil, err
 	}
-	notes, err := current.describeReleasedEffects(ctx, proposal.ID)
+	effectNotes, err := current.describeReleasedEffects(ctx, proposal.ID)
 	if err != nil {
 		return nil, err
+	}
+	// The file omits the effects' states, so that a repeated submission with its idempotency key has the same file.
+	var notes []string
+	if len(effectNotes) > 0 {
+		notes = append(notes, "The landing released effects, which `pgland effects list --proposal "+proposal.ID+"` lists.")
 	}
 	for _, object := range proposal.Verdict.Result.Objects {
 		notes = append(notes, "The landing "+object.Describe()+". That is not reverted.")
@@ -43,6 +48,7 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	if undoError, ok := errors.AsType[*undo.Error](err); ok {
 		return nil, newProblem(model.ErrorInvalidState, "proposal %s cannot be undone: %v", proposal.ID, undoError)
 	}
+	file.Notes = append(effectNotes, file.Notes...)
 	return &file, err
 }
 
