@@ -111,6 +111,29 @@ func (f *Fleet) ListHosts(ctx context.Context) ([]model.BranchHost, error) {
 	return hosts, err
 }
 
+// ProbeHosts returns an error if hosts are ready, and none of them answers this server.
+func (f *Fleet) ProbeHosts(ctx context.Context) error {
+	queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	hosts, _ := hostapi.ListRegistrations(queryContext, f.database) // Without the database, no host is known to be ready.
+	var failure error
+	for _, host := range hosts {
+		if host.State != model.BranchHostReady {
+			continue
+		}
+		if failure = f.checkHealth(ctx, host); failure == nil {
+			break
+		}
+	}
+	return failure
+}
+
+func (f *Fleet) checkHealth(ctx context.Context, host hostapi.Registration) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return f.client.Call(ctx, host, http.MethodGet, "/healthz", nil, nil)
+}
+
 // RequestError means that no host can serve a request, so a retry is pointless.
 type RequestError struct{ Detail string }
 
@@ -237,10 +260,7 @@ func (f *Fleet) openOnHost(ctx context.Context, host hostapi.Registration, messa
 		case <-time.After(hostapi.HeartbeatInterval):
 		}
 		reportWait("creating a branch on " + host.Name)
-		healthContext, cancelHealth := context.WithTimeout(ctx, queryTimeout)
-		err := f.client.Call(healthContext, host, http.MethodGet, "/healthz", nil, nil)
-		cancelHealth()
-		if err != nil {
+		if err := f.checkHealth(ctx, host); err != nil {
 			cancel()
 			if <-result == nil {
 				return response, nil

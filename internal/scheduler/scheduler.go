@@ -90,6 +90,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.sendHeartbeats(ctx) })
 	group.Go(func() { s.runRehearsals(ctx) })
+	group.Go(func() { s.handOverUnservedRehearsals(ctx) })
 	group.Go(func() { s.repeat(ctx, "confirm abandoned records", pollInterval, nil, s.confirmAbandoned) })
 	group.Go(func() {
 		s.repeat(ctx, "sample transaction IDs", landing.ClockSampleInterval, nil, func(ctx context.Context) error { return s.clock.Observe(ctx, s.Pool) })

@@ -25,6 +25,20 @@ const (
 type workerSet struct {
 	mutex   sync.Mutex
 	cancels map[store.Lease]context.CancelFunc
+	// pausedUntil is the time before which no job is claimed.
+	pausedUntil time.Time
+}
+
+func (w *workerSet) pauseClaims(duration time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pausedUntil = time.Now().Add(duration)
+}
+
+func (w *workerSet) isPaused() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Now().Before(w.pausedUntil)
 }
 
 func (w *workerSet) listLeases() []store.Lease {
@@ -83,7 +97,7 @@ func (s *Scheduler) runQueue(ctx context.Context, queue jobQueue) {
 			activeIDs = append(activeIDs, lease.ProposalID)
 		}
 		limit := queue.maxWorkers - len(activeIDs)
-		if limit <= 0 {
+		if limit <= 0 || queue.workers.isPaused() {
 			return nil
 		}
 		jobs, err := queue.claim(ctx, activeIDs, limit)

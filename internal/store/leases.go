@@ -89,6 +89,15 @@ func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs 
 		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(time.Now()))
 }
 
+// ReleaseLeases lets any server claim the proposals of leases.
+func (s *Store) ReleaseLeases(ctx context.Context, leases []Lease) error {
+	batch := newWrite()
+	for _, lease := range leases {
+		batch.Queue(`UPDATE pgland.proposals SET lease_owner = NULL WHERE id = $1 AND lease_token = $2 AND state = 'rehearsing'`, lease.ProposalID, lease.Token)
+	}
+	return s.sendWrite(ctx, s.pool, batch)
+}
+
 // GetAuthorPosition returns a position of the log that includes every reported
 // landing of submitter, and the current schema version.
 func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn string, schemaVersion int64, err error) {
