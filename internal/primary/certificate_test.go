@@ -27,7 +27,7 @@ func TestNodeReceivesTheClientCertificate(t *testing.T) {
 	require.NoError(t, os.WriteFile(keyPath, key, 0o600))
 	cluster := pgtest.NewCluster(t, 0)
 	admin := cluster.Connect(t)
-	dataDirectory := pgtest.QueryValue[string](t, admin, `SHOW data_directory`)
+	dataDirectory := fmt.Sprintf("/proc/%d/cwd", admin.PgConn().PID())
 	for name, content := range map[string][]byte{"server.crt": certificate, "server.key": key} {
 		objectOID := pgtest.QueryValue[uint32](t, admin, `SELECT lo_from_bytea(0, $1)`, content)
 		pgtest.QueryValue[int](t, admin, `SELECT lo_export($1, $2)`, objectOID, filepath.Join(dataDirectory, name))
