@@ -224,9 +224,11 @@ func (s store) readEntries(ctx context.Context, owner Owner, name string) (entri
 
 // delete returns the ID of the deleted branch, or "".
 func (s store) delete(ctx context.Context, owner Owner, name string) (id string, err error) {
-	err = s.writeDurably(ctx, &id, `
+	batch := &pgx.Batch{}
+	batch.Queue(`
 		WITH deleted AS (DELETE FROM pgland.recorded_branches WHERE principal = $1 AND role_name = $2 AND name = $3 RETURNING id)
-		SELECT coalesce((TABLE deleted), '')`, owner.Principal, owner.Role, name)
+		SELECT coalesce((TABLE deleted), '')`, owner.Principal, owner.Role, name).QueryRow(func(row pgx.Row) error { return row.Scan(&id) })
+	err = s.pool.ConfirmAwaitedWrite(ctx, batch)
 	return id, err
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/pgland/pgland/model"
 )
 
@@ -13,7 +15,7 @@ func (s *Store) SetPaused(ctx context.Context, id, principal string, isPaused bo
 	if !isValidID(id) {
 		return model.Proposal{}, ErrNotFound
 	}
-	batch := newWrite()
+	batch := &pgx.Batch{}
 	batch.Queue(`UPDATE pgland.proposals SET version = version + 1 WHERE id = $1 AND state IN `+openStates, id)
 	if isPaused {
 		batch.Queue(`INSERT INTO pgland.paused_proposals SELECT id, $2 FROM pgland.proposals WHERE id = $1 AND state IN `+openStates+` ON CONFLICT DO NOTHING`, id, principal)
@@ -22,7 +24,8 @@ func (s *Store) SetPaused(ctx context.Context, id, principal string, isPaused bo
 		batch.Queue(`UPDATE pgland.paused_proposals SET principal = $2 WHERE proposal_id = $1`, id, principal)
 		batch.Queue(`DELETE FROM pgland.paused_proposals WHERE proposal_id = $1`, id)
 	}
-	if err := s.sendDurableWrite(ctx, batch, SignalLandingWork, id); err != nil {
+	queueSignals(batch, SignalLandingWork, id)
+	if err := s.pool.ConfirmAwaitedWrite(ctx, batch); err != nil {
 		return model.Proposal{}, fmt.Errorf("store the request to pause or resume: %w", err)
 	}
 	return s.GetProposal(ctx, id)

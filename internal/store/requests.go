@@ -140,7 +140,11 @@ func (s *Store) refuseOnRequest(ctx context.Context, id, principal string, refus
 	if _, err := s.confirmRecords(ctx, false, `proposal_id = ANY (`+withPartIDs+`)`, `proposal_id = $1`, id); err != nil {
 		return model.Proposal{}, errors.Join(ErrUnconfirmed, err)
 	}
-	return s.GetProposal(ctx, id)
+	proposal, err := s.GetProposal(ctx, id)
+	if err == nil && !proposal.State.IsFinal() {
+		return model.Proposal{}, fmt.Errorf("%w: a failover has discarded the refusal or its confirmation", ErrUnconfirmed)
+	}
+	return proposal, err
 }
 
 // queueRefusal refuses the open proposals that satisfy condition, whose

@@ -66,11 +66,15 @@ func newWrite() *pgx.Batch {
 	return batch
 }
 
-// sendWrite commits batch and sends the named signals to every server.
-func (s *Store) sendWrite(ctx context.Context, sender batchSender, batch *pgx.Batch, signals ...string) error {
+func queueSignals(batch *pgx.Batch, signals ...string) {
 	if len(signals) > 0 {
 		batch.Queue(`SELECT pg_notify($1, signal) FROM unnest($2::text[]) signal`, notificationChannel, signals)
 	}
+}
+
+// sendWrite commits batch and sends the named signals to every server.
+func (s *Store) sendWrite(ctx context.Context, sender batchSender, batch *pgx.Batch, signals ...string) error {
+	queueSignals(batch, signals...)
 	if err := sender.SendBatch(ctx, batch).Close(); err != nil {
 		return err
 	}
