@@ -26,7 +26,8 @@ func (h *harness) abandonRequest(table string, request func(context.Context)) {
 func TestAbandonedResumeIsNotCommitted(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	id := h.rehearseWithoutChecker(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`)
+	h.createWallets()
+	id := h.rehearseAfter("", pointSource).ID
 	_, err := h.api.Pause(h.ctx, id)
 	require.NoError(t, err)
 	h.abandonRequest("pgland.paused_proposals", func(ctx context.Context) { _, _ = h.api.Resume(ctx, id) })
