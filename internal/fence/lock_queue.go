@@ -9,9 +9,10 @@ import (
 
 // LockQueue lets a fence lock several busy tables. Locking them one after another
 // deadlocks with any transaction that starts meanwhile and uses the opposite order.
-// So a further session requests each table's lock at once. It cannot get it, because
-// the fence's transaction holds a weak lock on the table, but new transactions queue behind
-// it before they hold anything. PostgreSQL moves the fence ahead of those requests,
+// So the fence waits for one table, and a further session requests each other table's lock at
+// once. It cannot get it, because the fence's transaction holds a weak lock on that table, but new
+// transactions queue behind it before they hold anything.
+// PostgreSQL moves the fence ahead of those requests,
 // and its deadlock check does the same for each transaction that the fence waits for.
 //
 // The zero value has no session. A LockQueue is not safe for concurrent use.

@@ -16,7 +16,7 @@ import (
 const (
 	// listSwappedJobsSQL finds the jobs by their tables, which also works in a partly restored dump.
 	listSwappedJobsSQL = `SELECT DISTINCT split_part(relname, '_', 2)::bigint FROM pg_class
-		WHERE relnamespace = to_regnamespace('pgland_shadow') AND starts_with(relname, 'replaced_') AND relkind = 'r'
+		WHERE relnamespace = to_regnamespace('pgland_shadow') AND (starts_with(relname, 'replaced_') AND relkind = 'r' OR starts_with(relname, 'swapped_'))
 		  AND to_regclass('pgland_shadow.barrier_' || split_part(relname, '_', 2)) IS NOT NULL`
 	// listGuardIndexesSQL finds the guards of schema versions up to 30, with their tables.
 	listGuardIndexesSQL = `SELECT indexrelid::regclass::text, indrelid::regclass::text FROM pg_proc p

@@ -15,6 +15,11 @@ import (
 // restoreMarkersSQL does what pgland_shadow.detach_guard has not done after a swap.
 const restoreMarkersSQL = `UPDATE pg_catalog.pg_attribute SET attlen = 4 WHERE attisdropped AND attbyval AND attlen = 3`
 
+// restoreCatalogSQL does what pgland_shadow.update_export_wrapper and update_dump_filters do after the last job.
+const restoreCatalogSQL = `UPDATE pg_catalog.pg_proc SET prolang = (SELECT oid FROM pg_catalog.pg_language WHERE lanname = 'internal'), prosrc = proname, proisstrict = true
+	WHERE oid = 'pg_catalog.pg_export_snapshot()'::regprocedure AND prosrc <> proname;
+	UPDATE pg_catalog.pg_extension SET extconfig = NULL, extcondition = NULL WHERE extname = 'plpgsql' AND extconfig IS NOT NULL`
+
 // dropSchemasSQL lists the schemas in each attempt, because a running server creates and drops those of its jobs.
 const dropSchemasSQL = `DO $$ BEGIN EXECUTE (SELECT 'DROP SCHEMA IF EXISTS ' || string_agg(quote_ident(nspname), ', ') || ' CASCADE'
 	FROM pg_namespace WHERE nspname ~ '^pgland(_clock|_shadow(_[0-9]+)?)?$'); END $$`
@@ -68,7 +73,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 		return err
 	}
 	defer stop()
-	if err := executeWithLockRetry(ctx, connection, ownTables, dropSchemasSQL+`; `+restoreMarkersSQL+`; `+restoreToastNamesSQL); err != nil {
+	if err := executeWithLockRetry(ctx, connection, ownTables, dropSchemasSQL+`; `+restoreMarkersSQL+`; `+restoreCatalogSQL+`; `+restoreToastNamesSQL); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
 	return dropLogins(ctx, connection)

@@ -62,8 +62,7 @@ func (s *Stager) detachJob(ctx context.Context, control *pgx.Conn, jobID int64) 
 		return err
 	}
 	if !isAbandoned {
-		// The swap has added a row to the barrier.
-		isPassed, err := install.IsBarrierPassed(ctx, control, jobID)
+		isPassed, err := s.isSwapVisible(ctx, control, jobID)
 		if err != nil || !isPassed {
 			return err
 		}
@@ -78,6 +77,23 @@ func (s *Stager) detachJob(ctx context.Context, control *pgx.Conn, jobID int64) 
 	failpoint.Inject("shadow_during_cleanup")
 	sendSignal(s.detached)
 	return nil
+}
+
+// isSwapVisible reports whether every snapshot sees the swap of jobID, which has added a row to the barrier.
+func (s *Stager) isSwapVisible(ctx context.Context, control *pgx.Conn, jobID int64) (bool, error) {
+	if s.remoteApply.isCurrent() {
+		var transactionID string
+		err := control.QueryRow(ctx, `SELECT transaction_id::text FROM pgland_shadow.jobs WHERE id = $1`, jobID).Scan(&transactionID)
+		if err != nil {
+			return false, err
+		}
+		nodes := s.listNodes()
+		defer nodes.close()
+		if nodes.findReplayDelay(ctx, transactionID) != "" {
+			return false, nil
+		}
+	}
+	return install.IsBarrierPassed(ctx, control, jobID)
 }
 
 // dropJob first waits for the writers that can still call the job's triggers.

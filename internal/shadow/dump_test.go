@@ -37,14 +37,17 @@ func TestDumpOfAStagedJobCanBeRestored(t *testing.T) {
 	f.requireLanded(current)
 }
 
-// This is expected to fail: a copy without rows has a placeholder, which violates its constraints.
+// A copy without rows has a placeholder, which violates its constraints.
 func TestDumpOfAStagedJobThatEmptiesAPartitionCanBeRestored(t *testing.T) {
 	f := newFixture(t, eventsSQL)
 	current := f.stage(f.submit(`DELETE FROM events WHERE id < 2000`))
-	defer current.Close(t.Context())
-	_, err := f.restoreDump("--single-transaction")
-	require.Error(t, err, "the known failure is gone: require a successful restore here")
-	t.Skip("expected failure: pg_restore rejects the placeholder")
+	require.Equal(t, "true", f.queryText(`EXISTS (SELECT FROM pgland_shadow.relations WHERE kind = 'placeholder')`))
+	restored, err := f.restoreDump("--single-transaction")
+	require.NoError(t, err)
+	assert.Equal(t, f.queryText(`SELECT count(*) FROM events`), pgtest.QueryValue[string](t, restored.Connect(t), `SELECT count(*)::text FROM events`))
+	f.requireLanded(current)
+	f.waitForCleanup()
+	assert.Empty(t, f.queryText(`SELECT extconfig FROM pg_extension WHERE extname = 'plpgsql'`))
 }
 
 // The partition has no marker, because it was empty when the barrier passed.

@@ -160,7 +160,7 @@ func TestMirrorRunsOnlyForAFunctionThatMayReadASwappedTable(t *testing.T) {
 // The statement waits in every fence.
 func TestSwapGivesWayToACommandThatItCouldFail(t *testing.T) {
 	t.Parallel()
-	for sql, fenceCount := range map[string]int{copyPointsSQL: 3, `EXECUTE cached`: 100} {
+	for sql, fenceCount := range map[string]int{copyPointsSQL: 12, `EXECUTE cached`: 100} {
 		t.Run(sql, func(t *testing.T) {
 			f := newFixture(t, "")
 			connection := pgtest.Connect(t, f.AppURL+"&application_name=customer")

@@ -88,7 +88,8 @@ type job struct {
 	mirror           mirror
 	lockQueue        fence.LockQueue
 	stopHotRowSearch func()
-	hasFailedToLock  bool
+	stopSampling     func()
+	lockFailureCount int
 	space            *load.SpaceWatcher
 	nodes            nodeList
 	yields           yieldCounts
@@ -96,6 +97,8 @@ type job struct {
 	limiter pacer
 	// hasPassedBarrier is true if every snapshot sees the barrier's last row.
 	hasPassedBarrier bool
+	// barrierTransactionID, unless it is empty, is not older than that row.
+	barrierTransactionID string
 	// snapshotWait is the longest time that waitForSnapshots took.
 	snapshotWait time.Duration
 }
@@ -112,6 +115,11 @@ func (j *job) stage(ctx context.Context) error {
 		return err
 	}
 	j.nodes = j.stager.listNodes()
+	stopSampling, err := j.stager.startCommitSampling(ctx)
+	if err != nil {
+		return err
+	}
+	j.stopSampling = stopSampling
 	if err := j.waitUntilSwappable(ctx); err != nil {
 		return err
 	}
@@ -366,6 +374,9 @@ func (j *job) close(ctx context.Context, canResume bool) {
 	defer cancel()
 	if j.closeWorkers(); j.space != nil {
 		j.space.Stop()
+	}
+	if j.stopSampling != nil {
+		j.stopSampling()
 	}
 	j.nodes.close()
 	j.lockQueue.Close()

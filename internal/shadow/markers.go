@@ -28,7 +28,7 @@ type markerState struct {
 //
 //   - A mark on one of its own rows, which a repair moves to another row if it deletes that one. The mirror does not.
 //   - A placeholder, if it has no row or has lost its mark. That is a row of NULLs, which the swap deletes. The
-//     guard keeps queries from seeing it, so the mirror does not help that leaf. A dump that has it is not restored whole.
+//     guard keeps queries from seeing it, so the mirror does not help that leaf. pg_dump omits it.
 //
 // A leaf that has had no row in the table or the copy is the same in both, and needs no marker.
 
@@ -71,6 +71,7 @@ func (j *job) addMarkers(ctx context.Context) error {
 		return err
 	}
 	j.hasPassedBarrier = false
+	j.barrierTransactionID = ""
 	var placeholderOIDs []uint32
 	for _, oid := range unmarkedOIDs {
 		isMarked, err := j.markRow(ctx, oid, 1)

@@ -3,10 +3,12 @@ package shadow_test
 import (
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const migratedSQL = `
@@ -108,12 +110,30 @@ func TestRoleSettingThatChangesBeforeTheSwapRestartsStaging(t *testing.T) {
 	f.requireLanded(f.newLanding(f.submit(addPoint)))
 }
 
-// This is expected to fail: the job's tables keep a column of the type until the cleanup.
 func TestCompositeTypeCanBeAlteredDuringStaging(t *testing.T) {
-	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TYPE pair AS (first int, second int); ALTER TABLE items ADD bounds pair;`})
-	current := f.stage(f.submit(incrementSQL))
-	defer current.Close(t.Context())
-	_, err := f.Connect(t).Exec(t.Context(), `ALTER TABLE items DROP bounds; ALTER TYPE pair ALTER ATTRIBUTE first TYPE bigint`)
-	require.ErrorContains(t, err, "uses it", "the known failure is gone: require success here")
-	t.Skip("expected failure: ", err)
+	t.Parallel()
+	for _, columnType := range []string{"pair", "pair[]", "checked_pair"} {
+		t.Run(columnType, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + `CREATE TYPE pair AS (first int, second int); CREATE DOMAIN checked_pair AS pair;
+				CREATE TYPE tier AS ENUM ('a'); ALTER TABLE items ADD bounds ` + columnType + `;`})
+			expectedSum := f.queryText(`SELECT sum(value + 1) FROM items`)
+			f.requireMirror()
+			current := f.stage(f.submit(incrementSQL))
+			f.write(`ALTER TYPE tier ADD VALUE 'b'`)
+			require.NotEmpty(t, f.queryText(`SELECT count(*) FROM `+f.getOwnName("items")), "the copy outlasts an unrelated ALTER TYPE")
+			f.write(`ALTER TABLE items DROP bounds; ALTER TYPE pair ALTER ATTRIBUTE first TYPE bigint`)
+			f.requireLanded(current)
+			assert.Equal(t, expectedSum, f.queryText(`SELECT sum(value) FROM items`))
+			f.waitForCleanup()
+		})
+	}
+}
+
+// DROP TYPE also drops the table that has the replaced rows.
+func TestGuardOutlastsTheReplacedTable(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TYPE tier AS ENUM ('a'); ALTER TABLE items ADD tier tier;`})
+	reader := f.landAndStop(incrementSQL)
+	f.write(`ALTER TABLE items DROP tier; DROP TYPE tier`)
+	_, err := reader.Exec(t.Context(), `SELECT sum(value) FROM items`)
+	require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
 }

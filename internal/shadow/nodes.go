@@ -24,7 +24,8 @@ type node struct {
 	state       *nodeState
 	silentUntil time.Time
 	// gate is nil unless the node is a standby on which one was started.
-	gate *replayGate
+	gate    *replayGate
+	readers readerHistory
 }
 
 // nodeState is the result of pgland_shadow.describe_node.
@@ -51,6 +52,13 @@ type nodeState struct {
 type follower struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// IsAsynchronous is true if no commit can wait for the standby.
+	IsAsynchronous bool `json:"is_asynchronous"`
+}
+
+// matchesUpstream takes the connection string with which a standby streams.
+func (f follower) matchesUpstream(upstream string) bool {
+	return strings.Contains(upstream+" ", "application_name="+f.Name+" ")
 }
 
 type nodeList []*node
@@ -67,6 +75,12 @@ func (n *node) getAddress() string { return fmt.Sprintf("%s:%d", n.config.Host, 
 
 func (n *node) hasStandbyReaders() bool {
 	return n.state != nil && n.state.IsStandby && n.state.HasCustomers
+}
+
+func (n *node) hasAsynchronousFollower(standby *node) bool {
+	return n.state != nil && slices.ContainsFunc(n.state.Followers, func(candidate follower) bool {
+		return candidate.IsAsynchronous && candidate.matchesUpstream(standby.state.Upstream)
+	})
 }
 
 // visitAll calls visit for all nodes at once, and returns the first result that is not empty.
@@ -131,7 +145,7 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 		identities = append(identities, n.state.Identity)
 		followers = append(followers, n.state.Followers...)
 		if n.state.Upstream != "" {
-			upstreams = append(upstreams, n.state.Upstream+" ")
+			upstreams = append(upstreams, n.state.Upstream)
 		}
 	}
 	clusterSize := l[primaryIndex].state.ClusterSize
@@ -149,9 +163,7 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 // describeSilentFollower takes the connection strings of fewer standbys than there are followers.
 func describeSilentFollower(followers []follower, upstreams []string) string {
 	for _, upstream := range upstreams {
-		index := slices.IndexFunc(followers, func(candidate follower) bool {
-			return strings.Contains(upstream, "application_name="+candidate.Name+" ")
-		})
+		index := slices.IndexFunc(followers, func(candidate follower) bool { return candidate.matchesUpstream(upstream) })
 		if index >= 0 {
 			followers = slices.Delete(followers, index, index+1)
 		}

@@ -35,6 +35,7 @@ func TestCopyThatCouldShowBothStatesFails(t *testing.T) {
 	f, cluster := startLeaderOfCluster(t, 1, itemsSQL+`UPDATE items SET value = 0;`)
 	nodes := []*pgtest.Node{cluster.Primary, cluster.Standbys[0]}
 	readers := map[*pgtest.Node]*pgx.Conn{}
+	snapshotNames := map[*pgtest.Node]string{}
 	beginReader := func(url string) *pgx.Conn {
 		reader := beginBareSnapshot(t, url)
 		pgtest.Execute(t, reader, `SAVEPOINT s; SELECT FROM items LIMIT 1; ROLLBACK TO s`)
@@ -46,6 +47,8 @@ func TestCopyThatCouldShowBothStatesFails(t *testing.T) {
 		for _, node := range nodes {
 			f.waitForReplay(node)
 			readers[node] = beginReader(node.URL)
+			pgtest.Execute(t, readers[node], `RELEASE s`)
+			snapshotNames[node] = pgtest.QueryValue[string](t, readers[node], exportSnapshotSQL)
 		}
 	}
 	isParsed := make(chan error, 1)
@@ -72,9 +75,7 @@ func TestCopyThatCouldShowBothStatesFails(t *testing.T) {
 		requireCopy(later, "")
 		require.NoError(t, later.Close(t.Context()))
 		importer := pgtest.Connect(t, node.URL)
-		pgtest.Execute(t, readers[node], `RELEASE s`)
-		snapshotName := pgtest.QueryValue[string](t, readers[node], `SELECT pg_export_snapshot()`)
-		pgtest.Execute(t, importer, `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '`+snapshotName+`'`)
+		pgtest.Execute(t, importer, `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '`+snapshotNames[node]+`'`)
 		requireCopy(importer, pgerrcode.InternalError)
 		requireCopy(readers[node], pgerrcode.InternalError)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -40,38 +39,6 @@ func TestSnapshotWithOutdatedMirroredRowsIsRejected(t *testing.T) {
 			f.write(`UPDATE accounts SET balance = 1 WHERE id = 1; INSERT INTO markers VALUES ('later')`)
 		})
 	}
-}
-
-// executeWithImportedSnapshot returns the error of a statement that was planned after the swap, under the
-// snapshot of a transaction that began before it. That exports its snapshot before or after the planning.
-func (f *fixture) executeWithImportedSnapshot(isExportedFirst bool) error {
-	var exporter *pgx.Conn
-	var snapshotName string
-	exportSnapshot := func() { snapshotName = pgtest.QueryValue[string](f.t, exporter, `SELECT pg_export_snapshot()`) }
-	f.beforeSwap = func() { exporter = beginBareSnapshot(f.t, f.AppURL) }
-	f.requireLanded(f.newLanding(f.submit(addPoint)))
-	if isExportedFirst {
-		exportSnapshot()
-	}
-	importer := pgtest.Connect(f.t, f.AppURL)
-	pgtest.Execute(f.t, importer, `PREPARE cached AS SELECT count(*) FROM accounts; EXECUTE cached`)
-	if !isExportedFirst {
-		exportSnapshot()
-	}
-	_, err := importer.Exec(f.t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '`+snapshotName+`'; EXECUTE cached`)
-	return err
-}
-
-func TestPlanIsNotCachedWhileAnOlderSnapshotIsExported(t *testing.T) {
-	err := newFixture(t, "").executeWithImportedSnapshot(true)
-	require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
-}
-
-// This is expected to fail: PostgreSQL runs no code of pgland's at an export, at an import or for a cached plan.
-func TestCachedPlanRejectsASnapshotThatIsExportedLater(t *testing.T) {
-	err := newFixture(t, "").executeWithImportedSnapshot(false)
-	require.NoError(t, err, "the known failure is gone: require a serialization failure here")
-	t.Skip("expected failure: the cached plan read the swapped table with a snapshot from before the swap")
 }
 
 // A dump takes its snapshot before it locks any table.

@@ -20,7 +20,8 @@ const listSnapshotFunctionsSQL = `SELECT p.oid, lanname = 'plpgsql', prosrc
 	WHERE lanispl AND provolatile <> 'v' AND pgland.is_user_schema(nspname)`
 
 // A swap gives way to commands that wait for its locks and that it could fail. After
-// maxCommandYields it enables the mirror for them. Nothing helps COPY, so after maxCopyYields it proceeds.
+// maxCommandYields it enables the mirror for them. It always gives way to COPY TO, VACUUM FULL and CLUSTER,
+// which nothing helps, and maxCopyYields times to any other COPY.
 const (
 	maxCommandYields = 2
 	maxCopyYields    = 8

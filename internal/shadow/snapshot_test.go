@@ -258,12 +258,14 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 	current := f.stage(request)
 	f.write(`UPDATE accounts SET balance = 8 WHERE id = 8`)
 
+	snapshotNames := map[string]string{}
 	readers, holder := map[string][]*pgx.Conn{}, pgtest.Connect(t, cluster.Standbys[0].URL)
 	f.beforeSwap = func() {
 		f.write(`UPDATE accounts SET balance = 7 WHERE id = 7; UPDATE customers SET visits = 7 WHERE id = 7`)
 		onStandby.waitUntil(`SELECT visits = 7 FROM customers WHERE id = 7`)
 		for _, url := range []string{f.AdminURL, cluster.Standbys[0].URL} {
 			readers[url] = []*pgx.Conn{beginBareSnapshot(t, url), beginBareSnapshot(t, url)}
+			snapshotNames[url] = pgtest.QueryValue[string](t, readers[url][1], exportSnapshotSQL)
 		}
 		_, err := holder.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE markers`)
 		require.NoError(t, err)
@@ -289,8 +291,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 		_, err := sessions[0].Exec(t.Context(), `SELECT sum(points) FROM accounts`)
 		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
 
-		var snapshotName string
-		require.NoError(t, sessions[1].QueryRow(t.Context(), `SELECT pg_export_snapshot()`).Scan(&snapshotName))
+		snapshotName := snapshotNames[url]
 		output, err := f.runDump(url, "--snapshot="+snapshotName)
 		require.Error(t, err, "a whole dump would lack the verdict")
 		assert.Contains(t, output, "does not exist")

@@ -14,7 +14,7 @@ import (
 const (
 	// longHolderAge is the age from which a lock holder is not expected to end soon.
 	longHolderAge = 50 * time.Millisecond
-	// longStandbyHolderAge is that age on a standby, where no write waits.
+	// longStandbyHolderAge is that age on a standby, where no write waits. See also remote_apply.go.
 	longStandbyHolderAge = 500 * time.Millisecond
 	snapshotPollGap      = 2 * time.Millisecond
 	flushLogSQL          = `SELECT pg_logical_emit_message(false, 'pgland.probe', '', true)::text`
@@ -46,7 +46,7 @@ func (j *job) findNodeBlocker(ctx context.Context) (string, error) {
 		return blocker, err
 	}
 	blocker, err = j.nodes.findBlocker(ctx)
-	return cmp.Or(blocker, j.findStandbyHolder(ctx)), err
+	return cmp.Or(blocker, j.findRecentStandbyHolder(ctx), j.findStandbyHolder(ctx)), err
 }
 
 // describeOldSnapshot names what most probably keeps the barrier from passing.
@@ -75,6 +75,10 @@ func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
 		// Vacuum trusts only a commit that has been flushed.
 		if _, err := j.control.Exec(ctx, flushLogSQL); err != nil {
 			return "", err
+		}
+		blocker, err = j.findBarrierDelay(ctx)
+		if err != nil || blocker != "" {
+			return blocker, err
 		}
 		if j.hasPassedBarrier, err = install.IsBarrierPassed(ctx, j.control, j.id); err != nil {
 			return "", err

@@ -44,10 +44,11 @@ type Stager struct {
 	Options
 	tasks sync.WaitGroup
 	// lifetime ends the tasks that outlast a landing.
-	lifetime  context.Context
-	claims    tableClaims
-	copySlots *semaphore.Weighted
-	wake      chan struct{}
+	lifetime    context.Context
+	claims      tableClaims
+	remoteApply remoteApplyUse
+	copySlots   *semaphore.Weighted
+	wake        chan struct{}
 	// detached wakes the second step of the cleanup.
 	detached chan struct{}
 }

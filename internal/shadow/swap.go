@@ -82,7 +82,7 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 		return err
 	}
 	batch := s.beginBatch()
-	batch.Queue(lockSQL, s.id, s.secret, warmingLockMode, false)
+	batch.Queue(lockSQL, s.id, s.secret, warmingLockMode, nil)
 	if s.mirror.isNeeded {
 		batch.mode = modeFinal
 		batch.queueRepair()

@@ -24,9 +24,17 @@ const (
 	lockRequestSeconds = 0.003
 )
 
-// usesLockQueue is true once locking the tables one after another has failed. The queue is
-// the second choice because it needs a weak lock on each table: see pgland_shadow.cancel_vacuum.
-func (j *job) usesLockQueue() bool { return j.hasFailedToLock && len(j.listSwappedTables()) > 1 }
+// getAwaitedRoot returns the table for which the next fence waits, while the lock queue drains the others. It is
+// nil if the fence waits for one table after another. Each failure moves on to the next of those ways,
+// because the one that succeeds depends on the order in which customers lock the tables.
+func (j *job) getAwaitedRoot() *uint32 {
+	tables := j.listSwappedTables()
+	index := j.lockFailureCount % (len(tables) + 1)
+	if len(tables) == 1 || index == 0 {
+		return nil
+	}
+	return &tables[index-1].OID
+}
 
 // prepareTableLocks is called inside the fence's transaction, before queueTableLocks.
 func (j *job) prepareTableLocks(ctx context.Context, batch *pgx.Batch, lockMode string) error {
@@ -38,23 +46,26 @@ func (j *job) prepareTableLocks(ctx context.Context, batch *pgx.Batch, lockMode 
 			WarmingArguments: []any{nil, nil, 0},
 		})
 	}
+	awaitedOID := j.getAwaitedRoot()
 	for _, t := range j.listSwappedTables() {
-		if j.usesLockQueue() {
+		if awaitedOID != nil && t.OID != *awaitedOID {
 			requests = append(requests, fence.LockRequest{
 				SQL: requestLockSQL, Arguments: []any{j.id, t.OID, lockMode}, WarmingArguments: []any{j.id, t.OID, warmingLockMode},
 			})
 		}
 	}
-	batch.Queue(`SELECT pgland_shadow.reserve_tables($1, $2, $3, $4)`, j.id, j.secret, lockMode, j.usesLockQueue())
+	batch.Queue(`SELECT pgland_shadow.reserve_tables($1, $2, $3, $4)`, j.id, j.secret, lockMode, awaitedOID)
 	return j.lockQueue.Prepare(ctx, j.stager.openControl, requests)
 }
 
 // queueTableLocks must be followed by sending batch at once.
 func (j *job) queueTableLocks(batch *pgx.Batch, lockMode string) {
 	j.lockQueue.SendRequests()
-	batch.Queue(lockSQL, j.id, j.secret, lockMode, j.usesLockQueue()).QueryRow(func(row pgx.Row) error {
+	batch.Queue(lockSQL, j.id, j.secret, lockMode, j.getAwaitedRoot()).QueryRow(func(row pgx.Row) error {
 		err := row.Scan(nil)
-		j.hasFailedToLock = j.hasFailedToLock || err != nil
+		if err != nil {
+			j.lockFailureCount++
+		}
 		return err
 	})
 }

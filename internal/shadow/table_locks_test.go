@@ -2,8 +2,8 @@ package shadow_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
@@ -59,25 +59,35 @@ func TestCustomerThatUpgradesItsLockLosesNoDeadlock(t *testing.T) {
 	}
 }
 
-// This is expected to fail: after a failed try, a swap of several tables holds a weak lock on each while it waits.
+// The customer holds one of two swapped tables during every kind of try, and keeps asking for a stronger lock.
 func TestCustomerThatUpgradesItsLockDuringALaterTryLosesNoDeadlock(t *testing.T) {
-	f := newFixture(t, "")
-	customer := pgtest.Connect(t, f.AdminURL)
-	pgtest.Execute(t, customer, `SET track_activities = off; SET lock_timeout = '1ms'`)
-	var upgrading sync.WaitGroup
-	var err error
-	f.beforeSwap = func() {
-		pgtest.Execute(t, customer, `BEGIN; LOCK accounts IN ROW EXCLUSIVE MODE; SAVEPOINT s`)
-		upgrading.Go(func() {
-			for deadline := time.Now().Add(testTimeout / 4); sqlstate.GetCode(err) != pgerrcode.DeadlockDetected && time.Now().Before(deadline); {
-				_, err = customer.Exec(t.Context(), `ROLLBACK TO s; SELECT pg_sleep(0.002); LOCK accounts; ROLLBACK TO s`)
+	t.Parallel()
+	const fenceCount = 8
+	for _, tableName := range []string{"accounts", "markers"} {
+		t.Run(tableName, func(t *testing.T) {
+			f := newFixture(t, "")
+			customer := pgtest.Connect(t, f.AdminURL)
+			pgtest.Execute(t, customer, `SET track_activities = off; SET lock_timeout = '1ms'`)
+			var upgrading sync.WaitGroup
+			var endedFenceCount atomic.Int32
+			var countFence func()
+			countFence = func() {
+				endedFenceCount.Add(1)
+				f.afterFence = countFence
 			}
-			assert.NoError(t, customer.Close(t.Context()))
+			f.beforeSwap = func() {
+				f.afterFence = countFence
+				pgtest.Execute(t, customer, `BEGIN; LOCK `+tableName+` IN ROW EXCLUSIVE MODE; SAVEPOINT s`)
+				upgrading.Go(func() {
+					for isPassing := true; isPassing && endedFenceCount.Load() < fenceCount && t.Context().Err() == nil; {
+						_, err := customer.Exec(t.Context(), `ROLLBACK TO s; SELECT pg_sleep(0.002); LOCK `+tableName+`; ROLLBACK TO s`)
+						isPassing = assert.NotEqual(t, pgerrcode.DeadlockDetected, sqlstate.GetCode(err), err)
+					}
+					assert.NoError(t, customer.Close(t.Context()))
+				})
+			}
+			f.requireLanded(f.newLanding(f.submit(markedChange)))
+			upgrading.Wait()
 		})
-	}
-	f.requireLanded(f.newLanding(f.submit(markedChange)))
-	upgrading.Wait()
-	if sqlstate.GetCode(err) == pgerrcode.DeadlockDetected {
-		t.Skip("expected failure: ", err)
 	}
 }

@@ -200,6 +200,8 @@ BEGIN
       WHERE strpos(context, E'\n') > 0 OR strpos(upper(current_query() COLLATE "C"), keyword) > 0 LIMIT 1;
     ELSIF TG_TAG IN ('CREATE FUNCTION', 'CREATE PROCEDURE') AND NOT pgland.is_runner() THEN
       PERFORM pgland.share_user_functions();
+    ELSIF TG_TAG IN ('ALTER TYPE', 'ALTER DOMAIN') AND NOT pgland.is_runner() THEN
+      PERFORM pgland_shadow.release_unused_types();
     ELSIF TG_TAG = 'DROP INDEX' THEN
       PERFORM pgland.wait_until_unpublished(unnest(command_tables));
     ELSIF command_tables <> '{}' THEN

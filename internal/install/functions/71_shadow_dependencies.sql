@@ -37,3 +37,25 @@ BEGIN
   PERFORM pgland_shadow.loosen_dependencies(ARRAY(SELECT oid FROM pg_class WHERE relnamespace = pg_my_temp_schema()), pg_my_temp_schema())
     WHERE pgland.is_runner();
 END $$;
+
+-- Precedes a customer's ALTER TYPE or ALTER DOMAIN, which can fail if any table stores the type inside a value. It drops
+-- the jobs' tables that have a column of such a type once no other table has one, as DROP TYPE would.
+CREATE OR REPLACE FUNCTION pgland_shadow.release_unused_types() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+  table_name text;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pgland_shadow.jobs) THEN
+    RETURN;
+  END IF;
+  FOREACH table_name IN ARRAY ARRAY(
+    SELECT DISTINCT c.oid::regclass::text
+    FROM pg_class c JOIN pg_depend d ON classid = c.tableoid AND objid = c.oid AND objsubid = 0 AND deptype = 'a'
+      JOIN pg_type t ON refclassid = t.tableoid AND refobjid = t.oid JOIN pg_namespace n ON n.oid = typnamespace
+    WHERE relkind IN ('r', 'p') AND (relpersistence = 't' OR starts_with(relnamespace::regnamespace::text, 'pgland_shadow')) AND pgland.is_user_schema(nspname)
+      AND (SELECT typtype IN ('c', 'r', 'm') OR typcategory = 'A' FROM pg_type WHERE oid = pg_basetype(t.oid))
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = t.tableoid AND refobjid = t.oid AND classid = c.tableoid AND objsubid > 0
+                      AND (SELECT relkind IN ('r', 'p', 'm') FROM pg_class WHERE oid = objid)))
+  LOOP
+    EXECUTE format('DROP TABLE IF EXISTS %s CASCADE', table_name);
+  END LOOP;
+END $$;

@@ -187,6 +187,7 @@ BEGIN
     UPDATE pg_depend SET refobjid = target WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE moved) AND refclassid = 'pg_class'::regclass;
     UPDATE pg_class SET relhastriggers = true WHERE oid = target AND NOT relhastriggers;
   END LOOP;
+  PERFORM pgland_shadow.update_export_wrapper();
 END $$;
 
 -- Objects are found by name, which also works in a restored dump.
@@ -226,6 +227,7 @@ BEGIN
     WITH removed AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgname = ('pgland_shadow_' || job)::name RETURNING oid)
     DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE removed);
   END LOOP;
+  PERFORM pgland_shadow.update_export_wrapper();
 END $$;
 
 -- Drops the remaining objects of a job that has no attachments. It locks no
@@ -258,4 +260,6 @@ BEGIN
   DELETE FROM pgland_shadow.mirrors WHERE job_id = job;
   DELETE FROM pgland_shadow.mirror_failures WHERE job_id = job;
   DELETE FROM pgland_shadow.jobs WHERE id = job;
+  -- A customer's DROP TABLE removes the attachments without detach_job.
+  PERFORM pgland_shadow.update_export_wrapper(), pgland_shadow.update_dump_filters();
 END $$;

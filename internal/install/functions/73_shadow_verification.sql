@@ -72,6 +72,8 @@ BEGIN
     (SELECT format('the guard of table %s was dropped', live_oid::regclass) FROM pgland_shadow.relations
      WHERE job_id = job AND kind = 'table'
        AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = live_oid AND stxname = ('guard_' || job || '_' || live_oid)::name) LIMIT 1),
+    (SELECT 'pg_export_snapshot does not reject old snapshots' FROM pg_proc
+     WHERE oid = 'pg_export_snapshot()'::regprocedure AND prosrc <> pgland_shadow.get_export_wrapper()),
     -- A CREATE INDEX CONCURRENTLY that fails leaves an index but fires no event trigger.
     (SELECT format('index %s was created', i.indexrelid::regclass) FROM pgland_shadow.relations r JOIN pg_index i ON i.indrelid = r.live_oid
      WHERE r.job_id = job AND r.kind = 'table' AND i.indisready

@@ -22,9 +22,9 @@ BEGIN
 END $$;
 
 -- Takes the locks that block no customer, and keeps cleanup away. lock_mode is that of the
--- fence. Only if it has_queue are the roots locked, in the weakest mode that
--- conflicts with it: see fence.LockQueue and cancel_vacuum.
-CREATE OR REPLACE FUNCTION pgland_shadow.reserve_tables(job bigint, secret text, lock_mode text, has_queue boolean) RETURNS void
+-- fence. Unless awaited_root is NULL, the other roots are locked in the weakest mode that
+-- conflicts with it: see fence.LockQueue and lock_tables.
+CREATE OR REPLACE FUNCTION pgland_shadow.reserve_tables(job bigint, secret text, lock_mode text, awaited_root oid) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' SET deadlock_timeout = '2ms' AS $$
 DECLARE
   roots regclass[] := pgland_shadow.list_roots(job, lock_mode);
@@ -35,7 +35,7 @@ BEGIN
   PERFORM pgland_shadow.cancel_vacuum(live_oid) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
   FOR statement IN
     SELECT format('LOCK TABLE ONLY %s IN %s MODE', root, CASE lock_mode WHEN 'ACCESS EXCLUSIVE' THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END)
-    FROM unnest(roots) root WHERE has_queue
+    FROM unnest(roots) root WHERE root <> awaited_root
     UNION ALL
     SELECT format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', live_oid::regclass)
     FROM pgland_shadow.relations WHERE job_id = job GROUP BY live_oid HAVING bool_and(kind = 'log')
@@ -70,7 +70,10 @@ END $$;
 -- Locks the tables that will be swapped, and their copies. A statement on a
 -- partitioned table locks the root first, so with the root's lock those of the
 -- leaves are free. The copies come first, before any customer waits, unless a mirror locks them last.
-CREATE OR REPLACE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text, has_queue boolean) RETURNS void
+--
+-- It never waits for a table that it holds, because a customer who then upgrades a lock on that table gets a
+-- deadlock error at once. So if reserve_tables had awaited_root, it waits only for that one.
+CREATE OR REPLACE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text, awaited_root oid) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' SET deadlock_timeout = '1ms' AS $$
 DECLARE
   roots regclass[] := pgland_shadow.list_roots(job, lock_mode);
@@ -87,21 +90,22 @@ BEGIN
     copies := NULL;
   END IF;
   EXECUTE format('LOCK TABLE %s IN %s MODE', concat_ws(', ', 'pgland_shadow.gate_' || job, copies), lock_mode);
-  IF has_queue THEN
+  IF awaited_root = ANY (roots) THEN
+    roots := awaited_root::regclass || array_remove(roots, awaited_root::regclass);
     PERFORM set_config('lock_timeout', '2ms', true);
   END IF;
   -- Each new request repeats the deadlock check, and a failure releases the other roots.
   LOOP
     BEGIN
       FOREACH root IN ARRAY roots LOOP
-        EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', root, lock_mode);
+        EXECUTE format('LOCK TABLE ONLY %s IN %s MODE %s', root, lock_mode, CASE WHEN root <> awaited_root THEN 'NOWAIT' END);
       END LOOP;
       EXIT;
     EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-      IF NOT has_queue OR clock_timestamp() > deadline THEN
+      IF awaited_root IS NULL OR clock_timestamp() > deadline THEN
         RAISE;
       END IF;
-      roots := root || array_remove(roots, root);
+      PERFORM pg_sleep(0.001) WHERE root <> awaited_root;
     END;
   END LOOP;
   EXECUTE format('LOCK TABLE %s IN %s MODE', leaves, lock_mode);
@@ -154,7 +158,12 @@ BEGIN
   END IF;
 
   PERFORM pgland_shadow.activate_markers(swapped_job);
-  -- The new name of the copy activates the guard, and makes a pg_dump with an older snapshot fail to lock it.
+  -- This name activates the guard. A customer's DROP TYPE can remove a copy, but not this index.
+  UPDATE pg_class SET relname = format('swapped_%s', job) WHERE oid = (SELECT indexrelid FROM pg_index WHERE indrelid = to_regclass('pgland_shadow.gate_' || swapped_job));
+  IF NOT FOUND AND NOT is_dry_run THEN
+    RAISE 'the index of the gate was dropped' USING ERRCODE = 'PL004';
+  END IF;
+  -- The new name of the copy makes a pg_dump with an older snapshot fail to lock it.
   UPDATE pg_class c
     SET (relfilenode, reltablespace, reltoastrelid, relfrozenxid, relminmxid, relpages, reltuples, relallvisible) =
           (other.relfilenode, other.reltablespace, other.reltoastrelid, other.relfrozenxid, other.relminmxid,

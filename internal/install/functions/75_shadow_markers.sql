@@ -65,6 +65,17 @@ BEGIN
   UPDATE pg_class SET relispartition = is_partition WHERE oid = copy;
 END $$;
 
+-- Makes pg_dump omit the placeholders, which a restore would reject. It applies the conditions of every extension's
+-- configuration tables, whether or not those are members, and every database has the extension plpgsql.
+CREATE OR REPLACE FUNCTION pgland_shadow.update_dump_filters() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  listed_oids oid[] := (SELECT extconfig FROM pg_extension WHERE extname = 'plpgsql' FOR UPDATE);
+  copy_oids oid[] := (SELECT array_agg(own_oid ORDER BY own_oid) FROM pgland_shadow.relations WHERE kind = 'placeholder');
+BEGIN
+  UPDATE pg_extension SET extconfig = copy_oids, extcondition = (SELECT array_agg('WHERE pgland_marker IS DISTINCT FROM 0'::text) FROM unnest(copy_oids))
+    WHERE extname = 'plpgsql' AND listed_oids IS DISTINCT FROM copy_oids;
+END $$;
+
 -- Gives placeholders to the copies of added_oids, and removes those of removed_oids.
 -- Once the barrier has passed, every snapshot sees that.
 CREATE OR REPLACE FUNCTION pgland_shadow.change_placeholders(job bigint, added_oids oid[], removed_oids oid[]) RETURNS void
@@ -82,6 +93,7 @@ BEGIN
   LOOP
     PERFORM pgland_shadow.write_placeholder(copy, true);
   END LOOP;
+  PERFORM pgland_shadow.update_dump_filters() WHERE cardinality(added_oids || removed_oids) > 0;
   EXECUTE format('INSERT INTO pgland_shadow.barrier_%s DEFAULT VALUES', job);
 END $$;
 

@@ -152,9 +152,9 @@ END $$;
 -- message can contain the customer's values, so only its SQLSTATE is recorded.
 CREATE OR REPLACE FUNCTION pgland_shadow.format_mirror_call(job bigint, target oid, key_list text, is_same_key text) RETURNS text LANGUAGE sql STABLE
 RETURN pg_catalog.format($body$
-  -- The swap renames each copy, so a negative state without that name is from a swap that was rolled back.
+  -- A negative state without swapped_J is from a swap that was rolled back.
   IF pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s') OPERATOR(pg_catalog.<>) 0
-    AND pg_catalog.to_regclass(pg_catalog.concat('pgland_shadow.replaced_%1$s_', TG_RELID)) IS NULL
+    AND pg_catalog.to_regclass('pgland_shadow.swapped_%1$s') IS NULL
   THEN
     DECLARE
       started_at pg_catalog.timestamptz := pg_catalog.clock_timestamp();

@@ -19,7 +19,8 @@ BEGIN
     'upstream', (SELECT conninfo FROM pg_stat_wal_receiver WHERE status = 'streaming'),
     -- A logical consumer has a database, and pg_receivewal replays nothing.
     'followers', (
-      SELECT json_agg(json_build_object('name', r.application_name, 'address', coalesce(host(r.client_addr), 'a local socket')))
+      SELECT json_agg(json_build_object('name', r.application_name, 'address', coalesce(host(r.client_addr), 'a local socket'),
+                                        'is_asynchronous', r.sync_state = 'async'))
       FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.usename <> 'pgland' AND replay_lsn IS NOT NULL),
     'has_customers', EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' AND usename <> 'pgland'),
     'foreign_slot', pgland_shadow.find_foreign_slot(),
@@ -52,4 +53,27 @@ BEGIN
            (SELECT clock_timestamp() - min(xact_start) FROM holders JOIN pg_stat_activity USING (pid) WHERE NOT has_all),
            EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot')
     FROM pgland_shadow.jobs WHERE id = job AND secret_hash <> '' AND transaction_id IS NULL;
+END $$;
+
+-- Returns whether a default of synchronous_commit is remote_apply, and the newest WAL pages after start_position, which may be
+-- NULL. Those have about max_bytes, and come from one segment. Without a synchronous standby it returns nothing of either.
+CREATE OR REPLACE FUNCTION pgland_shadow.sample_commits(start_position pg_lsn, max_bytes integer, OUT is_configured boolean, OUT pages bytea, OUT end_position pg_lsn)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  segment record;
+  first_offset bigint;
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  end_position := pg_current_wal_flush_lsn();
+  is_configured := false;
+  IF current_setting('synchronous_standby_names') = '' THEN
+    RETURN;
+  END IF;
+  is_configured := EXISTS (SELECT FROM pg_settings WHERE name = 'synchronous_commit' AND reset_val = 'remote_apply')
+    OR EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) setting WHERE lower(setting) = 'synchronous_commit=remote_apply'
+               AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())));
+  segment := pg_walfile_name_offset(end_position - 1);
+  first_offset := greatest(segment.file_offset - least(end_position - start_position, max_bytes), 0);
+  first_offset := first_offset - first_offset % current_setting('wal_block_size')::integer;
+  pages := pg_read_binary_file('pg_wal/' || segment.file_name, first_offset, segment.file_offset + 1 - first_offset, true);
 END $$;

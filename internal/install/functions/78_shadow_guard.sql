@@ -70,14 +70,6 @@ EXCEPTION WHEN invalid_transaction_state OR insufficient_privilege THEN
   NULL; -- A parallel query and a maintenance command cannot discard plans.
 END $$;
 
--- Returns the xmin of each snapshot of this database that a transaction on this node has exported.
-CREATE OR REPLACE FUNCTION pgland_shadow.list_exported_snapshots() RETURNS SETOF xid LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN QUERY SELECT split_part(split_part(content, E'\nxmin:', 2), E'\n', 1)::xid
-    FROM pg_ls_dir('pg_snapshots') name, pg_read_file('pg_snapshots/' || name, true) content
-    WHERE name NOT LIKE '%.tmp' AND content LIKE (SELECT format(E'%%\ndbid:%s\n%%', oid) FROM pg_database WHERE datname = current_database());
-END $$;
-
 -- A function that is not volatile is being planned with a snapshot that the guard accepts. If the session may
 -- still hold an older one, in a cursor or an outer statement, the function's next call must be planned again.
 CREATE OR REPLACE FUNCTION pgland_shadow.discard_reusable_plan(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -122,8 +114,7 @@ DECLARE
   frames text;
 BEGIN
   -- A cached plan does not evaluate the guard, and the session's next transaction could import an older snapshot.
-  IF EXISTS (SELECT FROM pgland_shadow.list_exported_snapshots() exported (oldest_id)
-             WHERE age(oldest_id) >= (SELECT age(transaction_id::xid) FROM pgland_shadow.jobs WHERE id = job)) THEN
+  IF pgland_shadow.can_import_old_snapshot(job) THEN
     PERFORM pgland_shadow.discard_plans();
   END IF;
   IF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted') THEN
@@ -144,8 +135,8 @@ BEGIN
     DETAIL = 'The table was replaced after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
 END $$;
 
--- The swap renames each copy. Until then, guard_J reads no table. In a restored dump the gate has
--- another OID, and guard_J uses nothing in this schema, which may be incomplete or inaccessible there.
+-- The swap renames the index of the gate to swapped_J. Until then, guard_J reads no table. In a restored dump the
+-- gate has another OID, and guard_J uses nothing in this schema, which may be incomplete or inaccessible there.
 CREATE OR REPLACE FUNCTION pgland_shadow.create_guard_function(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format($sql$
@@ -153,8 +144,7 @@ BEGIN
       IF pg_catalog.strpos(%2$L::pg_catalog.oid::pg_catalog.regclass::pg_catalog.text, 'gate_%1$s') OPERATOR(pg_catalog.=) 0 THEN
         RETURN false;
       END IF;
-      RETURN pg_catalog.to_regclass(pg_catalog.concat('pgland_shadow.replaced_%1$s_', leaf::pg_catalog.oid)) IS NOT NULL
-        AND pgland_shadow.reject_old_snapshot(%1$s, leaf, is_scan);
+      RETURN pg_catalog.to_regclass('pgland_shadow.swapped_%1$s') IS NOT NULL AND pgland_shadow.reject_old_snapshot(%1$s, leaf, is_scan);
     END$body$;
     GRANT EXECUTE ON FUNCTION pgland_shadow.guard_%1$s TO PUBLIC$sql$, job, ('pgland_shadow.gate_' || job)::regclass::oid);
 END $$;
@@ -186,13 +176,16 @@ BEGIN
 END $$;
 
 -- Raises an error if a command waits for the caller that the guard or a marker could fail.
--- The error's column is the command's keyword.
+-- The error's column is the command's keyword. A command that a marker would fail counts even if it is not in keywords.
 CREATE OR REPLACE FUNCTION pgland_shadow.yield_to_commands(keywords text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   waiting record;
 BEGIN
-  SELECT pid, keyword INTO waiting FROM pg_stat_get_activity(NULL), unnest(keywords) keyword
-    WHERE CASE WHEN wait_event = 'relation' AND starts_with(lower(left(ltrim(query, E' \t\r\n'), 8)), keyword) THEN pg_backend_pid() = ANY (pg_blocking_pids(pid)) END;
+  SELECT pid, keyword INTO waiting
+    FROM pg_stat_get_activity(NULL) activity, (
+      SELECT unnest(keywords), NULL UNION ALL VALUES ('copy', 'AccessShareLock'), ('cluster', 'AccessExclusiveLock'), ('vacuum', 'AccessExclusiveLock')) listed (keyword, lock_mode)
+    WHERE CASE WHEN wait_event = 'relation' AND starts_with(lower(left(ltrim(query, E' \t\r\n'), 8)), keyword) THEN pg_backend_pid() = ANY (pg_blocking_pids(pid))
+      AND (lock_mode IS NULL OR EXISTS (SELECT FROM pg_locks l WHERE l.pid = activity.pid AND NOT granted AND mode = lock_mode)) END;
   IF FOUND THEN
     RAISE 'process % waits in % with a snapshot from before the swap', waiting.pid, upper(waiting.keyword)
       USING ERRCODE = 'lock_not_available', COLUMN = waiting.keyword;
