@@ -65,8 +65,9 @@ type interleaving struct {
 	caseName string
 	pending  []grammartest.Transaction
 	// open has run its statements, and is not yet committed.
-	open       *transactionRecord
-	pointCount int
+	open *transactionRecord
+	// pointNames are the failpoints that the landing has passed.
+	pointNames []string
 	// records is in commit order. It omits the transactions that the landing blocked.
 	records []*transactionRecord
 
@@ -87,9 +88,9 @@ func (i *interleaving) runUntilEnd() {
 				if name == insideFencePoint {
 					return candidate.Phase == grammartest.PhaseInsideFence
 				}
-				return candidate.Phase == grammartest.PhaseBeforeFence && (candidate.PointIndex <= i.pointCount || name == beforeFencePoint)
+				return candidate.Phase == grammartest.PhaseBeforeFence && (candidate.PointIndex <= len(i.pointNames) || name == beforeFencePoint)
 			})
-			i.pointCount++
+			i.pointNames = append(i.pointNames, name)
 			i.resumed <- struct{}{}
 		case <-time.After(maxOpenDuration):
 			i.commitOpen()

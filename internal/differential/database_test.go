@@ -134,6 +134,9 @@ func (d *database) runTransaction(transaction grammartest.Transaction, name stri
 
 // beginTransaction runs the statements up to the first error. A lockTimeout of 0 means none.
 func (d *database) beginTransaction(transaction grammartest.Transaction, name string, lockTimeout time.Duration) *transactionRecord {
+	if transaction.IsMaintenance {
+		return d.runMaintenance(transaction, name)
+	}
 	record := &transactionRecord{Transaction: transaction, name: name}
 	session := d.getSession(transaction.IsSuperuser)
 	rows := d.queryRows(session, fmt.Sprintf("BEGIN ISOLATION LEVEL %s; SET LOCAL lock_timeout = %d; %s",

@@ -45,7 +45,12 @@ const (
 	ambiguousCounter   = "ambiguous cases"
 	landedCounter      = "%s: landed"
 	interleavedCounter = "%s: landed after a commit during the landing"
+	reachedCounter     = "shadow: landed after %s"
 )
+
+// largeTablePoints are failpoints that only large tables reach in production.
+// A run with that many landings under "shadow" requires one after each.
+var largeTablePoints = map[string]int{"shadow_after_chunk": 30, "shadow_after_deferral": 300}
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
@@ -88,6 +93,10 @@ func TestLandingsEqualPlainSQL(t *testing.T) {
 			assert.GreaterOrEqual(t, run.counts[name], total*percent/100, name)
 		}
 	}
+	for point, landingCount := range largeTablePoints {
+		name := fmt.Sprintf(reachedCounter, point)
+		assert.True(t, run.counts[name] > 0 || run.counts[fmt.Sprintf(landedCounter, model.StrategyShadow)] < landingCount, name)
+	}
 }
 
 func TestMissingFenceIsDetected(t *testing.T) {
@@ -111,6 +120,14 @@ func TestMissingFenceIsDetected(t *testing.T) {
 	t.Errorf("%d seeds found no difference in a build without the fence", maxSeedCount)
 }
 
+// generateScenario gives every third seed a staging scenario under the plan "shadow".
+func generateScenario(seed uint64, strategy model.Strategy) grammartest.Scenario {
+	if strategy == model.StrategyShadow && seed%3 == 0 {
+		return grammartest.GenerateStagingScenario(seed)
+	}
+	return grammartest.GenerateScenario(seed)
+}
+
 func (run *testRun) runWorker(t *testing.T) {
 	worker := startRunner(t)
 	for {
@@ -118,7 +135,7 @@ func (run *testRun) runWorker(t *testing.T) {
 		if !isAvailable {
 			return
 		}
-		result := worker.runScenario(grammartest.GenerateScenario(seed), strategy)
+		result := worker.runScenario(generateScenario(seed, strategy), strategy)
 		run.countHistory(result)
 		switch {
 		case result.difference == nil:
@@ -175,6 +192,14 @@ func (run *testRun) countHistory(result history) {
 			run.incrementCount(fmt.Sprintf("%s: wrote no row", record.proposal.Strategy))
 		default:
 			run.incrementCount(fmt.Sprintf(landedCounter, record.proposal.Strategy))
+			for point := range largeTablePoints {
+				if record.proposal.Strategy == model.StrategyShadow && slices.Contains(record.pointNames, point) {
+					run.incrementCount(fmt.Sprintf(reachedCounter, point))
+				}
+			}
+			if record.proposal.Strategy == model.StrategyShadow && slices.ContainsFunc(record.transactions, func(other *transactionRecord) bool { return other.IsMaintenance }) {
+				run.incrementCount(fmt.Sprintf(reachedCounter, "maintenance"))
+			}
 			if record.countCommits(record.landingIndex) > 0 {
 				run.incrementCount(fmt.Sprintf(interleavedCounter, record.proposal.Strategy))
 			}

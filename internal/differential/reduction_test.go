@@ -22,7 +22,7 @@ type reduction struct {
 
 // reduceFailure returns the smallest history with the difference of failed that it finds within timeout.
 func (r *runner) reduceFailure(seed uint64, strategy model.Strategy, failed history, timeout time.Duration) history {
-	scenario := grammartest.GenerateScenario(seed)
+	scenario := generateScenario(seed, strategy)
 	scenario.Cases = scenario.Cases[:len(failed.steps)]
 	current := &reduction{runner: r, strategy: strategy, deadline: time.Now().Add(timeout), scenario: &scenario, smallest: failed}
 	removeItems(current, &scenario.Cases)

@@ -41,7 +41,7 @@ const (
 		SELECT 'pg_largeobject', 'SELECT oid, lo_get(oid) FROM pg_largeobject_metadata'`
 
 	verifyIndexesSQL = `SELECT ext.bt_index_check(oid, heapallindexed => true) FROM ` + scenarioRelationsSQL + `
-		AND relkind = 'i' AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree')`
+		AND relkind = 'i' AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree') AND oid IN (SELECT indexrelid FROM pg_index WHERE indisvalid)`
 )
 
 // takeSnapshot returns one line for each row of the scenario's relations, sorted.

@@ -35,6 +35,9 @@ shared_buffers_mb = 16
 replay_buffers_mb = 16
 `
 
+// batchRowCounts are the values of failpoint.ForcedPlan.BatchRowCount.
+var batchRowCounts = []int{0, 1, 2, 2, 3, 3, 5, 8}
+
 // subject is a cluster with pgland.
 type subject struct {
 	database
@@ -52,6 +55,7 @@ type caseRecord struct {
 	transactions []*transactionRecord
 	landingIndex int
 	wasRehearsed bool
+	pointNames   []string
 	// proposal has a verdict, unless err is set.
 	proposal   *model.Proposal
 	err        error
@@ -117,7 +121,10 @@ func (s *subject) resetScenario() *transactionRecord {
 func (s *subject) runCase(current grammartest.Case, name string, strategy model.Strategy) *caseRecord {
 	ctx, cancel := context.WithTimeout(s.t.Context(), operationTimeout)
 	defer cancel()
-	s.controller.plan.Store(&failpoint.ForcedPlan{Strategy: string(strategy), Seed: current.PlanSeed + uint64(slices.Index(allStrategies, strategy))})
+	s.controller.plan.Store(&failpoint.ForcedPlan{
+		Strategy: string(strategy), Seed: current.PlanSeed + uint64(slices.Index(allStrategies, strategy)),
+		BatchRowCount: batchRowCounts[current.PlanSeed%uint64(len(batchRowCounts))],
+	})
 	schedule := &interleaving{
 		database: &s.database, strategy: strategy, caseName: name, pending: slices.Clone(current.Transactions),
 		reachedPoints: make(chan string), resumed: make(chan struct{}), ended: make(chan struct{}),
@@ -140,6 +147,7 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 		s.controller.interleaving.Store(nil)
 	}
 	record.transactions = schedule.records
+	record.pointNames = schedule.pointNames
 	if record.err != nil && record.proposal != nil {
 		_, err := s.api.Cancel(s.t.Context(), record.proposal.ID)
 		require.NoError(s.t, err, "cancel the proposal after %v:\n%s", record.err, source)

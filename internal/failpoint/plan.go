@@ -25,6 +25,8 @@ type ForcedPlan struct {
 	Strategy string `json:"strategy"`
 	// Seed determines the results of [ForcedPlan.DrawBoolean].
 	Seed uint64 `json:"seed"`
+	// BatchRowCount, unless it is 0, is the number of rows or keys in each batch, round and chunk of "shadow".
+	BatchRowCount int `json:"batch_row_count"`
 }
 
 // DrawBoolean makes a decision that measurements would otherwise make, such as

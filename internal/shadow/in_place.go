@@ -17,8 +17,6 @@ import (
 // landing's transaction inserts them before its fence. Inside the fence it applies their later changes.
 
 const (
-	// maxFencedInserts is the number of rows that can be inserted inside the fence.
-	maxFencedInserts = 500
 	// maxInPlaceInserts keeps the landing's transaction, which slows a hot row, to a few seconds.
 	maxInPlaceInserts = 200_000
 	// insertCostRatio is about how many rows can be copied in the time that all attempts take to insert one.
@@ -66,7 +64,7 @@ func (p *plan) prefersInPlace(t *table) bool {
 		return key.ChildOID == t.OID && parent != nil && parent.isWritten() && (!parent.isModified() || !parent.hasAllLeaves())
 	}):
 		return false
-	case insertCount <= maxFencedInserts:
+	case insertCount <= p.limits.maxFencedInserts:
 		return true
 	case insertCount > maxInPlaceInserts || p.readsLiveRows(t):
 		return false

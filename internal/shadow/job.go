@@ -215,7 +215,7 @@ func (j *job) connect(ctx context.Context) (err error) {
 // openWorkers connects the workers that are still nil, and creates every workspace.
 func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*execution.Session, error)) error {
 	// A small table is not worth more sessions.
-	j.workers = j.workers[:min(int64(len(j.workers)), 1+j.countCopiedRows()/rowsPerWorker)]
+	j.workers = j.workers[:min(int64(len(j.workers)), 1+j.countCopiedRows()/j.limits.rowsPerWorker)]
 	var group panics.Group
 	group.SetLimit(maxStartingWorkers)
 	for index := range j.workers {

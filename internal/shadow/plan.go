@@ -29,6 +29,7 @@ type plan struct {
 	program  *execution.Program
 	expected expectation
 	routines *routine.Inspector
+	limits   sizeLimits
 	// now is the transaction's time in every step.
 	now time.Time
 	routine.Traits
@@ -121,7 +122,7 @@ func newPlan(ctx context.Context, connection *pgx.Conn, program *execution.Progr
 	for avoidsAnchors := false; ; avoidsAnchors = true {
 		p := &planner{connection: connection, avoidsAnchors: avoidsAnchors, locals: map[uint32]*table{}, cuts: map[*relational.Input][]*derivedTable{}}
 		p.plan = &plan{
-			program: program, expected: expected, routines: routine.NewInspector(connection, now), now: now,
+			program: program, expected: expected, routines: routine.NewInspector(connection, now), now: now, limits: getSizeLimits(),
 			settings: map[string]string{}, fencedSQL: map[execution.Step]string{},
 		}
 		transaction, err := connection.Begin(ctx)

@@ -10,20 +10,14 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/model"
 )
 
 const (
-	// maxRoundKeys is the number of keys that one transaction repairs.
-	maxRoundKeys = 2000
-	// maxChunkKeys is that number in a larger round, whose pages are mostly not cached.
-	maxChunkKeys = 500
 	// maxLoggedKeys bounds the memory of one round.
 	maxLoggedKeys = 4_000_000
-	// A catch-up ends once a round finds fewer keys than this, or about as few as the shortest one. The
-	// fence gets the keys that were written during the last round.
-	fewKeys = 10
 
 	// selectSnapshotsSQL returns the transaction's snapshot, and one that also sees the transaction itself.
 	selectSnapshotsSQL = `SELECT taken::text, format('%s:%s:%s', pg_snapshot_xmin(taken), own_id + 1, array_to_string(ARRAY(
@@ -58,13 +52,13 @@ func (j *job) repairUntilFewKeys(ctx context.Context) error {
 			stalledCount++
 			continue
 		}
-		if err != nil || keyCount < fewKeys {
+		if err != nil || keyCount < j.limits.fewKeys {
 			return err
 		}
 		if keyCount >= leastCount {
 			stalledCount++
 		}
-		isShort := keyCount <= min(maxRoundKeys, leastCount+leastCount*int64(stalledCount)/8)
+		isShort := keyCount <= min(j.limits.maxRoundKeys, leastCount+leastCount*int64(stalledCount)/8)
 		if (stalledCount > 0 && isShort) || stalledCount >= maxBatchFailures {
 			return nil
 		}
@@ -91,7 +85,7 @@ func (j *job) repairRound(ctx context.Context, isUndivided bool) (int64, error) 
 	j.rowCounts = rowCounts{snapshot: snapshot, differences: differences}
 	keyCount := batch.loadedKeyCount
 	batch.Batch = &pgx.Batch{}
-	if keyCount <= maxRoundKeys || isUndivided {
+	if keyCount <= j.limits.maxRoundKeys || isUndivided {
 		batch.queueKeepingMarks(batch.queueRepair)
 	} else {
 		err = j.repairInChunks(ctx, batch)
@@ -145,7 +139,7 @@ func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch) error {
 
 // runChunks calls queue for each chunk of keys, with the chunk loaded. No worker's failure interrupts another's transaction.
 func (j *job) runChunks(ctx context.Context, s *script, keys []string, queue func(*stagingBatch, *script)) error {
-	chunks := slices.Collect(slices.Chunk(keys, min(max(len(keys)/len(j.workers), minBatchRows), maxChunkKeys)))
+	chunks := slices.Collect(slices.Chunk(keys, min(max(len(keys)/len(j.workers), j.limits.minBatchRows), j.limits.maxChunkKeys)))
 	pending := make(chan []string, len(chunks))
 	for _, chunk := range chunks {
 		pending <- chunk
@@ -170,6 +164,7 @@ func (j *job) runChunks(ctx context.Context, s *script, keys []string, queue fun
 				return err
 			}
 			elapsed = time.Since(startedAt)
+			failpoint.Inject("shadow_after_chunk")
 		}
 		return nil
 	}

@@ -23,10 +23,8 @@ const (
 	// open, old versions of a hot row cannot be pruned.
 	batchDuration = 25 * time.Millisecond
 	// Each step extends it, up to maxBatchDuration, so that its fixed cost stays a small share.
-	stepDuration               = 5 * time.Millisecond
-	maxBatchDuration           = 75 * time.Millisecond
-	minBatchRows, maxBatchRows = 200, 20_000
-	rowsPerWorker              = 20_000
+	stepDuration     = 5 * time.Millisecond
+	maxBatchDuration = 75 * time.Millisecond
 	// maxStartingWorkers limits the CPU time that cold sessions take from customers at once.
 	maxStartingWorkers = 2
 	maxBatchFailures   = 20
@@ -151,7 +149,7 @@ func (j *job) stageUnit(ctx context.Context, s *script, workers []*execution.Ses
 
 func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *script, cursor *rangeCursor, limiter pacer) error {
 	duration := min(batchDuration+time.Duration(len(s.rangeSteps))*stepDuration, maxBatchDuration)
-	for rowCount, stagedCount, elapsed := 2000, 0, time.Duration(0); ; {
+	for rowCount, stagedCount, elapsed := j.limits.firstBatchRows, 0, time.Duration(0); ; {
 		err := limiter.wait(ctx, stagedCount, elapsed)
 		if err != nil {
 			return err
@@ -168,7 +166,7 @@ func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *scrip
 		failpoint.Inject("shadow_after_batch")
 		stagedCount = rowCount
 		elapsed = time.Since(startedAt)
-		rowCount = min(max((rowCount+int(float64(rowCount)*float64(duration)/float64(elapsed)))/2, minBatchRows), maxBatchRows)
+		rowCount = min(max((rowCount+int(float64(rowCount)*float64(duration)/float64(elapsed)))/2, j.limits.minBatchRows), j.limits.maxBatchRows)
 	}
 }
 
@@ -216,7 +214,9 @@ func (j *job) commitPart(ctx context.Context, worker *execution.Session, s *scri
 		return &restartError{cause: err.Error()}
 	}
 	j.deferredKeyCount.Add(1)
-	return deferral.commit(ctx, worker)
+	err = deferral.commit(ctx, worker)
+	failpoint.Inject("shadow_after_deferral")
+	return err
 }
 
 func isConflict(err error) bool {

@@ -197,7 +197,7 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 	batch.Queue(`SELECT pgland_shadow.begin_swap($1, $2)`, s.id, s.secret)
 	s.queueEarlyInserts(batch)
 	for round := range 2 {
-		isLarge := s.queueEffects(batch, transaction, round == 0) > maxRoundKeys
+		isLarge := int64(s.queueEffects(batch, transaction, round == 0)) > s.limits.maxRoundKeys
 		transaction.QueueOwnWrites(batch)
 		if err := transaction.Send(ctx, batch); err != nil {
 			return err

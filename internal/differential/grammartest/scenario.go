@@ -121,6 +121,10 @@ type Transaction struct {
 	IsSuperuser bool
 	// StaysOpen delays the commit until the landing has continued.
 	StaysOpen bool
+	// IsMaintenance means that Statements are queries, which return commands that run outside a transaction.
+	IsMaintenance bool
+	// HeldTable, if set, is a list of tables that another session holds meanwhile, which interrupts those commands.
+	HeldTable string
 }
 
 // CasesPerScenario is the length of [Scenario.Cases].
