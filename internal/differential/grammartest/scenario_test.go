@@ -16,7 +16,8 @@ func TestSeedDeterminesTheScenario(t *testing.T) {
 	for seed := range uint64(testSeedCount) {
 		first := GenerateScenario(seed)
 		require.Equal(t, first, GenerateScenario(seed))
-		require.Equal(t, GenerateStagingScenario(seed), GenerateStagingScenario(seed))
+		firstStaging := GenerateStagingScenario(seed)
+		require.Equal(t, firstStaging, GenerateStagingScenario(seed))
 		require.NotEqual(t, first.Setup, GenerateScenario(seed+1).Setup)
 	}
 }
