@@ -64,6 +64,7 @@ func Load(ctx context.Context, querier Querier) (*Catalog, error) {
 		loaded.tablesByOID[table.OID] = table
 		loaded.tablesByName[table.Name] = append(loaded.tablesByName[table.Name], table)
 	}
+	loaded.addInexactKeys()
 	return loaded, nil
 }
 

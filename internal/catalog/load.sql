@@ -33,14 +33,21 @@ SELECT pgland.escape_text(json_build_object(
         ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid LIMIT 1) AS key,
       (SELECT json_agg(pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1]) ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid)
         FROM pg_index i WHERE i.indrelid = c.oid AND i.indisunique AND i.indexprs IS NULL) AS unique_keys,
-      coalesce(pg_partition_root(c.oid)::oid, c.oid) IN (
-        SELECT coalesce(pg_partition_root(i.indrelid)::oid, i.indrelid) FROM pg_index i
-        WHERE i.indisunique AND i.indexrelid >= 16384 AND (i.indexprs IS NOT NULL OR i.indnullsnotdistinct
+      (SELECT json_agg(json_build_object('expressions', i.indexprs::text, 'elements', (
+          SELECT json_agg(json_build_object(
+              'column_number', i.indkey[position],
+              'has_known_equality', (o.opcnamespace = 'pg_catalog'::regnamespace OR o.opcname = 'citext_ops')
+                AND coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = i.indcollation[position]), true),
+              'is_citext', o.opcname = 'citext_ops') ORDER BY position)
+          FROM generate_series(0, i.indnkeyatts - 1) position, LATERAL (SELECT * FROM pg_opclass WHERE oid = i.indclass[position] OFFSET 0) o
+        )) ORDER BY i.indexrelid)
+        FROM pg_index i
+        WHERE i.indrelid = c.oid AND i.indisunique AND (i.indexprs IS NOT NULL OR i.indnullsnotdistinct
           OR i.indcollation::oid[] && ARRAY(SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
           OR i.indclass::oid[] && ARRAY(SELECT oid FROM pg_opclass WHERE opcnamespace <> 'pg_catalog'::regnamespace)
           -- Only a partition has this index.
-          OR pg_partition_root(i.indrelid) <> i.indrelid AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = i.indexrelid))
-      ) AS has_inexact_unique_key,
+          OR c.relispartition AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = i.indexrelid))
+      ) AS inexact_indexes,
       (SELECT pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1])
         FROM pg_index i WHERE i.indexrelid = pgland.find_identity_index(c.oid)) AS replica_identity,
       c.relreplident = 'f' AS has_full_identity,

@@ -45,9 +45,11 @@ type Table struct {
 	Key []string `json:"key"`
 	// UniqueKeys has the columns of each unique index without expressions. The primary key is the first.
 	UniqueKeys [][]string `json:"unique_keys"`
-	// HasInexactUniqueKey is true if two rows of the partition tree can collide in a unique index although
-	// none of the root's UniqueKeys has the same text in both: by an expression, a custom equality or NULLs.
-	HasInexactUniqueKey bool `json:"has_inexact_unique_key"`
+	// InexactIndexes lists the table's own unique indexes in which rows can collide that differ in each of the root's UniqueKeys.
+	InexactIndexes []InexactIndex `json:"inexact_indexes"`
+	// InexactUniqueKeys is set for a root. For each InexactIndex of its partition tree, it has the
+	// columns, possibly none, in which colliding rows differ at most in case and in surrounding spaces.
+	InexactUniqueKeys [][]string `json:"-"`
 	// ReplicaIdentity names the columns of the replica identity index.
 	ReplicaIdentity []string `json:"replica_identity"`
 	// HasFullIdentity is true for REPLICA IDENTITY FULL.

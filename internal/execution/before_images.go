@@ -24,11 +24,17 @@ type TableImages struct {
 	Columns []string `json:"columns"`
 	// Rows has, by key, the encoded columnWrite values in the order of capture.
 	Rows map[string][]byte `json:"rows"`
+	// PredecessorValues has, by column and key, the imageValue that a predecessor replaced on the branch.
+	PredecessorValues map[string]map[string][]byte `json:"predecessor_values,omitempty"`
 
 	uncomparedKeys []string
 	// unchangedKeys has the rows whose version precedes Program.OldestRunningXID. They need no counterpart in the rehearsal.
 	unchangedKeys map[string]bool
 	overwrites    map[string]overwrite
+	// acceptedValues has, by key and column, the values that a predecessor's landing wrote and that need no other evidence.
+	acceptedValues map[string]map[string]imageValue
+	// evidence is by column.
+	evidence map[string]relativeEvidence
 }
 
 // columnWrite is one write of one column of one row.
@@ -39,7 +45,7 @@ type columnWrite struct {
 	before, after imageValue
 }
 
-// kindLiteral is the kind of a columnWrite whose [BlindWrite] has HasLiteralValues.
+// kindLiteral is the kind of a columnWrite whose new value can be a constant of a [BlindWrite] with HasLiteralValues.
 const kindLiteral footprint.BlindKind = 0
 
 // imageValue is a short, nonempty text that differs for different values.

@@ -62,6 +62,7 @@ func (r *ImageRecorder) clone() *ImageRecorder {
 		return &TableImages{
 			IsReadable: images.IsReadable, Key: images.Key, Formats: maps.Clone(images.Formats), Columns: slices.Clip(images.Columns), Rows: cloneValues(images.Rows, slices.Clip),
 			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites), unchangedKeys: maps.Clone(images.unchangedKeys),
+			evidence: images.evidence,
 		}
 	})
 	copied.lineage = r.lineage.clone()

@@ -48,8 +48,8 @@ type ImageRecorder struct {
 	// deletedRows holds, under each unique key, the deletes that an insert can still turn into
 	// an update. Past the limits they are dropped, which matters only if an insert follows.
 	deletedRows map[rowKey]*replacedRow
-	// inexactDeletes has, by the OID of a root with HasInexactUniqueKey, the deletes that any new row can replace.
-	inexactDeletes      map[uint32][]*replacedRow
+	// inexactDeletes has, by listFoldedValues, the deletes that a new row can replace.
+	inexactDeletes      map[rowKey][]*replacedRow
 	deletedBytes        int
 	hasDroppedDeletes   map[uint32]bool
 	lastDeletes         map[writeSource]*replacedRow
@@ -74,51 +74,22 @@ type rowKey struct {
 	key     string
 }
 
-type blindColumn struct {
-	name   string
-	kind   footprint.BlindKind
-	format string
-}
-
 // NewImageRecorder returns a recorder for the blind writes of program.
 func NewImageRecorder(program *Program) *ImageRecorder {
 	return &ImageRecorder{
 		Images: BeforeImages{}, program: program, columns: map[writeSource][]blindColumn{},
 		lineage: newRowLineage(), deletedRows: map[rowKey]*replacedRow{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]*replacedRow{},
-		inexactDeletes: map[uint32][]*replacedRow{}, unchangedRows: map[rowKey]bool{},
+		inexactDeletes: map[rowKey][]*replacedRow{}, unchangedRows: map[rowKey]bool{},
 	}
 }
 
 // listColumns returns the columns that are recorded for the writes of source.
 func (r *ImageRecorder) listColumns(source writeSource) []blindColumn {
 	columns, isKnown := r.columns[source]
-	if isKnown {
-		return columns
+	if !isKnown {
+		columns = listBlindColumns(r.program, r.program.Catalog.GetTable(source.rootOID), source.statementIndex)
+		r.columns[source] = columns
 	}
-	root, kinds := r.program.Catalog.GetTable(source.rootOID), map[string]footprint.BlindKind{}
-	hasLiteralValues := map[string]bool{}
-	for _, write := range r.program.BlindWrites {
-		names := write.Columns
-		if write.Table == "" {
-			names = root.ListColumnNames()
-		}
-		if write.StatementIndex != source.statementIndex && write.Kind != footprint.BlindExempt || !write.CanReach(root) {
-			continue
-		}
-		for _, name := range names {
-			kinds[name] = max(kinds[name], write.Kind)
-			hasLiteralValues[name] = hasLiteralValues[name] || write.HasLiteralValues
-		}
-	}
-	for _, column := range root.Columns {
-		if kind := kinds[column.Name]; kind != 0 && kind != footprint.BlindExempt && !column.IsGenerated {
-			if hasLiteralValues[column.Name] {
-				kind = kindLiteral
-			}
-			columns = append(columns, blindColumn{column.Name, kind, getValueFormat(r.program.Catalog, column)})
-		}
-	}
-	r.columns[source] = columns
 	return columns
 }
 
@@ -157,7 +128,7 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 		if !isBlind {
 			return nil
 		}
-		return r.recordInexactReplacements(root, isReadable)
+		return r.recordInexactReplacements(root, after, isReadable)
 	}
 	if after == nil {
 		if r.lastDeletes[source] = replaced; !isBlind || replaced.identity == exemptRow {
@@ -166,6 +137,11 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 		r.recordDelete(root, before, replaced)
 		// The old values are evidence also for an execution that alone inserts the row again.
 		return r.recordUpdate(source, replaced, before, nil, isReadable)
+	}
+	if replaced.identity == exemptRow && write.Before != nil {
+		identity, err := r.recordKeyTakeover(write, after, isReadable)
+		r.lineage.addVersion(root, after, identity)
+		return err
 	}
 	// Whether any other update is listed depends on the division into batches, so it must not affect an identity.
 	if isBlind || write.Before == nil || len(root.Key) == 0 || replaced.identity != formatRowKey(root, before) {
@@ -207,7 +183,7 @@ func (w RowWrite) ParseRows() (before, after model.Row, err error) {
 
 func (r *ImageRecorder) recordDelete(root *catalog.Table, row model.Row, deleted *replacedRow) {
 	keys := listUniqueValues(root, row)
-	if len(keys) == 0 && !root.HasInexactUniqueKey {
+	if len(keys) == 0 && len(root.InexactUniqueKeys) == 0 {
 		return
 	}
 	if r.deletedBytes += len(*deleted.Before); len(r.deletedRows) >= maxImageRows*max(len(keys), 1) || r.deletedBytes > maxImageBytes {
@@ -217,30 +193,49 @@ func (r *ImageRecorder) recordDelete(root *catalog.Table, row model.Row, deleted
 	for _, key := range keys {
 		r.deletedRows[key] = deleted
 	}
-	if root.HasInexactUniqueKey {
-		r.inexactDeletes[root.OID] = append(r.inexactDeletes[root.OID], deleted)
+	for _, key := range listFoldedValues(root, row) {
+		r.inexactDeletes[key] = append(r.inexactDeletes[key], deleted)
 	}
 }
 
-// recordInexactReplacements records each deleted row of root that no insert has matched as
-// replaced by constants. Only the server could tell which of them collides with a new row.
-func (r *ImageRecorder) recordInexactReplacements(root *catalog.Table, isReadable bool) error {
-	for _, deleted := range r.inexactDeletes[root.OID] {
-		before, err := parseRecord(deleted.Table, deleted.Before)
-		if err != nil {
-			return err
+// recordInexactReplacements records each deleted row of root that no insert has matched, and that can collide
+// with the new row after, as replaced by constants. Only the server could tell whether it does collide.
+func (r *ImageRecorder) recordInexactReplacements(root *catalog.Table, after model.Row, isReadable bool) error {
+	for _, foldedKey := range listFoldedValues(root, after) {
+		for _, deleted := range r.inexactDeletes[foldedKey] {
+			before, err := parseRecord(deleted.Table, deleted.Before)
+			if err != nil {
+				return err
+			}
+			if keys := listUniqueValues(root, before); len(keys) > 0 && r.deletedRows[keys[0]] != deleted {
+				continue
+			}
+			replaced := *deleted
+			replaced.IsOriginal, replaced.hasUnknownSuccessor = false, true
+			if err := r.recordUpdate(writeSource{deleted.StatementIndex, root.OID}, &replaced, before, nil, isReadable); err != nil {
+				return err
+			}
 		}
-		if keys := listUniqueValues(root, before); len(keys) > 0 && r.deletedRows[keys[0]] != deleted {
-			continue
-		}
-		replaced := *deleted
-		replaced.IsOriginal, replaced.hasUnknownSuccessor = false, true
-		if err := r.recordUpdate(writeSource{deleted.StatementIndex, root.OID}, &replaced, before, nil, isReadable); err != nil {
-			return err
-		}
+		delete(r.inexactDeletes, foldedKey)
 	}
-	delete(r.inexactDeletes, root.OID)
 	return nil
+}
+
+// recordKeyTakeover handles an update of a row that the execution inserted, whose new values are after. If it
+// takes a unique key of a deleted row, it replaces that row. recordKeyTakeover returns the row's identity.
+func (r *ImageRecorder) recordKeyTakeover(update RowWrite, after model.Row, isReadable bool) (string, error) {
+	root := r.program.Catalog.GetTable(update.Table.RootOID)
+	if r.hasDroppedDeletes[root.OID] {
+		return "", newImageLimitRefusal(root)
+	}
+	deleted, before, err := r.removeDeletedRow(update, after, nil)
+	if err != nil {
+		return "", err
+	}
+	if deleted == nil {
+		return exemptRow, r.recordInexactReplacements(root, after, isReadable)
+	}
+	return deleted.identity, r.recordUpdate(writeSource{deleted.StatementIndex, root.OID}, deleted, before, after, isReadable)
 }
 
 // removeDeletedRow returns the row that insert replaces, and its values, or nil if after is a new row.
@@ -271,6 +266,7 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 	images := r.Images[root.QualifiedName]
 	if images == nil {
 		images = &TableImages{IsReadable: isReadable, Key: root.Key, Formats: map[string]string{}, Rows: map[string][]byte{}, unchangedKeys: map[string]bool{}}
+		images.evidence = mergeRelativeEvidence(r.program, root)
 		r.Images[root.QualifiedName] = images
 	}
 	data, isRecorded := images.Rows[key]
@@ -280,16 +276,20 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 		if replaced.StatementIndex != source.statementIndex && !slices.ContainsFunc(unreadColumns, func(unread blindColumn) bool { return unread.name == column.name }) {
 			continue
 		}
-		if replaced.hasUnknownSuccessor && column.kind != footprint.BlindPreceding {
+		newValue := newImageValue(after[column.name])
+		switch {
+		case replaced.hasUnknownSuccessor && column.kind != footprint.BlindPreceding:
 			column.kind = footprint.BlindConstant
-		} else if after == nil {
+		case after == nil:
 			column.kind = footprint.BlindPreceding
+		default:
+			column.kind = column.classifyWrite(newValue)
 		}
 		if column.kind == footprint.BlindPreceding && (len(images.Rows) >= maxPrecedingRows || r.byteCount >= maxPrecedingBytes) {
 			continue
 		}
 		data = images.appendWrite(data, column, columnWrite{
-			kind: column.kind, isOriginal: replaced.IsOriginal, before: newImageValue(before[column.name]), after: newImageValue(after[column.name]),
+			kind: column.kind, isOriginal: replaced.IsOriginal, before: newImageValue(before[column.name]), after: newValue,
 		})
 	}
 	if len(data) == previousLength {

@@ -5,14 +5,15 @@ package execution
 // A blind write passes only on evidence from the rehearsal. A column that the
 // analysis proved constant is overwritten if its old value differs. Any other
 // blind write is overwritten if its old value differs and its new value does not:
-// then the customer's change had no effect on the result. A literal of dynamic SQL
-// counts as the same new value. Without such evidence, every write that changes a value is an overwrite.
+// then the customer's change had no effect on the result. Where a constant can differ
+// between the executions, another new value is no evidence. Without evidence, every write that changes a value is an overwrite.
 
 import (
 	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
+	"math/big"
 	"slices"
 	"strconv"
 
@@ -55,8 +56,9 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 		}
 		currentWrites, rehearsedWrites := t.decodeWrites(key), rehearsed.decodeWrites(key)
 		for _, column := range t.Columns {
-			comparison := writeComparison{isKeyless: len(t.Key) == 0, hasOtherFormat: t.hasOtherFormat(rehearsed, column)}
-			if t.unchangedKeys[key] && (len(rehearsedWrites[column]) == 0 || comparison.hasOtherFormat) {
+			comparison := writeComparison{relativeEvidence: t.evidence[column], isKeyless: len(t.Key) == 0, hasOtherFormat: t.hasOtherFormat(rehearsed, column)}
+			if t.unchangedKeys[key] && (len(rehearsedWrites[column]) == 0 || comparison.hasOtherFormat) ||
+				rehearsed.hasAcceptedValue(key, column, currentWrites[column]) {
 				continue
 			}
 			if found, isFound := comparison.findOverwrite(rehearsedWrites[column], currentWrites[column]); isFound {
@@ -81,6 +83,7 @@ func (t *TableImages) hasOtherFormat(rehearsed *TableImages, column string) bool
 
 // writeComparison compares the writes of one column of one row.
 type writeComparison struct {
+	relativeEvidence
 	// isKeyless is true if the writes can be those of several equal rows.
 	isKeyless bool
 	// hasOtherFormat is true if a different text is no evidence of a different new value.
@@ -139,8 +142,9 @@ func (c writeComparison) discardsChange(rehearsed, current columnWrite) bool {
 		return true
 	case c.hasOtherFormat:
 		return current.changesValue() || rehearsed.changesValue() && current.after.isNumber()
-	case rehearsed.after != current.after && (current.kind != kindLiteral || !current.changesValue()):
-		return false
+	case rehearsed.after != current.after:
+		mayBeConstant := current.kind == kindLiteral || c.tracedLiterals.contains(rehearsed.after)
+		return mayBeConstant && current.changesValue() && (!c.acceptsEqualDifference || !current.hasSameDifference(rehearsed))
 	}
 	return current.changesValue() || current.after.isNumber()
 }
@@ -150,9 +154,28 @@ func (c writeComparison) discardsChange(rehearsed, current columnWrite) bool {
 // equal increments would become one.
 func (w columnWrite) changesValue() bool { return w.before != w.after }
 
+// hasSameDifference reports whether both writes add the same amount to a number.
+func (w columnWrite) hasSameDifference(other columnWrite) bool {
+	var numbers [4]*big.Rat
+	for index, value := range []imageValue{w.after, other.before, other.after, w.before} {
+		if !value.isNumber() {
+			return false
+		}
+		if numbers[index], _ = new(big.Rat).SetString(string(value[1:])); numbers[index] == nil {
+			return false
+		}
+	}
+	return numbers[0].Add(numbers[0], numbers[1]).Cmp(numbers[2].Add(numbers[2], numbers[3])) == 0
+}
+
 func (v imageValue) isNumber() bool {
-	_, err := strconv.ParseFloat(string(v[1:]), 64)
-	return v[0] == prefixText && err == nil
+	_, isNumber := v.parseNumber()
+	return isNumber
+}
+
+func (v imageValue) parseNumber() (float64, bool) {
+	number, err := strconv.ParseFloat(string(v[1:]), 64)
+	return number, v[0] == prefixText && err == nil
 }
 
 func (t *TableImages) buildRefusal(table string, rehearsed *TableImages) *model.Refusal {

@@ -18,6 +18,7 @@ var itemLayouts = []string{
 	`CONSTRAINT items_key CHECK (true), UNIQUE (code))`,
 	`CONSTRAINT items_key PRIMARY KEY (code, created_at), UNIQUE (code))`,
 	`CONSTRAINT items_key PRIMARY KEY (code, balance), UNIQUE (code))`,
+	`id int GENERATED ALWAYS AS IDENTITY, CONSTRAINT items_key PRIMARY KEY (id)); CREATE UNIQUE INDEX ON items (abs(code))`,
 	`CONSTRAINT items_key PRIMARY KEY (code, points)) PARTITION BY RANGE (points);
 	 CREATE TABLE low_items PARTITION OF items FOR VALUES FROM (0) TO (105); CREATE TABLE other_items PARTITION OF items DEFAULT`,
 }
@@ -46,6 +47,8 @@ type itemWrite struct {
 	code, amount int
 	column       string
 	isRelative   bool
+	// isSelected makes the amount one of two constants, of which the landing selects the other.
+	isSelected bool
 }
 
 // itemTemplate is one way to express an itemWrite.
@@ -77,6 +80,21 @@ var itemTemplates = []itemTemplate{
 	{sql: `MERGE INTO items i USING (SELECT) v ON {rows} WHEN MATCHED THEN UPDATE SET {column} = {base}{amount}
 		WHEN NOT MATCHED THEN INSERT (code, balance, points) VALUES ({code}, 1, 1)`, isUpsert: true},
 	{sql: `DELETE FROM items i WHERE {rows}; ` + insertItem, isUpsert: true, replacesRow: true},
+	{sql: `INSERT INTO items (code, balance, points) VALUES (50, 1, 1); DELETE FROM items i WHERE {rows}; UPDATE items SET code = {code} WHERE code = 50`,
+		isUpsert: true, replacesRow: true},
+	{sql: `SELECT write_item({code}, '{column}', {isRelative}, {amount})`},
+	{sql: `SELECT run(format('UPDATE items i SET {column} = {base}%s WHERE {rows}; UPDATE items SET {column} = {column} + 1 WHERE code = 9', {amount}))`},
+	{sql: formatBlock(``, `EXECUTE 'UPDATE items i SET {column} = {base}$1 WHERE {rows}' USING {amount}`)},
+	{sql: `SELECT count(i) FROM items i WHERE {rows}; ` + updateItem},
+	{sql: formatBlock(`r record;`, `FOR r IN SELECT * FROM items i WHERE {rows} LOOP IF r.code < 0 THEN RAISE NOTICE '%', r.{column}; END IF;
+		UPDATE items i SET {column} = {base}{amount} WHERE code = r.code; END LOOP`)},
+	{sql: formatBlock(`n int;`, `SELECT {column} INTO n FROM items WHERE code = {code}; INSERT INTO audit VALUES ('was ' || n); `+updateItem)},
+	{sql: formatBlock(`r items%ROWTYPE;`, `r.{column} := {amount}; UPDATE items i SET {column} = {base}r.{column} WHERE {rows}`)},
+	{sql: formatBlock(`c CURSOR FOR SELECT * FROM items i WHERE {rows} FOR UPDATE;`,
+		`FOR r IN c LOOP UPDATE items i SET {column} = {base}{amount} WHERE CURRENT OF c; END LOOP`)},
+	{sql: `CREATE TEMP TABLE t{index} AS SELECT code, {column} FROM items; INSERT INTO audit SELECT {column} FROM t{index}; ` + updateItem},
+	{sql: `UPDATE items i SET {column} = {base}(SELECT coalesce(max(amount), {amount}) FROM corrections WHERE id < 0) WHERE {rows}`},
+	{sql: `UPDATE items i SET {column} = {base}{amount} FROM (SELECT * FROM items ORDER BY code LIMIT 9) batch WHERE batch.code = i.code AND {rows}`},
 }
 
 func (w itemWrite) expand(template string, index int) string {
@@ -87,8 +105,12 @@ func (w itemWrite) expand(template string, index int) string {
 	if w.isRelative {
 		base = "i." + w.column + " + "
 	}
-	return strings.NewReplacer("{rows}", rows, "{base}", base, "{column}", w.column,
-		"{amount}", fmt.Sprint(w.amount), "{code}", fmt.Sprint(w.code), "{index}", fmt.Sprint(index)).Replace(template)
+	amount := fmt.Sprint(w.amount)
+	if w.isSelected {
+		amount = fmt.Sprintf("(CASE WHEN EXISTS (TABLE switches) THEN %d ELSE %d END)", w.amount+7, w.amount)
+	}
+	return strings.NewReplacer("{rows}", rows, "{base}", base, "{column}", w.column, "{isRelative}", fmt.Sprint(w.isRelative),
+		"{amount}", amount, "{code}", fmt.Sprint(w.code), "{index}", fmt.Sprint(index)).Replace(template)
 }
 
 // itemOracle knows what each write means, and nothing of its SQL.
@@ -124,7 +146,7 @@ func (o itemOracle) applyWrite(write itemWrite, replacesRow bool) (isOverwrite b
 	return isOverwrite
 }
 
-// No drift limit applies here, so only the overwrite rule protects the rows that began to match.
+// The drift limit is not applied here, so only the overwrite rule protects the rows that began to match.
 func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 	f := newOverwriteFixture(t)
 	counts := map[string]int{}
@@ -137,24 +159,27 @@ func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 		for range rapid.IntRange(0, 3).Draw(t, "customerWriteCount") {
 			customerWrites = append(customerWrites, oracle.drawCustomerWrite(t))
 		}
-		isOverwrite := false
+		isOverwrite, isRelative := false, true
 		for index := range rapid.IntRange(1, 3).Draw(t, "writeCount") {
 			write := itemWrite{
 				code: rapid.IntRange(0, 4).Draw(t, "code"), amount: rapid.SampledFrom([]int{5, 100, 105}).Draw(t, "amount"),
 				column: rapid.SampledFrom([]string{"balance", "points"}).Draw(t, "column"), isRelative: rapid.Bool().Draw(t, "isRelative"),
+				isSelected: rapid.Bool().Draw(t, "isSelected"),
 			}
 			template := rapid.SampledFrom(slices.DeleteFunc(slices.Clone(itemTemplates), func(template itemTemplate) bool {
-				return template.isUpsert && write.code == 0 || !hasUniqueCode && (template.replacesRow || strings.Contains(template.sql, "ON CONFLICT"))
+				return template.isUpsert && write.code == 0 ||
+					!hasUniqueCode && (template.replacesRow && !strings.Contains(layout, "abs(code)") || strings.Contains(template.sql, "ON CONFLICT"))
 			})).Draw(t, "template")
 			isOverwrite = oracle.applyWrite(write, template.replacesRow) || isOverwrite
+			isRelative = isRelative && write.isRelative && !template.replacesRow
 			statements = append(statements, write.expand(template.sql, index))
 		}
-		source := strings.Join(statements, ";\n")
-		f.execute(t, `DROP TABLE IF EXISTS items;
+		source := rapid.SampledFrom([]string{"", "-- pgland:drift max 100\n"}).Draw(t, "directive") + strings.Join(statements, ";\n")
+		f.execute(t, `DROP TABLE IF EXISTS items; DELETE FROM switches;
 			CREATE TABLE items (code int, tier int DEFAULT 0, balance int, points int, created_at timestamptz DEFAULT '2030-01-01 00:00+00', `+layout+`;
 			INSERT INTO items (code, tier, balance, points) VALUES (1, 1, 100, 100), (2, 0, 100, 100), (3, 0, 100, 100), (9, 0, 100, 100);`+trigger)
 		first := f.rehearse(t, source)
-		f.execute(t, strings.Join(customerWrites, ";"))
+		f.execute(t, `INSERT INTO switches DEFAULT VALUES;`+strings.Join(customerWrites, ";"))
 		newest := first
 		if migration == changeTimeZone {
 			f.timeZone = "Asia/Kolkata"
@@ -174,7 +199,7 @@ func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 			counts["false refusals after a migration"]++
 		default:
 			require.NotEmpty(t, customerWrites, "%s: %v", source, refusal)
-			counts["false refusals of a row that a customer wrote"]++
+			counts[map[bool]string{true: "false refusals of relative updates", false: "false refusals of a row that a customer wrote"}[isRelative]]++
 		}
 	})
 	for _, name := range slices.Sorted(maps.Keys(counts)) {

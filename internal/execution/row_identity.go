@@ -3,13 +3,19 @@ package execution
 // This file identifies the rows of one execution for the overwrite rule.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgtype"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/rowlog"
@@ -115,4 +121,26 @@ func listUniqueValues(root *catalog.Table, row model.Row) (keys []rowKey) {
 		}
 	}
 	return keys
+}
+
+// listFoldedValues returns a text for each inexact unique key of root that is equal for the rows that can collide with row.
+func listFoldedValues(root *catalog.Table, row model.Row) (keys []rowKey) {
+	for index, columns := range root.InexactUniqueKeys {
+		parts := []string{strconv.Itoa(index)}
+		for _, name := range columns {
+			parts = append(parts, foldCase(*cmp.Or(row[name], new(""))))
+		}
+		keys = append(keys, rowKey{root.OID, strings.Join(parts, "\x00")})
+	}
+	return keys
+}
+
+// foldCase returns one text for all that any locale's case mapping, or the removal of spaces, can make equal.
+func foldCase(text string) string {
+	return strings.Map(func(character rune) rune {
+		if character == ' ' || unicode.Is(unicode.Mn, character) {
+			return -1
+		}
+		return character
+	}, norm.NFD.String(cases.Fold().String(strings.ToUpper(text))))
 }

@@ -76,6 +76,8 @@ type access struct {
 	firstRows *rowLimit
 	// tupleSource is an access whose tuple IDs select the rows.
 	tupleSource *access
+	// cursorReader is the cursor's access for WHERE CURRENT OF.
+	cursorReader *access
 	// lockMode is the row lock that the access needs. "" stands for SHARE.
 	lockMode string
 

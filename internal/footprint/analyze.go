@@ -84,6 +84,8 @@ type Analysis struct {
 	hasExplicitCollation bool
 	rootSites            map[Origin]*site
 
+	dynamicInputs []dynamicInput
+
 	tracer    *Tracer
 	isPlanned bool
 	reads     []*plannedRead
@@ -101,6 +103,7 @@ func (a *Analysis) ChangesMeaning() bool {
 type analyzer struct {
 	*Analysis
 	analysisPass
+	valueFlow
 	schema *schema
 	sites  []*site
 	// sharedSites holds the sites of functions, triggers and constraints by a key
@@ -154,6 +157,14 @@ type environment struct {
 	// provesReads is true where a column reference is certain to be evaluated for
 	// each row, and is not part of a view, a policy or a default.
 	provesReads bool
+	// defersReads is true in a select list, and isOperand below arithmetic there. See analyzeOutputValue.
+	defersReads, isOperand bool
+	// assignedColumn is set in the value of a SET clause.
+	assignedColumn *column
+	// parameters describes the values of $1 and so on.
+	parameters []*column
+	// placeholders is set while foldText builds a template, and describes its unknown parts.
+	placeholders map[string]*column
 	// branch names the conditional code around the node. An earlier access has
 	// certainly run if its branch is a prefix of this one.
 	branch string
@@ -219,11 +230,12 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 		a.rootSites[origin] = env.site
 		a.analyzeFileText(sql, env)
 		a.hasHiddenWrites = a.hasHiddenWrites || slices.ContainsFunc(a.sites[siteCount:], (*site).isHidingWrites)
-		a.verifyLoopProofs()
+		a.verifyProofs(&a.pendingProofs)
 	}
 	for index, statement := range file.Statements {
 		analyzePart(Origin{PartChange, index}, statement.SQL)
 	}
+	a.verifyProofs(&a.pendingUses) // A check's use proves nothing.
 	for index, check := range file.Checks {
 		analyzePart(Origin{PartCheck, index}, check.SQL)
 	}
@@ -251,7 +263,8 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 	a.resolveSetvalCalls()
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()
-	a.BlindWrites = append(a.listBlindWrites(allowedColumns), a.listParameterWrites()...)
+	a.BlindWrites = a.listBlindWrites(allowedColumns)
+	a.BlindWrites = append(a.BlindWrites, a.listFallbackWrites()...)
 	return a, nil
 }
 
@@ -265,6 +278,7 @@ func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.C
 		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}, objects: map[uint32]bool{}, createdObjects: newCreatedObjects()},
 		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]*temporaryTable{}, inserts: map[uint32][]*write{}, isWritten: map[uint32]bool{},
 		provenReads: map[tableColumn][]*access{}, blindColumns: map[tableColumn]bool{}, subLinkOutputs: map[*pg.SubLink]*relation{},
+		valueFlow: newValueFlow(),
 	}
 }
 
@@ -306,7 +320,10 @@ func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relati
 		output := a.analyzeSelect(node, env)
 		if node.IntoClause != nil {
 			a.analyzeEventTriggers(env)
+			output.markAll(environment{})
+			output.consumeRows(false, env)
 			a.declareTemporaryTable(node.IntoClause, output, false, env)
+			return newOpenRelation()
 		}
 		return output
 	case *pg.InsertStmt:

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/footprint/filter"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // column is an output column of a FROM item, with what is known about where its
@@ -33,6 +34,17 @@ type column struct {
 	// isCurrent is true if each value follows from the database's current data, the
 	// clock or a volatile function. If neither is true, the source is unknown.
 	isCurrent bool
+	// constants lists, with isConstant, all values if they are known. Otherwise it lists literals that the column can have
+	// besides computed values. With isOtherwiseCurrent, those are all current, and with hasDataBranch there can be some despite isConstant.
+	constants                         []syntax.Literal
+	isOtherwiseCurrent, hasDataBranch bool
+	// usedColumns are those of the column's expression. A proof of this column's read proves theirs.
+	usedColumns []*column
+	// storedValues is set for a variable and in a temporary table. scan is that of the table.
+	storedValues []storedValue
+	scan         *selection
+	// isWholeRow is true for a reference to all inputs as one value. Its use need not depend on any one of them.
+	isWholeRow bool
 	// isFromStar is true for an output column that only * selects.
 	isFromStar bool
 	// isGenerated is true for a fresh unique value, such as nextval's.
@@ -50,6 +62,11 @@ type column struct {
 	// typeText is the declared type of a variable, and text its value from foldText
 	// after an assignment in the branch textBranch.
 	typeText, text, textBranch string
+	// For a variable in a pass with tracesConstants: it has been assigned, the value of
+	// its only assignment, and the constants that were assigned to its fields.
+	hasValue       bool
+	definition     *pg.Node
+	fieldConstants map[string][]syntax.Literal
 	// These stop mark, markVersion and prove from visiting shared inputs again.
 	isMarked, isVersionMarked, isProven bool
 }
@@ -57,7 +74,7 @@ type column struct {
 // mark records that the column's value matters.
 func (c *column) mark(env environment) {
 	if env.provesReads {
-		c.prove()
+		c.prove(env)
 	}
 	if c.isMarked {
 		return
@@ -118,13 +135,14 @@ func (c *column) getTupleAccess() *access {
 func (c *column) copyValues(name string) *column {
 	return &column{
 		name: name, access: c.access, attribute: c.attribute, literals: c.literals, isConstant: c.isConstant, isCurrent: c.isCurrent,
-		isStored: true, isMarked: true, isProven: c.isProven || !c.isFromStar,
+		constants: c.constants, isOtherwiseCurrent: c.isOtherwiseCurrent, hasDataBranch: c.hasDataBranch, isStored: true, isMarked: true,
 	}
 }
 
 // castValues is copyValues for an assignment to a column or a variable of the type typeName.
 func (c *column) castValues(name string, typeName *pg.TypeName) *column {
 	result := c.copyValues(name)
+	result.isOtherwiseCurrent = false
 	if c.access != nil && (!isPlainCast(typeName, c.attribute) || c.attribute.class == filter.ClassNumber && !c.attribute.isInteger()) {
 		result.access, result.attribute = nil, nil
 	}
@@ -137,7 +155,8 @@ func (c *column) castValues(name string, typeName *pg.TypeName) *column {
 }
 
 func mergeValues(left, right *column) *column {
-	united := &column{name: left.name, isConstant: left.isConstant && right.isConstant, isCurrent: left.isCurrent && right.isCurrent}
+	united := &column{name: left.name, isConstant: left.isConstant, constants: left.listConstants(), isCurrent: left.isCurrent && right.isCurrent}
+	united.mergeConstants(right)
 	if left.literals != nil && right.literals != nil && len(left.literals) < maxLiterals {
 		united.literals = append(left.literals, right.literals...) //nolint:gocritic // left is replaced, and its readers see only its length.
 	}

@@ -13,25 +13,26 @@ import (
 )
 
 const (
-	// unknownParameterNumber is that of the parameter that stands for a quoted value.
-	unknownParameterNumber = 900_001
-	unknownParameter       = "$900001"
-	maxDynamicSQLBytes     = 64 << 10
+	// firstQuotedNumber is that of the first parameter that stands for a quoted value. Each starts with quotedPrefix.
+	firstQuotedNumber  = 1_900_000_000
+	quotedPrefix       = "$190000"
+	maxQuotedValues    = 9999
+	maxDynamicSQLBytes = 64 << 10
 )
 
 // analyzeDynamicSQL analyzes the statements in the value of expression, and
 // returns false if they are not known.
-func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool {
+func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, usingValues []*column, env environment) bool {
 	sql, isKnown := a.foldText(getSoleTarget(expression), env)
 	statements, err := syntax.Parse(sql)
 	if !isKnown || err != nil {
 		return false
 	}
 	// A value inside a string or a name would not be a parameter.
-	missingCount := strings.Count(sql, unknownParameter)
+	missingCount := strings.Count(sql, quotedPrefix)
 	for _, statement := range statements {
 		syntax.Walk(statement.Node, func(node any) bool {
-			if parameter, isParameter := node.(*pg.ParamRef); isParameter && parameter.Number == unknownParameterNumber {
+			if parameter, isParameter := node.(*pg.ParamRef); isParameter && parameter.Number >= firstQuotedNumber && parameter.Number <= firstQuotedNumber+maxQuotedValues {
 				missingCount--
 			}
 			return true
@@ -40,7 +41,7 @@ func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool 
 	if missingCount != 0 {
 		return false
 	}
-	env.scope = &scope{commonTables: env.scope.commonTables}
+	env.scope, env.parameters = &scope{commonTables: env.scope.commonTables}, usingValues
 	env.depth++
 	for _, statement := range statements {
 		output := a.analyzeStatement(statement.Node, env)
@@ -58,8 +59,15 @@ func getSoleTarget(statement *pg.Node) *pg.Node {
 	return nil
 }
 
-// foldText returns the value of a text expression, with unknownParameter for each quoted value.
+// foldText returns the value of a text expression, with a parameter for each quoted value.
 func (a *analyzer) foldText(node *pg.Node, env environment) (text string, isKnown bool) {
+	if text, isKnown = a.foldKnownText(node, env); !isKnown && env.placeholders != nil && node != nil {
+		return a.addPlaceholder(node, env), true
+	}
+	return text, isKnown
+}
+
+func (a *analyzer) foldKnownText(node *pg.Node, env environment) (text string, isKnown bool) {
 	switch expression := syntax.Unwrap(node).(type) {
 	case *pg.ColumnRef, *pg.A_Indirection:
 		return env.getVariableText(node)
@@ -110,8 +118,9 @@ func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, env environme
 	text, isKnown := a.foldText(argument, env)
 	switch specifier {
 	case 's':
+		isQuotedValue := strings.HasPrefix(text, quotedPrefix) && len(text) == len(fmt.Sprint("$", firstQuotedNumber))
 		// quote_literal(NULL) makes the whole argument NULL.
-		return text, isKnown && (text == unknownParameter || !strings.Contains(text, unknownParameter))
+		return text, isKnown && (isQuotedValue || !strings.Contains(text, quotedPrefix))
 	case 'I':
 		// PostgreSQL quotes a name only if it must, and text can be appended to one that it leaves bare.
 		if statement := syntax.ParseExpression(text); text == strings.ToLower(text) && len(statement.GetColumnRef().GetFields()) == 1 &&
@@ -120,7 +129,7 @@ func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, env environme
 		}
 		return syntax.QuoteIdentifier(text), isKnown
 	}
-	return unknownParameter, specifier == 'L'
+	return a.addQuotedValue(argument, env), specifier == 'L'
 }
 
 // getVariableText returns the value of a variable or of an element of TG_ARGV.

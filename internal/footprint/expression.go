@@ -26,6 +26,15 @@ func (a *analyzer) readExpression(root any, env environment) {
 			a.readExpression(node, conditional)
 			return false
 		}
+		if env.defersReads && isArithmetic(node) {
+			operand := env
+			operand.defersReads, operand.isOperand = false, true
+			a.readExpression(node, operand)
+			return false
+		}
+		if env.provesReads {
+			deriveColumn("", listWholeRowReads(node, env.scope)...).prove(env)
+		}
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			a.resolveColumn(node, env).mark(env)
@@ -48,10 +57,14 @@ func (a *analyzer) readExpression(root any, env environment) {
 			return false
 		case *pg.FuncCall:
 			_, name := syntax.SplitName(node.Funcname)
+			if a.tracesConstants { // The call's analysis needs that of its arguments.
+				syntax.WalkChildren(node, func(child any) bool { a.readExpression(child, env); return false })
+			}
 			a.analyzeCall(name, node.Args, env)
 			if name == "nextval" {
 				env.site.addSequences(node)
 			}
+			return !a.tracesConstants
 		case *pg.A_Indirection: // (value).name can call the function name.
 			for _, name := range syntax.GetNames(node.Indirection) {
 				a.analyzeCall(name, nil, env)
@@ -95,15 +108,24 @@ func (a *analyzer) analyzeValue(node *pg.Node, env environment) *column {
 		return a.resolveColumn(reference, env)
 	}
 	a.readExpression(node, env)
-	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node)}
-	if link := node.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-		if output := a.subLinkOutputs[link]; output != nil && len(output.columns) == 1 && !output.hasUnknownWidth {
-			return output.columns[0].copyValues("")
+	return a.describeValue(node, env)
+}
+
+// analyzeOutputValue is analyzeValue for a select list, whose reads are proven when its column is used, or by arithmetic.
+func (a *analyzer) analyzeOutputValue(node *pg.Node, env environment) *column {
+	env.defersReads = true
+	value := a.analyzeValue(node, env)
+	if !env.provesReads || node.GetColumnRef() != nil || isLiteral(node) {
+		return value
+	}
+	value.usedColumns = listCertainColumns(node, env.scope)
+	syntax.Walk(node, func(node any) bool {
+		link, isLink := node.(*pg.SubLink)
+		if output := a.subLinkOutputs[link]; output != nil && link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
+			value.usedColumns = append(value.usedColumns, output.columns...)
 		}
-	}
-	if isLiteral(node) {
-		value.literals = []*pg.Node{node}
-	}
+		return !isLink
+	})
 	return value
 }
 

@@ -232,6 +232,7 @@ func (a *analyzer) openTable(table *tableDefinition, env environment) *relation 
 	for _, current := range opened.columns {
 		// Shared code is analyzed once, but can run again after further writes.
 		current.isCurrent = !env.site.isShared && a.holdsCurrentData(table, current.name, env)
+		current.constants = a.storedConstants[tableColumn{table.RootOID, current.name}]
 	}
 	a.readPolicies(opened, env)
 	if table.hasInheritanceChildren() {

@@ -76,13 +76,14 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 			env.site.addDefaultSequences(current)
 		}
 		if slices.Contains(triggerColumns, name) {
-			values[name] = &column{}
+			values[name] = &column{isConstant: a.tracesConstants && values[name].isConstant && !values[name].mayBeDefault}
 		}
 		if values[name].isGenerated {
 			insert.generatedColumns = append(insert.generatedColumns, name)
 		}
 		if !values[name].isCurrent {
 			insert.blindColumns = append(insert.blindColumns, name)
+			a.recordStoredConstants(table, name, values[name])
 		}
 		insert.insertedRows = append(insert.insertedRows, newInsertedTerm(current, values[name]))
 	}
@@ -107,7 +108,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	for _, current := range target.columns {
 		if target.isWritable(current) {
 			value := values[current.attribute.Name]
-			excluded.columns = append(excluded.columns, &column{name: current.name, isConstant: value.isConstant, isCurrent: value.isCurrent})
+			excluded.columns = append(excluded.columns, &column{name: current.name, isConstant: value.isConstant, isCurrent: value.isCurrent, constants: value.listConstants()})
 		}
 	}
 	if arbiter := target.base; arbiter != nil {

@@ -1,83 +1,122 @@
 package footprint
 
-// This file finds the columns that dynamic SQL sets to a literal or a parameter, and that the change does
-// not read. The value can differ between two executions, but not because the column's old value does.
+// This file lists the writes whose new value can differ between two executions although the column's old value has no part in it.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"github.com/pgland/pgland/internal/footprint/trace"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
-
-// isDynamicParameter reports whether value is an argument of EXECUTE ... USING, or a quoted value in its text.
-func isDynamicParameter(value *pg.Node, env environment) bool {
-	if cast := value.GetTypeCast(); cast != nil {
-		return isDynamicParameter(cast.Arg, env)
-	}
-	return value.GetParamRef() != nil && env.location.Body != nil && env.location.Body.IsPLpgSQL
-}
-
-// literalColumnSet is true for a column if each of its assignments by a statement has a literal value.
-type literalColumnSet map[statementColumn]bool
 
 type statementColumn struct {
 	statementIndex int
 	tableColumn
 }
 
-func (s literalColumnSet) addAssignment(column statementColumn, isLiteral bool) {
-	hasOnlyLiterals, isListed := s[column]
-	s[column] = isLiteral && (hasOnlyLiterals || !isListed)
+// literalColumn merges the assignments of one statementColumn.
+type literalColumn struct {
+	literals []syntax.Literal
+	// hasUnknownConstant is true if literals is incomplete.
+	hasUnknownConstant, hasOtherValue bool
 }
 
-func (a *Analysis) listLiteralWrites(columns literalColumnSet, isRead func(statementColumn) bool) []BlindWrite {
-	set := blindWriteSet{}
-	for column, hasOnlyLiterals := range columns {
-		if hasOnlyLiterals && !isRead(column) {
-			key := blindWriteKey{column.statementIndex, column.rootOID, BlindUntraced}
-			set[key] = append(set[key], column.name)
-		}
+type literalColumnSet map[statementColumn]literalColumn
+
+func (s literalColumnSet) addAssignment(column statementColumn, added literalColumn) {
+	merged := s[column]
+	merged.literals = addLiterals(merged.literals, added.literals)
+	merged.hasUnknownConstant = merged.hasUnknownConstant || added.hasUnknownConstant || len(merged.literals) > maxConstants
+	if merged.hasOtherValue = merged.hasOtherValue || added.hasOtherValue; merged.hasUnknownConstant {
+		merged.literals = nil
 	}
-	writes := set.list(a.catalog)
-	for index := range writes {
-		slices.Sort(writes[index].Columns)
-		writes[index].HasLiteralValues = true
+	s[column] = merged
+}
+
+// listLiteralWrites returns a write for each of columns that can get a constant, and whose old value a.BlindWrites does not protect by itself.
+func (a *Analysis) listLiteralWrites(columns literalColumnSet, isTraced bool) (writes []BlindWrite) {
+	for _, column := range slices.SortedFunc(maps.Keys(columns), compareStatementColumns) {
+		merged, root := columns[column], a.catalog.GetTable(column.rootOID)
+		isHidden := a.hasHiddenWritesIn(column.statementIndex)
+		isUntraced := slices.ContainsFunc(a.BlindWrites, func(write BlindWrite) bool {
+			return write.StatementIndex == column.statementIndex && write.Kind == BlindUntraced && write.CanReach(root) && slices.Contains(write.Columns, column.name)
+		})
+		if !isHidden && (isTraced || !isUntraced) || !merged.hasUnknownConstant && len(merged.literals) == 0 {
+			continue
+		}
+		write := BlindWrite{
+			StatementIndex: column.statementIndex, Table: root.QualifiedName, Columns: []string{column.name}, Kind: BlindUntraced,
+			HasLiteralValues: true, MayBeRelative: merged.hasOtherValue || isHidden && !isTraced, IsTraced: isTraced,
+		}
+		if write.MayBeRelative {
+			write.Literals = merged.literals
+		}
+		writes = append(writes, write)
 	}
 	return writes
 }
 
-// listParameterWrites returns the literal writes of the dynamic SQL whose text the analysis knows.
-func (a *analyzer) listParameterWrites() []BlindWrite {
+func compareStatementColumns(left, right statementColumn) int {
+	return cmp.Or(left.statementIndex-right.statementIndex, cmp.Compare(left.rootOID, right.rootOID), cmp.Compare(left.name, right.name))
+}
+
+func (a *Analysis) hasHiddenWritesIn(statementIndex int) bool {
+	return slices.ContainsFunc(a.BlindWrites, func(write BlindWrite) bool { return write.Table == "" && write.StatementIndex == statementIndex })
+}
+
+// listConstantColumns returns the assignments that a pass with tracesConstants has found.
+func (a *analyzer) listConstantColumns() literalColumnSet {
 	columns := literalColumnSet{}
-	for _, update := range a.writes {
-		for _, statementIndex := range update.target.site.listStatementIndexes() {
-			for _, name := range update.assignedColumns {
-				isLiteral := slices.Contains(update.parameterColumns, name) && slices.Contains(update.blindColumns, name)
-				columns.addAssignment(statementColumn{statementIndex, tableColumn{update.target.table.RootOID, name}}, isLiteral)
+	for _, current := range a.writes {
+		rootOID, values := current.target.table.RootOID, current.assignedValues
+		if current.operation == operationInsert && len(a.writeSets[rootOID].deletes) > 0 {
+			values = current.insertedValues
+		}
+		for _, name := range addNames(current.assignedColumns, slices.Collect(maps.Keys(values))...) {
+			assignment := literalColumn{hasOtherValue: true}
+			if value := values[name]; value != nil && slices.Contains(current.blindColumns, name) {
+				assignment = literalColumn{value.listConstants(), value.isUnknownConstant(), !value.isConstant || value.hasDataBranch}
+			}
+			for _, statementIndex := range current.target.site.listStatementIndexes() {
+				columns.addAssignment(statementColumn{statementIndex, tableColumn{rootOID, name}}, assignment)
 			}
 		}
 	}
-	for _, current := range a.sites {
-		if current.hidesWrites { // The trace decides.
-			maps.DeleteFunc(columns, func(column statementColumn, _ bool) bool {
-				return slices.Contains(current.listStatementIndexes(), column.statementIndex)
+	return columns
+}
+
+// listFallbackWrites returns a write with IsOtherwiseCurrent for each column whose blind assignments in a statement all have that property.
+func (a *analyzer) listFallbackWrites() (writes []BlindWrite) {
+	if slices.ContainsFunc(a.sites, func(current *site) bool { return current.opensCursor }) {
+		return nil
+	}
+	columns := literalColumnSet{}
+	for _, current := range a.writes {
+		rootOID := current.target.table.RootOID
+		if current.operation == operationInsert && len(a.writeSets[rootOID].deletes) == 0 {
+			continue
+		}
+		for _, name := range current.blindColumns {
+			assignment := literalColumn{hasOtherValue: true}
+			if value := current.assignedValues[name]; value != nil && value.hasComparableFallbacks(current.target.table.Attributes[name]) {
+				assignment = literalColumn{literals: value.constants}
+			}
+			for _, statementIndex := range current.target.site.listStatementIndexes() {
+				columns.addAssignment(statementColumn{statementIndex, tableColumn{rootOID, name}}, assignment)
+			}
+		}
+	}
+	for _, column := range slices.SortedFunc(maps.Keys(columns), compareStatementColumns) {
+		if merged := columns[column]; !merged.hasOtherValue && !merged.hasUnknownConstant && !a.hasHiddenWritesIn(column.statementIndex) {
+			writes = append(writes, BlindWrite{
+				StatementIndex: column.statementIndex, Table: a.catalog.GetTable(column.rootOID).QualifiedName, Columns: []string{column.name},
+				Kind: BlindUntraced, Literals: merged.literals, IsOtherwiseCurrent: true,
 			})
 		}
 	}
-	return a.listLiteralWrites(columns, func(column statementColumn) bool {
-		return slices.ContainsFunc(a.accesses, func(reader *access) bool {
-			return reader.kind == accessScan && reader.table.RootOID == column.rootOID && slices.Contains(reader.columns, column.name) &&
-				len(reader.site.origins) > 0 && isPrecedingStatement(reader.site.origins[0], column.statementIndex)
-		})
-	})
-}
-
-// isPrecedingStatement reports whether origin can run before a write of statementIndex, which may be InTrigger.
-func isPrecedingStatement(origin Origin, statementIndex int) bool {
-	return origin.Part == PartChange && (origin.Index <= statementIndex || statementIndex == InTrigger)
+	return writes
 }
 
 // ListTracedLiteralWrites returns the literal writes that the trace has observed in statements with hidden writes.
@@ -103,28 +142,47 @@ func (a *Analysis) ListTracedLiteralWrites() []BlindWrite {
 					firstReaders[tableColumn{table.RootOID, name}] = origin
 				}
 			}
-			for name, isLiteral := range query.Assignments {
+			for name := range query.Assignments {
 				if scan.IsTarget && table.FindColumn(name) >= 0 {
-					columns.addAssignment(statementColumn{origin.Index, tableColumn{table.RootOID, name}}, isLiteral)
-					columns.addAssignment(statementColumn{InTrigger, tableColumn{table.RootOID, name}}, isLiteral)
+					assignment := a.describeTracedAssignment(query, name, origin)
+					columns.addAssignment(statementColumn{origin.Index, tableColumn{table.RootOID, name}}, assignment)
+					columns.addAssignment(statementColumn{InTrigger, tableColumn{table.RootOID, name}}, assignment)
 				}
 			}
 		}
 	}
-	maps.DeleteFunc(columns, func(column statementColumn, _ bool) bool {
-		return !slices.ContainsFunc(a.BlindWrites, func(write BlindWrite) bool { return write.Table == "" && write.StatementIndex == column.statementIndex })
-	})
-	return a.listLiteralWrites(columns, func(column statementColumn) bool {
+	// The code can have computed a literal from a value that it read.
+	maps.DeleteFunc(columns, func(column statementColumn, _ literalColumn) bool {
 		return slices.ContainsFunc([]string{column.name, "*"}, func(name string) bool {
 			reader, isRead := firstReaders[tableColumn{column.rootOID, name}]
-			return isRead && isPrecedingStatement(reader, column.statementIndex)
+			return isRead && (reader.Index <= column.statementIndex || column.statementIndex == InTrigger)
 		})
 	})
+	return a.listLiteralWrites(columns, true)
 }
 
-// listReadColumns returns the names by which query can read the rows of scan.
+func (a *Analysis) describeTracedAssignment(query *trace.Query, name string, origin Origin) literalColumn {
+	if a.hasDataInput(origin, name) {
+		return literalColumn{hasOtherValue: true}
+	}
+	assignment := query.Assignments[name]
+	described := literalColumn{query.AssignedLiterals[name], assignment.HasConstantExpression, assignment.HasComputedValue}
+	for _, number := range assignment.ParameterNumbers {
+		if a.isConstantParameter(origin, number) {
+			described.hasUnknownConstant = true
+		} else {
+			described.hasOtherValue = true
+		}
+	}
+	described.hasUnknownConstant = described.hasUnknownConstant || len(described.literals) >= trace.MaxAssignedLiterals
+	return described
+}
+
+// listReadColumns returns the names by which query can read the rows of scan. A relative update passes its column's value to nothing else.
 func listReadColumns(query *trace.Query, scan *trace.Scan) (names []string) {
-	references := slices.Concat(query.References, query.LockedReferences)
+	references := slices.DeleteFunc(slices.Concat(query.References, query.LockedReferences), func(reference trace.Reference) bool {
+		return scan.IsTarget && query.Assignments[reference.Name].HasComputedValue
+	})
 	for _, condition := range query.Conditions {
 		references = append(references, condition.References...)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
 // InTrigger is the [BlindWrite.StatementIndex] of the statements inside triggers.
@@ -39,8 +40,15 @@ type BlindWrite struct {
 	Table   string    `json:"table,omitempty"`
 	Columns []string  `json:"columns,omitempty"`
 	Kind    BlindKind `json:"kind"`
-	// HasLiteralValues is true for a BlindUntraced write whose new values do not depend on the old ones.
+	// HasLiteralValues is true for a BlindUntraced write whose new values can be constants that differ between two executions.
 	HasLiteralValues bool `json:"has_literal_values,omitempty"`
+	// MayBeRelative is true if such a write can also have other values. Literals then lists the constants, unless they are unknown.
+	MayBeRelative bool             `json:"may_be_relative,omitempty"`
+	Literals      []syntax.Literal `json:"literals,omitempty"`
+	// IsTraced is true if Literals has only those of one execution.
+	IsTraced bool `json:"is_traced,omitempty"`
+	// IsOtherwiseCurrent is true if each blind write of the statement to the column has one of Literals, or follows from current data.
+	IsOtherwiseCurrent bool `json:"is_otherwise_current,omitempty"`
 }
 
 // CanReach reports whether the write can be to the table root.
@@ -97,7 +105,16 @@ func (a *analyzer) recordBlindColumns(current *write, env environment) {
 	}
 	if current.operation == operationUpdate {
 		assigned := a.classifyTriggerAssignments(table, env)
-		current.constantColumns = subtractNames(current.constantColumns, slices.Concat(assigned.blind, assigned.computed))
+		// A constant stays one whatever a trigger makes of it, such as a salted hash.
+		discardedColumns := addNames(subtractNames(assigned.derived, assigned.blind), assigned.relative...)
+		current.constantColumns = subtractNames(current.constantColumns, discardedColumns)
+		for name, value := range current.assignedValues {
+			if slices.Contains(discardedColumns, name) {
+				delete(current.assignedValues, name)
+			} else if slices.Contains(assigned.blind, name) || slices.Contains(assigned.computed, name) {
+				current.assignedValues[name] = value.describeTransformed()
+			}
+		}
 		guardedColumns := subtractNames(replacedColumns, current.blindColumns) // Their old value was read, whatever a trigger makes of the new one.
 		current.blindColumns = addNames(current.blindColumns, subtractNames(assigned.blind, guardedColumns)...)
 		current.computedColumns = addNames(current.computedColumns, assigned.computed...)
@@ -191,12 +208,21 @@ func (s blindWriteSet) addUpdates(rootOID uint32, updates []*write) {
 func (s blindWriteSet) addReplacements(root *catalog.Table, writes *writeSet) {
 	rootOID := root.OID
 	var insertedColumns []string
+	// An update can give an inserted row, with any constants that it has got, the key of a deleted one.
+	isInsert := func(insert *write) bool { return insert.insertedValues != nil } // Otherwise an update moves the row.
+	if slices.ContainsFunc(writes.inserts, isInsert) && slices.ContainsFunc(writes.updates, func(update *write) bool {
+		return len(root.InexactUniqueKeys) > 0 || containsAny(update.columns, slices.Concat(root.UniqueKeys...))
+	}) {
+		for _, current := range slices.Concat(writes.inserts, writes.updates) {
+			insertedColumns = addNames(insertedColumns, current.blindColumns...)
+		}
+	}
 	for _, insert := range writes.inserts {
 		if len(writes.deletes) == 0 || writes.deletes[0].target.site.origins[0].getOrder() > insert.target.site.getLastOrder() && !insert.target.site.isDeferred {
 			continue
 		}
 		keys := insert.target.table.UniqueKeys
-		if root.HasInexactUniqueKey { // Any inserted row can replace any deleted one.
+		if len(root.InexactUniqueKeys) > 0 { // The columns of such a key can change too.
 			keys = [][]string{nil}
 		}
 		for _, key := range keys {

@@ -73,6 +73,9 @@ func TestBlindWrites(t *testing.T) {
 		require.NoError(t, err, source)
 		var actual []string
 		for _, write := range analysis.BlindWrites {
+			if write.HasLiteralValues || write.IsOtherwiseCurrent { // These refine another write.
+				continue
+			}
 			mark := map[footprint.BlindKind]string{footprint.BlindPreceding: " preceding", footprint.BlindUntraced: " untraced"}[write.Kind]
 			actual = append(actual, fmt.Sprint(write.StatementIndex, " ", cmp.Or(strings.TrimPrefix(write.Table, "public."), "*"), " ", strings.Join(write.Columns, ","), mark))
 		}

@@ -5,9 +5,11 @@ package footprint
 
 import (
 	"slices"
+	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -37,6 +39,12 @@ func isClockCast(cast *pg.TypeCast) bool {
 func (a *analyzer) isConstant(root any, env environment) bool {
 	isConstant := true
 	syntax.Walk(root, func(node any) bool {
+		if a.tracesConstants {
+			if lacksData, isDecided := a.lacksData(node, env); isDecided {
+				isConstant = isConstant && lacksData
+				return false
+			}
+		}
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			isConstant = isConstant && env.scope.resolve(node).isConstant
@@ -68,6 +76,10 @@ func (a *analyzer) isVolatileCall(call *pg.FuncCall) bool {
 	return a.canCall(call, func(function *functionDefinition) bool { return function.Volatility == "v" })
 }
 
+func (a *analyzer) isAggregateCall(call *pg.FuncCall) bool {
+	return a.canCall(call, func(function *functionDefinition) bool { return function.IsAggregate })
+}
+
 // holdsCurrentData is false for a column in which the proposal may have stored a constant.
 func (a *analyzer) holdsCurrentData(table *tableDefinition, name string, env environment) bool {
 	column := tableColumn{table.RootOID, name}
@@ -89,7 +101,11 @@ func (a *analyzer) isCurrent(root any, env environment) (isCurrent bool) {
 			isCurrent = a.isCurrent(node.Defresult, env) &&
 				!slices.ContainsFunc(node.Args, func(branch *pg.Node) bool { return !a.isCurrent(branch.GetCaseWhen().GetResult(), env) })
 		case *pg.CoalesceExpr:
-			isCurrent = a.isCurrent(node.Args[0], env)
+			// A trigger's stamp can have a default for a session without that setting.
+			isCurrent = a.isCurrent(node.Args[0], env) && (env.isSessionCurrent || a.hasNeutralFallback(node) ||
+				!slices.ContainsFunc(node.Args[1:], func(argument *pg.Node) bool { return !a.isCurrent(argument, env) }))
+		case *pg.ParamRef:
+			isCurrent = a.getParameter(node, env).isCurrent
 		case *pg.A_Indirection:
 			isCurrent = a.isCurrent(node.Arg, env)
 		case *pg.SubLink:
@@ -134,4 +150,94 @@ func (a *analyzer) isCurrentCall(call *pg.FuncCall, env environment) bool {
 		return !env.scope.output.hasUnknownWidth && env.scope.output.isCurrent()
 	}
 	return call.Over != nil && a.isCurrent(call.Over.OrderClause, env)
+}
+
+// emptyValues are the texts of the values that stand for nothing.
+var emptyValues = []string{"0", "0.0", "0.00", "", "f", "{}", "[]"}
+
+// collectingAggregates return NULL for no rows, where their result is one of emptyValues by its nature.
+var collectingAggregates = []string{"sum", "count", "bool_or", "string_agg", "array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg"}
+
+// hasNeutralFallback reports whether expression only writes NULL as an empty value. That
+// is not so for a subquery or another aggregate, whose NULL can mean that it read no row.
+func (a *analyzer) hasNeutralFallback(expression *pg.CoalesceExpr) bool {
+	fallback, isLiteral := syntax.GetLiteral(expression.Args[len(expression.Args)-1])
+	if len(expression.Args) != 2 || !isLiteral || !slices.Contains(emptyValues, fallback.Text) {
+		return false
+	}
+	value := expression.Args[0]
+	if targets := value.GetSubLink().GetSubselect().GetSelectStmt().GetTargetList(); len(targets) == 1 {
+		value = targets[0].GetResTarget().GetVal()
+	} else if !syntax.Contains(value, func(node any) bool {
+		call, isCall := node.(*pg.FuncCall)
+		return isNodeOf[*pg.SubLink](node) || isCall && a.isAggregateCall(call)
+	}) {
+		return true
+	}
+	return syntax.Contains(value, func(node any) bool {
+		call, _ := node.(*pg.FuncCall)
+		_, name := syntax.SplitName(call.GetFuncname())
+		return slices.Contains(collectingAggregates, name)
+	})
+}
+
+// describeValue returns what is known about the values of node, whose subqueries and calls must have been analyzed.
+func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
+	if reference := node.GetColumnRef(); reference != nil {
+		return env.scope.resolve(reference)
+	}
+	if link := node.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+		if output := a.subLinkOutputs[link]; output != nil && len(output.columns) == 1 && !output.hasUnknownWidth {
+			return output.columns[0].copyValues("")
+		}
+	}
+	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node)}
+	switch results := syntax.ListResults(node); {
+	case isLiteral(node):
+		value.literals = []*pg.Node{node}
+	case value.isCurrent || node.GetCoalesceExpr() != nil && !value.isConstant && a.hasNeutralFallback(node.GetCoalesceExpr()):
+	case len(results) > 1:
+		a.describeResults(value, results, env)
+	case node.GetTypeCast() != nil:
+		value.constants = a.describeValue(node.GetTypeCast().Arg, env).listConstants()
+	case node.GetParamRef() != nil:
+		value.constants = a.getParameter(node.GetParamRef(), env).constants
+	case a.isUserCall(syntax.Unwrap(node)):
+		value.constants = a.getCallResult(node.GetFuncCall()).constants
+	case a.tracesConstants && len(node.GetFuncCall().GetArgs()) == 1 && a.isAggregateCall(node.GetFuncCall()): // It can have one row.
+		value.constants = a.describeValue(node.GetFuncCall().Args[0], env).listConstants()
+	}
+	return value
+}
+
+// describeResults completes value, which is one of results.
+func (a *analyzer) describeResults(value *column, results []*pg.Node, env environment) {
+	hasUnknownConstant := false
+	value.isOtherwiseCurrent = !value.isConstant
+	for _, result := range results {
+		branch := a.describeValue(result, env)
+		value.constants = addLiterals(value.constants, branch.listConstants())
+		value.isOtherwiseCurrent = value.isOtherwiseCurrent && (isLiteral(result) && branch.isConstant || branch.isCurrent || branch.isOtherwiseCurrent)
+		value.hasDataBranch = value.hasDataBranch || !branch.isConstant
+		if hasUnknownConstant = hasUnknownConstant || branch.isUnknownConstant() || len(value.constants) > maxConstants; hasUnknownConstant {
+			value.constants, value.isOtherwiseCurrent = nil, false
+		}
+	}
+	value.isConstant = value.isConstant || a.tracesConstants && hasUnknownConstant
+}
+
+// hasComparableFallbacks reports whether the text of a value of target shows if it is one of the constants of c, or current.
+func (c *column) hasComparableFallbacks(target *attribute) bool {
+	return c.isOtherwiseCurrent && len(c.constants) > 0 && !slices.ContainsFunc(c.constants, func(literal syntax.Literal) bool {
+		switch _, err := strconv.ParseFloat(literal.Text, 64); target.class {
+		case filter.ClassNumber:
+			return err != nil && !literal.IsNull
+		case filter.ClassBoolean:
+			return literal.Text != "t" && literal.Text != "f" && !literal.IsNull
+		case filter.ClassText, filter.ClassEnum: // A boolean has another text there.
+			return literal.Text == "t" || literal.Text == "f"
+		default:
+			return !literal.IsNull
+		}
+	})
 }

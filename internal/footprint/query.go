@@ -12,6 +12,7 @@ import (
 // enterLevel returns an environment with a new query level that has the CTEs of with.
 func (a *analyzer) enterLevel(with *pg.WithClause, env environment) environment {
 	env.scope = &scope{parent: env.scope, commonTables: map[string]*relation{}}
+	env.defersReads, env.isOperand = false, false
 	tables := env.scope.commonTables
 	if with.GetRecursive() {
 		for _, node := range with.Ctes {
@@ -72,20 +73,25 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 				a.recordRechecks(item.base, query)
 			}
 		}
+		if fragment := env.location.Fragment; fragment.IsCursor && query == fragment.Node.GetSelectStmt() {
+			a.recordCursor(cmp.Or(fragment.OpenedCursor, fragment.Target), query, output, env)
+		}
 		output.base, output.wholeSelection = sole, wholeSelection
 		recordRowLimit(query, output, env.scope)
 	}
 	isReduced := isLimited || len(query.DistinctClause) > 0 || len(query.GroupClause) > 0 || query.HavingClause != nil ||
 		syntax.Contains(slices.Concat(query.TargetList, query.SortClause), isNodeOf[*pg.WindowDef])
 	if isReduced { // These clauses can refer to output columns.
-		output.markAll(env)
+		output.markAll(environment{})
 		output.disablePushdown().base = nil
 	}
 	for _, order := range query.SortClause {
 		key := order.GetSortBy().GetNode()
-		isUnknown := output.isOpen() || len(query.FromClause) == 0
+		if output.isOpen() || len(query.FromClause) == 0 {
+			output.markAll(environment{})
+		}
 		output.markSelected(env, func(index int, name string) bool {
-			return isUnknown || name == getOutputName(key) || int32(index+1) == key.GetAConst().GetIval().GetIval()
+			return name == getOutputName(key) || int32(index+1) == key.GetAConst().GetIval().GetIval()
 		})
 	}
 	for _, clause := range []any{
@@ -119,13 +125,17 @@ func getSoleRelation(level *scope, items []*pg.Node) *access {
 
 func (a *analyzer) analyzeSetOperation(query *pg.SelectStmt, env environment) *relation {
 	left, right := a.analyzeSelect(query.Larg, env), a.analyzeSelect(query.Rarg, env)
-	left.markAll(env)
-	right.markAll(env)
+	left.markAll(environment{})
+	right.markAll(environment{})
 	isConstant := left.isConstant() && right.isConstant()
 	output := &relation{hasUnknownWidth: left.hasUnknownWidth, areUnknownConstant: isConstant}
 	for index, current := range left.columns {
-		isCurrent := current.isCurrent && !left.hasUnknownWidth && !right.hasUnknownWidth && index < len(right.columns) && right.columns[index].isCurrent
-		output.columns = append(output.columns, &column{name: current.name, isConstant: isConstant, isCurrent: isCurrent})
+		united := &column{name: current.name, isConstant: isConstant}
+		if !left.hasUnknownWidth && !right.hasUnknownWidth && index < len(right.columns) {
+			united = mergeValues(current, right.columns[index])
+			united.literals, united.usedColumns = nil, []*column{current, right.columns[index]}
+		}
+		output.columns = append(output.columns, united)
 	}
 	return output
 }
@@ -134,14 +144,21 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 	output := &relation{}
 	for rowIndex, row := range rows {
 		for index, cell := range row.GetList().GetItems() {
-			value := a.analyzeValue(cell, env)
-			value.mark(env)
+			value := a.analyzeOutputValue(cell, env)
+			value.mark(environment{})
 			output.hasUnknownWidth = output.hasUnknownWidth || isStar(cell)
 			if index == len(output.columns) {
 				output.columns = append(output.columns, &column{isConstant: true, isCurrent: true, isGenerated: true, isDefault: true})
 			}
 			result := output.columns[index]
-			result.isConstant = result.isConstant && value.isConstant
+			if a.tracesConstants && rowIndex == 0 {
+				result.constants = value.listConstants()
+			} else if a.tracesConstants {
+				result.mergeConstants(value)
+			}
+			if result.isConstant = result.isConstant && value.isConstant; !isLiteral(cell) {
+				result.usedColumns = append(result.usedColumns, value)
+			}
 			result.isCurrent = result.isCurrent && value.isCurrent
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
@@ -159,11 +176,7 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 	return output
 }
 
-// isStar reports whether a target expands to several columns.
-func isStar(node *pg.Node) bool {
-	parts := slices.Concat(node.GetColumnRef().GetFields(), node.GetAIndirection().GetIndirection())
-	return len(parts) > 0 && parts[len(parts)-1].GetAStar() != nil
-}
+func isStar(node *pg.Node) bool { return syntax.IsStar(node) }
 
 // analyzeTargets analyzes a select list or a RETURNING list.
 func (a *analyzer) analyzeTargets(targets []*pg.Node, env environment) *relation {
@@ -175,7 +188,7 @@ func (a *analyzer) analyzeTargets(targets []*pg.Node, env environment) *relation
 			return newOpenRelation()
 		}
 		if !isStar(target.Val) {
-			value := *a.analyzeValue(target.Val, env)
+			value := *a.analyzeOutputValue(target.Val, env)
 			value.name = cmp.Or(target.Name, getOutputName(target.Val))
 			value.isFromStar = false
 			output.columns = append(output.columns, &value)

@@ -17,18 +17,57 @@ import (
 const maxReadCandidates = 256
 
 // prove records that the column is read in every row.
-func (c *column) prove() {
-	if c.isProven || c.isUncertain || c.versionName != "" {
+func (c *column) prove(env environment) {
+	if env.defersReads {
 		return
 	}
-	if c.isProven = true; c.access != nil && c.access.kind == accessScan && !slices.Contains(c.access.provenColumns, c.attribute.Name) {
+	if c.recordUse(env); !c.isProvable() {
+		return
+	}
+	if c.isProven = true; c.isScanned() && !slices.Contains(c.access.provenColumns, c.attribute.Name) {
 		key := tableColumn{c.access.table.RootOID, c.attribute.Name}
 		c.access.provenColumns = addNames(c.access.provenColumns, key.name)
 		c.access.provenReads[key] = append(c.access.provenReads[key], c.access)
 	}
-	for _, input := range c.inputs {
-		input.prove()
+	for _, input := range slices.Concat(c.inputs, c.usedColumns) {
+		input.prove(env)
 	}
+}
+
+func (c *column) isProvable() bool {
+	return !c.isProven && !c.isUncertain && !c.isWholeRow && c.versionName == ""
+}
+
+// isScanned reports whether the column's values come from a table while its statement runs.
+func (c *column) isScanned() bool {
+	return c.access != nil && c.access.kind == accessScan && !c.isStored
+}
+
+// listWholeRowReads returns the columns of the rows that node casts to text or compares. Each of them affects its result.
+func listWholeRowReads(node any, level *scope) (columns []*column) {
+	var operands []*pg.Node
+	switch node := node.(type) {
+	case *pg.TypeCast:
+		if _, name := syntax.SplitName(node.TypeName.GetNames()); name == "text" {
+			operands = []*pg.Node{node.Arg}
+		}
+	case *pg.A_Expr:
+		if _, operator := syntax.SplitName(node.Name); operator == "=" || operator == "<>" {
+			operands = []*pg.Node{node.Lexpr, node.Rexpr}
+		}
+	}
+	for _, operand := range operands {
+		arguments := operand.GetRowExpr().GetArgs()
+		if _, name := syntax.SplitName(operand.GetFuncCall().GetFuncname()); slices.Contains([]string{"to_json", "to_jsonb", "row_to_json"}, name) {
+			arguments = operand.GetFuncCall().Args
+		}
+		for _, argument := range append([]*pg.Node{operand}, arguments...) {
+			if reference := argument.GetColumnRef(); reference != nil && level.resolve(reference).isWholeRow {
+				columns = append(columns, level.resolve(reference).inputs...)
+			}
+		}
+	}
+	return columns
 }
 
 func (r *relation) listProvenColumns() []string {
@@ -49,11 +88,11 @@ func (r *relation) resetProvenColumns(names []string) {
 }
 
 // isFilteredAggregate reports whether node is a call whose arguments are evaluated for only some rows, or
-// count(name.*), which uses no column.
+// a count of a column or of rows, which uses no value.
 func isFilteredAggregate(node any) bool {
 	call, isCall := node.(*pg.FuncCall)
 	_, name := syntax.SplitName(call.GetFuncname())
-	return isCall && (call.AggFilter != nil || name == "count" && slices.ContainsFunc(call.Args, isStar))
+	return isCall && (call.AggFilter != nil || name == "count" && !call.AggDistinct && len(call.Args) == 1 && call.Args[0].GetColumnRef() != nil)
 }
 
 // recordReference notes a further use of a CTE. Its references share the accesses, but each can read other rows.
@@ -102,7 +141,7 @@ func pushNegation(negated *pg.BoolExpr) *pg.Node {
 
 func proveCertainColumns(root any, env environment) {
 	if env.provesReads {
-		deriveColumn("", listCertainColumns(root, env.scope)...).prove()
+		deriveColumn("", listCertainColumns(root, env.scope)...).prove(env)
 	}
 }
 
@@ -118,6 +157,7 @@ func listCertainColumns(root any, level *scope) (columns []*column) {
 		columns = append(columns, common...)
 	}
 	syntax.Walk(root, func(node any) bool {
+		columns = append(columns, listWholeRowReads(node, level)...)
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			columns = append(columns, level.resolve(node))
@@ -165,11 +205,11 @@ func (a *analyzer) isReadProven(target *access, name string, env environment) bo
 		readerEnv.isInLoop = env.isInLoop && reader.branch != target.branch // Otherwise each iteration repeats the read.
 		return a.acceptProof(loopProof{column: tableColumn{target.table.RootOID, name}, isRead: true}, readerEnv, func() bool { return a.selectsSameRows(reader, target, ignoredColumn) })
 	}
-	return slices.ContainsFunc(readers[max(0, len(readers)-maxReadCandidates):], func(reader *access) bool {
+	isCovered := func(reader *access) bool {
 		switch {
-		case reader == target || !slices.Contains(reader.provenColumns, name) || reader.hasSeveralReferences || !strings.HasPrefix(target.branch, reader.branch):
+		case reader == target || reader.hasSeveralReferences || !strings.HasPrefix(target.branch, reader.branch):
 			return false
-		case isJoinedByKey(target, reader) || isJoinedByKey(reader, target):
+		case target.cursorReader == reader || isJoinedByKey(target, reader) || isJoinedByKey(reader, target):
 			return true
 		case reader.selection == nil || !reader.selection.isConsumed || reader.table != target.table && reader.table.OID != reader.table.RootOID:
 			return false
@@ -180,7 +220,10 @@ func (a *analyzer) isReadProven(target *access, name string, env environment) bo
 		}
 		// A test of the column itself is the read, so it does not narrow the rows that are read.
 		return writtenRows.Implies(reader.getLiteralFilter().Project(func(tested string) bool { return tested != name })) && keepsSelection(reader, name)
-	})
+	}
+	return slices.ContainsFunc(readers[max(0, len(readers)-maxReadCandidates):], func(reader *access) bool {
+		return slices.Contains(reader.provenColumns, name) && isCovered(reader)
+	}) || a.isStoredReadUsed(target, name, isCovered)
 }
 
 // isJoinedByKey reports whether each row of left is also a row of right.

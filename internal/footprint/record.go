@@ -13,18 +13,21 @@ import (
 
 // markStoredColumns marks the columns of output, the result of env's statement, that can matter.
 func (a *analyzer) markStoredColumns(output *relation, env environment) {
-	targets := env.location.Fragment.IntoTargets
-	switch {
-	case len(targets) == 0:
+	fragment := env.location.Fragment
+	if fragment.IsCondition {
+		proveTestedVariables(env)
+	}
+	if !a.storeVariableReads(fragment.ListTargets(), output, env) {
 		output.markResult(env)
 		return
-	case len(targets) > 1:
-		output.markAll(env)
+	}
+	targets := fragment.IntoTargets
+	if len(targets) != 1 {
+		output.markAll(environment{})
 		return
 	}
 	fields, isUsedWhole := listUsedFields(env.location.Body.Source, targets[0])
 	isUsedWhole = isUsedWhole || !a.keepsColumnNames(env.scope.variables[targets[0]], output)
-	output.proveResult(fields, env)
 	output.markSelected(environment{}, func(_ int, name string) bool { return isUsedWhole || slices.Contains(fields, strings.ToLower(name)) })
 }
 
@@ -45,7 +48,7 @@ func (a *analyzer) keepsColumnNames(variable *column, output *relation) bool {
 	return slices.EqualFunc(output.columns, a.catalog.GetTable(candidates[0].OID).ListColumnNames(), func(current *column, name string) bool { return current.name == name })
 }
 
-// listUsedFields returns, in lower case, the names that follow "variable." in source, except those that are replaced before any use.
+// listUsedFields returns, in lower case, the names that follow "variable." in source.
 // isUsedWhole is true if the variable appears otherwise, besides its declaration and one assignment.
 func listUsedFields(source, variable string) (fields []string, isUsedWhole bool) {
 	const maxIdentifierBytes = 63
@@ -60,40 +63,14 @@ func listUsedFields(source, variable string) (fields []string, isUsedWhole bool)
 		}
 	}
 	wholeCount := 0
-	var replacedFields []string
 	for index, word := range words[:len(tokens)] {
 		switch {
 		case word != strings.ToLower(variable):
 		case words[index+1] == "." && words[index+2] != "*":
-			if field := words[index+2]; !slices.Contains(fields, field) && isReplacedField(words, index) {
-				replacedFields = append(replacedFields, field)
-			} else if !slices.Contains(replacedFields, field) {
-				fields = append(fields, field)
-			}
+			fields = append(fields, words[index+2])
 		default:
 			wholeCount++
 		}
 	}
 	return fields, wholeCount != 2
-}
-
-// isReplacedField reports whether the field at index of words is the target of a statement that does not read it.
-func isReplacedField(words []string, index int) bool {
-	start, end := index, index+slices.Index(words[index:], ";")
-	for start > 0 && !slices.Contains([]string{";", "begin", "then", "else", "loop"}, words[start-1]) {
-		start--
-	}
-	if end < index+3 {
-		return false
-	}
-	isAssigned := start == index && (words[index+3] == ":=" || words[index+3] == "=")
-	if !isAssigned && words[index-1] != "into" && words[index-1] != "strict" {
-		return false
-	}
-	for other := start; other+3 <= end; other++ {
-		if other != index && slices.Equal(words[other:other+3], words[index:index+3]) {
-			return false
-		}
-	}
-	return true
 }

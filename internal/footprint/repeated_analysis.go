@@ -14,9 +14,12 @@ import (
 )
 
 // loopProof names the proofs, inside loops, that a column holds current data or, with isRead, that it was read.
+// With writeNumber, it names the proof for that write by a later use, and with variable the proof that this has only constants.
 type loopProof struct {
-	column tableColumn
-	isRead bool
+	column      tableColumn
+	isRead      bool
+	writeNumber int
+	variable    string
 }
 
 type pendingProof struct {
@@ -28,8 +31,10 @@ type pendingProof struct {
 type analysisPass struct {
 	// refutedProofs is shared by the passes.
 	refutedProofs map[loopProof]bool
-	// pendingProofs holds those of the current statement.
-	pendingProofs []pendingProof
+	// pendingProofs holds those of the current statement, and pendingUses those that a later statement can complete.
+	pendingProofs, pendingUses []pendingProof
+	// tracesConstants selects the pass that constant_flow.go describes. Only its constants and dynamic inputs are used.
+	tracesConstants bool
 	// followsSearchPath makes names resolve by the latest top-level SET search_path, and replacesRowTypes
 	// selects syntax.ParseDoBlockWithRowTypes. Only the blind writes of such a pass are used.
 	followsSearchPath, replacesRowTypes bool
@@ -38,6 +43,27 @@ type analysisPass struct {
 	searchPath []string
 	// Of the pathChangeCount changes that can affect name resolution, literalPathCount have set searchPath.
 	pathChangeCount, literalPathCount int
+}
+
+// valueFlow is what one pass knows about values that leave their statement.
+type valueFlow struct {
+	storedReads   map[tableColumn][]*storedRead
+	cursorReaders map[cursorKey][]*access
+	// quotedValues has the values that foldText has replaced by parameters.
+	quotedValues []*column
+	// functionSites has, by OID, the site of the latest call of a function, and siteResults describes what that returns.
+	functionSites map[uint32]*site
+	siteResults   map[*site]*column
+	// storedConstants has those that the change writes. constantVersions counts their changes, by root OID.
+	storedConstants  map[tableColumn][]syntax.Literal
+	constantVersions map[uint32]int
+}
+
+func newValueFlow() valueFlow {
+	return valueFlow{
+		storedReads: map[tableColumn][]*storedRead{}, cursorReaders: map[cursorKey][]*access{}, functionSites: map[uint32]*site{},
+		siteResults: map[*site]*column{}, storedConstants: map[tableColumn][]syntax.Literal{}, constantVersions: map[uint32]int{},
+	}
 }
 
 // analyzeFile repeats the analysis until it relies on no proof that a loop refutes.
@@ -57,17 +83,38 @@ func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.Fi
 		return nil, err
 	}
 	pass := analysisPass{followsSearchPath: len(a.ambiguousSites) > 0 && a.literalPathCount > 0, replacesRowTypes: a.hasUnparsedBlock}
-	if !pass.followsSearchPath && !pass.replacesRowTypes {
+	if pass.followsSearchPath || pass.replacesRowTypes {
+		resolved, err := repeatPasses(pass)
+		if err != nil {
+			return nil, err
+		}
+		if !pass.followsSearchPath || resolved.pathChangeCount == resolved.literalPathCount && !resolved.hasHiddenWrites {
+			a.BlindWrites = resolved.BlindWrites
+		} else {
+			pass = analysisPass{}
+		}
+	}
+	if !slices.ContainsFunc(a.BlindWrites, func(write BlindWrite) bool { return write.Kind == BlindUntraced }) {
 		return a, nil
 	}
-	resolved, err := repeatPasses(pass)
+	pass.tracesConstants = true
+	traced, err := repeatPasses(pass)
 	if err != nil {
 		return nil, err
 	}
-	if !pass.followsSearchPath || resolved.pathChangeCount == resolved.literalPathCount && !resolved.hasHiddenWrites {
-		a.BlindWrites = resolved.BlindWrites
-	}
+	a.BlindWrites, a.dynamicInputs = append(a.BlindWrites, a.listLiteralWrites(traced.listConstantColumns(), false)...), traced.dynamicInputs
 	return a, nil
+}
+
+// getBody returns nil if this pass cannot see the body of function.
+func (a *analyzer) getBody(function *functionDefinition) *syntax.Procedure {
+	if function.rowTypeBody == nil {
+		return function.body
+	}
+	if a.hasUnparsedBlock = true; a.replacesRowTypes {
+		return function.rowTypeBody
+	}
+	return nil
 }
 
 func (a *analyzer) parseDoBlock(text string) (*syntax.Procedure, error) {
@@ -80,7 +127,7 @@ func (a *analyzer) parseDoBlock(text string) (*syntax.Procedure, error) {
 }
 
 // acceptProof returns isValid(). In a loop, the code that follows in the text
-// can have run before, so verifyLoopProofs calls isValid again.
+// can have run before, so isValid is called again after the file's statement.
 func (a *analyzer) acceptProof(proof loopProof, env environment, isValid func() bool) bool {
 	if env.isInLoop && a.refutedProofs[proof] || !isValid() {
 		return false
@@ -91,14 +138,14 @@ func (a *analyzer) acceptProof(proof loopProof, env environment, isValid func() 
 	return true
 }
 
-// verifyLoopProofs runs after each statement of the file.
-func (a *analyzer) verifyLoopProofs() {
-	for _, pending := range a.pendingProofs {
+// verifyProofs refutes those of proofs that are not valid, and empties it.
+func (a *analyzer) verifyProofs(proofs *[]pendingProof) {
+	for _, pending := range *proofs {
 		if !a.refutedProofs[pending.loopProof] && !pending.isValid() {
 			a.refutedProofs[pending.loopProof] = true
 		}
 	}
-	a.pendingProofs = nil
+	*proofs = nil
 }
 
 // recordSearchPath handles a top-level statement, which may be nil, if it sets search_path to schema names.

@@ -69,7 +69,7 @@ func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg
 	a.recordFunctionSettings(function)
 	a.callsUnrepeatable = a.callsUnrepeatable || function.isCompiled() && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
 	switch {
-	case function.body != nil:
+	case a.getBody(function) != nil:
 		a.analyzeFunction(function, arguments, env)
 	case function.IsBuiltin && !slices.Contains(dynamicFunctions, function.Name):
 		a.analyzeBuiltinCall(function.Name, arguments, env)
@@ -128,11 +128,17 @@ func (a *analyzer) analyzeAggregate(aggregate *functionDefinition, env environme
 func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg.Node, env environment) {
 	key := fmt.Sprint("function ", function.OID)
 	parameters, isBound := bindParameters(function, arguments, a.boundCallCount < maxBoundCalls)
-	if isBound {
-		a.boundCallCount++
-		key += fmt.Sprint(" call ", a.boundCallCount)
+	values, valuesKey := a.describeArguments(function, arguments, env)
+	if key += valuesKey; isBound {
+		key += fmt.Sprint(" call ", a.boundCallCount+1)
 	}
-	if _, inner, isNew := a.enterSharedSite(key, env); isNew {
+	shared, inner, isNew := a.enterSharedSite(key, env)
+	defer func() { a.functionSites[function.OID] = shared.site }()
+	if isNew {
+		if isBound || valuesKey != "" {
+			a.boundCallCount++
+		}
+		inner.parameters = values
 		inner.site.isReadOnly = function.Volatility != "v"
 		if inner.depth > maxCallDepth {
 			inner.markOpaque("function calls nest more than %d levels", maxCallDepth)
@@ -149,7 +155,7 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 		if !function.isTemporary {
 			inner.location.FunctionOID = function.OID
 		}
-		a.analyzeProcedure(function.body, parameters, inner)
+		a.analyzeProcedure(a.getBody(function), parameters, inner)
 	}
 }
 
@@ -179,7 +185,7 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 		env.markOpaque("a DO block is not analyzed: %v", err)
 		return
 	}
-	env.scope = &scope{}
+	env.scope, env.parameters = &scope{}, nil
 	env.location = Location{IsInFile: !env.isNested}
 	env.isNested = true
 	env.isInline = false
@@ -200,7 +206,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	a.declareVariables(body, parameters, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
-	isInLoop, provesReads, hasOuterLoop := env.mayRepeat, env.provesReads, env.isInLoop
+	isInLoop, provesReads, hasOuterLoop, arguments := env.mayRepeat, env.provesReads, env.isInLoop, env.parameters
 	if body.HasReturn { // The code after the body can run although a part of the body has not.
 		outerBranch += fmt.Sprint(blockNumber, "/")
 	}
@@ -218,12 +224,22 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		env.location.Fragment = fragment
 		env.provesReads = provesReads && !fragment.IsCursor
 		env.site.opensCursor = env.site.opensCursor || fragment.IsCursor && (fragment.IsDynamicSQL || a.callsWriter(fragment.Node))
+		env.parameters = arguments
+		usingValues := a.describeUsingValues(env)
+		if fragment.IsExecuted && !fragment.IsDynamicSQL {
+			env.parameters = usingValues
+		}
 		output := a.analyzeStatement(fragment.Node, env)
 		output.consumeRows(len(fragment.ListTargets()) > 0, env)
 		a.markStoredColumns(output, env)
 		env.scope.assignVariables(fragment, output)
-		a.assignText(fragment, env)
-		hasUnknownSQL = fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, env) || hasUnknownSQL
+		if a.assignText(fragment, env); a.tracesConstants {
+			a.assignConstants(output, env)
+		}
+		if fragment.IsExecuted {
+			a.recordTemplate(getSoleTarget(fragment.Node), usingValues, env)
+		}
+		hasUnknownSQL = fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, usingValues, env) || hasUnknownSQL
 		a.hasHiddenWrites = a.hasHiddenWrites || hasUnknownSQL && !env.site.isReadOnly
 	}
 	if hasUnknownSQL {

@@ -209,6 +209,8 @@ type functionDefinition struct {
 	// body is nil unless the function is in SQL or PL/pgSQL and could be parsed.
 	body       *syntax.Procedure
 	parameters []*pg.Node
+	// rowTypeBody is set if only syntax.ParseFunctionWithRowTypes can parse the function.
+	rowTypeBody *syntax.Procedure
 	// summary is cached here if isTemporary, which means that the file creates the function.
 	summary     *codeSummary
 	isTemporary bool
@@ -280,6 +282,8 @@ func (f *functionDefinition) parseBody() {
 	f.parameters = statement.Parameters
 	if body, err := syntax.ParseFunction(f.Definition, statement); err == nil {
 		f.body = body
+	} else if body, err := syntax.ParseFunctionWithRowTypes(f.Definition, statement); err == nil {
+		f.rowTypeBody = body
 	}
 }
 

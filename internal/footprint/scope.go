@@ -2,7 +2,6 @@ package footprint
 
 import (
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -60,14 +59,9 @@ func (r *relation) markSelected(env environment, isSelected func(index int, name
 // markResult is markAll for the result of a statement. A column that only * selects proves no read, because nothing need use it.
 func (r *relation) markResult(env environment) {
 	r.markAll(environment{})
-	r.proveResult(nil, env)
-}
-
-// proveResult proves the reads of the columns that the select list names, and of those in usedFields, which is in lower case.
-func (r *relation) proveResult(usedFields []string, env environment) {
 	for _, current := range r.columns {
-		if env.provesReads && (!current.isFromStar || slices.Contains(usedFields, strings.ToLower(current.name))) {
-			current.prove()
+		if env.provesReads && !current.isFromStar {
+			current.prove(env)
 		}
 	}
 }
@@ -95,7 +89,7 @@ func (r *relation) getColumn(name string) *column {
 	if found := r.findColumn(name); found != nil {
 		return found
 	}
-	return &column{name: name, inputs: r.columns, isUncertain: name != "*", versionName: getVersionName(name), isConstant: r.isOpen() && r.isConstant()}
+	return &column{name: name, inputs: r.columns, isUncertain: name != "*", isWholeRow: name == "*", versionName: getVersionName(name), isConstant: r.isOpen() && r.isConstant()}
 }
 
 // copyRelation returns a copy with its own columns, so that each FROM item can
@@ -233,9 +227,9 @@ func (s *scope) resolve(reference *pg.ColumnRef) *column {
 	case variable != nil && len(qualifier) == 0:
 		return variable
 	case variable != nil && variable.fields != nil && len(qualifier) == 1:
-		found = variable.fields.getColumn(name)
+		found = variable.describeField(variable.fields.getColumn(name), name)
 	case variable != nil:
-		found = &column{name: name, isConstant: variable.isConstant, isCurrent: variable.isCurrent}
+		found = variable.describeField(&column{name: name, isConstant: variable.isConstant, isCurrent: variable.isCurrent}, name)
 	}
 	for level := s; level != nil; level = level.parent {
 		isRowVersion := names[0] == "old" || names[0] == "new"
@@ -255,7 +249,7 @@ func getOrUnknown(found *column) *column {
 
 func (s *scope) resolveUnqualified(name string) *column {
 	if name == "*" || name == "tableoid" || slices.Contains(versionColumns, name) {
-		found := &column{name: name, isUncertain: name != "*", versionName: getVersionName(name)}
+		found := &column{name: name, isUncertain: name != "*", isWholeRow: name == "*", versionName: getVersionName(name)}
 		for level := s; level != nil && (name != "*" || level == s); level = level.parent {
 			if name != "*" && len(found.inputs) == 0 && len(level.relations) == 1 && level.relations[0].isTable {
 				return level.relations[0].getColumn(name)
@@ -272,7 +266,7 @@ func (s *scope) resolveUnqualified(name string) *column {
 		}
 	}
 	if item := s.findRelation([]string{name}); found == nil && item != nil {
-		found = &column{name: name, inputs: item.columns, isConstant: item.isConstant()}
+		found = &column{name: name, inputs: item.columns, isWholeRow: true, isConstant: item.isConstant()}
 	}
 	if innerCandidate == nil {
 		return found

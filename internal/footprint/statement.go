@@ -31,6 +31,7 @@ func (a *analyzer) analyzeDelete(statement *pg.DeleteStmt, env environment) *rel
 	env = a.enterLevel(statement.WithClause, env)
 	target := a.openFilteredTarget(statement.Relation, statement.UsingClause, statement.WhereClause, env)
 	a.addWrite(&write{operation: operationDelete, target: target.base}, env)
+	a.recordTemporaryDelete(target.temporaryName)
 	return a.analyzeReturning(statement.ReturningList, target, func(string) bool { return true }, env)
 }
 
@@ -41,6 +42,7 @@ func (a *analyzer) openFilteredTarget(name *pg.RangeVar, from []*pg.Node, condit
 	a.applyCondition(condition, env.scope.listColumns(), env)
 	if target.base != nil {
 		target.base.isPlainTarget = true
+		target.base.cursorReader = a.findCursorReader(target.base, condition, env)
 		target.base.selectingColumns = target.base.columns
 		a.recordRechecks(target.base, condition)
 	}
@@ -62,19 +64,21 @@ func (a *analyzer) recordRechecks(target *access, expressions any) {
 
 // analyzeAssignments analyzes a SET list and returns the columns that can change.
 func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, env environment) []string {
-	update := &write{operation: operationUpdate, target: target.base}
+	update := &write{operation: operationUpdate, target: target.base, assignedValues: map[string]*column{}}
 	a.recordRechecks(target.base, assignments)
 	conditionColumns := target.listProvenColumns()
 	for _, node := range assignments {
 		assignment := node.GetResTarget()
-		assigned, value := target.getColumn(assignment.Name), getAssignedValue(assignment.Val)
+		assigned, value := target.getColumn(assignment.Name), syntax.GetAssignedValue(assignment.Val)
 		if !target.isWritable(assigned) {
 			a.readExpression(node, env)
-			a.clearTemporaryValues(target.temporaryName, env)
+			a.recordTemporaryUpdate(target.temporaryName, assignment.Name, value, env)
 			continue
 		}
 		name := assigned.attribute.Name
 		update.columns = addNames(update.columns, name)
+		env := env
+		env.assignedColumn = assigned
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
 			assigned.mark(environment{}) // That is no read of the part that is replaced.
 			a.readExpression(node, env)
@@ -102,27 +106,14 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			continue
 		}
 		update.addBlindColumn(name, source.isConstant)
-		if isDynamicParameter(value, env) {
-			update.parameterColumns = addNames(update.parameterColumns, name)
-		}
+		update.assignedValues[name] = source
+		a.recordStoredConstants(target.base.table, name, source)
 	}
 	update.assignedColumns = update.columns
 	a.addWrite(update, env)
 	// A value that only flows back into its column is lost if a later write replaces it.
 	target.resetProvenColumns(addNames(conditionColumns, subtractNames(target.listProvenColumns(), update.assignedColumns)...))
 	return update.columns
-}
-
-// getAssignedValue returns one column's part of "SET (a, b) = (1, 2)".
-func getAssignedValue(value *pg.Node) *pg.Node {
-	multiple := value.GetMultiAssignRef()
-	if multiple == nil {
-		return value
-	}
-	if fields := multiple.Source.GetRowExpr().GetArgs(); len(fields) == int(multiple.Ncolumns) && !slices.ContainsFunc(fields, isStar) {
-		return fields[multiple.Colno-1]
-	}
-	return multiple.Source
 }
 
 // Sum is an assignment that adds to Column, and so commutes with concurrent ones.
@@ -220,6 +211,7 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 			a.analyzeAssignments(target, clause.TargetList, clauseEnv)
 		case pg.CmdType_CMD_DELETE:
 			a.addWrite(&write{operation: operationDelete, target: target.base}, env)
+			a.recordTemporaryDelete(target.temporaryName)
 		case pg.CmdType_CMD_INSERT:
 			a.analyzeInsertedValues(target, clause.TargetList, a.analyzeValues([]*pg.Node{pg.MakeListNode(clause.Values)}, clauseEnv), clause.Override, clauseEnv)
 		default:

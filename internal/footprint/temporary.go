@@ -22,8 +22,13 @@ type temporaryTable struct {
 	// types is set for a table that was created empty, and is parallel to its columns.
 	types   []*pg.TypeName
 	isEmpty bool
+	// hasDeletes is true once a scan can lack rows that were stored.
+	hasDeletes bool
 	// isUntracked is true once nested code writes the name. That can run again at any time.
 	isUntracked bool
+	// lastScan is the latest use of contents, by the site lastReader.
+	lastScan   *selection
+	lastReader *site
 }
 
 // declareTemporaryTable records the creation of a table that holds the rows of source.
@@ -38,7 +43,9 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 	declared := &temporaryTable{isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
 	declared.contents = &relation{hasUnknownWidth: source.hasUnknownWidth, areUnknownConstant: source.areUnknownConstant}
 	for _, current := range source.columns {
-		declared.contents.columns = append(declared.contents.columns, current.copyValues(current.name))
+		stored := current.copyValues(current.name)
+		stored.storedValues = []storedValue{{reads: a.storeReads(current, env)}}
+		declared.contents.columns = append(declared.contents.columns, stored)
 	}
 	declared.contents.renameColumns(into.ColNames, env)
 	a.temporaryTables[name], a.usesSessionState = declared, true
@@ -69,11 +76,22 @@ func (a *analyzer) clearTemporaryValues(name string, env environment) {
 	}
 }
 
+// recordTemporaryUpdate records that the column columnName of the named table, if it is temporary, can get value.
+func (a *analyzer) recordTemporaryUpdate(name, columnName string, value *pg.Node, env environment) {
+	table := a.temporaryTables[name]
+	if !a.tracesConstants || table == nil || table.contents == nil || table.contents.findColumn(columnName) == nil {
+		a.clearTemporaryValues(name, env)
+		return
+	}
+	updated := table.contents.findColumn(columnName)
+	*updated = *mergeValues(updated, a.describeValue(value, env))
+}
+
 // recordTemporaryInsert records an insert of source into the columns names of a temporary table.
 func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *relation, env environment) {
 	table := a.temporaryTables[name]
 	hasIndirection := slices.ContainsFunc(names, func(node *pg.Node) bool { return len(node.GetResTarget().Indirection) > 0 })
-	if table == nil || table.contents == nil || table.types == nil || source.hasUnknownWidth || hasIndirection || env.isNested {
+	if table == nil || table.contents == nil || table.types == nil || source.hasUnknownWidth || hasIndirection || env.isNested && !a.tracesConstants {
 		a.clearTemporaryValues(name, env)
 		return
 	}
@@ -82,24 +100,49 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 		if len(names) > 0 {
 			sourceIndex = slices.IndexFunc(names, func(node *pg.Node) bool { return node.GetResTarget().Name == previous.name })
 		}
+		reads := previous.listStoredReads(env.branch)
 		if sourceIndex >= 0 && sourceIndex < len(source.columns) {
+			reads = append(reads, a.storeReads(source.columns[sourceIndex], env)...)
 			inserted = source.columns[sourceIndex].castValues(previous.name, table.types[position])
 		}
 		if !table.isEmpty {
 			inserted = mergeValues(previous, inserted)
 		}
+		inserted.storedValues = []storedValue{{reads: reads}}
 		table.contents.columns[position] = inserted
 	}
 	table.isEmpty = false
+}
+
+func (t *temporaryTable) openContents(env environment) *relation {
+	opened := t.contents.copyRelation()
+	scan := &selection{hasSeveralReferences: t.lastReader == env.site}
+	if t.lastReader == env.site {
+		t.lastScan.hasSeveralReferences = true
+	}
+	if t.lastScan, t.lastReader = scan, env.site; !t.hasDeletes {
+		opened.wholeSelection = scan
+	}
+	for _, current := range opened.columns {
+		current.scan = scan
+	}
+	return opened
+}
+
+// recordTemporaryDelete records a delete from the named table, if it is temporary.
+func (a *analyzer) recordTemporaryDelete(name string) {
+	if table := a.temporaryTables[name]; table != nil {
+		table.hasDeletes = true
+	}
 }
 
 // openTemporaryTable knows the values only outside loops and functions, where no
 // write that comes later in the text can precede the read.
 func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environment) *relation {
 	opened := newOpenRelation()
-	if table := a.temporaryTables[name]; table != nil && table.contents != nil && !table.isUntracked && !isTarget && !env.isNested &&
-		!a.hasHiddenWrites && !a.hasComplexTemporaryTable {
-		opened = table.contents.copyRelation()
+	if table := a.temporaryTables[name]; table != nil && table.contents != nil && !isTarget &&
+		(a.tracesConstants || !table.isUntracked && !env.isNested && !a.hasHiddenWrites && !a.hasComplexTemporaryTable) {
+		opened = table.openContents(env)
 	}
 	opened.temporaryName = name
 	env.site.sessionUse.TemporaryReads = addNames(env.site.sessionUse.TemporaryReads, name)

@@ -35,7 +35,7 @@ func (a *analyzer) getTriggerBody(trigger *triggerDefinition) *syntax.Procedure 
 	if function.isCompiled() && (function.IsBuiltin || function.Extension == "moddatetime") {
 		return modelCompiledTrigger(trigger)
 	}
-	return function.body
+	return a.getBody(function)
 }
 
 // listAssignedFields returns the fields of NEW and OLD that body assigns.
@@ -126,7 +126,7 @@ func (a *analyzer) addTriggers(cause *write, env environment) {
 		if !trigger.firesOn(cause.operation) || len(columns) > 0 && !cause.changesAny(columns) {
 			continue
 		}
-		shared, inner, isNew := a.enterSharedSite(fmt.Sprintf("trigger %d %d %d", table.OID, position, cause.operation), env)
+		shared, inner, isNew := a.enterSharedSite(fmt.Sprintf("trigger %d %d %d %d", table.OID, position, cause.operation, a.constantVersions[table.RootOID]), env)
 		if cause.operation != operationInsert {
 			shared.targets = append(shared.targets, cause.target)
 		}
@@ -162,6 +162,9 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		rows.name, rows.base = name, nil
 		for index, current := range rows.columns {
 			current.isCurrent = event == operationInsert && (current.attribute.IsIdentity || isGeneratorCall(current.attribute.defaultExpression))
+			if !isOld {
+				current.constants = a.storedConstants[tableColumn{table.RootOID, current.name}]
+			}
 			if slices.Contains(assignedFields, current.name) {
 				rows.columns[index] = deriveColumn(current.name, current)
 			}

@@ -22,6 +22,8 @@ type triggerAssignments struct {
 	blind, computed []string
 	// derived lists the computed columns that are set in every update.
 	derived []string
+	// relative lists the columns whose new value every update computes from their old one.
+	relative []string
 }
 
 // ListDerivedColumns returns the columns of a table that a BEFORE trigger
@@ -63,13 +65,16 @@ func (a *analyzer) classifyTriggerAssignments(table *tableDefinition, env enviro
 			fields := listAssignedFields(&syntax.Procedure{Variables: body.Variables, IndirectTargets: fragment.IntoTargets, Fragments: []syntax.Fragment{fragment}}, table)
 			value := getSoleTarget(fragment.Node)
 			isCertain := !isConditional && (fragment.Branch == "" || isUpdateTest(fragment.Guard))
+			if len(fields) == 1 && isCertain && slices.Contains(listCertainColumns(value, env.scope), env.scope.relations[0].findColumn(fields[0])) {
+				result.relative = addNames(result.relative, fields...)
+			}
 			switch {
 			case len(fields) == 0:
 			case len(fields) == 1 && isCertain && a.isRowFunction(value, fields[0]):
 				result.computed, result.derived = addNames(result.computed, fields...), addNames(result.derived, fields...)
 			case len(fields) > 1 || len(fragment.IntoTargets) > 0 && value == nil || !a.isCurrent(fragment.Node.GetSelectStmt().GetTargetList(), env):
 				result.blind = addNames(result.blind, fields...)
-			case !isCertain:
+			case !isCertain || readsNewField(fragment.Node, fields[0]): // A statement's constant can be a part of the value.
 				result.computed = addNames(result.computed, fields...)
 			default:
 				result.computed, result.derived = addNames(result.computed, fields...), addNames(result.derived, fields...)
@@ -93,6 +98,15 @@ func (a *analyzer) isRowFunction(value *pg.Node, field string) bool {
 			return true
 		}
 		return false
+	})
+}
+
+// readsNewField reports whether root can read the column field of NEW.
+func readsNewField(root *pg.Node, field string) bool {
+	return syntax.Contains(root, func(node any) bool {
+		reference, _ := node.(*pg.ColumnRef)
+		names := syntax.GetNames(reference.GetFields())
+		return len(names) > 0 && names[0] == "new" && (len(names) == 1 || names[1] == field || names[1] == "*")
 	})
 }
 

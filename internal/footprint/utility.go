@@ -33,7 +33,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		}
 		env.provesReads = env.provesReads && !createsBackup(node.Into)
 		output := a.analyzeStatement(node.Query, env)
-		output.markResult(env)
+		output.markAll(environment{})
 		output.consumeRows(false, env)
 		a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
 	case *pg.CreateStmt:
@@ -52,6 +52,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		a.recordSetting(node.Name, env)
 	case *pg.DeclareCursorStmt:
 		env.provesReads = false // Nothing need fetch the rows.
+		env.location.Fragment = syntax.Fragment{Node: node.Query, IsCursor: true, OpenedCursor: node.Portalname}
 		a.analyzeStatement(node.Query, env).markAll(env)
 		env.site.opensCursor = true
 	case *pg.ConstraintsSetStmt:

@@ -37,6 +37,7 @@ func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 // assignText records the value of a text variable with one assignment.
 func (a *analyzer) assignText(fragment syntax.Fragment, env environment) {
 	if variable := env.scope.variables[fragment.Target]; variable != nil && variable.assignmentCount == 1 && strings.EqualFold(strings.TrimSpace(variable.typeText), "text") {
+		variable.definition = getSoleTarget(fragment.Node)
 		if text, isKnown := a.foldText(getSoleTarget(fragment.Node), env); isKnown {
 			variable.text, variable.textBranch = text, env.branch
 		}
@@ -98,7 +99,9 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 		}
 		variables[variable.Name] = declared
 	}
-	a.findVariableValues(body, env)
+	if a.findVariableValues(body, env); a.tracesConstants {
+		a.resetVariableConstants(env)
+	}
 }
 
 // findVariableValues weakens what is known about each variable by all its assignments.
@@ -123,7 +126,8 @@ func (a *analyzer) findVariableValues(body *syntax.Procedure, env environment) {
 			forgetValues(fragment.Target)
 			continue
 		}
-		variable.isConstant = variable.isConstant && a.isConstant(fragment.Node, env)
+		isCounter := body.HasLoop && syntax.RefersTo(fragment.Node, fragment.Target)
+		variable.isConstant = variable.isConstant && !isCounter && a.isConstant(fragment.Node, env)
 		typeName := variable.parseType()
 		if value := targets[0].GetResTarget().GetVal(); variable.literals != nil && isLiteral(value) && typeName != nil {
 			variable.literals = append(variable.literals, newCast(value, typeName))

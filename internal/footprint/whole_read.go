@@ -31,6 +31,8 @@ type selection struct {
 	// enclosingScope is set, that holds only for a write at that query level.
 	isConsumed     bool
 	enclosingScope *scope
+	// hasSeveralReferences is true for the scan of a temporary table that its statement uses more than once.
+	hasSeveralReferences bool
 }
 
 // recordSelection sets and returns sole.selection. It returns nil if sole is nil, or if env proves no reads.
@@ -118,7 +120,8 @@ func (a *analyzer) findWholeSelection(query *pg.SelectStmt, sole *access, env en
 	switch {
 	case query.LimitCount != nil || query.LimitOffset != nil || query.HavingClause != nil || isDistinctOn || len(query.FromClause) != 1:
 		return nil
-	case query.FromClause[0].GetRangeSubselect() != nil && query.WhereClause == nil && len(env.scope.relations) == 1:
+	case query.WhereClause == nil && len(env.scope.relations) == 1 &&
+		(query.FromClause[0].GetRangeSubselect() != nil || query.FromClause[0].GetRangeVar() != nil && env.scope.relations[0].temporaryName != ""):
 		return env.scope.relations[0].wholeSelection
 	case !query.FromClause[0].GetRangeVar().GetInh():
 		return nil

@@ -32,8 +32,8 @@ type write struct {
 	// a read of the old one, or from current data. constantColumns lists those of
 	// them that get a constant. For a delete, blindColumns lists the unread columns.
 	blindColumns, constantColumns []string
-	// parameterColumns lists the columns that dynamic SQL sets to a parameter.
-	parameterColumns []string
+	// assignedValues has the values of the columns that a SET clause replaces, unless they are current.
+	assignedValues map[string]*column
 	// computedColumns lists the other assigned columns, except relative updates.
 	computedColumns []string
 	// replacedColumns lists the columns whose previous value is discarded. That

@@ -50,7 +50,7 @@ func (t *table) addReplacementLookups() error {
 	if len(t.ownWrites) > 1 && t.ownWrites[0].position != t.ownWrites[len(t.ownWrites)-1].position {
 		return obstacle.New("Use one DELETE, or MERGE.", "several statements change rows of %s that it can then insert again, which the overwrite rule must see", t.QualifiedName)
 	}
-	if len(t.UniqueKeys) > 1 || t.HasInexactUniqueKey {
+	if len(t.UniqueKeys) > 1 || len(t.InexactUniqueKeys) > 0 {
 		return obstacle.New("Use MERGE, or allow the columns with `-- pgland:overwrite`.",
 			"it can delete a row of %s and insert one with the same value of another unique key, which the overwrite rule must see", t.QualifiedName)
 	}

@@ -134,7 +134,7 @@ func hasOneOverwriteRule(table *footprint.QueuedTable, blindWrites []footprint.B
 	rules := map[int]string{}
 	for _, write := range blindWrites {
 		if write.CanReach(table.Table) {
-			rules[write.StatementIndex] += fmt.Sprintf("%d %q", write.Kind, slices.Sorted(slices.Values(write.Columns)))
+			rules[write.StatementIndex] += fmt.Sprintf("%d %q %v", write.Kind, slices.Sorted(slices.Values(write.Columns)), write.Literals)
 		}
 	}
 	return !slices.ContainsFunc(table.WriterIndexes, func(index int) bool { return rules[index] != rules[table.WriterIndexes[0]] })

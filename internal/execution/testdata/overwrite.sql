@@ -105,3 +105,16 @@ BEGIN
   IF TG_OP = 'INSERT' THEN NEW.balance := random(); END IF;
   RETURN NEW;
 END $$;
+
+CREATE TABLE switches ();
+-- The code 0 stands for the rows of tier 1.
+CREATE FUNCTION write_item(item_code int, target text, is_relative boolean, amount int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF target = 'balance' AND is_relative THEN
+    UPDATE items SET balance = balance + amount WHERE code = item_code OR item_code = 0 AND tier = 1;
+  ELSIF target = 'balance' THEN
+    UPDATE items SET balance = amount WHERE code = item_code OR item_code = 0 AND tier = 1;
+  ELSE
+    UPDATE items SET points = CASE WHEN is_relative THEN points + amount ELSE amount END WHERE code = item_code OR item_code = 0 AND tier = 1;
+  END IF;
+END $$;

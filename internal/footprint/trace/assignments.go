@@ -8,13 +8,30 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-// maxParsedTextCount limits Recorder.assignmentsBySQL.
-const maxParsedTextCount = 100
+const (
+	// maxParsedTextCount limits Recorder.assignmentsBySQL.
+	maxParsedTextCount = 100
+	// MaxAssignedLiterals limits those of one column in [Query.AssignedLiterals].
+	MaxAssignedLiterals = 1000
+)
 
-// findAssignments returns [Query.Assignments]. A plan does not name the columns that it assigns.
-func (r *Recorder) findAssignments(query *Query) map[string]bool {
+// Assignment describes the values of one column in the SET clauses of a text, besides plain literals.
+type Assignment struct {
+	// HasConstantExpression is true for operators on literals, and HasComputedValue for a column, a call or a subquery.
+	HasConstantExpression, HasComputedValue bool
+	ParameterNumbers                        []int32
+}
+
+// assignmentSet has [Query.Assignments] and [Query.AssignedLiterals] of one text.
+type assignmentSet struct {
+	assignments map[string]Assignment
+	literals    map[string][]syntax.Literal
+}
+
+// findAssignments parses the text of query, because a plan does not name the columns that it assigns.
+func (r *Recorder) findAssignments(query *Query) assignmentSet {
 	if !r.countsScans || !slices.ContainsFunc(query.Scans, func(scan *Scan) bool { return scan.IsTarget }) {
-		return nil
+		return assignmentSet{}
 	}
 	assignments, isParsed := r.assignmentsBySQL[query.sql]
 	if !isParsed {
@@ -25,31 +42,50 @@ func (r *Recorder) findAssignments(query *Query) map[string]bool {
 	return assignments
 }
 
-func parseAssignments(sql string) map[string]bool {
-	assignments := map[string]bool{}
+func (q *Query) addAssignedLiterals(literals map[string][]syntax.Literal) {
+	for name, values := range literals {
+		if q.AssignedLiterals == nil {
+			q.AssignedLiterals = map[string][]syntax.Literal{}
+		}
+		for _, literal := range values {
+			if known := q.AssignedLiterals[name]; len(known) < MaxAssignedLiterals && !slices.Contains(known, literal) {
+				q.AssignedLiterals[name] = append(known, literal)
+			}
+		}
+	}
+}
+
+func parseAssignments(sql string) assignmentSet {
+	set := assignmentSet{map[string]Assignment{}, map[string][]syntax.Literal{}}
 	statements, _ := syntax.Parse(sql) // A text that cannot be parsed proves no literal.
 	for _, statement := range statements {
-		syntax.Walk(statement.Node, func(node any) bool {
-			var targets []*pg.Node
-			switch node := node.(type) {
-			case *pg.UpdateStmt:
-				targets = node.TargetList
-			case *pg.OnConflictClause:
-				targets = node.TargetList
-			case *pg.MergeWhenClause:
-				if node.CommandType == pg.CmdType_CMD_UPDATE {
-					targets = node.TargetList
-				}
-			}
-			for _, target := range targets {
-				name := target.GetResTarget().GetName()
-				hasOnlyLiterals, isListed := assignments[name]
-				assignments[name] = (hasOnlyLiterals || !isListed) && !syntax.Contains(target.GetResTarget().GetVal(), isComputedNode)
-			}
-			return true
-		})
+		syntax.VisitAssignments(statement.Node, set.addAssignment)
 	}
-	return assignments
+	return set
+}
+
+func (s assignmentSet) addAssignment(target *pg.ResTarget) {
+	assignment, value := s.assignments[target.Name], syntax.GetAssignedValue(target.Val)
+	isRelative := syntax.RefersTo(value, target.Name)
+	for _, result := range syntax.ListResults(value) {
+		literal, isLiteral := syntax.GetLiteral(result)
+		switch {
+		case isRelative || syntax.Contains(result, isComputedNode):
+			assignment.HasComputedValue = true
+		case isLiteral:
+			s.literals[target.Name] = append(s.literals[target.Name], literal)
+		default:
+			parameterCount := len(assignment.ParameterNumbers)
+			syntax.Walk(result, func(node any) bool {
+				if parameter, isParameter := node.(*pg.ParamRef); isParameter {
+					assignment.ParameterNumbers = append(assignment.ParameterNumbers, parameter.Number)
+				}
+				return true
+			})
+			assignment.HasConstantExpression = assignment.HasConstantExpression || len(assignment.ParameterNumbers) == parameterCount
+		}
+	}
+	s.assignments[target.Name] = assignment
 }
 
 func isComputedNode(node any) bool {

@@ -1,5 +1,7 @@
 package trace
 
+import "github.com/pgland/pgland/internal/proposal/syntax"
+
 // CopyPrefix starts the statement that copies a row for an update queue. The queue
 // itself validates the values that are then read from the copy.
 const CopyPrefix = "INSERT INTO pg_temp.pgland_copy_"
@@ -29,9 +31,10 @@ type Query struct {
 	FunctionNames []string
 	// Collisions lists the tables in which ON CONFLICT found a row that it may not have written.
 	Collisions []Relation
-	// Assignments has the columns of the SET clauses, and is true for those that get only
-	// literals and parameters. It is set only by a recorder that counts scans.
-	Assignments map[string]bool
+	// Assignments has the columns of the SET clauses, and AssignedLiterals their plain literals
+	// in all executions. They are set only by a recorder that counts scans.
+	Assignments      map[string]Assignment
+	AssignedLiterals map[string][]syntax.Literal `json:"-"`
 
 	sql string
 }

@@ -66,7 +66,7 @@ type Recorder struct {
 	queries   map[string]*Query
 	byteCount int
 	// assignmentsBySQL caches the results of findAssignments.
-	assignmentsBySQL map[string]map[string]bool
+	assignmentsBySQL map[string]assignmentSet
 	// subtransactionID is the highest that PostgreSQL has reported. They are consecutive within a transaction.
 	subtransactionID int
 }
@@ -99,7 +99,7 @@ type counters struct {
 func NewRecorder(connection *pgconn.PgConn, secret string, countsScans bool) *Recorder {
 	return &Recorder{
 		Trace:      Trace{Labels: map[int]bool{}, ScanCounts: map[uint32]int64{}, UndoneWriteCounts: map[uint32]int64{}},
-		connection: connection, secret: secret, countsScans: countsScans, queries: map[string]*Query{}, assignmentsBySQL: map[string]map[string]bool{},
+		connection: connection, secret: secret, countsScans: countsScans, queries: map[string]*Query{}, assignmentsBySQL: map[string]assignmentSet{},
 	}
 }
 
@@ -212,8 +212,10 @@ func (r *Recorder) addPlan(text, callStack string) {
 		return
 	}
 	query.Label = r.step.label
-	query.Assignments, query.sql = r.findAssignments(query), ""
+	assigned := r.findAssignments(query)
+	query.Assignments, query.sql = assigned.assignments, ""
 	merged := r.findShape(query)
+	merged.addAssignedLiterals(assigned.literals)
 	for index, scan := range query.Scans {
 		r.step.scanCounts[merged.Scans[index]] += scan.searchCount
 	}

@@ -2,7 +2,11 @@ package syntax
 
 // This file records what the nodes of a PL/pgSQL tree say about its fragments and variables.
 
-import "slices"
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
 
 // loopKeys are the PL/pgSQL statements that repeat their body.
 var loopKeys = []string{
@@ -31,6 +35,10 @@ func (p *Procedure) recordContext(key, childKey string, firstIndex int) {
 func (p *Procedure) recordNode(key string, object map[string]any, line int) {
 	p.HasLoop = p.HasLoop || slices.Contains(loopKeys, key)
 	switch key {
+	case "PLpgSQL_function":
+		for _, datum := range getField[[]any](object, "datums") {
+			p.variableNames = append(p.variableNames, getField[string](datum, "PLpgSQL_var", "refname"))
+		}
 	case "PLpgSQL_var", "PLpgSQL_rec":
 		p.Variables = append(p.Variables, Variable{
 			Name: getField[string](object, "refname"),
@@ -51,4 +59,59 @@ func (p *Procedure) recordNode(key string, object map[string]any, line int) {
 	case "PLpgSQL_exception_block":
 		p.HasExceptionHandler = true
 	}
+}
+
+// recordStatement completes the fragments of a node of the type key. getFragments returns those of one of its children.
+func (p *Procedure) recordStatement(key string, object map[string]any, getFragments func(childKey string) []Fragment) {
+	var parameters []*pg.Node
+	for _, fragment := range getFragments("params") {
+		parameters = append(parameters, fragment.Node)
+	}
+	executed := getFragments("dynquery")
+	if key == "PLpgSQL_stmt_dynexecute" || key == "PLpgSQL_stmt_dynfors" {
+		executed = getFragments("query")
+	}
+	for index := range executed {
+		executed[index].IsExecuted, executed[index].Parameters = true, parameters
+	}
+	var cursor string
+	if number := int(getField[float64](object, "curvar")); number < len(p.variableNames) {
+		cursor = p.variableNames[number]
+	}
+	switch key {
+	case "PLpgSQL_stmt_open":
+		for index := range getFragments("query") {
+			getFragments("query")[index].OpenedCursor = cursor
+		}
+	case "PLpgSQL_stmt_fetch", "PLpgSQL_stmt_forc":
+		p.FetchTargets[cursor] = append(p.FetchTargets[cursor], slices.Concat(listTargetNames(object["target"]), listTargetNames(object["var"])))
+	case "PLpgSQL_stmt_if":
+		markLaterGuards(object, getFragments("elsif_list"))
+	}
+}
+
+// markLaterGuards sets IsLaterGuard in fragments, which are those of the ELSIF clauses of statement.
+func markLaterGuards(statement map[string]any, fragments []Fragment) {
+	earlierBody, clauses := getField[[]any](statement, "then_body"), getField[[]any](statement, "elsif_list")
+	for index := range fragments {
+		if fragments[index].Branch != fragments[0].Branch {
+			continue
+		}
+		if len(clauses) == 0 || !endsWithJump(earlierBody) {
+			return
+		}
+		fragments[index].IsLaterGuard = true
+		earlierBody, clauses = getField[[]any](clauses[0], "PLpgSQL_if_elsif", "stmts"), clauses[1:]
+	}
+}
+
+func endsWithJump(statements []any) bool {
+	const errorLevel = 21
+	if len(statements) == 0 {
+		return false
+	}
+	last := statements[len(statements)-1]
+	exit := getField[map[string]any](last, "PLpgSQL_stmt_exit")
+	return getField[float64](last, "PLpgSQL_stmt_raise", "elog_level") >= errorLevel ||
+		getField[map[string]any](last, "PLpgSQL_stmt_return") != nil || exit != nil && exit["cond"] == nil
 }

@@ -34,12 +34,16 @@ type Procedure struct {
 	// HasReturn is true if a PL/pgSQL body has a RETURN statement.
 	HasReturn bool
 	HasLoop   bool
+	// FetchTargets has, by the name of a cursor, the targets of each FETCH and FOR loop.
+	FetchTargets map[string][][]string
 	// TransactionControlLine is the line of a COMMIT or ROLLBACK, or 0.
 	TransactionControlLine int
 
 	// openedCursors and usedCursors have the numbers of the cursor variables of OPEN, and of FETCH, MOVE and CLOSE.
 	openedCursors, usedCursors []int
 
+	// variableNames is by the number of a variable.
+	variableNames   []string
 	branchCount     int
 	assignmentEpoch int
 	// depth is the number of statement lists around the node that is being collected.
@@ -85,6 +89,13 @@ type Fragment struct {
 	Guard *pg.Node
 	// IsCursor is true for the query of a cursor, which runs only as far as its rows are fetched.
 	IsCursor bool
+	// IsExecuted is true for the text of an EXECUTE and for its statements. Parameters has its USING expressions, as SELECT statements.
+	IsExecuted bool
+	Parameters []*pg.Node
+	// OpenedCursor names the variable of an OPEN whose query this is.
+	OpenedCursor string
+	// IsLaterGuard is true for the condition of an ELSIF whose earlier branches all leave the IF by an exception or a jump.
+	IsLaterGuard bool
 	// AssignmentEpoch differs between two fragments if a variable can change between them,
 	// other than by the fragments that lie between them.
 	AssignmentEpoch int
@@ -103,19 +114,6 @@ func (p *Procedure) UsesOuterCursor() bool {
 	return slices.ContainsFunc(p.usedCursors, func(number int) bool { return !slices.Contains(p.openedCursors, number) })
 }
 
-// GetDoBlock returns the body and the language of a DO statement.
-func GetDoBlock(statement *pg.DoStmt) (body, language string) {
-	language = "plpgsql"
-	for _, argument := range statement.Args {
-		if element := argument.GetDefElem(); element.GetDefname() == "as" {
-			body = element.Arg.GetString_().GetSval() + strings.Join(GetNames(element.Arg.GetList().GetItems()), "") // A procedure has a list.
-		} else {
-			language = element.GetArg().GetString_().GetSval()
-		}
-	}
-	return body, language
-}
-
 // ParseDoBlock parses the PL/pgSQL body of a DO statement. See [ParseFunction].
 func ParseDoBlock(body string) (*Procedure, error) { return parseBody("DO "+QuoteLiteral(body), body) }
 
@@ -123,15 +121,7 @@ func ParseDoBlock(body string) (*Procedure, error) { return parseBody("DO "+Quot
 // tree of definition. The PL/pgSQL parser has no catalog, so it also fails for
 // some valid bodies: an error means that the body is not visible.
 func ParseFunction(definition string, statement *pg.CreateFunctionStmt) (*Procedure, error) {
-	var body, language string
-	for _, option := range statement.Options {
-		switch element := option.GetDefElem(); element.GetDefname() {
-		case "as":
-			body = strings.Join(GetNames(element.Arg.GetList().GetItems()), "")
-		case "language":
-			language = element.Arg.GetString_().GetSval()
-		}
-	}
+	body, language := getFunctionBody(statement)
 	if language == "plpgsql" {
 		return parseBody(definition, body)
 	}
@@ -170,7 +160,7 @@ func parseBody(definition, body string) (*Procedure, error) {
 	if err != nil {
 		return nil, err
 	}
-	procedure := &Procedure{Source: body, IsPLpgSQL: true}
+	procedure := &Procedure{Source: body, IsPLpgSQL: true, FetchTargets: map[string][][]string{}}
 	// The tree does not show ALIAS declarations.
 	procedure.HasHiddenAssignments = slices.ContainsFunc(tokens, func(token *Token) bool { return isWord(token, "alias") })
 	if err := procedure.collect("", tree, 1); err != nil {
@@ -223,12 +213,15 @@ func (p *Procedure) collect(key string, value any, line int) error {
 		p.assignmentEpoch++
 		defer func() { p.assignmentEpoch++ }()
 	}
-	fragmentCount := len(p.Fragments)
+	fragmentCount, firstIndexes, endIndexes := len(p.Fragments), map[string]int{}, map[string]int{}
 	for _, childKey := range slices.SortedFunc(maps.Keys(object), compareChildKeys) {
+		firstIndexes[childKey] = len(p.Fragments)
 		if err := p.collectChild(key, childKey, object, line); err != nil {
 			return err
 		}
+		endIndexes[childKey] = len(p.Fragments)
 	}
+	p.recordStatement(key, object, func(childKey string) []Fragment { return p.Fragments[firstIndexes[childKey]:endIndexes[childKey]] })
 	for index := fragmentCount; index < len(p.Fragments); index++ {
 		switch key {
 		case "PLpgSQL_stmt_return":

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"errors"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -9,6 +10,22 @@ import (
 // ParseDoBlockWithRowTypes is [ParseDoBlock] for a body that assigns to a field of a %ROWTYPE variable, which the
 // parser accepts only for a record. Source has "record" for those types, so the result must not be executed.
 func ParseDoBlockWithRowTypes(body string) (*Procedure, error) {
+	return parseWithRowTypes(body, ParseDoBlock)
+}
+
+// ParseFunctionWithRowTypes is [ParseDoBlockWithRowTypes] for [ParseFunction].
+func ParseFunctionWithRowTypes(definition string, statement *pg.CreateFunctionStmt) (*Procedure, error) {
+	body, language := getFunctionBody(statement)
+	start := strings.LastIndex(definition, body)
+	if language != "plpgsql" || start < 0 {
+		return nil, errors.New("the definition does not contain a PL/pgSQL body without escapes")
+	}
+	return parseWithRowTypes(body, func(replaced string) (*Procedure, error) {
+		return parseBody(definition[:start]+replaced+definition[start+len(body):], replaced)
+	})
+}
+
+func parseWithRowTypes(body string, parse func(body string) (*Procedure, error)) (*Procedure, error) {
 	tokens, err := Scan(body)
 	if err != nil {
 		return nil, err
@@ -31,7 +48,7 @@ func ParseDoBlockWithRowTypes(body string) (*Procedure, error) {
 		copiedEnd = tokens[index].End
 		rowTypes[strings.ToLower(strings.Trim(getText(first-1), `"`))] = body[tokens[first].Start:copiedEnd]
 	}
-	procedure, err := ParseDoBlock(source.String() + body[copiedEnd:])
+	procedure, err := parse(source.String() + body[copiedEnd:])
 	if err != nil {
 		return nil, err
 	}

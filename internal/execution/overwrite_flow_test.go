@@ -1,0 +1,212 @@
+package execution_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func formatBlock(declarations, statements string) string {
+	return `DO $$ DECLARE ` + declarations + ` BEGIN ` + statements + `; END $$`
+}
+
+// verifySources expects that each of refused is refused for column after customerWrite, and that each of passed is not.
+// The division into batches is left to the property tests.
+func (f *overwriteFixture) verifySources(customerWrite, column string, refused, passed []string) {
+	for expected, sources := range map[string][]string{column: refused, "": passed} {
+		for _, source := range sources {
+			f.verifyCases([]overwriteCase{{strings.ReplaceAll(source, "; ", ";\n"), customerWrite, expected}})
+		}
+	}
+}
+
+func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
+	const (
+		selectBalance = `SELECT balance INTO b FROM accounts WHERE id = 1; `
+		saveBalances  = `CREATE TEMP TABLE saved AS SELECT id, balance FROM accounts; `
+	)
+	formatScalarBlock := func(statements string) string { return formatBlock(`b bigint; c bigint; s text;`, statements) }
+	newOverwriteFixture(t).verifySources(addDeposit, "accounts.balance", []string{
+		`SELECT count(a) FROM accounts a WHERE id = 1; ` + replaceBalance,
+		`SELECT count(balance) FROM accounts WHERE id = 1; ` + replaceBalance,
+		`UPDATE accounts a SET balance = 105 WHERE to_jsonb(a) ->> 'id' = '1'`,
+		`UPDATE accounts a SET balance = 105 FROM (SELECT * FROM accounts ORDER BY id LIMIT 2) batch WHERE batch.id = a.id`,
+		`UPDATE accounts a SET balance = 105 FROM (SELECT DISTINCT id, balance::text FROM accounts) batch WHERE batch.id = a.id`,
+		formatRecordUpdate("accounts%ROWTYPE", `r.points := 0; IF r.id < 0 THEN RAISE NOTICE '%', r.balance; END IF; `+replaceBalance),
+		formatRecordUpdate("record", `UPDATE accounts SET balance = r.balance + 5 WHERE id = 1; `+replaceBalance),
+		formatScalarBlock(selectBalance + replaceBalance),
+		formatScalarBlock(selectBalance + `c := b; s := 'was ' || c; INSERT INTO audit VALUES (s); ` + replaceBalance),
+		formatScalarBlock(`b := (SELECT balance FROM accounts WHERE id = 1); ` + replaceBalance + `; INSERT INTO corrections VALUES (1, b)`),
+		formatScalarBlock(selectBalance + `IF found THEN b := 0; END IF; IF b >= 0 THEN ` + replaceBalance + `; END IF`),
+		formatScalarBlock(selectBalance + `IF found THEN NULL; ELSIF b < 0 THEN RAISE 'overdrawn'; END IF; ` + replaceBalance),
+		saveBalances + `INSERT INTO corrections TABLE saved; ` + replaceBalance,
+		saveBalances + `SELECT balance FROM saved WHERE id = 2; ` + replaceBalance,
+		saveBalances + replaceBalance + ";\n-- pgland:check overdrawn\nSELECT FROM saved WHERE balance + 1 < 0",
+		`SELECT id, balance::text INTO TEMP saved FROM accounts; ` + replaceBalance,
+		`CREATE TEMP TABLE saved (id int, amount bigint); INSERT INTO saved SELECT id, balance FROM accounts; ` + replaceBalance,
+	}, []string{
+		`UPDATE accounts a SET balance = 105 WHERE id = 1 AND md5(a::text) <> ''`,
+		`UPDATE accounts a SET balance = 105 FROM (SELECT * FROM accounts ORDER BY id LIMIT 2) batch WHERE batch.id = a.id AND batch.balance > 0`,
+		formatScalarBlock(selectBalance + `IF NOT found OR b < 0 THEN RAISE 'overdrawn'; END IF; ` + replaceBalance + `; GET DIAGNOSTICS c = ROW_COUNT`),
+		formatScalarBlock(selectBalance + `IF NOT found THEN RAISE 'missing'; ELSIF b < 0 THEN RAISE 'overdrawn'; END IF; ` + replaceBalance),
+		formatScalarBlock(selectBalance + `ASSERT b > 0; ` + replaceBalance),
+		formatScalarBlock(selectBalance + `c := b; IF c > 0 THEN ` + replaceBalance + `; END IF`),
+		formatScalarBlock(selectBalance + replaceBalance + `; INSERT INTO corrections VALUES (1, 105 - b)`),
+		formatScalarBlock(selectBalance + `c := 105 - b; INSERT INTO corrections VALUES (1, c); ` + replaceBalance),
+		formatScalarBlock(selectBalance + replaceBalance + ` AND b > 0`),
+		formatScalarBlock(selectBalance + `b := b * 2; UPDATE accounts SET balance = b WHERE id = 1`),
+		formatBlock(`is_funded boolean := (SELECT balance > 0 FROM accounts WHERE id = 1);`, `IF is_funded THEN `+replaceBalance+`; END IF`),
+		formatRecordUpdate("accounts%ROWTYPE", `r.points := 0; IF r.id < 0 OR r.balance < 0 THEN RETURN; END IF; `+replaceBalance),
+		saveBalances + `INSERT INTO corrections SELECT id, -balance FROM saved; UPDATE accounts SET balance = 0`,
+		saveBalances + `UPDATE accounts SET balance = 0 WHERE id IN (SELECT id FROM saved WHERE balance > 0)`,
+		`CREATE TEMP TABLE due AS SELECT id FROM accounts WHERE balance > 0; UPDATE accounts SET balance = 0 WHERE id IN (TABLE due)`,
+	})
+}
+
+func TestOverwriteRuleFollowsSelectedConstants(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE FUNCTION get_price() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+		  IF EXISTS (SELECT FROM events WHERE amount > 50) THEN RETURN 110; END IF; RETURN 105; END $$;
+		CREATE FUNCTION get_total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(amount) FROM events';
+		CREATE FUNCTION store_balance(amount numeric) RETURNS void LANGUAGE sql AS 'UPDATE accounts SET balance = $1 WHERE id = 1'`)
+	const (
+		total         = `(SELECT sum(amount) FROM events)`
+		doubleBalance = `UPDATE accounts SET balance = balance * 2 WHERE id = 1`
+	)
+	// Each template sets the balance to {value}.
+	var refused, passed []string
+	for _, template := range []string{
+		`SELECT apply(1, 'balance', false, {value}::bigint)`,
+		`SELECT apply(amount => {value}::bigint, account => 1, target => 'balance', is_relative => false)`,
+		`CALL apply_positional(1, 'balance', false, get_value()::bigint)`,
+		`SELECT store_balance({value} * 1.1)`,
+		`INSERT INTO requests VALUES (1, 'balance', false, {value})`,
+		`INSERT INTO corrections VALUES (1, {value}); UPDATE accounts SET balance = (SELECT amount FROM corrections) WHERE id = 1`,
+		`UPDATE accounts SET balance = get_value() WHERE id = 1`,
+		`UPDATE accounts SET balance = CASE id WHEN 1 THEN {value} ELSE balance END`,
+		`DELETE FROM accounts WHERE id = 1; INSERT INTO accounts (id, balance, points, is_dirty, updated_at, updated_by) VALUES (1, {value}, 100, true, now(), random())`,
+		formatBlock(`v bigint; n int;`, `SELECT {value} INTO v; UPDATE accounts SET balance = v WHERE id = 1; GET DIAGNOSTICS n = ROW_COUNT`),
+		formatBlock(`v bigint := 0;`, `FOR i IN 1..2 LOOP UPDATE accounts SET balance = v WHERE id = 1 AND i = 2; v := {value}; END LOOP`),
+		`CREATE TEMP TABLE staged AS SELECT {value} AS n; ` + formatBlock(``, `UPDATE accounts SET balance = n FROM staged WHERE id = 1`),
+		formatDynamic(`UPDATE accounts SET balance = {value} WHERE id = 1`),
+		`SELECT run(format('UPDATE accounts SET balance = %s WHERE id = 1; UPDATE accounts SET balance = balance + 1 WHERE id = 2', {value}))`,
+		formatBlock(``, `EXECUTE 'UPDATE accounts SET balance = $1 WHERE id = 1' USING {value}`),
+		formatBlock(``, `EXECUTE format('UPDATE accounts SET balance = %L WHERE id = 1', {value})`),
+		formatBlock(`s text := format('UPDATE %I SET balance = %L WHERE id = 1', btrim('accounts'), {value});`, `EXECUTE s`),
+		formatBlock(``, `EXECUTE btrim('UPDATE accounts SET balance = $2 WHERE id = $1') USING (SELECT min(id) FROM events), {value}`),
+	} {
+		refused = append(refused, strings.NewReplacer("{value}", "("+selectAmount+")", "get_value", "get_price").Replace(template))
+		passed = append(passed, strings.NewReplacer("{value}", total, "get_value", "get_total").Replace(template))
+	}
+	f.verifySources(changeBoth, "accounts.balance", refused, append(passed,
+		`SELECT apply(1, 'balance', true, `+selectAmount+`)`,
+		`INSERT INTO requests VALUES (1, 'balance', true, `+selectAmount+`)`,
+		formatDynamic(`UPDATE accounts SET balance = 105 WHERE id = 2; `+doubleBalance),
+		formatBlock(``, `IF random() > 1 THEN `+replaceBalance+`; ELSE `+doubleBalance+`; END IF`),
+		formatBlock(`n int := 0; r record;`, `FOR r IN SELECT FROM events WHERE amount > 50 LOOP n := n + 1; END LOOP; UPDATE accounts SET balance = n WHERE id = 1`),
+	))
+}
+
+func TestOverwriteRulePassesDynamicTimes(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE TABLE boards (id int PRIMARY KEY, touched_at timestamptz); INSERT INTO boards VALUES (1);
+		CREATE TABLE posts (board_id int);
+		CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  EXECUTE format('UPDATE %I SET %I = $1 WHERE id = $2', btrim(TG_ARGV[0]), TG_ARGV[1]) USING now(), NEW.board_id; RETURN NULL; END $$;
+		CREATE TRIGGER touch AFTER INSERT ON posts FOR EACH ROW EXECUTE FUNCTION touch('boards', 'touched_at')`)
+	const insertPost = `INSERT INTO posts VALUES (1)`
+	f.verifySources(insertPost, "boards.touched_at", []string{
+		formatBlock(``, `EXECUTE 'UPDATE boards SET touched_at = $1' USING timestamptz '2030-01-01'`),
+	}, []string{
+		insertPost,
+		formatDynamic(insertPost),
+		formatBlock(``, `EXECUTE 'UPDATE boards SET touched_at = $1' USING now()`),
+		formatBlock(`stamp timestamptz := clock_timestamp();`, `EXECUTE format('UPDATE %I SET touched_at = $1', 'boards') USING stamp`),
+		formatBlock(``, `EXECUTE 'UPDATE ' || btrim('boards') || ' SET touched_at = ''' || now() || ''''`),
+	})
+}
+
+func TestOverwriteRuleCoversFallbacks(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.verifySources(addDeposit+`; INSERT INTO accounts (id, balance, points, is_dirty) VALUES (9, 50, 0, true)`, "accounts.balance", []string{
+		`UPDATE accounts SET balance = (SELECT coalesce(max(amount), 105) FROM corrections) WHERE id = 1`,
+		`UPDATE accounts SET balance = (SELECT coalesce(max(amount), 0) + 105 FROM corrections) WHERE id = 1`,
+		`UPDATE accounts SET balance = coalesce((SELECT amount FROM corrections), 104.5) WHERE id = 1`,
+		`UPDATE accounts SET balance = coalesce(nullif(points, 100), 105) WHERE id = 1`,
+	}, []string{
+		`UPDATE accounts SET balance = (SELECT coalesce(max(amount), 105) FROM events)`,
+		`UPDATE accounts SET balance = coalesce((SELECT sum(amount) FROM corrections), 0)`,
+		`UPDATE accounts SET balance = coalesce(points, 105)`,
+		`UPDATE accounts SET balance = coalesce(points, 0) + 1`,
+		`UPDATE accounts SET balance = greatest(points, -1)`,
+	})
+}
+
+func TestOverwriteRuleCoversKeyTakeover(t *testing.T) {
+	const (
+		insertRow = `INSERT INTO accounts (id, balance, points) VALUES (9, 105, 100); `
+		takeKey   = `DELETE FROM accounts WHERE id = 1; UPDATE accounts SET id = 1 WHERE id = 9`
+		copyRow   = `INSERT INTO accounts (id, balance, points) SELECT 9, balance, points FROM accounts WHERE id = 1; `
+	)
+	newOverwriteFixture(t).verifyCases([]overwriteCase{
+		{insertRow + takeKey, addDeposit, "accounts.balance"},
+		{formatDynamic(insertRow + takeKey), addDeposit, "accounts.balance"},
+		{copyRow + `UPDATE accounts SET balance = 105 WHERE id = 9; ` + takeKey, addDeposit, "accounts.balance"},
+
+		{insertRow + takeKey, `UPDATE accounts SET balance = 1 WHERE id = 2`, ""},
+		{copyRow + takeKey, addDeposit, ""},
+		{insertRow + `DELETE FROM accounts WHERE id = 1; UPDATE accounts SET id = 10 WHERE id = 9`, addDeposit, ""},
+	})
+}
+
+func TestOverwriteRulePassesCursorAndRowTypeGuards(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE FUNCTION fill_coupons() RETURNS void LANGUAGE plpgsql AS $$`+rowTypeUpdate+` WHERE amount IS NULL; END $$;
+		CREATE FUNCTION reset_coupons() RETURNS void LANGUAGE plpgsql AS $$`+rowTypeUpdate+`; END $$`)
+	const (
+		setCurrent = `UPDATE coupons SET amount = 1 WHERE CURRENT OF c`
+		allCoupons = `c CURSOR FOR SELECT * FROM coupons FOR UPDATE;`
+	)
+	f.verifySources(insertCoupon, "coupons.amount", []string{
+		`SELECT reset_coupons()`,
+		formatBlock(allCoupons, `FOR r IN c LOOP `+setCurrent+`; END LOOP`),
+		formatBlock(`c CURSOR FOR SELECT FROM coupons WHERE amount IS NULL OR code <> '' FOR UPDATE;`, `FOR r IN c LOOP `+setCurrent+`; END LOOP`),
+		formatBlock(`d CURSOR FOR SELECT FROM coupons WHERE amount IS NULL; `+allCoupons, `FOR r IN c LOOP `+setCurrent+`; END LOOP`),
+	}, []string{
+		`SELECT fill_coupons()`,
+		formatBlock(`c CURSOR FOR SELECT FROM coupons WHERE amount IS NULL FOR UPDATE;`, `FOR r IN c LOOP `+setCurrent+`; END LOOP`),
+		formatBlock(allCoupons, `FOR r IN c LOOP IF r.amount IS NULL THEN `+setCurrent+`; END IF; END LOOP`),
+		formatBlock(allCoupons, `FOR r IN c LOOP UPDATE coupons SET amount = coalesce(r.amount, 0) + 1 WHERE CURRENT OF c; END LOOP`),
+		formatBlock(`c refcursor; r coupons%ROWTYPE;`,
+			`OPEN c FOR SELECT * FROM coupons p WHERE p.amount IS NULL FOR UPDATE; LOOP FETCH c INTO r; EXIT WHEN NOT found; `+setCurrent+`; END LOOP`),
+	})
+}
+
+func TestOverwriteRuleCoversConstantsThatTriggersChange(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE EXTENSION pgcrypto;
+		CREATE TABLE logins (id int PRIMARY KEY, password text, recovery_code text, settings jsonb, attempts int, changed_at timestamptz);
+		CREATE FUNCTION maintain_login() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  IF NEW.password IS DISTINCT FROM OLD.password THEN NEW.password := crypt(NEW.password, gen_salt('md5')); END IF;
+		  NEW.settings := NEW.settings || jsonb_build_object('modified_at', clock_timestamp());
+		  NEW.attempts := OLD.attempts + NEW.attempts; NEW.changed_at := now(); RETURN NEW; END $$;
+		INSERT INTO logins VALUES (1, 'old', 'old', '{}', 0);
+		CREATE TRIGGER maintain BEFORE INSERT OR UPDATE ON logins FOR EACH ROW EXECUTE FUNCTION maintain_login()`)
+	const changeLogin = `UPDATE logins SET password = random(), recovery_code = random(), settings = jsonb_build_object('theme', random()), attempts = 1`
+	f.verifySources(changeLogin, "logins.", []string{
+		`UPDATE logins SET password = 'temporary'`,
+		`UPDATE logins SET settings = '{}'`,
+		`UPDATE logins SET recovery_code = crypt('temporary', gen_salt('md5'))`,
+		`INSERT INTO logins (id, password) VALUES (1, 'temporary') ON CONFLICT (id) DO UPDATE SET password = excluded.password`,
+		formatDynamic(`UPDATE logins SET password = 'temporary'`),
+		formatDynamic(`UPDATE logins SET settings = '{}'`),
+	}, []string{
+		`UPDATE logins SET attempts = 1, changed_at = NULL`,
+		`UPDATE logins SET settings = settings || '{"is_beta": true}'`,
+		`UPDATE logins SET recovery_code = encode(gen_random_bytes(16), 'hex')`,
+		formatDynamic(`UPDATE logins SET id = id`),
+	})
+}
