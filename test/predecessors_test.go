@@ -35,3 +35,40 @@ func TestDriftNoneNeedsLandedPredecessors(t *testing.T) {
 	h.landWithReason(first.ID, "")
 	h.rehearseAfter(first.ID, source)
 }
+
+func TestSuccessorReplacesGeneratedValues(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	const (
+		freeze   = `UPDATE cards SET frozen_at = now(), credit = credit + 5 WHERE id = 1`
+		unfreeze = `UPDATE cards SET frozen_at = NULL, credit = 0 WHERE id = 1`
+		insert   = `INSERT INTO cards (id, credit) VALUES (random(2, 1000000000), 1)`
+	)
+	for _, test := range []struct {
+		predecessors []string
+		source       string
+		// earlyWrite precedes the landings of the predecessors, and lateWrite follows them.
+		earlyWrite, lateWrite string
+		expected              model.Reason
+	}{
+		{[]string{freeze}, unfreeze, "", "", ""},
+		{[]string{freeze, freeze}, unfreeze, "", "", ""},
+		{[]string{insert}, `UPDATE cards SET credit = 7 WHERE id > 1`, "", "", ""},
+
+		{[]string{freeze}, unfreeze, `UPDATE cards SET credit = credit + 900`, "", model.ReasonOverwrite},
+		{[]string{freeze}, unfreeze, "", `UPDATE cards SET frozen_at = now()`, model.ReasonOverwrite},
+		{[]string{insert}, `UPDATE cards SET credit = 7 WHERE id > 1`, "", `UPDATE cards SET credit = 900`, model.ReasonOverwrite},
+	} {
+		h.execute(`DROP TABLE IF EXISTS cards; CREATE TABLE cards (id int PRIMARY KEY, frozen_at timestamptz, credit int); INSERT INTO cards VALUES (1, NULL, 100)`)
+		ids := []string{""}
+		for _, source := range append(test.predecessors, test.source) {
+			ids = append(ids, h.rehearseAfter(ids[len(ids)-1], source).ID)
+		}
+		h.execute(test.earlyWrite)
+		for _, id := range ids[1 : len(ids)-1] {
+			h.landWithReason(id, "")
+		}
+		h.execute(test.lateWrite)
+		h.landWithReason(ids[len(ids)-1], test.expected)
+	}
+}
