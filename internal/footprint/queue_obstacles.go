@@ -39,8 +39,7 @@ func (p *queuePlanner) listInvokedCode(update *write) invokedCode {
 
 // usesData is false for code such as "NEW.updated_at := now()".
 func (c invokedCode) usesData() bool {
-	return slices.ContainsFunc(c.sites, func(current *site) bool { return len(current.sessionUse.Sequences) > 0 }) ||
-		slices.ContainsFunc(c.accesses, func(current *access) bool { return current.kind != accessImage || len(current.listUsedColumns()) > 0 })
+	return slices.ContainsFunc(c.accesses, func(current *access) bool { return current.kind != accessImage || len(current.listUsedColumns()) > 0 })
 }
 
 // findUpdateObstacle checks invariants 1 and 3 of queue.go.
@@ -54,6 +53,9 @@ func (p *queuePlanner) findUpdateObstacle(update *write) string {
 	}
 	if slices.ContainsFunc(code.writes, p.isReadInRange) {
 		return "a trigger of the table writes what the same code reads"
+	}
+	if slices.ContainsFunc(code.sites, func(current *site) bool { return len(current.sessionUse.Sequences) > 0 }) {
+		return "a trigger of the table advances a sequence, whose values would follow the order of the replay"
 	}
 	usesSession := slices.ContainsFunc(code.sites, func(current *site) bool {
 		use := current.sessionUse

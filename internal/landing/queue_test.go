@@ -184,6 +184,8 @@ func TestCodeThatCouldTellGetsNoQueue(t *testing.T) {
 		{"", `BEGIN ` + credit + ` PERFORM 1 / (n % 2); EXCEPTION WHEN division_by_zero THEN END;`, "undone"},
 		{formatTrigger(rowTrigger, `PERFORM FROM notes`), credit + `INSERT INTO notes VALUES (n);`, "reads what the same code writes"},
 		{formatTrigger(rowTrigger, `INSERT INTO notes VALUES (1)`), credit + `PERFORM FROM notes;`, "writes what the same code reads"},
+		{formatTrigger(rowTrigger, `PERFORM nextval('ledger_id_seq')`), credit, "sequence"},
+		{`CREATE TABLE audit (id bigint GENERATED ALWAYS AS IDENTITY);` + formatTrigger(rowTrigger, `INSERT INTO audit DEFAULT VALUES`), credit, "sequence"},
 		{formatTrigger(rowTrigger, `PERFORM pg_trigger_depth()`), credit, "statement that fires it"},
 		{formatTrigger(rowTrigger, `PERFORM current_setting('a.b')`), `PERFORM set_config('a.b', n::text, true);` + credit, "statement that fires it"},
 		{formatTrigger(`TRIGGER t AFTER UPDATE ON accounts`, `NULL`), credit, "statement that fires it"},

@@ -22,6 +22,7 @@ func (s *scope) lowerSubLink(link *pg.SubLink) expression {
 		return newSubquery(scalarKeyword, result.plan, result.columns...)
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		result := s.lowerRelation(query)
+		keepsOwnOrder(result.plan) // For its rejections.
 		return newSubquery(arrayKeyword, result.plan, result.columns...)
 	case pg.SubLinkType_ANY_SUBLINK:
 		return s.lowerQuantifier(link).formatAny()

@@ -36,16 +36,83 @@ func breakTies(order expression, source operator) expression {
 	switch {
 	case len(order) > 0:
 		return append(slices.Clip(order), ", ", &tieBreaker{})
-	case isOrdered(source):
+	case keepsOwnOrder(source):
 		return nil
 	default:
 		return expression{" ORDER BY ", &tieBreaker{}}
 	}
 }
 
+// findOrderSource returns the operator below the filters and plain projections of source, which keep its order.
+func findOrderSource(source operator) operator {
+	switch source := source.(type) {
+	case *filter:
+		return findOrderSource(source.child)
+	case *project:
+		if !slices.ContainsFunc(source.definitions, func(definition definition) bool { return definition.value.returnsSet() }) {
+			return findOrderSource(source.child)
+		}
+	}
+	return source
+}
+
+// hasImplicitOrder reports whether PostgreSQL gives the rows of source an order on which queries rely without an
+// ORDER BY: that of the branches of UNION ALL, of VALUES, of a function's result or of a recursive query.
+func hasImplicitOrder(source operator) bool {
+	switch source := findOrderSource(source).(type) {
+	case *setOperation:
+		return source.keyword == unionAll
+	case *opaque:
+		return len(source.columns) > 0
+	case *project:
+		return isSequence(source)
+	case *stored:
+		return hasImplicitOrder(source.child)
+	case *sort:
+		return hasImplicitOrder(source.child)
+	}
+	return false
+}
+
+// isSequence reports whether source has the same order in every evaluation, because it scans no table.
+func isSequence(source operator) bool {
+	switch source := findOrderSource(source).(type) {
+	case *opaque:
+		return len(source.children) == 0
+	case *project:
+		return isSequence(source.child)
+	}
+	return false
+}
+
+// rejectReorderingFilter rejects a filter with a subquery above the operator that orders source.
+// Its rewritten form can be planned as a join, which keeps no order, where the original is not.
+func rejectReorderingFilter(source operator) {
+	origin := findOrderSource(source)
+	for ; source != origin; source = source.getNode().children[0] {
+		current, isFilter := source.(*filter)
+		if isFilter && len(listParts[*subquery](current.predicate.value)) > 0 && (isOrdered(origin) || hasImplicitOrder(origin)) {
+			reject("a result that depends on the order of rows that a subquery filters, without an ORDER BY")
+		}
+	}
+}
+
+// keepsOwnOrder reports whether a consumer without an ORDER BY takes the order of source instead of a
+// tie-breaker. It rejects a source whose order matters, but can differ between two evaluations.
+func keepsOwnOrder(source operator) bool {
+	rejectReorderingFilter(source)
+	if isOrdered(source) {
+		return true
+	}
+	if hasImplicitOrder(source) && !isSequence(source) {
+		reject("a result that depends on the order of UNION ALL, VALUES or a function's rows, without an ORDER BY")
+	}
+	return hasImplicitOrder(source)
+}
+
 // breakTiesInClause is breakTies for the ORDER BY clause of a call.
 func (t *template) breakTiesInClause(clause []*pg.Node, source operator) []*pg.Node {
-	if len(clause) == 0 && isOrdered(source) {
+	if len(clause) == 0 && keepsOwnOrder(source) {
 		return nil
 	}
 	return append(clause, &pg.Node{Node: &pg.Node_SortBy{SortBy: &pg.SortBy{Node: t.newParameter(expression{&tieBreaker{}})}}})

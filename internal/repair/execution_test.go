@@ -95,6 +95,48 @@ func TestTiesAreBrokenAlikeInEveryEvaluation(t *testing.T) {
 	}
 }
 
+// The rows of each source have an order, although the query that depends on it has no ORDER BY.
+func TestOrderOfASubqueryIsKept(t *testing.T) {
+	t.Parallel()
+	connection := connectWithChangeLog(t, `CREATE TABLE players (id int PRIMARY KEY, score int, tags int[], result text);
+		INSERT INTO players SELECT id, id, ARRAY[id, id + 1] FROM generate_series(1, 9) id;
+		CREATE TABLE overrides (id int PRIMARY KEY, score int);
+		CREATE VIEW leaderboard AS SELECT id, score FROM players ORDER BY score DESC`)
+	const preferOverride = `(SELECT score FROM overrides WHERE id = %s UNION ALL SELECT 0) candidates`
+	for name, test := range map[string]struct {
+		clauses    string
+		isRejected bool
+	}{
+		"limit of a view":     {clauses: `'x' WHERE id IN (SELECT id FROM leaderboard LIMIT 3)`},
+		"limit of a CTE":      {clauses: `'x' WHERE id IN (WITH ranked AS (SELECT id FROM players ORDER BY score DESC) SELECT id FROM ranked WHERE id > 1 LIMIT 3)`},
+		"limit of a window":   {clauses: `number FROM (SELECT id, row_number() OVER (ORDER BY score DESC) AS number FROM players LIMIT 3) r WHERE r.id = p.id`},
+		"limit of a union":    {clauses: `(SELECT score FROM ` + fmt.Sprintf(preferOverride, "2") + ` LIMIT 1)`},
+		"first element":       {clauses: `(SELECT tag + (SELECT count(*) FROM overrides) FROM unnest(tags) tag LIMIT 1)`},
+		"aggregated elements": {clauses: `(SELECT array_agg(tag + (SELECT count(*) FROM overrides)) FROM unnest(tags) tag WHERE tag > 0)`},
+		"filtered elements":   {clauses: `(SELECT array_agg(tag) FROM unnest(tags) tag WHERE tag NOT IN (SELECT score FROM overrides))`, isRejected: true},
+		"filtered view":       {clauses: `'x' WHERE id IN (SELECT id FROM leaderboard WHERE id NOT IN (SELECT id FROM overrides) LIMIT 3)`, isRejected: true},
+		"array of a union":    {clauses: `ARRAY(SELECT score FROM ` + fmt.Sprintf(preferOverride, "2") + `)`, isRejected: true},
+		"correlated union":    {clauses: `(SELECT score FROM ` + fmt.Sprintf(preferOverride, "p.id") + ` LIMIT 1)`, isRejected: true},
+		"aggregated union":    {clauses: `(SELECT array_agg(score) FROM ` + fmt.Sprintf(preferOverride, "2") + `)`, isRejected: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sql := "UPDATE players p SET result = " + test.clauses
+			if test.isRejected {
+				analysis, err := relational.Analyze(t.Context(), connection, sql)
+				if err == nil {
+					_, err = relational.Lower(analysis)
+				}
+				require.ErrorAs(t, err, new(*relational.UnsupportedError))
+				return
+			}
+			h := startHarness(t, connection, sql, defaultThresholds.MinTotalledRows)
+			pgtest.Execute(t, connection, "UPDATE players SET score = 99, tags = '{7, 3, 5}' WHERE id = 2; INSERT INTO overrides VALUES (2, 40)")
+			h.advance()
+			h.requireOutcomeOfOriginal("TABLE players")
+		})
+	}
+}
+
 // The change feed prints times in UTC, and the view's keys are in the session's time zone.
 func TestRowsOfKeylessTableMayHaveAnotherTimeZone(t *testing.T) {
 	t.Parallel()

@@ -89,7 +89,16 @@ func (d *Division) compareParts(ctx context.Context, rehearsed *rehearsal.Rehear
 }
 
 func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, middleKey []string) error {
-	bounds, err := d.listComparedBounds(ctx, replay.Session.GetConnection(), middleKey)
+	settingScripts, err := d.listSettingScripts()
+	if err != nil {
+		return err
+	}
+	var bounds [][]string
+	connection := replay.Session.GetConnection()
+	err = runWithSettings(ctx, connection, settingScripts[0], func() (err error) {
+		bounds, err = d.listComparedBounds(ctx, connection, middleKey)
+		return err
+	})
 	if err != nil {
 		return convertQueryError(err, d.key)
 	}

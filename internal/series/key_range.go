@@ -115,33 +115,54 @@ func (d *Division) FindNextRange(ctx context.Context, connection *pgx.Conn, prev
 		next.Lower = previous.Upper
 		next.End = previous.End
 	}
-	// With these settings, the text of a key means the same value in every session.
-	options := pgx.TxOptions{BeginQuery: `BEGIN READ ONLY; SET LOCAL transaction_timeout = '30s';
-		SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres; SET LOCAL extra_float_digits = 1`}
-	err := pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error {
-		err := next.Key.VerifySignature(ctx, transaction)
-		if err == nil && previous == nil {
-			next.End, err = next.findKey(ctx, transaction, ">", 0)
-		}
-		if err != nil {
-			return err
-		}
-		next.Upper = next.End
-		following, err := next.findKey(ctx, transaction, "<", keyCount)
-		if err != nil || following == nil || next.End == nil {
-			next.IsLast = true
-			return err
-		}
-		upper, err := next.findKey(ctx, transaction, "<", keyCount-1)
-		next.IsLast = upper == nil
-		if upper != nil {
-			next.Upper = upper
-		}
-		return err
-	})
+	err := d.completeRange(ctx, connection, &next, previous == nil)
 	if failpoint.IsEnabled("defect_series_overlap") && previous != nil && next.IsLast {
 		next.Lower = previous.Lower
 	}
 	next.LandedKeys = KeyRange{Key: next.Key, Upper: next.Upper}.Describe()
 	return next, convertQueryError(err, d.key)
+}
+
+// completeRange sets the Upper and IsLast of next, and with isFirst its End. A policy can show
+// each statement other keys, so End is the greatest key of any, and none gets more than KeyCount.
+func (d *Division) completeRange(ctx context.Context, connection *pgx.Conn, next *KeyRange, isFirst bool) error {
+	settingScripts, err := d.listSettingScripts()
+	if err != nil {
+		return err
+	}
+	transaction, err := connection.BeginTx(ctx, pgx.TxOptions{BeginQuery: `BEGIN READ ONLY; SET LOCAL transaction_timeout = '30s'`})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = transaction.Rollback(ctx) }() // A failure closes the connection.
+	err = next.Key.VerifySignature(ctx, transaction)
+	for index := 0; isFirst && err == nil && index < len(settingScripts); index++ {
+		err = runWithSettings(ctx, connection, settingScripts[index], func() error {
+			greater, err := KeyRange{Key: next.Key, Lower: next.End}.findKey(ctx, connection, ">", 0)
+			if greater != nil {
+				next.End = greater
+			}
+			return err
+		})
+	}
+	next.Upper = next.End
+	next.IsLast = true
+	for index := 0; next.End != nil && err == nil && index < len(settingScripts); index++ {
+		err = runWithSettings(ctx, connection, settingScripts[index], func() error { return next.shrinkToKeyCount(ctx, connection) })
+	}
+	return err
+}
+
+// shrinkToKeyCount lowers Upper if querier sees more than KeyCount keys in r.
+func (r *KeyRange) shrinkToKeyCount(ctx context.Context, querier catalog.Querier) error {
+	following, err := r.findKey(ctx, querier, "<", r.KeyCount)
+	if err != nil || following == nil {
+		return err
+	}
+	upper, err := r.findKey(ctx, querier, "<", r.KeyCount-1)
+	if upper != nil {
+		r.Upper = upper
+		r.IsLast = false
+	}
+	return err
 }
