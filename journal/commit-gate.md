@@ -174,11 +174,9 @@ every writer; and weak table locks use the per-backend fast path.
 
 ## Known weaknesses
 
-- A transaction that runs `SET CONSTRAINTS ALL IMMEDIATE` or is prepared holds the gate from then until it
-  ends, and a logical replication worker holds it from its first write. That is safe, but landings that
-  need the gate wait for it. A trigger cannot tell `SET CONSTRAINTS` from a commit, except by queueing a
-  second event in every transaction (about 27,000 instructions, from the split above) or by guessing from
-  the query's text. Neither was built.
+- A prepared transaction holds the gate until it ends, and a logical replication worker holds it from its first
+  write. That is safe, but landings that need the gate wait for it. So did a transaction that ran
+  [`SET CONSTRAINTS ALL IMMEDIATE`](bug-immediate-constraints-hold-gate.md).
 - A security-restricted operation cannot queue a deferred event. For `CREATE` and `REFRESH MATERIALIZED VIEW`
   the event trigger takes the ticket beforehand, at no cost to other statements. A write from an index
   expression during `CREATE INDEX` or `ANALYZE`, which takes a function falsely declared `IMMUTABLE`, still fails.

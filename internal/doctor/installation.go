@@ -84,8 +84,9 @@ func (i *inspection) checkEventTriggers(ctx context.Context) error {
 		fix:     "Run `pgland init`.",
 	}, objectRule{
 		check: "commit_gate", level: LevelError,
-		query: `SELECT 'pgland_pass_gate' WHERE NOT EXISTS (
-		          SELECT FROM pg_trigger WHERE tgrelid = to_regclass('pgland.commit_tickets') AND tgenabled = 'A' AND tginitdeferred)`,
+		query: `SELECT 'pgland_pass_gate' WHERE 2 > (
+		          SELECT count(*) FROM pg_trigger WHERE tgrelid IN (to_regclass('pgland.commit_tickets'), to_regclass('pgland.deferred_tickets'))
+		            AND tgenabled = 'A' AND tginitdeferred)`,
 		problem: "landings cannot fence customers' commits, because a trigger is missing, not enabled always or not deferred",
 		success: "the commit gate is enabled",
 		fix:     "Run `pgland init`. If the trigger is missing: " + reinstallFix,

@@ -59,7 +59,7 @@ func (f *fixture) startTransfers(accountCount int, rate float64, commitLatency t
 					fmt.Sprintf(`BEGIN; UPDATE accounts SET balance = balance - 1 WHERE id = %d; SELECT pg_sleep(0.001)`, max(ids[0], ids[1])),
 					fmt.Sprintf(`UPDATE accounts SET balance = balance + 1 WHERE id = %d`, min(ids[0], ids[1])),
 					// The transaction passes the gate, and then keeps its locks like a synchronous commit.
-					fmt.Sprintf(`SET CONSTRAINTS ALL IMMEDIATE; SELECT pg_sleep(%f); COMMIT`, commitLatency.Seconds()),
+					fmt.Sprintf(`SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE; SELECT pg_sleep(%f); COMMIT`, commitLatency.Seconds()),
 				} {
 					_, err := connection.Exec(context.Background(), sql)
 					assert.NoError(f.t, err)
@@ -128,7 +128,8 @@ func TestRowsAreNotLockedWhileAHolderCanNeedAnother(t *testing.T) {
 		return result
 	}
 	assert.True(t, hasTimedOut(100*time.Millisecond))
-	_, err = customer.Exec(t.Context(), `UPDATE accounts SET balance = 0 WHERE id = 1; SET CONSTRAINTS ALL IMMEDIATE`)
+	// A read-only transaction cannot defer its ticket, so it passes the gate as a commit does.
+	_, err = customer.Exec(t.Context(), `UPDATE accounts SET balance = 0 WHERE id = 1; SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE`)
 	require.NoError(t, err)
 	assert.False(t, hasTimedOut(30*time.Second))
 }

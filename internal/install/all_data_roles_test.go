@@ -75,7 +75,7 @@ func TestWriterOfAllDataCannotWriteOwnTables(t *testing.T) {
 	pgtest.Execute(t, writer, `INSERT INTO accounts VALUES (3, 0)`)
 	tables := pgtest.QueryValue[[]string](t, writer, `
 		SELECT array_agg(oid::regclass::text) FROM pg_class
-		WHERE relkind = 'r' AND relnamespace::regnamespace::text LIKE 'pgland%' AND relname NOT IN ('gate', 'commit_tickets', 'logins')`)
+		WHERE relkind = 'r' AND relnamespace::regnamespace::text LIKE 'pgland%' AND relname NOT IN ('gate', 'commit_tickets', 'deferred_tickets', 'logins')`)
 	require.Contains(t, tables, "pgland.tokens")
 	for _, table := range tables {
 		for _, format := range []string{`INSERT INTO %s DEFAULT VALUES`, `DELETE FROM %s`} {

@@ -1,6 +1,7 @@
 package install_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,61 @@ func TestUnusualWritersPassTheGateOnlyAtCommit(t *testing.T) {
 	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), `SELECT pg_relation_size('pgland.commit_tickets')`))
 }
 
+func TestImmediateConstraintsDoNotPassTheGateBeforeCommit(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, gateSchemaSQL+`;
+		CREATE FUNCTION check_now() RETURNS void LANGUAGE sql AS 'SET CONSTRAINTS ALL IMMEDIATE'`)
+	const immediate = `SET CONSTRAINTS ALL IMMEDIATE`
+	for _, script := range []string{
+		immediate + `; SELECT add_note()`,
+		`SELECT add_note(); set constraints all immediate; SET CONSTRAINTS ALL DEFERRED`,
+		immediate + `; SELECT add_note(); ` + immediate,
+		`SELECT add_note(), check_now()`,
+		`SELECT add_note(); SAVEPOINT s; ` + immediate + `; ROLLBACK TO s`,
+		immediate + `; SAVEPOINT s; SELECT add_note(); ROLLBACK TO s; SELECT add_note()`,
+		`SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT add_note(); ` + immediate,
+		`SET session_replication_role = replica; SELECT add_note(); ` + immediate,
+	} {
+		requireGateOnlyAtCommit(t, database.Connect(t), database.Connect(t), script)
+	}
+
+	customer := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, customer, `BEGIN; SELECT add_note()`)
+	for range 100 {
+		pgtest.Execute(t, customer, immediate)
+	}
+	assert.False(t, pgtest.QueryValue[bool](t, database.Connect(t), fmt.Sprintf(`SELECT subxact_overflowed
+		FROM pg_stat_get_backend_idset() backend, pg_stat_get_backend_subxact(backend) WHERE pg_stat_get_backend_pid(backend) = %d`, customer.PgConn().PID())))
+	requireGateOnlyAtCommit(t, customer, database.Connect(t), `SELECT`)
+	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), `SELECT count(*) FROM pgland.deferred_tickets`))
+}
+
+// In each script, the ticket cannot be deferred again, or a commit looks like SET CONSTRAINTS.
+func TestNoCommitBypassesTheClosedGate(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, gateSchemaSQL+`;
+		CREATE FUNCTION check_now() RETURNS int LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; RETURN 1; END';
+		CREATE MATERIALIZED VIEW checked AS SELECT add_note(), check_now() WITH NO DATA`)
+	landing := database.Connect(t)
+	for _, script := range []string{
+		`SELECT add_note(), 'constraints'`,
+		`BEGIN; SELECT add_note(); SET CONSTRAINTS ALL IMMEDIATE; COMMIT`,
+		`DO $$ BEGIN SET CONSTRAINTS ALL IMMEDIATE; PERFORM add_note(); COMMIT; END $$`,
+		`BEGIN; SELECT add_note(); SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE; COMMIT`,
+		`REFRESH MATERIALIZED VIEW checked`,
+		`BEGIN; ALTER TABLE pgland.deferred_tickets DISABLE TRIGGER ALL; SELECT add_note(); SET CONSTRAINTS ALL IMMEDIATE; COMMIT`,
+	} {
+		customer := database.Connect(t)
+		pgtest.Execute(t, customer, `SET lock_timeout = '20ms'`)
+		pgtest.Execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE`)
+		_, err := customer.Exec(t.Context(), script)
+		require.ErrorContains(t, err, "lock timeout", script)
+		pgtest.Execute(t, landing, `ROLLBACK`)
+		pgtest.Execute(t, customer, `ROLLBACK; RESET lock_timeout`)
+		pgtest.Execute(t, customer, script)
+	}
+}
+
 func TestPreparedTransactionHoldsTheGate(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, gateSchemaSQL)
@@ -75,12 +131,14 @@ func TestInstallDefersTheGateTriggerInOpenSessions(t *testing.T) {
 	database.Exec(t, `CREATE OR REPLACE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.commit_tickets EXECUTE FUNCTION pgland.pass_gate()`)
 	customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
 	pgtest.Execute(t, customer, `BEGIN; SELECT add_note()`)
-	assert.True(t, pgtest.QueryValue[bool](t, landing, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.gate'::regclass
-		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`))
+	const hasDeferredSQL = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.deferred_tickets'::regclass AND pid = pg_backend_pid())`
+	assert.True(t, pgtest.QueryValue[bool](t, customer, hasDeferredSQL))
 
 	database.Install(t)
-	pgtest.Execute(t, customer, `COMMIT`)
-	requireGateOnlyAtCommit(t, customer, landing, `SELECT add_note()`)
+	requireGateOnlyAtCommit(t, customer, landing, `SELECT`)
+	pgtest.Execute(t, customer, `BEGIN; SELECT add_note()`)
+	assert.False(t, pgtest.QueryValue[bool](t, customer, hasDeferredSQL))
+	requireGateOnlyAtCommit(t, customer, landing, `SELECT`)
 }
 
 func TestLogicalReplicationWaitsAtTheClosedGate(t *testing.T) {

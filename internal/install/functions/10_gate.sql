@@ -33,28 +33,78 @@ RETURN pgland.is_runner();
 CREATE OR REPLACE FUNCTION pgland.is_apply_worker_when_planned() RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN pg_catalog.current_setting('session_replication_role') = 'replica' AND pg_catalog.current_query() IS NULL;
 
-CREATE OR REPLACE FUNCTION pgland.pass_gate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+-- Queues another deferred event for pass_gate, and returns false if it cannot. A commit fires that event at once,
+-- in the same statement and context, so a second call with both unchanged returns false.
+CREATE OR REPLACE FUNCTION pgland.defer_ticket(context text) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_tidscan = on AS $$
+DECLARE
+  call_key text := extract(epoch FROM statement_timestamp()) || ' ' || hashtext(context COLLATE "C");
+  ticket tid;
 BEGIN
+  IF call_key = current_setting('pgland.deferred_call', true) OR current_setting('transaction_read_only')::boolean THEN
+    RETURN false;
+  END IF;
+  -- No function tells whether the operation is security-restricted, in which case the insert would fail, but CLOSE does.
+  -- The block writes nothing, so it takes no entry in the subtransaction cache.
+  BEGIN
+    EXECUTE 'CLOSE pgland_missing_cursor';
+  EXCEPTION WHEN invalid_cursor_name THEN
+    NULL;
+  WHEN insufficient_privilege THEN
+    RETURN false;
+  END;
+  LOCK TABLE ONLY pgland.deferred_tickets IN ROW EXCLUSIVE MODE;
+  IF NOT pgland.has_gate_trigger('pgland.deferred_tickets') THEN
+    RETURN false;
+  END IF;
+  PERFORM set_config('pgland.deferred_call', call_key, true);
+  SET CONSTRAINTS pgland.pgland_pass_gate DEFERRED;
+  INSERT INTO pgland.deferred_tickets DEFAULT VALUES RETURNING ctid INTO ticket;
+  -- A sequential scan would conflict with other SERIALIZABLE transactions.
+  DELETE FROM ONLY pgland.deferred_tickets WHERE ctid = ticket;
+  RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.has_gate_trigger(target regclass) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = target AND tgname = 'pgland_pass_gate' AND tgenabled = 'A');
+
+-- SET CONSTRAINTS ALL IMMEDIATE fires this before the commit. Each call either takes the lock or queues another
+-- call, so a wrong guess of the caller only costs time. The context has a second line in a nested call.
+CREATE OR REPLACE FUNCTION pgland.pass_gate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  context pg_catalog.text COLLATE pg_catalog."C";
+BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF context OPERATOR(pg_catalog.~~) E'%\n%' AND context OPERATOR(pg_catalog.!~~) '%COMMIT%'
+    OR pg_catalog.upper(pg_catalog.current_query() COLLATE pg_catalog."C") OPERATOR(pg_catalog.~~) '%CONSTRAINTS%'
+  THEN
+    IF pgland.defer_ticket(context) THEN
+      RETURN NEW;
+    END IF;
+  END IF;
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
   RETURN NEW;
 END $$;
 
 -- PostgreSQL can defer a statement trigger, but CREATE TRIGGER has no syntax for
 -- it, so a dump does not keep the two flags. Every installation calls this.
--- Without the flags a transaction takes the lock at its first write, which is
--- safe, but makes landings wait for open transactions.
+-- Without the flags each transaction calls defer_ticket, which is safe, but slow.
 CREATE OR REPLACE FUNCTION pgland.defer_gate_trigger() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   -- CREATE TRIGGER would block customers' writes, so an upgrade keeps this trigger.
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pgland.commit_tickets'::regclass AND tgname = 'pgland_pass_gate') THEN
     CREATE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.commit_tickets EXECUTE FUNCTION pgland.pass_gate();
   END IF;
+  -- SET CONSTRAINTS can name only a constraint trigger, which needs a row.
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pgland.deferred_tickets'::regclass AND tgname = 'pgland_pass_gate') THEN
+    CREATE CONSTRAINT TRIGGER pgland_pass_gate AFTER INSERT ON pgland.deferred_tickets INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pgland.pass_gate();
+  END IF;
   UPDATE pg_trigger SET tgdeferrable = true, tginitdeferred = true, tgenabled = 'A'
-    WHERE tgrelid = 'pgland.commit_tickets'::regclass AND tgname = 'pgland_pass_gate'
+    WHERE tgrelid = ANY ('{pgland.commit_tickets, pgland.deferred_tickets}'::regclass[]) AND tgname = 'pgland_pass_gate'
       AND NOT (tginitdeferred AND tgenabled = 'A');
   IF FOUND THEN
     -- Makes every session reload the trigger, and takes no lock that blocks one.
-    REVOKE ALL ON pgland.commit_tickets FROM PUBLIC;
+    REVOKE ALL ON pgland.commit_tickets, pgland.deferred_tickets FROM PUBLIC;
   END IF;
 END $$;
 

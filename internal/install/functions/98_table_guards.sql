@@ -9,14 +9,14 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- Customers' transactions lock gate and commit_tickets, whose rows mean nothing. The triggers of logins store no row.
+-- Customers' transactions lock gate, commit_tickets and deferred_tickets, whose rows mean nothing. The triggers of logins store no row.
 DO $$
 DECLARE
   target regclass;
 BEGIN
   FOR target IN
     SELECT oid FROM pg_class WHERE relkind = 'r' AND pgland.is_installed_object(relnamespace, relname)
-      AND oid <> ALL ('{pgland.gate, pgland.commit_tickets, pgland.logins}'::regclass[])
+      AND oid <> ALL ('{pgland.gate, pgland.commit_tickets, pgland.deferred_tickets, pgland.logins}'::regclass[])
   LOOP
     EXECUTE format('CREATE OR REPLACE TRIGGER check_writer BEFORE INSERT OR UPDATE OR DELETE ON %1$s EXECUTE FUNCTION pgland.reject_foreign_write();
                     ALTER TABLE %1$s ENABLE ALWAYS TRIGGER check_writer', target);
