@@ -11,9 +11,12 @@ start hot standby from an overflowed snapshot record, and without a primary no l
 two members of a multixact, and a rollback ends the update first, so a customer waits for the lock. Since no savepoint is released,
 a rollback to the try's savepoint still wakes that customer, and retries work as before.
 
-**Cost.** A row that is updated before the fence, or that the rehearsal did not update, can again fail a customer's `UPDATE` that arrives
-in the microseconds of a rollback, as beside any transaction. Locking those rows before each statement needs a savepoint for each,
-which overflows the cache too. Locking them before a whole phase holds a busy row for as long as the phase. Neither was built.
+At first, that left a row exposed that was updated before the fence. Such a statement now locks its expected rows too, and opens a savepoint.
+A phase has at most six of those, and the sixth locks the rows of all later statements.
 
-**Tests.** `TestTriesDoNotOverflowTheSubtransactionCache` and `TestUpdateThatMeetsARollbackSucceeds` in `internal/fence`. The early cases of
-`TestRowsAreLockedAndUpdatedUnderDifferentTransactionIDs` in `internal/landing` are expected failures.
+**Cost.** An early statement looks each row up twice, and holds it from its start; not measured. That applies only to tables that a foreign key references.
+A row that the rehearsal did not update, or that a customer locks `FOR KEY SHARE` in another table, can still fail a customer's `UPDATE` that arrives
+in the microseconds of a rollback, as beside any transaction. A trigger cannot lock it: PostgreSQL has already done so under the updater's ID.
+
+**Tests.** `TestTriesDoNotOverflowTheSubtransactionCache` and `TestUpdateThatMeetsARollbackSucceeds` in `internal/fence`, and
+`TestRowsAreLockedAndUpdatedUnderDifferentTransactionIDs` in `internal/landing`.

@@ -20,6 +20,8 @@ type Part struct {
 	SQL string
 	// IsSmall says that the part writes at most a few hundred rows, although its statement writes more.
 	IsSmall bool
+	// QueueLocks, if set, queues the row locks that precede the part. They are not traced.
+	QueueLocks func(*pgx.Batch)
 	// ReadRows, if set, receives the result of a statement.
 	ReadRows func(pgx.Rows) error
 }
@@ -103,6 +105,10 @@ func (t *Transaction) queuePart(batch *pgx.Batch, part Part, readRows func(pgx.R
 	}
 	if part.ReadRows != nil {
 		readRows = part.ReadRows
+	}
+	if part.QueueLocks != nil {
+		t.tracer.QueueStop(batch)
+		part.QueueLocks(batch)
 	}
 	bulkTableOIDs := t.program.listBulkTables(part.Step)
 	if len(bulkTableOIDs) > 0 && !part.IsSmall {

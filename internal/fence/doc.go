@@ -22,7 +22,7 @@
 //     server nor a proposal's code can prolong a customer's wait.
 //  2. Work that was interrupted never commits, even if its code caught the cancellation.
 //  3. The commit does not wait for standbys. The caller confirms it with no lock held.
-//  4. A row of [Guard.QueueLocks] is updated under another transaction ID than its lock has, so a
+//  4. A row of [Guard.QueueLocks] or [Guard.QueueEarlyLocks] is updated under another transaction ID than its lock has, so a
 //     rollback cannot fail a customer's UPDATE (journal/customer-errors.md). No subtransaction cache overflows for that.
 //  5. No savepoint that contains a write is released. A customer would then wait for the
 //     top-level transaction ID, which a rollback to a savepoint does not release.

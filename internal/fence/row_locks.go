@@ -26,6 +26,12 @@ const (
 	minAwaitedRate     = 1
 )
 
+// savepointSQL follows row locks: see invariant 4.
+const savepointSQL = `SAVEPOINT pgland_locked`
+
+// maxEarlyLockCount limits the keys of one query, because the watchdog cannot interrupt their parsing.
+const maxEarlyLockCount = 2000
+
 // RowLockDuration is about the time that a fence needs to lock one row that nobody holds.
 const RowLockDuration = 10 * time.Microsecond
 
@@ -152,8 +158,19 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 	})
 	batch.Queue(`SET LOCAL statement_timeout = 0`)
 	if len(groups) > 0 {
-		batch.Queue(`SAVEPOINT pgland_locked`) // See invariant 4.
+		batch.Queue(savepointSQL)
 	}
+}
+
+// QueueEarlyLocks locks rows before a statement outside a fence updates them. It waits for their
+// holders as that statement would, so only the watchdog limits the wait.
+func (g *Guard) QueueEarlyLocks(batch *pgx.Batch, secret string, rows []RowLock) {
+	for _, group := range lockOrder(g.runner.lockOrder.Load()).groupLocks(rows) {
+		for chunk := range slices.Chunk(group, maxEarlyLockCount) {
+			batch.Queue(`SELECT pgland.lock_rows($1, $2, NULL)`, secret, formatRowGroups([][]RowLock{chunk}))
+		}
+	}
+	batch.Queue(savepointSQL)
 }
 
 // insertHolderWait makes batch wait, before its first lock and its deadline, for a moment

@@ -2,6 +2,7 @@ package landing_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -34,18 +35,17 @@ func TestRowsAreLockedAndUpdatedUnderDifferentTransactionIDs(t *testing.T) {
 		change      string
 		slowIndexes []int
 		isDryRun    bool
-		// isExpectedFailure marks a known issue: a statement before the fence does not lock its rows first.
-		isExpectedFailure bool
 	}{
-		"keyed fence":                  {change: update},
-		"gated fence":                  {change: `UPDATE accounts SET balance = balance + 1 WHERE id < 3;`},
-		"trigger":                      {change: `INSERT INTO notes VALUES (3, 'third');`},
-		"upsert":                       {change: `INSERT INTO accounts VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1;`},
-		"dry run":                      {change: `UPDATE accounts SET balance = balance + 1 WHERE id < 3;`, isDryRun: true},
-		"early statement":              {change: update, slowIndexes: []int{0, 1}, isExpectedFailure: true},
-		"early trigger":                {change: `INSERT INTO notes VALUES (3, 'third');`, slowIndexes: []int{0, 1}, isExpectedFailure: true},
-		"second early statement":       {change: longUpdate + update, slowIndexes: []int{0, 1, 2}, isExpectedFailure: true},
-		"fence after a long statement": {change: longUpdate + update, slowIndexes: []int{0}},
+		"keyed fence":                     {change: update},
+		"gated fence":                     {change: `UPDATE accounts SET balance = balance + 1 WHERE id < 3;`},
+		"trigger":                         {change: `INSERT INTO notes VALUES (3, 'third');`},
+		"upsert":                          {change: `INSERT INTO accounts VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1;`},
+		"dry run":                         {change: `UPDATE accounts SET balance = balance + 1 WHERE id < 3;`, isDryRun: true},
+		"early statement":                 {change: update, slowIndexes: []int{0, 1}},
+		"early trigger":                   {change: `INSERT INTO notes VALUES (3, 'third');`, slowIndexes: []int{0, 1}},
+		"second early statement":          {change: longUpdate + update, slowIndexes: []int{0, 1, 2}},
+		"more statements than savepoints": {change: strings.Repeat(`UPDATE accounts SET balance = 1 + balance WHERE id = 3;`, 8) + update, slowIndexes: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}},
+		"fence after a long statement":    {change: longUpdate + update, slowIndexes: []int{0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, extraSQL)
@@ -59,7 +59,7 @@ func TestRowsAreLockedAndUpdatedUnderDifferentTransactionIDs(t *testing.T) {
 			f.write(`BEGIN; SELECT FROM accounts WHERE id IN (1, 2) FOR KEY SHARE; COMMIT`)
 			var exposedIDs []int
 			require.NoError(t, pauser.QueryRow(t.Context(), exposedRowsQuery).Scan(&exposedIDs))
-			assert.Equal(t, test.isExpectedFailure, len(exposedIDs) > 0, "exposed accounts: %v", exposedIDs)
+			assert.Empty(t, exposedIDs)
 			require.NoError(t, pauser.Close(t.Context()))
 			if err := <-finished; err != nil {
 				require.ErrorAs(t, err, new(*landing.ContentionError)) // The pause outlasted the fence.

@@ -34,6 +34,8 @@ type executor struct {
 	progress
 	// forks has the current try's copies of the tracker's views.
 	forks map[int]*fork
+	// phaseKeys has the keys of the last part that listEarlyParts returned for each statement with a view.
+	phaseKeys map[int][]relational.Row
 	// timings is set only by a verification.
 	timings []stepTiming
 }
@@ -118,6 +120,7 @@ func (e *executor) listEarlyParts(phase plan.Phase, firstIndex, endIndex int) (p
 	if e.tracker.err != nil {
 		return nil, e.tracker.err
 	}
+	e.phaseKeys = map[int][]relational.Row{}
 	for _, index := range e.schedule.ListSteps(phase) {
 		placement := e.schedule.Steps[index]
 		switch {
@@ -125,7 +128,8 @@ func (e *executor) listEarlyParts(phase plan.Phase, firstIndex, endIndex int) (p
 		case phase == plan.PhaseWarm && e.finishesLate(index):
 		case placement.UsesView:
 			var viewParts []execution.Part
-			viewParts, err = e.listViewParts(index, phase, e.tracker.views[index], e.listDueKeys(index, phase))
+			e.phaseKeys[index] = e.listDueKeys(index, phase)
+			viewParts, err = e.listViewParts(index, phase, e.tracker.views[index], e.phaseKeys[index])
 			if err != nil {
 				return nil, err
 			}

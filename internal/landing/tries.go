@@ -157,6 +157,7 @@ func (a *attempt) runPhase(ctx context.Context, phase plan.Phase) error {
 	if err != nil || (len(parts) == 0 && !isEndOfChange) {
 		return err
 	}
+	a.addEarlyLocks(parts, phase)
 	batch := &pgx.Batch{}
 	if phase == plan.PhaseWarm && slices.ContainsFunc(parts, isStatementPart) {
 		a.warmLockedAt = time.Now()

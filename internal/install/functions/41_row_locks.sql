@@ -54,6 +54,8 @@ END $$;
 --
 -- Polling is no wait in the lock table, so the advisory locks (1885826151, transaction ID) name
 -- the holders for the watchdog, which ends a deadlock with one of them at once.
+--
+-- If spin_time is NULL, it waits for each row in turn, without a timeout.
 CREATE OR REPLACE FUNCTION pgland.lock_permitted_rows(row_groups jsonb, spin_time interval) RETURNS bigint[]
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '25ms' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
@@ -69,6 +71,12 @@ DECLARE
 BEGIN
   FOR row_group IN SELECT jsonb_array_elements(row_groups) LOOP
     parts := pgland.format_row_lookup(row_group, row_group -> 'keys');
+    IF spin_time IS NULL THEN
+      SET LOCAL lock_timeout = 0;
+      EXECUTE format('SELECT count(*) FROM %s, LATERAL (SELECT %s FOR %s) locked', parts.key_source, parts.lookup, row_group ->> 'mode') INTO row_count;
+      row_counts := row_counts || row_count;
+      CONTINUE;
+    END IF;
     IF current_setting('pgland.locks_in_order', true) = 'true' THEN
       PERFORM pgland.toggle_spin_marker();
       EXECUTE format($query$
