@@ -17,3 +17,19 @@ a landing in place is refused before its first lock if the two versions exceed 4
 and a row after a table's first 100,000 writes. Nor an error report that exceeds the socket's buffers while the server is paused.
 
 **Tests.** `TestLargeCopyLandsInOrderWithoutALongStatement` and `TestRowThatIsTooWideToCaptureUnderItsLockIsRefused` in `internal/landing`.
+
+## The refusal covered unchanged values
+
+Found by a review of that fix: `UPDATE files SET name = 'final'` was refused for a `bytea` of 1.1 MB that it did not touch.
+
+**Fix.** The rehearsal records which unchanged values make a write too wide. The landing's capture then prints a placeholder for those
+columns, if the change assigns none of them, no key has them, and no check or effect reads them. The list is in `pgland.executions`, because a proposal
+can change any setting. The placeholder differs in each transaction, so a comparison by the overwrite rule fails safely, and views treat such a write as unknown.
+
+**Rejected.** Printing a value in slices does not work for `jsonb`. A stored placeholder could reach the table through an undo, so such a
+landing stores no rows, and its rehearsal warns of that.
+
+**Cost.** Each write of such a landing plans two queries; not measured. PL/pgSQL still copies the stored value, so 64 MiB remain a limit.
+A large array, and a value that the change assigns, are still refused.
+
+**Test.** `TestRowWithAnUnchangedLargeValueCanBeUpdated` in `internal/landing`.

@@ -20,6 +20,8 @@ type Result struct {
 	Notes []LineMessage `json:"notes,omitempty"`
 	// HasAllRows is true if every written row was stored, for review and for undo.
 	HasAllRows bool `json:"has_all_rows,omitempty"`
+	// HasWideRow is true if a rehearsal updated or deleted a row that is too large for its landing to store.
+	HasWideRow bool `json:"has_wide_row,omitempty"`
 	// SummedUpdateCount is the number of updates in Tables that a landing merged into a later update of the same row.
 	SummedUpdateCount int64 `json:"summed_update_count,omitempty"`
 }

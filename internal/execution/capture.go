@@ -102,10 +102,10 @@ func (t *Transaction) HasChunks() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.capture.leaves)), func(leaf *leafCapture) bool { return leaf.hasChunks })
 }
 
-// keepsWrites is true while all writes fit in Options.KeptWriteLimit.
+// keepsWrites is true while all writes fit in Options.KeptWriteLimit, and have all their values.
 func (t *Transaction) keepsWrites() bool {
 	limit := t.options.KeptWriteLimit
-	return t.capture.writeCount <= int64(limit.Count) && t.capture.keptByteCount <= limit.Bytes
+	return !t.program.OmitsValues() && t.capture.writeCount <= int64(limit.Count) && t.capture.keptByteCount <= limit.Bytes
 }
 
 func (t *Transaction) queueCapture(batch *pgx.Batch) {
@@ -235,8 +235,8 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 		t.capture.keptWrites = append(t.capture.keptWrites, write.RowWrite)
 		t.capture.keptByteCount += write.countBytes()
 	}
-	if write.Before != nil && write.countBytes() > t.capture.widestWrite.ByteCount {
-		t.capture.widestWrite = WidestWrite{Table: root.QualifiedName, ByteCount: write.countBytes()}
+	if err := t.capture.widestWrite.addWrite(root, write.RowWrite); err != nil {
+		return err
 	}
 	if write.isBlind {
 		err := t.images.Record(write.RowWrite, t.capture.isReadable[root.OID])
@@ -267,7 +267,7 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 	if isSample {
 		t.recordSample(root, change)
 	}
-	if recordsRow && leaf.rowCount <= maxRecordedRows && t.capture.rowChangeByteCount < maxRowChangeBytes && !t.session.isEscaped(write.Before, write.After) {
+	if recordsRow && leaf.rowCount <= maxRecordedRows && t.capture.rowChangeByteCount < maxRowChangeBytes && !t.isInexact(write.RowWrite) {
 		t.capture.rowChangeByteCount += write.countBytes()
 		t.capture.rowChanges[root.OID] = append(t.capture.rowChanges[root.OID], change)
 	}
@@ -294,7 +294,7 @@ type ParsedWrite struct {
 	Table  *catalog.Table
 	Before model.Row
 	After  model.Row
-	// IsEscaped is true if a value may differ from the stored one, which has no UTF-8 form.
+	// IsEscaped is true if a value may differ from the stored one, which has no UTF-8 form or is omitted.
 	IsEscaped bool
 }
 
@@ -305,7 +305,7 @@ func (t *Transaction) QueueWrites(batch *pgx.Batch, afterNumber int64, visit fun
 		if err != nil {
 			return err
 		}
-		return visit(ParsedWrite{Table: write.Table, Before: before, After: after, IsEscaped: t.session.isEscaped(write.Before, write.After)})
+		return visit(ParsedWrite{Table: write.Table, Before: before, After: after, IsEscaped: t.isInexact(write.RowWrite)})
 	}
 	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, '{}', '{}', '{}', '{}', '{}', NULL)`, t.Secret, afterNumber, math.MaxInt64).
 		Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, visitWrite) })

@@ -71,6 +71,7 @@ func (t *Transaction) GetOutcome() Outcome {
 		outcome.RowWrites = t.capture.keptWrites
 		outcome.Result.HasAllRows = t.options.KeptWriteLimit == RowLogLimit
 	}
+	outcome.Result.HasWideRow = t.capture.widestWrite.ByteCount > maxLockedWriteBytes
 	return outcome
 }
 

@@ -49,6 +49,7 @@ type Program struct {
 	// smallImageTables and expectedTables are set by UseSmallImages.
 	smallImageTables []string
 	expectedTables   []model.TableResult
+	omittedColumns   OmittedColumns
 }
 
 // boundStep is a step's SQL, and what is needed to locate an error in the file.
@@ -105,7 +106,7 @@ func (p *Program) bindQueries() (err error) {
 
 // listBulkTables returns the tables whose writes by step a statement trigger captures.
 func (p *Program) listBulkTables(step Step) (oids []uint32) {
-	if p.Dependencies == nil || p.CapturesEachRow || step.Kind != StepStatement {
+	if p.Dependencies == nil || p.CapturesEachRow || p.OmitsValues() || step.Kind != StepStatement {
 		return nil
 	}
 	for oid, index := range p.Dependencies.SoleWriters {

@@ -120,6 +120,7 @@ func (t *Transaction) queueSetup(batch *pgx.Batch) {
 	if t.program.Queue != nil {
 		queueStep(batch, boundStep{sql: t.program.Queue.SetupSQL, description: "the update queue"}, discardRows)
 	}
+	t.queueOmissions(batch)
 	t.queueAuditBaseline(batch)
 	for _, step := range t.program.ListSteps() {
 		t.queueImageTableCreation(batch, t.program.steps[step])

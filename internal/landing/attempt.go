@@ -67,7 +67,11 @@ func (a *attempt) run(ctx context.Context) error {
 	if a.request.Staged != nil {
 		return a.runStaged(ctx)
 	}
-	if err := a.request.Evidence.WidestWrite.CheckInPlace(); err != nil {
+	executed := a.request.Evidence.Footprint
+	if a.keepsOrder {
+		executed = nil
+	}
+	if err := a.program.OmitWideValues(a.request.Evidence.WidestWrite, executed); err != nil {
 		return err
 	}
 	if !a.IsUncontended() {

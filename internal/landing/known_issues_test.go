@@ -16,7 +16,6 @@ import (
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
-	"github.com/pgland/pgland/model"
 )
 
 // This is expected to fail: the fence's timeout and the watchdog are signals, which a backend handles only
@@ -64,13 +63,4 @@ func TestUnscheduledBackendReleasesItsRowLocksAtTheFenceTimeout(t *testing.T) {
 	}
 	require.Equal(t, pgerrcode.LockNotAvailable, sqlstate.GetCode(err), err)
 	t.Skip("expected failure: the customer waited for the landing's row lock for ", lockTimeout)
-}
-
-// This is expected to fail: the capture prints both row versions, and bytea has two characters for each byte.
-func TestRowWithAnUnchangedLargeValueCanBeUpdated(t *testing.T) {
-	f := newFixture(t, `CREATE TABLE files (id int PRIMARY KEY, name text, content bytea);
-		INSERT INTO files VALUES (1, 'draft', repeat('x', 1100000)::bytea);`)
-	refusal := f.requireRefused(f.prepare(`UPDATE files SET name = 'final' WHERE id = 1`), model.ReasonUnsupported)
-	require.Contains(t, refusal.Message, "public.files")
-	t.Skip("expected failure: ", refusal.Message)
 }

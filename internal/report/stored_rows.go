@@ -15,15 +15,23 @@ import (
 var StoredRowsRule = fmt.Sprintf("Rows are stored up to %s writes and %d MiB.",
 	humanize.Comma(model.MaxStoredWrites), model.MaxStoredRowBytes>>20)
 
+const wideRowRule = "The old and new version of a written row exceed 4 MiB."
+
 // writeUndoWarning warns if the proposal cannot be undone after its landing.
 func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 	switch {
 	case proposal.Series != nil:
 		fmt.Fprintln(output, "\nA series can be undone only part by part.")
 	case proposal.Verdict != nil && proposal.Verdict.Refusal == nil && proposal.Verdict.Result != nil && !proposal.Verdict.Result.HasAllRows:
-		fmt.Fprintln(output, "\nThis landing cannot be undone.", StoredRowsRule)
+		rule := StoredRowsRule
+		if proposal.Rehearsal != nil && proposal.Rehearsal.Result.HasWideRow {
+			rule = wideRowRule
+		}
+		fmt.Fprintln(output, "\nThis landing cannot be undone.", rule)
 	case proposal.Verdict == nil && proposal.Rehearsal != nil && !proposal.Rehearsal.Result.HasAllRows:
 		fmt.Fprintln(output, "\nWARNING: no undo will be possible.", StoredRowsRule)
+	case proposal.Verdict == nil && proposal.Rehearsal != nil && proposal.Rehearsal.Result.HasWideRow:
+		fmt.Fprintln(output, "\nWARNING: no undo will be possible.", wideRowRule)
 	case proposal.Rehearsal != nil && !proposal.Redacted && !proposal.ValuesRemoved && proposal.State != model.StateRefused:
 		writeHiddenTableWarnings(output, proposal.Rehearsal.Result.Tables)
 	}

@@ -13,11 +13,33 @@
 -- A record's text doubles every backslash, so it cannot contain this.
 CREATE OR REPLACE FUNCTION pgland.get_record_separator() RETURNS text LANGUAGE sql IMMUTABLE RETURN E'\n\\\n';
 
+-- Makes capture_row omit the values of columns_by_leaf. The setting only spares other executions the lookup.
+CREATE OR REPLACE FUNCTION pgland.omit_columns(secret text, columns_by_leaf jsonb) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.require_secret(secret), set_config('pgland.omits_columns', 'on', true);
+  UPDATE pgland.executions SET omitted_columns = columns_by_leaf WHERE transaction_id = pg_current_xact_id();
+END $$;
+
+-- Returns a query for the text of $1, a row of leaf, with a placeholder for each omitted column. The
+-- placeholder is valid text, bytea and JSON, and equals no value that another transaction has seen.
+CREATE OR REPLACE FUNCTION pgland.format_partial_record(leaf oid) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT format('SELECT textin(record_out(ROW(%s)))', string_agg(
+      CASE WHEN omitted_columns -> leaf::text ? attname THEN format('%L::text', format('"not recorded by transaction %s"', transaction_id))
+           ELSE format('($1).%I', attname) END, ', ' ORDER BY attnum))
+    FROM pgland.executions, pg_attribute WHERE transaction_id = pg_current_xact_id() AND attrelid = leaf AND attnum > 0 AND NOT attisdropped);
+END $$;
+
 -- record_out calls no user-defined cast, which would run as this function's owner.
 -- 22_record_text.sql gives this function and capture_statement the settings that fix its text.
 CREATE OR REPLACE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 -- During a trace, the insert would otherwise be planned and reported for each row.
 SET plan_cache_mode = force_generic_plan SET auto_explain.log_min_duration = -1 AS $$
+DECLARE
+  old_text pg_catalog.text;
+  new_text pg_catalog.text;
 BEGIN
   IF NOT pgland.is_runner() THEN
     RETURN NULL; -- Any owner can attach this function, and omit the trigger's condition.
@@ -25,6 +47,11 @@ BEGIN
     PERFORM pgland.raise_violation(pg_catalog.format('a proposal cannot truncate table %s', TG_RELID::pg_catalog.regclass), 'Use DELETE.');
   ELSIF pgland.has_runner_authorization() THEN
     PERFORM pgland.raise_violation('a proposal cannot change its session authorization', 'Use RESET ROLE.');
+  ELSIF pg_catalog.current_setting('pgland.omits_columns', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'on' AND TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN
+    EXECUTE pgland.format_partial_record(TG_RELID) INTO old_text USING OLD;
+    IF TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN
+      EXECUTE pgland.format_partial_record(TG_RELID) INTO new_text USING NEW;
+    END IF;
   END IF;
   INSERT INTO pgland.captured_rows VALUES (
     pg_catalog.pg_current_xact_id(),
@@ -33,8 +60,8 @@ BEGIN
     TG_RELID,
     CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN OLD.ctid END,
     CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN NEW.ctid END,
-    pg_catalog.textin(pg_catalog.record_out(OLD)),
-    pg_catalog.textin(pg_catalog.record_out(NEW)),
+    coalesce(old_text, pg_catalog.textin(pg_catalog.record_out(OLD))),
+    coalesce(new_text, pg_catalog.textin(pg_catalog.record_out(NEW))),
     pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass) OPERATOR(pg_catalog.+) 1,
     1,
     CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN OLD.xmin END);
