@@ -53,6 +53,19 @@ func (c *Cluster) Heal() {
 	}
 }
 
+// ResetConnections ends every connection that the named process has opened with a TCP reset, at
+// both ends. It needs the option Partitionable.
+func (c *Cluster) ResetConnections(name string) {
+	c.network.update(func() {
+		for connection, sourceNames := range c.network.connections {
+			if socket, isTCP := connection.(*net.TCPConn); isTCP && slices.Equal(sourceNames, []string{name}) {
+				_ = socket.SetLinger(0) // This fails only if it is closed.
+				defer connection.Close()
+			}
+		}
+	})
+}
+
 // network is the set of proxies. A nil network connects processes directly.
 type network struct {
 	ctx   context.Context
@@ -63,12 +76,14 @@ type network struct {
 	sideIndexes map[string]int
 	// addresses maps a link's description to the address of its proxy.
 	addresses map[string]string
+	// connections has the source's names for both ends of each open connection.
+	connections map[net.Conn][]string
 	// err is the first failure to create a proxy.
 	err error
 }
 
 func newNetwork() *network {
-	n := &network{addresses: map[string]string{}}
+	n := &network{addresses: map[string]string{}, connections: map[net.Conn][]string{}}
 	n.changed = sync.NewCond(&n.mutex)
 	n.ctx, n.close = context.WithCancel(context.Background())
 	context.AfterFunc(n.ctx, func() { n.update(func() { n.sideIndexes = nil }) })
@@ -149,6 +164,10 @@ func (n *network) serve(client net.Conn, sourceNames []string, targetName, targe
 		return
 	}
 	defer server.Close()
+	for _, connection := range []net.Conn{client, server} {
+		n.update(func() { n.connections[connection] = sourceNames })
+		defer n.update(func() { delete(n.connections, connection) })
+	}
 	_, _ = server.Write(firstMessage)
 	done := make(chan struct{}, 2)
 	forward := func(destination, source net.Conn) {

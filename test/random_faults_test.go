@@ -1,0 +1,185 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/internal/verify"
+	"github.com/pgland/pgland/model"
+)
+
+var (
+	faultSeed       = flag.Uint64("faults.seed", 1, "the seed of TestServerFaultsAtRandomMomentsBlockNoCustomer")
+	faultRoundCount = flag.Int("faults.rounds", 1, "its number of landings for each strategy and kind of fault")
+)
+
+const (
+	// faultsPerLanding is an upper bound, because a landing can end first.
+	faultsPerLanding = 3
+	pauseDuration    = 400 * time.Millisecond
+	// On a busy machine, no fence may succeed while customers wait. They stop trafficDuration after a landing's last fault.
+	trafficDuration = 3 * time.Second
+	// busyMemberCount rows get half of the customers' writes, and every proposal updates them.
+	busyMemberCount = 5
+
+	membersSQL = `
+		CREATE TABLE members (id integer PRIMARY KEY, balance bigint NOT NULL DEFAULT 0, points bigint NOT NULL DEFAULT 0);
+		CREATE TABLE visits (id bigserial PRIMARY KEY, member_id integer NOT NULL REFERENCES members);
+		INSERT INTO members SELECT generate_series(1, 4000)`
+	memberCount = 4000
+)
+
+// faultTraffic is customers' writes and migrations, whose only allowed error is 40001.
+type faultTraffic struct {
+	h              *harness
+	isPaused       atomic.Bool
+	statementCount atomic.Int64
+}
+
+// startSession executes the results of generateSQL with gaps of up to maxGap, until the test ends.
+func (f *faultTraffic) startSession(url string, stream uint64, maxGap time.Duration, generateSQL func(*rand.Rand) string) {
+	t := f.h.t
+	connection := pgtest.Connect(t, url)
+	random := rand.New(rand.NewPCG(*faultSeed, stream))
+	var task sync.WaitGroup
+	t.Cleanup(task.Wait)
+	task.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(maxGap)))) {
+			if f.isPaused.Load() {
+				continue
+			}
+			sql := generateSQL(random)
+			_, err := connection.Exec(context.Background(), sql)
+			if sqlstate.GetCode(err) != pgerrcode.SerializationFailure && !assert.NoError(t, err, sql) {
+				return
+			}
+			f.statementCount.Add(1)
+		}
+	})
+}
+
+func generateWrite(random *rand.Rand) string {
+	id := 1 + random.IntN([]int{busyMemberCount, memberCount}[random.IntN(2)])
+	isolationLevel := []string{"READ COMMITTED", "REPEATABLE READ"}[random.IntN(2)]
+	return fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL %s; UPDATE members SET balance = balance + 1 WHERE id = %d; INSERT INTO visits (member_id) VALUES (%[2]d)`, isolationLevel, id)
+}
+
+// generateMigration mostly rolls back, because each change of members makes a shadow landing start again.
+// It locks the tables in the order of generateWrite, so customers cannot deadlock with each other.
+func generateMigration(random *rand.Rand) string {
+	return []string{
+		`BEGIN; ALTER TABLE members ADD note text; ROLLBACK`,
+		`BEGIN; LOCK members; ALTER TABLE visits ADD note text; ROLLBACK`,
+		`BEGIN; CREATE INDEX ON members (points); ROLLBACK`,
+		`ALTER TABLE totals ADD note text; ALTER TABLE totals DROP note`,
+	}[random.IntN(4)]
+}
+
+// serveForcedPlan returns the URL of a failpoint controller that forces strategy.
+func serveForcedPlan(t *testing.T, strategy model.Strategy) string {
+	controller := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(response).Encode(failpoint.ForcedPlan{Strategy: string(strategy)}) // The server may have been killed.
+	}))
+	t.Cleanup(controller.Close)
+	return controller.URL
+}
+
+func TestServerFaultsAtRandomMomentsBlockNoCustomer(t *testing.T) {
+	for strategy, lastID := range map[model.Strategy]int{model.StrategyDirect: busyMemberCount, model.StrategyOptimistic: 300, model.StrategyShadow: memberCount} {
+		t.Run(string(strategy), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, strategy, lastID)
+		})
+	}
+}
+
+func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
+	options := devclustertest.NewOptions(t)
+	options.NodeCount = 1
+	// The default fence_timeout applies on any machine.
+	h := startHarness(t, options, "")
+	server := h.Servers[0]
+	environment := failpoint.ControllerVariable + "=" + serveForcedPlan(t, strategy)
+	h.execute(membersSQL)
+	require.NoError(t, h.Install(h.ctx))
+	require.NoError(t, server.Restart(h.ctx, environment))
+
+	sampler := startLockWaitSampler(t, pgtest.Connect(t, h.GetDatabaseURL()))
+	traffic := &faultTraffic{h: h}
+	for stream := range uint64(3) {
+		traffic.startSession(h.GetAppURL(), stream, 15*time.Millisecond, generateWrite)
+	}
+	traffic.startSession(h.GetDatabaseURL(), 3, 600*time.Millisecond, generateMigration)
+
+	faults := []func(){
+		func() {
+			require.NoError(t, server.Pause())
+			time.Sleep(pauseDuration)
+			require.NoError(t, server.Resume())
+		},
+		func() {
+			require.NoError(t, server.Kill(h.ctx))
+			require.NoError(t, server.Start(h.ctx, environment))
+		},
+		func() { h.ResetConnections(server.Name) },
+	}
+	random := rand.New(rand.NewPCG(*faultSeed, uint64(lastID)))
+	landingCount, faultCount := 0, 0
+	for index := range *faultRoundCount * len(faults) {
+		rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: fmt.Sprintf(`UPDATE members SET points = points + 1 WHERE id <= %d`, lastID)}, nil)
+		require.NoError(t, err)
+		landing := &pendingLanding{done: make(chan struct{})}
+		go func() {
+			defer close(landing.done)
+			landing.proposal, landing.err = h.api.Land(h.ctx, rehearsed.ID, nil)
+		}()
+		for range faultsPerLanding {
+			// Counting samples puts the fault into one of the landing's transactions, whatever the machine's speed.
+			faultSampleCount := sampler.writingSampleCount.Load() + 1 + random.Int64N(int64(10+lastID/40))
+			for sampler.writingSampleCount.Load() < faultSampleCount && !landing.isDone() {
+				time.Sleep(waitSampleInterval / 4)
+			}
+			if !landing.isDone() {
+				faults[index%len(faults)]()
+				faultCount++
+			}
+		}
+		timer := time.AfterFunc(trafficDuration, func() { traffic.isPaused.Store(true) })
+		<-landing.done
+		timer.Stop()
+		traffic.isPaused.Store(false)
+		require.NoError(t, landing.err)
+		if landing.proposal.Reason != model.ReasonContention {
+			landing.requireOutcome(t, "")
+			landingCount++
+		}
+		t.Log(landing.proposal.Strategy, landing.proposal.State, "after", len(landing.proposal.Attempts), "recorded attempts")
+	}
+
+	longest, description, waitCount := sampler.findLongestWait()
+	t.Logf("seed %d: %d faults, %d landings, %d statements, %d waits; the longest took %s: %s",
+		*faultSeed, faultCount, landingCount, traffic.statementCount.Load(), waitCount, longest, description)
+	assert.LessOrEqual(t, longest, verify.DefaultMaxCustomerWait, description)
+	assert.Positive(t, faultCount)
+	assert.Positive(t, h.queryInteger(`SELECT count(*) FROM pgland.proposals WHERE state = 'landed' AND strategy = $1`, strategy))
+	assert.Zero(t, h.queryInteger(`SELECT count(*) FROM members WHERE points <> CASE WHEN id <= $1 THEN $2 ELSE 0 END`, lastID, landingCount))
+	assert.Zero(t, h.queryInteger(`SELECT (SELECT sum(balance) FROM members)::bigint - (SELECT count(*) FROM visits)`))
+}
