@@ -33,6 +33,7 @@ type Guard struct {
 	// fence is nil outside a fence.
 	fence           *openFence
 	hasStartedFence bool
+	hasFailedTry    bool
 	// needsBudget is true if the last try or fence was charged.
 	needsBudget bool
 }

@@ -49,6 +49,10 @@ type Load interface {
 	// WaitForDrain returns when customers have processed the backlog of the last fence.
 	// failureCount is the number of recent transactions that were ended to protect customers.
 	WaitForDrain(ctx context.Context, failureCount int) error
+	// WaitForRowQueues returns when no hot row has a backlog.
+	WaitForRowQueues(ctx context.Context) error
+	// HasHotRow reports whether an open transaction would slow a row for which customers queue.
+	HasHotRow() bool
 }
 
 // Options has a Runner's dependencies.
@@ -121,6 +125,17 @@ func (r *Runner) WaitForBudget(ctx context.Context) (finish func(), err error) {
 	return r.limiter.waitForBudget(ctx)
 }
 
+// HasHotRow is that of [Load].
+func (r *Runner) HasHotRow() bool { return r.Load != nil && r.Load.HasHotRow() }
+
+// waitForRowQueues precedes each transaction, and each try that follows a failed one.
+func (r *Runner) waitForRowQueues(ctx context.Context) error {
+	if r.Load == nil {
+		return nil
+	}
+	return r.Load.WaitForRowQueues(ctx)
+}
+
 // waitBeforeLocking precedes the first lock of a transaction or a try.
 func (r *Runner) waitBeforeLocking(ctx context.Context) error {
 	err := r.limiter.waitBeforeLocking(ctx)
@@ -157,6 +172,10 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 		return err
 	}
 	defer r.watchdogs.release(watchdog)
+	err = r.waitForRowQueues(ctx)
+	if err != nil {
+		return err
+	}
 	guard := &Guard{
 		runner: r, connection: transaction.Connection, watchdog: watchdog,
 		watchKey: 1 + rand.Int64N(math.MaxInt64), timeout: r.GetTimeout(), activity: "beginning the transaction",

@@ -33,6 +33,7 @@ const (
 func (a *attempt) runTries(ctx context.Context) error {
 	a.guard.SetActivity("preparing the change")
 	defer a.early.close()
+	startedAt := time.Now()
 	err := a.watchEarlyReads(ctx)
 	if err == nil {
 		err = a.executor.runPreparation(ctx, func(inputs map[int]repair.Changes) error { return a.observer.catchUp(ctx, inputs) })
@@ -46,7 +47,12 @@ func (a *attempt) runTries(ctx context.Context) error {
 	preparedState := a.tryState
 	checkpoint := a.transaction.Checkpoint()
 	prepared := a.executor.progress
-	deadline := time.Now().Add(a.lander.retryPeriod)
+	retryPeriod := a.lander.retryPeriod
+	if a.lander.Fences.HasHotRow() {
+		// A hot row catches up only after the rollback, so a retry must save more time than it adds to the transaction.
+		retryPeriod = min(retryPeriod, time.Since(startedAt))
+	}
+	deadline := time.Now().Add(retryPeriod)
 	for {
 		a.executor.progress = prepared.clone()
 		a.tryState = preparedState

@@ -16,8 +16,10 @@ const sampleQuery = `
 	  count(*), count(*) FILTER (WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple')),
 	  array_agg(concat(pid, ' ', query_start)) FILTER (WHERE wait_event IN ('DataFileWrite', 'DataFileExtend')),
 	  array_agg(concat(pid, ' ', query_start)) FILTER (WHERE wait_event IN ('ProcArray', 'ProcarrayGroupUpdate')),
-	  pgland.get_agent_report()
-	FROM pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
+	  pgland.get_agent_report(), ` + queueLengthSQL + `
+	FROM ` + customerStatementsSQL
+
+const customerStatementsSQL = `pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
 
 // Sample is the state of the primary at one time.
 type Sample struct {
@@ -31,9 +33,11 @@ type Sample struct {
 	ActiveSessionCount int
 	// RowWaiterCount counts those of them that wait for a row.
 	RowWaiterCount int
-	// WritingStatements identifies those of them that are writing a page.
+	// QueueLength omits from those the waits for a long transaction.
+	QueueLength int
+	// WritingStatements identifies the running statements that are writing a page.
 	WritingStatements []string
-	// CommittingStatements identifies those of them that wait for ProcArrayLock.
+	// CommittingStatements identifies those that wait for ProcArrayLock.
 	CommittingStatements []string
 	// Agent is nil unless a node agent runs on the primary.
 	Agent *nodeagent.Report
@@ -50,7 +54,7 @@ func readSample(ctx context.Context, pool *primary.Pool, measuresDelay bool) (Sa
 	batch := &pgx.Batch{}
 	batch.Queue(sampleQuery).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&sample.Timeline, &sample.TransactionCount, &sample.ActiveSessionCount, &sample.RowWaiterCount, &sample.WritingStatements,
-			&sample.CommittingStatements, &sample.Agent)
+			&sample.CommittingStatements, &sample.Agent, &sample.QueueLength)
 	})
 	primary.QueueQuorum(batch, &sample.Quorum)
 	if measuresDelay {
