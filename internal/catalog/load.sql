@@ -1,3 +1,4 @@
+WITH unvalidated_types AS MATERIALIZED (SELECT array_agg(type_oid) AS oids, array_agg(base_oid) AS base_oids FROM pgland.list_unvalidated_types())
 SELECT pgland.escape_text(json_build_object(
   'schema_version', pgland.get_schema_version(),
   'settings_digest', current_setting('pgland.settings_digest', true),
@@ -24,6 +25,7 @@ SELECT pgland.escape_text(json_build_object(
           'is_deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true)
         ) ORDER BY a.attnum)
         FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped) AS columns,
+      pgland.describe_base_columns(c.oid, unvalidated_types.oids, unvalidated_types.base_oids) AS base_columns,
       (SELECT pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1])
         FROM pg_index i
         WHERE i.indrelid = c.oid AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
@@ -70,6 +72,7 @@ SELECT pgland.escape_text(json_build_object(
     JOIN pg_namespace n ON n.oid = c.relnamespace
     -- Since PostgreSQL 18, a NOT NULL constraint can be NOT VALID, so that its column has NULLs.
     CROSS JOIN LATERAL (SELECT ARRAY(SELECT conkey[1] FROM pg_constraint WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated)) unvalidated (column_numbers)
+    CROSS JOIN unvalidated_types
     LEFT JOIN pgland.enrolment e ON e.table_oid = c.oid
     WHERE c.relkind IN ('r', 'p', 'f', 'm') AND pgland.is_user_schema(n.nspname)
   ) described)

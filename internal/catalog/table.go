@@ -40,6 +40,8 @@ type Table struct {
 	ChildOIDs []uint32 `json:"child_oids"`
 	// Columns is in the order of the row type, without dropped columns.
 	Columns []Column `json:"columns"`
+	// BaseColumns is nil unless a column has a domain with a NOT VALID constraint.
+	BaseColumns *BaseColumns `json:"base_columns,omitempty"`
 	// Key names the columns of the primary key, else of a unique index on NOT
 	// NULL columns. It is empty for a keyless table.
 	Key []string `json:"key"`
@@ -61,6 +63,13 @@ type Table struct {
 	// a partitioned table, which has no rows, and for a materialized view.
 	IsEnrolled bool     `json:"is_enrolled"`
 	Coverage   Coverage `json:"coverage"`
+}
+
+// BaseColumns is a table's row type with the base type in place of each domain that can reject a stored value.
+type BaseColumns struct {
+	// Definitions is a column definition list with qualified names.
+	Definitions string   `json:"definitions"`
+	TypeOIDs    []uint32 `json:"type_oids"`
 }
 
 // Column describes one column.

@@ -88,6 +88,11 @@ func CountWrites(tables []model.TableResult, name string) int64 {
 // FormatImage returns the FROM item for a table's old or new rows, as of the
 // writes after capture number afterNumber.
 func (p *Program) FormatImage(table *catalog.Table, isOld bool, afterNumber int64) string {
+	if base := table.BaseColumns; base != nil {
+		typeList := strings.ReplaceAll(strings.Trim(fmt.Sprint(base.TypeOIDs), "[]"), " ", ",")
+		return fmt.Sprintf("(SELECT * FROM pgland.read_base_rows(%d, '{%s}', %t, %d) AS image (%s) LIMIT pgland.count_row_writes(%[1]d, %[4]d))",
+			table.OID, typeList, isOld, afterNumber, base.Definitions)
+	}
 	// Unlike read_rows, the cast parses the rows under the session's settings. Without OFFSET,
 	// the planner would see fields in place of columns, and conditions on those reduce no outer join.
 	if p.Catalog.HasStandardSettings && slices.Contains(p.smallImageTables, table.QualifiedName) && p.hasUniformImages(table) {

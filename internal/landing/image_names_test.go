@@ -3,7 +3,6 @@ package landing_test
 import (
 	"testing"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pgland/pgland/model"
@@ -42,11 +41,37 @@ func TestImageNameMustNotDependOnTheFilesSearchPath(t *testing.T) {
 	assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "tenant.accounts")
 }
 
-// This test is expected to fail. A row image is cast to its table's row type, which evaluates the domain's constraint.
-func TestOldImageHasRowsThatViolateAnUnvalidatedDomain(t *testing.T) {
-	f := newFixture(t, `CREATE DOMAIN address AS text; CREATE TABLE users (id int PRIMARY KEY, email address); INSERT INTO users VALUES (1, 'ann');
-		ALTER DOMAIN address ADD CHECK (VALUE LIKE '%@%') NOT VALID;`)
-	_, err := f.rehearse("UPDATE users SET email = email || '@example.com';\n-- pgland:check c\nSELECT FROM pgland_old.users WHERE email = ''")
-	assert.Equal(t, pgerrcode.CheckViolation, requireRefusal(t, err, model.ReasonSQLError).SQLState)
-	t.Skip("expected failure: the valid proposal is refused")
+const unvalidatedDomainSQL = `CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+	CREATE DOMAIN address AS varchar(80) COLLATE caseless; CREATE DOMAIN work_address AS address;
+	CREATE TABLE users (id int PRIMARY KEY, email work_address, aliases address[], code char(3), "Note" text, score float8, flags bit(2), rank int DEFAULT 0);
+	INSERT INTO users SELECT id, 'ann' || id, '{bob,"a,\"b"}', 'ab', (ARRAY[NULL, '', 'a "b", \c (d)'])[1 + id % 3], 0.1 * id::float8, '10' FROM generate_series(1, 300) id;
+	CREATE TABLE original_users AS TABLE users;
+	ALTER DOMAIN address ADD CHECK (VALUE COLLATE "C" LIKE '%@%') NOT VALID;`
+
+func TestImagesHaveRowsThatViolateAnUnvalidatedDomain(t *testing.T) {
+	f := newFixture(t, unvalidatedDomainSQL)
+	const checks = `
+		-- pgland:check old_rows_are_exact
+		SELECT FROM pgland_old.users earlier JOIN original_users original USING (id)
+		WHERE (earlier.email, earlier.aliases::text, earlier.code, earlier."Note", earlier.score, earlier.flags)
+		  IS DISTINCT FROM (upper(original.email), original.aliases::text, original.code, original."Note", original.score, original.flags);
+		-- pgland:check collation_is_kept
+		SELECT FROM pgland_old.users WHERE email <> 'ANN' || id;
+		-- pgland:check images_are_complete
+		SELECT FROM pgland_new.users HAVING count(*) = 0 OR count(*) <> (SELECT count(*) FROM pgland_old.users)`
+	for _, slowIndexes := range [][]int{nil, {0, 1}} {
+		f.requireLanded(f.prepare(`UPDATE users SET rank = rank + 1 WHERE id <= 3;`+checks, slowIndexes...))
+		f.requireLanded(f.prepare(`UPDATE users SET rank = rank + 1;`+checks, slowIndexes...))
+	}
+	const repair = `UPDATE users SET email = email || '@example.com';`
+	f.requireRefused(f.prepare(repair+"\n-- pgland:check c\nSELECT FROM pgland_old.users WHERE email = 'ann7'"), model.ReasonCheckFailed)
+	f.requireLanded(f.prepare(repair + checks))
+}
+
+// With the base type, the check would call the other function, and pass.
+func TestImageKeepsAnUnvalidatedDomainThatOverloadsAFunction(t *testing.T) {
+	f := newFixture(t, `CREATE DOMAIN address AS text; CREATE TABLE users (id int PRIMARY KEY, email address); INSERT INTO users VALUES (1, 'a@b');
+		ALTER DOMAIN address ADD CHECK (VALUE LIKE '%@%') NOT VALID;
+		CREATE FUNCTION is_blocked(address) RETURNS boolean RETURN true; CREATE FUNCTION is_blocked(text) RETURNS boolean RETURN false;`)
+	f.requireRefused(f.prepare("DELETE FROM users;\n-- pgland:check c\nSELECT FROM pgland_old.users WHERE is_blocked(email)"), model.ReasonCheckFailed)
 }

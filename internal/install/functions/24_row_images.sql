@@ -41,20 +41,31 @@ BEGIN
   RETURN QUERY SELECT image FROM pgland.list_net_versions(is_old, after_number) WHERE coalesce(pg_partition_root(leaf)::oid, leaf) = root;
 END $$;
 
--- Returns the text of a record with the fields of image that are at positions. A
--- cast to the record's type would run the constraints of its domains.
-CREATE OR REPLACE FUNCTION pgland.project_record(image text, positions integer[]) RETURNS text
+-- Returns the fields of the text of a record, with their quotes.
+CREATE OR REPLACE FUNCTION pgland.split_record(image text) RETURNS text[]
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   segments text[] := string_to_array(left(right(image, -1), -1), '"');
-  fields text[];
-  projected_fields text[] := '{}';
 BEGIN
   -- Every other segment is outside quotes.
   FOR index IN 1 .. cardinality(segments) BY 2 LOOP
     segments[index] := replace(segments[index], ',', pgland.get_record_separator());
   END LOOP;
-  fields := string_to_array(array_to_string(segments, '"'), pgland.get_record_separator());
+  RETURN string_to_array(array_to_string(segments, '"'), pgland.get_record_separator());
+END $$;
+
+-- Returns the text of the value in an element of split_record.
+CREATE OR REPLACE FUNCTION pgland.unquote_field(field text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN starts_with(field, '"') THEN replace(replace(left(right(field, -1), -1), '""', '"'), E'\\\\', E'\\') ELSE nullif(field, '') END;
+
+-- Returns the text of a record with the fields of image that are at positions. A
+-- cast to the record's type would run the constraints of its domains.
+CREATE OR REPLACE FUNCTION pgland.project_record(image text, positions integer[]) RETURNS text
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  fields text[] := pgland.split_record(image);
+  projected_fields text[] := '{}';
+BEGIN
   FOR index IN 1 .. cardinality(positions) LOOP
     projected_fields[index] := fields[positions[index]];
   END LOOP;
@@ -131,6 +142,17 @@ BEGIN
   RETURN pgland.can_read_table(root) AND (SELECT count(DISTINCT pgland.list_column_names(leaf, NULL)) = 1 FROM unnest(root || pgland.list_descendants(root)) leaf);
 END $$;
 
+-- Returns the select list for the captured rows of target, which have no value for a virtual generated column.
+CREATE OR REPLACE FUNCTION pgland.format_image_columns(target regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (
+    SELECT string_agg(CASE WHEN attgenerated = 'v'
+                           THEN format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
+                           ELSE quote_ident(attname) END, ', ' ORDER BY attnum)
+    FROM pg_catalog.pg_attribute LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    WHERE attrelid = target AND attnum > 0 AND NOT attisdropped);
+END $$;
+
 -- pgland_old.T and pgland_new.T are rewritten to read_rows(NULL::T, is_old).
 -- With after_number, it treats the writes after that one as the whole change.
 CREATE OR REPLACE FUNCTION pgland.read_rows(template anyelement, is_old boolean, after_number bigint DEFAULT 0) RETURNS SETOF anyelement
@@ -138,15 +160,8 @@ LANGUAGE plpgsql STABLE ROWS 1000000 SET array_nulls = on SET xmloption = conten
 DECLARE
   target regclass := (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = pg_typeof(template));
   versions record;
-  select_list text;
+  select_list text := pgland.format_image_columns(target);
 BEGIN
-  -- A captured row has no value for a virtual generated column.
-  SELECT string_agg(CASE WHEN attgenerated = 'v'
-                         THEN format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
-                         ELSE quote_ident(attname) END, ', ' ORDER BY attnum)
-    INTO select_list
-    FROM pg_catalog.pg_attribute LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
-    WHERE attrelid = target AND attnum > 0 AND NOT attisdropped;
   IF pgland.can_read_many_images(target, after_number) THEN
     RETURN QUERY EXECUTE format('SELECT %s FROM (SELECT (image).* FROM (SELECT pgland.read_many_images($1, $2, $3)::%s AS image) images) captured', select_list, target)
       USING target::oid, is_old, after_number;
@@ -156,15 +171,89 @@ BEGIN
     IF versions.images IS NOT NULL THEN
       RETURN QUERY EXECUTE format('SELECT %s FROM (SELECT (image).* FROM (SELECT unnest($1)::%s AS image) images) captured', select_list, target)
         USING versions.images;
-    ELSIF is_old THEN
-      RAISE 'role "%" cannot read every row of %, so it cannot read the table''s old rows', current_user, target
-        USING ERRCODE = 'insufficient_privilege';
     ELSE
-      -- Reading the table itself applies the role's privileges and policies.
-      RETURN QUERY EXECUTE format('SELECT * FROM %s WHERE tableoid = $1 AND ctid = ANY ($2)', target)
-        USING versions.leaf, versions.tids;
+      RETURN QUERY EXECUTE pgland.format_new_rows_query(target, is_old, '*') USING versions.leaf, versions.tids;
     END IF;
   END LOOP;
+END $$;
+
+-- Returns the query for the rows of leaf $1 with the tuple IDs $2. Reading target itself applies the role's privileges and policies.
+CREATE OR REPLACE FUNCTION pgland.format_new_rows_query(target regclass, is_old boolean, select_list text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF is_old THEN
+    RAISE 'role "%" cannot read every row of %, so it cannot read the table''s old rows', current_user, target USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  RETURN format('SELECT %s FROM %s WHERE tableoid = $1 AND ctid = ANY ($2)', select_list, target);
+END $$;
+
+-- Returns the types whose input can reject a stored value, each with the base type that accepts it: the domains with
+-- a NOT VALID constraint, the domains over them, and their arrays. It omits a type that selects among functions or operators.
+CREATE OR REPLACE FUNCTION pgland.list_unvalidated_types() RETURNS TABLE (type_oid oid, base_oid oid)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_constraint WHERE contypid > 0 AND NOT convalidated) THEN
+    RETURN;
+  END IF;
+  RETURN QUERY
+    WITH RECURSIVE chains (outer_oid, inner_oid, is_array) AS (
+      SELECT types.oid, t.oid, types.oid <> t.oid FROM pg_type t, unnest(ARRAY[t.oid, t.typarray]) types (oid) WHERE typtype = 'd'
+      UNION ALL
+      SELECT outer_oid, coalesce(element.oid, t.typbasetype), is_array OR element.oid IS NOT NULL
+      FROM chains JOIN pg_type t ON t.oid = inner_oid AND t.typtype = 'd'
+        LEFT JOIN pg_type element ON element.typarray = t.typbasetype AND element.typtype = 'd' AND NOT is_array)
+    SELECT outer_oid, min(CASE WHEN is_array THEN t.typarray ELSE t.oid END) FILTER (WHERE t.typtype <> 'd') FROM chains JOIN pg_type t ON t.oid = inner_oid
+    GROUP BY outer_oid
+    HAVING bool_or(inner_oid IN (SELECT contypid FROM pg_constraint WHERE contypid > 0 AND NOT convalidated))
+      AND NOT bool_or(t.typtype = 'd' AND EXISTS (
+        SELECT FROM pg_depend LEFT JOIN pg_proc p ON classid = 'pg_proc'::regclass AND p.oid = objid
+        WHERE refclassid = 'pg_type'::regclass AND refobjid IN (t.oid, t.typarray)
+          AND (classid = 'pg_operator'::regclass OR EXISTS (SELECT FROM pg_proc other WHERE other.proname = p.proname AND other.oid <> p.oid))));
+END $$;
+
+-- Returns the column definition list and the types for read_base_rows, with each of unvalidated_oids replaced
+-- by its element of base_oids. It returns NULL if target has no column of such a type.
+CREATE OR REPLACE FUNCTION pgland.describe_base_columns(target oid, unvalidated_oids oid[], base_oids oid[]) RETURNS json
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT json_build_object('type_oids', array_agg(coalesce(base_oid, atttypid)::bigint ORDER BY attnum), 'definitions', string_agg(concat_ws(' ',
+      quote_ident(attname), format_type(coalesce(base_oid, atttypid), -1), 'COLLATE ' || nullif(attcollation, 0)::regcollation), ', ' ORDER BY attnum))
+    FROM pg_attribute, nullif(base_oids[array_position(unvalidated_oids, atttypid)], 0) base_oid
+    WHERE attrelid = target AND attnum > 0 AND NOT attisdropped HAVING count(base_oid) > 0);
+END $$;
+
+-- read_rows for a table that can have values which its row type rejects. The columns have the types type_oids.
+CREATE OR REPLACE FUNCTION pgland.read_base_rows(target regclass, type_oids oid[], is_old boolean, after_number bigint) RETURNS SETOF record
+LANGUAGE plpgsql STABLE ROWS 1000000 SET array_nulls = on SET xmloption = content AS $$
+DECLARE
+  versions record;
+  field_list text;
+  column_list text;
+  output_list text;
+BEGIN
+  SELECT string_agg(format('pgland.unquote_field(fields[%s])::%s AS %I', column_number, type_name, name), ', ' ORDER BY column_number),
+    string_agg(format('%I', name), ', ' ORDER BY column_number), string_agg(format('%I::%s', name, type_name), ', ' ORDER BY column_number)
+  INTO field_list, column_list, output_list
+  FROM unnest(pgland.list_column_names(target, NULL), type_oids) WITH ORDINALITY columns (name, type_oid, column_number), format_type(type_oid, -1) type_name;
+  FOR versions IN SELECT * FROM pgland.list_row_versions(target, is_old, after_number) LOOP
+    IF versions.images IS NOT NULL THEN
+      RETURN QUERY EXECUTE format('SELECT %s FROM (SELECT %s FROM (SELECT %s FROM unnest($1) image, pgland.split_record(image) fields) captured) completed (%s)',
+                                  output_list, pgland.format_image_columns(target), field_list, column_list) USING versions.images;
+    ELSE
+      RETURN QUERY EXECUTE pgland.format_new_rows_query(target, is_old, output_list) USING versions.leaf, versions.tids;
+    END IF;
+  END LOOP;
+END $$;
+
+-- Returns the FROM item for target's old or new rows.
+CREATE OR REPLACE FUNCTION pgland.format_image_source(target regclass, is_old boolean) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  base_columns json := (SELECT pgland.describe_base_columns(target, array_agg(type_oid), array_agg(base_oid)) FROM pgland.list_unvalidated_types());
+BEGIN
+  IF base_columns IS NULL THEN
+    RETURN format('pgland.read_rows(NULL::%s, %L)', target, is_old);
+  END IF;
+  RETURN format('pgland.read_base_rows(%s, %L, %L, 0) AS image (%s)', target::oid, translate(base_columns ->> 'type_oids', '[]', '{}'), is_old, base_columns ->> 'definitions');
 END $$;
 
 -- An image table is a temporary copy of read_rows, with statistics and an index on
@@ -178,8 +267,8 @@ BEGIN
   IF owner_name <> current_user THEN
     RAISE 'the name of the temporary table % is reserved', table_name USING ERRCODE = 'PL002';
   ELSIF owner_name IS NULL THEN
-    EXECUTE format('CREATE TEMPORARY TABLE %1$I USING heap AS SELECT (NULL::%2$s).* WITH NO DATA;
-                    GRANT SELECT, INSERT, DELETE, MAINTAIN ON pg_temp.%1$I TO PUBLIC', table_name, target);
+    EXECUTE format('CREATE TEMPORARY TABLE %1$I USING heap AS SELECT * FROM %2$s WITH NO DATA;
+                    GRANT SELECT, INSERT, DELETE, MAINTAIN ON pg_temp.%1$I TO PUBLIC', table_name, pgland.format_image_source(target, true));
     PERFORM pgland.disable_untrusted_statistics(format('pg_temp.%I', table_name));
     IF key_columns <> '{}' THEN
       EXECUTE format('CREATE INDEX ON pg_temp.%I (%s)', table_name, (SELECT string_agg(quote_ident(name), ', ') FROM unnest(key_columns) name));
@@ -192,6 +281,6 @@ CREATE OR REPLACE FUNCTION pgland.fill_image_table(table_name name, target regcl
 LANGUAGE plpgsql SET default_statistics_target = 2 AS $$
 BEGIN
   EXECUTE pg_catalog.format('DELETE FROM pg_temp.%1$I WHERE true;
-    INSERT INTO pg_temp.%1$I SELECT * FROM pgland.read_rows(NULL::%2$s, %3$L);
-    ANALYZE pg_temp.%1$I', table_name, target, pg_catalog.starts_with(table_name, 'pgland_old'));
+    INSERT INTO pg_temp.%1$I SELECT * FROM %2$s;
+    ANALYZE pg_temp.%1$I', table_name, pgland.format_image_source(target, pg_catalog.starts_with(table_name, 'pgland_old')));
 END $$;
