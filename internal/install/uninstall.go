@@ -22,7 +22,7 @@ const restoreCatalogSQL = `UPDATE pg_catalog.pg_proc SET prolang = (SELECT oid F
 
 // dropSchemasSQL lists the schemas in each attempt, because a running server creates and drops those of its jobs.
 const dropSchemasSQL = `DO $$ BEGIN EXECUTE (SELECT 'DROP SCHEMA IF EXISTS ' || string_agg(quote_ident(nspname), ', ') || ' CASCADE'
-	FROM pg_namespace WHERE nspname ~ '^pgland(_clock|_shadow(_[0-9]+)?)?$'); END $$`
+	FROM pg_namespace WHERE nspname ~ '` + ownSchemaPattern + `'); END $$`
 
 // Uninstall removes every object that Install created, including the history of
 // proposals. It keeps a login that another database of the cluster still uses.
@@ -41,6 +41,9 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 		return dropLogins(ctx, connection)
 	case isVersionError && versionError.Installed == 0: // A dump of the schema has no rows.
 	case err != nil:
+		return err
+	}
+	if err := checkDependents(ctx, connection); err != nil {
 		return err
 	}
 	if !force {
