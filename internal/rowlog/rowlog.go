@@ -31,6 +31,22 @@ type Table struct {
 	ColumnNumbers []int  `json:",omitempty"`
 	// VirtualColumns are NULL in every record, whatever their values.
 	VirtualColumns []string `json:",omitempty"`
+	// ColumnTypes has the type of each of Columns. Earlier versions did not store it.
+	ColumnTypes []Type `json:",omitempty"`
+}
+
+// Type identifies the type of a column, whatever the search path is.
+type Type struct {
+	OID uint32
+	// Modifier is, for example, "10,2" for numeric(10,2).
+	Modifier string `json:",omitempty"`
+}
+
+// DescribeType takes the OID of a type, and its name from format_type.
+func DescribeType(oid uint32, name string) Type {
+	_, modifier, _ := strings.Cut(name, "(")
+	modifier, _, _ = strings.Cut(modifier, ")")
+	return Type{OID: oid, Modifier: modifier}
 }
 
 // Write is one insert, update or delete.

@@ -47,7 +47,7 @@ func (f *fileWriter) buildEnding(schema *Schema, tables []*table, changes []*cha
 	for _, t := range tables {
 		own := changesByTable[t]
 		landed := f.writeValueSet(t, landedImage, filterChanges(own, func(c *change) bool { return c.landed != nil }))
-		e.valueQueries = append(e.valueQueries, landed.formatQuery(), f.buildAbsenceQuery(t, own))
+		e.valueQueries = append(e.valueQueries, landed.formatQuery(), f.buildAbsenceQuery(t, own), f.buildAddedColumnQuery(t, own))
 		if slices.ContainsFunc(own, func(c *change) bool { return c.isExposedToTriggers(tablesWithTriggers) }) {
 			restored := f.writeValueSet(t, restoredImage, filterChanges(own, func(c *change) bool { return c.original != nil }))
 			e.corrections = append(e.corrections, restored.formatCorrection())

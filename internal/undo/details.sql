@@ -29,5 +29,11 @@ SELECT pgland.escape_text(json_build_object(
     FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
     WHERE lanname IN ('sql', 'plpgsql') AND pgland.is_user_schema(nspname)),
   'has_deferrable_constraint', EXISTS (SELECT FROM pg_constraint WHERE condeferrable AND NOT condeferred AND contype <> 't'),
+  'initial_values', (
+    SELECT json_object_agg(attrelid, columns) FROM (
+      SELECT attrelid, json_object_agg(attname, array_to_string(attmissingval, '')) AS columns FROM pg_attribute WHERE atthasmissing GROUP BY attrelid) tables),
+  'rounds_floats', current_setting('extra_float_digits')::int < 1 OR EXISTS (
+    SELECT FROM pg_db_role_setting, unnest(setconfig) setting
+    WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND setting LIKE ANY ('{extra_float_digits=0, extra_float_digits=-%}')),
   'is_utf8', getdatabaseencoding() = 'UTF8'
 )::text)::json

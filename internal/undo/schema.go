@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -33,6 +34,8 @@ type Schema struct {
 	writesByEvent           map[triggerEvent]*functionWrites
 	hasDeferrableConstraint bool
 	isUTF8                  bool
+	// roundsFloats is true if some role has extra_float_digits below 1.
+	roundsFloats bool
 }
 
 // table is a root table, with the constraints and triggers of all its partitions.
@@ -48,6 +51,8 @@ type table struct {
 	identityColumns  []string
 	partitionColumns []string
 	numericColumns   []string
+	// initialValues has the text of the value that ADD COLUMN gave to the existing rows, while the catalog keeps it.
+	initialValues map[string]string
 	// hasDocumentColumn is true if a column of json, jsonb or hstore can hold a whole row.
 	hasDocumentColumn bool
 	triggers          []trigger
@@ -57,6 +62,8 @@ type table struct {
 	// storedColumns omits generated columns, and those that were added after the landing.
 	storedColumns  []string
 	stampedColumns []string
+	// convertedColumns have got another type since the landing.
+	convertedColumns []string
 	// In a log, the sum of each of amountColumns must be restored for each value of accountColumns.
 	amountColumns  []string
 	accountColumns []string
@@ -76,15 +83,17 @@ type columnList struct {
 
 // details is the result of detailsQuery.
 type details struct {
-	Indexes                 []columnList `json:"indexes"`
-	IdentityColumns         []columnList `json:"identity_columns"`
-	NumericColumns          []columnList `json:"numeric_columns"`
-	DocumentTableOIDs       []uint32     `json:"document_table_oids"`
-	PartitionColumns        []columnList `json:"partition_columns"`
-	Triggers                []trigger    `json:"triggers"`
-	Functions               []function   `json:"functions"`
-	HasDeferrableConstraint bool         `json:"has_deferrable_constraint"`
-	IsUTF8                  bool         `json:"is_utf8"`
+	Indexes                 []columnList                 `json:"indexes"`
+	IdentityColumns         []columnList                 `json:"identity_columns"`
+	NumericColumns          []columnList                 `json:"numeric_columns"`
+	DocumentTableOIDs       []uint32                     `json:"document_table_oids"`
+	PartitionColumns        []columnList                 `json:"partition_columns"`
+	Triggers                []trigger                    `json:"triggers"`
+	Functions               []function                   `json:"functions"`
+	HasDeferrableConstraint bool                         `json:"has_deferrable_constraint"`
+	RoundsFloats            bool                         `json:"rounds_floats"`
+	InitialValues           map[uint32]map[string]string `json:"initial_values"`
+	IsUTF8                  bool                         `json:"is_utf8"`
 }
 
 type foreignKey struct {
@@ -107,6 +116,7 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 		catalog: tables, tables: map[string]*table{}, functions: map[uint32]function{}, functionOIDs: map[string][]uint32{},
 		writesByFunction: map[uint32]*functionWrites{},
 		writesByEvent:    map[triggerEvent]*functionWrites{}, hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8,
+		roundsFloats: loaded.RoundsFloats,
 	}
 	for _, current := range loaded.Functions {
 		schema.functions[current.OID] = current
@@ -116,7 +126,7 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 	for _, member := range tables.Tables {
 		root := tables.GetRoot(member.OID)
 		if schema.tables[root.QualifiedName] == nil {
-			schema.tables[root.QualifiedName] = &table{Table: root}
+			schema.tables[root.QualifiedName] = &table{Table: root, initialValues: map[string]string{}}
 		}
 		rootsByOID[member.OID] = schema.tables[root.QualifiedName]
 	}
@@ -155,6 +165,11 @@ func (d details) addColumnLists(rootsByOID map[uint32]*table) {
 	for _, numeric := range d.NumericColumns {
 		if root := rootsByOID[numeric.OID]; root != nil {
 			root.numericColumns = numeric.Columns
+		}
+	}
+	for oid, values := range d.InitialValues {
+		if root := rootsByOID[oid]; root != nil {
+			maps.Copy(root.initialValues, values)
 		}
 	}
 	for _, oid := range d.DocumentTableOIDs {

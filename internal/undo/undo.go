@@ -47,7 +47,7 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	tables = slices.DeleteFunc(tables, func(t *table) bool { return slices.Contains(logs, t) })
 	writes := slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return slices.Contains(logs, schema.tables[write.Table.Name]) })
 	changes, err := listNetChanges(schema, writes)
-	if err != nil {
+	if err = cmp.Or(err, checkConvertedColumns(changes)); err != nil {
 		return model.Undo{}, err
 	}
 	if len(changes) == 0 {
@@ -74,6 +74,9 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 			return model.Undo{}, err
 		}
 		ending.amountQueries = append(ending.amountQueries, query)
+	}
+	if schema.roundsFloats {
+		file.WriteString("\n-- The checks compare values as text.\nSET LOCAL extra_float_digits = 1;\n")
 	}
 	if schema.hasDeferrableConstraint {
 		file.WriteString("\nSET CONSTRAINTS ALL DEFERRED;\n")
@@ -105,6 +108,7 @@ func (s *Schema) groupWrites(writes []rowlog.Write) (tables []*table, writesByTa
 		if writesByTable[target] == nil {
 			tables = append(tables, target)
 			target.storedColumns = slices.DeleteFunc(target.listUngeneratedColumns(), func(column string) bool { return !slices.Contains(write.Table.Columns, column) })
+			target.convertedColumns = target.listConvertedColumns(write.Table)
 			target.stampedColumns = s.listStampedColumns(target)
 		}
 		writesByTable[target] = append(writesByTable[target], write)

@@ -1,0 +1,68 @@
+package undo
+
+// This file has what an undo verifies if a migration has changed a table since the landing.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/rowlog"
+	"github.com/pgland/pgland/model"
+)
+
+var (
+	stringTypeOIDs  = []uint32{pgtype.TextOID, pgtype.VarcharOID}
+	integerTypeOIDs = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID}
+)
+
+// listConvertedColumns returns the columns whose stored values can have another meaning in their present type.
+func (t *table) listConvertedColumns(stored *rowlog.Table) (columns []string) {
+	for index, storedType := range stored.ColumnTypes {
+		column := t.Columns[t.FindColumn(stored.Columns[index])]
+		areBothIn := func(oids []uint32) bool {
+			return slices.Contains(oids, storedType.OID) && slices.Contains(oids, column.TypeOID)
+		}
+		isWidenedKey := areBothIn(integerTypeOIDs) && t.isConstrained(column.Name)
+		if storedType != rowlog.DescribeType(column.TypeOID, column.TypeName) && !areBothIn(stringTypeOIDs) && !isWidenedKey {
+			columns = append(columns, column.Name)
+		}
+	}
+	return columns
+}
+
+// checkConvertedColumns returns an *Error if changes need a stored value of a converted column.
+func checkConvertedColumns(changes []*change) error {
+	for _, c := range changes {
+		for _, column := range c.table.convertedColumns {
+			if slices.Contains(c.columns, column) || slices.Contains(c.table.getIdentifyingColumns(), column) {
+				return newError("column %q of table %s has another type, so its stored values may have another meaning", column, c.table.QualifiedName)
+			}
+		}
+	}
+	return nil
+}
+
+// buildAddedColumnQuery finds the deleted rows that have a later write in a column which the landing's rows lack.
+func (f *fileWriter) buildAddedColumnQuery(t *table, changes []*change) string {
+	var conditions []string
+	for _, name := range mergeColumns(t.storedColumns, t.listUngeneratedColumns())[len(t.storedColumns):] {
+		initialValue := "NULL"
+		if text, hasValue := t.initialValues[name]; hasValue {
+			initialValue = syntax.QuoteLiteral(text)
+		}
+		conditions = append(conditions, fmt.Sprintf("t.%s::text IS DISTINCT FROM %s::%s::text", quoteName(name), initialValue, t.Columns[t.FindColumn(name)].TypeName))
+	}
+	deletes := filterOperation(changes, model.OperationDelete)
+	if len(conditions) == 0 || len(deletes) == 0 {
+		return ""
+	}
+	key := t.getIdentifyingColumns()
+	return fmt.Sprintf("%s FROM %s t JOIN %s u ON ROW(%s)::text = ROW(%s)::text\nWHERE %s",
+		t.formatFailingRow(key, "t.{column}"), t.formatImages(proposal.OldImageSchema), f.writeDataTable(t, t.listDataColumns(prefixLanded, key), deletes),
+		t.formatColumns(key, ", ", "t.{column}"), t.formatColumns(key, ", ", "{new}"), strings.Join(conditions, " OR "))
+}

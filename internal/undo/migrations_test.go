@@ -1,0 +1,46 @@
+package undo_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
+)
+
+func TestUndoKeepsAWriteToAnAddedColumn(t *testing.T) {
+	const migration = `ALTER TABLE t ADD credit int NOT NULL DEFAULT 0, ADD tags text[] DEFAULT '{a}', ADD seen_at timestamptz DEFAULT now(), ADD note text;`
+	const partitionedSQL = `CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE t1 PARTITION OF t DEFAULT`
+	runUndoCases(t, map[string]undoCase{
+		"a keyed row":   {schema: `CREATE TABLE t (id int PRIMARY KEY)`, change: `INSERT INTO t VALUES (1)`, later: migration + `UPDATE t SET credit = 5`, expected: "public.t id=1"},
+		"a keyless row": {schema: `CREATE TABLE t (id int)`, change: `INSERT INTO t VALUES (1)`, later: migration + `UPDATE t SET note = 'x'`, expected: "public.t id=1"},
+		"no write":      {schema: partitionedSQL, change: `INSERT INTO t VALUES (1)`, later: migration, query: `SELECT count(*)::text FROM t`, expected: "0"},
+	})
+}
+
+func TestUndoNeedsTheTypesOfTheValuesThatItRestores(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY, name varchar(5), amount numeric(10, 2)); INSERT INTO t VALUES (1, 'a', 12.75), (2, 'b', 1)`)
+	deletion, _, refusal := f.commit(t, `DELETE FROM t WHERE id = 1`)
+	require.NoError(t, refusal)
+	renaming, _, refusal := f.commit(t, `UPDATE t SET name = 'c'`)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.customer, `ALTER TABLE t ALTER id TYPE bigint, ALTER name TYPE text, ALTER amount TYPE numeric(12, 0) USING amount * 100`)
+	_, err := f.buildUndo(t, deletion)
+	require.ErrorContains(t, err, `column "amount" of table public.t has another type`)
+	file, err := f.buildUndo(t, renaming)
+	require.NoError(t, err)
+	_, _, refusal = f.commit(t, file.Source)
+	require.NoError(t, refusal)
+}
+
+func TestUndoComparesEveryDigitOfAFloat(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY, reading real); INSERT INTO t VALUES (1, 1000000)`)
+	writes, _, refusal := f.commit(t, `UPDATE t SET reading = reading + 234567`)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.admin, `UPDATE t SET reading = reading + 4; ALTER DATABASE `+f.admin.Config().Database+` SET extra_float_digits = 0`)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, failingKeys, refusal := f.commit(t, "SET LOCAL extra_float_digits = 0;\n"+file.Source) // The fixture's session is older than the setting.
+	require.Error(t, refusal)
+	require.Equal(t, []string{"public.t id=1"}, failingKeys)
+}

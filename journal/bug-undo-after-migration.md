@@ -1,0 +1,15 @@
+# An undo after a migration lost or changed values
+
+An independent model tester found three cases.
+
+**Symptom.** An undo deleted a row with a customer's later write in an added column. After a column's type had changed, it restored a time that was five hours off, and 13 cents for 12.75. Under `extra_float_digits = 0` it overwrote a later write to a `real`.
+
+**Cause.** It compared only the columns that the landing had stored, read their text as the present type, and compared values as the role's settings print them.
+
+**Fix.** A row to delete must have NULL or `attmissingval` in each added column. Stored rows have their types, and a value of a converted column is not restored. The file sets `extra_float_digits` if any role's is below 1.
+
+Not detected: `ALTER COLUMN ... USING` that keeps the type, and any conversion for rows that an earlier version stored. Neither leaves a trace that differs from a plain `UPDATE` or `VACUUM FULL`.
+
+**Cost.** An undo of inserted rows is refused after a column was added with a volatile default, backfilled, or rewritten with its table.
+
+**Test.** `migrations_test.go` in `internal/undo`.
