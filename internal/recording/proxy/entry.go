@@ -79,8 +79,17 @@ func (s *session) recordPortal(bound *portal) error {
 	isNewCursor := s.trackCursors(bound)
 	found := bound.inspection
 	isWrite := bound.Class == record.ClassWrite || found.MayWrite
-	isRecorded := isWrite || isNewCursor || (found.ReadsData || bound.UsesSequence()) && !bound.IsExplain
-	if !isRecorded && len(bound.SettingNames) == 0 || bound.Class == record.ClassIgnored {
+	if bound.Class == record.ClassIgnored {
+		return nil
+	}
+	final, err := s.readState()
+	if err != nil {
+		return err
+	}
+	// An operator, a cast or a built-in function can use a table that the statement does not name.
+	usesData := found.ReadsData || final.ScanCount > found.ScanCount || final.WriteCount > found.WriteCount
+	isRecorded := isWrite || isNewCursor || (usesData || bound.UsesSequence()) && !bound.IsExplain
+	if !isRecorded && len(bound.SettingNames) == 0 {
 		return nil
 	}
 	if bound.InnerQuery != "" && !isWrite {
@@ -89,10 +98,6 @@ func (s *session) recordPortal(bound *portal) error {
 	entry := &record.Entry{Connection: s.number, SQL: bound.SQL, IsWrite: isWrite, Now: found.Now, LocalNow: found.LocalNow, RowCount: bound.tag.RowsAffected()}
 	entry.Problem = s.findProblem(bound, isWrite)
 	if err := s.readLastTransactionTime(entry); err != nil {
-		return err
-	}
-	final, err := s.readState()
-	if err != nil {
 		return err
 	}
 	s.detectHiddenWrite(entry, final.WriteCount > found.WriteCount)

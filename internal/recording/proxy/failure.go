@@ -8,8 +8,11 @@ import (
 	"github.com/pgland/pgland/internal/recording/record"
 )
 
-// dataErrorClasses are the SQLSTATE classes of cardinality, data, constraint, view and PL/pgSQL errors.
-var dataErrorClasses = []string{"21", "22", "23", "44", "P0"}
+// dataErrorClasses are the SQLSTATE classes of errors of triggers, CASE, cardinality, data, constraints, routines, views and PL/pgSQL.
+var dataErrorClasses = []string{"09", "20", "21", "22", "23", "27", "2F", "38", "39", "44", "P0"}
+
+// dataErrorRoutines raise such errors in other classes: for RAISE, and for a row security policy.
+var dataErrorRoutines = []string{"exec_stmt_raise", "ExecWithCheckOptions"}
 
 // describeFailure returns nil unless err tells the client something about the data,
 // as a violated constraint does. A misspelt name and malformed input to COPY do not.
@@ -18,7 +21,7 @@ func describeFailure(err error) *record.Failure {
 	switch {
 	case !isStatementError, strings.HasPrefix(failure.Code, "22") && strings.HasPrefix(failure.Where, "COPY "):
 		return nil
-	case slices.Contains(dataErrorClasses, failure.Code[:2]), failure.Routine == "exec_stmt_raise":
+	case slices.Contains(dataErrorClasses, failure.Code[:2]), slices.Contains(dataErrorRoutines, failure.Routine):
 		return &record.Failure{SQLState: failure.Code}
 	}
 	return nil
@@ -33,7 +36,7 @@ func (s *session) recordFailure(bound *portal, cause error) error {
 		entry.IsWrite = true
 		entry.Problem = partialCommitMessage
 		return s.storeNow(entry)
-	case entry.Failure == nil || bound.Class != record.ClassWrite && !bound.inspection.ReadsData:
+	case entry.Failure == nil || bound.Class != record.ClassWrite && !bound.inspection.ReadsData && failure.Where == "":
 		return nil
 	}
 	bound.description = nil

@@ -135,7 +135,11 @@ func (s *session) runSimpleQuery(sql string) error {
 	if len(statements) <= 1 {
 		statements = []syntax.Statement{{End: len(sql)}}
 	}
-	s.transaction.hasOtherStatement = s.transaction.hasOtherStatement || len(statements) > 1
+	if len(statements) > 1 {
+		if err := s.beginImplicitBlock(statements); err != nil {
+			return err
+		}
+	}
 	for _, statement := range statements {
 		err := s.parse(&pgproto3.Parse{Query: sql[statement.Start:statement.End]})
 		if err == nil {
@@ -223,7 +227,7 @@ func (s *session) failStatement(code, message string) error {
 // that transaction is recorded.
 func (s *session) synchronize() error {
 	unlock := s.lockOrderIfWriting()
-	_, failure := s.server.runToReady(&pgproto3.Sync{})
+	failure := s.endImplicitTransaction()
 	err := failure
 	if failure == nil || isStatementError(failure) {
 		err = nil

@@ -20,6 +20,8 @@ type sessionState struct {
 	// TemporarySchemaOID is 0 until the session creates a temporary object.
 	TemporarySchemaOID uint32   `json:"temporary_schema_oid"`
 	Cursors            []string `json:"cursors"`
+	// ScanCount increases with each scan of a table or an index that is no catalog.
+	ScanCount int64 `json:"scan_count"`
 	// WriteCount increases with each row that the session writes, and each table that it opens for writing.
 	WriteCount int64 `json:"write_count"`
 }

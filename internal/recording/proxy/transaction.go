@@ -35,6 +35,8 @@ type transaction struct {
 	hasStarted bool
 	// hasOtherStatement is true if the next statement that the client binds is not alone in the transaction.
 	hasOtherStatement bool
+	// isImplicitBlock is true if the proxy has sent BEGIN for the statements of a simple query.
+	isImplicitBlock bool
 	// hasSessionLock is true if the writer's lock outlasts a commit.
 	hasSessionLock bool
 	// initialCommitCount is Recorder.commitCount before the transaction's first snapshot.

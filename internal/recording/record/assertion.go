@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -25,6 +26,10 @@ func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (stri
 	label := fmt.Sprintf("'statement %d'", entry.Number)
 	countAssertion := fmt.Sprintf("pgland.assert_row_count(%s, count(*), %d)", label, entry.RowCount)
 	if entry.Result == nil {
+		if created := getFilledTable(root); created != nil && entry.RowCount <= maxAssertedRowCount {
+			name := slices.DeleteFunc(pgx.Identifier{created.Schemaname, created.Relname}, func(part string) bool { return part == "" })
+			return fmt.Sprintf("%s\n;\nSELECT %s FROM %s", sql, countAssertion, name.Sanitize()), nil
+		}
 		if entry.RowCount > maxAssertedRowCount || !b.generated.schema.hasVariableRowCount(root) {
 			return sql, nil
 		}
@@ -89,6 +94,18 @@ func wrapInQuery(sql, columnList, targets string) string {
 		prefix = clause + ",\n"
 	}
 	return fmt.Sprintf("%s%s%s AS (\n%s\n)\nSELECT %s\nFROM %[2]s", prefix, resultName, columnList, body, targets)
+}
+
+// getFilledTable returns the table that root certainly creates and fills, or nil.
+func getFilledTable(root *pg.Node) *pg.RangeVar {
+	if creation := root.GetCreateTableAsStmt(); creation != nil && !creation.IfNotExists && !creation.Into.SkipData {
+		return creation.Into.Rel
+	}
+	query := root.GetSelectStmt()
+	for query.GetLarg() != nil {
+		query = query.Larg
+	}
+	return query.GetIntoClause().GetRel()
 }
 
 func (s *Schema) hasVariableRowCount(root *pg.Node) bool {

@@ -105,8 +105,8 @@ func (b *builder) addEntry(entry *Entry) error {
 	isOmitted := slices.Contains(b.options.Omit, entry.Number)
 	if insert := root.GetInsertStmt(); insert != nil && entry.Result != nil && (isOmitted || entry.IsRolledBack) {
 		b.generated.releaseKeys(entry)
-		if !isOmitted && insert.OnConflictClause == nil && listValuesRows(insert) != nil {
-			return nil // It returned only what the client sent and what was generated.
+		if !isOmitted && b.generated.schema.returnsOnlyOwnValues(insert, entry.Result) {
+			return nil
 		}
 	}
 	switch {

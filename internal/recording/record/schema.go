@@ -26,6 +26,10 @@ type Schema struct {
 	skippingRelations []string
 	// ruleRelations names those with a rule on a write, which a WITH clause cannot contain.
 	ruleRelations []string
+	// readingRoutines names the users' functions and operators in SQL or a procedural language.
+	readingRoutines []string
+	// readingRelations names the tables with a BEFORE INSERT trigger that can have a query or call such a function.
+	readingRelations []string
 }
 
 type tableDefinition struct {
@@ -95,6 +99,9 @@ func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) 
 		FROM pg_proc p WHERE provolatile = 'v' OR provolatile = 's' AND p.oid >= 16384`)
 	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue, &schema.skippingRelations, &schema.ruleRelations}, func() error { return nil }); err != nil {
 		return nil, fmt.Errorf("read the volatile functions: %w", err)
+	}
+	if err := database.QueryRow(ctx, readingCodeQuery).Scan(&schema.readingRoutines, &schema.readingRelations); err != nil {
+		return nil, fmt.Errorf("read the functions that can read tables: %w", err)
 	}
 	return schema, nil
 }

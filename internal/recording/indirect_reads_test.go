@@ -1,0 +1,63 @@
+package recording_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE TABLE rates (factor int); INSERT INTO rates VALUES (2); CREATE TABLE charges (id serial, amount int);
+		CREATE FUNCTION convert_amount(int, int) RETURNS int STABLE LANGUAGE sql AS 'SELECT $1 * factor FROM public.rates';
+		CREATE OPERATOR <-> (leftarg = int, rightarg = int, function = convert_amount);
+		CREATE TABLE payments (amount int); ALTER TABLE payments ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY within_quota ON payments USING (true) WITH CHECK (amount <= convert_amount(1, 0));
+		CREATE TABLE quotes (id serial, price int); CREATE TABLE offers (price int DEFAULT convert_amount(1, 0));
+		CREATE FUNCTION set_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price := convert_amount(1, 0); RETURN NEW; END';
+		CREATE TRIGGER set_price BEFORE INSERT ON quotes FOR EACH ROW EXECUTE FUNCTION set_price();
+		GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO PUBLIC`)
+	const write = "\nINSERT INTO charges (amount) VALUES (1);"
+	for _, read := range []string{
+		`SELECT 100 <-> 0;`,
+		`SELECT table_to_xml('rates', true, false, '')::text;`,
+		`INSERT INTO payments VALUES (5);`,
+		`CREATE TEMP TABLE high AS SELECT * FROM rates WHERE factor > 5;`,
+		`SELECT * INTO TEMP low FROM rates WHERE factor < 5;`,
+	} {
+		f.Exec(t, `UPDATE rates SET factor = 2`)
+		f.run(read, func(_ *testing.T, b *testBranch) {
+			b.runPsql(read + write)
+			b.requireStaleRead(`UPDATE rates SET factor = 9`, "statement 1")
+		})
+	}
+	for insert, isRejected := range map[string]bool{
+		`INSERT INTO quotes VALUES (DEFAULT) RETURNING price`:                     true,
+		`INSERT INTO offers VALUES (DEFAULT) RETURNING price + 1`:                 true,
+		`INSERT INTO charges (amount) VALUES ((TABLE rates)) RETURNING amount`:    true,
+		`INSERT INTO quotes VALUES (DEFAULT) RETURNING id`:                        false,
+		`INSERT INTO charges (amount) VALUES (3 + random()) RETURNING id, amount`: false,
+	} {
+		f.run(insert, func(t *testing.T, b *testBranch) {
+			b.runPsql("BEGIN; " + insert + "; ROLLBACK;" + write)
+			problems := b.getDraft(model.DraftOptions{}).Problems
+			assert.Equal(t, isRejected, len(problems) > 0, fmt.Sprint(problems))
+			_, err := f.api.DropBranch(t.Context(), b.Name)
+			require.NoError(t, err)
+		})
+	}
+	f.run("a simple query is a transaction block", func(t *testing.T, b *testBranch) {
+		connection := b.connect()
+		execute(t, connection, `LOCK charges; INSERT INTO charges (amount) VALUES (70)`)
+		_, err := connection.Exec(t.Context(), `INSERT INTO charges (amount) VALUES (71); SELECT missing`)
+		require.Error(t, err)
+		execute(t, connection, `INSERT INTO charges (amount) VALUES (72)`)
+		b.land()
+		assert.Equal(t, "142", f.queryText(t, `SELECT sum(amount)::text FROM charges WHERE amount >= 70`))
+	})
+}

@@ -1,0 +1,52 @@
+package record
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// readingCodeQuery returns Schema.readingRoutines and Schema.readingRelations.
+const readingCodeQuery = `
+	WITH routines AS (
+	  SELECT p.oid, proname::text FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+	  WHERE pgland.is_user_schema(nspname) AND lanname NOT IN ('c', 'internal') AND prorettype <> 'trigger'::regtype)
+	SELECT ARRAY(SELECT proname FROM routines UNION SELECT oprname::text FROM pg_operator JOIN routines ON routines.oid = oprcode),
+	       ARRAY(SELECT relname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid IN (tgrelid, pg_partition_root(tgrelid))
+	             WHERE tgtype & 7 = 7 AND (lower(prosrc) LIKE ANY ('{%select%, %execute%, %into%, %table%}')
+	               OR EXISTS (SELECT FROM routines WHERE strpos(lower(prosrc), lower(routines.proname)) > 0)))`
+
+// returnsOnlyOwnValues reports whether result, which is that of insert, has only what the client sent and what was generated.
+func (s *Schema) returnsOnlyOwnValues(insert *pg.InsertStmt, result *Result) bool {
+	table := s.findTable(insert.Relation)
+	if table == nil || insert.OnConflictClause != nil || listValuesRows(insert) == nil || s.canReadData(insert) {
+		return false
+	}
+	columns := table.columns
+	// An expression in RETURNING can use any column.
+	if !slices.ContainsFunc(result.Columns, func(column Column) bool { return s.columns[column] == nil }) {
+		columns = slices.DeleteFunc(slices.Clone(columns), func(column *columnDefinition) bool { return !slices.Contains(result.Columns, column.Column) })
+	}
+	hasReadingTrigger := slices.Contains(s.readingRelations, insert.Relation.Relname)
+	return !slices.ContainsFunc(columns, func(column *columnDefinition) bool {
+		return !column.hasSequence && (hasReadingTrigger || s.canReadData(syntax.ParseExpression(column.defaultSQL)))
+	})
+}
+
+// canReadData reports whether root has a subquery, or a function or an operator of a user.
+func (s *Schema) canReadData(root any) bool {
+	return syntax.Contains(root, func(node any) bool {
+		var name string
+		switch node := node.(type) {
+		case *pg.SubLink:
+			return true
+		case *pg.FuncCall:
+			_, name = syntax.SplitName(node.Funcname)
+		case *pg.A_Expr:
+			_, name = syntax.SplitName(node.Name)
+		}
+		return slices.Contains(s.readingRoutines, name)
+	})
+}
