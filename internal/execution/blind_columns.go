@@ -71,13 +71,17 @@ func formatNumber(number float64) imageValue {
 
 // listBlindColumns returns the columns of root that are recorded for the writes of statementIndex.
 func listBlindColumns(program *Program, root *catalog.Table, statementIndex int) (columns []blindColumn) {
-	writes := slices.DeleteFunc(slices.Clone(program.BlindWrites), func(write BlindWrite) bool {
-		return write.StatementIndex != statementIndex && write.Kind != footprint.BlindExempt || !write.CanReach(root)
-	})
+	var writes []BlindWrite
+	for _, write := range program.BlindWrites {
+		if (write.StatementIndex == statementIndex || write.Kind == footprint.BlindExempt) && write.CanReach(root) {
+			writes = append(writes, write)
+		}
+	}
 	for _, column := range root.Columns {
 		merged := blindColumn{name: column.Name, format: getValueFormat(program.Catalog, column)}
+		readsOldValue := slices.ContainsFunc(writes, func(write BlindWrite) bool { return write.ReadsOldValue && slices.Contains(write.Columns, column.Name) })
 		for _, write := range writes {
-			if write.Table == "" || slices.Contains(write.Columns, column.Name) {
+			if write.Table == "" && (!readsOldValue || !write.HasLiteralValues) || slices.Contains(write.Columns, column.Name) {
 				merged.addWrite(write)
 			}
 		}
@@ -107,7 +111,11 @@ func mergeRelativeEvidence(program *Program, root *catalog.Table) map[string]rel
 		if !write.MayBeRelative || !write.CanReach(root) {
 			continue
 		}
-		for _, name := range write.Columns {
+		names := write.Columns
+		if write.Table == "" {
+			names = root.ListColumnNames()
+		}
+		for _, name := range names {
 			evidence := relativeEvidence{acceptsEqualDifference: true, tracedLiterals: merged[name].tracedLiterals}
 			if write.IsTraced {
 				evidence.tracedLiterals = evidence.tracedLiterals.add(write.Literals)

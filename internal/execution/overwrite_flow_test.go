@@ -3,6 +3,8 @@ package execution_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func formatBlock(declarations, statements string) string {
@@ -89,6 +91,11 @@ func TestOverwriteRuleFollowsSelectedConstants(t *testing.T) {
 		formatBlock(`v bigint := 0;`, `FOR i IN 1..2 LOOP UPDATE accounts SET balance = v WHERE id = 1 AND i = 2; v := {value}; END LOOP`),
 		`CREATE TEMP TABLE staged AS SELECT {value} AS n; ` + formatBlock(``, `UPDATE accounts SET balance = n FROM staged WHERE id = 1`),
 		formatDynamic(`UPDATE accounts SET balance = {value} WHERE id = 1`),
+		formatDynamic(`SELECT apply(1, 'balance', false, {value}::bigint)`),
+		`SELECT run(format('UPDATE accounts SET balance = n FROM (VALUES (%s)) v (n) WHERE id = 1', {value}))`,
+		`SELECT run(format('INSERT INTO accounts VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE SET balance = %s', 1 + {value}))`,
+		`INSERT INTO trigger_view VALUES (1, 'balance', false, {value})`,
+		`INSERT INTO rule_view VALUES (1, 'balance', false, {value})`,
 		`SELECT run(format('UPDATE accounts SET balance = %s WHERE id = 1; UPDATE accounts SET balance = balance + 1 WHERE id = 2', {value}))`,
 		formatBlock(``, `EXECUTE 'UPDATE accounts SET balance = $1 WHERE id = 1' USING {value}`),
 		formatBlock(``, `EXECUTE format('UPDATE accounts SET balance = %L WHERE id = 1', {value})`),
@@ -98,7 +105,13 @@ func TestOverwriteRuleFollowsSelectedConstants(t *testing.T) {
 		refused = append(refused, strings.NewReplacer("{value}", "("+selectAmount+")", "get_value", "get_price").Replace(template))
 		passed = append(passed, strings.NewReplacer("{value}", total, "get_value", "get_total").Replace(template))
 	}
+	refused = append(refused, `SELECT balance FROM accounts WHERE id = 2; `+
+		`SELECT run(format('UPDATE accounts SET balance = %s WHERE id = 1', 1 + `+selectAmount+`))`)
 	f.verifySources(changeBoth, "accounts.balance", refused, append(passed,
+		formatDynamic(`UPDATE accounts SET balance = CASE WHEN balance > 500 THEN 110 ELSE 105 END WHERE id = 1`),
+		formatDynamic(`INSERT INTO accounts AS a VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE SET balance = `+selectAmount+` WHERE a.balance > 0`),
+		formatDynamic(`MERGE INTO accounts USING (SELECT) s ON id = 1 WHEN MATCHED AND balance > 0 THEN UPDATE SET balance = `+selectAmount),
+		formatDynamic(formatBlock(`b bigint;`, `SELECT balance INTO b FROM accounts WHERE id = 1; EXECUTE format('UPDATE accounts SET balance = %s WHERE id = 1', b * 2)`)),
 		`SELECT apply(1, 'balance', true, `+selectAmount+`)`,
 		`INSERT INTO requests VALUES (1, 'balance', true, `+selectAmount+`)`,
 		formatDynamic(`UPDATE accounts SET balance = 105 WHERE id = 2; `+doubleBalance),
@@ -209,4 +222,28 @@ func TestOverwriteRuleCoversConstantsThatTriggersChange(t *testing.T) {
 		`UPDATE logins SET recovery_code = encode(gen_random_bytes(16), 'hex')`,
 		formatDynamic(`UPDATE logins SET id = id`),
 	})
+}
+
+func TestOverwriteRuleKnownBugs(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE TABLE products (id serial PRIMARY KEY, attributes jsonb, price int);
+		CREATE UNIQUE INDEX ON products ((attributes ->> 'sku'));
+		INSERT INTO products (attributes, price) VALUES ('{"sku": "a"}', 1)`)
+	for _, test := range []struct {
+		name, source, customerWrite string
+		expectsRefusal              bool
+	}{
+		{"a selected constant that hidden code computes with", formatDynamic(`SELECT apply(1, 'balance', false, 1 + ` + selectAmount + `)`), changeBoth, true},
+		{
+			"an unrelated insert after a delete, under an index on an arbitrary expression",
+			`DELETE FROM products; INSERT INTO products (attributes, price) VALUES ('{"sku": "b"}', 1)`, `UPDATE products SET price = 2`, false,
+		},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			isRefused := f.findOverwrite(t, test.source, test.customerWrite, 0) != nil
+			require.NotEqual(t, test.expectsRefusal, isRefused, "the bug is fixed: move this case to a regular test")
+			t.Skip("expected failure: the overwrite rule misjudges " + test.name)
+		})
+	}
 }

@@ -47,9 +47,21 @@ func (c *column) mergeConstants(other *column) {
 }
 
 func addLiterals(literals, added []syntax.Literal) []syntax.Literal {
+	const maxSearchedCount = 8
+	if len(literals) == 0 {
+		return slices.Clip(added)
+	}
 	literals = slices.Clip(literals)
+	isListed := func(literal syntax.Literal) bool { return slices.Contains(literals, literal) }
+	if len(added) > maxSearchedCount {
+		listed := make(map[syntax.Literal]bool, len(literals))
+		for _, literal := range literals {
+			listed[literal] = true
+		}
+		isListed = func(literal syntax.Literal) bool { return listed[literal] }
+	}
 	for _, literal := range added {
-		if !slices.Contains(literals, literal) {
+		if !isListed(literal) {
 			literals = append(literals, literal)
 		}
 	}
@@ -183,6 +195,7 @@ func (a *analyzer) assignConstants(output *relation, env environment) {
 			a.refutedProofs[proof] = true
 		}
 		variable.assignConstants(field, source)
+		a.recordSelectedConstants(variable, env)
 	}
 	if returned := fragment.Node.GetReturnStmt(); returned != nil {
 		output = &relation{columns: []*column{a.describeValue(returned.Returnval, env)}}
@@ -217,6 +230,29 @@ func (a *analyzer) recordResult(output *relation, env environment) {
 		result.mergeConstants(previous)
 	}
 	a.siteResults[env.site] = result
+	a.recordSelectedConstants(result, env)
+}
+
+// recordSelectedConstants records the constants of value if the code selects among them. Hidden writes can get any of those.
+func (a *analyzer) recordSelectedConstants(value *column, env environment) {
+	if known := a.selectedConstants[env.site]; value.isConstant && len(value.constants) > 1 && len(known) < maxConstants {
+		a.selectedConstants[env.site] = addLiterals(known, value.constants)
+	}
+}
+
+// recordCaseConstants is recordSelectedConstants for the literals of node, if that is a CASE.
+func (a *analyzer) recordCaseConstants(node any, env environment) {
+	expression, isCase := node.(*pg.CaseExpr)
+	if !isCase || !a.tracesConstants {
+		return
+	}
+	value := &column{isConstant: true}
+	for _, result := range syntax.ListResults(&pg.Node{Node: &pg.Node_CaseExpr{CaseExpr: expression}}) {
+		if literal, isLiteral := syntax.GetLiteral(result); isLiteral {
+			value.constants = append(value.constants, literal)
+		}
+	}
+	a.recordSelectedConstants(value, env)
 }
 
 // recordStoredConstants records that the column name of table gets value.

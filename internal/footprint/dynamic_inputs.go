@@ -81,14 +81,15 @@ func (a *analyzer) recordTemplate(text *pg.Node, usingValues []*column, env envi
 		return false
 	}
 	for _, statement := range statements {
-		syntax.VisitAssignments(statement.Node, func(assignment *pg.ResTarget) {
-			if !syntax.Contains(syntax.GetAssignedValue(assignment.Val), isData) {
-				return
+		syntax.Walk(statement.Node, func(node any) bool { a.recordCaseConstants(node, env); return true })
+		for _, assignment := range syntax.ListAssignments(statement.Node) {
+			if !syntax.Contains(assignment.Value, isData) {
+				continue
 			}
-			if input.dataColumns = addNames(input.dataColumns, assignment.Name); strings.Contains(assignment.Name, placeholderPrefix) {
+			if input.dataColumns = addNames(input.dataColumns, assignment.Column); strings.Contains(assignment.Column, placeholderPrefix) {
 				input.dataColumns = addNames(input.dataColumns, "*")
 			}
-		})
+		}
 	}
 	if len(input.dataColumns)+len(input.parameters) > 0 {
 		a.dynamicInputs = append(a.dynamicInputs, input)

@@ -20,6 +20,7 @@ var (
 func (a *analyzer) readExpression(root any, env environment) {
 	syntax.Walk(root, func(node any) bool {
 		a.readsUser = a.readsUser || isUserNode(node)
+		a.recordCaseConstants(node, env)
 		if env.provesReads && isFilteredAggregate(node) {
 			conditional := env
 			conditional.provesReads = false

@@ -7,9 +7,13 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint/trace"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
+
+// maxListedLiterals limits BlindWrite.Literals over all writes. Beyond it, any new value counts as a constant.
+const maxListedLiterals = 100_000
 
 type statementColumn struct {
 	statementIndex int
@@ -37,11 +41,12 @@ func (s literalColumnSet) addAssignment(column statementColumn, added literalCol
 
 // listLiteralWrites returns a write for each of columns that can get a constant, and whose old value a.BlindWrites does not protect by itself.
 func (a *Analysis) listLiteralWrites(columns literalColumnSet, isTraced bool) (writes []BlindWrite) {
+	untraced, literalCount := a.indexUntracedWrites(), 0
 	for _, column := range slices.SortedFunc(maps.Keys(columns), compareStatementColumns) {
 		merged, root := columns[column], a.catalog.GetTable(column.rootOID)
-		isHidden := a.hasHiddenWritesIn(column.statementIndex)
-		isUntraced := slices.ContainsFunc(a.BlindWrites, func(write BlindWrite) bool {
-			return write.StatementIndex == column.statementIndex && write.Kind == BlindUntraced && write.CanReach(root) && slices.Contains(write.Columns, column.name)
+		isHidden := untraced.isHidden(column.statementIndex)
+		isUntraced := slices.ContainsFunc(untraced[column.statementIndex], func(write BlindWrite) bool {
+			return write.CanReach(root) && slices.Contains(write.Columns, column.name)
 		})
 		if !isHidden && (isTraced || !isUntraced) || !merged.hasUnknownConstant && len(merged.literals) == 0 {
 			continue
@@ -50,8 +55,8 @@ func (a *Analysis) listLiteralWrites(columns literalColumnSet, isTraced bool) (w
 			StatementIndex: column.statementIndex, Table: root.QualifiedName, Columns: []string{column.name}, Kind: BlindUntraced,
 			HasLiteralValues: true, MayBeRelative: merged.hasOtherValue || isHidden && !isTraced, IsTraced: isTraced,
 		}
-		if write.MayBeRelative {
-			write.Literals = merged.literals
+		if write.MayBeRelative && literalCount < maxListedLiterals {
+			write.Literals, literalCount = merged.literals, literalCount+len(merged.literals)
 		}
 		writes = append(writes, write)
 	}
@@ -62,8 +67,49 @@ func compareStatementColumns(left, right statementColumn) int {
 	return cmp.Or(left.statementIndex-right.statementIndex, cmp.Compare(left.rootOID, right.rootOID), cmp.Compare(left.name, right.name))
 }
 
-func (a *Analysis) hasHiddenWritesIn(statementIndex int) bool {
-	return slices.ContainsFunc(a.BlindWrites, func(write BlindWrite) bool { return write.Table == "" && write.StatementIndex == statementIndex })
+// untracedWrites has the writes of the kind BlindUntraced by StatementIndex.
+type untracedWrites map[int][]BlindWrite
+
+func (a *Analysis) indexUntracedWrites() untracedWrites {
+	index := untracedWrites{}
+	for _, write := range a.BlindWrites {
+		if write.Kind == BlindUntraced {
+			index[write.StatementIndex] = append(index[write.StatementIndex], write)
+		}
+	}
+	return index
+}
+
+func (u untracedWrites) isHidden(statementIndex int) bool {
+	return slices.ContainsFunc(u[statementIndex], func(write BlindWrite) bool { return write.Table == "" })
+}
+
+// listHiddenLiteralWrites returns, for each statement with hidden writes, the constants among which its visible code selects.
+func (a *analyzer) listHiddenLiteralWrites(untraced untracedWrites) (writes []BlindWrite) {
+	literals := map[int][]syntax.Literal{}
+	for _, current := range a.sites {
+		for _, origin := range current.origins {
+			if constants := a.selectedConstants[current]; len(constants) > 0 && origin.Part == PartChange {
+				literals[origin.Index] = addLiterals(literals[origin.Index], constants)
+			}
+		}
+	}
+	var triggerLiterals []syntax.Literal
+	for _, statementIndex := range slices.Sorted(maps.Keys(literals)) {
+		if untraced.isHidden(statementIndex) {
+			writes = append(writes, BlindWrite{StatementIndex: statementIndex, Literals: literals[statementIndex]})
+		}
+		if len(triggerLiterals) < maxConstants {
+			triggerLiterals = addLiterals(triggerLiterals, literals[statementIndex])
+		}
+	}
+	if len(triggerLiterals) > 0 && untraced.isHidden(InTrigger) {
+		writes = append(writes, BlindWrite{StatementIndex: InTrigger, Literals: triggerLiterals})
+	}
+	for index := range writes {
+		writes[index].Kind, writes[index].HasLiteralValues, writes[index].MayBeRelative = BlindUntraced, true, true
+	}
+	return writes
 }
 
 // listConstantColumns returns the assignments that a pass with tracesConstants has found.
@@ -108,8 +154,9 @@ func (a *analyzer) listFallbackWrites() (writes []BlindWrite) {
 			}
 		}
 	}
+	untraced := a.indexUntracedWrites()
 	for _, column := range slices.SortedFunc(maps.Keys(columns), compareStatementColumns) {
-		if merged := columns[column]; !merged.hasOtherValue && !merged.hasUnknownConstant && !a.hasHiddenWritesIn(column.statementIndex) {
+		if merged := columns[column]; !merged.hasOtherValue && !merged.hasUnknownConstant && !untraced.isHidden(column.statementIndex) {
 			writes = append(writes, BlindWrite{
 				StatementIndex: column.statementIndex, Table: a.catalog.GetTable(column.rootOID).QualifiedName, Columns: []string{column.name},
 				Kind: BlindUntraced, Literals: merged.literals, IsOtherwiseCurrent: true,
@@ -119,52 +166,69 @@ func (a *analyzer) listFallbackWrites() (writes []BlindWrite) {
 	return writes
 }
 
-// ListTracedLiteralWrites returns the literal writes that the trace has observed in statements with hidden writes.
+// ListTracedLiteralWrites returns what the trace has observed about the values of statements with hidden writes.
 func (a *Analysis) ListTracedLiteralWrites() []BlindWrite {
 	if a.tracer == nil {
 		return nil
 	}
-	columns := literalColumnSet{}
-	// firstReaders has the first part that reads a column. The name "*" stands for all.
-	firstReaders := map[tableColumn]Origin{}
+	// isRead has the columns that a statement's queries read. The name "*" stands for all.
+	isRead := map[statementColumn]bool{}
+	a.visitTracedScans(func(query *trace.Query, scan *trace.Scan, table *catalog.Table, origin Origin) {
+		for _, name := range listReadColumns(query, scan) {
+			isRead[statementColumn{origin.Index, tableColumn{table.RootOID, name}}] = true
+		}
+	})
+	columns, isBlind := literalColumnSet{}, map[statementColumn]bool{}
+	a.visitTracedScans(func(query *trace.Query, scan *trace.Scan, table *catalog.Table, origin Origin) {
+		for name, assignment := range query.Assignments {
+			if !scan.IsTarget || table.FindColumn(name) < 0 {
+				continue
+			}
+			column := tableColumn{table.RootOID, name}
+			described := literalColumn{hasOtherValue: true}
+			// Code that has read the column can have computed a literal from it.
+			mayBeComputed := isRead[statementColumn{origin.Index, column}] || isRead[statementColumn{origin.Index, tableColumn{table.RootOID, "*"}}]
+			if !mayBeComputed && !a.hasDataInput(origin, name) {
+				described = a.describeTracedAssignment(query, name, origin)
+			}
+			for _, key := range []statementColumn{{origin.Index, column}, {InTrigger, column}} {
+				columns.addAssignment(key, described)
+				isBlind[key] = isBlind[key] || assignment.HasBlindValue
+			}
+		}
+	})
+	writes, untraced := a.listLiteralWrites(columns, true), a.indexUntracedWrites()
+	for _, column := range slices.SortedFunc(maps.Keys(isBlind), compareStatementColumns) {
+		hasLiterals := slices.ContainsFunc(untraced[column.statementIndex], func(write BlindWrite) bool { return write.Table == "" && write.HasLiteralValues })
+		if hasLiterals && !isBlind[column] {
+			writes = append(writes, BlindWrite{
+				StatementIndex: column.statementIndex, Table: a.catalog.GetTable(column.rootOID).QualifiedName, Columns: []string{column.name},
+				Kind: BlindUntraced, ReadsOldValue: true,
+			})
+		}
+	}
+	return writes
+}
+
+// visitTracedScans calls visit with each scan of a table by a query of the change.
+func (a *Analysis) visitTracedScans(visit func(query *trace.Query, scan *trace.Scan, table *catalog.Table, origin Origin)) {
 	for _, query := range a.tracer.recorder.Queries {
 		if query.Label == deferredLabel || query.IsInternal || a.tracer.origins[query.Label].Part != PartChange {
 			continue
 		}
-		origin := a.tracer.origins[query.Label]
-		for _, scan := range query.Scans {
-			table := a.catalog.FindTable(scan.Schema, scan.Name)
-			if table == nil {
-				continue
-			}
-			for _, name := range listReadColumns(query, scan) {
-				if _, isListed := firstReaders[tableColumn{table.RootOID, name}]; !isListed {
-					firstReaders[tableColumn{table.RootOID, name}] = origin
-				}
-			}
-			for name := range query.Assignments {
-				if scan.IsTarget && table.FindColumn(name) >= 0 {
-					assignment := a.describeTracedAssignment(query, name, origin)
-					columns.addAssignment(statementColumn{origin.Index, tableColumn{table.RootOID, name}}, assignment)
-					columns.addAssignment(statementColumn{InTrigger, tableColumn{table.RootOID, name}}, assignment)
-				}
+		scans := slices.Clip(query.Scans)
+		for _, target := range query.Upserts {
+			scans = append(scans, &trace.Scan{Relation: target, IsTarget: true})
+		}
+		for _, scan := range scans {
+			if table := a.catalog.FindTable(scan.Schema, scan.Name); table != nil {
+				visit(query, scan, table, a.tracer.origins[query.Label])
 			}
 		}
 	}
-	// The code can have computed a literal from a value that it read.
-	maps.DeleteFunc(columns, func(column statementColumn, _ literalColumn) bool {
-		return slices.ContainsFunc([]string{column.name, "*"}, func(name string) bool {
-			reader, isRead := firstReaders[tableColumn{column.rootOID, name}]
-			return isRead && (reader.Index <= column.statementIndex || column.statementIndex == InTrigger)
-		})
-	})
-	return a.listLiteralWrites(columns, true)
 }
 
 func (a *Analysis) describeTracedAssignment(query *trace.Query, name string, origin Origin) literalColumn {
-	if a.hasDataInput(origin, name) {
-		return literalColumn{hasOtherValue: true}
-	}
 	assignment := query.Assignments[name]
 	described := literalColumn{query.AssignedLiterals[name], assignment.HasConstantExpression, assignment.HasComputedValue}
 	for _, number := range assignment.ParameterNumbers {
@@ -178,16 +242,11 @@ func (a *Analysis) describeTracedAssignment(query *trace.Query, name string, ori
 	return described
 }
 
-// listReadColumns returns the names by which query can read the rows of scan. A relative update passes its column's value to nothing else.
+// listReadColumns returns the names by which query can pass on values of scan. An update passes none of a column that it assigns.
 func listReadColumns(query *trace.Query, scan *trace.Scan) (names []string) {
-	references := slices.DeleteFunc(slices.Concat(query.References, query.LockedReferences), func(reference trace.Reference) bool {
-		return scan.IsTarget && query.Assignments[reference.Name].HasComputedValue
-	})
-	for _, condition := range query.Conditions {
-		references = append(references, condition.References...)
-	}
-	for _, reference := range references {
-		if reference.Alias == "" || reference.Alias == scan.Alias {
+	for _, reference := range slices.Concat(query.References, query.LockedReferences) {
+		isAssigned := scan.IsTarget && query.Assignments[reference.Name].HasComputedValue
+		if !isAssigned && (reference.Alias == "" || reference.Alias == scan.Alias) {
 			names = addNames(names, reference.Name)
 		}
 	}

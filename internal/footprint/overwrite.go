@@ -47,6 +47,8 @@ type BlindWrite struct {
 	Literals      []syntax.Literal `json:"literals,omitempty"`
 	// IsTraced is true if Literals has only those of one execution.
 	IsTraced bool `json:"is_traced,omitempty"`
+	// ReadsOldValue is true if each traced assignment read or tested the old value. The Literals of a write to any table then do not apply.
+	ReadsOldValue bool `json:"reads_old_value,omitempty"`
 	// IsOtherwiseCurrent is true if each blind write of the statement to the column has one of Literals, or follows from current data.
 	IsOtherwiseCurrent bool `json:"is_otherwise_current,omitempty"`
 }

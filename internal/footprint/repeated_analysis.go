@@ -57,12 +57,15 @@ type valueFlow struct {
 	// storedConstants has those that the change writes. constantVersions counts their changes, by root OID.
 	storedConstants  map[tableColumn][]syntax.Literal
 	constantVersions map[uint32]int
+	// selectedConstants has those among which the code of a site selects.
+	selectedConstants map[*site][]syntax.Literal
 }
 
 func newValueFlow() valueFlow {
 	return valueFlow{
 		storedReads: map[tableColumn][]*storedRead{}, cursorReaders: map[cursorKey][]*access{}, functionSites: map[uint32]*site{},
 		siteResults: map[*site]*column{}, storedConstants: map[tableColumn][]syntax.Literal{}, constantVersions: map[uint32]int{},
+		selectedConstants: map[*site][]syntax.Literal{},
 	}
 }
 
@@ -102,7 +105,8 @@ func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.Fi
 	if err != nil {
 		return nil, err
 	}
-	a.BlindWrites, a.dynamicInputs = append(a.BlindWrites, a.listLiteralWrites(traced.listConstantColumns(), false)...), traced.dynamicInputs
+	a.BlindWrites = slices.Concat(a.BlindWrites, a.listLiteralWrites(traced.listConstantColumns(), false), traced.listHiddenLiteralWrites(a.indexUntracedWrites()))
+	a.dynamicInputs = traced.dynamicInputs
 	return a, nil
 }
 

@@ -17,9 +17,11 @@ const (
 
 // Assignment describes the values of one column in the SET clauses of a text, besides plain literals.
 type Assignment struct {
-	// HasConstantExpression is true for operators on literals, and HasComputedValue for a column, a call or a subquery.
+	// HasConstantExpression is true for operators on literals, and HasComputedValue for a column, a call, a subquery or a guarded value.
 	HasConstantExpression, HasComputedValue bool
-	ParameterNumbers                        []int32
+	// HasBlindValue is true if some row can get a value without a read of the old one.
+	HasBlindValue    bool
+	ParameterNumbers []int32
 }
 
 // assignmentSet has [Query.Assignments] and [Query.AssignedLiterals] of one text.
@@ -30,7 +32,7 @@ type assignmentSet struct {
 
 // findAssignments parses the text of query, because a plan does not name the columns that it assigns.
 func (r *Recorder) findAssignments(query *Query) assignmentSet {
-	if !r.countsScans || !slices.ContainsFunc(query.Scans, func(scan *Scan) bool { return scan.IsTarget }) {
+	if !r.countsScans || len(query.Upserts) == 0 && !slices.ContainsFunc(query.Scans, func(scan *Scan) bool { return scan.IsTarget }) {
 		return assignmentSet{}
 	}
 	assignments, isParsed := r.assignmentsBySQL[query.sql]
@@ -59,21 +61,24 @@ func parseAssignments(sql string) assignmentSet {
 	set := assignmentSet{map[string]Assignment{}, map[string][]syntax.Literal{}}
 	statements, _ := syntax.Parse(sql) // A text that cannot be parsed proves no literal.
 	for _, statement := range statements {
-		syntax.VisitAssignments(statement.Node, set.addAssignment)
+		for _, target := range syntax.ListAssignments(statement.Node) {
+			set.addAssignment(target)
+		}
 	}
 	return set
 }
 
-func (s assignmentSet) addAssignment(target *pg.ResTarget) {
-	assignment, value := s.assignments[target.Name], syntax.GetAssignedValue(target.Val)
-	isRelative := syntax.RefersTo(value, target.Name)
-	for _, result := range syntax.ListResults(value) {
+func (s assignmentSet) addAssignment(target syntax.Assignment) {
+	assignment := s.assignments[target.Column]
+	isRelative := readsColumn(target.Value, target) || hasColumn(target.Condition, target)
+	assignment.HasBlindValue = assignment.HasBlindValue || !isRelative
+	for _, result := range syntax.ListResults(target.Value) {
 		literal, isLiteral := syntax.GetLiteral(result)
 		switch {
 		case isRelative || syntax.Contains(result, isComputedNode):
 			assignment.HasComputedValue = true
 		case isLiteral:
-			s.literals[target.Name] = append(s.literals[target.Name], literal)
+			s.literals[target.Column] = append(s.literals[target.Column], literal)
 		default:
 			parameterCount := len(assignment.ParameterNumbers)
 			syntax.Walk(result, func(node any) bool {
@@ -85,7 +90,36 @@ func (s assignmentSet) addAssignment(target *pg.ResTarget) {
 			assignment.HasConstantExpression = assignment.HasConstantExpression || len(assignment.ParameterNumbers) == parameterCount
 		}
 	}
-	s.assignments[target.Name] = assignment
+	s.assignments[target.Column] = assignment
+}
+
+// readsColumn reports whether value reads the column of target in a condition, or whichever result it selects.
+func readsColumn(value *pg.Node, target syntax.Assignment) bool {
+	if arguments := value.GetCoalesceExpr().GetArgs(); len(arguments) > 0 {
+		return readsColumn(arguments[0], target)
+	}
+	expression := value.GetCaseExpr()
+	if expression == nil {
+		return hasColumn(value, target)
+	}
+	isTested, isAlwaysRead := hasColumn(expression.Arg, target), readsColumn(expression.Defresult, target)
+	for _, branch := range expression.Args {
+		isTested = isTested || hasColumn(branch.GetCaseWhen().Expr, target)
+		isAlwaysRead = isAlwaysRead && readsColumn(branch.GetCaseWhen().Result, target)
+	}
+	return isTested || isAlwaysRead
+}
+
+// hasColumn reports whether root names the column of target outside its scalar subqueries.
+func hasColumn(root *pg.Node, target syntax.Assignment) (isFound bool) {
+	syntax.Walk(root, func(node any) bool {
+		reference, _ := node.(*pg.ColumnRef)
+		link, _ := node.(*pg.SubLink)
+		qualifier, name := syntax.SplitName(reference.GetFields())
+		isFound = isFound || name == target.Column && (qualifier == "" || qualifier == target.Qualifier)
+		return link.GetSubLinkType() != pg.SubLinkType_EXPR_SUBLINK
+	})
+	return isFound
 }
 
 func isComputedNode(node any) bool {

@@ -150,6 +150,9 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 		return nil, fmt.Errorf("a plan has a node of type %q", reader.unknownType)
 	}
 	if len(reader.query.Scans)+len(reader.query.Collisions) == 0 {
+		if len(reader.query.Upserts) > 0 {
+			return &Query{Upserts: reader.query.Upserts, sql: report.SQL}, nil
+		}
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
 	reader.query.sql = report.SQL
@@ -287,6 +290,9 @@ func (r *planReader) addInsert(node *planNode) {
 		return
 	}
 	r.ignoredAliases = append(r.ignoredAliases, node.Alias)
+	if node.Resolution == "UPDATE" {
+		r.query.Upserts = append(r.query.Upserts, node.Relation)
+	}
 	if node.CollisionCount > 0 && (node.Resolution != "UPDATE" || node.ConflictFilter != "") {
 		r.query.Collisions = append(r.query.Collisions, node.Relation)
 	}

@@ -31,6 +31,8 @@ type Query struct {
 	FunctionNames []string
 	// Collisions lists the tables in which ON CONFLICT found a row that it may not have written.
 	Collisions []Relation
+	// Upserts lists the targets of ON CONFLICT DO UPDATE.
+	Upserts []Relation
 	// Assignments has the columns of the SET clauses, and AssignedLiterals their plain literals
 	// in all executions. They are set only by a recorder that counts scans.
 	Assignments      map[string]Assignment

@@ -3,6 +3,7 @@ package syntax
 // This file finds the values that an assignment or a conditional expression can have.
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -64,25 +65,41 @@ func ListResults(node *pg.Node) (results []*pg.Node) {
 	return slices.Clip(results)
 }
 
-// VisitAssignments calls visit with each assignment of the SET clauses in root.
-func VisitAssignments(root any, visit func(assignment *pg.ResTarget)) {
+// Assignment is one item of a SET clause.
+type Assignment struct {
+	Column string
+	// Value is the result of [GetAssignedValue], and Condition that of the clause or nil.
+	Value, Condition *pg.Node
+	// Qualifier is the name by which they refer to the written table.
+	Qualifier string
+}
+
+// ListAssignments returns those of all statements in root.
+func ListAssignments(root any) (assignments []Assignment) {
+	add := func(table *pg.RangeVar, targets []*pg.Node, condition *pg.Node) {
+		for _, target := range targets {
+			assignments = append(assignments, Assignment{
+				Column: target.GetResTarget().GetName(), Value: GetAssignedValue(target.GetResTarget().GetVal()), Condition: condition,
+				Qualifier: cmp.Or(table.GetAlias().GetAliasname(), table.GetRelname()),
+			})
+		}
+	}
 	Walk(root, func(node any) bool {
-		var targets []*pg.Node
 		switch node := node.(type) {
 		case *pg.UpdateStmt:
-			targets = node.TargetList
-		case *pg.OnConflictClause:
-			targets = node.TargetList
-		case *pg.MergeWhenClause:
-			if node.CommandType == pg.CmdType_CMD_UPDATE {
-				targets = node.TargetList
+			add(node.Relation, node.TargetList, node.WhereClause)
+		case *pg.InsertStmt:
+			add(node.Relation, node.OnConflictClause.GetTargetList(), node.OnConflictClause.GetWhereClause())
+		case *pg.MergeStmt:
+			for _, item := range node.MergeWhenClauses {
+				if clause := item.GetMergeWhenClause(); clause.CommandType == pg.CmdType_CMD_UPDATE {
+					add(node.Relation, clause.TargetList, pg.MakeListNode([]*pg.Node{node.JoinCondition, clause.Condition}))
+				}
 			}
-		}
-		for _, target := range targets {
-			visit(target.GetResTarget())
 		}
 		return true
 	})
+	return assignments
 }
 
 // GetAssignedValue returns one column's part of "SET (a, b) = (1, 2)".
