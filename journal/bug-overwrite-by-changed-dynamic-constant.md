@@ -1,10 +1,10 @@
-# A constant in dynamic SQL differed from the rehearsal's, and passed
+# A constant differed from the rehearsal's, and passed
 
-Found by reading the code.
+Found by reading the code, and by an independent model tester.
 
 ## How it showed
 
-Dynamic SQL set a balance to 105 or 110, depending on another table. A customer changed both, and the landing replaced the balance.
+Dynamic SQL, or a function's argument, set a balance to 105 or 110, depending on another table. A customer changed both, and the landing replaced the balance.
 
 ## Cause
 
@@ -12,21 +12,27 @@ The rule took another new value as evidence that the write was relative.
 
 ## Fix
 
-That is no evidence if the statement assigns only literals and parameters to the column, and the change has not read it. The analysis finds this
-where it knows the text. Otherwise the rehearsal's trace has the text that ran.
+That is evidence only if data can flow into the value. A further pass of the analysis follows constants through variables, arguments, results, staged rows and
+`USING`. A write without data is refused if it changes a value that a customer changed. Where one statement has both kinds of assignment, the new value decides:
+it passes if it is none of the constants, or if it adds the same amount as in the rehearsal.
+
+For code that the analysis cannot see, the rehearsal's trace has the literals of each `SET` clause. The constants among which the visible code selects count there too.
 
 ## Failed attempts
 
-Marking the column for all rows of the statement refused rows in which it was not assigned. The write must change the value.
+- Marking the column for all rows of the statement refused rows in which it was not assigned. The write must change the value.
+- Exempting a column that any earlier statement had read let a read of another row hide a constant. The property test found that.
+- Counting every parameter of `EXECUTE` as a constant refused `USING now()`, also in triggers. A parameter now has the source of its argument.
+
+The statement's text in the capture trigger's context was considered, and not built. It cannot tell two statements of one string apart, or the branches of a `CASE`.
 
 ## Cost
 
-A computed value, such as a total or the time, that dynamic SQL passes as a literal or a parameter is refused if a customer changed the column.
-The trace parses each distinct update of opaque code.
+A file with a write that the analysis cannot prove is analysed once more. The trace parses each distinct update and upsert of opaque code. Neither time is measured.
+A trigger that selects a status among constants is refused if a customer changed that status and the landing changes it again.
 
-The bug remains if one statement also updates the column relatively, if the constant is the argument of a function, or if the trace misses the update.
-Two executions cannot tell those from a relative update, which must land.
+The bug remains if code that the analysis cannot see computes with the selected constant, and passes the result on in a variable.
 
 ## Test
 
-`TestOverwriteRuleCoversChangedDynamicConstants` in internal/execution. `TestOverwriteRuleKnownBugs` has the first two remaining cases.
+`TestOverwriteRuleCoversChangedDynamicConstants`, `TestOverwriteRuleFollowsSelectedConstants` and `TestOverwriteRulePassesDynamicTimes` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining case.

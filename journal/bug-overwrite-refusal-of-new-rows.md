@@ -13,7 +13,8 @@ The analysis classified these writes as blind, and a blind write needs a counter
 
 ## Fix
 
-A further analysis resolves names by a top-level `SET search_path`, unless other code can change the path. It parses such a variable of a `DO` block as a record.
+A further analysis resolves names by a top-level `SET search_path`, unless other code can change the path. It parses such a variable of a `DO` block or a stored function as a record.
+`WHERE CURRENT OF` has the reads of its cursor's condition, and of the fetched fields that the code uses.
 `ctid` counts as a key. A trigger's `INTO` is classified
 by its value, and a column that every update computes from other columns is derived. A guard also covers what a trigger makes of the new value.
 
@@ -27,9 +28,8 @@ Treating every ambiguous name after hidden code as hidden would have refused rel
 
 One more analysis for such a file.
 
-A stored function that assigns a field of a `%ROWTYPE` variable cannot be parsed, so its guarded backfill is still refused in a new row. So are one by `WHERE CURRENT OF`, and a relative update
-after `SET search_path` in a file that also has hidden writes.
+A relative update after `SET search_path`, in a file that also has hidden writes, is still refused in a new row.
 
 ## Test
 
-`TestOverwriteRuleFollowsSearchPath` and `TestOverwriteRulePassesGuardedBackfills` in internal/execution. `TestOverwriteRuleKnownBugs` has the first two remaining cases.
+`TestOverwriteRuleFollowsSearchPath`, `TestOverwriteRulePassesGuardedBackfills` and `TestOverwriteRulePassesCursorAndRowTypeGuards` in internal/execution.

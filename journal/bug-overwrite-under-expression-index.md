@@ -12,16 +12,17 @@ Rows were paired only by the text of plain unique keys.
 
 ## Fix
 
-In a table with such an index, or with a custom equality or an index on one partition, an insert of a new row counts as replacing each unpaired deleted row.
+In a table with such an index, or with a custom equality or an index on one partition, an insert of a new row counts as replacing each unpaired deleted row with which it can collide.
+Two rows cannot if they differ in a plain column of the index, or by more than case and spaces in one under `lower`, `upper`, `trim` or `citext`.
 
 ## Failed attempts
 
-None.
+At first any new row replaced every deleted one, which refused unrelated inserts. `pg_get_indexdef` would lock each table while the catalog is loaded, so the node tree is read.
 
 ## Cost
 
-There, a file that deletes a row that a customer changed, and then inserts an unrelated row of constants, is refused. `shadow` declines it.
+Under any other expression, a file that deletes a row that a customer changed, and then inserts an unrelated row of constants, is refused. `shadow` declines a delete and an insert under all these indexes.
 
 ## Test
 
-`TestOverwriteRuleCoversInexactUniqueKeys` in internal/execution.
+`TestOverwriteRuleCoversInexactUniqueKeys` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining refusal.
