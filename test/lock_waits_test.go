@@ -26,7 +26,8 @@ const (
 
 	backendsQuery = `
 		SELECT pid, application_name, coalesce(query_start, backend_start), coalesce(xact_start, backend_start), coalesce(wait_event_type, ''), left(query, 80),
-		  backend_xid IS NOT NULL, CASE WHEN wait_event_type = 'Lock' THEN pg_blocking_pids(pid) END
+		  pid IN (SELECT pid FROM pg_locks JOIN pg_class c ON c.oid = relation WHERE relnamespace = 'public'::regnamespace),
+		  CASE WHEN wait_event_type = 'Lock' THEN pg_blocking_pids(pid) END
 		FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()`
 )
 
@@ -38,7 +39,7 @@ type backend struct {
 	TransactionStart time.Time
 	WaitEventType    string
 	Query            string
-	HasTransactionID bool
+	HasTableLock     bool
 	BlockerPIDs      []int32
 }
 
@@ -82,8 +83,10 @@ type attributedWait struct {
 // lockWaitSampler measures each attributedWait, less the time for which its blocker or a watchdog
 // lacked a CPU or waited for a process that may have. P5's limit therefore applies on any machine.
 type lockWaitSampler struct {
-	// writingSampleCount counts the samples in which a landing or a staging session had a transaction ID.
-	writingSampleCount atomic.Int64
+	// lockingSampleCount counts the samples in which a landing or a staging session had a lock on a user's table.
+	lockingSampleCount atomic.Int64
+	// blockingSampleCount counts those with an attributedWait.
+	blockingSampleCount atomic.Int64
 
 	mutex        sync.Mutex
 	durations    map[attributedWait]time.Duration
@@ -121,8 +124,8 @@ func (s *lockWaitSampler) addSample(backends []backend, startedAt time.Time) {
 	states := map[int32]schedulerState{}
 	var openWaits []attributedWait
 	for _, blocker := range backends {
-		if blocker.HasTransactionID && (blocker.ApplicationName == "pgland_landing" || blocker.ApplicationName == "pgland_shadow") {
-			s.writingSampleCount.Add(1)
+		if blocker.HasTableLock && (blocker.ApplicationName == "pgland_landing" || blocker.ApplicationName == "pgland_shadow") {
+			s.lockingSampleCount.Add(1)
 		}
 		if !blocker.isProduct() {
 			continue
@@ -137,6 +140,7 @@ func (s *lockWaitSampler) addSample(backends []backend, startedAt time.Time) {
 			openWaits = append(openWaits, wait)
 		}
 	}
+	s.blockingSampleCount.Add(min(int64(len(openWaits)), 1))
 	s.sampledAt, s.openWaits, s.states = startedAt, openWaits, states
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ import (
 
 var (
 	faultSeed       = flag.Uint64("faults.seed", 1, "the seed of TestServerFaultsAtRandomMomentsBlockNoCustomer")
-	faultRoundCount = flag.Int("faults.rounds", 1, "its number of landings for each strategy and kind of fault")
+	faultRoundCount = flag.Int("faults.rounds", 2, "its number of landings for each strategy and kind of fault")
 )
 
 const (
@@ -112,6 +113,12 @@ func TestServerFaultsAtRandomMomentsBlockNoCustomer(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
+	source := fmt.Sprintf(`UPDATE members SET points = points + 1 WHERE id <= %d;`, lastID)
+	migrationGap := 3 * time.Second
+	if strategy != model.StrategyShadow {
+		source += `SELECT pg_sleep(0.008)` // Customers then wait for most attempts.
+		migrationGap = 600 * time.Millisecond
+	}
 	options := devclustertest.NewOptions(t)
 	options.NodeCount = 1
 	// The default fence_timeout applies on any machine.
@@ -127,15 +134,22 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	for stream := range uint64(3) {
 		traffic.startSession(h.GetAppURL(), stream, 15*time.Millisecond, generateWrite)
 	}
-	traffic.startSession(h.GetDatabaseURL(), 3, 600*time.Millisecond, generateMigration)
+	var isMigrating atomic.Bool
+	traffic.startSession(h.GetDatabaseURL(), 3, migrationGap, func(random *rand.Rand) string {
+		if !isMigrating.Load() {
+			return ""
+		}
+		return generateMigration(random)
+	})
 
 	faults := []func(){
 		func() {
-			require.NoError(t, server.Pause())
+			require.NoError(t, server.SignalMainProcess(syscall.SIGSTOP))
 			time.Sleep(pauseDuration)
-			require.NoError(t, server.Resume())
+			require.NoError(t, server.SignalMainProcess(syscall.SIGCONT))
 		},
 		func() {
+			require.NoError(t, server.SignalMainProcess(syscall.SIGKILL))
 			require.NoError(t, server.Kill(h.ctx))
 			require.NoError(t, server.Start(h.ctx, environment))
 		},
@@ -143,8 +157,11 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	}
 	random := rand.New(rand.NewPCG(*faultSeed, uint64(lastID)))
 	landingCount, faultCount := 0, 0
-	for index := range *faultRoundCount * len(faults) {
-		rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: fmt.Sprintf(`UPDATE members SET points = points + 1 WHERE id <= %d`, lastID)}, nil)
+	hasUsedStrategy := false
+	for index := 0; index < *faultRoundCount*len(faults) || !hasUsedStrategy || faultCount == 0; index++ {
+		// Migrations can end staging so often that every proposal lands in place.
+		isMigrating.Store(index < *faultRoundCount*len(faults))
+		rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
 		require.NoError(t, err)
 		landing := &pendingLanding{done: make(chan struct{})}
 		go func() {
@@ -152,9 +169,10 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 			landing.proposal, landing.err = h.api.Land(h.ctx, rehearsed.ID, nil)
 		}()
 		for range faultsPerLanding {
-			// Counting samples puts the fault into one of the landing's transactions, whatever the machine's speed.
-			faultSampleCount := sampler.writingSampleCount.Load() + 1 + random.Int64N(int64(10+lastID/40))
-			for sampler.writingSampleCount.Load() < faultSampleCount && !landing.isDone() {
+			// Counting samples puts the fault into a transaction that has locks, whatever the machine's speed.
+			lockingCount := sampler.lockingSampleCount.Load() + 1 + random.Int64N(int64(20+lastID/20))
+			blockingCount := sampler.blockingSampleCount.Load() + 1 + random.Int64N(2)
+			for sampler.lockingSampleCount.Load() < lockingCount && sampler.blockingSampleCount.Load() < blockingCount && !landing.isDone() {
 				time.Sleep(waitSampleInterval / 4)
 			}
 			if !landing.isDone() {
@@ -170,6 +188,7 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 		if landing.proposal.Reason != model.ReasonContention {
 			landing.requireOutcome(t, "")
 			landingCount++
+			hasUsedStrategy = hasUsedStrategy || landing.proposal.Strategy == strategy
 		}
 		t.Log(landing.proposal.Strategy, landing.proposal.State, "after", len(landing.proposal.Attempts), "recorded attempts")
 	}
@@ -178,8 +197,6 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	t.Logf("seed %d: %d faults, %d landings, %d statements, %d waits; the longest took %s: %s",
 		*faultSeed, faultCount, landingCount, traffic.statementCount.Load(), waitCount, longest, description)
 	assert.LessOrEqual(t, longest, verify.DefaultMaxCustomerWait, description)
-	assert.Positive(t, faultCount)
-	assert.Positive(t, h.queryInteger(`SELECT count(*) FROM pgland.proposals WHERE state = 'landed' AND strategy = $1`, strategy))
 	assert.Zero(t, h.queryInteger(`SELECT count(*) FROM members WHERE points <> CASE WHEN id <= $1 THEN $2 ELSE 0 END`, lastID, landingCount))
 	assert.Zero(t, h.queryInteger(`SELECT (SELECT sum(balance) FROM members)::bigint - (SELECT count(*) FROM visits)`))
 }
