@@ -182,7 +182,7 @@ func TestCompositeKeysAreLockedWithoutTheGate(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE limits (card int, kind text, amount int, PRIMARY KEY (card, kind));
 		INSERT INTO limits VALUES (1, 'day', 0), (1, 'month', 0), (2, 'day', 0), (2, 'month', 0);`)
 	request := f.prepare(`UPDATE limits SET amount = amount + 1 WHERE card = 1 AND kind = 'day'; UPDATE limits SET amount = amount + 1 WHERE card = 2 AND kind = 'month'`)
-	f.write(`BEGIN; UPDATE limits SET amount = 5 WHERE card = 1 AND kind = 'month'; SET CONSTRAINTS ALL IMMEDIATE`)
+	f.write(`BEGIN; UPDATE limits SET amount = 5 WHERE card = 1 AND kind = 'month'; SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE`) // This holds the gate.
 	_, err := f.lander.NewLanding(request).Attempt(t.Context())
 	require.NoError(t, err)
 }
