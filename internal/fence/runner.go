@@ -51,6 +51,8 @@ type Load interface {
 	WaitForDrain(ctx context.Context, failureCount int) error
 	// WaitForRowQueues returns when no hot row has a backlog.
 	WaitForRowQueues(ctx context.Context) error
+	// WaitForOldWriters returns when a long transaction would not extend a customer's.
+	WaitForOldWriters(ctx context.Context) error
 	// HasHotRow reports whether an open transaction would slow a row for which customers queue.
 	HasHotRow() bool
 }
@@ -158,6 +160,8 @@ type Transaction struct {
 	// LockWait is added to the time that the transaction may wait for one lock while
 	// no customer waits for it.
 	LockWait time.Duration
+	// IsLong is true if the transaction has other work than a fence.
+	IsLong bool
 }
 
 // Run calls body inside a guarded transaction, and rolls back unless body has
@@ -172,7 +176,12 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 		return err
 	}
 	defer r.watchdogs.release(watchdog)
-	err = r.waitForRowQueues(ctx)
+	if transaction.IsLong && r.Load != nil {
+		err = r.Load.WaitForOldWriters(ctx)
+	}
+	if err == nil {
+		err = r.waitForRowQueues(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -134,6 +134,8 @@ func (*drainCounter) FindLockingObstacle() string { return "" }
 
 func (*drainCounter) WaitForRowQueues(context.Context) error { return nil }
 
+func (*drainCounter) WaitForOldWriters(context.Context) error { return nil }
+
 func (*drainCounter) HasHotRow() bool { return false }
 
 func (c *drainCounter) WaitForDrain(context.Context, int) error {

@@ -11,6 +11,9 @@ const (
 	// queueLengthSQL counts the statements that wait for a row, except behind a long transaction.
 	queueLengthSQL = `count(*) FILTER (WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple') AND query_start > now() - interval '100ms')`
 	queueQuery     = `SELECT ` + queueLengthSQL + ` FROM ` + customerStatementsSQL
+	// hasOldWriterSQL omits a transaction that is too old to be expected to end soon.
+	hasOldWriterSQL = `EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_xid IS NOT NULL AND backend_type = 'client backend'
+		AND NOT starts_with(application_name, 'pgland_') AND now() - xact_start BETWEEN interval '200ms' AND interval '2s')`
 	// queuePollInterval is shorter than most idle periods of a hot row.
 	queuePollInterval = 2 * time.Millisecond
 	// Without a queue in the samples of queueWindow, no row is hot enough to build a backlog.
@@ -42,10 +45,7 @@ func (m *Monitor) waitForShortQueues(ctx context.Context, pollCount int) error {
 	shortCount := 0
 	for startedAt := time.Now(); time.Since(startedAt) < maxDrainWait; {
 		var length int
-		// pgx would close the connection if ctx ended.
-		queryContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
-		err := m.pool.QueryRow(queryContext, queueQuery).Scan(&length)
-		cancel()
+		err := m.queryValue(ctx, queueQuery, &length)
 		if shortCount++; length > usualLength {
 			shortCount = 0
 		}
@@ -58,6 +58,41 @@ func (m *Monitor) waitForShortQueues(ctx context.Context, pollCount int) error {
 		}
 	}
 	return nil
+}
+
+// WaitForOldWriters precedes a long transaction. Beside a hot row, it waits up to maxDrainWait while a customer's
+// write transaction is unusually old. The watchdog's snapshot would keep that transaction's ID from its start to
+// the landing's end, so the row's versions would stay for the sum of both durations.
+func (m *Monitor) WaitForOldWriters(ctx context.Context) error {
+	history := m.getHistory()
+	oldWriterCount := 0
+	for _, sample := range history.samples {
+		if sample.HasOldWriter {
+			oldWriterCount++
+		}
+	}
+	if !m.HasHotRow() || oldWriterCount > len(history.samples)/2 {
+		return nil
+	}
+	for startedAt := time.Now(); time.Since(startedAt) < maxDrainWait; {
+		var hasOldWriter bool
+		err := m.queryValue(ctx, `SELECT `+hasOldWriterSQL, &hasOldWriter)
+		if err != nil || !hasOldWriter {
+			return ctx.Err()
+		}
+		err = clock.Sleep(ctx, drainPollInterval)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queryValue ignores the end of ctx, at which pgx would close the connection.
+func (m *Monitor) queryValue(ctx context.Context, sql string, value any) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+	defer cancel()
+	return m.pool.QueryRow(ctx, sql).Scan(value)
 }
 
 // HasHotRow reports whether customers often queue for a row. An open transaction then lowers that row's throughput.

@@ -18,8 +18,10 @@ const (
 	// maxBuiltRows is the size of a leaf up to which its indexes are built from the
 	// staged rows. That is much cheaper than filling them row by row, but holds a
 	// snapshot for a few seconds at this size, which slows a hot row.
-	maxBuiltRows   = 20_000_000
-	vacuumInterval = time.Second
+	maxBuiltRows = 20_000_000
+	// maxHotBuiltRows replaces it beside a hot row. Such a build takes about a second.
+	maxHotBuiltRows = 2_000_000
+	vacuumInterval  = time.Second
 )
 
 // indexFacts describes an index that PostgreSQL maintains, of a table or one of its partitions.
@@ -92,11 +94,15 @@ func (x indexFacts) formatHasEntry() string {
 
 // listIndexes returns the indexes of t's leaves that staging fills, and those that are built
 // afterwards. A conflict is resolved by key, so it needs every unique index.
-func (t *table) listIndexes() (filledOIDs, builtOIDs []uint32) {
+func (t *table) listIndexes(hasHotRow bool) (filledOIDs, builtOIDs []uint32) {
+	maxRowCount := int64(maxBuiltRows)
+	if hasHotRow {
+		maxRowCount = maxHotBuiltRows
+	}
 	for _, index := range t.facts.Indexes {
 		switch {
 		case !slices.ContainsFunc(t.leaves, func(leaf *catalog.Table) bool { return leaf.OID == index.TableOID }):
-		case t.facts.Leaves[index.TableOID].RowCount > maxBuiltRows || (t.canHaveStaleConflict() && t.enforcesIndex(index.OID)):
+		case t.facts.Leaves[index.TableOID].RowCount > maxRowCount || (t.canHaveStaleConflict() && t.enforcesIndex(index.OID)):
 			filledOIDs = append(filledOIDs, index.OID)
 		default:
 			builtOIDs = append(builtOIDs, index.OID)
@@ -109,7 +115,7 @@ func (t *table) listIndexes() (filledOIDs, builtOIDs []uint32) {
 func (j *job) buildIndexes(ctx context.Context, limiter *throttle) error {
 	keys := &pgx.Batch{}
 	for _, t := range j.listSwappedTables() {
-		_, builtOIDs := t.listIndexes()
+		_, builtOIDs := t.listIndexes(j.progress.hasHotRow)
 		for _, oid := range builtOIDs {
 			err := limiter.wait(ctx, 0, 0)
 			if err != nil {

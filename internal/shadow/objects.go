@@ -21,6 +21,7 @@ func (j *job) createObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	j.progress.hasHotRow = j.stager.Load.HasHotRow()
 	j.bindScripts()
 	err = j.runWithoutBacklog(ctx, j.createJobTables)
 	if err != nil {
@@ -65,7 +66,7 @@ func (j *job) queueCopy(batch *pgx.Batch, t *table) {
 	for _, leaf := range t.leaves {
 		batch.Queue(`SELECT pgland_shadow.create_copy($1, $2::oid, $3)`, j.id, leaf.OID, t.Key)
 	}
-	filledOIDs, _ := t.listIndexes()
+	filledOIDs, _ := t.listIndexes(j.progress.hasHotRow)
 	for _, oid := range filledOIDs {
 		batch.Queue(createIndexSQL, j.id, oid, t.enforcesIndex(oid), 0)
 	}

@@ -16,7 +16,7 @@ import (
 
 // The kinds of rows in progress_J.
 const (
-	// progressStart has the transaction's time, needsAllLeaves and the plan's digest.
+	// progressStart has the transaction's time, needsAllLeaves, the plan's digest and hasHotRow.
 	progressStart = "start"
 	// progressRange has the bounds of a staged range, and progressUnit follows the last of a unit.
 	progressRange = "range"
@@ -28,10 +28,12 @@ const (
 	progressKeys   = "keys"
 )
 
-// progress is the state of an adopted job. It is empty for a new one.
+// progress is the state of an adopted job. A new one has only hasHotRow.
 type progress struct {
 	now        time.Time
 	planDigest string
+	// hasHotRow is that of load.Monitor when the job's objects were created.
+	hasHotRow bool
 	// isStaged and ranges are by the unit's number.
 	isStaged map[int]bool
 	ranges   map[int][]keyRange
@@ -67,6 +69,7 @@ func (j *job) adoptJob(ctx context.Context) error {
 		case progressStart:
 			j.needsAllLeaves = *texts[1] == "true"
 			j.progress.planDigest = *texts[2]
+			j.progress.hasHotRow = len(texts) > 3 && *texts[3] == "true"
 			return j.progress.now.UnmarshalText([]byte(*texts[0]))
 		case progressRange:
 			j.progress.ranges[number] = append(j.progress.ranges[number], keyRange{texts[0], texts[1]})
@@ -102,7 +105,8 @@ func (j *job) recordStart(ctx context.Context) error {
 		return err
 	}
 	batch := j.beginBatch()
-	batch.queueProgress(progressStart, 0, new(j.now.Format(time.RFC3339Nano)), new(strconv.FormatBool(j.needsAllLeaves)), new(j.computePlanDigest()))
+	batch.queueProgress(progressStart, 0, new(j.now.Format(time.RFC3339Nano)), new(strconv.FormatBool(j.needsAllLeaves)), new(j.computePlanDigest()),
+		new(strconv.FormatBool(j.progress.hasHotRow)))
 	batch.queueProgress(progressRound, 0, &j.repairedSnapshot)
 	return batch.commit(ctx, j.workers[0])
 }
