@@ -185,8 +185,8 @@ func (v *validator) validateFunction(statement *pg.Node, context validationConte
 		switch {
 		case element.Defname == "language" && language != "sql" && language != "plpgsql":
 			return newError(line, "temporary functions must be in sql or plpgsql, found language %.60q", language)
-		case element.Defname == "set" && checkSetting(element.Arg.GetVariableSetStmt().Name) != "":
-			return newError(line, "%s", checkSetting(element.Arg.GetVariableSetStmt().Name))
+		case element.Defname == "set" && checkSet(element.Arg.GetVariableSetStmt()) != "":
+			return newError(line, "%s", checkSet(element.Arg.GetVariableSetStmt()))
 		}
 	}
 	return v.validateBody(function.Options, context, func() (*syntax.Procedure, error) {
@@ -226,6 +226,9 @@ func (v *validator) validateBody(options []*pg.Node, context validationContext, 
 	if err != nil { // The body may be valid; the rehearsal decides.
 		body, _ := syntax.GetDoBlock(&pg.DoStmt{Args: options})
 		return v.validateUnparsedBody(body, line, context)
+	}
+	if message := checkVariableTypes(procedure.Variables); message != "" {
+		return newError(line, "%s", message)
 	}
 	if procedure.TransactionControlLine > 0 {
 		return newError(line+procedure.TransactionControlLine-1, transactionMessage)

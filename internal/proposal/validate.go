@@ -87,7 +87,7 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 		if node.Kind == pg.VariableSetKind_VAR_RESET_ALL {
 			return "RESET ALL is not allowed: it would reset settings that pgland controls"
 		}
-		return checkSetting(node.Name)
+		return checkSet(node)
 	case *pg.DeclareCursorStmt:
 		return selectMessage(syntax.IsHeldCursor(node), "cursors WITH HOLD are not allowed: they run at commit")
 	case *pg.TransactionStmt:
@@ -132,6 +132,10 @@ func (v *validator) checkNode(node any, context validationContext) string {
 	case *pg.TypeName:
 		schema, _ := syntax.SplitName(node.Names)
 		return checkSchema(schema)
+	case *pg.A_Indirection:
+		return checkFieldNames(node.Indirection)
+	case *pg.ColumnRef:
+		return checkFieldNames(node.Fields[1:])
 	case *pg.CallStmt:
 		return checkFunction(node.Funccall)
 	case *pg.FuncCall:
@@ -159,7 +163,7 @@ func checkFunction(call *pg.FuncCall) string {
 		if !isConstant {
 			return "the first argument of set_config must be a string literal"
 		}
-		return checkSetting(setting)
+		return checkSetConfig(setting, call.Args)
 	}
 	if schema == serviceSchema && slices.Contains(assertionFunctions, name) {
 		return ""
