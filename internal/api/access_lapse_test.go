@@ -87,3 +87,22 @@ func TestKeysAndValuesOfRefusalsFollowCurrentPrivileges(t *testing.T) {
 	require.NoError(t, err)
 	assert.NotContains(t, encodeJSON(t, proposal), value)
 }
+
+func TestTableWithTheSameNameRevealsNoEarlierRows(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	id := f.storeVerdict(t, nil)
+	countSamples := func() int {
+		proposal, err := f.client.GetProposal(t.Context(), id)
+		require.NoError(t, err)
+		return len(proposal.Rehearsal.Result.Tables[0].Samples) + len(proposal.Verdict.Result.Tables[0].Samples)
+	}
+	f.Exec(t, `ALTER TABLE accounts ADD note text; TRUNCATE accounts CASCADE`)
+	require.Equal(t, 2, countSamples())
+	f.Exec(t, `ALTER TABLE accounts OWNER TO CURRENT_USER; ALTER TABLE accounts RENAME TO old_accounts; SET ROLE app; CREATE TABLE accounts (id int)`)
+	require.Zero(t, countSamples())
+
+	// The OIDs of a database that was loaded from a dump mean nothing.
+	f.Exec(t, `UPDATE pgland.rehearsals SET report = jsonb_set(report, '{database_identity}', '"other"')`)
+	assert.Equal(t, 2, countSamples())
+}

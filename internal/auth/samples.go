@@ -18,7 +18,7 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 	if len(removals) == 0 {
 		return nil
 	}
-	readableNames, err := ListReadableTables(ctx, database, proposal.Role, slices.Collect(maps.Keys(removals)))
+	readableNames, err := ListReadableTables(ctx, database, proposal, slices.Collect(maps.Keys(removals)))
 	if err != nil {
 		return err
 	}
@@ -67,15 +67,16 @@ func listRemovals(proposal *model.Proposal) map[string][]func() {
 	return removals
 }
 
-// ListReadableTables returns those of the qualified names of which role can now read every row and column.
-func ListReadableTables(ctx context.Context, database catalog.Querier, role string, names []string) (readableNames []string, err error) {
+// ListReadableTables returns those of the qualified names of which the proposal's role can now read every
+// row and column. It omits a name that meant another table in a rehearsal of the proposal.
+func ListReadableTables(ctx context.Context, database catalog.Querier, proposal *model.Proposal, names []string) (readableNames []string, err error) {
 	err = database.QueryRow(ctx, `
-		SELECT array_agg(name) FROM unnest((SELECT $1::text[])) name
-		WHERE (
-		  SELECT pgland.can_role_read_table(r.oid, c.oid)
-		  FROM pg_catalog.pg_class c, pg_catalog.pg_roles r
-		  WHERE c.relname = (parse_ident(name))[2]::name AND c.relnamespace = to_regnamespace(quote_ident((parse_ident(name))[1])) AND r.rolname = $2)`,
-		names, role).Scan(&readableNames)
+		SELECT array_agg(name) FROM unnest((SELECT $1::text[])) name, pgland.find_table_oid(name) table_oid
+		WHERE (SELECT pgland.can_role_read_table(r.oid, table_oid) FROM pg_catalog.pg_roles r WHERE r.rolname = $2 AND table_oid IS NOT NULL)
+		  AND NOT EXISTS (
+		    SELECT FROM pgland.rehearsals WHERE proposal_id = $3 AND report -> 'table_oids' ? name
+		      AND (report -> 'table_oids' ->> name)::oid IS DISTINCT FROM table_oid AND report ->> 'database_identity' = pgland.get_database_identity())`,
+		names, proposal.Role, proposal.ID).Scan(&readableNames)
 	if err != nil {
 		return nil, fmt.Errorf("check the privileges on sampled tables: %w", err)
 	}

@@ -26,3 +26,20 @@ BEGIN
   PERFORM pgland.require_secret(secret);
   INSERT INTO pgland.row_chunks VALUES (proposal, 'landing', chunk_number, chunk);
 END $$;
+
+-- A report names its tables, and another table can take such a name later. This adds their OIDs.
+CREATE OR REPLACE FUNCTION pgland.add_table_oids() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  NEW.report := NEW.report || jsonb_build_object('database_identity', pgland.get_database_identity(), 'table_oids', (
+    SELECT jsonb_object_agg(name #>> '{}', pgland.find_table_oid(name #>> '{}'))
+    FROM jsonb_array_elements(jsonb_path_query_array(NEW.report, '$.result.tables[*].table') || jsonb_path_query_array(NEW.report, '$.read_tables[*]')) name
+    WHERE jsonb_typeof(name) = 'string'));
+  RETURN NEW;
+END $$;
+
+CREATE TRIGGER add_table_oids BEFORE INSERT ON pgland.rehearsals FOR EACH ROW EXECUTE FUNCTION pgland.add_table_oids();
+
+-- Unlike to_regclass, this needs no privilege on the schema.
+CREATE OR REPLACE FUNCTION pgland.find_table_oid(qualified_name text) RETURNS oid LANGUAGE sql STABLE
+RETURN (SELECT oid FROM pg_class
+        WHERE relname = (parse_ident(qualified_name))[2]::name AND relnamespace = to_regnamespace(quote_ident((parse_ident(qualified_name))[1])));
