@@ -14,6 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 // connectNewRole creates a login, and executes grantFormat with its name.
@@ -98,13 +99,26 @@ func TestTablesAreRestoredBesidePgland(t *testing.T) {
 	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), countUnenrolledSQL))
 }
 
-// This is expected to fail: pg_dump locks pgland's tables, which needs a privilege on them.
 func TestOwnerWithForcedRowSecurityDumpsTheSchema(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, `CREATE TABLE documents (id int PRIMARY KEY); ALTER TABLE documents ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
-	output, err := runAs(t, database.Database, installtest.AppRole, "pg_dump", "--schema-only", "--exclude-schema=pgland*")
+	output, err := runAs(t, database.Database, installtest.AppRole, "pg_dump", "--schema-only")
 	require.NoError(t, err, output)
-	output, _ = runAs(t, database.Database, installtest.AppRole, "pg_dump", "--schema-only")
-	require.Contains(t, output, "permission denied", "the known failure is gone: require success here")
-	t.Skip("expected failure: ", output)
+
+	owner := pgtest.Connect(t, database.AppURL)
+	tables := pgtest.QueryValue[[]string](t, owner, `
+		SELECT array_agg(oid::regclass::text) FROM pg_class
+		WHERE relkind = 'r' AND relnamespace::regnamespace::text LIKE 'pgland%' AND relname NOT IN ('gate', 'commit_tickets', 'deferred_tickets', 'logins')`)
+	require.Contains(t, tables, "pgland.tokens")
+	for _, table := range tables {
+		for _, format := range []string{`TABLE %s`, `INSERT INTO %s DEFAULT VALUES`, `DELETE FROM %s`, `DO 'BEGIN LOCK %s IN SHARE MODE; END'`} {
+			_, err := owner.Exec(t.Context(), fmt.Sprintf(format, table))
+			assert.Equal(t, "42501", sqlstate.GetCode(err), "%s: %v", fmt.Sprintf(format, table), err)
+		}
+	}
+
+	database.Exec(t, `CREATE TABLE secrets (id int)`)
+	database.Install(t)
+	assert.False(t, pgtest.QueryValue[bool](t, owner, `SELECT has_table_privilege('pgland.tokens', 'INSERT')`))
+	require.NoError(t, install.Uninstall(t.Context(), database.AdminURL, true))
 }

@@ -4,6 +4,10 @@
 -- table, and so could dump the database before pgland was installed, therefore
 -- becomes a member of a role that can read pgland's tables. Their sample rows show
 -- it nothing new, and they hold no credential in a usable form.
+--
+-- A dump of the schema alone only locks each table, which the privilege INSERT permits. A role that
+-- row security restricts therefore becomes a member of a role with that privilege and no other.
+-- The triggers of 98_table_guards.sql reject its inserts.
 
 -- Roles are shared by the databases of a cluster, so each database has its own.
 -- A membership, unlike a privilege, does not keep its holder from being dropped.
@@ -21,40 +25,72 @@ BEGIN
       AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e');
 END $$;
 
+-- Makes members the only members of group_role.
+CREATE OR REPLACE FUNCTION pgland.set_members(group_role regrole, members oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  statement text;
+BEGIN
+  FOR statement IN
+    SELECT CASE WHEN member IS NULL THEN format('GRANT %s TO %s WITH INHERIT TRUE, SET FALSE', group_role, expected::regrole)
+                ELSE format('REVOKE %s FROM %s', group_role, member::regrole) END
+    FROM unnest(members) expected FULL JOIN (SELECT member FROM pg_auth_members WHERE roleid = group_role) actual ON member = expected
+    WHERE member IS NULL OR expected IS NULL
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+END $$;
+
+-- The role exists only in a cluster that has needed it, because a dump names it.
+CREATE OR REPLACE FUNCTION pgland.set_schema_dump_members(members oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  role_name text := pgland.get_dump_role() || '_schema';
+  target regclass;
+BEGIN
+  IF to_regrole(role_name) IS NULL THEN
+    IF members IS NULL THEN
+      RETURN;
+    END IF;
+    EXECUTE format('CREATE ROLE %I', role_name);
+  END IF;
+  FOR target IN
+    SELECT oid FROM pg_class
+    WHERE CASE WHEN relkind = 'r' AND pgland.is_installed_object(relnamespace, relname) THEN NOT has_table_privilege(role_name, oid, 'INSERT') END
+  LOOP
+    EXECUTE format('GRANT INSERT ON %s TO %I', target, role_name);
+  END LOOP;
+  PERFORM pgland.set_members(role_name::regrole, members);
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland.update_dump_members() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
-  dump_role regrole := pgland.get_dump_role()::text::regrole;
-  statement text;
+  row_readers oid[];
+  schema_readers oid[];
 BEGIN
   IF session_user <> 'pgland' AND NOT current_setting('is_superuser')::boolean THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
-  FOR statement IN
-    WITH tables AS MATERIALIZED (
-      SELECT * FROM pgland.list_dumped_tables()
-    ), owners AS MATERIALIZED (
-      SELECT relowner FROM tables UNION SELECT datdba FROM pg_database WHERE datname = current_database()
-    ), bypassing_roles AS MATERIALIZED (
-      -- A member inherits the dump role, but not BYPASSRLS.
-      SELECT r.oid FROM pg_roles r WHERE rolbypassrls AND NOT EXISTS (
-        SELECT FROM pg_roles m WHERE NOT m.rolbypassrls AND pg_has_role(m.oid, r.oid, 'USAGE') AND NOT pg_has_role(m.oid, r.oid, 'SET'))
-    ), readers AS (
-      SELECT r.oid FROM pg_roles r
-      WHERE NOT starts_with(rolname, 'pgland')
-        AND (NOT pg_has_role(r.oid, 'pg_read_all_data', 'USAGE') OR NOT (rolsuper OR rolbypassrls) AND EXISTS (SELECT FROM tables WHERE relrowsecurity))
-        AND (r.oid IN (TABLE owners) OR r.oid >= 16384 AND EXISTS (TABLE tables))
-        AND NOT EXISTS (
-          SELECT FROM tables t WHERE has_table_privilege(r.oid, t.oid, 'SELECT') IS FALSE
-            OR has_schema_privilege(r.oid, relnamespace, 'USAGE') IS FALSE
-            OR relrowsecurity AND r.oid NOT IN (TABLE bypassing_roles) AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE'))))
-    SELECT CASE WHEN member IS NULL THEN format('GRANT %s TO %s WITH INHERIT TRUE, SET FALSE', dump_role, readers.oid::regrole)
-                ELSE format('REVOKE %s FROM %s', dump_role, member::regrole) END
-    FROM readers FULL JOIN (SELECT member FROM pg_auth_members WHERE roleid = dump_role) members ON member = readers.oid
-    WHERE member IS NULL OR readers.oid IS NULL
-  LOOP
-    EXECUTE statement;
-  END LOOP;
+  WITH tables AS MATERIALIZED (
+    SELECT * FROM pgland.list_dumped_tables()
+  ), owners AS MATERIALIZED (
+    SELECT relowner FROM tables UNION SELECT datdba FROM pg_database WHERE datname = current_database()
+  ), bypassing_roles AS MATERIALIZED (
+    -- A member inherits the dump role, but not BYPASSRLS.
+    SELECT r.oid FROM pg_roles r WHERE rolbypassrls AND NOT EXISTS (
+      SELECT FROM pg_roles m WHERE NOT m.rolbypassrls AND pg_has_role(m.oid, r.oid, 'USAGE') AND NOT pg_has_role(m.oid, r.oid, 'SET'))
+  ), readers AS MATERIALIZED (
+    SELECT r.oid, EXISTS (
+      SELECT FROM tables
+      WHERE relrowsecurity AND r.oid NOT IN (TABLE bypassing_roles) AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE'))) AS is_restricted
+    FROM pg_roles r
+    WHERE NOT starts_with(rolname, 'pgland')
+      AND (NOT pg_has_role(r.oid, 'pg_read_all_data', 'USAGE') OR NOT (rolsuper OR rolbypassrls) AND EXISTS (SELECT FROM tables WHERE relrowsecurity))
+      AND (r.oid IN (TABLE owners) OR r.oid >= 16384 AND EXISTS (TABLE tables))
+      AND NOT EXISTS (
+        SELECT FROM tables t WHERE has_table_privilege(r.oid, t.oid, 'SELECT') IS FALSE OR has_schema_privilege(r.oid, relnamespace, 'USAGE') IS FALSE))
+  SELECT array_agg(oid) FILTER (WHERE NOT is_restricted), array_agg(oid) FILTER (WHERE is_restricted AND NOT pg_has_role(oid, 'pg_read_all_data', 'USAGE'))
+  INTO row_readers, schema_readers FROM readers;
+  PERFORM pgland.set_members(pgland.get_dump_role()::text::regrole, row_readers), pgland.set_schema_dump_members(schema_readers);
   PERFORM pgland.update_key_share_security();
 END $$;
 
