@@ -83,7 +83,7 @@ BEGIN
       SELECT FROM tables
       WHERE relrowsecurity AND r.oid NOT IN (TABLE bypassing_roles) AND (relforcerowsecurity OR NOT pg_has_role(r.oid, relowner, 'USAGE'))) AS is_restricted
     FROM pg_roles r
-    WHERE NOT starts_with(rolname, 'pgland')
+    WHERE NOT starts_with(rolname, 'pgland') AND rolname <> 'pg_database_owner' -- PostgreSQL lets that role join no other.
       AND (NOT pg_has_role(r.oid, 'pg_read_all_data', 'USAGE') OR NOT (rolsuper OR rolbypassrls) AND EXISTS (SELECT FROM tables WHERE relrowsecurity))
       AND (r.oid IN (TABLE owners) OR r.oid >= 16384 AND EXISTS (TABLE tables))
       AND NOT EXISTS (
