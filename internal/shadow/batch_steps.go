@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,7 +32,9 @@ func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, 
 			return err
 		}
 		b.job.restoreTableNames(refusal)
-		if refusal.Reason == model.ReasonSQLError && !isCausedByRow(refusal.SQLState) {
+		// A table's constraint is violated only by a row that the step writes.
+		mayBeEager := slices.Contains(b.job.eagerSteps, step.Step) && (failure == nil || failure.TableName == "")
+		if refusal.Reason == model.ReasonSQLError && (!isCausedByRow(refusal.SQLState) || mayBeEager) {
 			declination := newDeclination("that fails: %s", refusal.Message)
 			declination.SQLState = refusal.SQLState
 			return declination

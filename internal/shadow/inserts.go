@@ -35,6 +35,7 @@ func (p *planner) addInsert(ctx context.Context, added write, target *table) err
 	}
 	err := p.inspectInsert(ctx, target, listedColumns, countNodes[*pg.SetToDefault](insert) > 0)
 	rows := insert.SelectStmt.GetSelectStmt().GetValuesLists()
+	target.isOrdered = target.isOrdered || len(rows) > 1
 	switch {
 	case err != nil:
 		return err
@@ -79,7 +80,8 @@ func (p *planner) addConstantInsert(ctx context.Context, added write, target *ta
 	if err != nil {
 		return err
 	}
-	target.isOrdered = target.isLocal
+	// A function such as generate_series returns its rows in order.
+	target.isOrdered = target.isOrdered || target.isLocal || len(added.node.GetInsertStmt().SelectStmt.GetSelectStmt().GetFromClause()) > 0
 	return p.addPlacedInsert(ctx, placed, traits, listedColumns, map[string]string{})
 }
 
@@ -88,7 +90,7 @@ func (p *planner) addSelectedInsert(ctx context.Context, added write, target *ta
 	if err != nil {
 		return err
 	}
-	err = p.keepOrder(analyzed, target)
+	err = p.keepOrder(ctx, analyzed, target)
 	if err != nil {
 		return err
 	}
@@ -123,14 +125,19 @@ func (p *planner) addSelectedInsert(ctx context.Context, added write, target *ta
 }
 
 // keepOrder makes an insert indivisible if it generates values in the order of ORDER BY.
-func (p *planner) keepOrder(analyzed *analyzedSQL, target *table) error {
+func (p *planner) keepOrder(ctx context.Context, analyzed *analyzedSQL, target *table) error {
 	const remedy = "Remove ORDER BY if the order does not matter."
-	readsOrderedRows := slices.ContainsFunc(analyzed.ListReads(), func(read *relational.Read) bool {
-		return p.locals[read.OID] != nil && p.locals[read.OID].isSorted
-	})
+	readsOrderedRows := p.readsSortedRows(analyzed)
 	target.isSorted = target.isSorted || (target.isLocal && (analyzed.IsOrdered || readsOrderedRows))
 	target.isOrdered = target.isOrdered || analyzed.IsOrdered || readsOrderedRows
 	generatesValues := analyzed.traits.GeneratesValues || len(target.generatedDefaults) > 0
+	if !generatesValues && (analyzed.IsOrdered || readsOrderedRows) {
+		var err error
+		generatesValues, err = p.hasGeneratingTrigger(ctx, target)
+		if err != nil {
+			return err
+		}
+	}
 	analyzed.isIndivisible = generatesValues && analyzed.IsOrdered
 	switch {
 	case analyzed.isIndivisible && p.expected.getWrites(target.Table).Inserted > maxOrderedRows:

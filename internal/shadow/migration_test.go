@@ -1,6 +1,7 @@
 package shadow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -136,4 +137,22 @@ func TestGuardOutlastsTheReplacedTable(t *testing.T) {
 	f.write(`ALTER TABLE items DROP tier; DROP TYPE tier`)
 	_, err := reader.Exec(t.Context(), `SELECT sum(value) FROM items`)
 	require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
+}
+
+// The cleanup has renamed the table's TOAST table, and has not committed, when the customer drops the table.
+func TestTableCanBeDroppedDuringTheCleanup(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL})
+	require.NoError(t, f.landAndStop(incrementSQL).Close(t.Context()))
+	cleanup, customer := pgtest.Connect(t, f.ServiceURL), pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, cleanup, `SELECT pgland_shadow.detach_job(1)`)
+	pgtest.Execute(t, cleanup, `BEGIN; SELECT pgland_shadow.drop_job(1)`)
+	dropped := make(chan error, 1)
+	isWaitingSQL := fmt.Sprintf(`pg_blocking_pids(%d) <> '{}'`, customer.PgConn().PID())
+	go func() {
+		_, err := customer.Exec(t.Context(), `DROP TABLE items`)
+		dropped <- err
+	}()
+	f.waitUntil(isWaitingSQL)
+	pgtest.Execute(t, cleanup, `COMMIT`)
+	require.NoError(t, pgtest.ReceiveValue(t, dropped))
 }

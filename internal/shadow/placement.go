@@ -99,6 +99,9 @@ func (p *planner) analyze(ctx context.Context, sql string, isCheck bool) (*analy
 	if err == nil {
 		analyzed.Division, err = relational.Divide(tree)
 	}
+	if err == nil {
+		err = p.inspectEvaluation(analyzed, texts, analysis.Functions)
+	}
 	return analyzed, err
 }
 

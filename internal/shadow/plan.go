@@ -35,6 +35,8 @@ type plan struct {
 	routine.Traits
 	// settings are those that the proposal has changed, by name.
 	settings map[string]string
+	// eagerSteps have a subquery that staging can evaluate for more rows than PostgreSQL does.
+	eagerSteps []execution.Step
 	// mirrorObstacle, if set, is why no write can be mirrored.
 	mirrorObstacle string
 	// writeInputs are the derived tables on which written rows depend.

@@ -72,7 +72,7 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 			err = p.addTriggerQuery(ctx, rows, trigger, trigger.Queries[index], assignedColumns)
 		}
 		for index := 0; err == nil && index < len(trigger.Inserts); index++ {
-			err = p.addTriggerInsert(ctx, rows.getOwner(), trigger.Inserts[index], trigger.IsDefiner, mayGenerate)
+			err = p.addTriggerInsert(ctx, rows, trigger.Inserts[index], trigger.IsDefiner, mayGenerate)
 		}
 		for index := 0; err == nil && index < len(trigger.Actions); index++ {
 			err = p.addTriggerAction(ctx, rows, triggerAction{Action: trigger.Actions[index], isBefore: trigger.IsBefore, position: p.getPosition()})
@@ -87,7 +87,7 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 	return nil
 }
 
-func (p *planner) addTriggerInsert(ctx context.Context, owner *unit, insert routine.Insert, isDefiner, mayGenerate bool) error {
+func (p *planner) addTriggerInsert(ctx context.Context, rows piece, insert routine.Insert, isDefiner, mayGenerate bool) error {
 	target, err := p.resolveTarget(ctx, &pg.RangeVar{Schemaname: insert.Target.Schema, Relname: insert.Target.Name})
 	if err == nil {
 		err = p.inspectInsert(ctx, target, insert.Columns, true)
@@ -101,7 +101,8 @@ func (p *planner) addTriggerInsert(ctx context.Context, owner *unit, insert rout
 	if mayGenerate {
 		target.generatedColumns = addDistinct(target.generatedColumns, insert.Columns...)
 	}
-	added, err := p.addInsertedRows(ctx, target, owner, map[string]string{})
+	target.isOrdered = target.isOrdered || rows.table.isOrdered
+	added, err := p.addInsertedRows(ctx, target, rows.getOwner(), map[string]string{})
 	if err != nil {
 		return err
 	}
@@ -170,8 +171,14 @@ func (p *planner) addTriggerAction(ctx context.Context, rows piece, action trigg
 		}
 	}
 	p.triggerActions = addDistinct(p.triggerActions, action)
-	if rows.table.isOrdered && !action.IsAdditive {
-		return obstacle.New(obstacle.UseRanges, "what it does to %s can depend on the order of ORDER BY", action.Target.QualifiedName)
+	if rows.table.isOrdered && rows.fragment != nil {
+		isObserved, err := p.hasObservedColumns(ctx, action)
+		if err != nil {
+			return err
+		}
+		if isObserved || !action.IsAdditive {
+			return obstacle.New(obstacle.UseRanges, "what it does to %s can depend on the order of ORDER BY or VALUES", action.Target.QualifiedName)
+		}
 	}
 	p.addToFragment(action.calls, rows.getOwner(), map[string]string{})
 	return nil

@@ -22,6 +22,20 @@ func TestSeedDeterminesTheScenario(t *testing.T) {
 	}
 }
 
+func TestStagingScenariosHaveValidSyntax(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(testSeedCount) {
+		for _, generated := range GenerateStagingScenario(seed).Cases {
+			sources := append(generated.Setup, generated.FormatFile())
+			for _, transaction := range generated.Transactions {
+				sources = append(sources, transaction.Statements...)
+			}
+			_, err := pg_query.Parse(strings.Join(sources, ";\n"))
+			require.NoError(t, err, "seed %d", seed)
+		}
+	}
+}
+
 // The differential test removes SQL that fails, so it would not notice a production with a syntax error.
 func TestProposalsHaveValidSyntax(t *testing.T) {
 	t.Parallel()

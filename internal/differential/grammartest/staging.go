@@ -3,6 +3,7 @@ package grammartest
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A staging scenario is for the plan "shadow". Its proposals fit that plan, its tables take many batches, and
@@ -125,29 +126,27 @@ func (g *generator) generateStagedWrite() string {
 }
 
 func (g *generator) generateStagingCustomerWrite() string {
-	team := g.drawInteger(1, teamCount)
-	seat := g.drawInteger(1, seatCount)
-	otherSeat := g.drawInteger(1, seatCount)
-	newID := 100 + g.allocateNumber()
+	values := strings.NewReplacer("$team", fmt.Sprint(g.drawInteger(1, teamCount)), "$seat", fmt.Sprint(g.drawInteger(1, seatCount)),
+		"$other", fmt.Sprint(g.drawInteger(1, seatCount)), "$new", fmt.Sprint(100+g.allocateNumber()))
 	templates := slices.Concat(slices.Repeat([]string{
 		// Two seats exchange their values, and all others are rotated or changed at once.
-		"UPDATE seats s SET position = o.position, team_id = o.team_id FROM seats o WHERE (s.id, o.id) IN ((%[2]d, %[3]d), (%[3]d, %[2]d))",
-		"UPDATE seats SET position = position %% 24 + 1",
-		"UPDATE seats SET position = -position WHERE id %% 2 = %[1]d %% 2; UPDATE seats SET position = 25 + position WHERE position < 0",
-		"UPDATE teams SET is_active = NOT is_active, rate = rate + 1 WHERE id %% 4 = %[1]d %% 4",
+		"UPDATE seats s SET position = o.position, team_id = o.team_id FROM seats o WHERE (s.id, o.id) IN (($seat, $other), ($other, $seat))",
+		"UPDATE seats SET position = position % 24 + 1",
+		"UPDATE seats SET position = -position WHERE id % 2 = $team % 2; UPDATE seats SET position = 25 + position WHERE position < 0",
+		"UPDATE teams SET is_active = NOT is_active, rate = rate + 1 WHERE id % 4 = $team % 4",
 	}, 3), []string{
-		"UPDATE seats SET amount = (amount + 3) %% 10 WHERE id %% 3 = %[1]d %% 3",
-		"UPDATE seats SET amount = amount + 1, note = 'changed' WHERE id = %[2]d",
-		"UPDATE seats SET team_id = %[1]d, legacy_team_id = %[1]d WHERE id = %[2]d",
-		"UPDATE seats SET id = -id WHERE id = %[2]d",
-		"DELETE FROM seats WHERE id = %[2]d",
-		"INSERT INTO seats VALUES (%[4]d, %[1]d, %[1]d, %[4]d, %[2]d %% 10, 'added')",
-		"INSERT INTO teams VALUES (%[4]d, %[4]d, false, %[2]d)",
-		"DELETE FROM teams WHERE id = %[1]d",
+		"UPDATE seats SET amount = (amount + 3) % 10 WHERE id % 3 = $team % 3",
+		"UPDATE seats SET amount = amount + 1, note = 'changed' WHERE id = $seat",
+		"UPDATE seats SET team_id = $team, legacy_team_id = $team WHERE id = $seat",
+		"UPDATE seats SET id = -id WHERE id = $seat",
+		"DELETE FROM seats WHERE id = $seat",
+		"INSERT INTO seats VALUES ($new, $team, $team, $new, $seat % 10, 'added')",
+		"INSERT INTO teams VALUES ($new, $new, false, $seat)",
+		"DELETE FROM teams WHERE id = $team",
 		"DELETE FROM teams t WHERE NOT EXISTS (SELECT FROM seats WHERE team_id = t.id)",
-		"UPDATE teams SET code = %[4]d WHERE id = %[1]d; INSERT INTO teams VALUES (%[4]d, %[1]d, true, 1)",
-		"UPDATE tickets SET amount = amount + 1, seat_id = %[2]d WHERE id %% 5 = %[1]d %% 5",
-		"DELETE FROM tickets WHERE id = %[2]d; INSERT INTO tickets VALUES (%[4]d, %[3]d, %[1]d)",
+		"UPDATE teams SET code = $new WHERE id = $team; INSERT INTO teams VALUES ($new, $team, true, 1)",
+		"UPDATE tickets SET amount = amount + 1, seat_id = $seat WHERE id % 5 = $team % 5",
+		"DELETE FROM tickets WHERE id = $seat; INSERT INTO tickets VALUES ($new, $other, $team)",
 	})
-	return fmt.Sprintf(pickItem(g, templates), team, seat, otherSeat, newID)
+	return values.Replace(pickItem(g, templates))
 }

@@ -244,7 +244,7 @@ END $$;
 
 -- Creates the empty shadow table of a leaf, and the index of its marker.
 CREATE OR REPLACE FUNCTION pgland_shadow.create_copy(job bigint, target regclass, key_columns name[]) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET lock_timeout = '500ms' AS $$
 DECLARE
   obstacle text := pgland_shadow.find_obstacle(target, pgland_shadow.get_reading_role(job, target));
   created regclass;
@@ -255,7 +255,8 @@ BEGIN
   created := pgland_shadow.create_table_like(job, target);
   INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, created, pg_relation_filenode(target), pgland_shadow.describe_copy(created));
   EXECUTE format('CREATE INDEX marker_%s_%s ON %s (pgland_marker) WHERE pgland_marker IS NOT NULL', job, target::oid, created);
-  -- A rewrite of the table after the swap needs these names. drop_job restores them.
+  -- A rewrite of the table after the swap needs these names. drop_job restores them, and explains the lock.
+  EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', target);
   UPDATE pg_class SET relname = format('pg_toast_replaced_%s', oid)
     WHERE oid IN (SELECT unnest(ARRAY[indrelid, indexrelid]) FROM pg_class live JOIN pg_index ON indrelid = live.reltoastrelid WHERE live.oid = target);
 END $$;

@@ -231,7 +231,7 @@ BEGIN
 END $$;
 
 -- Drops the remaining objects of a job that has no attachments. It locks no
--- live table, so the time to unlink large files delays nobody.
+-- live table against readers or writers, so the time to unlink large files delays nobody.
 CREATE OR REPLACE FUNCTION pgland_shadow.drop_job(job bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS $$
 DECLARE
@@ -249,7 +249,14 @@ BEGIN
   LOOP
     EXECUTE statement;
   END LOOP;
-  -- A TOAST table that changed sides is still named after the shadow table.
+  -- A TOAST table that changed sides is still named after the shadow table. Without the lock, a customer's
+  -- DROP TABLE could meet the new name, and fail with "tuple concurrently updated".
+  FOR statement IN
+    SELECT format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', oid::regclass) FROM pgland_shadow.relations JOIN pg_class ON oid = live_oid
+    WHERE job_id = job AND kind = 'table' AND reltoastrelid <> 0
+  LOOP
+    EXECUTE statement;
+  END LOOP;
   UPDATE pg_class c SET relname = renamed.new_name
   FROM (SELECT toast.oid, toast.new_name FROM pgland_shadow.relations r JOIN pg_class live ON live.oid = r.live_oid,
           LATERAL (SELECT live.reltoastrelid AS oid, format('pg_toast_%s', live.oid) AS new_name
