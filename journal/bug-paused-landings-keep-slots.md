@@ -6,8 +6,8 @@
 
 **Fix.** It closes its session and releases the slot while it is paused.
 
-**Not done.** A paused `shadow` landing keeps its slot, because its sessions keep repairing. With 100 connections, other `shadow` landings wait for it.
+A paused `shadow` landing also kept its slot, and its claim on its tables, because its sessions keep repairing. It now closes them once another landing needs shadow tables. Its staged rows and logs remain, and it adopts them after the resume.
 
-**Cost.** After a resume, a series may wait for a slot.
+**Cost.** After a resume, a series or a `shadow` landing may wait for a slot. The latter stages again if it cannot be resumed, as after the loss of a leader, or if another landing has swapped its table.
 
-**Tests.** `TestPausedSeriesReleaseTheirConnectionSlots` in `test`. `TestPausedShadowLandingReleasesItsConnectionSlot` is an expected failure.
+**Tests.** `TestPausedSeriesReleaseTheirConnectionSlots` and `TestPausedShadowLandingReleasesItsConnectionSlot` in `test`.

@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -85,7 +84,7 @@ func TestPausedSeriesReleaseTheirConnectionSlots(t *testing.T) {
 	require.EqualValues(t, 10*(slotCount+1), h.queryInteger("SELECT sum(points) FROM wallets"))
 }
 
-// This is expected to fail: the sessions of a paused shadow landing keep repairing, so it keeps the only slot.
+// The primary has connections for one shadow landing, and both write the same table.
 func TestPausedShadowLandingReleasesItsConnectionSlot(t *testing.T) {
 	options := devclustertest.NewOptions(t)
 	options.Settings = postgres.Settings{"max_connections": "100"}
@@ -93,19 +92,15 @@ func TestPausedShadowLandingReleasesItsConnectionSlot(t *testing.T) {
 	h.execute(walletsSQL)
 	require.NoError(t, h.Install(h.ctx))
 	h.startWalletCustomer(t)
-	var ids []string
-	for index, expectedProgress := range []string{"paused by ", "waiting for other landings to release their connections"} {
-		id := h.rehearseAfter("", fmt.Sprintf(addPointsFormat, index)).ID
-		_, err := h.api.Pause(h.ctx, id)
-		require.NoError(t, err)
-		_, err = h.api.RequestLanding(h.ctx, id)
-		require.NoError(t, err)
-		h.waitUntil("the progress "+expectedProgress, func() bool { return strings.Contains(h.getProgress(id), expectedProgress) })
-		ids = append(ids, id)
-	}
-	for _, id := range slices.Backward(ids) {
-		_, err := h.api.Cancel(h.ctx, id)
-		require.NoError(t, err)
-	}
-	t.Skip("expected failure: the second landing waits for the slot of the paused one")
+	pausedID := h.rehearseAfter("", fmt.Sprintf(addPointsFormat, 0)).ID
+	_, err := h.api.Pause(h.ctx, pausedID)
+	require.NoError(t, err)
+	_, err = h.api.RequestLanding(h.ctx, pausedID)
+	require.NoError(t, err)
+	h.waitUntil("the paused staging", func() bool { return strings.Contains(h.getProgress(pausedID), "paused by ") })
+	require.Equal(t, model.StrategyShadow, h.landWithReason(h.rehearseAfter("", fmt.Sprintf(addPointsFormat, 1)).ID, "").Strategy)
+	_, err = h.api.Resume(h.ctx, pausedID)
+	require.NoError(t, err)
+	h.landWithReason(pausedID, "")
+	require.EqualValues(t, 0, h.queryInteger("SELECT count(*) FROM wallets WHERE points <> 2"))
 }

@@ -35,7 +35,7 @@ var (
 		pgland_shadow.complete_key pgland_shadow.create_copy pgland_shadow.create_index pgland_shadow.create_job pgland_shadow.create_log
 		pgland_shadow.create_log_function pgland_shadow.delete_last_pages pgland_shadow.describe_node pgland_shadow.detach_job pgland_shadow.drop_job
 		pgland_shadow.list_volumes pgland_shadow.loosen_job_dependencies pgland_shadow.prepare_shrinking pgland_shadow.request_lock
-		pgland_shadow.start_copy_counts pgland_shadow.stop_mirror`)
+		pgland_shadow.sample_commits pgland_shadow.start_copy_counts pgland_shadow.stop_mirror`)
 
 	// guardedDefiners need a runner's session, the secret of an execution or a job, or a branch.
 	guardedDefiners = strings.Fields(`
@@ -56,7 +56,8 @@ var (
 		pgland.is_rehearsal pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
 		pgland.list_row_versions pgland.list_sequence_positions pgland.raise_violation pgland.read_images pgland.read_many_images
 		pgland.register_write pgland.report_keyless_write pgland.request_sequence_position pgland.request_trigger_round
-		pgland_shadow.compress_wal pgland_shadow.loosen_workspace_dependencies pgland_shadow.reject_old_snapshot pgland_shadow.require_mirror`)
+		pgland_shadow.compress_wal pgland_shadow.loosen_workspace_dependencies pgland_shadow.reject_old_export
+		pgland_shadow.reject_old_snapshot pgland_shadow.require_mirror`)
 
 	// qualifiedDefiners set no search_path, and so qualify every name and operator.
 	qualifiedDefiners = strings.Fields(`

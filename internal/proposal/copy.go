@@ -55,7 +55,7 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 		return nil, err
 	}
 	target := joinIdentifiers([]string{statement.Relation.Catalogname, statement.Relation.Schemaname, statement.Relation.Relname}, ".")
-	rowType := fmt.Sprintf("pg_temp.pgland_copy_%d", line)
+	rowType := "pg_temp." + FormatCopyRowTypeName(line)
 	selectList := "*"
 	columnList := ""
 	if len(options.columns) > 0 {
@@ -71,7 +71,7 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 	if len(rows.arrays) == 1 && p.validator.isTemporaryRelation(statement.Relation) {
 		return append(statements, insert+fmt.Sprintf("SELECT * FROM pg_catalog.unnest(%s::%s[])", syntax.QuoteLiteral(rows.arrays[0]), rowType)), nil
 	}
-	dataTable := fmt.Sprintf("pg_temp.pgland_data_%d", line)
+	dataTable := "pg_temp." + FormatCopyDataName(line)
 	statements = append(statements, fmt.Sprintf("CREATE TEMP TABLE %s (position pg_catalog.int4, items %s[])", dataTable, rowType))
 	for position, array := range rows.arrays {
 		statements = append(statements, fmt.Sprintf("INSERT INTO %s VALUES (%d, %s)", dataTable, position, syntax.QuoteLiteral(array)))
@@ -79,6 +79,12 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 	return append(statements, insert+fmt.Sprintf(
 		"SELECT pgland_item.* FROM (SELECT items FROM %s ORDER BY position) pgland_arrays, pg_catalog.unnest(pgland_arrays.items) pgland_item", dataTable)), nil
 }
+
+// FormatCopyRowTypeName returns the name of the temporary table whose row type the data of the COPY at line has.
+func FormatCopyRowTypeName(line int) string { return fmt.Sprint("pgland_copy_", line) }
+
+// FormatCopyDataName returns the name of the temporary table that holds the arrays of the COPY at line.
+func FormatCopyDataName(line int) string { return fmt.Sprint("pgland_data_", line) }
 
 // joinIdentifiers quotes the names that are not empty.
 func joinIdentifiers(names []string, separator string) string {

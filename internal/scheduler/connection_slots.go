@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,6 +16,8 @@ const connectionWaitProgress = "waiting for other landings to release their conn
 // connectionSlots limits the landings that keep sessions on the primary outside an attempt,
 // which max_landings does not count. A landing holds one slot at most, and no session while it waits for one.
 type connectionSlots struct {
+	// stagedCount is the number of landings that use or wait for shadow tables.
+	stagedCount *atomic.Int32
 	// An optimistic landing has up to three sessions, a staged one has its workers and about five more, and a series has one.
 	optimistic, staged, series *semaphore.Weighted
 }
@@ -31,7 +34,7 @@ func (s *Scheduler) loadConnectionSlots(ctx context.Context) (connectionSlots, e
 	newSlots := func(connectionsPerSlot, maxSlotCount int64) *semaphore.Weighted {
 		return semaphore.NewWeighted(min(max(maxConnections/connectionsPerSlot, 1), maxSlotCount))
 	}
-	return connectionSlots{optimistic: newSlots(32, 12), staged: newSlots(100, 4), series: newSlots(50, 8)}, nil
+	return connectionSlots{stagedCount: &atomic.Int32{}, optimistic: newSlots(32, 12), staged: newSlots(100, 4), series: newSlots(50, 8)}, nil
 }
 
 // acquireSlot shows the author of a proposal that has to wait for one of slots why it does.

@@ -52,6 +52,7 @@ func (w *workspaces) choosePlan(ctx context.Context) (err error) {
 	})
 	staged.HasAlternative = w.plan.HasAlternative
 	w.staged = staged
+	w.job.connections.stagedCount.Add(1)
 	return w.job.saveProgress(ctx, store.Update{State: model.StateLanding, Strategy: model.StrategyShadow})
 }
 
@@ -63,7 +64,14 @@ func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
 		return nil, err
 	}
 	startedAt := time.Now()
-	result, err := w.getCurrent().Prepare(ctx)
+	result, err := w.prepareUnlessSuspended(ctx)
+	if errors.Is(err, errSuspended) {
+		err = w.job.waitForResume(ctx, w)
+		if err != nil {
+			return nil, err
+		}
+		return w.prepare(ctx)
+	}
 	obstacle := w.ruleOutShadow(ctx, err)
 	if obstacle == nil {
 		return result, err
@@ -123,5 +131,8 @@ func (w *workspaces) attempt(ctx context.Context) (landing.Outcome, error) {
 func (w *workspaces) close(ctx context.Context) {
 	defer w.releaseSlot()
 	w.getCurrent().Close(ctx)
+	if w.staged != nil {
+		w.job.connections.stagedCount.Add(-1)
+	}
 	w.staged = nil
 }

@@ -1,22 +1,42 @@
 package shadow_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 )
 
-// This is expected to fail: a staging session lacks the temporary table whose row type the data of COPY has.
+// 12,000 rows take several arrays.
 func TestChangeCanReadCopyDataOnShadowTables(t *testing.T) {
-	f := newFixture(t, "")
-	const source = "CREATE TEMP TABLE fees (id int PRIMARY KEY, fee int);\nCOPY fees FROM STDIN;\n1\t5\n\\.\n" +
-		"UPDATE accounts a SET balance = balance + fee FROM fees f WHERE f.id = a.id"
-	var failure error
-	if obstacle := f.rehearse(source).Evidence.Shadow.Obstacle; obstacle != nil {
-		failure = obstacle
-	} else {
-		_, failure = f.finish(f.newLanding(f.submit(source)))
+	t.Parallel()
+	const columnsSQL = `fees (id int PRIMARY KEY, fee numeric(4, 1), note varchar(9), tags text[]);`
+	for _, isTemporary := range []bool{true, false} {
+		for _, rowCount := range []int{3, 12_000} {
+			t.Run(fmt.Sprint("temporary: ", isTemporary, ", rows: ", rowCount), func(t *testing.T) {
+				var source strings.Builder
+				schema := itemsSQL
+				if isTemporary {
+					source.WriteString(`CREATE TEMP TABLE ` + columnsSQL + "\n")
+				} else {
+					schema += `CREATE TABLE ` + columnsSQL
+				}
+				source.WriteString("COPY fees FROM STDIN;\n")
+				for id := 1; id <= rowCount; id++ {
+					fmt.Fprintf(&source, "%d\t4.96\t\"it's\\\\\t{a,\"b c\"}\n", id)
+				}
+				source.WriteString("\\.\nUPDATE items i SET value = value + fee, note = i.note || f.note || tags[2] FROM fees f WHERE f.id = i.id")
+				f := startScenario(t, scenario{schema: schema})
+				current := f.stage(f.submit(source.String()))
+				f.write(`UPDATE items SET value = 100 WHERE id = 2`)
+				f.requireLanded(current)
+				assert.Equal(t, `105 n2"it's\b c`, f.queryText(`SELECT value || ' ' || note FROM items WHERE id = 2`))
+				assert.Equal(t, fmt.Sprint(min(rowCount, 4500)), f.queryText(`SELECT count(*) FROM items WHERE value <> id`))
+				if !isTemporary {
+					assert.Equal(t, fmt.Sprint(rowCount), f.queryText(`SELECT count(*) FROM fees WHERE fee = 5.0`))
+				}
+			})
+		}
 	}
-	require.ErrorContains(t, failure, "pgland_copy_", "the known failure is gone: require a landing here")
-	t.Skip("expected failure: ", failure)
 }

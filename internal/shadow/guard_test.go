@@ -203,3 +203,18 @@ func TestGuardIsNotDisarmedByAForeignKey(t *testing.T) {
 		})
 	}
 }
+
+// The check of a reference to a partitioned table is planned under the latest snapshot.
+func TestGuardIsNotDisarmedByAReferenceToAPartitionedTable(t *testing.T) {
+	f := newFixture(t, eventsSQL+`CREATE TABLE tags (event_id int REFERENCES events);`)
+	var reader *pgx.Conn
+	f.beforeSwap = func() {
+		reader = beginBareSnapshot(t, f.AppURL)
+		pgtest.Execute(t, reader, `SAVEPOINT s; SELECT amount FROM events WHERE id = 1; ROLLBACK TO s`)
+	}
+	f.requireLanded(f.newLanding(f.submit(`UPDATE events SET amount = amount + 1`)))
+	for _, sql := range []string{`INSERT INTO tags VALUES (1)`, `SELECT amount FROM events WHERE id = 1`, `SELECT amount FROM old_events WHERE id = 1`} {
+		_, err := reader.Exec(t.Context(), `ROLLBACK TO s; `+sql)
+		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), "%s: %v", sql, err)
+	}
+}

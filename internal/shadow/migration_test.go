@@ -2,6 +2,7 @@ package shadow_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -155,4 +156,21 @@ func TestTableCanBeDroppedDuringTheCleanup(t *testing.T) {
 	f.waitUntil(isWaitingSQL)
 	pgtest.Execute(t, cleanup, `COMMIT`)
 	require.NoError(t, pgtest.ReceiveValue(t, dropped))
+}
+
+// The cleanup of the first job follows the setup of the second.
+func TestTableCanBeRewrittenAfterTheSwapOfARestartedJob(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL})
+	f.stop()
+	current := f.stage(f.submit(incrementSQL))
+	f.Exec(t, `VACUUM FULL `+f.getOwnName("items"))
+	cleanup := pgtest.Connect(t, f.ServiceURL)
+	f.afterProgress = func(progress string) {
+		if strings.HasPrefix(progress, "building the indexes") && f.queryText(`SELECT count(*) FROM pgland_shadow.jobs`) == "2" {
+			pgtest.Execute(t, cleanup, `SELECT pgland_shadow.detach_job(1); SELECT pgland_shadow.drop_job(1)`)
+		}
+	}
+	f.requireLanded(current)
+	require.Equal(t, "{2}", f.queryText(`SELECT array_agg(id) FROM pgland_shadow.jobs`))
+	f.write(`ALTER TABLE items ALTER value TYPE bigint`)
 }

@@ -37,6 +37,8 @@ type plan struct {
 	settings map[string]string
 	// eagerSteps have a subquery that staging can evaluate for more rows than PostgreSQL does.
 	eagerSteps []execution.Step
+	// rowTypeDefinitions create the temporary tables whose row types the data of COPY has.
+	rowTypeDefinitions []string
 	// mirrorObstacle, if set, is why no write can be mirrored.
 	mirrorObstacle string
 	// writeInputs are the derived tables on which written rows depend.
@@ -69,7 +71,8 @@ type planner struct {
 	// locals has the temporary tables, by OID.
 	locals map[uint32]*table
 	// cuts has the rows of each subtree that was cut.
-	cuts map[*relational.Input][]*derivedTable
+	cuts        map[*relational.Input][]*derivedTable
+	currentCopy copyData
 	// constants is the unit of the inserts that read no table, or nil.
 	constants *unit
 	// avoidsAnchors gives inserts units of their own, which breaks a cycle among units.
@@ -150,7 +153,7 @@ func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
 	steps := p.program.ListSteps()
 	for index, statement := range p.program.File.Statements {
 		p.step = steps[index]
-		err := p.addStatement(ctx, statement.SQL)
+		err := p.addFileStatement(ctx, statement)
 		if err != nil {
 			return &p.step, err
 		}

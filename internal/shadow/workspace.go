@@ -126,7 +126,7 @@ func (p *plan) queueSettings(batch *pgx.Batch) {
 // createWorkspace creates the temporary relations. onCommit is their ON COMMIT action.
 func (p *plan) createWorkspace(ctx context.Context, connection *pgx.Conn, onCommit string) error {
 	w := workspace{schema: temporarySchema, onCommit: onCommit}
-	statements := p.routines.ListDefinitions(w.schema)
+	statements := slices.Concat(p.rowTypeDefinitions, p.routines.ListDefinitions(w.schema))
 	for _, u := range p.units {
 		var keyColumns []string
 		for index, value := range u.keyTypes {

@@ -129,10 +129,11 @@ func (g *generator) generateStagingCustomerWrite() string {
 	values := strings.NewReplacer("$team", fmt.Sprint(g.drawInteger(1, teamCount)), "$seat", fmt.Sprint(g.drawInteger(1, seatCount)),
 		"$other", fmt.Sprint(g.drawInteger(1, seatCount)), "$new", fmt.Sprint(100+g.allocateNumber()))
 	templates := slices.Concat(slices.Repeat([]string{
-		// Two seats exchange their values, and all others are rotated or changed at once.
+		// Two seats exchange their values, or each takes the position of another in its team.
 		"UPDATE seats s SET position = o.position, team_id = o.team_id FROM seats o WHERE (s.id, o.id) IN (($seat, $other), ($other, $seat))",
-		"UPDATE seats SET position = position % 24 + 1",
-		"UPDATE seats SET position = -position WHERE id % 2 = $team % 2; UPDATE seats SET position = 25 + position WHERE position < 0",
+		"UPDATE seats SET position = (position + 7) % 24 + 1 WHERE position <= 24",
+		"UPDATE seats SET position = -position WHERE position <= 24; UPDATE seats SET position = (15 - position) % 24 + 1 WHERE position < 0",
+		"DELETE FROM teams t WHERE NOT EXISTS (SELECT FROM seats WHERE team_id = t.id) AND id % 2 = $team % 2",
 		"UPDATE teams SET is_active = NOT is_active, rate = rate + 1 WHERE id % 4 = $team % 4",
 	}, 3), []string{
 		"UPDATE seats SET amount = (amount + 3) % 10 WHERE id % 3 = $team % 3",
@@ -143,7 +144,6 @@ func (g *generator) generateStagingCustomerWrite() string {
 		"INSERT INTO seats VALUES ($new, $team, $team, $new, $seat % 10, 'added')",
 		"INSERT INTO teams VALUES ($new, $new, false, $seat)",
 		"DELETE FROM teams WHERE id = $team",
-		"DELETE FROM teams t WHERE NOT EXISTS (SELECT FROM seats WHERE team_id = t.id)",
 		"UPDATE teams SET code = $new WHERE id = $team; INSERT INTO teams VALUES ($new, $team, true, 1)",
 		"UPDATE tickets SET amount = amount + 1, seat_id = $seat WHERE id % 5 = $team % 5",
 		"DELETE FROM tickets WHERE id = $seat; INSERT INTO tickets VALUES ($new, $other, $team)",

@@ -261,7 +261,9 @@ BEGIN
   FROM (SELECT toast.oid, toast.new_name FROM pgland_shadow.relations r JOIN pg_class live ON live.oid = r.live_oid,
           LATERAL (SELECT live.reltoastrelid AS oid, format('pg_toast_%s', live.oid) AS new_name
                    UNION ALL SELECT indexrelid, format('pg_toast_%s_index', live.oid) FROM pg_index WHERE indrelid = live.reltoastrelid) toast
-        WHERE r.job_id = job AND r.kind = 'table') renamed
+        WHERE r.job_id = job AND r.kind = 'table'
+          -- Another job needs the name for its own swap, and restores it later.
+          AND NOT EXISTS (SELECT FROM pgland_shadow.relations WHERE job_id <> job AND kind = 'table' AND live_oid = r.live_oid)) renamed
   WHERE c.oid = renamed.oid AND c.relname <> renamed.new_name
     AND NOT EXISTS (SELECT FROM pg_class WHERE relname = renamed.new_name::name AND relnamespace = c.relnamespace);
   DELETE FROM pgland_shadow.mirrors WHERE job_id = job;
