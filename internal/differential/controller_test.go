@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/pgland/pgland/internal/differential/grammartest"
 	"github.com/pgland/pgland/internal/failpoint"
@@ -68,6 +69,9 @@ type interleaving struct {
 	open *transactionRecord
 	// pointNames are the failpoints that the landing has passed.
 	pointNames []string
+	// forcesRetry is true until holdGate has been called.
+	forcesRetry bool
+	gateHolder  sync.WaitGroup
 	// records is in commit order. It omits the transactions that the landing blocked.
 	records []*transactionRecord
 
@@ -81,6 +85,7 @@ type interleaving struct {
 func (i *interleaving) runUntilEnd() {
 	defer close(i.resumed)
 	defer i.commitOpen()
+	defer i.gateHolder.Wait()
 	for {
 		select {
 		case name := <-i.reachedPoints:
@@ -91,6 +96,10 @@ func (i *interleaving) runUntilEnd() {
 				return candidate.Phase == grammartest.PhaseBeforeFence && (candidate.PointIndex <= len(i.pointNames) || name == beforeFencePoint)
 			})
 			i.pointNames = append(i.pointNames, name)
+			if name == beforeFencePoint && i.forcesRetry {
+				i.forcesRetry = false
+				i.holdGate()
+			}
 			i.resumed <- struct{}{}
 		case <-time.After(maxOpenDuration):
 			i.commitOpen()
@@ -98,6 +107,29 @@ func (i *interleaving) runUntilEnd() {
 			return
 		}
 	}
+}
+
+// holdGateSQL returns once a request for the gate has timed out, or after about 300 ms.
+const holdGateSQL = `DO $$ DECLARE has_waited boolean := false; BEGIN
+	FOR poll_index IN 1..100 LOOP
+		IF EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.gate'::regclass AND mode = 'ExclusiveLock' AND NOT granted) THEN
+			has_waited := true;
+		ELSIF has_waited THEN
+			RETURN;
+		END IF;
+		PERFORM pg_sleep(0.003);
+	END LOOP;
+END $$`
+
+// holdGate imitates a customer's slow commit, so that the landing rolls back to its savepoint. It writes nothing.
+func (i *interleaving) holdGate() {
+	holder := i.database.connect(i.database.superuserURL)
+	i.database.queryRows(holder, "BEGIN; SET LOCAL search_path = pg_catalog; LOCK pgland.gate IN ROW SHARE MODE")
+	i.gateHolder.Go(func() {
+		defer closeConnection(holder)
+		_, err := i.database.execute(holder, holdGateSQL)
+		assert.NoError(i.database.t, err)
+	})
 }
 
 func (i *interleaving) runPhase(phase grammartest.Phase) {

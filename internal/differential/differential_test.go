@@ -200,6 +200,12 @@ func (run *testRun) countHistory(result history) {
 			if record.proposal.Strategy == model.StrategyShadow && slices.ContainsFunc(record.transactions, func(other *transactionRecord) bool { return other.IsMaintenance }) {
 				run.incrementCount(fmt.Sprintf(reachedCounter, "maintenance"))
 			}
+			if slices.ContainsFunc(record.proposal.Attempts, func(attempt model.Attempt) bool { return strings.Contains(attempt.Detail, ", try ") }) {
+				run.incrementCount(fmt.Sprintf("%s: landed after a rollback to a savepoint", record.proposal.Strategy))
+			}
+			if slices.ContainsFunc(record.transactions, func(other *transactionRecord) bool { return other.IsMaintenance && len(other.commandTags) > 0 }) {
+				run.incrementCount(fmt.Sprintf("%s: landed after an interrupted DETACH", record.proposal.Strategy))
+			}
 			if record.countCommits(record.landingIndex) > 0 {
 				run.incrementCount(fmt.Sprintf(interleavedCounter, record.proposal.Strategy))
 			}

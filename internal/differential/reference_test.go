@@ -16,10 +16,18 @@ import (
 	"github.com/pgland/pgland/internal/differential/grammartest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
-// checkConstraintsSQL ends the change: checks and effect queries see the writes of deferred triggers.
-const checkConstraintsSQL = "SET CONSTRAINTS ALL IMMEDIATE"
+const (
+	// checkConstraintsSQL ends a calibration's change: checks and effect queries see the writes of deferred triggers.
+	checkConstraintsSQL = "SET CONSTRAINTS ALL IMMEDIATE"
+	// queueQueriesSQL allows for more rounds of deferred triggers than the grammar can nest.
+	queueQueriesSQL = "INSERT INTO reference.rounds VALUES (16, $1, $2, $3)"
+	// rollbackCode and resultRowCode are the SQLSTATEs of reference.run_round.
+	rollbackCode  = "RF000"
+	resultRowCode = "RF001"
+)
 
 // countWritesSQL returns the session's row writes for each root table, also those that a subtransaction undid.
 const countWritesSQL = `
@@ -46,6 +54,14 @@ type reference struct {
 	plannerSQL string
 	// hasShownSecret means that an error of the current case's plain SQL showed grammartest.SecretValue to the role.
 	hasShownSecret bool
+	// resultRows are those that reference.run_round has sent for the current proposal.
+	resultRows []resultRow
+}
+
+type resultRow struct {
+	// QueryNumber starts at 1.
+	QueryNumber int
+	Values      []string
 }
 
 // execution is the outcome of a proposal as plain SQL.
@@ -82,7 +98,18 @@ func (r *reference) varyEvaluation(variantIndex int) {
 
 // beginProposal opens a new session of the role, and a transaction in it.
 func (r *reference) beginProposal() *pgconn.PgConn {
-	session := r.connect(r.roleURL)
+	config, err := pgconn.ParseConfig(r.roleURL)
+	require.NoError(r.t, err)
+	r.resultRows = nil
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		if notice.Code == resultRowCode {
+			var row resultRow
+			require.NoError(r.t, json.Unmarshal([]byte(notice.Message), &row))
+			r.resultRows = append(r.resultRows, row)
+		}
+	}
+	session, err := pgconn.ConnectConfig(r.t.Context(), config)
+	require.NoError(r.t, err)
 	r.queryRows(session, "BEGIN; "+r.plannerSQL)
 	return session
 }
@@ -98,7 +125,7 @@ func (r *reference) callForImageTables(session *pgconn.PgConn, functionName stri
 func (r *reference) previewProposal(current grammartest.Case) execution {
 	session := r.beginProposal()
 	defer r.rollBackSession(session)
-	return r.executeProposal(session, current)
+	return r.executeProposal(session, current, false)
 }
 
 // commitProposal runs the case's proposal, and commits it if it is valid.
@@ -106,10 +133,10 @@ func (r *reference) commitProposal(current grammartest.Case, name string) execut
 	session := r.beginProposal()
 	defer r.rollBackSession(session)
 	r.transactionNames[string(r.queryRows(session, selectTimestampSQL)[0][0])] = name
-	outcome := r.executeProposal(session, current)
+	outcome := r.executeProposal(session, current, true)
 	if outcome.isValid() {
 		r.callForImageTables(session, "drop_images", current)
-		r.queryRows(session, "COMMIT; DISCARD TEMP")
+		r.queryRows(session, "DISCARD TEMP")
 	}
 	return outcome
 }
@@ -120,43 +147,52 @@ func (r *reference) rollBackSession(session *pgconn.PgConn) {
 	closeConnection(session)
 }
 
-func (r *reference) executeProposal(session *pgconn.PgConn, current grammartest.Case) (outcome execution) {
+// executeProposal ends the transaction of session unless a statement fails. With commits, a valid proposal is committed.
+func (r *reference) executeProposal(session *pgconn.PgConn, current grammartest.Case, commits bool) (outcome execution) {
 	r.callForImageTables(session, "create_images", current)
-	run := func(sql string) [][][]byte {
-		if outcome.err != nil {
-			return nil
-		}
-		result, err := r.execute(session, sql)
-		outcome.err = err
-		serverError, isServerError := errors.AsType[*pgconn.PgError](err)
-		if isServerError && strings.Contains(serverError.Detail, grammartest.SecretValue) {
-			r.hasShownSecret = true
-		}
-		return result.Rows
-	}
 	for _, statement := range current.Statements {
-		if !statement.IsForbidden {
-			run(statement.SQL)
+		if !statement.IsForbidden && outcome.err == nil {
+			_, outcome.err = r.execute(session, statement.SQL)
 		}
 	}
-	run(checkConstraintsSQL)
-	for _, row := range run(countWritesSQL) {
-		outcome.writeCounts = append(outcome.writeCounts, formatWriteCounts(string(row[1]), string(row[2]), string(row[3])))
-		outcome.operations = append(outcome.operations, fmt.Sprint(string(row[0]), string(row[1]) != "0", string(row[2]) != "0", string(row[3]) != "0"))
+	if outcome.err == nil {
+		outcome.err = r.runQueriesInCommit(session, current, commits)
 	}
-	for index, check := range current.Checks {
-		rows := run(check.SQL)
-		if len(rows) > 0 {
-			outcome.failedChecks = append(outcome.failedChecks, grammartest.FormatCheckName(index))
-		}
-	}
-	for _, sql := range current.Effects {
-		for _, row := range run(sql) {
-			outcome.effects = append(outcome.effects, formatEffect(r.t, string(row[0]), row[1]))
+	serverError, isServerError := errors.AsType[*pgconn.PgError](outcome.err)
+	r.hasShownSecret = r.hasShownSecret || isServerError && strings.Contains(serverError.Detail, grammartest.SecretValue)
+	for _, row := range r.resultRows {
+		values := row.Values
+		switch checkIndex := row.QueryNumber - 2; {
+		case checkIndex < 0:
+			outcome.writeCounts = append(outcome.writeCounts, formatWriteCounts(values[1], values[2], values[3]))
+			outcome.operations = append(outcome.operations, fmt.Sprint(values[0], values[1] != "0", values[2] != "0", values[3] != "0"))
+		case checkIndex < len(current.Checks):
+			outcome.failedChecks = slices.Compact(append(outcome.failedChecks, grammartest.FormatCheckName(checkIndex)))
+		default:
+			outcome.effects = append(outcome.effects, formatEffect(r.t, values[0], []byte(values[1])))
 		}
 	}
 	outcome.effects = slices.Compact(slices.Sorted(slices.Values(outcome.effects)))
 	return outcome
+}
+
+// runQueriesInCommit fills r.resultRows, and returns the error of a deferred trigger or a query.
+func (r *reference) runQueriesInCommit(session *pgconn.PgConn, current grammartest.Case, commits bool) error {
+	queries := []string{countWritesSQL}
+	for _, check := range current.Checks {
+		queries = append(queries, check.SQL)
+	}
+	encodedQueries, err := json.Marshal(append(queries, current.Effects...))
+	require.NoError(r.t, err)
+	// After SET CONSTRAINTS ALL IMMEDIATE, the insert itself runs the queries.
+	err = session.ExecParams(r.t.Context(), queueQueriesSQL, [][]byte{encodedQueries, fmt.Append(nil, len(current.Checks)), fmt.Append(nil, commits)}, nil, nil, nil).Read().Err
+	if err == nil {
+		_, err = r.execute(session, "COMMIT")
+	}
+	if sqlstate.GetCode(err) == rollbackCode {
+		return nil
+	}
+	return err
 }
 
 func formatWriteCounts(inserted, updated, deleted any) string {

@@ -7,7 +7,11 @@ import (
 )
 
 func (g *generator) generateCase() Case {
+	if !g.favorsShadow && g.drawPercent(invokedCodePercent) {
+		return g.generateInvokedCodeCase()
+	}
 	g.current = &Case{KeepsErrors: g.drawPercent(12), KeepsEmptyWrites: g.drawPercent(15), LimitsDrift: g.drawPercent(25), PlanSeed: g.random.Uint64()}
+	g.current.ForcesRetry = g.drawFeature("forced retry", 30)
 	g.isRowWise = g.drawPercent(15) || (g.favorsShadow && g.drawPercent(30))
 	g.usedTables = nil
 	g.writtenTables = nil
@@ -112,7 +116,6 @@ func (g *generator) generateCheck() Check {
 	s := g.getQueryScope()
 	from := g.generateQuerySource(s)
 	inner := s.replaceValues(from.values)
-	// The check is "SELECT measure rest measure NOT IN (values)".
 	var measure string
 	rest := " FROM " + from.sql
 	if g.drawPercent(40) {
@@ -126,6 +129,11 @@ func (g *generator) generateCheck() Check {
 		measure = g.pickText(g.generateExpression(integerFamily, inner, 2), fmt.Sprintf("left(md5(ROW(%s, %s)::text), 4)", from.values[0].sql, pickItem(g, from.values[1:]).sql))
 		rest += " WHERE " + g.drawText(50, g.generatePredicate(from.values, s)+" AND ")
 	}
+	return g.buildCheck(measure, rest)
+}
+
+// buildCheck returns the check "SELECT measure rest measure NOT IN (values)".
+func (g *generator) buildCheck(measure, rest string) Check {
 	return Check{
 		SQL:           "SELECT " + measure + rest + measure + " NOT IN (" + ValuesPlaceholder + ")" + g.drawText(10, " LIMIT 10"),
 		Probe:         "SELECT " + measure + rest + "true",

@@ -11,6 +11,10 @@ type function struct {
 	name           string
 	argumentFamily *family
 	readsTables    bool
+	// isVolatile means that it would see the earlier rows of a writing statement, so only checks and effect queries call it.
+	isVolatile bool
+	// hasDefault means that a call can omit the second argument.
+	hasDefault bool
 	// callTemplates invoke it by name or through its operator. The search path decides
 	// whether those without a schema reach it or a built-in one.
 	callTemplates []string
@@ -23,7 +27,7 @@ func (g *generator) listReadingFunctions() []function {
 func (g *generator) listCallTemplates(s scope) []string {
 	var templates []string
 	for _, candidate := range g.functions {
-		if !candidate.readsTables || s.allowsReadingFunctions {
+		if !candidate.readsTables || s.allowsReadingFunctions && (!candidate.isVolatile || s.allowsImages) {
 			templates = append(templates, candidate.callTemplates...)
 		}
 	}
@@ -36,11 +40,18 @@ func (g *generator) generateFunction() []string {
 	if g.drawFeature("built-in name", 70) {
 		// Each function of a scenario draws from other names.
 		created.name = pickItem(g, [][]string{{"lcm", "upper"}, {"gcd", "abs", "now"}, {"lower", "length", "sum"}}[len(g.functions)])
+	} else {
+		// With a built-in name, the shorter signature could hide a function that the body calls.
+		created.hasDefault = g.drawFeature("default argument", 70)
 	}
+	created.isVolatile = created.readsTables && g.drawFeature("volatile function", 30)
 	left := "$integer::integer"
 	right := "$" + created.argumentFamily.name + "::" + created.argumentFamily.sqlType
 	call := fmt.Sprintf("%s(%s, %s)", created.name, left, right)
 	created.callTemplates = []string{call, "public." + call}
+	if created.hasDefault {
+		created.callTemplates = append(created.callTemplates, slices.Repeat([]string{"public." + created.name + "(" + left + ")"}, 2)...)
+	}
 	statements := []string{g.defineFunction(created)}
 	if g.drawFeature("operator", 70) {
 		symbol := pickItem(g, [][]string{{"|", "<+>"}, {"-", "##"}, {"&", "#"}}[len(g.functions)])
@@ -61,12 +72,23 @@ func (g *generator) defineFunction(defined function) string {
 		g.scanBudget = 1
 		s.relations = g.tables
 		name, setting := g.generateSetting()
-		attributes = "STABLE" + g.drawText(20, " SECURITY DEFINER") + g.drawText(20, " SET "+name+" = "+setting)
+		attributes = "STABLE"
+		if defined.isVolatile {
+			attributes = "VOLATILE"
+		}
+		attributes += g.drawText(20, " SECURITY DEFINER") + g.drawText(20, " SET "+name+" = "+setting)
 		result = g.generateScalarSubquery(integerFamily, s)
 	}
 	body := g.pickText("RETURN "+result, "LANGUAGE sql AS "+g.quoteBody("SELECT "+result), "LANGUAGE plpgsql AS "+g.quoteBody("BEGIN RETURN "+result+"; END"))
+	declaration := defined.argumentFamily.sqlType
+	if defined.hasDefault {
+		// A new function is not yet in g.functions, so its default cannot call it.
+		isNew := !slices.ContainsFunc(g.functions, func(other function) bool { return other.name == defined.name })
+		defaultScope := scope{isImmutable: !defined.readsTables, allowsReadingFunctions: defined.readsTables && isNew}
+		declaration += " DEFAULT " + g.generateExpression(defined.argumentFamily, defaultScope, 2)
+	}
 	return fmt.Sprintf("CREATE OR REPLACE FUNCTION public.%s(first_argument integer, second_argument %s) RETURNS integer %s%s %s",
-		defined.name, defined.argumentFamily.sqlType, attributes, g.drawText(20, " STRICT"), body)
+		defined.name, declaration, attributes, g.drawText(20, " STRICT"), body)
 }
 
 // generateTrigger returns DDL for a trigger or a rule on t.

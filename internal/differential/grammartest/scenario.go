@@ -71,6 +71,8 @@ type Case struct {
 	LimitsDrift bool
 	// UndoesWrites means that an exception handler may roll back some of the change.
 	UndoesWrites bool
+	// ForcesRetry means that the landing's first fence cannot close the gate.
+	ForcesRetry bool
 	// PlanSeed determines which steps count as slow and which rows as busy.
 	PlanSeed uint64
 }

@@ -3,6 +3,7 @@ package grammartest
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // pointIndexes favors the first failpoints, because only the plan "shadow" passes more than three before its fence.
@@ -17,7 +18,8 @@ func (g *generator) addTransactions(generated *Case) {
 	// These replace the rows that earlier cases deleted.
 	for range 3 {
 		t := pickItem(g, targets)
-		generated.Setup = append(generated.Setup, g.generateRowInsert(t, t.qualifiedName, g.drawInteger(1, maxInitialKey)))
+		insert := g.generateRowInsert(t, t.qualifiedName, g.drawInteger(1, maxInitialKey))
+		generated.Setup = append(generated.Setup, strings.Join(append(g.drawCommitMode(), insert), "; "))
 	}
 	if g.drawFeature("changed setting", 15) {
 		generated.Transactions = append(generated.Transactions, Transaction{Phase: PhaseBeforeLanding, IsSuperuser: true, Statements: []string{g.generateDefaultSetting()}})
@@ -27,30 +29,45 @@ func (g *generator) addTransactions(generated *Case) {
 	}
 }
 
-func (g *generator) generateTransaction(targets []*table) Transaction {
+// drawEmptyTransaction returns a transaction that writes nothing yet.
+func (g *generator) drawEmptyTransaction() Transaction {
 	transaction := Transaction{
 		Phase:      pickItem(g, []Phase{PhaseBeforeLanding, PhaseBeforeLanding, PhaseBeforeFence, PhaseBeforeFence, PhaseBeforeFence, PhaseBeforeFence, PhaseInsideFence}),
 		PointIndex: pickItem(g, pointIndexes),
 	}
 	transaction.StaysOpen = transaction.Phase != PhaseInsideFence && g.drawFeature("open transaction", 20)
+	transaction.Statements = g.drawCommitMode()
+	return transaction
+}
+
+// drawCommitMode returns the first statements of a transaction, which can make its commit asynchronous.
+func (g *generator) drawCommitMode() []string {
+	if g.drawFeature("asynchronous commit", 50) {
+		return []string{"SET LOCAL synchronous_commit = off"}
+	}
+	return nil
+}
+
+func (g *generator) generateTransaction(targets []*table) Transaction {
+	transaction := g.drawEmptyTransaction()
 	t := pickItem(g, targets)
 	switch {
 	case g.drawFeature("schema change", 12):
 		transaction.IsSuperuser = true
-		transaction.Statements = []string{g.generateSchemaChange(t)}
+		transaction.Statements = append(transaction.Statements, g.generateSchemaChange(t))
 		return transaction
 	case g.drawFeature(largeObjectRead, 12) && transaction.Phase != PhaseInsideFence:
 		// No trigger or lock can delay this write, so only those before the fence have a defined order.
 		transaction.StaysOpen = false
-		transaction.Statements = []string{fmt.Sprintf(`SELECT lo_put(4000, 0, '\x%02x')`, g.drawInteger(0, maxInitialKey))}
+		transaction.Statements = append(transaction.Statements, fmt.Sprintf(`SELECT lo_put(4000, 0, '\x%02x')`, g.drawInteger(0, maxInitialKey)))
 		return transaction
 	case g.drawFeature("truncate", 4):
 		transaction.IsSuperuser = true
-		transaction.Statements = []string{"TRUNCATE " + t.qualifiedName + g.drawText(50, " CASCADE")}
+		transaction.Statements = append(transaction.Statements, "TRUNCATE "+t.qualifiedName+g.drawText(50, " CASCADE"))
 		return transaction
 	case g.drawFeature("replica mode", 20):
 		transaction.IsSuperuser = true
-		transaction.Statements = []string{"SET LOCAL session_replication_role = replica"}
+		transaction.Statements = append(transaction.Statements, "SET LOCAL session_replication_role = replica")
 	case g.drawFeature("isolation level", 20):
 		transaction.Isolation = g.pickText("REPEATABLE READ", "SERIALIZABLE")
 	}

@@ -40,3 +40,32 @@ BEGIN
                        leaf, seed, namespace);
     END LOOP;
 END $$;
+
+-- Runs queries inside COMMIT, after the deferred triggers of the proposal. SET CONSTRAINTS ALL IMMEDIATE
+-- would fire nested events in another order. Each event here queues the next round's, until round 0.
+CREATE TABLE reference.rounds (round_count integer, queries json, check_count integer, commits boolean);
+
+-- The first query returns the counts of writes, and the next check_count are checks. Each row is sent as a message.
+CREATE FUNCTION reference.run_round() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    query record;
+    result_row record;
+BEGIN
+    DELETE FROM reference.rounds;
+    IF NEW.round_count > 0 THEN
+        INSERT INTO reference.rounds VALUES (NEW.round_count OPERATOR(pg_catalog.-) 1, NEW.queries, NEW.check_count, NEW.commits);
+        RETURN NULL;
+    END IF;
+    FOR query IN SELECT * FROM json_array_elements_text(NEW.queries) WITH ORDINALITY queries (sql, query_number) LOOP
+        FOR result_row IN EXECUTE query.sql LOOP
+            NEW.commits := NEW.commits AND query.query_number NOT BETWEEN 2 AND NEW.check_count + 1;
+            RAISE INFO '%', json_build_object('QueryNumber', query.query_number, 'Values', ARRAY(SELECT value FROM json_each_text(to_json(result_row))))
+                USING ERRCODE = 'RF001';
+        END LOOP;
+    END LOOP;
+    IF NOT NEW.commits THEN
+        RAISE SQLSTATE 'RF000';
+    END IF;
+    RETURN NULL;
+END $$;
+CREATE CONSTRAINT TRIGGER run_round AFTER INSERT ON reference.rounds INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION reference.run_round();
