@@ -30,6 +30,7 @@ func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 	newOverwriteFixture(t).verifySources(addDeposit, "accounts.balance", []string{
 		`SELECT count(a) FROM accounts a WHERE id = 1; ` + replaceBalance,
 		`SELECT count(balance) FROM accounts WHERE id = 1; ` + replaceBalance,
+		`UPDATE accounts SET balance = 105 WHERE id IN (SELECT id FROM accounts ORDER BY balance)`,
 		`UPDATE accounts a SET balance = 105 WHERE to_jsonb(a) ->> 'id' = '1'`,
 		`UPDATE accounts a SET balance = 105 FROM (SELECT * FROM accounts ORDER BY id LIMIT 2) batch WHERE batch.id = a.id`,
 		`UPDATE accounts a SET balance = 105 FROM (SELECT DISTINCT id, balance::text FROM accounts) batch WHERE batch.id = a.id`,
@@ -46,6 +47,7 @@ func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 		`SELECT id, balance::text INTO TEMP saved FROM accounts; ` + replaceBalance,
 		`CREATE TEMP TABLE saved (id int, amount bigint); INSERT INTO saved SELECT id, balance FROM accounts; ` + replaceBalance,
 	}, []string{
+		`UPDATE accounts SET balance = 105 WHERE id IN (SELECT id FROM accounts ORDER BY balance DESC LIMIT 1)`,
 		`UPDATE accounts a SET balance = 105 WHERE id = 1 AND md5(a::text) <> ''`,
 		`UPDATE accounts a SET balance = 105 FROM (SELECT * FROM accounts ORDER BY id LIMIT 2) batch WHERE batch.id = a.id AND batch.balance > 0`,
 		formatScalarBlock(selectBalance + `IF NOT found OR b < 0 THEN RAISE 'overdrawn'; END IF; ` + replaceBalance + `; GET DIAGNOSTICS c = ROW_COUNT`),
@@ -221,6 +223,23 @@ func TestOverwriteRuleCoversConstantsThatTriggersChange(t *testing.T) {
 		`UPDATE logins SET settings = settings || '{"is_beta": true}'`,
 		`UPDATE logins SET recovery_code = encode(gen_random_bytes(16), 'hex')`,
 		formatDynamic(`UPDATE logins SET id = id`),
+	})
+}
+
+func TestOverwriteRulePassesRecomputedTotals(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE FUNCTION store_total() RETURNS void LANGUAGE sql AS 'UPDATE coupons SET amount = (SELECT sum(amount) FROM events)';
+		CREATE FUNCTION recompute() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE total bigint; BEGIN
+		  SELECT coalesce(sum(amount), 0) INTO total FROM events; UPDATE coupons SET amount = total; RETURN NULL; END $$;
+		CREATE TRIGGER recompute AFTER DELETE ON events FOR EACH ROW EXECUTE FUNCTION recompute()`)
+	f.verifySources(`UPDATE events SET amount = 70 WHERE id = 1; UPDATE coupons SET amount = 90`, "coupons.amount", []string{
+		`UPDATE events SET amount = 105 WHERE amount > 0; SELECT store_total()`,
+		`SELECT store_total() WHERE random() > 1; UPDATE events SET amount = 105 WHERE amount > 0; SELECT store_total()`,
+	}, []string{
+		`DELETE FROM events WHERE id = 1`,
+		`DELETE FROM events WHERE id = 1; SELECT store_total()`,
+		`UPDATE notes SET version = version + (SELECT sum(amount) FROM events); UPDATE notes SET version = 0`,
 	})
 }
 

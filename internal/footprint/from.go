@@ -230,8 +230,7 @@ func (a *analyzer) openTable(table *tableDefinition, env environment) *relation 
 	opened := newTableRelation(a.newAccess(accessScan, table, env))
 	opened.isTable = true
 	for _, current := range opened.columns {
-		// Shared code is analyzed once, but can run again after further writes.
-		current.isCurrent = !env.site.isShared && a.holdsCurrentData(table, current.name, env)
+		current.isCurrent = a.holdsCurrentData(table, current.name, env)
 		current.constants = a.storedConstants[tableColumn{table.RootOID, current.name}]
 	}
 	a.readPolicies(opened, env)

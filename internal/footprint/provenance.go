@@ -83,7 +83,17 @@ func (a *analyzer) isAggregateCall(call *pg.FuncCall) bool {
 // holdsCurrentData is false for a column in which the proposal may have stored a constant.
 func (a *analyzer) holdsCurrentData(table *tableDefinition, name string, env environment) bool {
 	column := tableColumn{table.RootOID, name}
-	return a.acceptProof(loopProof{column: column}, env, func() bool { return !a.hasHiddenWrites && !a.blindColumns[column] })
+	isValid := func() bool { return !a.hasHiddenWrites && !a.blindColumns[column] }
+	if !env.site.isShared {
+		return a.acceptProof(loopProof{column: column}, env, isValid)
+	}
+	// Shared code is analyzed once, but can run again after any further write.
+	proof := loopProof{column: column, isShared: true}
+	if a.refutedProofs[proof] || !isValid() {
+		return false
+	}
+	a.pendingUses = append(a.pendingUses, pendingProof{proof, isValid})
+	return true
 }
 
 // isCurrent reports whether, for every row, one of the expressions in root

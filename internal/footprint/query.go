@@ -85,18 +85,19 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		output.markAll(environment{})
 		output.disablePushdown().base = nil
 	}
+	sortEnv := env
+	sortEnv.provesReads = env.provesReads && (isLimited || len(query.DistinctClause) > 0) // Otherwise the order selects no rows.
 	for _, order := range query.SortClause {
 		key := order.GetSortBy().GetNode()
 		if output.isOpen() || len(query.FromClause) == 0 {
 			output.markAll(environment{})
 		}
-		output.markSelected(env, func(index int, name string) bool {
+		output.markSelected(sortEnv, func(index int, name string) bool {
 			return name == getOutputName(key) || int32(index+1) == key.GetAConst().GetIval().GetIval()
 		})
 	}
-	for _, clause := range []any{
-		query.DistinctClause, query.GroupClause, query.HavingClause, query.WindowClause, query.SortClause, query.LimitCount, query.LimitOffset,
-	} {
+	a.readExpression(query.SortClause, sortEnv)
+	for _, clause := range []any{query.DistinctClause, query.GroupClause, query.HavingClause, query.WindowClause, query.LimitCount, query.LimitOffset} {
 		a.readExpression(clause, env)
 	}
 	return output, env

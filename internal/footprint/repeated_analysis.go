@@ -15,9 +15,11 @@ import (
 
 // loopProof names the proofs, inside loops, that a column holds current data or, with isRead, that it was read.
 // With writeNumber, it names the proof for that write by a later use, and with variable the proof that this has only constants.
+// With isShared, it names those in shared code.
 type loopProof struct {
 	column      tableColumn
 	isRead      bool
+	isShared    bool
 	writeNumber int
 	variable    string
 }
@@ -31,7 +33,7 @@ type pendingProof struct {
 type analysisPass struct {
 	// refutedProofs is shared by the passes.
 	refutedProofs map[loopProof]bool
-	// pendingProofs holds those of the current statement, and pendingUses those that a later statement can complete.
+	// pendingProofs holds those of the current statement, and pendingUses those that a later statement can complete or refute.
 	pendingProofs, pendingUses []pendingProof
 	// tracesConstants selects the pass that constant_flow.go describes. Only its constants and dynamic inputs are used.
 	tracesConstants bool

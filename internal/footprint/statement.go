@@ -89,7 +89,10 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		}
 		if sum := parseSum(value, assigned, env.scope); sum != nil {
 			update.sums = append(update.sums, *sum)
-			a.readExpression(slices.Concat(sum.Added, sum.Subtracted), env)
+			operands := slices.Concat(sum.Added, sum.Subtracted)
+			if a.readExpression(operands, env); slices.ContainsFunc(operands, func(operand *pg.Node) bool { return !isLiteral(operand) }) {
+				update.computedColumns = addNames(update.computedColumns, name)
+			}
 			continue
 		}
 		isDefault := value.GetSetToDefault() != nil

@@ -34,7 +34,7 @@ type write struct {
 	blindColumns, constantColumns []string
 	// assignedValues has the values of the columns that a SET clause replaces, unless they are current.
 	assignedValues map[string]*column
-	// computedColumns lists the other assigned columns, except relative updates.
+	// computedColumns lists the other assigned columns, except those to which a literal is added.
 	computedColumns []string
 	// replacedColumns lists the columns whose previous value is discarded. That
 	// excludes relative updates and timestamps.

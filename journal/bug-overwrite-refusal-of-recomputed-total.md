@@ -1,0 +1,29 @@
+# A total that a trigger recomputed was refused as an overwrite
+
+Found by an independent model tester. The property test found the second case.
+
+## How it showed
+
+A proposal deleted an item that a customer had changed. A trigger recomputed the order's total, and the landing was refused with `overwrite`.
+So was a constant after `SET balance = balance + amount`, if only that amount had changed.
+
+## Cause
+
+No column counted as current data in a function or a trigger, because its one analysis stands for later calls too. The original value was not recorded before an addition.
+
+## Fix
+
+Such a column is current unless any statement of the file can store a constant in it. That is verified after the last statement, and the file is analysed again if it fails.
+The original value is recorded before the addition of anything but a literal.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+At most a further analysis, whose time is not measured. The refusal remains if the file has writes that the analysis cannot see.
+
+## Test
+
+`TestOverwriteRulePassesRecomputedTotals` in internal/execution.
