@@ -72,7 +72,7 @@ func findPrincipal(ctx context.Context, database catalog.Querier, condition stri
 		SELECT id, principal, kind, role_name::text, scopes, revoked_at IS NOT NULL, coalesce(expires_at <= now(), false),
 			ARRAY(SELECT target.rolname::text
 				FROM pgland.roles
-				JOIN pg_catalog.pg_roles target ON target.rolname = roles.role_name
+				JOIN pg_catalog.pg_roles target ON target.rolname = roles.role_name AND target.oid = coalesce(roles.role_oid, target.oid)
 				JOIN pg_catalog.pg_roles member ON member.rolname = tokens.role_name
 				WHERE pg_catalog.pg_has_role(member.oid, target.oid, 'USAGE, SET'))
 		FROM pgland.tokens WHERE `+condition, argument,

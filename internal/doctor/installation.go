@@ -159,12 +159,13 @@ func (i *inspection) checkServiceRole(ctx context.Context) error {
 func (i *inspection) checkProposalRoles(ctx context.Context) error {
 	return i.applyRules(ctx, objectRule{
 		check: "proposal_roles", level: LevelError,
-		query: `SELECT format('%I (%s)', role_name, problem) FROM pgland.roles, pgland.find_role_problem(role_name) AS problem
+		query: `SELECT format('%I (%s)', role_name, problem) FROM pgland.roles, coalesce(pgland.find_role_problem(role_name),
+		          CASE WHEN role_oid <> to_regrole(quote_ident(role_name))::oid THEN 'the registered role was renamed or dropped' END) AS problem
 		        WHERE problem IS NOT NULL
 		        UNION ALL SELECT 'none is registered' WHERE NOT EXISTS (SELECT FROM pgland.roles) ORDER BY 1`,
 		problem: "roles cannot run proposals",
 		success: "every registered role can run proposals",
-		fix:     "Run pgland init --role ROLE with an unprivileged role, or revoke the privilege that is named.",
+		fix:     "Run pgland init --role ROLE with an unprivileged role, or revoke the privilege that is named. pgland init also unregisters a role that was dropped or renamed.",
 	}, objectRule{
 		check: "runner_logins", level: LevelError,
 		query: `SELECT quote_ident(runner_name) FROM pgland.roles
@@ -173,10 +174,11 @@ func (i *inspection) checkProposalRoles(ctx context.Context) error {
 		        WHERE (runner.rolcanlogin AND coalesce(runner.rolvaliduntil > now(), true)
 		               AND pg_has_role(runner.oid, proposal_role.oid, 'SET')
 		               AND pg_has_role(runner.oid, proposal_role.oid, 'USAGE')
+		               AND NOT EXISTS (SELECT FROM pgland.list_extra_memberships(role_name))
 		               AND pg_has_role(to_regrole('pgland')::oid, 'pg_signal_backend', 'USAGE')
 		               AND has_database_privilege(runner.oid, current_database(), 'CONNECT')) IS NOT TRUE ORDER BY 1`,
-		problem: "runner logins are missing, locked or without their memberships",
+		problem: "runner logins are missing, locked or without their memberships, or have others",
 		success: "every registered role has a working runner login",
-		fix:     "Drop each of these logins, then run pgland init --role ROLE for its role.",
+		fix:     "Run pgland init. If that does not help, drop each of these logins, then run pgland init --role ROLE for its role.",
 	})
 }

@@ -15,9 +15,11 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 const (
@@ -152,6 +154,9 @@ func installSchema(ctx context.Context, transaction pgx.Tx, options Options, sum
 	if err := createMissingPublications(ctx, transaction); err != nil {
 		return err
 	}
+	if err := updateRegistrations(ctx, transaction); err != nil {
+		return fmt.Errorf("update the registered roles: %w", err)
+	}
 	if summary.Adoption, err = adoptRestoredDatabase(ctx, transaction, options.IsRestored); err != nil {
 		return err
 	}
@@ -193,7 +198,12 @@ func connectAdmin(ctx context.Context, adminURL string) (*pgx.Conn, error) {
 	config.RuntimeParams["default_transaction_isolation"] = "read committed"
 	config.RuntimeParams["default_transaction_read_only"] = "off"
 	config.RuntimeParams["jit"] = "off"
+	// The application's event triggers, including those on login, would run with a superuser's privileges.
+	config.RuntimeParams["event_triggers"] = "off"
 	connection, err := pgx.ConnectConfig(ctx, config)
+	if sqlstate.GetCode(err) == pgerrcode.InsufficientPrivilege {
+		return nil, fmt.Errorf("role %q is not a superuser, which PostgreSQL requires for event triggers: %w", config.User, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to the database: %w", err)
 	}

@@ -66,7 +66,8 @@ func createServiceRole(ctx context.Context, transaction pgx.Tx, password string)
 // that have one. It also recreates missing logins, which a dump does not contain.
 func createRunners(ctx context.Context, transaction pgx.Tx, newRoles []string) ([]string, error) {
 	rows, _ := transaction.Query(ctx, `SELECT role_name FROM pgland.roles
-		WHERE role_name IN (SELECT rolname FROM pg_roles) AND runner_name NOT IN (SELECT rolname FROM pg_roles)`)
+		JOIN pg_roles proposal_role ON rolname = role_name
+		WHERE NOT EXISTS (SELECT FROM pg_auth_members WHERE roleid = proposal_role.oid AND pg_get_userbyid(member) = runner_name)`)
 	rolesWithoutRunner, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
@@ -75,6 +76,11 @@ func createRunners(ctx context.Context, transaction pgx.Tx, newRoles []string) (
 		if err := createRunner(ctx, transaction, role); err != nil {
 			return nil, fmt.Errorf("role %q cannot run proposals: %w", role, err)
 		}
+	}
+	err = executeGenerated(ctx, transaction, `SELECT format('REVOKE %s FROM %s GRANTED BY %s CASCADE', group_role, runner, grantor)
+		FROM pgland.roles, pgland.list_extra_memberships(role_name)`)
+	if err != nil {
+		return nil, fmt.Errorf("revoke the runners' other memberships: %w", err)
 	}
 	// A runner's login updates the same row, which would make ALTER ROLE fail.
 	_, err = transaction.Exec(ctx, `
@@ -130,7 +136,7 @@ func createRunner(ctx context.Context, transaction pgx.Tx, role string) error {
 	if err != nil {
 		return err
 	}
-	_, err = transaction.Exec(ctx, `INSERT INTO pgland.roles VALUES ($1, $2) ON CONFLICT DO NOTHING`, role, runner)
+	_, err = transaction.Exec(ctx, `INSERT INTO pgland.roles VALUES ($1, $2, to_regrole(quote_ident($1::name))) ON CONFLICT DO NOTHING`, role, runner)
 	return err
 }
 

@@ -11,15 +11,24 @@
 --
 -- journal/runner-sessions.md has the options.
 
+-- Returns the memberships through which the runner of proposal_role has privileges that are not that role's.
+CREATE OR REPLACE FUNCTION pgland.list_extra_memberships(proposal_role name) RETURNS TABLE (group_role regrole, runner regrole, grantor regrole)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT roleid::regrole, member::regrole, m.grantor::regrole FROM pg_auth_members m
+    WHERE member = to_regrole(quote_ident('pgland_run_' || proposal_role)) AND pg_get_userbyid(roleid) <> proposal_role AND (inherit_option OR set_option OR admin_option);
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland.mark_runner() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   -- A proposal's transaction has an ID.
   IF NOT pgland.has_runner_authorization() OR pg_current_xact_id_if_assigned() IS NOT NULL THEN
     RAISE 'only a runner''s new session can insert into pgland.logins' USING ERRCODE = 'insufficient_privilege';
   END IF;
-  NEW.role_name := (SELECT role_name FROM pgland.roles WHERE 'pgland_run_' || role_name = session_user);
+  NEW.role_name := (SELECT role_name FROM pgland.roles WHERE 'pgland_run_' || role_name = session_user AND (pg_get_userbyid(role_oid) = role_name OR role_oid IS NULL));
   PERFORM pgland.require_proposal_role(NEW.role_name);
   IF NOT pg_has_role(session_user, NEW.role_name, 'SET') OR current_setting('backtrace_functions') <> 'pgland_runner'
+    OR EXISTS (SELECT FROM pgland.list_extra_memberships(NEW.role_name))
     OR ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = TG_RELID ORDER BY 1) <> '{step_1_mark, step_2_authorize, step_3_unmark}'
     OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgenabled <> 'A')
   THEN
