@@ -180,6 +180,9 @@ func (l *Landing) SetStaged(isStaged bool) { l.load.IsStaged = isStaged }
 // Prepare implements Workspace. It verifies the plan, and scans the views that it needs.
 func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 	_, err := l.ChoosePlan(ctx)
+	if err == nil {
+		err = l.checkCaptureSpace(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +190,7 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 	startedAt := time.Now()
 	l.preparationError = l.preparePlan(ctx)
 	l.load.SpentDuration += time.Since(startedAt)
-	return nil, nil // An attempt in place refuses only inside its transaction.
+	return nil, nil // Otherwise an attempt in place refuses only inside its transaction.
 }
 
 func (l *Landing) mayCommit() bool { return l.plan.IsVerified || l.lander.skipsVerification }

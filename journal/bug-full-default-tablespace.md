@@ -1,0 +1,13 @@
+# A landing filled the default tablespace
+
+An independent model tester found it.
+
+**Symptom.** The written table was in a large tablespace, and the default one had 53 MB free. Staging filled it with derived tables, the attempts in place filled it again with `captured_rows`, and customers' inserts failed with 53100. On a full disk, `status` and `doctor` reported nothing.
+
+**Cause.** `list_volumes` measured only `pg_wal` and the written tables' directories, and a landing in place measured nothing.
+
+**Fix.** `list_volumes` includes the default tablespace. Before a landing in place that captures 20,000 or more row images, their size is estimated from the tables' statistics, and it is refused if they do not fit. This is an estimate, which omits TOAST values, and the space is not watched during the attempt. `status` and `doctor` report less than 16 MB on the primary.
+
+**Cost.** Staging needs `min_free_gigabytes` in the default tablespace too. Without a node agent, `status` and such a landing run `stat` once. The time is not measured.
+
+**Test.** `TestVolumesIncludeTheDefaultTablespace` in `internal/shadow`, `TestLandingIsRefusedIfItsCapturedRowsExceedTheFreeSpace` in `internal/landing`, and `TestFullDiskIsAnError` in `internal/doctor`.
