@@ -111,6 +111,23 @@ BEGIN
   EXECUTE format('LOCK TABLE %s IN %s MODE', leaves, lock_mode);
 END $$;
 
+-- Names each TOAST table and its index after the table that gets it in the swap, which pg_upgrade and
+-- a rewrite of the table need. The unique index of pg_class requires the intermediate names.
+CREATE OR REPLACE FUNCTION pgland_shadow.exchange_toast_names(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  relation_oids oid[];
+  new_names name[];
+BEGIN
+  SELECT array_agg(toast.oid), array_agg(toast.name) INTO relation_oids, new_names
+    FROM pgland_shadow.relations r, LATERAL (VALUES (r.live_oid, r.own_oid), (r.own_oid, r.live_oid)) pair (own, other), pg_class c, pg_index,
+      LATERAL (VALUES (indrelid, 'pg_toast_' || pair.other), (indexrelid, 'pg_toast_' || pair.other || '_index')) toast (oid, name)
+    WHERE r.job_id = job AND r.kind = 'table' AND c.oid = pair.own AND indrelid = c.reltoastrelid AND indisvalid;
+  UPDATE pg_class SET relname = 'pg_toast_replaced_' || oid WHERE oid = ANY (relation_oids);
+  -- If the job of an earlier release still has a name, drop_job assigns it.
+  UPDATE pg_class c SET relname = renamed.name FROM unnest(relation_oids, new_names) renamed (oid, name)
+    WHERE c.oid = renamed.oid AND NOT EXISTS (SELECT FROM pg_class WHERE relname = renamed.name AND relnamespace = c.relnamespace);
+END $$;
+
 -- Does the part of a swap that invalidates no cached plan, and so can precede the locks.
 -- The duplicate row fails a commit that swap_tables has not preceded.
 CREATE OR REPLACE FUNCTION pgland_shadow.begin_swap(job bigint, secret text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
@@ -128,6 +145,9 @@ BEGIN
   IF moved_count <> (SELECT count(*) FROM pgland_shadow.relations JOIN pg_class c ON c.oid IN (live_oid, own_oid) WHERE job_id = job AND kind = 'table' AND reltoastrelid <> 0) THEN
     RAISE 'a TOAST table was replaced' USING ERRCODE = 'PL004';
   END IF;
+  PERFORM pgland_shadow.exchange_toast_names(job);
+  -- swap_tables gives the gate's index this name. pg_upgrade fails unless an index has the name of its constraint.
+  UPDATE pg_constraint SET conname = format('swapped_%s', job) WHERE conrelid = format('pgland_shadow.gate_%s', job)::regclass AND contype = 'u';
   -- No row change is in the log, so the change feed is told that any row may differ.
   PERFORM pg_logical_emit_message(true, 'pgland.keyless', live_oid::text) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
 END $$;

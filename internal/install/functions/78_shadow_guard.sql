@@ -168,6 +168,9 @@ DECLARE
   guard_names name[] := ARRAY(SELECT stxname FROM pg_statistic_ext WHERE stxrelid = target AND stxnamespace = 'pgland_shadow'::regnamespace);
   own_name name := (SELECT name FROM unnest(guard_names) name WHERE split_part(name, '_', 2) = job::text);
 BEGIN
+  IF own_name IS NULL THEN
+    RETURN; -- A job of an earlier schema version has no guard, and may have no gate.
+  END IF;
   PERFORM pgland_shadow.move_guard(own_name, 'pgland_shadow.gate_' || job);
   -- A later job may rely on the same column.
   IF guard_names = ARRAY[own_name] THEN
