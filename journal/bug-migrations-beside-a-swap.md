@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | `ALTER TYPE ... ALTER ATTRIBUTE` failed with `0A000` just after the last live column of that composite type was dropped. | The copy and the workspaces still had the column. | Before `ALTER TYPE` and `ALTER DOMAIN`, the event trigger drops a job's tables that have such a type once no other table has it. The job starts again. | `TestCompositeTypeCanBeAlteredDuringStaging` |
 | A transaction that held one of several swapped tables and then locked it exclusively got `40P01`. | After a failed try, the swap held a weak lock on each table in order to pass its own queue. PostgreSQL at once fails whoever must wait for a session that waits for it on the same table. | The fence waits for one table, on which it holds nothing, and takes the others with `NOWAIT`. Each failure chooses another table. | `TestCustomerThatUpgradesItsLockDuringALaterTryLosesNoDeadlock` |
-| `DROP TABLE` failed with "tuple concurrently updated". The differential test had met that once, without a known cause. | The setup and the cleanup renamed the table's TOAST table without a lock. | They lock the table in `ACCESS SHARE` mode. | `TestTableCanBeDroppedDuringTheCleanup` |
+| `DROP TABLE` failed with "tuple concurrently updated". The differential test had met that once, without a known cause. | The setup and the cleanup renamed the table's TOAST table without a lock. | The cleanup locks the table in `ACCESS SHARE` mode, and the setup [renames nothing](bug-pg-upgrade-after-swap.md). | `TestTableCanBeDroppedDuringTheCleanup` |
 | After the swap of a job that had started again, a rewrite of the table failed with `42P07`. A model found that by reading. | The first job's cleanup restored the name of the TOAST table, which the second job needed. | Only the last job of a table restores it. | `TestTableCanBeRewrittenAfterTheSwapOfARestartedJob` |
 | A `COPY TO` that waited for the swap's lock failed with `XX000`. | The swap gave way only eight times. | It always gives way to `COPY TO`, `VACUUM FULL` and `CLUSTER`. | `TestSwapGivesWayToACommandThatItCouldFail` |
 

@@ -17,6 +17,7 @@ func TestToastTablesKeepTheNamesOfTheirTables(t *testing.T) {
 	t.Parallel()
 	f, _ := startLeaderOfCluster(t, 0, "")
 	current := f.stage(f.submit(addPoint))
+	assert.Equal(t, "0", f.queryText(countMisnamedToastRelationsSQL), "during staging")
 	f.beforeSwap = func() { beginBareSnapshot(t, f.AdminURL) }
 	f.requireLanded(current)
 	require.Equal(t, "1", f.queryText(`SELECT count(*) FROM pgland_shadow.jobs`))

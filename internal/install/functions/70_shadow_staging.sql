@@ -255,10 +255,6 @@ BEGIN
   created := pgland_shadow.create_table_like(job, target);
   INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, created, pg_relation_filenode(target), pgland_shadow.describe_copy(created));
   EXECUTE format('CREATE INDEX marker_%s_%s ON %s (pgland_marker) WHERE pgland_marker IS NOT NULL', job, target::oid, created);
-  -- A rewrite of the table after the swap needs these names. drop_job restores them, and explains the lock.
-  EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', target);
-  UPDATE pg_class SET relname = format('pg_toast_replaced_%s', oid)
-    WHERE oid IN (SELECT unnest(ARRAY[indrelid, indexrelid]) FROM pg_class live JOIN pg_index ON indrelid = live.reltoastrelid WHERE live.oid = target);
 END $$;
 
 -- Index builds, and repairs of scattered keys, log whole pages. This lasts for the session.

@@ -249,7 +249,7 @@ BEGIN
   LOOP
     EXECUTE statement;
   END LOOP;
-  -- A TOAST table that changed sides is still named after the shadow table. Without the lock, a customer's
+  -- A job of an earlier release leaves a TOAST table with another name. Without the lock, a customer's
   -- DROP TABLE could meet the new name, and fail with "tuple concurrently updated".
   FOR statement IN
     SELECT format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', oid::regclass) FROM pgland_shadow.relations JOIN pg_class ON oid = live_oid
@@ -262,7 +262,7 @@ BEGIN
           LATERAL (SELECT live.reltoastrelid AS oid, format('pg_toast_%s', live.oid) AS new_name
                    UNION ALL SELECT indexrelid, format('pg_toast_%s_index', live.oid) FROM pg_index WHERE indrelid = live.reltoastrelid) toast
         WHERE r.job_id = job AND r.kind = 'table'
-          -- Another job needs the name for its own swap, and restores it later.
+          -- The swap or the cleanup of another job restores the name.
           AND NOT EXISTS (SELECT FROM pgland_shadow.relations WHERE job_id <> job AND kind = 'table' AND live_oid = r.live_oid)) renamed
   WHERE c.oid = renamed.oid AND c.relname <> renamed.new_name
     AND NOT EXISTS (SELECT FROM pg_class WHERE relname = renamed.new_name::name AND relnamespace = c.relnamespace);
