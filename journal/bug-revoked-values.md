@@ -8,6 +8,8 @@ Found by an independent model tester.
 
 **Fix.** The same filter now covers the keys of conflicts, and the keys and the message of a refusal.
 
-**Cost.** Such a refusal loses its whole message. Tables are still matched by name.
+**Cost.** Such a refusal loses its whole message. A table that is dropped and created again, as by the restore of that table alone, hides its earlier rows.
+
+The same tester suspected that a new table with a revoked table's name reveals the old rows, and it did. A rehearsal now stores the OIDs of its tables. Names alone still decide for rehearsals of earlier versions, after the restore of a dump, and for a table that only the landing touched (`TestTableWithTheSameNameRevealsNoEarlierRows`).
 
 **Tests.** `TestKeysAndValuesOfRefusalsFollowCurrentPrivileges` in internal/api.

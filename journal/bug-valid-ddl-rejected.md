@@ -6,8 +6,8 @@ Found by an independent model tester, who compared commands with and without pgl
 
 **Cause.** The trigger inserted a row for each command, and read function bodies as the command's user.
 
-**Fix.** A read-only `REINDEX` is not recorded. Function bodies are read only for a nested command, and only if the user may.
+**Fix.** A read-only `REINDEX` is not recorded. Function bodies are read only for a nested command, by a `SECURITY DEFINER` function. For a user from whom they are hidden, it returns only the commands of functions that the user could run.
 
-**Cost.** For such a user, `SET UNLOGGED` inside a SQL-language function still fails, because the table stays published.
+**Cost.** Not measured.
 
-**Tests.** `TestReindexWorksInAReadOnlyTransaction` and `TestTablesCanBeAlteredWhileFunctionBodiesAreHidden` in `internal/install`.
+**Tests.** `TestReindexWorksInAReadOnlyTransaction`, `TestTablesCanBeAlteredWhileFunctionBodiesAreHidden` and `TestSQLFunctionCanSetUnloggedWhileFunctionBodiesAreHidden` in `internal/install`.

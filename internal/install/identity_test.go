@@ -37,7 +37,7 @@ func TestReplicaIdentityWithAGeneratedColumnKeepsWritesWorking(t *testing.T) {
 	}
 }
 
-func TestConcurrentDropOfAnIdentityIndexNeedsAServer(t *testing.T) {
+func TestConcurrentDropOfAnIdentityIndexNeedsNoServer(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, `
 		CREATE TABLE users (id int NOT NULL, email text); INSERT INTO users VALUES (1, 'ann');
@@ -46,20 +46,17 @@ func TestConcurrentDropOfAnIdentityIndexNeedsAServer(t *testing.T) {
 		CREATE TABLE teams (id int NOT NULL); INSERT INTO teams VALUES (1);
 		CREATE UNIQUE INDEX "Team's ""key"".1" ON teams (id); ALTER TABLE teams REPLICA IDENTITY USING INDEX "Team's ""key"".1"`)
 	customer := pgtest.Connect(t, database.AppURL)
-	for _, command := range []string{
-		`DROP INDEX CONCURRENTLY by_id`,
-		"drop/* comment */index\nconcurrently if exists public.BY_ID-- comment",
-		`DROP INDEX CONCURRENTLY "Team's ""key"".1";`,
-	} {
-		_, err := customer.Exec(t.Context(), command)
-		require.ErrorContains(t, err, "while no pgland server runs", command)
-	}
+	const restoreIdentity = `CREATE UNIQUE INDEX by_id ON users (id); ALTER TABLE users REPLICA IDENTITY USING INDEX by_id`
 	for _, command := range []string{
 		`DROP INDEX CONCURRENTLY by_id_2`,
-		`ALTER TABLE users REPLICA IDENTITY DEFAULT`,
 		`DROP INDEX CONCURRENTLY by_id`,
-		`DROP INDEX "Team's ""key"".1"`,
+		restoreIdentity,
+		"drop/* comment */index\nconcurrently if exists public.BY_ID-- comment",
+		restoreIdentity,
+		`DROP INDEX by_id /* DROP INDEX CONCURRENTLY "Team's ""key"".1" */`,
+		`DROP INDEX CONCURRENTLY "Team's ""key"".1";`,
 	} {
+		assert.NotEqual(t, catalog.CoverageNone, loadCatalog(t, database.RunnerURL).FindTable("public", "teams").Coverage, "before "+command)
 		pgtest.Execute(t, customer, command)
 		pgtest.Execute(t, customer, `UPDATE users SET email = 'bob'; UPDATE teams SET id = 2`)
 	}
@@ -70,7 +67,6 @@ func TestUpdatesWorkDuringAConcurrentDropOfAnIdentityIndex(t *testing.T) {
 	database := installtest.NewDatabase(t, `CREATE TABLE users (id int NOT NULL); INSERT INTO users VALUES (1);
 		CREATE UNIQUE INDEX by_id ON users (id); ALTER TABLE users REPLICA IDENTITY USING INDEX by_id`)
 	leader := pgtest.Connect(t, database.ServiceURL)
-	pgtest.Execute(t, leader, `INSERT INTO pgland.servers (id, name, heartbeat_at) VALUES ('leader', 'leader', now())`)
 	reader := pgtest.Connect(t, database.AppURL)
 	pgtest.Execute(t, reader, `BEGIN; TABLE users`)
 	dropper := pgtest.Connect(t, database.AppURL)
@@ -79,7 +75,7 @@ func TestUpdatesWorkDuringAConcurrentDropOfAnIdentityIndex(t *testing.T) {
 		_, err := dropper.Exec(t.Context(), `DROP INDEX CONCURRENTLY by_id`)
 		dropErrors <- err
 	}()
-	pgtest.WaitUntilTrue(t, leader, `SELECT NOT indisvalid FROM pgland.unpublish_requested_tables(), pg_index WHERE indexrelid = 'public.by_id'::regclass`)
+	pgtest.WaitUntilTrue(t, leader, `SELECT NOT indisvalid FROM pg_index WHERE indexrelid = 'public.by_id'::regclass`)
 	pgtest.Execute(t, leader, `SELECT pgland.republish_requested_table()`)
 	database.Exec(t, `UPDATE users SET id = 2`)
 	pgtest.Execute(t, reader, `COMMIT`)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,22 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/sqlstate"
 )
-
-// This is expected to fail: the event trigger cannot read the command from pg_proc, so the table stays published.
-func TestSQLFunctionCanSetUnloggedWhileFunctionBodiesAreHidden(t *testing.T) {
-	t.Parallel()
-	database := installtest.NewDatabase(t, `CREATE TABLE sessions (id int PRIMARY KEY);
-		CREATE FUNCTION disable_logging() RETURNS void LANGUAGE sql AS 'ALTER TABLE sessions SET UNLOGGED'`)
-	customer := pgtest.Connect(t, database.AppURL)
-	pgtest.Execute(t, customer, `BEGIN; SELECT disable_logging(); ROLLBACK`)
-	database.Exec(t, `REVOKE SELECT ON pg_proc FROM PUBLIC`)
-	_, err := customer.Exec(t.Context(), `SELECT disable_logging()`)
-	require.Equal(t, pgerrcode.ObjectNotInPrerequisiteState, sqlstate.GetCode(err), err)
-	require.ErrorContains(t, err, "part of a publication")
-	t.Skip("expected failure: ", err)
-}
 
 // This is expected to fail: the triggers of a keyless table are replaced after the new schema version has committed.
 func TestUpgradeWaitsForAKeylessWriteBeforeItStopsOldServers(t *testing.T) {
@@ -70,16 +54,4 @@ func TestUpgradeWaitsForAKeylessWriteBeforeItStopsOldServers(t *testing.T) {
 	pgtest.Execute(t, writers[firstIndex], `COMMIT`)
 	require.NoError(t, pgtest.ReceiveValue(t, result))
 	t.Skip("expected failure: no server of either version is ready until the customer commits: ", readinessError)
-}
-
-// This is expected to fail: a write queues the gate's deferred trigger, which PostgreSQL rejects during an index build.
-func TestIndexExpressionCanWriteDuringAnIndexBuild(t *testing.T) {
-	t.Parallel()
-	database := installtest.NewDatabase(t, `CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1);
-		CREATE TABLE calls (id int);
-		CREATE FUNCTION store_call(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.calls VALUES (id); RETURN id; END';
-		CREATE FUNCTION compute_key(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.store_call(id); END'`)
-	_, err := pgtest.Connect(t, database.AppURL).Exec(t.Context(), `CREATE INDEX ON items (compute_key(id))`)
-	require.ErrorContains(t, err, "cannot fire deferred trigger within security-restricted operation")
-	t.Skip("expected failure: ", err)
 }

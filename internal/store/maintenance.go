@@ -31,7 +31,7 @@ func (s *Store) DeleteGarbage(ctx context.Context) error {
 	batch.Queue(`DELETE FROM pgland.executions e WHERE NOT EXISTS (SELECT FROM pgland.captured_rows c WHERE c.transaction_id = e.transaction_id)`)
 	batch.Queue(`DELETE FROM pgland.running_rehearsals r WHERE NOT ` + hasLease)
 	batch.Queue(`DELETE FROM pgland.servers WHERE NOT `+isRecent("$1"), serverRetention)
-	batch.Queue(`SELECT pgland.merge_schema_changes(), pgland.unpublish_requested_tables()`)
+	batch.Queue(`SELECT pgland.merge_schema_changes()`)
 	err := s.sendWrite(ctx, s.pool, batch)
 	if err != nil {
 		return err

@@ -33,6 +33,17 @@ RETURN pgland.is_runner();
 CREATE OR REPLACE FUNCTION pgland.is_apply_worker_when_planned() RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN pg_catalog.current_setting('session_replication_role') = 'replica' AND pg_catalog.current_query() IS NULL;
 
+-- No function of PostgreSQL tells this, but CLOSE does. The block writes nothing, so it takes no entry in the subtransaction cache.
+CREATE OR REPLACE FUNCTION pgland.is_security_restricted() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE 'CLOSE pgland_missing_cursor';
+  RETURN false;
+EXCEPTION WHEN invalid_cursor_name THEN
+  RETURN false;
+WHEN insufficient_privilege THEN
+  RETURN true;
+END $$;
+
 -- Queues another deferred event for pass_gate, and returns false if it cannot. A commit fires that event at once,
 -- in the same statement and context, so a second call with both unchanged returns false.
 CREATE OR REPLACE FUNCTION pgland.defer_ticket(context text) RETURNS boolean
@@ -44,15 +55,9 @@ BEGIN
   IF call_key = current_setting('pgland.deferred_call', true) OR current_setting('transaction_read_only')::boolean THEN
     RETURN false;
   END IF;
-  -- No function tells whether the operation is security-restricted, in which case the insert would fail, but CLOSE does.
-  -- The block writes nothing, so it takes no entry in the subtransaction cache.
-  BEGIN
-    EXECUTE 'CLOSE pgland_missing_cursor';
-  EXCEPTION WHEN invalid_cursor_name THEN
-    NULL;
-  WHEN insufficient_privilege THEN
+  IF pgland.is_security_restricted() THEN
     RETURN false;
-  END;
+  END IF;
   LOCK TABLE ONLY pgland.deferred_tickets IN ROW EXCLUSIVE MODE;
   IF NOT pgland.has_gate_trigger('pgland.deferred_tickets') THEN
     RETURN false;
@@ -100,11 +105,12 @@ BEGIN
     CREATE CONSTRAINT TRIGGER pgland_pass_gate AFTER INSERT ON pgland.deferred_tickets INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pgland.pass_gate();
   END IF;
   UPDATE pg_trigger SET tgdeferrable = true, tginitdeferred = true, tgenabled = 'A'
-    WHERE tgrelid = ANY ('{pgland.commit_tickets, pgland.deferred_tickets}'::regclass[]) AND tgname = 'pgland_pass_gate'
+    WHERE tgrelid = ANY ('{pgland.commit_tickets, pgland.deferred_tickets, pgland.index_drop_tickets}'::regclass[])
+      AND tgname IN ('pgland_pass_gate', 'pgland_unpublish')
       AND NOT (tginitdeferred AND tgenabled = 'A');
   IF FOUND THEN
     -- Makes every session reload the trigger, and takes no lock that blocks one.
-    REVOKE ALL ON pgland.commit_tickets, pgland.deferred_tickets FROM PUBLIC;
+    REVOKE ALL ON pgland.commit_tickets, pgland.deferred_tickets, pgland.index_drop_tickets FROM PUBLIC;
   END IF;
 END $$;
 
@@ -116,13 +122,19 @@ BEGIN
     CASE WHEN pg_catalog.current_setting('pgland.has_ticket', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'on' THEN false
          ELSE pg_catalog.set_config('pgland.has_ticket', 'on', true) IS NOT NULL END)
   THEN
-    IF pgland.is_runner_when_planned() OR pgland.is_apply_worker_when_planned() THEN
+    IF pgland.is_runner_when_planned() OR pgland.is_apply_worker_when_planned()
+      OR pg_catalog.current_setting('search_path') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'pg_catalog, pg_temp'
+    THEN
       IF pgland.is_runner() THEN
         RETURN true;
       END IF;
-      -- Logical replication applies rows in a security-restricted operation,
-      -- which cannot queue a deferred event.
-      LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
+      -- A security-restricted operation cannot queue a deferred event. Logical replication applies
+      -- rows in one, and maintenance commands evaluate index expressions in one, with that search_path.
+      IF pgland.is_apply_worker_when_planned() OR pgland.is_security_restricted() THEN
+        LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
+      ELSE
+        DELETE FROM ONLY pgland.commit_tickets WHERE false;
+      END IF;
     ELSE
       DELETE FROM ONLY pgland.commit_tickets WHERE false;
     END IF;

@@ -6,7 +6,7 @@
 -- leave the publication first, but ddl_command_start is told nothing about the command.
 -- So must a table that a dump adds to pgland's publication, after its triggers have enrolled it.
 --
--- These functions run with the privileges of the command's user.
+-- These functions, except list_function_commands, run with the privileges of the command's user.
 
 -- Returns the tokens from byte offset start to the next semicolon. Words are in lowercase,
 -- identifiers keep their quotes, and comments are omitted. Every server encoding is a superset of ASCII.
@@ -114,6 +114,17 @@ BEGIN
     WHERE array_to_string(tokens, ' ') LIKE pattern);
 END $$;
 
+-- An error context names a SQL function, but does not quote its statement. This is list_unpublishing_commands for the
+-- bodies of those functions. An administrator can hide bodies, so it then reads only those that the session could run.
+CREATE OR REPLACE FUNCTION pgland.list_function_commands(context text, keyword text) RETURNS jsonb
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+  RETURN (
+    SELECT coalesce(jsonb_agg(command), '[]') FROM pg_proc, jsonb_array_elements(pgland.list_unpublishing_commands(prosrc, keyword)) command
+    WHERE oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql') AND strpos(context, proname) > 0
+      AND (has_table_privilege(session_user, 'pg_proc', 'SELECT') OR has_function_privilege(session_user, oid, 'EXECUTE') OR pg_has_role(session_user, proowner, 'MEMBER')));
+END $$;
+
 -- list_unpublishing_commands for every text that the current command can be part of.
 CREATE OR REPLACE FUNCTION pgland.list_current_commands(command_tag text, context text) RETURNS TABLE (kind text, name text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -128,11 +139,8 @@ BEGIN
     EXECUTE format('SET LOCAL pgland.scanned_query = %L', jsonb_build_object(cache_key, commands));
   END IF;
   commands := commands || pgland.list_unpublishing_commands(context, keyword);
-  -- The context names a SQL function, but does not quote its statement. An administrator can hide function bodies.
-  IF strpos(context, E'\n') > 0 AND has_table_privilege('pg_proc', 'SELECT') AND has_table_privilege('pg_language', 'SELECT') THEN
-    commands := commands || (
-      SELECT coalesce(jsonb_agg(command), '[]') FROM pg_proc, jsonb_array_elements(pgland.list_unpublishing_commands(prosrc, keyword)) command
-      WHERE oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql') AND strpos(context, proname) > 0);
+  IF strpos(context, E'\n') > 0 THEN
+    commands := commands || pgland.list_function_commands(context, keyword);
   END IF;
   RETURN QUERY SELECT DISTINCT * FROM jsonb_to_recordset(commands) command (kind text, name text);
 END $$;

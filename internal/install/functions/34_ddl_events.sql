@@ -104,47 +104,21 @@ BEGIN
   END IF;
 END $$;
 
--- DROP INDEX CONCURRENTLY fails if its transaction has written. It therefore asks the
--- leader, through an advisory lock, to take target out of pgland_keyed.
-CREATE OR REPLACE FUNCTION pgland.wait_until_unpublished(target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- DROP INDEX CONCURRENTLY fails if its transaction has written before it starts. Queueing a deferred event is no
+-- write, so this trigger runs in the command's first commit, which is the one that removes the replica identity.
+CREATE OR REPLACE FUNCTION pgland.unpublish_at_index_drop() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1885826147, target::oid::integer);
-  FOR poll IN 1 .. 150 LOOP
-    IF (pgland.find_current_publication(target)).publication_name IS DISTINCT FROM 'pgland_keyed' THEN
-      RETURN;
-    END IF;
-    EXIT WHEN NOT EXISTS (SELECT FROM pgland.servers WHERE heartbeat_at > now() - interval '1 minute');
-    PERFORM pg_sleep(0.1);
-  END LOOP;
-  RAISE 'cannot drop the replica identity index of table % concurrently while no pgland server runs', target
-    USING ERRCODE = 'object_in_use', DETAIL = 'pgland publishes the table, so UPDATE and DELETE would fail until the command ends.',
-          HINT = format('Run ALTER TABLE %s REPLICA IDENTITY DEFAULT first, or omit CONCURRENTLY.', target);
+  PERFORM pgland.set_publication(target, 'pgland_keyless'), pgland.record_schema_change(ARRAY[target])
+  FROM unnest(nullif(current_setting('pgland.command_tables', true), '')::oid[]) target
+  WHERE CASE WHEN (pgland.find_current_publication(target)).publication_name = 'pgland_keyed'
+             THEN pg_get_replica_identity_index(target) IS NULL AND (SELECT relreplident = 'i' FROM pg_class WHERE oid = target) END;
+  RETURN NULL;
 END $$;
 
--- The leader's side of wait_until_unpublished. Its lock blocks no reader or writer.
-CREATE OR REPLACE FUNCTION pgland.unpublish_requested_tables() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '15ms' SET deadlock_timeout = '1ms' AS $$
-DECLARE
-  target oid;
-BEGIN
-  IF session_user <> 'pgland' THEN
-    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
-  END IF;
-  FOR target IN
-    SELECT DISTINCT c.oid FROM pg_locks l JOIN pg_class c ON c.oid = l.objid, pg_stat_get_activity(l.pid) a
-    WHERE (l.locktype, l.classid, l.objsubid) = ('advisory', 1885826147, 2) AND c.relreplident = 'i'
-      AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pg_has_role(a.usesysid, c.relowner, 'MEMBER')
-  LOOP
-    CONTINUE WHEN NOT EXISTS (SELECT FROM pgland.enrolment WHERE table_oid = target AND publication_name = 'pgland_keyed');
-    BEGIN
-      PERFORM pgland.set_publication(target, 'pgland_keyless'), pgland.record_schema_change(ARRAY[target]);
-    EXCEPTION WHEN lock_not_available THEN
-      NULL; -- The next call tries again.
-    END;
-  END LOOP;
-END $$;
+-- defer_gate_trigger defers it.
+CREATE TRIGGER pgland_unpublish AFTER DELETE ON pgland.index_drop_tickets EXECUTE FUNCTION pgland.unpublish_at_index_drop();
 
--- Gives the change feed back one table of unpublish_requested_tables whose command has ended.
+-- Gives the change feed back one table of unpublish_at_index_drop whose command has ended.
 -- That blocks the table's writers, so the caller commits asynchronously, in the same message.
 CREATE OR REPLACE FUNCTION pgland.republish_requested_table() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '15ms' SET deadlock_timeout = '1ms' AS $$
@@ -159,7 +133,7 @@ BEGIN
     WHERE pubname = 'pgland_keyless' AND CASE WHEN relreplident = 'i' THEN (
       SELECT is_enrolled AND coverage = 'none' AND NOT has_disabled_trigger FROM pgland.enrolment WHERE table_oid = prrelid) END
     ORDER BY random() LIMIT 1);
-  IF pg_try_advisory_xact_lock(1885826147, target::oid::integer) THEN
+  IF target IS NOT NULL THEN
     -- The first lock blocks no writer, and fails while the command runs.
     EXECUTE format('LOCK TABLE ONLY %1$s IN SHARE UPDATE EXCLUSIVE MODE; LOCK TABLE ONLY %1$s IN SHARE ROW EXCLUSIVE MODE', target);
     PERFORM pgland.enrol_table(target, true);
@@ -190,8 +164,8 @@ BEGIN
       -- DETACH PARTITION CONCURRENTLY hides the partition with a commit that precedes ddl_command_end.
       PERFORM pgland.register_write() WHERE strpos(upper(current_query() COLLATE "C"), 'DETACH') > 0;
     END IF;
-    IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
-      -- The view's query may write, in a security-restricted operation that cannot take a ticket.
+    IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW', 'CREATE INDEX', 'REINDEX') THEN
+      -- The view's query or the index's expression may write, in a security-restricted operation that cannot take a ticket.
       PERFORM pgland.register_write();
     ELSIF TG_TAG IN ('GRANT', 'REVOKE') OR split_part(TG_TAG, ' ', 1) IN ('ALTER', 'DROP') AND split_part(TG_TAG, ' ', 2) = ANY (routine_keywords) THEN
       -- The context has more than one line if the command is nested, and so is not in current_query().
@@ -202,8 +176,8 @@ BEGIN
       PERFORM pgland.share_user_functions();
     ELSIF TG_TAG IN ('ALTER TYPE', 'ALTER DOMAIN') AND NOT pgland.is_runner() THEN
       PERFORM pgland_shadow.release_unused_types();
-    ELSIF TG_TAG = 'DROP INDEX' THEN
-      PERFORM pgland.wait_until_unpublished(unnest(command_tables));
+    ELSIF TG_TAG = 'DROP INDEX' AND command_tables <> '{}' THEN
+      DELETE FROM pgland.index_drop_tickets WHERE false;
     ELSIF command_tables <> '{}' THEN
       PERFORM pgland.unpublish_table(unnest(command_tables));
     END IF;
