@@ -25,12 +25,12 @@ var (
 	// triggerDefiners can be attached only by a superuser.
 	triggerDefiners = strings.Fields(`
 		pgland.append_audit_event pgland.capture_statement pgland.handle_ddl_event pgland.handle_trigger_event
-		pgland.mark_runner pgland.pass_gate pgland.require_approval pgland.unmark_runner pgland_shadow.authorize_write`)
+		pgland.mark_runner pgland.pass_gate pgland.require_approval pgland.unmark_runner pgland.unpublish_at_index_drop pgland_shadow.authorize_write`)
 
 	// serviceDefiners are granted only to the role pgland.
 	serviceDefiners = strings.Fields(`
 		pgland.check_history pgland.get_custom_settings pgland.read_process_status pgland.republish_requested_table pgland.reserve_keys
-		pgland.terminate_realtime_runners pgland.unpublish_requested_tables pgland.update_dump_members
+		pgland.terminate_realtime_runners pgland.update_dump_members
 		pgland_shadow.abandon_job pgland_shadow.add_hot_rows pgland_shadow.adopt_job pgland_shadow.attach_job pgland_shadow.change_placeholders
 		pgland_shadow.complete_key pgland_shadow.create_copy pgland_shadow.create_index pgland_shadow.create_job pgland_shadow.create_log
 		pgland_shadow.create_log_function pgland_shadow.delete_last_pages pgland_shadow.describe_node pgland_shadow.detach_job pgland_shadow.drop_job
@@ -53,7 +53,7 @@ var (
 		pgland.apply_privileged_setting pgland.can_read_many_images pgland.compute_settings_digest pgland.count_deferrable_writes
 		pgland.capture_row pgland.count_row_writes pgland.find_restore_cause pgland.has_serializable_default
 		pgland.get_database_identity pgland.get_object_version pgland.get_schema_version pgland.get_session_version pgland.has_landed
-		pgland.is_rehearsal pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
+		pgland.is_rehearsal pgland.list_function_commands pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
 		pgland.list_row_versions pgland.list_sequence_positions pgland.raise_violation pgland.read_images pgland.read_many_images
 		pgland.register_write pgland.report_keyless_write pgland.request_sequence_position pgland.request_trigger_round
 		pgland_shadow.compress_wal pgland_shadow.loosen_workspace_dependencies pgland_shadow.reject_old_export
