@@ -51,6 +51,10 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+	f.run("FETCH is no further read", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`BEGIN; DECLARE c CURSOR FOR TABLE rates; FETCH c;` + write + `COMMIT;`)
+		b.land()
+	})
 	f.run("a simple query is a transaction block", func(t *testing.T, b *testBranch) {
 		connection := b.connect()
 		execute(t, connection, `LOCK charges; INSERT INTO charges (amount) VALUES (70)`)

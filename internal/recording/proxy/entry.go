@@ -86,8 +86,8 @@ func (s *session) recordPortal(bound *portal) error {
 	if err != nil {
 		return err
 	}
-	// An operator, a cast or a built-in function can use a table that the statement does not name.
-	usesData := found.ReadsData || final.ScanCount > found.ScanCount || final.WriteCount > found.WriteCount
+	// An operator, a cast or a built-in function can use a table that the statement does not name. FETCH continues an asserted query.
+	usesData := found.ReadsData || final.ScanCount > found.ScanCount && bound.FetchedCursor == "" || final.WriteCount > found.WriteCount
 	isRecorded := isWrite || isNewCursor || (usesData || bound.UsesSequence()) && !bound.IsExplain
 	if !isRecorded && len(bound.SettingNames) == 0 {
 		return nil
