@@ -1,12 +1,12 @@
 # An undo after a migration lost or changed values
 
-An independent model tester found three cases.
+An independent model tester found five cases.
 
-**Symptom.** An undo deleted a row with a customer's later write in an added column. After a column's type had changed, it restored a time that was five hours off, and 13 cents for 12.75. Under `extra_float_digits = 0` it overwrote a later write to a `real`.
+**Symptom.** An undo deleted a row with a customer's later write in an added column. After a column's type had changed, it restored a time that was five hours off, and 13 cents for 12.75. Under `extra_float_digits = 0` it overwrote a later write to a `real`, and under `array_nulls = off` it restored a NULL element as text. After an enum label was renamed and reused, it restored the new one.
 
 **Cause.** It compared only the columns that the landing had stored, read their text as the present type, and compared values as the role's settings print them.
 
-**Fix.** A row to delete must have NULL or `attmissingval` in each added column. Stored rows have their types, and a value of a converted column is not restored. The file sets `extra_float_digits` if any role's is below 1.
+**Fix.** A row to delete must have NULL or `attmissingval` in each added column. Stored rows have their types and the OIDs of their enum labels, and a value of a converted column is not restored. The file sets `extra_float_digits` or `array_nulls` if any role has an inexact value.
 
 Not detected: `ALTER COLUMN ... USING` that keeps the type, and any conversion for rows that an earlier version stored. Neither leaves a trace that differs from a plain `UPDATE` or `VACUUM FULL`.
 

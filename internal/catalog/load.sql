@@ -21,6 +21,8 @@ SELECT pgland.escape_text(json_build_object(
           'type_name', format_type(a.atttypid, a.atttypmod),
           'is_not_null', a.attnotnull AND a.attnum <> ALL (unvalidated.column_numbers),
           'is_generated', a.attgenerated <> '',
+          'enum_labels', (
+            SELECT jsonb_object_agg(enumlabel, e.oid::bigint)::text FROM pg_type t JOIN pg_enum e ON enumtypid IN (t.oid, t.typelem, t.typbasetype) WHERE t.oid = a.atttypid),
           'is_virtual', a.attgenerated = 'v',
           'is_deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true)
         ) ORDER BY a.attnum)

@@ -83,6 +83,8 @@ type Column struct {
 	IsNotNull bool   `json:"is_not_null"`
 	// IsGenerated is true for stored and virtual generated columns.
 	IsGenerated bool `json:"is_generated"`
+	// EnumLabels is a JSON object with the OID of each label, for an enum, or an array or a domain of one.
+	EnumLabels string `json:"enum_labels,omitempty"`
 	// IsVirtual is true for a virtual generated column, which is NULL in a captured row.
 	IsVirtual bool `json:"is_virtual"`
 	// IsDeterministic is false under a collation in which different byte

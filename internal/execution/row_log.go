@@ -64,7 +64,7 @@ func DescribeLoggedTable(root, leaf *catalog.Table, isReadable bool) *rowlog.Tab
 	table := &rowlog.Table{Name: root.QualifiedName, Columns: leaf.ListColumnNames(), Key: root.Key, IsReadable: isReadable, OID: root.OID}
 	for _, column := range leaf.Columns {
 		table.ColumnNumbers = append(table.ColumnNumbers, root.Columns[root.FindColumn(column.Name)].Number)
-		table.ColumnTypes = append(table.ColumnTypes, rowlog.DescribeType(column.TypeOID, column.TypeName))
+		table.ColumnTypes = append(table.ColumnTypes, rowlog.DescribeType(column.TypeOID, column.TypeName, column.EnumLabels))
 		if column.IsVirtual {
 			table.VirtualColumns = append(table.VirtualColumns, column.Name)
 		}

@@ -40,13 +40,15 @@ type Type struct {
 	OID uint32
 	// Modifier is, for example, "10,2" for numeric(10,2).
 	Modifier string `json:",omitempty"`
+	// EnumLabels is that of a catalog.Column.
+	EnumLabels string `json:",omitempty"`
 }
 
-// DescribeType takes the OID of a type, and its name from format_type.
-func DescribeType(oid uint32, name string) Type {
+// DescribeType takes the OID of a type, its name from format_type, and its labels.
+func DescribeType(oid uint32, name, enumLabels string) Type {
 	_, modifier, _ := strings.Cut(name, "(")
 	modifier, _, _ = strings.Cut(modifier, ")")
-	return Type{OID: oid, Modifier: modifier}
+	return Type{OID: oid, Modifier: modifier, EnumLabels: enumLabels}
 }
 
 // Write is one insert, update or delete.

@@ -32,8 +32,11 @@ SELECT pgland.escape_text(json_build_object(
   'initial_values', (
     SELECT json_object_agg(attrelid, columns) FROM (
       SELECT attrelid, json_object_agg(attname, array_to_string(attmissingval, '')) AS columns FROM pg_attribute WHERE atthasmissing GROUP BY attrelid) tables),
-  'rounds_floats', current_setting('extra_float_digits')::int < 1 OR EXISTS (
-    SELECT FROM pg_db_role_setting, unnest(setconfig) setting
-    WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND setting LIKE ANY ('{extra_float_digits=0, extra_float_digits=-%}')),
+  'exact_settings', ARRAY(
+    SELECT name || ' = ' || exact_values[1] FROM (VALUES ('array_nulls', '{on,true}'::text[]), ('extra_float_digits', '{1,2,3}')) exact (name, exact_values)
+    WHERE current_setting(name) <> ALL (exact_values) OR EXISTS (
+      SELECT FROM pg_db_role_setting, unnest(setconfig) setting
+      WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        AND split_part(setting, '=', 1) = name AND split_part(setting, '=', 2) <> ALL (exact_values))),
   'is_utf8', getdatabaseencoding() = 'UTF8'
 )::text)::json

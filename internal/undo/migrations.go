@@ -3,6 +3,8 @@ package undo
 // This file has what an undo verifies if a migration has changed a table since the landing.
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,11 +30,24 @@ func (t *table) listConvertedColumns(stored *rowlog.Table) (columns []string) {
 			return slices.Contains(oids, storedType.OID) && slices.Contains(oids, column.TypeOID)
 		}
 		isWidenedKey := areBothIn(integerTypeOIDs) && t.isConstrained(column.Name)
-		if storedType != rowlog.DescribeType(column.TypeOID, column.TypeName) && !areBothIn(stringTypeOIDs) && !isWidenedKey {
+		if !keepsMeaning(storedType, rowlog.DescribeType(column.TypeOID, column.TypeName, column.EnumLabels)) && !areBothIn(stringTypeOIDs) && !isWidenedKey {
 			columns = append(columns, column.Name)
 		}
 	}
 	return columns
+}
+
+// keepsMeaning reports whether current is stored, apart from enum labels that were added or that no longer exist.
+func keepsMeaning(stored, current rowlog.Type) bool {
+	var storedLabels, currentLabels map[string]uint32
+	_ = json.Unmarshal([]byte(stored.EnumLabels), &storedLabels) // Other types have none.
+	_ = json.Unmarshal([]byte(current.EnumLabels), &currentLabels)
+	for label, oid := range storedLabels {
+		if cmp.Or(currentLabels[label], oid) != oid {
+			return false
+		}
+	}
+	return stored.OID == current.OID && stored.Modifier == current.Modifier
 }
 
 // checkConvertedColumns returns an *Error if changes need a stored value of a converted column.

@@ -44,3 +44,27 @@ func TestUndoComparesEveryDigitOfAFloat(t *testing.T) {
 	require.Error(t, refusal)
 	require.Equal(t, []string{"public.t id=1"}, failingKeys)
 }
+
+func TestUndoRestoresANullElementUnderAnySetting(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY, tags text[]); INSERT INTO t VALUES (1, ARRAY['a', NULL])`)
+	writes, _, refusal := f.commit(t, `DELETE FROM t`)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.admin, `ALTER DATABASE `+f.admin.Config().Database+` SET array_nulls = off`)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, _, refusal = f.commit(t, "SET LOCAL array_nulls = off;\n"+file.Source)
+	require.NoError(t, refusal)
+	require.True(t, pgtest.QueryValue[bool](t, f.customer, `SELECT tags[2] IS NULL FROM t`))
+}
+
+func TestUndoNoticesThatAnEnumLabelWasReused(t *testing.T) {
+	f := newFixture(t, `CREATE TYPE plan AS ENUM ('basic'); CREATE TABLE t (id int PRIMARY KEY, plan plan); INSERT INTO t VALUES (1, 'basic')`)
+	writes, _, refusal := f.commit(t, `DELETE FROM t`)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.customer, `ALTER TYPE plan ADD VALUE 'premium'`)
+	_, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	pgtest.Execute(t, f.customer, `ALTER TYPE plan RENAME VALUE 'basic' TO 'legacy'; ALTER TYPE plan ADD VALUE 'basic'`)
+	_, err = f.buildUndo(t, writes)
+	require.ErrorContains(t, err, `column "plan" of table public.t has another type`)
+}

@@ -34,8 +34,8 @@ type Schema struct {
 	writesByEvent           map[triggerEvent]*functionWrites
 	hasDeferrableConstraint bool
 	isUTF8                  bool
-	// roundsFloats is true if some role has extra_float_digits below 1.
-	roundsFloats bool
+	// exactSettings has "name = value" for each setting with which some role would misread or round a value.
+	exactSettings []string
 }
 
 // table is a root table, with the constraints and triggers of all its partitions.
@@ -91,7 +91,7 @@ type details struct {
 	Triggers                []trigger                    `json:"triggers"`
 	Functions               []function                   `json:"functions"`
 	HasDeferrableConstraint bool                         `json:"has_deferrable_constraint"`
-	RoundsFloats            bool                         `json:"rounds_floats"`
+	ExactSettings           []string                     `json:"exact_settings"`
 	InitialValues           map[uint32]map[string]string `json:"initial_values"`
 	IsUTF8                  bool                         `json:"is_utf8"`
 }
@@ -116,7 +116,7 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 		catalog: tables, tables: map[string]*table{}, functions: map[uint32]function{}, functionOIDs: map[string][]uint32{},
 		writesByFunction: map[uint32]*functionWrites{},
 		writesByEvent:    map[triggerEvent]*functionWrites{}, hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8,
-		roundsFloats: loaded.RoundsFloats,
+		exactSettings: loaded.ExactSettings,
 	}
 	for _, current := range loaded.Functions {
 		schema.functions[current.OID] = current

@@ -10,12 +10,13 @@ import (
 )
 
 const (
-	// A deferred trigger sums lines into invoices. That fires one that sums invoices into customers, and that
+	// Deferred triggers count and sum lines into invoices. That fires one that sums invoices into customers, and that
 	// one appends to a ledger. tags has no key, and a product's references have actions.
 	triggerSchemaSQL = stampSQL + `
 		CREATE TABLE customers (id int PRIMARY KEY, total int NOT NULL DEFAULT 0, updated_at timestamptz);
 		CREATE TABLE ledger (amount int);
-		CREATE TABLE invoices (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers, total int NOT NULL DEFAULT 0, note int);
+		CREATE TABLE invoices (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers, total int NOT NULL DEFAULT 0, note int,
+		  line_count int NOT NULL DEFAULT 0, updated_at timestamptz);
 		CREATE TABLE products (id int PRIMARY KEY, sku int UNIQUE);
 		CREATE TABLE lines (id int PRIMARY KEY, invoice_id int NOT NULL REFERENCES invoices ON DELETE CASCADE, amount int NOT NULL,
 		  sku int REFERENCES products (sku) ON UPDATE SET NULL ON DELETE SET NULL);
@@ -24,6 +25,13 @@ const (
 		  UPDATE invoices i SET total = (SELECT coalesce(sum(amount), 0) FROM lines WHERE invoice_id = i.id) WHERE id IN (OLD.invoice_id, NEW.invoice_id);
 		  RETURN NULL;
 		END $$;
+		CREATE FUNCTION count_lines() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  UPDATE invoices SET line_count = line_count - 1 WHERE id = OLD.invoice_id;
+		  UPDATE invoices SET line_count = line_count + 1 WHERE id = NEW.invoice_id;
+		  RETURN NULL;
+		END $$;
+		CREATE CONSTRAINT TRIGGER count_lines AFTER INSERT OR UPDATE OF invoice_id OR DELETE ON lines INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION count_lines();
+		CREATE TRIGGER stamp BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION stamp();
 		CREATE FUNCTION sum_invoices() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 		  UPDATE customers SET total = total - OLD.total WHERE id = OLD.customer_id AND OLD.total <> 0;
 		  UPDATE customers SET total = total + NEW.total WHERE id = NEW.customer_id AND NEW.total <> 0;
@@ -43,7 +51,7 @@ const (
 		INSERT INTO tags SELECT id, id FROM generate_series(1, 3) id`
 	triggerStateQuery = `
 		SELECT json_object_agg(format('%s id=%s', name, content -> 'id'), content) FROM (
-		  SELECT 'customers', to_jsonb(r) - 'updated_at' FROM customers r UNION ALL SELECT 'invoices', to_jsonb(r) FROM invoices r
+		  SELECT 'customers', to_jsonb(r) - 'updated_at' FROM customers r UNION ALL SELECT 'invoices', to_jsonb(r) - 'updated_at' FROM invoices r
 		  UNION ALL SELECT 'products', to_jsonb(r) FROM products r UNION ALL SELECT 'lines', to_jsonb(r) FROM lines r
 		  UNION ALL SELECT 'tags', to_jsonb(r) FROM tags r) contents (name, content)`
 )
@@ -70,7 +78,7 @@ func TestUndoBesideTriggersAndCascadesLandsOnlyTheInverse(t *testing.T) {
 	readState := func() state { return pgtest.QueryValue[state](f.t, f.customer, triggerStateQuery) }
 	// A write that leaves the totals unchanged still changes these times.
 	readTimes := func() string {
-		return pgtest.QueryValue[string](f.t, f.customer, `SELECT array_agg(updated_at ORDER BY id)::text FROM customers`)
+		return pgtest.QueryValue[string](f.t, f.customer, `SELECT concat(ARRAY(SELECT updated_at FROM customers ORDER BY id), ARRAY(SELECT updated_at FROM invoices ORDER BY id))`)
 	}
 	outcomeCounts := map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {

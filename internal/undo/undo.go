@@ -67,6 +67,9 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}}
 	file.writeHeader(landing, notes)
 	file.writeTargets(tables, logs)
+	for _, setting := range schema.exactSettings {
+		fmt.Fprintf(&file, "\n-- The data and the checks need the exact text of each value.\nSET LOCAL %s;\n", setting)
+	}
 	ending := file.buildEnding(schema, tables, changes)
 	for _, log := range logs {
 		query, err := file.buildAmountQuery(log, writesByTable[log])
@@ -74,9 +77,6 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 			return model.Undo{}, err
 		}
 		ending.amountQueries = append(ending.amountQueries, query)
-	}
-	if schema.roundsFloats {
-		file.WriteString("\n-- The checks compare values as text.\nSET LOCAL extra_float_digits = 1;\n")
 	}
 	if schema.hasDeferrableConstraint {
 		file.WriteString("\nSET CONSTRAINTS ALL DEFERRED;\n")
