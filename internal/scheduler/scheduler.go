@@ -111,16 +111,24 @@ func (s *Scheduler) Run(ctx context.Context) error {
 func (s *Scheduler) sendHeartbeats(ctx context.Context) {
 	var current *term
 	defer func() { current.stop() }()
-	var ledAt time.Time
+	var ledAt, renewedAt time.Time
+	var renewedLeases []store.Lease
 	s.repeat(ctx, "send a heartbeat", heartbeatInterval, nil, func(ctx context.Context) error {
 		heartbeatContext, cancel := context.WithTimeout(ctx, store.LeaderTimeout)
 		defer cancel()
+		leases := slices.Concat(s.rehearsals.listLeases(), s.landings.listLeases())
 		isLeader, lost, err := s.Store.SendHeartbeat(heartbeatContext, store.Heartbeat{
 			ServerID: s.serverID, ServerName: s.ServerName, IsFeedStreaming: s.feed.IsStreaming(),
-			Leases: slices.Concat(s.rehearsals.listLeases(), s.landings.listLeases()),
+			Leases: leases,
 		})
 		s.rehearsals.cancel(lost)
 		s.landings.cancel(lost)
+		if err == nil {
+			if len(renewedLeases) > 0 && time.Since(renewedAt) > store.LeaderTimeout {
+				_ = s.Store.DiscountCrash(heartbeatContext, renewedLeases) // After a failure, the crash stays counted.
+			}
+			renewedAt, renewedLeases = time.Now(), leases
+		}
 		if isLeader && err == nil {
 			ledAt = time.Now()
 		}

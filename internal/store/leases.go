@@ -89,6 +89,16 @@ func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs 
 		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(time.Now()))
 }
 
+// DiscountCrash reverts the count of a crash for each of leases that another server has
+// taken over. Their owner calls it when it is back, because it was only paused or cut off.
+func (s *Store) DiscountCrash(ctx context.Context, leases []Lease) error {
+	batch := newWrite()
+	for _, lease := range leases {
+		batch.Queue(`UPDATE pgland.proposals SET crash_count = crash_count - 1 WHERE id = $1 AND lease_token > $2 AND crash_count > 0`, lease.ProposalID, lease.Token)
+	}
+	return s.sendWrite(ctx, s.pool, batch)
+}
+
 // ReleaseLeases lets any server claim the proposals of leases.
 func (s *Store) ReleaseLeases(ctx context.Context, leases []Lease) error {
 	batch := newWrite()
