@@ -78,6 +78,7 @@ func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*co
 		config.RuntimeParams["application_name"] = "pgland_token"
 		config.RuntimeParams["client_encoding"] = "UTF8"
 		config.RuntimeParams["search_path"] = primary.SystemSearchPath
+		config.RuntimeParams["default_transaction_read_only"] = "off"
 		// A revocation must survive a failover.
 		config.RuntimeParams["synchronous_commit"] = "on"
 		connection, err := pgx.ConnectConfig(command.Context(), config)
