@@ -60,7 +60,7 @@ func (m *Monitor) waitForShortQueues(ctx context.Context, pollCount int) error {
 	return nil
 }
 
-// WaitForOldWriters precedes a long transaction. Beside a hot row, it waits up to maxDrainWait while a customer's
+// WaitForOldWriters precedes a long transaction, or DDL. Beside a hot row, it waits up to maxDrainWait while a customer's
 // write transaction is unusually old. The watchdog's snapshot would keep that transaction's ID from its start to
 // the landing's end, so the row's versions would stay for the sum of both durations.
 func (m *Monitor) WaitForOldWriters(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -55,7 +56,7 @@ func (j *job) createObjects(ctx context.Context) error {
 
 // runWithoutBacklog calls run, whose DDL can make customers' sessions plan again, once their hot rows have caught up.
 func (j *job) runWithoutBacklog(ctx context.Context, run func(context.Context) error) error {
-	err := j.stager.Load.WaitForRowQueues(ctx)
+	err := cmp.Or(j.stager.Load.WaitForOldWriters(ctx), j.stager.Load.WaitForRowQueues(ctx))
 	if err != nil {
 		return err
 	}
