@@ -155,6 +155,12 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 		},
 		func() { h.ResetConnections(server.Name) },
 	}
+	waitUntil := func(isTrue func() bool) {
+		for ; !isTrue(); time.Sleep(waitSampleInterval / 4) {
+			longest, description, _ := sampler.findLongestWait()
+			require.LessOrEqual(t, longest, verify.DefaultMaxCustomerWait, description)
+		}
+	}
 	random := rand.New(rand.NewPCG(*faultSeed, uint64(lastID)))
 	landingCount, faultCount := 0, 0
 	hasUsedStrategy := false
@@ -170,18 +176,18 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 		}()
 		for range faultsPerLanding {
 			// Counting samples puts the fault into a transaction that has locks, whatever the machine's speed.
-			lockingCount := sampler.lockingSampleCount.Load() + 1 + random.Int64N(int64(20+lastID/20))
+			lockingCount := sampler.lockingSampleCount.Load() + 1 + random.Int64N(int64(20+lastID/50))
 			blockingCount := sampler.blockingSampleCount.Load() + 1 + random.Int64N(2)
-			for sampler.lockingSampleCount.Load() < lockingCount && sampler.blockingSampleCount.Load() < blockingCount && !landing.isDone() {
-				time.Sleep(waitSampleInterval / 4)
-			}
+			waitUntil(func() bool {
+				return sampler.lockingSampleCount.Load() >= lockingCount || sampler.blockingSampleCount.Load() >= blockingCount || landing.isDone()
+			})
 			if !landing.isDone() {
 				faults[index%len(faults)]()
 				faultCount++
 			}
 		}
 		timer := time.AfterFunc(trafficDuration, func() { traffic.isPaused.Store(true) })
-		<-landing.done
+		waitUntil(landing.isDone)
 		timer.Stop()
 		traffic.isPaused.Store(false)
 		require.NoError(t, landing.err)
