@@ -8,6 +8,8 @@ An independent model tester found them.
 
 **Fix.** A query is recorded if the session's counters show a scan or a write of a user's table, whatever it names. More classes of errors are asserted, and so is that row count. A rolled-back insert is left out only if nothing in it can read a table. The proxy wraps the statements of a simple query in `BEGIN` and `COMMIT`.
 
-**Cost.** One more round trip for each catalog query; its time was not measured. `propose` needs `--omit` for a rolled-back insert that returned a column beside a trigger with a query.
+Failed attempts, shown by a second tester: counting the scans of `FETCH`, which rejected every cursor, and summing the counters of locked tables only, which a catalog query raises by taking a lock.
+
+**Cost.** One more round trip for each catalog query; its time was not measured. `propose` needs `--omit` for a rolled-back insert that returned a column beside a trigger with a query, or through a view.
 
 **Test.** `TestIndirectReadsAreAssertedOrRejected` in `internal/recording`.

@@ -21,6 +21,9 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 		CREATE TABLE quotes (id serial, price int); CREATE TABLE offers (price int DEFAULT convert_amount(1, 0));
 		CREATE FUNCTION set_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price := convert_amount(1, 0); RETURN NEW; END';
 		CREATE TRIGGER set_price BEFORE INSERT ON quotes FOR EACH ROW EXECUTE FUNCTION set_price();
+		CREATE VIEW rate_view AS TABLE rates; CREATE TABLE flags (is_known bool);
+		CREATE FUNCTION set_flag() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM rates; NEW.is_known := FOUND; RETURN NEW; END';
+		CREATE TRIGGER set_flag BEFORE INSERT ON flags FOR EACH ROW EXECUTE FUNCTION set_flag();
 		GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO PUBLIC`)
 	const write = "\nINSERT INTO charges (amount) VALUES (1);"
 	for _, read := range []string{
@@ -38,6 +41,7 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 	}
 	for insert, isRejected := range map[string]bool{
 		`INSERT INTO quotes VALUES (DEFAULT) RETURNING price`:                     true,
+		`INSERT INTO flags VALUES (NULL) RETURNING is_known`:                      true,
 		`INSERT INTO offers VALUES (DEFAULT) RETURNING price + 1`:                 true,
 		`INSERT INTO charges (amount) VALUES ((TABLE rates)) RETURNING amount`:    true,
 		`INSERT INTO quotes VALUES (DEFAULT) RETURNING id`:                        false,
@@ -51,6 +55,11 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+	f.run("a catalog query after a scan, and an insert into a temporary table", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`CREATE TEMP TABLE trials (id int); BEGIN; INSERT INTO trials VALUES (1) RETURNING id; ROLLBACK;
+			TABLE rates; SELECT pg_get_viewdef('rate_view'), random();` + write)
+		b.land()
+	})
 	f.run("FETCH is no further read", func(_ *testing.T, b *testBranch) {
 		b.runPsql(`BEGIN; DECLARE c CURSOR FOR TABLE rates; FETCH c;` + write + `COMMIT;`)
 		b.land()

@@ -19,6 +19,11 @@ func TestProceduralCodeCommitsOnABranch(t *testing.T) {
 		b.land()
 		assert.Equal(t, "6", f.queryText(t, `SELECT sum(id)::text FROM batches`))
 	})
+	f.Exec(t, `CREATE PROCEDURE insert_twice() LANGUAGE sql AS 'INSERT INTO batches VALUES (8), (8)'`)
+	f.run("a failure without an inner commit is asserted", func(t *testing.T, b *testBranch) {
+		require.Contains(t, b.runPsql(`CALL insert_twice(); INSERT INTO batches VALUES (9);`), "duplicate key")
+		b.land()
+	})
 	f.run("a failure of the last commit is reported", func(t *testing.T, b *testBranch) {
 		connection := b.connect()
 		_, err := connection.Exec(t.Context(), `DO 'BEGIN INSERT INTO batches VALUES (7); COMMIT; INSERT INTO batches VALUES (7); END'`)

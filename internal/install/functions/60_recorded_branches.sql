@@ -18,7 +18,7 @@ RETURN jsonb_build_object(
   'temporary_schema_oid', pg_my_temp_schema()::bigint,
   'temporary_tables', pgland.list_temporary_tables(pg_my_temp_schema()),
   'cursors', (SELECT jsonb_agg(name) FROM pg_cursors),
-  'scan_count', (SELECT sum(pg_stat_get_xact_numscans(relation)) FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384),
+  'scan_count', (SELECT sum(pg_stat_get_xact_numscans(oid)) FROM pg_class WHERE oid >= 16384),
   'write_count', (
     SELECT sum(1 + pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation))
     FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation >= 16384 AND relation NOT IN (SELECT seqrelid FROM pg_sequence)));

@@ -12,6 +12,9 @@ import (
 // writerLockKey is that of pgland.inspect_statement.
 const writerLockKey = "(1885826145, 1)"
 
+// transactionNumberSQL increases with each transaction of the session.
+const transactionNumberSQL = `(SELECT pg_catalog.split_part(virtualtransaction, '/', 2)::bigint FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() LIMIT 1)`
+
 const partialCommitMessage = "it failed outside a transaction block, and may have committed a part of its work"
 
 // allowInnerCommit ends the transaction of the inspection, and keeps its lock, if bound can commit.
@@ -21,22 +24,25 @@ func (s *session) allowInnerCommit(bound *portal) error {
 	if !isAlone || !bound.MayCommit {
 		return nil
 	}
-	if _, err := s.server.queryRow("SELECT pg_catalog.pg_advisory_lock"+writerLockKey, nil, nil, nil); err != nil {
+	row, err := s.server.queryRow("SELECT "+transactionNumberSQL+" + 1, pg_catalog.pg_advisory_lock"+writerLockKey, nil, nil, nil)
+	if err != nil {
 		return err
 	}
 	s.transaction.hasSessionLock = true
-	_, err := s.server.runToReady(&pgproto3.Sync{})
+	s.transaction.initialNumber = *row[0]
+	_, err = s.server.runToReady(&pgproto3.Sync{})
 	return err
 }
 
-// readLastTransactionTime replaces the times of the inspection if that had its own transaction.
+// readLastTransactionTime replaces the times of the inspection if that had its own transaction, and notices an inner commit.
 func (s *session) readLastTransactionTime(entry *record.Entry) error {
 	if !s.transaction.hasSessionLock {
 		return nil
 	}
-	row, err := s.server.queryRow("SELECT pg_catalog.now()::text, localtimestamp::text", nil, nil, nil)
+	row, err := s.server.queryRow("SELECT pg_catalog.now()::text, localtimestamp::text, "+transactionNumberSQL, nil, nil, nil)
 	if err == nil {
 		entry.Now, entry.LocalNow = *row[0], *row[1]
+		s.transaction.hasCommittedPart = *row[2] != s.transaction.initialNumber
 	}
 	return err
 }
@@ -46,7 +52,7 @@ func (s *session) finishInnerCommit(isCommitted bool) error {
 	if !s.transaction.hasSessionLock {
 		return nil
 	}
-	if !isCommitted && len(s.transaction.entries) > 0 {
+	if !isCommitted && s.transaction.hasCommittedPart && len(s.transaction.entries) > 0 {
 		first := s.transaction.entries[0]
 		entry := &record.Entry{Connection: s.number, SQL: first.SQL, IsWrite: true, Problem: partialCommitMessage}
 		if err := s.recorder.store([]*record.Entry{entry}); err != nil {

@@ -39,6 +39,9 @@ type transaction struct {
 	isImplicitBlock bool
 	// hasSessionLock is true if the writer's lock outlasts a commit.
 	hasSessionLock bool
+	// initialNumber identifies the transaction in which that statement began. hasCommittedPart is true if it ended in another.
+	initialNumber    string
+	hasCommittedPart bool
 	// initialCommitCount is Recorder.commitCount before the transaction's first snapshot.
 	initialCommitCount int64
 }

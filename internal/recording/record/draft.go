@@ -105,7 +105,7 @@ func (b *builder) addEntry(entry *Entry) error {
 	isOmitted := slices.Contains(b.options.Omit, entry.Number)
 	if insert := root.GetInsertStmt(); insert != nil && entry.Result != nil && (isOmitted || entry.IsRolledBack) {
 		b.generated.releaseKeys(entry)
-		if !isOmitted && b.generated.schema.returnsOnlyOwnValues(insert, entry.Result) {
+		if !isOmitted && b.generated.schema.returnsOnlyOwnValues(insert, entry) {
 			return nil
 		}
 	}

@@ -15,15 +15,20 @@ const readingCodeQuery = `
 	  WHERE pgland.is_user_schema(nspname) AND lanname NOT IN ('c', 'internal') AND prorettype <> 'trigger'::regtype)
 	SELECT ARRAY(SELECT proname FROM routines UNION SELECT oprname::text FROM pg_operator JOIN routines ON routines.oid = oprcode),
 	       ARRAY(SELECT relname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid IN (tgrelid, pg_partition_root(tgrelid))
-	             WHERE tgtype & 7 = 7 AND (lower(prosrc) LIKE ANY ('{%select%, %execute%, %into%, %table%}')
+	             WHERE tgtype & 7 = 7 AND (lower(prosrc) LIKE ANY ('{%select%, %perform%, %execute%, %into%, %table%}')
 	               OR EXISTS (SELECT FROM routines WHERE strpos(lower(prosrc), lower(routines.proname)) > 0)))`
 
-// returnsOnlyOwnValues reports whether result, which is that of insert, has only what the client sent and what was generated.
-func (s *Schema) returnsOnlyOwnValues(insert *pg.InsertStmt, result *Result) bool {
-	table := s.findTable(insert.Relation)
-	if table == nil || insert.OnConflictClause != nil || listValuesRows(insert) == nil || s.canReadData(insert) {
+// returnsOnlyOwnValues reports whether insert, which is that of entry, has returned only what the client sent and what was generated.
+func (s *Schema) returnsOnlyOwnValues(insert *pg.InsertStmt, entry *Entry) bool {
+	if insert.OnConflictClause != nil || listValuesRows(insert) == nil || s.canReadData(insert) {
 		return false
 	}
+	table := s.findTable(insert.Relation)
+	if table == nil {
+		_, isTemporary := entry.TemporaryTables[insert.Relation.Relname]
+		return isTemporary
+	}
+	result := entry.Result
 	columns := table.columns
 	// An expression in RETURNING can use any column.
 	if !slices.ContainsFunc(result.Columns, func(column Column) bool { return s.columns[column] == nil }) {
