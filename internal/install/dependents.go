@@ -15,7 +15,10 @@ const listDependentsSQL = `
 	WHERE deptype = 'n' AND refclassid IN ('pg_proc'::regclass, 'pg_class'::regclass, 'pg_type'::regclass)
 	  AND classid NOT IN ('pg_event_trigger'::regclass, 'pg_publication_rel'::regclass)
 	  AND (pg_identify_object(refclassid, refobjid, 0)).schema ~ '` + ownSchemaPattern + `'
-	  AND NOT EXISTS (SELECT FROM unnest((pg_identify_object_as_address(classid, objid, objsubid)).object_names) name WHERE name ~ '^pgland(_|\.|$)')
+	  AND split_part((pg_identify_object_as_address(classid, objid, objsubid)).object_names[1], '.', 1) !~ '` + ownSchemaPattern + `'
+	  AND (classid, objid) NOT IN (
+	    SELECT t.tableoid, t.oid FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace::regnamespace::text ~ '` + ownSchemaPattern + `'
+	    UNION ALL SELECT tableoid, oid FROM pg_class WHERE relkind IN ('i', 'I') AND starts_with(relname, 'pgland_'))
 	UNION
 	SELECT pg_describe_object(p.tableoid, p.oid, 0) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
 	WHERE nspname !~ '` + ownSchemaPattern + `' AND strpos(lower(prosrc), 'pgland.is_runner') > 0

@@ -15,10 +15,10 @@ func TestUninstallKeepsObjectsThatReferToPgland(t *testing.T) {
 	database.Exec(t, `CREATE TABLE balances (id int PRIMARY KEY, is_landed bool DEFAULT pgland.is_runner());
 		CREATE FUNCTION skip_landings() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT NOT pgland.is_runner(); RETURN NULL; END';
 		CREATE TRIGGER audit AFTER UPDATE ON balances FOR EACH ROW WHEN (NOT pgland.is_runner()) EXECUTE FUNCTION skip_landings();
-		CREATE POLICY hide ON balances AS RESTRICTIVE USING (pgland.is_runner());
+		CREATE POLICY pgland_only ON balances AS RESTRICTIVE USING (pgland.is_runner());
 		CREATE VIEW landings AS SELECT id FROM pgland.proposals`)
 	err := install.Uninstall(t.Context(), database.AdminURL, true)
-	for _, expected := range []string{"column is_landed", "function public.skip_landings()", "trigger audit", "policy hide", "view public.landings"} {
+	for _, expected := range []string{"column is_landed", "function public.skip_landings()", "trigger audit", "policy pgland_only", "view public.landings"} {
 		require.ErrorContains(t, err, expected)
 	}
 	require.True(t, pgtest.QueryValue[bool](t, database.Connect(t), `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pgland_write')`))
