@@ -8,8 +8,10 @@ An independent model tester found five cases.
 
 **Fix.** A row to delete must have NULL or `attmissingval` in each added column. Stored rows have their types and the OIDs of their enum labels, and a value of a converted column is not restored. The file sets `extra_float_digits` or `array_nulls` if any role has an inexact value.
 
+Failed attempt: testing this only when the file is written. A second tester migrated between the submission and the landing, so the file now has a check of each table's columns.
+
 Not detected: `ALTER COLUMN ... USING` that keeps the type, and any conversion for rows that an earlier version stored. Neither leaves a trace that differs from a plain `UPDATE` or `VACUUM FULL`.
 
-**Cost.** An undo of inserted rows is refused after a column was added with a volatile default, backfilled, or rewritten with its table.
+**Cost.** An undo of inserted rows is refused after a column was added with a volatile default, or backfilled. Any change of a written table's columns needs a new file.
 
 **Test.** `migrations_test.go` in `internal/undo`.

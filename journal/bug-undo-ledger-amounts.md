@@ -12,6 +12,8 @@ Rejected: deciding from the values alone. If a balance goes from 0 to 10 and bac
 
 Three false refusals went with it. A history trigger on `UPDATE OR DELETE` is a log although the inverse of a delete appends nothing. A landing that gave a referenced value to another row is reverted in phases, which restore the references that the foreign key's action cleared. A column without a net change is restored only if both a statement and a trigger changed it.
 
+Failed attempt: taking any log that gets one row for an update as a history. A second tester's ledger kept the opening entry of a row that the undo deleted. That tester's debit and credit columns were refused, and are now compared with each other.
+
 What remains a declared exception: a log whose numbers are all literals or copies, and one that a trigger with invisible SQL fills and that can hold whole rows. The widely used audit trigger with a row variable is of that kind.
 
 **Cost.** An undo is refused beside a computed number that is no amount, such as `max(version) + 1` outside a key, or an absolute amount with a direction column, until the author removes it from the check.

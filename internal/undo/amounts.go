@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/rowlog"
@@ -18,7 +17,7 @@ import (
 func (s *Schema) classifyLogColumn(log *table, column string, sources []*table) (kind valueKind) {
 	for _, source := range sources {
 		// Hidden SQL is taken to compute amounts unless log can hold whole rows of source.
-		isHistory := log.hasDocumentColumn || !slices.ContainsFunc(source.Columns, func(own catalog.Column) bool { return log.FindColumn(own.Name) < 0 })
+		isHistory := log.canHoldRowsOf(source)
 		for _, current := range source.triggers {
 			writes := s.getFunctionWrites(current.FunctionOID)
 			kind = max(kind, writes.flow.classifyColumn(log, column))
@@ -74,6 +73,15 @@ func (f *fileWriter) buildAmountQuery(log *table, writes []rowlog.Write) (string
 	}
 	return fmt.Sprintf("SELECT %s AS \"table\", concat(%s) AS \"key\" FROM (\n  SELECT %s FROM %s t\n  UNION ALL SELECT * FROM %s) t\n%sHAVING %s",
 		syntax.QuoteLiteral(log.QualifiedName), key, log.formatColumns(columns, ", ", "t.{column}"), log.formatImages(proposal.NewImageSchema),
-		f.writeDataTable(log, log.listDataColumns(prefixLanded, columns), entries), grouping,
-		log.formatColumns(log.amountColumns, " OR ", "sum(t.{column}::numeric) <> 0")), nil
+		f.writeDataTable(log, log.listDataColumns(prefixLanded, columns), entries), grouping, log.formatImbalance()), nil
+}
+
+// formatImbalance returns the condition that the amounts of a group do not cancel. Two columns of which no row uses both are debit and credit.
+func (t *table) formatImbalance() string {
+	condition := t.formatColumns(t.amountColumns, " OR ", "sum(t.{column}::numeric) <> 0")
+	if len(t.amountColumns) != 2 {
+		return condition
+	}
+	return fmt.Sprintf("(%s)\n  AND (%s OR bool_or(%s))", condition, t.formatColumns(t.amountColumns, " <> ", "coalesce(sum(t.{column}::numeric), 0)"),
+		t.formatColumns(t.amountColumns, " AND ", "t.{column}::numeric <> 0"))
 }

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/rowlog"
 )
@@ -28,7 +30,7 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 			continue
 		}
 		visibleEvents, hiddenEvents, directedEvents := s.getAppendingEvents(source, target)
-		isHistory := s.appendsOneRowForUpdate(source, target)
+		isHistory := s.isHistory(source, target) && directedEvents&triggerUpdate == 0
 		for _, write := range writes {
 			events := triggerInsert | triggerDelete
 			if write.Before != nil && write.After != nil {
@@ -46,26 +48,33 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 	return appendsAgain && !s.referencesInsertedRow(target, writesByTable)
 }
 
-// appendsOneRowForUpdate reports whether target is a history of source. If it gets one row for an update, that row is
-// a version, or it has a computed difference, which must cancel. So the inverse of an insert or a delete needs no row.
-func (s *Schema) appendsOneRowForUpdate(source, target *table) bool {
-	rowCount := 0
+// isHistory reports whether each write of source appends at most one version of its row to target: with the statement that
+// an update has, or into a table that can hold whole rows. The inverse of an insert or a delete then needs no row.
+func (s *Schema) isHistory(source, target *table) bool {
+	updateRows := s.listAppendedRows(source, target, triggerUpdate)
+	return len(updateRows) == 1 && !slices.ContainsFunc([]int{triggerInsert, triggerDelete}, func(event int) bool {
+		rows := s.listAppendedRows(source, target, event)
+		return len(rows) > 1 || len(rows) == 1 && !target.canHoldRowsOf(source) && !slices.EqualFunc(rows[0], updateRows[0], func(a, b *pg.Node) bool { return proto.Equal(a, b) })
+	})
+}
+
+// listAppendedRows returns the expressions of each row that the triggers of source insert into target for event.
+func (s *Schema) listAppendedRows(source, target *table, event int) (rows [][]*pg.Node) {
 	for _, current := range source.triggers {
-		if !current.hasType(triggerUpdate) {
+		if !current.hasType(event) {
 			continue
 		}
-		writes := s.getEventWrites(current, triggerUpdate)
-		for _, insert := range writes.flow.inserts {
-			if insert.Relation.Relname != target.Name {
-				continue
+		for _, insert := range s.getEventWrites(current, event).flow.inserts {
+			if insert.Relation.Relname == target.Name && insert.SelectStmt != nil {
+				rows = append(rows, listRows(insert.SelectStmt.GetSelectStmt())...)
 			}
-			if writes.dependsOnDirection || insert.SelectStmt == nil {
-				return false
-			}
-			rowCount += len(listRows(insert.SelectStmt.GetSelectStmt()))
 		}
 	}
-	return rowCount == 1
+	return rows
+}
+
+func (t *table) canHoldRowsOf(source *table) bool {
+	return t.hasDocumentColumn || !slices.ContainsFunc(source.Columns, func(column catalog.Column) bool { return t.FindColumn(column.Name) < 0 })
 }
 
 // getAppendingEvents returns the events on source whose triggers insert into target, those whose triggers may do

@@ -62,15 +62,19 @@ func checkConvertedColumns(changes []*change) error {
 	return nil
 }
 
+// formatSignatureQuery finds a migration of t after the file was written, which its other checks do not cover.
+func (t *table) formatSignatureQuery() string {
+	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'its columns have changed; run pgland undo again' AS \"key\" FROM pg_catalog.pg_attribute\n"+
+		"WHERE attrelid = %[1]s::regclass AND attnum > 0 HAVING string_agg(concat_ws(':', attnum, atttypid, atttypmod), ' ' ORDER BY attnum) <> '%[2]s'",
+		syntax.QuoteLiteral(t.QualifiedName), t.columnSignature)
+}
+
 // buildAddedColumnQuery finds the deleted rows that have a later write in a column which the landing's rows lack.
 func (f *fileWriter) buildAddedColumnQuery(t *table, changes []*change) string {
 	var conditions []string
 	for _, name := range mergeColumns(t.storedColumns, t.listUngeneratedColumns())[len(t.storedColumns):] {
-		initialValue := "NULL"
-		if text, hasValue := t.initialValues[name]; hasValue {
-			initialValue = syntax.QuoteLiteral(text)
-		}
-		conditions = append(conditions, fmt.Sprintf("t.%s::text IS DISTINCT FROM %s::%s::text", quoteName(name), initialValue, t.Columns[t.FindColumn(name)].TypeName))
+		initialValue := cmp.Or(t.initialValues[name], "NULL")
+		conditions = append(conditions, fmt.Sprintf("t.%s::text IS DISTINCT FROM (%s)::%s::text", quoteName(name), initialValue, t.Columns[t.FindColumn(name)].TypeName))
 	}
 	deletes := filterOperation(changes, model.OperationDelete)
 	if len(conditions) == 0 || len(deletes) == 0 {

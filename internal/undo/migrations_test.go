@@ -14,7 +14,11 @@ func TestUndoKeepsAWriteToAnAddedColumn(t *testing.T) {
 	runUndoCases(t, map[string]undoCase{
 		"a keyed row":   {schema: `CREATE TABLE t (id int PRIMARY KEY)`, change: `INSERT INTO t VALUES (1)`, later: migration + `UPDATE t SET credit = 5`, expected: "public.t id=1"},
 		"a keyless row": {schema: `CREATE TABLE t (id int)`, change: `INSERT INTO t VALUES (1)`, later: migration + `UPDATE t SET note = 'x'`, expected: "public.t id=1"},
-		"no write":      {schema: partitionedSQL, change: `INSERT INTO t VALUES (1)`, later: migration, query: `SELECT count(*)::text FROM t`, expected: "0"},
+		"no write, and a rewrite": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY)`, change: `INSERT INTO t VALUES (1)`,
+			later: `ALTER TABLE t ADD credit bigint DEFAULT 0, ADD code varchar(3) DEFAULT 'a'; CLUSTER t USING t_pkey`, query: `SELECT count(*)::text FROM t`, expected: "0",
+		},
+		"no write": {schema: partitionedSQL, change: `INSERT INTO t VALUES (1)`, later: migration, query: `SELECT count(*)::text FROM t`, expected: "0"},
 	})
 }
 
@@ -67,4 +71,15 @@ func TestUndoNoticesThatAnEnumLabelWasReused(t *testing.T) {
 	pgtest.Execute(t, f.customer, `ALTER TYPE plan RENAME VALUE 'basic' TO 'legacy'; ALTER TYPE plan ADD VALUE 'basic'`)
 	_, err = f.buildUndo(t, writes)
 	require.ErrorContains(t, err, `column "plan" of table public.t has another type`)
+}
+
+func TestUndoIsRefusedAfterAMigrationThatFollowsItsFile(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY)`)
+	writes, _, refusal := f.commit(t, `INSERT INTO t VALUES (1)`)
+	require.NoError(t, refusal)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	pgtest.Execute(t, f.customer, `ALTER TABLE t ADD credit int; UPDATE t SET credit = 5`)
+	_, _, refusal = f.commit(t, file.Source)
+	require.ErrorContains(t, refusal, "columns_unchanged")
 }

@@ -51,8 +51,10 @@ type table struct {
 	identityColumns  []string
 	partitionColumns []string
 	numericColumns   []string
-	// initialValues has the text of the value that ADD COLUMN gave to the existing rows, while the catalog keeps it.
+	// initialValues has the SQL of the value that ADD COLUMN gave to the existing rows. After a rewrite, it is a constant default.
 	initialValues map[string]string
+	// columnSignature lists the number and the type of each column.
+	columnSignature string
 	// hasDocumentColumn is true if a column of json, jsonb or hstore can hold a whole row.
 	hasDocumentColumn bool
 	triggers          []trigger
@@ -92,6 +94,7 @@ type details struct {
 	Functions               []function                   `json:"functions"`
 	HasDeferrableConstraint bool                         `json:"has_deferrable_constraint"`
 	ExactSettings           []string                     `json:"exact_settings"`
+	ColumnSignatures        map[uint32]string            `json:"column_signatures"`
 	InitialValues           map[uint32]map[string]string `json:"initial_values"`
 	IsUTF8                  bool                         `json:"is_utf8"`
 }
@@ -126,7 +129,7 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 	for _, member := range tables.Tables {
 		root := tables.GetRoot(member.OID)
 		if schema.tables[root.QualifiedName] == nil {
-			schema.tables[root.QualifiedName] = &table{Table: root, initialValues: map[string]string{}}
+			schema.tables[root.QualifiedName] = &table{Table: root, columnSignature: loaded.ColumnSignatures[root.OID], initialValues: map[string]string{}}
 		}
 		rootsByOID[member.OID] = schema.tables[root.QualifiedName]
 	}
