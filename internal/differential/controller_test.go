@@ -69,9 +69,9 @@ type interleaving struct {
 	open *transactionRecord
 	// pointNames are the failpoints that the landing has passed.
 	pointNames []string
-	// forcesRetry is true until holdGate has been called.
-	forcesRetry bool
-	gateHolder  sync.WaitGroup
+	// retryCause is that of the case until holdGate has been called.
+	retryCause grammartest.RetryCause
+	gateHolder sync.WaitGroup
 	// records is in commit order. It omits the transactions that the landing blocked.
 	records []*transactionRecord
 
@@ -96,9 +96,9 @@ func (i *interleaving) runUntilEnd() {
 				return candidate.Phase == grammartest.PhaseBeforeFence && (candidate.PointIndex <= len(i.pointNames) || name == beforeFencePoint)
 			})
 			i.pointNames = append(i.pointNames, name)
-			if name == beforeFencePoint && i.forcesRetry {
-				i.forcesRetry = false
-				i.holdGate()
+			if name == beforeFencePoint && i.retryCause != "" {
+				i.holdGate(i.retryCause)
+				i.retryCause = ""
 			}
 			i.resumed <- struct{}{}
 		case <-time.After(maxOpenDuration):
@@ -109,25 +109,32 @@ func (i *interleaving) runUntilEnd() {
 	}
 }
 
-// holdGateSQL returns once a request for the gate has timed out, or after about 300 ms.
-const holdGateSQL = `DO $$ DECLARE has_waited boolean := false; BEGIN
-	FOR poll_index IN 1..100 LOOP
-		IF EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.gate'::regclass AND mode = 'ExclusiveLock' AND NOT granted) THEN
-			has_waited := true;
-		ELSIF has_waited THEN
+// holdGateSQL returns once a request for the gate has ended, or after about 300 ms. With its argument true,
+// it meanwhile waits for a table that the landing has written, so that the watchdog interrupts a deadlock.
+const holdGateSQL = `DO $$ DECLARE landing_pid integer; has_waited boolean := false; BEGIN
+	FOR poll_index IN 1..150 LOOP
+		landing_pid := (SELECT min(pid) FROM pg_locks WHERE relation = 'pgland.gate'::regclass AND mode = 'ExclusiveLock' AND NOT granted);
+		EXIT WHEN has_waited AND landing_pid IS NULL;
+		has_waited := landing_pid IS NOT NULL;
+		PERFORM pg_sleep(0.002);
+		IF has_waited AND %t THEN
+			SET LOCAL lock_timeout = 200;
+			EXECUTE coalesce((SELECT format('LOCK %%s IN SHARE MODE', oid::regclass) FROM pg_locks JOIN pg_class ON oid = relation
+				WHERE pid = landing_pid AND mode = 'RowExclusiveLock' AND relkind = 'r' AND relnamespace IN ('public'::regnamespace, 'other'::regnamespace)
+				ORDER BY oid LIMIT 1), '');
 			RETURN;
 		END IF;
-		PERFORM pg_sleep(0.003);
 	END LOOP;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
 END $$`
 
 // holdGate imitates a customer's slow commit, so that the landing rolls back to its savepoint. It writes nothing.
-func (i *interleaving) holdGate() {
+func (i *interleaving) holdGate(cause grammartest.RetryCause) {
 	holder := i.database.connect(i.database.superuserURL)
 	i.database.queryRows(holder, "BEGIN; SET LOCAL search_path = pg_catalog; LOCK pgland.gate IN ROW SHARE MODE")
 	i.gateHolder.Go(func() {
 		defer closeConnection(holder)
-		_, err := i.database.execute(holder, holdGateSQL)
+		_, err := i.database.execute(holder, fmt.Sprintf(holdGateSQL, cause == grammartest.RetryAfterInterrupt))
 		assert.NoError(i.database.t, err)
 	})
 }

@@ -126,7 +126,7 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 		BatchRowCount: batchRowCounts[current.PlanSeed%uint64(len(batchRowCounts))],
 	})
 	schedule := &interleaving{
-		database: &s.database, strategy: strategy, caseName: name, pending: slices.Clone(current.Transactions), forcesRetry: current.ForcesRetry,
+		database: &s.database, strategy: strategy, caseName: name, pending: slices.Clone(current.Transactions), retryCause: current.RetryCause,
 		reachedPoints: make(chan string), resumed: make(chan struct{}), ended: make(chan struct{}),
 	}
 	record := &caseRecord{Case: current, name: name}

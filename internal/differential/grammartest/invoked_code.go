@@ -33,7 +33,7 @@ const invokedCodeTablesSQL = `DROP TABLE IF EXISTS other.owners, other.items, ot
 
 var (
 	volatilities   = []string{"IMMUTABLE", "STABLE", "STABLE", "VOLATILE"}
-	triggerTimings = []string{"INITIALLY DEFERRED", "INITIALLY DEFERRED", "INITIALLY DEFERRED", "DEFERRABLE", "NOT DEFERRABLE"}
+	triggerTimings = []string{"INITIALLY DEFERRED", "INITIALLY DEFERRED", "INITIALLY DEFERRED", "INITIALLY DEFERRED", "INITIALLY DEFERRED", "DEFERRABLE", "NOT DEFERRABLE"}
 )
 
 // invokedCodeGenerator holds the state of one such case.
@@ -48,14 +48,14 @@ type invokedCodeGenerator struct {
 func (g *generator) generateInvokedCodeCase() Case {
 	c := &invokedCodeGenerator{generator: g, focusOwnerID: pickItem(g, []int{ownerCount, ownerCount, g.drawInteger(1, ownerCount)})}
 	g.current = &Case{
-		Setup:       []string{fmt.Sprintf(invokedCodeTablesSQL, ownerCount, initialItemCount, SerialColumn, RandomColumn)},
-		Overwrites:  []ColumnName{{"other.items", "amount"}, {"other.items", "visit_count"}},
-		PlanSeed:    g.random.Uint64(),
-		ForcesRetry: g.drawPercent(20),
+		Setup:      []string{fmt.Sprintf(invokedCodeTablesSQL, ownerCount, initialItemCount, SerialColumn, RandomColumn)},
+		Overwrites: []ColumnName{{"other.items", "amount"}, {"other.items", "visit_count"}},
+		PlanSeed:   g.random.Uint64(),
 	}
 	g.isRowWise = false
 	g.usedTables = nil
 	g.writtenTables = nil
+	g.addRetry(20)
 	c.addTriggers()
 	for range pickItem(g, []int{1, 1, 2, 3}) {
 		c.addStatement(c.generateStatement())
@@ -130,8 +130,8 @@ func (c *invokedCodeGenerator) addTriggers() {
 		}
 	}
 	actions := []string{"UPDATE other.owners SET total = total + (-NEW.amount) WHERE id = NEW.owner_id"}
-	if c.drawPercent(50) {
-		actions = slices.Insert(actions, c.drawInteger(0, 1), "INSERT INTO other.holds VALUES (NEW.owner_id, 1)")
+	if c.drawPercent(70) {
+		actions = slices.Insert(actions, pickItem(c.generator, []int{0, 0, 0, 1}), "INSERT INTO other.holds VALUES (NEW.owner_id, 1)")
 	}
 	c.addTrigger("INSERT ON other.fees", strings.Join(actions, "; "))
 	const total = "(SELECT total FROM other.owners WHERE id = NEW.owner_id)"
@@ -176,7 +176,7 @@ func (c *invokedCodeGenerator) generateStatement() string {
 
 // generateSessionStateUse reads state that ROLLBACK TO SAVEPOINT does not restore.
 func (c *invokedCodeGenerator) generateSessionStateUse() string {
-	c.current.ForcesRetry = c.current.ForcesRetry || c.drawPercent(80)
+	c.addRetry(90)
 	if c.drawPercent(50) {
 		cursor := c.allocateName("item_cursor")
 		c.addStatement("DECLARE " + cursor + c.pickText("", " NO SCROLL", " SCROLL") + " CURSOR FOR SELECT id FROM other.items ORDER BY id")
@@ -200,7 +200,7 @@ func (c *invokedCodeGenerator) generateDeferredWrites() string {
 		c.addStatement("SET CONSTRAINTS ALL DEFERRED")
 	}
 	for range c.drawInteger(1, 3) {
-		c.addStatement(fmt.Sprintf("INSERT INTO other.%s VALUES (%d, 20)", c.pickText("fees", "holds"), c.focusOwnerID))
+		c.addStatement(fmt.Sprintf("INSERT INTO other.%s VALUES (%d, 20)", c.pickText("fees", "fees", "holds"), c.focusOwnerID))
 	}
 	return fmt.Sprintf("UPDATE other.items SET visit_count = visit_count + 1 WHERE id <= %d", c.drawInteger(1, 4))
 }
@@ -222,6 +222,7 @@ func (c *invokedCodeGenerator) generateAggregateBesideDDL() string {
 		interrupted.HeldTable = "other.owners"
 		command = "DROP INDEX CONCURRENTLY other." + index
 		c.customerWrites = append(c.customerWrites, "UPDATE other.owners SET total = total + 1 WHERE id = 2")
+		interrupted.Phase = pickItem(c.generator, []Phase{PhaseBeforeLanding, interrupted.Phase})
 	}
 	interrupted.Statements = []string{"SELECT " + QuoteLiteral(command)}
 	c.current.Transactions = append(c.current.Transactions, interrupted)

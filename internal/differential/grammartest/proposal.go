@@ -11,7 +11,9 @@ func (g *generator) generateCase() Case {
 		return g.generateInvokedCodeCase()
 	}
 	g.current = &Case{KeepsErrors: g.drawPercent(12), KeepsEmptyWrites: g.drawPercent(15), LimitsDrift: g.drawPercent(25), PlanSeed: g.random.Uint64()}
-	g.current.ForcesRetry = g.drawFeature("forced retry", 30)
+	if g.hasFeature("forced retry") {
+		g.addRetry(30)
+	}
 	g.isRowWise = g.drawPercent(15) || (g.favorsShadow && g.drawPercent(30))
 	g.usedTables = nil
 	g.writtenTables = nil
@@ -35,6 +37,13 @@ func (g *generator) generateCase() Case {
 	g.temporaryTables = nil
 	g.addTransactions(&generated)
 	return generated
+}
+
+// addRetry gives the current case a retry with the probability percent/100.
+func (g *generator) addRetry(percent int) {
+	if g.drawPercent(percent) {
+		g.current.RetryCause = pickItem(g, []RetryCause{RetryAfterLockTimeout, RetryAfterInterrupt, RetryAfterInterrupt})
+	}
 }
 
 func (g *generator) drawScanBudget() int {

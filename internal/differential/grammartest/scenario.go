@@ -71,11 +71,20 @@ type Case struct {
 	LimitsDrift bool
 	// UndoesWrites means that an exception handler may roll back some of the change.
 	UndoesWrites bool
-	// ForcesRetry means that the landing's first fence cannot close the gate.
-	ForcesRetry bool
+	// RetryCause, unless it is empty, ends the landing's first fence while it closes the gate.
+	RetryCause RetryCause
 	// PlanSeed determines which steps count as slow and which rows as busy.
 	PlanSeed uint64
 }
+
+// RetryCause is a way in which a customer ends a try.
+type RetryCause string
+
+// The causes of a retry.
+const (
+	RetryAfterLockTimeout RetryCause = "lock timeout"
+	RetryAfterInterrupt   RetryCause = "interrupt"
+)
 
 // ColumnName has a schema-qualified table and one of its columns, both quoted.
 type ColumnName struct {
