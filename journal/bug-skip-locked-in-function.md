@@ -6,10 +6,12 @@
 
 **Fix.** The analysis refuses a proposal that can reach the clause in a function, a trigger, a view or dynamic SQL that it can fold. A function that does not parse is searched by its tokens.
 
-A first version searched the string constants beside other dynamic SQL, and the texts in the rehearsal's trace. It missed a computed clause that only the landing reached and a view with a computed name, and it refused a mere data string with those words. `EXPLAIN` shows no wait policy, but `debug_print_plan` does. Every execution of opaque code now has that setting on, and a `:waitPolicy 1` in a dump refuses the proposal. `debug_print_rewritten` is cheaper, but leaves the views of `CREATE TABLE AS` and `DECLARE` unexpanded.
+A first version searched the string constants beside other dynamic SQL, and the texts in the rehearsal's trace. It missed a computed clause that only the landing reached and a view with a computed name, and it refused a mere data string with those words. `EXPLAIN` shows no wait policy, but `debug_print_rewritten` does. Opaque code now runs with that setting on, and a `:waitPolicy 1` in a dump refuses the proposal.
 
-**Not done.** A dump has the level `LOG`, so a function or a `DO` block that raises `client_min_messages` suppresses it. For such code the strings are still searched, and so are the traced texts and the views that the rehearsal has locked. That misses a text which is computed from data, and which only the landing reaches: `TestSkipLockedThatOnlyTheLandingReachesWithoutMessagesIsRefused` is an expected failure.
+`debug_print_plan` also expands the views of `CREATE TABLE AS` and `DECLARE`, but it prints each parameter byte by byte. An independent model tester saw a customer wait 425 ms for a variable of 4 MB. A literal is printed in the same way, so the landing dumps nothing if the rehearsal had a dump of over 128 KiB.
 
-**Cost.** Such a proposal is refused even if no row is locked. A landing with 1,000 dynamic statements took 281 to 367 ms instead of 215 to 218 ms, in three runs on a busy machine. While opaque code runs, its session writes only `FATAL` messages to the server's log.
+**Not done.** A dump has the level `LOG`, so a function or a `DO` block that raises `client_min_messages` suppresses it. For such code the strings are still searched, and so are the traced texts and the views that the rehearsal has locked. That misses a text which is computed from data, and which only the landing reaches: `TestSkipLockedThatOnlyTheLandingReachesWithoutMessagesIsRefused` is an expected failure. The same gap is left after a large dump, and for a view in a computed `CREATE TABLE AS` or `DECLARE`.
+
+**Cost.** Such a proposal is refused even if no row is locked. With the larger dumps of plans, a landing with 1,000 dynamic statements took 281 to 367 ms instead of 215 to 218 ms, in three runs on a busy machine. While opaque code runs, its session writes only `FATAL` messages to the server's log.
 
 **Tests.** `TestSkipLockedInAFunctionIsRefused`, and internal/landing/skip_locked_test.go.

@@ -31,6 +31,10 @@ type Dependencies struct {
 	CallsImmutableFunction bool `json:"calls_immutable_function,omitempty"`
 	// HasClockLiteral is true if a stored function can have a literal such as 'now', whose value a session's plans keep.
 	HasClockLiteral bool `json:"has_clock_literal,omitempty"`
+	// HasLargeStatement is true if the dump of a statement was too slow for a landing that holds locks.
+	HasLargeStatement bool `json:"has_large_statement,omitempty"`
+	// BaseImageOIDs lists the tables whose images have values that their row type rejects. See [catalog.BaseColumns].
+	BaseImageOIDs []uint32 `json:"base_image_oids,omitempty"`
 	// SoleWriters is the result of footprint.Analysis.ListSoleWriters.
 	SoleWriters map[uint32]int `json:"sole_writers,omitempty"`
 }
@@ -43,7 +47,7 @@ const dependenciesQuery = `
 func (s *Session) LoadDependencies(ctx context.Context, executed *footprint.Footprint, soleWriters map[uint32]int) (*Dependencies, error) {
 	dependencies := &Dependencies{
 		ObjectOIDs: executed.SchemaObjects, SettingsDigest: s.settingsDigest, IsOpaque: executed.IsOpaque,
-		ChangesSettings: executed.ChangesSettings || executed.DefinesSettings, SoleWriters: soleWriters,
+		ChangesSettings: executed.ChangesSettings || executed.DefinesSettings, SoleWriters: soleWriters, HasLargeStatement: s.hasDumpedLargeStatement,
 	}
 	var sources []string
 	err := s.connection.QueryRow(ctx, dependenciesQuery, dependencies.ObjectOIDs).Scan(&dependencies.ObjectVersion, &dependencies.CallsImmutableFunction, &sources)

@@ -1,10 +1,12 @@
 package execution
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/catalog"
@@ -85,10 +87,36 @@ func CountWrites(tables []model.TableResult, name string) int64 {
 	return tables[index].Inserted + tables[index].Updated + tables[index].Deleted
 }
 
+// FindInvalidImages follows a rehearsal's change, and sets the program's
+// Dependencies.BaseImageOIDs. Every other image keeps the types of its table.
+func (t *Transaction) FindInvalidImages(ctx context.Context) error {
+	program := t.program
+	batch := &pgx.Batch{}
+	program.Dependencies.BaseImageOIDs = nil
+	for _, table := range program.Catalog.Tables {
+		if table.BaseColumns == nil || len(program.File.Checks)+len(program.File.Effects) == 0 {
+			continue
+		}
+		batch.Queue(`SELECT $1::pg_catalog.oid WHERE pgland.has_invalid_images($1)`, table.OID).Query(func(rows pgx.Rows) error {
+			oids, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
+			program.Dependencies.BaseImageOIDs = append(program.Dependencies.BaseImageOIDs, oids...)
+			return err
+		})
+	}
+	if batch.Len() == 0 {
+		return nil
+	}
+	return t.Send(ctx, batch)
+}
+
+func (p *Program) usesBaseColumns(table *catalog.Table) bool {
+	return table.BaseColumns != nil && p.Dependencies != nil && slices.Contains(p.Dependencies.BaseImageOIDs, table.OID)
+}
+
 // FormatImage returns the FROM item for a table's old or new rows, as of the
 // writes after capture number afterNumber.
 func (p *Program) FormatImage(table *catalog.Table, isOld bool, afterNumber int64) string {
-	if base := table.BaseColumns; base != nil {
+	if base := table.BaseColumns; p.usesBaseColumns(table) {
 		typeList := strings.ReplaceAll(strings.Trim(fmt.Sprint(base.TypeOIDs), "[]"), " ", ",")
 		return fmt.Sprintf("(SELECT * FROM pgland.read_base_rows(%d, '{%s}', %t, %d) AS image (%s) LIMIT pgland.count_row_writes(%[1]d, %[4]d))",
 			table.OID, typeList, isOld, afterNumber, base.Definitions)

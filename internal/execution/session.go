@@ -57,8 +57,9 @@ type Session struct {
 	isUseKnown    bool
 	hasState      bool
 	hasStalePlans bool
-	// hasPlannedSkipLocked is true once the dump of a plan has had SKIP LOCKED.
-	hasPlannedSkipLocked bool
+	// hasPlannedSkipLocked is true once the dump of a query has had SKIP LOCKED.
+	hasPlannedSkipLocked    bool
+	hasDumpedLargeStatement bool
 }
 
 // Connect opens a session with config, whose user is the runner of role. Every

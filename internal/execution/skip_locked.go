@@ -1,8 +1,9 @@
 package execution
 
 // Code that no analysis has seen can use SKIP LOCKED in any execution, and then omits rows
-// that customers have locked. PostgreSQL's dump of each plan has the wait policy of each
-// row lock, whichever text, view, rule or policy it came from.
+// that customers have locked. PostgreSQL's dump of each rewritten query has the wait policy of
+// each row lock, whichever text, view, rule or policy it came from. That of a plan would also have
+// the values of its parameters.
 //
 // A cached plan is not dumped again. The session has dumped it before, or it belongs to
 // code in which an analysis found no SKIP LOCKED, so the session remembers a match.
@@ -18,12 +19,16 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+// maxDumpBytes is the size of a dump that takes about 3 ms, in which no signal is handled.
+const maxDumpBytes = 128 << 10
+
 func (s *Session) handleNotice(connection *pgconn.PgConn, notice *pgconn.Notice) {
 	// RAISE cannot set a notice's source file.
 	if notice.File != "print.c" {
 		trace.HandleNotice(connection, notice)
 		return
 	}
+	s.hasDumpedLargeStatement = s.hasDumpedLargeStatement || len(notice.Detail) > maxDumpBytes
 	// The dump's lines are broken at spaces.
 	s.hasPlannedSkipLocked = s.hasPlannedSkipLocked ||
 		strings.Contains(notice.Detail, ":waitPolicy") && strings.Contains(strings.ReplaceAll(notice.Detail, "\n", " "), footprint.SkipLockedField)
@@ -31,7 +36,7 @@ func (s *Session) handleNotice(connection *pgconn.PgConn, notice *pgconn.Notice)
 
 // queueUserCode is queueStep for a statement that can invoke the user's code.
 func (t *Transaction) queueUserCode(batch *pgx.Batch, bound boundStep, readRows func(pgx.Rows) error) {
-	if !t.program.isOpaque() {
+	if !t.program.isOpaque() || t.program.Dependencies != nil && t.program.Dependencies.HasLargeStatement {
 		queueStep(batch, bound, readRows)
 		return
 	}

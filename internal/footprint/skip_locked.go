@@ -2,7 +2,7 @@ package footprint
 
 // The result of a read with SKIP LOCKED depends on open transactions, which no seal sees.
 // The parser removes the clause from the file, and this file finds it in the code that the analysis
-// sees. Package execution finds the rest in the dumps of plans, unless that code suppresses them.
+// sees. Package execution finds the rest in the dumps of queries, unless that code suppresses them.
 
 import (
 	"cmp"
@@ -19,7 +19,7 @@ import (
 const (
 	// SkipLockedField is LockWaitSkip in the text of a node tree. A name in that text has its spaces escaped.
 	SkipLockedField = " :waitPolicy 1 "
-	// messageLevelSetting can keep the dump of a plan from the client.
+	// messageLevelSetting can keep the dump of a query from the client.
 	messageLevelSetting = "client_min_messages"
 )
 

@@ -75,7 +75,7 @@ func (a *analyzer) analyzeEventTriggers(env environment) {
 }
 
 var neutralSettings = []string{
-	"application_name", "client_min_messages", "debug_pretty_print", "debug_print_plan", "jit", "maintenance_work_mem", "max_parallel_workers_per_gather",
+	"application_name", "client_min_messages", "debug_pretty_print", "debug_print_rewritten", "jit", "maintenance_work_mem", "max_parallel_workers_per_gather",
 	"plan_cache_mode", "random_page_cost", "synchronous_commit", "temp_buffers", "work_mem",
 }
 

@@ -1,6 +1,7 @@
 package landing_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -70,8 +71,25 @@ func TestImagesHaveRowsThatViolateAnUnvalidatedDomain(t *testing.T) {
 
 // With the base type, the check would call the other function, and pass.
 func TestImageKeepsAnUnvalidatedDomainThatOverloadsAFunction(t *testing.T) {
-	f := newFixture(t, `CREATE DOMAIN address AS text; CREATE TABLE users (id int PRIMARY KEY, email address); INSERT INTO users VALUES (1, 'a@b');
+	f := newFixture(t, `CREATE DOMAIN address AS text; CREATE TABLE users (id int PRIMARY KEY, email address); INSERT INTO users VALUES (1, 'ann');
 		ALTER DOMAIN address ADD CHECK (VALUE LIKE '%@%') NOT VALID;
 		CREATE FUNCTION is_blocked(address) RETURNS boolean RETURN true; CREATE FUNCTION is_blocked(text) RETURNS boolean RETURN false;`)
-	f.requireRefused(f.prepare("DELETE FROM users;\n-- pgland:check c\nSELECT FROM pgland_old.users WHERE is_blocked(email)"), model.ReasonCheckFailed)
+	_, err := f.rehearse("DELETE FROM users;\n-- pgland:check c\nSELECT FROM pgland_old.users WHERE is_blocked(email)")
+	requireRefusal(t, err, model.ReasonSQLError)
+}
+
+func TestImageKeepsItsTypesIfItsRowsSatisfyAnUnvalidatedDomain(t *testing.T) {
+	f := newFixture(t, `CREATE DOMAIN address AS text; CREATE TYPE state AS ENUM ('unknown', 'active');
+		CREATE FUNCTION parse_state(text) RETURNS state RETURN 'unknown'::state;
+		CREATE TABLE users (id int PRIMARY KEY, visit_count int, email address, state state);
+		INSERT INTO users VALUES (1, 0, 'a@b', 'active'), (2, 0, 'ann', 'active');
+		ALTER DOMAIN address ADD CHECK (VALUE LIKE '%@%') NOT VALID;`)
+	const update = "UPDATE users SET visit_count = visit_count + 1 WHERE id = %d;\n-- pgland:check c\nSELECT FROM pgland_new.users image JOIN users USING (id) WHERE %s"
+	f.requireLanded(f.prepare(fmt.Sprintf(update, 1, "image IS DISTINCT FROM users OR pg_typeof(image.email) <> 'address'::regtype")))
+	f.requireLanded(f.prepare(fmt.Sprintf(update, 2, "image.state <> users.state")))
+
+	f.write(`CREATE CAST (text AS state) WITH FUNCTION parse_state(text)`)
+	f.requireLanded(f.prepare(fmt.Sprintf(update, 1, "image.state <> users.state")))
+	_, err := f.rehearse(fmt.Sprintf(update, 2, "image.state = 'active'"))
+	requireRefusal(t, err, model.ReasonSQLError)
 }

@@ -87,11 +87,26 @@ func TestDynamicSQLWithoutSkipLockedLands(t *testing.T) {
 	}
 }
 
-// This is expected to fail: the function's client_min_messages keeps the dump of the plan from the client.
+// This is expected to fail: the function's client_min_messages keeps the dump of the query from the client.
 func TestSkipLockedThatOnlyTheLandingReachesWithoutMessagesIsRefused(t *testing.T) {
 	f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'SELECT 1';`)
 	request := f.prepare(`SELECT run_quietly(sql) FROM queries`)
 	f.write(`UPDATE queries SET sql = 'TABLE unlocked_accounts'`)
 	f.requireLanded(request)
 	t.Skip("expected failure: the proposal landed, although it can omit a locked row")
+}
+
+// PostgreSQL dumps a constant byte by byte, and cannot be interrupted meanwhile.
+func TestLandingDumpsNoLargeValue(t *testing.T) {
+	f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'SELECT 1';`)
+	for statement, hasLargeStatement := range map[string]bool{
+		`DELETE FROM notes WHERE note = document`:                          false,
+		`EXECUTE query || ' FROM notes WHERE note = $1' USING document`:    false,
+		`EXECUTE query || format(' FROM notes WHERE note = %L', document)`: true,
+	} {
+		request := f.prepare(`DO $$ DECLARE document text := repeat('x', 200000); query text := (SELECT sql FROM queries); BEGIN
+			UPDATE accounts SET balance = balance + 1 WHERE id = 1; EXECUTE query; ` + statement + `; END $$`)
+		assert.Equal(t, hasLargeStatement, request.Evidence.Dependencies.HasLargeStatement, statement)
+		f.requireLanded(request)
+	}
 }

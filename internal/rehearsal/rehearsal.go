@@ -188,6 +188,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
+	rehearsal.Evidence.Dependencies.BaseImageOIDs = program.Dependencies.BaseImageOIDs
 	rehearsal.Evidence.SetvalMode = analysis.SetvalMode
 	// The open transaction keeps the dependencies with which it began.
 	defer func() { program.Dependencies = rehearsal.Evidence.Dependencies }()
@@ -248,7 +249,10 @@ func executeProgram(ctx context.Context, transaction *execution.Transaction, pro
 	if err != nil {
 		return outcome, err
 	}
-	err = program.UseSmallImages(nil, outcome.Result)
+	err = transaction.FindInvalidImages(ctx)
+	if err == nil {
+		err = program.UseSmallImages(nil, outcome.Result)
+	}
 	if err != nil || len(steps) == statementCount {
 		return outcome, err
 	}

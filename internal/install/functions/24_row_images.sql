@@ -211,7 +211,7 @@ BEGIN
 END $$;
 
 -- Returns the column definition list and the types for read_base_rows, with each of unvalidated_oids replaced
--- by its element of base_oids. It returns NULL if target has no column of such a type.
+-- by its element of base_oids. It returns NULL if target has no column of such a type, or if a cast from text would run a user's function.
 CREATE OR REPLACE FUNCTION pgland.describe_base_columns(target oid, unvalidated_oids oid[], base_oids oid[]) RETURNS json
 LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -219,7 +219,9 @@ BEGIN
     SELECT json_build_object('type_oids', array_agg(coalesce(base_oid, atttypid)::bigint ORDER BY attnum), 'definitions', string_agg(concat_ws(' ',
       quote_ident(attname), format_type(coalesce(base_oid, atttypid), -1), 'COLLATE ' || nullif(attcollation, 0)::regcollation), ', ' ORDER BY attnum))
     FROM pg_attribute, nullif(base_oids[array_position(unvalidated_oids, atttypid)], 0) base_oid
-    WHERE attrelid = target AND attnum > 0 AND NOT attisdropped HAVING count(base_oid) > 0);
+    WHERE attrelid = target AND attnum > 0 AND NOT attisdropped HAVING count(base_oid) > 0 AND NOT bool_or(EXISTS (
+      WITH RECURSIVE types (oid) AS (SELECT atttypid UNION ALL SELECT typbasetype FROM pg_type JOIN types USING (oid) WHERE typtype = 'd')
+      SELECT FROM pg_cast WHERE castsource = 'text'::regtype AND casttarget IN (TABLE types) AND castfunc >= 16384)));
 END $$;
 
 -- read_rows for a table that can have values which its row type rejects. The columns have the types type_oids.
@@ -245,15 +247,18 @@ BEGIN
   END LOOP;
 END $$;
 
--- Returns the FROM item for target's old or new rows.
-CREATE OR REPLACE FUNCTION pgland.format_image_source(target regclass, is_old boolean) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  base_columns json := (SELECT pgland.describe_base_columns(target, array_agg(type_oid), array_agg(base_oid)) FROM pgland.list_unvalidated_types());
+-- True if read_rows fails for target because of a domain's constraint. The queries report any other error.
+CREATE OR REPLACE FUNCTION pgland.has_invalid_images(target regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  IF base_columns IS NULL THEN
-    RETURN format('pgland.read_rows(NULL::%s, %L)', target, is_old);
+  IF pgland.count_row_writes(target, 0) OPERATOR(pg_catalog.>) 0 THEN
+    EXECUTE pg_catalog.format('SELECT pg_catalog.count(*) FROM (VALUES (true), (false)) images (is_old), pgland.read_rows(NULL::%s, is_old)', target);
   END IF;
-  RETURN format('pgland.read_base_rows(%s, %L, %L, 0) AS image (%s)', target::oid, translate(base_columns ->> 'type_oids', '[]', '{}'), is_old, base_columns ->> 'definitions');
+  RETURN false;
+EXCEPTION
+  WHEN check_violation THEN
+    RETURN true;
+  WHEN OTHERS THEN
+    RETURN false;
 END $$;
 
 -- An image table is a temporary copy of read_rows, with statistics and an index on
@@ -267,8 +272,8 @@ BEGIN
   IF owner_name <> current_user THEN
     RAISE 'the name of the temporary table % is reserved', table_name USING ERRCODE = 'PL002';
   ELSIF owner_name IS NULL THEN
-    EXECUTE format('CREATE TEMPORARY TABLE %1$I USING heap AS SELECT * FROM %2$s WITH NO DATA;
-                    GRANT SELECT, INSERT, DELETE, MAINTAIN ON pg_temp.%1$I TO PUBLIC', table_name, pgland.format_image_source(target, true));
+    EXECUTE format('CREATE TEMPORARY TABLE %1$I USING heap AS SELECT (NULL::%2$s).* WITH NO DATA;
+                    GRANT SELECT, INSERT, DELETE, MAINTAIN ON pg_temp.%1$I TO PUBLIC', table_name, target);
     PERFORM pgland.disable_untrusted_statistics(format('pg_temp.%I', table_name));
     IF key_columns <> '{}' THEN
       EXECUTE format('CREATE INDEX ON pg_temp.%I (%s)', table_name, (SELECT string_agg(quote_ident(name), ', ') FROM unnest(key_columns) name));
@@ -281,6 +286,6 @@ CREATE OR REPLACE FUNCTION pgland.fill_image_table(table_name name, target regcl
 LANGUAGE plpgsql SET default_statistics_target = 2 AS $$
 BEGIN
   EXECUTE pg_catalog.format('DELETE FROM pg_temp.%1$I WHERE true;
-    INSERT INTO pg_temp.%1$I SELECT * FROM %2$s;
-    ANALYZE pg_temp.%1$I', table_name, pgland.format_image_source(target, pg_catalog.starts_with(table_name, 'pgland_old')));
+    INSERT INTO pg_temp.%1$I SELECT * FROM pgland.read_rows(NULL::%2$s, %3$L);
+    ANALYZE pg_temp.%1$I', table_name, target, pg_catalog.starts_with(table_name, 'pgland_old'));
 END $$;

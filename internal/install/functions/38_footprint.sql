@@ -90,19 +90,19 @@ EXCEPTION WHEN undefined_file THEN
   RETURN false;
 END $$;
 
--- Turns on or off the messages in which PostgreSQL sends the client each new plan as a node tree, with
+-- Turns on or off the messages in which PostgreSQL sends the client each rewritten query as a node tree, with
 -- the wait policies that EXPLAIN omits. They have the level LOG and hold row values, so the server logs only FATAL meanwhile.
 CREATE OR REPLACE FUNCTION pgland.set_plan_dumps(secret text, is_enabled boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET auto_explain.log_min_duration = -1 AS $$
 DECLARE
-  new_values text := set_config('debug_print_plan', 'off', true);
+  new_values text := set_config('debug_print_rewritten', 'off', true);
 BEGIN
   PERFORM pgland.require_secret(secret);
   -- NULL restores the default. A trace that is still running needs the level that set_tracing has set.
   new_values := set_config('log_min_messages', CASE WHEN is_enabled THEN 'fatal' WHEN current_setting('auto_explain.log_level', true) = 'info' THEN 'warning' END, true)
     || set_config('client_min_messages', CASE WHEN is_enabled THEN 'log' END, true)
     || set_config('debug_pretty_print', CASE WHEN is_enabled THEN 'off' END, true)
-    || set_config('debug_print_plan', is_enabled::text, true);
+    || set_config('debug_print_rewritten', is_enabled::text, true);
 END $$;
 
 -- Returns the name of a view that the transaction has locked, and whose node tree contains field, or ''.
