@@ -29,7 +29,11 @@ can change any setting. The placeholder differs in each transaction, so a compar
 **Rejected.** Printing a value in slices does not work for `jsonb`. A stored placeholder could reach the table through an undo, so such a
 landing stores no rows, and its rehearsal warns of that.
 
-**Cost.** Each write of such a landing plans two queries; not measured. PL/pgSQL still copies the stored value, so 64 MiB remain a limit.
+**Cost.** Each write of such a landing plans two queries; not measured. PL/pgSQL still copies the stored value, so 24 MiB remain a limit.
 A large array, and a value that the change assigns, are still refused.
 
-**Test.** `TestRowWithAnUnchangedLargeValueCanBeUpdated` in `internal/landing`.
+**A first version was wrong,** as an independent model tester showed. A virtual column was computed from the placeholder. Dynamic SQL assigned an
+omitted column unseen, because the old and the new placeholder are equal. At its limit of 64 MiB, the planner's copies of the row kept customers
+waiting. Opaque code, an insert into the table, a blind write of the column, and images of a table with a virtual column now rule out the omission.
+
+**Tests.** `TestRowWithAnUnchangedLargeValueCanBeUpdated` and `TestValueIsOmittedOnlyIfNothingCanReadOrWriteIt` in `internal/landing`.

@@ -19,7 +19,7 @@ const (
 	// maxLockedWriteBytes takes PostgreSQL about 15 ms to print, during which it cannot be interrupted.
 	maxLockedWriteBytes = 4 << 20
 	// maxOmittedWriteBytes is the same limit for values that the capture copies, but does not print.
-	maxOmittedWriteBytes = 64 << 20
+	maxOmittedWriteBytes = 24 << 20
 	// minOmittedValueBytes applies to the old and the new value together.
 	minOmittedValueBytes = 128 << 10
 )
@@ -112,20 +112,38 @@ func (p *Program) OmitWideValues(widest WidestWrite, executed *footprint.Footpri
 	return nil
 }
 
-// canOmitColumn reports whether no check, effect or key needs the captured values of a column. The overwrite
-// rule takes a placeholder for a changed value, so a column that the change assigns is captured too.
+// canOmitColumn reports whether the analysis proves that nothing writes a column, and that no check, effect, key
+// or overwrite rule needs its captured values. An insert can replace a deleted row, which that rule then compares.
 func (p *Program) canOmitColumn(root *catalog.Table, name string, executed *footprint.Footprint) bool {
 	index := root.FindColumn(name)
 	isInKey := slices.Contains(slices.Concat(root.Key, slices.Concat(root.UniqueKeys...)), name)
-	if index < 0 || len(root.Key) == 0 || isInKey || !slices.Contains(omissibleTypeOIDs, root.Columns[index].TypeOID) {
+	if executed.IsOpaque || index < 0 || len(root.Key) == 0 || isInKey || !slices.Contains(omissibleTypeOIDs, root.Columns[index].TypeOID) {
 		return false
 	}
+	isBlind := func(write BlindWrite) bool {
+		return write.CanReach(root) && (write.Table == "" || slices.Contains(write.Columns, name))
+	}
+	// The images compute a virtual column from the captured ones.
+	hasVirtualColumn := func(table *catalog.Table) bool {
+		return table.RootOID == root.OID && slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsVirtual })
+	}
 	readsImages := p.readsImages(root)
+	if slices.ContainsFunc(p.BlindWrites, isBlind) || readsImages && slices.ContainsFunc(p.Catalog.Tables, hasVirtualColumn) {
+		return false
+	}
+	isHarmless := func(use footprint.TableUse) bool {
+		hasColumn := slices.Contains(use.Columns, name)
+		switch use.Kind {
+		case footprint.UseUpdate:
+			return !hasColumn
+		case footprint.UseDelete, footprint.UseScan, footprint.UseImage, footprint.UseForeignKeyCheck, footprint.UseUniqueCheck:
+			return !hasColumn || !readsImages
+		}
+		return false
+	}
 	return !slices.ContainsFunc(executed.Uses, func(group footprint.UseGroup) bool {
-		return readsImages && group.IsOpaque || slices.ContainsFunc(group.Tables, func(use footprint.TableUse) bool {
-			isNeeded := use.Kind == footprint.UseUpdate || readsImages && use.Kind != footprint.UseInsert
-			return use.RootOID == root.OID && isNeeded && slices.Contains(use.Columns, name)
-		})
+		return group.IsOpaque || group.HasOpaqueCode ||
+			slices.ContainsFunc(group.Tables, func(use footprint.TableUse) bool { return use.RootOID == root.OID && !isHarmless(use) })
 	})
 }
 
@@ -157,7 +175,6 @@ func (t *Transaction) queueOmissions(batch *pgx.Batch) {
 	}
 	text, _ := json.Marshal(byLeaf) // These types cannot fail.
 	batch.Queue(`SELECT pgland.omit_columns($1, $2)`, t.Secret, string(text))
-
 }
 
 // isInexact reports whether a value of write may differ from the stored one.
@@ -170,6 +187,7 @@ func newWideWriteRefusal(tableName string, byteCount, maxByteCount int) error {
 		Reason: model.ReasonUnsupported, Table: tableName,
 		Message: fmt.Sprintf("the old and new version of a written row of %s have %d bytes as text, and the limit is %d: "+
 			"pgland records them while it holds the row's lock, and could not release that in time for a customer", tableName, byteCount, maxByteCount),
-		Hint: "Exclude that row from the change. A large text, bytea or JSON value is not recorded if the change does not assign it and no check or effect reads it.",
+		Hint: "Exclude that row from the change. A large text, bytea or JSON value is not recorded if pgland can analyse all of the SQL, " +
+			"none of it assigns that column or inserts into the table, and no check or effect reads the column.",
 	}
 }

@@ -60,3 +60,21 @@ func TestRowThatIsTooWideToCaptureUnderItsLockIsRefused(t *testing.T) {
 	f.requireLanded(request)
 	assert.Equal(t, "{0,1,0,0,0}", f.queryText(`SELECT array_agg(revision ORDER BY id) FROM documents`))
 }
+
+func TestValueIsOmittedOnlyIfNothingCanReadOrWriteIt(t *testing.T) {
+	f := newFixture(t, wideRowsSQL+`CREATE TABLE repairs (statement text); INSERT INTO repairs VALUES ('UPDATE documents SET revision = 1 WHERE id = 2');`)
+	const update = "UPDATE documents SET revision = revision + 1 WHERE id = 1;\n"
+	sources := []string{
+		update + `DO $$ BEGIN EXECUTE (SELECT statement FROM repairs); END $$`,
+		update + `DELETE FROM documents WHERE id = 2; INSERT INTO documents (id, body) VALUES (2, 'replaced')`,
+	}
+	if f.queryText(`SELECT current_setting('server_version_num')::int >= 180000`) == "true" {
+		f.Exec(t, `ALTER TABLE documents ADD size int GENERATED ALWAYS AS (length(body)) VIRTUAL`)
+		sources = append(sources, update+"-- pgland:check small\nSELECT id FROM pgland_new.documents WHERE size > 4000000")
+	}
+	for _, source := range sources {
+		_, err := f.land(f.prepare(source))
+		assert.ErrorContains(t, err, "could not release that in time", source)
+	}
+	f.requireLanded(f.prepare(update))
+}

@@ -23,12 +23,13 @@ END $$;
 
 -- Returns a query for the text of $1, a row of leaf, with a placeholder for each omitted column. The
 -- placeholder is valid text, bytea and JSON, and equals no value that another transaction has seen.
+-- Without OFFSET, the planner would copy the whole row for each column.
 CREATE OR REPLACE FUNCTION pgland.format_partial_record(leaf oid) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
-    SELECT format('SELECT textin(record_out(ROW(%s)))', string_agg(
+    SELECT format('SELECT textin(record_out(ROW(%s))) FROM (SELECT $1 OFFSET 0) captured (version)', string_agg(
       CASE WHEN omitted_columns -> leaf::text ? attname THEN format('%L::text', format('"not recorded by transaction %s"', transaction_id))
-           ELSE format('($1).%I', attname) END, ', ' ORDER BY attnum))
+           ELSE format('(captured.version).%I', attname) END, ', ' ORDER BY attnum))
     FROM pgland.executions, pg_attribute WHERE transaction_id = pg_current_xact_id() AND attrelid = leaf AND attnum > 0 AND NOT attisdropped);
 END $$;
 
