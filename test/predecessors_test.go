@@ -41,6 +41,7 @@ func TestSuccessorReplacesGeneratedValues(t *testing.T) {
 	h := newHarness(t)
 	const (
 		freeze   = `UPDATE cards SET frozen_at = now(), credit = credit + 5 WHERE id = 1`
+		deposit  = `UPDATE cards SET credit = credit + 900 WHERE id = 1`
 		unfreeze = `UPDATE cards SET frozen_at = NULL, credit = 0 WHERE id = 1`
 		insert   = `INSERT INTO cards (id, credit) VALUES (random(2, 1000000000), 1)`
 	)
@@ -55,9 +56,11 @@ func TestSuccessorReplacesGeneratedValues(t *testing.T) {
 		{[]string{freeze, freeze}, unfreeze, "", "", ""},
 		{[]string{insert}, `UPDATE cards SET credit = 7 WHERE id > 1`, "", "", ""},
 
-		{[]string{freeze}, unfreeze, `UPDATE cards SET credit = credit + 900`, "", model.ReasonOverwrite},
+		{[]string{freeze}, unfreeze, deposit, "", model.ReasonOverwrite},
 		{[]string{freeze}, unfreeze, "", `UPDATE cards SET frozen_at = now()`, model.ReasonOverwrite},
 		{[]string{insert}, `UPDATE cards SET credit = 7 WHERE id > 1`, "", `UPDATE cards SET credit = 900`, model.ReasonOverwrite},
+		{[]string{`INSERT INTO cards SELECT 2, now(), credit FROM cards`}, `UPDATE cards SET credit = 7 WHERE id = 2`, deposit, "", model.ReasonOverwrite},
+		{[]string{`UPDATE cards SET frozen_at = to_timestamp(credit)`}, `UPDATE cards SET frozen_at = NULL`, deposit, "", model.ReasonOverwrite},
 	} {
 		h.execute(`DROP TABLE IF EXISTS cards; CREATE TABLE cards (id int PRIMARY KEY, frozen_at timestamptz, credit int); INSERT INTO cards VALUES (1, NULL, 100)`)
 		ids := []string{""}

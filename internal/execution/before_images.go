@@ -24,6 +24,8 @@ type TableImages struct {
 	Columns []string `json:"columns"`
 	// Rows has, by key, the encoded columnWrite values in the order of capture.
 	Rows map[string][]byte `json:"rows"`
+	// PredecessorColumns lists those of Columns to which the predecessors write only constants and generated values.
+	PredecessorColumns []string `json:"predecessor_columns,omitempty"`
 	// PredecessorValues has, by column and key, the imageValue that a predecessor replaced on the branch.
 	PredecessorValues map[string]map[string][]byte `json:"predecessor_values,omitempty"`
 

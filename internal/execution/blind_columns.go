@@ -3,9 +3,12 @@ package execution
 // This file decides, by a program's blind writes and by the new value, how the overwrite rule treats a write of a column.
 
 import (
+	"encoding/json"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
@@ -46,6 +49,12 @@ func (s literalSet) add(literals []syntax.Literal) literalSet {
 			continue
 		}
 		s[newImageValue(&literal.Text)] = true
+		for _, form := range listNormalForms(literal.Text) {
+			s[form] = true
+		}
+		if day, isDate := parseDay(literal.Text); isDate { // A time zone can move the day.
+			s[formatDay(day.AddDate(0, 0, -1))], s[formatDay(day.AddDate(0, 0, 1))] = true, true
+		}
 		if number, err := strconv.ParseFloat(literal.Text, 64); err == nil {
 			for scale := range maxRoundedScale {
 				// The second factor makes a tie round away from zero, whatever its binary representation.
@@ -64,6 +73,36 @@ func (s literalSet) contains(value imageValue) bool {
 	number, isNumber := value.parseNumber()
 	return isNumber && s[formatNumber(number)]
 }
+
+// containsText is contains for a whole text, which is nil for NULL. A type's output can differ from the literal.
+func (s literalSet) containsText(text *string) bool {
+	return len(s) > 0 && (s.contains(newImageValue(text)) ||
+		text != nil && slices.ContainsFunc(listNormalForms(*text), func(form imageValue) bool { return s[form] }))
+}
+
+// listNormalForms returns values that are equal for the input and the output of a number, a time, JSON or padded text.
+func listNormalForms(text string) []imageValue {
+	forms := []imageValue{newImageValue(new(strings.TrimRight(text, " ")))}
+	if number, err := strconv.ParseFloat(text, 64); err == nil {
+		return append(forms, formatNumber(number))
+	}
+	if day, isDate := parseDay(text); isDate {
+		return append(forms, formatDay(day))
+	}
+	var document any
+	if json.Unmarshal([]byte(text), &document) == nil {
+		encoded, _ := json.Marshal(document) //nolint:errchkjson // It was decoded from JSON.
+		return append(forms, newImageValue(new(string(encoded))))
+	}
+	return forms
+}
+
+func parseDay(text string) (time.Time, bool) {
+	day, err := time.Parse(time.DateOnly, text[:min(len(text), len(time.DateOnly))])
+	return day, err == nil
+}
+
+func formatDay(day time.Time) imageValue { return imageValue("day " + day.Format(time.DateOnly)) }
 
 func formatNumber(number float64) imageValue {
 	return imageValue(string(prefixText) + strconv.FormatFloat(number, 'g', 15, 64))
@@ -127,11 +166,11 @@ func mergeRelativeEvidence(program *Program, root *catalog.Table) map[string]rel
 }
 
 // classifyWrite returns the kind of a write whose new value is after.
-func (c blindColumn) classifyWrite(after imageValue) footprint.BlindKind {
+func (c blindColumn) classifyWrite(after *string) footprint.BlindKind {
 	switch {
-	case c.fallbacks != nil && !c.fallbacks.contains(after):
+	case c.fallbacks != nil && !c.fallbacks.containsText(after):
 		return footprint.BlindPreceding
-	case c.hasAnyLiteral || c.literals.contains(after):
+	case c.hasAnyLiteral || c.literals.containsText(after):
 		return kindLiteral
 	}
 	return c.kind

@@ -276,20 +276,19 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 		if replaced.StatementIndex != source.statementIndex && !slices.ContainsFunc(unreadColumns, func(unread blindColumn) bool { return unread.name == column.name }) {
 			continue
 		}
-		newValue := newImageValue(after[column.name])
 		switch {
 		case replaced.hasUnknownSuccessor && column.kind != footprint.BlindPreceding:
 			column.kind = footprint.BlindConstant
 		case after == nil:
 			column.kind = footprint.BlindPreceding
 		default:
-			column.kind = column.classifyWrite(newValue)
+			column.kind = column.classifyWrite(after[column.name])
 		}
 		if column.kind == footprint.BlindPreceding && (len(images.Rows) >= maxPrecedingRows || r.byteCount >= maxPrecedingBytes) {
 			continue
 		}
 		data = images.appendWrite(data, column, columnWrite{
-			kind: column.kind, isOriginal: replaced.IsOriginal, before: newImageValue(before[column.name]), after: newValue,
+			kind: column.kind, isOriginal: replaced.IsOriginal, before: newImageValue(before[column.name]), after: newImageValue(after[column.name]),
 		})
 	}
 	if len(data) == previousLength {

@@ -24,6 +24,7 @@ func (f *overwriteFixture) verifySources(customerWrite, column string, refused, 
 func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 	const (
 		selectBalance = `SELECT balance INTO b FROM accounts WHERE id = 1; `
+		storeVariable = `UPDATE accounts SET balance = b + 5 WHERE id = 1`
 		saveBalances  = `CREATE TEMP TABLE saved AS SELECT id, balance FROM accounts; `
 	)
 	formatScalarBlock := func(statements string) string { return formatBlock(`b bigint; c bigint; s text;`, statements) }
@@ -41,6 +42,10 @@ func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 		formatScalarBlock(`b := (SELECT balance FROM accounts WHERE id = 1); ` + replaceBalance + `; INSERT INTO corrections VALUES (1, b)`),
 		formatScalarBlock(selectBalance + `IF found THEN b := 0; END IF; IF b >= 0 THEN ` + replaceBalance + `; END IF`),
 		formatScalarBlock(selectBalance + `IF found THEN NULL; ELSIF b < 0 THEN RAISE 'overdrawn'; END IF; ` + replaceBalance),
+		formatScalarBlock(selectBalance + `DECLARE b bigint := 100; BEGIN ` + storeVariable + `; END`),
+		formatScalarBlock(selectBalance + `EXECUTE 'SELECT 100' INTO b; ` + storeVariable),
+		formatScalarBlock(selectBalance + `FOREACH b IN ARRAY ARRAY[100] LOOP ` + storeVariable + `; END LOOP`),
+		formatScalarBlock(selectBalance + `GET DIAGNOSTICS b = ROW_COUNT; ` + storeVariable),
 		saveBalances + `INSERT INTO corrections TABLE saved; ` + replaceBalance,
 		saveBalances + `SELECT balance FROM saved WHERE id = 2; ` + replaceBalance,
 		saveBalances + replaceBalance + ";\n-- pgland:check overdrawn\nSELECT FROM saved WHERE balance + 1 < 0",
@@ -52,6 +57,11 @@ func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 		`UPDATE accounts a SET balance = 105 FROM (SELECT * FROM accounts ORDER BY id LIMIT 2) batch WHERE batch.id = a.id AND batch.balance > 0`,
 		formatScalarBlock(selectBalance + `IF NOT found OR b < 0 THEN RAISE 'overdrawn'; END IF; ` + replaceBalance + `; GET DIAGNOSTICS c = ROW_COUNT`),
 		formatScalarBlock(selectBalance + `IF NOT found THEN RAISE 'missing'; ELSIF b < 0 THEN RAISE 'overdrawn'; END IF; ` + replaceBalance),
+		formatScalarBlock(selectBalance + replaceBalance + `; UPDATE accounts SET balance = balance + b WHERE id = 2`),
+		formatScalarBlock(selectBalance + replaceBalance + `; UPDATE accounts SET points = b WHERE id = 1`),
+		formatScalarBlock(selectBalance + `GET DIAGNOSTICS c = ROW_COUNT; EXECUTE 'SELECT 1' INTO s; IF b > 0 THEN ` + replaceBalance + `; END IF`),
+		formatScalarBlock(`DECLARE b bigint; BEGIN ` + selectBalance + `IF b > 0 THEN ` + replaceBalance + `; END IF; END`),
+		saveBalances + `UPDATE accounts SET balance = balance + (SELECT sum(balance) FROM saved) WHERE id = 2; ` + replaceBalance,
 		formatScalarBlock(selectBalance + `ASSERT b > 0; ` + replaceBalance),
 		formatScalarBlock(selectBalance + `c := b; IF c > 0 THEN ` + replaceBalance + `; END IF`),
 		formatScalarBlock(selectBalance + replaceBalance + `; INSERT INTO corrections VALUES (1, 105 - b)`),
@@ -158,6 +168,30 @@ func TestOverwriteRuleCoversFallbacks(t *testing.T) {
 	})
 }
 
+func TestOverwriteRuleRecognizesConstantsOfEachType(t *testing.T) {
+	f := newOverwriteFixture(t)
+	for _, test := range []struct{ typeName, initial, constant, customerValue, relativeValue string }{
+		{"timestamptz", `'2020-01-01'`, `'2030-01-01 00:00+09'`, `'2035-01-01'`, `value + '1 day'`},
+		{"date", `'2020-01-01'`, `'2030-01-01'`, `'2035-01-01'`, `value + 1`},
+		{"jsonb", `'{}'`, `'{"b":1,"a":2}'`, `'{"c": 3}'`, `value || '{"d": 4}'`},
+		{"char(5)", `'a'`, `'b'`, `'c'`, `value || 'd'`},
+		{"int", `100`, `7 * 10 / 3`, `150`, `value * 2`},
+		{"int[]", `'{}'`, `'{1, 2}'`, `'{3}'`, `value`},
+		{"interval", `'0'`, `'90 minutes'`, `'1 day'`, `value`},
+	} {
+		update := `UPDATE plans SET value = CASE WHEN is_flagged THEN ` + test.constant + ` ELSE ` + test.relativeValue + ` END`
+		for isFlagged, expected := range map[string]string{"true": "plans.value", "false": ""} {
+			f.execute(t, `DROP TABLE IF EXISTS plans; CREATE TABLE plans (id int PRIMARY KEY, is_flagged boolean, value `+test.typeName+`);
+				INSERT INTO plans VALUES (1, false, `+test.initial+`)`)
+			f.verifyCases([]overwriteCase{{update, `UPDATE plans SET is_flagged = ` + isFlagged + `, value = ` + test.customerValue, expected}})
+		}
+	}
+	f.execute(t, `ALTER TABLE plans ADD last_day date`)
+	f.verifyCases([]overwriteCase{
+		{`UPDATE plans SET last_day = (SELECT coalesce(max(due_at::date), '1970-01-01') FROM deliveries)`, `UPDATE plans SET last_day = '2023-01-01'`, ""},
+	})
+}
+
 func TestOverwriteRuleCoversKeyTakeover(t *testing.T) {
 	const (
 		insertRow = `INSERT INTO accounts (id, balance, points) VALUES (9, 105, 100); `
@@ -240,6 +274,7 @@ func TestOverwriteRulePassesRecomputedTotals(t *testing.T) {
 		`DELETE FROM events WHERE id = 1`,
 		`DELETE FROM events WHERE id = 1; SELECT store_total()`,
 		`UPDATE notes SET version = version + (SELECT sum(amount) FROM events); UPDATE notes SET version = 0`,
+		`UPDATE notes SET version = version + 1; UPDATE notes SET version = version + (SELECT sum(amount) FROM events); UPDATE notes SET version = 0`,
 	})
 }
 

@@ -199,7 +199,11 @@ func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 			counts["false refusals after a migration"]++
 		default:
 			require.NotEmpty(t, customerWrites, "%s: %v", source, refusal)
-			counts[map[bool]string{true: "false refusals of relative updates", false: "false refusals of a row that a customer wrote"}[isRelative]]++
+			name := map[bool]string{true: "false refusals of relative updates", false: "false refusals of a row that a customer wrote"}[isRelative]
+			if !strings.Contains(refusal.Message, "to a constant") {
+				name += ", without a counterpart in the rehearsal"
+			}
+			counts[name]++
 		}
 	})
 	for _, name := range slices.Sorted(maps.Keys(counts)) {

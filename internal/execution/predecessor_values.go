@@ -1,13 +1,14 @@
 package execution
 
-// This file exempts from the overwrite rule the values that a proposal's predecessors wrote. A generated
-// one, such as a time or a key, differs between the proposal's branch and the predecessor's landing.
+// This file exempts from the overwrite rule the constants and the generated values that a proposal's predecessors
+// wrote. A time or a key differs between the proposal's branch and the predecessor's landing. Any other value can carry a customer's write.
 
 import (
 	"maps"
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
@@ -16,7 +17,8 @@ import (
 type PredecessorWrites struct {
 	rows map[namedRow]*predecessorRow
 	// hasDeletes is by table. An insert can then move a customer's values.
-	hasDeletes map[string]bool
+	hasDeletes  map[string]bool
+	dataColumns []footprint.DataColumns
 }
 
 type namedRow struct{ table, key string }
@@ -28,6 +30,11 @@ type predecessorRow struct {
 	originalValues map[string]imageValue
 	// values has the latest value of each of those columns, unless somebody else has changed it between two writes.
 	values map[string]imageValue
+}
+
+// AddDataColumns adds those of the next execution.
+func (p *PredecessorWrites) AddDataColumns(columns footprint.DataColumns) {
+	p.dataColumns = append(p.dataColumns, columns)
 }
 
 // Add appends the writes of the next execution.
@@ -85,15 +92,26 @@ func (p *PredecessorWrites) addChange(root *catalog.Table, change model.RowChang
 	p.rows[namedRow{root.QualifiedName, formatRowKey(root, change.After)}] = row
 }
 
-// RecordPredecessors stores in the images of a rehearsal the values that its predecessors replaced on its branch.
+// RecordPredecessors stores in the images of a rehearsal the columns into which its predecessors write no data, and the values that they replaced there.
 func (b BeforeImages) RecordPredecessors(rehearsed *PredecessorWrites) {
+	if len(rehearsed.dataColumns) == 0 {
+		return
+	}
+	for table, images := range b {
+		images.PredecessorColumns = slices.DeleteFunc(slices.Clone(images.Columns), func(name string) bool {
+			return slices.ContainsFunc(rehearsed.dataColumns, func(columns footprint.DataColumns) bool {
+				_, hasHiddenWrites := columns[""]
+				return hasHiddenWrites || slices.Contains(columns[table], name)
+			})
+		})
+	}
 	for key, row := range rehearsed.rows {
 		images := b[key.table]
 		if images == nil || row.isInserted {
 			continue
 		}
 		for name, value := range row.originalValues {
-			if !slices.Contains(images.Columns, name) {
+			if !slices.Contains(images.PredecessorColumns, name) {
 				continue
 			}
 			if images.PredecessorValues == nil {
@@ -113,11 +131,12 @@ func (b BeforeImages) AcceptPredecessors(landed *PredecessorWrites) BeforeImages
 	result := cloneValues(b, func(images *TableImages) *TableImages { return new(*images) })
 	for key, row := range landed.rows {
 		if result[key.table] == nil {
-			result[key.table] = &TableImages{}
+			continue
 		}
 		images, values := result[key.table], maps.Clone(row.values)
 		maps.DeleteFunc(values, func(name string, _ imageValue) bool {
-			return !row.isInserted && imageValue(images.PredecessorValues[name][row.originalKey]) != row.originalValues[name]
+			return !slices.Contains(images.PredecessorColumns, name) ||
+				!row.isInserted && imageValue(images.PredecessorValues[name][row.originalKey]) != row.originalValues[name]
 		})
 		if images.acceptedValues == nil {
 			images.acceptedValues = map[string]map[string]imageValue{}

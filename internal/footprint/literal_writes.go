@@ -124,6 +124,9 @@ func (a *analyzer) listConstantColumns() literalColumnSet {
 			assignment := literalColumn{hasOtherValue: true}
 			if value := values[name]; value != nil && slices.Contains(current.blindColumns, name) {
 				assignment = literalColumn{value.listConstants(), value.isUnknownConstant(), !value.isConstant || value.hasDataBranch}
+				if (value.isConstant || value.hasDataBranch) && !areComparable(assignment.literals, current.target.table, name) {
+					assignment.hasUnknownConstant = true
+				}
 			}
 			for _, statementIndex := range current.target.site.listStatementIndexes() {
 				columns.addAssignment(statementColumn{statementIndex, tableColumn{rootOID, name}}, assignment)
@@ -146,7 +149,8 @@ func (a *analyzer) listFallbackWrites() (writes []BlindWrite) {
 		}
 		for _, name := range current.blindColumns {
 			assignment := literalColumn{hasOtherValue: true}
-			if value := current.assignedValues[name]; value != nil && value.hasComparableFallbacks(current.target.table.Attributes[name]) {
+			if value := current.assignedValues[name]; value != nil && value.isOtherwiseCurrent &&
+				len(value.constants) > 0 && areComparable(value.constants, current.target.table, name) {
 				assignment = literalColumn{literals: value.constants}
 			}
 			for _, statementIndex := range current.target.site.listStatementIndexes() {

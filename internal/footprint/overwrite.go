@@ -97,6 +97,9 @@ func (a *analyzer) recordBlindColumns(current *write, env environment) {
 	for _, name := range current.blindColumns { // A constant is one also if the old value was read.
 		a.blindColumns[tableColumn{table.RootOID, name}] = true
 	}
+	if current.operation != operationDelete {
+		a.applyTriggerData(current)
+	}
 	replacedColumns := slices.Clone(current.blindColumns)
 	if current.operation == operationDelete {
 		current.blindColumns = table.ListColumnNames()
@@ -271,9 +274,18 @@ func (s blindWriteSet) addPrecedingUpdates(writes []*write) {
 			}
 		}
 	}
+	computedColumns := map[uint32][]string{}
+	for _, update := range writes {
+		computedColumns[update.target.table.RootOID] = addNames(computedColumns[update.target.table.RootOID], update.computedColumns...)
+	}
 	for _, update := range writes {
 		writer, rootOID := update.target.site, update.target.table.RootOID
-		columns := slices.DeleteFunc(slices.Clone(update.computedColumns), func(name string) bool {
+		// The addition of a literal can be the first of those updates.
+		columns := slices.Clone(update.computedColumns)
+		for _, sum := range update.sums {
+			columns = addNames(columns, intersectNames(computedColumns[rootOID], []string{sum.Column})...)
+		}
+		columns = slices.DeleteFunc(columns, func(name string) bool {
 			return writer.origins[0].getOrder() >= max(lastIndexes[tableColumn{rootOID, name}], lastIndexes[tableColumn{}])
 		})
 		s.add(writer, rootOID, BlindPreceding, columns)

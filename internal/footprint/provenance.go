@@ -5,11 +5,9 @@ package footprint
 
 import (
 	"slices"
-	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -201,7 +199,7 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 			return output.columns[0].copyValues("")
 		}
 	}
-	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node)}
+	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node), isDataFree: a.isDataFree(node)}
 	switch results := syntax.ListResults(node); {
 	case isLiteral(node):
 		value.literals = []*pg.Node{node}
@@ -210,6 +208,8 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 		a.describeResults(value, results, env)
 	case node.GetTypeCast() != nil:
 		value.constants = a.describeValue(node.GetTypeCast().Arg, env).listConstants()
+	case node.GetAExpr() != nil && value.isConstant && a.tracesConstants:
+		value.constants = a.foldOperator(node.GetAExpr(), env)
 	case node.GetParamRef() != nil:
 		value.constants = a.getParameter(node.GetParamRef(), env).constants
 	case a.isUserCall(syntax.Unwrap(node)):
@@ -234,20 +234,4 @@ func (a *analyzer) describeResults(value *column, results []*pg.Node, env enviro
 		}
 	}
 	value.isConstant = value.isConstant || a.tracesConstants && hasUnknownConstant
-}
-
-// hasComparableFallbacks reports whether the text of a value of target shows if it is one of the constants of c, or current.
-func (c *column) hasComparableFallbacks(target *attribute) bool {
-	return c.isOtherwiseCurrent && len(c.constants) > 0 && !slices.ContainsFunc(c.constants, func(literal syntax.Literal) bool {
-		switch _, err := strconv.ParseFloat(literal.Text, 64); target.class {
-		case filter.ClassNumber:
-			return err != nil && !literal.IsNull
-		case filter.ClassBoolean:
-			return literal.Text != "t" && literal.Text != "f" && !literal.IsNull
-		case filter.ClassText, filter.ClassEnum: // A boolean has another text there.
-			return literal.Text == "t" || literal.Text == "f"
-		default:
-			return !literal.IsNull
-		}
-	})
 }

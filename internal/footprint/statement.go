@@ -89,6 +89,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		}
 		if sum := parseSum(value, assigned, env.scope); sum != nil {
 			update.sums = append(update.sums, *sum)
+			env.assignedColumn = &column{} // The operands replace no value.
 			operands := slices.Concat(sum.Added, sum.Subtracted)
 			if a.readExpression(operands, env); slices.ContainsFunc(operands, func(operand *pg.Node) bool { return !isLiteral(operand) }) {
 				update.computedColumns = addNames(update.computedColumns, name)
@@ -98,6 +99,9 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		isDefault := value.GetSetToDefault() != nil
 		if isDefault {
 			value = assigned.attribute.defaultExpression
+		}
+		if a.isDataFree(value) {
+			update.dataFreeColumns = addNames(update.dataFreeColumns, name)
 		}
 		source := a.analyzeValue(value, env)
 		source.mark(env)

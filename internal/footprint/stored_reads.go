@@ -27,7 +27,7 @@ type readUse struct {
 	scan *selection
 	// soleTarget is set if the value flows back into its column. It is lost if a later write replaces it.
 	soleTarget *access
-	// isDecisive is true in a condition or in arithmetic. Such a use also counts for an earlier write.
+	// isDecisive is true in a condition, in arithmetic and in a SET clause. Such a use also counts for an earlier write.
 	isDecisive bool
 }
 
@@ -39,6 +39,28 @@ type storedValue struct {
 	reads []*storedRead
 	// fieldReads has the reads by column name, for a row.
 	fieldReads map[string][]*storedRead
+	// fragment is the assignment. With mayBeReplaced the value lasts only for its AssignmentEpoch, and with mayBeShadowed only in its block.
+	fragment                     syntax.Fragment
+	mayBeReplaced, mayBeShadowed bool
+}
+
+func (v storedValue) isVisibleIn(fragment syntax.Fragment) bool {
+	return (!v.mayBeReplaced || v.fragment.AssignmentEpoch == fragment.AssignmentEpoch) && (!v.mayBeShadowed || v.fragment.BlockNumber == fragment.BlockNumber)
+}
+
+// newVariableValue returns the value that env's fragment assigns to the variable name or its field, without reads.
+func newVariableValue(name, field string, env environment) storedValue {
+	body, fragment := env.location.Body, env.location.Fragment
+	value := storedValue{branch: env.branch, field: field, fieldReads: map[string][]*storedRead{}, fragment: fragment}
+	if fragment.IsCursor { // The value arrives with a later FETCH.
+		return value
+	}
+	value.mayBeReplaced = body.HasAlias || slices.ContainsFunc(slices.Concat(body.UntracedTargets, body.HiddenTargets), func(target string) bool {
+		return target == "" || slices.Contains(strings.Split(target, "."), name)
+	})
+	isNamed := func(variable syntax.Variable) bool { return variable.Name == name }
+	value.mayBeShadowed = slices.ContainsFunc(body.Variables[slices.IndexFunc(body.Variables, isNamed)+1:], isNamed)
+	return value
 }
 
 // cursorKey names a cursor of body, which is nil for one that the file declares.
@@ -47,14 +69,17 @@ type cursorKey struct {
 	name string
 }
 
-// listStoredReads returns the reads that the value of c has at branch, whichever assignments have run.
-func (c *column) listStoredReads(branch string) (reads []*storedRead) {
+// listStoredReads returns the reads that the value of c has in env, whichever assignments have run.
+func (c *column) listStoredReads(env environment) (reads []*storedRead) {
 	for index, value := range slices.Backward(c.storedValues) {
+		if !value.isVisibleIn(env.location.Fragment) {
+			return nil
+		}
 		if index == len(c.storedValues)-1 {
 			reads = slices.Clone(value.reads)
 		}
 		reads = slices.DeleteFunc(reads, func(read *storedRead) bool { return !slices.Contains(value.reads, read) })
-		if strings.HasPrefix(branch, value.branch) {
+		if strings.HasPrefix(env.branch, value.branch) {
 			break
 		}
 	}
@@ -63,13 +88,14 @@ func (c *column) listStoredReads(branch string) (reads []*storedRead) {
 
 func (c *column) recordUse(env environment) {
 	fragment := env.location.Fragment
-	use := readUse{branch: env.branch, site: env.site, scan: c.scan, isDecisive: env.isOperand || fragment.IsCondition && !fragment.IsLaterGuard}
+	use := readUse{branch: env.branch, site: env.site, scan: c.scan, isDecisive: env.isOperand || env.assignedColumn != nil || fragment.IsCondition && !fragment.IsLaterGuard}
 	if fragment.IsLaterGuard { // The code after the IF runs only if this condition was evaluated.
 		use.branch = use.branch[:strings.LastIndex(strings.TrimSuffix(use.branch, "/"), "/")+1]
 	}
-	for _, read := range c.listStoredReads(env.branch) {
+	for _, read := range c.listStoredReads(env) {
 		use := use
-		if assigned := env.assignedColumn; assigned != nil && assigned.attribute.Name == read.name && assigned.access.table.RootOID == read.reader.table.RootOID {
+		if assigned := env.assignedColumn; assigned != nil && assigned.access != nil &&
+			assigned.attribute.Name == read.name && assigned.access.table.RootOID == read.reader.table.RootOID {
 			use.soleTarget = assigned.access
 		}
 		if len(read.uses) == 0 || read.uses[len(read.uses)-1] != use {
@@ -102,7 +128,7 @@ func (a *analyzer) storeReads(source *column, env environment) (reads []*storedR
 	var visit func(current *column)
 	visit = func(current *column) {
 		if current.scan == nil { // A copy of a temporary table need not have all its rows.
-			reads = append(reads, current.listStoredReads(env.branch)...)
+			reads = append(reads, current.listStoredReads(env)...)
 		}
 		if isVisited[current] || !current.isProvable() {
 			return
@@ -127,11 +153,12 @@ func (a *analyzer) storeVariableReads(targets []string, output *relation, env en
 	isStored = len(targets) > 0
 	for position, target := range targets {
 		name, field, _ := strings.Cut(target, ".")
-		variable, value := env.scope.findVariable(name), storedValue{branch: env.branch, field: field, fieldReads: map[string][]*storedRead{}}
+		variable := env.scope.findVariable(name)
 		if variable == nil {
 			isStored = false
 			continue
 		}
+		value := newVariableValue(name, field, env)
 		for index, source := range output.columns {
 			if len(targets) == 1 || index == position && !output.hasUnknownWidth {
 				value.fieldReads[source.name] = a.storeReads(source, env)
@@ -189,7 +216,7 @@ func (r *storedRead) isUsedFor(target *access, uses []readUse) bool {
 		switch scan := use.scan; {
 		case !strings.HasPrefix(target.branch, use.branch) || use.soleTarget != nil && use.soleTarget != target:
 			return false
-		case scan == nil || scan.isConsumed && scan.enclosingScope == nil:
+		case scan == nil || scan.isConsumed && (scan.enclosingScope == nil || use.isDecisive):
 			return true
 		default:
 			return use.site == target.site && !scan.hasSeveralReferences && isJoinedByKey(target, r.reader)

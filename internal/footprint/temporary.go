@@ -100,7 +100,7 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 		if len(names) > 0 {
 			sourceIndex = slices.IndexFunc(names, func(node *pg.Node) bool { return node.GetResTarget().Name == previous.name })
 		}
-		reads := previous.listStoredReads(env.branch)
+		reads := previous.listStoredReads(env)
 		if sourceIndex >= 0 && sourceIndex < len(source.columns) {
 			reads = append(reads, a.storeReads(source.columns[sourceIndex], env)...)
 			inserted = source.columns[sourceIndex].castValues(previous.name, table.types[position])

@@ -77,6 +77,11 @@ func (s *Scheduler) applyPredecessor(
 	if err != nil {
 		return false, err
 	}
+	dataColumns, err := rehearsal.ListDataColumns(ctx, session.GetConnection(), file, tables)
+	if err != nil {
+		return false, err
+	}
+	writes.AddDataColumns(dataColumns)
 	commit := func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
 		if err := writes.Add(rehearsed.ListLoggedWrites()); err != nil {
 			return err

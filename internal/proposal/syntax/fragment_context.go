@@ -3,6 +3,7 @@ package syntax
 // This file records what the nodes of a PL/pgSQL tree say about its fragments and variables.
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -37,7 +38,7 @@ func (p *Procedure) recordNode(key string, object map[string]any, line int) {
 	switch key {
 	case "PLpgSQL_function":
 		for _, datum := range getField[[]any](object, "datums") {
-			p.variableNames = append(p.variableNames, getField[string](datum, "PLpgSQL_var", "refname"))
+			p.variableNames = append(p.variableNames, getField[string](datum, "PLpgSQL_var", "refname")+getField[string](datum, "PLpgSQL_rec", "refname"))
 		}
 	case "PLpgSQL_var", "PLpgSQL_rec":
 		p.Variables = append(p.Variables, Variable{
@@ -74,10 +75,7 @@ func (p *Procedure) recordStatement(key string, object map[string]any, getFragme
 	for index := range executed {
 		executed[index].IsExecuted, executed[index].Parameters = true, parameters
 	}
-	var cursor string
-	if number := int(getField[float64](object, "curvar")); number < len(p.variableNames) {
-		cursor = p.variableNames[number]
-	}
+	cursor := p.getVariableName(getField[float64](object, "curvar"))
 	switch key {
 	case "PLpgSQL_stmt_open":
 		for index := range getFragments("query") {
@@ -85,9 +83,36 @@ func (p *Procedure) recordStatement(key string, object map[string]any, getFragme
 		}
 	case "PLpgSQL_stmt_fetch", "PLpgSQL_stmt_forc":
 		p.FetchTargets[cursor] = append(p.FetchTargets[cursor], slices.Concat(listTargetNames(object["target"]), listTargetNames(object["var"])))
+	case "PLpgSQL_stmt_foreach_a":
+		p.HiddenTargets = append(p.HiddenTargets, p.getVariableName(getField[float64](object, "varno")))
+	case "PLpgSQL_stmt_getdiag":
+		for _, item := range getField[[]any](object, "diag_items") {
+			p.HiddenTargets = append(p.HiddenTargets, p.getVariableName(getField[float64](item, "PLpgSQL_diag_item", "target")))
+		}
+	case "PLpgSQL_stmt_call":
+		for _, fragment := range getFragments("expr") {
+			Walk(fragment.Node, func(node any) bool {
+				reference, _ := node.(*pg.ColumnRef)
+				p.HiddenTargets = append(p.HiddenTargets, GetNames(reference.GetFields())...)
+				return true
+			})
+		}
+	case "PLpgSQL_stmt_block":
+		p.blockCount++
+		for index, fragment := range getFragments("body") {
+			getFragments("body")[index].BlockNumber = cmp.Or(fragment.BlockNumber, p.blockCount)
+		}
 	case "PLpgSQL_stmt_if":
 		markLaterGuards(object, getFragments("elsif_list"))
 	}
+}
+
+// getVariableName returns "" for a list of variables or a field.
+func (p *Procedure) getVariableName(number float64) string {
+	if int(number) < len(p.variableNames) {
+		return p.variableNames[int(number)]
+	}
+	return ""
 }
 
 // markLaterGuards sets IsLaterGuard in fragments, which are those of the ELSIF clauses of statement.

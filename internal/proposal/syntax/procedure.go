@@ -28,6 +28,9 @@ type Procedure struct {
 	// HasHiddenAssignments is true if the body can assign variables in a way that
 	// neither IndirectTargets nor a Fragment's Target shows.
 	HasHiddenAssignments bool
+	// HiddenTargets lists what FOREACH, GET DIAGNOSTICS and CALL can assign. With HasAlias, any name can be another's.
+	HiddenTargets []string
+	HasAlias      bool
 	// HasDynamicSQL is true if the body executes a string that is not a literal.
 	HasDynamicSQL       bool
 	HasExceptionHandler bool
@@ -44,6 +47,7 @@ type Procedure struct {
 
 	// variableNames is by the number of a variable.
 	variableNames   []string
+	blockCount      int
 	branchCount     int
 	assignmentEpoch int
 	// depth is the number of statement lists around the node that is being collected.
@@ -94,6 +98,8 @@ type Fragment struct {
 	Parameters []*pg.Node
 	// OpenedCursor names the variable of an OPEN whose query this is.
 	OpenedCursor string
+	// BlockNumber identifies the innermost block around a statement.
+	BlockNumber int
 	// IsLaterGuard is true for the condition of an ELSIF whose earlier branches all leave the IF by an exception or a jump.
 	IsLaterGuard bool
 	// AssignmentEpoch differs between two fragments if a variable can change between them,
@@ -163,6 +169,7 @@ func parseBody(definition, body string) (*Procedure, error) {
 	procedure := &Procedure{Source: body, IsPLpgSQL: true, FetchTargets: map[string][][]string{}}
 	// The tree does not show ALIAS declarations.
 	procedure.HasHiddenAssignments = slices.ContainsFunc(tokens, func(token *Token) bool { return isWord(token, "alias") })
+	procedure.HasAlias = procedure.HasHiddenAssignments
 	if err := procedure.collect("", tree, 1); err != nil {
 		return nil, err
 	}
