@@ -26,6 +26,8 @@ Negations and lists are treated like `OR`, and a join condition proves nothing f
 Two rounds of exceptions, for `*`, for inserts and for replaced fields, each left further forms. The search for replaced fields went by tokens, and
 also removed a conditionally replaced field from the footprint. It is deleted.
 
+An independent model tester showed that the first version followed a variable past `EXECUTE ... INTO`, `FOREACH` and an inner declaration, and refused a transfer of its value to another row.
+
 ## Cost
 
 `INSERT INTO ledger SELECT id, balance` before `SET balance = 0` has the form of a backup, so the update needs its own test of the balance. So does an update

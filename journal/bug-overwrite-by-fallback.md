@@ -22,7 +22,7 @@ None.
 ## Cost
 
 The rows of such a statement are sent to the server, and those with the fallback count towards the limit of 2 million. All do if the fallback is an operand,
-or is no number, text, boolean or label. A row that a customer inserted is refused if the fallback changes it. The time is not measured.
+or has a type whose output is unknown, such as an interval. A row that a customer inserted is refused if the fallback changes it. The time is not measured.
 
 ## Test
 

@@ -12,16 +12,17 @@ The successor's first rehearsal saw the value that the predecessor generated on 
 
 ## Fix
 
-The rehearsal records the values that its predecessors replaced. The landing reads their stored rows. It accepts an old value that they wrote into a new row,
-or over the same value as on the branch. So a customer's deposit under a predecessor's relative update is still protected.
+The rehearsal records the columns to which its predecessors write only constants and generated values, and the values that they replaced there.
+The landing reads their stored rows. In those columns it accepts an old value that they wrote into a new row, or over the same value as on the branch.
 
 ## Failed attempts
 
-None.
+The first version accepted such values in any column. An independent model tester lost a deposit with it: the predecessor merged two accounts, and its successor set the sum.
 
 ## Cost
 
-The landing reads its predecessors' rows once. The time is not measured. The refusal remains for a series, and if those rows are not stored.
+The landing reads its predecessors' rows once, and each predecessor is analysed once more. The time is not measured. The refusal remains for a series, if those rows are not stored,
+if a predecessor has writes that the analysis cannot see, and for a value that it passes through a variable.
 
 ## Test
 
