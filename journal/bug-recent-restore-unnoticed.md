@@ -12,6 +12,8 @@ A documented limit, found by the developers.
   heartbeat of another server from over 10 s after its end. That server ran at the time of a possible backup, so it has the evidence, or removes the suspicion.
 - PostgreSQL keeps the label of the base backup from which it started. If the label has the present timeline, the node was not promoted, so it is a restore and no failover.
 
+An independent model tester found a regression: a server that had only been paused exited on the suspicion, and stayed down after another had removed it. A running server now waits (`TestRunningServerWaitsWhileARestoreIsOnlySuspected`).
+
 **What no fix can detect.** Take two executions. In one, all servers stop, PostgreSQL restarts, and server A starts. In the other, all servers stop, the disk is
 snapshotted, server B starts and sends an email, the disk is reverted, and A starts while B stays away. A reads the same bytes in both, from the database's disk and from its own.
 It must continue in the first, so it sends the email in the second. A recovery to the end of an incomplete WAL archive equals a promotion in the same way.

@@ -39,6 +39,12 @@ const (
 	markFormat = "%10d %20d %20d\n"
 )
 
+// suspicionPrefix begins a cause from pgland.check_history that is no evidence.
+const suspicionPrefix = "no server has seen it since"
+
+// ErrOnlySuspected accompanies install.ErrRestored if a server with a current history can still clear the database.
+var ErrOnlySuspected = errors.New("that is only suspected")
+
 // historyMark is the highest timeline and number that were confirmed.
 type historyMark struct {
 	timeline uint32

@@ -191,6 +191,8 @@ func (p *Pool) describeMissingPrimary() error {
 			states[index] = fmt.Sprintf("%s: %s", host.address, strings.Join(strings.Fields(host.err.Error()), " "))
 		case host.state.timeline == 0:
 			states[index] = host.address + " is a standby"
+		case strings.HasPrefix(host.state.restoreCause, suspicionPrefix) && !isFormerPrimary:
+			return fmt.Errorf("%w: %s: %w (%w: %s)", ErrNoPrimary, host.address, install.ErrRestored, ErrOnlySuspected, host.state.restoreCause)
 		case host.state.restoreCause != "" && !isFormerPrimary:
 			return fmt.Errorf("%w: %s: %w (%s)", ErrNoPrimary, host.address, install.ErrRestored, host.state.restoreCause)
 		case host.state.timeline < confirmedTimeline:

@@ -1,0 +1,15 @@
+# Small proposals took minutes across faults, and one rehearsal did not end
+
+**Found by** the fault suite (seed 305, up to 8 minutes) and by a run of the corpus. Neither left a stack dump, so their causes are unknown.
+
+**Waits.** I read the channel receives, the waits for goroutines and the uncancellable queries of the scheduler, the rehearsal, the fence and the branch client. I found none that
+holds a proposal without a deadline. A rehearsal that sleeps for ever, even one that catches its cancellation, expires and releases its slot (`TestEndlessRehearsalExpiresAndReleasesItsSlot` in `test`).
+That test passed without a change.
+
+**A reproduction of the symptom.** Seed 305 ran on two busy cores with 2,000 accounts, 100 writes/s and 35 kills, pauses, partitions and failovers in 17 minutes. The median proposal took 7 s,
+but at least twelve took 10 to 11 minutes. P1 to P4 held. The run missed P5 once, and 14 limits for resuming.
+
+Each takeover had counted as a crash against every open landing, though at most five servers were killed. From four crashes on, proposals run one at a time, so they all waited behind one whose fences kept
+timing out. [bug-outage-counted-as-crash.md](bug-outage-counted-as-crash.md) has the fix. That count is newer than the first finding, so it does not explain it.
+
+**Not changed.** `contention_timeout` starts again with each leader. Under continuous faults, only the landing's deadline of an hour bounds a proposal that cannot win its fence.
