@@ -26,7 +26,7 @@ func TestStagingScenariosHaveValidSyntax(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(testSeedCount) {
 		for _, generated := range GenerateStagingScenario(seed).Cases {
-			sources := append(generated.Setup, generated.FormatFile())
+			sources := append([]string{generated.FormatFile()}, generated.Setup...)
 			for _, transaction := range generated.Transactions {
 				sources = append(sources, transaction.Statements...)
 			}
