@@ -24,6 +24,11 @@ func TestProceduralCodeCommitsOnABranch(t *testing.T) {
 		require.Contains(t, b.runPsql(`CALL insert_twice(); INSERT INTO batches VALUES (9);`), "duplicate key")
 		b.land()
 	})
+	f.Exec(t, `CREATE PROCEDURE commit_batch() LANGUAGE plpgsql AS 'BEGIN INSERT INTO batches VALUES (10); COMMIT; END'`)
+	f.run("a stored procedure that commits is named", func(t *testing.T, b *testBranch) {
+		execute(t, b.connect(), `CALL commit_batch()`)
+		b.requireProblem("its procedure has committed")
+	})
 	f.run("a failure of the last commit is reported", func(t *testing.T, b *testBranch) {
 		connection := b.connect()
 		_, err := connection.Exec(t.Context(), `DO 'BEGIN INSERT INTO batches VALUES (7); COMMIT; INSERT INTO batches VALUES (7); END'`)

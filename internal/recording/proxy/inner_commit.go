@@ -4,8 +4,11 @@ package proxy
 // counts the proxy's inspection as another statement, and a commit releases a transaction's advisory lock.
 
 import (
+	"cmp"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/recording/record"
 )
 
@@ -44,6 +47,9 @@ func (s *session) readLastTransactionTime(entry *record.Entry) error {
 		entry.Now, entry.LocalNow = *row[0], *row[1]
 		s.transaction.hasCommittedPart = *row[2] != s.transaction.initialNumber
 	}
+	if s.transaction.hasCommittedPart && isCall(entry.SQL) {
+		entry.Problem = cmp.Or(entry.Problem, "its procedure has committed, which it cannot do inside a landing; put its loop in a DO block")
+	}
 	return err
 }
 
@@ -64,4 +70,9 @@ func (s *session) finishInnerCommit(isCommitted bool) error {
 		_, err = s.server.runToReady(&pgproto3.Sync{})
 	}
 	return err
+}
+
+func isCall(sql string) bool {
+	statements, _ := syntax.Parse(sql) // PostgreSQL has executed it.
+	return len(statements) == 1 && statements[0].Node.GetCallStmt() != nil
 }
