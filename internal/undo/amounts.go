@@ -30,13 +30,13 @@ func (s *Schema) classifyLogColumn(log *table, column string, sources []*table) 
 }
 
 // setAmountColumns sets log.amountColumns and log.accountColumns. tables has the written tables that are no logs.
-func (s *Schema) setAmountColumns(log *table, tables, logs []*table) {
+func (s *Schema) setAmountColumns(log *table, tables, logs []*table, writesByTable map[*table][]rowlog.Write) {
 	sources := slices.Concat(tables, logs)
 	log.hasOnlyDifferences = true
 	for _, column := range log.storedColumns {
 		isAccount := slices.ContainsFunc(log.foreignKeys, func(key *foreignKey) bool {
 			return slices.Contains(key.Columns, column) && !slices.Contains(logs, key.parent)
-		})
+		}) || slices.ContainsFunc(tables, func(source *table) bool { return hasOnlyKeysOf(writesByTable[log], column, writesByTable[source]) })
 		switch kind := s.classifyLogColumn(log, column, sources); {
 		case isAccount && kind == kindCopied:
 			log.accountColumns = append(log.accountColumns, column)
@@ -45,6 +45,21 @@ func (s *Schema) setAmountColumns(log *table, tables, logs []*table) {
 			log.amountColumns = append(log.amountColumns, column)
 		}
 	}
+}
+
+// hasOnlyKeysOf reports whether column of entries refers to the rows of sourceWrites, as a foreign key would.
+func hasOnlyKeysOf(entries []rowlog.Write, column string, sourceWrites []rowlog.Write) bool {
+	isKey := map[string]bool{}
+	for _, write := range sourceWrites {
+		rows, _ := write.Parse() // An unreadable row has no key.
+		isKey[write.Table.FormatRowKey(rows.Before)] = true
+		isKey[write.Table.FormatRowKey(rows.After)] = true
+	}
+	key := sourceWrites[0].Table.Key
+	return len(key) == 1 && !slices.ContainsFunc(entries, func(entry rowlog.Write) bool {
+		rows, _ := entry.Parse()
+		return rows.After[column] == nil || !isKey[rowlog.FormatKey(key, []string{*rows.After[column]})]
+	})
 }
 
 // buildAmountQuery finds the accounts of log whose amounts do not cancel. writes are those of the landing to log.

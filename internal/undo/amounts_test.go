@@ -46,6 +46,9 @@ func TestUndoIsRefusedIfComputedAmountsDoNotCancel(t *testing.T) {
 	} {
 		cases[name] = buildAmountCase("UPDATE", body, transferChange, "")
 	}
+	unreferenced := buildAmountCase("UPDATE", `INSERT INTO ledger VALUES (NEW.id, CASE NEW.id WHEN 1 THEN 1 ELSE -1 END * abs(NEW.balance - OLD.balance))`, transferChange, "")
+	unreferenced.schema += `; ALTER TABLE ledger DROP CONSTRAINT ledger_owner_id_fkey`
+	cases["accounts without a foreign key"] = unreferenced
 	opening := buildAmountCase("INSERT OR UPDATE", `IF TG_OP = 'INSERT' THEN INSERT INTO ledger VALUES (1, NEW.balance); ELSE INSERT INTO ledger VALUES (1, 0); END IF`,
 		transferChange+`; INSERT INTO accounts VALUES (3, 1, 50)`, "")
 	opening.expected = "nothing_else_changed"

@@ -47,6 +47,10 @@ func keepsMeaning(stored, current rowlog.Type) bool {
 			return false
 		}
 	}
+	if stored.OID == pgtype.NumericOID { // The precision only limits the values.
+		_, stored.Modifier, _ = strings.Cut(stored.Modifier, ",")
+		_, current.Modifier, _ = strings.Cut(current.Modifier, ",")
+	}
 	return stored.OID == current.OID && stored.Modifier == current.Modifier
 }
 
