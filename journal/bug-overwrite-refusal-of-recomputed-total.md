@@ -24,6 +24,9 @@ None.
 
 At most a further analysis, whose time is not measured. The refusal remains if the file has writes that the analysis cannot see.
 
+The property test shows two related refusals, which are open. Both need an earlier write of the same row by the proposal, with another value than in the rehearsal.
+If that write changes the key, the row has no counterpart. If a still earlier one wrote another column, the original value is not recorded.
+
 ## Test
 
-`TestOverwriteRulePassesRecomputedTotals` in internal/execution.
+`TestOverwriteRulePassesRecomputedTotals` in internal/execution. `TestOverwriteRuleKnownBugs` has the changed key.

@@ -290,6 +290,10 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 	}{
 		{"a selected constant that hidden code computes with", formatDynamic(`SELECT apply(1, 'balance', false, 1 + ` + selectAmount + `)`), changeBoth, true},
 		{
+			"a constant in a row whose key an earlier statement computed from changed data",
+			`UPDATE deliveries SET id = id + (SELECT sum(amount) FROM events); UPDATE deliveries SET slot = 'cancelled'`, changeBoth, false,
+		},
+		{
 			"an unrelated insert after a delete, under an index on an arbitrary expression",
 			`DELETE FROM products; INSERT INTO products (attributes, price) VALUES ('{"sku": "b"}', 1)`, `UPDATE products SET price = 2`, false,
 		},

@@ -197,6 +197,8 @@ func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 			counts["valid proposals that passed"]++
 		case migration != "" && migration != changeTimeZone:
 			counts["false refusals after a migration"]++
+		case len(customerWrites) == 0 && len(statements) > 1 && strings.Contains(strings.Join(statements[:len(statements)-1], ""), "switches"):
+			counts["false refusals after an own write of another amount"]++ // See TestOverwriteRuleKnownBugs.
 		default:
 			require.NotEmpty(t, customerWrites, "%s: %v", source, refusal)
 			name := map[bool]string{true: "false refusals of relative updates", false: "false refusals of a row that a customer wrote"}[isRelative]
