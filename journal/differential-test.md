@@ -121,6 +121,21 @@ where pgland's database did not (seed 9065028), and a query of the test met its 
 An independent reading found five wrong results that the generator had not. Four were in staging, and concerned the order of triggers,
 cascades and sorted rows. Most needed data that changed after the comparison. The fifth was a series that read other parts' rows. All five are now declined.
 
+## The code of large tables
+
+No case had more than one batch, so the test could not find the rows that 3f4b5f6 lost. A forced plan now sets the sizes of batches, rounds and chunks, and a second grammar has tables and writes that make staged rows conflict.
+
+That release has no such setting. I set its five size constants to 3 or 2, added the failpoint between chunks, and gave every seed the new grammar.
+
+| Grammar | What it found in 3f4b5f6 |
+| --- | --- |
+| With maintenance, about 25 seeds | In 6, wrong or lost rows after an interrupted `DETACH PARTITION CONCURRENTLY`. In 5, a corrupt index. |
+| Without maintenance, about 14 seeds from 3000 | In 6, an invalid proposal landed. I examined seed 3000: an eviction had removed rows whose parent was deleted. |
+
+Three earlier versions of the grammar missed the eviction, one of them in 312 cases. They reordered every row, which logged the orphans too, or spread the orphans over all batches, so that a later batch refused the proposal. The loss needs rows that are pending only because of their parent.
+
+The test still does not reach indexes that are filled during staging only because of a table's size, or blocks and merges of large derived tables.
+
 ## Cost
 
 The goal was 0.7 core-seconds for each case, and it was missed. A case costs 1.5 to 2, and more than half of that is the

@@ -93,7 +93,7 @@ func (i *interleaving) runUntilEnd() {
 				if name == insideFencePoint {
 					return candidate.Phase == grammartest.PhaseInsideFence
 				}
-				return candidate.Phase == grammartest.PhaseBeforeFence && (candidate.PointIndex <= len(i.pointNames) || name == beforeFencePoint)
+				return candidate.Phase == grammartest.PhaseBeforeFence && (i.hasReachedPoint(candidate, name) || name == beforeFencePoint)
 			})
 			i.pointNames = append(i.pointNames, name)
 			if name == beforeFencePoint && i.retryCause != "" {
@@ -137,6 +137,12 @@ func (i *interleaving) holdGate(cause grammartest.RetryCause) {
 		_, err := i.database.execute(holder, fmt.Sprintf(holdGateSQL, cause == grammartest.RetryAfterInterrupt))
 		assert.NoError(i.database.t, err)
 	})
+}
+
+// hasReachedPoint takes the name of the current failpoint.
+func (i *interleaving) hasReachedPoint(transaction grammartest.Transaction, name string) bool {
+	isIgnored := func(passed string) bool { return transaction.PointName != "" && passed != transaction.PointName }
+	return !isIgnored(name) && transaction.PointIndex <= len(slices.DeleteFunc(slices.Clone(i.pointNames), isIgnored))
 }
 
 func (i *interleaving) runPhase(phase grammartest.Phase) {

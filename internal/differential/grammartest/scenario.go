@@ -127,6 +127,8 @@ type Transaction struct {
 	// PointIndex is the number of failpoints that pass first in PhaseBeforeFence.
 	// The transaction runs at the last one before the fence if there are fewer.
 	PointIndex int
+	// PointName, if set, is the only failpoint that PointIndex counts.
+	PointName string
 	// Isolation is empty for READ COMMITTED.
 	Isolation   string
 	IsSuperuser bool

@@ -13,6 +13,8 @@ const (
 	seatCount = 24
 	// maxStagingPointIndex is about the number of failpoints that such a landing passes.
 	maxStagingPointIndex = 24
+	// chunkPoint is the failpoint between two transactions of one round of repairs.
+	chunkPoint = "shadow_after_chunk"
 )
 
 // GenerateStagingScenario returns the same scenario for the same seed. Each of its cases creates its own tables.
@@ -27,12 +29,14 @@ func GenerateStagingScenario(seed uint64) Scenario {
 }
 
 func (g *generator) generateStagingCase() Case {
-	generated := Case{Setup: g.generateStagingSchema(), PlanSeed: g.random.Uint64()}
+	// The change then assigns a unique column, so an outdated staged row can conflict with a new one.
+	hasConflicts := g.drawPercent(50)
+	generated := Case{Setup: g.generateStagingSchema(hasConflicts), PlanSeed: g.random.Uint64()}
 	for _, column := range []string{"team_id", "position", "amount", "note"} {
 		generated.Overwrites = append(generated.Overwrites, ColumnName{"public.seats", column})
 	}
 	for range pickItem(g, []int{1, 1, 1, 2}) {
-		generated.Statements = append(generated.Statements, Statement{SQL: g.generateStagedWrite()})
+		generated.Statements = append(generated.Statements, Statement{SQL: g.generateStagedWrite(hasConflicts && len(generated.Statements) == 0)})
 	}
 	if g.drawPercent(40) {
 		generated.ImageTables = []string{"public.seats"}
@@ -41,11 +45,21 @@ func (g *generator) generateStagingCase() Case {
 			`SELECT '%s' AS idempotency_key, jsonb_build_object('count', count(*), 'sum', sum(amount)) AS payload FROM pgland_old.seats`), KeyPlaceholder)}
 	}
 	lastPointIndex := maxStagingPointIndex / pickItem(g, []int{1, 2, 3})
-	for range g.drawInteger(4, 16) {
+	addWrite := func(templates []string, pointName string, pointIndex int) {
 		generated.Transactions = append(generated.Transactions, Transaction{
-			Statements: []string{g.generateStagingCustomerWrite()}, Phase: PhaseBeforeFence,
-			PointIndex: g.drawInteger(0, lastPointIndex), StaysOpen: g.drawFeature("open transaction", 10),
+			Statements: []string{g.fillTemplate(pickItem(g, templates))}, Phase: PhaseBeforeFence, PointName: pointName, PointIndex: pointIndex,
+			StaysOpen: g.drawFeature("open transaction", 10),
 		})
+	}
+	for range g.drawInteger(2, 12) {
+		addWrite(slices.Concat(parentWrites, reorderingWrites, otherWrites), g.pickText("", "", "", chunkPoint), g.drawInteger(0, lastPointIndex))
+	}
+	// Rows that are pending only because of their parent meet a conflict.
+	if hasConflicts {
+		pointIndex := g.drawInteger(1, lastPointIndex)
+		addWrite(parentWrites, "", pointIndex)
+		addWrite(reorderingWrites, "", pointIndex+g.drawInteger(0, 2))
+		addWrite(reorderingWrites, chunkPoint, g.drawInteger(0, lastPointIndex))
 	}
 	for range pickItem(g, []int{0, 0, 1, 2}) {
 		maintenance := g.generateMaintenance()
@@ -56,12 +70,15 @@ func (g *generator) generateStagingCase() Case {
 }
 
 // generateStagingSchema returns one transaction that replaces the tables teams, seats, tickets and archive.
-func (g *generator) generateStagingSchema() []string {
+func (g *generator) generateStagingSchema(hasConflicts bool) []string {
 	referencedColumn := g.pickText("id", "id", "id", "code")
 	formatAction := func() string {
 		return " ON DELETE " + g.pickText("CASCADE", "SET NULL", "NO ACTION") + g.drawText(30, " DEFERRABLE INITIALLY DEFERRED")
 	}
 	partitionedName := g.pickText("", "", "", "seats", "tickets", "teams")
+	if hasConflicts && partitionedName == "seats" {
+		partitionedName = ""
+	}
 	if partitionedName == "teams" {
 		referencedColumn = "id"
 	}
@@ -79,16 +96,18 @@ func (g *generator) generateStagingSchema() []string {
 		createTable("seats", "team_id int, legacy_team_id int, position int NOT NULL, amount int NOT NULL, note text", seatCount) +
 		createTable("tickets", "seat_id int, amount int NOT NULL", seatCount) + createTable("archive", "amount int", 0) +
 		fmt.Sprintf(`INSERT INTO teams SELECT i, i, i %% 3 <> 0, i FROM generate_series(1, %[1]d) i;
-			INSERT INTO seats SELECT i, nullif(1 + i * 5 %% %[1]d, %[3]d), 1 + i * 3 %% %[1]d, i, i * 7 %% 10, 'note' FROM generate_series(1, %[2]d) i;
-			UPDATE seats SET legacy_team_id = %[3]d WHERE team_id IS NULL;
+			INSERT INTO seats SELECT i, 1 + i * 5 %% %[1]d, 1 + i * 3 %% %[1]d, i, i * 7 %% 10, 'note' FROM generate_series(1, %[2]d) i;
+			INSERT INTO teams VALUES (0, 0, true, 1); UPDATE seats SET team_id = NULL, legacy_team_id = 0 WHERE id - %[3]d IN (0, 1);
 			INSERT INTO tickets SELECT i, 1 + i * 7 %% %[2]d, i FROM generate_series(1, %[2]d, 2) i;
 			CREATE INDEX seats_team ON seats (team_id); CREATE INDEX seats_legacy ON seats (legacy_team_id); CREATE INDEX tickets_seat ON tickets (seat_id);`+"\n",
-			teamCount, seatCount, g.drawInteger(1, 3))
+			teamCount, seatCount, g.drawInteger(1, seatCount/3))
 	if referencedColumn == "code" {
 		sql += "ALTER TABLE teams ADD UNIQUE (code);\n"
 	}
-	if partitionedName != "seats" && g.drawPercent(80) {
-		sql += "ALTER TABLE seats ADD UNIQUE " + g.pickText("(team_id, position)", "(team_id, position)", "(position)") + g.drawText(70, " DEFERRABLE") + ";\n"
+	if hasConflicts {
+		sql += "ALTER TABLE seats ADD UNIQUE (team_id, position)" + g.drawText(70, " DEFERRABLE") + ";\n"
+	} else if partitionedName != "seats" && g.drawPercent(50) {
+		sql += "ALTER TABLE seats ADD UNIQUE (position)" + g.drawText(70, " DEFERRABLE") + ";\n"
 	}
 	sql += fmt.Sprintf("ALTER TABLE seats ADD FOREIGN KEY (team_id) REFERENCES teams (%s)%s;\n", referencedColumn, formatAction())
 	if g.drawPercent(50) {
@@ -100,9 +119,8 @@ func (g *generator) generateStagingSchema() []string {
 	return []string{sql + "ANALYZE teams, seats, tickets, archive"}
 }
 
-func (g *generator) generateStagedWrite() string {
-	// These can assign a unique column, so an outdated staged row can conflict with a new one.
-	if g.drawPercent(50) {
+func (g *generator) generateStagedWrite(assignsUniqueColumn bool) string {
+	if assignsUniqueColumn || g.drawPercent(20) {
 		return g.pickText(
 			"DELETE FROM teams WHERE NOT is_active",
 			"DELETE FROM teams WHERE rate % 2 = 0",
@@ -125,17 +143,19 @@ func (g *generator) generateStagedWrite() string {
 	)
 }
 
-func (g *generator) generateStagingCustomerWrite() string {
-	values := strings.NewReplacer("$team", fmt.Sprint(g.drawInteger(1, teamCount)), "$seat", fmt.Sprint(g.drawInteger(1, seatCount)),
-		"$other", fmt.Sprint(g.drawInteger(1, seatCount)), "$new", fmt.Sprint(100+g.allocateNumber()))
-	templates := slices.Concat(slices.Repeat([]string{
-		// Two seats exchange their values, or each takes the position of another in its team.
+// The templates of customers' writes. A parent's write changes staged rows that no log names.
+var (
+	parentWrites = []string{
+		"UPDATE teams SET is_active = NOT is_active, rate = rate + 1 WHERE id % 2 = $team % 2",
+		"DELETE FROM teams t WHERE NOT EXISTS (SELECT FROM seats WHERE team_id = t.id)",
+	}
+	// Two seats exchange their values, or each takes the position of another in its team.
+	reorderingWrites = []string{
 		"UPDATE seats s SET position = o.position, team_id = o.team_id FROM seats o WHERE (s.id, o.id) IN (($seat, $other), ($other, $seat))",
-		"UPDATE seats SET position = (position + 7) % 24 + 1 WHERE position <= 24",
-		"UPDATE seats SET position = -position WHERE position <= 24; UPDATE seats SET position = (15 - position) % 24 + 1 WHERE position < 0",
-		"DELETE FROM teams t WHERE NOT EXISTS (SELECT FROM seats WHERE team_id = t.id) AND id % 2 = $team % 2",
-		"UPDATE teams SET is_active = NOT is_active, rate = rate + 1 WHERE id % 4 = $team % 4",
-	}, 3), []string{
+		"UPDATE seats SET position = (position + 7) % 24 + 1 WHERE team_id % 2 = $team % 2",
+		"UPDATE seats SET position = -position WHERE team_id IS NOT NULL; UPDATE seats SET position = (15 - position) % 24 + 1 WHERE position < 0",
+	}
+	otherWrites = []string{
 		"UPDATE seats SET amount = (amount + 3) % 10 WHERE id % 3 = $team % 3",
 		"UPDATE seats SET amount = amount + 1, note = 'changed' WHERE id = $seat",
 		"UPDATE seats SET team_id = $team, legacy_team_id = $team WHERE id = $seat",
@@ -147,6 +167,10 @@ func (g *generator) generateStagingCustomerWrite() string {
 		"UPDATE teams SET code = $new WHERE id = $team; INSERT INTO teams VALUES ($new, $team, true, 1)",
 		"UPDATE tickets SET amount = amount + 1, seat_id = $seat WHERE id % 5 = $team % 5",
 		"DELETE FROM tickets WHERE id = $seat; INSERT INTO tickets VALUES ($new, $other, $team)",
-	})
-	return values.Replace(pickItem(g, templates))
+	}
+)
+
+func (g *generator) fillTemplate(template string) string {
+	return strings.NewReplacer("$team", fmt.Sprint(g.drawInteger(1, teamCount)), "$seat", fmt.Sprint(g.drawInteger(1, seatCount)),
+		"$other", fmt.Sprint(g.drawInteger(1, seatCount)), "$new", fmt.Sprint(100+g.allocateNumber())).Replace(template)
 }
