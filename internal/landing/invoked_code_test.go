@@ -109,3 +109,23 @@ func TestSkipLockedInAFunctionIsRefused(t *testing.T) {
 	_, err := f.rehearse(`SELECT credit_accounts()`)
 	assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "SKIP LOCKED")
 }
+
+// At the rehearsal, the order of the temporary table is that of its values.
+func TestStatementSeesTheOrderOfATemporaryTable(t *testing.T) {
+	t.Parallel()
+	for name, firstIDs := range map[string]string{
+		"window":    `SELECT id FROM (SELECT id, row_number() OVER () AS number FROM ranked) numbered WHERE number <= 2`,
+		"aggregate": `SELECT unnest((array_agg(id))[:2]) FROM ranked`,
+		"limit":     `SELECT id FROM ranked LIMIT 2`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			request := f.prepare(`CREATE TEMP TABLE ranked AS SELECT id FROM accounts ORDER BY balance DESC, id;
+				INSERT INTO notes SELECT id, 'prize' FROM accounts WHERE id IN (`+firstIDs+`)`, 1)
+			request.Evidence.Rewrites[1].KeyedDuration = 0
+			f.write(`UPDATE accounts SET balance = 500 WHERE id = 50`)
+			f.requireLanded(request)
+			assert.Equal(t, "{1,50}", f.queryText(`SELECT array_agg(account_id ORDER BY account_id) FROM notes WHERE note = 'prize'`))
+		})
+	}
+}

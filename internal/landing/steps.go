@@ -135,6 +135,10 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		s.rewrite.Obstacle = err.Error()
 		return
 	}
+	if slices.ContainsFunc(tree.ListInputs(), func(input *relational.Input) bool { return input.IsOrderUsed }) {
+		s.rejectView("it depends on the order of a temporary table, without an ORDER BY")
+		return
+	}
 	s.tree = tree
 	if uncovered := findUncoveredTable(tree, tables); uncovered != nil {
 		s.rejectView("the change feed does not cover " + uncovered.QualifiedName)

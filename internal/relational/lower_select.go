@@ -29,6 +29,9 @@ func (q queryPlan) applyLimit() operator {
 	if !q.keepsTies && (len(q.order) > 0 || isCorrelated(q.source)) {
 		q.order = breakTies(q.order, q.source)
 	}
+	if len(q.order) == 0 {
+		markOrderUse(q.source)
+	}
 	// A top without an order would replace a row by any other.
 	_, isWindow := findOrderSource(q.source).(*window)
 	if len(q.order) == 0 && (isWindow || isOrdered(q.source) || hasImplicitOrder(q.source)) {

@@ -36,6 +36,8 @@ type Input struct {
 	KeyColumns []string
 	// ScanCount is the number of references to the input.
 	ScanCount int
+	// IsOrderUsed is true if the result can depend on the physical order of a temporary table, which its query can have sorted.
+	IsOrderUsed bool
 
 	relation *relation
 }

@@ -97,9 +97,18 @@ func rejectReorderingFilter(source operator) {
 	}
 }
 
+// markOrderUse sets [Input.IsOrderUsed] if source has the order of a temporary table.
+func markOrderUse(source operator) {
+	table, isScan := findOrderSource(source).(*scan)
+	if isScan && table.input.Kind == InputTemporary {
+		table.input.IsOrderUsed = true
+	}
+}
+
 // keepsOwnOrder reports whether a consumer without an ORDER BY takes the order of source instead of a
 // tie-breaker. It rejects a source whose order matters, but can differ between two evaluations.
 func keepsOwnOrder(source operator) bool {
+	markOrderUse(source)
 	rejectReorderingFilter(source)
 	if isOrdered(source) {
 		return true
