@@ -87,6 +87,7 @@ func (a *analyzer) recordFunctionSettings(function *functionDefinition) {
 	a.hasFunctionSettings = a.hasFunctionSettings || function.changesContext()
 	for _, name := range function.SettingNames {
 		a.definesSettings = a.definesSettings || strings.Contains(name, ".")
+		a.limitsLockWait = a.limitsLockWait || name == lockTimeoutSetting
 		a.setsMessageLevel = a.setsMessageLevel || name == messageLevelSetting
 		a.hasValueSettings = a.hasValueSettings || name != "search_path"
 	}
@@ -196,6 +197,7 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 // analyzeProcedure analyzes every statement of body, whether it runs or not.
 // env.scope must be a new top level.
 func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
+	a.ignoresLockErrors = a.ignoresLockErrors || body.IgnoresLockErrors
 	if body.HasExceptionHandler {
 		env.site.catchesErrors, a.catchesErrors, a.usesSessionState = true, true, true
 	}

@@ -62,7 +62,9 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || len(a.schema.temporaryFunctions)+len(a.schema.temporaryViews) > 0
 	case *pg.TruncateStmt, *pg.VacuumStmt, *pg.CommentStmt:
 		env.site.addTemporaryWrite(anyName)
-	case *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.NotifyStmt, *pg.LockStmt:
+	case *pg.LockStmt:
+		a.limitsLockWait = a.limitsLockWait || node.Nowait
+	case *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.NotifyStmt:
 	default:
 		env.markOpaque("a statement of type %T is not analyzed", node)
 	}
@@ -90,6 +92,7 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	prefix, _, isCustom := strings.Cut(name, ".")
 	a.usesSessionState = true
 	a.changesAnySetting = true
+	a.limitsLockWait = a.limitsLockWait || name == lockTimeoutSetting
 	a.setsMessageLevel = a.setsMessageLevel || name == "" || name == messageLevelSetting
 	env.site.sessionUse.IsBarrier = true
 	a.definesSettings = a.definesSettings || name == "" || isCustom

@@ -110,3 +110,37 @@ func TestLandingDumpsNoLargeValue(t *testing.T) {
 		f.requireLanded(request)
 	}
 }
+
+func TestFunctionThatContinuesWithoutALockIsRefused(t *testing.T) {
+	f := newFixture(t, "")
+	const (
+		noWait = `PERFORM FROM accounts WHERE id = 1 FOR UPDATE NOWAIT;`
+		ignore = `lock_not_available THEN NULL;`
+	)
+	for _, test := range []struct {
+		settings, statements, handler string
+		isRefused                     bool
+	}{
+		{"", noWait, ignore, true},
+		{"", noWait, `unique_violation THEN RAISE; WHEN OTHERS THEN RAISE NOTICE 'skipped';`, true},
+		{"", noWait, `unique_violation OR SQLSTATE '55P03' THEN IF true THEN RETURN; END IF; RAISE;`, true},
+		{"", `LOCK notes IN SHARE MODE NOWAIT;`, `object_not_in_prerequisite_state THEN NULL;`, true},
+		{"", `SET LOCAL lock_timeout = 1;`, ignore, true},
+		{`SET lock_timeout = 1`, "", ignore, true},
+		{"", "", `OTHERS THEN NULL;`, false},
+		{"", `PERFORM FROM accounts WHERE id = 1 FOR UPDATE;`, ignore, false},
+		{"", noWait, `unique_violation THEN NULL;`, false},
+		{"", noWait, `lock_not_available THEN RAISE 'the account is busy';`, false},
+		{"", noWait, `lock_not_available THEN RAISE 'the account is busy'; WHEN OTHERS THEN NULL;`, false},
+		{`SET lock_timeout = 1000`, "", `OTHERS THEN RAISE NOTICE 'failed'; RAISE;`, false},
+	} {
+		f.write(`CREATE OR REPLACE FUNCTION credit() RETURNS void LANGUAGE plpgsql ` + test.settings + ` AS $$ BEGIN ` + test.statements + `
+			UPDATE accounts SET balance = balance + 1 WHERE id = 1; EXCEPTION WHEN ` + test.handler + ` END $$`)
+		if !test.isRefused {
+			f.requireLanded(f.prepare(`SELECT credit()`))
+			continue
+		}
+		_, err := f.rehearse(`SELECT credit()`)
+		assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "lock_not_available", test)
+	}
+}
