@@ -205,8 +205,9 @@ func TestRandomSessionsLandTheRowsOfTheirBranch(t *testing.T) {
 			for range 2 + random.IntN(5) {
 				runRandomTransaction(t, random, connections[random.IntN(5)/4])
 			}
-			expected := pgtest.QueryValue[string](t, b.connect(), replayRowsQuery)
+			// The file must not assert the comparison's own query, which would turn a wrong result into a refusal.
 			draft := b.getDraft(model.DraftOptions{})
+			expected := pgtest.QueryValue[string](t, b.connect(), replayRowsQuery)
 			_, err := f.api.DropBranch(t.Context(), b.Name)
 			require.NoError(t, err)
 			t.Log(draft.Problems, draft.Source)
