@@ -6,7 +6,9 @@ An independent model tester found it.
 
 **Cause.** `pgland.roles` had only names, and nothing deleted from it. `init` added a membership to the existing runner and revoked none.
 
-**Fix.** `pgland.roles` stores the OID, which authentication, a runner's login and `doctor` compare. `init` unregisters a role whose name and OID no longer match, deletes its tokens and renames the role in its proposals. It revokes a runner's other memberships, and a runner that has one cannot log in. Where the OID is unknown, after an upgrade or a restore from a dump, the runner's membership or the name supplies it, so a replacement before that time is detected only by the membership.
+**Fix.** `pgland.roles` stores the OID, which authentication, a runner's login and `doctor` compare. `init` unregisters a role whose name and OID no longer match, deletes its tokens and renames the role in its proposals. It revokes a runner's other memberships, and a runner that has one cannot log in. At an upgrade, the runner's membership supplies the OID, and a role without one counts as dropped. After a restore from a dump, which has no memberships, the name does.
+
+Failed attempt: using the name at an upgrade too. A second tester's old token then wrote with the privileges of a later role of that name.
 
 **Cost.** A role that is dropped and created again needs `init --role` and new tokens, and cannot read the earlier proposals. The login's extra query is not measured.
 

@@ -8,12 +8,12 @@ import (
 
 const (
 	// identifyRolesSQL sets role_oid where it is NULL, or from another cluster. The runner's membership
-	// follows a renamed role, so it takes precedence over the name.
+	// follows a renamed role, and ends with a dropped one, so the name counts only after a restore.
 	identifyRolesSQL = `
 		UPDATE pgland.roles SET role_oid = coalesce(
 			(SELECT roleid FROM pg_auth_members WHERE member = to_regrole(quote_ident(runner_name)) AND set_option
 			 ORDER BY pg_get_userbyid(roleid) = role_name DESC, oid LIMIT 1),
-			to_regrole(quote_ident(role_name))::oid)
+			CASE WHEN NOT ` + isOriginalDatabaseSQL + ` THEN to_regrole(quote_ident(role_name))::oid END)
 		WHERE role_oid IS NULL OR NOT ` + isOriginalDatabaseSQL
 
 	isOriginalDatabaseSQL = `EXISTS (SELECT FROM pgland.origin WHERE database_identity = pgland.get_database_identity())`

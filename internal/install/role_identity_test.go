@@ -91,3 +91,15 @@ func TestRestoredDumpKeepsTheTokensOfRolesWithOtherOIDs(t *testing.T) {
 	assert.NoError(t, err)
 	assert.NoError(t, logInAsRunner(t, database))
 }
+
+func TestUpgradeNoticesThatARoleWasReplaced(t *testing.T) {
+	t.Parallel()
+	database := newOwnCluster(t)
+	admin := database.Connect(t)
+	pgtest.Execute(t, admin, `CREATE ROLE operations`)
+	database.Install(t, "operations")
+	pgtest.Execute(t, admin, insertTokenSQL+`; UPDATE pgland.roles SET role_oid = NULL; DROP ROLE operations; CREATE ROLE operations`)
+	assert.Equal(t, []string{installtest.AppRole}, database.Install(t).Roles)
+	_, err := auth.Authenticate(t.Context(), admin, "secret")
+	assert.ErrorContains(t, err, "is unknown")
+}
