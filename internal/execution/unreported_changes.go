@@ -8,6 +8,10 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
+// QueueFenceCheck follows a fence's locks. It repeats the part of the audit that other
+// sessions can invalidate, because no step, and so no audit, need follow.
+func (t *Transaction) QueueFenceCheck(batch *pgx.Batch) { t.queueUnreportedChangeCheck(batch) }
+
 // queueUnreportedChangeCheck fails with ErrSchemaChanged if such a change has affected
 // the program's objects since its first call, or if the proposal has used a table that the catalog lacks.
 func (t *Transaction) queueUnreportedChangeCheck(batch *pgx.Batch) {

@@ -39,6 +39,9 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		a.queueTableLocks(batch)
 		a.queueLocks(batch, locks, closesGate)
 	}
+	if a.getStrategy() == model.StrategyOptimistic {
+		a.transaction.QueueFenceCheck(batch)
+	}
 	getMarkedContext := a.queueMarker(ctx, batch)
 	a.guard.QueueActivity(batch, "executing inside the fence")
 	if staged != nil {

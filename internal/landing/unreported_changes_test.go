@@ -2,6 +2,7 @@ package landing_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -73,6 +74,16 @@ func TestEarlyStepIsRepeatedAfterUnreportedChange(t *testing.T) {
 		applyChange()
 		require.NoError(f.t, pauser.Close(f.t.Context()))
 		require.Error(f.t, <-finished)
+		f.requireLanded(request)
+		assert.Equal(f.t, "40", f.queryText(`SELECT account_id FROM notes WHERE note = 'sum'`))
+	})
+}
+
+func TestFenceWithoutAStepNoticesAnUnreportedChange(t *testing.T) {
+	runForEachUnreportedChange(t, func(f *fixture, sumQuery string, applyChange func()) {
+		request := f.prepare("INSERT INTO notes VALUES (("+sumQuery+"), 'sum')", 0)
+		request.Evidence.Rewrites = nil // The statement then runs whole, before the fence.
+		f.beforeFence = sync.OnceFunc(applyChange)
 		f.requireLanded(request)
 		assert.Equal(f.t, "40", f.queryText(`SELECT account_id FROM notes WHERE note = 'sum'`))
 	})
