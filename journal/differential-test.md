@@ -136,6 +136,16 @@ Three earlier versions of the grammar missed the eviction, one of them in 312 ca
 
 The test still does not reach indexes that are filled during staging only because of a table's size, or blocks and merges of large derived tables.
 
+## Invoked code
+
+Readers found wrong results that 20,766 cases had not, because random data seldom lets a wrong plan pass its verification and fail later. A fifth of the
+generated cases now use tables on which the rehearsal hides the difference, and one commit reveals it. The reference had also fired deferred triggers by
+`SET CONSTRAINTS ALL IMMEDIATE`, and so shared that mistake. It now runs the checks from a deferred trigger, inside `COMMIT`.
+
+With this test copied into the release 3f4b5f6, 472 cases under `optimistic` from seed 2001 gave 23 failures. They include a retry with the `currval` and the cursor of
+an earlier try, a view that dropped an assertion, a divided statement that repeated a function, the order of deferred triggers, and an interrupted `DETACH`.
+None was traced to the table outside the change feed. That release retries only after an interrupt, so the gate's holder also starts a deadlock.
+
 ## Cost
 
 The goal was 0.7 core-seconds for each case, and it was missed. A case costs 1.5 to 2, and more than half of that is the
