@@ -6,7 +6,7 @@ An independent model tester found it.
 
 **Cause.** `pgland.roles` had only names, and nothing deleted from it. `init` added a membership to the existing runner and revoked none.
 
-**Fix.** `pgland.roles` stores the OID, which authentication, a runner's login and `doctor` compare. `init` unregisters a role whose name and OID no longer match, deletes its tokens and renames the role in its proposals. It revokes a runner's other memberships, and a runner that has one cannot log in. At an upgrade, the runner's membership supplies the OID, and a role without one counts as dropped. After a restore from a dump, which has no memberships, the name does.
+**Fix.** `pgland.roles` stores the OID, which authentication, a runner's login and `doctor` compare. `init` unregisters a role whose name and OID no longer match, deletes its tokens and renames the role in its proposals. It revokes the options of a runner's other memberships, which pg_hba.conf can need, and a runner that has one cannot log in. At an upgrade, the runner's membership supplies the OID, and a role without one counts as dropped. After a restore from a dump, which has no memberships, the name does.
 
 Failed attempt: using the name at an upgrade too. A second tester's old token then wrote with the privileges of a later role of that name.
 

@@ -13,14 +13,17 @@ const (
 		UPDATE pgland.roles SET role_oid = coalesce(
 			(SELECT roleid FROM pg_auth_members WHERE member = to_regrole(quote_ident(runner_name)) AND set_option
 			 ORDER BY pg_get_userbyid(roleid) = role_name DESC, oid LIMIT 1),
-			CASE WHEN NOT ` + isOriginalDatabaseSQL + ` THEN to_regrole(quote_ident(role_name))::oid END)
+			CASE WHEN NOT ` + hasOriginalRunnerSQL + ` THEN to_regrole(quote_ident(role_name))::oid END)
 		WHERE role_oid IS NULL OR NOT ` + isOriginalDatabaseSQL
 
 	isOriginalDatabaseSQL = `EXISTS (SELECT FROM pgland.origin WHERE database_identity = pgland.get_database_identity())`
 
+	// hasOriginalRunnerSQL is false after a restore, until `init` has found the role and created its runner.
+	hasOriginalRunnerSQL = `(` + isOriginalDatabaseSQL + ` AND to_regrole(quote_ident(runner_name)) IS NOT NULL)`
+
 	// staleRolesSQL selects the registrations whose role was renamed or dropped. After a restore, a role may not be created yet.
 	staleRolesSQL = `(SELECT * FROM pgland.roles
-		WHERE NOT EXISTS (SELECT FROM pg_roles WHERE oid = role_oid AND rolname = role_name) AND (role_oid IS NOT NULL OR ` + isOriginalDatabaseSQL + `)) stale`
+		WHERE NOT EXISTS (SELECT FROM pg_roles WHERE oid = role_oid AND rolname = role_name) AND (role_oid IS NOT NULL OR ` + hasOriginalRunnerSQL + `)) stale`
 
 	// unregisterRolesSQL keeps a later role of the same name from getting the tokens, proposals and sessions
 	// of the registered one. The revocation is for the audit trail: the last statement deletes the tokens.

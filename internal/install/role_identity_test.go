@@ -16,7 +16,7 @@ const (
 	insertTokenSQL = `INSERT INTO pgland.tokens (id, token_hash, principal, kind, role_name) VALUES ('t', sha256('secret'), 'author', 'person', 'operations');
 		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, source_hash, min_lsn, deadline, drift_percent, drift_max_count)
 		VALUES ('p', 'author', 'key', 'operations', '', '', '', '0/0', now(), 0, 0)`
-	listMembershipsSQL = `SELECT array_agg(roleid::regrole::text) FROM pg_auth_members WHERE member = 'pgland_run_operations'::regrole`
+	listMembershipsSQL = `SELECT array_agg(roleid::regrole::text) FROM pg_auth_members WHERE member = 'pgland_run_operations'::regrole AND (inherit_option OR set_option)`
 )
 
 func logInAsRunner(t *testing.T, database *installtest.Database) error {
@@ -60,11 +60,12 @@ func TestRunnerIsAMemberOfOneRole(t *testing.T) {
 	admin := database.Connect(t)
 	pgtest.Execute(t, admin, `CREATE ROLE operations; CREATE ROLE payroll; CREATE ROLE hba_group`)
 	database.Install(t, "operations")
-	pgtest.Execute(t, admin, insertTokenSQL+`; GRANT payroll TO pgland_run_operations; GRANT hba_group TO pgland_run_operations WITH INHERIT FALSE, SET FALSE`)
+	pgtest.Execute(t, admin, insertTokenSQL+`; GRANT payroll TO pgland_run_operations; GRANT hba_group TO pgland_run_operations`)
 	assert.ErrorContains(t, logInAsRunner(t, database), "altered")
 
 	database.Install(t)
-	assert.ElementsMatch(t, []string{"operations", "hba_group"}, pgtest.QueryValue[[]string](t, admin, listMembershipsSQL))
+	assert.Equal(t, []string{"operations"}, pgtest.QueryValue[[]string](t, admin, listMembershipsSQL))
+	assert.True(t, pgtest.QueryValue[bool](t, admin, `SELECT pg_has_role('pgland_run_operations', 'hba_group', 'MEMBER')`))
 	assert.NoError(t, logInAsRunner(t, database))
 	_, err := auth.Authenticate(t.Context(), admin, "secret")
 	assert.NoError(t, err)
@@ -102,4 +103,21 @@ func TestUpgradeNoticesThatARoleWasReplaced(t *testing.T) {
 	assert.Equal(t, []string{installtest.AppRole}, database.Install(t).Roles)
 	_, err := auth.Authenticate(t.Context(), admin, "secret")
 	assert.ErrorContains(t, err, "is unknown")
+}
+
+func TestRestoredRegistrationWaitsForItsRole(t *testing.T) {
+	t.Parallel()
+	database := newOwnCluster(t)
+	admin := database.Connect(t)
+	pgtest.Execute(t, admin, `CREATE ROLE operations`)
+	database.Install(t, "operations")
+	pgtest.Execute(t, admin, insertTokenSQL+`; UPDATE pgland.origin SET database_identity = 'another cluster';
+		DROP OWNED BY pgland_run_operations; DROP ROLE operations, pgland_run_operations`)
+	database.Install(t)
+	database.Install(t)
+	pgtest.Execute(t, admin, `CREATE ROLE operations`)
+	database.Install(t)
+	_, err := auth.Authenticate(t.Context(), admin, "secret")
+	assert.NoError(t, err)
+	assert.NoError(t, logInAsRunner(t, database))
 }

@@ -77,8 +77,9 @@ func createRunners(ctx context.Context, transaction pgx.Tx, newRoles []string) (
 			return nil, fmt.Errorf("role %q cannot run proposals: %w", role, err)
 		}
 	}
-	err = executeGenerated(ctx, transaction, `SELECT format('REVOKE %s FROM %s GRANTED BY %s CASCADE', group_role, runner, grantor)
-		FROM pgland.roles, pgland.list_extra_memberships(role_name)`)
+	// A membership without its options gives no privilege, and pg_hba.conf can need it.
+	err = executeGenerated(ctx, transaction, `SELECT format('REVOKE %s OPTION FOR %s FROM %s GRANTED BY %s CASCADE', option, group_role, runner, grantor)
+		FROM pgland.roles, pgland.list_extra_memberships(role_name), unnest('{ADMIN,INHERIT,SET}'::text[]) option`)
 	if err != nil {
 		return nil, fmt.Errorf("revoke the runners' other memberships: %w", err)
 	}
