@@ -24,6 +24,8 @@ None.
 The rows of such a statement are sent to the server, and those with the fallback count towards the limit of 2 million. All do if the fallback is an operand,
 or has a type whose output is unknown, such as an interval. A row that a customer inserted is refused if the fallback changes it. The time is not measured.
 
+An independent model tester found that `105 + count(*)` and `concat('none', max(x))` over no rows still count as current data. No fix has been tried.
+
 ## Test
 
-`TestOverwriteRuleCoversFallbacks` in internal/execution.
+`TestOverwriteRuleCoversFallbacks` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining cases.

@@ -289,6 +289,8 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		expectsRefusal              bool
 	}{
 		{"a selected constant that hidden code computes with", formatDynamic(`SELECT apply(1, 'balance', false, 1 + ` + selectAmount + `)`), changeBoth, true},
+		{"a constant plus the count of no rows", `UPDATE accounts SET balance = (SELECT 105 + count(*) FROM corrections)`, addDeposit, true},
+		{"a constant joined with the maximum of no rows", `UPDATE accounts SET balance = (SELECT concat('105', max(amount))::int FROM corrections)`, addDeposit, true},
 		{
 			"a constant in a row whose key an earlier statement computed from changed data",
 			`UPDATE deliveries SET id = id + (SELECT sum(amount) FROM events); UPDATE deliveries SET slot = 'cancelled'`, changeBoth, false,
