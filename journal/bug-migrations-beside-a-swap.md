@@ -10,6 +10,8 @@
 | After the swap of a job that had started again, a rewrite of the table failed with `42P07`. A model found that by reading. | The first job's cleanup restored the name of the TOAST table, which the second job needed. | Only the last job of a table restores it. | `TestTableCanBeRewrittenAfterTheSwapOfARestartedJob` |
 | A `COPY TO` that waited for the swap's lock failed with `XX000`. | The swap gave way only eight times. | It always gives way to `COPY TO`, `VACUUM FULL` and `CLUSTER`. | `TestSwapGivesWayToACommandThatItCouldFail` |
 
+My first fix of `ALTER TYPE` dropped such tables for a command on any type, which then waited for a running dump. A second tester found that. It now applies only to the types that the command's text names (`TestUnrelatedAlterTypeLocksNoTableOfAJob`).
+
 **Rejected.** Removing the copy's dependency on the type would leave rows in an outdated layout for a dump to read. Without the lock queue, two busy tables that customers lock in opposite orders are never swapped.
 
 **Cost.** A table that customers copy without a pause on the primary is not swapped. A swap of several busy tables can need one failed fence for each. Neither is measured.

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,8 +19,19 @@ import (
 // commutativeAggregates are the built-in aggregates whose result does not depend on the order of their input.
 var commutativeAggregates = []string{"avg", "bit_and", "bit_or", "bit_xor", "bool_and", "bool_or", "count", "every", "max", "min", "sum"}
 
-// inspectEvaluation takes the texts of the current step's query analyzed and of its views, and the functions that they call.
-func (p *planner) inspectEvaluation(analyzed *analyzedSQL, texts []string, functions []relational.Function) error {
+// inspectEvaluation takes the analysis of the current step's query analyzed, and the texts of that query and its views.
+func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.Analysis, texts []string) error {
+	inspector := orderInspector{functions: analysis.Functions}
+	readsOrderedTable := false
+	for _, relation := range analysis.Relations {
+		local := p.locals[relation.OID]
+		isOrdered := local != nil && (local.isSorted || local.hasWindowOrder)
+		readsOrderedTable = readsOrderedTable || isOrdered
+		if isOrdered || relation.Definition != "" {
+			inspector.orderedNames = append(inspector.orderedNames, relation.BoundName)
+		}
+	}
+	analyzed.hasWindowOrder = readsOrderedTable
 	for _, text := range texts {
 		node, err := parseStatement(text)
 		if err != nil {
@@ -28,7 +40,16 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, texts []string, funct
 		if syntax.Contains(node, isConditionalSubquery) {
 			p.eagerSteps = addDistinct(p.eagerSteps, p.step)
 		}
-		if p.readsSortedRows(analyzed) && syntax.Contains(node, func(part any) bool { return dependsOnInputOrder(part, functions) }) {
+		syntax.Walk(node, func(part any) bool {
+			switch part := part.(type) {
+			case *pg.WindowDef:
+				analyzed.hasWindowOrder = analyzed.hasWindowOrder || len(part.OrderClause)+len(part.PartitionClause) > 0
+			case *pg.CommonTableExpr:
+				inspector.orderedNames = append(inspector.orderedNames, part.Ctename)
+			}
+			return true
+		})
+		if readsOrderedTable && syntax.Contains(node, inspector.dependsOnInputOrder) {
 			return obstacle.New("Repeat ORDER BY in that query.", "its result can depend on the order of an earlier ORDER BY")
 		}
 	}
@@ -50,23 +71,62 @@ func isConditionalSubquery(node any) bool {
 	return false
 }
 
-// dependsOnInputOrder is true if node has no ORDER BY of its own, and its result can depend on the order of its input.
-func dependsOnInputOrder(node any, functions []relational.Function) bool {
-	switch part := node.(type) {
-	case *pg.SelectStmt:
-		hasDistinctOn := len(part.DistinctClause) > 0 && part.DistinctClause[0].GetNode() != nil
-		return len(part.SortClause) == 0 && (part.LimitCount != nil || part.LimitOffset != nil || hasDistinctOn)
-	case *pg.SubLink:
-		return part.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK && len(part.Subselect.GetSelectStmt().GetSortClause()) == 0
-	case *pg.FuncCall:
-		_, name := syntax.SplitName(part.Funcname)
-		hasFrame := part.Over != nil && (part.Over.FrameOptions&explicitFrameOption != 0 || part.Over.Name != "" || part.Over.Refname != "")
-		return len(part.AggOrder)+len(part.Over.GetOrderClause()) == 0 && slices.ContainsFunc(functions, func(called relational.Function) bool {
-			isCommutative := called.IsBuiltIn && slices.Contains(commutativeAggregates, name) && !hasFrame
-			return called.Name == name && called.Kind != "f" && !isCommutative
-		})
+// orderInspector examines a statement that reads a temporary table whose rows have an order.
+type orderInspector struct {
+	functions []relational.Function
+	// orderedNames are those of such tables, and of the views and WITH queries that may read one.
+	orderedNames []string
+}
+
+func (i orderInspector) hasOrderedInput(query *pg.SelectStmt) bool {
+	inputs := &pg.SelectStmt{FromClause: query.GetFromClause(), Larg: query.GetLarg(), Rarg: query.GetRarg()}
+	return syntax.Contains(inputs, func(node any) bool {
+		relation, isRelation := node.(*pg.RangeVar)
+		return isRelation && slices.Contains(i.orderedNames, relation.Relname)
+	})
+}
+
+// dependsOnInputOrder is true if node is a query on ordered rows that relies on their order, and does not repeat it.
+func (i orderInspector) dependsOnInputOrder(node any) bool {
+	link, _ := node.(*pg.SubLink)
+	if link.GetSubLinkType() == pg.SubLinkType_ARRAY_SUBLINK {
+		query := link.Subselect.GetSelectStmt()
+		return len(query.GetSortClause()) == 0 && i.hasOrderedInput(query)
 	}
-	return false
+	query, isQuery := node.(*pg.SelectStmt)
+	if !isQuery || !i.hasOrderedInput(query) {
+		return false
+	}
+	hasDistinctOn := len(query.DistinctClause) > 0 && query.DistinctClause[0].GetNode() != nil
+	isDependent := len(query.SortClause) == 0 && (query.LimitCount != nil || query.LimitOffset != nil || hasDistinctOn)
+	syntax.Walk(query, func(part any) bool {
+		call, isCall := part.(*pg.FuncCall)
+		isDependent = isDependent || (isCall && i.isOrderDependentCall(call, query.WindowClause))
+		nested, isNested := part.(*pg.SelectStmt)
+		return !isNested || nested == query
+	})
+	return isDependent
+}
+
+// isOrderDependentCall takes the named windows of the query that has call.
+func (i orderInspector) isOrderDependentCall(call *pg.FuncCall, windows []*pg.Node) bool {
+	hasOrder := len(call.AggOrder)+len(call.Over.GetOrderClause()) > 0
+	hasFrame := call.Over.GetFrameOptions()&explicitFrameOption != 0
+	// A window refers only to earlier ones.
+	windowName := cmp.Or(call.Over.GetName(), call.Over.GetRefname())
+	for _, node := range slices.Backward(windows) {
+		window := node.GetWindowDef()
+		if window.Name == windowName {
+			hasOrder = hasOrder || len(window.OrderClause) > 0
+			hasFrame = hasFrame || window.FrameOptions&explicitFrameOption != 0
+			windowName = window.Refname
+		}
+	}
+	_, name := syntax.SplitName(call.Funcname)
+	return !hasOrder && slices.ContainsFunc(i.functions, func(called relational.Function) bool {
+		isCommutative := called.IsBuiltIn && slices.Contains(commutativeAggregates, name) && !hasFrame
+		return called.Name == name && called.Kind != "f" && !isCommutative
+	})
 }
 
 // explicitFrameOption is PostgreSQL's FRAMEOPTION_NONDEFAULT.

@@ -34,6 +34,7 @@ func TestTriggerDrawsFromASequenceInTheOrderOfOrderBy(t *testing.T) {
 func TestStepsThatDependOnAnEarlierOrderAreDeclined(t *testing.T) {
 	const (
 		sortSQL   = `CREATE TEMP TABLE sorted AS SELECT id, value FROM items ORDER BY value;`
+		windowSQL = `CREATE TEMP TABLE sorted AS SELECT id, row_number() OVER (ORDER BY value) FROM items;`
 		updateSQL = `UPDATE items SET note = 'chosen' WHERE id IN `
 	)
 	f := startScenario(t, scenario{schema: invoicesSQL + `
@@ -48,26 +49,33 @@ func TestStepsThatDependOnAnEarlierOrderAreDeclined(t *testing.T) {
 		CREATE TRIGGER numbered BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION assign_number(); DELETE FROM items WHERE id > 200;`})
 	const sortedObstacle, triggerObstacle = "the order of an earlier ORDER BY", "can depend on the order of"
 	for change, expectedObstacle := range map[string]string{
-		sortSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                     sortedObstacle,
-		sortSQL + updateSQL + `(SELECT id FROM (SELECT id, row_number() OVER () AS n FROM sorted) q WHERE n < 9)`:    sortedObstacle,
-		sortSQL + updateSQL + `(SELECT DISTINCT ON (value / 10) id FROM sorted)`:                                     sortedObstacle,
-		sortSQL + updateSQL + `(SELECT (array_agg(id))[1] FROM sorted)`:                                              sortedObstacle,
-		sortSQL + updateSQL + `(SELECT array_position(ARRAY(SELECT id FROM sorted), 5))`:                             sortedObstacle,
-		sortSQL + `CREATE TEMP VIEW top AS SELECT id FROM sorted LIMIT 5;` + updateSQL + `(TABLE top)`:               sortedObstacle,
-		sortSQL + `INSERT INTO invoices (id) SELECT id FROM sorted`:                                                  sortedObstacle,
-		`INSERT INTO checked_entries SELECT id FROM items ORDER BY value`:                                            triggerObstacle,
-		`INSERT INTO forwarded_entries SELECT id FROM items ORDER BY value`:                                          triggerObstacle,
-		incrementSQL + `INSERT INTO checked_entries VALUES (9), (-5)`:                                                triggerObstacle,
-		sortSQL + updateSQL + `(SELECT id FROM sorted WHERE value > 5)`:                                              "",
-		sortSQL + updateSQL + `(SELECT id FROM sorted ORDER BY value, id LIMIT 50)`:                                  "",
-		sortSQL + updateSQL + `(SELECT max(id) FROM sorted GROUP BY value / 10)`:                                     "",
-		sortSQL + updateSQL + `(SELECT DISTINCT id FROM sorted)`:                                                     "",
-		sortSQL + updateSQL + `(SELECT (array_agg(id ORDER BY id))[1] FROM sorted)`:                                  "",
-		sortSQL + updateSQL + `(SELECT row_number() OVER (ORDER BY id) FROM sorted)`:                                 "",
-		sortSQL + updateSQL + `(SELECT count(*) OVER () FROM sorted)`:                                                "",
-		`INSERT INTO checked_entries SELECT id FROM items`:                                                           "",
-		`INSERT INTO unchecked_entries SELECT id FROM items ORDER BY value`:                                          "",
-		incrementSQL + `INSERT INTO checked_entries VALUES (9); INSERT INTO unchecked_entries VALUES (9), (-5), (1)`: "",
+		sortSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                        sortedObstacle,
+		sortSQL + updateSQL + `(SELECT id FROM (SELECT id, row_number() OVER () AS n FROM sorted) q WHERE n < 9)`:       sortedObstacle,
+		sortSQL + updateSQL + `(SELECT DISTINCT ON (value / 10) id FROM sorted)`:                                        sortedObstacle,
+		sortSQL + updateSQL + `(SELECT (array_agg(id))[1] FROM sorted)`:                                                 sortedObstacle,
+		sortSQL + updateSQL + `(SELECT array_position(ARRAY(SELECT id FROM sorted), 5))`:                                sortedObstacle,
+		sortSQL + `CREATE TEMP VIEW top AS SELECT id FROM sorted LIMIT 5;` + updateSQL + `(TABLE top)`:                  sortedObstacle,
+		sortSQL + `INSERT INTO invoices (id) SELECT id FROM sorted`:                                                     sortedObstacle,
+		`INSERT INTO checked_entries SELECT id FROM items ORDER BY value`:                                               triggerObstacle,
+		`INSERT INTO forwarded_entries SELECT id FROM items ORDER BY value`:                                             triggerObstacle,
+		incrementSQL + `INSERT INTO checked_entries VALUES (9), (-5)`:                                                   triggerObstacle,
+		windowSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                      sortedObstacle,
+		windowSQL + `CREATE TEMP TABLE copied AS TABLE sorted;` + updateSQL + `(SELECT id FROM copied LIMIT 50)`:        sortedObstacle,
+		sortSQL + updateSQL + `(WITH chosen AS (TABLE sorted) SELECT id FROM chosen LIMIT 50)`:                          sortedObstacle,
+		sortSQL + updateSQL + `(SELECT row_number() OVER w FROM sorted WINDOW w AS (PARTITION BY value))`:               sortedObstacle,
+		windowSQL + `INSERT INTO invoices (id) SELECT id FROM sorted`:                                                   "",
+		sortSQL + updateSQL + `(SELECT row_number() OVER w FROM sorted WINDOW w AS (PARTITION BY value ORDER BY id))`:   "",
+		sortSQL + `UPDATE items SET value = (SELECT unchecked FROM totals LIMIT 1) WHERE id IN (SELECT id FROM sorted)`: "",
+		sortSQL + updateSQL + `(SELECT id FROM sorted WHERE value > 5)`:                                                 "",
+		sortSQL + updateSQL + `(SELECT id FROM sorted ORDER BY value, id LIMIT 50)`:                                     "",
+		sortSQL + updateSQL + `(SELECT max(id) FROM sorted GROUP BY value / 10)`:                                        "",
+		sortSQL + updateSQL + `(SELECT DISTINCT id FROM sorted)`:                                                        "",
+		sortSQL + updateSQL + `(SELECT (array_agg(id ORDER BY id))[1] FROM sorted)`:                                     "",
+		sortSQL + updateSQL + `(SELECT row_number() OVER (ORDER BY id) FROM sorted)`:                                    "",
+		sortSQL + updateSQL + `(SELECT count(*) OVER () FROM sorted)`:                                                   "",
+		`INSERT INTO checked_entries SELECT id FROM items`:                                                              "",
+		`INSERT INTO unchecked_entries SELECT id FROM items ORDER BY value`:                                             "",
+		incrementSQL + `INSERT INTO checked_entries VALUES (9); INSERT INTO unchecked_entries VALUES (9), (-5), (1)`:    "",
 	} {
 		obstacle := f.rehearse(change).Evidence.Shadow.Obstacle
 		if expectedObstacle == "" {

@@ -129,6 +129,7 @@ func (p *planner) keepOrder(ctx context.Context, analyzed *analyzedSQL, target *
 	const remedy = "Remove ORDER BY if the order does not matter."
 	readsOrderedRows := p.readsSortedRows(analyzed)
 	target.isSorted = target.isSorted || (target.isLocal && (analyzed.IsOrdered || readsOrderedRows))
+	target.hasWindowOrder = target.hasWindowOrder || analyzed.hasWindowOrder
 	target.isOrdered = target.isOrdered || analyzed.IsOrdered || readsOrderedRows
 	generatesValues := analyzed.traits.GeneratesValues || len(target.generatedDefaults) > 0
 	if !generatesValues && (analyzed.IsOrdered || readsOrderedRows) {

@@ -174,3 +174,16 @@ func TestTableCanBeRewrittenAfterTheSwapOfARestartedJob(t *testing.T) {
 	require.Equal(t, "{2}", f.queryText(`SELECT array_agg(id) FROM pgland_shadow.jobs`))
 	f.write(`ALTER TABLE items ALTER value TYPE bigint`)
 }
+
+// No live column has the types of the job's derived table, and a dump holds that table.
+func TestUnrelatedAlterTypeLocksNoTableOfAJob(t *testing.T) {
+	f := newFixture(t, `CREATE TYPE tier AS ENUM ('a'); CREATE TYPE pair AS (first int); CREATE TYPE other AS (first int); CREATE TYPE color AS ENUM ('red');`)
+	current := f.stage(f.submit(`CREATE TEMP TABLE grouped AS SELECT customer_id, array_agg('a'::tier) AS tiers, ROW(min(id))::pair AS bounds FROM accounts GROUP BY 1;
+		UPDATE customers c SET risk = risk + cardinality(tiers) + (bounds).first FROM grouped WHERE customer_id = c.id;` + addPoint))
+	dump := f.Connect(t)
+	pgtest.Execute(t, dump, `BEGIN; `+f.queryText(`SELECT 'LOCK ' || string_agg(oid::regclass::text, ', ') || ' IN ACCESS SHARE MODE'
+		FROM pg_class WHERE relnamespace = 'pgland_shadow'::regnamespace AND relname ^@ 'rows_' AND relkind = 'r'`))
+	f.write(`SET lock_timeout = '5s'; ALTER TYPE color ADD VALUE 'green'; ALTER TYPE other ALTER ATTRIBUTE first TYPE bigint`)
+	require.NoError(t, dump.Close(t.Context()))
+	f.requireLanded(current)
+}

@@ -24,6 +24,8 @@ type analyzedSQL struct {
 	traits   routine.Traits
 	// isIndivisible is true if all its rows must come from one execution.
 	isIndivisible bool
+	// hasWindowOrder is true if a window, or a temporary table that it reads, can give its rows an order.
+	hasWindowOrder bool
 }
 
 // placement is the evaluation of a division in one unit.
@@ -100,7 +102,7 @@ func (p *planner) analyze(ctx context.Context, sql string, isCheck bool) (*analy
 		analyzed.Division, err = relational.Divide(tree)
 	}
 	if err == nil {
-		err = p.inspectEvaluation(analyzed, texts, analysis.Functions)
+		err = p.inspectEvaluation(analyzed, analysis, texts)
 	}
 	return analyzed, err
 }

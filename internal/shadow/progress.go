@@ -117,6 +117,11 @@ func (j *job) restoreTally(ctx context.Context) error {
 	if j.computePlanDigest() != j.progress.planDigest {
 		return &restartError{cause: "the previous start had another plan"}
 	}
+	// The previous start may have marked a row, and ended before it added one to the barrier.
+	_, err := j.control.Exec(ctx, changePlaceholdersSQL, j.id, nil, nil)
+	if err != nil {
+		return err
+	}
 	batch := j.beginBatch()
 	batch.Queue(allowScansSQL, "on")
 	for _, s := range j.scripts {

@@ -71,3 +71,28 @@ func TestInterruptedStagingIsResumed(t *testing.T) {
 		})
 	}
 }
+
+// The job has built its indexes, repaired a round and marked a row when it loses its server.
+func TestStagedJobIsResumed(t *testing.T) {
+	f := newFixture(t, resumedSchemaSQL)
+	request := f.submit(resumedChange)
+	request.AuthorResult.HasAllRows = false
+	current := f.stage(request)
+	f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
+	_, err := current.Prepare(t.Context())
+	require.NoError(t, err)
+	stopped, stopServer := context.WithCancel(t.Context())
+	stopServer()
+	current.Close(stopped)
+	f.write(`DELETE FROM accounts WHERE id = 40000`)
+	barrierRowCount := f.queryText(`SELECT count(*) FROM pgland_shadow.barrier_1`)
+
+	resumed := f.stage(request)
+	assert.Equal(t, "true", f.queryText(`SELECT count(*) > `+barrierRowCount+` FROM pgland_shadow.barrier_1`), "the barrier follows the earlier marks")
+	result := f.requireLanded(resumed)
+	assert.Equal(t, "public.accounts 0 44999 0\npublic.ledger 44999 0 0\nemail 1\nwebhook 3\n", formatCounts(result))
+	assert.Equal(t, "44999 {5,5,12,44999} 1", f.queryText(`SELECT concat_ws(' ', sum(points),
+		(SELECT array_agg(payload::text::int ORDER BY payload::text::int) FROM decrypted_effects), (SELECT last_job_id FROM pgland_shadow.counter)) FROM accounts`))
+	f.waitForCleanup()
+	f.requireValidIndexes()
+}

@@ -291,6 +291,9 @@ DECLARE
   index_name text := format('index_%s_%s', job, live_index::oid);
 BEGIN
   PERFORM pgland_shadow.require_service();
+  IF EXISTS (SELECT FROM pgland_shadow.relations WHERE job_id = job AND kind = 'index' AND live_oid = live_index) THEN
+    RETURN; -- The job was adopted after it had built the index.
+  END IF;
   SELECT c.relfilenode, t.spcname, i.indrelid, r.own_oid INTO STRICT item
     FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid LEFT JOIN pg_tablespace t ON t.oid = c.reltablespace, pgland_shadow.relations r
     WHERE i.indexrelid = live_index AND r.job_id = job AND r.kind = 'table' AND r.live_oid = i.indrelid;

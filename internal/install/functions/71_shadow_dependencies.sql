@@ -40,19 +40,32 @@ END $$;
 
 -- Precedes a customer's ALTER TYPE or ALTER DOMAIN, which can fail if any table stores the type inside a value. It drops
 -- the jobs' tables that have a column of such a type once no other table has one, as DROP TYPE would.
+-- The event does not name its type, so this takes the composite types and domains that the command's text names.
 CREATE OR REPLACE FUNCTION pgland_shadow.release_unused_types() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
 DECLARE
   table_name text;
+  context text;
+  containing_oids oid[];
 BEGIN
   IF NOT EXISTS (SELECT FROM pgland_shadow.jobs) THEN
     RETURN;
   END IF;
+  GET DIAGNOSTICS context = PG_CONTEXT; -- It has the text of a nested command.
+  containing_oids := ARRAY(
+    WITH RECURSIVE containing (type_oid) AS (
+      SELECT t.oid FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
+      WHERE (typtype = 'd' OR relkind = 'c') AND (SELECT pgland_shadow.list_words(concat(current_query(), ' ', context))) @> pgland_shadow.list_words(typname)
+      UNION
+      SELECT coalesce(c.reltype, objid) FROM containing JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type_oid
+        LEFT JOIN pg_class c ON classid = c.tableoid AND objid = c.oid
+      WHERE classid = 'pg_type'::regclass OR relkind = 'c')
+    TABLE containing);
   FOREACH table_name IN ARRAY ARRAY(
     SELECT DISTINCT c.oid::regclass::text
     FROM pg_class c JOIN pg_depend d ON classid = c.tableoid AND objid = c.oid AND objsubid = 0 AND deptype = 'a'
       JOIN pg_type t ON refclassid = t.tableoid AND refobjid = t.oid JOIN pg_namespace n ON n.oid = typnamespace
     WHERE relkind IN ('r', 'p') AND (relpersistence = 't' OR starts_with(relnamespace::regnamespace::text, 'pgland_shadow')) AND pgland.is_user_schema(nspname)
-      AND (SELECT typtype IN ('c', 'r', 'm') OR typcategory = 'A' FROM pg_type WHERE oid = pg_basetype(t.oid))
+      AND t.oid = ANY (containing_oids) AND (SELECT typtype IN ('c', 'r', 'm') OR typcategory = 'A' FROM pg_type WHERE oid = pg_basetype(t.oid))
       AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = t.tableoid AND refobjid = t.oid AND classid = c.tableoid AND objsubid > 0
                       AND (SELECT relkind IN ('r', 'p', 'm') FROM pg_class WHERE oid = objid)))
   LOOP
