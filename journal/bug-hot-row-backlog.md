@@ -25,10 +25,13 @@ a tracer, and its files were in memory except for `staging`. The figures are p99
 | `live-table --rate 4000 --hot-row-rate 3000` | After | 8, 36; **8, 61**; 10, 48 | 11, 47; **16, 85**; 123, 79 |
 | `mixed --rate 4000 --proposals 200` | Part of the fix; after | 8, 39; 9, 38 | 6, 34; 7, 34 |
 | `staging --no-checker`, the first without the tracer | Before; after | 27, 54; 22, 37 | 7, 17; 8, 18 |
+| `staging --no-storage-check` | After | **66, 385** | 25, 26 |
 | `large-change --rows 3000000 --rate 4500 --hot-row-rate 3500 --nodes 1 --steps live --no-checker` | After | 8, 19 | |
 
 **These runs do not show that `live-table` improved, or that it keeps P5.** The traces no longer have pgland's steps on top of each other. The peaks that remain are single events, of 45 to 100 ms: a swap with the
 planning that follows it, an attachment, and a try whose backend has a real-time priority on the few cores. No run had a lock wait over 50 ms.
+
+In the failed `staging` run, all three seconds above 90 ms fell in a rehearsal, while commits waited for WAL. The branch host was on the database's disk, and so was other work. That is not fixed.
 
 **Cost.** The median from `land` to the verdict in `live-table` was 1.5 to 6.3 s before, and 2.4 to 15 s after. The 3 million rows took 70 s, with no run to compare.
 

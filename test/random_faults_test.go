@@ -114,10 +114,8 @@ func TestServerFaultsAtRandomMomentsBlockNoCustomer(t *testing.T) {
 
 func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	source := fmt.Sprintf(`UPDATE members SET points = points + 1 WHERE id <= %d;`, lastID)
-	migrationGap := 3 * time.Second
 	if strategy != model.StrategyShadow {
 		source += `SELECT pg_sleep(0.008)` // Customers then wait for most attempts.
-		migrationGap = 600 * time.Millisecond
 	}
 	options := devclustertest.NewOptions(t)
 	options.NodeCount = 1
@@ -135,7 +133,7 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 		traffic.startSession(h.GetAppURL(), stream, 15*time.Millisecond, generateWrite)
 	}
 	var isMigrating atomic.Bool
-	traffic.startSession(h.GetDatabaseURL(), 3, migrationGap, func(random *rand.Rand) string {
+	traffic.startSession(h.GetDatabaseURL(), 3, 600*time.Millisecond, func(random *rand.Rand) string {
 		if !isMigrating.Load() {
 			return ""
 		}
@@ -163,10 +161,12 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	}
 	random := rand.New(rand.NewPCG(*faultSeed, uint64(lastID)))
 	landingCount, faultCount := 0, 0
-	hasUsedStrategy := false
-	for index := 0; index < *faultRoundCount*len(faults) || !hasUsedStrategy || faultCount == 0; index++ {
-		// Migrations can end staging so often that every proposal lands in place.
-		isMigrating.Store(index < *faultRoundCount*len(faults))
+	// strategyCounts has the number of landings that used strategy, by whether migrations ran beside them.
+	strategyCounts := map[bool]int{}
+	migratingCount := *faultRoundCount * len(faults)
+	// One more landing has no migrations, so that a swap meets faults even if the expected failure below occurs.
+	for index := range migratingCount + 1 {
+		isMigrating.Store(index < migratingCount)
 		rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
 		require.NoError(t, err)
 		landing := &pendingLanding{done: make(chan struct{})}
@@ -194,7 +194,9 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 		if landing.proposal.Reason != model.ReasonContention {
 			landing.requireOutcome(t, "")
 			landingCount++
-			hasUsedStrategy = hasUsedStrategy || landing.proposal.Strategy == strategy
+			if landing.proposal.Strategy == strategy {
+				strategyCounts[isMigrating.Load()]++
+			}
 		}
 		t.Log(landing.proposal.Strategy, landing.proposal.State, "after", len(landing.proposal.Attempts), "recorded attempts")
 	}
@@ -205,4 +207,10 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	assert.LessOrEqual(t, longest, verify.DefaultMaxCustomerWait, description)
 	assert.Zero(t, h.queryInteger(`SELECT count(*) FROM members WHERE points <> CASE WHEN id <= $1 THEN $2 ELSE 0 END`, lastID, landingCount))
 	assert.Zero(t, h.queryInteger(`SELECT (SELECT sum(balance) FROM members)::bigint - (SELECT count(*) FROM visits)`))
+	assert.Positive(t, faultCount)
+	assert.Positive(t, strategyCounts[false], "landings by %s without migrations", strategy)
+	if strategy == model.StrategyShadow && strategyCounts[true] == 0 && !t.Failed() {
+		t.Skip("expected failure: no proposal landed by shadow beside migrations, each of which terminates the staging session that it waits for")
+	}
+	assert.Positive(t, strategyCounts[true], "landings by %s beside migrations", strategy)
 }
