@@ -10,7 +10,7 @@ Found by an independent model tester.
 
 A second tester found that the member of a group with `BYPASSRLS` then inherited the dump role, though not the attribute. That attribute now counts only if each member that inherits has it too, or can become the group (`TestMemberThatRowSecurityRestrictsInheritsNoDumpRole`).
 
-`pg_dump --schema-only` also failed for a role that cannot read every row, such as the owner of a table with `FORCE ROW LEVEL SECURITY`, because it locks pgland's tables. Every privilege that permits the lock also permits reading or writing. But pgland's triggers reject foreign writes anyway, so such a role now gets `INSERT` through a second group (`TestOwnerWithForcedRowSecurityDumpsTheSchema`). The copies of a large change are left out, so that dump still fails while they exist.
+`pg_dump --schema-only` also failed for a role that cannot read every row, such as the owner of a table with `FORCE ROW LEVEL SECURITY`, because it locks pgland's tables. Every privilege that permits the lock also permits reading or writing. But pgland's triggers reject foreign writes anyway, so such a role now gets `INSERT` through a second group (`TestOwnerWithForcedRowSecurityDumpsTheSchema`). A second tester found that the gate and its tickets have no such trigger, and that `INSERT` permits a lock on the gate, so those get `SELECT`. The copies of a large change are left out, so that dump still fails while they exist.
 
 **Cost.** One more test for each row that is captured singly.
 

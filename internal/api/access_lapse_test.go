@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -101,6 +102,13 @@ func TestTableWithTheSameNameRevealsNoEarlierRows(t *testing.T) {
 	require.Equal(t, 2, countSamples())
 	f.Exec(t, `ALTER TABLE accounts OWNER TO CURRENT_USER; ALTER TABLE accounts RENAME TO old_accounts; SET ROLE app; CREATE TABLE accounts (id int)`)
 	require.Zero(t, countSamples())
+
+	// The OIDs from a branch take precedence, and the landing follows the last rehearsal.
+	for number, expectedCount := range []int{0, 1} {
+		f.Exec(t, fmt.Sprintf(`INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence)
+			SELECT proposal_id, %d, report - '%s' - 'database_identity', '{}' FROM pgland.rehearsals WHERE number = 1`, number+2, []string{"", "table_oids"}[number]))
+		require.Equal(t, expectedCount, countSamples())
+	}
 
 	// The OIDs of a database that was loaded from a dump mean nothing.
 	f.Exec(t, `UPDATE pgland.rehearsals SET report = jsonb_set(report, '{database_identity}', '"other"')`)

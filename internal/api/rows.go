@@ -110,7 +110,7 @@ func (c *call) readRowLog(ctx context.Context, proposal model.Proposal) (log row
 	for _, table := range result.Tables {
 		log.tables = append(log.tables, table.Table)
 	}
-	readableTables, err := auth.ListReadableTables(ctx, c.Pool, &proposal, log.tables)
+	readableTables, err := auth.ListReadableTables(ctx, c.Pool, &proposal, log.stage, log.tables)
 	for _, write := range log.writes {
 		write.Table.IsReadable = write.Table.IsReadable && slices.Contains(readableTables, write.Table.Name)
 	}

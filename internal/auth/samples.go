@@ -14,26 +14,29 @@ import (
 // proposal's role cannot now read in full. An execution reports only what the role
 // can read then, so this applies later revocations and row security to the history.
 func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
-	removals := listRemovals(proposal)
-	if len(removals) == 0 {
-		return nil
-	}
-	readableNames, err := ListReadableTables(ctx, database, proposal, slices.Collect(maps.Keys(removals)))
-	if err != nil {
-		return err
-	}
-	for name, functions := range removals {
-		if !slices.Contains(readableNames, name) {
-			for _, removeValues := range functions {
-				removeValues()
+	for _, stage := range []model.Stage{model.StageRehearsal, model.StageLanding} {
+		removals := listRemovals(proposal, stage)
+		if len(removals) == 0 {
+			continue
+		}
+		readableNames, err := ListReadableTables(ctx, database, proposal, stage, slices.Collect(maps.Keys(removals)))
+		if err != nil {
+			return err
+		}
+		for name, functions := range removals {
+			if !slices.Contains(readableNames, name) {
+				for _, removeValues := range functions {
+					removeValues()
+				}
 			}
 		}
 	}
 	return nil
 }
 
-// listRemovals returns, by the table's qualified name, functions that remove its values from proposal.
-func listRemovals(proposal *model.Proposal) map[string][]func() {
+// listRemovals returns, by the table's qualified name, functions that remove its values from proposal:
+// those of the verdict for StageLanding, and all others for StageRehearsal.
+func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func() {
 	removals := map[string][]func(){}
 	add := func(table string, valueCount int, removeValues func()) {
 		if table != "" && valueCount > 0 {
@@ -46,13 +49,16 @@ func listRemovals(proposal *model.Proposal) map[string][]func() {
 			add(table.Table, len(table.Samples), func() { table.Samples, table.Columns = nil, nil })
 		}
 	}
-	if proposal.Rehearsal != nil {
-		addResult(&proposal.Rehearsal.Result)
-	}
-	for _, attempt := range proposal.Attempts {
-		for index, conflict := range attempt.Conflicts {
-			add(conflict.Table, len(conflict.Keys), func() { attempt.Conflicts[index].Keys = nil })
+	if stage == model.StageRehearsal {
+		if proposal.Rehearsal != nil {
+			addResult(&proposal.Rehearsal.Result)
 		}
+		for _, attempt := range proposal.Attempts {
+			for index, conflict := range attempt.Conflicts {
+				add(conflict.Table, len(conflict.Keys), func() { attempt.Conflicts[index].Keys = nil })
+			}
+		}
+		return removals
 	}
 	if proposal.Verdict == nil {
 		return removals
@@ -68,15 +74,16 @@ func listRemovals(proposal *model.Proposal) map[string][]func() {
 }
 
 // ListReadableTables returns those of the qualified names of which the proposal's role can now read every
-// row and column. It omits a name that meant another table in a rehearsal of the proposal.
-func ListReadableTables(ctx context.Context, database catalog.Querier, proposal *model.Proposal, names []string) (readableNames []string, err error) {
+// row and column. It omits a name that meant another table in a rehearsal: in the last one for StageLanding, and otherwise in any.
+func ListReadableTables(ctx context.Context, database catalog.Querier, proposal *model.Proposal, stage model.Stage, names []string) (readableNames []string, err error) {
 	err = database.QueryRow(ctx, `
 		SELECT array_agg(name) FROM unnest((SELECT $1::text[])) name, pgland.find_table_oid(name) table_oid
 		WHERE (SELECT pgland.can_role_read_table(r.oid, table_oid) FROM pg_catalog.pg_roles r WHERE r.rolname = $2 AND table_oid IS NOT NULL)
 		  AND NOT EXISTS (
 		    SELECT FROM pgland.rehearsals WHERE proposal_id = $3 AND report -> 'table_oids' ? name
+		      AND (NOT $4 OR number = (SELECT max(number) FROM pgland.rehearsals WHERE proposal_id = $3))
 		      AND (report -> 'table_oids' ->> name)::oid IS DISTINCT FROM table_oid AND report ->> 'database_identity' = pgland.get_database_identity())`,
-		names, proposal.Role, proposal.ID).Scan(&readableNames)
+		names, proposal.Role, proposal.ID, stage == model.StageLanding).Scan(&readableNames)
 	if err != nil {
 		return nil, fmt.Errorf("check the privileges on sampled tables: %w", err)
 	}

@@ -117,6 +117,13 @@ func TestOwnerWithForcedRowSecurityDumpsTheSchema(t *testing.T) {
 		}
 	}
 
+	for _, table := range []string{"pgland.gate", "pgland.commit_tickets", "pgland.deferred_tickets"} {
+		for _, format := range []string{`INSERT INTO %s DEFAULT VALUES`, `SELECT FROM %s FOR SHARE`, `DO 'BEGIN LOCK %s IN ROW SHARE MODE; END'`} {
+			_, err := owner.Exec(t.Context(), fmt.Sprintf(format, table))
+			assert.Equal(t, "42501", sqlstate.GetCode(err), "%s: %v", fmt.Sprintf(format, table), err)
+		}
+	}
+
 	database.Exec(t, `CREATE TABLE secrets (id int)`)
 	database.Install(t)
 	assert.False(t, pgtest.QueryValue[bool](t, owner, `SELECT has_table_privilege('pgland.tokens', 'INSERT')`))

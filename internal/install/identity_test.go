@@ -46,6 +46,7 @@ func TestConcurrentDropOfAnIdentityIndexNeedsNoServer(t *testing.T) {
 		CREATE TABLE teams (id int NOT NULL); INSERT INTO teams VALUES (1);
 		CREATE UNIQUE INDEX "Team's ""key"".1" ON teams (id); ALTER TABLE teams REPLICA IDENTITY USING INDEX "Team's ""key"".1"`)
 	customer := pgtest.Connect(t, database.AppURL)
+	assert.False(t, pgtest.QueryValue[bool](t, customer, `SELECT pg_relation_is_publishable('pgland.index_drop_tickets')`))
 	const restoreIdentity = `CREATE UNIQUE INDEX by_id ON users (id); ALTER TABLE users REPLICA IDENTITY USING INDEX by_id`
 	for _, command := range []string{
 		`DROP INDEX CONCURRENTLY by_id_2`,

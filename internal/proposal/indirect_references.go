@@ -45,10 +45,10 @@ func checkSetConfig(name string, arguments []*pg.Node) string {
 // checkVariableTypes rejects a declaration whose type is in the schema pgland.
 func checkVariableTypes(variables []syntax.Variable) string {
 	for _, variable := range variables {
-		name, attribute, _ := strings.Cut(variable.Type, "%")
+		name, attribute, _ := strings.Cut(removeBlankText(variable.Type), "%")
 		parts := strings.Split(name, ".")
 		// In "a.b%TYPE", a is a table.
-		if strings.HasPrefix(strings.ToLower(strings.TrimSpace(attribute)), "type") {
+		if strings.HasPrefix(strings.ToLower(attribute), "type") {
 			parts = parts[:len(parts)-1]
 		}
 		if len(parts) > 1 && isServiceSchema(parts[len(parts)-2]) {
@@ -56,6 +56,19 @@ func checkVariableTypes(variables []syntax.Variable) string {
 		}
 	}
 	return ""
+}
+
+// removeBlankText removes white space and comments.
+func removeBlankText(text string) string {
+	var result strings.Builder
+	for {
+		if text = text[syntax.MeasureBlankText(text, true):]; text == "" {
+			return result.String()
+		}
+		_, length := syntax.ReadSpan(text)
+		result.WriteString(text[:length])
+		text = text[length:]
+	}
 }
 
 func isSearchPath(setting string) bool { return strings.EqualFold(setting, "search_path") }

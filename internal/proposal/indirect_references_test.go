@@ -17,6 +17,7 @@ func TestIndirectReferencesAreRejected(t *testing.T) {
 		`DO $$ DECLARE token pgland.tokens%ROWTYPE; BEGIN NULL; END $$`:                          "schema pgland",
 		`DO $$ DECLARE name "pgland" . tokens.principal%TYPE; BEGIN NULL; END $$`:                "schema pgland",
 		`DO $$ DECLARE token PGLAND.tokens; BEGIN NULL; END $$`:                                  "schema pgland",
+		`DO $$ DECLARE token pgland/**/.tokens; BEGIN NULL; END $$`:                              "schema pgland",
 		`SET search_path = public, pgland`:                                                       "schema pgland",
 		`SET LOCAL SCHEMA 'pgland'`:                                                              "schema pgland",
 		`SELECT set_config('SEARCH_PATH', 'public, "pgland"', true)`:                             "schema pgland",

@@ -203,7 +203,11 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, app
 	evidence, err := json.Marshal(rehearsed.Evidence)
 	update.Rehearsal = &store.Rehearsal{
 		Report:   model.Rehearsal{BranchPoint: opened.Point, BranchHost: opened.Host, ReadTables: rehearsed.ReadTables, Result: rehearsed.Result, Plan: predicted},
-		Evidence: evidence, EvidenceFormat: rehearsal.EvidenceFormat, RowLog: rowLog,
+		Evidence: evidence, EvidenceFormat: rehearsal.EvidenceFormat, RowLog: rowLog, TableOIDs: map[string]uint32{},
+	}
+	for _, oid := range rehearsed.Evidence.AccessedTables {
+		root := rehearsed.Program.Catalog.GetRoot(oid)
+		update.Rehearsal.TableOIDs[root.QualifiedName] = root.OID
 	}
 	update.Rehearsal.Report.AppliedProposalIDs = appliedIDs
 	return update, err

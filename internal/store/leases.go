@@ -182,6 +182,8 @@ type Rehearsal struct {
 	EvidenceFormat int
 	// RowLog has the encrypted chunks of the written rows. GetRehearsal omits it.
 	RowLog [][]byte
+	// TableOIDs has the OID that each accessed table's name had on the branch. GetRehearsal omits it.
+	TableOIDs map[string]uint32
 }
 
 // Update is one atomic change of a leased proposal. Zero fields change nothing,
@@ -233,10 +235,10 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 		  INSERT INTO pgland.row_chunks SELECT id, 'rehearsal', number, chunk FROM updated, unnest($11::bytea[]) WITH ORDINALITY chunks (chunk, number)),
 		new_rehearsal AS (
 		  INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence, evidence_format)
-		  SELECT id, rehearsal_count, $6, $7, $10 FROM updated WHERE $6 IS NOT NULL)
+		  SELECT id, rehearsal_count, $6 || jsonb_build_object('table_oids', $12::jsonb), $7, $10 FROM updated WHERE $6 IS NOT NULL)
 		SELECT EXISTS (SELECT FROM updated)`,
 		lease.ProposalID, lease.Token, cipher.EncryptText(update.Progress), update.Strategy, encrypted.attempts, encrypted.report, encrypted.evidence,
-		update.State, update.RehearsedTimeout, rehearsal.EvidenceFormat, rehearsal.RowLog,
+		update.State, update.RehearsedTimeout, rehearsal.EvidenceFormat, rehearsal.RowLog, rehearsal.TableOIDs,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(&isHeld) })
 
 	var signals []string

@@ -6,8 +6,9 @@
 -- it nothing new, and they hold no credential in a usable form.
 --
 -- A dump of the schema alone only locks each table, which the privilege INSERT permits. A role that
--- row security restricts therefore becomes a member of a role with that privilege and no other.
--- The triggers of 98_table_guards.sql reject its inserts.
+-- row security restricts therefore becomes a member of a role with that privilege.
+-- The triggers of 98_table_guards.sql reject its inserts. A table without that trigger has no rows
+-- to hide, and gets SELECT instead, which permits no lock that delays a landing.
 
 -- Roles are shared by the databases of a cluster, so each database has its own.
 -- A membership, unlike a privilege, does not keep its holder from being dropped.
@@ -45,6 +46,7 @@ CREATE OR REPLACE FUNCTION pgland.set_schema_dump_members(members oid[]) RETURNS
 DECLARE
   role_name text := pgland.get_dump_role() || '_schema';
   target regclass;
+  privilege text;
 BEGIN
   IF to_regrole(role_name) IS NULL THEN
     IF members IS NULL THEN
@@ -52,11 +54,13 @@ BEGIN
     END IF;
     EXECUTE format('CREATE ROLE %I', role_name);
   END IF;
-  FOR target IN
-    SELECT oid FROM pg_class
-    WHERE CASE WHEN relkind = 'r' AND pgland.is_installed_object(relnamespace, relname) THEN NOT has_table_privilege(role_name, oid, 'INSERT') END
+  FOR target, privilege IN
+    SELECT c.oid, CASE WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'check_writer') OR relname = 'logins' THEN 'INSERT'
+                       WHEN relname IN ('gate', 'commit_tickets', 'deferred_tickets') THEN 'SELECT' END
+    FROM pg_class c WHERE relkind = 'r' AND pgland.is_installed_object(relnamespace, relname)
   LOOP
-    EXECUTE format('GRANT INSERT ON %s TO %I', target, role_name);
+    CONTINUE WHEN has_table_privilege(role_name, target, privilege) IS NOT FALSE;
+    EXECUTE format('GRANT %s ON %s TO %I', privilege, target, role_name);
   END LOOP;
   PERFORM pgland.set_members(role_name::regrole, members);
 END $$;

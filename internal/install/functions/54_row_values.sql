@@ -27,19 +27,24 @@ BEGIN
   INSERT INTO pgland.row_chunks VALUES (proposal, 'landing', chunk_number, chunk);
 END $$;
 
--- A report names its tables, and another table can take such a name later. This adds their OIDs.
+-- A report names its tables, and another table can take such a name later. This adds their present OIDs,
+-- unless the report has those of its branch.
 CREATE OR REPLACE FUNCTION pgland.add_table_oids() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  NEW.report := NEW.report || jsonb_build_object('database_identity', pgland.get_database_identity(), 'table_oids', (
+  NEW.report := NEW.report || jsonb_build_object('database_identity', pgland.get_database_identity(), 'table_oids', coalesce((
     SELECT jsonb_object_agg(name #>> '{}', pgland.find_table_oid(name #>> '{}'))
     FROM jsonb_array_elements(jsonb_path_query_array(NEW.report, '$.result.tables[*].table') || jsonb_path_query_array(NEW.report, '$.read_tables[*]')) name
-    WHERE jsonb_typeof(name) = 'string'));
+    WHERE jsonb_typeof(name) = 'string'), '{}') || coalesce(nullif(NEW.report -> 'table_oids', 'null'), '{}'));
   RETURN NEW;
 END $$;
 
-CREATE TRIGGER add_table_oids BEFORE INSERT ON pgland.rehearsals FOR EACH ROW EXECUTE FUNCTION pgland.add_table_oids();
+CREATE TRIGGER add_table_oids BEFORE INSERT OR UPDATE OF report ON pgland.rehearsals
+FOR EACH ROW WHEN (NOT NEW.report ? 'database_identity') EXECUTE FUNCTION pgland.add_table_oids();
 
 -- Unlike to_regclass, this needs no privilege on the schema.
 CREATE OR REPLACE FUNCTION pgland.find_table_oid(qualified_name text) RETURNS oid LANGUAGE sql STABLE
 RETURN (SELECT oid FROM pg_class
         WHERE relname = (parse_ident(qualified_name))[2]::name AND relnamespace = to_regnamespace(quote_ident((parse_ident(qualified_name))[1])));
+
+-- The reports of earlier versions that still have row values.
+UPDATE pgland.rehearsals SET report = report WHERE report ? 'encrypted' AND NOT report ? 'database_identity';

@@ -1,2 +1,3 @@
 -- It has no rows. A DELETE queues the deferred event that unpublishes a table during DROP INDEX CONCURRENTLY.
-CREATE TABLE pgland.index_drop_tickets ();
+-- A publication FOR ALL TABLES would make that DELETE fail on a logged table.
+CREATE UNLOGGED TABLE pgland.index_drop_tickets ();
