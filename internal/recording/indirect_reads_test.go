@@ -30,6 +30,7 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 		`SELECT 100 <-> 0;`,
 		`SELECT table_to_xml('rates', true, false, '')::text;`,
 		`INSERT INTO payments VALUES (5);`,
+		`BEGIN; DECLARE c CURSOR FOR SELECT 100 <-> 0; FETCH c; COMMIT;`,
 		`CREATE TEMP TABLE high AS SELECT * FROM rates WHERE factor > 5;`,
 		`SELECT * INTO TEMP low FROM rates WHERE factor < 5;`,
 	} {
@@ -40,12 +41,13 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 		})
 	}
 	for insert, isRejected := range map[string]bool{
-		`INSERT INTO quotes VALUES (DEFAULT) RETURNING price`:                     true,
-		`INSERT INTO flags VALUES (NULL) RETURNING is_known`:                      true,
-		`INSERT INTO offers VALUES (DEFAULT) RETURNING price + 1`:                 true,
-		`INSERT INTO charges (amount) VALUES ((TABLE rates)) RETURNING amount`:    true,
-		`INSERT INTO quotes VALUES (DEFAULT) RETURNING id`:                        false,
-		`INSERT INTO charges (amount) VALUES (3 + random()) RETURNING id, amount`: false,
+		`INSERT INTO quotes VALUES (DEFAULT) RETURNING price`:                                                   true,
+		`INSERT INTO flags VALUES (NULL) RETURNING is_known`:                                                    true,
+		`CREATE TEMP TABLE bids (LIKE offers INCLUDING ALL); INSERT INTO bids VALUES (DEFAULT) RETURNING price`: true,
+		`INSERT INTO offers VALUES (DEFAULT) RETURNING price + 1`:                                               true,
+		`INSERT INTO charges (amount) VALUES ((TABLE rates)) RETURNING amount`:                                  true,
+		`INSERT INTO quotes VALUES (DEFAULT) RETURNING id`:                                                      false,
+		`INSERT INTO charges (amount) VALUES (3 + random()) RETURNING id, amount`:                               false,
 	} {
 		f.run(insert, func(t *testing.T, b *testBranch) {
 			b.runPsql("BEGIN; " + insert + "; ROLLBACK;" + write)

@@ -102,6 +102,7 @@ func (b *builder) addEntry(entry *Entry) error {
 	if len(parsed) == 1 {
 		root = parsed[0].Node
 	}
+	b.generated.schema.addDefinition(root)
 	isOmitted := slices.Contains(b.options.Omit, entry.Number)
 	if insert := root.GetInsertStmt(); insert != nil && entry.Result != nil && (isOmitted || entry.IsRolledBack) {
 		b.generated.releaseKeys(entry)

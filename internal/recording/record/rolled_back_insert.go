@@ -26,7 +26,7 @@ func (s *Schema) returnsOnlyOwnValues(insert *pg.InsertStmt, entry *Entry) bool 
 	table := s.findTable(insert.Relation)
 	if table == nil {
 		_, isTemporary := entry.TemporaryTables[insert.Relation.Relname]
-		return isTemporary
+		return isTemporary && s.plainTables[insert.Relation.Relname]
 	}
 	result := entry.Result
 	columns := table.columns
@@ -38,6 +38,16 @@ func (s *Schema) returnsOnlyOwnValues(insert *pg.InsertStmt, entry *Entry) bool 
 	return !slices.ContainsFunc(columns, func(column *columnDefinition) bool {
 		return !column.hasSequence && (hasReadingTrigger || s.canReadData(syntax.ParseExpression(column.defaultSQL)))
 	})
+}
+
+// addDefinition updates s.plainTables for a statement of the record.
+func (s *Schema) addDefinition(root *pg.Node) {
+	if creation := root.GetCreateStmt(); creation != nil {
+		copiesDefaults := slices.ContainsFunc(creation.TableElts, func(element *pg.Node) bool { return element.GetTableLikeClause() != nil })
+		s.plainTables[creation.Relation.Relname] = !copiesDefaults && !s.canReadData(root)
+	} else if root.GetAlterTableStmt() != nil || root.GetDoStmt() != nil {
+		clear(s.plainTables)
+	}
 }
 
 // canReadData reports whether root has a subquery, or a function or an operator of a user.

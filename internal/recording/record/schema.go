@@ -30,6 +30,8 @@ type Schema struct {
 	readingRoutines []string
 	// readingRelations names the tables with a BEFORE INSERT trigger that can have a query or call such a function.
 	readingRelations []string
+	// plainTables is true for the tables that the record has created without a default that can read data.
+	plainTables map[string]bool
 }
 
 type tableDefinition struct {
@@ -50,7 +52,7 @@ type columnDefinition struct {
 
 // LoadSchema reads the columns of all user tables.
 func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) {
-	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}}
+	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}, plainTables: map[string]bool{}}
 	rows, _ := database.Query(ctx, `
 		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), a.attidentity <> '',
 		       a.attidentity <> '' OR t.typcategory = 'N' AND EXISTS (
