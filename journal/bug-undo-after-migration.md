@@ -10,8 +10,10 @@ An independent model tester found five cases.
 
 Failed attempt: testing this only when the file is written. A second tester migrated between the submission and the landing, so the file now has a check of each table's columns.
 
+Failed attempts to refuse less, which a third tester broke: taking a constant default for the initial value after a rewrite, although it can have been set later, and accepting a wider `numeric`, although `USING` can scale it.
+
 Not detected: `ALTER COLUMN ... USING` that keeps the type, and any conversion for rows that an earlier version stored. Neither leaves a trace that differs from a plain `UPDATE` or `VACUUM FULL`.
 
-**Cost.** An undo of inserted rows is refused after a column was added with a volatile default, or backfilled. Any change of a written table's columns needs a new file.
+**Cost.** An undo of inserted rows is refused after a column was added with a volatile default, backfilled, or rewritten with its table. The check of the columns reads the catalog, so an undo cannot use `shadow`. Any change of a written table's columns needs a new file.
 
 **Test.** `migrations_test.go` in `internal/undo`.

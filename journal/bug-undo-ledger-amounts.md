@@ -14,6 +14,8 @@ Three false refusals went with it. A history trigger on `UPDATE OR DELETE` is a 
 
 Failed attempt: taking any log that gets one row for an update as a history. A second tester's ledger kept the opening entry of a row that the undo deleted. That tester's debit and credit columns were refused, and are now compared with each other.
 
+A third tester broke two more guesses: that any log with a JSON column is a history, and that a column whose values equal written keys is an account. Both now follow from the trigger's expressions.
+
 What remains a declared exception: a log whose numbers are all literals or copies, and one that a trigger with invisible SQL fills and that can hold whole rows. The widely used audit trigger with a row variable is of that kind.
 
 **Cost.** An undo is refused beside a computed number that is no amount, such as `max(version) + 1` outside a key, or an absolute amount with a direction column, until the author removes it from the check.

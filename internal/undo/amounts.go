@@ -17,10 +17,11 @@ import (
 func (s *Schema) classifyLogColumn(log *table, column string, sources []*table) (kind valueKind) {
 	for _, source := range sources {
 		// Hidden SQL is taken to compute amounts unless log can hold whole rows of source.
-		isHistory := log.canHoldRowsOf(source)
+		isHistory := log.hasDocumentColumn || log.hasColumnsOf(source)
 		for _, current := range source.triggers {
 			writes := s.getFunctionWrites(current.FunctionOID)
-			kind = max(kind, writes.flow.classifyColumn(log, column))
+			triggerKind, _ := writes.flow.classifyColumn(log, column)
+			kind = max(kind, triggerKind)
 			if writes.hasHiddenSQL && !current.hasType(triggerBeforeRow) && !isHistory && !s.receivesAppends(log, sources) {
 				return kindComputed
 			}
@@ -30,13 +31,13 @@ func (s *Schema) classifyLogColumn(log *table, column string, sources []*table) 
 }
 
 // setAmountColumns sets log.amountColumns and log.accountColumns. tables has the written tables that are no logs.
-func (s *Schema) setAmountColumns(log *table, tables, logs []*table, writesByTable map[*table][]rowlog.Write) {
+func (s *Schema) setAmountColumns(log *table, tables, logs []*table) {
 	sources := slices.Concat(tables, logs)
 	log.hasOnlyDifferences = true
 	for _, column := range log.storedColumns {
 		isAccount := slices.ContainsFunc(log.foreignKeys, func(key *foreignKey) bool {
 			return slices.Contains(key.Columns, column) && !slices.Contains(logs, key.parent)
-		}) || slices.ContainsFunc(tables, func(source *table) bool { return hasOnlyKeysOf(writesByTable[log], column, writesByTable[source]) })
+		}) || slices.ContainsFunc(tables, func(source *table) bool { return s.copiesKey(source, log, column) })
 		switch kind := s.classifyLogColumn(log, column, sources); {
 		case isAccount && kind == kindCopied:
 			log.accountColumns = append(log.accountColumns, column)
@@ -47,18 +48,11 @@ func (s *Schema) setAmountColumns(log *table, tables, logs []*table, writesByTab
 	}
 }
 
-// hasOnlyKeysOf reports whether column of entries refers to the rows of sourceWrites, as a foreign key would.
-func hasOnlyKeysOf(entries []rowlog.Write, column string, sourceWrites []rowlog.Write) bool {
-	isKey := map[string]bool{}
-	for _, write := range sourceWrites {
-		rows, _ := write.Parse() // An unreadable row has no key.
-		isKey[write.Table.FormatRowKey(rows.Before)] = true
-		isKey[write.Table.FormatRowKey(rows.After)] = true
-	}
-	key := sourceWrites[0].Table.Key
-	return len(key) == 1 && !slices.ContainsFunc(entries, func(entry rowlog.Write) bool {
-		rows, _ := entry.Parse()
-		return rows.After[column] == nil || !isKey[rowlog.FormatKey(key, []string{*rows.After[column]})]
+// copiesKey reports whether a trigger of source appends a key column of its row to column of log, as for a foreign key.
+func (s *Schema) copiesKey(source, log *table, column string) bool {
+	return slices.ContainsFunc(source.triggers, func(current trigger) bool {
+		_, fields := s.getFunctionWrites(current.FunctionOID).flow.classifyColumn(log, column)
+		return len(fields) == 1 && slices.ContainsFunc(source.Key, func(key string) bool { return fields[key] })
 	})
 }
 

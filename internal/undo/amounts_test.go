@@ -51,6 +51,7 @@ func TestUndoIsRefusedIfComputedAmountsDoNotCancel(t *testing.T) {
 	cases["accounts without a foreign key"] = unreferenced
 	opening := buildAmountCase("INSERT OR UPDATE", `IF TG_OP = 'INSERT' THEN INSERT INTO ledger VALUES (1, NEW.balance); ELSE INSERT INTO ledger VALUES (1, 0); END IF`,
 		transferChange+`; INSERT INTO accounts VALUES (3, 1, 50)`, "")
+	opening.schema += `; ALTER TABLE ledger ADD details jsonb`
 	opening.expected = "nothing_else_changed"
 	cases["an opening entry without an inverse"] = opening
 	runUndoCases(t, cases)
@@ -75,6 +76,9 @@ func TestUndoKeepsRecordedValuesAndAmountsThatCancel(t *testing.T) {
 	}
 	audit := buildAmountCase("UPDATE", `entry.amount := txid_current(); entry.details := to_jsonb(NEW); INSERT INTO ledger VALUES (entry.*)`, transferChange, "8 40")
 	audit.schema += `; ALTER TABLE ledger ADD details jsonb`
+	quantity := buildAmountCase("UPDATE", `INSERT INTO ledger VALUES (1, NEW.balance - OLD.balance, NEW.balance)`, `UPDATE accounts SET balance = 1`, "8 40")
+	quantity.schema += `; ALTER TABLE ledger ADD balance_after int`
+	cases["a copied value that equals a key"] = quantity
 	sides := buildAmountCase("UPDATE", `INSERT INTO ledger VALUES (NEW.owner_id, `+creditValue+`, greatest(OLD.balance - NEW.balance, 0))`, transferChange, "8 40")
 	sides.schema += `; ALTER TABLE ledger ADD debit int`
 	cases["columns for debit and credit"] = sides

@@ -31,12 +31,9 @@ SELECT pgland.escape_text(json_build_object(
   'has_deferrable_constraint', EXISTS (SELECT FROM pg_constraint WHERE condeferrable AND NOT condeferred AND contype <> 't'),
   'initial_values', (
     SELECT json_object_agg(attrelid, columns) FROM (
-      SELECT attrelid, json_object_agg(attname, CASE WHEN atthasmissing THEN quote_literal(array_to_string(attmissingval, '')) ELSE pg_get_expr(adbin, adrelid) END) AS columns
-      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-      WHERE atthasmissing OR strpos(adbin::text, '{CONST') > 0 AND strpos(adbin::text, ':funcformat 0') = 0 AND strpos(adbin::text, '{SQLVALUE') = 0
-      GROUP BY attrelid) tables),
+      SELECT attrelid, json_object_agg(attname, quote_literal(array_to_string(attmissingval, ''))) AS columns FROM pg_attribute WHERE atthasmissing GROUP BY attrelid) tables),
   'column_signatures', (
-    SELECT json_object_agg(oid, (SELECT string_agg(concat_ws(':', attnum, atttypid, atttypmod), ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0))
+    SELECT json_object_agg(oid, (SELECT {signature} FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0))
     FROM pg_class c WHERE relkind IN ('r', 'p') AND NOT relispartition),
   'exact_settings', ARRAY(
     SELECT name || ' = ' || exact_values[1] FROM (VALUES ('array_nulls', '{on,true}'::text[]), ('extra_float_digits', '{1,2,3}')) exact (name, exact_values)

@@ -2,6 +2,7 @@ package undo
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -49,13 +50,22 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 }
 
 // isHistory reports whether each write of source appends at most one version of its row to target: with the statement that
-// an update has, or into a table that can hold whole rows. The inverse of an insert or a delete then needs no row.
+// an update has, or with the whole row. The inverse of an insert or a delete then needs no row.
 func (s *Schema) isHistory(source, target *table) bool {
 	updateRows := s.listAppendedRows(source, target, triggerUpdate)
 	return len(updateRows) == 1 && !slices.ContainsFunc([]int{triggerInsert, triggerDelete}, func(event int) bool {
 		rows := s.listAppendedRows(source, target, event)
-		return len(rows) > 1 || len(rows) == 1 && !target.canHoldRowsOf(source) && !slices.EqualFunc(rows[0], updateRows[0], func(a, b *pg.Node) bool { return proto.Equal(a, b) })
+		if len(rows) != 1 {
+			return len(rows) > 1
+		}
+		isSameStatement := slices.EqualFunc(rows[0], updateRows[0], func(a, b *pg.Node) bool { return proto.Equal(a, b) })
+		return !isSameStatement && !target.hasColumnsOf(source) && !syntax.Contains(rows[0], isWholeRow)
 	})
+}
+
+func isWholeRow(node any) bool {
+	reference, _ := node.(*pg.ColumnRef)
+	return slices.Contains([]string{"old", "new", "old.*", "new.*"}, strings.Join(syntax.GetNames(reference.GetFields()), "."))
 }
 
 // listAppendedRows returns the expressions of each row that the triggers of source insert into target for event.
@@ -73,8 +83,8 @@ func (s *Schema) listAppendedRows(source, target *table, event int) (rows [][]*p
 	return rows
 }
 
-func (t *table) canHoldRowsOf(source *table) bool {
-	return t.hasDocumentColumn || !slices.ContainsFunc(source.Columns, func(column catalog.Column) bool { return t.FindColumn(column.Name) < 0 })
+func (t *table) hasColumnsOf(source *table) bool {
+	return !slices.ContainsFunc(source.Columns, func(column catalog.Column) bool { return t.FindColumn(column.Name) < 0 })
 }
 
 // getAppendingEvents returns the events on source whose triggers insert into target, those whose triggers may do

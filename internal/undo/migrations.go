@@ -17,6 +17,11 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+// signatureSQL aggregates the rows of pg_attribute into a hash of the columns' names, types and enum labels.
+const signatureSQL = `encode(sha256(convert_to(string_agg(concat_ws(':', attnum, attname, atttypid, atttypmod, (
+  SELECT string_agg(e.oid || '=' || enumlabel, ',' ORDER BY e.oid) FROM pg_catalog.pg_type t
+  JOIN pg_catalog.pg_enum e ON enumtypid IN (t.oid, t.typelem, t.typbasetype) WHERE t.oid = atttypid)), ' ' ORDER BY attnum), getdatabaseencoding())), 'hex')`
+
 var (
 	stringTypeOIDs  = []uint32{pgtype.TextOID, pgtype.VarcharOID}
 	integerTypeOIDs = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID}
@@ -47,10 +52,6 @@ func keepsMeaning(stored, current rowlog.Type) bool {
 			return false
 		}
 	}
-	if stored.OID == pgtype.NumericOID { // The precision only limits the values.
-		_, stored.Modifier, _ = strings.Cut(stored.Modifier, ",")
-		_, current.Modifier, _ = strings.Cut(current.Modifier, ",")
-	}
 	return stored.OID == current.OID && stored.Modifier == current.Modifier
 }
 
@@ -69,8 +70,8 @@ func checkConvertedColumns(changes []*change) error {
 // formatSignatureQuery finds a migration of t after the file was written, which its other checks do not cover.
 func (t *table) formatSignatureQuery() string {
 	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'its columns have changed; run pgland undo again' AS \"key\" FROM pg_catalog.pg_attribute\n"+
-		"WHERE attrelid = %[1]s::regclass AND attnum > 0 HAVING string_agg(concat_ws(':', attnum, atttypid, atttypmod), ' ' ORDER BY attnum) <> '%[2]s'",
-		syntax.QuoteLiteral(t.QualifiedName), t.columnSignature)
+		"WHERE attrelid = %[1]s::regclass AND attnum > 0 HAVING %[2]s <> '%[3]s'",
+		syntax.QuoteLiteral(t.QualifiedName), signatureSQL, t.columnSignature)
 }
 
 // buildAddedColumnQuery finds the deleted rows that have a later write in a column which the landing's rows lack.

@@ -51,9 +51,9 @@ type table struct {
 	identityColumns  []string
 	partitionColumns []string
 	numericColumns   []string
-	// initialValues has the SQL of the value that ADD COLUMN gave to the existing rows. After a rewrite, it is a constant default.
+	// initialValues has the SQL of the value that ADD COLUMN gave to the existing rows, until a rewrite removes it from the catalog.
 	initialValues map[string]string
-	// columnSignature lists the number and the type of each column.
+	// columnSignature is the result of signatureSQL.
 	columnSignature string
 	// hasDocumentColumn is true if a column of json, jsonb or hstore can hold a whole row.
 	hasDocumentColumn bool
@@ -112,7 +112,7 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 		return nil, err
 	}
 	var loaded details
-	if err := querier.QueryRow(ctx, detailsQuery).Scan(&loaded); err != nil {
+	if err := querier.QueryRow(ctx, strings.Replace(detailsQuery, "{signature}", signatureSQL, 1)).Scan(&loaded); err != nil {
 		return nil, fmt.Errorf("read the unique indexes and triggers: %w", err)
 	}
 	schema := &Schema{

@@ -61,7 +61,7 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 		return model.Undo{}, err
 	}
 	for _, log := range logs {
-		schema.setAmountColumns(log, tables, logs, writesByTable)
+		schema.setAmountColumns(log, tables, logs)
 	}
 	notes := slices.Concat(landing.Notes, schema.describeExceptions(tables, logs))
 	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}}

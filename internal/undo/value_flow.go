@@ -95,9 +95,9 @@ func (v *valueFlow) addCall(call *pg.FuncCall, callee function) {
 	}
 }
 
-// classifyColumn returns the kind of the values that the inserts into target give to column.
-func (v *valueFlow) classifyColumn(target *table, column string) (kind valueKind) {
-	current := classifier{flow: v, column: column, isVisited: map[*pg.Node]bool{}}
+// classifyColumn returns the kind of the values that the inserts into target give to column, and the fields of OLD and NEW that they copy.
+func (v *valueFlow) classifyColumn(target *table, column string) (kind valueKind, fields map[string]bool) {
+	current := classifier{flow: v, column: column, isVisited: map[*pg.Node]bool{}, fields: map[string]bool{}}
 	for _, insert := range v.inserts {
 		if insert.Relation.Relname != target.Name || insert.SelectStmt == nil {
 			continue
@@ -116,7 +116,7 @@ func (v *valueFlow) classifyColumn(target *table, column string) (kind valueKind
 			}
 		}
 	}
-	return kind
+	return kind, current.fields
 }
 
 // listRows returns the select lists and the VALUES lists from which query takes its rows.
@@ -146,6 +146,7 @@ type classifier struct {
 	// column is the field that "record.*" stands for.
 	column    string
 	isVisited map[*pg.Node]bool
+	fields    map[string]bool
 }
 
 func (c classifier) classifyAll(values ...*pg.Node) (kind valueKind) {
@@ -185,6 +186,7 @@ func (c classifier) classify(value *pg.Node) valueKind {
 
 func (c classifier) classifyName(names []string) valueKind {
 	if slices.Contains([]string{"old", "new"}, names[0]) || isTriggerVariable(names[0]) {
+		c.fields[names[len(names)-1]] = true
 		return kindCopied
 	}
 	field := names[len(names)-1]
