@@ -14,7 +14,7 @@ A standby cannot refuse a lock, and a rollback does not withdraw its record. So 
 | Read the setting from the catalogs | The tester's sessions made it themselves. |
 | Find the setting in the catalogs or in sampled commit records, and then apply the strict rule | Chosen. |
 
-**Fix.** While a job is open, it samples the WAL for commits that ask for the replay's feedback. For an hour after one, the swap requires that no reader on a synchronous standby has held a table for 25 ms during the last 2 s. With several tables every reader counts, because the replay gate would wait for it. Both barriers first wait until those standbys have no older snapshot.
+**Fix.** While a job is open or awaits its cleanup, the leader samples the WAL for commits that ask for the replay's feedback. For an hour after one, the swap requires that no reader on a synchronous standby has held a table for 25 ms during the last 2 s. With several tables every reader counts, because the replay gate would wait for it. Both barriers first wait until those standbys have no older snapshot.
 
 **Tests.** `TestSwapDelaysNoRemoteApplyCommit` and `TestBarrierDelaysNoRemoteApplyCommit`. In the tester's script the longest commit took 32 ms, in one run.
 

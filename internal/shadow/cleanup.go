@@ -82,9 +82,15 @@ func (s *Stager) detachJob(ctx context.Context, control *pgx.Conn, jobID int64) 
 
 // isSwapVisible reports whether every snapshot sees the swap of jobID, which has added a row to the barrier.
 func (s *Stager) isSwapVisible(ctx context.Context, control *pgx.Conn, jobID int64) (bool, error) {
+	// No job may be sampling, as after a change of leader.
+	var position *string
+	err := s.sampleCommits(ctx, &position)
+	if err != nil {
+		return false, err
+	}
 	if s.remoteApply.isCurrent() {
 		var transactionID string
-		err := control.QueryRow(ctx, `SELECT transaction_id::text FROM pgland_shadow.jobs WHERE id = $1`, jobID).Scan(&transactionID)
+		err = control.QueryRow(ctx, `SELECT transaction_id::text FROM pgland_shadow.jobs WHERE id = $1`, jobID).Scan(&transactionID)
 		if err != nil {
 			return false, err
 		}

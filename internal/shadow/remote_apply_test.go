@@ -11,14 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/config/duration"
+	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
 const remoteApplySQL = `SET synchronous_commit = remote_apply; INSERT INTO payments DEFAULT VALUES`
 
-// startLeaderWithStandby returns a standby whose replay waits for its readers without a limit.
-func startLeaderWithStandby(t *testing.T) (*fixture, *pgtest.Node) {
+// startLeaderWithStandby returns a cluster whose standby's replay waits for its readers without a limit.
+func startLeaderWithStandby(t *testing.T) (*fixture, *pgtest.Cluster) {
 	t.Parallel()
 	f, cluster := startLeaderOfCluster(t, 1, `CREATE TABLE payments (id serial PRIMARY KEY);`)
 	standby := cluster.Standbys[0]
@@ -26,12 +28,13 @@ func startLeaderWithStandby(t *testing.T) (*fixture, *pgtest.Node) {
 	standby.Exec(t, `ALTER SYSTEM SET hot_standby_feedback = off`)
 	require.NoError(t, standby.Instance.Reload())
 	f.waitForReplay(standby)
-	return f, standby
+	return f, cluster
 }
 
 // Each report holds the table for 200 ms, and there is a gap after it. No catalog shows the customer's setting.
 func TestSwapDelaysNoRemoteApplyCommit(t *testing.T) {
-	f, standby := startLeaderWithStandby(t)
+	f, cluster := startLeaderWithStandby(t)
+	standby := cluster.Standbys[0]
 	request := f.submit(addPoint)
 	reader := standby.Connect(t)
 	stop := f.startCustomers(func(connection *pgx.Conn, _ *rand.Rand) error {
@@ -52,7 +55,8 @@ func TestSwapDelaysNoRemoteApplyCommit(t *testing.T) {
 
 // The standby sends no feedback, so its replay would stop at a barrier that one of its snapshots does not see.
 func TestBarrierDelaysNoRemoteApplyCommit(t *testing.T) {
-	f, standby := startLeaderWithStandby(t)
+	f, cluster := startLeaderWithStandby(t)
+	standby := cluster.Standbys[0]
 	f.Exec(t, `ALTER ROLE app SET synchronous_commit = remote_apply`)
 	isBarrierPassedSQL := `SELECT relpages > 0 AND relallvisible = relpages FROM pg_class WHERE relname = 'barrier_1'`
 	var reader *pgx.Conn
@@ -73,8 +77,11 @@ func TestBarrierDelaysNoRemoteApplyCommit(t *testing.T) {
 		reader = beginBareSnapshot(t, standby.URL)
 	}
 	f.requireLanded(f.newLanding(f.submit(addPoint)))
-	time.Sleep(2 * time.Second) // The cleanup runs twice a second.
+	time.Sleep(time.Second) // The cleanup runs twice a second.
+	f.stop()
+	successor := startLeader(t, f.Database, cluster.GetRoleURL(install.ServiceRole, installtest.Password))
+	time.Sleep(2 * time.Second)
 	assert.Equal(t, "true", f.queryText(`EXISTS (TABLE pgland_shadow.attachments)`), "the cleanup has passed its barrier")
 	require.NoError(t, reader.Close(t.Context()))
-	f.waitForCleanup()
+	successor.waitForCleanup()
 }
