@@ -19,7 +19,7 @@ creation waits for open transactions, `idle_session_timeout` before streaming, `
 
 The feed is a WAL sender, so `synchronous_standby_names = '*'` counts it, and Patroni sets that value while no
 standby is available. A feed that acknowledged what it had read would release customers' commits that no standby
-has. It therefore acknowledges only what a majority has flushed.
+has. It therefore acknowledges only what a majority and the [required standbys](bug-feed-as-synchronous-standby.md) have flushed.
 
 ## Throughput
 

@@ -34,35 +34,42 @@ func (s *stream) monitorSlot(ctx context.Context) error {
 		}
 		// If the queries keep failing, no status is sent, so the server drops
 		// the slot that nobody is checking.
-		acknowledgedLSN, err := s.getAcknowledgeableLSN(ctx, timeout/2)
+		status, err := s.computeStatus(ctx, timeout/2)
 		switch {
 		case errors.Is(err, ErrLagLimit), errors.Is(err, ErrSlotLost):
 			return err
 		case err != nil:
 			s.feed.logger.Debug("replication slot check failed", "error", err)
 		default:
-			if err := s.sendStatus(acknowledgedLSN); err != nil {
+			if err := s.sendStatus(status); err != nil {
 				return fmt.Errorf("acknowledge the replication stream: %w", err)
 			}
 		}
 	}
 }
 
-func (s *stream) getAcknowledgeableLSN(ctx context.Context, timeout time.Duration) (LSN, error) {
+// standbyStatus is what the feed reports to the server.
+type standbyStatus struct {
+	lsn LSN
+	// isSyncCandidate means that synchronous_standby_names matches the feed.
+	isSyncCandidate bool
+}
+
+func (s *stream) computeStatus(ctx context.Context, timeout time.Duration) (standbyStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// The slot exists on one server only, so a successful inspection shows that
 	// the quorum before it was read from that server.
 	quorum, err := s.feed.pool.GetQuorum(ctx)
 	if err != nil {
-		return 0, err
+		return standbyStatus{}, err
 	}
 	if err := s.inspectSlot(ctx, s.feed.pool); err != nil {
-		return 0, err
+		return standbyStatus{}, err
 	}
 	deliveredLSN := min(LSN(s.deliveredLSN.Load()), quorum.FlushLSN)
 	s.feed.metrics.lagBytes.Set(float64(quorum.FlushLSN - deliveredLSN))
-	return min(deliveredLSN, quorum.MajorityLSN), nil
+	return standbyStatus{lsn: min(deliveredLSN, quorum.GetAcknowledgeableLSN()), isSyncCandidate: quorum.HasWildcard()}, nil
 }
 
 // inspectSlot checks the slot against the WAL limit and refreshes
@@ -90,16 +97,25 @@ func (s *stream) inspectSlot(ctx context.Context, querier catalog.Querier) error
 
 // sendStatus writes a standby status update. pglogrepl's function for it needs
 // exclusive use of the connection, which is being read concurrently.
-func (s *stream) sendStatus(lsn LSN) error {
-	status := []byte{pglogrepl.StandbyStatusUpdateByteID}
-	status = binary.BigEndian.AppendUint64(status, uint64(lsn)) // written
-	status = binary.BigEndian.AppendUint64(status, uint64(lsn)) // flushed
-	status = binary.BigEndian.AppendUint64(status, 0)           // applied: unknown
-	status = binary.BigEndian.AppendUint64(status, uint64(time.Since(postgresEpoch).Microseconds()))
-	status = append(status, 0) // no reply requested
-	message, err := (&pgproto3.CopyData{Data: status}).Encode(nil)
+func (s *stream) sendStatus(status standbyStatus) error {
+	messages, err := appendStatusUpdate(nil, status.lsn, status.lsn)
+	if err == nil && status.isSyncCandidate {
+		// The first update has advanced the slot. The server never selects a WAL sender
+		// with an invalid flush position as a synchronous standby.
+		messages, err = appendStatusUpdate(messages, status.lsn, 0)
+	}
 	if err == nil {
-		_, err = s.socket.Write(message)
+		_, err = s.socket.Write(messages)
 	}
 	return err
+}
+
+func appendStatusUpdate(messages []byte, writeLSN, flushLSN LSN) ([]byte, error) {
+	update := []byte{pglogrepl.StandbyStatusUpdateByteID}
+	update = binary.BigEndian.AppendUint64(update, uint64(writeLSN))
+	update = binary.BigEndian.AppendUint64(update, uint64(flushLSN))
+	update = binary.BigEndian.AppendUint64(update, 0) // applied: unknown
+	update = binary.BigEndian.AppendUint64(update, uint64(time.Since(postgresEpoch).Microseconds()))
+	update = append(update, 0) // no reply requested
+	return (&pgproto3.CopyData{Data: update}).Encode(messages)
 }

@@ -10,7 +10,8 @@ package changefeed
 //  3. The position acknowledged to the server never exceeds what a majority has
 //     flushed. If synchronous_standby_names contains "*", as it does under
 //     Patroni while no standby is available, the server counts the feed as a
-//     standby, and a higher position would release customers' commits.
+//     standby. The position is then also one that the required number of real
+//     standbys has flushed, and an invalid position follows it at once.
 //  4. The slot is dropped by this process past the WAL limit, and by the server
 //     when this process is silent.
 

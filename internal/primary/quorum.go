@@ -184,6 +184,25 @@ func (q Quorum) hasFlushed(lsn LSN) bool {
 	return q.MajorityLSN >= lsn && q.countNamedStandbys(parsed.names, lsn) >= parsed.requiredCount
 }
 
+// HasWildcard reports whether every replication client matches synchronous_standby_names.
+func (q Quorum) HasWildcard() bool {
+	return slices.Contains(parseStandbyNames(q.SynchronousStandbyNames).names, anyStandby)
+}
+
+// GetAcknowledgeableLSN returns the highest flush position that a replication client which is
+// no standby may report. With a wildcard, that report releases commits, so the required number
+// of real standbys must have flushed the position as well as a majority. It is 0 if there is none.
+func (q Quorum) GetAcknowledgeableLSN() LSN {
+	if !q.HasWildcard() {
+		return q.MajorityLSN
+	}
+	requiredCount := parseStandbyNames(q.SynchronousStandbyNames).requiredCount
+	if len(q.Standbys) < requiredCount {
+		return 0
+	}
+	return min(q.MajorityLSN, q.Standbys[requiredCount-1].FlushLSN)
+}
+
 func (q Quorum) countNamedStandbys(names []string, minFlushLSN LSN) (count int) {
 	for _, standby := range q.Standbys {
 		if standby.FlushLSN >= minFlushLSN && (slices.Contains(names, standby.Name) || slices.Contains(names, anyStandby)) {
