@@ -167,6 +167,7 @@ func TestRefusals(t *testing.T) {
 		{"SELECT run('SELECT pgland.list_captured_rows(''guess'', 0, 9, NULL, NULL, NULL, NULL, NULL, NULL)')", model.ReasonSQLError, "only pgland", 1},
 		{"SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT * FROM pgland_new.secrets", model.ReasonSQLError, "permission denied", 3},
 		{"SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT * FROM pgland_old.tenants", model.ReasonSQLError, "cannot read every row", 3},
+		{"SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT * FROM pgland_new.tenants", model.ReasonSQLError, "row security hides", 3},
 	} {
 		_, err := rehearse(t, database, test.source)
 		var refusal *model.Refusal
@@ -214,7 +215,12 @@ func TestIrreversibleCallInDynamicSQLIsRefused(t *testing.T) {
 
 func TestReportShowsOnlyRowsThatTheRoleCanRead(t *testing.T) {
 	t.Parallel()
-	rehearsed, err := rehearse(t, installtest.NewDatabase(t, schemaSQL), "SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT name FROM pgland_new.tenants")
+	database := installtest.NewDatabase(t, schemaSQL)
+	_, err := rehearse(t, database, "SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT name::int FROM pgland_new.tenants WHERE id = 2")
+	require.ErrorContains(t, err, "row security hides")
+	assert.NotContains(t, err.Error(), "hidden")
+
+	rehearsed, err := rehearse(t, database, "SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT name FROM tenants")
 	require.NoError(t, err)
 	assert.Equal(t, []model.TableResult{{Table: "public.secrets", Updated: 1}, {Table: "public.tenants", Updated: 2}}, rehearsed.Result.Tables)
 	assert.Equal(t, []model.Row{{"name": new("mine")}}, rehearsed.Result.Checks[0].FailingRows)

@@ -160,6 +160,7 @@ LANGUAGE plpgsql STABLE ROWS 1000000 SET array_nulls = on SET xmloption = conten
 DECLARE
   target regclass := (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = pg_typeof(template));
   versions record;
+  visible_count bigint;
   select_list text := pgland.format_image_columns(target);
 BEGIN
   IF pgland.can_read_many_images(target, after_number) THEN
@@ -173,6 +174,8 @@ BEGIN
         USING versions.images;
     ELSE
       RETURN QUERY EXECUTE pgland.format_new_rows_query(target, is_old, '*') USING versions.leaf, versions.tids;
+      GET DIAGNOSTICS visible_count = ROW_COUNT;
+      PERFORM pgland.require_visible_rows(target, versions.tids, visible_count);
     END IF;
   END LOOP;
 END $$;
@@ -184,6 +187,16 @@ BEGIN
     RAISE 'role "%" cannot read every row of %, so it cannot read the table''s old rows', current_user, target USING ERRCODE = 'insufficient_privilege';
   END IF;
   RETURN format('SELECT %s FROM %s WHERE tableoid = $1 AND ctid = ANY ($2)', select_list, target);
+END $$;
+
+-- Fails if the query of format_new_rows_query omitted one of tids. A check would pass without that row, and its effect would be missing.
+CREATE OR REPLACE FUNCTION pgland.require_visible_rows(target regclass, tids tid[], visible_count bigint) RETURNS void
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF visible_count < cardinality(tids) THEN
+    RAISE 'row security hides rows that the change wrote to % from role "%", so it cannot read the table''s new rows', target, current_user
+      USING ERRCODE = 'insufficient_privilege', HINT = 'Use a role that can read every written row.';
+  END IF;
 END $$;
 
 -- Returns the types whose input can reject a stored value, each with the base type that accepts it: the domains with
@@ -229,6 +242,7 @@ CREATE OR REPLACE FUNCTION pgland.read_base_rows(target regclass, type_oids oid[
 LANGUAGE plpgsql STABLE ROWS 1000000 SET array_nulls = on SET xmloption = content AS $$
 DECLARE
   versions record;
+  visible_count bigint;
   field_list text;
   column_list text;
   output_list text;
@@ -243,6 +257,8 @@ BEGIN
                                   output_list, pgland.format_image_columns(target), field_list, column_list) USING versions.images;
     ELSE
       RETURN QUERY EXECUTE pgland.format_new_rows_query(target, is_old, output_list) USING versions.leaf, versions.tids;
+      GET DIAGNOSTICS visible_count = ROW_COUNT;
+      PERFORM pgland.require_visible_rows(target, versions.tids, visible_count);
     END IF;
   END LOOP;
 END $$;
