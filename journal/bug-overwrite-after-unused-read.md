@@ -27,6 +27,9 @@ Two rounds of exceptions, for `*`, for inserts and for replaced fields, each lef
 also removed a conditionally replaced field from the footprint. It is deleted.
 
 An independent model tester showed that the first version followed a variable past `EXECUTE ... INTO`, `FOREACH` and an inner declaration, and refused a transfer of its value to another row.
+The second took any `SET` clause for a use, and another tester lost a deposit after a backup by upsert. A copy into another table by `ON CONFLICT DO UPDATE` is now a backup.
+
+The bug remains if the only use is the `SET` clause of an `UPDATE` that matches no row. Not counting that clause is what refused the transfers.
 
 ## Cost
 
@@ -35,4 +38,4 @@ after a loop that tests each row, and one after a use of a temporary table in pr
 
 ## Test
 
-`TestOverwriteRuleRejectsUnusedReads`, `TestOverwriteRuleRejectsCopiesAsReads`, `TestFieldThatIsAssignedBeforeItsUseIsNoRead` and `TestOverwriteRuleNeedsUseOfStoredValue` in internal/execution.
+`TestOverwriteRuleRejectsUnusedReads`, `TestOverwriteRuleRejectsCopiesAsReads`, `TestFieldThatIsAssignedBeforeItsUseIsNoRead` and `TestOverwriteRuleNeedsUseOfStoredValue` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining case.

@@ -23,7 +23,8 @@ For code that the analysis cannot see, the rehearsal's trace has the literals of
 - Marking the column for all rows of the statement refused rows in which it was not assigned. The write must change the value.
 - Exempting a column that any earlier statement had read let a read of another row hide a constant. The property test found that.
 - Comparing a literal's text with the output missed `'2030-01-01'` in a timestamp, as an independent model tester showed. Numbers, days and JSON are now normalized,
-  and beside a literal of another type any new value counts as a constant.
+  and beside a literal of another type any new value counts as a constant. A later tester added `'redacted'` in a `bytea`, `1.0 / 3` in a `real` and `10.6::int * 10`.
+  The output of `real` is now compared too, and the other two are constants that the analysis cannot list.
 - Counting every parameter of `EXECUTE` as a constant refused `USING now()`, also in triggers. A parameter now has the source of its argument.
 
 The statement's text in the capture trigger's context was considered, and not built. It cannot tell two statements of one string apart, or the branches of a `CASE`.
@@ -32,10 +33,11 @@ The statement's text in the capture trigger's context was considered, and not bu
 
 A file with a write that the analysis cannot prove is analysed once more. The trace parses each distinct update and upsert of opaque code. Neither time is measured.
 Beside a constant that the analysis cannot list, such as an interval or a function's result, a relative update of the same statement passes only if it adds the same number.
+That includes an array or a `bytea` literal. A relative result within a day of a date literal counts as that literal. These false refusals are open.
 A trigger that selects a status among constants is refused if a customer changed that status and the landing changes it again.
 
 The bug remains if code that the analysis cannot see computes with the selected constant, and passes the result on in a variable.
 
 ## Test
 
-`TestOverwriteRuleCoversChangedDynamicConstants`, `TestOverwriteRuleFollowsSelectedConstants`, `TestOverwriteRuleRecognizesConstantsOfEachType` and `TestOverwriteRulePassesDynamicTimes` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining case.
+`TestOverwriteRuleCoversChangedDynamicConstants`, `TestOverwriteRuleFollowsSelectedConstants`, `TestOverwriteRuleRecognizesConstantsOfEachType` and `TestOverwriteRulePassesDynamicTimes` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining cases.

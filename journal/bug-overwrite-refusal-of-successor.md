@@ -12,18 +12,18 @@ The successor's first rehearsal saw the value that the predecessor generated on 
 
 ## Fix
 
-The rehearsal records the columns to which its predecessors write only constants and generated values, and the values that they replaced there.
-The landing reads their stored rows. In those columns it accepts an old value that they wrote into a new row, or over the same value as on the branch.
+None. The refusal remains, because both attempts lost a customer's write.
 
 ## Failed attempts
 
-The first version accepted such values in any column. An independent model tester lost a deposit with it: the predecessor merged two accounts, and its successor set the sum.
+Both read the predecessors' stored rows at the landing, and accepted an old value that they had written into a new row, or over the same value as on the branch.
 
-## Cost
+- The first accepted such values in any column. An independent model tester lost a deposit with it: the predecessor merged two accounts, and its successor set the sum.
+- The second accepted them only in columns to which the predecessors write constants and generated values. Another independent model tester lost a deposit again:
+  a `WHERE` clause, an `IF` or a trigger selected one of two constants by the balance, and the successor replaced that constant.
 
-The landing reads its predecessors' rows once, and each predecessor is analysed once more. The time is not measured. The refusal remains for a series, if those rows are not stored,
-if a predecessor has writes that the analysis cannot see, and for a value that it passes through a variable.
+Neither was released, and both are reverted. A sound version must also prove that no customer's write decides which value a row gets.
 
 ## Test
 
-`TestSuccessorReplacesGeneratedValues` in test.
+`TestKnownIssues` in test shows the refusal. `TestSuccessorCannotOverwriteCustomerWrites` has the cases that must stay refused.

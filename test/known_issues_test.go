@@ -17,6 +17,7 @@ func TestKnownIssues(t *testing.T) {
 		name      string
 		reproduce func(t *testing.T, h *harness)
 	}{
+		{"successor that resets a generated value", reproduceSuccessorOverwrite},
 		{"dynamic batch loop beside an unrelated function", reproduceDynamicLoopRefusal},
 	} {
 		t.Run(issue.name, func(t *testing.T) {
@@ -25,6 +26,15 @@ func TestKnownIssues(t *testing.T) {
 			issue.reproduce(t, &subtest)
 		})
 	}
+}
+
+func reproduceSuccessorOverwrite(t *testing.T, h *harness) {
+	h.execute(`CREATE TABLE cards (id int PRIMARY KEY, frozen_at timestamptz); INSERT INTO cards VALUES (1)`)
+	first := h.rehearseAfter("", `UPDATE cards SET frozen_at = now() WHERE id = 1`)
+	second := h.rehearseAfter(first.ID, `UPDATE cards SET frozen_at = NULL WHERE id = 1`)
+	h.landWithReason(first.ID, "")
+	h.landWithReason(second.ID, model.ReasonOverwrite)
+	t.Skip("expected failure: the predecessor's value counts as a customer's write")
 }
 
 func reproduceDynamicLoopRefusal(t *testing.T, h *harness) {

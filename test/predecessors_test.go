@@ -36,14 +36,17 @@ func TestDriftNoneNeedsLandedPredecessors(t *testing.T) {
 	h.rehearseAfter(first.ID, source)
 }
 
-func TestSuccessorReplacesGeneratedValues(t *testing.T) {
+func TestSuccessorCannotOverwriteCustomerWrites(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	const (
-		freeze   = `UPDATE cards SET frozen_at = now(), credit = credit + 5 WHERE id = 1`
-		deposit  = `UPDATE cards SET credit = credit + 900 WHERE id = 1`
-		unfreeze = `UPDATE cards SET frozen_at = NULL, credit = 0 WHERE id = 1`
-		insert   = `INSERT INTO cards (id, credit) VALUES (random(2, 1000000000), 1)`
+		freeze      = `UPDATE cards SET frozen_at = now(), credit = credit + 5 WHERE id = 1`
+		deposit     = `UPDATE cards SET credit = credit + 900 WHERE id = 1`
+		resetCredit = `UPDATE cards SET credit = 0 WHERE id = 1`
+		insert      = `INSERT INTO cards (id, credit) VALUES (random(2, 1000000000), 1)`
+		// The deposit changes which of the two constants is inserted.
+		selectConstant = `INSERT INTO cards (id, credit) SELECT 2, 500 FROM cards WHERE id = 1 AND credit > 120;
+			INSERT INTO cards (id, credit) SELECT 2, 100 FROM cards WHERE id = 1 AND credit <= 120`
 	)
 	for _, test := range []struct {
 		predecessors []string
@@ -52,12 +55,13 @@ func TestSuccessorReplacesGeneratedValues(t *testing.T) {
 		earlyWrite, lateWrite string
 		expected              model.Reason
 	}{
-		{[]string{freeze}, unfreeze, "", "", ""},
-		{[]string{freeze, freeze}, unfreeze, "", "", ""},
-		{[]string{insert}, `UPDATE cards SET credit = 7 WHERE id > 1`, "", "", ""},
+		{[]string{freeze}, resetCredit, "", "", ""},
+		{[]string{freeze, freeze}, resetCredit, "", "", ""},
+		{[]string{selectConstant}, `UPDATE cards SET credit = 7 WHERE id = 2`, "", "", ""},
 
-		{[]string{freeze}, unfreeze, deposit, "", model.ReasonOverwrite},
-		{[]string{freeze}, unfreeze, "", `UPDATE cards SET frozen_at = now()`, model.ReasonOverwrite},
+		{[]string{selectConstant}, `UPDATE cards SET credit = 7 WHERE id = 2`, deposit, "", model.ReasonOverwrite},
+		{[]string{freeze}, resetCredit, deposit, "", model.ReasonOverwrite},
+		{[]string{freeze}, resetCredit, "", deposit, model.ReasonOverwrite},
 		{[]string{insert}, `UPDATE cards SET credit = 7 WHERE id > 1`, "", `UPDATE cards SET credit = 900`, model.ReasonOverwrite},
 		{[]string{`INSERT INTO cards SELECT 2, now(), credit FROM cards`}, `UPDATE cards SET credit = 7 WHERE id = 2`, deposit, "", model.ReasonOverwrite},
 		{[]string{`UPDATE cards SET frozen_at = to_timestamp(credit)`}, `UPDATE cards SET frozen_at = NULL`, deposit, "", model.ReasonOverwrite},

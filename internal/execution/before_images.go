@@ -24,17 +24,11 @@ type TableImages struct {
 	Columns []string `json:"columns"`
 	// Rows has, by key, the encoded columnWrite values in the order of capture.
 	Rows map[string][]byte `json:"rows"`
-	// PredecessorColumns lists those of Columns to which the predecessors write only constants and generated values.
-	PredecessorColumns []string `json:"predecessor_columns,omitempty"`
-	// PredecessorValues has, by column and key, the imageValue that a predecessor replaced on the branch.
-	PredecessorValues map[string]map[string][]byte `json:"predecessor_values,omitempty"`
 
 	uncomparedKeys []string
 	// unchangedKeys has the rows whose version precedes Program.OldestRunningXID. They need no counterpart in the rehearsal.
 	unchangedKeys map[string]bool
 	overwrites    map[string]overwrite
-	// acceptedValues has, by key and column, the values that a predecessor's landing wrote and that need no other evidence.
-	acceptedValues map[string]map[string]imageValue
 	// evidence is by column.
 	evidence map[string]relativeEvidence
 }

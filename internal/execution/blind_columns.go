@@ -61,6 +61,9 @@ func (s literalSet) add(literals []syntax.Literal) literalSet {
 				s[formatNumber(math.Round(number*math.Pow10(scale)*(1+1e-15))/math.Pow10(scale))] = true
 			}
 			s[formatNumber(number)] = true
+			if realValue, err := strconv.ParseFloat(strconv.FormatFloat(number, 'g', -1, 32), 64); err == nil { // The output of type real.
+				s[formatNumber(realValue)] = true
+			}
 		}
 	}
 	return s

@@ -57,8 +57,7 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 		currentWrites, rehearsedWrites := t.decodeWrites(key), rehearsed.decodeWrites(key)
 		for _, column := range t.Columns {
 			comparison := writeComparison{relativeEvidence: t.evidence[column], isKeyless: len(t.Key) == 0, hasOtherFormat: t.hasOtherFormat(rehearsed, column)}
-			if t.unchangedKeys[key] && (len(rehearsedWrites[column]) == 0 || comparison.hasOtherFormat) ||
-				rehearsed.hasAcceptedValue(key, column, currentWrites[column]) {
+			if t.unchangedKeys[key] && (len(rehearsedWrites[column]) == 0 || comparison.hasOtherFormat) {
 				continue
 			}
 			if found, isFound := comparison.findOverwrite(rehearsedWrites[column], currentWrites[column]); isFound {

@@ -64,6 +64,27 @@ func TestOverwriteRuleCoversElementsAndOtherKeys(t *testing.T) {
 	})
 }
 
+func TestOverwriteRuleCoversSubscriptsAndFields(t *testing.T) {
+	const (
+		incrementLimit = `UPDATE profiles SET settings['limit'] = to_jsonb(settings['limit']::int + 1)`
+		incrementUsage = `UPDATE profiles SET quota.used = (quota).used + 1`
+	)
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE TYPE usage_quota AS (used int, maximum int);
+		CREATE TABLE profiles (id int PRIMARY KEY, settings jsonb, quota usage_quota);
+		INSERT INTO profiles VALUES (1, '{"limit": 10}', '(10,100)')`)
+	f.verifyCases([]overwriteCase{
+		{`UPDATE profiles SET settings['limit'] = '5'`, incrementLimit, "profiles.settings"},
+		{`UPDATE profiles SET quota.used = 5`, incrementUsage, "profiles.quota"},
+
+		{incrementLimit, incrementLimit, ""},
+		{incrementUsage, incrementUsage, ""},
+		{`UPDATE profiles SET settings['limit'] = '5'`, incrementUsage, ""},
+		{`UPDATE profiles SET quota.used = 5`, incrementLimit, ""},
+	})
+}
+
 func TestOverwriteRuleRejectsFalseProofs(t *testing.T) {
 	var cases []overwriteCase
 	formatBlock := func(body string) string {

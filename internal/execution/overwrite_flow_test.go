@@ -24,6 +24,7 @@ func (f *overwriteFixture) verifySources(customerWrite, column string, refused, 
 func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 	const (
 		selectBalance = `SELECT balance INTO b FROM accounts WHERE id = 1; `
+		upsertCoupon  = `INSERT INTO coupons VALUES ('fall', b) ON CONFLICT (code) DO UPDATE SET amount = `
 		storeVariable = `UPDATE accounts SET balance = b + 5 WHERE id = 1`
 		saveBalances  = `CREATE TEMP TABLE saved AS SELECT id, balance FROM accounts; `
 	)
@@ -46,6 +47,8 @@ func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 		formatScalarBlock(selectBalance + `EXECUTE 'SELECT 100' INTO b; ` + storeVariable),
 		formatScalarBlock(selectBalance + `FOREACH b IN ARRAY ARRAY[100] LOOP ` + storeVariable + `; END LOOP`),
 		formatScalarBlock(selectBalance + `GET DIAGNOSTICS b = ROW_COUNT; ` + storeVariable),
+		formatScalarBlock(selectBalance + replaceBalance + `; ` + upsertCoupon + `b`),
+		formatScalarBlock(selectBalance + upsertCoupon + `b::int; ` + replaceBalance),
 		saveBalances + `INSERT INTO corrections TABLE saved; ` + replaceBalance,
 		saveBalances + `SELECT balance FROM saved WHERE id = 2; ` + replaceBalance,
 		saveBalances + replaceBalance + ";\n-- pgland:check overdrawn\nSELECT FROM saved WHERE balance + 1 < 0",
@@ -62,6 +65,9 @@ func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 		formatScalarBlock(selectBalance + `GET DIAGNOSTICS c = ROW_COUNT; EXECUTE 'SELECT 1' INTO s; IF b > 0 THEN ` + replaceBalance + `; END IF`),
 		formatScalarBlock(`DECLARE b bigint; BEGIN ` + selectBalance + `IF b > 0 THEN ` + replaceBalance + `; END IF; END`),
 		saveBalances + `UPDATE accounts SET balance = balance + (SELECT sum(balance) FROM saved) WHERE id = 2; ` + replaceBalance,
+		formatScalarBlock(selectBalance + replaceBalance + `; ` + upsertCoupon + `coupons.amount + b`),
+		formatScalarBlock(selectBalance + replaceBalance + `; UPDATE events SET amount = b WHERE id = 1`),
+		formatScalarBlock(selectBalance + `INSERT INTO accounts (id, balance, points) VALUES (1, 0, b) ON CONFLICT (id) DO UPDATE SET balance = 0, points = b`),
 		formatScalarBlock(selectBalance + `ASSERT b > 0; ` + replaceBalance),
 		formatScalarBlock(selectBalance + `c := b; IF c > 0 THEN ` + replaceBalance + `; END IF`),
 		formatScalarBlock(selectBalance + replaceBalance + `; INSERT INTO corrections VALUES (1, 105 - b)`),
@@ -176,6 +182,9 @@ func TestOverwriteRuleRecognizesConstantsOfEachType(t *testing.T) {
 		{"jsonb", `'{}'`, `'{"b":1,"a":2}'`, `'{"c": 3}'`, `value || '{"d": 4}'`},
 		{"char(5)", `'a'`, `'b'`, `'c'`, `value || 'd'`},
 		{"int", `100`, `7 * 10 / 3`, `150`, `value * 2`},
+		{"int", `100`, `10.6::int * 10`, `150`, `value + 1`},
+		{"real", `1`, `1.0 / 3`, `2`, `value * 2`},
+		{"bytea", `'a'`, `'redacted'`, `'b'`, `value`},
 		{"int[]", `'{}'`, `'{1, 2}'`, `'{3}'`, `value`},
 		{"interval", `'0'`, `'90 minutes'`, `'1 day'`, `value`},
 	} {
@@ -283,7 +292,9 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 	f.execute(t, `
 		CREATE TABLE products (id serial PRIMARY KEY, attributes jsonb, price int);
 		CREATE UNIQUE INDEX ON products ((attributes ->> 'sku'));
-		INSERT INTO products (attributes, price) VALUES ('{"sku": "a"}', 1)`)
+		INSERT INTO products (attributes, price) VALUES ('{"sku": "a"}', 1);
+		CREATE TABLE leases (id int PRIMARY KEY, is_reset boolean, ends_at timestamptz, duration interval, tags text[]);
+		INSERT INTO leases VALUES (1, false, '2030-01-02 10:00+00', '1 hour', '{a}')`)
 	for _, test := range []struct {
 		name, source, customerWrite string
 		expectsRefusal              bool
@@ -291,6 +302,22 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		{"a selected constant that hidden code computes with", formatDynamic(`SELECT apply(1, 'balance', false, 1 + ` + selectAmount + `)`), changeBoth, true},
 		{"a constant plus the count of no rows", `UPDATE accounts SET balance = (SELECT 105 + count(*) FROM corrections)`, addDeposit, true},
 		{"a constant joined with the maximum of no rows", `UPDATE accounts SET balance = (SELECT concat('105', max(amount))::int FROM corrections)`, addDeposit, true},
+		{
+			"a constant whose old value only an update of no rows uses",
+			formatBlock(`b bigint;`, `SELECT balance INTO b FROM accounts WHERE id = 1; `+replaceBalance+`; UPDATE events SET amount = b WHERE id = 9`), addDeposit, true,
+		},
+		{
+			"a relative branch whose result is within a day of a date literal",
+			`UPDATE leases SET ends_at = CASE WHEN is_reset THEN '2030-01-01' ELSE ends_at + '1 minute' END`, `UPDATE leases SET ends_at = ends_at + '1 minute'`, false,
+		},
+		{
+			"a relative branch beside an interval literal",
+			`UPDATE leases SET duration = CASE WHEN is_reset THEN interval '0' ELSE duration + '1 hour' END`, `UPDATE leases SET duration = duration + '1 hour'`, false,
+		},
+		{
+			"a relative branch beside an array literal",
+			`UPDATE leases SET tags = CASE WHEN is_reset THEN '{x}' ELSE tags || 'b'::text END`, `UPDATE leases SET tags = tags || 'c'::text`, false,
+		},
 		{
 			"a constant in a row whose key an earlier statement computed from changed data",
 			`UPDATE deliveries SET id = id + (SELECT sum(amount) FROM events); UPDATE deliveries SET slot = 'cancelled'`, changeBoth, false,

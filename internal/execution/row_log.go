@@ -43,11 +43,6 @@ func (p *Program) EncryptRowLog(cipher *vault.Cipher, writes []RowWrite, isReada
 	return encryptWrites(cipher, p.convertWrites(writes, isReadable), rehearsed)
 }
 
-// ListLoggedWrites returns the writes of outcome as a row log has them.
-func (p *Program) ListLoggedWrites(outcome Outcome) []rowlog.Write {
-	return p.convertWrites(outcome.RowWrites, outcome.IsReadable)
-}
-
 func encryptWrites(cipher *vault.Cipher, writes []rowlog.Write, rehearsed rowlog.Dictionary) (chunks [][]byte) {
 	encoder := rowlog.Encoder{Dictionary: rehearsed}
 	for index, write := range writes {

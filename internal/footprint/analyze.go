@@ -163,6 +163,8 @@ type environment struct {
 	defersReads, isOperand bool
 	// assignedColumn is set in the value of a SET clause.
 	assignedColumn *column
+	// isConflictUpdate is true in ON CONFLICT DO UPDATE, and isConflictCopy in a SET value there that is only a column or a variable.
+	isConflictUpdate, isConflictCopy bool
 	// parameters describes the values of $1 and so on.
 	parameters []*column
 	// placeholders is set while foldText builds a template, and describes its unknown parts.

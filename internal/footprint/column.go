@@ -49,8 +49,6 @@ type column struct {
 	isFromStar bool
 	// isGenerated is true for a fresh unique value, such as nextval's.
 	isGenerated bool
-	// isDataFree is true for an expression without any column, variable or table.
-	isDataFree bool
 	// isDefault is true for the keyword DEFAULT in every row of an INSERT.
 	isDefault bool
 	// mayBeDefault is true if that is so in some row.

@@ -32,7 +32,7 @@ func (a *analyzer) foldOperator(expression *pg.A_Expr, env environment) (results
 		for _, rightLiteral := range rights {
 			left, leftError := strconv.ParseFloat(leftLiteral.Text, 64)
 			right, rightError := strconv.ParseFloat(rightLiteral.Text, 64)
-			if leftError != nil || rightError != nil {
+			if leftError != nil || rightError != nil || mayBeRounded(expression.Lexpr, left) || mayBeRounded(expression.Rexpr, right) {
 				return nil
 			}
 			// The operands of a division can be integers.
@@ -42,6 +42,11 @@ func (a *analyzer) foldOperator(expression *pg.A_Expr, env environment) (results
 		}
 	}
 	return results
+}
+
+// mayBeRounded reports whether operand is a cast that can round value, which is its argument.
+func mayBeRounded(operand *pg.Node, value float64) bool {
+	return operand.GetTypeCast() != nil && value != math.Trunc(value)
 }
 
 // areComparable reports whether package execution recognizes each of literals in the output of the column name of table.
@@ -63,7 +68,7 @@ func areComparable(literals []syntax.Literal, table *tableDefinition, name strin
 			return text == "t" || text == "f"
 		case class == filter.ClassDate || class == filter.ClassTimestamp || class == filter.ClassTimestampTZ:
 			return dateError != nil && text != "infinity" && text != "-infinity"
-		case slices.Contains([]uint32{pgtype.IntervalOID, moneyOID}, target.BaseTypeOID):
+		case slices.Contains([]uint32{pgtype.IntervalOID, pgtype.ByteaOID, moneyOID}, target.BaseTypeOID):
 			return true
 		}
 		return numberError != nil && text != "{}" && strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsLower(character) })

@@ -67,7 +67,6 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		if values[name] == nil || values[name].isDefault || current.IsIdentity && override == pg.OverridingKind_OVERRIDING_USER_VALUE {
 			values[name] = &column{
 				mayBeDefault: true,
-				isDataFree:   a.isDataFree(current.defaultExpression),
 				isGenerated:  current.IsIdentity || isGeneratorCall(current.defaultExpression),
 				isConstant:   !current.IsIdentity && a.isConstant(current.defaultExpression, env.enterDefinition()),
 				isCurrent:    current.IsIdentity || a.isCurrent(current.defaultExpression, env.enterDefinition()),
@@ -75,9 +74,6 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		}
 		if values[name].mayBeDefault {
 			env.site.addDefaultSequences(current)
-		}
-		if values[name].isDataFree && (!values[name].mayBeDefault || a.isDataFree(current.defaultExpression)) {
-			insert.dataFreeColumns = append(insert.dataFreeColumns, name)
 		}
 		if slices.Contains(triggerColumns, name) {
 			values[name] = &column{isConstant: a.tracesConstants && values[name].isConstant && !values[name].mayBeDefault}
@@ -124,6 +120,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	env.scope.relations = append(env.scope.relations, excluded)
 	a.readExpression(conflict.WhereClause, env)
 	if conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE {
+		env.isConflictUpdate = true
 		a.analyzeAssignments(target, conflict.TargetList, env)
 	}
 }

@@ -97,9 +97,6 @@ func (a *analyzer) recordBlindColumns(current *write, env environment) {
 	for _, name := range current.blindColumns { // A constant is one also if the old value was read.
 		a.blindColumns[tableColumn{table.RootOID, name}] = true
 	}
-	if current.operation != operationDelete {
-		a.applyTriggerData(current)
-	}
 	replacedColumns := slices.Clone(current.blindColumns)
 	if current.operation == operationDelete {
 		current.blindColumns = table.ListColumnNames()

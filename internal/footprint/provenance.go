@@ -199,7 +199,7 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 			return output.columns[0].copyValues("")
 		}
 	}
-	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node), isDataFree: a.isDataFree(node)}
+	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node)}
 	switch results := syntax.ListResults(node); {
 	case isLiteral(node):
 		value.literals = []*pg.Node{node}

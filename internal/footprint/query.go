@@ -149,7 +149,7 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 			value.mark(environment{})
 			output.hasUnknownWidth = output.hasUnknownWidth || isStar(cell)
 			if index == len(output.columns) {
-				output.columns = append(output.columns, &column{isConstant: true, isCurrent: true, isGenerated: true, isDefault: true, isDataFree: true})
+				output.columns = append(output.columns, &column{isConstant: true, isCurrent: true, isGenerated: true, isDefault: true})
 			}
 			result := output.columns[index]
 			if a.tracesConstants && rowIndex == 0 {
@@ -161,7 +161,6 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 				result.usedColumns = append(result.usedColumns, value)
 			}
 			result.isCurrent = result.isCurrent && value.isCurrent
-			result.isDataFree = result.isDataFree && value.isDataFree
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
 			result.mayBeDefault = result.mayBeDefault || cell.GetSetToDefault() != nil

@@ -79,6 +79,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		update.columns = addNames(update.columns, name)
 		env := env
 		env.assignedColumn = assigned
+		env.isConflictCopy = env.isConflictUpdate && (value.GetColumnRef() != nil || value.GetTypeCast().GetArg().GetColumnRef() != nil)
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
 			assigned.mark(environment{}) // That is no read of the part that is replaced.
 			a.readExpression(node, env)
@@ -99,9 +100,6 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		isDefault := value.GetSetToDefault() != nil
 		if isDefault {
 			value = assigned.attribute.defaultExpression
-		}
-		if a.isDataFree(value) {
-			update.dataFreeColumns = addNames(update.dataFreeColumns, name)
 		}
 		source := a.analyzeValue(value, env)
 		source.mark(env)

@@ -93,6 +93,9 @@ func (c *column) recordUse(env environment) {
 		use.branch = use.branch[:strings.LastIndex(strings.TrimSuffix(use.branch, "/"), "/")+1]
 	}
 	for _, read := range c.listStoredReads(env) {
+		if env.isConflictCopy && env.assignedColumn.access != nil && env.assignedColumn.access.table.RootOID != read.reader.table.RootOID {
+			continue // An upsert into another table is a backup, and its SET clause runs only after a conflict.
+		}
 		use := use
 		if assigned := env.assignedColumn; assigned != nil && assigned.access != nil &&
 			assigned.attribute.Name == read.name && assigned.access.table.RootOID == read.reader.table.RootOID {

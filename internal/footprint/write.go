@@ -39,8 +39,6 @@ type write struct {
 	// replacedColumns lists the columns whose previous value is discarded. That
 	// excludes relative updates and timestamps.
 	replacedColumns []string
-	// dataFreeColumns lists the columns that get only constants and generated values.
-	dataFreeColumns []string
 	// generatedColumns lists the columns to which an insert gives a fresh unique value.
 	generatedColumns []string
 	// insertedRows restricts the rows of an insert. It may be nil.

@@ -25,15 +25,6 @@ func ListBlindWrites(ctx context.Context, connection *pgx.Conn, file *proposal.F
 	return exemptDerivedColumns(ctx, connection, tables, analysis.BlindWrites, writtenOIDs)
 }
 
-// ListDataColumns returns the columns into which file, executed on connection, can write data.
-func ListDataColumns(ctx context.Context, connection *pgx.Conn, file *proposal.File, tables *catalog.Catalog) (footprint.DataColumns, error) {
-	analysis, err := analyzeFile(ctx, connection, file.QualifyImages(tables.IsAmbiguous), tables)
-	if err != nil {
-		return nil, err
-	}
-	return analysis.GetDataColumns(), nil
-}
-
 // analyzeFile returns a defect of file as a *model.Refusal.
 func analyzeFile(ctx context.Context, connection *pgx.Conn, file *proposal.File, tables *catalog.Catalog) (*footprint.Analysis, error) {
 	analysis, err := footprint.Analyze(ctx, connection, file, tables)

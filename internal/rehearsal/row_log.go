@@ -1,12 +1,6 @@
 package rehearsal
 
-import (
-	"github.com/pgland/pgland/internal/rowlog"
-	"github.com/pgland/pgland/internal/vault"
-)
-
-// ListLoggedWrites returns the written rows, or none if they exceed the limit of a row log.
-func (r *Rehearsal) ListLoggedWrites() []rowlog.Write { return r.Program.ListLoggedWrites(r.outcome) }
+import "github.com/pgland/pgland/internal/vault"
 
 // EncryptRowLog returns the chunks with every written row. It clears Result.HasAllRows
 // if Result counts rows that the execution on the real tables did not write.

@@ -111,11 +111,6 @@ func (j *landingJob) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if appliedIDs := j.first.report.AppliedProposalIDs; len(appliedIDs) > 0 {
-		if err := j.acceptPredecessorValues(ctx, &request, appliedIDs); err != nil {
-			return err
-		}
-	}
 	current := &workspaces{job: j, request: request, inPlace: j.lander.NewLanding(request)}
 	defer current.close(ctx)
 	current.inPlace.RecordSeal(decision.result)

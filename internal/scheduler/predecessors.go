@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,15 +10,14 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
 )
 
 // openRehearsalBranch returns a branch that has the change of every proposal that must land
-// before job. appliedIDs lists those that had not landed, and were committed on the branch. It adds their rows to writes.
-func (s *Scheduler) openRehearsalBranch(ctx context.Context, job store.Job, writes *execution.PredecessorWrites) (opened *branch.Branch, appliedIDs []string, err error) {
+// before job. appliedIDs lists those that had not landed, and were committed on the branch.
+func (s *Scheduler) openRehearsalBranch(ctx context.Context, job store.Job) (opened *branch.Branch, appliedIDs []string, err error) {
 	var predecessors []store.Predecessor
 	if job.AfterID != "" {
 		predecessors, err = s.Store.ListOpenPredecessors(ctx, job.AfterID)
@@ -38,7 +36,7 @@ func (s *Scheduler) openRehearsalBranch(ctx context.Context, job store.Job, writ
 		return nil, nil, err
 	}
 	for _, predecessor := range predecessors {
-		isApplied, err := s.applyPredecessor(ctx, opened, job.Role, predecessor, writes)
+		isApplied, err := s.applyPredecessor(ctx, opened, job.Role, predecessor)
 		refusal, isRefusal := errors.AsType[*model.Refusal](err)
 		if isRefusal {
 			refusal.Message = fmt.Sprintf("proposal %s, which must land first, now fails at its line %d: %s", predecessor.ID, refusal.Line, refusal.Message)
@@ -56,9 +54,7 @@ func (s *Scheduler) openRehearsalBranch(ctx context.Context, job store.Job, writ
 }
 
 // applyPredecessor commits the change of predecessor on a branch, in a session of its own, unless the branch has its landing.
-func (s *Scheduler) applyPredecessor(
-	ctx context.Context, opened *branch.Branch, role string, predecessor store.Predecessor, writes *execution.PredecessorWrites,
-) (isApplied bool, err error) {
+func (s *Scheduler) applyPredecessor(ctx context.Context, opened *branch.Branch, role string, predecessor store.Predecessor) (isApplied bool, err error) {
 	session, err := execution.Connect(ctx, opened.ConnConfig, role, "pgland_rehearsal")
 	if err != nil {
 		return false, err
@@ -77,15 +73,7 @@ func (s *Scheduler) applyPredecessor(
 	if err != nil {
 		return false, err
 	}
-	dataColumns, err := rehearsal.ListDataColumns(ctx, session.GetConnection(), file, tables)
-	if err != nil {
-		return false, err
-	}
-	writes.AddDataColumns(dataColumns)
-	commit := func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
-		if err := writes.Add(rehearsed.ListLoggedWrites()); err != nil {
-			return err
-		}
+	commit := func(_ *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
 		batch := &pgx.Batch{}
 		batch.Queue(`SELECT pgland.end_branch_execution($1)`, replay.Transaction.Secret)
 		batch.Queue(`COMMIT`)
@@ -97,27 +85,6 @@ func (s *Scheduler) applyPredecessor(
 		err = fmt.Errorf("a second execution of proposal %s failed", predecessor.ID)
 	}
 	return isApplied, err
-}
-
-// acceptPredecessorValues extends the author's images by the values that the landings of appliedIDs wrote, if their rows are stored.
-func (s *Scheduler) acceptPredecessorValues(ctx context.Context, request *landing.Request, appliedIDs []string) error {
-	var landed execution.PredecessorWrites
-	for _, id := range appliedIDs {
-		predecessor, err := s.Store.GetProposal(ctx, id)
-		if err != nil || predecessor.State != model.StateLanded || predecessor.Verdict.Result == nil || !predecessor.Verdict.Result.HasAllRows {
-			return err
-		}
-		writes, err := s.Store.ReadRowLog(ctx, id, model.StageLanding, predecessor.Verdict.Result)
-		if errors.Is(err, store.ErrValuesRemoved) {
-			return nil
-		}
-		if err = cmp.Or(err, landed.Add(writes)); err != nil {
-			return err
-		}
-	}
-	evidence := *request.AuthorEvidence
-	evidence.BeforeImages, request.AuthorEvidence = evidence.BeforeImages.AcceptPredecessors(&landed), &evidence
-	return nil
 }
 
 // getCatalogCache returns an empty cache for a branch with applied predecessors. They can

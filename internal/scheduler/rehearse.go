@@ -106,8 +106,7 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	if err != nil {
 		return store.Update{}, err
 	}
-	var predecessorWrites execution.PredecessorWrites
-	opened, appliedIDs, err := s.openRehearsalBranch(ctx, job, &predecessorWrites)
+	opened, appliedIDs, err := s.openRehearsalBranch(ctx, job)
 	if err != nil {
 		return store.Update{}, err
 	}
@@ -156,7 +155,6 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 		return store.Update{}, err
 	}
 	rehearsed.Evidence.Elapsed, rehearsed.Evidence.RunID = time.Since(startedAt), announcer.runID
-	rehearsed.Evidence.BeforeImages.RecordPredecessors(&predecessorWrites)
 	if len(appliedIDs) == 0 { // Otherwise the views have rows that the primary does not.
 		announcer.offerViews(ctx, &rehearsed.Evidence, views)
 	}
