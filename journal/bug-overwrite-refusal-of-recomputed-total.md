@@ -18,7 +18,8 @@ The original value is recorded before the addition of anything but a literal.
 
 ## Failed attempts
 
-None.
+An independent model tester lost a deposit with the first version: a constant reached a generated column, or another table by `ON UPDATE CASCADE`, and a function copied it from there.
+Such columns now count as holding the constant, as do those of `SET NULL` and `SET DEFAULT`.
 
 ## Cost
 
@@ -29,4 +30,4 @@ If that write changes the key, the row has no counterpart. If a still earlier on
 
 ## Test
 
-`TestOverwriteRulePassesRecomputedTotals` in internal/execution. `TestOverwriteRuleKnownBugs` has the changed key.
+`TestOverwriteRulePassesRecomputedTotals` and `TestOverwriteRuleFollowsConstantsToDependentColumns` in internal/execution. `TestOverwriteRuleKnownBugs` has the changed key.

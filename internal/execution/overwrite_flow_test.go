@@ -287,6 +287,30 @@ func TestOverwriteRulePassesRecomputedTotals(t *testing.T) {
 	})
 }
 
+func TestOverwriteRuleFollowsConstantsToDependentColumns(t *testing.T) {
+	const replaceNet = `UPDATE quotes SET net = 100 WHERE id = 1; `
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE TABLE quotes (id int PRIMARY KEY, net int UNIQUE, gross int GENERATED ALWAYS AS (net + 5) STORED, label text);
+		CREATE TABLE quote_references (id int PRIMARY KEY, net int DEFAULT 7 REFERENCES quotes (net) ON UPDATE CASCADE ON DELETE SET DEFAULT);
+		INSERT INTO quotes VALUES (1, 0), (2, 7); INSERT INTO quote_references VALUES (1, 0);
+		CREATE FUNCTION copy_gross() RETURNS void LANGUAGE sql AS 'UPDATE coupons SET amount = (SELECT gross FROM quotes WHERE id = 1)';
+		CREATE FUNCTION copy_reference() RETURNS void LANGUAGE sql AS 'UPDATE coupons SET amount = (SELECT net FROM quote_references)'`)
+	f.verifySources(`UPDATE coupons SET amount = 90`, "coupons.amount", []string{
+		replaceNet + `SELECT copy_gross()`,
+		replaceNet + `SELECT copy_reference()`,
+		replaceNet + `UPDATE coupons SET amount = gross FROM quotes WHERE quotes.id = 1`,
+		`DELETE FROM quotes WHERE id = 1; SELECT copy_reference()`,
+	}, []string{
+		`SELECT copy_gross()`,
+		`UPDATE quotes SET label = 'final'; SELECT copy_gross()`,
+		`UPDATE quotes SET net = net + 100; SELECT copy_gross()`,
+		`UPDATE quotes SET net = net + 100; SELECT copy_reference()`,
+		`INSERT INTO quotes VALUES (3, 50); SELECT copy_reference()`,
+		replaceNet + `UPDATE coupons SET amount = amount + gross FROM quotes WHERE quotes.id = 1`,
+	})
+}
+
 func TestOverwriteRuleKnownBugs(t *testing.T) {
 	f := newOverwriteFixture(t)
 	f.execute(t, `
@@ -305,6 +329,11 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		{
 			"a constant whose old value only an update of no rows uses",
 			formatBlock(`b bigint;`, `SELECT balance INTO b FROM accounts WHERE id = 1; `+replaceBalance+`; UPDATE events SET amount = b WHERE id = 9`), addDeposit, true,
+		},
+		{
+			"a guarded backfill whose table name comes from a query",
+			formatBlock(`table_name text;`, `FOR table_name IN SELECT tablename FROM pg_tables WHERE tablename = 'coupons' LOOP
+				EXECUTE format('UPDATE %I SET amount = 1 WHERE amount IS NULL', table_name); END LOOP`), `INSERT INTO coupons VALUES ('fall')`, false,
 		},
 		{
 			"a relative branch whose result is within a day of a date literal",

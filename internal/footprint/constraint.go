@@ -191,5 +191,10 @@ func (a *analyzer) addReferentialAction(constraint foreignKey, cause *write, env
 	if cause.operation == operationDelete && action == actionCascade {
 		effect.operation, effect.columns = operationDelete, nil
 	}
+	if action != actionCascade { // SET NULL and SET DEFAULT store constants.
+		for _, name := range constraint.Columns {
+			a.blindColumns[tableColumn{child.RootOID, name}] = true
+		}
+	}
 	a.addWrite(effect, inner)
 }

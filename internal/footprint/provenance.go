@@ -81,7 +81,7 @@ func (a *analyzer) isAggregateCall(call *pg.FuncCall) bool {
 // holdsCurrentData is false for a column in which the proposal may have stored a constant.
 func (a *analyzer) holdsCurrentData(table *tableDefinition, name string, env environment) bool {
 	column := tableColumn{table.RootOID, name}
-	isValid := func() bool { return !a.hasHiddenWrites && !a.blindColumns[column] }
+	isValid := func() bool { return !a.hasHiddenWrites && !a.mayHoldConstant(table, name, map[tableColumn]bool{}) }
 	if !env.site.isShared {
 		return a.acceptProof(loopProof{column: column}, env, isValid)
 	}
@@ -92,6 +92,34 @@ func (a *analyzer) holdsCurrentData(table *tableDefinition, name string, env env
 	}
 	a.pendingUses = append(a.pendingUses, pendingProof{proof, isValid})
 	return true
+}
+
+// mayHoldConstant reports whether the writes so far can have stored a constant in the column name of table,
+// also through its generation expression or ON UPDATE CASCADE. It adds the columns that it tests to isVisited.
+func (a *analyzer) mayHoldConstant(table *tableDefinition, name string, isVisited map[tableColumn]bool) bool {
+	column := tableColumn{table.RootOID, name}
+	if a.blindColumns[column] {
+		return true
+	}
+	target := table.Attributes[name]
+	if target == nil || !a.isWritten[table.RootOID] || isVisited[column] {
+		return false
+	}
+	isVisited[column] = true
+	if target.IsGenerated {
+		return syntax.Contains(target.defaultExpression, func(node any) bool {
+			reference, isReference := node.(*pg.ColumnRef)
+			return isReference && a.mayHoldConstant(table, reference.Fields[len(reference.Fields)-1].GetString_().GetSval(), isVisited)
+		})
+	}
+	return slices.ContainsFunc(a.schema.listForeignKeys(table.RootOID), func(constraint foreignKey) bool {
+		index := slices.Index(constraint.Columns, name)
+		if constraint.childOID != table.RootOID || constraint.OnUpdate != actionCascade || index < 0 || !a.isWritten[constraint.ReferencedOID] {
+			return false
+		}
+		parent := a.schema.getTable(constraint.ReferencedOID)
+		return parent != nil && a.mayHoldConstant(parent, constraint.ReferencedColumns[index], isVisited)
+	})
 }
 
 // isCurrent reports whether, for every row, one of the expressions in root
