@@ -33,3 +33,5 @@ A relative update after `SET search_path`, in a file that also has hidden writes
 ## Test
 
 `TestOverwriteRuleFollowsSearchPath`, `TestOverwriteRulePassesGuardedBackfills` and `TestOverwriteRulePassesCursorAndRowTypeGuards` in internal/execution.
+
+**Still open.** An independent model tester's loop over `pg_tables` with `SET tier = 'basic' WHERE tier IS NULL` is refused after a customer's insert, because the guard is in dynamic SQL whose table comes from a query. No fix has been tried. `TestOverwriteRuleKnownBugs` shows it.
