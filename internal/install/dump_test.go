@@ -129,3 +129,10 @@ func TestOwnerWithForcedRowSecurityDumpsTheSchema(t *testing.T) {
 	assert.False(t, pgtest.QueryValue[bool](t, owner, `SELECT has_table_privilege('pgland.tokens', 'INSERT')`))
 	require.NoError(t, install.Uninstall(t.Context(), database.AdminURL, true))
 }
+
+func TestDumpMembersTolerateARoleThatWasJustDropped(t *testing.T) {
+	t.Parallel()
+	admin := installtest.NewDatabase(t, schemaSQL).Connect(t)
+	pgtest.Execute(t, admin, `SELECT pgland.set_members(pgland.get_dump_role()::text::regrole, ARRAY[4000000000, 'app'::regrole::oid]::oid[])`)
+	require.True(t, pgtest.QueryValue[bool](t, admin, `SELECT pg_has_role('app', pgland.get_dump_role(), 'USAGE')`))
+}

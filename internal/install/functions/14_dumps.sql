@@ -32,12 +32,15 @@ DECLARE
   statement text;
 BEGIN
   FOR statement IN
-    SELECT CASE WHEN member IS NULL THEN format('GRANT %s TO %s WITH INHERIT TRUE, SET FALSE', group_role, expected::regrole)
-                ELSE format('REVOKE %s FROM %s', group_role, member::regrole) END
+    SELECT CASE WHEN member IS NULL THEN format('GRANT %s TO %I WITH INHERIT TRUE, SET FALSE', group_role, pg_get_userbyid(expected))
+                ELSE format('REVOKE %s FROM %I', group_role, pg_get_userbyid(member)) END
     FROM unnest(members) expected FULL JOIN (SELECT member FROM pg_auth_members WHERE roleid = group_role) actual ON member = expected
     WHERE member IS NULL OR expected IS NULL
   LOOP
-    EXECUTE statement;
+    BEGIN
+      EXECUTE statement;
+    EXCEPTION WHEN undefined_object THEN -- The role has been dropped meanwhile.
+    END;
   END LOOP;
 END $$;
 
