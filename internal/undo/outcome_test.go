@@ -192,6 +192,11 @@ func TestUndoOrdersItsWritesAsConstraintsRequire(t *testing.T) {
 		"an exclusion constraint, in one statement": {
 			schema: flagsSQL + `ALTER TABLE t ADD EXCLUDE (owner_id WITH =) WHERE (is_default)`, change: "DO 'BEGIN " + flagChange + " END'", query: flagQuery, expected: "1",
 		},
+		"a key that was inserted again, with a deleted parent's unique value": {
+			schema: propertySchemaSQL + ";" + propertyRowsSQL,
+			change: `DELETE FROM accounts WHERE id IN (4, 2); DELETE FROM accounts WHERE id = 1; INSERT INTO accounts VALUES (4, 5, 1, 6)`,
+			query:  `SELECT string_agg(concat(parent_id, rank), ' ' ORDER BY id) FROM accounts`, expected: "1 12 13 24 25",
+		},
 		"a long chain of unique values": {
 			schema: `CREATE TABLE t (id int PRIMARY KEY, position int UNIQUE); INSERT INTO t SELECT id, id FROM generate_series(1, 8000) id`,
 			change: `UPDATE t SET position = position - 1`, query: `SELECT count(*)::text FROM t WHERE position = id`, expected: "8000",

@@ -57,6 +57,7 @@ func listPhaseStarts(schema *Schema, writes []rowlog.Write) ([]int, error) {
 	statementStart := 0
 	// lastChanges has the index of the last write that changed a constrained column of a version's row.
 	lastChanges := map[version]int{}
+	deletions := map[version]int{}
 	singles := make([]*change, len(writes))
 	for index, write := range writes {
 		var err error
@@ -91,6 +92,12 @@ func listPhaseStarts(schema *Schema, writes []rowlog.Write) ([]int, error) {
 		hasChanged := false
 		if write.Before != nil {
 			lastChange, hasChanged = lastChanges[version{write.Table.Name, *write.Before}]
+		}
+		// An insert continues the row whose key an earlier write has deleted.
+		if key := (version{write.Table.Name, write.Table.FormatRowKey(single.original)}); write.After == nil && key.text != "" {
+			deletions[key] = index
+		} else if write.Before == nil {
+			lastChange, hasChanged = deletions[version{write.Table.Name, write.Table.FormatRowKey(single.landed)}]
 		}
 		if single.getOperation() != model.OperationUpdate || slices.ContainsFunc(single.columns, single.table.isConstrained) {
 			if hasChanged {

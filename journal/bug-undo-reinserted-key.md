@@ -1,0 +1,13 @@
+# An undo was refused after a key was deleted and inserted again
+
+The undo's property test found it in its 1,903rd case.
+
+**Symptom.** A landing deleted a parent and its child, and inserted the child's key again with the parent's unique value. The undo failed on a foreign key.
+
+**Cause.** The delete and the insert of one key became one update, which had to come both before and after the parent's insert. The phases that resolve such a cycle followed only updates of a row.
+
+**Fix.** The insert of a deleted key starts a new phase.
+
+**Cost.** None.
+
+**Test.** `TestUndoOrdersItsWritesAsConstraintsRequire` in `internal/undo`.
