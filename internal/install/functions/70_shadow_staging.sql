@@ -292,6 +292,7 @@ DECLARE
 BEGIN
   PERFORM pgland_shadow.require_service();
   IF EXISTS (SELECT FROM pgland_shadow.relations WHERE job_id = job AND kind = 'index' AND live_oid = live_index) THEN
+    PERFORM pgland_shadow.hold_job(job);
     RETURN; -- The job was adopted after it had built the index.
   END IF;
   SELECT c.relfilenode, t.spcname, i.indrelid, r.own_oid INTO STRICT item
