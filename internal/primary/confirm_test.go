@@ -1,6 +1,7 @@
 package primary_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os/exec"
@@ -127,6 +128,7 @@ func TestOnlyDistinctPromotableStandbysCount(t *testing.T) {
 func TestQuorumSettings(t *testing.T) {
 	t.Parallel()
 	cluster, pool := startCluster(t, 2)
+	admin := cluster.Connect(t)
 	for _, test := range []struct {
 		names           string
 		expectedSize    int
@@ -149,6 +151,9 @@ func TestQuorumSettings(t *testing.T) {
 		quorum, err := pool.CheckQuorum(t.Context())
 		assert.Equal(t, test.expectedSize, quorum.ClusterSize, test.names)
 		if test.expectedMessage == "" {
+			// Each WAL sender reloads by itself. An acknowledgement that meets another's old priority releases no commit.
+			priorities := cmp.Or(map[string]string{"node1, node2": "{2,0}", `FIRST 1 ("Node3", a, b, c)`: "{0,1}"}[test.names], "{1,1}")
+			pgtest.WaitUntilTrue(t, admin, `SELECT array_agg(sync_priority ORDER BY application_name) = '`+priorities+`' FROM pg_stat_replication`)
 			assert.NoError(t, err, test.names)
 			assert.NoError(t, confirmOnce(t.Context(), pool), test.names)
 			continue
