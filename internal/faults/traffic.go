@@ -90,12 +90,20 @@ type TrafficResult struct {
 	ValidLandedCount int `json:"valid_landed_count"`
 	// ValidRefusals counts the others by "KIND: REASON". They break no promise.
 	ValidRefusals map[string]int `json:"valid_refusals"`
+	// SlowestSmallProposal is the one of workload.ClassSmall with the longest time from submission to verdict.
+	SlowestSmallProposal TimedProposal `json:"slowest_small_proposal"`
 	// Problems lists the proposals whose client got no verdict, and invalid ones that landed.
 	Problems []string            `json:"problems"`
 	Report   *verify.Report      `json:"checker"`
 	Load     workload.LoadResult `json:"load"`
 	// Resumptions is set with TrafficOptions.MeasuresResumptions.
 	Resumptions []Resumption `json:"resumptions,omitempty"`
+}
+
+// TimedProposal has the time that a proposal's client waited for its verdict.
+type TimedProposal struct {
+	Name    string  `json:"name"`
+	Seconds float64 `json:"verdict_s"`
 }
 
 // Err is nil if every client got its verdict and the checker passed the run.
@@ -112,6 +120,7 @@ func (r *TrafficResult) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d proposals in %.0f s; %d of %d valid proposals landed, refusals %v\n%s",
 		r.ProposalCount, r.Report.DurationSeconds, r.ValidLandedCount, r.ValidCount, r.ValidRefusals, r.Report)
+	fmt.Fprintf(&text, "longest time to the verdict of a small proposal: %.1f s (%s)\n", r.SlowestSmallProposal.Seconds, r.SlowestSmallProposal.Name)
 	for _, resumption := range r.Resumptions {
 		fmt.Fprintln(&text, resumption)
 	}
@@ -244,8 +253,9 @@ func (t *Traffic) runNextProposals(ctx context.Context) {
 			cancelDelay = time.Duration(1 + t.random.Int64N(int64(maxCancelDelay)))
 		}
 		t.authors.Go(func() {
+			startedAt := time.Now()
 			response, err := t.runProposal(ctx, proposal.FormatSource(), cancelDelay)
-			t.countOutcome(proposal, response, err)
+			t.countOutcome(proposal, response, time.Since(startedAt), err)
 			finished <- struct{}{}
 		})
 	}
@@ -285,11 +295,14 @@ func (t *Traffic) runProposal(ctx context.Context, source string, cancelDelay ti
 	return response, err
 }
 
-func (t *Traffic) countOutcome(proposal workload.Proposal, response *model.Proposal, err error) {
+func (t *Traffic) countOutcome(proposal workload.Proposal, response *model.Proposal, elapsed time.Duration, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	result := &t.result
 	result.ProposalCount++
+	if proposal.Class == workload.ClassSmall && elapsed.Seconds() > result.SlowestSmallProposal.Seconds {
+		result.SlowestSmallProposal = TimedProposal{Name: proposal.Name, Seconds: elapsed.Seconds()}
+	}
 	if err != nil {
 		result.Problems = append(result.Problems, fmt.Sprintf("the client of %s got no verdict: %v", proposal.Name, err))
 		return
