@@ -17,4 +17,10 @@ A transaction from before the swap gets `40001` if it exports its snapshot. Ever
 
 **The export.** PostgreSQL runs no code of ours at an import or for a cached plan, and planning every statement anew while any older snapshot exists would slow all customers for as long as the longest report. So `pg_export_snapshot` is a SQL function while a guard is attached. The planner inlines it, and its recursive call reaches the built-in function. The check follows the export, so either it sees the swap or the guard sees the export. The definition names pgland's function only in strings, and still works if the schemas are dropped by hand. My first version was not inlined, because the function is strict.
 
-**Not fixed.** A call through the protocol's obsolete fast-path message is not planned, and so not checked. A stopped standby without a slot that the cluster's size does not count stays invisible.
+**Not fixed.** A stopped standby without a slot that the cluster's size does not count stays invisible. A call through the protocol's obsolete fast-path message is not planned, and so not checked. `TestSnapshotExportedByFastPathShowsOneState` shows half of a landing in that way, as an expected failure.
+
+| Attempt to make the fast-path call fail | Why not |
+| --- | --- |
+| Mark the function as set-returning, which that message rejects | The planner then does not inline it, so every SQL call went unchecked. Calls inside `COALESCE` failed. |
+| Give it a polymorphic result and a default argument, so that only SQL can resolve its type | `GRANT` and `has_function_privilege` no longer found `pg_export_snapshot()`. |
+| Revoke `EXECUTE` (not tried) | SQL calls need it too, and superusers bypass it. |

@@ -20,4 +20,4 @@ A standby cannot refuse a lock, and a rollback does not withdraw its record. So 
 
 **Cost.** Under `remote_apply` a swap takes 2 s longer, and is refused beside constant reports on its tables. With a synchronous standby, a job reads up to 4 MB of WAL a second. That time is not measured.
 
-**What remains.** A first long reader can begin in the instant before the replay, and a session that commits rarely can escape the samples. PostgreSQL offers no way to exclude either.
+**What remains.** A first long reader can begin in the instant before the replay, and a session that commits rarely can escape the samples. PostgreSQL offers no way to exclude either. `TestLateStandbyReaderDelaysNoRemoteApplyCommit` shows the first, as an expected failure. `TestStandbyReadersThatOutlastTheReplayGateDoNotDeadlock` does the same for a late reader that loses a deadlock with the replay of a swap of two tables.
