@@ -13,8 +13,8 @@ when a customer has waited 24 ms for it. No code path has to ask for that. It re
 **Rejected.** A `lock_timeout` limits only pgland's own waits. A cancellation does nothing to an idle transaction, a user's function can
 catch it, and a late one can reach the session's next proposal.
 
-**Cost.** One connection, which reads `pg_stat_activity` every 6 ms and used 7.5% of a core of a busy machine. A customer's wait now costs staging a session, so it resumes, which counts
-towards its four starts. Before, the customer waited for the batch. A measurement skips a table that is locked for 100 ms.
+**Cost.** One connection, which reads `pg_stat_activity` every 6 ms and used 7.5% of a core of a busy machine. A customer's wait now costs staging a session, so it
+[resumes](bug-migrations-exhaust-staging.md). Before, the customer waited for the batch. A measurement skips a table that is locked for 100 ms.
 
 **Tests.** `TestSessionWithoutAWatchdogIsTerminatedWhenACustomerWaits`, `TestSessionWithoutAWatchdogLosesADeadlock` and
 `TestSessionsStayWatchedAfterTheirRunnerIsGone` in `internal/fence`.

@@ -164,7 +164,7 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	// strategyCounts has the number of landings that used strategy, by whether migrations ran beside them.
 	strategyCounts := map[bool]int{}
 	migratingCount := *faultRoundCount * len(faults)
-	// One more landing has no migrations, so that a swap meets faults even if the expected failure below occurs.
+	// One more landing has no migrations, so that only the faults interrupt it.
 	for index := range migratingCount + 1 {
 		isMigrating.Store(index < migratingCount)
 		rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
@@ -209,8 +209,5 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	assert.Zero(t, h.queryInteger(`SELECT (SELECT sum(balance) FROM members)::bigint - (SELECT count(*) FROM visits)`))
 	assert.Positive(t, faultCount)
 	assert.Positive(t, strategyCounts[false], "landings by %s without migrations", strategy)
-	if strategy == model.StrategyShadow && strategyCounts[true] == 0 && !t.Failed() {
-		t.Skip("expected failure: no proposal landed by shadow beside migrations, each of which terminates the staging session that it waits for")
-	}
 	assert.Positive(t, strategyCounts[true], "landings by %s beside migrations", strategy)
 }

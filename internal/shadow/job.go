@@ -38,17 +38,6 @@ const (
 	maxBlockerPollInterval = 100 * time.Millisecond
 )
 
-// restartError ends a job's sessions. Unless canResume is true, its staged rows are of no further use.
-type restartError struct {
-	cause     string
-	canResume bool
-}
-
-func (e *restartError) Error() string { return e.cause }
-
-// errMissingLeaf ends a job that has copied only the partitions that the rehearsal inserted into.
-var errMissingLeaf = &restartError{cause: "a row belongs in a partition that the rehearsal did not write"}
-
 // job is one attempt to stage a proposal, from its first object to its swap.
 type job struct {
 	*plan
@@ -69,6 +58,8 @@ type job struct {
 	violationCount   int
 	// progress is what an earlier server has done of the job.
 	progress progress
+	// hasStagedRange is true once this start has committed a range.
+	hasStagedRange atomic.Bool
 	// findings is nil unless the job is a comparison on a branch. Its id is then 0.
 	findings *findings
 	// deferredKeyCount is not 0 if batches have deferred keys since the last round began.
@@ -358,7 +349,7 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 			Message: "the change failed: a staged row violates a constraint: " + databaseError.Detail,
 		}
 	}
-	return &restartError{cause: err.Error(), canResume: j.hasLostSession() && (databaseError == nil || databaseError.SeverityUnlocalized == "FATAL")}
+	return &restartError{cause: err.Error(), isInterruption: j.hasLostSession() && (databaseError == nil || databaseError.SeverityUnlocalized == "FATAL")}
 }
 
 func (j *job) hasLostSession() bool {
@@ -366,10 +357,13 @@ func (j *job) hasLostSession() bool {
 		slices.ContainsFunc(j.workers, func(worker *execution.Session) bool { return worker != nil && worker.GetConnection().IsClosed() })
 }
 
+// isResumable is false if progress_J lacks a part of the job's state: a mirror's writes, or the rows for undo.
+func (j *job) isResumable() bool { return !j.mirror.isNeeded && !j.request.AuthorResult.HasAllRows }
+
 // close ends the job's sessions, and leaves its objects to the cleanup. The proposal's next start can
-// adopt them if canResume is true, ctx has ended or the lease is lost, unless the job has a mirror.
-func (j *job) close(ctx context.Context, canResume bool) {
-	canResume = (canResume || ctx.Err() != nil) && !j.mirror.isNeeded
+// adopt those of a resumable job if isInterrupted is true, ctx has ended or the lease is lost.
+func (j *job) close(ctx context.Context, isInterrupted bool) {
+	canResume := (isInterrupted || ctx.Err() != nil) && j.isResumable()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
 	if j.closeWorkers(); j.space != nil {

@@ -18,11 +18,7 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const (
-	// maxJobCount is the number of times that one landing may stage its rows.
-	maxJobCount           = 4
-	maxComparisonFailures = 10
-)
+const maxComparisonFailures = 10
 
 // Landing makes the attempts for one proposal. It is not safe for concurrent use.
 type Landing struct {
@@ -35,9 +31,7 @@ type Landing struct {
 	reportProgress func(string)
 
 	hasClaim bool
-	jobCount int
-	// restartCause is why the last job ended.
-	restartCause error
+	restarts restartHistory
 	// needsAllLeaves is true once a job has ended with errMissingLeaf.
 	needsAllLeaves bool
 	// comparison is nil unless the rehearsal left that to the landing.
@@ -68,10 +62,10 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 		if isContention(err) || errors.Is(err, errPaused) {
 			continue // The mirror has stopped, or the next preparation waits for the pause to end.
 		}
-		if err = l.handleError(ctx, err); l.job != nil || !errors.Is(err, l.restartCause) {
+		if err = l.handleError(ctx, err); l.job != nil || !errors.Is(err, l.restarts.lastCause) {
 			return getFailedResult(err), err
 		}
-		if err := clock.Sleep(ctx, time.Duration(l.jobCount)*lockRetryDelay); err != nil {
+		if err := clock.Sleep(ctx, l.restarts.getRetryDelay()); err != nil {
 			return nil, err
 		}
 	}
@@ -153,26 +147,24 @@ func (l *Landing) findDelay(ctx context.Context) (string, error) {
 func (l *Landing) reportJobProgress(progress string) {
 	switch {
 	case l.job.progress.isAdopted():
-		progress += fmt.Sprintf(" (resumed after: %v)", cmp.Or(l.restartCause, errors.New("the leader changed")))
-	case l.restartCause != nil:
-		progress += fmt.Sprintf(" (start %d, after: %v)", l.jobCount, l.restartCause)
+		progress += fmt.Sprintf(" (resumed after: %v)", cmp.Or(l.restarts.lastCause, errors.New("the leader changed")))
+	case l.restarts.lastCause != nil:
+		progress += fmt.Sprintf(" (start %d, after: %v)", l.restarts.totalCount+1, l.restarts.lastCause)
 	}
 	l.reportProgress(progress)
 }
 
 func (l *Landing) prepareJob(ctx context.Context) error {
 	if l.job == nil {
-		if l.jobCount++; l.jobCount > maxJobCount {
-			return &model.Refusal{
-				Reason: model.ReasonContention, Hint: "Submit it again when that has stopped.",
-				Message: fmt.Sprintf("the rows were staged %d times in vain, the last time because %v", maxJobCount, l.restartCause),
-			}
+		err := l.restarts.checkLimits()
+		if err != nil {
+			return err
 		}
 		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportJobProgress, needsAllLeaves: l.needsAllLeaves}
 		l.job.hasAlternative = l.HasAlternative
 		stagingContext, stopStaging := context.WithCancelCause(ctx)
 		l.job.startComparison = func() { l.startComparison(ctx, stopStaging) }
-		err := l.job.stage(stagingContext)
+		err = l.job.stage(stagingContext)
 		if err != nil {
 			return cmp.Or(context.Cause(stagingContext), err)
 		}
@@ -216,9 +208,9 @@ func (l *Landing) handleError(ctx context.Context, err error) error {
 	err = l.job.classifyError(ctx, err)
 	if restart, isRestart := errors.AsType[*restartError](err); isRestart {
 		l.stager.Logger.Warn("a shadow landing starts again", "proposal", l.request.Lease.ProposalID, "cause", err)
-		l.job.close(ctx, restart.canResume)
+		l.restarts.recordRestart(restart, l.job.isResumable() && l.job.hasStagedRange.Load())
+		l.job.close(ctx, restart.isInterruption && l.restarts.checkLimits() == nil)
 		l.job = nil
-		l.restartCause = err
 		l.needsAllLeaves = l.needsAllLeaves || errors.Is(err, errMissingLeaf)
 	}
 	return err

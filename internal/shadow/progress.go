@@ -56,8 +56,8 @@ func (j *job) adoptJob(ctx context.Context) error {
 	if err != nil || j.id == 0 {
 		return err
 	}
-	if j.request.AuthorResult.HasAllRows {
-		return &restartError{cause: "the previous start was interrupted, and had the rows for undo only in memory"}
+	if !j.isResumable() {
+		return &restartError{cause: "the previous start was interrupted, and had the rows for undo only in memory", isInterruption: true}
 	}
 	j.progress = progress{isStaged: map[int]bool{}, ranges: map[int][]keyRange{}}
 	var kind string

@@ -2,12 +2,15 @@ package shadow_test
 
 import (
 	"context"
+	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/model"
 )
 
 const (
@@ -95,4 +98,48 @@ func TestStagedJobIsResumed(t *testing.T) {
 		(SELECT array_agg(payload::text::int ORDER BY payload::text::int) FROM decrypted_effects), (SELECT last_job_id FROM pgland_shadow.counter)) FROM accounts`))
 	f.waitForCleanup()
 	f.requireValidIndexes()
+}
+
+// terminateStagedJobs makes each of the first maxCount starts lose its sessions, as the session
+// watchdog does for a migration that waits for them. It returns a function that counts those starts.
+func (f *fixture) terminateStagedJobs(maxCount int) (getCount func() int) {
+	count := 0
+	f.afterProgress = func(progress string) {
+		if strings.HasPrefix(progress, "repairing the last rows") && count < maxCount {
+			count++
+			f.Exec(f.t, `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name = 'pgland_shadow' AND datname = current_database()`)
+		}
+	}
+	return func() int { return count }
+}
+
+func TestStagingContinuesAfterRepeatedTerminations(t *testing.T) {
+	t.Parallel()
+	const terminationCount = 5
+	for name, expectedJobCount := range map[string]string{"resumed": "1", "stored rows": "6"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			request := f.submit(addPoint)
+			request.AuthorResult.HasAllRows = name == "stored rows"
+			getCount := f.terminateStagedJobs(terminationCount)
+
+			result := f.requireLanded(f.newLanding(request))
+			assert.Equal(t, terminationCount, getCount())
+			assert.Equal(t, request.AuthorResult.HasAllRows, result.HasAllRows)
+			assert.Equal(t, "5000", f.queryText(`SELECT count(*) FROM accounts WHERE points = 1`))
+			assert.Equal(t, expectedJobCount, f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`))
+			f.waitForCleanup()
+		})
+	}
+}
+
+func TestStagingThatIsAlwaysTerminatedIsRefused(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.submit(addPoint)
+	request.AuthorResult.HasAllRows = false
+	getCount := f.terminateStagedJobs(math.MaxInt)
+
+	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonContention)
+	assert.Contains(t, refusal.Message, "staging was interrupted 20 times")
+	assert.Equal(t, 1+20, getCount(), "only the first start stages a range")
 }

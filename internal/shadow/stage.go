@@ -163,6 +163,7 @@ func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *scrip
 		if err != nil {
 			return err
 		}
+		j.hasStagedRange.Store(true)
 		failpoint.Inject("shadow_after_batch")
 		stagedCount = rowCount
 		elapsed = time.Since(startedAt)
