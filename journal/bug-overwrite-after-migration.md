@@ -26,3 +26,8 @@ One analysis for each landing that follows such a change.
 ## Test
 
 `TestOverwriteRuleFollowsMigrations` in internal/landing.
+
+## A migration during staging
+
+An independent model tester added a trigger that sets a constant while `shadow` was staging. Staging started again with the rehearsal's list of constants, and overwrote a customer's value.
+A job whose rehearsal is outdated now analyses the file again, with the same code as a landing in place. `TestTriggerThatIsAddedDuringStagingIsHeldToTheOverwriteRule` failed before. The cost is one analysis for each such start, which is not measured.

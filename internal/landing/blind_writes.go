@@ -6,7 +6,6 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/model"
 )
 
@@ -28,13 +27,7 @@ func (l *Landing) listBlindWrites(ctx context.Context, tables *catalog.Catalog) 
 	if _, err := session.Matches(ctx, evidence.Dependencies); err != nil { // The pool keeps only a session that made this call.
 		return nil, err
 	}
-	writes, err := rehearsal.ListBlindWrites(ctx, session.GetConnection(), l.request.File, tables, evidence.AccessedTables)
-	for _, write := range evidence.BlindWrites {
-		if write.HasLiteralValues { // Only a trace finds some of these.
-			writes = append(writes, write)
-		}
-	}
-	return writes, err
+	return evidence.ReanalyzeBlindWrites(ctx, session.GetConnection(), l.request.File, tables)
 }
 
 // reviewOverwrite returns err, unless that is an overwrite that another attempt may

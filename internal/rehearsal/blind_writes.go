@@ -15,14 +15,19 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// ListBlindWrites returns what [Evidence.BlindWrites] would be in a rehearsal on
-// connection that writes the tables with the OIDs writtenOIDs.
-func ListBlindWrites(ctx context.Context, connection *pgx.Conn, file *proposal.File, tables *catalog.Catalog, writtenOIDs []uint32) ([]execution.BlindWrite, error) {
+// ReanalyzeBlindWrites returns what e.BlindWrites would be under the schema and the settings of connection.
+func (e *Evidence) ReanalyzeBlindWrites(ctx context.Context, connection *pgx.Conn, file *proposal.File, tables *catalog.Catalog) ([]execution.BlindWrite, error) {
 	analysis, err := analyzeFile(ctx, connection, file.QualifyImages(tables.IsAmbiguous), tables)
 	if err != nil {
 		return nil, err
 	}
-	return exemptDerivedColumns(ctx, connection, tables, analysis.BlindWrites, writtenOIDs)
+	writes, err := exemptDerivedColumns(ctx, connection, tables, analysis.BlindWrites, e.AccessedTables)
+	for _, write := range e.BlindWrites {
+		if write.HasLiteralValues { // Only a trace finds some of these.
+			writes = append(writes, write)
+		}
+	}
+	return writes, err
 }
 
 // analyzeFile returns a defect of file as a *model.Refusal.

@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
@@ -187,8 +186,17 @@ func (j *job) connect(ctx context.Context) (err error) {
 		return err
 	}
 	config.User = install.RunnerPrefix + j.request.Role
+	var customSettingNames []string
+	err = j.control.QueryRow(ctx, listCustomSettingsSQL).Scan(&customSettingNames)
+	if err != nil {
+		return err
+	}
 	connect := func(ctx context.Context) (*execution.Session, error) {
-		return execution.Connect(ctx, config, j.request.Role, ApplicationName)
+		worker, err := execution.Connect(ctx, config, j.request.Role, ApplicationName)
+		if err != nil {
+			return nil, err
+		}
+		return worker, j.pinSettings(ctx, worker, customSettingNames) // The caller stores worker, which close then ends.
 	}
 	j.workers = make([]*execution.Session, j.stager.Config.WorkerCount)
 	if j.workers[0], err = connect(ctx); err != nil {
@@ -225,71 +233,6 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 		})
 	}
 	return group.Wait()
-}
-
-// buildPlan makes the plan for the primary's schema, and sets j.dependencies.
-func (j *job) buildPlan(ctx context.Context, session *execution.Session) error {
-	evidence := j.request.Evidence
-	j.dependencies = execution.Dependencies{ObjectOIDs: slices.Clone(evidence.Dependencies.ObjectOIDs)}
-	// The objects are known only after planning, and their version must be read before it.
-	for objectCount := -1; objectCount != len(j.dependencies.ObjectOIDs); {
-		objectCount = len(j.dependencies.ObjectOIDs)
-		err := j.control.QueryRow(ctx, `SELECT pgland.get_object_version($1)`, j.dependencies.ObjectOIDs).Scan(&j.dependencies.ObjectVersion)
-		if err != nil {
-			return err
-		}
-		err = j.planOnce(ctx, session)
-		if err != nil {
-			return err
-		}
-		j.dependencies.ObjectOIDs = addDistinct(j.dependencies.ObjectOIDs, j.listObjectOIDs()...)
-	}
-	if !evidence.Shadow.IsCompared || j.expected.isOutdated {
-		j.startComparison()
-	}
-	return nil
-}
-
-func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
-	connection := session.GetConnection()
-	tables, err := catalog.Load(ctx, connection)
-	if err != nil {
-		return err
-	}
-	evidence := j.request.Evidence
-	program, err := execution.NewProgram(j.request.File, tables, evidence.BlindWrites)
-	if err != nil {
-		return err
-	}
-	now := j.progress.now
-	if !j.progress.isAdopted() {
-		err = connection.QueryRow(ctx, selectNowSQL).Scan(&now)
-	}
-	if err != nil {
-		return err
-	}
-	isCurrent, err := session.Matches(ctx, evidence.Dependencies)
-	if err != nil {
-		return err
-	}
-	expected := expectation{Evidence: evidence, writes: j.request.AuthorResult.Tables, isOutdated: !isCurrent, storesRows: j.request.AuthorResult.HasAllRows}
-	if !j.needsAllLeaves {
-		expected.accessedOIDs = evidence.AccessedTables
-	}
-	j.plan, err = newPlan(ctx, connection, program, expected, now, j.stager.Config)
-	return err
-}
-
-// bindScripts builds the job's SQL.
-func (j *job) bindScripts() {
-	j.scripts = nil
-	j.inPlaceScripts = nil
-	for _, u := range j.units {
-		j.scripts = append(j.scripts, j.newScript(u, j.id))
-	}
-	for _, added := range j.listInPlaceFragments() {
-		j.inPlaceScripts = append(j.inPlaceScripts, j.newInPlaceScript(added, j.id))
-	}
 }
 
 // waitForBlockers calls try until it names no blocker, or refuses the proposal. It waits

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/model"
 )
 
 const migratedSQL = `
@@ -186,4 +187,25 @@ func TestUnrelatedAlterTypeLocksNoTableOfAJob(t *testing.T) {
 	f.write(`SET lock_timeout = '5s'; ALTER TYPE color ADD VALUE 'green'; ALTER TYPE other ALTER ATTRIBUTE first TYPE bigint`)
 	require.NoError(t, dump.Close(t.Context()))
 	f.requireLanded(current)
+}
+
+// The rehearsal's analysis knows nothing of the trigger.
+func TestTriggerThatIsAddedDuringStagingIsHeldToTheOverwriteRule(t *testing.T) {
+	t.Parallel()
+	for assignment, isRefused := range map[string]bool{`NEW.status := ''open''`: true, `NEW.balance := NEW.balance + 1`: false} {
+		t.Run(assignment, func(t *testing.T) {
+			f := newFixture(t, "")
+			request := f.submit(`CREATE TEMP TABLE due AS SELECT id FROM accounts; UPDATE accounts SET points = points + 1 WHERE id IN (SELECT id FROM due)`)
+			f.write(`UPDATE accounts SET status = 'blocked', balance = 5 WHERE id = 77`)
+			current := f.stage(request)
+			f.write(`CREATE FUNCTION adjust() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + assignment + `; RETURN NEW; END';
+				CREATE TRIGGER adjust BEFORE UPDATE OF points ON accounts FOR EACH ROW EXECUTE FUNCTION adjust()`)
+			if isRefused {
+				f.requireRefused(current, model.ReasonOverwrite)
+				return
+			}
+			f.requireLanded(current)
+			assert.Equal(t, "(blocked,6,1)", f.queryText(`SELECT (status, balance, points) FROM accounts WHERE id = 77`))
+		})
+	}
 }

@@ -1,0 +1,81 @@
+package shadow
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/execution"
+)
+
+// buildPlan makes the plan for the primary's schema, and sets j.dependencies.
+func (j *job) buildPlan(ctx context.Context, session *execution.Session) error {
+	evidence := j.request.Evidence
+	j.dependencies = execution.Dependencies{ObjectOIDs: slices.Clone(evidence.Dependencies.ObjectOIDs)}
+	// The objects are known only after planning, and their version must be read before it.
+	for objectCount := -1; objectCount != len(j.dependencies.ObjectOIDs); {
+		objectCount = len(j.dependencies.ObjectOIDs)
+		err := j.control.QueryRow(ctx, `SELECT pgland.get_object_version($1)`, j.dependencies.ObjectOIDs).Scan(&j.dependencies.ObjectVersion)
+		if err != nil {
+			return err
+		}
+		err = j.planOnce(ctx, session)
+		if err != nil {
+			return err
+		}
+		j.dependencies.ObjectOIDs = addDistinct(j.dependencies.ObjectOIDs, j.listObjectOIDs()...)
+	}
+	if !evidence.Shadow.IsCompared || j.expected.isOutdated {
+		j.startComparison()
+	}
+	return nil
+}
+
+func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
+	connection := session.GetConnection()
+	tables, err := catalog.Load(ctx, connection)
+	if err != nil {
+		return err
+	}
+	evidence := j.request.Evidence
+	now := j.progress.now
+	if !j.progress.isAdopted() {
+		err = connection.QueryRow(ctx, selectNowSQL).Scan(&now)
+	}
+	if err != nil {
+		return err
+	}
+	isCurrent, err := session.Matches(ctx, evidence.Dependencies)
+	if err != nil {
+		return err
+	}
+	blindWrites := evidence.BlindWrites
+	if !isCurrent {
+		blindWrites, err = evidence.ReanalyzeBlindWrites(ctx, connection, j.request.File, tables)
+	}
+	if err != nil {
+		return err
+	}
+	program, err := execution.NewProgram(j.request.File, tables, blindWrites)
+	if err != nil {
+		return err
+	}
+	expected := expectation{Evidence: evidence, writes: j.request.AuthorResult.Tables, isOutdated: !isCurrent, storesRows: j.request.AuthorResult.HasAllRows}
+	if !j.needsAllLeaves {
+		expected.accessedOIDs = evidence.AccessedTables
+	}
+	j.plan, err = newPlan(ctx, connection, program, expected, now, j.stager.Config)
+	return err
+}
+
+// bindScripts builds the job's SQL.
+func (j *job) bindScripts() {
+	j.scripts = nil
+	j.inPlaceScripts = nil
+	for _, u := range j.units {
+		j.scripts = append(j.scripts, j.newScript(u, j.id))
+	}
+	for _, added := range j.listInPlaceFragments() {
+		j.inPlaceScripts = append(j.inPlaceScripts, j.newInPlaceScript(added, j.id))
+	}
+}

@@ -1,0 +1,60 @@
+package shadow_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const (
+	// The date is June 1 in UTC, and June 2 in Berlin.
+	setDateSQL    = `UPDATE accounts SET points = points + extract(day FROM timestamptz '2026-06-01 23:30Z' + id * interval '0')`
+	setBonusSQL   = `UPDATE accounts SET points = points + current_setting('app.bonus')::int`
+	listPointsSQL = `SELECT array_agg(DISTINCT points) FROM accounts`
+)
+
+func TestJobIsNotResumedUnderOtherSettings(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, "")
+	f.Exec(t, `ALTER ROLE app SET app.bonus = 1`)
+	request := f.submit(setBonusSQL)
+	request.AuthorResult.HasAllRows = false
+	current := f.stage(request)
+	stopped, stopServer := context.WithCancel(t.Context())
+	stopServer()
+	current.Close(stopped)
+	f.Exec(t, `ALTER ROLE app SET app.bonus = 2`)
+
+	f.requireLanded(f.newLanding(request))
+	assert.Equal(t, "{2}", f.queryText(listPointsSQL))
+}
+
+// The landing's session has the same settings as the first staging session had at its login.
+func TestReloadThatIsRevertedDuringStagingAffectsNoRow(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ source, originalValue, otherValue string }{
+		"timezone":  {setDateSQL, "UTC", "Europe/Berlin"},
+		"app.bonus": {setBonusSQL, "1", "2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, _ := startLeaderOfCluster(t, 0, "")
+			reloadSetting := func(value string) {
+				f.Exec(t, `ALTER SYSTEM SET `+name+` = '`+value+`'`)
+				f.Exec(t, `SELECT pg_reload_conf()`)
+				f.waitUntil(`current_setting('` + name + `', true) = '` + value + `'`)
+			}
+			reloadSetting(test.originalValue)
+			current := f.stage(f.submit(test.source))
+			reloadSetting(test.otherValue)
+			f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
+			_, err := current.Prepare(t.Context())
+			assert.NoError(t, err)
+			reloadSetting(test.originalValue)
+
+			f.requireLanded(current)
+			assert.Equal(t, "{1}", f.queryText(listPointsSQL))
+		})
+	}
+}
