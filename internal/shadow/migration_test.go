@@ -201,7 +201,8 @@ func TestTriggerThatIsAddedDuringStagingIsHeldToTheOverwriteRule(t *testing.T) {
 			f.write(`CREATE FUNCTION adjust() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + assignment + `; RETURN NEW; END';
 				CREATE TRIGGER adjust BEFORE UPDATE OF points ON accounts FOR EACH ROW EXECUTE FUNCTION adjust()`)
 			if isRefused {
-				f.requireRefused(current, model.ReasonOverwrite)
+				refusal, _ := f.requireRefused(current, model.ReasonOverwrite)
+				assert.Contains(t, refusal.Message, "status")
 				return
 			}
 			f.requireLanded(current)
