@@ -11,3 +11,13 @@ An independent model tester found it.
 **Cost.** An application's DDL log no longer has pgland's own DDL.
 
 **Test.** `internal/install/application_objects_test.go`, and `TestLandingFiresNoEventTriggerAsASuperuser` in `internal/shadow`.
+
+## Triggers on login
+
+**Symptom.** They still ran as the superuser for `doctor`, `token` and `policy`. The new test showed that they also ran as `pgland` in each session of a server, so the owner of the trigger's function could forge a token.
+
+**Fix.** Those commands send `event_triggers = off`, and `init` sets it for the role `pgland`. That hides the application's value from `doctor`, which now reads it from the configuration.
+
+**Cost.** A login log no longer has these logins. `doctor` checks `event_triggers` only after the installation, and takes an edit of a configuration file for applied before its reload.
+
+**Test.** `TestPrivilegedLoginsFireNoEventTriggerOfTheApplication`.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"time"
 
@@ -81,7 +82,11 @@ func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*co
 		config.RuntimeParams["default_transaction_read_only"] = "off"
 		// A revocation must survive a failover.
 		config.RuntimeParams["synchronous_commit"] = "on"
-		connection, err := pgx.ConnectConfig(command.Context(), config)
+		connection, err := primary.ConnectWithoutEventTriggers(func(parameters map[string]string) (*pgx.Conn, error) {
+			sessionConfig := config.Copy()
+			maps.Copy(sessionConfig.RuntimeParams, parameters)
+			return pgx.ConnectConfig(command.Context(), sessionConfig)
+		})
 		if err != nil {
 			return fmt.Errorf("connect to DATABASE_URL: %w", err)
 		}

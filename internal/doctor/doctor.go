@@ -60,7 +60,9 @@ type inspection struct {
 // problem of the cluster is a finding. An error means that it could not be
 // inspected.
 func Run(ctx context.Context, url string) ([]Finding, error) {
-	pool, err := primary.Connect(ctx, url, slog.New(slog.DiscardHandler))
+	pool, err := primary.ConnectWithoutEventTriggers(func(parameters map[string]string) (*primary.Pool, error) {
+		return primary.Connect(ctx, url, slog.New(slog.DiscardHandler), primary.WithParameters(parameters))
+	})
 	if errors.Is(err, postgres.ErrUnsupportedVersion) {
 		return []Finding{{Check: "version", Level: LevelError, Message: err.Error(), Fix: "Use PostgreSQL 17 or 18, or a release of pgland that supports this version."}}, nil
 	}
@@ -80,6 +82,7 @@ func Run(ctx context.Context, url string) ([]Finding, error) {
 		{"patroni", i.checkPatroni, false},
 		{"schema", i.checkSchema, false},
 		{"quorum", i.checkQuorum, false},
+		{"event_triggers", i.checkEventTriggerSetting, true},
 		{"event_triggers", i.checkEventTriggers, true},
 		{"publications", i.checkPublications, true},
 		{"tables", i.checkTables, true},

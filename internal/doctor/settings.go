@@ -31,8 +31,6 @@ var settingRules = []struct {
 		"A power loss can corrupt pages unless the file system writes them atomically. Run ALTER SYSTEM SET full_page_writes = on, then reload."},
 	{"max_slot_wal_keep_size", func(value string) bool { return value != "-1" }, LevelWarning,
 		"pgland limits its own slot, but any other slot can fill the disk. Run ALTER SYSTEM SET max_slot_wal_keep_size = '16GB', then reload."},
-	{"event_triggers", isEqualTo("on"), LevelError,
-		"Schema changes go unnoticed. Run ALTER SYSTEM RESET event_triggers, then reload."},
 	{"track_counts", isEqualTo("on"), LevelError,
 		"Autovacuum cannot clean pgland's tables. Run ALTER SYSTEM SET track_counts = on, then reload."},
 	{"autovacuum", isEqualTo("on"), LevelWarning,
@@ -51,6 +49,17 @@ func (i *inspection) checkSettings(ctx context.Context) error {
 		}
 		i.addResult(rule.name, rule.isValid(value), rule.level, fmt.Sprintf("%s is %s", rule.name, value), rule.fix)
 	}
+	return nil
+}
+
+// checkEventTriggerSetting reads the value that other sessions get, because this one overrides it.
+func (i *inspection) checkEventTriggerSetting(ctx context.Context) error {
+	var value string
+	if err := i.pool.QueryRow(ctx, `SELECT CASE WHEN pgland.has_event_triggers_by_default() THEN 'on' ELSE 'off' END`).Scan(&value); err != nil {
+		return err
+	}
+	i.addResult("event_triggers", value == "on", LevelError, "event_triggers is "+value,
+		"Schema changes go unnoticed. Run ALTER SYSTEM RESET event_triggers, then reload, and reset it for the database too.")
 	return nil
 }
 

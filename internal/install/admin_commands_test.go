@@ -8,6 +8,8 @@ import (
 
 	"github.com/pgland/pgland/internal/cli"
 	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/postgres"
 )
 
 func TestAdministrativeCommandsIgnoreTheDefaultSearchPath(t *testing.T) {
@@ -20,4 +22,23 @@ func TestAdministrativeCommandsIgnoreTheDefaultSearchPath(t *testing.T) {
 	t.Setenv("DATABASE_URL", database.AdminURL)
 	var output strings.Builder
 	assert.Zero(t, cli.Execute(t.Context(), []string{"policy", "show"}, strings.NewReader(""), &output, &output), output.String())
+}
+
+func TestPrivilegedLoginsFireNoEventTriggerOfTheApplication(t *testing.T) {
+	database := installtest.InstallInto(t, pgtest.NewCluster(t, 0, postgres.Settings{"fsync": "on"}).Primary.Database, `CREATE TABLE login_log (role_name name)`)
+	admin := database.Connect(t)
+	pgtest.Execute(t, admin, `GRANT INSERT ON login_log TO PUBLIC;
+		CREATE FUNCTION log_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.login_log VALUES (current_user); END';
+		ALTER FUNCTION log_login OWNER TO app;
+		CREATE EVENT TRIGGER log_login ON login EXECUTE FUNCTION log_login()`)
+	for _, url := range []string{database.AdminURL, database.ServiceURL} {
+		t.Setenv("DATABASE_URL", url)
+		for _, command := range []string{"doctor", "token list", "policy show"} {
+			var output strings.Builder
+			assert.Zero(t, cli.Execute(t.Context(), strings.Fields(command), strings.NewReader(""), &output, &output), output.String())
+			assert.Empty(t, pgtest.QueryValue[[]string](t, admin, `WITH logins AS (DELETE FROM login_log RETURNING *) SELECT array_agg(role_name) FROM logins`), command)
+		}
+	}
+	database.Connect(t)
+	assert.Equal(t, 1, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM login_log`), "another client's login")
 }

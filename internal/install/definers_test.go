@@ -52,7 +52,7 @@ var (
 	publicDefiners = strings.Fields(`
 		pgland.apply_privileged_setting pgland.can_read_many_images pgland.compute_settings_digest pgland.count_deferrable_writes
 		pgland.capture_row pgland.count_row_writes pgland.find_restore_cause pgland.has_serializable_default
-		pgland.get_database_identity pgland.get_object_version pgland.get_schema_version pgland.get_session_version pgland.has_landed
+		pgland.get_database_identity pgland.get_object_version pgland.get_schema_version pgland.get_session_version pgland.has_event_triggers_by_default pgland.has_landed
 		pgland.is_rehearsal pgland.list_function_commands pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
 		pgland.list_row_versions pgland.list_sequence_positions pgland.raise_violation pgland.read_images pgland.read_many_images
 		pgland.register_write pgland.report_keyless_write pgland.request_sequence_position pgland.request_trigger_round

@@ -33,16 +33,29 @@ BEGIN
   ORDER BY 1, argument_number DESC;
 END $$;
 
+-- Returns the configured value that a startup parameter or the login's own setting hides, or NULL if there is none.
+CREATE OR REPLACE FUNCTION pgland.get_configured_setting(setting_name text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN coalesce(
+    (SELECT value FROM pgland.list_login_settings() WHERE name = setting_name),
+    (SELECT value FROM pgland.list_command_line_settings() WHERE name = setting_name),
+    (SELECT setting FROM pg_file_settings WHERE lower(name COLLATE "C") = setting_name COLLATE "C" ORDER BY seqno DESC LIMIT 1));
+END $$;
+
 -- True if a login as the session's proposal role gets default_transaction_isolation = serializable.
 -- A runner overrides that setting at its login, which hides the server's value.
 CREATE OR REPLACE FUNCTION pgland.has_serializable_default() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN 'serializable' = lower(coalesce(
-    (SELECT value FROM pgland.list_login_settings() WHERE name = 'default_transaction_isolation'),
-    (SELECT value FROM pgland.list_command_line_settings() WHERE name = 'default_transaction_isolation'),
-    (SELECT setting FROM pg_file_settings WHERE lower(name COLLATE "C") = 'default_transaction_isolation' ORDER BY seqno DESC LIMIT 1),
-    '') COLLATE "C");
+  RETURN 'serializable' = lower(coalesce(pgland.get_configured_setting('default_transaction_isolation'), '') COLLATE "C");
+END $$;
+
+-- True if the application's sessions get event_triggers = on. pgland's privileged sessions override that setting.
+CREATE OR REPLACE FUNCTION pgland.has_event_triggers_by_default() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN coalesce(pgland.get_configured_setting('event_triggers')::boolean, true);
 END $$;
 
 -- True for a setting on which a landing's time limit, durability, privacy or audit depends.
