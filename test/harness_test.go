@@ -93,8 +93,11 @@ func newConfiguredHarness(t *testing.T, serverTOML string, failpoints ...string)
 func startHarness(t *testing.T, options devcluster.Options, serverTOML string, failpoints ...string) *harness {
 	t.Helper()
 	options.Partitionable = true
-	// One test needs a landing to commit after the standbys are cut off.
-	options.ServerTOML = "scheduler.max_replication_lag = '1h'\n" + serverTOML
+	options.ServerTOML = serverTOML
+	if !strings.Contains(serverTOML, "max_replication_lag") {
+		// One test needs a landing to commit after the standbys are cut off.
+		options.ServerTOML = "scheduler.max_replication_lag = '1h'\n" + serverTOML
+	}
 	options.Environment = longFenceEnvironment
 	cluster := devclustertest.Up(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*waitTimeout)

@@ -23,7 +23,10 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	}
 	isExclusive := closesGate || staged != nil
 	batch := &pgx.Batch{}
-	err := a.applySplitCommitDefect(ctx)
+	err := a.waitForReplication(ctx)
+	if err == nil {
+		err = a.applySplitCommitDefect(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -65,6 +68,16 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		return err
 	}
 	return a.commit(ctx)
+}
+
+// waitForReplication lets the standbys receive the WAL that the attempt has written so far.
+func (a *attempt) waitForReplication(ctx context.Context) error {
+	if a.lander.Load == nil {
+		return nil
+	}
+	ctx, stop := a.guard.WithInterrupt(ctx)
+	defer stop()
+	return a.lander.Load.WaitForReplication(ctx)
 }
 
 // isRelaxed reports whether only a customer's wait ends the fence. The normal deadline is
@@ -117,6 +130,12 @@ func (a *attempt) commit(ctx context.Context) error {
 	a.guard.SetActivity("committing")
 	if len(execution.ChunkEffects(a.listPendingEffects())) > len(a.result.Effects) {
 		if err := a.insertEffects(ctx); err != nil {
+			return err
+		}
+	}
+	// The majority can have been lost since the admission. The fence's deadline bounds the time from here to the commit.
+	if a.lander.Load != nil {
+		if err := a.lander.Load.CheckReplication(); err != nil {
 			return err
 		}
 	}

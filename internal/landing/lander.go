@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/fence"
+	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/seal"
@@ -21,6 +22,8 @@ type Options struct {
 	Index          *seal.Index
 	Clock          *TransactionClock
 	ValidateEffect func(model.Effect) error
+	// Load bounds the replication lag at each commit. It may be nil.
+	Load *load.Monitor
 }
 
 // Lander holds what the landings on one primary share. It is safe for

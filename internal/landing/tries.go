@@ -148,6 +148,9 @@ func (a *attempt) runEarlyParts(ctx context.Context) (err error) {
 }
 
 func (a *attempt) catchUpBeforePhase(ctx context.Context) error {
+	if err := a.waitForReplication(ctx); err != nil {
+		return err
+	}
 	a.executor.tracker.mutex.Lock()
 	defer a.executor.tracker.mutex.Unlock()
 	return a.catchUp(ctx, func(ctx context.Context) error { return a.lander.Index.WaitForFeed(ctx, a.early.since) })

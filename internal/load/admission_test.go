@@ -134,3 +134,17 @@ func TestLandingsWaitWhileTheStandbysAreSilent(t *testing.T) {
 	assert.Empty(t, findObstacle(SampleInterval, 70))
 	assert.Empty(t, findObstacle(2*primary.SilenceTimeout, 100))
 }
+
+func TestEvidenceOfAMajorityExpires(t *testing.T) {
+	var history History
+	addSamples := func(duration time.Duration, flushLSN, majorityLSN primary.LSN) error {
+		history.addSamples(Sample{Quorum: primary.Quorum{ClusterSize: 3, FlushLSN: flushLSN, MajorityLSN: majorityLSN}}, 0, duration)
+		return history.checkReplication(history.getLastSample().TakenAt, testLimits)
+	}
+	assert.NoError(t, addSamples(2*time.Second, 100, 100))
+	assert.ErrorIs(t, history.checkReplication(history.getLastSample().TakenAt.Add(2*time.Second), testLimits), ErrReplicationLag, "without new samples")
+	assert.NoError(t, addSamples(time.Second, 200, 100))
+	assert.ErrorIs(t, addSamples(SampleInterval, 300, 150), ErrReplicationLag, "standbys that advance, but lag")
+	assert.NoError(t, addSamples(SampleInterval, 400, 200))
+	assert.ErrorIs(t, addSamples(time.Second, 400, 0), ErrReplicationLag, "disconnected standbys")
+}

@@ -35,6 +35,8 @@ const (
 type History struct {
 	samples []Sample
 	delays  []time.Duration
+	// replicatedAt is the time of the newest sample whose WAL a majority has flushed.
+	replicatedAt time.Time
 	// diskStalledAt is when the kernel was last seen to delay writes to data files.
 	diskStalledAt time.Time
 	// At commitsStalledAt, commits had waited for ProcArrayLock for commitStall.
@@ -81,6 +83,7 @@ func (h *History) AddSample(sample Sample) {
 	}
 	h.samples = append(h.samples, sample)
 	h.samples = h.listRecentSamples(historyWindow)
+	h.recordReplication()
 	if h.recovery != nil && h.hasRecovered() {
 		h.recovery = nil
 	}

@@ -85,7 +85,11 @@ func (m *Monitor) FindObstacle(work Work) string {
 	if m.lastError != nil {
 		return m.lastError.Error()
 	}
-	return m.history.FindObstacle(work, m.limits)
+	obstacle := m.history.FindObstacle(work, m.limits)
+	if err := m.history.checkReplication(time.Now(), m.limits); obstacle == "" && err != nil {
+		return err.Error()
+	}
+	return obstacle
 }
 
 // FindLockingObstacle returns why an attempt that has started must not begin to lock now, or "".

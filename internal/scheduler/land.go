@@ -10,6 +10,7 @@ import (
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
@@ -166,6 +167,9 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		if ctx.Err() != nil || errors.Is(err, store.ErrLeaseLost) {
 			return err
 		}
+		if errors.Is(err, load.ErrReplicationLag) {
+			continue // waitForTurn reports the cause. That wait is no contention.
+		}
 		if sqlstate.GetCode(err) == sqlstate.Paused {
 			err = j.waitForResume(ctx, current)
 			if err != nil {
@@ -312,7 +316,6 @@ func (j *landingJob) confirm(ctx context.Context) error {
 	}
 	failpoint.Inject("landing_after_confirm")
 	j.WakeOutbox()
-	j.metrics.verdicts.WithLabelValues("landed").Inc()
 	j.metrics.landingSeconds.Observe(time.Since(j.requestedAt).Seconds())
 	j.Logger.Info("proposal landed", "proposal", j.ProposalID)
 	return nil

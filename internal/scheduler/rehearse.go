@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"github.com/pgland/pgland/internal/branch"
+	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/failpoint"
@@ -77,11 +78,13 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 	}
 }
 
+var errDataTooOld = fmt.Errorf("the branch's data is more than %s old", hostapi.MaxDataAge)
+
 // rehearseOnEarliestBranch tries old data first, if that is allowed. Only a
 // branch that includes the submission can refuse a proposal.
 func (s *Scheduler) rehearseOnEarliestBranch(ctx context.Context, job store.Job) (store.Update, error) {
 	if s.Config.AllowsOldData && job.RehearsalCount == 0 {
-		lsn, schemaVersion, err := s.Store.GetAuthorPosition(ctx, job.Submitter)
+		lsn, schemaVersion, now, err := s.Store.GetAuthorPosition(ctx, job.Submitter)
 		if err != nil {
 			return store.Update{}, err
 		}
@@ -90,17 +93,17 @@ func (s *Scheduler) rehearseOnEarliestBranch(ctx context.Context, job store.Job)
 		}
 		relaxed := job
 		relaxed.MinLSN = lsn
-		update, err := s.rehearseOnce(ctx, relaxed, schemaVersion)
-		if _, isRefusal := errors.AsType[*model.Refusal](err); !isRefusal && update.Refusal == nil && !errors.Is(err, execution.ErrSchemaChanged) {
+		update, err := s.rehearseOnce(ctx, relaxed, schemaVersion, now.Add(-hostapi.MaxDataAge))
+		if _, isRefusal := errors.AsType[*model.Refusal](err); !isRefusal && update.Refusal == nil && !errors.Is(err, execution.ErrSchemaChanged) && !errors.Is(err, errDataTooOld) {
 			return update, err
 		}
 	}
-	return s.rehearseOnce(ctx, job, 0)
+	return s.rehearseOnce(ctx, job, 0, time.Time{})
 }
 
 // rehearseOnce returns the update that records a rehearsal on a new branch, or
-// execution.ErrSchemaChanged if that branch precedes minSchemaVersion.
-func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVersion int64) (store.Update, error) {
+// execution.ErrSchemaChanged if that branch precedes minSchemaVersion, or errDataTooOld if it precedes minDataTime.
+func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVersion int64, minDataTime time.Time) (store.Update, error) {
 	startedAt := time.Now()
 	file, err := parseSource(job.Source)
 	if err != nil {
@@ -113,6 +116,10 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	s.metrics.branchSeconds.Observe(time.Since(startedAt).Seconds())
 	defer func() { go s.closeBranch(context.WithoutCancel(ctx), opened) }()
 
+	// A host measures the age from the end of its own WAL, which can lag.
+	if opened.Point.Time.Before(minDataTime) {
+		return store.Update{}, errDataTooOld
+	}
 	if file.Drift.None && len(appliedIDs) > 0 {
 		return store.Update{}, newDriftNoneRefusal(job.AfterID)
 	}

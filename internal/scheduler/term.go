@@ -57,7 +57,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		watches: newWatchRegistry(s.Store, s.index), admission: &admissionQueue[*footprint.Footprint]{capacity: s.Config.MaxLandings},
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
-	t.lander = landing.NewLander(landing.Options{Fences: t.fences, Pool: s.Pool, Index: s.index, Clock: &s.clock, ValidateEffect: s.Effects.ValidateEffect})
+	t.lander = landing.NewLander(landing.Options{Fences: t.fences, Pool: s.Pool, Index: s.index, Clock: &s.clock, ValidateEffect: s.Effects.ValidateEffect, Load: s.load})
 	t.stager = shadow.Start(ctx, shadow.Options{
 		Config: s.Config.Shadow, Compare: s.compareShadow, Pool: s.Pool, Lander: t.lander, Load: s.load, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger,
 	})
@@ -140,7 +140,6 @@ func (t *term) maintain(ctx context.Context) error {
 		return err
 	}
 	for _, id := range expiredIDs {
-		t.metrics.verdicts.WithLabelValues("expired").Inc()
 		t.Logger.Info("proposal refused", "proposal", id, "reason", "expired")
 	}
 	return errors.Join(t.Store.DeleteGarbage(ctx), t.Store.ExpireValues(ctx, t.Config.ValueRetention.Duration()))

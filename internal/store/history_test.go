@@ -109,7 +109,7 @@ var operations = []struct {
 	}},
 	{"expire_values", func(ctx context.Context, h *history) error { return h.ExpireValues(ctx, time.Hour) }},
 	{"author_position", func(ctx context.Context, h *history) error {
-		_, _, err := h.GetAuthorPosition(ctx, "author1")
+		_, _, _, err := h.GetAuthorPosition(ctx, "author1")
 		return err
 	}},
 	{"audit_and_fences", func(ctx context.Context, h *history) error {

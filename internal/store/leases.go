@@ -110,10 +110,12 @@ func (s *Store) ReleaseLeases(ctx context.Context, leases []Lease) error {
 
 // GetAuthorPosition returns a position of the log that includes every reported
 // landing of submitter, and the current schema version.
-func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn string, schemaVersion int64, err error) {
+// now is the primary's time.
+func (s *Store) GetAuthorPosition(ctx context.Context, submitter string) (lsn string, schemaVersion int64, now time.Time, err error) {
 	err = s.pool.QueryRow(ctx, `
-		SELECT coalesce(max(landed_lsn), '0/0')::text, pgland.count_schema_changes() FROM pgland.proposals WHERE submitter = $1`, submitter).Scan(&lsn, &schemaVersion)
-	return lsn, schemaVersion, err
+		SELECT coalesce(max(landed_lsn), '0/0')::text, pgland.count_schema_changes(), now() FROM pgland.proposals WHERE submitter = $1`,
+		submitter).Scan(&lsn, &schemaVersion, &now)
+	return lsn, schemaVersion, now, err
 }
 
 // ClearOldestRunningXID empties [Job.OldestRunningXID] of a proposal whose first rehearsal may miss writes from before its submission.

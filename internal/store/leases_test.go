@@ -30,7 +30,7 @@ func TestProposalIsClaimedWhileASchemaTriggerIsDisabled(t *testing.T) {
 	jobs, err := proposals.ClaimRehearsals(t.Context(), "server", nil, 1, time.Hour)
 	require.NoError(t, err)
 	require.Len(t, jobs, 1)
-	_, schemaVersion, err := proposals.GetAuthorPosition(t.Context(), "test")
+	_, schemaVersion, _, err := proposals.GetAuthorPosition(t.Context(), "test")
 	require.NoError(t, err)
 	require.Equal(t, schemaVersion, jobs[0].SchemaVersion)
 }

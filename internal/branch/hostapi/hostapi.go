@@ -28,6 +28,10 @@ import (
 // UpgradeProtocol is the value of the Upgrade header of a tunnel.
 const UpgradeProtocol = "postgresql"
 
+// MaxDataAge is the greatest age of the data with which a request is served.
+// It leaves time to start a server within 30 s.
+const MaxDataAge = 25 * time.Second
+
 const (
 	dialTimeout      = 5 * time.Second
 	maxResponseBytes = 1 << 20

@@ -7,15 +7,13 @@ import (
 	"net"
 	"time"
 
+	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
 	"github.com/pgland/pgland/model"
 )
 
 const (
-	// maxDataAge is the greatest age of the data with which a request is served.
-	// It leaves time to start a server within 30 s.
-	maxDataAge = 25 * time.Second
 	// walWaitTimeout is how long a request waits for its minimum LSN to arrive.
 	walWaitTimeout = 5 * time.Second
 	// The next spare is ready sooner than a clone replays more than this.
@@ -102,7 +100,7 @@ func (q Requirement) Expired() <-chan struct{} { return q.follower.lifetime.Done
 
 // IsMetAt reports whether the data at position, on the current history, is recent enough.
 func (q Requirement) IsMetAt(position wal.Position) bool {
-	return position.LSN >= q.end.LSN || (position.LSN >= q.minLSN && q.end.Time.Sub(position.Time) < maxDataAge)
+	return position.LSN >= q.end.LSN || (position.LSN >= q.minLSN && q.end.Time.Sub(position.Time) < hostapi.MaxDataAge)
 }
 
 // IsMetBy reports whether clone can serve the request.

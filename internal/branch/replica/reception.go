@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
 	"github.com/pgland/pgland/internal/clock"
@@ -106,7 +107,7 @@ func (f *follower) isLogTooLarge() bool {
 // can serve a request, so that another host should. Plain copies rely on spares.
 func (f *follower) isFarBehind(snapshotTime time.Time) bool {
 	end, _ := f.log.GetEnd()
-	return f.options.Storage.GetKind() != storage.Copy && f.getBacklogBytes() > maxStepBytes && end.Time.Sub(snapshotTime) > maxDataAge
+	return f.options.Storage.GetKind() != storage.Copy && f.getBacklogBytes() > maxStepBytes && end.Time.Sub(snapshotTime) > hostapi.MaxDataAge
 }
 
 func (f *follower) shouldPause() bool {
