@@ -292,3 +292,25 @@ func TestServerWithAnOlderHistoryDistrustsARevertedDisk(t *testing.T) {
 	require.NoError(t, err, "the known failure is gone: require install.ErrRestored here")
 	t.Skip("expected failure: the server uses the restored database")
 }
+
+func TestStandbysAheadOfARevertedPrimaryAreNoMajority(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 1)
+	// A standby can reconnect only within the primary's present WAL segment.
+	f.Primary.Exec(t, `SELECT pg_switch_wal()`)
+	revert := f.takeDiskSnapshot()
+	f.Primary.Exec(t, `SELECT pg_logical_emit_message(true, 'test', repeat('x', 4 << 20))`)
+	standby := f.Standbys[0].Connect(t)
+	endLSN := pgtest.QueryValue[string](t, f.Primary.Connect(t), `SELECT pg_current_wal_flush_lsn()::text`)
+	require.Eventually(t, func() bool {
+		return pgtest.QueryValue[bool](t, standby, `SELECT pg_last_wal_replay_lsn() >= $1`, endLSN)
+	}, waitTimeout, pollInterval)
+	revert()
+
+	admin := f.Primary.Connect(t)
+	require.Eventually(t, func() bool {
+		return pgtest.QueryValue[bool](t, admin, `SELECT EXISTS (SELECT FROM pg_stat_replication WHERE replay_lsn > pg_current_wal_flush_lsn())`)
+	}, waitTimeout, pollInterval)
+	_, err := connectPool(t, f.URL).CheckQuorum(t.Context())
+	assert.ErrorIs(t, err, primary.ErrNoQuorum)
+}

@@ -27,7 +27,8 @@ const quorumQuery = `SELECT (SELECT cluster_size FROM pgland.settings), ` + repl
 // without a replay position only archives WAL (pg_receivewal, pg_basebackup).
 // Senders that share a name count once: one of them can be a dead connection
 // of the same node. A standby that has diverged reports a position on its own
-// timeline, so it counts only for what it was sent.
+// timeline, so it counts only for what it was sent, and not at all while it is ahead of the primary:
+// it will never replay the WAL before that position.
 const replicationColumns = `
        current_setting('synchronous_standby_names'),
        lower(current_setting('cluster_name')),
@@ -39,7 +40,7 @@ const replicationColumns = `
                      coalesce(extract(epoch FROM sender.flush_lag) * 1e9, 0)::bigint AS "FlushLag"
               FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
               WHERE activity.datid IS NULL
-                AND sender.flush_lsn IS NOT NULL AND sender.replay_lsn IS NOT NULL
+                AND sender.flush_lsn IS NOT NULL AND sender.replay_lsn <= pg_current_wal_flush_lsn()
                 AND NOT starts_with(lower(activity.application_name), '` + applicationNamePrefix + `')
               ORDER BY 1, 2 DESC) AS standby)`
 
