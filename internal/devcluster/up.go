@@ -156,7 +156,10 @@ func (c *Cluster) start(ctx context.Context) error {
 		}
 	}
 	c.logger.Info("starting pgland", "servers", len(c.Servers), "branch_hosts", len(c.BranchHosts))
-	if err := c.startAll(ctx, slices.Concat([]*Process{c.Receiver}, c.NodeAgents, c.BranchHosts, c.Servers)); err != nil {
+	stopCheckpoints := c.startBackupCheckpoints(ctx)
+	err := c.startAll(ctx, slices.Concat([]*Process{c.Receiver}, c.NodeAgents, c.BranchHosts, c.Servers))
+	stopCheckpoints()
+	if err != nil {
 		return err
 	}
 	if c.network != nil && c.network.err != nil {

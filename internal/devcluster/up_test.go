@@ -4,19 +4,24 @@ import (
 	"context"
 	"encoding/json"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/devcluster/devclustertest"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/process"
 	"github.com/pgland/pgland/model"
 )
@@ -193,4 +198,40 @@ func TestBranchHostRestartsWithAnOldOrEmptyDisk(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, model.StateLanded, proposal.State)
 	}
+}
+
+func TestUpDoesNotWaitForASpreadCheckpoint(t *testing.T) {
+	t.Parallel()
+	options := newDatabaseOptions(t)
+	options.NodeCount = 1
+	// A spread checkpoint then writes one buffer in 0.1 s.
+	maps.Copy(options.Settings, postgres.Settings{"checkpoint_timeout": "1d", "max_wal_size": "100GB", "shared_buffers": "64MB"})
+	directory := pgtest.NewDirectory(t)
+	cluster, err := devcluster.Up(t.Context(), directory, options)
+	require.NoError(t, err)
+	url := cluster.GetDatabaseURL()
+	execute(t, url, `CREATE TABLE items (note text); INSERT INTO items SELECT repeat('x', 1000) FROM generate_series(1, 30000)`)
+	require.NoError(t, cluster.Down(t.Context()))
+
+	// The writer makes the primary look busy to the new branch host, from the node's start on.
+	writerContext, stopWriter := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	defer func() { stopWriter(); writer.Wait() }()
+	writer.Go(func() {
+		for ; writerContext.Err() == nil; time.Sleep(waitInterval) {
+			if connection, err := pgx.Connect(writerContext, url); err == nil {
+				_, err = connection.Exec(writerContext, `UPDATE items SET note = note`)
+				for hasBackup := false; err == nil && !hasBackup; {
+					err = connection.QueryRow(writerContext, `SELECT EXISTS (SELECT FROM pg_stat_progress_basebackup)
+						FROM pg_logical_emit_message(true, 'test', repeat('x', 400000)), pg_sleep(0.05)`).Scan(&hasBackup)
+				}
+				_ = connection.Close(t.Context())
+				return
+			}
+		}
+	})
+	options.BranchHostCount = 1
+	cluster, err = devcluster.Up(newContext(t), directory, options)
+	require.NoError(t, err)
+	require.NoError(t, cluster.Destroy(t.Context()))
 }
