@@ -90,8 +90,9 @@ func SetPolicy(ctx context.Context, connection *pgx.Conn, change Change) error {
 		return err
 	}
 	err := pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error {
-		// Concurrent changes would otherwise merge their rules.
-		if _, err := transaction.Exec(ctx, `LOCK TABLE pgland.approval_rules IN SHARE ROW EXCLUSIVE MODE`); err != nil {
+		// Concurrent changes would otherwise merge their rules. A lock on a table would wait
+		// for a member of the schema dump role, which can lock tables but no row.
+		if _, err := transaction.Exec(ctx, `SELECT FROM pgland.settings FOR NO KEY UPDATE`); err != nil {
 			return err
 		}
 		if change.Rules != nil {

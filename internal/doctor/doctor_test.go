@@ -97,6 +97,9 @@ func TestDamagedInstallation(t *testing.T) {
 		{"owner", `CREATE ROLE former_superuser SUPERUSER; ALTER EVENT TRIGGER pgland_ddl_end OWNER TO former_superuser; ALTER ROLE former_superuser NOSUPERUSER`, "former_superuser", true},
 		{"commit_gate", `ALTER TABLE pgland.commit_tickets DISABLE TRIGGER ALL`, "pgland_pass_gate", true},
 		{"publications", `ALTER PUBLICATION pgland_keyed SET (publish = 'insert')`, "pgland_keyed", false},
+		{"system_views", `REVOKE SELECT ON pg_settings FROM PUBLIC; GRANT SELECT ON pg_settings TO app`, "pg_settings (pgland)", false},
+		{"system_views", `REVOKE SELECT ON pg_settings FROM PUBLIC; GRANT SELECT ON pg_settings TO pgland`, "pg_settings (app)", false},
+		{"event_triggers", `DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET event_triggers = no', current_database()); END $$`, "event_triggers is off", false},
 		{"schema", `INSERT INTO pgland.migrations VALUES (1000)`, "has version 1000", false},
 		{"proposal_roles", `DELETE FROM pgland.roles`, "none is registered", true},
 	} {

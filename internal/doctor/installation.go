@@ -153,6 +153,16 @@ func (i *inspection) checkServiceRole(ctx context.Context) error {
 		problem: "the role pgland lacks",
 		success: "the role pgland has its privileges",
 		fix:     "Run ALTER ROLE pgland LOGIN REPLICATION VALID UNTIL 'infinity'; GRANT pg_read_all_stats TO pgland; then run pgland init.",
+	}, objectRule{
+		check: "system_views", level: LevelError,
+		query: `SELECT format('%s (%I)', view_name, rolname)
+		        FROM (SELECT unnest('{pg_settings, pg_roles}'::text[]), 'pgland'::name UNION ALL SELECT 'pg_settings', role_name FROM pgland.roles) AS needed (view_name, role_name)
+		        JOIN pg_roles r ON rolname = role_name
+		        WHERE NOT has_table_privilege(r.oid, view_name, 'SELECT')
+		           OR view_name = 'pg_settings' AND NOT has_function_privilege(r.oid, 'pg_show_all_settings()', 'EXECUTE') ORDER BY 1`,
+		problem: "branch hosts or proposals fail, because roles cannot read system views",
+		success: "pgland and the registered roles can read the system views that they need",
+		fix:     "Grant SELECT on each view to the role that is named, and for pg_settings also EXECUTE on the function pg_show_all_settings.",
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/approval"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
@@ -123,6 +124,13 @@ func TestOwnerWithForcedRowSecurityDumpsTheSchema(t *testing.T) {
 			assert.Equal(t, "42501", sqlstate.GetCode(err), "%s: %v", fmt.Sprintf(format, table), err)
 		}
 	}
+
+	// INSERT permits this lock, for which no change of the policy may wait.
+	pgtest.Execute(t, owner, `BEGIN; LOCK pgland.approval_rules, pgland.approval_policy, pgland.settings IN ROW EXCLUSIVE MODE`)
+	admin := database.Connect(t)
+	pgtest.Execute(t, admin, `SET lock_timeout = '1s'`)
+	assert.NoError(t, approval.SetPolicy(t.Context(), admin, approval.Change{IsRequired: new(true)}))
+	pgtest.Execute(t, owner, `ROLLBACK`)
 
 	database.Exec(t, `CREATE TABLE secrets (id int)`)
 	database.Install(t)

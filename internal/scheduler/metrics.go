@@ -22,7 +22,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	wideBuckets := prometheus.ExponentialBuckets(0.005, 2, 20)
 	return &metrics{
 		isLeader:         factory.NewGauge(prometheus.GaugeOpts{Name: "pgland_leader", Help: "1 if this server is the leader."}),
-		verdicts:         newCounter("pgland_verdicts_total", "Verdicts that this server's scheduler reached: landed, or the reason of a refusal."),
+		verdicts:         newCounter("pgland_verdicts_total", "Verdicts that this server confirmed: landed, or the reason of a refusal."),
 		seals:            newCounter("pgland_seals_total", "Seals of rehearsals."),
 		attempts:         newCounter("pgland_landing_attempts_total", "Landing attempts."),
 		branchSeconds:    newHistogram("pgland_branch_wait_seconds", "Time from requesting a branch to having it.", wideBuckets),

@@ -76,6 +76,7 @@ type Scheduler struct {
 // New returns a Scheduler that is not yet running.
 func New(options Options) *Scheduler {
 	scheduler := &Scheduler{Options: options, serverID: rand.Text(), metrics: newMetrics(options.Registerer)}
+	options.Store.OnVerdict = func(outcome string) { scheduler.metrics.verdicts.WithLabelValues(outcome).Inc() }
 	scheduler.index = seal.NewIndex(seal.Options{})
 	scheduler.feed = changefeed.New(options.Pool, scheduler.index, changefeed.Config{ReceiveBufferBytes: options.Config.FeedBufferKilobytes << 10}, options.Logger, options.Registerer)
 	scheduler.index.SetFeed(scheduler.feed)

@@ -152,7 +152,6 @@ func (s *Scheduler) saveOutcome(ctx context.Context, lease store.Lease, update s
 		}
 	}
 	if update.Refusal != nil {
-		s.metrics.verdicts.WithLabelValues(string(update.Refusal.Reason)).Inc()
 		s.Logger.Info("proposal refused", "proposal", lease.ProposalID, "reason", update.Refusal.Reason)
 	}
 	_, err := s.Store.Confirm(ctx, lease.ProposalID)

@@ -80,10 +80,18 @@ func (s *Store) confirmRecords(ctx context.Context, expectsRecords bool, verdict
 	batch := newWrite()
 	batch.Queue(`UPDATE pgland.proposals SET version = version + 1, landed_lsn = CASE state WHEN 'landed' THEN pg_current_wal_insert_lsn() END
 		WHERE id = ANY (ARRAY(SELECT id FROM pgland.proposals WHERE id = ANY ($1) ORDER BY id FOR NO KEY UPDATE))`, ids)
-	batch.Queue(`UPDATE pgland.verdicts SET confirmed = true WHERE proposal_id = ANY ($1) AND NOT confirmed`, verdictIDs)
+	var outcomes []string
+	batch.Queue(`UPDATE pgland.verdicts SET confirmed = true WHERE proposal_id = ANY ($1) AND NOT confirmed
+		RETURNING coalesce(refusal ->> 'reason', state)`, verdictIDs).Query(collectInto(&outcomes, pgx.RowTo[string]))
 	if len(rehearsalIDs) > 0 {
 		batch.Queue(`UPDATE pgland.rehearsals SET confirmed = true
 			WHERE NOT confirmed AND (proposal_id, number) IN (SELECT * FROM unnest($1::text[], $2::int[]))`, rehearsalIDs, rehearsalNumbers)
 	}
-	return len(verdictIDs) > 0, s.sendWrite(ctx, connection, batch, ids...)
+	err = s.sendWrite(ctx, connection, batch, ids...)
+	if err == nil && s.OnVerdict != nil {
+		for _, outcome := range outcomes {
+			s.OnVerdict(outcome)
+		}
+	}
+	return len(verdictIDs) > 0, err
 }

@@ -72,6 +72,8 @@ func (s *Store) Forget(ctx context.Context, id, principal string) (model.Proposa
 	batch := newWrite()
 	batch.Queue(`UPDATE pgland.proposals SET forgotten_by = $2, encrypted_source = '' WHERE id = $1 AND forgotten_by IS NULL`, id, principal)
 	batch.Queue(`SELECT pgland.remove_row_values(`+withPartIDs+`)`, id)
+	batch.Queue(`DELETE FROM pgland.captured_rows WHERE transaction_id = ANY (ARRAY(
+		SELECT transaction_id FROM pgland.verdicts WHERE proposal_id = ANY (`+withPartIDs+`)))`, id)
 	for hasMoreEffects := true; hasMoreEffects; batch = newWrite() {
 		queueEffectRemoval(batch, `proposal_id = ANY (`+withPartIDs+`)`, id).Exec(func(tag pgconn.CommandTag) error {
 			hasMoreEffects = tag.RowsAffected() == removalEffectCount

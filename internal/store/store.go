@@ -42,6 +42,10 @@ const openStates = `('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing')`
 
 // Store is safe for concurrent use.
 type Store struct {
+	// OnVerdict, if set before the first use, is called for each verdict that this Store
+	// confirms, with "landed" or the reason of the refusal.
+	OnVerdict func(outcome string)
+
 	heartbeats heartbeatHistory
 	pool       *primary.Pool
 	logger     *slog.Logger
