@@ -17,6 +17,7 @@ That is evidence only if data can flow into the value. A further pass of the ana
 it passes if it is none of the constants, or if it adds the same amount as in the rehearsal.
 
 For code that the analysis cannot see, the rehearsal's trace has the literals of each `SET` clause. The constants among which the visible code selects count there too.
+Such code can compute with them, so any value that it assigns from a variable counts as a constant then. It also does if no query of the statement returns a value from a table.
 
 ## Failed attempts
 
@@ -36,7 +37,7 @@ Beside a constant that the analysis cannot list, such as an interval or a functi
 That includes an array or a `bytea` literal. A relative result within a day of a date literal counts as that literal. These false refusals are open.
 A trigger that selects a status among constants is refused if a customer changed that status and the landing changes it again.
 
-The bug remains if code that the analysis cannot see computes with the selected constant, and passes the result on in a variable.
+The bug remains if that code itself selects the constant, in a statement that also fetches a value. The trace has no PL/pgSQL expressions, so that cannot be told from a recomputed total.
 
 ## Test
 

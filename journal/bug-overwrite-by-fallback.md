@@ -4,16 +4,19 @@ Found by an independent model tester.
 
 ## How it showed
 
-`SET balance = (SELECT coalesce(max(amount), 105) FROM corrections)` over no rows replaced a deposit.
+`SET balance = (SELECT coalesce(max(amount), 105) FROM corrections)` over no rows replaced a deposit. Another tester did the same with `105 + count(*)` and `concat('none', max(x))`.
 
 ## Cause
 
-`COALESCE` counted as current data if its first argument did.
+`COALESCE` counted as current data if its first argument did, and an operator or a function if any operand did.
 
 ## Fix
 
 All arguments must be current, unless the last is an empty value for a column or a sum. If the others are literals, only the rows that get one of them are compared.
 The same holds for `CASE`, `GREATEST` and `LEAST`.
+
+Each value now also records what it is if a query finds no row: still data, `NULL`, or empty. Only an operation that keeps it `NULL` or empty keeps the exemption.
+A sum of a literal and such a zero is compared only in the rows that get the literal.
 
 ## Failed attempts
 
@@ -24,8 +27,8 @@ None.
 The rows of such a statement are sent to the server, and those with the fallback count towards the limit of 2 million. All do if the fallback is an operand,
 or has a type whose output is unknown, such as an interval. A row that a customer inserted is refused if the fallback changes it. The time is not measured.
 
-An independent model tester found that `105 + count(*)` and `concat('none', max(x))` over no rows still count as current data. No fix has been tried.
+A text or a JSON object that is built from literals and aggregates is compared in all rows, so it is refused if it changes a row that a customer inserted.
 
 ## Test
 
-`TestOverwriteRuleCoversFallbacks` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining cases.
+`TestOverwriteRuleCoversFallbacks` and `TestOverwriteRuleCoversConstantsBesideNoRows` in internal/execution.

@@ -19,7 +19,7 @@ The original value is recorded before the addition of anything but a literal.
 ## Failed attempts
 
 An independent model tester lost a deposit with the first version: a constant reached a generated column, or another table by `ON UPDATE CASCADE`, and a function copied it from there.
-Such columns now count as holding the constant, as do those of `SET NULL` and `SET DEFAULT`.
+Such columns now count as holding the constant, as do those of `SET NULL` and `SET DEFAULT`. Another tester showed the same through an inheritance parent, which now has the constants of its children.
 
 ## Cost
 

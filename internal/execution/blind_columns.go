@@ -25,6 +25,8 @@ type blindColumn struct {
 	literals      literalSet
 	// fallbacks is set if every other new value follows from current data.
 	fallbacks literalSet
+	// transferNumber is that of a write without IsTransferTarget, or 0.
+	transferNumber int
 }
 
 // relativeEvidence says how a write that can be a constant is told from a relative one.
@@ -136,6 +138,9 @@ func listBlindColumns(program *Program, root *catalog.Table, statementIndex int)
 
 func (c *blindColumn) addWrite(write BlindWrite) {
 	c.kind = max(c.kind, write.Kind)
+	if write.TransferNumber != 0 && !write.IsTransferTarget {
+		c.transferNumber = write.TransferNumber
+	}
 	if write.IsOtherwiseCurrent {
 		c.fallbacks = c.fallbacks.add(write.Literals)
 	}

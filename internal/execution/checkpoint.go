@@ -58,11 +58,12 @@ func (t *Transaction) Restore(checkpoint *Checkpoint) {
 
 func (r *ImageRecorder) clone() *ImageRecorder {
 	copied := *r
+	copied.completedTransfers = maps.Clone(r.completedTransfers)
 	copied.Images = cloneValues(r.Images, func(images *TableImages) *TableImages {
 		return &TableImages{
 			IsReadable: images.IsReadable, Key: images.Key, Formats: maps.Clone(images.Formats), Columns: slices.Clip(images.Columns), Rows: cloneValues(images.Rows, slices.Clip),
 			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites), unchangedKeys: maps.Clone(images.unchangedKeys),
-			evidence: images.evidence,
+			evidence: images.evidence, transferNumbers: maps.Clone(images.transferNumbers), completedTransfers: copied.completedTransfers,
 		}
 	})
 	copied.lineage = r.lineage.clone()

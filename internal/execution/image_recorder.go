@@ -54,6 +54,9 @@ type ImageRecorder struct {
 	hasDroppedDeletes   map[uint32]bool
 	lastDeletes         map[writeSource]*replacedRow
 	rowCount, byteCount int
+	transferTargets     map[transferSource][]transferTarget
+	// completedTransfers is by BlindWrite.TransferNumber. Each of Images refers to it.
+	completedTransfers map[int]bool
 }
 
 // replacedRow is the old version of an update or a delete. It is immutable.
@@ -80,6 +83,7 @@ func NewImageRecorder(program *Program) *ImageRecorder {
 		Images: BeforeImages{}, program: program, columns: map[writeSource][]blindColumn{},
 		lineage: newRowLineage(), deletedRows: map[rowKey]*replacedRow{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]*replacedRow{},
 		inexactDeletes: map[rowKey][]*replacedRow{}, unchangedRows: map[rowKey]bool{},
+		transferTargets: indexTransferTargets(program), completedTransfers: map[int]bool{},
 	}
 }
 
@@ -96,6 +100,9 @@ func (r *ImageRecorder) listColumns(source writeSource) []blindColumn {
 // Record adds the next write. isReadable says whether a refusal may show its values.
 func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 	root := r.program.Catalog.GetTable(write.Table.RootOID)
+	if err := r.recordTransfers(root, write); err != nil {
+		return err
+	}
 	source := writeSource{write.StatementIndex, root.OID}
 	isBlind := len(r.listColumns(source)) > 0
 	lastDelete := r.lastDeletes[source]
@@ -266,7 +273,7 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 	images := r.Images[root.QualifiedName]
 	if images == nil {
 		images = &TableImages{IsReadable: isReadable, Key: root.Key, Formats: map[string]string{}, Rows: map[string][]byte{}, unchangedKeys: map[string]bool{}}
-		images.evidence = mergeRelativeEvidence(r.program, root)
+		images.evidence, images.transferNumbers, images.completedTransfers = mergeRelativeEvidence(r.program, root), map[rowColumn]int{}, r.completedTransfers
 		r.Images[root.QualifiedName] = images
 	}
 	data, isRecorded := images.Rows[key]
@@ -287,6 +294,7 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 		if column.kind == footprint.BlindPreceding && (len(images.Rows) >= maxPrecedingRows || r.byteCount >= maxPrecedingBytes) {
 			continue
 		}
+		images.recordTransferNumber(key, column)
 		data = images.appendWrite(data, column, columnWrite{
 			kind: column.kind, isOriginal: replaced.IsOriginal, before: newImageValue(before[column.name]), after: newImageValue(after[column.name]),
 		})
@@ -328,7 +336,7 @@ func (r *ImageRecorder) startBatch() []any {
 	for _, write := range r.program.BlindWrites {
 		switch index := int32(write.StatementIndex); {
 		case write.Kind == footprint.BlindExempt:
-		case write.Kind == footprint.BlindPreceding:
+		case write.Kind == footprint.BlindPreceding && !write.IsTransferTarget:
 			precedingStatements = append(precedingStatements, index)
 		case index == footprint.InTrigger:
 			isReached[write.Table], isReachedInTrigger[write.Table] = true, true

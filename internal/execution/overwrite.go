@@ -49,6 +49,7 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 		t.overwrites = map[string]overwrite{}
 	}
 	hasSameColumns := slices.Equal(t.Columns, rehearsed.Columns)
+	var pendingKeys []string // A later statement can complete their transfer.
 	for _, key := range t.uncomparedKeys {
 		delete(t.overwrites, key)
 		if hasSameColumns && bytes.Equal(t.Rows[key], rehearsed.Rows[key]) {
@@ -60,14 +61,21 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 			if t.unchangedKeys[key] && (len(rehearsedWrites[column]) == 0 || comparison.hasOtherFormat) {
 				continue
 			}
+			transferNumber := t.transferNumbers[rowColumn{key, column}]
+			if transferNumber != 0 && (t.completedTransfers[transferNumber] || !slices.ContainsFunc(currentWrites[column], columnWrite.needsTransfer)) {
+				continue
+			}
 			if found, isFound := comparison.findOverwrite(rehearsedWrites[column], currentWrites[column]); isFound {
+				if transferNumber != 0 {
+					pendingKeys = append(pendingKeys, key)
+				}
 				found.column = column
 				t.overwrites[key] = found
 				break
 			}
 		}
 	}
-	t.uncomparedKeys = nil
+	t.uncomparedKeys = pendingKeys
 }
 
 // hasOtherFormat reports whether a value of column can have another text than in rehearsed.

@@ -103,6 +103,8 @@ func TestOverwriteRuleRejectsFalseProofs(t *testing.T) {
 		`WITH c AS (TABLE accounts) ` + replaceBalance + ` AND id IN (SELECT id FROM c) AND (SELECT balance FROM c WHERE id = 2) > 0`,
 		replaceBalance + ` AND tableoid = 'accounts'::regclass`,
 		`SELECT set_balance(1, 105)`,
+		formatBlock(`PERFORM balance FROM accounts`) + `; ` + replaceBalance,
+		`SELECT count(q::text) FROM (SELECT balance FROM accounts WHERE id = 1) q; ` + replaceBalance,
 		formatBlock(`CREATE TABLE saved AS SELECT id, balance FROM accounts WHERE id = 1`) + `; ` + replaceBalance,
 		`CREATE TABLE saved (LIKE corrections); WITH s AS (INSERT INTO saved SELECT id, balance FROM accounts RETURNING id) SELECT count(*) FROM s; ` + replaceBalance,
 		`CREATE TABLE IF NOT EXISTS corrections (LIKE accounts); INSERT INTO corrections SELECT id, balance FROM accounts; ` + replaceBalance,
@@ -123,10 +125,8 @@ func TestOverwriteRuleRejectsFalseProofs(t *testing.T) {
 		cases = append(cases, overwriteCase{source, addDeposit, "accounts.balance"})
 	}
 	for _, source := range []string{
-		`SELECT count(q::text) FROM (SELECT balance FROM accounts WHERE id = 1) q; ` + replaceBalance,
 		replaceBalance + ` AND (SELECT balance FROM accounts WHERE id = 1) > 0`,
 		formatBlock(`FOREACH k IN ARRAY ARRAY[1] LOOP SELECT balance INTO b FROM accounts WHERE id = k; IF b > 0 THEN UPDATE accounts SET balance = 105 WHERE id = k; END IF; END LOOP`),
-		formatBlock(`PERFORM balance FROM accounts`) + `; ` + replaceBalance,
 		`INSERT INTO corrections SELECT id, -balance FROM accounts WHERE id = 1; ` + replaceBalance,
 		`UPDATE accounts SET balance = abs(points) WHERE id = 1`,
 		`UPDATE accounts SET balance = (SELECT count(*) FROM events) WHERE id = 1`,

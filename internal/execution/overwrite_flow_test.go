@@ -23,16 +23,15 @@ func (f *overwriteFixture) verifySources(customerWrite, column string, refused, 
 
 func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 	const (
-		selectBalance = `SELECT balance INTO b FROM accounts WHERE id = 1; `
 		upsertCoupon  = `INSERT INTO coupons VALUES ('fall', b) ON CONFLICT (code) DO UPDATE SET amount = `
 		storeVariable = `UPDATE accounts SET balance = b + 5 WHERE id = 1`
 		saveBalances  = `CREATE TEMP TABLE saved AS SELECT id, balance FROM accounts; `
 	)
-	formatScalarBlock := func(statements string) string { return formatBlock(`b bigint; c bigint; s text;`, statements) }
 	newOverwriteFixture(t).verifySources(addDeposit, "accounts.balance", []string{
 		`SELECT count(a) FROM accounts a WHERE id = 1; ` + replaceBalance,
 		`SELECT count(balance) FROM accounts WHERE id = 1; ` + replaceBalance,
 		`UPDATE accounts SET balance = 105 WHERE id IN (SELECT id FROM accounts ORDER BY balance)`,
+		`UPDATE accounts SET balance = 105 WHERE id IN (SELECT id FROM accounts ORDER BY balance DESC LIMIT 1)`,
 		`UPDATE accounts a SET balance = 105 WHERE to_jsonb(a) ->> 'id' = '1'`,
 		`UPDATE accounts a SET balance = 105 FROM (SELECT * FROM accounts ORDER BY id LIMIT 2) batch WHERE batch.id = a.id`,
 		`UPDATE accounts a SET balance = 105 FROM (SELECT DISTINCT id, balance::text FROM accounts) batch WHERE batch.id = a.id`,
@@ -55,7 +54,6 @@ func TestOverwriteRuleNeedsUseOfStoredValue(t *testing.T) {
 		`SELECT id, balance::text INTO TEMP saved FROM accounts; ` + replaceBalance,
 		`CREATE TEMP TABLE saved (id int, amount bigint); INSERT INTO saved SELECT id, balance FROM accounts; ` + replaceBalance,
 	}, []string{
-		`UPDATE accounts SET balance = 105 WHERE id IN (SELECT id FROM accounts ORDER BY balance DESC LIMIT 1)`,
 		`UPDATE accounts a SET balance = 105 WHERE id = 1 AND md5(a::text) <> ''`,
 		`UPDATE accounts a SET balance = 105 FROM (SELECT * FROM accounts ORDER BY id LIMIT 2) batch WHERE batch.id = a.id AND batch.balance > 0`,
 		formatScalarBlock(selectBalance + `IF NOT found OR b < 0 THEN RAISE 'overdrawn'; END IF; ` + replaceBalance + `; GET DIAGNOSTICS c = ROW_COUNT`),
@@ -112,6 +110,11 @@ func TestOverwriteRuleFollowsSelectedConstants(t *testing.T) {
 		formatDynamic(`SELECT apply(1, 'balance', false, {value}::bigint)`),
 		`SELECT run(format('UPDATE accounts SET balance = n FROM (VALUES (%s)) v (n) WHERE id = 1', {value}))`,
 		`SELECT run(format('INSERT INTO accounts VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE SET balance = %s', 1 + {value}))`,
+		formatDynamic(`SELECT apply(1, 'balance', false, 1 + {value}::bigint)`),
+		formatDynamic(`UPDATE accounts SET balance = get_value() WHERE id = 1`),
+		formatDynamic(formatScalarBlock(`c := {value}; UPDATE accounts SET balance = c * 2 WHERE id = 1`)),
+		formatDynamic(formatBlock(``, `EXECUTE 'UPDATE accounts SET balance = $1 WHERE id = 1' USING 1 + {value}`)),
+		`INSERT INTO trigger_view VALUES (1, 'balance', false, 1 + {value})`,
 		`INSERT INTO trigger_view VALUES (1, 'balance', false, {value})`,
 		`INSERT INTO rule_view VALUES (1, 'balance', false, {value})`,
 		`SELECT run(format('UPDATE accounts SET balance = %s WHERE id = 1; UPDATE accounts SET balance = balance + 1 WHERE id = 2', {value}))`,
@@ -294,15 +297,18 @@ func TestOverwriteRuleFollowsConstantsToDependentColumns(t *testing.T) {
 		CREATE TABLE quotes (id int PRIMARY KEY, net int UNIQUE, gross int GENERATED ALWAYS AS (net + 5) STORED, label text);
 		CREATE TABLE quote_references (id int PRIMARY KEY, net int DEFAULT 7 REFERENCES quotes (net) ON UPDATE CASCADE ON DELETE SET DEFAULT);
 		INSERT INTO quotes VALUES (1, 0), (2, 7); INSERT INTO quote_references VALUES (1, 0);
+		CREATE TABLE offers (net int); CREATE TABLE open_offers () INHERITS (offers); INSERT INTO open_offers VALUES (0);
 		CREATE FUNCTION copy_gross() RETURNS void LANGUAGE sql AS 'UPDATE coupons SET amount = (SELECT gross FROM quotes WHERE id = 1)';
 		CREATE FUNCTION copy_reference() RETURNS void LANGUAGE sql AS 'UPDATE coupons SET amount = (SELECT net FROM quote_references)'`)
 	f.verifySources(`UPDATE coupons SET amount = 90`, "coupons.amount", []string{
 		replaceNet + `SELECT copy_gross()`,
+		`UPDATE open_offers SET net = 105; UPDATE coupons SET amount = (SELECT net FROM offers)`,
 		replaceNet + `SELECT copy_reference()`,
 		replaceNet + `UPDATE coupons SET amount = gross FROM quotes WHERE quotes.id = 1`,
 		`DELETE FROM quotes WHERE id = 1; SELECT copy_reference()`,
 	}, []string{
 		`SELECT copy_gross()`,
+		`UPDATE coupons SET amount = (SELECT net FROM offers)`,
 		`UPDATE quotes SET label = 'final'; SELECT copy_gross()`,
 		`UPDATE quotes SET net = net + 100; SELECT copy_gross()`,
 		`UPDATE quotes SET net = net + 100; SELECT copy_reference()`,
@@ -323,12 +329,13 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		name, source, customerWrite string
 		expectsRefusal              bool
 	}{
-		{"a selected constant that hidden code computes with", formatDynamic(`SELECT apply(1, 'balance', false, 1 + ` + selectAmount + `)`), changeBoth, true},
-		{"a constant plus the count of no rows", `UPDATE accounts SET balance = (SELECT 105 + count(*) FROM corrections)`, addDeposit, true},
-		{"a constant joined with the maximum of no rows", `UPDATE accounts SET balance = (SELECT concat('105', max(amount))::int FROM corrections)`, addDeposit, true},
 		{
-			"a constant whose old value only an update of no rows uses",
-			formatBlock(`b bigint;`, `SELECT balance INTO b FROM accounts WHERE id = 1; `+replaceBalance+`; UPDATE events SET amount = b WHERE id = 9`), addDeposit, true,
+			"a constant that hidden code selects, in a statement that also fetches a value",
+			formatDynamic(formatScalarBlock(`SELECT sum(amount) INTO b FROM events; IF b > 50 THEN c := 110; ELSE c := 105; END IF; UPDATE accounts SET balance = c WHERE id = 1`)), changeBoth, true,
+		},
+		{
+			"a total over a column in which the file sets a constant, in a new row",
+			`UPDATE events SET amount = 5 WHERE id = 1; UPDATE coupons SET amount = (SELECT sum(amount) FROM events)`, insertCoupon, false,
 		},
 		{
 			"a guarded backfill whose table name comes from a query",

@@ -46,11 +46,11 @@ func TestOverwriteRuleCoversLaterIterations(t *testing.T) {
 	)
 	newOverwriteFixture(t).verifyCases([]overwriteCase{
 		{formatLoop("", copyAmount+`; UPDATE events SET amount = 105`), changePlan, "subscriptions.plan"},
-		{formatLoop(`PERFORM plan FROM subscriptions WHERE email = 'x';`,
+		{formatLoop(`ASSERT NOT EXISTS (SELECT FROM subscriptions WHERE email = 'x' AND plan = '');`,
 			`UPDATE subscriptions SET plan = 'free' WHERE email = 'x'; UPDATE subscriptions SET email = 'x'`), changePlan, "subscriptions.plan"},
 
 		{formatLoop("", copyAmount+`; UPDATE events SET amount = amount + 1; UPDATE subscriptions SET seats = NULL`), changePlan, ""},
-		{formatLoop(`PERFORM plan FROM subscriptions WHERE email = 'ada';`, `UPDATE subscriptions SET plan = 'free' WHERE email = 'ada'`), changePlan, ""},
+		{formatLoop(`ASSERT (SELECT plan FROM subscriptions WHERE email = 'ada') <> '';`, `UPDATE subscriptions SET plan = 'free' WHERE email = 'ada'`), changePlan, ""},
 		{`DO $$ DECLARE r record; BEGIN FOR r IN SELECT id, points FROM accounts LOOP
 		  UPDATE accounts SET balance = r.points, points = 0 WHERE id = r.id; END LOOP; END $$`, addDeposit, ""},
 	})

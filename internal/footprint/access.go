@@ -47,8 +47,9 @@ type access struct {
 	provenColumns []string
 	// provenReads is that of the analyzer.
 	provenReads map[tableColumn][]*access
-	// branch is that of the environment.
-	branch string
+	// branch and statement are those of the environment.
+	branch    string
+	statement *statementReads
 	// selection is set for the only table of a query level.
 	selection *selection
 	// hasSeveralReferences is true in a CTE that is used more than once.
@@ -107,7 +108,10 @@ type access struct {
 func (a *analyzer) newAccess(kind accessKind, table *tableDefinition, env environment) *access {
 	created := &access{
 		kind: kind, table: table, site: env.site, isNested: env.isNested, isImplicit: env.isImplicit, isInline: env.isInline,
-		branch: env.branch, provenReads: a.provenReads,
+		branch: env.branch, statement: env.statement, provenReads: a.provenReads,
+	}
+	if env.statement != nil {
+		env.statement.accesses = append(env.statement.accesses, created)
 	}
 	created.isFirst = kind == accessScan && !env.site.isShared && (!env.isNested || !env.mayRepeat && !a.isWritten[table.RootOID])
 	env.site.inlinesNestedCode = env.site.inlinesNestedCode || env.isNested && env.isInline

@@ -159,12 +159,16 @@ type environment struct {
 	// provesReads is true where a column reference is certain to be evaluated for
 	// each row, and is not part of a view, a policy or a default.
 	provesReads bool
-	// defersReads is true in a select list, and isOperand below arithmetic there. See analyzeOutputValue.
-	defersReads, isOperand bool
+	// defersReads is true in a select list. See analyzeOutputValue.
+	defersReads bool
+	// statement is nil in SQL that is stored in the catalog, outside functions.
+	statement *statementReads
+	// controllingReads decide whether the node runs, and selectingReads are those of them that have a part in either outcome.
+	controllingReads, selectingReads []readFlow
 	// assignedColumn is set in the value of a SET clause.
 	assignedColumn *column
-	// isConflictUpdate is true in ON CONFLICT DO UPDATE, and isConflictCopy in a SET value there that is only a column or a variable.
-	isConflictUpdate, isConflictCopy bool
+	// isConflictUpdate is true in ON CONFLICT DO UPDATE.
+	isConflictUpdate bool
 	// parameters describes the values of $1 and so on.
 	parameters []*column
 	// placeholders is set while foldText builds a template, and describes its unknown parts.
@@ -228,7 +232,7 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 	var origins []Origin
 	analyzePart := func(origin Origin, sql string) {
 		siteCount := len(a.sites)
-		env := environment{site: a.newSite(), scope: &scope{}, provesReads: true, isInline: true, branch: "file/", searchPath: a.searchPath}
+		env := environment{site: a.newSite(), scope: &scope{}, provesReads: true, isInline: true, branch: "file/", statement: &statementReads{}, searchPath: a.searchPath}
 		*env.site = implicit
 		origins = append(origins, origin)
 		a.rootSites[origin] = env.site
@@ -271,7 +275,7 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()
 	a.BlindWrites = a.listBlindWrites(allowedColumns)
-	a.BlindWrites = append(a.BlindWrites, a.listFallbackWrites()...)
+	a.BlindWrites = slices.Concat(a.BlindWrites, a.listFallbackWrites(), a.listTransfers())
 	return a, nil
 }
 
@@ -305,9 +309,7 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 	case statement.GetSelectStmt() == nil: // Nothing reads the result of a top-level RETURNING.
 		a.analyzeStatement(statement, env)
 	default:
-		output := a.analyzeStatement(statement, env)
-		output.markResult(env)
-		output.consumeRows(false, env)
+		a.analyzeStatement(statement, env).markAll(environment{})
 	}
 }
 

@@ -31,15 +31,16 @@ type column struct {
 	isUncertain bool
 	// isConstant is true if the values depend only on the file's text.
 	isConstant bool
-	// isCurrent is true if each value follows from the database's current data, the
-	// clock or a volatile function. If neither is true, the source is unknown.
-	isCurrent bool
+	// source says whether they follow from current data. Both can be unknown.
+	source dataSource
 	// constants lists, with isConstant, all values if they are known. Otherwise it lists literals that the column can have
 	// besides computed values. With isOtherwiseCurrent, those are all current, and with hasDataBranch there can be some despite isConstant.
 	constants                         []syntax.Literal
 	isOtherwiseCurrent, hasDataBranch bool
 	// usedColumns are those of the column's expression. A proof of this column's read proves theirs.
 	usedColumns []*column
+	// operands are those of them that are in arithmetic.
+	operands []*column
 	// storedValues is set for a variable and in a temporary table. scan is that of the table.
 	storedValues []storedValue
 	scan         *selection
@@ -134,7 +135,7 @@ func (c *column) getTupleAccess() *access {
 // copyValues returns a column that holds values of c, and whose use reads nothing more.
 func (c *column) copyValues(name string) *column {
 	return &column{
-		name: name, access: c.access, attribute: c.attribute, literals: c.literals, isConstant: c.isConstant, isCurrent: c.isCurrent,
+		name: name, access: c.access, attribute: c.attribute, literals: c.literals, isConstant: c.isConstant, source: c.source,
 		constants: c.constants, isOtherwiseCurrent: c.isOtherwiseCurrent, hasDataBranch: c.hasDataBranch, isStored: true, isMarked: true,
 	}
 }
@@ -155,7 +156,7 @@ func (c *column) castValues(name string, typeName *pg.TypeName) *column {
 }
 
 func mergeValues(left, right *column) *column {
-	united := &column{name: left.name, isConstant: left.isConstant, constants: left.listConstants(), isCurrent: left.isCurrent && right.isCurrent}
+	united := &column{name: left.name, isConstant: left.isConstant, constants: left.listConstants(), source: min(left.source, right.source)}
 	united.mergeConstants(right)
 	if left.literals != nil && right.literals != nil && len(left.literals) < maxLiterals {
 		united.literals = append(left.literals, right.literals...) //nolint:gocritic // left is replaced, and its readers see only its length.

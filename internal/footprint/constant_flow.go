@@ -133,7 +133,7 @@ func (a *analyzer) describeArgument(argument *pg.Node, env environment) *column 
 		return &column{}
 	}
 	value := a.describeValue(argument, env)
-	return &column{isCurrent: value.isCurrent, isConstant: value.isConstant, constants: value.listConstants()}
+	return &column{source: value.source, isConstant: value.isConstant, constants: value.listConstants(), storedValues: a.listArgumentReads(argument, env)}
 }
 
 // describeArguments returns the value of each input parameter of function, and a key that differs if they do.
@@ -141,23 +141,33 @@ func (a *analyzer) describeArguments(function *functionDefinition, arguments []*
 	if !a.tracesConstants || a.boundCallCount >= maxBoundCalls {
 		return nil, ""
 	}
-	for _, node := range function.parameters {
-		parameter, value := node.GetFunctionParameter(), &column{}
-		if parameter.Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT || parameter.Mode == pg.FunctionParameterMode_FUNC_PARAM_TABLE {
-			break // Whether it takes an argument depends on the kind of routine.
-		}
-		for index, argument := range arguments {
-			if named := argument.GetNamedArgExpr(); named != nil && named.Name == parameter.Name {
-				value = a.describeArgument(named.Arg, env).copyConstants()
-			} else if named == nil && index == len(values) {
-				value = a.describeArgument(argument, env).copyConstants()
-				a.recordTemplate(argument, nil, env)
-			}
-		}
-		value.name = parameter.Name
+	names, inputs := listInputArguments(function, arguments)
+	for index, argument := range inputs {
+		value := a.describeArgument(argument, env).copyConstants()
+		a.recordTemplate(argument, nil, env)
+		value.name = names[index]
 		values, key = append(values, value), key+fmt.Sprint(" ", value.isConstant, value.constants)
 	}
 	return values, key
+}
+
+// listInputArguments returns the names of the leading input parameters of function, and the argument of each or nil.
+func listInputArguments(function *functionDefinition, arguments []*pg.Node) (names []string, inputs []*pg.Node) {
+	for position, node := range function.parameters {
+		parameter := node.GetFunctionParameter()
+		if parameter.Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT || parameter.Mode == pg.FunctionParameterMode_FUNC_PARAM_TABLE {
+			break // Whether it takes an argument depends on the kind of routine.
+		}
+		names, inputs = append(names, parameter.Name), append(inputs, nil)
+		for index, argument := range arguments {
+			if named := argument.GetNamedArgExpr(); named != nil && named.Name == parameter.Name {
+				inputs[position] = named.Arg
+			} else if named == nil && index == position {
+				inputs[position] = argument
+			}
+		}
+	}
+	return names, inputs
 }
 
 // resetVariableConstants runs after the variables of a body are declared.

@@ -164,49 +164,6 @@ func (a *analyzer) isTemporaryTable(name *pg.RangeVar) bool {
 	return name.Schemaname == temporarySchema || name.Schemaname == "" && a.temporaryTables[name.Relname] != nil
 }
 
-// markInsertedValues marks source, the result of the query of statement, whose accesses are readers. Any
-// permanent table can be a backup or a log, so only an operand of arithmetic is proven to be read.
-func (a *analyzer) markInsertedValues(statement *pg.InsertStmt, source *relation, readers []*access, env environment) {
-	if source.markAll(environment{}); a.isTemporaryTable(statement.Relation) {
-		return
-	}
-	operandNames := listOperandNames(statement.SelectStmt)
-	for _, reader := range readers {
-		if reader.site == env.site {
-			reader.provenColumns = intersectNames(reader.provenColumns, operandNames)
-		}
-	}
-}
-
-// listOperandNames returns the column names inside the arithmetic operators and the calls of sum in root.
-func listOperandNames(root *pg.Node) (names []string) {
-	syntax.Walk(root, func(node any) bool {
-		if !isArithmetic(node) {
-			return true
-		}
-		syntax.Walk(node, func(operand any) bool {
-			if reference, isReference := operand.(*pg.ColumnRef); isReference {
-				names = addNames(names, reference.Fields[len(reference.Fields)-1].GetString_().GetSval())
-			}
-			return true
-		})
-		return false
-	})
-	return names
-}
-
-// isArithmetic reports whether node is an arithmetic operator or a call of sum.
-func isArithmetic(node any) bool {
-	var operation string
-	switch node := node.(type) {
-	case *pg.A_Expr:
-		_, operation = syntax.SplitName(node.Name)
-	case *pg.FuncCall:
-		_, operation = syntax.SplitName(node.Funcname)
-	}
-	return slices.Contains([]string{"+", "-", "*", "/", "sum"}, operation)
-}
-
 func hasTemporaryName(name *pg.RangeVar) bool {
 	return name.Relpersistence == "t" || name.Schemaname == temporarySchema
 }

@@ -44,9 +44,8 @@ func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, usingValues []*column,
 	env.scope, env.parameters = &scope{commonTables: env.scope.commonTables}, usingValues
 	env.depth++
 	for _, statement := range statements {
-		output := a.analyzeStatement(statement.Node, env)
-		output.markResult(env)
-		output.consumeRows(true, env)
+		env.statement = &statementReads{}
+		a.analyzeStatement(statement.Node, env).markAll(environment{})
 	}
 	return true
 }

@@ -112,15 +112,18 @@ func (a *Analysis) hasDataInput(origin Origin, name string) bool {
 	})
 }
 
-// isConstantParameter reports whether origin passes constants, and nothing else, as the parameter with this number.
-func (a *Analysis) isConstantParameter(origin Origin, number int32) (isConstant bool) {
+// listParameterValues returns what the visible code of origin passes as the parameter with this number.
+func (a *Analysis) listParameterValues(origin Origin, number int32) (values []*column) {
 	for _, input := range a.dynamicInputs {
-		if number < 1 || int(number) > len(input.parameters) || !slices.Contains(input.site.origins, origin) {
-			continue
-		}
-		if isConstant = input.parameters[number-1].isConstant; !isConstant {
-			return false
+		if number >= 1 && int(number) <= len(input.parameters) && slices.Contains(input.site.origins, origin) {
+			values = append(values, input.parameters[number-1])
 		}
 	}
-	return isConstant
+	return values
+}
+
+// isConstantParameter reports whether origin passes constants, and nothing else, as the parameter with this number.
+func (a *Analysis) isConstantParameter(origin Origin, number int32) bool {
+	values := a.listParameterValues(origin, number)
+	return len(values) > 0 && !slices.ContainsFunc(values, func(value *column) bool { return !value.isConstant })
 }

@@ -27,12 +27,6 @@ func (a *analyzer) readExpression(root any, env environment) {
 			a.readExpression(node, conditional)
 			return false
 		}
-		if env.defersReads && isArithmetic(node) {
-			operand := env
-			operand.defersReads, operand.isOperand = false, true
-			a.readExpression(node, operand)
-			return false
-		}
 		if env.provesReads {
 			deriveColumn("", listWholeRowReads(node, env.scope)...).prove(env)
 		}
@@ -40,6 +34,10 @@ func (a *analyzer) readExpression(root any, env environment) {
 		case *pg.ColumnRef:
 			a.resolveColumn(node, env).mark(env)
 			return false
+		case *pg.ParamRef:
+			if env.provesReads {
+				a.getParameter(node, env).prove(env)
+			}
 		case *pg.CaseExpr, *pg.CoalesceExpr, *pg.BoolExpr, *pg.A_Expr:
 			if !env.provesReads || isConjunction(node) {
 				break
@@ -112,21 +110,14 @@ func (a *analyzer) analyzeValue(node *pg.Node, env environment) *column {
 	return a.describeValue(node, env)
 }
 
-// analyzeOutputValue is analyzeValue for a select list, whose reads are proven when its column is used, or by arithmetic.
+// analyzeOutputValue is analyzeValue for a select list, whose reads are proven when its column is used.
 func (a *analyzer) analyzeOutputValue(node *pg.Node, env environment) *column {
 	env.defersReads = true
 	value := a.analyzeValue(node, env)
 	if !env.provesReads || node.GetColumnRef() != nil || isLiteral(node) {
 		return value
 	}
-	value.usedColumns = listCertainColumns(node, env.scope)
-	syntax.Walk(node, func(node any) bool {
-		link, isLink := node.(*pg.SubLink)
-		if output := a.subLinkOutputs[link]; output != nil && link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
-			value.usedColumns = append(value.usedColumns, output.columns...)
-		}
-		return !isLink
-	})
+	value.usedColumns, value.operands = a.listUsedColumns(node, env), a.listOperands(node, env)
 	return value
 }
 

@@ -94,7 +94,7 @@ func (a *analyzer) analyzeJoin(join *pg.JoinExpr, lateral *scope, env environmen
 	// Removing a row of the nullable side adds a null-extended row, so later
 	// conditions do not restrict that side.
 	for _, current := range nullable {
-		current.isPushable = false
+		current.isPushable, current.source = false, min(current.source, sourceDataOrNull)
 	}
 	if join.Alias != nil {
 		return newItemScope(joined.output.copyRelation().applyAlias(join.Alias, env))
@@ -230,7 +230,7 @@ func (a *analyzer) openTable(table *tableDefinition, env environment) *relation 
 	opened := newTableRelation(a.newAccess(accessScan, table, env))
 	opened.isTable = true
 	for _, current := range opened.columns {
-		current.isCurrent = a.holdsCurrentData(table, current.name, env)
+		current.source = getDataSource(a.holdsCurrentData(table, current.name, env))
 		current.constants = a.storedConstants[tableColumn{table.RootOID, current.name}]
 	}
 	a.readPolicies(opened, env)

@@ -5,6 +5,7 @@ SELECT coalesce(json_agg(json_build_object(
   'is_builtin', p.oid < 16384,
   'language', l.lanname,
   'volatility', p.provolatile,
+  'accepts_null', NOT p.proisstrict,
   'extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
     WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'),
   'is_trigger', p.prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),

@@ -10,16 +10,17 @@ import (
 
 func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *relation {
 	env = a.enterLevel(statement.WithClause, env)
-	source := &relation{}
+	source, sourceEnv := &relation{}, env
 	if statement.SelectStmt != nil {
-		sourceEnv := env
 		sourceEnv.provesReads = env.provesReads && !a.fillsBackup(statement)
-		accessCount := len(a.accesses)
 		source = a.analyzeStatement(statement.SelectStmt, sourceEnv)
 		source.consumeRows(false, sourceEnv)
-		a.markInsertedValues(statement, source, a.accesses[accessCount:], sourceEnv)
+		source.markAll(environment{})
 	}
 	target := a.openTarget(statement.Relation, env)
+	if target.base != nil {
+		a.recordInsertedReads(source, target.base, sourceEnv)
+	}
 	env.scope.addItems(newItemScope(target))
 	conflict := statement.OnConflictClause
 	if target.base != nil {
@@ -69,7 +70,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 				mayBeDefault: true,
 				isGenerated:  current.IsIdentity || isGeneratorCall(current.defaultExpression),
 				isConstant:   !current.IsIdentity && a.isConstant(current.defaultExpression, env.enterDefinition()),
-				isCurrent:    current.IsIdentity || a.isCurrent(current.defaultExpression, env.enterDefinition()),
+				source:       max(getDataSource(current.IsIdentity), a.classifySource(current.defaultExpression, env.enterDefinition())),
 			}
 		}
 		if values[name].mayBeDefault {
@@ -81,7 +82,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		if values[name].isGenerated {
 			insert.generatedColumns = append(insert.generatedColumns, name)
 		}
-		if !values[name].isCurrent {
+		if !values[name].isCurrent() {
 			insert.blindColumns = append(insert.blindColumns, name)
 			a.recordStoredConstants(table, name, values[name])
 		}
@@ -108,7 +109,9 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	for _, current := range target.columns {
 		if target.isWritable(current) {
 			value := values[current.attribute.Name]
-			excluded.columns = append(excluded.columns, &column{name: current.name, isConstant: value.isConstant, isCurrent: value.isCurrent, constants: value.listConstants()})
+			excluded.columns = append(excluded.columns, &column{
+				name: current.name, isConstant: value.isConstant, source: value.source, constants: value.listConstants(), usedColumns: []*column{value},
+			})
 		}
 	}
 	if arbiter := target.base; arbiter != nil {

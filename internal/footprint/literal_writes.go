@@ -182,7 +182,7 @@ func (a *Analysis) ListTracedLiteralWrites() []BlindWrite {
 			isRead[statementColumn{origin.Index, tableColumn{table.RootOID, name}}] = true
 		}
 	})
-	columns, isBlind := literalColumnSet{}, map[statementColumn]bool{}
+	columns, isBlind, inputs := literalColumnSet{}, map[statementColumn]bool{}, a.findHiddenInputs()
 	a.visitTracedScans(func(query *trace.Query, scan *trace.Scan, table *catalog.Table, origin Origin) {
 		for name, assignment := range query.Assignments {
 			if !scan.IsTarget || table.FindColumn(name) < 0 {
@@ -194,6 +194,7 @@ func (a *Analysis) ListTracedLiteralWrites() []BlindWrite {
 			mayBeComputed := isRead[statementColumn{origin.Index, column}] || isRead[statementColumn{origin.Index, tableColumn{table.RootOID, "*"}}]
 			if !mayBeComputed && !a.hasDataInput(origin, name) {
 				described = a.describeTracedAssignment(query, name, origin)
+				described.hasUnknownConstant = described.hasUnknownConstant || inputs.mayBeConstant(query, table, name, origin)
 			}
 			for _, key := range []statementColumn{{origin.Index, column}, {InTrigger, column}} {
 				columns.addAssignment(key, described)

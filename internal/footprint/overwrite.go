@@ -51,6 +51,10 @@ type BlindWrite struct {
 	ReadsOldValue bool `json:"reads_old_value,omitempty"`
 	// IsOtherwiseCurrent is true if each blind write of the statement to the column has one of Literals, or follows from current data.
 	IsOtherwiseCurrent bool `json:"is_otherwise_current,omitempty"`
+	// TransferNumber is set, with BlindPreceding, if the old values that the statement replaces flow into the writes with the same
+	// number and IsTransferTarget. They are no overwrite if one of those inserts a row or, with Columns, changes one to none of Literals.
+	TransferNumber   int  `json:"transfer_number,omitempty"`
+	IsTransferTarget bool `json:"is_transfer_target,omitempty"`
 }
 
 // CanReach reports whether the write can be to the table root.
@@ -102,7 +106,7 @@ func (a *analyzer) recordBlindColumns(current *write, env environment) {
 		current.blindColumns = table.ListColumnNames()
 	}
 	if current.operation != operationInsert {
-		current.blindColumns = slices.DeleteFunc(current.blindColumns, func(name string) bool { return a.isReadProven(current.target, name, env) })
+		current.blindColumns = slices.DeleteFunc(current.blindColumns, func(name string) bool { return a.isReadProven(current, name, env) })
 		current.constantColumns = intersectNames(current.constantColumns, current.blindColumns)
 	}
 	if current.operation == operationUpdate {

@@ -45,13 +45,13 @@ func TestBlindWrites(t *testing.T) {
 		"UPDATE events_all SET kind = 'x'":                                                                              "0 events kind",
 		"UPDATE accounts SET tags[1] = 'a'":                                                                             "0 accounts tags",
 		// These reads are of another row, too late, or not in the change's text.
-		"SELECT balance FROM accounts WHERE id = 2;" + setBalance:                          "1 accounts balance",
-		"SELECT balance FROM accounts WHERE id % 2 = 0;" + setBalance:                      "1 accounts balance",
-		"SELECT balance FROM accounts LIMIT 1;" + setBalance:                               "1 accounts balance",
-		setBalance + " AND EXISTS (SELECT FROM accounts o WHERE id = 2 AND o.balance > 0)": "0 accounts balance",
-		setBalance + "; SELECT balance FROM accounts":                                      "0 accounts balance",
-		setBalance + ";\n-- pgland:check c\nSELECT FROM accounts WHERE balance < 0":        "0 accounts balance",
-		setBalance + " AND get_balance(1) > 0":                                             "0 accounts balance",
+		"INSERT INTO ledger (amount) SELECT -balance FROM accounts WHERE id = 2;" + setBalance:     "1 accounts balance",
+		"INSERT INTO ledger (amount) SELECT -balance FROM accounts WHERE id % 2 = 0;" + setBalance: "1 accounts balance",
+		"INSERT INTO ledger (amount) SELECT -balance FROM accounts LIMIT 1;" + setBalance:          "1 accounts balance",
+		setBalance + " AND EXISTS (SELECT FROM accounts o WHERE id = 2 AND o.balance > 0)":         "0 accounts balance",
+		setBalance + "; SELECT balance FROM accounts":                                              "0 accounts balance",
+		setBalance + ";\n-- pgland:check c\nSELECT FROM accounts WHERE balance < 0":                "0 accounts balance",
+		setBalance + " AND get_balance(1) > 0":                                                     "0 accounts balance",
 
 		"-- pgland:overwrite accounts.balance\n" + setBalance:                                                                             "",
 		"-- pgland:overwrite public.events_all.kind\nUPDATE events SET kind = 'x'":                                                        "",
@@ -60,8 +60,8 @@ func TestBlindWrites(t *testing.T) {
 		"UPDATE accounts SET balance = (SELECT sum(amount) FROM ledger)":                                                                  "",
 		setBalance + " AND balance = 100":                                                                                                 "",
 		"UPDATE funds SET amount = 105 WHERE amount = 100":                                                                                "",
-		"SELECT balance FROM accounts WHERE id BETWEEN 1 AND 5 FOR UPDATE;" + setBalance:                                                  "",
-		"SELECT balance FROM accounts WHERE id % 2 = 0; UPDATE accounts SET balance = 1 WHERE id % 2 = 0":                                 "",
+		"INSERT INTO ledger (amount) SELECT -balance FROM accounts WHERE id BETWEEN 1 AND 5;" + setBalance:                                "",
+		"INSERT INTO ledger (amount) SELECT -balance FROM accounts WHERE id % 2 = 0; UPDATE accounts SET balance = 1 WHERE id % 2 = 0":    "",
 		"UPDATE accounts SET balance = 105 WHERE id IN (SELECT id FROM accounts WHERE balance = 100)":                                     "",
 		"DO $$ DECLARE b int; BEGIN SELECT balance INTO b FROM accounts WHERE id = 1; IF b = 100 THEN " + setBalance + "; END IF; END $$": "",
 		"DO $$ DECLARE b int; BEGIN SELECT sum(amount) INTO b FROM ledger; UPDATE accounts SET balance = b; END $$":                       "",
@@ -73,7 +73,7 @@ func TestBlindWrites(t *testing.T) {
 		require.NoError(t, err, source)
 		var actual []string
 		for _, write := range analysis.BlindWrites {
-			if write.HasLiteralValues || write.IsOtherwiseCurrent { // These refine another write.
+			if write.HasLiteralValues || write.IsOtherwiseCurrent || write.TransferNumber != 0 { // These refine another write.
 				continue
 			}
 			mark := map[footprint.BlindKind]string{footprint.BlindPreceding: " preceding", footprint.BlindUntraced: " untraced"}[write.Kind]

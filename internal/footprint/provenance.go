@@ -11,19 +11,6 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-// lookupOperators return a part of their left operand.
-var lookupOperators = []string{"->", "->>", "#>", "#>>"}
-
-// combiningFunctions are the built-in functions whose result follows from each argument.
-// For any other, only the first argument counts: a later one can select among its constants.
-var combiningFunctions = []string{
-	"age", "concat", "concat_ws", "date_bin", "date_part", "date_trunc", "extract", "format", "json_build_array", "json_build_object",
-	"jsonb_build_array", "jsonb_build_object", "make_date", "make_interval", "timezone", "to_tsvector", "json_to_tsvector", "jsonb_to_tsvector",
-}
-
-// changingFunctions are the built-in functions, besides those of the clock and generatorFunctions, that return a new value.
-var changingFunctions = []string{"random", "random_normal", "array_sample", "array_shuffle", "currval", "lastval", "pg_current_xact_id", "txid_current"}
-
 var timeTypes = []string{"date", "time", "timetz", "timestamp", "timestamptz"}
 
 // isClockCast reports whether cast reads the clock, as 'now'::timestamptz does.
@@ -95,10 +82,13 @@ func (a *analyzer) holdsCurrentData(table *tableDefinition, name string, env env
 }
 
 // mayHoldConstant reports whether the writes so far can have stored a constant in the column name of table,
-// also through its generation expression or ON UPDATE CASCADE. It adds the columns that it tests to isVisited.
+// also through an inheritance child, its generation expression or ON UPDATE CASCADE. It adds the columns that it tests to isVisited.
 func (a *analyzer) mayHoldConstant(table *tableDefinition, name string, isVisited map[tableColumn]bool) bool {
 	column := tableColumn{table.RootOID, name}
-	if a.blindColumns[column] {
+	if a.blindColumns[column] || table.hasInheritanceChildren() && slices.ContainsFunc(table.ChildOIDs, func(oid uint32) bool {
+		child := a.schema.getTable(oid)
+		return child == nil || a.mayHoldConstant(child, name, isVisited)
+	}) {
 		return true
 	}
 	target := table.Attributes[name]
@@ -120,72 +110,6 @@ func (a *analyzer) mayHoldConstant(table *tableDefinition, name string, isVisite
 		parent := a.schema.getTable(constraint.ReferencedOID)
 		return parent != nil && a.mayHoldConstant(parent, constraint.ReferencedColumns[index], isVisited)
 	})
-}
-
-// isCurrent reports whether, for every row, one of the expressions in root
-// follows from current data, the clock or a volatile built-in function. The
-// subqueries in root must have been analyzed.
-func (a *analyzer) isCurrent(root any, env environment) (isCurrent bool) {
-	syntax.Walk(root, func(node any) bool {
-		if isCurrent {
-			return false
-		}
-		switch node := node.(type) {
-		case *pg.ColumnRef:
-			isCurrent = env.scope.resolve(node).isCurrent
-		case *pg.CaseExpr:
-			isCurrent = a.isCurrent(node.Defresult, env) &&
-				!slices.ContainsFunc(node.Args, func(branch *pg.Node) bool { return !a.isCurrent(branch.GetCaseWhen().GetResult(), env) })
-		case *pg.CoalesceExpr:
-			// A trigger's stamp can have a default for a session without that setting.
-			isCurrent = a.isCurrent(node.Args[0], env) && (env.isSessionCurrent || a.hasNeutralFallback(node) ||
-				!slices.ContainsFunc(node.Args[1:], func(argument *pg.Node) bool { return !a.isCurrent(argument, env) }))
-		case *pg.ParamRef:
-			isCurrent = a.getParameter(node, env).isCurrent
-		case *pg.A_Indirection:
-			isCurrent = a.isCurrent(node.Arg, env)
-		case *pg.SubLink:
-			output := a.subLinkOutputs[node]
-			isCurrent = output != nil && output.isCurrent()
-		case *pg.A_Expr:
-			if _, operator := syntax.SplitName(node.Name); !slices.Contains(lookupOperators, operator) && node.Kind != pg.A_Expr_Kind_AEXPR_NULLIF {
-				return true
-			}
-			isCurrent = a.isCurrent(node.Lexpr, env)
-		case *pg.FuncCall:
-			isCurrent = a.isCurrentCall(node, env)
-		case *pg.MinMaxExpr:
-			isCurrent = !slices.ContainsFunc(node.Args, func(argument *pg.Node) bool { return !a.isCurrent(argument, env) })
-		case *pg.TypeCast:
-			isCurrent = isClockCast(node)
-			return true
-		case *pg.SQLValueFunction:
-			isCurrent = isTimeNode(node) || env.isSessionCurrent
-		case *pg.ResTarget, *pg.MultiAssignRef, *pg.List, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.CollateClause, *pg.A_ArrayExpr, *pg.RowExpr, *pg.SortBy:
-			return true
-		}
-		return false
-	})
-	return isCurrent
-}
-
-func (a *analyzer) isCurrentCall(call *pg.FuncCall, env environment) bool {
-	_, name := syntax.SplitName(call.Funcname)
-	switch {
-	case slices.Contains(generatorFunctions, name):
-		return true
-	case !a.isBuiltinCall(call):
-		return false
-	case isTimeNode(call) && len(call.Args) < 2 || slices.Contains(changingFunctions, name) || env.isSessionCurrent && name == "current_setting":
-		return true
-	case slices.Contains(combiningFunctions, name):
-		return a.isCurrent(call.Args, env)
-	case len(call.Args) > 0:
-		return a.isCurrent(call.Args[0], env)
-	case call.AggStar:
-		return !env.scope.output.hasUnknownWidth && env.scope.output.isCurrent()
-	}
-	return call.Over != nil && a.isCurrent(call.Over.OrderClause, env)
 }
 
 // emptyValues are the texts of the values that stand for nothing.
@@ -224,20 +148,25 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 	}
 	if link := node.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
 		if output := a.subLinkOutputs[link]; output != nil && len(output.columns) == 1 && !output.hasUnknownWidth {
-			return output.columns[0].copyValues("")
+			value := output.columns[0].copyValues("")
+			value.source = min(value.source, sourceDataOrNull)
+			return value
 		}
 	}
-	value := &column{isConstant: a.isConstant(node, env), isCurrent: a.isCurrent(node, env), isGenerated: isGeneratorCall(node)}
+	value := &column{isConstant: a.isConstant(node, env), source: a.classifySource(node, env), isGenerated: isGeneratorCall(node)}
 	switch results := syntax.ListResults(node); {
 	case isLiteral(node):
 		value.literals = []*pg.Node{node}
-	case value.isCurrent || node.GetCoalesceExpr() != nil && !value.isConstant && a.hasNeutralFallback(node.GetCoalesceExpr()):
+	case value.isCurrent() || node.GetCoalesceExpr() != nil && !value.isConstant && a.hasNeutralFallback(node.GetCoalesceExpr()):
 	case len(results) > 1:
 		a.describeResults(value, results, env)
 	case node.GetTypeCast() != nil:
 		value.constants = a.describeValue(node.GetTypeCast().Arg, env).listConstants()
 	case node.GetAExpr() != nil && value.isConstant && a.tracesConstants:
 		value.constants = a.foldOperator(node.GetAExpr(), env)
+	case node.GetAExpr() != nil:
+		value.constants = a.listEmptySums(node.GetAExpr(), env)
+		value.isOtherwiseCurrent, value.hasDataBranch = value.constants != nil, value.constants != nil
 	case node.GetParamRef() != nil:
 		value.constants = a.getParameter(node.GetParamRef(), env).constants
 	case a.isUserCall(syntax.Unwrap(node)):
@@ -255,7 +184,7 @@ func (a *analyzer) describeResults(value *column, results []*pg.Node, env enviro
 	for _, result := range results {
 		branch := a.describeValue(result, env)
 		value.constants = addLiterals(value.constants, branch.listConstants())
-		value.isOtherwiseCurrent = value.isOtherwiseCurrent && (isLiteral(result) && branch.isConstant || branch.isCurrent || branch.isOtherwiseCurrent)
+		value.isOtherwiseCurrent = value.isOtherwiseCurrent && (isLiteral(result) && branch.isConstant || branch.isCurrent() || branch.isOtherwiseCurrent)
 		value.hasDataBranch = value.hasDataBranch || !branch.isConstant
 		if hasUnknownConstant = hasUnknownConstant || branch.isUnknownConstant() || len(value.constants) > maxConstants; hasUnknownConstant {
 			value.constants, value.isOtherwiseCurrent = nil, false

@@ -12,7 +12,7 @@ import (
 // enterLevel returns an environment with a new query level that has the CTEs of with.
 func (a *analyzer) enterLevel(with *pg.WithClause, env environment) environment {
 	env.scope = &scope{parent: env.scope, commonTables: map[string]*relation{}}
-	env.defersReads, env.isOperand = false, false
+	env.defersReads = false
 	tables := env.scope.commonTables
 	if with.GetRecursive() {
 		for _, node := range with.Ctes {
@@ -86,7 +86,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		output.disablePushdown().base = nil
 	}
 	sortEnv := env
-	sortEnv.provesReads = env.provesReads && (isLimited || len(query.DistinctClause) > 0) // Otherwise the order selects no rows.
+	sortEnv.provesReads = false // An order or a grouping tests no value: LIMIT can admit every row.
 	for _, order := range query.SortClause {
 		key := order.GetSortBy().GetNode()
 		if output.isOpen() || len(query.FromClause) == 0 {
@@ -96,10 +96,10 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 			return name == getOutputName(key) || int32(index+1) == key.GetAConst().GetIval().GetIval()
 		})
 	}
-	a.readExpression(query.SortClause, sortEnv)
-	for _, clause := range []any{query.DistinctClause, query.GroupClause, query.HavingClause, query.WindowClause, query.LimitCount, query.LimitOffset} {
-		a.readExpression(clause, env)
+	for _, clause := range []any{query.SortClause, query.DistinctClause, query.GroupClause, query.WindowClause, query.LimitCount, query.LimitOffset} {
+		a.readExpression(clause, sortEnv)
 	}
+	a.readExpression(query.HavingClause, env)
 	return output, env
 }
 
@@ -149,7 +149,7 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 			value.mark(environment{})
 			output.hasUnknownWidth = output.hasUnknownWidth || isStar(cell)
 			if index == len(output.columns) {
-				output.columns = append(output.columns, &column{isConstant: true, isCurrent: true, isGenerated: true, isDefault: true})
+				output.columns = append(output.columns, &column{isConstant: true, source: sourceData, isGenerated: true, isDefault: true})
 			}
 			result := output.columns[index]
 			if a.tracesConstants && rowIndex == 0 {
@@ -160,7 +160,7 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 			if result.isConstant = result.isConstant && value.isConstant; !isLiteral(cell) {
 				result.usedColumns = append(result.usedColumns, value)
 			}
-			result.isCurrent = result.isCurrent && value.isCurrent
+			result.source = min(result.source, value.source)
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
 			result.mayBeDefault = result.mayBeDefault || cell.GetSetToDefault() != nil

@@ -18,10 +18,10 @@ const maxReadCandidates = 256
 
 // prove records that the column is read in every row.
 func (c *column) prove(env environment) {
-	if env.defersReads {
+	if env.defersReads || env.statement == nil {
 		return
 	}
-	if c.recordUse(env); !c.isProvable() {
+	if c.recordUse(env); c.isProven || !c.isProvable() {
 		return
 	}
 	if c.isProven = true; c.isScanned() && !slices.Contains(c.access.provenColumns, c.attribute.Name) {
@@ -35,7 +35,7 @@ func (c *column) prove(env environment) {
 }
 
 func (c *column) isProvable() bool {
-	return !c.isProven && !c.isUncertain && !c.isWholeRow && c.versionName == ""
+	return !c.isUncertain && !c.isWholeRow && c.versionName == ""
 }
 
 // isScanned reports whether the column's values come from a table while its statement runs.
@@ -192,28 +192,29 @@ func listCertainColumns(root any, level *scope) (columns []*column) {
 	return columns
 }
 
-// isReadProven reports whether the code so far has certainly read the column
-// name in every row that target writes.
-func (a *analyzer) isReadProven(target *access, name string, env environment) bool {
+// isReadProven reports whether the code has certainly read and used the column name in every row that
+// current writes. If not, it sets current.storedReads, whose values a transfer may still have received.
+func (a *analyzer) isReadProven(current *write, name string, env environment) bool {
+	target := current.target
 	if slices.Contains(target.provenColumns, name) {
 		return true
 	}
-	readers := a.provenReads[tableColumn{target.table.RootOID, name}]
-	writtenRows := target.getLiteralFilter()
+	column, writtenRows := tableColumn{target.table.RootOID, name}, target.getLiteralFilter()
 	keepsSelection := func(reader *access, ignoredColumn string) bool {
 		readerEnv := env
 		readerEnv.isInLoop = env.isInLoop && reader.branch != target.branch // Otherwise each iteration repeats the read.
-		return a.acceptProof(loopProof{column: tableColumn{target.table.RootOID, name}, isRead: true}, readerEnv, func() bool { return a.selectsSameRows(reader, target, ignoredColumn) })
+		return a.acceptProof(loopProof{column: column, isRead: true}, readerEnv, func() bool { return a.selectsSameRows(reader, target, ignoredColumn) })
 	}
-	isCovered := func(reader *access) bool {
+	isSource := func(reader *access) bool {
+		return target.cursorReader == reader || isJoinedByKey(target, reader) || isJoinedByKey(reader, target)
+	}
+	hasAllRows := func(reader *access) bool {
 		switch {
 		case reader == target || reader.hasSeveralReferences || !strings.HasPrefix(target.branch, reader.branch):
 			return false
-		case target.cursorReader == reader || isJoinedByKey(target, reader) || isJoinedByKey(reader, target):
+		case isSource(reader):
 			return true
 		case reader.selection == nil || !reader.selection.isConsumed || reader.table != target.table && reader.table.OID != reader.table.RootOID:
-			return false
-		case reader.selection.enclosingScope != nil && reader.selection.enclosingScope != env.scope:
 			return false
 		case reader.hasInexactCondition || reader.hasQueries():
 			return reader.selection.text != "" && target.selection != nil && reader.selection.text == target.selection.text && keepsSelection(reader, "")
@@ -221,9 +222,24 @@ func (a *analyzer) isReadProven(target *access, name string, env environment) bo
 		// A test of the column itself is the read, so it does not narrow the rows that are read.
 		return writtenRows.Implies(reader.getLiteralFilter().Project(func(tested string) bool { return tested != name })) && keepsSelection(reader, name)
 	}
-	return slices.ContainsFunc(readers[max(0, len(readers)-maxReadCandidates):], func(reader *access) bool {
-		return slices.Contains(reader.provenColumns, name) && isCovered(reader)
-	}) || a.isStoredReadUsed(target, name, isCovered)
+	maySkipScan := func(reader *access) bool {
+		return reader.selection != nil && reader.selection.enclosingScope != nil && reader.selection.enclosingScope != env.scope && !isSource(reader)
+	}
+	readers, reads := a.provenReads[column], a.storedReads[column]
+	if slices.ContainsFunc(readers[max(0, len(readers)-maxReadCandidates):], func(reader *access) bool {
+		return slices.Contains(reader.provenColumns, name) && (reader.statement == target.statement || isSource(reader)) && !maySkipScan(reader) && hasAllRows(reader)
+	}) {
+		return true
+	}
+	reads = slices.DeleteFunc(slices.Clone(reads[max(0, len(reads)-maxReadCandidates):]), func(read *storedRead) bool { return !hasAllRows(read.reader) })
+	if len(reads) == 0 {
+		return false
+	}
+	if current.storedReads == nil {
+		current.storedReads = map[string][]*storedRead{}
+	}
+	current.storedReads[name] = reads
+	return a.isStoredReadUsed(target, slices.DeleteFunc(slices.Clone(reads), func(read *storedRead) bool { return maySkipScan(read.reader) }), env)
 }
 
 // isJoinedByKey reports whether each row of left is also a row of right.

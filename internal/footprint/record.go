@@ -14,11 +14,11 @@ import (
 // markStoredColumns marks the columns of output, the result of env's statement, that can matter.
 func (a *analyzer) markStoredColumns(output *relation, env environment) {
 	fragment := env.location.Fragment
-	if fragment.IsCondition {
-		proveTestedVariables(env)
-	}
+	defer a.storeFoundReads(env)
 	if !a.storeVariableReads(fragment.ListTargets(), output, env) {
-		output.markResult(env)
+		resultEnv := env // Any other result is discarded, printed or returned.
+		resultEnv.provesReads = env.provesReads && (fragment.IsCondition || fragment.IsLoopHeader)
+		output.markAll(resultEnv)
 		return
 	}
 	targets := fragment.IntoTargets

@@ -130,7 +130,8 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 	key := fmt.Sprint("function ", function.OID)
 	parameters, isBound := bindParameters(function, arguments, a.boundCallCount < maxBoundCalls)
 	values, valuesKey := a.describeArguments(function, arguments, env)
-	if key += valuesKey; isBound {
+	values, hasReads := a.addArgumentReads(values, function, arguments, env)
+	if key, isBound = key+valuesKey, isBound || hasReads; isBound {
 		key += fmt.Sprint(" call ", a.boundCallCount+1)
 	}
 	shared, inner, isNew := a.enterSharedSite(key, env)
@@ -149,7 +150,7 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 			a.readExpression(parameter.GetFunctionParameter().Defexpr, inner)
 		}
 		if isBound { // This analysis has one caller, whose reads precede it.
-			inner.branch = env.branch + inner.branch
+			inner.branch, inner.controllingReads = env.branch+inner.branch, env.controllingReads
 		}
 		inner.provesReads = true
 		inner.site.changesContext = function.changesContext()
@@ -206,13 +207,15 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		env.site.addNontransactionalUse()
 	}
 	a.declareVariables(body, parameters, env)
+	storeParameterReads(body, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
 	isInLoop, provesReads, hasOuterLoop, arguments := env.mayRepeat, env.provesReads, env.isInLoop, env.parameters
 	if body.HasReturn { // The code after the body can run although a part of the body has not.
 		outerBranch += fmt.Sprint(blockNumber, "/")
 	}
-	for _, fragment := range body.Fragments {
+	outcomes, outerReads := outcomeReads{}, env.controllingReads
+	for index, fragment := range body.Fragments {
 		if getReturnedName(fragment) != "" {
 			continue // A trigger that returns its row does not read it.
 		}
@@ -226,7 +229,8 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		env.location.Fragment = fragment
 		env.provesReads = provesReads && !fragment.IsCursor
 		env.site.opensCursor = env.site.opensCursor || fragment.IsCursor && (fragment.IsDynamicSQL || a.callsWriter(fragment.Node))
-		env.parameters = arguments
+		env.parameters, env.statement = arguments, &statementReads{}
+		env.controllingReads, env.selectingReads = outcomes.listControllingReads(fragment, outerReads), outcomes.listSelectingReads(fragment)
 		usingValues := a.describeUsingValues(env)
 		if fragment.IsExecuted && !fragment.IsDynamicSQL {
 			env.parameters = usingValues
@@ -234,6 +238,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		output := a.analyzeStatement(fragment.Node, env)
 		output.consumeRows(len(fragment.ListTargets()) > 0, env)
 		a.markStoredColumns(output, env)
+		a.recordOutcomes(index, outcomes, env)
 		env.scope.assignVariables(fragment, output)
 		if a.assignText(fragment, env); a.tracesConstants {
 			a.assignConstants(output, env)

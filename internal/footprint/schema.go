@@ -203,6 +203,7 @@ type functionDefinition struct {
 	SettingNames   []string `json:"setting_names"`
 	Definition     string   `json:"definition"`
 	IsAggregate    bool     `json:"is_aggregate"`
+	AcceptsNull    bool     `json:"accepts_null"`
 	Name           string   `json:"name"`
 	ComponentNames []string `json:"component_names"`
 

@@ -41,10 +41,6 @@ func (r *relation) isConstant() bool {
 		!slices.ContainsFunc(r.columns, func(current *column) bool { return !current.isConstant })
 }
 
-func (r *relation) isCurrent() bool {
-	return len(r.columns) > 0 && !slices.ContainsFunc(r.columns, func(current *column) bool { return !current.isCurrent })
-}
-
 func (r *relation) markAll(env environment) { deriveColumn("", r.columns...).mark(env) }
 
 // markSelected is markAll if only the selected columns can affect the result.
@@ -52,16 +48,6 @@ func (r *relation) markSelected(env environment, isSelected func(index int, name
 	for index, current := range r.columns {
 		if isSelected(index, current.name) {
 			current.mark(env)
-		}
-	}
-}
-
-// markResult is markAll for the result of a statement. A column that only * selects proves no read, because nothing need use it.
-func (r *relation) markResult(env environment) {
-	r.markAll(environment{})
-	for _, current := range r.columns {
-		if env.provesReads && !current.isFromStar {
-			current.prove(env)
 		}
 	}
 }
@@ -229,7 +215,7 @@ func (s *scope) resolve(reference *pg.ColumnRef) *column {
 	case variable != nil && variable.fields != nil && len(qualifier) == 1:
 		found = variable.describeField(variable.fields.getColumn(name), name)
 	case variable != nil:
-		found = variable.describeField(&column{name: name, isConstant: variable.isConstant, isCurrent: variable.isCurrent}, name)
+		found = variable.describeField(&column{name: name, isConstant: variable.isConstant, source: variable.source}, name)
 	}
 	for level := s; level != nil; level = level.parent {
 		isRowVersion := names[0] == "old" || names[0] == "new"

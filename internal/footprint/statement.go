@@ -79,11 +79,10 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		update.columns = addNames(update.columns, name)
 		env := env
 		env.assignedColumn = assigned
-		env.isConflictCopy = env.isConflictUpdate && (value.GetColumnRef() != nil || value.GetTypeCast().GetArg().GetColumnRef() != nil)
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
 			assigned.mark(environment{}) // That is no read of the part that is replaced.
 			a.readExpression(node, env)
-			if !a.isCurrent(value, env) {
+			if a.recordAssignedReads(assigned, []*pg.Node{value}, false, env); a.classifySource(value, env) == sourceUnknown {
 				update.addBlindColumn(name, a.isConstant(value, env))
 			}
 			continue
@@ -95,6 +94,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			if a.readExpression(operands, env); slices.ContainsFunc(operands, func(operand *pg.Node) bool { return !isLiteral(operand) }) {
 				update.computedColumns = addNames(update.computedColumns, name)
 			}
+			a.recordAssignedReads(assigned, operands, true, env)
 			continue
 		}
 		isDefault := value.GetSetToDefault() != nil
@@ -103,10 +103,11 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		}
 		source := a.analyzeValue(value, env)
 		source.mark(env)
+		a.recordAssignedReads(assigned, []*pg.Node{value}, false, env)
 		if !containsTime(value) {
 			update.replacedColumns = addNames(update.replacedColumns, name)
 		}
-		if source.isCurrent || assigned.attribute.IsIdentity && isDefault || assigned.attribute.IsGenerated {
+		if source.isCurrent() || assigned.attribute.IsIdentity && isDefault || assigned.attribute.IsGenerated {
 			update.computedColumns = addNames(update.computedColumns, name)
 			continue
 		}

@@ -1,7 +1,7 @@
 package footprint
 
 // This file follows the reads whose values a statement only stores, in a variable or a temporary
-// table. A copy decides nothing, so such a read is proven only by a certain use of the copy.
+// table. A copy decides nothing, so such a read is proven only by a use of the copy (read_uses.go).
 
 import (
 	"slices"
@@ -14,21 +14,43 @@ import (
 
 // storedRead is the read of the column name in the rows of reader.
 type storedRead struct {
-	reader *access
-	name   string
-	uses   []readUse
+	reader    *access
+	name      string
+	uses      []readUse
+	transfers []transferTarget
 }
 
-type readUse struct {
-	// branch and site are those of the environment.
+func (r *storedRead) isOfColumn(other *column) bool {
+	return other.access != nil && other.attribute.Name == r.name && other.access.table.RootOID == r.reader.table.RootOID
+}
+
+// flowKind says what a value has of a read.
+type flowKind int
+
+const (
+	// flowTested means that the read has only selected the value or its row.
+	flowTested flowKind = iota
+	flowCopied
+	// flowComputed means that the read is an operand of arithmetic.
+	flowComputed
+)
+
+// readFlow is a read on which a value depends.
+type readFlow struct {
+	read *storedRead
+	kind flowKind
+	// isStored is true if the read has passed through a variable or a temporary table. scan is that of the table.
+	isStored bool
+	scan     *selection
+	// branch is set if the value has the read only where that branch has run.
 	branch string
-	site   *site
-	// scan is set for a use of a temporary table.
-	scan *selection
-	// soleTarget is set if the value flows back into its column. It is lost if a later write replaces it.
-	soleTarget *access
-	// isDecisive is true in a condition, in arithmetic and in a SET clause. Such a use also counts for an earlier write.
-	isDecisive bool
+}
+
+// intersectFlows returns the flows of left whose read is also in right.
+func intersectFlows(left, right []readFlow) []readFlow {
+	return slices.DeleteFunc(slices.Clone(left), func(flow readFlow) bool {
+		return !slices.ContainsFunc(right, func(other readFlow) bool { return other.read == flow.read })
+	})
 }
 
 // storedValue is one assignment to a variable, or the content of a temporary table's column.
@@ -36,9 +58,11 @@ type storedValue struct {
 	branch string
 	// field is set for an assignment to only that field.
 	field string
-	reads []*storedRead
+	reads []readFlow
 	// fieldReads has the reads by column name, for a row.
-	fieldReads map[string][]*storedRead
+	fieldReads map[string][]readFlow
+	// keptReads count also outside branch. They decide whether the assignment runs, or it adds them to the variable.
+	keptReads []readFlow
 	// fragment is the assignment. With mayBeReplaced the value lasts only for its AssignmentEpoch, and with mayBeShadowed only in its block.
 	fragment                     syntax.Fragment
 	mayBeReplaced, mayBeShadowed bool
@@ -51,11 +75,11 @@ func (v storedValue) isVisibleIn(fragment syntax.Fragment) bool {
 // newVariableValue returns the value that env's fragment assigns to the variable name or its field, without reads.
 func newVariableValue(name, field string, env environment) storedValue {
 	body, fragment := env.location.Body, env.location.Fragment
-	value := storedValue{branch: env.branch, field: field, fieldReads: map[string][]*storedRead{}, fragment: fragment}
+	value := storedValue{branch: env.branch, field: field, fieldReads: map[string][]readFlow{}, fragment: fragment}
 	if fragment.IsCursor { // The value arrives with a later FETCH.
 		return value
 	}
-	value.mayBeReplaced = body.HasAlias || slices.ContainsFunc(slices.Concat(body.UntracedTargets, body.HiddenTargets), func(target string) bool {
+	value.mayBeReplaced = body.HasAlias || name == foundVariable || slices.ContainsFunc(slices.Concat(body.UntracedTargets, body.HiddenTargets), func(target string) bool {
 		return target == "" || slices.Contains(strings.Split(target, "."), name)
 	})
 	isNamed := func(variable syntax.Variable) bool { return variable.Name == name }
@@ -69,42 +93,31 @@ type cursorKey struct {
 	name string
 }
 
+// foundVariable is also set by loops and by FETCH.
+const foundVariable = "found"
+
 // listStoredReads returns the reads that the value of c has in env, whichever assignments have run.
-func (c *column) listStoredReads(env environment) (reads []*storedRead) {
+func (c *column) listStoredReads(env environment) (flows []readFlow) {
+	var kept []readFlow
 	for index, value := range slices.Backward(c.storedValues) {
 		if !value.isVisibleIn(env.location.Fragment) {
 			return nil
 		}
 		if index == len(c.storedValues)-1 {
-			reads = slices.Clone(value.reads)
+			flows = value.reads
 		}
-		reads = slices.DeleteFunc(reads, func(read *storedRead) bool { return !slices.Contains(value.reads, read) })
-		if strings.HasPrefix(env.branch, value.branch) {
+		if flows = intersectFlows(flows, value.reads); strings.HasPrefix(env.branch, value.branch) {
 			break
 		}
-	}
-	return reads
-}
-
-func (c *column) recordUse(env environment) {
-	fragment := env.location.Fragment
-	use := readUse{branch: env.branch, site: env.site, scan: c.scan, isDecisive: env.isOperand || env.assignedColumn != nil || fragment.IsCondition && !fragment.IsLaterGuard}
-	if fragment.IsLaterGuard { // The code after the IF runs only if this condition was evaluated.
-		use.branch = use.branch[:strings.LastIndex(strings.TrimSuffix(use.branch, "/"), "/")+1]
-	}
-	for _, read := range c.listStoredReads(env) {
-		if env.isConflictCopy && env.assignedColumn.access != nil && env.assignedColumn.access.table.RootOID != read.reader.table.RootOID {
-			continue // An upsert into another table is a backup, and its SET clause runs only after a conflict.
-		}
-		use := use
-		if assigned := env.assignedColumn; assigned != nil && assigned.access != nil &&
-			assigned.attribute.Name == read.name && assigned.access.table.RootOID == read.reader.table.RootOID {
-			use.soleTarget = assigned.access
-		}
-		if len(read.uses) == 0 || read.uses[len(read.uses)-1] != use {
-			read.uses = append(read.uses, use)
+		if len(kept) < maxReadCandidates {
+			kept = append(kept, value.keptReads...)
 		}
 	}
+	flows = append(flows, kept...)
+	for index := range flows {
+		flows[index].isStored, flows[index].scan = true, c.scan
+	}
+	return flows
 }
 
 // describeField returns value, which is the field name of the variable c, with the assignments that can have set it.
@@ -125,35 +138,64 @@ func (c *column) describeField(value *column, name string) *column {
 	return &field
 }
 
-// storeReads returns the reads that source.prove would prove.
-func (a *analyzer) storeReads(source *column, env environment) (reads []*storedRead) {
-	isVisited := map[*column]bool{}
-	var visit func(current *column)
-	visit = func(current *column) {
-		if current.scan == nil { // A copy of a temporary table need not have all its rows.
-			reads = append(reads, current.listStoredReads(env)...)
+// getStoredRead returns the only storedRead of reader and name.
+func (a *analyzer) getStoredRead(reader *access, name string) *storedRead {
+	key := tableColumn{reader.table.RootOID, name}
+	reads := a.storedReads[key]
+	for _, read := range reads[max(0, len(reads)-maxReadCandidates):] {
+		if read.reader == reader {
+			return read
 		}
-		if isVisited[current] || !current.isProvable() {
+	}
+	a.storedReads[key] = append(reads, &storedRead{reader: reader, name: name})
+	return a.storedReads[key][len(reads)]
+}
+
+// listReadFlows returns the reads on which the value of source certainly depends.
+func (a *analyzer) listReadFlows(source *column, env environment) (flows []readFlow) {
+	visitedKinds := map[*column]flowKind{}
+	var visit func(current *column, kind flowKind)
+	visit = func(current *column, kind flowKind) {
+		if visitedKinds[current] >= kind {
 			return
 		}
-		if isVisited[current] = true; current.isScanned() {
-			key := tableColumn{current.access.table.RootOID, current.attribute.Name}
-			read := &storedRead{reader: current.access, name: key.name}
-			reads, a.storedReads[key] = append(reads, read), append(a.storedReads[key], read)
+		visitedKinds[current] = kind
+		for _, flow := range current.listStoredReads(env) {
+			if flow.kind != flowTested {
+				flow.kind = max(flow.kind, kind)
+			}
+			if len(flows) < maxReadCandidates && !slices.Contains(flows, flow) {
+				flows = append(flows, flow)
+			}
+		}
+		if !current.isProvable() {
+			return
+		}
+		if isVariable := current.assignmentCount > 0; current.isScanned() && !isVariable {
+			flows = append(flows, readFlow{read: a.getStoredRead(current.access, current.attribute.Name), kind: kind})
+		}
+		for _, operand := range current.operands {
+			visit(operand, flowComputed)
 		}
 		for _, input := range slices.Concat(current.inputs, current.usedColumns) {
-			visit(input)
+			visit(input, kind)
 		}
 	}
 	if env.provesReads {
-		visit(source)
+		visit(source, flowCopied)
 	}
-	return reads
+	return flows
+}
+
+// storeReads returns the reads that a copy of source has. A copy of a temporary table need not have all its rows.
+func (a *analyzer) storeReads(source *column, env environment) []readFlow {
+	return slices.DeleteFunc(a.listReadFlows(source, env), func(flow readFlow) bool { return flow.scan != nil })
 }
 
 // storeVariableReads records that output is assigned to targets. It returns false if one of them is no variable or field.
 func (a *analyzer) storeVariableReads(targets []string, output *relation, env environment) (isStored bool) {
 	isStored = len(targets) > 0
+	testedReads := a.listTestedReads(env)
 	for position, target := range targets {
 		name, field, _ := strings.Cut(target, ".")
 		variable := env.scope.findVariable(name)
@@ -164,10 +206,15 @@ func (a *analyzer) storeVariableReads(targets []string, output *relation, env en
 		value := newVariableValue(name, field, env)
 		for index, source := range output.columns {
 			if len(targets) == 1 || index == position && !output.hasUnknownWidth {
-				value.fieldReads[source.name] = a.storeReads(source, env)
+				value.fieldReads[source.name] = slices.Concat(a.storeReads(source, env), testedReads, env.controllingReads)
 			}
 			if index == position && len(targets) == len(output.columns) {
 				value.reads = value.fieldReads[source.name]
+			}
+		}
+		if value.keptReads = slices.Clone(env.selectingReads); field == "" && syntax.RefersTo(env.location.Fragment.Node, name) {
+			for _, flow := range value.reads {
+				value.keptReads = append(value.keptReads, flow.restrictTo(env.branch))
 			}
 		}
 		variable.storedValues = append(variable.storedValues, value)
@@ -175,14 +222,50 @@ func (a *analyzer) storeVariableReads(targets []string, output *relation, env en
 	return isStored
 }
 
-// proveTestedVariables records a use of each variable in a condition of PL/pgSQL. Any alternative of a guard can raise its exception.
-func proveTestedVariables(env environment) {
-	syntax.Walk(env.location.Fragment.Node.GetSelectStmt().GetTargetList(), func(node any) bool {
-		if reference, isReference := node.(*pg.ColumnRef); isReference && env.provesReads {
-			env.scope.resolve(reference).recordUse(env)
+// storeFoundReads records that the variable FOUND depends on the tests of env's statement.
+func (a *analyzer) storeFoundReads(env environment) {
+	if variable := env.scope.findVariable(foundVariable); variable != nil && env.location.Fragment.SetsFound {
+		value := newVariableValue(foundVariable, "", env)
+		value.reads = a.listTestedReads(env)
+		variable.storedValues = append(variable.storedValues, value)
+	}
+}
+
+// listArgumentReads returns the value of a parameter whose argument is the analyzed expression argument, or nil if that has no read.
+func (a *analyzer) listArgumentReads(argument *pg.Node, env environment) []storedValue {
+	reads := a.storeReads(a.describeUses(argument, env), env)
+	if reads = slices.DeleteFunc(reads, func(flow readFlow) bool { return !flow.isStored }); len(reads) == 0 {
+		return nil
+	}
+	return []storedValue{{reads: reads}}
+}
+
+// addArgumentReads returns values, the result of describeArguments, with the stored reads of arguments, and whether there are any.
+func (a *analyzer) addArgumentReads(values []*column, function *functionDefinition, arguments []*pg.Node, env environment) (_ []*column, hasReads bool) {
+	if a.boundCallCount >= maxBoundCalls || function.Volatility != "v" {
+		return values, false
+	}
+	names, inputs := listInputArguments(function, arguments)
+	for index, argument := range inputs {
+		if index == len(values) {
+			values = append(values, &column{name: names[index]})
 		}
-		return !isNodeOf[*pg.SelectStmt](node)
-	})
+		values[index].storedValues = a.listArgumentReads(argument, env)
+		hasReads = hasReads || values[index].storedValues != nil
+	}
+	return values, hasReads
+}
+
+// storeParameterReads gives the variables of body the stored reads of env.parameters.
+func storeParameterReads(body *syntax.Procedure, env environment) {
+	env.location.Body, env.location.Fragment = body, syntax.Fragment{}
+	for _, parameter := range env.parameters {
+		if variable := env.scope.variables[parameter.name]; variable != nil && parameter.storedValues != nil {
+			value := newVariableValue(parameter.name, "", env)
+			value.reads = parameter.storedValues[0].reads
+			variable.storedValues = []storedValue{value}
+		}
+	}
 }
 
 // recordCursor handles the query of a cursor, whose level is env.scope. It proves
@@ -211,48 +294,4 @@ func (a *analyzer) findCursorReader(target *access, condition *pg.Node, env envi
 		return nil
 	}
 	return readers[0]
-}
-
-// isUsedFor reports whether one of uses is certain to have the value of each row that target writes.
-func (r *storedRead) isUsedFor(target *access, uses []readUse) bool {
-	return slices.ContainsFunc(uses, func(use readUse) bool {
-		switch scan := use.scan; {
-		case !strings.HasPrefix(target.branch, use.branch) || use.soleTarget != nil && use.soleTarget != target:
-			return false
-		case scan == nil || scan.isConsumed && (scan.enclosingScope == nil || use.isDecisive):
-			return true
-		default:
-			return use.site == target.site && !scan.hasSeveralReferences && isJoinedByKey(target, r.reader)
-		}
-	})
-}
-
-// isStoredReadUsed reports whether a stored read of the column name in the rows of target is used.
-// isCovered says whether a reader has all those rows. A decisive use may follow the write.
-func (a *analyzer) isStoredReadUsed(target *access, name string, isCovered func(reader *access) bool) bool {
-	column := tableColumn{target.table.RootOID, name}
-	reads := a.storedReads[column]
-	useCounts := map[*storedRead]int{}
-	for _, read := range reads[max(0, len(reads)-maxReadCandidates):] {
-		if !isCovered(read.reader) {
-			continue
-		}
-		if read.isUsedFor(target, read.uses) {
-			return true
-		}
-		useCounts[read] = len(read.uses)
-	}
-	proof := loopProof{column: column, writeNumber: len(a.writes)}
-	if len(useCounts) == 0 || a.refutedProofs[proof] {
-		return false
-	}
-	a.pendingUses = append(a.pendingUses, pendingProof{proof, func() bool {
-		for read, useCount := range useCounts {
-			if read.isUsedFor(target, slices.DeleteFunc(slices.Clone(read.uses[useCount:]), func(use readUse) bool { return !use.isDecisive })) {
-				return true
-			}
-		}
-		return false
-	}})
-	return true
 }

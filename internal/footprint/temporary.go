@@ -39,6 +39,7 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 		return &temporaryTable{contents: &relation{}}
 	}
 	env.site.addTemporaryWrite(name)
+	a.recordSelectedRows(name, env)
 	previous := a.temporaryTables[name]
 	declared := &temporaryTable{isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
 	declared.contents = &relation{hasUnknownWidth: source.hasUnknownWidth, areUnknownConstant: source.areUnknownConstant}
@@ -90,6 +91,9 @@ func (a *analyzer) recordTemporaryUpdate(name, columnName string, value *pg.Node
 // recordTemporaryInsert records an insert of source into the columns names of a temporary table.
 func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *relation, env environment) {
 	table := a.temporaryTables[name]
+	if table != nil {
+		a.recordSelectedRows(name, env)
+	}
 	hasIndirection := slices.ContainsFunc(names, func(node *pg.Node) bool { return len(node.GetResTarget().Indirection) > 0 })
 	if table == nil || table.contents == nil || table.types == nil || source.hasUnknownWidth || hasIndirection || env.isNested && !a.tracesConstants {
 		a.clearTemporaryValues(name, env)

@@ -161,7 +161,7 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		rows := newTableRelation(image)
 		rows.name, rows.base = name, nil
 		for index, current := range rows.columns {
-			current.isCurrent = event == operationInsert && (current.attribute.IsIdentity || isGeneratorCall(current.attribute.defaultExpression))
+			current.source = getDataSource(event == operationInsert && (current.attribute.IsIdentity || isGeneratorCall(current.attribute.defaultExpression)))
 			if !isOld {
 				current.constants = a.storedConstants[tableColumn{table.RootOID, current.name}]
 			}

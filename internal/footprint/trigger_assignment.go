@@ -72,7 +72,7 @@ func (a *analyzer) classifyTriggerAssignments(table *tableDefinition, env enviro
 			case len(fields) == 0:
 			case len(fields) == 1 && isCertain && a.isRowFunction(value, fields[0]):
 				result.computed, result.derived = addNames(result.computed, fields...), addNames(result.derived, fields...)
-			case len(fields) > 1 || len(fragment.IntoTargets) > 0 && value == nil || !a.isCurrent(fragment.Node.GetSelectStmt().GetTargetList(), env):
+			case len(fields) > 1 || len(fragment.IntoTargets) > 0 && value == nil || a.classifyTest(fragment.Node.GetSelectStmt().GetTargetList(), env) == sourceUnknown:
 				result.blind = addNames(result.blind, fields...)
 			case !isCertain || readsNewField(fragment.Node, fields[0]): // A statement's constant can be a part of the value.
 				result.computed = addNames(result.computed, fields...)
@@ -114,8 +114,8 @@ func readsNewField(root *pg.Node, field string) bool {
 func (a *analyzer) openTriggerRows(table *tableDefinition, env environment) []*relation {
 	oldRow, newRow := &relation{name: "old"}, &relation{name: "new"}
 	for _, name := range table.ListColumnNames() {
-		oldRow.columns = append(oldRow.columns, &column{name: name, isCurrent: true})
-		newRow.columns = append(newRow.columns, &column{name: name, isCurrent: a.holdsCurrentData(table, name, env)})
+		oldRow.columns = append(oldRow.columns, &column{name: name, source: sourceData})
+		newRow.columns = append(newRow.columns, &column{name: name, source: getDataSource(a.holdsCurrentData(table, name, env))})
 	}
 	return []*relation{oldRow, newRow}
 }

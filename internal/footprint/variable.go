@@ -14,6 +14,12 @@ import (
 // variable with one assignment is known to hold nothing but those values and NULL.
 func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 	targets := fragment.ListTargets()
+	if query := fragment.Node.GetSelectStmt(); !fragment.IsLoopHeader && (query == nil || len(query.FromClause) > 0 || query.WhereClause != nil) {
+		output = output.copyRelation()
+		for _, current := range output.columns { // INTO assigns NULL if there is no row.
+			current.source = min(current.source, sourceDataOrNull)
+		}
+	}
 	for position, target := range targets {
 		for _, variable := range s.listAssignedVariables(target) {
 			variable.version++
@@ -29,7 +35,7 @@ func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 		case len(targets) == len(output.columns):
 			variable.assignValues(output.columns[position])
 		default:
-			variable.isCurrent = output.isCurrent()
+			variable.source = output.getSource()
 		}
 	}
 }
@@ -53,7 +59,7 @@ func (c *column) assignValues(source *column) {
 	if source.access != nil && strings.EqualFold(strings.TrimSpace(c.typeText), source.access.table.Name+"."+source.attribute.Name+"%type") {
 		values = source
 	}
-	c.access, c.attribute, c.isCurrent, c.isMarked, c.isProven = values.access, values.attribute, values.isCurrent, true, true
+	c.access, c.attribute, c.source, c.isMarked, c.isProven = values.access, values.attribute, values.source, true, true
 }
 
 // parseType returns nil unless the variable's type is a type name.

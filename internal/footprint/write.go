@@ -34,6 +34,8 @@ type write struct {
 	blindColumns, constantColumns []string
 	// assignedValues has the values of the columns that a SET clause replaces, unless they are current.
 	assignedValues map[string]*column
+	// storedReads has, by column, the earlier reads of all rows of an update or a delete.
+	storedReads map[string][]*storedRead
 	// computedColumns lists the other assigned columns, except those to which a literal is added.
 	computedColumns []string
 	// replacedColumns lists the columns whose previous value is discarded. That

@@ -22,6 +22,8 @@ type Assignment struct {
 	// HasBlindValue is true if some row can get a value without a read of the old one.
 	HasBlindValue    bool
 	ParameterNumbers []int32
+	// InputNames has, for each computed value that does not read the old one and has no subquery, the names of its columns, variables and functions.
+	InputNames [][]string
 }
 
 // assignmentSet has [Query.Assignments] and [Query.AssignedLiterals] of one text.
@@ -77,6 +79,9 @@ func (s assignmentSet) addAssignment(target syntax.Assignment) {
 		switch {
 		case isRelative || syntax.Contains(result, isComputedNode):
 			assignment.HasComputedValue = true
+			if names, hasOtherInput := listInputNames(result); !isRelative && !hasOtherInput {
+				assignment.InputNames = append(assignment.InputNames, names)
+			}
 		case isLiteral:
 			s.literals[target.Column] = append(s.literals[target.Column], literal)
 		default:
@@ -128,4 +133,19 @@ func isComputedNode(node any) bool {
 		return true
 	}
 	return false
+}
+
+// listInputNames returns the unqualified names in value. hasOtherInput is true if it has a subquery, DEFAULT or a keyword such as CURRENT_DATE.
+func listInputNames(value *pg.Node) (names []string, hasOtherInput bool) {
+	syntax.Walk(value, func(node any) bool {
+		reference, _ := node.(*pg.ColumnRef)
+		call, _ := node.(*pg.FuncCall)
+		if _, name := syntax.SplitName(slices.Concat(reference.GetFields(), call.GetFuncname())); name != "" {
+			names = appendDistinct(names, name)
+		} else {
+			hasOtherInput = hasOtherInput || isComputedNode(node)
+		}
+		return !hasOtherInput
+	})
+	return names, hasOtherInput
 }

@@ -103,8 +103,6 @@ func (p *Procedure) recordStatement(key string, object map[string]any, getFragme
 		for index, fragment := range getFragments("body") {
 			getFragments("body")[index].BlockNumber = cmp.Or(fragment.BlockNumber, p.blockCount)
 		}
-	case "PLpgSQL_stmt_if":
-		markLaterGuards(object, getFragments("elsif_list"))
 	}
 }
 
@@ -114,30 +112,4 @@ func (p *Procedure) getVariableName(number float64) string {
 		return p.variableNames[int(number)]
 	}
 	return ""
-}
-
-// markLaterGuards sets IsLaterGuard in fragments, which are those of the ELSIF clauses of statement.
-func markLaterGuards(statement map[string]any, fragments []Fragment) {
-	earlierBody, clauses := getField[[]any](statement, "then_body"), getField[[]any](statement, "elsif_list")
-	for index := range fragments {
-		if fragments[index].Branch != fragments[0].Branch {
-			continue
-		}
-		if len(clauses) == 0 || !endsWithJump(earlierBody) {
-			return
-		}
-		fragments[index].IsLaterGuard = true
-		earlierBody, clauses = getField[[]any](clauses[0], "PLpgSQL_if_elsif", "stmts"), clauses[1:]
-	}
-}
-
-func endsWithJump(statements []any) bool {
-	const errorLevel = 21
-	if len(statements) == 0 {
-		return false
-	}
-	last := statements[len(statements)-1]
-	exit := getField[map[string]any](last, "PLpgSQL_stmt_exit")
-	return getField[float64](last, "PLpgSQL_stmt_raise", "elog_level") >= errorLevel ||
-		getField[map[string]any](last, "PLpgSQL_stmt_return") != nil || exit != nil && exit["cond"] == nil
 }

@@ -102,8 +102,13 @@ type Fragment struct {
 	OpenedCursor string
 	// BlockNumber identifies the innermost block around a statement.
 	BlockNumber int
-	// IsLaterGuard is true for the condition of an ELSIF whose earlier branches all leave the IF by an exception or a jump.
-	IsLaterGuard bool
+	// IsLoopHeader is true for an expression or a query that decides how often a loop runs.
+	IsLoopHeader bool
+	// SetsFound is true for a statement that sets the variable FOUND.
+	SetsFound bool
+	// Controls lists the outcomes without which the fragment does not run, and Exit is set for a condition that can skip later statements.
+	Controls []Outcome
+	Exit     *Exit
 	// AssignmentEpoch differs between two fragments if a variable can change between them,
 	// other than by the fragments that lie between them.
 	AssignmentEpoch int
@@ -231,6 +236,7 @@ func (p *Procedure) collect(key string, value any, line int) error {
 		endIndexes[childKey] = len(p.Fragments)
 	}
 	p.recordStatement(key, object, func(childKey string) []Fragment { return p.Fragments[firstIndexes[childKey]:endIndexes[childKey]] })
+	p.recordControl(key, object, fragmentCount, firstIndexes, endIndexes)
 	for index := fragmentCount; index < len(p.Fragments); index++ {
 		switch key {
 		case "PLpgSQL_stmt_return":

@@ -1,0 +1,252 @@
+package footprint
+
+// This file proves that a value follows from current data. A subquery, an aggregate or an outer join can
+// find no row. Its NULL or zero then follows from the data too, but a constant that is computed from it does not.
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// dataSource says how certainly a value follows from current data, the clock or a volatile
+// built-in function. A value that is one of several has the least of their sources.
+type dataSource int
+
+const (
+	sourceUnknown dataSource = iota
+	// sourceDataOrEmpty is for a value that is NULL, 0, false or empty if a query finds no row, and sourceDataOrNull for one that is NULL.
+	sourceDataOrEmpty
+	sourceDataOrNull
+	sourceData
+)
+
+// lookupOperators return a part of their left operand.
+var lookupOperators = []string{"->", "->>", "#>", "#>>"}
+
+// emptyPreservingOperators return an empty value for an empty operand, or a truth value.
+var emptyPreservingOperators = []string{"*", "/", "%", "=", "<>", "<", "<=", ">", ">="}
+
+// emptyPreservingFunctions return an empty value if their first argument is one.
+var emptyPreservingFunctions = []string{"round", "abs", "ceil", "ceiling", "floor", "trunc", "cardinality", "array_to_string", "to_json", "to_jsonb"}
+
+// combiningFunctions are the built-in functions whose result follows from each argument.
+// For any other, only the first argument counts: a later one can select among its constants.
+var combiningFunctions = []string{
+	"age", "concat", "concat_ws", "date_bin", "date_part", "date_trunc", "extract", "format", "json_build_array", "json_build_object",
+	"jsonb_build_array", "jsonb_build_object", "make_date", "make_interval", "timezone", "to_tsvector", "json_to_tsvector", "jsonb_to_tsvector",
+}
+
+// changingFunctions are the built-in functions, besides those of the clock and generatorFunctions, that return a new value.
+var changingFunctions = []string{"random", "random_normal", "array_sample", "array_shuffle", "currval", "lastval", "pg_current_xact_id", "txid_current"}
+
+func getDataSource(isCurrent bool) dataSource {
+	if isCurrent {
+		return sourceData
+	}
+	return sourceUnknown
+}
+
+func (c *column) isCurrent() bool { return c.source != sourceUnknown }
+
+// getSource returns the least source of the columns of r.
+func (r *relation) getSource() dataSource {
+	source := getDataSource(len(r.columns) > 0)
+	for _, current := range r.columns {
+		source = min(source, current.source)
+	}
+	return source
+}
+
+// classifySource returns the source of node, which may be nil. Its subqueries must have been analyzed.
+func (a *analyzer) classifySource(node *pg.Node, env environment) dataSource {
+	switch node := syntax.Unwrap(node).(type) {
+	case *pg.ColumnRef:
+		return env.scope.resolve(node).source
+	case *pg.ParamRef:
+		return a.getParameter(node, env).source
+	case *pg.SQLValueFunction:
+		return getDataSource(isTimeNode(node) || env.isSessionCurrent)
+	case *pg.TypeCast:
+		return max(getDataSource(isClockCast(node)), a.classifySource(node.Arg, env))
+	case *pg.SubLink:
+		output := a.subLinkOutputs[node]
+		if output == nil {
+			return sourceUnknown
+		}
+		if node.SubLinkType == pg.SubLinkType_EXPR_SUBLINK {
+			return min(output.getSource(), sourceDataOrNull)
+		}
+		return min(output.getSource(), sourceDataOrEmpty)
+	case *pg.CaseExpr:
+		source := a.classifySource(node.Defresult, env)
+		for _, branch := range node.Args {
+			source = min(source, a.classifySource(branch.GetCaseWhen().GetResult(), env))
+		}
+		return source
+	case *pg.CoalesceExpr:
+		return a.classifyCoalesce(node, env)
+	case *pg.MinMaxExpr:
+		weakest, _ := a.classifySources(node.Args, env)
+		return weakest
+	case *pg.A_Expr:
+		return a.classifyOperator(node, env)
+	case *pg.FuncCall:
+		return a.classifyCall(node, env)
+	case *pg.A_ArrayExpr:
+		return a.combineSources(node.Elements, false, env)
+	case *pg.RowExpr:
+		return a.combineSources(node.Args, false, env)
+	case *pg.BoolExpr:
+		return a.classifyTest(node.Args, env)
+	case *pg.List: // The operands of IN or BETWEEN.
+		return a.classifyTest(node.Items, env)
+	case *pg.NullTest:
+		return a.classifyTest([]*pg.Node{node.Arg}, env)
+	case *pg.BooleanTest:
+		return a.classifyTest([]*pg.Node{node.Arg}, env)
+	case *pg.A_Indirection:
+		return a.classifySource(node.Arg, env)
+	case *pg.CollateClause:
+		return a.classifySource(node.Arg, env)
+	case *pg.ResTarget:
+		return a.classifySource(node.Val, env)
+	case *pg.MultiAssignRef:
+		return a.classifySource(node.Source, env)
+	case *pg.SortBy:
+		return a.classifySource(node.Node, env)
+	}
+	return sourceUnknown
+}
+
+// classifySources returns the least and the greatest source of nodes.
+func (a *analyzer) classifySources(nodes []*pg.Node, env environment) (weakest, strongest dataSource) {
+	weakest = getDataSource(len(nodes) > 0)
+	for _, node := range nodes {
+		source := a.classifySource(node, env)
+		weakest, strongest = min(weakest, source), max(strongest, source)
+	}
+	return weakest, strongest
+}
+
+// combineSources returns the source of a value that follows from each of operands. With isStrict, it is NULL if one of them is.
+func (a *analyzer) combineSources(operands []*pg.Node, isStrict bool, env environment) dataSource {
+	weakest, strongest := a.classifySources(operands, env)
+	if strongest == sourceData || isStrict && strongest == sourceDataOrNull {
+		return strongest
+	}
+	return min(weakest, sourceDataOrEmpty)
+}
+
+// classifyTest returns the source of a truth value. It describes operands also if they have no row.
+func (a *analyzer) classifyTest(operands []*pg.Node, env environment) dataSource {
+	_, strongest := a.classifySources(operands, env)
+	if strongest == sourceDataOrNull {
+		return sourceDataOrEmpty
+	}
+	return strongest
+}
+
+func (a *analyzer) classifyCoalesce(expression *pg.CoalesceExpr, env environment) dataSource {
+	source := a.classifySource(expression.Args[0], env)
+	switch {
+	case source == sourceData && env.isSessionCurrent: // A trigger's stamp can have a default for a session without that setting.
+		return source
+	case source != sourceUnknown && a.hasNeutralFallback(expression):
+		return a.classifyTest(expression.Args[:1], env)
+	}
+	for _, argument := range expression.Args[1:] {
+		if fallback := a.classifySource(argument, env); source == sourceDataOrNull || fallback == sourceUnknown {
+			source = fallback
+		}
+	}
+	return source
+}
+
+func (a *analyzer) classifyOperator(expression *pg.A_Expr, env environment) dataSource {
+	_, operator := syntax.SplitName(expression.Name)
+	operands := []*pg.Node{expression.Lexpr, expression.Rexpr}
+	switch {
+	case slices.Contains(lookupOperators, operator) || expression.Kind == pg.A_Expr_Kind_AEXPR_NULLIF:
+		return a.classifySource(expression.Lexpr, env)
+	case expression.Kind != pg.A_Expr_Kind_AEXPR_OP:
+		return a.classifyTest(operands, env)
+	case expression.Lexpr == nil || slices.Contains(emptyPreservingOperators, operator):
+		_, strongest := a.classifySources(operands, env)
+		return strongest
+	}
+	return a.combineSources(operands, operator != "||" || !slices.ContainsFunc(operands, mayBeArray), env)
+}
+
+// mayBeArray reports whether the text of node shows an array. The concatenation of arrays ignores NULL.
+func mayBeArray(node *pg.Node) bool {
+	literal, _ := syntax.GetLiteral(node)
+	return node.GetAArrayExpr() != nil || len(node.GetTypeCast().GetTypeName().GetArrayBounds()) > 0 || node.GetAConst() != nil && strings.HasPrefix(literal.Text, "{")
+}
+
+func (a *analyzer) classifyCall(call *pg.FuncCall, env environment) dataSource {
+	_, name := syntax.SplitName(call.Funcname)
+	switch {
+	case slices.Contains(generatorFunctions, name):
+		return sourceData
+	case !a.isBuiltinCall(call):
+		return sourceUnknown
+	case isTimeNode(call) && len(call.Args) < 2 || slices.Contains(changingFunctions, name) || env.isSessionCurrent && name == "current_setting":
+		return sourceData
+	case len(call.Args) == 0 && !call.AggStar:
+		_, strongest := a.classifySources(call.Over.GetOrderClause(), env)
+		return strongest
+	case a.isAggregateCall(call):
+		return a.classifyAggregate(call, name, env)
+	}
+	isStrict := !a.canCall(call, func(function *functionDefinition) bool { return function.AcceptsNull })
+	if slices.Contains(combiningFunctions, name) {
+		return a.combineSources(call.Args, isStrict, env)
+	}
+	if len(call.Args) == 0 {
+		return sourceUnknown
+	}
+	source := a.classifySource(call.Args[0], env)
+	if source == sourceData || source == sourceDataOrNull && isStrict || slices.Contains(emptyPreservingFunctions, name) {
+		return source
+	}
+	return sourceUnknown
+}
+
+func (a *analyzer) classifyAggregate(call *pg.FuncCall, name string, env environment) dataSource {
+	source := sourceUnknown
+	if !call.AggStar {
+		source = a.classifySource(call.Args[0], env)
+	} else if !env.scope.output.hasUnknownWidth {
+		source = env.scope.output.getSource()
+	}
+	switch {
+	case call.Over != nil && call.AggFilter == nil:
+		return source
+	case name == "count" || name == "regr_count":
+		return min(source, sourceDataOrEmpty)
+	}
+	return min(source, sourceDataOrNull)
+}
+
+// listEmptySums returns the values of a sum of a literal and of an operand that is 0 if a query finds no row, in that case.
+func (a *analyzer) listEmptySums(expression *pg.A_Expr, env environment) []syntax.Literal {
+	_, operator := syntax.SplitName(expression.GetName())
+	if expression.GetKind() != pg.A_Expr_Kind_AEXPR_OP || expression.Lexpr == nil || operator != "+" && operator != "-" {
+		return nil
+	}
+	constant, operand, sign := expression.Lexpr, expression.Rexpr, 1.0
+	if constant.GetAConst() == nil {
+		constant, operand, sign = operand, constant, map[string]float64{"+": 1, "-": -1}[operator]
+	}
+	literal, _ := syntax.GetLiteral(constant)
+	number, err := strconv.ParseFloat(literal.Text, 64)
+	if err != nil || constant.GetAConst() == nil || a.classifySource(operand, env) != sourceDataOrEmpty {
+		return nil
+	}
+	return []syntax.Literal{{Text: strconv.FormatFloat(sign*number, 'g', -1, 64)}}
+}
