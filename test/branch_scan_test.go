@@ -1,12 +1,15 @@
 package test
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -54,4 +57,35 @@ func TestSlowSearchAndCheckAreScannedOnlyByRehearsals(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, model.ReasonCheckFailed, refused.Reason)
 	assert.EqualValues(t, 1, h.queryInteger(rehearsalCountSQL, rehearsed.ID))
+}
+
+// Executed as written, the search conflicts with an insert in every attempt.
+func TestSchemaChangeAfterTheSealCausesAnotherRehearsal(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.shadow.enabled = false")
+	h.execute(`CREATE TABLE cards (id serial PRIMARY KEY, credit bigint NOT NULL);
+		INSERT INTO cards (credit) SELECT 1 FROM generate_series(1, 6000); ANALYZE cards`)
+	require.NoError(t, h.Install(h.ctx))
+	traffic := &faultTraffic{h: h}
+	traffic.startSession(h.GetAppURL(), 0, 100*time.Millisecond, func(*rand.Rand) string { return `INSERT INTO cards (credit) VALUES (0)` })
+	const source = `UPDATE accounts SET balance = balance + (SELECT sum(credit) FROM cards WHERE md5(repeat(id::text, 20000)) <> '') WHERE id = 1`
+	const balanceSQL = `SELECT balance FROM accounts WHERE id = 1`
+	expectedBalance := h.queryInteger(balanceSQL) + 6000
+	rehearsed, err := h.api.Rehearse(h.ctx, client.Submission{Source: source}, nil)
+	require.NoError(t, err)
+
+	customer := pgtest.Connect(t, h.GetAppURL())
+	pgtest.Execute(t, customer, `BEGIN; `+balanceSQL+` FOR UPDATE`)
+	_, err = h.api.RequestLanding(h.ctx, rehearsed.ID)
+	require.NoError(t, err)
+	h.waitForProgress(rehearsed.ID, "trying again")
+	const rehearsalCountSQL = `SELECT rehearsal_count FROM pgland.proposals WHERE id = $1`
+	rehearsalCount := h.queryInteger(rehearsalCountSQL, rehearsed.ID)
+	h.execute(`ALTER TABLE cards ADD note text`)
+	pgtest.Execute(t, customer, `COMMIT`)
+
+	landed := h.land(rehearsed.ID)
+	require.Equal(t, model.StateLanded, landed.State, "%+v", landed.Verdict.Refusal)
+	assert.Equal(t, expectedBalance, h.queryInteger(balanceSQL))
+	assert.Greater(t, h.queryInteger(rehearsalCountSQL, rehearsed.ID), rehearsalCount)
 }

@@ -174,6 +174,9 @@ func (l *Landing) ChoosePlan(ctx context.Context) (plan.Plan, error) {
 	return l.plan, err
 }
 
+// IsEvidenceOutdated reports whether an attempt has found that the rehearsal's analysis no longer holds. Every plan then runs the file as written.
+func (l *Landing) IsEvidenceOutdated() bool { return l.keepsOrder }
+
 // SetStaged tells the planner whether shadow tables exist.
 func (l *Landing) SetStaged(isStaged bool) { l.load.IsStaged = isStaged }
 

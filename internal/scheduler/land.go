@@ -180,6 +180,10 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 
 		j.metrics.attempts.WithLabelValues(outcome.Attempt.Outcome).Inc()
 		outcome.Attempt.Conflicts = redactUnreadableKeys(outcome.Attempt.Conflicts, &j.newest.evidence)
+		if j.needsNewEvidence(current, err) {
+			j.unsavedAttempts = append(j.unsavedAttempts, outcome.Attempt)
+			return j.rehearseAgain(ctx, "a definition or a setting that it uses has changed")
+		}
 		update := store.Update{Strategy: outcome.Strategy, Attempts: []model.Attempt{outcome.Attempt}}
 		update.Refusal, _ = errors.AsType[*model.Refusal](err)
 		if update.Refusal == nil {
@@ -193,16 +197,28 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 			update.Result = outcome.Result
 			return j.saveProgress(ctx, update)
 		}
-		if attemptCount > alwaysRecordedAttempts && attemptCount%recordedAttemptPeriod != 0 {
-			update.Attempts = nil
-		}
-		update.State, update.Progress = model.StateLanding, fmt.Sprintf("trying again after attempt %d: %v", attemptCount, err)
-		if err := j.saveProgress(ctx, update); err != nil {
+		if err := j.saveRetry(ctx, update, attemptCount, err); err != nil {
 			return err
 		}
 		j.waitBeforeRetry(ctx, outcome, attemptCount)
 		contendedFor += time.Since(startedAt)
 	}
+}
+
+// saveRetry applies update, which has the failed attempt, and announces the next one.
+func (j *landingJob) saveRetry(ctx context.Context, update store.Update, attemptCount int, attemptError error) error {
+	if attemptCount > alwaysRecordedAttempts && attemptCount%recordedAttemptPeriod != 0 {
+		update.Attempts = nil
+	}
+	update.State = model.StateLanding
+	update.Progress = fmt.Sprintf("trying again after attempt %d: %v", attemptCount, attemptError)
+	return j.saveProgress(ctx, update)
+}
+
+// needsNewEvidence reports whether an attempt failed with contention while its outdated rehearsal allowed no better plan.
+func (j *landingJob) needsNewEvidence(current *workspaces, attemptError error) bool {
+	_, isContention := errors.AsType[*landing.ContentionError](attemptError)
+	return isContention && current.staged == nil && current.inPlace.IsEvidenceOutdated() && j.RehearsalCount < maxRehearsalCount
 }
 
 // waitForTurn returns when an attempt may start. The caller calls leave after it.
