@@ -166,3 +166,39 @@ func TestLoginIsRefusedUnlessItIsSafe(t *testing.T) {
 		require.NoError(t, tryLogin(t, database), test.repair)
 	}
 }
+
+func TestEventTriggerOnLoginWritesAsInACustomersSession(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, jobsSchema+`CREATE TABLE login_log (role_name name); CREATE TABLE last_login (role_name name);`)
+	admin := database.Connect(t)
+	pgtest.Execute(t, admin, `CREATE FUNCTION log_login() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
+		  IF session_user = 'pgland_run_app' THEN
+		    TRUNCATE public.last_login;
+		    INSERT INTO public.login_log VALUES (session_user);
+		  END IF;
+		END $$;
+		CREATE EVENT TRIGGER log_login ON login EXECUTE FUNCTION log_login()`)
+	writes, err := runJobs(t, database, `INSERT INTO login_log VALUES ('proposal')`)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"login_log  (proposal)"}, writes)
+	assert.Equal(t, 1, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM login_log WHERE role_name = 'pgland_run_app'`))
+	_, err = runJobs(t, database, `RESET SESSION AUTHORIZATION`, `INSERT INTO login_log VALUES ('proposal')`)
+	assert.ErrorContains(t, err, "cannot change its session authorization")
+
+	t.Log("Code that runs in an implicit commit is no login.")
+	database.Exec(t, `CREATE FUNCTION write_as_runner() RETURNS int LANGUAGE plpgsql AS
+		$$ BEGIN RESET SESSION AUTHORIZATION; INSERT INTO public.login_log VALUES ('commit'); RETURN 1; END $$`)
+	connection := connectRunner(t, database).GetConnection()
+	err = connection.PgConn().ExecParams(t.Context(), `DECLARE held CURSOR WITH HOLD FOR SELECT write_as_runner()`, nil, nil, nil, nil).Read().Err
+	assert.ErrorContains(t, err, "cannot change its session authorization")
+
+	t.Log("The trigger's write passes the gate.")
+	observer := database.Connect(t)
+	pgtest.Execute(t, admin, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE`)
+	var login sync.WaitGroup
+	login.Go(func() { connectRunner(t, database) })
+	pgtest.WaitUntilTrue(t, observer, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.gate'::regclass AND NOT granted
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`)
+	pgtest.Execute(t, admin, `COMMIT`)
+	login.Wait()
+}

@@ -44,10 +44,16 @@ DECLARE
 BEGIN
   IF NOT pgland.is_runner() THEN
     RETURN NULL; -- Any owner can attach this function, and omit the trigger's condition.
+  ELSIF pgland.has_runner_authorization() THEN
+    -- The application's event trigger on login runs before any query. Its writes pass the gate, as a customer's do.
+    -- An implicit commit has no query either, but the session's first query defines this setting, and nothing makes it NULL again.
+    IF pg_catalog.current_query() IS NULL AND pg_catalog.current_setting('pgland.settings_digest', true) IS NULL THEN
+      DELETE FROM ONLY pgland.commit_tickets WHERE false;
+      RETURN NULL;
+    END IF;
+    PERFORM pgland.raise_violation('a proposal cannot change its session authorization', 'Use RESET ROLE.');
   ELSIF TG_LEVEL COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'STATEMENT' THEN
     PERFORM pgland.raise_violation(pg_catalog.format('a proposal cannot truncate table %s', TG_RELID::pg_catalog.regclass), 'Use DELETE.');
-  ELSIF pgland.has_runner_authorization() THEN
-    PERFORM pgland.raise_violation('a proposal cannot change its session authorization', 'Use RESET ROLE.');
   ELSIF pg_catalog.current_setting('pgland.omits_columns', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'on' AND TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN
     EXECUTE pgland.format_partial_record(TG_RELID) INTO old_text USING OLD;
     IF TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN
