@@ -18,8 +18,10 @@ const (
 
 	isOriginalDatabaseSQL = `EXISTS (SELECT FROM pgland.origin WHERE database_identity = pgland.get_database_identity())`
 
-	// hasOriginalRunnerSQL is false after a restore, until `init` has found the role and created its runner.
-	hasOriginalRunnerSQL = `(` + isOriginalDatabaseSQL + ` AND to_regrole(quote_ident(runner_name)) IS NOT NULL)`
+	// hasOriginalRunnerSQL is false after a restore, until `init` has found the role and created its runner. In
+	// the transaction whose migration adds role_oid, a missing runner is no such evidence: it can have been dropped with its role.
+	hasOriginalRunnerSQL = `(` + isOriginalDatabaseSQL + ` AND (to_regrole(quote_ident(runner_name)) IS NOT NULL
+		OR EXISTS (SELECT FROM pgland.migrations WHERE version = 48 AND applied_at = now())))`
 
 	// staleRolesSQL selects the registrations whose role was renamed or dropped. After a restore, a role may not be created yet.
 	staleRolesSQL = `(SELECT * FROM pgland.roles

@@ -121,3 +121,28 @@ func TestRestoredRegistrationWaitsForItsRole(t *testing.T) {
 	assert.NoError(t, err)
 	assert.NoError(t, logInAsRunner(t, database))
 }
+
+func TestInstallRepairsTheRunnerAfterARevertedReplacement(t *testing.T) {
+	t.Parallel()
+	database := newOwnCluster(t)
+	database.Exec(t, `CREATE ROLE operations`)
+	database.Install(t, "operations")
+	database.Exec(t, `ALTER ROLE operations RENAME TO former; CREATE ROLE operations`)
+	database.Install(t, "operations")
+	database.Exec(t, `ALTER ROLE operations RENAME TO replacement; ALTER ROLE former RENAME TO operations`)
+	database.Install(t, "operations")
+	assert.NoError(t, logInAsRunner(t, database))
+
+	database.Exec(t, `REVOKE SET OPTION FOR operations FROM pgland_run_operations`)
+	database.Install(t)
+	assert.NoError(t, logInAsRunner(t, database))
+}
+
+func TestUpgradeUnregistersARoleThatWasDroppedWithItsRunner(t *testing.T) {
+	t.Parallel()
+	installtest.NewDatabase(t, "") // This creates the cluster's logins.
+	database := newVersion19Database(t)
+	role := pgtest.NewName("replaced")
+	database.Exec(t, `CREATE ROLE `+role+`; INSERT INTO pgland.roles VALUES ('`+role+`', 'pgland_run_`+role+`')`)
+	assert.NotContains(t, installtest.InstallInto(t, database, "").Install(t).Roles, role)
+}

@@ -73,7 +73,7 @@ func createServiceRole(ctx context.Context, transaction pgx.Tx, password string)
 func createRunners(ctx context.Context, transaction pgx.Tx, newRoles []string) ([]string, error) {
 	rows, _ := transaction.Query(ctx, `SELECT role_name FROM pgland.roles
 		JOIN pg_roles proposal_role ON rolname = role_name
-		WHERE NOT EXISTS (SELECT FROM pg_auth_members WHERE roleid = proposal_role.oid AND pg_get_userbyid(member) = runner_name)`)
+		WHERE NOT EXISTS (SELECT FROM pg_auth_members WHERE roleid = proposal_role.oid AND pg_get_userbyid(member) = runner_name AND set_option)`)
 	rolesWithoutRunner, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
@@ -138,7 +138,7 @@ func createRunner(ctx context.Context, transaction pgx.Tx, role string) error {
 		WHERE NOT EXISTS (SELECT FROM pg_roles WHERE rolname = $1)
 		UNION ALL
 		SELECT format('GRANT %I TO %I WITH INHERIT TRUE, SET TRUE', $2::text, $1::text)
-		WHERE NOT EXISTS (SELECT FROM pg_auth_members WHERE member = to_regrole(quote_ident($1)) AND roleid = to_regrole(quote_ident($2)))`,
+		WHERE NOT EXISTS (SELECT FROM pg_auth_members WHERE member = to_regrole(quote_ident($1)) AND roleid = to_regrole(quote_ident($2)) AND set_option)`,
 		runner, role)
 	if err != nil {
 		return err
