@@ -34,6 +34,6 @@ func TestVerdictMetricCountsEveryVerdictOnce(t *testing.T) {
 		return strings.Contains(body, `pgland_verdicts_total{outcome="landed"}`)
 	})
 	for _, outcome := range []string{"rejected", "cancelled", "landed"} {
-		require.True(t, strings.Contains(body, `pgland_verdicts_total{outcome="`+outcome+`"} 1`+"\n"), outcome)
+		require.Contains(t, body, `pgland_verdicts_total{outcome="`+outcome+`"} 1`+"\n")
 	}
 }

@@ -114,3 +114,16 @@ func TestTableWithTheSameNameRevealsNoEarlierRows(t *testing.T) {
 	f.Exec(t, `UPDATE pgland.rehearsals SET report = jsonb_set(report, '{database_identity}', '"other"')`)
 	assert.Equal(t, 2, countSamples())
 }
+
+func TestRefusalRevealsNoValueOfATableThatAnEarlierRehearsalRead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	const value = "hidden-value"
+	id := f.storeVerdict(t, &model.Refusal{Reason: model.ReasonOverwrite, Table: "public.accounts", Keys: []string{"1"}, Message: "the rehearsal saw " + value})
+	f.Exec(t, `ALTER TABLE accounts OWNER TO CURRENT_USER; ALTER TABLE accounts RENAME TO old_accounts; SET ROLE app; CREATE TABLE accounts (id int)`)
+	f.Exec(t, `INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence)
+		SELECT proposal_id, 2, report - 'table_oids' - 'database_identity', '{}' FROM pgland.rehearsals`)
+	proposal, err := f.client.GetProposal(t.Context(), id)
+	require.NoError(t, err)
+	assert.NotContains(t, encodeJSON(t, proposal), value)
+}

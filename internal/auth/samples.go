@@ -35,7 +35,7 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 }
 
 // listRemovals returns, by the table's qualified name, functions that remove its values from proposal:
-// those of the verdict for StageLanding, and all others for StageRehearsal.
+// those of the verdict's result for StageLanding, and all others for StageRehearsal. A refusal can quote the first rehearsal.
 func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func() {
 	removals := map[string][]func(){}
 	add := func(table string, valueCount int, removeValues func()) {
@@ -49,22 +49,22 @@ func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func
 			add(table.Table, len(table.Samples), func() { table.Samples, table.Columns = nil, nil })
 		}
 	}
-	if stage == model.StageRehearsal {
-		if proposal.Rehearsal != nil {
-			addResult(&proposal.Rehearsal.Result)
-		}
-		for _, attempt := range proposal.Attempts {
-			for index, conflict := range attempt.Conflicts {
-				add(conflict.Table, len(conflict.Keys), func() { attempt.Conflicts[index].Keys = nil })
-			}
+	if stage == model.StageLanding {
+		if proposal.Verdict != nil {
+			addResult(proposal.Verdict.Result)
 		}
 		return removals
 	}
-	if proposal.Verdict == nil {
-		return removals
+	if proposal.Rehearsal != nil {
+		addResult(&proposal.Rehearsal.Result)
 	}
-	addResult(proposal.Verdict.Result)
-	if refusal := proposal.Verdict.Refusal; refusal != nil {
+	for _, attempt := range proposal.Attempts {
+		for index, conflict := range attempt.Conflicts {
+			add(conflict.Table, len(conflict.Keys), func() { attempt.Conflicts[index].Keys = nil })
+		}
+	}
+	if proposal.Verdict != nil && proposal.Verdict.Refusal != nil {
+		refusal := proposal.Verdict.Refusal
 		add(refusal.Table, len(refusal.Keys), func() {
 			refusal.Keys = nil
 			refusal.Message = fmt.Sprintf("the details are hidden, because role %q cannot read every row of %s", proposal.Role, refusal.Table)
