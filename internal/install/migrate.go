@@ -155,7 +155,7 @@ func createSchema(ctx context.Context, transaction pgx.Tx) error {
 	case hasSchema:
 		return errors.New("the database has a schema named pgland that pgland did not create: rename it")
 	}
-	_, err = transaction.Exec(ctx, `
+	_, err = transaction.Exec(ctx, dropPublicationsSQL+`;
 		CREATE SCHEMA pgland;
 		CREATE TABLE pgland.migrations (version integer PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now())`)
 	return err

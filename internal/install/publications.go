@@ -8,6 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
+// dropPublicationsSQL also applies without the schema pgland, because a dump that excludes it has the publications.
+const dropPublicationsSQL = `DROP PUBLICATION IF EXISTS pgland_keyed, pgland_keyless`
+
 // checkAllTablesPublications refuses a first installation that would stop the
 // user's logical replication. A publication FOR ALL TABLES also publishes
 // pgland's tables, and a subscriber fails on a table that it does not have.

@@ -38,6 +38,9 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	err = checkTables(ctx, connection)
 	switch versionError, isVersionError := errors.AsType[*VersionError](err); {
 	case errors.Is(err, ErrNotInstalled):
+		if err := executeWithLockRetry(ctx, connection, ownTables, dropPublicationsSQL); err != nil {
+			return fmt.Errorf("drop the publications: %w", err)
+		}
 		return dropLogins(ctx, connection)
 	case isVersionError && versionError.Installed == 0: // A dump of the schema has no rows.
 	case err != nil:
@@ -56,7 +59,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	}
 	// Without the event triggers no new partition is enrolled.
 	dropSQL := `DROP EVENT TRIGGER IF EXISTS ` + strings.Join(EventTriggerNames, `; DROP EVENT TRIGGER IF EXISTS `)
-	if err := executeWithLockRetry(ctx, connection, ownTables, dropSQL+`; DROP PUBLICATION IF EXISTS pgland_keyed, pgland_keyless`); err != nil {
+	if err := executeWithLockRetry(ctx, connection, ownTables, dropSQL+`; `+dropPublicationsSQL); err != nil {
 		return fmt.Errorf("drop the event triggers and publications: %w", err)
 	}
 	_, err = alterTables(ctx, connection, listEnrolledTablesSQL, func(table string) string {

@@ -1,6 +1,7 @@
 package shadow_test
 
 import (
+	"os/exec"
 	"fmt"
 	"slices"
 	"strings"
@@ -117,4 +118,19 @@ func TestLateStandbyReaderDelaysNoRemoteApplyCommit(t *testing.T) {
 	pgtest.Execute(t, reader, `COMMIT`)
 	require.NoError(t, commit.Close())
 	t.Skip("expected failure: a commit on another table waited until the standby's reader had ended")
+}
+
+// This is expected to fail: pg_dump locks every table, and only a role that can read every row may lock the copies.
+func TestRestrictedRoleDumpsTheSchemaDuringStaging(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE documents (id int PRIMARY KEY); ALTER TABLE documents ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	dumpSchema := func() ([]byte, error) {
+		return exec.CommandContext(t.Context(), f.Instance.Binaries.GetPath("pg_dump"), "--schema-only", "--dbname", f.AppURL).CombinedOutput()
+	}
+	output, err := dumpSchema()
+	require.NoError(t, err, "%.500s", output)
+	f.stage(f.submit(addPoint))
+	output, err = dumpSchema()
+	require.Error(t, err)
+	require.Contains(t, string(output), "permission denied")
+	t.Skip("expected failure: the dump of the schema fails on the tables of a large change")
 }

@@ -50,7 +50,10 @@ BEGIN
     AND (SELECT rolsuper FROM pg_class c JOIN pg_roles r ON r.oid = relowner WHERE c.oid = target)
   THEN
     RETURN;
-  ELSIF target IS NULL OR NOT has_table_privilege('pgland', target, 'SELECT') OR EXISTS (
+  ELSIF target IS NULL
+    -- A restore without privileges leaves relacl NULL, which no REVOKE does.
+    OR (CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = target AND relacl IS NOT NULL) THEN NOT has_table_privilege('pgland', target, 'SELECT') END)
+    OR EXISTS (
     SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = target AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock', 'ShareUpdateExclusiveLock'))
     OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'share' AND attstattarget IS DISTINCT FROM 0)
     OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = target) OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = target)

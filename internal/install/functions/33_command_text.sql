@@ -163,7 +163,8 @@ DECLARE
   command record;
   tables pg_catalog.oid[] := '{}';
 BEGIN
-  IF pg_catalog.current_setting('pgland.is_enrolling', true) OPERATOR(pg_catalog.=) 'on' THEN
+  -- After a restore without privileges, the user cannot call the functions below until `pgland init` has run.
+  IF pg_catalog.current_setting('pgland.is_enrolling', true) OPERATOR(pg_catalog.=) 'on' OR NOT pg_catalog.has_schema_privilege('pgland', 'USAGE') THEN
     RETURN;
   END IF;
   GET DIAGNOSTICS context = PG_CONTEXT;

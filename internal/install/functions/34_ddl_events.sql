@@ -60,13 +60,28 @@ BEGIN
   END IF;
 END $$;
 
+-- Makes pgland's triggers fire always again, after the ENABLE TRIGGER ALL of a restore of data.
+CREATE OR REPLACE FUNCTION pgland.enable_existing_triggers(target regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+  trigger_name name;
+BEGIN
+  FOR trigger_name IN
+    SELECT tgname FROM pg_trigger
+    WHERE tgrelid = target AND tgenabled = 'O' AND tgfoid = 'pgland.capture_row'::regproc AND tgname = ANY (pgland.list_expected_triggers('keyless'))
+  LOOP
+    EXECUTE format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I', target, trigger_name);
+  END LOOP;
+END $$;
+
 -- Enrols new tables and follows changed replica identities, among candidates or, if
 -- that is NULL, all tables. It touches only those that the transaction has locked, so
 -- it waits for nobody.
 CREATE OR REPLACE FUNCTION pgland.enrol_locked_tables(candidates oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  -- pg_dump's scripts set both, and create pgland's triggers themselves.
-  is_restoring boolean := NOT (current_setting('row_security')::boolean OR current_setting('check_function_bodies')::boolean);
+  -- pg_dump's scripts set both, unless they have --enable-row-security, and create pgland's triggers themselves.
+  is_restoring boolean := NOT current_setting('check_function_bodies')::boolean
+    AND (NOT current_setting('row_security')::boolean OR current_setting('application_name') = 'pg_restore');
   locked record;
 BEGIN
   FOR locked IN
@@ -77,6 +92,7 @@ BEGIN
     GROUP BY relation
   LOOP
     IF NOT pgland.has_outdated_catalog(locked.relation) THEN
+      PERFORM pgland.enable_existing_triggers(locked.relation) WHERE is_restoring AND locked.blocks_writers;
       PERFORM pgland.enrol_table(table_oid, locked.blocks_writers AND NOT has_disabled_trigger AND NOT is_restoring)
       FROM pgland.enrolment
       WHERE table_oid = locked.relation AND NOT (is_enrolled AND coverage = expected_coverage)
