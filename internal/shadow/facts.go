@@ -103,17 +103,18 @@ func (t *table) requireKey() error {
 }
 
 // recordOwnWrite adds to t the write of the statement bound, with the partitions and the triggers that it reaches.
-func (p *planner) recordOwnWrite(ctx context.Context, t *table, bound *pg.Node, write ownWrite) error {
+func (p *planner) recordOwnWrite(ctx context.Context, t *table, bound *pg.Node, traits routine.Traits, write ownWrite) error {
 	sql, err := relational.DeparseStatement(bound)
 	if err != nil {
 		return err
 	}
-	explained, err := p.explainStatement(ctx, sql)
+	// A function's tables can change before their logs start, so its result must prune no partition.
+	explained, err := p.explainStatement(ctx, sql, len(traits.TableNames) > 0)
 	if err != nil {
 		return err
 	}
-	// The planner has pruned with the time of another transaction.
-	t.needsAllLeaves = t.needsAllLeaves || p.routines.ReplaceClock(sql) != p.routines.Rewrite(sql, temporarySchema)
+	// The planner has pruned with such a result all the same, or with the time of another transaction.
+	t.needsAllLeaves = t.needsAllLeaves || traits.HasImmutableReader || p.routines.ReplaceClock(sql) != p.routines.Rewrite(sql, temporarySchema)
 	t.scannedLeaves = addDistinct(t.scannedLeaves, slices.DeleteFunc(slices.Clone(p.program.Catalog.ListLeaves(t.OID)), explained.omitsTable)...)
 	p.selectLeaves(t)
 	writes := routine.Writes{Updates: len(write.columns) > 0, Deletes: write.deletes, AssignedColumns: write.columns}
@@ -217,9 +218,10 @@ type planNode struct {
 }
 
 // explainStatement has PostgreSQL plan sql, which also checks the role's privileges.
-func (p *planner) explainStatement(ctx context.Context, sql string) (planNode, error) {
+// With isGeneric, only constants prune partitions, and STABLE expressions do not.
+func (p *planner) explainStatement(ctx context.Context, sql string, isGeneric bool) (planNode, error) {
 	var explained []struct{ Plan planNode }
-	err := p.connection.QueryRow(ctx, `EXPLAIN (VERBOSE, FORMAT JSON) `+p.routines.ReplaceClock(sql)).Scan(&explained)
+	err := p.connection.QueryRow(ctx, fmt.Sprintf(`EXPLAIN (VERBOSE, FORMAT JSON, GENERIC_PLAN %t) %s`, isGeneric, p.routines.ReplaceClock(sql))).Scan(&explained)
 	if err != nil {
 		return planNode{}, p.program.TranslateError(p.step, err)
 	}

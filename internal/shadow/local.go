@@ -44,8 +44,22 @@ func (p *planner) loadLocal(ctx context.Context, name string) (*table, error) {
 	case !slices.Equal(local.Columns, facts.Table.Columns):
 		return nil, obstacle.New("Create the table with all its columns.", "it alters the columns of the temporary table %s", name)
 	}
-	local.definitions = facts.Definitions
+	local.updateDefinitions(facts.Definitions)
 	return local, nil
+}
+
+// updateDefinitions takes the column definitions of a local table, which can only have gained NOT NULL. They apply
+// from its first row on, so a guard replaces that constraint if a statement may have removed or replaced a NULL.
+func (t *table) updateDefinitions(definitions []string) {
+	if !slices.ContainsFunc(t.fragments, func(added *fragment) bool { return added.lastPosition > added.firstPosition }) {
+		t.definitions = definitions
+		return
+	}
+	for index, definition := range definitions {
+		if definition != t.definitions[index] {
+			t.guardedColumns = addDistinct(t.guardedColumns, t.Columns[index].Name)
+		}
+	}
 }
 
 // createIntermediate creates a local table that later parts of the current statement can read.
@@ -129,7 +143,7 @@ func (p *planner) addTableAs(ctx context.Context, statement *pg.CreateTableAsStm
 	return p.addDataStatement(ctx, with+` INSERT INTO `+local.QualifiedName+` `+query)
 }
 
-// addUniqueGuards checks the unique indexes of the local tables that were written at position. No workspace has all their rows.
+// addUniqueGuards checks the unique indexes and the guardedColumns of the local tables that were written at position. No workspace has all their rows.
 func (p *planner) addUniqueGuards(ctx context.Context, position int) error {
 	for _, oid := range slices.Sorted(maps.Keys(p.locals)) {
 		if !slices.ContainsFunc(p.locals[oid].fragments, func(added *fragment) bool { return added.lastPosition == position }) {
@@ -144,6 +158,13 @@ func (p *planner) addUniqueGuards(ctx context.Context, position int) error {
 }
 
 func (p *planner) addUniqueGuardsOf(ctx context.Context, local *table) error {
+	for _, column := range local.guardedColumns {
+		sql := fmt.Sprintf(`SELECT FROM %s WHERE %s IS NOT DISTINCT FROM NULL`, local.QualifiedName, syntax.QuoteIdentifier(column))
+		err := p.addGuard(ctx, guard{sql, newDeclination("a row of %s has NULL in the column %s", local.QualifiedName, column)})
+		if err != nil {
+			return err
+		}
+	}
 	for _, index := range local.facts.Indexes {
 		if !index.IsUnique || len(local.fragments) == 0 {
 			continue

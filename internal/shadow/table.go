@@ -58,6 +58,8 @@ type table struct {
 	isLocal bool
 	// definitions are the elements of a local table's CREATE TABLE.
 	definitions []string
+	// guardedColumns are NOT NULL columns of a local table whose definitions omit that.
+	guardedColumns []string
 	// isIntermediate is true if the statement that fills the local table also reads it.
 	isIntermediate bool
 	// deletedFrom is set if the local table has the rows that were deleted from that table.

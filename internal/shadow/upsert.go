@@ -81,7 +81,7 @@ func (p *planner) listArbiters(ctx context.Context, statement *pg.InsertStmt, ta
 	if parts.err != nil {
 		return nil, parts.err
 	}
-	explained, err := p.explainStatement(ctx, sql)
+	explained, err := p.explainStatement(ctx, sql, false)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/relational"
 	"github.com/pgland/pgland/internal/shadow/obstacle"
+	"github.com/pgland/pgland/internal/shadow/routine"
 )
 
 // write is an INSERT without ON CONFLICT, an UPDATE, a DELETE, or a MERGE with actions only for matched rows.
@@ -153,7 +154,7 @@ func (p *planner) addModification(ctx context.Context, placed placedWrite, analy
 		t.generatedColumns = addDistinct(t.generatedColumns, description.columns...)
 	}
 	if rows == nil {
-		return p.addOwnWrite(ctx, placed, bound, description)
+		return p.addOwnWrite(ctx, placed, bound, analyzed.traits, description)
 	}
 	rows.lastPosition = p.getPosition()
 	maps.DeleteFunc(rows.liveColumns, func(name, _ string) bool { return slices.Contains(description.columns, name) })
@@ -163,9 +164,9 @@ func (p *planner) addModification(ctx context.Context, placed placedWrite, analy
 }
 
 // addOwnWrite adds a modification of a table's own rows. bound is the statement before its lowering.
-func (p *planner) addOwnWrite(ctx context.Context, placed placedWrite, bound *pg.Node, description ownWrite) error {
+func (p *planner) addOwnWrite(ctx context.Context, placed placedWrite, bound *pg.Node, traits routine.Traits, description ownWrite) error {
 	t := placed.target
-	err := p.recordOwnWrite(ctx, t, bound, description)
+	err := p.recordOwnWrite(ctx, t, bound, traits, description)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type Traits struct {
 	ReadsUser bool
 	// TableNames has the names, without their schemas, of the tables that functions read.
 	TableNames []string
+	// HasImmutableReader is true if one of those functions is declared IMMUTABLE, so that the planner evaluates it.
+	HasImmutableReader bool
 }
 
 // describe completes "it", or returns "" if the result depends on nothing but rows.
@@ -62,6 +64,7 @@ func (t *Traits) Add(other Traits) {
 	t.GeneratesValues = t.GeneratesValues || other.GeneratesValues
 	t.UsesSequences = t.UsesSequences || other.UsesSequences
 	t.ReadsUser = t.ReadsUser || other.ReadsUser
+	t.HasImmutableReader = t.HasImmutableReader || other.HasImmutableReader
 	t.TableNames = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.TableNames, other.TableNames))))
 }
 
@@ -269,6 +272,7 @@ func (i *Inspector) inspectFunction(ctx context.Context, called *function, hasUn
 		delete(i.traits, key)
 		return traits, err
 	}
+	walker.found.Add(Traits{HasImmutableReader: called.Volatility == "i" && len(walker.found.TableNames) > 0})
 	i.traits[key] = &walker.found
 	i.inspectionOrder = append(i.inspectionOrder, called.OID)
 	return walker.found, nil

@@ -1,0 +1,45 @@
+package shadow_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pgland/pgland/model"
+)
+
+func TestLaterPrimaryKeyOfATemporaryTableAppliesOnlyToLaterRows(t *testing.T) {
+	t.Parallel()
+	const (
+		refundsSQL = `CREATE TABLE refunds (id int PRIMARY KEY, item_id int UNIQUE, amount int NOT NULL); INSERT INTO refunds SELECT i, i, 5 FROM generate_series(1, 4000) i;`
+		createSQL  = `CREATE TEMP TABLE pending AS SELECT item_id, amount FROM refunds WHERE amount = 5;`
+		alterSQL   = `ALTER TABLE pending ADD PRIMARY KEY (item_id);`
+		removeSQL  = `DELETE FROM pending WHERE item_id IS NULL;`
+		updateSQL  = `UPDATE items SET value = value + amount FROM pending WHERE item_id = id`
+	)
+	for name, test := range map[string]struct {
+		steps, customerRow string
+		expectedReason     model.Reason
+	}{
+		"removed before":   {removeSQL + alterSQL, `(5000, NULL, 5)`, ""},
+		"not removed":      {`DELETE FROM pending WHERE item_id < 0;` + alterSQL, `(5000, NULL, 5)`, model.ReasonUnsupported},
+		"inserted later":   {removeSQL + alterSQL + `INSERT INTO pending SELECT item_id, amount FROM refunds WHERE amount = 6;`, `(5000, NULL, 6)`, model.ReasonUnsupported},
+		"no earlier write": {alterSQL, `(5000, NULL, 5)`, model.ReasonSQLError},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + refundsSQL})
+			current := f.stage(f.submit(createSQL + test.steps + updateSQL))
+			f.write(`INSERT INTO refunds VALUES ` + test.customerRow)
+			_, err := f.finish(current)
+			if test.expectedReason == "" {
+				assert.NoError(t, err)
+				assert.Equal(t, "20000", f.queryText(`SELECT sum(value - id) FROM items`))
+				return
+			}
+			var refusal *model.Refusal
+			if assert.ErrorAs(t, err, &refusal) {
+				assert.Equal(t, test.expectedReason, refusal.Reason, refusal.Message)
+			}
+		})
+	}
+}
