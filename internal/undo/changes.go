@@ -18,6 +18,10 @@ type change struct {
 	columns []string
 	// isFromTrigger is true if a trigger made one of the landing's writes to the row.
 	isFromTrigger bool
+	// triggerColumns are those that such a write changed.
+	triggerColumns []string
+	// isSharedRow is true for an inserted row that only a trigger may delete.
+	isSharedRow bool
 	// mayBeRecreated is true for a deleted, keyed row that a trigger of the undo can insert.
 	mayBeRecreated bool
 	// cascadedColumns get their original values from the update of a referenced key.
@@ -69,6 +73,7 @@ func listNetChanges(schema *Schema, writes []rowlog.Write) (changes []*change, e
 		}
 	}
 	markRecreatedRows(changes)
+	markSharedRows(changes)
 	return slices.DeleteFunc(changes, func(c *change) bool { return len(c.columns) == 0 }), nil
 }
 
@@ -90,7 +95,8 @@ func markRecreatedRows(changes []*change) {
 
 // isExposedToTriggers reports whether a trigger that the undo fires is likely to write the row.
 func (c *change) isExposedToTriggers(tablesWithTriggers []*table) bool {
-	return slices.ContainsFunc(tablesWithTriggers, func(t *table) bool { return t != c.table || c.isFromTrigger || t.referencesItself() })
+	return c.isSharedRow || len(c.listDerivedColumns()) > 0 ||
+		slices.ContainsFunc(tablesWithTriggers, func(t *table) bool { return t != c.table || c.isFromTrigger || t.referencesItself() })
 }
 
 // mergeOpposite turns an insert and a delete of one key into an update.
@@ -101,6 +107,7 @@ func (c *change) mergeOpposite(other *change) {
 		c.original = other.original
 	}
 	c.isFromTrigger = c.isFromTrigger || other.isFromTrigger
+	c.triggerColumns = mergeColumns(c.triggerColumns, other.triggerColumns)
 	c.columns = slices.DeleteFunc(c.columns, func(column string) bool { return isEqualValue(c.landed[column], c.original[column]) })
 }
 
@@ -197,6 +204,9 @@ func combineChain(schema *Schema, chain []rowlog.Write) (*change, error) {
 		rows = append(rows, next)
 		if write.IsFromTrigger {
 			triggerRows = append(triggerRows, next)
+			combined.triggerColumns = mergeColumns(combined.triggerColumns, slices.DeleteFunc(slices.Clone(combined.table.storedColumns), func(column string) bool {
+				return next.After == nil || isEqualValue(next.Before[column], next.After[column])
+			}))
 		} else {
 			directRows = append(directRows, next)
 		}

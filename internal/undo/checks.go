@@ -51,9 +51,13 @@ func (f *fileWriter) buildEnding(schema *Schema, tables []*table, changes []*cha
 		landed := f.writeValueSet(t, landedImage, filterChanges(own, func(c *change) bool { return c.landed != nil }))
 		e.valueQueries = append(e.valueQueries, landed.formatQuery(), f.buildAbsenceQuery(t, own), f.buildAddedColumnQuery(t, own))
 		if slices.ContainsFunc(own, func(c *change) bool { return c.isExposedToTriggers(tablesWithTriggers) }) {
-			restored := f.writeValueSet(t, restoredImage, filterChanges(own, func(c *change) bool { return c.original != nil }))
-			e.corrections = append(e.corrections, restored.formatCorrection())
-			e.resultQueries = append(e.resultQueries, restored.formatQuery())
+			restored := filterChanges(own, func(c *change) bool { return c.original != nil })
+			underived := selectColumns(restored, func(_ *change, _ string, isDerived bool) bool { return !isDerived })
+			if update := f.writeValueSet(t, restoredImage, underived).formatUpdate(); update != "" {
+				e.corrections = append(e.corrections, "\n-- Triggers may have changed restored values.\n"+update+";\n")
+			}
+			e.corrections = append(e.corrections, f.buildDerivedCorrections(t, changesByTable)...)
+			e.resultQueries = append(e.resultQueries, f.writeValueSet(t, restoredImage, restored).formatQuery())
 		} else {
 			e.resultQueries = append(e.resultQueries, f.writeValueSet(t, restoredImage, filterOperation(own, model.OperationInsert)).formatQuery())
 		}

@@ -18,6 +18,7 @@ SELECT pgland.escape_text(json_build_object(
     SELECT DISTINCT attrelid::bigint FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE typname IN ('json', 'jsonb', 'hstore')),
   'partition_columns', (
     SELECT json_agg(json_build_object('oid', partrelid::bigint, 'columns', pgland.list_column_names(partrelid, partattrs::int2[]))) FROM pg_partitioned_table),
+  'view_names', ARRAY(SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v' AND pgland.is_user_schema(nspname)),
   'triggers', (
     SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'type', tgtype, 'is_deferrable', tgdeferrable, 'function_oid', tgfoid::bigint,
       'conditional_definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END, 'old_table', tgoldtable, 'new_table', tgnewtable,

@@ -121,7 +121,7 @@ func (s *Schema) getEventWrites(current trigger, event int) *functionWrites {
 	if writes == nil {
 		call := current.buildInvocation(event)
 		statements, err := syntax.Parse(current.ConditionalDefinition)
-		writes = &functionWrites{inserted: map[string]bool{}, modified: map[string]bool{}}
+		writes = newFunctionWrites()
 		writes.dependsOnDirection = err != nil || len(statements) > 0 && call.dependsOnDirection(statements[0].Node.GetCreateTrigStmt().GetWhenClause())
 		s.addFunctionWrites(writes, current.FunctionOID, call, map[uint32]bool{})
 		s.writesByEvent[key] = writes

@@ -43,7 +43,7 @@ func orderStepsByPhase(schema *Schema, writes []rowlog.Write) (steps []step, err
 		if err != nil {
 			return nil, err
 		}
-		phaseSteps, _ := orderSteps(changes)
+		phaseSteps, _ := orderSteps(listStatementChanges(changes))
 		steps = append(steps, phaseSteps...)
 		writes = writes[:start]
 	}

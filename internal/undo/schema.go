@@ -28,6 +28,7 @@ type Schema struct {
 	// tables has the root tables, by qualified name.
 	tables                  map[string]*table
 	viewTriggers            []trigger
+	viewNames               []string
 	functions               map[uint32]function
 	functionOIDs            map[string][]uint32
 	writesByFunction        map[uint32]*functionWrites
@@ -64,6 +65,10 @@ type table struct {
 	// storedColumns omits generated columns, and those that were added after the landing.
 	storedColumns  []string
 	stampedColumns []string
+	// derivations has the columns that triggers compute from several rows.
+	derivations map[string]derivation
+	// hasSharedRows is true if a trigger inserts a row only if it is absent, so that later writes can depend on it.
+	hasSharedRows bool
 	// convertedColumns have got another type since the landing.
 	convertedColumns []string
 	// In a log, the sum of each of amountColumns must be restored for each value of accountColumns.
@@ -90,6 +95,7 @@ type details struct {
 	NumericColumns          []columnList                 `json:"numeric_columns"`
 	DocumentTableOIDs       []uint32                     `json:"document_table_oids"`
 	PartitionColumns        []columnList                 `json:"partition_columns"`
+	ViewNames               []string                     `json:"view_names"`
 	Triggers                []trigger                    `json:"triggers"`
 	Functions               []function                   `json:"functions"`
 	HasDeferrableConstraint bool                         `json:"has_deferrable_constraint"`
@@ -119,7 +125,7 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 		catalog: tables, tables: map[string]*table{}, functions: map[uint32]function{}, functionOIDs: map[string][]uint32{},
 		writesByFunction: map[uint32]*functionWrites{},
 		writesByEvent:    map[triggerEvent]*functionWrites{}, hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8,
-		exactSettings: loaded.ExactSettings,
+		exactSettings: loaded.ExactSettings, viewNames: loaded.ViewNames,
 	}
 	for _, current := range loaded.Functions {
 		schema.functions[current.OID] = current

@@ -67,6 +67,11 @@ type functionWrites struct {
 	inserted map[string]bool
 	// modified has the tables with updates or deletes.
 	modified map[string]bool
+	// upserted has those with ON CONFLICT or MERGE.
+	upserted map[string]bool
+	// read has the relations that it names other than as the target of a statement.
+	read        map[string]bool
+	assignments map[columnName]assignmentKind
 	// hasHiddenSQL is true if it can write other tables too.
 	hasHiddenSQL bool
 	// dependsOnDirection is true if it has a condition that can hold for a write and not for its inverse.
@@ -74,10 +79,46 @@ type functionWrites struct {
 	flow               valueFlow
 }
 
+func newFunctionWrites() *functionWrites {
+	return &functionWrites{
+		inserted: map[string]bool{}, modified: map[string]bool{}, upserted: map[string]bool{}, read: map[string]bool{}, assignments: map[columnName]assignmentKind{},
+	}
+}
+
+// addStatement records the tables that statement reads and writes.
+func (w *functionWrites) addStatement(statement *pg.Node) {
+	isTarget := map[*pg.RangeVar]bool{}
+	syntax.Walk(statement, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.RangeVar:
+			w.read[node.Relname] = w.read[node.Relname] || !isTarget[node]
+		case *pg.InsertStmt:
+			name := node.Relation.Relname
+			isTarget[node.Relation], w.inserted[name] = true, true
+			w.upserted[name] = w.upserted[name] || node.OnConflictClause != nil
+			w.addAssignments(name, node.OnConflictClause.GetTargetList(), node.OnConflictClause.GetWhereClause())
+		case *pg.UpdateStmt:
+			isTarget[node.Relation], w.modified[node.Relation.Relname] = true, true
+			w.addAssignments(node.Relation.Relname, node.TargetList, node.WhereClause)
+		case *pg.DeleteStmt:
+			isTarget[node.Relation], w.modified[node.Relation.Relname] = true, true
+		case *pg.MergeStmt:
+			name := node.Relation.Relname
+			isTarget[node.Relation], w.modified[name], w.upserted[name] = true, true, true
+			for _, clause := range node.MergeWhenClauses {
+				if action := clause.GetMergeWhenClause(); action.CommandType == pg.CmdType_CMD_UPDATE {
+					w.addAssignments(name, action.TargetList, action.Condition)
+				}
+			}
+		}
+		return true
+	})
+}
+
 func (s *Schema) getFunctionWrites(oid uint32) *functionWrites {
 	writes := s.writesByFunction[oid]
 	if writes == nil {
-		writes = &functionWrites{inserted: map[string]bool{}, modified: map[string]bool{}}
+		writes = newFunctionWrites()
 		s.writesByFunction[oid] = writes
 		s.addFunctionWrites(writes, oid, invocation{}, map[uint32]bool{})
 	}
@@ -104,15 +145,9 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, call invo
 	writes.flow.addBody(body)
 	for _, fragment := range body.Fragments {
 		writes.dependsOnDirection = writes.dependsOnDirection || s.isDirectedFragment(fragment, body, call)
+		writes.addStatement(fragment.Node)
 		syntax.Walk(fragment.Node, func(node any) bool {
-			switch node := node.(type) {
-			case *pg.InsertStmt:
-				writes.inserted[node.Relation.Relname] = true
-			case interface{ GetReturningList() []*pg.Node }:
-				if statement, hasTarget := node.(interface{ GetRelation() *pg.RangeVar }); hasTarget {
-					writes.modified[statement.GetRelation().GetRelname()] = true
-				}
-			case *pg.FuncCall:
+			if node, isCall := node.(*pg.FuncCall); isCall {
 				_, name := syntax.SplitName(node.Funcname)
 				for _, calleeOID := range s.functionOIDs[name] {
 					writes.flow.addCall(node, s.functions[calleeOID])

@@ -46,6 +46,9 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	logs := slices.DeleteFunc(slices.Clone(tables), func(t *table) bool { return !schema.isLog(t, writesByTable) })
 	tables = slices.DeleteFunc(tables, func(t *table) bool { return slices.Contains(logs, t) })
 	writes := slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return slices.Contains(logs, schema.tables[write.Table.Name]) })
+	for _, t := range tables {
+		schema.setDerivations(t, slices.Concat(tables, logs))
+	}
 	changes, err := listNetChanges(schema, writes)
 	if err = cmp.Or(err, checkConvertedColumns(changes)); err != nil {
 		return model.Undo{}, err
@@ -53,7 +56,7 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	if len(changes) == 0 {
 		return model.Undo{}, newError("it changed no value")
 	}
-	steps, hasCycle := orderSteps(changes)
+	steps, hasCycle := orderSteps(listStatementChanges(changes))
 	if hasCycle || countConflictingUpdates(changes) > 1 || movesReferencedValue(changes) {
 		steps, err = orderStepsByPhase(schema, writes)
 	}

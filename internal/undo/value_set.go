@@ -79,13 +79,13 @@ func (v valueSet) formatQuery() string {
 		v.formatFailingRow(v.Key, v.image.placeholder), v.dataTable, images, v.formatKeyCondition(), actual, expected)
 }
 
-// formatCorrection returns the statement that sets the original values where they differ, or "".
-func (v valueSet) formatCorrection() string {
+// formatUpdate returns the statement that sets the original values where they differ, or "".
+func (v valueSet) formatUpdate() string {
 	fixed := mergeColumns(v.Key, v.identityColumns)
 	assignments := v.formatAssignments(mergeColumns(fixed, v.common)[len(fixed):], mergeColumns(fixed, v.partial)[len(fixed):])
 	if assignments == "" || len(v.Key) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("\n-- Triggers may have changed restored values.\nUPDATE %s t SET %s\nFROM %s u WHERE %s\n  AND %s <> %s;\n",
+	return fmt.Sprintf("UPDATE %s t SET %s\nFROM %s u WHERE %s\n  AND %s <> %s",
 		v.formatTarget(), assignments, v.dataTable, v.formatKeyCondition(), v.formatValues("t.{column}"), v.formatValues(v.image.placeholder))
 }

@@ -1,0 +1,17 @@
+# An undo overwrote an aggregate that its own trigger had computed
+
+An independent model tester found it.
+
+**Symptom.** A trigger kept `top_bid = max(amount)`. A landing added a bid of 100, and a customer then bid 50. In the undo the trigger computed 50, and the undo replaced that with the original 10. An `EXISTS` flag became false, and a summary row was deleted, although a customer's row needed them. All checks passed.
+
+**Cause.** The undo took an unchanged value as proof that no later write depends on it, and forced the original one.
+
+**Fix.** No statement sets a value that triggers derive from several rows, or deletes a row that they insert on demand. The undo's triggers must restore it, and the existing checks refuse any other result. The value is still set if it differs only in a number's scale, or if no other row references its row. The author can override the rest by deleting a marked line.
+
+Rejected: leaving every value that a trigger wrote to the triggers. That refuses a parent's modification time, a counter without a trigger for deletes, and the reverse of a one-way cascade, although a later write would have changed those.
+
+Not detected: a later write that stores the value which the column already has, directly or by a trigger that assigns a constant without a foreign key to that table. An undo compares values.
+
+**Cost.** Until the author deletes that line, an undo is refused without a later write if such a value was stale before the landing, or if its trigger has no inverse: `greatest()`, or an insert with `ON CONFLICT DO NOTHING`. The time is not measured.
+
+**Test.** `derived_test.go` in `internal/undo`.
