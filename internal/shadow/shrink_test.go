@@ -19,7 +19,7 @@ func TestLargeTableIsTruncatedInStepsBeforeItIsDropped(t *testing.T) {
 	f.Exec(t, `ALTER SYSTEM SET autovacuum = off`) // Its ANALYZE holds a snapshot.
 	f.Exec(t, `SELECT pg_reload_conf()`)
 	f.Exec(t, `
-		ALTER FUNCTION pgland_shadow.drop_job RESET event_triggers; -- For record_size.
+		ALTER FUNCTION pgland_shadow.drop_job SET event_triggers = on; -- For record_size.
 		CREATE SEQUENCE dropped_bytes;
 		CREATE FUNCTION record_size() RETURNS event_trigger LANGUAGE plpgsql AS $$
 		BEGIN
