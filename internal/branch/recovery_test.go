@@ -181,3 +181,18 @@ func TestHostSeedsFromAStandbyThatReturns(t *testing.T) {
 	assert.Equal(t, 50000, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), "SELECT count(*) FROM filler"))
 	assert.Equal(t, checkpointLSN, pgtest.QueryValue[string](t, admin, checkpointSQL), "the busy primary must not be made to checkpoint quickly")
 }
+
+func TestHostCopiesNoStandbyWhoseNextWALIsRemoved(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, postgres.Settings{"wal_keep_size": "32MB"})
+	f.Standbys[0].Stop(t)
+	for range 6 {
+		f.Primary.Exec(t, "UPDATE accounts SET balance = balance + 1; SELECT pg_switch_wal()")
+	}
+	f.Primary.WaitForStandby(t, f.Standbys[1])
+	f.Primary.Exec(t, "CHECKPOINT")
+	f.Standbys[0].Start(t)
+	config := f.newConfig()
+	branchtest.RunHost(t, config)
+	assert.Equal(t, "1", f.getBaseBackupCount(config.Name))
+}

@@ -102,3 +102,27 @@ func TestBranchHasACommandLineSettingThatTheHostsRoleOverrides(t *testing.T) {
 	require.Equal(t, expected, pgtest.QueryValue[[]string](t, pgtest.Connect(t, f.database.AppURL), settingsSQL))
 	assert.Equal(t, expected, pgtest.QueryValue[[]string](t, f.connect(f.openBranch(installtest.AppRole)), settingsSQL))
 }
+
+func TestHostFollowsAPrimaryWithLargeWALSegments(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0, postgres.Settings{"min_wal_size": "128MB", "max_wal_size": "1GB"})
+	f.Primary.Stop(t)
+	command := exec.CommandContext(f.ctx, f.Primary.Instance.Binaries.GetPath("pg_resetwal"), "--wal-segsize=64", ".")
+	release, err := postgres.RunInDirectory(command, f.Primary.Instance.DataDirectory)
+	require.NoError(t, err)
+	defer release()
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	f.Primary.Start(t)
+	branchtest.RunHost(t, f.newConfig())
+	assert.Equal(t, "64MB", pgtest.QueryValue[string](t, f.connect(f.openBranch(postgres.Superuser)), `SHOW wal_segment_size`))
+}
+
+func TestPreparedTransactionsDoNotMultiplyTheLockTable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0, postgres.Settings{"max_connections": "100", "max_prepared_transactions": "300", "max_locks_per_transaction": "64"})
+	branchtest.RunHost(t, f.newConfig())
+	onBranch := f.connect(f.openBranch(postgres.Superuser))
+	pgtest.Execute(t, onBranch, `SELECT count(pg_advisory_xact_lock(key)) FROM generate_series(1, 400 * 64) key`)
+	assert.Less(t, pgtest.QueryValue[int](t, onBranch, `SELECT current_setting('max_locks_per_transaction')::int`), 2*64)
+}

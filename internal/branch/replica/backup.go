@@ -132,6 +132,10 @@ func (r *Replica) findStandby(ctx context.Context, source *source) (*pgconn.Conf
 			identity.FlushLSN+maxStandbyLagBytes < source.flushLSN) {
 			return fmt.Errorf("the standby is at %s on timeline %d, and does not follow the primary", identity.FlushLSN, identity.TimelineID)
 		}
+		// The host could not continue from the end of its backup.
+		if err == nil && identity.FlushLSN < source.flushLSN && wal.HasRemoved(ctx, source.config, identity.FlushLSN) {
+			return fmt.Errorf("the standby is at %s, and the primary has removed the WAL that follows", identity.FlushLSN)
+		}
 		return err
 	}
 	connection, err := wal.Connect(ctx, config)

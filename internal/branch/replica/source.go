@@ -49,8 +49,8 @@ SELECT source, pg_catalog.set_config('search_path', $1, false) FROM pg_catalog.p
 // from files, which may lie outside the data directory or name the primary's paths.
 // $1 is the result of setSearchPathQuery.
 //
-// The lock table has max_locks_per_transaction entries for each process, and a branch
-// has at least 30 processes. It gets the primary's size, up to a million entries.
+// The lock table has max_locks_per_transaction entries for each process and prepared transaction,
+// and a branch has at least 30 processes. It gets the primary's size, up to a million entries.
 const profileQuery = `
 SELECT (SELECT pg_catalog.jsonb_object_agg(name, setting) FROM (
           SELECT name, CASE name WHEN 'search_path' THEN reset_val ELSE setting END AS setting FROM pg_catalog.pg_settings
@@ -62,10 +62,14 @@ SELECT (SELECT pg_catalog.jsonb_object_agg(name, setting) FROM (
           -- A configuration file accepts only one dot in a name.
           SELECT * FROM pg_catalog.jsonb_each_text(pgland.get_custom_settings()) WHERE key NOT LIKE '%.%.%'
           UNION ALL
-          SELECT 'max_locks_per_transaction',
-                 (least(pg_catalog.current_setting('max_locks_per_transaction')::bigint * greatest(pg_catalog.sum(setting::integer), 30), 1000000) / 30)::text
-          FROM pg_catalog.pg_settings
-          WHERE name IN ('max_connections', 'autovacuum_max_workers', 'max_worker_processes', 'max_wal_senders', 'max_prepared_transactions')) settings),
+          -- PostgreSQL requires two segments.
+          SELECT 'min_wal_size', (2 * pg_catalog.pg_size_bytes(pg_catalog.current_setting('wal_segment_size')) >> 20)::text
+          UNION ALL
+          SELECT 'max_locks_per_transaction', greatest(10, least(
+                   pg_catalog.current_setting('max_locks_per_transaction')::bigint * greatest(pg_catalog.sum(setting::integer), holder_count), 1000000) / holder_count)::text
+          FROM pg_catalog.pg_settings, (SELECT 30 + pg_catalog.current_setting('max_prepared_transactions')::integer) branch (holder_count)
+          WHERE name IN ('max_connections', 'autovacuum_max_workers', 'max_worker_processes', 'max_wal_senders', 'max_prepared_transactions')
+          GROUP BY holder_count) settings),
        (SELECT rolname FROM pg_catalog.pg_roles WHERE rolsuper AND rolcanlogin ORDER BY oid LIMIT 1),
        pg_catalog.current_setting('server_version_num')::integer / 10000,
        pg_catalog.current_setting('wal_block_size'),
