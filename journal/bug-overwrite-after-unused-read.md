@@ -25,7 +25,8 @@ A read proves nothing outside its statement. It is carried by variables, argumen
 - Another write transfers it. Unless that write has the same rows, the captured rows of the execution must show that it wrote something.
 
 The exemptions for a result, for arithmetic and for an order are deleted. A whole row proves its columns only if it is compared or cast to text.
-Negations and lists are treated like `OR`, and a join condition proves nothing for unmatched rows.
+An operand of `AND` counts only for the result true, and one of `OR` for the result false, also in `CASE` and `MERGE`. A join condition proves nothing for unmatched rows,
+and a correlated subquery nothing for the rows that its other conditions reject. A value that is only formatted in a message is not transferred.
 
 ## Failed attempts
 

@@ -18,6 +18,9 @@ A further analysis resolves names by a top-level `SET search_path`, unless other
 `ctid` counts as a key. A trigger's `INTO` is classified
 by its value, and a column that every update computes from other columns is derived. A guard also covers what a trigger makes of the new value.
 
+Another tester's loop over `pg_tables` had the guard in dynamic SQL whose table comes from a query. Such a text is now parsed with a placeholder for each quoted name.
+A column is exempt if all hidden SQL of the statement is of that kind, and each update assigns and reads it.
+
 The test also showed a miss after dynamic SQL had set the path. Dynamic SQL whose strings name `search_path` now counts as changing it.
 
 ## Failed attempts
@@ -28,10 +31,8 @@ Treating every ambiguous name after hidden code as hidden would have refused rel
 
 One more analysis for such a file.
 
-A relative update after `SET search_path`, in a file that also has hidden writes, is still refused in a new row.
+A relative update after `SET search_path`, in a file that also has hidden writes, is still refused in a new row. So is a dynamic backfill that inserts the name with `%s`, or whose updates assign different columns.
 
 ## Test
 
-`TestOverwriteRuleFollowsSearchPath`, `TestOverwriteRulePassesGuardedBackfills` and `TestOverwriteRulePassesCursorAndRowTypeGuards` in internal/execution.
-
-**Still open.** An independent model tester's loop over `pg_tables` with `SET tier = 'basic' WHERE tier IS NULL` is refused after a customer's insert, because the guard is in dynamic SQL whose table comes from a query. No fix has been tried. `TestOverwriteRuleKnownBugs` shows it.
+`TestOverwriteRuleFollowsSearchPath`, `TestOverwriteRulePassesGuardedBackfills`, `TestOverwriteRuleProvesGuardsUnderComputedTableNames` and `TestOverwriteRulePassesCursorAndRowTypeGuards` in internal/execution.

@@ -124,8 +124,9 @@ func listBlindColumns(program *Program, root *catalog.Table, statementIndex int)
 	for _, column := range root.Columns {
 		merged := blindColumn{name: column.Name, format: getValueFormat(program.Catalog, column)}
 		readsOldValue := slices.ContainsFunc(writes, func(write BlindWrite) bool { return write.ReadsOldValue && slices.Contains(write.Columns, column.Name) })
+		isGuarded := slices.ContainsFunc(writes, func(write BlindWrite) bool { return slices.Contains(write.GuardedColumns, column.Name) })
 		for _, write := range writes {
-			if write.Table == "" && (!readsOldValue || !write.HasLiteralValues) || slices.Contains(write.Columns, column.Name) {
+			if write.Table == "" && !isGuarded && (!readsOldValue || !write.HasLiteralValues) || slices.Contains(write.Columns, column.Name) {
 				merged.addWrite(write)
 			}
 		}

@@ -338,11 +338,6 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 			`UPDATE events SET amount = 5 WHERE id = 1; UPDATE coupons SET amount = (SELECT sum(amount) FROM events)`, insertCoupon, false,
 		},
 		{
-			"a guarded backfill whose table name comes from a query",
-			formatBlock(`table_name text;`, `FOR table_name IN SELECT tablename FROM pg_tables WHERE tablename = 'coupons' LOOP
-				EXECUTE format('UPDATE %I SET amount = 1 WHERE amount IS NULL', table_name); END LOOP`), `INSERT INTO coupons VALUES ('fall')`, false,
-		},
-		{
 			"a relative branch whose result is within a day of a date literal",
 			`UPDATE leases SET ends_at = CASE WHEN is_reset THEN '2030-01-01' ELSE ends_at + '1 minute' END`, `UPDATE leases SET ends_at = ends_at + '1 minute'`, false,
 		},

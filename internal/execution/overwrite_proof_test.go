@@ -34,6 +34,11 @@ func TestOverwriteRuleIgnoresReadsWithoutEffect(t *testing.T) {
 		formatScalarBlock(selectBalance + `IF false AND b <> 100 THEN RAISE 'changed'; END IF; ` + replaceBalance),
 		formatScalarBlock(selectBalance + `IF false AND b <> 100 THEN NULL; ELSE ` + replaceBalance + `; END IF`),
 		formatScalarBlock(selectBalance + `IF true OR b = 100` + then),
+		formatScalarBlock(selectBalance + `IF b IS NULL THEN RAISE 'missing'; END IF; ` + replaceBalance),
+		formatRecordUpdate("record", `IF r.balance IS NOT NULL`+then),
+		replaceBalance + ` AND balance IS NOT NULL`,
+		formatScalarBlock(selectBalance + replaceBalance + `; IF found THEN RETURN; END IF; ASSERT b = 100`),
+		`CREATE TABLE IF NOT EXISTS coupons (code text, amount int); ` + formatScalarBlock(selectBalance+`UPDATE coupons SET amount = b; `+replaceBalance),
 		formatScalarBlock(selectBalance + `IF b <> 100 THEN IF false THEN RAISE 'changed'; END IF; END IF; ` + replaceBalance),
 		formatScalarBlock(selectBalance + `BEGIN ASSERT b = 100; EXCEPTION WHEN assert_failure THEN NULL; END; ` + replaceBalance),
 		formatScalarBlock(`IF false AND EXISTS (SELECT FROM accounts WHERE id = 1 AND balance <> 100) THEN RAISE 'changed'; END IF; ` + replaceBalance),
@@ -154,5 +159,81 @@ func TestOverwriteRulePassesDataInHiddenVariables(t *testing.T) {
 		formatDynamic(formatBlock(`stamp timestamptz := now();`, `UPDATE totals SET changed_at = stamp`)),
 		formatDynamic(`UPDATE totals SET token = md5(random()::text)`),
 		formatDynamic(`UPDATE totals SET event_count = abs(amount)`),
+	})
+}
+
+func TestOverwriteRuleProvesGuardsUnderComputedTableNames(t *testing.T) {
+	formatLoop := func(statements string) string {
+		return formatBlock(`r record;`, `FOR r IN SELECT * FROM pg_tables WHERE tablename = 'coupons' LOOP `+statements+`; END LOOP`)
+	}
+	const backfill = `EXECUTE format('UPDATE %I SET amount = 1 WHERE amount IS NULL', r.tablename)`
+	f := newOverwriteFixture(t)
+	f.verifySources(insertCoupon, "coupons.amount", []string{
+		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1', r.tablename)`),
+		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1 WHERE amount IS NULL OR true', r.tablename)`),
+		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1 FROM events e WHERE e.amount > 0', r.tablename)`),
+		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1 WHERE amount > 0 %s', r.tablename, btrim('OR true'))`),
+		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1', r.tablename); ` + backfill),
+		formatLoop(`UPDATE coupons SET amount = 1; ` + backfill),
+		formatLoop(`PERFORM run('UPDATE coupons SET amount = 1'); ` + backfill),
+	}, []string{
+		formatLoop(backfill),
+		formatLoop(`EXECUTE format('SELECT count(*) FROM %I', r.tablename); ` + backfill),
+		formatLoop(`EXECUTE format('UPDATE %I.coupons c SET amount = %L WHERE c.amount IS NULL', r.schemaname, 1)`),
+		formatLoop(`EXECUTE 'UPDATE ' || quote_ident(r.tablename) || ' SET amount = coalesce(amount, 0) + $1' USING 1`),
+	})
+	f.execute(t, `CREATE RULE reset_amount AS ON UPDATE TO coupons DO ALSO UPDATE events SET amount = 0`)
+	f.verifyCases([]overwriteCase{{formatLoop(backfill), insertCoupon + `; UPDATE events SET amount = 70`, "amount"}})
+}
+
+func TestOverwriteRuleCountsOperandsOnlyForTheirOutcome(t *testing.T) {
+	const (
+		thenRaise = ` THEN RAISE 'changed'; END IF; ` + replaceBalance
+		merge     = `MERGE INTO accounts USING (SELECT) one ON id = 1 `
+	)
+	newOverwriteFixture(t).verifySources(addDeposit, "accounts.balance", []string{
+		`UPDATE accounts SET balance = CASE WHEN id = 2 AND balance = 100 THEN balance + 1 ELSE 105 END`,
+		`UPDATE accounts SET balance = 105 WHERE (id <> 1 AND balance = 100) IS NOT TRUE`,
+		`UPDATE accounts a SET balance = 105 FROM (SELECT id, row_number() OVER (ORDER BY balance) n FROM accounts) s WHERE s.id = a.id AND n < 99`,
+		`UPDATE accounts a SET balance = coalesce((SELECT balance FROM accounts o WHERE o.id = a.id AND o.status = 'x'), 500)`,
+		`UPDATE accounts a SET balance = 105 WHERE NOT EXISTS (SELECT FROM accounts o WHERE o.id = a.id AND o.status = 'x' AND o.balance > 0)`,
+		`WITH logged AS (INSERT INTO audit SELECT id FROM accounts WHERE balance < 0) ` + replaceBalance,
+		merge + `WHEN MATCHED AND points < 0 AND balance > 0 THEN DO NOTHING WHEN MATCHED THEN UPDATE SET balance = 105`,
+		formatScalarBlock(selectBalance + `IF coalesce(false AND b <> 100, false)` + thenRaise),
+		formatScalarBlock(selectBalance + `IF true OR (SELECT b) = 100 THEN ` + replaceBalance + `; END IF`),
+		formatBlock(`b bigint; is_changed boolean;`, selectBalance+`is_changed := false AND b <> 100; IF is_changed`+thenRaise),
+	}, []string{
+		`UPDATE accounts SET balance = CASE WHEN status = 'open' AND balance > 0 THEN 0 ELSE balance END`,
+		`UPDATE accounts a SET balance = 105 WHERE EXISTS (SELECT FROM accounts o WHERE o.id = a.id AND o.status = 'open' AND o.balance > 0)`,
+		`UPDATE accounts a SET balance = 105 WHERE NOT EXISTS (SELECT FROM accounts o WHERE o.id = a.id AND o.balance < 0)`,
+		`UPDATE accounts a SET balance = 105 FROM accounts o WHERE o.id = a.id AND o.status = 'open' AND o.balance > 0`,
+		`UPDATE accounts SET balance = CASE WHEN id = 2 THEN balance WHEN balance > 0 THEN 0 ELSE 1 END`,
+		`UPDATE accounts SET balance = 105 WHERE id = 1 AND balance > 0 OR id = 2 AND balance = 100`,
+		`INSERT INTO accounts AS a VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE SET balance = 105 WHERE a.points > 0 AND a.balance > 0`,
+		merge + `WHEN MATCHED AND points > 0 AND balance > 0 THEN UPDATE SET balance = 105`,
+		merge + `WHEN MATCHED AND balance < 0 THEN DO NOTHING WHEN MATCHED THEN UPDATE SET balance = 105`,
+		formatScalarBlock(selectBalance + `IF b IS NOT NULL AND b < 0` + thenRaise),
+		formatScalarBlock(`IF true AND EXISTS (SELECT FROM accounts WHERE id = 1 AND balance > 0) THEN ` + replaceBalance + `; END IF`),
+		formatScalarBlock(selectBalance + `CASE WHEN b < 0 THEN RAISE 'overdrawn'; ELSE NULL; END CASE; ` + replaceBalance),
+		formatScalarBlock(selectBalance + `CASE b WHEN 0 THEN RAISE 'empty'; ELSE NULL; END CASE; ` + replaceBalance),
+		formatRecordUpdate("record", `IF r.balance = 100 OR r.balance > 500 THEN `+replaceBalance+`; END IF`),
+	})
+}
+
+func TestOverwriteRuleTellsLogsFromTransfers(t *testing.T) {
+	const clearBalance = `UPDATE accounts SET balance = 0 WHERE id = 1`
+	newOverwriteFixture(t).verifySources(addDeposit, "accounts.balance", []string{
+		`UPDATE accounts SET balance = 105, token = 'was ' || balance WHERE id = 1`,
+		`UPDATE accounts SET token = concat('was ', balance) WHERE id = 1; ` + replaceBalance,
+		formatScalarBlock(selectBalance + `UPDATE accounts SET balance = 105, token = format('was %s', b) WHERE id = 1`),
+		formatScalarBlock(selectBalance + `s := 'was ' || b; UPDATE notes SET note = s; ` + replaceBalance),
+		formatScalarBlock(selectBalance + `INSERT INTO audit VALUES ('changed by ' || (105 - b)); ` + replaceBalance),
+	}, []string{
+		`UPDATE accounts SET balance = (balance || '0')::int WHERE id = 1`,
+		`UPDATE accounts SET balance = 0, points = points + balance WHERE id = 1`,
+		`WITH previous AS (SELECT id, balance FROM accounts),
+		   cleared AS (UPDATE accounts a SET balance = 0 FROM previous p WHERE p.id = a.id RETURNING a.id, p.balance)
+		 INSERT INTO corrections SELECT id, -balance FROM cleared`,
+		formatScalarBlock(selectBalance + `SELECT balance INTO c FROM accounts WHERE id = 2; UPDATE accounts SET balance = b + c WHERE id = 2; ` + clearBalance),
 	})
 }

@@ -65,6 +65,11 @@ const (
 	insertItem = `INSERT INTO items AS i (code, balance, points) VALUES ({code}, 1, 1)`
 )
 
+// formatItemRead returns a block that reads the old value into n before statements.
+func formatItemRead(statements string) string {
+	return formatBlock(`n int;`, `SELECT {column} INTO n FROM items WHERE code = {code}; `+statements)
+}
+
 var itemTemplates = []itemTemplate{
 	{sql: updateItem},
 	{sql: formatDynamic(updateItem)},
@@ -88,13 +93,27 @@ var itemTemplates = []itemTemplate{
 	{sql: `SELECT count(i) FROM items i WHERE {rows}; ` + updateItem},
 	{sql: formatBlock(`r record;`, `FOR r IN SELECT * FROM items i WHERE {rows} LOOP IF r.code < 0 THEN RAISE NOTICE '%', r.{column}; END IF;
 		UPDATE items i SET {column} = {base}{amount} WHERE code = r.code; END LOOP`)},
-	{sql: formatBlock(`n int;`, `SELECT {column} INTO n FROM items WHERE code = {code}; INSERT INTO audit VALUES ('was ' || n); `+updateItem)},
+	{sql: formatItemRead(`INSERT INTO audit VALUES ('was ' || n); ` + updateItem)},
 	{sql: formatBlock(`r items%ROWTYPE;`, `r.{column} := {amount}; UPDATE items i SET {column} = {base}r.{column} WHERE {rows}`)},
 	{sql: formatBlock(`c CURSOR FOR SELECT * FROM items i WHERE {rows} FOR UPDATE;`,
 		`FOR r IN c LOOP UPDATE items i SET {column} = {base}{amount} WHERE CURRENT OF c; END LOOP`)},
 	{sql: `CREATE TEMP TABLE t{index} AS SELECT code, {column} FROM items; INSERT INTO audit SELECT {column} FROM t{index}; ` + updateItem},
 	{sql: `UPDATE items i SET {column} = {base}(SELECT coalesce(max(amount), {amount}) FROM corrections WHERE id < 0) WHERE {rows}`},
 	{sql: `UPDATE items i SET {column} = {base}{amount} FROM (SELECT * FROM items ORDER BY code LIMIT 9) batch WHERE batch.code = i.code AND {rows}`},
+	{sql: `SELECT {column} FROM items i WHERE {rows}; ` + updateItem},
+	{sql: `SELECT count(*) FROM items WHERE {column} > 0; UPDATE items SET tier = tier WHERE {column} < 0; ` + updateItem},
+	{sql: updateItem + ` AND code IN (SELECT code FROM items ORDER BY {column} LIMIT 99)`},
+	{sql: `UPDATE items i SET {column} = {base}(SELECT {amount} + count(*) FROM corrections WHERE id < 0) WHERE {rows}`},
+	{sql: `UPDATE items i SET {column} = {base}(SELECT concat({amount}, max(amount))::int FROM corrections WHERE id < 0) WHERE {rows}`},
+	{sql: `UPDATE items i SET {column} = {base}coalesce((SELECT sum(amount) FROM corrections WHERE id < 0), {amount}) WHERE {rows}`},
+	{sql: formatBlock(`n int;`, `SELECT count(*) INTO n FROM corrections WHERE id < 0; UPDATE items i SET {column} = {base}n + {amount} WHERE {rows}`)},
+	{sql: formatBlock(``, `PERFORM {column} FROM items i WHERE {rows}; `+updateItem)},
+	{sql: formatItemRead(`RAISE NOTICE '%', n - 1; IF n <> 100 THEN RAISE NOTICE 'changed'; END IF; ` + updateItem)},
+	{sql: formatItemRead(`IF false AND n <> 100 THEN RAISE 'changed'; END IF; ` + updateItem)},
+	{sql: formatItemRead(updateItem + `; UPDATE events SET amount = amount + n WHERE id < 0`)},
+	{sql: formatItemRead(`INSERT INTO audit SELECT -n FROM events WHERE id < 0; ` + updateItem)},
+	{sql: formatDynamic(`SELECT write_item({code}, '{column}', {isRelative}, 1 + {amount})`)},
+	{sql: formatBlock(``, `EXECUTE format('UPDATE %I i SET {column} = {base}$1 WHERE {rows}', btrim('items')) USING {amount}`)},
 }
 
 func (w itemWrite) expand(template string, index int) string {
@@ -146,6 +165,18 @@ func (o itemOracle) applyWrite(write itemWrite, replacesRow bool) (isOverwrite b
 	return isOverwrite
 }
 
+// followsSelectedAmount reports whether one of writes can write a row to which an earlier one gave another amount than in the rehearsal.
+func followsSelectedAmount(writes []itemWrite) bool {
+	for index, write := range writes {
+		if write.isSelected && slices.ContainsFunc(writes[index+1:], func(later itemWrite) bool {
+			return max(later.code, 1) == max(write.code, 1) // Without a customer's write, tier 1 has only that code.
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 // The drift limit is not applied here, so only the overwrite rule protects the rows that began to match.
 func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 	f := newOverwriteFixture(t)
@@ -159,6 +190,7 @@ func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 		for range rapid.IntRange(0, 3).Draw(t, "customerWriteCount") {
 			customerWrites = append(customerWrites, oracle.drawCustomerWrite(t))
 		}
+		var writes []itemWrite
 		isOverwrite, isRelative := false, true
 		for index := range rapid.IntRange(1, 3).Draw(t, "writeCount") {
 			write := itemWrite{
@@ -172,7 +204,7 @@ func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 			})).Draw(t, "template")
 			isOverwrite = oracle.applyWrite(write, template.replacesRow) || isOverwrite
 			isRelative = isRelative && write.isRelative && !template.replacesRow
-			statements = append(statements, write.expand(template.sql, index))
+			statements, writes = append(statements, write.expand(template.sql, index)), append(writes, write)
 		}
 		source := rapid.SampledFrom([]string{"", "-- pgland:drift max 100\n"}).Draw(t, "directive") + strings.Join(statements, ";\n")
 		f.execute(t, `DROP TABLE IF EXISTS items; DELETE FROM switches;
@@ -197,7 +229,7 @@ func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 			counts["valid proposals that passed"]++
 		case migration != "" && migration != changeTimeZone:
 			counts["false refusals after a migration"]++
-		case len(customerWrites) == 0 && len(statements) > 1 && strings.Contains(strings.Join(statements[:len(statements)-1], ""), "switches"):
+		case len(customerWrites) == 0 && followsSelectedAmount(writes):
 			counts["false refusals after an own write of another amount"]++ // See TestOverwriteRuleKnownBugs.
 		default:
 			require.NotEmpty(t, customerWrites, "%s: %v", source, refusal)

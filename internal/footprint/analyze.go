@@ -167,12 +167,16 @@ type environment struct {
 	controllingReads, selectingReads []readFlow
 	// assignedColumn is set in the value of a SET clause.
 	assignedColumn *column
+	// isFormatted is true if that value is a message or a document. It then proves only reads of assignedColumn.
+	isFormatted bool
 	// isConflictUpdate is true in ON CONFLICT DO UPDATE.
 	isConflictUpdate bool
 	// parameters describes the values of $1 and so on.
 	parameters []*column
 	// placeholders is set while foldText builds a template, and describes its unknown parts.
 	placeholders map[string]*column
+	// allowsComputedNames makes foldText return computedName for a quoted identifier that it does not know.
+	allowsComputedNames bool
 	// branch names the conditional code around the node. An earlier access has
 	// certainly run if its branch is a prefix of this one.
 	branch string
@@ -191,7 +195,7 @@ type environment struct {
 // markOpaque records that the site can read and write what the analysis does not see.
 func (e environment) markOpaque(format string, arguments ...any) {
 	e.markUnknownReads(format, arguments...)
-	e.site.hidesWrites = !e.site.isReadOnly
+	e.site.hidesWrites, e.site.hiddenUpdates = !e.site.isReadOnly, hiddenUpdates{}
 }
 
 // markUnknownReads is markOpaque for code whose writes are all visible.
@@ -275,6 +279,7 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()
 	a.BlindWrites = a.listBlindWrites(allowedColumns)
+	a.addGuardedColumns(a.BlindWrites)
 	a.BlindWrites = slices.Concat(a.BlindWrites, a.listFallbackWrites(), a.listTransfers())
 	return a, nil
 }

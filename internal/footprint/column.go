@@ -41,6 +41,10 @@ type column struct {
 	usedColumns []*column
 	// operands are those of them that are in arithmetic.
 	operands []*column
+	// isFormatted is true for a message or a document that is built from them.
+	isFormatted bool
+	// record is the variable of which the column is a field.
+	record *column
 	// storedValues is set for a variable and in a temporary table. scan is that of the table.
 	storedValues []storedValue
 	scan         *selection

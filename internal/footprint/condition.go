@@ -51,9 +51,9 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 		}
 	}
 	if isAccountedFor {
-		proveCertainColumns(condition, env)
+		a.proveTestedColumns(condition, true, env)
 	} else {
-		a.readExpression(condition, env)
+		a.readCondition(condition, env)
 	}
 }
 

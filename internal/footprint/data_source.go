@@ -51,6 +51,14 @@ func getDataSource(isCurrent bool) dataSource {
 	return sourceUnknown
 }
 
+// replaceNull returns the source of a value that is empty where one of s is NULL.
+func (s dataSource) replaceNull() dataSource {
+	if s == sourceDataOrNull {
+		return sourceDataOrEmpty
+	}
+	return s
+}
+
 func (c *column) isCurrent() bool { return c.source != sourceUnknown }
 
 // getSource returns the least source of the columns of r.
@@ -145,10 +153,7 @@ func (a *analyzer) combineSources(operands []*pg.Node, isStrict bool, env enviro
 // classifyTest returns the source of a truth value. It describes operands also if they have no row.
 func (a *analyzer) classifyTest(operands []*pg.Node, env environment) dataSource {
 	_, strongest := a.classifySources(operands, env)
-	if strongest == sourceDataOrNull {
-		return sourceDataOrEmpty
-	}
-	return strongest
+	return strongest.replaceNull()
 }
 
 func (a *analyzer) classifyCoalesce(expression *pg.CoalesceExpr, env environment) dataSource {
@@ -157,7 +162,7 @@ func (a *analyzer) classifyCoalesce(expression *pg.CoalesceExpr, env environment
 	case source == sourceData && env.isSessionCurrent: // A trigger's stamp can have a default for a session without that setting.
 		return source
 	case source != sourceUnknown && a.hasNeutralFallback(expression):
-		return a.classifyTest(expression.Args[:1], env)
+		return source.replaceNull()
 	}
 	for _, argument := range expression.Args[1:] {
 		if fallback := a.classifySource(argument, env); source == sourceDataOrNull || fallback == sourceUnknown {
@@ -211,6 +216,9 @@ func (a *analyzer) classifyCall(call *pg.FuncCall, env environment) dataSource {
 		return sourceUnknown
 	}
 	source := a.classifySource(call.Args[0], env)
+	if call.Over != nil && len(call.Args) == 3 { // The default of lag or lead.
+		return min(source, a.classifySource(call.Args[2], env))
+	}
 	if source == sourceData || source == sourceDataOrNull && isStrict || slices.Contains(emptyPreservingFunctions, name) {
 		return source
 	}

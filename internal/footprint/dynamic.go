@@ -23,10 +23,25 @@ const (
 // analyzeDynamicSQL analyzes the statements in the value of expression, and
 // returns false if they are not known.
 func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, usingValues []*column, env environment) bool {
-	sql, isKnown := a.foldText(getSoleTarget(expression), env)
+	_, statements, isKnown := a.parseDynamicSQL(expression, env)
+	if !isKnown {
+		return false
+	}
+	env.scope, env.parameters = &scope{commonTables: env.scope.commonTables}, usingValues
+	env.depth++
+	for _, statement := range statements {
+		env.statement = &statementReads{}
+		a.analyzeStatement(statement.Node, env).markAll(environment{})
+	}
+	return true
+}
+
+// parseDynamicSQL returns the value of expression, with a parameter for each quoted value, and its statements.
+func (a *analyzer) parseDynamicSQL(expression *pg.Node, env environment) (sql string, statements []syntax.Statement, isKnown bool) {
+	sql, isKnown = a.foldText(getSoleTarget(expression), env)
 	statements, err := syntax.Parse(sql)
 	if !isKnown || err != nil {
-		return false
+		return "", nil, false
 	}
 	// A value inside a string or a name would not be a parameter.
 	missingCount := strings.Count(sql, quotedPrefix)
@@ -38,16 +53,7 @@ func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, usingValues []*column,
 			return true
 		})
 	}
-	if missingCount != 0 {
-		return false
-	}
-	env.scope, env.parameters = &scope{commonTables: env.scope.commonTables}, usingValues
-	env.depth++
-	for _, statement := range statements {
-		env.statement = &statementReads{}
-		a.analyzeStatement(statement.Node, env).markAll(environment{})
-	}
-	return true
+	return sql, statements, missingCount == 0
 }
 
 // getSoleTarget returns x for "SELECT x", and otherwise nil.
@@ -121,6 +127,9 @@ func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, env environme
 		// quote_literal(NULL) makes the whole argument NULL.
 		return text, isKnown && (isQuotedValue || !strings.Contains(text, quotedPrefix))
 	case 'I':
+		if !isKnown && env.allowsComputedNames {
+			return computedName, true
+		}
 		// PostgreSQL quotes a name only if it must, and text can be appended to one that it leaves bare.
 		if statement := syntax.ParseExpression(text); text == strings.ToLower(text) && len(statement.GetColumnRef().GetFields()) == 1 &&
 			syntax.GetNames(statement.GetColumnRef().Fields)[0] == text {

@@ -21,7 +21,7 @@ func (a *analyzer) readExpression(root any, env environment) {
 	syntax.Walk(root, func(node any) bool {
 		a.readsUser = a.readsUser || isUserNode(node)
 		a.recordCaseConstants(node, env)
-		if env.provesReads && isFilteredAggregate(node) {
+		if env.provesReads && ignoresValues(node, env.scope) {
 			conditional := env
 			conditional.provesReads = false
 			a.readExpression(node, conditional)
@@ -39,13 +39,15 @@ func (a *analyzer) readExpression(root any, env environment) {
 				a.getParameter(node, env).prove(env)
 			}
 		case *pg.CaseExpr, *pg.CoalesceExpr, *pg.BoolExpr, *pg.A_Expr:
-			if !env.provesReads || isConjunction(node) {
+			if !env.provesReads || !hasConditionalOperands(node, env) {
 				break
 			}
-			proveCertainColumns(node, env)
 			conditional := env
 			conditional.provesReads = false
 			a.readExpression(node, conditional)
+			if !env.defersReads {
+				deriveColumn("", a.newColumnSearch(env).listColumns(node)...).prove(env)
+			}
 			return false
 		case *pg.SubLink:
 			a.readExpression(node.Testexpr, env)
@@ -117,7 +119,8 @@ func (a *analyzer) analyzeOutputValue(node *pg.Node, env environment) *column {
 	if !env.provesReads || node.GetColumnRef() != nil || isLiteral(node) {
 		return value
 	}
-	value.usedColumns, value.operands = a.listUsedColumns(node, env), a.listOperands(node, env)
+	uses := a.describeUses(node, env)
+	value.usedColumns, value.operands, value.isFormatted = uses.usedColumns, uses.operands, uses.isFormatted
 	return value
 }
 

@@ -26,6 +26,7 @@ type implicitCode struct {
 	// operator whose name a filter gives the built-in meaning.
 	Comparisons                  [][2]uint32 `json:"comparisons"`
 	HasNondeterministicCollation bool        `json:"has_nondeterministic_collation"`
+	HasUpdateRule                bool        `json:"has_update_rule"`
 }
 
 // overloadsComparison reports whether a comparison of target with a value of its

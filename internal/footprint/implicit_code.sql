@@ -21,4 +21,5 @@ SELECT json_build_object(
   'comparisons', ARRAY(
     SELECT json_build_array(pg_basetype(oprleft)::oid::bigint, pg_basetype(oprright)::oid::bigint)
     FROM pg_operator WHERE oid >= 16384 AND oprleft <> 0 AND oprname IN ('=', '<>', '<', '<=', '>', '>=', '~~', '!~~', '^@')),
+  'has_update_rule', EXISTS (SELECT FROM pg_rewrite WHERE oid >= 16384 AND ev_type = '2'),
   'has_nondeterministic_collation', EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic))

@@ -121,7 +121,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 		arbiter.conjuncts = []*term{findCollidingRows(arbiter, conflict.Infer, target, values)}
 	}
 	env.scope.relations = append(env.scope.relations, excluded)
-	a.readExpression(conflict.WhereClause, env)
+	a.readCondition(conflict.WhereClause, env)
 	if conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE {
 		env.isConflictUpdate = true
 		a.analyzeAssignments(target, conflict.TargetList, env)

@@ -40,6 +40,8 @@ type BlindWrite struct {
 	Table   string    `json:"table,omitempty"`
 	Columns []string  `json:"columns,omitempty"`
 	Kind    BlindKind `json:"kind"`
+	// GuardedColumns lists, without Table, the columns that the statement's hidden writes read in each row that they update.
+	GuardedColumns []string `json:"guarded_columns,omitempty"`
 	// HasLiteralValues is true for a BlindUntraced write whose new values can be constants that differ between two executions.
 	HasLiteralValues bool `json:"has_literal_values,omitempty"`
 	// MayBeRelative is true if such a write can also have other values. Literals then lists the constants, unless they are unknown.

@@ -93,3 +93,13 @@ func TestOverwriteOfUnknownColumnIsError(t *testing.T) {
 		assert.Contains(t, fileError.Message, message)
 	}
 }
+
+func TestNestedConditionsAreAnalyzedOnce(t *testing.T) {
+	const depth = 60
+	f := newFixture(t, "")
+	for _, parts := range [][2]string{{"CASE WHEN id > 0 AND ", " > 0 THEN 1 ELSE 0 END"}, {"coalesce(", ", 0)"}} {
+		analysis, err := f.analyze("UPDATE accounts SET balance = " + strings.Repeat(parts[0], depth) + "balance" + strings.Repeat(parts[1], depth))
+		require.NoError(t, err)
+		assert.Equal(t, parts[0] == "coalesce(", len(analysis.BlindWrites) == 0, parts[0])
+	}
+}

@@ -99,7 +99,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 	for _, clause := range []any{query.SortClause, query.DistinctClause, query.GroupClause, query.WindowClause, query.LimitCount, query.LimitOffset} {
 		a.readExpression(clause, sortEnv)
 	}
-	a.readExpression(query.HavingClause, env)
+	a.readCondition(query.HavingClause, env)
 	return output, env
 }
 

@@ -21,7 +21,8 @@ func (c *column) prove(env environment) {
 	if env.defersReads || env.statement == nil {
 		return
 	}
-	if c.recordUse(env); c.isProven || !c.isProvable() {
+	isPrinted := env.isFormatted && c.isScanned() && !env.assignedColumn.isColumnOf(c.access, c.attribute.Name)
+	if c.recordUse(env); c.isProven || isPrinted || !c.isProvable() {
 		return
 	}
 	if c.isProven = true; c.isScanned() && !slices.Contains(c.access.provenColumns, c.attribute.Name) {
@@ -87,14 +88,6 @@ func (r *relation) resetProvenColumns(names []string) {
 	}
 }
 
-// isFilteredAggregate reports whether node is a call whose arguments are evaluated for only some rows, or
-// a count of a column or of rows, which uses no value.
-func isFilteredAggregate(node any) bool {
-	call, isCall := node.(*pg.FuncCall)
-	_, name := syntax.SplitName(call.GetFuncname())
-	return isCall && (call.AggFilter != nil || name == "count" && !call.AggDistinct && len(call.Args) == 1 && call.Args[0].GetColumnRef() != nil)
-}
-
 // recordReference notes a further use of a CTE. Its references share the accesses, but each can read other rows.
 func (r *relation) recordReference() {
 	for _, current := range r.columns {
@@ -103,93 +96,6 @@ func (r *relation) recordReference() {
 		}
 	}
 	r.isReferenced = true
-}
-
-// isConjunction reports whether node is an operator whose result depends on each of its operands in every row that passes it.
-func isConjunction(node any) bool {
-	switch node := node.(type) {
-	case *pg.BoolExpr:
-		return node.Boolop == pg.BoolExprType_AND_EXPR || node.Boolop == pg.BoolExprType_NOT_EXPR && node.Args[0].GetBoolExpr() == nil
-	case *pg.A_Expr:
-		return len(listAlternatives(node)) == 0
-	}
-	return false
-}
-
-// listAlternatives returns the items of "IN (...)" or "ANY (ARRAY[...])".
-func listAlternatives(expression *pg.A_Expr) []*pg.Node {
-	if expression.Kind != pg.A_Expr_Kind_AEXPR_IN && expression.Kind != pg.A_Expr_Kind_AEXPR_OP_ANY {
-		return nil
-	}
-	return slices.Concat(expression.Rexpr.GetList().GetItems(), expression.Rexpr.GetAArrayExpr().GetElements())
-}
-
-// pushNegation returns an expression that equals "NOT negated".
-func pushNegation(negated *pg.BoolExpr) *pg.Node {
-	if negated.Boolop == pg.BoolExprType_NOT_EXPR {
-		return negated.Args[0]
-	}
-	operator, operands := pg.BoolExprType_AND_EXPR, []*pg.Node{}
-	if negated.Boolop == operator {
-		operator = pg.BoolExprType_OR_EXPR
-	}
-	for _, argument := range negated.Args {
-		operands = append(operands, pg.MakeBoolExprNode(pg.BoolExprType_NOT_EXPR, []*pg.Node{argument}, 0))
-	}
-	return pg.MakeBoolExprNode(operator, operands, 0)
-}
-
-func proveCertainColumns(root any, env environment) {
-	if env.provesReads {
-		deriveColumn("", listCertainColumns(root, env.scope)...).prove(env)
-	}
-}
-
-// listCertainColumns returns the columns that the expressions in root evaluate
-// for every row, outside subqueries.
-func listCertainColumns(root any, level *scope) (columns []*column) {
-	addCommonColumns := func(alternatives []*pg.Node) {
-		common := listCertainColumns(alternatives[0], level)
-		for _, alternative := range alternatives[1:] {
-			others := listCertainColumns(alternative, level)
-			common = slices.DeleteFunc(common, func(current *column) bool { return !slices.Contains(others, current) })
-		}
-		columns = append(columns, common...)
-	}
-	syntax.Walk(root, func(node any) bool {
-		columns = append(columns, listWholeRowReads(node, level)...)
-		switch node := node.(type) {
-		case *pg.ColumnRef:
-			columns = append(columns, level.resolve(node))
-		case *pg.BoolExpr:
-			if isConjunction(node) {
-				return true
-			}
-			if node.Boolop == pg.BoolExprType_NOT_EXPR {
-				addCommonColumns([]*pg.Node{pushNegation(node.Args[0].GetBoolExpr())})
-			} else {
-				addCommonColumns(node.Args)
-			}
-		case *pg.A_Expr:
-			if isConjunction(node) {
-				return true
-			}
-			columns = append(columns, listCertainColumns(node.Lexpr, level)...)
-			addCommonColumns(listAlternatives(node))
-		case *pg.CaseExpr:
-			columns = append(columns, listCertainColumns([]*pg.Node{node.Arg, node.Args[0].GetCaseWhen().GetExpr()}, level)...)
-			addCommonColumns(append(slices.Clone(node.Args), node.Defresult))
-		case *pg.CoalesceExpr:
-			addCommonColumns(node.Args[:1])
-		case *pg.FuncCall:
-			return !isFilteredAggregate(node)
-		case *pg.SelectStmt:
-		default:
-			return true
-		}
-		return false
-	})
-	return columns
 }
 
 // isReadProven reports whether the code has certainly read and used the column name in every row that
@@ -206,7 +112,9 @@ func (a *analyzer) isReadProven(current *write, name string, env environment) bo
 		return a.acceptProof(loopProof{column: column, isRead: true}, readerEnv, func() bool { return a.selectsSameRows(reader, target, ignoredColumn) })
 	}
 	isSource := func(reader *access) bool {
-		return target.cursorReader == reader || isJoinedByKey(target, reader) || isJoinedByKey(reader, target)
+		// A correlated subquery has every row of target unless it tests a further column.
+		return target.cursorReader == reader || isJoinedByKey(target, reader) || isJoinedByKey(reader, target) &&
+			containsAll(addNames(reader.table.Key, name), slices.Concat(reader.selectingColumns, reader.getCondition().listColumns()))
 	}
 	hasAllRows := func(reader *access) bool {
 		switch {
@@ -227,18 +135,22 @@ func (a *analyzer) isReadProven(current *write, name string, env environment) bo
 	}
 	readers, reads := a.provenReads[column], a.storedReads[column]
 	if slices.ContainsFunc(readers[max(0, len(readers)-maxReadCandidates):], func(reader *access) bool {
-		return slices.Contains(reader.provenColumns, name) && (reader.statement == target.statement || isSource(reader)) && !maySkipScan(reader) && hasAllRows(reader)
+		isSubquery := reader.selection != nil && reader.selection.enclosingScope == env.scope
+		return slices.Contains(reader.provenColumns, name) && (isSubquery || isSource(reader)) && hasAllRows(reader)
 	}) {
 		return true
 	}
 	reads = slices.DeleteFunc(slices.Clone(reads[max(0, len(reads)-maxReadCandidates):]), func(read *storedRead) bool { return !hasAllRows(read.reader) })
-	if len(reads) == 0 {
-		return false
+	transferable := slices.Clip(reads)
+	for _, reader := range env.statement.listAccesses() { // RETURNING can pass on the values of a joined copy.
+		if reader.table.RootOID == column.rootOID && isSource(reader) && hasAllRows(reader) {
+			transferable = append(transferable, a.getStoredRead(reader, name))
+		}
 	}
 	if current.storedReads == nil {
 		current.storedReads = map[string][]*storedRead{}
 	}
-	current.storedReads[name] = reads
+	current.storedReads[name] = transferable
 	return a.isStoredReadUsed(target, slices.DeleteFunc(slices.Clone(reads), func(read *storedRead) bool { return maySkipScan(read.reader) }), env)
 }
 

@@ -20,6 +20,14 @@ type statementReads struct {
 	flows []readFlow
 }
 
+// listAccesses returns nil if s is nil.
+func (s *statementReads) listAccesses() []*access {
+	if s == nil {
+		return nil
+	}
+	return s.accesses
+}
+
 // readUse exempts the writes that match all of its set fields.
 type readUse struct {
 	// branch must be a prefix of the write's.
@@ -39,8 +47,10 @@ type readUse struct {
 func (c *column) recordUse(env environment) {
 	for _, flow := range c.listStoredReads(env) {
 		use := readUse{statement: env.statement, scan: flow.scan}
-		if assigned := env.assignedColumn; assigned != nil && flow.read.isOfColumn(assigned) {
+		if assigned := env.assignedColumn; assigned != nil && assigned.isColumnOf(flow.read.reader, flow.read.name) {
 			use.soleTarget = assigned.access
+		} else if env.isFormatted {
+			continue
 		}
 		if flow.addUse(use, env.branch); !slices.Contains(env.statement.flows, flow) {
 			env.statement.flows = append(env.statement.flows, flow)
@@ -124,13 +134,14 @@ func (a *analyzer) recordOutcomes(index int, outcomes outcomeReads, env environm
 	if !env.provesReads || !fragment.IsCondition && !fragment.IsLoopHeader {
 		return
 	}
-	ifTrue := a.listTestedReads(env)
+	condition := getSoleTarget(fragment.Node)
+	listReads := func(isTrue bool) []readFlow {
+		return a.listReadFlows(deriveColumn("", a.newColumnSearch(env).listTestedColumns(condition, isTrue)...), env)
+	}
+	ifTrue := convertToTests(append(a.listTestedReads(env), listReads(true)...))
 	ifFalse := ifTrue
-	negation := pg.MakeBoolExprNode(pg.BoolExprType_NOT_EXPR, []*pg.Node{getSoleTarget(fragment.Node)}, 0)
-	if condition := getSoleTarget(fragment.Node); !fragment.IsCondition || condition == nil {
-		ifFalse = nil
-	} else if hasConnective(condition) {
-		ifFalse = convertToTests(a.listReadFlows(deriveColumn("", listCertainColumns(negation, env.scope)...), env))
+	if !fragment.IsCondition || condition == nil || hasConnective(condition) {
+		ifFalse = convertToTests(listReads(false))
 	}
 	outcomes[index] = conditionReads{env.branch, map[bool][]readFlow{true: ifTrue, false: ifFalse}}
 	exit := fragment.Exit
@@ -138,11 +149,13 @@ func (a *analyzer) recordOutcomes(index int, outcomes outcomeReads, env environm
 		return
 	}
 	branch := env.branch
-	if exit.IsInElsif {
+	if exit.IsInClause {
 		branch = branch[:strings.LastIndex(strings.TrimSuffix(branch, "/"), "/")+1]
 	}
+	// A jump between an earlier write and this condition can skip it.
+	coversEarlierWrites := exit.IsError && !exit.IsInClause && !env.location.Body.HasReturn && !env.location.Body.HasLoop
 	for _, flow := range outcomes[index].byOutcome[exit.ContinuesIfTrue] {
-		flow.addUse(readUse{coversEarlierWrites: exit.IsError && !exit.IsInElsif}, branch)
+		flow.addUse(readUse{coversEarlierWrites: coversEarlierWrites}, branch)
 	}
 }
 

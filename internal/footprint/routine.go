@@ -214,7 +214,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 	if body.HasReturn { // The code after the body can run although a part of the body has not.
 		outerBranch += fmt.Sprint(blockNumber, "/")
 	}
-	outcomes, outerReads := outcomeReads{}, env.controllingReads
+	outcomes, outerReads, updates := outcomeReads{}, env.controllingReads, hiddenUpdates{isComplete: true}
 	for index, fragment := range body.Fragments {
 		if getReturnedName(fragment) != "" {
 			continue // A trigger that returns its row does not read it.
@@ -246,14 +246,24 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		if fragment.IsExecuted {
 			a.recordTemplate(getSoleTarget(fragment.Node), usingValues, env)
 		}
-		hasUnknownSQL = fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, usingValues, env) || hasUnknownSQL
+		if fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, usingValues, env) {
+			hasUnknownSQL = true
+			a.addHiddenUpdates(&updates, fragment.Node, env)
+		}
 		a.hasHiddenWrites = a.hasHiddenWrites || hasUnknownSQL && !env.site.isReadOnly
 	}
 	if hasUnknownSQL {
-		env.markOpaque("EXECUTE runs SQL that is computed at run time")
-		for _, fragment := range body.Fragments {
-			a.findCallsInText(fragment.Node, env)
-		}
-		a.findCallsInText(slices.Collect(maps.Values(parameters)), env)
+		a.recordUnknownSQL(body, parameters, updates, env)
 	}
+}
+
+// recordUnknownSQL handles a body whose dynamic SQL is known only as far as updates describes it.
+func (a *analyzer) recordUnknownSQL(body *syntax.Procedure, parameters map[string]*pg.Node, updates hiddenUpdates, env environment) {
+	updates.isComplete = updates.isComplete && !env.site.hidesWrites
+	env.markOpaque("EXECUTE runs SQL that is computed at run time")
+	env.site.hiddenUpdates = updates
+	for _, fragment := range body.Fragments {
+		a.findCallsInText(fragment.Node, env)
+	}
+	a.findCallsInText(slices.Collect(maps.Values(parameters)), env)
 }

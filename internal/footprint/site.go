@@ -25,6 +25,7 @@ type site struct {
 	opaqueReason string
 	// hidesWrites is true if that can be a write.
 	hidesWrites    bool
+	hiddenUpdates  hiddenUpdates
 	untrackedKinds []UntrackedKind
 	sessionUse     SessionUse
 	readsCurrval   bool

@@ -78,11 +78,11 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		name := assigned.attribute.Name
 		update.columns = addNames(update.columns, name)
 		env := env
-		env.assignedColumn = assigned
+		env.assignedColumn, env.isFormatted = assigned, isFormatted(value)
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
 			assigned.mark(environment{}) // That is no read of the part that is replaced.
 			a.readExpression(node, env)
-			if a.recordAssignedReads(assigned, []*pg.Node{value}, false, env); a.classifySource(value, env) == sourceUnknown {
+			if a.recordAssignedReads(assigned, value, false, env); a.classifySource(value, env) == sourceUnknown {
 				update.addBlindColumn(name, a.isConstant(value, env))
 			}
 			continue
@@ -94,7 +94,9 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			if a.readExpression(operands, env); slices.ContainsFunc(operands, func(operand *pg.Node) bool { return !isLiteral(operand) }) {
 				update.computedColumns = addNames(update.computedColumns, name)
 			}
-			a.recordAssignedReads(assigned, operands, true, env)
+			for _, operand := range operands {
+				a.recordAssignedReads(assigned, operand, true, env)
+			}
 			continue
 		}
 		isDefault := value.GetSetToDefault() != nil
@@ -103,7 +105,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		}
 		source := a.analyzeValue(value, env)
 		source.mark(env)
-		a.recordAssignedReads(assigned, []*pg.Node{value}, false, env)
+		a.recordAssignedReads(assigned, value, false, env)
 		if !containsTime(value) {
 			update.replacedColumns = addNames(update.replacedColumns, name)
 		}
@@ -210,8 +212,8 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 		} else if clause.MatchKind != previousKind {
 			target.resetProvenColumns(joinColumns)
 		}
-		a.readExpression(clause.Condition, clauseEnv)
-		conditionColumns := target.listProvenColumns()
+		earlierColumns := target.listProvenColumns()
+		a.readCondition(clause.Condition, clauseEnv)
 		switch clause.CommandType {
 		case pg.CmdType_CMD_UPDATE:
 			a.analyzeAssignments(target, clause.TargetList, clauseEnv)
@@ -222,7 +224,8 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 			a.analyzeInsertedValues(target, clause.TargetList, a.analyzeValues([]*pg.Node{pg.MakeListNode(clause.Values)}, clauseEnv), clause.Override, clauseEnv)
 		default:
 		}
-		target.resetProvenColumns(conditionColumns)
+		target.resetProvenColumns(earlierColumns)
+		a.proveTestedColumns(clause.Condition, false, clauseEnv)
 		previousKind = clause.MatchKind
 	}
 	return a.analyzeReturning(statement.ReturningList, target, isNeverUnchanged, env)

@@ -20,20 +20,29 @@ type storedRead struct {
 	transfers []transferTarget
 }
 
-func (r *storedRead) isOfColumn(other *column) bool {
-	return other.access != nil && other.attribute.Name == r.name && other.access.table.RootOID == r.reader.table.RootOID
+// isColumnOf reports whether c is the column name of the partition tree that reader scans.
+func (c *column) isColumnOf(reader *access, name string) bool {
+	return c.access != nil && c.attribute.Name == name && c.access.table.RootOID == reader.table.RootOID
 }
 
 // flowKind says what a value has of a read.
 type flowKind int
 
 const (
-	// flowTested means that the read has only selected the value or its row.
+	// flowTested means that the read has only selected the value or its row, or is formatted in it.
 	flowTested flowKind = iota
 	flowCopied
 	// flowComputed means that the read is an operand of arithmetic.
 	flowComputed
 )
+
+// combine returns the kind of a flow that passes through both k and other.
+func (k flowKind) combine(other flowKind) flowKind {
+	if min(k, other) == flowTested {
+		return flowTested
+	}
+	return max(k, other)
+}
 
 // readFlow is a read on which a value depends.
 type readFlow struct {
@@ -123,7 +132,7 @@ func (c *column) listStoredReads(env environment) (flows []readFlow) {
 // describeField returns value, which is the field name of the variable c, with the assignments that can have set it.
 func (c *column) describeField(value *column, name string) *column {
 	field := *value
-	field.storedValues = nil
+	field.storedValues, field.record = nil, c
 	for _, stored := range c.storedValues {
 		if stored.field == "" {
 			stored.reads = stored.fieldReads[name]
@@ -156,14 +165,15 @@ func (a *analyzer) listReadFlows(source *column, env environment) (flows []readF
 	visitedKinds := map[*column]flowKind{}
 	var visit func(current *column, kind flowKind)
 	visit = func(current *column, kind flowKind) {
-		if visitedKinds[current] >= kind {
+		if current.isFormatted {
+			kind = flowTested
+		}
+		if visitedKind, isVisited := visitedKinds[current]; isVisited && visitedKind >= kind {
 			return
 		}
 		visitedKinds[current] = kind
 		for _, flow := range current.listStoredReads(env) {
-			if flow.kind != flowTested {
-				flow.kind = max(flow.kind, kind)
-			}
+			flow.kind = flow.kind.combine(kind)
 			if len(flows) < maxReadCandidates && !slices.Contains(flows, flow) {
 				flows = append(flows, flow)
 			}
@@ -175,7 +185,7 @@ func (a *analyzer) listReadFlows(source *column, env environment) (flows []readF
 			flows = append(flows, readFlow{read: a.getStoredRead(current.access, current.attribute.Name), kind: kind})
 		}
 		for _, operand := range current.operands {
-			visit(operand, flowComputed)
+			visit(operand, kind.combine(flowComputed))
 		}
 		for _, input := range slices.Concat(current.inputs, current.usedColumns) {
 			visit(input, kind)
@@ -278,7 +288,7 @@ func (a *analyzer) recordCursor(name string, query *pg.SelectStmt, output *relat
 			a.cursorReaders[key] = append(a.cursorReaders[key], item.base)
 		}
 	}
-	proveCertainColumns(query.WhereClause, env)
+	a.proveTestedColumns(query.WhereClause, true, env)
 	if key.body != nil {
 		for _, targets := range key.body.FetchTargets[name] {
 			a.storeVariableReads(targets, output, env)

@@ -20,14 +20,16 @@ type transferTarget struct {
 	scan *selection
 }
 
-// recordAssignedReads handles the analyzed expressions values, which a SET clause stores in assigned or, with isSum, adds to it.
-func (a *analyzer) recordAssignedReads(assigned *column, values []*pg.Node, isSum bool, env environment) {
-	for _, flow := range a.listReadFlows(a.describeUses(values, env), env) {
+// recordAssignedReads handles the analyzed expression value, which a SET clause stores in assigned or, with isSum, adds to it.
+func (a *analyzer) recordAssignedReads(assigned *column, value *pg.Node, isSum bool, env environment) {
+	for _, flow := range a.listReadFlows(a.describeUses(value, env), env) {
 		isSameRow, isSameTable := flow.read.reader == assigned.access, flow.read.reader.table.RootOID == assigned.access.table.RootOID
 		// An upsert that copies a value into another table is a backup.
-		isBackup := env.isConflictUpdate && !isSum && !isSameTable && flow.kind != flowComputed
+		isBackup := env.isConflictUpdate && !isSum && !isSameTable && flow.kind != flowComputed || a.schema.backupNames[assigned.access.table.Name]
+		mayReturnToRow := assigned.isColumnOf(flow.read.reader, flow.read.name) &&
+			(isSameRow || !isSum && !assigned.access.getLiteralFilter().IsDisjoint(flow.read.reader.getLiteralFilter()))
 		switch {
-		case flow.kind == flowTested || isBackup || flow.read.isOfColumn(assigned) && (isSameRow || !isSum):
+		case flow.kind == flowTested || isBackup || mayReturnToRow:
 		case isSameRow && !flow.isStored:
 			flow.addUse(readUse{coversEarlierWrites: true}, env.branch)
 		default:
@@ -45,7 +47,7 @@ func (a *analyzer) recordInsertedReads(source *relation, writer *access, env env
 	for _, flow := range a.listReadFlows(deriveColumn("", source.columns...), env) {
 		switch {
 		case flow.kind != flowComputed:
-		case flow.scan != nil || !flow.isStored:
+		case flow.scan != nil || !flow.isStored && flow.read.reader.selection != nil && flow.read.reader.selection.isConsumed:
 			flow.addUse(readUse{scan: flow.scan, coversEarlierWrites: true}, env.branch)
 		default:
 			flow.read.transfers = append(flow.read.transfers, transferTarget{writer: writer})
@@ -122,32 +124,16 @@ func (a *analyzer) listTransferTargets(sources []*write, column tableColumn) (ta
 	return targets
 }
 
-// describeUses returns a column that has only the usedColumns and the operands of the expressions in root.
-func (a *analyzer) describeUses(root any, env environment) *column {
-	return &column{usedColumns: a.listUsedColumns(root, env), operands: a.listOperands(root, env)}
+// describeUses returns a column that describes only which columns the expression root, which may be nil, uses.
+func (a *analyzer) describeUses(root *pg.Node, env environment) *column {
+	return &column{usedColumns: a.newColumnSearch(env).listColumns(root), operands: a.listOperands(root, env), isFormatted: isFormatted(root)}
 }
 
-// listUsedColumns returns the columns that the expressions in root evaluate for every row, with the results of their subqueries.
-func (a *analyzer) listUsedColumns(root any, env environment) []*column {
-	columns := listCertainColumns(root, env.scope)
-	syntax.Walk(root, func(node any) bool {
-		link, isLink := node.(*pg.SubLink)
-		if output := a.subLinkOutputs[link]; output != nil && link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
-			columns = append(columns, output.columns...)
-		}
-		if parameter, isParameter := node.(*pg.ParamRef); isParameter {
-			columns = append(columns, a.getParameter(parameter, env))
-		}
-		return !isLink
-	})
-	return columns
-}
-
-// listOperands is listUsedColumns for the arithmetic operators and the calls of sum in root.
-func (a *analyzer) listOperands(root any, env environment) (columns []*column) {
+// listOperands returns the used columns of the arithmetic operators and the calls of sum in root.
+func (a *analyzer) listOperands(root *pg.Node, env environment) (columns []*column) {
 	syntax.Walk(root, func(node any) bool {
 		if isArithmetic(node) {
-			columns = append(columns, a.listUsedColumns(node, env)...)
+			columns = append(columns, a.newColumnSearch(env).listColumns(node)...)
 		}
 		return !isArithmetic(node) && !isNodeOf[*pg.SubLink](node)
 	})
@@ -164,4 +150,18 @@ func isArithmetic(node any) bool {
 		_, operation = syntax.SplitName(node.Funcname)
 	}
 	return slices.Contains([]string{"+", "-", "*", "/", "sum"}, operation)
+}
+
+// formattingFunctions build a text or a document.
+var formattingFunctions = []string{"concat", "concat_ws", "format", "json_build_object", "jsonb_build_object", "to_json", "to_jsonb", "row_to_json"}
+
+// isFormatted reports whether node, which may be nil, builds a message or a document. That logs a value, and does not transfer it.
+func isFormatted(node *pg.Node) bool {
+	if cast := node.GetTypeCast(); cast != nil {
+		return isFormatted(cast.Arg)
+	}
+	_, name := syntax.SplitName(slices.Concat(node.GetFuncCall().GetFuncname(), node.GetAExpr().GetName()))
+	return slices.Contains(formattingFunctions, name) || name == "||" && slices.ContainsFunc([]*pg.Node{node.GetAExpr().GetLexpr(), node.GetAExpr().GetRexpr()}, func(operand *pg.Node) bool {
+		return operand.GetAConst() != nil || isFormatted(operand)
+	})
 }

@@ -17,8 +17,8 @@ type Exit struct {
 	ContinuesIfTrue bool
 	// IsError is true if the exit is an exception.
 	IsError bool
-	// IsInElsif is true if the fragment's Branch has one more level than those statements.
-	IsInElsif bool
+	// IsInClause is true in ELSIF and WHEN, where the fragment's Branch has one more level than those statements.
+	IsInClause bool
 }
 
 // recordControl sets Controls, Exit and SetsFound for a node of the type key, whose
@@ -41,12 +41,21 @@ func (p *Procedure) recordControl(key string, object map[string]any, firstIndex 
 		p.addControl(Outcome{firstIndex, true}, firstIndexes["then_body"], endIndexes["then_body"])
 		indexes := append([]int{firstIndex}, p.listAlternatives(firstIndexes["elsif_list"], endIndexes["elsif_list"])...)
 		p.addFalseControls(indexes)
-		p.recordExits(object, indexes)
+		p.recordExits(indexes, append([][]any{getField[[]any](object, "then_body")}, listClauseBodies(object, "elsif_list", "PLpgSQL_if_elsif")...), getField[[]any](object, "else_body"))
 	case key == "PLpgSQL_stmt_case":
-		if object["t_expr"] != nil {
-			p.addControl(Outcome{firstIndex, true}, firstIndex+1, len(p.Fragments))
+		indexes := p.listAlternatives(firstIndexes["case_when_list"], endIndexes["case_when_list"])
+		bodies, elseBody := listClauseBodies(object, "case_when_list", "PLpgSQL_case_when"), getField[[]any](object, "else_stmts")
+		p.addFalseControls(indexes)
+		p.recordExits(indexes, bodies, elseBody)
+		if object["t_expr"] == nil {
+			return
 		}
-		p.addFalseControls(p.listAlternatives(firstIndexes["case_when_list"], endIndexes["case_when_list"]))
+		p.addControl(Outcome{firstIndex, true}, firstIndex+1, len(p.Fragments))
+		for _, body := range append(bodies, elseBody) {
+			if isJump, _ := classifyEnd(body); isJump {
+				first.Exit = &Exit{ContinuesIfTrue: true}
+			}
+		}
 	case slices.Contains(loopKeys, key) && object["body"] != nil:
 		for index := firstIndex; index < firstIndexes["body"]; index++ {
 			p.Fragments[index].IsLoopHeader = true
@@ -82,22 +91,27 @@ func (p *Procedure) listAlternatives(startIndex, endIndex int) (indexes []int) {
 	return indexes
 }
 
-// recordExits sets Exit for the conditions of the IF statement, which are at indexes.
-func (p *Procedure) recordExits(statement map[string]any, indexes []int) {
-	bodies := [][]any{getField[[]any](statement, "then_body")}
-	for _, clause := range getField[[]any](statement, "elsif_list") {
-		bodies = append(bodies, getField[[]any](clause, "PLpgSQL_if_elsif", "stmts"))
+// listClauseBodies returns the statements of each node of the type clauseKey in the child listKey of statement.
+func listClauseBodies(statement map[string]any, listKey, clauseKey string) (bodies [][]any) {
+	for _, clause := range getField[[]any](statement, listKey) {
+		bodies = append(bodies, getField[[]any](clause, clauseKey, "stmts"))
 	}
+	return bodies
+}
+
+// recordExits sets Exit for the conditions at indexes, which select bodies or elseBody.
+func (p *Procedure) recordExits(indexes []int, bodies [][]any, elseBody []any) {
 	for position, body := range bodies[:min(len(bodies), len(indexes))] {
 		isJump, isError := classifyEnd(body)
 		continuesIfTrue := !isJump
 		if continuesIfTrue && position == len(bodies)-1 {
-			isJump, isError = classifyEnd(getField[[]any](statement, "else_body"))
+			isJump, isError = classifyEnd(elseBody)
 		}
 		if !isJump {
 			return
 		}
-		p.Fragments[indexes[position]].Exit = &Exit{ContinuesIfTrue: continuesIfTrue, IsError: isError, IsInElsif: position > 0}
+		condition := &p.Fragments[indexes[position]]
+		condition.Exit = &Exit{ContinuesIfTrue: continuesIfTrue, IsError: isError, IsInClause: condition.Branch != ""}
 	}
 }
 

@@ -1,0 +1,78 @@
+package footprint
+
+// This file proves the reads of dynamic SQL in which only the names of tables and quoted values are computed.
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// computedName stands for a quoted identifier whose value is unknown.
+const computedName = "pgland_computed_name"
+
+// hiddenUpdates describes the hidden writes of a site.
+type hiddenUpdates struct {
+	// isComplete is true if they are all such updates. guardedColumns then has, for each, the columns that it assigns and reads.
+	isComplete     bool
+	guardedColumns [][]string
+}
+
+// addHiddenUpdates adds to updates the statements in the value of expression, which analyzeDynamicSQL cannot analyze.
+func (a *analyzer) addHiddenUpdates(updates *hiddenUpdates, expression *pg.Node, env environment) {
+	env.allowsComputedNames = true
+	sql, statements, isKnown := a.parseDynamicSQL(expression, env)
+	updates.isComplete = updates.isComplete && isKnown && !a.schema.getImplicitCode().HasUpdateRule
+	nameCount := strings.Count(sql, computedName)
+	for _, statement := range statements {
+		update := statement.Node.GetUpdateStmt()
+		syntax.Walk(statement.Node, func(node any) bool {
+			if name, isName := node.(*pg.RangeVar); isName {
+				nameCount -= strings.Count(name.Schemaname+" "+name.Relname, computedName)
+			}
+			updates.isComplete = updates.isComplete && !a.isUserCall(node) && !isNodeOf[*pg.WithClause](node)
+			return true
+		})
+		if updates.isComplete = updates.isComplete && (update != nil || statement.Node.GetSelectStmt() != nil); update != nil {
+			updates.guardedColumns = append(updates.guardedColumns, listGuardedColumns(update))
+		}
+	}
+	updates.isComplete = updates.isComplete && nameCount == 0
+}
+
+// listGuardedColumns returns the columns that update assigns, and certainly reads in its condition or in their own value.
+func listGuardedColumns(update *pg.UpdateStmt) (names []string) {
+	for _, assignment := range syntax.ListAssignments(update) {
+		assigned := &column{name: assignment.Column}
+		level := newItemScope(&relation{name: assignment.Qualifier, columns: []*column{assigned}})
+		if search := (columnSearch{level: level}); slices.Contains(append(search.listTestedColumns(assignment.Condition, true), search.listColumns(assignment.Value)...), assigned) {
+			names = append(names, assignment.Column)
+		}
+	}
+	return names
+}
+
+// addGuardedColumns sets GuardedColumns in the writes to any table, outside triggers.
+func (a *analyzer) addGuardedColumns(writes []BlindWrite) {
+	updates := map[int][][]string{}
+	for _, current := range a.sites {
+		for _, statementIndex := range current.listStatementIndexes() {
+			if current.hiddenUpdates.isComplete {
+				updates[statementIndex] = append(updates[statementIndex], current.hiddenUpdates.guardedColumns...)
+			} else if current.hidesWrites {
+				updates[statementIndex] = append(updates[statementIndex], nil)
+			}
+		}
+	}
+	for index, write := range writes {
+		if lists := updates[write.StatementIndex]; write.Table == "" && write.StatementIndex != InTrigger && len(lists) > 0 {
+			writes[index].GuardedColumns = lists[0]
+			for _, names := range lists[1:] { // A BEFORE trigger can set a column that an update does not read.
+				writes[index].GuardedColumns = intersectNames(writes[index].GuardedColumns, names)
+			}
+		}
+	}
+}
