@@ -154,8 +154,9 @@ func isDefect(err error) bool {
 	if _, ok := errors.AsType[*pgconn.ConnectError](err); ok || errors.Is(err, primary.ErrNoPrimary) {
 		return false
 	}
-	if code := sqlstate.GetCode(err); code != "" {
-		return !sqlstate.IsTransient(code)
+	if databaseError, ok := errors.AsType[*pgconn.PgError](err); ok {
+		// FATAL and PANIC end the session, whatever their SQLSTATE.
+		return databaseError.SeverityUnlocalized == "ERROR" && !sqlstate.IsTransient(databaseError.Code)
 	}
 	_, isScanError := errors.AsType[pgx.ScanArgError](err)
 	return isScanError

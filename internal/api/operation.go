@@ -129,7 +129,7 @@ func (a *API) authenticateCall(ctx huma.Context, current *call) (err error) {
 	defer cancel()
 	// A former primary lacks later verdicts and revocations. The status must explain a missing majority.
 	if ctx.Operation().OperationID != statusOperationID {
-		if err := current.Pool.ConfirmMajority(lookupContext); err != nil {
+		if err := current.Store.ConfirmMajority(lookupContext); err != nil {
 			return err
 		}
 	}

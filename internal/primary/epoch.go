@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net"
 	"time"
@@ -28,6 +29,7 @@ func newEpoch(host *host) (*epoch, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	config := host.config.Copy()
 	config.ConnConfig.DialFunc = bindDialer(ctx, config.ConnConfig.DialFunc)
+	config.ConnConfig.ValidateConnect = rejectStandby
 	connConfig := config.ConnConfig.Copy()
 	connConfig.RuntimeParams["search_path"] = SystemSearchPath
 	maps.Copy(config.ConnConfig.RuntimeParams, serviceSettings)
@@ -40,6 +42,15 @@ func newEpoch(host *host) (*epoch, error) {
 		host: host, timeline: host.state.timeline, startedAt: host.state.startedAt,
 		ctx: ctx, cancel: cancel, connConfig: connConfig, pool: pool,
 	}, nil
+}
+
+// rejectStandby fails a connection to a primary that has restarted as a standby since its last probe.
+// PostgreSQL reports in_hot_standby at startup, so the test needs no round trip.
+func rejectStandby(_ context.Context, conn *pgconn.PgConn) error {
+	if conn.ParameterStatus("in_hot_standby") == "on" {
+		return fmt.Errorf("%w: the selected node has become a standby", ErrNoPrimary)
+	}
+	return nil
 }
 
 // end closes the epoch's sockets. It does not wait for acquired connections to

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -22,7 +23,10 @@ type freshness struct {
 // ConfirmMajority returns nil only if a majority of the nodes followed the selected primary at some moment
 // during the call. A later read from the Pool then sees every commit that any server confirmed before the call.
 // A former primary answers reads for as long as it runs, and only a write shows that it has been replaced.
-func (p *Pool) ConfirmMajority(ctx context.Context) error {
+//
+// The confirmation also makes durable what prepare has written on its connection. Concurrent
+// calls share one confirmation, so all of them must pass the same prepare.
+func (p *Pool) ConfirmMajority(ctx context.Context, prepare func(context.Context, *pgx.Conn) error) error {
 	number := p.freshness.callCount.Add(1)
 	if err := p.freshness.turn.Acquire(ctx, 1); err != nil {
 		return errSilentStandbys
@@ -41,7 +45,9 @@ func (p *Pool) ConfirmMajority(ctx context.Context) error {
 		return err
 	}
 	defer conn.Release()
-	err = p.Confirm(ctx, conn.Conn())
+	if err = prepare(ctx, conn.Conn()); err == nil {
+		err = p.Confirm(ctx, conn.Conn())
+	}
 	switch {
 	case err == nil:
 		p.freshness.confirmedNumber = lastNumber

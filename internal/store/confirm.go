@@ -15,6 +15,9 @@ const confirmationDelay = 100 * time.Millisecond
 // maxConcurrentConfirmations limits the pooled connections that workers occupy while they wait for standbys.
 const maxConcurrentConfirmations = 3
 
+// restoredFlagsKey is the key of restoreConfirmedFlags in a connection's custom data.
+const restoredFlagsKey = "pgland.restored_flags"
+
 // sendDurableWrite is sendWrite that also proves the write durable. Workers may
 // act on the signals before that, because whatever they write comes later in
 // the log.
@@ -42,8 +45,26 @@ func (s *Store) ConfirmAbandoned(ctx context.Context) (hasVerdict bool, err erro
 	return s.confirmRecords(ctx, false, `decided_at NOT BETWEEN now() - $1::interval AND now() + $1::interval`, `true`, confirmationDelay)
 }
 
-// confirmRecords saves a round trip if expectsRecords, at the price of a
-// synchronous commit even when there are none.
+// ConfirmMajority is [primary.Pool.ConfirmMajority]. After it, reads also show every verdict
+// and rehearsal that any server reported before the call.
+func (s *Store) ConfirmMajority(ctx context.Context) error {
+	return s.pool.ConfirmMajority(ctx, s.restoreConfirmedFlags)
+}
+
+// restoreConfirmedFlags confirms every record, once per connection. The flag "confirmed" commits
+// asynchronously, so a crash or a failover can reset it after its record was reported. Both
+// end every connection, so no flag is reset between two calls with the same connection.
+func (s *Store) restoreConfirmedFlags(ctx context.Context, connection *pgx.Conn) error {
+	connectionData := connection.PgConn().CustomData()
+	if connectionData[restoredFlagsKey] == true {
+		return nil
+	}
+	_, err := s.confirmOnConnection(ctx, connection, false, `true`, `true`)
+	connectionData[restoredFlagsKey] = err == nil
+	return err
+}
+
+// confirmRecords is confirmOnConnection with a connection of the pool.
 func (s *Store) confirmRecords(ctx context.Context, expectsRecords bool, verdictCondition, rehearsalCondition string, argument any) (bool, error) {
 	if err := s.confirmationSlots.Acquire(ctx, 1); err != nil {
 		return false, err
@@ -54,14 +75,19 @@ func (s *Store) confirmRecords(ctx context.Context, expectsRecords bool, verdict
 		return false, err
 	}
 	defer connection.Release()
+	return s.confirmOnConnection(ctx, connection.Conn(), expectsRecords, verdictCondition, rehearsalCondition, argument)
+}
 
+// confirmOnConnection saves a round trip if expectsRecords, at the price of a
+// synchronous commit even when there are none.
+func (s *Store) confirmOnConnection(ctx context.Context, connection *pgx.Conn, expectsRecords bool, verdictCondition, rehearsalCondition string, arguments ...any) (bool, error) {
 	var verdictIDs, rehearsalIDs []string
 	var rehearsalNumbers []int
 	listing := &pgx.Batch{}
 	listing.Queue(`
 		SELECT ARRAY(SELECT proposal_id FROM pgland.verdicts WHERE NOT confirmed AND `+verdictCondition+`),
 		       array_agg(proposal_id), array_agg(number)
-		FROM pgland.rehearsals WHERE NOT confirmed AND `+rehearsalCondition, argument,
+		FROM pgland.rehearsals WHERE NOT confirmed AND `+rehearsalCondition, arguments...,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(&verdictIDs, &rehearsalIDs, &rehearsalNumbers) })
 	if !expectsRecords {
 		if err := connection.SendBatch(ctx, listing).Close(); err != nil || len(verdictIDs)+len(rehearsalIDs) == 0 {
@@ -69,7 +95,7 @@ func (s *Store) confirmRecords(ctx context.Context, expectsRecords bool, verdict
 		}
 		listing = &pgx.Batch{}
 	}
-	if err := s.pool.Confirm(ctx, connection.Conn(), listing.QueuedQueries...); err != nil {
+	if err := s.pool.Confirm(ctx, connection, listing.QueuedQueries...); err != nil {
 		return false, fmt.Errorf("confirm on a majority: %w", err)
 	} else if len(verdictIDs)+len(rehearsalIDs) == 0 {
 		return false, nil
@@ -87,7 +113,7 @@ func (s *Store) confirmRecords(ctx context.Context, expectsRecords bool, verdict
 		batch.Queue(`UPDATE pgland.rehearsals SET confirmed = true
 			WHERE NOT confirmed AND (proposal_id, number) IN (SELECT * FROM unnest($1::text[], $2::int[]))`, rehearsalIDs, rehearsalNumbers)
 	}
-	err = s.sendWrite(ctx, connection, batch, ids...)
+	err := s.sendWrite(ctx, connection, batch, ids...)
 	if err == nil && s.OnVerdict != nil {
 		for _, outcome := range outcomes {
 			s.OnVerdict(outcome)
