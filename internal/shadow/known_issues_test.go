@@ -1,8 +1,8 @@
 package shadow_test
 
 import (
-	"os/exec"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
