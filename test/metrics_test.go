@@ -33,6 +33,7 @@ func TestVerdictMetricCountsEveryVerdictOnce(t *testing.T) {
 		body, _ = getResponseBody(http.DefaultClient, h.Servers[0].GetURL()+"/metrics")
 		return strings.Contains(body, `pgland_verdicts_total{outcome="landed"}`)
 	})
+	require.Contains(t, body, `pgland_verdicts_total{outcome="contention"} 0`, "an alert's increase() misses the first value of a series")
 	for _, outcome := range []string{"rejected", "cancelled", "landed"} {
 		require.Contains(t, body, `pgland_verdicts_total{outcome="`+outcome+`"} 1`+"\n")
 	}

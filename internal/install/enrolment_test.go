@@ -53,6 +53,16 @@ func TestTableCanBecomeUnlogged(t *testing.T) {
 	}
 }
 
+func TestTemporaryTableWithTheNameOfATypeBreaksNoCommand(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE sessions (id int PRIMARY KEY)`)
+	for _, name := range []string{"record", "text", "oid", "name", "regclass", "jsonb"} {
+		_, err := pgtest.Connect(t, database.AppURL).Exec(t.Context(), `CREATE TEMPORARY TABLE `+name+` (id int);
+			ALTER TABLE sessions SET UNLOGGED; ALTER TABLE sessions SET LOGGED; UPDATE sessions SET id = id`)
+		assert.NoError(t, err, name)
+	}
+}
+
 func TestNoCatalogLoadsWhileOwnTriggersAreOff(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, gateSchemaSQL)

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pgland/pgland/model"
 )
 
 type metrics struct {
@@ -20,7 +22,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
 	wideBuckets := prometheus.ExponentialBuckets(0.005, 2, 20)
-	return &metrics{
+	result := &metrics{
 		isLeader:         factory.NewGauge(prometheus.GaugeOpts{Name: "pgland_leader", Help: "1 if this server is the leader."}),
 		verdicts:         newCounter("pgland_verdicts_total", "Verdicts that this server confirmed: landed, or the reason of a refusal."),
 		seals:            newCounter("pgland_seals_total", "Seals of rehearsals."),
@@ -31,6 +33,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		fenceSeconds: newHistogram("pgland_fence_seconds", "Time of a fence as the server sees it, committed or not.",
 			[]float64{0.001, 0.002, 0.004, 0.006, 0.008, 0.01, 0.015, 0.02, 0.025, 0.03, 0.04, 0.05}),
 	}
+	// An alert's increase() would miss the refusals in the first sample of this series.
+	result.verdicts.WithLabelValues(string(model.ReasonContention))
+	return result
 }
 
 func (m *metrics) startFenceTimer() (stop func()) {

@@ -160,7 +160,7 @@ RETURN ARRAY(
 CREATE OR REPLACE FUNCTION pgland.find_command_tables() RETURNS event_trigger LANGUAGE plpgsql AS $$
 DECLARE
   context pg_catalog.text;
-  command record;
+  command pg_catalog.record;
   tables pg_catalog.oid[] := '{}';
 BEGIN
   -- After a restore without privileges, the user cannot call the functions below until `pgland init` has run.
