@@ -208,7 +208,7 @@ func TestConflictInTheMirrorsTrialRefusesNothing(t *testing.T) {
 	f := startScenario(t, scenario{schema: itemsSQL + `ALTER TABLE items ADD UNIQUE (value) DEFERRABLE;`})
 	f.requireMirror()
 	// The job creates the mirror between its last round and the trial.
-	f.Exec(t, `ALTER FUNCTION pgland_shadow.create_log_function RESET event_triggers;
+	f.Exec(t, `ALTER FUNCTION pgland_shadow.create_log_function SET event_triggers = on;
 		CREATE FUNCTION reorder() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN
 		  IF to_regnamespace('pgland_shadow_1') IS NOT NULL THEN UPDATE public.items SET value = 4 - id WHERE id <= 3; END IF; END$$;
 		CREATE EVENT TRIGGER reorder ON ddl_command_end WHEN TAG IN ('REVOKE') EXECUTE FUNCTION reorder()`)
