@@ -167,6 +167,11 @@ func (u *SessionUse) affects(other SessionUse) bool {
 	return u.IsBarrier || u.IsOpaque || sharesName(u.TemporaryWrites, slices.Concat(other.TemporaryReads, other.TemporaryWrites))
 }
 
+// CanWriteTemporaryTable reports whether TemporaryWrites covers the temporary table name.
+func (u *SessionUse) CanWriteTemporaryTable(name string) bool {
+	return sharesName(u.TemporaryWrites, []string{name})
+}
+
 func sharesName(left, right []string) bool {
 	return containsAny(left, right) || len(left) > 0 && len(right) > 0 && slices.Contains(slices.Concat(left, right), anyName)
 }

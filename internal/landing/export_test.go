@@ -19,6 +19,9 @@ func (l *Landing) ForcePlan(seed uint64) {
 // GetPlan returns the plan of the last attempt.
 func (l *Landing) GetPlan() plan.Plan { return l.plan }
 
+// HasView reports whether the planner may use a view for the step at stepIndex.
+func (l *Landing) HasView(stepIndex int) bool { return l.steps[stepIndex].CanRepair }
+
 // SetRetryPeriod sets how long a transaction starts new tries.
 func (l *Lander) SetRetryPeriod(period time.Duration) { l.retryPeriod = period }
 

@@ -117,6 +117,7 @@ func TestStatementSeesTheOrderOfATemporaryTable(t *testing.T) {
 		"window":    `SELECT id FROM (SELECT id, row_number() OVER () AS number FROM ranked) numbered WHERE number <= 2`,
 		"aggregate": `SELECT unnest((array_agg(id))[:2]) FROM ranked`,
 		"limit":     `SELECT id FROM ranked LIMIT 2`,
+		"join":      `SELECT unnest((array_agg(id))[:2]) FROM ranked LEFT JOIN (SELECT min(id) AS id FROM accounts) first USING (id)`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")

@@ -73,7 +73,7 @@ func listSteps(program *execution.Program, evidence *rehearsal.Evidence) []*step
 	for index, current := range steps {
 		current.LocksRows = current.uses.IsOpaque || slices.ContainsFunc(current.uses.Tables, isLockingUse)
 		if index < len(evidence.Rewrites) {
-			current.setRewrite(evidence.Rewrites[index], program.Catalog, uses)
+			current.setRewrite(evidence.Rewrites[index], program.Catalog, uses, temporaryFills{program: program, steps: steps[:index]})
 		}
 		current.setReplay(program)
 		addDependencies(steps, index, uses)
@@ -122,7 +122,7 @@ func (s *step) hasUse(table *catalog.Table, kinds ...footprint.UseKind) bool {
 	})
 }
 
-func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, uses *footprint.UseIndex) {
+func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, uses *footprint.UseIndex, fills temporaryFills) {
 	s.rewrite = rewrite
 	if rewrite.IsInert {
 		s.Duration = 0
@@ -135,7 +135,7 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		s.rewrite.Obstacle = err.Error()
 		return
 	}
-	if slices.ContainsFunc(tree.ListInputs(), func(input *relational.Input) bool { return input.IsOrderUsed }) {
+	if fills.isOrderNeeded(tree) {
 		s.rejectView("it depends on the order of a temporary table, without an ORDER BY")
 		return
 	}

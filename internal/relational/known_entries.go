@@ -14,7 +14,7 @@ func (t *Tree) CanUseEntries() bool {
 	known := unite(t.key, t.plan.inputs)
 	isUnparsed := func(column *column) bool { return slices.Contains(unparsedTypeNames, column.dataType.Name) }
 	isPlainScan := len(t.listScans()) <= 1 && len(t.listKeepers()) == 0 && !t.rows.getNode().hasGroups
-	return t.IsWrite() && !isPlainScan && !isOrdered(t.plan.source) &&
+	return t.IsWrite() && !isPlainScan && !isOrdered(t.plan.source) && !t.insertsInImplicitOrder() &&
 		containsAll(known, t.listLocators()) && !slices.ContainsFunc(known, isUnparsed)
 }
 

@@ -42,6 +42,9 @@ type Input struct {
 	relation *relation
 }
 
+// GetBoundName returns the input's name in bound SQL, without a schema or quotes.
+func (i *Input) GetBoundName() string { return i.relation.BoundName }
+
 // getSource returns the FROM item for the input's rows.
 func (i *Input) getSource(state *State, includesChildren bool) string {
 	switch {

@@ -97,13 +97,38 @@ func rejectReorderingFilter(source operator) {
 	}
 }
 
-// markOrderUse sets [Input.IsOrderUsed] if source has the order of a temporary table.
+// markOrderUse sets [Input.IsOrderUsed] for each temporary table whose order source can have. A join often keeps that of one side.
 func markOrderUse(source operator) {
-	table, isScan := findOrderSource(source).(*scan)
-	if isScan && table.input.Kind == InputTemporary {
-		table.input.IsOrderUsed = true
+	switch source := source.(type) {
+	case *scan:
+		source.input.IsOrderUsed = source.input.Kind == InputTemporary
+	case *aggregate:
+		return
+	case *sort:
+		if len(source.order) > 0 {
+			return
+		}
+	}
+	for _, child := range source.getNode().children {
+		markOrderUse(child)
 	}
 }
+
+// GetInsertedTemporaryTable returns the temporary table in whose order an INSERT or a CREATE TABLE AS writes its rows, or nil.
+func (t *Tree) GetInsertedTemporaryTable() *Input {
+	table, isScan := findOrderSource(t.plan.source).(*scan)
+	if isScan && t.isInsert() && table.input.Kind == InputTemporary {
+		return table.input
+	}
+	return nil
+}
+
+// insertsInImplicitOrder reports whether an INSERT or a CREATE TABLE AS writes its rows in an order that no ORDER BY of its own gives.
+func (t *Tree) insertsInImplicitOrder() bool {
+	return t.isInsert() && (hasImplicitOrder(t.plan.source) || t.GetInsertedTemporaryTable() != nil)
+}
+
+func (t *Tree) isInsert() bool { return t.plan.isWrite && t.plan.target == nil }
 
 // keepsOwnOrder reports whether a consumer without an ORDER BY takes the order of source instead of a
 // tie-breaker. It rejects a source whose order matters, but can differ between two evaluations.

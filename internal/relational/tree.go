@@ -83,7 +83,9 @@ func (t *Tree) IsDivisible() bool {
 		limited, isSort := source.(interface{ isArbitrary() bool })
 		return isSort && limited.isArbitrary()
 	})
-	return t.plan.isDivisible && !choosesArbitraryRows && (t.followers == nil || t.followers.isRowwise)
+	// A later statement can take its order from the created table.
+	createsOrderedTable := t.isInsert() && t.GetPreparation() != "" && hasImplicitOrder(t.plan.source)
+	return t.plan.isDivisible && !choosesArbitraryRows && !createsOrderedTable && (t.followers == nil || t.followers.isRowwise)
 }
 
 // IsWrite reports whether the statement writes rows.

@@ -44,6 +44,10 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 			switch part := part.(type) {
 			case *pg.WindowDef:
 				analyzed.hasWindowOrder = analyzed.hasWindowOrder || len(part.OrderClause)+len(part.PartitionClause) > 0
+			case *pg.SelectStmt:
+				analyzed.hasWindowOrder = analyzed.hasWindowOrder || part.All || len(part.ValuesLists) > 1
+			case *pg.RangeFunction:
+				analyzed.hasWindowOrder = true
 			case *pg.CommonTableExpr:
 				inspector.orderedNames = append(inspector.orderedNames, part.Ctename)
 			}

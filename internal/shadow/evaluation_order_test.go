@@ -35,6 +35,7 @@ func TestStepsThatDependOnAnEarlierOrderAreDeclined(t *testing.T) {
 	const (
 		sortSQL   = `CREATE TEMP TABLE sorted AS SELECT id, value FROM items ORDER BY value;`
 		windowSQL = `CREATE TEMP TABLE sorted AS SELECT id, row_number() OVER (ORDER BY value) FROM items;`
+		unionSQL  = `CREATE TEMP TABLE sorted AS SELECT id FROM items WHERE value = 7 UNION ALL SELECT id FROM items WHERE value <> 7;`
 		updateSQL = `UPDATE items SET note = 'chosen' WHERE id IN `
 	)
 	f := startScenario(t, scenario{schema: invoicesSQL + `
@@ -63,6 +64,8 @@ func TestStepsThatDependOnAnEarlierOrderAreDeclined(t *testing.T) {
 		windowSQL + `CREATE TEMP TABLE copied AS TABLE sorted;` + updateSQL + `(SELECT id FROM copied LIMIT 50)`:        sortedObstacle,
 		sortSQL + updateSQL + `(WITH chosen AS (TABLE sorted) SELECT id FROM chosen LIMIT 50)`:                          sortedObstacle,
 		sortSQL + updateSQL + `(SELECT row_number() OVER w FROM sorted WINDOW w AS (PARTITION BY value))`:               sortedObstacle,
+		unionSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                       sortedObstacle,
+		unionSQL + updateSQL + `(SELECT id FROM sorted)`:                                                                "",
 		windowSQL + `INSERT INTO invoices (id) SELECT id FROM sorted`:                                                   "",
 		sortSQL + updateSQL + `(SELECT row_number() OVER w FROM sorted WINDOW w AS (PARTITION BY value ORDER BY id))`:   "",
 		sortSQL + `UPDATE items SET value = (SELECT unchecked FROM totals LIMIT 1) WHERE id IN (SELECT id FROM sorted)`: "",

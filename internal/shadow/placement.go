@@ -24,7 +24,7 @@ type analyzedSQL struct {
 	traits   routine.Traits
 	// isIndivisible is true if all its rows must come from one execution.
 	isIndivisible bool
-	// hasWindowOrder is true if a window, or a temporary table that it reads, can give its rows an order.
+	// hasWindowOrder is true if a window, UNION ALL, VALUES, a function in FROM, or a temporary table that it reads, can give its rows an order.
 	hasWindowOrder bool
 }
 
