@@ -135,7 +135,7 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		s.rewrite.Obstacle = err.Error()
 		return
 	}
-	if fills.isOrderNeeded(tree) {
+	if fills.isOrderLost(tree) {
 		s.rejectView("it depends on the order of a temporary table, without an ORDER BY")
 		return
 	}
@@ -156,7 +156,7 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		return
 	}
 	s.CanRestrictEarly = rewrite.HasView && tree.IsWrite() && len(tree.ListUntrackedOIDs()) == 0
-	s.CanDivide = tree.IsWrite() && tree.IsDivisible() && uses.IsDivisible(s.origin)
+	s.CanDivide = tree.IsWrite() && tree.IsDivisible() && uses.IsDivisible(s.origin) && !fills.insertsSortedRows(tree)
 	if s.CanDivide {
 		s.anchor = s.findAnchor(tables)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // A scan returns a temporary table's rows in the order of their insertion. A view and a divided
-// statement keep no such order, so a step for which it matters runs as written.
+// statement keep no such order, so a step for which it matters is not divided, or runs as written.
 
 // temporaryFills describes the steps that can write temporary tables before some later step.
 type temporaryFills struct {
@@ -19,10 +19,15 @@ type temporaryFills struct {
 	steps   []*step
 }
 
-// isOrderNeeded reports whether the result of tree can depend on the order of a temporary table.
-func (f temporaryFills) isOrderNeeded(tree *relational.Tree) bool {
+// insertsSortedRows reports whether tree inserts rows in the order of a temporary table that an ORDER BY can have filled.
+func (f temporaryFills) insertsSortedRows(tree *relational.Tree) bool {
 	inserted := tree.GetInsertedTemporaryTable()
-	return inserted != nil && f.mayBeSorted(inserted.GetBoundName()) ||
+	return inserted != nil && f.mayBeSorted(inserted.GetBoundName())
+}
+
+// isOrderLost reports whether the result of tree can depend on an order of a temporary table that its restricted form lacks.
+func (f temporaryFills) isOrderLost(tree *relational.Tree) bool {
+	return f.insertsSortedRows(tree) && !tree.IsRestrictedSequentially() ||
 		slices.ContainsFunc(tree.ListInputs(), func(input *relational.Input) bool {
 			return input.IsOrderUsed && !f.hasAtMostOneRow(input.GetBoundName())
 		})

@@ -40,12 +40,15 @@ func TestTemporaryTableWithoutARelevantOrderKeepsTheView(t *testing.T) {
 		insert = `INSERT INTO notes SELECT id, 'due' FROM options WHERE id < (SELECT min(balance) FROM accounts)`
 	)
 	for source, hasView := range map[string]bool{
-		`SELECT 1; CREATE TEMP TABLE options AS SELECT 3 AS cutoff, now();` + update:                            true,
-		`SELECT 1; CREATE TEMP TABLE options AS SELECT id AS cutoff FROM accounts ORDER BY 1 LIMIT 1;` + update: true,
-		`CREATE TEMP TABLE options (cutoff int); INSERT INTO options VALUES (abs(3));` + update:                 true,
-		`SELECT 1; CREATE TEMP TABLE options AS SELECT id FROM accounts WHERE id < 4;` + insert:                 true,
-		`SELECT 1; CREATE TEMP TABLE options AS SELECT generate_series(3, 1, -1) AS cutoff;` + update:           false,
-		`CREATE TEMP TABLE options AS SELECT 3 AS cutoff; INSERT INTO options VALUES (1);` + update:             false,
+		`SELECT 1; CREATE TEMP TABLE options AS SELECT 3 AS cutoff, now();` + update:                                                                  true,
+		`SELECT 1; CREATE TEMP TABLE options AS SELECT id AS cutoff FROM accounts ORDER BY 1 LIMIT 1;` + update:                                       true,
+		`CREATE TEMP TABLE options (cutoff int); INSERT INTO options VALUES (abs(3));` + update:                                                       true,
+		`SELECT 1; CREATE TEMP TABLE options AS SELECT id FROM accounts WHERE id < 4;` + insert:                                                       true,
+		`SELECT 1; CREATE TEMP TABLE options AS SELECT id FROM accounts ORDER BY 1 DESC;` + insert:                                                    true,
+		`SELECT 1; CREATE TEMP TABLE options AS SELECT id FROM accounts ORDER BY 1 DESC;` + insert + ` AND id NOT IN (SELECT account_id FROM ledger)`: false,
+		`CREATE TEMP TABLE options (id int PRIMARY KEY); INSERT INTO options SELECT id FROM accounts ORDER BY 1 DESC;` + insert:                       false,
+		`SELECT 1; CREATE TEMP TABLE options AS SELECT generate_series(3, 1, -1) AS cutoff;` + update:                                                 false,
+		`CREATE TEMP TABLE options AS SELECT 3 AS cutoff; INSERT INTO options VALUES (1);` + update:                                                   false,
 	} {
 		request := f.prepare(source, 2)
 		request.Evidence.Rewrites[2].KeyedDuration = 0

@@ -123,6 +123,18 @@ func (t *Tree) GetInsertedTemporaryTable() *Input {
 	return nil
 }
 
+// IsRestrictedSequentially reports whether [Tree.Restrict] reads [Tree.GetInsertedTemporaryTable] in its physical
+// order: the table has no index, and no filter has a subquery that can become a join.
+func (t *Tree) IsRestrictedSequentially() bool {
+	table := t.GetInsertedTemporaryTable().relation
+	for source := t.plan.source; source != findOrderSource(source); source = source.getNode().children[0] {
+		if slices.ContainsFunc(listParts[*subquery](source.listExpressions()...), func(nested *subquery) bool { return nested.keyword != scalarKeyword }) {
+			return false
+		}
+	}
+	return len(table.Key)+len(table.IndexedColumns) == 0
+}
+
 // insertsInImplicitOrder reports whether an INSERT or a CREATE TABLE AS writes its rows in an order that no ORDER BY of its own gives.
 func (t *Tree) insertsInImplicitOrder() bool {
 	return t.isInsert() && (hasImplicitOrder(t.plan.source) || t.GetInsertedTemporaryTable() != nil)
