@@ -142,6 +142,12 @@ Readers found wrong results that 20,766 cases had not, because random data seldo
 generated cases now use tables on which the rehearsal hides the difference, and one commit reveals it. The reference had also fired deferred triggers by
 `SET CONSTRAINTS ALL IMMEDIATE`, and so shared that mistake. It now runs the checks from a deferred trigger, inside `COMMIT`.
 
+That trigger planned the checks with the snapshot from the start of `COMMIT`, so an `IMMUTABLE` function that reads a table missed the deferred triggers' writes.
+Seeds 9330041 and 9330151 blamed pgland for it. The checks now run below a statement that takes a new snapshot (`TestReferencePlansChecksAfterTheWritesOfDeferredTriggers`).
+
+The refusal for an unknown timing of constraints was accepted after any `SET CONSTRAINTS ALL IMMEDIATE`. The reference now also requires that a
+pending trigger writes a table with a deferrable trigger (`TestRefusalForUnknownTimingNeedsItsPrecondition`).
+
 With this test copied into the release 3f4b5f6, 472 cases under `optimistic` from seed 2001 gave 23 failures. They include a retry with the `currval` and the cursor of
 an earlier try, a view that dropped an assertion, a divided statement that repeated a function, the order of deferred triggers, and an interrupted `DETACH`.
 None was traced to the table outside the change feed. That release retries only after an interrupt, so the gate's holder also starts a deadlock.

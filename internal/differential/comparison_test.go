@@ -185,12 +185,7 @@ func isRefusalExpected(record *caseRecord, expected execution) bool {
 		failedChecks := listFailedChecks(record.proposal)
 		return isDataError(expected.err) || (len(failedChecks) > 0 && len(subtractLines(failedChecks, expected.failedChecks)) == 0)
 	case model.ReasonUnsupported:
-		// docs/proposals.md allows this refusal, because no query shows the timing that such a statement leaves.
-		hasUnknownTiming := strings.Contains(refusal.Message, "cannot tell when COMMIT would fire") &&
-			slices.ContainsFunc(record.Statements, func(statement grammartest.Statement) bool {
-				return strings.HasSuffix(statement.SQL, checkConstraintsSQL)
-			})
-		return record.HasForbiddenStatement() || hasUnknownTiming
+		return record.HasForbiddenStatement() || expected.hasUnknownTiming && strings.Contains(refusal.Message, unknownTimingMessage)
 	}
 	return false
 }

@@ -24,7 +24,7 @@ const (
 	checkConstraintsSQL = "SET CONSTRAINTS ALL IMMEDIATE"
 	// queueQueriesSQL allows for more rounds of deferred triggers than the grammar can nest.
 	queueQueriesSQL = "INSERT INTO reference.rounds VALUES (16, $1, $2, $3)"
-	// rollbackCode and resultRowCode are the SQLSTATEs of reference.run_round.
+	// rollbackCode and resultRowCode are the SQLSTATEs of reference.run_round and reference.run_queries.
 	rollbackCode  = "RF000"
 	resultRowCode = "RF001"
 )
@@ -54,7 +54,7 @@ type reference struct {
 	plannerSQL string
 	// hasShownSecret means that an error of the current case's plain SQL showed grammartest.SecretValue to the role.
 	hasShownSecret bool
-	// resultRows are those that reference.run_round has sent for the current proposal.
+	// resultRows are those that reference.run_queries has sent for the current proposal.
 	resultRows []resultRow
 }
 
@@ -73,6 +73,8 @@ type execution struct {
 	writeCounts []string
 	// operations says for each of those tables which of its counts are not zero.
 	operations []string
+	// hasUnknownTiming is the result of hasUnknownTriggerTiming. Only previewProposal sets it.
+	hasUnknownTiming bool
 }
 
 func (e execution) isValid() bool { return e.err == nil && len(e.failedChecks) == 0 }
@@ -123,9 +125,12 @@ func (r *reference) callForImageTables(session *pgconn.PgConn, functionName stri
 
 // previewProposal runs the case's proposal, and rolls it back.
 func (r *reference) previewProposal(current grammartest.Case) execution {
+	hasUnknownTiming := r.hasUnknownTriggerTiming(current)
 	session := r.beginProposal()
 	defer r.rollBackSession(session)
-	return r.executeProposal(session, current, false)
+	outcome := r.executeProposal(session, current, false)
+	outcome.hasUnknownTiming = hasUnknownTiming
+	return outcome
 }
 
 // commitProposal runs the case's proposal, and commits it if it is valid.
@@ -147,14 +152,19 @@ func (r *reference) rollBackSession(session *pgconn.PgConn) {
 	closeConnection(session)
 }
 
+func (r *reference) executeStatements(session *pgconn.PgConn, current grammartest.Case) (err error) {
+	for _, statement := range current.Statements {
+		if !statement.IsForbidden && err == nil {
+			_, err = r.execute(session, statement.SQL)
+		}
+	}
+	return err
+}
+
 // executeProposal ends the transaction of session unless a statement fails. With commits, a valid proposal is committed.
 func (r *reference) executeProposal(session *pgconn.PgConn, current grammartest.Case, commits bool) (outcome execution) {
 	r.callForImageTables(session, "create_images", current)
-	for _, statement := range current.Statements {
-		if !statement.IsForbidden && outcome.err == nil {
-			_, outcome.err = r.execute(session, statement.SQL)
-		}
-	}
+	outcome.err = r.executeStatements(session, current)
 	if outcome.err == nil {
 		outcome.err = r.runQueriesInCommit(session, current, commits)
 	}

@@ -46,24 +46,35 @@ END $$;
 CREATE TABLE reference.rounds (round_count integer, queries json, check_count integer, commits boolean);
 
 -- The first query returns the counts of writes, and the next check_count are checks. Each row is sent as a message.
-CREATE FUNCTION reference.run_round() RETURNS trigger LANGUAGE plpgsql AS $$
+-- The result is true if every check passes.
+CREATE FUNCTION reference.run_queries(queries json, check_count integer) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     query record;
     result_row record;
+    is_valid boolean := true;
+BEGIN
+    FOR query IN SELECT * FROM json_array_elements_text(queries) WITH ORDINALITY elements (sql, query_number) LOOP
+        FOR result_row IN EXECUTE query.sql LOOP
+            is_valid := is_valid AND query.query_number NOT BETWEEN 2 AND check_count + 1;
+            RAISE INFO '%', json_build_object('QueryNumber', query.query_number, 'Values', ARRAY(SELECT value FROM json_each_text(to_json(result_row))))
+                USING ERRCODE = 'RF001';
+        END LOOP;
+    END LOOP;
+    RETURN is_valid;
+END $$;
+
+CREATE FUNCTION reference.run_round() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    is_valid boolean;
 BEGIN
     DELETE FROM reference.rounds;
     IF NEW.round_count > 0 THEN
         INSERT INTO reference.rounds VALUES (NEW.round_count OPERATOR(pg_catalog.-) 1, NEW.queries, NEW.check_count, NEW.commits);
         RETURN NULL;
     END IF;
-    FOR query IN SELECT * FROM json_array_elements_text(NEW.queries) WITH ORDINALITY queries (sql, query_number) LOOP
-        FOR result_row IN EXECUTE query.sql LOOP
-            NEW.commits := NEW.commits AND query.query_number NOT BETWEEN 2 AND NEW.check_count + 1;
-            RAISE INFO '%', json_build_object('QueryNumber', query.query_number, 'Values', ARRAY(SELECT value FROM json_each_text(to_json(result_row))))
-                USING ERRCODE = 'RF001';
-        END LOOP;
-    END LOOP;
-    IF NOT NEW.commits THEN
+    -- A query is planned with the active snapshot. Here that is from the start of COMMIT, and this SELECT takes a new one.
+    SELECT reference.run_queries(NEW.queries, NEW.check_count) INTO is_valid;
+    IF NOT (is_valid AND NEW.commits) THEN
         RAISE SQLSTATE 'RF000';
     END IF;
     RETURN NULL;
