@@ -64,6 +64,9 @@ type leafCapture struct {
 	operationCounts [3]int
 	rowCount        int
 	keyCount        int
+	// byteCount is the length of the text of the rowCount listed writes. writeCount also includes the unlisted ones.
+	byteCount  int64
+	writeCount int64
 	// statementRowCount is of statementIndex, whose rows were recorded last.
 	statementIndex    int
 	statementRowCount int
@@ -95,6 +98,14 @@ func (c capture) clone() capture {
 		c.updatedKeys[index].Keys = slices.Clip(updated.Keys)
 	}
 	return c
+}
+
+// estimateBytes extrapolates the length of the text of all writes from the listed ones.
+func (c capture) estimateBytes() (byteCount int64) {
+	for _, leaf := range c.leaves {
+		byteCount += leaf.byteCount / int64(max(leaf.rowCount, 1)) * leaf.writeCount
+	}
+	return byteCount
 }
 
 // HasChunks reports whether a statement trigger captured any write.
@@ -167,6 +178,7 @@ func (t *Transaction) readCounts(rows pgx.Rows) error {
 		if leaf.soleStatement != counts.soleStatement {
 			leaf.soleStatement = severalWriters
 		}
+		leaf.writeCount += counts.Inserted + counts.Updated + counts.Deleted
 		leaf.hasChunks = leaf.hasChunks || counts.hasChunks
 		if leaf.hasChunks && leaf.soleStatement == severalWriters {
 			return fmt.Errorf("%w: table %s has more than the one writer that the analysis found", ErrSchemaChanged, root.QualifiedName)
@@ -252,6 +264,7 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 	}
 	leaf.statementRowCount++
 	leaf.rowCount++
+	leaf.byteCount += int64(write.countBytes())
 	leaf.operationCounts[write.getOperationIndex()]++
 	isSample := leaf.operationCounts[write.getOperationIndex()] <= maxSampleRows
 	recordsRow := t.options.RecordsRows && leaf.statementRowCount <= maxRecordedRows

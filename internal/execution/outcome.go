@@ -33,6 +33,8 @@ type Outcome struct {
 	// keys without a UTF-8 form. The counts in Result tell whether it is complete.
 	UpdatedKeys []UpdatedKeys
 	WidestWrite WidestWrite
+	// CapturedBytes estimates the length of all old and new rows in pgland.captured_rows.
+	CapturedBytes int64
 	// RowWrites has every write, in the order of capture, if HasAllRowWrites. That
 	// is false beyond Options.KeptWriteLimit.
 	RowWrites       []RowWrite
@@ -65,7 +67,7 @@ func (t *Transaction) GetOutcome() Outcome {
 	outcome := Outcome{
 		Result: result, Effects: t.effects.effects, BeforeImages: t.images.Images, Durations: t.durations,
 		AccessedTables: t.audit.accessedTables, RowLocks: t.capture.rowLocks, UpdatedKeys: t.capture.updatedKeys, Writes: writes,
-		HasAllRowWrites: t.keepsWrites(), IsReadable: t.capture.isReadable, WidestWrite: t.capture.widestWrite,
+		HasAllRowWrites: t.keepsWrites(), IsReadable: t.capture.isReadable, WidestWrite: t.capture.widestWrite, CapturedBytes: t.capture.estimateBytes(),
 	}
 	if outcome.HasAllRowWrites {
 		outcome.RowWrites = t.capture.keptWrites

@@ -10,6 +10,8 @@ import (
 const (
 	// minCheckedImageCount is the number of old and new rows from which a landing checks the free disk space.
 	minCheckedImageCount = 20_000
+	// minCheckedBytes is the size of the rehearsal's captured rows from which it does too.
+	minCheckedBytes = 4_000_000
 
 	// measureCaptureSpaceSQL estimates the size of $2 images of the rows of the tables $1, and returns it with the free space
 	// for pgland.captured_rows. The factor 2 covers the text format. The limits cover a table that is empty or bloated.
@@ -34,12 +36,15 @@ func (l *Landing) checkCaptureSpace(ctx context.Context) error {
 		tableNames, imageCounts = append(tableNames, table.Table), append(imageCounts, imageCount)
 		totalCount += imageCount
 	}
-	if totalCount < minCheckedImageCount {
+	// The tables' statistics omit TOAST values, which the rehearsal's rows include.
+	rehearsedBytes := l.request.Evidence.CapturedBytes
+	if totalCount < minCheckedImageCount && rehearsedBytes < minCheckedBytes {
 		return nil
 	}
 	var requiredBytes, availableBytes int64
 	var volume string
 	err := l.lander.Pool.QueryRow(ctx, measureCaptureSpaceSQL, tableNames, imageCounts).Scan(&requiredBytes, &volume, &availableBytes)
+	requiredBytes = max(requiredBytes, rehearsedBytes)
 	isMeasured := err == nil // As for staging, a node without the program stat is not checked.
 	if !isMeasured || availableBytes >= requiredBytes {
 		return nil

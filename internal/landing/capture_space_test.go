@@ -1,11 +1,14 @@
 package landing_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -14,9 +17,7 @@ func TestLandingIsRefusedIfItsCapturedRowsExceedTheFreeSpace(t *testing.T) {
 	request := f.prepare(`INSERT INTO "Notes" VALUES (1)`)
 	for rowCount, isRefused := range map[int64]bool{20_000: false, 1e14: true} {
 		request.AuthorResult.Tables[0].Inserted = rowCount
-		current := f.lander.NewLanding(request)
-		_, err := current.Prepare(t.Context())
-		current.Close(t.Context())
+		err := f.prepareLanding(request)
 		if !isRefused {
 			require.NoError(t, err)
 			continue
@@ -25,4 +26,50 @@ func TestLandingIsRefusedIfItsCapturedRowsExceedTheFreeSpace(t *testing.T) {
 		require.ErrorAs(t, err, &refusal)
 		assert.Contains(t, refusal.Message, "default tablespace")
 	}
+}
+
+const (
+	documentsSQL = `CREATE TABLE documents (id int PRIMARY KEY, view_count int, body text);
+		INSERT INTO documents SELECT id, 0, '' FROM generate_series(1, 40) id;`
+	// enlargeDocumentsSQL makes the images of all rows take 8 MB.
+	enlargeDocumentsSQL = `UPDATE documents SET body = repeat('x', 100000)`
+	updateDocumentsSQL  = `UPDATE documents SET view_count = view_count + 1`
+)
+
+// setAvailableBytes replaces the measurement of the free disk space.
+func (f *fixture) setAvailableBytes(availableBytes int) {
+	f.Exec(f.t, fmt.Sprintf(`CREATE OR REPLACE FUNCTION pgland_shadow.list_volumes(targets oid[])
+		RETURNS TABLE (identity text, available_bytes bigint, holds_data boolean, wal_growth_bytes bigint)
+		LANGUAGE sql AS $$ SELECT 'volume', %d::bigint, true, 0::bigint $$`, availableBytes))
+}
+
+func (f *fixture) prepareLanding(request landing.Request) error {
+	current := f.lander.NewLanding(request)
+	defer current.Close(f.t.Context())
+	_, err := current.Prepare(f.t.Context())
+	return err
+}
+
+func TestEstimateOfCapturedRowsIncludesToastValues(t *testing.T) {
+	f := newFixture(t, documentsSQL+enlargeDocumentsSQL)
+	f.setAvailableBytes(6e6)
+	request := f.prepare(updateDocumentsSQL)
+	assert.Contains(t, requireRefusal(t, f.prepareLanding(request), model.ReasonUnsupported).Message, "default tablespace")
+	assert.NoError(t, f.prepareLanding(f.prepare(updateDocumentsSQL+` WHERE id <= 25`)))
+	f.setAvailableBytes(9e6)
+	assert.NoError(t, f.prepareLanding(request))
+}
+
+// This is expected to fail: the free space is compared only with an estimate, before the attempt.
+func TestAttemptEndsBeforeItsCapturedRowsExceedTheFreeSpace(t *testing.T) {
+	const availableBytes = 1_000_000
+	f := newFixture(t, documentsSQL)
+	f.setAvailableBytes(availableBytes)
+	request := f.prepare(updateDocumentsSQL)
+	f.write(enlargeDocumentsSQL)
+	require.NoError(t, f.prepareLanding(request))
+	f.requireLanded(request)
+	capturedBytes := pgtest.QueryValue[int](t, f.Connect(t), `SELECT pg_total_relation_size('pgland.captured_rows')`)
+	require.Greater(t, capturedBytes, availableBytes)
+	t.Skipf("expected failure: rows that grew after the rehearsal took %d bytes, and %d were free", capturedBytes, availableBytes)
 }

@@ -45,6 +45,6 @@ func (r *Replay) RunQueued(ctx context.Context, rehearsed *Rehearsal, queue *upd
 	return &Rehearsal{Program: program, Result: outcome.Result, Evidence: Evidence{
 		Queue: queue, SetvalMode: program.SetvalMode, SchemaVersion: rehearsed.Evidence.SchemaVersion, Dependencies: &dependencies, Footprint: executed,
 		Durations: outcome.ListDurations(program), RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, WidestWrite: outcome.WidestWrite,
-		AccessedTables: rehearsed.Evidence.AccessedTables, ReadableTables: rehearsed.Evidence.ReadableTables,
+		AccessedTables: rehearsed.Evidence.AccessedTables, ReadableTables: rehearsed.Evidence.ReadableTables, CapturedBytes: outcome.CapturedBytes,
 	}}, replay, program.UseSmallImages(rehearsed.Evidence.ReadableTables, rehearsed.Result)
 }

@@ -48,6 +48,7 @@ type Evidence struct {
 	AccessedTables []uint32                `json:"accessed_tables"`
 	UpdatedKeys    []execution.UpdatedKeys `json:"updated_keys"`
 	WidestWrite    execution.WidestWrite   `json:"widest_write,omitzero"`
+	CapturedBytes  int64                   `json:"captured_bytes,omitempty"`
 	// ReadableTables names the accessed tables whose every row the role may see.
 	ReadableTables []string `json:"readable_tables"`
 	// Elapsed is the time from the request for a branch to the end of the rehearsal.
@@ -183,6 +184,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		SchemaVersion: tables.SchemaVersion, Footprint: executed,
 		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),
 		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, WidestWrite: outcome.WidestWrite, AccessedTables: outcome.AccessedTables,
+		CapturedBytes: outcome.CapturedBytes,
 	}}
 	rehearsal.Evidence.Dependencies, err = session.LoadDependencies(ctx, rehearsal.Evidence.Footprint, program.Dependencies.SoleWriters)
 	if err != nil {
