@@ -10,7 +10,7 @@ A first version did that for every table with such a domain. An independent mode
 
 No SQL makes a domain's value without its check. Hiding the constraint in `pg_constraint` for the cast would need the superuser, who could then run a constraint that a user adds meanwhile.
 
-**Not done.** A violating value inside a composite type, or of a domain that keeps its type, is still an error. So is one that only the landing writes.
+**Not done.** A violating value inside a composite type, or of a domain that keeps its type, is still an error. So is one that only the landing writes. `TestImageHasEveryRowThatViolatesAnUnvalidatedDomain` is the expected failure.
 
 **Cost.** These images are parsed in PL/pgSQL. Not measured.
 

@@ -14,6 +14,7 @@ second call with the same statement time and context takes the lock.
 **Cost.** Each commit evaluates one more condition, and each deferral inserts and deletes an unlogged row; neither is measured.
 
 **Not covered.** The command twice in one message or from one line of a function, in a read-only transaction, or in a security-restricted operation.
+`TestRepeatedOrReadOnlyImmediateConstraintsLeaveTheGateFree` is the expected failure.
 
 **Tests.** `TestImmediateConstraintsDoNotPassTheGateBeforeCommit` and `TestNoCommitBypassesTheClosedGate` in `internal/install`, and
 `TestGateIgnoresAnOpenTransactionWithImmediateConstraints` in `internal/landing`.

@@ -6,6 +6,8 @@
 
 **Fix.** Each lock records its position in the file. The landing follows the `SET` and `RESET` statements before it, and the footprint says which other statements can change a setting. Only after one of those is the name still locked in every schema. A part of a series keeps each `LOCK` in its position.
 
+**Not covered.** A search path that `set_config`, a function or a `DO` block sets. `TestLockAfterAComputedSearchPathTakesOneTable` is the expected failure.
+
 **Cost.** Not measured.
 
 **Test.** `TestLockUsesTheSearchPathOfItsPosition`.

@@ -37,3 +37,11 @@ omitted column unseen, because the old and the new placeholder are equal. At its
 waiting. Opaque code, an insert into the table, a blind write of the column, and images of a table with a virtual column now rule out the omission.
 
 **Tests.** `TestRowWithAnUnchangedLargeValueCanBeUpdated` and `TestValueIsOmittedOnlyIfNothingCanReadOrWriteIt` in `internal/landing`.
+
+## A large error report
+
+PostgreSQL sends an error before it aborts the transaction, and handles no signal meanwhile. The context quotes a nested statement in full. If that exceeds the socket's buffers and the server is paused, the
+backend keeps its row locks until the server reads again. `TestLargeErrorReportHoldsNoRowLock` shows it as an expected failure, with a statement of 16 MiB and a proxy that stops reading.
+
+A first version of the test passed: its backend blocked while it sent the statement's trace, which the watchdog's termination does end. No fix was built. No setting shortens the context that a client gets,
+and a block that catches the error would change how the file's statements run.

@@ -54,7 +54,8 @@ The fence's cost is below the noise, and early statements pay about a tenth. One
 It does now, and a change with over 1,000 rows to lock is no longer timed as a candidate for `direct`. Three further runs landed
 180 of 180, with no such failure and medians of 82 to 89 ms.
 
-That left exposed every row that the landing updated without having locked it.
+That left exposed every row that the landing updated without having locked it. `TestRowThatBeganToMatchIsLockedBeforeItsUpdate` asserts that
+state of the row, as an expected failure. The error itself has no test, because only a debugger holds a backend in that window.
 
 ### Every row
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 // This is expected to fail: the triggers of a keyless table are replaced after the new schema version has committed.
@@ -54,4 +56,38 @@ func TestUpgradeWaitsForAKeylessWriteBeforeItStopsOldServers(t *testing.T) {
 	pgtest.Execute(t, writers[firstIndex], `COMMIT`)
 	require.NoError(t, pgtest.ReceiveValue(t, result))
 	t.Skip("expected failure: no server of either version is ready until the customer commits: ", readinessError)
+}
+
+// This is expected to fail: the gate's trigger cannot queue itself again, so it takes the lock before the commit.
+func TestRepeatedOrReadOnlyImmediateConstraintsLeaveTheGateFree(t *testing.T) {
+	t.Parallel()
+	const immediate = `SET CONSTRAINTS ALL IMMEDIATE;`
+	for name, script := range map[string]string{"twice in one message": immediate + immediate, "read-only": `SET TRANSACTION READ ONLY;` + immediate} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database := installtest.NewDatabase(t, gateSchemaSQL)
+			customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
+			requireGateOnlyAtCommit(t, customer, landing, `SELECT add_note();`+immediate+`SELECT`)
+			pgtest.Execute(t, customer, `BEGIN; SELECT add_note();`+script)
+			_, err := landing.Exec(t.Context(), `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE NOWAIT`)
+			require.Equal(t, pgerrcode.LockNotAvailable, sqlstate.GetCode(err), err)
+			t.Skip("expected failure: the open transaction holds the gate")
+		})
+	}
+}
+
+// This is expected to fail: register_write recognizes a security-restricted operation only by its search_path.
+func TestIndexExpressionCanWriteUnderAnotherSearchPath(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1);
+		CREATE TABLE calls (id int);
+		CREATE FUNCTION store_call(id int) RETURNS int LANGUAGE sql SET search_path = public AS 'INSERT INTO calls VALUES (id) RETURNING id';
+		CREATE FUNCTION compute_key(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.store_call(id); END'`)
+	customer := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, customer, `CREATE INDEX ON items (compute_key(id))`)
+	for _, command := range []string{`ANALYZE items`, `VACUUM FULL items`, `CREATE INDEX CONCURRENTLY ON items (compute_key(id))`} {
+		_, err := customer.Exec(t.Context(), command)
+		require.ErrorContains(t, err, "cannot fire deferred trigger within security-restricted operation", command)
+	}
+	t.Skip("expected failure: ANALYZE, VACUUM FULL and CREATE INDEX CONCURRENTLY fail on the gate's deferred trigger")
 }
