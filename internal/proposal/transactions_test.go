@@ -36,6 +36,37 @@ func TestIgnoredStatementAfterTheLastCommitNeedsNoCommit(t *testing.T) {
 	assert.NoError(t, err)
 }
 
+func TestCommitUnderAnExceptionClauseIsRejected(t *testing.T) {
+	t.Parallel()
+	const handler = " EXCEPTION WHEN others THEN "
+	for body, isRejected := range map[string]bool{
+		"BEGIN DELETE FROM t; COMMIT;" + handler + "NULL; END":                                             true,
+		"BEGIN LOOP BEGIN DELETE FROM t; COMMIT; END; END LOOP;" + handler + "RAISE; END":                  true,
+		"BEGIN COMMIT AND CHAIN; <<a>> DECLARE n int; BEGIN NULL; END a;" + handler + "NULL; END":          true,
+		"BEGIN BEGIN DELETE FROM t;" + handler + "COMMIT; END;" + handler + "NULL; END":                    true,
+		"BEGIN IF true THEN COMMIT; END IF; CASE WHEN true THEN NULL; END CASE;" + handler + "NULL; END":   true,
+		"BEGIN DELETE FROM t;" + handler + "COMMIT; END":                                                   false,
+		"BEGIN LOOP BEGIN DELETE FROM t;" + handler + "NULL; END; COMMIT; END LOOP; END":                   false,
+		"BEGIN LOOP COMMIT; BEGIN DELETE FROM t;" + handler + "NULL; END; END LOOP; END":                   false,
+		"BEGIN COMMIT; DECLARE n int; BEGIN DELETE FROM t;" + handler + "NULL; END; END":                   false,
+		"BEGIN COMMIT; DECLARE BEGIN DELETE FROM t;" + handler + "NULL; END; END":                          false,
+		"BEGIN COMMIT; <<a>> BEGIN DELETE FROM t;" + handler + "NULL; END a; END":                          false,
+		"BEGIN COMMIT; IF true THEN BEGIN DELETE FROM t;" + handler + "NULL; END; END IF; END":             false,
+		"BEGIN COMMIT; BEGIN IF true THEN NULL; END IF; LOOP EXIT; END LOOP;" + handler + "NULL; END; END": false,
+		"BEGIN COMMIT; BEGIN UPDATE t SET a = CASE WHEN b THEN 1 ELSE 2 END;" + handler + "NULL; END; END": false,
+		"BEGIN DELETE FROM t; COMMIT; IF false THEN RAISE EXCEPTION 'EXCEPTION WHEN'; END IF; END":         false,
+		"BEGIN COMMIT; UPDATE t SET a = CASE WHEN b THEN exception WHEN c THEN 2 END; END":                 false,
+		"BEGIN UPDATE t SET a = CASE WHEN b THEN commit ELSE commit END;" + handler + "NULL; END":          false,
+	} {
+		_, err := proposal.Parse([]byte("DO $$ " + body + " $$"))
+		if isRejected {
+			assert.ErrorContains(t, err, "inside a block with an EXCEPTION clause", body)
+		} else {
+			assert.NoError(t, err, body)
+		}
+	}
+}
+
 func TestTransactionStateIsFoundInNestedBodiesButNotInData(t *testing.T) {
 	t.Parallel()
 	for code, expected := range map[string]string{

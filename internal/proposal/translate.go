@@ -12,7 +12,12 @@ import (
 // A proposal has the result that it would have alone, in one transaction. This file
 // removes what a script needs only when it runs beside others or in several.
 
-const commitNote = "COMMIT is ignored: the whole proposal is one transaction."
+const (
+	commitNote = "COMMIT is ignored: the whole proposal is one transaction."
+	sleepNote  = "pg_sleep between batches is ignored: pgland paces the landing."
+	// emptyStatement replaces an omitted statement of a PL/pgSQL body.
+	emptyStatement = "NULL"
+)
 
 // ignoredSettings holds patterns for the settings that pgland controls and that no row depends on.
 var ignoredSettings = []string{"*_timeout", "synchronous_commit", "application_name", "transaction_isolation", "default_transaction_isolation"}
@@ -120,11 +125,11 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 		return sql, 0
 	}
 	text := []byte(sql)
-	code := text
+	code, start := text, 0
 	if isBlock {
 		// A body in single quotes is found only if it has no escapes.
 		body, _ := syntax.GetDoBlock(block)
-		start := strings.Index(sql, body)
+		start = strings.Index(sql, body)
 		if start < 0 {
 			return sql, 0
 		}
@@ -133,6 +138,11 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 	}
 	tokens, _ := syntax.Scan(string(code)) // The validation reports an error.
 	isStart := findStatementStarts(code, tokens)
+	words := make([]string, len(tokens))
+	for index, token := range tokens {
+		words[index] = getTokenText(code, token)
+	}
+	var commitIndexes, utilityOffsets []int
 	hasLoop := false
 	for index, token := range tokens {
 		hasLoop = hasLoop || getTokenText(code, token) == "loop"
@@ -141,9 +151,22 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 			replaceTokens(code, policy, "")
 			p.addNote(line, "SKIP LOCKED and NOWAIT are ignored: the proposal has the result that it would have alone.")
 		}
-		if isBlock && index > 0 && isStart[index] && p.omitBlockStatement(code, tokens[index:], line, hasLoop) == commitNote {
-			commitLine = line
+		if !isBlock || index == 0 || !isStart[index] {
+			continue
 		}
+		switch p.omitBlockStatement(code, tokens[index:], line, hasLoop) {
+		case "", sleepNote:
+		case commitNote:
+			commitLine, commitIndexes = line, append(commitIndexes, index)
+		default:
+			utilityOffsets = append(utilityOffsets, start+int(token.Start))
+		}
+	}
+	if index := findProtectedCommit(words, commitIndexes); index >= 0 {
+		p.addError(newError(p.getLine(offset+int(tokens[index].Start)), protectedCommitMessage))
+	}
+	if len(utilityOffsets) > 0 && canReadOmittedRowCount(words, isStart) {
+		return insertRowCountResets(text, utilityOffsets), commitLine
 	}
 	return string(text), commitLine
 }
@@ -238,9 +261,9 @@ func (p *fileParser) omitBlockStatement(code []byte, tokens []*syntax.Token, lin
 		return ""
 	}
 	note = p.explainOmission(statements[0].Node)
-	replacement := "NULL"
+	replacement := emptyStatement
 	if hasLoop && isSleep(statements[0].Node.GetSelectStmt()) {
-		note = "pg_sleep between batches is ignored: pgland paces the landing."
+		note = sleepNote
 		replacement = "PERFORM 1" // It sets FOUND and ROW_COUNT as the call does.
 	}
 	if note != "" {

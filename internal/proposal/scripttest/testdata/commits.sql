@@ -36,3 +36,25 @@ UPDATE accounts SET balance = balance + length('charged on commit') WHERE id = 1
 \echo :ROW_COUNT
 COMMIT;
 UPDATE accounts SET balance = balance + 1 WHERE id = 2;
+-- script: the row count of ignored statements
+DO $$ DECLARE row_count_after int; BEGIN
+  UPDATE accounts SET balance = balance + 1 WHERE id <= 3;
+  ANALYZE accounts;
+  GET DIAGNOSTICS row_count_after = ROW_COUNT;
+  INSERT INTO tags VALUES (10, row_count_after || ' ' || FOUND);
+  FOR account_id IN 1..2 LOOP
+    GET CURRENT DIAGNOSTICS row_count_after := ROW_COUNT;
+    INSERT INTO tags VALUES (10 + account_id, row_count_after || ' ' || FOUND);
+    IF account_id = 1 THEN SET
+      LOCAL lock_timeout = '1s'; END IF;
+  END LOOP;
+END $$;
+-- script: the row count after a branch, beside ignored statements
+CREATE PROCEDURE pg_temp.credit_accounts() LANGUAGE plpgsql AS 'DECLARE changed_count int; BEGIN
+  SET lock_timeout = 1000;
+  LOCK accounts IN EXCLUSIVE MODE;
+  IF EXISTS (SELECT FROM plans) THEN UPDATE accounts SET balance = balance + 1 WHERE id <= 3; END IF;
+  GET DIAGNOSTICS changed_count = ROW_COUNT;
+  INSERT INTO tags VALUES (10, changed_count);
+END';
+CALL pg_temp.credit_accounts();
