@@ -156,6 +156,9 @@ func TestErrorsAreStructuredAndOutputsBounded(t *testing.T) {
 	assert.Equal(t, "not_found", f.callTool("get_report", arguments{"id": "missing"}, true).Error.Code)
 
 	branch := f.call("open_branch", nil).Name
+	copied := f.callTool("query_branch", arguments{"branch": branch, "sql": "COPY accounts FROM STDIN", "timeout_seconds": 20}, true).Error
+	assert.Equal(t, "57014", copied.SQLState)
+	assert.Equal(t, [][]string{{"copy"}}, f.call("query_branch", arguments{"branch": branch, "sql": "SELECT 'copy'"}).Results[0].Rows)
 	failed := f.callTool("query_branch", arguments{"branch": branch, "sql": "BEGIN; SELECT pg_sleep(600)", "timeout_seconds": 1}, true).Error
 	assert.Equal(t, "57014", failed.SQLState)
 	assert.Equal(t, "failed", failed.Transaction)

@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/model"
@@ -140,6 +142,11 @@ func (b *branchSessions) runQuery(ctx context.Context, input queryInput) (*query
 	session.notices = nil
 	output, remainingBytes := &queryOutput{Results: []queryResult{}}, maxOutputBytes*3/4
 	results := session.connection.Exec(ctx, input.SQL)
+	if strings.Contains(strings.ToLower(input.SQL), "copy") {
+		// COPY FROM STDIN would wait for data, and ignore a cancellation. Outside a COPY, this message is discarded.
+		session.connection.Frontend().Send(&pgproto3.CopyFail{Message: "query_branch sends no data: use INSERT"})
+		_ = session.connection.Frontend().Flush() // A broken connection also fails the results.
+	}
 	for results.NextResult() {
 		if result := readResult(results.ResultReader(), &remainingBytes); len(output.Results) < maxResultCount {
 			output.Results = append(output.Results, result)
