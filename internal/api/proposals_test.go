@@ -186,3 +186,23 @@ func TestLandMovesToAnotherServerAndReportsTheVerdict(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, proposal, again)
 }
+
+func TestRepeatedSubmissionCanRequestTheLanding(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	submission := client.Submission{Source: validSource, IdempotencyKey: "credit"}
+	first, err := f.client.Submit(t.Context(), submission)
+	require.NoError(t, err)
+
+	_, err = f.client.Submit(t.Context(), client.Submission{Source: validSource + "-- Another file", IdempotencyKey: "credit", Land: true})
+	requireProblem(t, err, model.ErrorIdempotencyConflict)
+	repeated, err := f.client.Submit(t.Context(), submission)
+	require.NoError(t, err)
+	assert.False(t, repeated.LandRequested)
+
+	submission.Land = true
+	repeated, err = f.client.Submit(t.Context(), submission)
+	require.NoError(t, err)
+	assert.Equal(t, first.ID, repeated.ID)
+	assert.True(t, repeated.LandRequested)
+}

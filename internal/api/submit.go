@@ -99,7 +99,7 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	case errors.Is(err, store.ErrInvalidPredecessor):
 		return nil, newProblem(model.ErrorInvalidRequest, "%v", err)
 	case errors.Is(err, store.ErrIdempotencyConflict):
-		return nil, newProblem(model.ErrorIdempotencyConflict, "idempotency key %q was used for another file, role, predecessor or land flag", input.IdempotencyKey).
+		return nil, newProblem(model.ErrorIdempotencyConflict, "idempotency key %q was used for another file, role or predecessor", input.IdempotencyKey).
 			setHint("Use a new key for a new submission.")
 	}
 	return current.filterProposal(ctx, stored, err)

@@ -48,7 +48,7 @@ type Submission struct {
 }
 
 // Submit stores a proposal durably. If the submitter has used the idempotency
-// key before, it returns that proposal.
+// key before, it returns that proposal, and requests its landing if submission.Land is set.
 func (s *Store) Submit(ctx context.Context, submission Submission) (model.Proposal, error) {
 	cipher, err := s.pool.GetCipher(ctx)
 	if err != nil {
@@ -60,7 +60,7 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	}
 	sourceHash := computeSourceHash(submission.Source)
 	var id string
-	var isSame bool
+	var isSame, isLandRequested bool
 	batch := newWrite()
 	batch.Queue(`
 		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline,
@@ -74,11 +74,11 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals,
 		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount)
 	batch.Queue(`
-		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND (land_requested_by IS NOT NULL OR NOT $5)
-		  AND coalesce(after_id, '') = $6), false)
+		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND coalesce(after_id, '') = $5), false),
+		  count(land_requested_by) > 0
 		FROM pgland.proposals WHERE submitter = $1 AND idempotency_key = $2`,
-		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.Land, submission.AfterID,
-	).QueryRow(func(row pgx.Row) error { return row.Scan(&id, &isSame) })
+		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.AfterID,
+	).QueryRow(func(row pgx.Row) error { return row.Scan(&id, &isSame, &isLandRequested) })
 	switch err := s.sendDurableWrite(ctx, batch, SignalRehearsalWork); {
 	case err != nil:
 		return model.Proposal{}, fmt.Errorf("store the proposal: %w", err)
@@ -86,6 +86,8 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		return model.Proposal{}, ErrTooManyOpen
 	case !isSame:
 		return model.Proposal{}, ErrIdempotencyConflict
+	case submission.Land && !isLandRequested:
+		return s.RequestLanding(ctx, id, submission.Submitter)
 	}
 	return s.GetProposal(ctx, id)
 }
