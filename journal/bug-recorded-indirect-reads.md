@@ -10,6 +10,8 @@ An independent model tester found them.
 
 Failed attempts, shown by a second tester: counting the scans of `FETCH`, which rejected every cursor, and summing the counters of locked tables only, which a catalog query raises by taking a lock.
 
-**Cost.** One more round trip for each catalog query; its time was not measured. `propose` needs `--omit` for a rolled-back insert that returned a column beside a trigger with a query, or through a view.
+**Cost.** One more round trip for each catalog query; its time was not measured. `propose` needs `--omit` for a rolled-back insert that returned a column beside a trigger with a query.
+
+**Second review.** An independent model tester showed that the rule for a rolled-back insert judged a temporary table by the text of its `CREATE`. It missed defaults from a temporary function, a domain or a parent, and a table that hid a permanent one, and it rejected `LIKE`, `CREATE TABLE AS` and views. Such an insert is now left out exactly if the session's counters show no scan. Built-in functions that run a query, and users' casts, count as reads. The cost is that a temporary table with a foreign key needs `--omit`, as does any in a database with foreign tables.
 
 **Test.** `TestIndirectReadsAreAssertedOrRejected` in `internal/recording`.

@@ -24,6 +24,7 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 		CREATE VIEW rate_view AS TABLE rates; CREATE TABLE flags (is_known bool);
 		CREATE FUNCTION set_flag() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM rates; NEW.is_known := FOUND; RETURN NEW; END';
 		CREATE TRIGGER set_flag BEFORE INSERT ON flags FOR EACH ROW EXECUTE FUNCTION set_flag();
+		CREATE DOMAIN rate_domain AS int DEFAULT convert_amount(1, 0); CREATE VIEW offer_view AS TABLE offers; ALTER TABLE offers OWNER TO app;
 		GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO PUBLIC`)
 	const write = "\nINSERT INTO charges (amount) VALUES (1);"
 	for _, read := range []string{
@@ -46,11 +47,21 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 		`CREATE TEMP TABLE bids (LIKE offers INCLUDING ALL); INSERT INTO bids VALUES (DEFAULT) RETURNING price`: true,
 		`INSERT INTO offers VALUES (DEFAULT) RETURNING price + 1`:                                               true,
 		`INSERT INTO charges (amount) VALUES ((TABLE rates)) RETURNING amount`:                                  true,
-		`INSERT INTO quotes VALUES (DEFAULT) RETURNING id`:                                                      false,
-		`INSERT INTO charges (amount) VALUES (3 + random()) RETURNING id, amount`:                               false,
+		`CREATE FUNCTION pg_temp.read_rate() RETURNS int LANGUAGE sql STABLE AS 'TABLE rates'; COMMIT;
+		 BEGIN; INSERT INTO charges (amount) VALUES (pg_temp.read_rate()) RETURNING amount`: true,
+		`CREATE TEMP TABLE bids (price rate_domain); INSERT INTO bids VALUES (DEFAULT) RETURNING price`:                              true,
+		`CREATE TEMP TABLE bids () INHERITS (offers); INSERT INTO bids VALUES (DEFAULT) RETURNING price`:                             true,
+		`CREATE TEMP TABLE charges (amount int DEFAULT convert_amount(1, 0)); INSERT INTO charges VALUES (DEFAULT) RETURNING amount`: true,
+		`INSERT INTO charges (amount) VALUES (1) RETURNING table_to_xml('rates', true, false, '')`:                                   true,
+		`INSERT INTO offer_view VALUES (DEFAULT) RETURNING price`:                                                                    true,
+		`INSERT INTO offer_view VALUES (1) RETURNING price`:                                                                          false,
+		`CREATE TEMP TABLE bids (LIKE offers); INSERT INTO bids VALUES (1) RETURNING price`:                                          false,
+		`CREATE TEMP TABLE bids AS SELECT 1 AS id; ALTER TABLE bids ADD PRIMARY KEY (id); INSERT INTO bids VALUES (2) RETURNING id`:  false,
+		`INSERT INTO quotes VALUES (DEFAULT) RETURNING id`:                                                                           false,
+		`INSERT INTO charges (amount) VALUES (3 + random()) RETURNING id, amount`:                                                    false,
 	} {
 		f.run(insert, func(t *testing.T, b *testBranch) {
-			b.runPsql("BEGIN; " + insert + "; ROLLBACK;" + write)
+			require.NotContains(t, b.runPsql("BEGIN; "+insert+"; ROLLBACK;"+write), "ERROR")
 			problems := b.getDraft(model.DraftOptions{}).Problems
 			assert.Equal(t, isRejected, len(problems) > 0, fmt.Sprint(problems))
 			_, err := f.api.DropBranch(t.Context(), b.Name)

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	replaySeed      = flag.Uint64("replay.seed", 1, "the first seed of TestRandomSessionsLandTheRowsOfTheirBranch")
+	replaySeed      = flag.Uint64("replay.seed", 1, "the first seed of each test of random sessions")
 	replayCaseCount = flag.Uint64("replay.cases", 12, "its number of seeds")
 )
 
@@ -180,10 +180,10 @@ var replayTemplates = []string{
 }
 
 // runRandomTransaction ignores the errors of its statements, as a client may.
-func runRandomTransaction(t *testing.T, random *rand.Rand, connection *pgx.Conn) {
+func runRandomTransaction(t *testing.T, random *rand.Rand, connection *pgx.Conn, templates []string) {
 	script := "BEGIN"
 	for range 1 + random.IntN(3) {
-		script += "; " + replayTemplates[random.IntN(len(replayTemplates))]
+		script += "; " + templates[random.IntN(len(templates))]
 	}
 	for strings.Contains(script, "#") {
 		script = strings.Replace(script, "#", strconv.Itoa(1+random.IntN(4)), 1)
@@ -203,7 +203,7 @@ func TestRandomSessionsLandTheRowsOfTheirBranch(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			connections := []*pgx.Conn{b.connect(), b.connect()}
 			for range 2 + random.IntN(5) {
-				runRandomTransaction(t, random, connections[random.IntN(5)/4])
+				runRandomTransaction(t, random, connections[random.IntN(5)/4], replayTemplates)
 			}
 			// The file must not assert the comparison's own query, which would turn a wrong result into a refusal.
 			draft := b.getDraft(model.DraftOptions{})

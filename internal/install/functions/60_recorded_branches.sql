@@ -52,7 +52,8 @@ BEGIN
       WHERE oid >= first_user_oid AND relname = ANY (ARRAY(SELECT jsonb_array_elements_text(request->'relations')::name))),
     'isolation', current_setting('transaction_isolation'),
     'now', now()::text,
-    'local_now', localtimestamp::text) || pgland.read_session_state(request->'settings');
+    'local_now', localtimestamp::text,
+    'positions', CASE WHEN functions.may_write OR (request->'needs_lock')::boolean THEN pgland.list_sequence_positions() END) || pgland.read_session_state(request->'settings');
 END $$;
 
 -- The text of the users' functions, defaults, constraints, policies, trigger conditions, views and rules.
@@ -82,12 +83,22 @@ BEGIN ATOMIC
   WHERE seqincrement > 0 AND relpersistence <> 't';
 END;
 
+-- currval, or NULL if the session has not drawn from target.
+CREATE OR REPLACE FUNCTION pgland.find_current_value(target oid) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN currval(target);
+EXCEPTION WHEN object_not_in_prerequisite_state THEN
+  RETURN NULL;
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland.list_sequence_positions() RETURNS jsonb
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
-    SELECT coalesce(jsonb_agg(jsonb_build_object('table_oid', table_oid::bigint, 'number', number, 'last', last)), '[]')
-    FROM pgland.list_column_sequences() WHERE has_any_column_privilege(session_user, table_oid, 'SELECT, INSERT'));
+    SELECT coalesce(jsonb_agg(jsonb_build_object(
+      'table_oid', table_oid::bigint, 'number', number, 'sequence_oid', sequence_oid::bigint, 'increment', seqincrement, 'last', last,
+      'session_last', coalesce(CASE WHEN seqcache > 1 THEN pgland.find_current_value(sequence_oid) END, last))), '[]')
+    FROM pgland.list_column_sequences() JOIN pg_sequence ON seqrelid = sequence_oid WHERE has_any_column_privilege(session_user, table_oid, 'SELECT, INSERT'));
 END $$;
 
 -- The sequences of the columns that an insert returns and does not supply.
@@ -95,8 +106,8 @@ CREATE OR REPLACE FUNCTION pgland.list_returned_sequences(request jsonb) RETURNS
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
-    SELECT coalesce(jsonb_agg(returned || jsonb_build_object('sequence_oid', sequence_oid::bigint, 'position', last)), '[]')
-    FROM pgland.list_column_sequences() JOIN pg_attribute ON attrelid = table_oid AND attnum = number,
+    SELECT coalesce(jsonb_agg(returned || jsonb_build_object('sequence_oid', sequence_oid::bigint, 'position', last, 'increment', seqincrement)), '[]')
+    FROM pgland.list_column_sequences() JOIN pg_sequence ON seqrelid = sequence_oid JOIN pg_attribute ON attrelid = table_oid AND attnum = number,
          jsonb_build_object('table_oid', table_oid::bigint, 'number', number) returned
     WHERE request -> 'returned' @> jsonb_build_array(returned) AND NOT request -> 'supplied' ? attname
       AND has_column_privilege(session_user, table_oid, attnum, 'INSERT'));

@@ -36,6 +36,8 @@ type inspection struct {
 	Isolation        string `json:"isolation"`
 	Now              string `json:"now"`
 	LocalNow         string `json:"local_now"`
+	// Positions is set if the statement can write.
+	Positions []sequencePosition `json:"positions"`
 	sessionState
 }
 
@@ -101,6 +103,15 @@ func (s *session) recordPortal(bound *portal) error {
 		return err
 	}
 	s.detectHiddenWrite(entry, final.WriteCount > found.WriteCount)
+	if isWrite {
+		if err := s.countDraws(entry, bound); err != nil {
+			return err
+		}
+		if err := s.setUpsertCounts(entry, bound); err != nil {
+			return err
+		}
+		entry.ScansNoTable = final.ScanCount == found.ScanCount
+	}
 	settingCount := len(s.settingNames)
 	if err := s.fillEntry(entry, bound); err != nil {
 		entry.Problem = cmp.Or(entry.Problem, err.Error())

@@ -31,6 +31,8 @@ type portal struct {
 	description  *pgproto3.RowDescription
 	inspection   inspection
 	reservedKeys []record.KeyRange
+	// initialWrites is the result of countUpsertWrites before the execution.
+	initialWrites *record.UpsertCounts
 	// initialCommitCount is Recorder.commitCount before the portal's snapshot.
 	initialCommitCount int64
 	// isInnerQuery is true for the proxy's own execution of a cursor's query.
@@ -91,6 +93,9 @@ func (s *session) runAndRecord(name string, bound *portal, canStream bool) (err 
 		err = s.findCurrentRow(bound)
 	default:
 		err = s.reserveKeys(bound)
+	}
+	if err == nil {
+		bound.initialWrites, err = s.countUpsertWrites(bound)
 	}
 	if err == nil {
 		err = s.runPortal(name, bound, canStream)

@@ -22,7 +22,7 @@ func describeFailure(err error) *record.Failure {
 	case !isStatementError, strings.HasPrefix(failure.Code, "22") && strings.HasPrefix(failure.Where, "COPY "):
 		return nil
 	case slices.Contains(dataErrorClasses, failure.Code[:2]), slices.Contains(dataErrorRoutines, failure.Routine):
-		return &record.Failure{SQLState: failure.Code}
+		return &record.Failure{SQLState: failure.Code, Constraint: failure.ConstraintName}
 	}
 	return nil
 }
@@ -48,6 +48,23 @@ func (s *session) recordFailure(bound *portal, cause error) error {
 	entry.FinalSettings = entry.Settings
 	entry.FinalTemporaryTables = entry.TemporaryTables
 	return s.addEntry(entry)
+}
+
+// recordBindFailure is recordFailure for Bind, at which the planner calls stable functions and domains check parameters.
+func (s *session) recordBindFailure(bound *portal, cause error) error {
+	failure, isStatementError := errors.AsType[*statementError](cause)
+	if !isStatementError || describeFailure(cause) == nil || bound.Class != record.ClassRead && bound.Class != record.ClassWrite {
+		return nil
+	}
+	isMalformedParameter := strings.HasPrefix(failure.Code, "22") && (strings.HasPrefix(failure.Where, "unnamed portal ") || strings.HasPrefix(failure.Where, "portal "))
+	if isMalformedParameter {
+		return nil
+	}
+	// Nothing has been executed, so nothing has been committed.
+	statement := *bound.Statement
+	statement.MayCommit = false
+	bound.prepared = &prepared{Statement: &statement, parameterOIDs: bound.parameterOIDs}
+	return s.recordFailure(bound, cause)
 }
 
 // recordCommitFailure records a violated deferred constraint. The end of the transaction stores it.

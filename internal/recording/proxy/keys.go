@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 
 	"github.com/jackc/pgerrcode"
 
@@ -16,6 +17,7 @@ type KeyRequest struct {
 	SequenceOID uint32 `json:"sequence_oid"`
 	Position    int64  `json:"position"`
 	Count       int    `json:"count"`
+	Increment   int64  `json:"increment"`
 }
 
 // Primary is what a [Recorder] needs from the primary. Each method returns nil only
@@ -46,7 +48,7 @@ func (s *session) reserveKeys(bound *portal) error {
 	}
 	for _, request := range requests {
 		request.Count = record.CountInsertedRows(bound.Insert)
-		keys, err := s.recorder.primary.ReserveKeys(s.recorder.lifetime, request)
+		keys, err := s.recorder.reserveWithSpareKeys(request)
 		if err != nil {
 			return s.failStatement(pgerrcode.SystemError, "cannot reserve keys on the primary: "+err.Error())
 		}
@@ -60,6 +62,33 @@ func (s *session) reserveKeys(bound *portal) error {
 		}
 	}
 	return nil
+}
+
+// reserveWithSpareKeys also reserves a lower key for each earlier draw from the sequence that has none.
+func (r *Recorder) reserveWithSpareKeys(request KeyRequest) (*record.KeyRange, error) {
+	r.helperMutex.Lock()
+	spareCount := r.sequences[request.SequenceOID].unreservedCount
+	r.helperMutex.Unlock()
+	if spareCount > math.MaxInt32/2 {
+		return nil, nil //nolint:nilnil // The primary would decline too.
+	}
+	request.Count += int(spareCount)
+	request.Position -= spareCount * request.Increment
+	keys, err := r.primary.ReserveKeys(r.lifetime, request)
+	if keys == nil || err != nil {
+		return nil, err
+	}
+	r.helperMutex.Lock()
+	defer r.helperMutex.Unlock()
+	keys.SequenceOID = request.SequenceOID
+	spare := *keys
+	keys.First += spareCount * request.Increment
+	spare.Last = keys.First - request.Increment
+	if spareCount > 0 {
+		r.spareKeys = append(r.spareKeys, spare)
+	}
+	r.sequences[request.SequenceOID] = sequenceState{reservedPosition: &spare.Last}
+	return keys, nil
 }
 
 func (p *portal) listColumns() (columns []record.Column) {

@@ -55,6 +55,9 @@ type Recorder struct {
 	helper          *backend
 	typeNames       map[uint32]string
 	defaultSettings map[string]string
+	sequences       map[uint32]sequenceState
+	// spareKeys holds those that no stored entry has yet.
+	spareKeys []record.KeyRange
 }
 
 // NewRecorder returns the recorder of the branch to which config connects.
@@ -63,6 +66,7 @@ func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int6
 	r := &Recorder{
 		config: config, primary: primary, maxRecordBytes: maxRecordBytes,
 		lastKeys: map[record.Column]int64{}, typeNames: map[uint32]string{}, defaultSettings: map[string]string{},
+		sequences: map[uint32]sequenceState{},
 	}
 	r.idleSince.Store(new(time.Now()))
 	helperConfig := config.Copy()
@@ -131,6 +135,9 @@ func (r *Recorder) store(entries []*record.Entry) error {
 	var err error
 	if slices.ContainsFunc(entries, func(entry *record.Entry) bool { return entry.IsWrite }) {
 		entries[0].DrawnKeys, err = r.listDrawnKeys()
+		r.helperMutex.Lock()
+		entries[0].SpareKeys, r.spareKeys = r.spareKeys, nil
+		r.helperMutex.Unlock()
 	}
 	for _, entry := range entries {
 		r.entryCount++
@@ -150,15 +157,10 @@ func (r *Recorder) store(entries []*record.Entry) error {
 func (r *Recorder) listDrawnKeys() (drawn []record.KeyRange, err error) {
 	r.helperMutex.Lock()
 	defer r.helperMutex.Unlock()
-	rows, err := r.helper.query(`SELECT pgland.list_sequence_positions()`)
-	var positions []record.KeyRange
-	if err == nil {
-		err = json.Unmarshal([]byte(*rows[0][0]), &positions)
-	}
+	positions, err := r.readPositions()
 	for _, position := range positions {
 		if previous, isKnown := r.lastKeys[position.Column]; isKnown && previous < position.Last {
-			position.First = previous + 1
-			drawn = append(drawn, position)
+			drawn = append(drawn, record.KeyRange{Column: position.Column, First: previous + 1, Last: position.Last})
 		}
 		r.lastKeys[position.Column] = position.Last
 	}

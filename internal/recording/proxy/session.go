@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -200,10 +201,11 @@ func (s *session) bind(message *pgproto3.Bind) error {
 		}
 		return isDescription(response)
 	}, message, &pgproto3.Describe{ObjectType: 'P', Name: message.DestinationPortal})
-	if err == nil {
-		s.portals[message.DestinationPortal] = bound
+	if err != nil {
+		return cmp.Or(s.recordBindFailure(bound, err), err)
 	}
-	return err
+	s.portals[message.DestinationPortal] = bound
+	return nil
 }
 
 func isDescription(message pgproto3.BackendMessage) bool {

@@ -44,6 +44,8 @@ type transaction struct {
 	hasCommittedPart bool
 	// initialCommitCount is Recorder.commitCount before the transaction's first snapshot.
 	initialCommitCount int64
+	// positions are those of the sequences after the last write.
+	positions []sequencePosition
 }
 
 type savepoint struct {
@@ -124,6 +126,9 @@ func (s *session) endTransaction(isCommitted bool) error {
 		last.CommitSQL = s.recorder.commitSQL
 		last.EndsTransaction = true
 		var err error
+		if last.CommitDraws, err = s.listCommitDraws(); err != nil {
+			s.recorder.end(fmt.Errorf("a transaction could not be recorded: %w", err))
+		}
 		if last.CommittedTemporaryTables, err = s.readCommittedTables(); err != nil {
 			return err
 		}

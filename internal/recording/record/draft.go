@@ -52,19 +52,24 @@ type builder struct {
 func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) model.Draft {
 	b := &builder{
 		options: options, assertedReads: map[string]bool{}, tableConnections: map[string]int64{}, temporaryTables: map[string]*temporaryTable{},
-		draws:     drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
-		generated: &generatedValues{schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}},
+		draws: drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
+		generated: &generatedValues{
+			schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}, lastPinNumbers: map[Column]int{}, lastKeys: map[uint32]int64{},
+		},
 	}
 	for _, number := range slices.Concat(options.Omit, options.Literal) {
 		if number < 1 || number > len(entries) {
 			b.addProblem(nil, fmt.Sprintf("the record has no statement %d: it has %d statements", number, len(entries)))
 		}
 	}
+	var writes []*Entry
 	for _, entry := range entries {
 		if entry.isCommittedWrite() && !slices.Contains(options.Omit, entry.Number) {
 			b.lastWriteNumber = entry.Number
+			writes = append(writes, entry)
 		}
 	}
+	b.generated.locatePins(entries, writes)
 	if b.lastWriteNumber == 0 {
 		b.addProblem(nil, "the record has no committed write")
 	}
@@ -75,6 +80,9 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 		case entry.Number > b.lastWriteNumber: // No written value can depend on it.
 			b.write(entry, fmt.Sprintf("\n-- Statement %d follows the last write and cannot be asserted.\n", entry.Number))
 		default:
+			b.addProblem(entry, err.Error())
+		}
+		if err := b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)); err != nil {
 			b.addProblem(entry, err.Error())
 		}
 		if commitSQL := entry.CommitSQL + b.formatCommitActions(entry); commitSQL != "" {
@@ -102,7 +110,6 @@ func (b *builder) addEntry(entry *Entry) error {
 	if len(parsed) == 1 {
 		root = parsed[0].Node
 	}
-	b.generated.schema.addDefinition(root)
 	isOmitted := slices.Contains(b.options.Omit, entry.Number)
 	if insert := root.GetInsertStmt(); insert != nil && entry.Result != nil && (isOmitted || entry.IsRolledBack) {
 		b.generated.releaseKeys(entry)
@@ -123,10 +130,18 @@ func (b *builder) addEntry(entry *Entry) error {
 	case root == nil:
 		return fmt.Errorf("pgland cannot parse it: %w", err)
 	}
-	if err := cmp.Or(b.generated.checkKeyUses(entry, root), currentValueError); err != nil && !slices.Contains(b.options.Literal, entry.Number) {
-		return fmt.Errorf("%w; or declare statement %d as literal if it is right as it is", err, entry.Number)
+	if err := b.applyLiteralOption(entry, cmp.Or(b.generated.checkKeyUses(entry, root), currentValueError)); err != nil {
+		return err
 	}
 	return b.addStatement(entry, root)
+}
+
+// applyLiteralOption returns nil if problem is nil or the author has declared entry as literal.
+func (b *builder) applyLiteralOption(entry *Entry, problem error) error {
+	if problem == nil || slices.Contains(b.options.Literal, entry.Number) {
+		return nil
+	}
+	return fmt.Errorf("%w; or declare statement %d as literal if it is right as it is", problem, entry.Number)
 }
 
 func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
@@ -169,11 +184,21 @@ func (b *builder) formatEntry(entry *Entry, root *pg.Node) (string, error) {
 	if entry.Failure != nil {
 		return b.formatFailureAssertion(entry)
 	}
-	sql, err := b.generated.pinValues(entry, root)
+	pins := b.generated.listPins(entry, root.GetInsertStmt())
+	conflictAssertion, err := b.generated.schema.formatConflictAssertion(entry, root.GetInsertStmt(), pins)
 	if err != nil {
 		return "", err
 	}
-	return b.wrapInAssertion(entry, root, sql)
+	sql, err := b.generated.pinValues(entry, root, pins)
+	var problem error
+	if err == nil && entry.IsWrite {
+		sql, problem, err = b.generated.keepOrder(entry, root, sql, pins)
+	}
+	if err != nil {
+		return "", err
+	}
+	sql, err = b.wrapInAssertion(entry, root, sql)
+	return conflictAssertion + sql, cmp.Or(err, b.applyLiteralOption(entry, problem))
 }
 
 // checkTemporaryTables rejects a name that two connections use for a temporary

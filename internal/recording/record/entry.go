@@ -71,11 +71,31 @@ type Entry struct {
 	DrawnKeys []KeyRange `json:"drawn_keys,omitempty"`
 	// ReservedKeys holds the values that the primary's sequences set aside for this statement.
 	ReservedKeys []KeyRange `json:"reserved_keys,omitempty"`
+	// SpareKeys is set like DrawnKeys. It holds reserved values for the draws that preceded a reservation.
+	SpareKeys []KeyRange `json:"spare_keys,omitempty"`
+	// Draws has an element for each column from whose sequence the statement drew.
+	Draws []Draw `json:"draws,omitempty"`
+	// Upsert is set for ON CONFLICT DO UPDATE with RETURNING.
+	Upsert *UpsertCounts `json:"upsert,omitempty"`
+	// ScansNoTable is true for a write during which the session scanned nothing but catalogs.
+	ScansNoTable bool `json:"scans_no_table,omitempty"`
+	// CommitDraws is set like CommitSQL. It holds the columns from whose sequences the commit drew.
+	CommitDraws []Column `json:"commit_draws,omitempty"`
+}
+
+// Draw says how many values a statement took from a column's sequence.
+type Draw struct {
+	Column
+	SequenceOID uint32 `json:"sequence_oid"`
+	Increment   int64  `json:"increment"`
+	Count       int64  `json:"count"`
 }
 
 // Failure is an error that a client saw.
 type Failure struct {
 	SQLState string `json:"sqlstate"`
+	// Constraint is the name of the violated one, or "".
+	Constraint string `json:"constraint,omitempty"`
 	// PrecedingWrites holds the earlier writes that were rolled back with the statement.
 	PrecedingWrites []*Entry `json:"preceding_writes,omitempty"`
 }
@@ -85,6 +105,8 @@ type KeyRange struct {
 	Column
 	First int64 `json:"first"`
 	Last  int64 `json:"last"`
+	// SequenceOID is set for reserved values.
+	SequenceOID uint32 `json:"sequence_oid,omitempty"`
 }
 
 // Setting is a session's value of a setting, and the value that a landing starts with.

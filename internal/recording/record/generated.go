@@ -39,10 +39,28 @@ type generatedValues struct {
 	hasPinnedKey bool
 	// hasUnpinnedInsert is true after a write that may have drawn a key in the landing too.
 	hasUnpinnedInsert bool
+
+	// lastPinNumbers has the last statement that pins a value of each column.
+	lastPinNumbers map[Column]int
+	// orderedColumns are those with a pinned value of uuidv7.
+	orderedColumns []*columnDefinition
+	// lastTimeNumber is the last statement that pins a time, and lastClockNumber the last of its transaction.
+	lastTimeNumber, lastClockNumber int
+	// unpinnedTimeNumber is the last write if it gets the landing's time although it returned one.
+	unpinnedTimeNumber int
+	spareKeys          []KeyRange
+	// lastKeys has the highest reserved key so far of each sequence.
+	lastKeys map[uint32]int64
 }
 
 func (g *generatedValues) addEntry(entry *Entry) {
 	g.drawnKeys = append(g.drawnKeys, entry.DrawnKeys...)
+	if entry.Number > g.lastClockNumber {
+		g.addTimes(entry)
+	}
+}
+
+func (g *generatedValues) addTimes(entry *Entry) {
 	if entry.Now != "" && entry.isCommittedWrite() {
 		g.times[entry.Now], g.times[entry.LocalNow] = true, true
 	}
@@ -74,13 +92,16 @@ func (g *generatedValues) isUnstableKey(text string, column *columnDefinition) b
 // findUnstableValue returns a value of a result's column that will differ at landing, or "".
 func (g *generatedValues) findUnstableValue(entry *Entry, insert *pg.InsertStmt, index int) string {
 	column := g.schema.columns[entry.Result.Columns[index]]
+	// A key that was not drawn is that of an existing row, after ON CONFLICT.
+	mayBeGenerated := insert != nil && column != nil && !column.hasSequence && !g.schema.returnsStoredValue(entry, insert, column, index)
 	for rowIndex, row := range entry.Result.Rows {
 		if row[index] == nil || g.stableValues[columnValue{g.schema.getOrigin(column), *row[index]}] {
 			continue
 		}
-		// A key that was not drawn is that of an existing row, after ON CONFLICT.
-		isVolatile := insert != nil && column != nil && !column.hasSequence &&
-			g.schema.classifyExpression(g.schema.findSource(insert, column, rowIndex)) != expressionDeterministic
+		isVolatile := mayBeGenerated && g.schema.classifyExpression(g.schema.findSource(insert, column, rowIndex)) != expressionDeterministic
+		if isVolatile && entry.Number == g.unpinnedTimeNumber {
+			g.times[*row[index]] = true
+		}
 		if text := *row[index]; isVolatile || g.times[text] || g.isUnstableKey(text, column) {
 			return text
 		}

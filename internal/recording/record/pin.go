@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,39 +12,61 @@ import (
 	"github.com/pgland/pgland/internal/relational"
 )
 
-// pinValues returns entry's SQL, changed so that it inserts the generated values
-// that it returned on the branch. It modifies root.
-func (g *generatedValues) pinValues(entry *Entry, root *pg.Node) (string, error) {
+// pinnedColumn holds, for each row of an insert, the value that the file gives to column, or nil.
+type pinnedColumn struct {
+	column                      *columnDefinition
+	values                      []*string
+	isTime, isOrderedIdentifier bool
+}
+
+// listPins returns the generated values that insert, which is entry's statement or nil, returned on the branch.
+func (g *generatedValues) listPins(entry *Entry, insert *pg.InsertStmt) (pins []pinnedColumn) {
+	if !g.canPin(entry, insert) {
+		return nil
+	}
+	for index, returned := range entry.Result.Columns {
+		column := g.schema.columns[returned]
+		if column == nil || g.schema.findTable(insert.Relation).findColumn(column.name) != column ||
+			slices.ContainsFunc(pins, func(pinned pinnedColumn) bool { return pinned.column == column }) {
+			continue
+		}
+		pinned := pinnedColumn{column: column, values: g.selectPinnedValues(entry, insert, column, index)}
+		hasValue := false
+		for rowIndex, value := range pinned.values {
+			if value != nil {
+				source := g.schema.findSource(insert, column, rowIndex)
+				hasValue = true
+				pinned.isTime = pinned.isTime || readsClock(source)
+				pinned.isOrderedIdentifier = pinned.isOrderedIdentifier || callsFunction(source, "uuidv7")
+			}
+		}
+		if hasValue && (!pinned.isTime || g.unpinnedTimeNumber == 0 || entry.Number != g.unpinnedTimeNumber) {
+			pins = append(pins, pinned)
+		}
+	}
+	return pins
+}
+
+// pinValues returns entry's SQL, changed so that it inserts pins. It modifies root.
+func (g *generatedValues) pinValues(entry *Entry, root *pg.Node, pins []pinnedColumn) (string, error) {
 	insert := root.GetInsertStmt()
 	if !g.canPin(entry, insert) {
 		g.hasUnpinnedInsert = g.hasUnpinnedInsert || entry.IsWrite && root.GetUpdateStmt() == nil && root.GetDeleteStmt() == nil
+	}
+	if len(pins) == 0 {
 		return entry.SQL, nil
 	}
-	var pinned []*columnDefinition
-	for index, returned := range entry.Result.Columns {
-		column := g.schema.columns[returned]
-		if column == nil || slices.Contains(pinned, column) || g.schema.findTable(insert.Relation).findColumn(column.name) != column {
-			continue
-		}
-		values := g.selectPinnedValues(entry, insert, column, index)
-		if !slices.ContainsFunc(values, func(value *string) bool { return value != nil }) {
-			continue
-		}
-		if column.isIdentity {
-			insert.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
-		}
-		if err := g.schema.assignColumn(insert, column, values); err != nil {
+	for _, pinned := range pins {
+		allowExplicitValue(insert, pinned.column)
+		if err := g.schema.assignColumn(insert, pinned.column, pinned.values); err != nil {
 			return "", err
 		}
-		for _, value := range values {
+		for _, value := range pinned.values {
 			if value != nil {
-				g.stableValues[columnValue{g.schema.getOrigin(column), *value}] = true
+				g.stableValues[columnValue{g.schema.getOrigin(pinned.column), *value}] = true
 			}
 		}
-		pinned, g.hasPinnedKey = append(pinned, column), g.hasPinnedKey || column.hasSequence
-	}
-	if len(pinned) == 0 {
-		return entry.SQL, nil
+		g.hasPinnedKey = g.hasPinnedKey || pinned.column.hasSequence
 	}
 	return formatStatement(root)
 }
@@ -61,25 +84,29 @@ func (g *generatedValues) canPin(entry *Entry, insert *pg.InsertStmt) bool {
 
 // selectPinnedValues returns, for each row, the value of the result's column if it can be pinned, or nil.
 func (g *generatedValues) selectPinnedValues(entry *Entry, insert *pg.InsertStmt, column *columnDefinition, index int) []*string {
+	if g.schema.returnsOldValue(insert, index) {
+		return nil
+	}
+	canPinArbitrary := !column.isNamedByTrigger && g.schema.canPinProposedValue(entry, insert, column)
 	values := make([]*string, len(entry.Result.Rows))
 	for rowIndex, row := range entry.Result.Rows {
 		kind := g.schema.classifyExpression(g.schema.findSource(insert, column, rowIndex))
 		if row[index] != nil && (kind == expressionVolatile && containsKey(entry.ReservedKeys, column.Column, *row[index]) ||
-			kind == expressionArbitrary && !column.isNamedByTrigger && !isUsedOnConflict(insert, column) && !g.isGeneratedOnConflict(insert, column)) {
+			kind == expressionArbitrary && canPinArbitrary) {
 			values[rowIndex] = row[index]
 		}
 	}
-	if insert.SelectStmt != nil && listValuesRows(insert) == nil && slices.Contains(values, nil) {
+	if insertsQuery(insert) && slices.Contains(values, nil) {
 		return nil // A query has no DEFAULT for the other rows.
 	}
 	return values
 }
 
 // isGeneratedOnConflict reports whether DO UPDATE gives column a new generated value, which a pinned one would not replace.
-func (g *generatedValues) isGeneratedOnConflict(insert *pg.InsertStmt, column *columnDefinition) bool {
+func (s *Schema) isGeneratedOnConflict(insert *pg.InsertStmt, column *columnDefinition) bool {
 	return slices.ContainsFunc(insert.GetOnConflictClause().GetTargetList(), func(node *pg.Node) bool {
 		assignment := node.GetResTarget()
-		return assignment.Name == column.name && (assignment.Val.GetSetToDefault() != nil || g.schema.classifyExpression(assignment.Val) != expressionDeterministic)
+		return assignment.Name == column.name && (assignment.Val.GetSetToDefault() != nil || s.classifyExpression(assignment.Val) != expressionDeterministic)
 	})
 }
 
@@ -99,50 +126,45 @@ func isUsedOnConflict(insert *pg.InsertStmt, column *columnDefinition) (isUsed b
 
 // assignColumn makes insert give column one of values in each row. nil keeps the row's expression.
 func (s *Schema) assignColumn(insert *pg.InsertStmt, column *columnDefinition, values []*string) error {
-	if insert.SelectStmt == nil {
-		insert.SelectStmt = &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{ValuesLists: []*pg.Node{pg.MakeListNode(nil)}}}}
+	if !s.nameInsertedColumns(insert) {
+		return errors.New("its values do not match the columns of its table")
 	}
-	rows := listValuesRows(insert)
-	if len(insert.Cols) == 0 {
-		for _, implicit := range s.listInsertedColumns(insert)[:len(rows[0].GetList().Items)] {
-			insert.Cols = append(insert.Cols, pg.MakeResTargetNodeWithName(implicit.name, -1))
-		}
+	position := addInsertedColumn(insert, column)
+	if insertsQuery(insert) {
+		return s.appendToQuery(insert, column, values)
 	}
-	position := slices.IndexFunc(insert.Cols, func(target *pg.Node) bool { return target.GetResTarget().Name == column.name })
-	if position < 0 {
-		position, insert.Cols = len(insert.Cols), append(insert.Cols, pg.MakeResTargetNodeWithName(column.name, -1))
-	}
-	if rows == nil {
-		return appendToQuery(insert, column, values)
-	}
-	for index, row := range rows {
-		list := row.GetList()
-		if position == len(list.Items) {
-			list.Items = append(list.Items, &pg.Node{Node: &pg.Node_SetToDefault{SetToDefault: &pg.SetToDefault{}}})
-		}
+	for index, row := range listValuesRows(insert) {
 		if values[index] != nil {
-			list.Items[position] = pg.MakeAConstStrNode(*values[index], -1)
+			row.GetList().Items[position] = pg.MakeAConstStrNode(*values[index], -1)
 		}
 	}
 	return nil
 }
 
 // appendToQuery adds a column with values to the query of insert.
-func appendToQuery(insert *pg.InsertStmt, column *columnDefinition, values []*string) error {
+func (s *Schema) appendToQuery(insert *pg.InsertStmt, column *columnDefinition, values []*string) error {
 	if query := insert.SelectStmt.GetSelectStmt(); len(values) == 1 && len(query.TargetList) > 0 {
 		// A subquery would give the query's untyped literals the type text.
 		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(pg.MakeAConstStrNode(*values[0], -1), -1))
 		return nil
 	}
+	return s.numberQueryRows(insert, column, values)
+}
+
+// numberQueryRows is appendToQuery by the number of each row. A further row gets NULL.
+func (s *Schema) numberQueryRows(insert *pg.InsertStmt, column *columnDefinition, values []*string) error {
 	literals := make([]string, len(values))
 	for index, value := range values {
 		literals[index] = quoteValue(value)
 	}
-	wrapper, err := syntax.Parse(fmt.Sprintf("SELECT *, (ARRAY[%s])[row_number() OVER ()]::%s FROM (SELECT) source", strings.Join(literals, ", "), column.typeName))
-	if err == nil {
-		wrapper[0].Node.GetSelectStmt().FromClause[0].GetRangeSubselect().Subquery, insert.SelectStmt = insert.SelectStmt, wrapper[0].Node
+	expression := syntax.ParseExpression(fmt.Sprintf("(ARRAY[%s])[row_number() OVER ()]::%s", strings.Join(literals, ", "), column.typeName))
+	if expression == nil {
+		return fmt.Errorf("the values of column %s cannot be written as SQL", column.name)
 	}
-	return err
+	s.castLiterals(insert)
+	query := wrapInSubquery(insert)
+	query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(expression, -1))
+	return nil
 }
 
 // formatStatement returns root as SQL whose literals have no line breaks, as in the record.

@@ -2,31 +2,33 @@ package record
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-// readingCodeQuery returns Schema.readingRoutines and Schema.readingRelations.
+// readingCodeQuery returns Schema.readingRoutines, Schema.readingRelations and Schema.hasForeignTables.
 const readingCodeQuery = `
 	WITH routines AS (
 	  SELECT p.oid, proname::text FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
 	  WHERE pgland.is_user_schema(nspname) AND lanname NOT IN ('c', 'internal') AND prorettype <> 'trigger'::regtype)
-	SELECT ARRAY(SELECT proname FROM routines UNION SELECT oprname::text FROM pg_operator JOIN routines ON routines.oid = oprcode),
+	SELECT ARRAY(SELECT proname FROM routines UNION SELECT oprname::text FROM pg_operator JOIN routines ON routines.oid = oprcode
+	             UNION SELECT typname::text FROM pg_cast JOIN routines ON routines.oid = castfunc JOIN pg_type t ON t.oid = casttarget),
 	       ARRAY(SELECT relname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid IN (tgrelid, pg_partition_root(tgrelid))
 	             WHERE tgtype & 7 = 7 AND (lower(prosrc) LIKE ANY ('{%select%, %perform%, %execute%, %into%, %table%}')
-	               OR EXISTS (SELECT FROM routines WHERE strpos(lower(prosrc), lower(routines.proname)) > 0)))`
+	               OR EXISTS (SELECT FROM routines WHERE strpos(lower(prosrc), lower(routines.proname)) > 0))),
+	       EXISTS (SELECT FROM pg_foreign_table)`
 
 // returnsOnlyOwnValues reports whether insert, which is that of entry, has returned only what the client sent and what was generated.
 func (s *Schema) returnsOnlyOwnValues(insert *pg.InsertStmt, entry *Entry) bool {
 	if insert.OnConflictClause != nil || listValuesRows(insert) == nil || s.canReadData(insert) {
 		return false
 	}
-	table := s.findTable(insert.Relation)
-	if table == nil {
-		_, isTemporary := entry.TemporaryTables[insert.Relation.Relname]
-		return isTemporary && s.plainTables[insert.Relation.Relname]
+	table := s.findTarget(insert.Relation, entry)
+	if table == nil { // The definition of a temporary table or a view is unknown.
+		return entry.ScansNoTable && !s.hasForeignTables
 	}
 	result := entry.Result
 	columns := table.columns
@@ -40,17 +42,7 @@ func (s *Schema) returnsOnlyOwnValues(insert *pg.InsertStmt, entry *Entry) bool 
 	})
 }
 
-// addDefinition updates s.plainTables for a statement of the record.
-func (s *Schema) addDefinition(root *pg.Node) {
-	if creation := root.GetCreateStmt(); creation != nil {
-		copiesDefaults := slices.ContainsFunc(creation.TableElts, func(element *pg.Node) bool { return element.GetTableLikeClause() != nil })
-		s.plainTables[creation.Relation.Relname] = !copiesDefaults && !s.canReadData(root)
-	} else if root.GetAlterTableStmt() != nil || root.GetDoStmt() != nil {
-		clear(s.plainTables)
-	}
-}
-
-// canReadData reports whether root has a subquery, or a function or an operator of a user.
+// canReadData reports whether root has a subquery, a function, an operator or a cast of a user, or a built-in function that runs a query.
 func (s *Schema) canReadData(root any) bool {
 	return syntax.Contains(root, func(node any) bool {
 		var name string
@@ -58,7 +50,13 @@ func (s *Schema) canReadData(root any) bool {
 		case *pg.SubLink:
 			return true
 		case *pg.FuncCall:
-			_, name = syntax.SplitName(node.Funcname)
+			var schema string
+			schema, name = syntax.SplitName(node.Funcname)
+			if strings.HasPrefix(schema, "pg_temp") || strings.Contains(name, "_to_xml") || name == "ts_stat" || name == "ts_rewrite" {
+				return true
+			}
+		case *pg.TypeCast:
+			_, name = syntax.SplitName(node.TypeName.Names)
 		case *pg.A_Expr:
 			_, name = syntax.SplitName(node.Name)
 		}

@@ -26,12 +26,13 @@ type Schema struct {
 	skippingRelations []string
 	// ruleRelations names those with a rule on a write, which a WITH clause cannot contain.
 	ruleRelations []string
-	// readingRoutines names the users' functions and operators in SQL or a procedural language.
+	// readingRoutines names the users' functions and operators in SQL or a procedural language, and the types to which they cast.
 	readingRoutines []string
 	// readingRelations names the tables with a BEFORE INSERT trigger that can have a query or call such a function.
 	readingRelations []string
-	// plainTables is true for the tables that the record has created without a default that can read data.
-	plainTables map[string]bool
+	// hasForeignTables is true if a statement can read data without a scan that PostgreSQL counts.
+	hasForeignTables bool
+	storedCode       map[codeKey][]*storedCode
 }
 
 type tableDefinition struct {
@@ -43,23 +44,24 @@ type columnDefinition struct {
 	Column
 	table, name, typeName   string
 	isIdentity, hasSequence bool
+	isNotNull               bool
 	// isNamedByTrigger is true if the code of a BEFORE INSERT trigger contains the column's name.
 	isNamedByTrigger bool
-	defaultSQL       string
+	// isNamedByUpdateTrigger is the same for BEFORE UPDATE.
+	isNamedByUpdateTrigger bool
+	defaultSQL             string
 	// references is the column that a foreign key refers to, or the zero value.
 	references Column
 }
 
 // LoadSchema reads the columns of all user tables.
 func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) {
-	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}, plainTables: map[string]bool{}}
+	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}}
 	rows, _ := database.Query(ctx, `
-		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), a.attidentity <> '',
+		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), a.attnotnull, a.attidentity <> '',
 		       a.attidentity <> '' OR t.typcategory = 'N' AND EXISTS (
 		         SELECT FROM pg_depend JOIN pg_sequence ON seqrelid = refobjid WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid),
-		       EXISTS (
-		         SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-		         WHERE tgrelid = c.oid AND tgtype & 7 = 7 AND strpos(lower(prosrc || encode(tgargs, 'escape')), lower(a.attname)) > 0),
+		       named.trigger_types & 4 > 0, named.trigger_types & 16 > 0,
 		       coalesce(CASE WHEN a.attgenerated = '' THEN pg_get_expr(d.adbin, d.adrelid) END, t.typdefault, ''),
 		       coalesce(f.confrelid, 0), coalesce(f.target, 0)
 		FROM pg_class c
@@ -70,14 +72,17 @@ func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) 
 		LEFT JOIN LATERAL (
 		  SELECT confrelid, confkey[array_position(conkey, a.attnum)] AS target FROM pg_constraint
 		  WHERE conrelid = c.oid AND contype = 'f' AND conparentid = 0 AND a.attnum = ANY (conkey) ORDER BY oid LIMIT 1) f ON true
+		CROSS JOIN LATERAL (
+		  SELECT coalesce(bit_or(tgtype), 0) AS trigger_types FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+		  WHERE tgrelid = c.oid AND tgtype & 3 = 3 AND NOT starts_with(tgname, 'pgland_') AND strpos(lower(prosrc || encode(tgargs, 'escape')), lower(a.attname)) > 0) named
 		WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pgland.is_user_schema(n.nspname)
 		ORDER BY c.oid, a.attnum`)
 	var schemaName string
 	var row columnDefinition
 	var table *tableDefinition
 	_, err := pgx.ForEachRow(rows, []any{
-		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.isIdentity,
-		&row.hasSequence, &row.isNamedByTrigger, &row.defaultSQL, &row.references.TableOID, &row.references.Number,
+		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.isNotNull, &row.isIdentity,
+		&row.hasSequence, &row.isNamedByTrigger, &row.isNamedByUpdateTrigger, &row.defaultSQL, &row.references.TableOID, &row.references.Number,
 	}, func() error {
 		column := row
 		if table == nil || table.columns[0].TableOID != column.TableOID {
@@ -102,10 +107,11 @@ func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) 
 	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue, &schema.skippingRelations, &schema.ruleRelations}, func() error { return nil }); err != nil {
 		return nil, fmt.Errorf("read the volatile functions: %w", err)
 	}
-	if err := database.QueryRow(ctx, readingCodeQuery).Scan(&schema.readingRoutines, &schema.readingRelations); err != nil {
+	if err := database.QueryRow(ctx, readingCodeQuery).Scan(&schema.readingRoutines, &schema.readingRelations, &schema.hasForeignTables); err != nil {
 		return nil, fmt.Errorf("read the functions that can read tables: %w", err)
 	}
-	return schema, nil
+	schema.storedCode, err = loadStoredCode(ctx, database)
+	return schema, err
 }
 
 // insertsEveryRow reports whether no relation with this name can skip a row. That includes every view.
