@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -58,7 +59,14 @@ func TestRandomSessionsKeepTheRelationsOfGeneratedValues(t *testing.T) {
 			for range 2 + random.IntN(3) {
 				runRandomTransaction(t, random, connections[random.IntN(5)/4], templates)
 			}
-			draft := b.getDraft(model.DraftOptions{})
+			var options model.DraftOptions
+			draft := b.getDraft(options)
+			for _, problem := range draft.Problems {
+				if strings.Contains(problem.Cause, "was rolled back") { // No write of these sessions depends on a result.
+					options.Omit = append(options.Omit, problem.Statement)
+					draft = b.getDraft(options)
+				}
+			}
 			expected := readGeneratedState(t, b.URL)
 			_, err := f.api.DropBranch(t.Context(), b.Name)
 			require.NoError(t, err)
