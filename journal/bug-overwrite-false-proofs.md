@@ -16,6 +16,7 @@ The proofs reused the footprint's over-approximations, and assumed that every co
 - A name that is not resolved for certain proves no read.
 - A query reads its rows only if a known consumer uses all of them, or its one row. Later writes, loops and other parameters end the equality of two conditions.
 - A value follows from current data only through a list of node types, and through built-in functions. An aggregate has no exemption of its own.
+  Each element of an array, a row or a JSON object must follow from it: another tester replaced a field by `ROW(id, 500)`.
 - The blind writes of a cursor count for every later statement.
 - A trigger derives a column only if it is enabled in all partitions and assigns it unconditionally, or under `IF TG_OP = 'UPDATE'`.
 
@@ -30,4 +31,4 @@ to which the proposal adds constants. It is refused if a customer changed the to
 
 ## Test
 
-`TestOverwriteRuleRejectsFalseProofs` in internal/execution.
+`TestOverwriteRuleRejectsFalseProofs` and `TestOverwriteRuleCoversConstantFields` in internal/execution.

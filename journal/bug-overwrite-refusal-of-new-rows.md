@@ -21,11 +21,15 @@ by its value, and a column that every update computes from other columns is deri
 Another tester's loop over `pg_tables` had the guard in dynamic SQL whose table comes from a query. Such a text is now parsed with a placeholder for each quoted name.
 A column is exempt if all hidden SQL of the statement is of that kind, and each update assigns and reads it.
 
+The corpus showed the refusal for `SET tax = compute_tax(subtotal, region)`. A call now follows from current data if each result of the function does, given its arguments.
+
 The test also showed a miss after dynamic SQL had set the path. Dynamic SQL whose strings name `search_path` now counts as changing it.
 
 ## Failed attempts
 
 Treating every ambiguous name after hidden code as hidden would have refused relative updates beside a dynamic audit trigger.
+
+The first version for computed names still took that column from the rehearsal's trace, so only the landing recorded it. The property test found a refusal without any customer.
 
 ## Cost
 
@@ -35,4 +39,4 @@ A relative update after `SET search_path`, in a file that also has hidden writes
 
 ## Test
 
-`TestOverwriteRuleFollowsSearchPath`, `TestOverwriteRulePassesGuardedBackfills`, `TestOverwriteRuleProvesGuardsUnderComputedTableNames` and `TestOverwriteRulePassesCursorAndRowTypeGuards` in internal/execution.
+`TestOverwriteRuleFollowsSearchPath`, `TestOverwriteRulePassesGuardedBackfills`, `TestOverwriteRuleFollowsDataThroughFunctions`, `TestOverwriteRuleProvesGuardsUnderComputedTableNames` and `TestOverwriteRulePassesCursorAndRowTypeGuards` in internal/execution.

@@ -126,7 +126,10 @@ func listBlindColumns(program *Program, root *catalog.Table, statementIndex int)
 		readsOldValue := slices.ContainsFunc(writes, func(write BlindWrite) bool { return write.ReadsOldValue && slices.Contains(write.Columns, column.Name) })
 		isGuarded := slices.ContainsFunc(writes, func(write BlindWrite) bool { return slices.Contains(write.GuardedColumns, column.Name) })
 		for _, write := range writes {
-			if write.Table == "" && !isGuarded && (!readsOldValue || !write.HasLiteralValues) || slices.Contains(write.Columns, column.Name) {
+			if isGuarded && (write.Table == "" || write.IsTraced || write.ReadsOldValue) { // These describe the hidden writes.
+				continue
+			}
+			if write.Table == "" && (!readsOldValue || !write.HasLiteralValues) || slices.Contains(write.Columns, column.Name) {
 				merged.addWrite(write)
 			}
 		}

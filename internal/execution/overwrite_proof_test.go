@@ -181,6 +181,7 @@ func TestOverwriteRuleProvesGuardsUnderComputedTableNames(t *testing.T) {
 		formatLoop(`EXECUTE format('SELECT count(*) FROM %I', r.tablename); ` + backfill),
 		formatLoop(`EXECUTE format('UPDATE %I.coupons c SET amount = %L WHERE c.amount IS NULL', r.schemaname, 1)`),
 		formatLoop(`EXECUTE 'UPDATE ' || quote_ident(r.tablename) || ' SET amount = coalesce(amount, 0) + $1' USING 1`),
+		formatLoop(`EXECUTE format('UPDATE %I SET amount = coalesce(amount, 0) + $1', r.tablename) USING ` + selectAmount),
 	})
 	f.execute(t, `CREATE RULE reset_amount AS ON UPDATE TO coupons DO ALSO UPDATE events SET amount = 0`)
 	f.verifyCases([]overwriteCase{{formatLoop(backfill), insertCoupon + `; UPDATE events SET amount = 70`, "amount"}})
@@ -236,4 +237,46 @@ func TestOverwriteRuleTellsLogsFromTransfers(t *testing.T) {
 		 INSERT INTO corrections SELECT id, -balance FROM cleared`,
 		formatScalarBlock(selectBalance + `SELECT balance INTO c FROM accounts WHERE id = 2; UPDATE accounts SET balance = b + c WHERE id = 2; ` + clearBalance),
 	})
+}
+
+func TestOverwriteRuleCoversConstantFields(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE TYPE usage_quota AS (used int, maximum int);
+		CREATE TABLE profiles (id int PRIMARY KEY, settings jsonb, quota usage_quota, limits int[]); INSERT INTO profiles VALUES (1)`)
+	var refused, passed []string
+	for _, template := range []string{
+		`UPDATE profiles SET quota = ROW(id, {value})`,
+		`UPDATE profiles SET limits = ARRAY[id, {value}]`,
+		`UPDATE profiles SET settings = jsonb_build_object('id', id, 'limit', {value})`,
+		`UPDATE profiles SET settings = (SELECT jsonb_object_agg(e.id, {value}) FROM events e)`,
+	} {
+		refused, passed = append(refused, strings.ReplaceAll(template, "{value}", "500")), append(passed, strings.ReplaceAll(template, "{value}", "id * 2"))
+	}
+	f.verifySources(`UPDATE profiles SET settings = to_jsonb(random()), quota.used = random(1, 1e9::int), limits[1] = random(1, 1e9::int)`, "profiles.", refused, passed)
+}
+
+func TestOverwriteRuleFollowsDataThroughFunctions(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `
+		CREATE TABLE wallets (id serial PRIMARY KEY, balance int, points int);
+		CREATE FUNCTION compute_tax(net bigint, event_id int) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT net * amount FROM events WHERE id = event_id';
+		CREATE FUNCTION double_value(bigint) RETURNS bigint LANGUAGE sql AS 'SELECT $1 * 2';
+		CREATE FUNCTION negate_value(value bigint) RETURNS bigint RETURN -value;
+		CREATE FUNCTION sum_events() RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE total bigint; BEGIN SELECT sum(amount) INTO total FROM events; RETURN total; END $$;
+		CREATE FUNCTION limit_value(value bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN IF value < 105 THEN RETURN 105; END IF; RETURN value; END $$;
+		CREATE FUNCTION replace_value(value bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN value := 105; RETURN $1; END $$;
+		CREATE FUNCTION select_value(value bigint) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE c bigint := 105; BEGIN IF true THEN RETURN c; END IF; RETURN value * 2; END $$;
+		CREATE FUNCTION hide_value(value bigint) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE old bigint := 105; BEGIN IF true THEN RETURN old; END IF; RETURN value; END $$`)
+	formatUpdates := func(values ...string) (updates []string) {
+		for _, value := range values {
+			updates = append(updates, `UPDATE wallets SET balance = `+value)
+		}
+		return updates
+	}
+	refused := formatUpdates(`double_value(105)`, `limit_value(points)`, `replace_value(points)`, `hide_value(points)`, `select_value(points)`, `coalesce(compute_tax(points, 9), 105)`,
+		`CASE WHEN id > 0 THEN double_value(105) ELSE double_value(points) END`)
+	f.verifySources(`INSERT INTO wallets (balance, points) VALUES (7, 3)`, "wallets.balance",
+		append(refused, `UPDATE events SET amount = 105; UPDATE wallets SET balance = sum_events()`),
+		formatUpdates(`compute_tax(points, 1)`, `compute_tax(5, 1)`, `double_value(points)`, `negate_value(points) + 1`, `sum_events()`))
 }

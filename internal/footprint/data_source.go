@@ -37,8 +37,8 @@ var emptyPreservingFunctions = []string{"round", "abs", "ceil", "ceiling", "floo
 // combiningFunctions are the built-in functions whose result follows from each argument.
 // For any other, only the first argument counts: a later one can select among its constants.
 var combiningFunctions = []string{
-	"age", "concat", "concat_ws", "date_bin", "date_part", "date_trunc", "extract", "format", "json_build_array", "json_build_object",
-	"jsonb_build_array", "jsonb_build_object", "make_date", "make_interval", "timezone", "to_tsvector", "json_to_tsvector", "jsonb_to_tsvector",
+	"age", "concat", "concat_ws", "date_bin", "date_part", "date_trunc", "extract", "format",
+	"make_date", "make_interval", "timezone", "to_tsvector", "json_to_tsvector", "jsonb_to_tsvector",
 }
 
 // changingFunctions are the built-in functions, besides those of the clock and generatorFunctions, that return a new value.
@@ -106,9 +106,9 @@ func (a *analyzer) classifySource(node *pg.Node, env environment) dataSource {
 	case *pg.FuncCall:
 		return a.classifyCall(node, env)
 	case *pg.A_ArrayExpr:
-		return a.combineSources(node.Elements, false, env)
+		return a.classifyContainer(node.Elements, env)
 	case *pg.RowExpr:
-		return a.combineSources(node.Args, false, env)
+		return a.classifyContainer(node.Args, env)
 	case *pg.BoolExpr:
 		return a.classifyTest(node.Args, env)
 	case *pg.List: // The operands of IN or BETWEEN.
@@ -148,6 +148,23 @@ func (a *analyzer) combineSources(operands []*pg.Node, isStrict bool, env enviro
 		return strongest
 	}
 	return min(weakest, sourceDataOrEmpty)
+}
+
+// classifyContainer returns the source of an array, a row or a document. Each of elements is a value of its own, except in a trigger's stamp.
+func (a *analyzer) classifyContainer(elements []*pg.Node, env environment) dataSource {
+	weakest, strongest := a.classifySources(elements, env)
+	if env.isSessionCurrent {
+		return strongest.replaceNull()
+	}
+	return weakest.replaceNull()
+}
+
+// listObjectValues returns the arguments that are no keys.
+func listObjectValues(arguments []*pg.Node) (values []*pg.Node) {
+	for index := 1; index < len(arguments); index += 2 {
+		values = append(values, arguments[index])
+	}
+	return values
 }
 
 // classifyTest returns the source of a truth value. It describes operands also if they have no row.
@@ -198,13 +215,17 @@ func (a *analyzer) classifyCall(call *pg.FuncCall, env environment) dataSource {
 	switch {
 	case slices.Contains(generatorFunctions, name):
 		return sourceData
-	case !a.isBuiltinCall(call):
-		return sourceUnknown
+	case !a.isBuiltinCall(call): // The assignments of a trigger are classified without an analysis of their calls.
+		return min(a.callSources[call], getDataSource(!env.isSessionCurrent))
 	case isTimeNode(call) && len(call.Args) < 2 || slices.Contains(changingFunctions, name) || env.isSessionCurrent && name == "current_setting":
 		return sourceData
 	case len(call.Args) == 0 && !call.AggStar:
 		_, strongest := a.classifySources(call.Over.GetOrderClause(), env)
 		return strongest
+	case name == "json_build_array" || name == "jsonb_build_array":
+		return a.classifyContainer(call.Args, env)
+	case name == "json_build_object" || name == "jsonb_build_object":
+		return a.classifyContainer(listObjectValues(call.Args), env)
 	case a.isAggregateCall(call):
 		return a.classifyAggregate(call, name, env)
 	}
@@ -227,9 +248,12 @@ func (a *analyzer) classifyCall(call *pg.FuncCall, env environment) dataSource {
 
 func (a *analyzer) classifyAggregate(call *pg.FuncCall, name string, env environment) dataSource {
 	source := sourceUnknown
-	if !call.AggStar {
+	switch {
+	case strings.Contains(name, "_object_agg"):
+		source = a.classifyContainer(listObjectValues(call.Args), env)
+	case !call.AggStar:
 		source = a.classifySource(call.Args[0], env)
-	} else if !env.scope.output.hasUnknownWidth {
+	case !env.scope.output.hasUnknownWidth:
 		source = env.scope.output.getSource()
 	}
 	switch {

@@ -14,6 +14,7 @@ import (
 // markStoredColumns marks the columns of output, the result of env's statement, that can matter.
 func (a *analyzer) markStoredColumns(output *relation, env environment) {
 	fragment := env.location.Fragment
+	a.recordResultSource(output, env)
 	defer a.storeFoundReads(env)
 	if !a.storeVariableReads(fragment.ListTargets(), output, env) {
 		resultEnv := env // Any other result is discarded, printed or returned.

@@ -56,6 +56,9 @@ type valueFlow struct {
 	// functionSites has, by OID, the site of the latest call of a function, and siteResults describes what that returns.
 	functionSites map[uint32]*site
 	siteResults   map[*site]*column
+	resultSources map[*site]resultSource
+	// callSources has the source of each call of a user's function, by its latest analysis.
+	callSources map[*pg.FuncCall]dataSource
 	// storedConstants has those that the change writes. constantVersions counts their changes, by root OID.
 	storedConstants  map[tableColumn][]syntax.Literal
 	constantVersions map[uint32]int
@@ -67,7 +70,7 @@ func newValueFlow() valueFlow {
 	return valueFlow{
 		storedReads: map[tableColumn][]*storedRead{}, cursorReaders: map[cursorKey][]*access{}, functionSites: map[uint32]*site{},
 		siteResults: map[*site]*column{}, storedConstants: map[tableColumn][]syntax.Literal{}, constantVersions: map[uint32]int{},
-		selectedConstants: map[*site][]syntax.Literal{},
+		selectedConstants: map[*site][]syntax.Literal{}, resultSources: map[*site]resultSource{}, callSources: map[*pg.FuncCall]dataSource{},
 	}
 }
 

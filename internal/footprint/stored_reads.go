@@ -91,9 +91,14 @@ func newVariableValue(name, field string, env environment) storedValue {
 	value.mayBeReplaced = body.HasAlias || name == foundVariable || slices.ContainsFunc(slices.Concat(body.UntracedTargets, body.HiddenTargets), func(target string) bool {
 		return target == "" || slices.Contains(strings.Split(target, "."), name)
 	})
-	isNamed := func(variable syntax.Variable) bool { return variable.Name == name }
-	value.mayBeShadowed = slices.ContainsFunc(body.Variables[slices.IndexFunc(body.Variables, isNamed)+1:], isNamed)
+	value.mayBeShadowed = isShadowed(body, name)
 	return value
+}
+
+// isShadowed reports whether body declares name more than once.
+func isShadowed(body *syntax.Procedure, name string) bool {
+	isNamed := func(variable syntax.Variable) bool { return variable.Name == name }
+	return slices.ContainsFunc(body.Variables[slices.IndexFunc(body.Variables, isNamed)+1:], isNamed)
 }
 
 // cursorKey names a cursor of body, which is nil for one that the file declares.
@@ -250,9 +255,9 @@ func (a *analyzer) listArgumentReads(argument *pg.Node, env environment) []store
 	return []storedValue{{reads: reads}}
 }
 
-// addArgumentReads returns values, the result of describeArguments, with the stored reads of arguments, and whether there are any.
+// addArgumentReads returns values, the result of describeArguments, with the stored reads and the sources of arguments, and whether there are any.
 func (a *analyzer) addArgumentReads(values []*column, function *functionDefinition, arguments []*pg.Node, env environment) (_ []*column, hasReads bool) {
-	if a.boundCallCount >= maxBoundCalls || function.Volatility != "v" {
+	if a.boundCallCount >= maxBoundCalls {
 		return values, false
 	}
 	names, inputs := listInputArguments(function, arguments)
@@ -260,17 +265,25 @@ func (a *analyzer) addArgumentReads(values []*column, function *functionDefiniti
 		if index == len(values) {
 			values = append(values, &column{name: names[index]})
 		}
-		values[index].storedValues = a.listArgumentReads(argument, env)
-		hasReads = hasReads || values[index].storedValues != nil
+		if values[index].source = a.classifyArgument(argument, env); function.Volatility == "v" {
+			values[index].storedValues = a.listArgumentReads(argument, env)
+		}
+		hasReads = hasReads || values[index].storedValues != nil || values[index].isCurrent()
 	}
 	return values, hasReads
 }
 
-// storeParameterReads gives the variables of body the stored reads of env.parameters.
+// storeParameterReads gives the variables of body the stored reads and the sources of env.parameters.
 func storeParameterReads(body *syntax.Procedure, env environment) {
 	env.location.Body, env.location.Fragment = body, syntax.Fragment{}
 	for _, parameter := range env.parameters {
-		if variable := env.scope.variables[parameter.name]; variable != nil && parameter.storedValues != nil {
+		variable := env.scope.variables[parameter.name]
+		if body.HasHiddenAssignments || parameter.name != "" && (variable == nil || variable.assignmentCount != 1 || isShadowed(body, parameter.name)) {
+			parameter.source = sourceUnknown
+		} else if parameter.name != "" {
+			variable.source = parameter.source
+		}
+		if variable != nil && parameter.storedValues != nil {
 			value := newVariableValue(parameter.name, "", env)
 			value.reads = parameter.storedValues[0].reads
 			variable.storedValues = []storedValue{value}
