@@ -12,8 +12,12 @@ Failed attempt: testing this only when the file is written. A second tester migr
 
 Failed attempts to refuse less, which a third tester broke: taking a constant default for the initial value after a rewrite, although it can have been set later, and accepting a wider `numeric`, although `USING` can scale it.
 
-Not detected: `ALTER COLUMN ... USING` that keeps the type, and any conversion for rows that an earlier version stored. Neither leaves a trace that differs from a plain `UPDATE` or `VACUUM FULL`.
+A fourth tester changed a composite type, and reused a label inside an array of a domain. Types are now described at every depth. That tester also showed that a plainly widened `numeric` was refused.
 
-**Cost.** An undo of inserted rows is refused after a column was added with a volatile default, backfilled, or rewritten with its table. The check of the columns reads the catalog, so an undo cannot use `shadow`. Any change of a written table's columns needs a new file.
+`ALTER COLUMN ... USING` both changes the column's row in the catalog and rewrites the table, so stored rows have a version of each. The check `values_not_converted` fails if both have changed, also if the type has not. A new modifier is accepted if the table was not rewritten.
+
+Not detected: `USING` on a key that becomes another integer type, and any conversion for rows that an earlier version stored.
+
+**Cost.** An unrelated change of a column together with a rewrite, such as `SET NOT NULL` and `VACUUM FULL`, refuses an undo until its author deletes that query. An undo of inserted rows is refused after a column was added with a volatile default, backfilled, or rewritten with its table. The check of the columns reads the catalog, so an undo cannot use `shadow`. Any change of a written table's columns needs a new file.
 
 **Test.** `migrations_test.go` in `internal/undo`.

@@ -40,7 +40,7 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	for _, object := range proposal.Verdict.Result.Objects {
 		notes = append(notes, "The landing "+object.Describe()+". That is not reverted.")
 	}
-	schema, err := undo.LoadSchema(ctx, current.Pool)
+	schema, err := undo.LoadSchema(ctx, current.Pool, log.writes)
 	if err != nil {
 		return nil, err
 	}

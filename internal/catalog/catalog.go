@@ -17,7 +17,7 @@ import (
 )
 
 //go:embed load.sql
-var loadQuery string
+var loadTemplate string
 
 // Querier is a connection, a transaction or a pool.
 type Querier interface {

@@ -21,12 +21,13 @@ SELECT pgland.escape_text(json_build_object(
           'type_name', format_type(a.atttypid, a.atttypmod),
           'is_not_null', a.attnotnull AND a.attnum <> ALL (unvalidated.column_numbers),
           'is_generated', a.attgenerated <> '',
-          'enum_labels', (
-            SELECT jsonb_object_agg(enumlabel, e.oid::bigint)::text FROM pg_type t JOIN pg_enum e ON enumtypid IN (t.oid, t.typelem, t.typbasetype) WHERE t.oid = a.atttypid),
+          'type_members', {type_members},
           'is_virtual', a.attgenerated = 'v',
           'is_deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true)
         ) ORDER BY a.attnum)
         FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped) AS columns,
+      ARRAY(SELECT {column_version} FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum) AS column_versions,
+      c.relfilenode::bigint AS file_node,
       pgland.describe_base_columns(c.oid, unvalidated_types.oids, unvalidated_types.base_oids) AS base_columns,
       (SELECT pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1])
         FROM pg_index i

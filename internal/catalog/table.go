@@ -40,6 +40,10 @@ type Table struct {
 	ChildOIDs []uint32 `json:"child_oids"`
 	// Columns is in the order of the row type, without dropped columns.
 	Columns []Column `json:"columns"`
+	// ColumnVersions has a value for each of Columns that ALTER COLUMN ... TYPE changes, as some other commands do.
+	ColumnVersions []string `json:"column_versions"`
+	// FileNode changes when the table is rewritten. VACUUM FULL does so without a new schema version.
+	FileNode uint32 `json:"file_node"`
 	// BaseColumns is nil unless a column has a domain with a NOT VALID constraint.
 	BaseColumns *BaseColumns `json:"base_columns,omitempty"`
 	// Key names the columns of the primary key, else of a unique index on NOT
@@ -83,8 +87,8 @@ type Column struct {
 	IsNotNull bool   `json:"is_not_null"`
 	// IsGenerated is true for stored and virtual generated columns.
 	IsGenerated bool `json:"is_generated"`
-	// EnumLabels is a JSON object with the OID of each label, for an enum, or an array or a domain of one.
-	EnumLabels string `json:"enum_labels,omitempty"`
+	// TypeMembers is a JSON object with the OID of each enum label, and the attributes of each composite type, at any depth of the type.
+	TypeMembers string `json:"type_members,omitempty"`
 	// IsVirtual is true for a virtual generated column, which is NULL in a captured row.
 	IsVirtual bool `json:"is_virtual"`
 	// IsDeterministic is false under a collation in which different byte

@@ -56,10 +56,11 @@ func encryptWrites(cipher *vault.Cipher, writes []rowlog.Write, rehearsed rowlog
 
 // DescribeLoggedTable returns the description of the stored records of leaf, whose root table is root.
 func DescribeLoggedTable(root, leaf *catalog.Table, isReadable bool) *rowlog.Table {
-	table := &rowlog.Table{Name: root.QualifiedName, Columns: leaf.ListColumnNames(), Key: root.Key, IsReadable: isReadable, OID: root.OID}
+	table := &rowlog.Table{Name: root.QualifiedName, Columns: leaf.ListColumnNames(), Key: root.Key, IsReadable: isReadable, OID: root.OID, FileNode: leaf.FileNode}
 	for _, column := range leaf.Columns {
 		table.ColumnNumbers = append(table.ColumnNumbers, root.Columns[root.FindColumn(column.Name)].Number)
-		table.ColumnTypes = append(table.ColumnTypes, rowlog.DescribeType(column.TypeOID, column.TypeName, column.EnumLabels))
+		table.ColumnTypes = append(table.ColumnTypes, rowlog.DescribeType(column.TypeOID, column.TypeName, column.TypeMembers))
+		table.ColumnVersions = append(table.ColumnVersions, root.ColumnVersions[root.FindColumn(column.Name)])
 		if column.IsVirtual {
 			table.VirtualColumns = append(table.VirtualColumns, column.Name)
 		}

@@ -33,6 +33,10 @@ type Table struct {
 	VirtualColumns []string `json:",omitempty"`
 	// ColumnTypes has the type of each of Columns. Earlier versions did not store it.
 	ColumnTypes []Type `json:",omitempty"`
+	// FileNode is that of the leaf, and ColumnVersions has those of the root table for each of Columns. A conversion
+	// of a column's values changes both. Earlier versions stored neither.
+	FileNode       uint32   `json:",omitempty"`
+	ColumnVersions []string `json:",omitempty"`
 }
 
 // Type identifies the type of a column, whatever the search path is.
@@ -40,15 +44,15 @@ type Type struct {
 	OID uint32
 	// Modifier is, for example, "10,2" for numeric(10,2).
 	Modifier string `json:",omitempty"`
-	// EnumLabels is that of a catalog.Column.
-	EnumLabels string `json:",omitempty"`
+	// Members is TypeMembers of a catalog.Column.
+	Members string `json:",omitempty"`
 }
 
-// DescribeType takes the OID of a type, its name from format_type, and its labels.
-func DescribeType(oid uint32, name, enumLabels string) Type {
+// DescribeType takes the OID of a type, its name from format_type, and its members.
+func DescribeType(oid uint32, name, members string) Type {
 	_, modifier, _ := strings.Cut(name, "(")
 	modifier, _, _ = strings.Cut(modifier, ")")
-	return Type{OID: oid, Modifier: modifier, EnumLabels: enumLabels}
+	return Type{OID: oid, Modifier: modifier, Members: members}
 }
 
 // Write is one insert, update or delete.

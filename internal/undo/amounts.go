@@ -13,47 +13,74 @@ import (
 	"github.com/pgland/pgland/internal/rowlog"
 )
 
-// classifyLogColumn returns the kind of the values that the triggers of sources append to column of log.
-func (s *Schema) classifyLogColumn(log *table, column string, sources []*table) (kind valueKind) {
-	for _, source := range sources {
-		// Hidden SQL is taken to compute amounts unless log can hold whole rows of source.
-		isHistory := log.hasDocumentColumn || log.hasColumnsOf(source)
-		for _, current := range source.triggers {
-			writes := s.getFunctionWrites(current.FunctionOID)
-			triggerKind, _ := writes.flow.classifyColumn(log, column)
-			kind = max(kind, triggerKind)
-			if writes.hasHiddenSQL && !current.hasType(triggerBeforeRow) && !isHistory && !s.receivesAppends(log, sources) {
-				return kindComputed
-			}
-		}
-	}
-	return kind
-}
-
-// setAmountColumns sets log.amountColumns and log.accountColumns. tables has the written tables that are no logs.
-func (s *Schema) setAmountColumns(log *table, tables, logs []*table) {
+// setAmountColumns assigns each column of log its role in the check. tables has the written tables that are no logs.
+func (s *Schema) setAmountColumns(log *table, tables, logs []*table, writesByTable map[*table][]rowlog.Write) error {
 	sources := slices.Concat(tables, logs)
+	evidence, err := collectEvidence(log, tables, writesByTable)
+	if err != nil {
+		return err
+	}
 	log.hasOnlyDifferences = true
 	for _, column := range log.storedColumns {
-		isAccount := slices.ContainsFunc(log.foreignKeys, func(key *foreignKey) bool {
+		kind := kindCopied
+		for _, source := range sources {
+			kind = max(kind, s.classifyLogColumn(log, column, source, writesByTable[source]))
+			if s.hasHiddenAppends(source, log, sources) && (!log.hasColumnsOf(source) && (!log.hasDocumentColumn || evidence.hasChangedNumber[column])) {
+				kind = kindComputed
+			}
+		}
+		isNumber := slices.Contains(log.numericColumns, column) && !log.isConstrained(column)
+		isReference := slices.ContainsFunc(log.foreignKeys, func(key *foreignKey) bool {
 			return slices.Contains(key.Columns, column) && !slices.Contains(logs, key.parent)
-		}) || slices.ContainsFunc(tables, func(source *table) bool { return s.copiesKey(source, log, column) })
-		switch kind := s.classifyLogColumn(log, column, sources); {
-		case isAccount && kind == kindCopied:
-			log.accountColumns = append(log.accountColumns, column)
-		case kind >= kindDifference && slices.Contains(log.numericColumns, column) && !log.isConstrained(column):
+		})
+		switch {
+		case isNumber && kind >= kindDifference:
 			log.hasOnlyDifferences = log.hasOnlyDifferences && kind == kindDifference
 			log.amountColumns = append(log.amountColumns, column)
+			continue
+		case isReference && kind == kindCopied:
+			log.accountColumns = append(log.accountColumns, column)
+		case evidence.hasSeveralEntries || evidence.hasStableValue[column]:
+			log.candidateColumns = append(log.candidateColumns, column)
+		}
+		if isNumber {
+			log.recordedColumns = append(log.recordedColumns, column)
 		}
 	}
+	return nil
 }
 
-// copiesKey reports whether a trigger of source appends a key column of its row to column of log, as for a foreign key.
-func (s *Schema) copiesKey(source, log *table, column string) bool {
-	return slices.ContainsFunc(source.triggers, func(current trigger) bool {
-		_, fields := s.getFunctionWrites(current.FunctionOID).flow.classifyColumn(log, column)
-		return len(fields) == 1 && slices.ContainsFunc(source.Key, func(key string) bool { return fields[key] })
+// hasHiddenAppends reports whether only SQL that is not visible in a trigger of source can have appended to log.
+func (s *Schema) hasHiddenAppends(source, log *table, sources []*table) bool {
+	return !s.receivesAppends(log, sources) && slices.ContainsFunc(source.triggers, func(current trigger) bool {
+		return s.getFunctionWrites(current.FunctionOID).hasHiddenSQL && !current.hasType(triggerBeforeRow)
 	})
+}
+
+// classifyLogColumn returns the kind of the values that the triggers of source append to column of log, for writes and their inverses.
+func (s *Schema) classifyLogColumn(log *table, column string, source *table, writes []rowlog.Write) valueKind {
+	classifyEvent := func(event int) (origin valueOrigin) {
+		for _, current := range source.triggers {
+			if current.hasType(event) {
+				s.getEventWrites(current, event).flow.classifyColumn(log, column, current.buildInvocation(event), &origin)
+			}
+		}
+		return origin
+	}
+	inserted, updated, deleted := classifyEvent(triggerInsert), classifyEvent(triggerUpdate), classifyEvent(triggerDelete)
+	kind := max(inserted.kind, updated.kind, deleted.kind)
+	if !slices.ContainsFunc(writes, func(write rowlog.Write) bool { return write.Before == nil || write.After == nil }) {
+		return kind
+	}
+	// A copy is an opening or a closing amount, unless the inverse write copies too, or an update appends one version of the row.
+	isVersion := updated.rowCount == 1 && updated.isOnlyStored()
+	hasUnmatchedCopy := (inserted.isStored || deleted.isStored) && !isVersion && (!inserted.isOnlyStored() || !deleted.isOnlyStored())
+	literals := mergeColumns(inserted.literals, deleted.literals)
+	hasUnmatchedLiteral := log.lacksInverseEntries && literals != nil && !isVersion && !slices.Equal(literals, updated.literals)
+	if hasUnmatchedCopy || hasUnmatchedLiteral {
+		return kindComputed
+	}
+	return kind
 }
 
 // buildAmountQuery finds the accounts of log whose amounts do not cancel. writes are those of the landing to log.
@@ -73,16 +100,26 @@ func (f *fileWriter) buildAmountQuery(log *table, writes []rowlog.Write) (string
 		}
 		entries[index] = &change{landed: rows.After}
 	}
-	columns := slices.Concat(log.accountColumns, log.amountColumns)
-	key := joinNonEmpty(", ', ', ", log.formatColumns(log.accountColumns, ", ', ', ", "{label}, t.{column}"),
-		log.formatColumns(log.amountColumns, ", ', ', ", "'sum of ', {label}, sum(t.{column})"))
-	grouping := ""
-	if len(log.accountColumns) > 0 {
-		grouping = "GROUP BY " + log.formatColumns(log.accountColumns, ", ", "t.{column}") + " "
+	columns := slices.Concat(log.accountColumns, log.candidateColumns, log.amountColumns)
+	landedRows := f.writeDataTable(log, log.listDataColumns(prefixLanded, columns), entries)
+	undoRows := log.formatImages(proposal.NewImageSchema)
+	// A candidate is NULL in every row unless both sides have the same values.
+	candidateFormat := fmt.Sprintf("CASE WHEN ARRAY(SELECT DISTINCT t.{column}::text FROM %s t ORDER BY 1) = ARRAY(SELECT DISTINCT {new}::text FROM %s u ORDER BY 1) "+
+		"THEN t.{column}::text END AS {column}", undoRows, landedRows)
+	groupColumns := slices.Concat(log.accountColumns, log.candidateColumns)
+	key := joinNonEmpty(", ", log.formatColumns(groupColumns, ", ", "{label} || t.{column}::text"), log.formatColumns(log.amountColumns, ", ", "'sum of ' || {label} || sum(t.{column})::text"))
+	selectList := joinNonEmpty(",\n    ", log.formatColumns(slices.Concat(log.accountColumns, log.amountColumns), ", ", "t.{column}"),
+		log.formatColumns(log.candidateColumns, ",\n    ", candidateFormat))
+	return fmt.Sprintf("SELECT %s AS \"table\", concat_ws(', ', %s) AS \"key\" FROM (\n  SELECT %s\n  FROM (SELECT %s FROM %s t UNION ALL SELECT * FROM %s) t) t\n%sHAVING %s",
+		syntax.QuoteLiteral(log.QualifiedName), key, selectList, log.formatColumns(columns, ", ", "t.{column}"), undoRows, landedRows,
+		log.formatGrouping(groupColumns), log.formatImbalance()), nil
+}
+
+func (t *table) formatGrouping(columns []string) string {
+	if len(columns) == 0 {
+		return ""
 	}
-	return fmt.Sprintf("SELECT %s AS \"table\", concat(%s) AS \"key\" FROM (\n  SELECT %s FROM %s t\n  UNION ALL SELECT * FROM %s) t\n%sHAVING %s",
-		syntax.QuoteLiteral(log.QualifiedName), key, log.formatColumns(columns, ", ", "t.{column}"), log.formatImages(proposal.NewImageSchema),
-		f.writeDataTable(log, log.listDataColumns(prefixLanded, columns), entries), grouping, log.formatImbalance()), nil
+	return "GROUP BY " + t.formatColumns(columns, ", ", "t.{column}") + " "
 }
 
 // formatImbalance returns the condition that the amounts of a group do not cancel. Two columns of which no row uses both are debit and credit.

@@ -23,6 +23,7 @@ func buildAmountCase(events, body, change, expected string) undoCase {
 const (
 	// transferChange moves 10 from one account to the other, so the landing and its undo append equal sets of values.
 	transferChange = `UPDATE accounts SET balance = 10 - balance`
+	insertChange   = transferChange + `; INSERT INTO accounts VALUES (3, 1, 50)`
 	creditValue    = `greatest(NEW.balance - OLD.balance, 0)`
 	appendDelta    = `INSERT INTO ledger VALUES (coalesce(NEW.owner_id, OLD.owner_id), coalesce(NEW.balance, 0) - coalesce(OLD.balance, 0))`
 )
@@ -52,8 +53,22 @@ func TestUndoIsRefusedIfComputedAmountsDoNotCancel(t *testing.T) {
 	opening := buildAmountCase("INSERT OR UPDATE", `IF TG_OP = 'INSERT' THEN INSERT INTO ledger VALUES (1, NEW.balance); ELSE INSERT INTO ledger VALUES (1, 0); END IF`,
 		transferChange+`; INSERT INTO accounts VALUES (3, 1, 50)`, "")
 	opening.schema += `; ALTER TABLE ledger ADD details jsonb`
-	opening.expected = "nothing_else_changed"
 	cases["an opening entry without an inverse"] = opening
+	for name, test := range map[string]struct{ events, body, change string }{
+		"an opening entry with a row snapshot": {"INSERT OR UPDATE", `IF TG_OP = 'INSERT' THEN INSERT INTO ledger VALUES (1, NEW.balance, to_jsonb(NEW));
+			ELSE INSERT INTO ledger VALUES (1, 0); END IF`, insertChange},
+		"an opening entry from CASE":   {"INSERT OR UPDATE", `INSERT INTO ledger VALUES (1, CASE TG_OP WHEN 'INSERT' THEN NEW.balance END)`, insertChange},
+		"a literal opening entry":      {"INSERT OR UPDATE", `INSERT INTO ledger VALUES (1, CASE WHEN TG_OP = 'INSERT' THEN 10 ELSE 0 END)`, insertChange},
+		"an inverse without an amount": {allEvents, `INSERT INTO ledger VALUES (1, CASE WHEN TG_OP = 'INSERT' THEN NEW.balance ELSE 0 END)`, insertChange},
+		"a key in a record variable": {"UPDATE", `DECLARE account accounts := coalesce(NEW, OLD); BEGIN INSERT INTO ledger VALUES (account.id, NEW.balance - 5); END`,
+			`UPDATE accounts SET balance = CASE id WHEN 1 THEN 1 ELSE 9 END`},
+		"double entries with literal accounts": {"UPDATE", `INSERT INTO ledger VALUES (77, ` + creditValue + `), (88, -` + creditValue + `)`, transferChange},
+		"dynamic SQL beside a row snapshot":    {"UPDATE", `EXECUTE format('INSERT INTO %I VALUES (1, $1, $2)', 'ledger') USING ` + creditValue + `, to_jsonb(NEW)`, transferChange},
+	} {
+		next := buildAmountCase(test.events, test.body, test.change, "")
+		next.schema += `; ALTER TABLE ledger ADD details jsonb, DROP CONSTRAINT ledger_owner_id_fkey`
+		cases[name] = next
+	}
 	runUndoCases(t, cases)
 }
 
@@ -83,6 +98,22 @@ func TestUndoKeepsRecordedValuesAndAmountsThatCancel(t *testing.T) {
 	sides.schema += `; ALTER TABLE ledger ADD debit int`
 	cases["columns for debit and credit"] = sides
 	cases["an audit trigger whose body is not visible"] = audit
+	for name, test := range map[string]struct{ events, body, change, expected string }{
+		"a row snapshot in a variable": {"UPDATE OR DELETE", `DECLARE old_row jsonb := to_jsonb(OLD); BEGIN IF TG_OP = 'DELETE' THEN
+			INSERT INTO ledger VALUES (1, OLD.id, old_row, 'deleted'); ELSE INSERT INTO ledger VALUES (1, OLD.id, old_row, 'updated'); END IF; END`,
+			transferChange + `; DELETE FROM accounts WHERE id = 1`, "8 40"},
+		"a JSON object": {"INSERT OR UPDATE", `IF TG_OP = 'INSERT' THEN INSERT INTO ledger (details, kind) VALUES (jsonb_build_object('id', NEW.id), 'created');
+			ELSE INSERT INTO ledger (details) VALUES (jsonb_build_object('balance', NEW.balance)); END IF`, insertChange, "10 50"},
+		"a direction beside a difference": {"UPDATE", `INSERT INTO ledger VALUES (NEW.id, NEW.balance - OLD.balance, to_jsonb(NEW),
+			CASE WHEN NEW.balance > OLD.balance THEN 'credit' ELSE 'debit' END)`, transferChange, "8 40"},
+		"double entries": {"UPDATE", `INSERT INTO ledger (amount, kind) VALUES (NEW.balance - OLD.balance, 'cash'), (OLD.balance - NEW.balance, 'revenue')`, transferChange, "16 80"},
+		"a difference beside the operation": {allEvents, `INSERT INTO ledger (amount, kind) VALUES (coalesce(NEW.balance, 0) - coalesce(OLD.balance, 0), TG_OP)`,
+			insertChange + `; DELETE FROM accounts WHERE id = 1`, "14 70"},
+	} {
+		next := buildAmountCase(test.events, test.body, test.change, test.expected)
+		next.schema += `; ALTER TABLE ledger ADD details jsonb, ADD kind text`
+		cases[name] = next
+	}
 	runUndoCases(t, cases)
 }
 

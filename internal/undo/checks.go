@@ -14,17 +14,19 @@ import (
 // ending holds the SQL that follows the steps.
 type ending struct {
 	// corrections are the statements that revert what the undo's own triggers did to restored values.
-	corrections      []string
-	columnQueries    []string
-	valueQueries     []string
-	referenceQueries []string
-	resultQueries    []string
-	outcomeQueries   []string
-	amountQueries    []string
+	corrections       []string
+	columnQueries     []string
+	conversionQueries []string
+	valueQueries      []string
+	referenceQueries  []string
+	resultQueries     []string
+	outcomeQueries    []string
+	amountQueries     []string
 }
 
 func (e ending) String() string {
-	return strings.Join(e.corrections, "") + formatCheck("columns_unchanged", e.columnQueries) + formatCheck("unchanged_since_landing", e.valueQueries) +
+	return strings.Join(e.corrections, "") + formatCheck("columns_unchanged", e.columnQueries) +
+		formatCheck("values_not_converted", e.conversionQueries) + formatCheck("unchanged_since_landing", e.valueQueries) +
 		formatCheck("unreferenced_since_landing", e.referenceQueries) + formatCheck("restored_despite_triggers", e.resultQueries) +
 		formatCheck("nothing_else_changed", e.outcomeQueries) + formatCheck("ledger_amounts_cancel", e.amountQueries)
 }
@@ -48,6 +50,7 @@ func (f *fileWriter) buildEnding(schema *Schema, tables []*table, changes []*cha
 	for _, t := range tables {
 		own := changesByTable[t]
 		e.columnQueries = append(e.columnQueries, t.formatSignatureQuery())
+		e.conversionQueries = append(e.conversionQueries, t.formatConversionQuery(own))
 		landed := f.writeValueSet(t, landedImage, filterChanges(own, func(c *change) bool { return c.landed != nil }))
 		e.valueQueries = append(e.valueQueries, landed.formatQuery(), f.buildAbsenceQuery(t, own), f.buildAddedColumnQuery(t, own))
 		if slices.ContainsFunc(own, func(c *change) bool { return c.isExposedToTriggers(tablesWithTriggers) }) {

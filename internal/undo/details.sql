@@ -1,4 +1,5 @@
 -- What an undo needs beyond the catalog package. Each oid is that of a table or a partition.
+-- pg_get_triggerdef locks its table and fails if that is dropped, so it is called only for the written tables, which $1 lists.
 SELECT pgland.escape_text(json_build_object(
   'indexes', (
     SELECT json_agg(json_build_object('oid', indrelid::bigint, 'is_plain', indexprs IS NULL AND indpred IS NULL AND NOT indisexclusion, 'columns', ARRAY(
@@ -21,7 +22,7 @@ SELECT pgland.escape_text(json_build_object(
   'view_names', ARRAY(SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v' AND pgland.is_user_schema(nspname)),
   'triggers', (
     SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'type', tgtype, 'is_deferrable', tgdeferrable, 'function_oid', tgfoid::bigint,
-      'conditional_definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END, 'old_table', tgoldtable, 'new_table', tgnewtable,
+      'conditional_definition', CASE WHEN tgqual IS NOT NULL AND tgrelid = ANY ($1::oid[]) THEN pg_get_triggerdef(oid) END, 'old_table', tgoldtable, 'new_table', tgnewtable,
       'arguments', string_to_array(encode(tgargs, 'escape'), '\000')))
     FROM pg_trigger WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, 'pgland_')),
   'functions', (
@@ -34,8 +35,8 @@ SELECT pgland.escape_text(json_build_object(
     SELECT json_object_agg(attrelid, columns) FROM (
       SELECT attrelid, json_object_agg(attname, quote_literal(array_to_string(attmissingval, ''))) AS columns FROM pg_attribute WHERE atthasmissing GROUP BY attrelid) tables),
   'column_signatures', (
-    SELECT json_object_agg(oid, (SELECT {signature} FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0))
-    FROM pg_class c WHERE relkind IN ('r', 'p') AND NOT relispartition),
+    SELECT json_object_agg(oid, (SELECT {signature} FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0))
+    FROM pg_class c WHERE oid = ANY ($1::oid[])),
   'exact_settings', ARRAY(
     SELECT name || ' = ' || exact_values[1] FROM (VALUES ('array_nulls', '{on,true}'::text[]), ('extra_float_digits', '{1,2,3}')) exact (name, exact_values)
     WHERE current_setting(name) <> ALL (exact_values) OR EXISTS (

@@ -85,7 +85,7 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 }
 
 func (f *fixture) buildUndo(t require.TestingT, writes []rowlog.Write) (model.Undo, error) {
-	schema, err := undo.LoadSchema(f.t.Context(), f.service)
+	schema, err := undo.LoadSchema(f.t.Context(), f.service, writes)
 	require.NoError(t, err)
 	return undo.Build(schema, undo.Landing{ID: "landed", Title: "A mistake", Writes: writes})
 }

@@ -2,10 +2,8 @@ package undo
 
 import (
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -31,7 +29,6 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 			continue
 		}
 		visibleEvents, hiddenEvents, directedEvents := s.getAppendingEvents(source, target)
-		isHistory := s.isHistory(source, target) && directedEvents&triggerUpdate == 0
 		for _, write := range writes {
 			events := triggerInsert | triggerDelete
 			if write.Before != nil && write.After != nil {
@@ -39,7 +36,7 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 			}
 			isSymmetric := (visibleEvents|hiddenEvents)&events == events
 			lacksInverse := !isSymmetric && visibleEvents&events != 0
-			if directedEvents&events != 0 || lacksInverse && !isHistory {
+			if directedEvents&events != 0 || lacksInverse && directedEvents&triggerUpdate != 0 {
 				return false
 			}
 			target.lacksInverseEntries = target.lacksInverseEntries || lacksInverse
@@ -47,40 +44,6 @@ func (s *Schema) isLog(target *table, writesByTable map[*table][]rowlog.Write) b
 		}
 	}
 	return appendsAgain && !s.referencesInsertedRow(target, writesByTable)
-}
-
-// isHistory reports whether each write of source appends at most one version of its row to target: with the statement that
-// an update has, or with the whole row. The inverse of an insert or a delete then needs no row.
-func (s *Schema) isHistory(source, target *table) bool {
-	updateRows := s.listAppendedRows(source, target, triggerUpdate)
-	return len(updateRows) == 1 && !slices.ContainsFunc([]int{triggerInsert, triggerDelete}, func(event int) bool {
-		rows := s.listAppendedRows(source, target, event)
-		if len(rows) != 1 {
-			return len(rows) > 1
-		}
-		isSameStatement := slices.EqualFunc(rows[0], updateRows[0], func(a, b *pg.Node) bool { return proto.Equal(a, b) })
-		return !isSameStatement && !target.hasColumnsOf(source) && !syntax.Contains(rows[0], isWholeRow)
-	})
-}
-
-func isWholeRow(node any) bool {
-	reference, _ := node.(*pg.ColumnRef)
-	return slices.Contains([]string{"old", "new", "old.*", "new.*"}, strings.Join(syntax.GetNames(reference.GetFields()), "."))
-}
-
-// listAppendedRows returns the expressions of each row that the triggers of source insert into target for event.
-func (s *Schema) listAppendedRows(source, target *table, event int) (rows [][]*pg.Node) {
-	for _, current := range source.triggers {
-		if !current.hasType(event) {
-			continue
-		}
-		for _, insert := range s.getEventWrites(current, event).flow.inserts {
-			if insert.Relation.Relname == target.Name && insert.SelectStmt != nil {
-				rows = append(rows, listRows(insert.SelectStmt.GetSelectStmt())...)
-			}
-		}
-	}
-	return rows
 }
 
 func (t *table) hasColumnsOf(source *table) bool {

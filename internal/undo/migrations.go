@@ -11,16 +11,16 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
 
-// signatureSQL aggregates the rows of pg_attribute into a hash of the columns' names, types and enum labels.
-const signatureSQL = `encode(sha256(convert_to(string_agg(concat_ws(':', attnum, attname, atttypid, atttypmod, (
-  SELECT string_agg(e.oid || '=' || enumlabel, ',' ORDER BY e.oid) FROM pg_catalog.pg_type t
-  JOIN pg_catalog.pg_enum e ON enumtypid IN (t.oid, t.typelem, t.typbasetype) WHERE t.oid = atttypid)), ' ' ORDER BY attnum), getdatabaseencoding())), 'hex')`
+// signatureSQL aggregates the rows a of pg_attribute into a hash of the columns' names and types.
+const signatureSQL = `encode(sha256(convert_to(string_agg(concat_ws(':', attnum, attname, atttypid, atttypmod, ` + catalog.TypeMembersSQL + `),
+  ' ' ORDER BY attnum), getdatabaseencoding())), 'hex')`
 
 var (
 	stringTypeOIDs  = []uint32{pgtype.TextOID, pgtype.VarcharOID}
@@ -28,38 +28,75 @@ var (
 )
 
 // listConvertedColumns returns the columns whose stored values can have another meaning in their present type.
-func (t *table) listConvertedColumns(stored *rowlog.Table) (columns []string) {
+func (s *Schema) listConvertedColumns(t *table) (columns []string) {
+	stored := t.storedLeaves[0]
+	// PostgreSQL changes a modifier without a rewrite only if it keeps each value.
+	isRewritten := slices.ContainsFunc(t.storedLeaves, func(storedLeaf *rowlog.Table) bool {
+		return !slices.ContainsFunc(s.catalog.ListLeaves(t.OID), func(leaf *catalog.Table) bool { return leaf.FileNode == storedLeaf.FileNode })
+	})
 	for index, storedType := range stored.ColumnTypes {
 		column := t.Columns[t.FindColumn(stored.Columns[index])]
-		areBothIn := func(oids []uint32) bool {
-			return slices.Contains(oids, storedType.OID) && slices.Contains(oids, column.TypeOID)
-		}
-		isWidenedKey := areBothIn(integerTypeOIDs) && t.isConstrained(column.Name)
-		if !keepsMeaning(storedType, rowlog.DescribeType(column.TypeOID, column.TypeName, column.EnumLabels)) && !areBothIn(stringTypeOIDs) && !isWidenedKey {
+		current := rowlog.DescribeType(column.TypeOID, column.TypeName, column.TypeMembers)
+		isString := slices.Contains(stringTypeOIDs, storedType.OID) && slices.Contains(stringTypeOIDs, current.OID)
+		isSameType := storedType.OID == current.OID && (storedType.Modifier == current.Modifier || !isRewritten) && keepsMembers(storedType, current)
+		if !isSameType && !isString && !t.isWidenedKey(stored, index) {
 			columns = append(columns, column.Name)
 		}
 	}
 	return columns
 }
 
-// keepsMeaning reports whether current is stored, apart from enum labels that were added or that no longer exist.
-func keepsMeaning(stored, current rowlog.Type) bool {
-	var storedLabels, currentLabels map[string]uint32
-	_ = json.Unmarshal([]byte(stored.EnumLabels), &storedLabels) // Other types have none.
-	_ = json.Unmarshal([]byte(current.EnumLabels), &currentLabels)
-	for label, oid := range storedLabels {
-		if cmp.Or(currentLabels[label], oid) != oid {
+// isWidenedKey reports whether the column of stored at index is in a constraint, and has got another integer type.
+func (t *table) isWidenedKey(stored *rowlog.Table, index int) bool {
+	storedOID, column := stored.ColumnTypes[index].OID, t.Columns[t.FindColumn(stored.Columns[index])]
+	return storedOID != column.TypeOID && slices.Contains(integerTypeOIDs, storedOID) && slices.Contains(integerTypeOIDs, column.TypeOID) && t.isConstrained(column.Name)
+}
+
+// keepsMembers reports whether current has the members of stored, apart from enum labels that were added or that no longer exist.
+func keepsMembers(stored, current rowlog.Type) bool {
+	var storedMembers, currentMembers map[string]string
+	_ = json.Unmarshal([]byte(stored.Members), &storedMembers) // Other types have none.
+	_ = json.Unmarshal([]byte(current.Members), &currentMembers)
+	for name, identity := range storedMembers {
+		if cmp.Or(currentMembers[name], identity) != identity {
 			return false
 		}
 	}
-	return stored.OID == current.OID && stored.Modifier == current.Modifier
+	return true
+}
+
+// needsColumn reports whether c restores a stored value of column, or finds its row by one.
+func (c *change) needsColumn(column string) bool {
+	return slices.Contains(c.columns, column) || slices.Contains(c.table.getIdentifyingColumns(), column)
+}
+
+// formatConversionQuery finds the columns of changes that ALTER COLUMN ... USING may have converted since
+// the landing, also to the type that they had. That command both alters the column and rewrites the table.
+func (t *table) formatConversionQuery(changes []*change) string {
+	stored := t.storedLeaves[0]
+	var versions, fileNodes []string
+	for index, version := range stored.ColumnVersions {
+		if !t.isWidenedKey(stored, index) && slices.ContainsFunc(changes, func(c *change) bool { return c.needsColumn(stored.Columns[index]) }) {
+			versions = append(versions, fmt.Sprintf("WHEN %d THEN %s", stored.ColumnNumbers[index], syntax.QuoteLiteral(version)))
+		}
+	}
+	for _, leaf := range t.storedLeaves {
+		fileNodes = mergeColumns(fileNodes, []string{fmt.Sprint(leaf.FileNode)})
+	}
+	if versions == nil {
+		return ""
+	}
+	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'column ' || attname || ' was altered and its table rewritten; if no USING converted it, delete this query' AS \"key\"\n"+
+		"FROM pg_catalog.pg_attribute a WHERE attrelid = %[1]s::regclass AND CASE attnum %[2]s END <> %[3]s\n"+
+		"  AND (SELECT count(*) FROM pg_catalog.pg_class WHERE nullif(relfilenode, 0) IN (%[4]s)) < %[5]d",
+		syntax.QuoteLiteral(t.QualifiedName), strings.Join(versions, " "), catalog.ColumnVersionSQL, strings.Join(fileNodes, ", "), len(fileNodes))
 }
 
 // checkConvertedColumns returns an *Error if changes need a stored value of a converted column.
 func checkConvertedColumns(changes []*change) error {
 	for _, c := range changes {
 		for _, column := range c.table.convertedColumns {
-			if slices.Contains(c.columns, column) || slices.Contains(c.table.getIdentifyingColumns(), column) {
+			if c.needsColumn(column) {
 				return newError("column %q of table %s has another type, so its stored values may have another meaning", column, c.table.QualifiedName)
 			}
 		}
@@ -69,7 +106,7 @@ func checkConvertedColumns(changes []*change) error {
 
 // formatSignatureQuery finds a migration of t after the file was written, which its other checks do not cover.
 func (t *table) formatSignatureQuery() string {
-	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'its columns have changed; run pgland undo again' AS \"key\" FROM pg_catalog.pg_attribute\n"+
+	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'its columns have changed; run pgland undo again' AS \"key\" FROM pg_catalog.pg_attribute a\n"+
 		"WHERE attrelid = %[1]s::regclass AND attnum > 0 HAVING %[2]s <> '%[3]s'",
 		syntax.QuoteLiteral(t.QualifiedName), signatureSQL, t.columnSignature)
 }

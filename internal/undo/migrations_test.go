@@ -31,13 +31,74 @@ func TestUndoNeedsTheTypesOfTheValuesThatItRestores(t *testing.T) {
 	pgtest.Execute(t, f.customer, `ALTER TABLE t ALTER amount TYPE numeric(14, 2) USING amount * 100`)
 	_, err := f.buildUndo(t, deletion)
 	require.ErrorContains(t, err, "has another type")
-	pgtest.Execute(t, f.customer, `ALTER TABLE t ALTER id TYPE bigint, ALTER name TYPE text, ALTER amount TYPE numeric(12, 0) USING amount * 100`)
+	pgtest.Execute(t, f.customer, `ALTER TABLE t ALTER id TYPE bigint, ALTER amount TYPE numeric(12, 0) USING amount * 100`)
 	_, err = f.buildUndo(t, deletion)
 	require.ErrorContains(t, err, `column "amount" of table public.t has another type`)
 	file, err := f.buildUndo(t, renaming)
 	require.NoError(t, err)
 	_, _, refusal = f.commit(t, file.Source)
 	require.NoError(t, refusal)
+}
+
+func TestUndoNoticesAConversionThatKeepsTheType(t *testing.T) {
+	const tableSQL = `CREATE TABLE t (id int PRIMARY KEY, name varchar(5), amount numeric(10, 2), fee int DEFAULT 0)`
+	const rowsSQL = `; INSERT INTO t VALUES (1, 'a', 5, 1)`
+	const partitionedSQL = tableSQL + ` PARTITION BY RANGE (id); CREATE TABLE t1 PARTITION OF t DEFAULT` + rowsSQL
+	buildCase := func(schema, later, expected string) undoCase {
+		return undoCase{schema: schema, change: `DELETE FROM t`, later: later, expected: expected}
+	}
+	cases := map[string]undoCase{
+		"a number":                buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER amount TYPE numeric(10, 2) USING amount * 100`, "column amount was altered"),
+		"a column with a default": buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER fee TYPE int USING fee * 100`, "column fee was altered"),
+		"a wider string":          buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER name TYPE text USING upper(name)`, "column name was altered"),
+		"a partitioned table":     buildCase(partitionedSQL, `ALTER TABLE t ALTER fee TYPE int USING fee * 100`, "column fee was altered"),
+	}
+	for name, later := range map[string]string{
+		"wider types":    `ALTER TABLE t ALTER amount TYPE numeric(14, 2), ALTER name TYPE text`,
+		"a wider key":    `ALTER TABLE t ALTER id TYPE bigint`,
+		"a rewrite":      `CLUSTER t USING t_pkey`,
+		"other commands": `ALTER TABLE t ALTER name SET NOT NULL, ALTER fee SET DEFAULT 1, ALTER amount SET STATISTICS 5`,
+	} {
+		cases[name] = undoCase{schema: tableSQL + rowsSQL, change: `DELETE FROM t`, later: later, query: `SELECT t::text FROM t`, expected: "(1,a,5.00,1)"}
+	}
+	runUndoCases(t, cases)
+}
+
+func TestUndoNoticesAChangeOfANestedType(t *testing.T) {
+	t.Parallel()
+	const reuseSQL = `ALTER TYPE plan RENAME VALUE 'basic' TO 'legacy'; ALTER TYPE plan ADD VALUE 'basic'`
+	for _, test := range []struct{ typeName, value, migration string }{
+		{"pair", "(1,basic)", `ALTER TYPE pair RENAME ATTRIBUTE x TO y`},
+		{"pair[]", `{"(1,)"}`, `ALTER TYPE pair DROP ATTRIBUTE plan, ADD ATTRIBUTE z int`},
+		{"pair", "(1,basic)", reuseSQL},
+		{"plan_domain[]", "{basic}", reuseSQL},
+		{"plan_multirange", "{[basic,)}", reuseSQL},
+	} {
+		t.Run(test.typeName+" "+test.migration, func(t *testing.T) {
+			f := newFixture(t, `CREATE TYPE plan AS ENUM ('basic'); CREATE DOMAIN plan_domain AS plan; CREATE TYPE pair AS (x int, plan plan);
+				CREATE TYPE plan_range AS RANGE (subtype = plan); CREATE TABLE t (id int PRIMARY KEY, value `+test.typeName+`); INSERT INTO t VALUES (1, '`+test.value+`')`)
+			writes, _, refusal := f.commit(t, `DELETE FROM t`)
+			require.NoError(t, refusal)
+			file, err := f.buildUndo(t, writes)
+			require.NoError(t, err)
+			pgtest.Execute(t, f.customer, test.migration)
+			_, err = f.buildUndo(t, writes)
+			require.ErrorContains(t, err, `column "value" of table public.t has another type`)
+			_, _, refusal = f.commit(t, file.Source)
+			require.ErrorContains(t, refusal, "columns_unchanged")
+		})
+	}
+}
+
+func TestUndoDoesNotLockAnUnrelatedTable(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE imports (id int);
+		CREATE TRIGGER skip BEFORE UPDATE ON imports FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION suppress_redundant_updates_trigger()`)
+	writes, _, refusal := f.commit(t, `INSERT INTO t VALUES (1)`)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.customer, `BEGIN; DROP TABLE imports`)
+	pgtest.Execute(t, f.service, `SET lock_timeout = '1s'`)
+	_, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
 }
 
 func TestUndoComparesEveryDigitOfAFloat(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/rowlog"
 )
 
 const (
@@ -159,6 +160,8 @@ func TestUndoRestoresValuesBesideTriggers(t *testing.T) {
 }
 
 func TestUndoUpdatesRowsInPlace(t *testing.T) {
+	const positionsSQL = `CREATE TABLE t (id int PRIMARY KEY, position int UNIQUE, note text); CREATE TABLE c (id int REFERENCES t); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)`
+	const swapChange = `UPDATE t SET position = 0 WHERE id = 1; UPDATE t SET position = 1 WHERE id = 2; UPDATE t SET position = 2 WHERE id = 1;`
 	runUndoCases(t, map[string]undoCase{
 		"a keyless parent with an added column": {
 			schema: `CREATE TABLE p (id int UNIQUE, name text); CREATE TABLE c (id int REFERENCES p (id) ON DELETE CASCADE); INSERT INTO p VALUES (1, 'a'); INSERT INTO c VALUES (1)`,
@@ -174,6 +177,14 @@ func TestUndoUpdatesRowsInPlace(t *testing.T) {
 			schema: propertySchemaSQL + ";" + propertyRowsSQL,
 			change: `UPDATE orders SET account_id = 2 WHERE id = 1; UPDATE accounts SET note = 'x'`, later: `UPDATE orders SET account_id = 3 WHERE id = 1`,
 			query: `SELECT string_agg(concat(order_count, note), '' ORDER BY id) FROM accounts`, expected: "11300",
+		},
+		"a later write to a reinserted row beside a swap": {
+			schema: positionsSQL, change: swapChange + `DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, -3)`,
+			later: `UPDATE t SET note = 'x' WHERE id = 3; INSERT INTO c VALUES (3)`, query: `SELECT t::text FROM t JOIN c USING (id)`, expected: "(3,3,x)",
+		},
+		"a referenced row that one statement reinserted": {
+			schema: positionsSQL + `; INSERT INTO c VALUES (3)`, change: swapChange + `WITH deleted AS (DELETE FROM t WHERE id = 3 RETURNING id) INSERT INTO t SELECT id, -3 FROM deleted`,
+			query: `SELECT t::text FROM t JOIN c USING (id)`, expected: "(3,3,)",
 		},
 		"a row that moved to another partition": {
 			schema: `CREATE TABLE t (id int, region text, note text, PRIMARY KEY (id, region)) PARTITION BY LIST (region);
@@ -237,9 +248,8 @@ func TestUndoNoticesThatANameWasReused(t *testing.T) {
 	writes, _, refusal := f.commit(t, `DELETE FROM t`)
 	require.NoError(t, refusal)
 	releasedWrites := slices.Clone(writes) // Schema version 28 stored only names.
-	releasedWrites[0].Table = new(*writes[0].Table)
-	releasedWrites[0].Table.OID = 0
-	releasedWrites[0].Table.ColumnNumbers = nil
+	stored := writes[0].Table
+	releasedWrites[0].Table = &rowlog.Table{Name: stored.Name, Columns: stored.Columns, Key: stored.Key, IsReadable: true}
 	_, err := f.buildUndo(t, releasedWrites)
 	require.NoError(t, err)
 

@@ -33,8 +33,10 @@ func movesReferencedValue(changes []*change) bool {
 
 // orderStepsByPhase reverts writes through the intermediate values with which the
 // landing avoided a cycle, as in a swap of two unique values.
-func orderStepsByPhase(schema *Schema, writes []rowlog.Write) (steps []step, err error) {
-	starts, err := listPhaseStarts(schema, writes)
+//
+// A delete and an insert of one key are reverted by an update, unless that leaves a cycle in their phase or splitsReinserts is true.
+func orderStepsByPhase(schema *Schema, writes []rowlog.Write, splitsReinserts bool) (steps []step, err error) {
+	starts, err := listPhaseStarts(schema, writes, splitsReinserts)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +45,12 @@ func orderStepsByPhase(schema *Schema, writes []rowlog.Write) (steps []step, err
 		if err != nil {
 			return nil, err
 		}
-		phaseSteps, _ := orderSteps(listStatementChanges(changes))
+		phaseSteps, hasCycle := orderSteps(listStatementChanges(changes))
+		if hasCycle && !splitsReinserts {
+			if phaseSteps, err = orderStepsByPhase(schema, writes[start:], true); err != nil {
+				return nil, err
+			}
+		}
 		steps = append(steps, phaseSteps...)
 		writes = writes[:start]
 	}
@@ -52,18 +59,15 @@ func orderStepsByPhase(schema *Schema, writes []rowlog.Write) (steps []step, err
 
 // listPhaseStarts divides writes so that no phase changes a row's constrained columns twice. A
 // phase starts with a statement where it can, because only there all constraints are known to hold.
-func listPhaseStarts(schema *Schema, writes []rowlog.Write) ([]int, error) {
+func listPhaseStarts(schema *Schema, writes []rowlog.Write, splitsReinserts bool) ([]int, error) {
 	starts := []int{0}
 	statementStart := 0
 	// lastChanges has the index of the last write that changed a constrained column of a version's row.
 	lastChanges := map[version]int{}
 	deletions := map[version]int{}
-	singles := make([]*change, len(writes))
-	for index, write := range writes {
-		var err error
-		if singles[index], err = combineChain(schema, []rowlog.Write{write}); err != nil {
-			return nil, err
-		}
+	singles, err := listSingleChanges(schema, writes)
+	if err != nil {
+		return nil, err
 	}
 	splitsStatements := countConflictingUpdates(singles) <= maxSingleUpdates
 	// lastConflicts has the index of each table's last conflicting update.
@@ -96,7 +100,7 @@ func listPhaseStarts(schema *Schema, writes []rowlog.Write) ([]int, error) {
 		// An insert continues the row whose key an earlier write has deleted.
 		if key := (version{write.Table.Name, write.Table.FormatRowKey(single.original)}); write.After == nil && key.text != "" {
 			deletions[key] = index
-		} else if write.Before == nil {
+		} else if write.Before == nil && splitsReinserts {
 			lastChange, hasChanged = deletions[version{write.Table.Name, write.Table.FormatRowKey(single.landed)}]
 		}
 		if single.getOperation() != model.OperationUpdate || slices.ContainsFunc(single.columns, single.table.isConstrained) {
@@ -111,4 +115,15 @@ func listPhaseStarts(schema *Schema, writes []rowlog.Write) ([]int, error) {
 		}
 	}
 	return starts, nil
+}
+
+// listSingleChanges returns the change that reverts each of writes alone.
+func listSingleChanges(schema *Schema, writes []rowlog.Write) (singles []*change, err error) {
+	singles = make([]*change, len(writes))
+	for index, write := range writes {
+		if singles[index], err = combineChain(schema, []rowlog.Write{write}); err != nil {
+			return nil, err
+		}
+	}
+	return singles, nil
 }

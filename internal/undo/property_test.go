@@ -45,6 +45,7 @@ var statementTemplates = []string{
 	`UPDATE accounts SET rank = -rank WHERE id < 3; UPDATE accounts SET rank = 3 + rank WHERE id < 3`,
 	`UPDATE accounts SET parent_id = # WHERE id = #`,
 	`INSERT INTO accounts VALUES (#, #, #, #)`,
+	`WITH deleted AS (DELETE FROM accounts WHERE id = # RETURNING *) INSERT INTO accounts SELECT id, NULL, 20 + #, balance, note FROM deleted`,
 	`INSERT INTO accounts (id) SELECT generate_series(1, #) ON CONFLICT DO NOTHING`,
 	`DELETE FROM accounts WHERE id IN (#, #)`,
 	`INSERT INTO orders VALUES (#, #, #) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount`,

@@ -62,6 +62,8 @@ type table struct {
 
 	// Build sets the other fields for the tables that the landing wrote.
 
+	// storedLeaves describe the stored records. A leaf can have several.
+	storedLeaves []*rowlog.Table
 	// storedColumns omits generated columns, and those that were added after the landing.
 	storedColumns  []string
 	stampedColumns []string
@@ -74,6 +76,10 @@ type table struct {
 	// In a log, the sum of each of amountColumns must be restored for each value of accountColumns.
 	amountColumns  []string
 	accountColumns []string
+	// candidateColumns are account columns too if the undo's rows have the values that the landing's rows have.
+	candidateColumns []string
+	// recordedColumns are the numbers of a log that are neither amounts nor in a constraint.
+	recordedColumns []string
 	// hasOnlyDifferences is true if each amount is a difference between the new and the old row.
 	hasOnlyDifferences bool
 	// lacksInverseEntries is true if a log got a row for an insert or a delete, and gets none for its inverse, or the reverse.
@@ -111,14 +117,14 @@ type foreignKey struct {
 	parent *table
 }
 
-// LoadSchema reads the catalog.
-func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
+// LoadSchema reads the catalog for the undo of writes.
+func LoadSchema(ctx context.Context, querier catalog.Querier, writes []rowlog.Write) (*Schema, error) {
 	tables, err := catalog.Load(ctx, querier)
 	if err != nil {
 		return nil, err
 	}
 	var loaded details
-	if err := querier.QueryRow(ctx, strings.Replace(detailsQuery, "{signature}", signatureSQL, 1)).Scan(&loaded); err != nil {
+	if err := querier.QueryRow(ctx, strings.Replace(detailsQuery, "{signature}", signatureSQL, 1), listWrittenOIDs(tables, writes)).Scan(&loaded); err != nil {
 		return nil, fmt.Errorf("read the unique indexes and triggers: %w", err)
 	}
 	schema := &Schema{
@@ -153,6 +159,20 @@ func LoadSchema(ctx context.Context, querier catalog.Querier) (*Schema, error) {
 	}
 	loaded.addColumnLists(rootsByOID)
 	return schema, nil
+}
+
+// listWrittenOIDs returns the OIDs of the tables of writes and of their partitions.
+func listWrittenOIDs(tables *catalog.Catalog, writes []rowlog.Write) (oids []uint32) {
+	isWritten := map[string]bool{}
+	for _, write := range writes {
+		isWritten[write.Table.Name] = true
+	}
+	for _, member := range tables.Tables {
+		if isWritten[tables.GetRoot(member.OID).QualifiedName] {
+			oids = append(oids, member.OID)
+		}
+	}
+	return oids
 }
 
 func (d details) addColumnLists(rootsByOID map[uint32]*table) {

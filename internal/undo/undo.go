@@ -58,13 +58,15 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	}
 	steps, hasCycle := orderSteps(listStatementChanges(changes))
 	if hasCycle || countConflictingUpdates(changes) > 1 || movesReferencedValue(changes) {
-		steps, err = orderStepsByPhase(schema, writes)
+		steps, err = orderStepsByPhase(schema, writes, false)
 	}
 	if err != nil {
 		return model.Undo{}, err
 	}
 	for _, log := range logs {
-		schema.setAmountColumns(log, tables, logs)
+		if err := schema.setAmountColumns(log, tables, logs, writesByTable); err != nil {
+			return model.Undo{}, err
+		}
 	}
 	notes := slices.Concat(landing.Notes, schema.describeExceptions(tables, logs))
 	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}}
@@ -100,24 +102,27 @@ func (s *Schema) groupWrites(writes []rowlog.Write) (tables []*table, writesByTa
 	writesByTable = map[*table][]rowlog.Write{}
 	isChecked := map[*rowlog.Table]bool{}
 	for _, write := range writes {
+		target := s.tables[write.Table.Name]
 		if !isChecked[write.Table] {
 			isChecked[write.Table] = true
-			err = s.checkTable(write.Table)
+			if err = s.checkTable(write.Table); err != nil {
+				return nil, nil, err
+			}
+			target.storedLeaves = append(target.storedLeaves, write.Table)
 		}
-		if err = cmp.Or(err, s.checkRecords(write)); err != nil {
+		if err = s.checkRecords(write); err != nil {
 			return nil, nil, err
 		}
-		target := s.tables[write.Table.Name]
 		if writesByTable[target] == nil {
 			tables = append(tables, target)
 			target.storedColumns = slices.DeleteFunc(target.listUngeneratedColumns(), func(column string) bool { return !slices.Contains(write.Table.Columns, column) })
-			target.convertedColumns = target.listConvertedColumns(write.Table)
 			target.stampedColumns = s.listStampedColumns(target)
 		}
 		writesByTable[target] = append(writesByTable[target], write)
 	}
 	isWritten := func(leaf *catalog.Table) bool { return writesByTable[s.tables[leaf.QualifiedName]] != nil }
 	for _, parent := range tables {
+		parent.convertedColumns = s.listConvertedColumns(parent)
 		for _, oid := range parent.ChildOIDs {
 			if parent.Kind != catalog.KindPartitioned && slices.ContainsFunc(s.catalog.ListLeaves(oid), isWritten) {
 				parent.writtenChildren = append(parent.writtenChildren, s.tables[s.catalog.GetTable(oid).QualifiedName])
@@ -134,6 +139,10 @@ func (s *Schema) describeExceptions(tables, logs []*table) (notes []string) {
 		for _, column := range log.amountColumns {
 			notes = append(notes, fmt.Sprintf("Triggers compute column %s of %s, so its sum must be restored. "+
 				"If it is no amount, remove it from the check ledger_amounts_cancel.", quoteName(column), log.QualifiedName))
+		}
+		if log.recordedColumns != nil {
+			notes = append(notes, fmt.Sprintf("These numbers in %s are taken as no amounts, so their sums are not restored: %s.",
+				log.QualifiedName, log.formatColumns(log.recordedColumns, ", ", "{column}")))
 		}
 	}
 	for _, t := range tables {

@@ -95,9 +95,22 @@ func (v *valueFlow) addCall(call *pg.FuncCall, callee function) {
 	}
 }
 
-// classifyColumn returns the kind of the values that the inserts into target give to column, and the fields of OLD and NEW that they copy.
-func (v *valueFlow) classifyColumn(target *table, column string) (kind valueKind, fields map[string]bool) {
-	current := classifier{flow: v, column: column, isVisited: map[*pg.Node]bool{}, fields: map[string]bool{}}
+// valueOrigin describes the values that triggers append to one column.
+type valueOrigin struct {
+	kind valueKind
+	// rowCount is the number of VALUES lists and select lists that append to the table.
+	rowCount int
+	// isStored is true if a value can be one of OLD, of NEW or of a table.
+	isStored bool
+	// literals has the constants other than NULL that a value can be.
+	literals []string
+}
+
+func (o valueOrigin) isOnlyStored() bool { return o.isStored && o.literals == nil }
+
+// classifyColumn adds to origin the values that the inserts into target give to column in call.
+func (v *valueFlow) classifyColumn(target *table, column string, call invocation, origin *valueOrigin) {
+	current := classifier{flow: v, column: column, call: call, isVisited: map[*pg.Node]bool{}, origin: origin}
 	for _, insert := range v.inserts {
 		if insert.Relation.Relname != target.Name || insert.SelectStmt == nil {
 			continue
@@ -107,16 +120,16 @@ func (v *valueFlow) classifyColumn(target *table, column string) (kind valueKind
 			index = slices.IndexFunc(insert.Cols, func(name *pg.Node) bool { return name.GetResTarget().GetName() == column })
 		}
 		for _, row := range listRows(insert.SelectStmt.GetSelectStmt()) {
+			origin.rowCount++
 			switch {
 			case index < 0:
 			case slices.ContainsFunc(row, isStar):
-				kind = max(kind, current.classifyAll(row...))
+				origin.kind = max(origin.kind, current.classifyAll(row...))
 			case index < len(row):
-				kind = max(kind, current.classifyAll(row[index]))
+				origin.kind = max(origin.kind, current.classifyAll(row[index]))
 			}
 		}
 	}
-	return kind, current.fields
 }
 
 // listRows returns the select lists and the VALUES lists from which query takes its rows.
@@ -146,7 +159,8 @@ type classifier struct {
 	// column is the field that "record.*" stands for.
 	column    string
 	isVisited map[*pg.Node]bool
-	fields    map[string]bool
+	call      invocation
+	origin    *valueOrigin
 }
 
 func (c classifier) classifyAll(values ...*pg.Node) (kind valueKind) {
@@ -164,14 +178,19 @@ func (c classifier) classifyAll(values ...*pg.Node) (kind valueKind) {
 
 func (c classifier) classify(value *pg.Node) valueKind {
 	switch node := value.Node.(type) {
-	case *pg.Node_AConst, *pg.Node_SetToDefault:
+	case *pg.Node_AConst:
+		if !node.AConst.Isnull {
+			c.origin.literals = mergeColumns(c.origin.literals, []string{fmt.Sprint(node.AConst.GetIval(), node.AConst.GetFval(), node.AConst.GetSval())})
+		}
+		return kindCopied
+	case *pg.Node_SetToDefault:
 		return kindCopied
 	case *pg.Node_ColumnRef:
 		return c.classifyName(syntax.GetNames(node.ColumnRef.Fields))
 	case *pg.Node_ParamRef:
 		return c.classifyAll(c.flow.definitions[fmt.Sprint("$", node.ParamRef.Number)]...)
 	}
-	if operands := listCopiedOperands(value); operands != nil {
+	if operands := c.listCopiedOperands(value); operands != nil {
 		return c.classifyAll(operands...)
 	}
 	_, operator := syntax.SplitName(value.GetAExpr().GetName())
@@ -186,7 +205,7 @@ func (c classifier) classify(value *pg.Node) valueKind {
 
 func (c classifier) classifyName(names []string) valueKind {
 	if slices.Contains([]string{"old", "new"}, names[0]) || isTriggerVariable(names[0]) {
-		c.fields[names[len(names)-1]] = true
+		c.origin.isStored = c.origin.isStored || !isTriggerVariable(names[0])
 		return kindCopied
 	}
 	field := names[len(names)-1]
@@ -196,13 +215,14 @@ func (c classifier) classifyName(names []string) valueKind {
 	}
 	values = append(values, c.flow.definitions[names[0]+"."+field]...)
 	if values == nil {
+		c.origin.isStored = true
 		values = c.flow.derivedTables
 	}
 	return c.classifyAll(values...)
 }
 
 // listCopiedOperands returns the operands of which value returns one, or a part of one. It returns nil for any other value.
-func listCopiedOperands(value *pg.Node) []*pg.Node {
+func (c classifier) listCopiedOperands(value *pg.Node) []*pg.Node {
 	switch node := value.Node.(type) {
 	case *pg.Node_ResTarget:
 		return []*pg.Node{node.ResTarget.Val}
@@ -215,11 +235,12 @@ func listCopiedOperands(value *pg.Node) []*pg.Node {
 	case *pg.Node_SelectStmt:
 		return slices.Concat(listRows(node.SelectStmt)...)
 	case *pg.Node_CoalesceExpr:
-		return node.CoalesceExpr.Args
+		// A literal stands for NULL here.
+		return slices.DeleteFunc(slices.Clone(node.CoalesceExpr.Args), func(argument *pg.Node) bool { return argument.GetAConst() != nil })
 	case *pg.Node_RowExpr:
 		return node.RowExpr.Args
 	case *pg.Node_CaseExpr:
-		return listCaseResults(node.CaseExpr)
+		return c.listCaseResults(node.CaseExpr)
 	case *pg.Node_AExpr:
 		if _, operator := syntax.SplitName(node.AExpr.Name); slices.Contains(copyingOperators, operator) {
 			return []*pg.Node{node.AExpr.Lexpr}
@@ -233,12 +254,21 @@ func listCopiedOperands(value *pg.Node) []*pg.Node {
 }
 
 // listCaseResults returns nil if a row selects the result of expression.
-func listCaseResults(expression *pg.CaseExpr) (results []*pg.Node) {
+func (c classifier) listCaseResults(expression *pg.CaseExpr) []*pg.Node {
+	results := []*pg.Node{}
 	for _, branch := range expression.Args {
-		if readsRow(expression.Arg) || readsRow(branch.GetCaseWhen().Expr) {
-			return nil
+		condition := branch.GetCaseWhen().Expr
+		if expression.Arg != nil {
+			condition = pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_OP, []*pg.Node{pg.MakeStrNode("=")}, expression.Arg, condition, 0)
 		}
-		results = append(results, branch.GetCaseWhen().Result)
+		switch isTrue, isKnown := c.call.evaluate(condition); {
+		case readsRow(condition):
+			return nil
+		case isKnown && isTrue:
+			return append(results, branch.GetCaseWhen().Result)
+		case !isKnown:
+			results = append(results, branch.GetCaseWhen().Result)
+		}
 	}
 	if expression.Defresult != nil {
 		results = append(results, expression.Defresult)
