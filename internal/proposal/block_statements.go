@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	protectedCommitMessage = "COMMIT always fails inside a block with an EXCEPTION clause; delete it, or move it out of that block"
+	protectedCommitMessage = "COMMIT, also in a called procedure, always fails inside a block with an EXCEPTION clause; delete it, or move it out of that block"
 	// resetRowCountSQL has the effect of a utility statement: ROW_COUNT becomes 0, and FOUND keeps its value.
 	resetRowCountSQL = "EXECUTE $reset_row_count$SELECT WHERE false$reset_row_count$"
 )
@@ -38,6 +38,14 @@ func findProtectedCommit(words []string, commitIndexes []int) int {
 		previous = word
 	}
 	return -1
+}
+
+// getCalledTemporaryName returns NAME if words begin with CALL pg_temp.NAME, and otherwise "".
+func getCalledTemporaryName(words []string) string {
+	if len(words) < 4 || words[0] != "call" || strings.Trim(words[1], `"`) != "pg_temp" {
+		return ""
+	}
+	return strings.Trim(words[3], `"`)
 }
 
 // canReadOmittedRowCount reports whether a GET DIAGNOSTICS reads ROW_COUNT without

@@ -34,6 +34,8 @@ type fileParser struct {
 	validator    validator
 	// statefulCommitLine is the line of a COMMIT that would end some state of its transaction, or 0.
 	statefulCommitLine int
+	// committingProcedures names the procedures of the file that have an omitted COMMIT, or call such a procedure.
+	committingProcedures []string
 }
 
 // Parse parses and validates a proposal file. Every error is an *[Error].

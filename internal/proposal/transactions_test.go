@@ -67,6 +67,26 @@ func TestCommitUnderAnExceptionClauseIsRejected(t *testing.T) {
 	}
 }
 
+func TestCallThatCommitsUnderAnExceptionClauseIsRejected(t *testing.T) {
+	t.Parallel()
+	const definitions = `CREATE PROCEDURE pg_temp."Commits"() LANGUAGE plpgsql AS 'BEGIN DELETE FROM t; COMMIT; END';
+		CREATE PROCEDURE pg_temp.delegates() LANGUAGE plpgsql AS 'BEGIN CALL pg_temp."Commits"(); END';
+		CREATE PROCEDURE pg_temp.deletes() LANGUAGE plpgsql AS 'BEGIN DELETE FROM t; END';`
+	for body, isRejected := range map[string]bool{
+		`CALL pg_temp."Commits"(); EXCEPTION WHEN others THEN NULL;`:                           true,
+		`CALL pg_temp.Delegates(); EXCEPTION WHEN others THEN NULL;`:                           true,
+		`CALL pg_temp.deletes(); EXCEPTION WHEN others THEN NULL;`:                             false,
+		`CALL pg_temp.delegates(); BEGIN DELETE FROM t; EXCEPTION WHEN others THEN NULL; END;`: false,
+	} {
+		_, err := proposal.Parse([]byte(definitions + "DO $$ BEGIN " + body + " END $$"))
+		if isRejected {
+			assert.ErrorContains(t, err, "inside a block with an EXCEPTION clause", body)
+		} else {
+			assert.NoError(t, err, body)
+		}
+	}
+}
+
 func TestTransactionStateIsFoundInNestedBodiesButNotInData(t *testing.T) {
 	t.Parallel()
 	for code, expected := range map[string]string{

@@ -155,12 +155,20 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 			continue
 		}
 		switch p.omitBlockStatement(code, tokens[index:], line, hasLoop) {
-		case "", sleepNote:
+		case sleepNote:
+		case "":
+			if slices.Contains(p.committingProcedures, getCalledTemporaryName(words[index:])) {
+				commitIndexes = append(commitIndexes, index)
+			}
 		case commitNote:
 			commitLine, commitIndexes = line, append(commitIndexes, index)
 		default:
 			utilityOffsets = append(utilityOffsets, start+int(token.Start))
 		}
+	}
+	if function := statement.GetCreateFunctionStmt(); function != nil && len(commitIndexes) > 0 {
+		_, name := syntax.SplitName(function.Funcname)
+		p.committingProcedures = append(p.committingProcedures, strings.ToLower(name))
 	}
 	if index := findProtectedCommit(words, commitIndexes); index >= 0 {
 		p.addError(newError(p.getLine(offset+int(tokens[index].Start)), protectedCommitMessage))
