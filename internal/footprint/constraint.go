@@ -102,6 +102,8 @@ func (a *analyzer) analyzeTableExpressions(table *tableDefinition, env environme
 	for _, expression := range table.expressionTrees {
 		a.analyzeStoredCalls(expression, inner)
 	}
+	// Only a default stores a clock reading, and addDefaultSequences records that for the writes that use it.
+	inner.site.sessionUse.ReadsStatementTime, inner.site.sessionUse.ReadsClock = false, false
 }
 
 func (w *write) changesAny(columns []string) bool {

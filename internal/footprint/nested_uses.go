@@ -17,6 +17,8 @@ type NestedUses struct {
 	Obstacles map[Origin]error
 	// MayReadTemporaryTable is true for a part whose nested code can read a temporary table.
 	MayReadTemporaryTable map[Origin]bool
+	// GeneratesOrderedValues is true for a part that can advance a sequence, or has [SessionUse.ReadsClock].
+	GeneratesOrderedValues map[Origin]bool
 	// IsWritten is true for the root OID of a table that nested code can write.
 	IsWritten map[uint32]bool
 	// ChangedColumns lists, by root OID, the columns that an update or a BEFORE INSERT trigger can set.
@@ -37,12 +39,16 @@ func AnalyzeNestedUses(ctx context.Context, querier catalog.Querier, file *propo
 	}
 	result := &NestedUses{
 		Obstacles: map[Origin]error{}, MayReadTemporaryTable: map[Origin]bool{}, IsWritten: map[uint32]bool{}, ChangedColumns: map[uint32][]string{},
+		GeneratesOrderedValues: map[Origin]bool{},
 	}
 	for _, current := range a.sites {
 		result.addObstacle(current, current.findRepetitionObstacle())
 		for _, origin := range current.origins {
 			if current.opaqueReason != "" || current.isShared && len(current.sessionUse.TemporaryReads) > 0 {
 				result.MayReadTemporaryTable[origin] = true
+			}
+			if len(current.sessionUse.Sequences) > 0 || current.sessionUse.ReadsClock {
+				result.GeneratesOrderedValues[origin] = true
 			}
 		}
 	}

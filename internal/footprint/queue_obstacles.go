@@ -59,7 +59,7 @@ func (p *queuePlanner) findUpdateObstacle(update *write) string {
 	}
 	usesSession := slices.ContainsFunc(code.sites, func(current *site) bool {
 		use := current.sessionUse
-		return use.HasStatementTrigger || use.IsBarrier || len(use.TemporaryReads)+len(use.TemporaryWrites)+len(current.untrackedKinds) > 0
+		return use.HasStatementTrigger || use.ReadsStatementTime || use.IsBarrier || len(use.TemporaryReads)+len(use.TemporaryWrites)+len(current.untrackedKinds) > 0
 	})
 	hasOtherContext := p.hasValueSettings || p.readsTriggerDepth || update.target.site.changesContext && (code.usesData() || p.readsSettings) ||
 		p.hasSite(func(current *site) bool { return current.sessionUse.IsBarrier })

@@ -103,6 +103,7 @@ func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env env
 		env.site.addNontransactionalUse()
 	}
 	env.site.readsCurrval = env.site.readsCurrval || name == "currval" || name == "lastval"
+	env.site.addClockRead(name)
 	env.site.addUntrackedRead(classifyBuiltinFunction(name))
 	a.looksUpObjects = a.looksUpObjects || readsDefinitions(name)
 	a.readsSystemTables = a.readsSystemTables || a.looksUpObjects

@@ -155,6 +155,8 @@ type attribute struct {
 	IsEnum         bool   `json:"is_enum"`
 	IsIdentity     bool   `json:"is_identity"`
 	Default        string `json:"default"`
+	// DomainDefault is the default of the column's domain, if the column has none.
+	DomainDefault string `json:"domain_default"`
 	// IdentitySequence names the sequence of one of the table's identity columns.
 	IdentitySequence string `json:"identity_sequence"`
 	// DomainChecks has, for a column of a domain, the constraints of all domains over its base type.

@@ -102,6 +102,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		isDefault := value.GetSetToDefault() != nil
 		if isDefault {
 			value = assigned.attribute.defaultExpression
+			env.site.addDefaultSequences(assigned.attribute)
 		}
 		source := a.analyzeValue(value, env)
 		source.mark(env)

@@ -24,6 +24,7 @@ SELECT json_build_object(
       'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation),
       'domain_checks', ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint
         WHERE t.oid <> a.atttypid AND contypid > 0 AND contype = 'c' AND pg_basetype(contypid) = t.oid),
+      'domain_default', (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = a.atttypid AND d.adbin IS NULL),
       'default', pg_get_expr(d.adbin, d.adrelid)))
     FROM pg_attribute a
     JOIN pg_type t ON t.oid = pg_basetype(a.atttypid)

@@ -85,11 +85,18 @@ func (a *access) getUseKind() UseKind {
 	return UseForeignKeyCheck
 }
 
-// addSequences records the sequences that the calls of nextval in root advance.
+// addClockRead records a call of the function name if that reads a clock which advances within a transaction.
+func (s *site) addClockRead(name string) {
+	s.sessionUse.ReadsStatementTime = s.sessionUse.ReadsStatementTime || name == "statement_timestamp"
+	s.sessionUse.ReadsClock = s.sessionUse.ReadsClock || name == "clock_timestamp" || name == "uuidv7"
+}
+
+// addSequences records the sequences that the calls of nextval in root advance, and the clocks that root reads.
 func (s *site) addSequences(root any) {
 	syntax.Walk(root, func(node any) bool {
 		call, _ := node.(*pg.FuncCall)
 		_, function := syntax.SplitName(call.GetFuncname())
+		s.addClockRead(function)
 		if function != "nextval" || len(call.Args) != 1 {
 			return true
 		}
@@ -105,6 +112,9 @@ func (s *site) addSequences(root any) {
 
 func (s *site) addDefaultSequences(target *attribute) {
 	s.addSequences(target.defaultExpression)
+	if target.DomainDefault != "" {
+		s.addSequences(syntax.ParseExpression(target.DomainDefault))
+	}
 	if target.IsIdentity {
 		s.addSequence(target.IdentitySequence)
 	}

@@ -47,6 +47,10 @@ type SessionUse struct {
 	HasOpaqueCode       bool `json:"has_opaque_code,omitempty"`
 	IsOpaque            bool `json:"is_opaque,omitempty"`
 	HasStatementTrigger bool `json:"has_statement_trigger,omitempty"`
+	// ReadsStatementTime is true for a call of statement_timestamp, which has one value in each top-level statement.
+	ReadsStatementTime bool `json:"reads_statement_time,omitempty"`
+	// ReadsClock is true for a call of clock_timestamp or uuidv7, whose values increase from row to row.
+	ReadsClock bool `json:"reads_clock,omitempty"`
 }
 
 // TableUse is a read or a write of the partition tree RootOID.
@@ -161,6 +165,8 @@ func (u *SessionUse) add(other SessionUse) {
 	u.HasOpaqueCode = u.HasOpaqueCode || other.HasOpaqueCode
 	u.IsOpaque = u.IsOpaque || other.IsOpaque
 	u.HasStatementTrigger = u.HasStatementTrigger || other.HasStatementTrigger
+	u.ReadsStatementTime = u.ReadsStatementTime || other.ReadsStatementTime
+	u.ReadsClock = u.ReadsClock || other.ReadsClock
 }
 
 func (u *SessionUse) affects(other SessionUse) bool {
@@ -202,7 +208,8 @@ func (x *UseIndex) GetDependency(left, right Origin) Dependency {
 // each row if the statement runs several times, on disjoint sets of rows.
 func (x *UseIndex) IsDivisible(origin Origin) bool {
 	session := x.getSessionUse(origin)
-	isDivisible := !session.IsBarrier && !session.HasOpaqueCode && !session.HasStatementTrigger && !sharesName(session.TemporaryWrites, session.TemporaryReads)
+	isDivisible := !session.IsBarrier && !session.HasOpaqueCode && !session.HasStatementTrigger && !session.ReadsStatementTime &&
+		!sharesName(session.TemporaryWrites, session.TemporaryReads)
 	x.visitPairs(origin, origin, func(writer, reader TableUse) {
 		isDivisible = isDivisible && (canInterleave(writer, reader) || !writer.affects(reader))
 	})

@@ -22,6 +22,8 @@ type column struct {
 // fromClause describes the rows that a query's FROM and WHERE clauses produce.
 type fromClause struct {
 	isDivided bool
+	// hasSortedTable is true if an item has relation.isSorted.
+	hasSortedTable bool
 	// joinedItems has the key columns of each divided item after the first, by alias.
 	joinedItems map[string][]string
 	// keyClasses has, for each key column, the columns that equal it in every row.
@@ -143,6 +145,7 @@ func (r *restriction) addItem(from *fromClause, item *pg.Node, isNullable bool) 
 		alias = cmp.Or(node.Alias, &pg.Alias{Aliasname: node.Relname})
 		content = r.addReference(from, node, isNullable)
 	}
+	from.hasSortedTable = from.hasSortedTable || content.isSorted
 	from.aliases = append(from.aliases, alias.GetAliasname())
 	if len(alias.GetColnames()) > 0 {
 		content.keyColumns = nil
@@ -210,7 +213,9 @@ func (r *restriction) addSemiJoin(from *fromClause, link *pg.SubLink) error {
 	if link.GetSubLinkType() != pg.SubLinkType_ANY_SUBLINK || (len(link.OperName) > 0 && !isEquality(link.OperName)) || from.isDivided {
 		return nil
 	}
+	wasSorted := r.isSorted
 	output, err := r.restrictNode(link.Subselect)
+	r.isSorted = wasSorted // IN ignores the order.
 	if err != nil || !output.isDivided {
 		return err
 	}

@@ -45,6 +45,8 @@ type restriction struct {
 	dividedQueries map[*pg.SelectStmt]bool
 	// uses is by the OID of the root table.
 	uses map[uint32]tableUses
+	// isSorted is true if a divided query of the current step has an order other than that of the parts.
+	isSorted bool
 }
 
 // relation describes the output of a query, or a FROM item.
@@ -52,6 +54,8 @@ type relation struct {
 	isDivided bool
 	// keyColumns names, for each key column, the output column that has its value. It is nil if one is missing.
 	keyColumns []string
+	// isSorted is true for a temporary table whose statement had restriction.isSorted.
+	isSorted bool
 }
 
 func newRestriction(division *Division, keyRange KeyRange) *restriction {
@@ -77,6 +81,7 @@ func (r *restriction) rewriteSQL(sql *string, origin footprint.Origin, restrict 
 	tree := statements[0].Node
 	original := proto.Clone(tree)
 	r.withQueries = map[string]relation{}
+	r.isSorted = false
 	err = restrict(r, tree)
 	if err != nil || tree.GetVariableSetStmt() != nil || tree.GetConstraintsSetStmt() != nil {
 		return err
@@ -84,7 +89,8 @@ func (r *restriction) rewriteSQL(sql *string, origin footprint.Origin, restrict 
 	if syntax.Contains(tree, r.isPartialReference) {
 		return errors.New("a subquery or an outer join would see only the rows of one part; join them by the key in FROM instead")
 	}
-	err = cmp.Or(r.checkReferences(tree), r.checkRelationKinds(tree), r.checkWrittenTables(tree), r.checkVolatileCalls(tree, false), r.nestedUses.Obstacles[origin])
+	err = cmp.Or(r.checkReferences(tree), r.checkRelationKinds(tree), r.checkWrittenTables(tree), r.checkVolatileCalls(tree, false), r.nestedUses.Obstacles[origin],
+		r.checkSortOrder(origin))
 	if err != nil || proto.Equal(tree, original) {
 		return err
 	}
@@ -182,6 +188,7 @@ func (r *restriction) restrictCommand(tree *pg.Node) error {
 		if len(node.Into.ColNames) > 0 {
 			output.keyColumns = nil
 		}
+		output.isSorted = r.isSorted
 		return errors.Join(err, r.addTemporaryTable(node.Into.Rel, output))
 	case *pg.InsertStmt:
 		target, isTemporary := r.findTemporaryTable(node.Relation)
@@ -269,6 +276,7 @@ func (r *restriction) restrictSelect(node *pg.SelectStmt) (relation, error) {
 	if err != nil || !from.isDivided {
 		return relation{}, err
 	}
+	r.isSorted = r.isSorted || from.isSortedAcrossParts(node)
 	switch {
 	case node.LimitCount != nil || node.LimitOffset != nil:
 		err = errors.New("LIMIT and OFFSET would apply to each part")
@@ -291,6 +299,7 @@ func (r *restriction) restrictSetOperation(node *pg.SelectStmt) (relation, error
 	if left.isDivided != right.isDivided || (left.isDivided && !isUnionAll) {
 		return relation{}, errors.New("a set operation must be a UNION ALL whose every branch takes its rows from that table")
 	}
+	r.isSorted = r.isSorted || left.isDivided && len(node.SortClause) > 0
 	return relation{isDivided: left.isDivided}, errors.Join(leftError, rightError)
 }
 
