@@ -16,8 +16,8 @@ An independent model tester found it.
 
 **Symptom.** They still ran as the superuser for `doctor`, `token` and `policy`. The new test showed that they also ran as `pgland` in each session of a server, so the owner of the trigger's function could forge a token.
 
-**Fix.** Those commands send `event_triggers = off`, and `init` sets it for the role `pgland`. That hides the application's value from `doctor`, which now reads it from the configuration.
+**Fix.** Those commands send `event_triggers = off`, and `init` sets it for the role `pgland`. That hides the application's value from `doctor`, which now reads it in a session without that setting. The first attempt read only the configuration, and a tester showed that it took an edit for applied before its reload.
 
-**Cost.** A login log no longer has these logins. `doctor` checks `event_triggers` only after the installation, and takes an edit of a configuration file for applied before its reload.
+**Cost.** A login log no longer has these logins. If the database has a trigger on login, `doctor` still reads the configuration, and only after the installation.
 
-**Test.** `TestPrivilegedLoginsFireNoEventTriggerOfTheApplication`.
+**Test.** `TestPrivilegedLoginsFireNoEventTriggerOfTheApplication` and `TestEventTriggerSettingIsTheLoadedOne`.

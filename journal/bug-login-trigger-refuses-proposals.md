@@ -13,3 +13,13 @@ An independent model tester found it.
 **Cost.** The log has a row for each login of a runner. On a branch that is a commit, so its server is not reused. The time is not measured.
 
 **Test.** `TestEventTriggerOnLoginWritesAsInACustomersSession`.
+
+## The trigger's settings
+
+Another tester found that only the first proposal of a session had the time zone that such a trigger set, because a session's reset runs `RESET ALL`. The new test also showed that the role's settings replaced the trigger's, and that the trigger could set a timeout inside a proposal.
+
+**Fix.** A session that has fired such a trigger is not reused, because no view lists the custom settings that it made. Startup parameters are not applied again, and pgland's reserved settings are restored.
+
+**Cost.** In such a database, each attempt of a landing needs a new login. That is not measured.
+
+**Test.** `TestSessionKeepsTheSettingsOfAnEventTriggerOnLogin`.

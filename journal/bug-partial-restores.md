@@ -5,7 +5,7 @@ An independent model tester found these.
 | Restore | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
 | `--data-only --disable-triggers` | Proposals on those tables were refused until `init`. | `ENABLE TRIGGER ALL` drops `ALWAYS`, and the event trigger left a restore's triggers to its script. | It enables the triggers that exist. |
-| `--enable-row-security` | 42710 for `pgland_write` | A restore was recognized by `row_security = off`. | `pg_restore` is also recognized by its application name. A plain script with that option still fails. |
+| `--enable-row-security` | 42710 for `pgland_write` | A restore was recognized by `row_security = off`. | Any `SET row_security` counts. A first attempt used the application name, and missed plain scripts. |
 | `--exclude-schema='pgland*'`, unfiltered | `uninstall` kept the publications, and `init` failed on them. | Both assumed that they exist only with the schema. | Both drop them. |
 | `--no-privileges` | The application's DDL failed until `init`. | One event trigger calls pgland's functions as the user. Another took the missing grant on `key_share` for a `REVOKE`. | The first returns without `USAGE`, so `SET UNLOGGED` fails until `init`. The second ignores a table that has never had a grant. |
 

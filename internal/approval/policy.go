@@ -89,7 +89,7 @@ func SetPolicy(ctx context.Context, connection *pgx.Conn, change Change) error {
 	if err := change.Validate(); err != nil {
 		return err
 	}
-	err := pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error {
+	err := pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(transaction pgx.Tx) error {
 		// Concurrent changes would otherwise merge their rules. A lock on a table would wait
 		// for a member of the schema dump role, which can lock tables but no row.
 		if _, err := transaction.Exec(ctx, `SELECT FROM pgland.settings FOR NO KEY UPDATE`); err != nil {

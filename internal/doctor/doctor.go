@@ -82,7 +82,7 @@ func Run(ctx context.Context, url string) ([]Finding, error) {
 		{"patroni", i.checkPatroni, false},
 		{"schema", i.checkSchema, false},
 		{"quorum", i.checkQuorum, false},
-		{"event_triggers", i.checkEventTriggerSetting, true},
+		{"event_triggers", i.checkEventTriggerSetting, false},
 		{"event_triggers", i.checkEventTriggers, true},
 		{"publications", i.checkPublications, true},
 		{"tables", i.checkTables, true},

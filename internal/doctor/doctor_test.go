@@ -116,3 +116,23 @@ func TestDamagedInstallation(t *testing.T) {
 		})
 	}
 }
+
+func TestEventTriggerSettingIsTheLoadedOne(t *testing.T) {
+	t.Parallel()
+	node := pgtest.NewCluster(t, 0).Primary
+	node.Exec(t, `ALTER SYSTEM SET event_triggers = off`)
+	node.Stop(t)
+	node.Start(t)
+	node.Exec(t, `ALTER SYSTEM RESET event_triggers`)
+	const expected = "error: event_triggers is off"
+	assert.Equal(t, expected, findProblems(t, node.URL)["event_triggers"], "before the installation")
+	database := installtest.InstallInto(t, node.Database, itemsSchema)
+	for _, url := range []string{database.AdminURL, database.ServiceURL} {
+		assert.Equal(t, expected, findProblems(t, url)["event_triggers"])
+	}
+
+	t.Log("With an event trigger on login, the configuration counts.")
+	database.Exec(t, `CREATE FUNCTION on_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'; CREATE EVENT TRIGGER on_login ON login EXECUTE FUNCTION on_login()`)
+	database.Exec(t, `ALTER SYSTEM SET event_triggers = off`)
+	assert.Equal(t, expected, findProblems(t, database.ServiceURL)["event_triggers"])
+}

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/primary"
 )
 
@@ -54,13 +57,38 @@ func (i *inspection) checkSettings(ctx context.Context) error {
 
 // checkEventTriggerSetting reads the value that other sessions get, because this one overrides it.
 func (i *inspection) checkEventTriggerSetting(ctx context.Context) error {
-	var value string
-	if err := i.pool.QueryRow(ctx, `SELECT CASE WHEN pgland.has_event_triggers_by_default() THEN 'on' ELSE 'off' END`).Scan(&value); err != nil {
+	value, err := i.readLoadedEventTriggerSetting(ctx)
+	if err == nil && value == "" && i.isInstalled {
+		err = i.pool.QueryRow(ctx, `SELECT CASE WHEN pgland.has_event_triggers_by_default() THEN 'on' ELSE 'off' END`).Scan(&value)
+	}
+	if err != nil || value == "" {
 		return err
 	}
 	i.addResult("event_triggers", value == "on", LevelError, "event_triggers is "+value,
 		"Schema changes go unnoticed. Run ALTER SYSTEM RESET event_triggers, then reload, and reset it for the database too.")
 	return nil
+}
+
+// readLoadedEventTriggerSetting opens a session without the override. It returns "" if that would fire an event trigger on login, or fails.
+func (i *inspection) readLoadedEventTriggerSetting(ctx context.Context) (value string, err error) {
+	var hasLoginTrigger bool
+	if err := i.pool.QueryRow(ctx, `SELECT `+install.HasLoginTriggerSQL).Scan(&hasLoginTrigger); err != nil || hasLoginTrigger {
+		return "", err
+	}
+	config, err := i.pool.GetConnConfig()
+	if err != nil {
+		return "", err
+	}
+	delete(config.RuntimeParams, "event_triggers")
+	// The service role has its own value, and the password of the runners.
+	if config.User == install.ServiceRole && (!i.isInstalled || i.pool.QueryRow(ctx, `SELECT min(runner_name::text) FROM pgland.roles`).Scan(&config.User) != nil) {
+		return "", nil
+	}
+	if connection, connectError := pgx.ConnectConfig(ctx, config); connectError == nil {
+		defer connection.Close(ctx)
+		err = connection.QueryRow(ctx, `SHOW event_triggers`).Scan(&value)
+	}
+	return value, err
 }
 
 // checkPatroni applies only under Patroni, and to a role that can read the configuration files.

@@ -202,3 +202,17 @@ func TestEventTriggerOnLoginWritesAsInACustomersSession(t *testing.T) {
 	pgtest.Execute(t, admin, `COMMIT`)
 	login.Wait()
 }
+
+func TestSessionKeepsTheSettingsOfAnEventTriggerOnLogin(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, jobsSchema)
+	database.Exec(t, `ALTER DATABASE `+database.Name+` SET app.region = 'eu'; ALTER DATABASE `+database.Name+` SET app.tier = 'gold';
+		CREATE FUNCTION set_region() RETURNS event_trigger LANGUAGE plpgsql AS
+		  $$ BEGIN SET timezone = 'Asia/Tokyo'; SET app.region = 'jp'; SET statement_timeout = '1h'; END $$;
+		CREATE EVENT TRIGGER set_region ON login EXECUTE FUNCTION set_region()`)
+	session := connectRunner(t, database)
+	assert.Equal(t, []string{"Asia/Tokyo", "jp", "gold", "0"}, pgtest.QueryValue[[]string](t, session.GetConnection(),
+		`SELECT array_agg(current_setting(name)) FROM unnest('{timezone, app.region, app.tier, statement_timeout}'::text[]) name`))
+	beginExecution(t, session, rehearseSource(t, session, `DELETE FROM notes`).Program)
+	assert.ErrorIs(t, session.Reset(t.Context()), execution.ErrSessionNotReusable)
+}

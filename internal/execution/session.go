@@ -3,6 +3,7 @@ package execution
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/install"
 )
 
 const (
@@ -52,6 +55,8 @@ type Session struct {
 	version string
 	// hasSerializableDefault is pgland.has_serializable_default() at the login.
 	hasSerializableDefault bool
+	// hasLoginTrigger is true if the application's code ran at the login. A reset would remove its settings.
+	hasLoginTrigger bool
 
 	// isUseKnown is true if Begin or Matches was called since the last Reset.
 	isUseKnown    bool
@@ -74,7 +79,7 @@ func Connect(ctx context.Context, config *pgx.ConnConfig, role, applicationName 
 		if err != nil {
 			return nil, fmt.Errorf("log in as %s: %w", config.User, err)
 		}
-		currentSettings, err := session.initialize(ctx)
+		currentSettings, err := session.initialize(ctx, settings)
 		if err == nil && maps.Equal(currentSettings, settings) {
 			return session, session.authorize(ctx)
 		}
@@ -118,12 +123,20 @@ func (s *Session) authorize(ctx context.Context) error {
 	return nil
 }
 
-// initialize returns the role's settings that can be startup parameters.
-func (s *Session) initialize(ctx context.Context) (settings map[string]string, err error) {
+// initialize returns the role's settings that can be startup parameters. The login had startupSettings.
+func (s *Session) initialize(ctx context.Context, startupSettings map[string]string) (settings map[string]string, err error) {
+	startupJSON, err := json.Marshal(startupSettings)
+	if err != nil {
+		return nil, err
+	}
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT pgland.get_session_version(), pgland.has_serializable_default()`).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&s.version, &s.hasSerializableDefault) })
-	batch.Queue(`SELECT pg_catalog.json_object_agg(name, value) FROM pgland.apply_login_settings()`).
+	// A value of NULL restores the startup parameter.
+	batch.Queue(`SELECT pg_catalog.set_config(name, NULL, false) FROM pg_catalog.unnest($1::pg_catalog.text[]) name WHERE `+install.HasLoginTriggerSQL,
+		slices.Collect(maps.Keys(reservedSettings)))
+	batch.Queue(`SELECT pgland.get_session_version(), pgland.has_serializable_default(), ` + install.HasLoginTriggerSQL).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&s.version, &s.hasSerializableDefault, &s.hasLoginTrigger) })
+	batch.Queue(`SELECT pg_catalog.json_object_agg(name, value)
+		FROM pgland.apply_login_settings(CASE WHEN `+install.HasLoginTriggerSQL+` THEN $1::pg_catalog.jsonb END)`, string(startupJSON)).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&settings) })
 	batch.Queue(`SELECT pg_catalog.set_config('pgland.settings_digest', pgland.compute_settings_digest(pg_catalog.current_setting('search_path')), false)`).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&s.settingsDigest) })
@@ -173,7 +186,7 @@ func (s *Session) Rollback(ctx context.Context) {
 // error, such as ErrSessionNotReusable, the session must be closed.
 func (s *Session) Reset(ctx context.Context) error {
 	s.Rollback(ctx)
-	if s.hasState || s.hasPlannedSkipLocked || !s.isUseKnown {
+	if s.hasState || s.hasLoginTrigger || s.hasPlannedSkipLocked || !s.isUseKnown {
 		return ErrSessionNotReusable
 	}
 	s.isUseKnown = false

@@ -1,11 +1,13 @@
 package install_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/pgland/pgland/internal/approval"
 	"github.com/pgland/pgland/internal/cli"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
@@ -41,4 +43,20 @@ func TestPrivilegedLoginsFireNoEventTriggerOfTheApplication(t *testing.T) {
 	}
 	database.Connect(t)
 	assert.Equal(t, 1, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM login_log`), "another client's login")
+}
+
+func TestConcurrentPolicyChangesDoNotMergeUnderRepeatableRead(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, "")
+	first := database.Connect(t)
+	pgtest.Execute(t, first, `BEGIN; SELECT FROM pgland.settings FOR NO KEY UPDATE; INSERT INTO pgland.approval_rules VALUES ('first', '{*}', '{*}', '{}', 1)`)
+	second := database.Connect(t)
+	pgtest.Execute(t, second, `SET default_transaction_isolation = 'repeatable read'`)
+	isBlockedSQL := fmt.Sprintf(`SELECT pg_blocking_pids(%d) <> '{}'`, second.PgConn().PID())
+	result := make(chan error, 1)
+	go func() { result <- approval.SetPolicy(t.Context(), second, approval.Change{Rules: &[]approval.Rule{}}) }()
+	pgtest.WaitUntilTrue(t, database.Connect(t), isBlockedSQL)
+	pgtest.Execute(t, first, `COMMIT`)
+	assert.NoError(t, <-result)
+	assert.Zero(t, pgtest.QueryValue[int](t, first, `SELECT count(*) FROM pgland.approval_rules`))
 }

@@ -34,9 +34,19 @@ func TestTablesAreRestoredWithRowSecurityEnabled(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, schemaSQL)
 	dumpPath := createDump(t, database, "--table=history")
-	database.Exec(t, `DROP TABLE history`)
-	output, err := runAs(t, database.Database, installtest.AppRole, "pg_restore", "--single-transaction", "--enable-row-security", dumpPath)
-	require.NoError(t, err, output)
+	scriptPath := filepath.Join(t.TempDir(), "script")
+	runProgram(t, database.Database, "pg_dump", "--table=history", "--enable-row-security", "--inserts", "--file", scriptPath)
+	for program, arguments := range map[string][]string{
+		"pg_restore": {"--single-transaction", "--enable-row-security", dumpPath},
+		"psql":       {"--no-psqlrc", "--set=ON_ERROR_STOP=1", "--single-transaction", "--file", scriptPath},
+	} {
+		database.Exec(t, `DROP TABLE history`)
+		output, err := runAs(t, database.Database, installtest.AppRole, program, arguments...)
+		require.NoError(t, err, output)
+		assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), countUnenrolledSQL))
+	}
+	// Migration tools set only this.
+	database.Exec(t, `SET check_function_bodies = off; CREATE TABLE created (id int PRIMARY KEY)`)
 	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), countUnenrolledSQL))
 }
 

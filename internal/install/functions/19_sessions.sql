@@ -82,12 +82,21 @@ END $$;
 -- Applies the login settings, and returns those that a client may set. The caller passes
 -- them as startup parameters, which makes them the values that RESET restores. An invalid
 -- value is skipped, as it is at a login. The loop's body runs under the role's search_path.
-CREATE OR REPLACE FUNCTION pgland.apply_login_settings() RETURNS TABLE (name text, value text)
+-- Those of kept_settings were startup parameters, which an event trigger on login may have changed since.
+CREATE OR REPLACE FUNCTION pgland.apply_login_settings(kept_settings jsonb DEFAULT NULL) RETURNS TABLE (name text, value text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   FOR name, value IN
     SELECT * FROM pgland.list_login_settings() s WHERE NOT pgland.is_reserved_setting(s.name) ORDER BY s.name <> 'session_preload_libraries'
   LOOP
+    IF kept_settings IS NOT NULL THEN
+      IF pg_catalog.jsonb_object_field_text(kept_settings, name) OPERATOR(pg_catalog.=) value AND NOT EXISTS (
+        SELECT FROM pg_catalog.pg_settings s WHERE s.name OPERATOR(pg_catalog.=) apply_login_settings.name AND context OPERATOR(pg_catalog.<>) 'user')
+      THEN
+        RETURN NEXT;
+        CONTINUE;
+      END IF;
+    END IF;
     BEGIN
       BEGIN
         PERFORM pg_catalog.set_config(name, value, false);
