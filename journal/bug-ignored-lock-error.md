@@ -4,10 +4,12 @@
 
 **Cause.** `NOWAIT` or a `lock_timeout` in a stored function, with an `EXCEPTION` clause that continues, equals `SKIP LOCKED`. Only the file's own `NOWAIT` and `SET lock_timeout` were removed.
 
-**Fix.** The analysis refuses a proposal that can reach both, unless the handler always raises an error.
+**Fix.** The analysis refuses a proposal in which a function with such a clause can invoke the code that fails, or runs under its `lock_timeout`. A string beside computed SQL counts if it has either word.
 
-**Not done.** SQL that is computed at run time is not examined for them.
+The first version had two flags for the whole proposal, and trusted a handler that always raises an error. An independent model tester showed that an unrelated `WHEN OTHERS` refused valid work, and that an outer handler caught the translated error: 19 of 20 credits landed.
 
-**Cost.** The two need not be in one function, so an unrelated `WHEN OTHERS` refuses the proposal too, and so does a loop that retries until it has the lock.
+**Not done.** A `NOWAIT` whose text comes from a table is not found.
 
-**Test.** `TestFunctionThatContinuesWithoutALockIsRefused`.
+**Cost.** A handler counts for its whole function, and any handler that continues counts for a translated error. A loop that retries until it has the lock is refused too.
+
+**Tests.** `TestFunctionThatContinuesWithoutALockIsRefused` and `TestOnlyAHandlerThatALockErrorReachesIsRefused`.

@@ -137,8 +137,7 @@ type analyzer struct {
 	hasSkipLockedString bool
 	// setsMessageLevel is true if the code can change messageLevelSetting.
 	setsMessageLevel bool
-	// limitsLockWait is true after NOWAIT or a change of lockTimeoutSetting, and ignoresLockErrors after a handler that continues.
-	limitsLockWait, ignoresLockErrors bool
+	lockErrors       lockErrorFlow
 	// callsUnrepeatable is true after a call whose result can differ for equal arguments.
 	callsUnrepeatable bool
 	// usesReservedName is true if a call or a utility statement can name a temporary object of pgland.
@@ -261,7 +260,7 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 	if a.skipLockedTarget != "" || a.hasSkipLockedString && a.setsMessageLevel {
 		return nil, &proposal.Error{Message: DescribeSkipLocked(cmp.Or(a.skipLockedTarget, "a table"))}
 	}
-	if a.limitsLockWait && a.ignoresLockErrors {
+	if a.lockErrors.canIgnoreError(a.sites) {
 		return nil, &proposal.Error{Message: ignoredLockErrorMessage}
 	}
 	if a.irreversibleFunction != "" {

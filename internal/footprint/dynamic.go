@@ -186,6 +186,7 @@ func (a *analyzer) findCallsInText(root any, env environment) {
 			text := literal.GetSval().GetSval()
 			a.recordIrreversibleCall(proposal.FindIrreversibleCall(text), env)
 			a.hasSkipLockedString = a.hasSkipLockedString || proposal.HasSkipLocked(text)
+			a.lockErrors.addText(text, env)
 			a.setsMessageLevel = a.setsMessageLevel || mentionsName(text, messageLevelSetting)
 			a.changesSettings = a.changesSettings || mentionsName(text, "search_path")
 			env.site.readsCurrval = env.site.readsCurrval || mentionsName(text, "currval") || mentionsName(text, "lastval")

@@ -67,6 +67,9 @@ func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
 
 func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg.Node, env environment) {
 	a.recordFunctionSettings(function)
+	if a.getBody(function) == nil {
+		a.lockErrors.addFunction(function, env.site)
+	}
 	a.callsUnrepeatable = a.callsUnrepeatable || function.isCompiled() && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
 	switch {
 	case a.getBody(function) != nil:
@@ -87,7 +90,6 @@ func (a *analyzer) recordFunctionSettings(function *functionDefinition) {
 	a.hasFunctionSettings = a.hasFunctionSettings || function.changesContext()
 	for _, name := range function.SettingNames {
 		a.definesSettings = a.definesSettings || strings.Contains(name, ".")
-		a.limitsLockWait = a.limitsLockWait || name == lockTimeoutSetting
 		a.setsMessageLevel = a.setsMessageLevel || name == messageLevelSetting
 		a.hasValueSettings = a.hasValueSettings || name != "search_path"
 	}
@@ -155,6 +157,7 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 		}
 		inner.provesReads = true
 		inner.site.changesContext = function.changesContext()
+		a.lockErrors.addFunction(function, inner.site)
 		if !function.isTemporary {
 			inner.location.FunctionOID = function.OID
 		}
@@ -199,7 +202,7 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 // analyzeProcedure analyzes every statement of body, whether it runs or not.
 // env.scope must be a new top level.
 func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
-	a.ignoresLockErrors = a.ignoresLockErrors || body.IgnoresLockErrors
+	a.lockErrors.addHandlers(body.ErrorHandling, env.site)
 	if body.HasExceptionHandler {
 		env.site.catchesErrors, a.catchesErrors, a.usesSessionState = true, true, true
 	}

@@ -21,20 +21,18 @@ const (
 	SkipLockedField = " :waitPolicy 1 "
 	// messageLevelSetting can keep the dump of a query from the client.
 	messageLevelSetting = "client_min_messages"
-	lockTimeoutSetting  = "lock_timeout"
-
-	ignoredLockErrorMessage = "code that the proposal invokes has NOWAIT or sets lock_timeout, and an EXCEPTION clause continues after lock_not_available, " +
-		"so its result depends on open transactions; put those statements in the file"
 )
 
-// recordSkipLocked sets skipLockedTarget if query has SKIP LOCKED, and limitsLockWait if it has NOWAIT. accesses are those of its FROM clause.
-func (a *analyzer) recordSkipLocked(query *pg.SelectStmt, accesses []*access) {
+// recordSkipLocked sets skipLockedTarget if query has SKIP LOCKED, and records its NOWAIT. accesses are those of its FROM clause.
+func (a *analyzer) recordSkipLocked(query *pg.SelectStmt, accesses []*access, env environment) {
 	skipsLockedRows := func(clause *pg.Node) bool {
 		return clause.GetLockingClause().GetWaitPolicy() == pg.LockWaitPolicy_LockWaitSkip
 	}
-	a.limitsLockWait = a.limitsLockWait || slices.ContainsFunc(query.LockingClause, func(clause *pg.Node) bool {
+	if slices.ContainsFunc(query.LockingClause, func(clause *pg.Node) bool {
 		return clause.GetLockingClause().GetWaitPolicy() == pg.LockWaitPolicy_LockWaitError
-	})
+	}) {
+		a.lockErrors.addNoWait(env)
+	}
 	if len(accesses) > 0 && slices.ContainsFunc(query.LockingClause, skipsLockedRows) {
 		a.skipLockedTarget = accesses[0].table.QualifiedName
 	}

@@ -57,13 +57,16 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		env.site.opensCursor = true
 	case *pg.ConstraintsSetStmt:
 		a.usesSessionState = true
+		a.lockErrors.constraintSites = append(a.lockErrors.constraintSites, env.site)
 	case *pg.DropStmt:
 		env.site.addTemporaryWrite(anyName)
 		env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || len(a.schema.temporaryFunctions)+len(a.schema.temporaryViews) > 0
 	case *pg.TruncateStmt, *pg.VacuumStmt, *pg.CommentStmt:
 		env.site.addTemporaryWrite(anyName)
 	case *pg.LockStmt:
-		a.limitsLockWait = a.limitsLockWait || node.Nowait
+		if node.Nowait {
+			a.lockErrors.addNoWait(env)
+		}
 	case *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.NotifyStmt:
 	default:
 		env.markOpaque("a statement of type %T is not analyzed", node)
@@ -92,7 +95,7 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	prefix, _, isCustom := strings.Cut(name, ".")
 	a.usesSessionState = true
 	a.changesAnySetting = true
-	a.limitsLockWait = a.limitsLockWait || name == lockTimeoutSetting
+	a.lockErrors.canFailAnywhere = a.lockErrors.canFailAnywhere || name == lockTimeoutSetting
 	a.setsMessageLevel = a.setsMessageLevel || name == "" || name == messageLevelSetting
 	env.site.sessionUse.IsBarrier = true
 	a.definesSettings = a.definesSettings || name == "" || isCustom

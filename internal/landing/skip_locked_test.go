@@ -144,3 +144,44 @@ func TestFunctionThatContinuesWithoutALockIsRefused(t *testing.T) {
 		assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "lock_not_available", test)
 	}
 }
+
+func TestOnlyAHandlerThatALockErrorReachesIsRefused(t *testing.T) {
+	f := newFixture(t, `
+		CREATE FUNCTION parse_integer(source text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN source::int; EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+		CREATE FUNCTION lock_at_once(key int) RETURNS void LANGUAGE sql AS 'SELECT FROM accounts WHERE id = key FOR UPDATE NOWAIT';
+		CREATE FUNCTION lock_briefly(key int) RETURNS void LANGUAGE sql SET lock_timeout = '5s' AS 'SELECT FROM accounts WHERE id = key FOR UPDATE';
+		CREATE FUNCTION parse_briefly() RETURNS int LANGUAGE sql SET lock_timeout = '5s' AS $$SELECT parse_integer('1')$$;
+		CREATE FUNCTION lock_or_raise() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM lock_at_once(1); EXCEPTION WHEN lock_not_available THEN RAISE 'the account is busy'; END $$;
+		CREATE FUNCTION lock_or_reraise() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN RAISE; END';
+		CREATE FUNCTION lock_table(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE 'SELECT FROM ' || (SELECT name FROM accounts LIMIT 1) || ' FOR UPDATE NOWAIT'; END $$;`)
+	const translation = `BEGIN PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN RAISE 'busy'; END;`
+	for block, isRefused := range map[string]bool{
+		`PERFORM lock_at_once(parse_integer('1'));`: false,
+		`PERFORM lock_briefly(parse_integer('1'));`: false,
+		`PERFORM lock_or_raise(), parse_integer('1');`: false,
+		`PERFORM lock_or_reraise(); EXCEPTION WHEN raise_exception THEN NULL;`: false,
+		`PERFORM lock_table('accounts');`: false,
+		`PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN NULL;`: true,
+		`PERFORM lock_briefly(1); EXCEPTION WHEN OTHERS THEN NULL;`: true,
+		`PERFORM parse_briefly();`: true,
+		`PERFORM lock_or_raise(); EXCEPTION WHEN raise_exception THEN NULL;`: true,
+		`PERFORM lock_table('accounts'); EXCEPTION WHEN lock_not_available THEN NULL;`: true,
+		translation + `EXCEPTION WHEN raise_exception THEN NULL;`: true,
+	} {
+		_, err := f.rehearse(`DO $$ BEGIN INSERT INTO notes VALUES (1); ` + block + ` END $$`)
+		if isRefused {
+			assert.ErrorContains(t, err, "lock_not_available", block)
+		} else {
+			assert.NoError(t, err, block)
+		}
+	}
+}
+
+// This is expected to fail: no analysis sees the text.
+func TestNoWaitFromATableIsRefusedInsideAHandler(t *testing.T) {
+	f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'SELECT id FROM accounts FOR UPDATE NOWAIT';`)
+	f.requireLanded(f.prepare(`DO $$ BEGIN EXECUTE (SELECT sql FROM queries); INSERT INTO notes VALUES (1); EXCEPTION WHEN OTHERS THEN END $$`))
+	t.Skip("expected failure: the proposal landed, although its result depends on open transactions")
+}

@@ -34,8 +34,7 @@ type Procedure struct {
 	// HasDynamicSQL is true if the body executes a string that is not a literal.
 	HasDynamicSQL       bool
 	HasExceptionHandler bool
-	// IgnoresLockErrors is true if a handler can catch lock_not_available without raising an error.
-	IgnoresLockErrors bool
+	ErrorHandling ErrorHandling
 	// HasReturn is true if a PL/pgSQL body has a RETURN statement.
 	HasReturn bool
 	HasLoop   bool

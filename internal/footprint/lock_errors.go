@@ -1,0 +1,98 @@
+package footprint
+
+// Code that continues after it has failed to get a lock omits rows as SKIP LOCKED does.
+// This file finds the EXCEPTION clauses that such a failure can reach.
+
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+const (
+	lockTimeoutSetting = "lock_timeout"
+
+	ignoredLockErrorMessage = "code that the proposal invokes has NOWAIT or sets lock_timeout, and an EXCEPTION clause continues after lock_not_available, " +
+		"so its result depends on open transactions; put those statements in the file"
+)
+
+// lockErrorFlow records which sites can raise and catch lock_not_available.
+type lockErrorFlow struct {
+	// canFailAnywhere is true if a lock_timeout or a cursor with NOWAIT can outlast the code that has it.
+	canFailAnywhere bool
+	// failingSites can raise the error. So can every site that one of timedSites invokes.
+	failingSites, timedSites []*site
+	// constraintSites have SET CONSTRAINTS.
+	constraintSites []*site
+	// These have a body with the [syntax.ErrorHandling] of that name.
+	ignoringSites, translatingSites, swallowingSites []*site
+}
+
+// addNoWait records a NOWAIT in env.
+func (f *lockErrorFlow) addNoWait(env environment) {
+	f.canFailAnywhere = f.canFailAnywhere || env.location.Fragment.IsCursor
+	f.failingSites = append(f.failingSites, env.site)
+}
+
+// addFunction records the SET clauses of function, which apply to body and its callees.
+func (f *lockErrorFlow) addFunction(function *functionDefinition, body *site) {
+	if slices.Contains(function.SettingNames, lockTimeoutSetting) {
+		f.timedSites = append(f.timedSites, body)
+	}
+}
+
+// addText records a string beside SQL that is computed at run time.
+func (f *lockErrorFlow) addText(text string, env environment) {
+	f.canFailAnywhere = f.canFailAnywhere || mentionsName(text, lockTimeoutSetting)
+	if mentionsName(text, "nowait") {
+		f.addNoWait(env)
+	}
+}
+
+func (f *lockErrorFlow) addHandlers(handling syntax.ErrorHandling, body *site) {
+	if handling.IgnoresLockErrors {
+		f.ignoringSites = append(f.ignoringSites, body)
+	}
+	if handling.TranslatesLockErrors {
+		f.translatingSites = append(f.translatingSites, body)
+	}
+	if handling.SwallowsErrors {
+		f.swallowingSites = append(f.swallowingSites, body)
+	}
+}
+
+// canIgnoreError reports whether a handler can continue after the error, or after one that another handler raised for it.
+func (f *lockErrorFlow) canIgnoreError(sites []*site) bool {
+	if !f.canFailAnywhere && len(f.failingSites)+len(f.timedSites) == 0 {
+		return false
+	}
+	// Opaque code can invoke any site, and SET CONSTRAINTS can invoke the deferred ones.
+	listInvoked := func(roots ...*site) map[*site]bool {
+		isInvoked := map[*site]bool{}
+		for queue := slices.Clone(roots); len(queue) > 0; queue = queue[1:] {
+			current := queue[0]
+			if isInvoked[current] {
+				continue
+			}
+			isInvoked[current] = true
+			queue = append(queue, current.callees...)
+			if current.opaqueReason != "" || slices.Contains(f.constraintSites, current) {
+				queue = append(queue, sites...)
+			}
+		}
+		return isInvoked
+	}
+	isTimed := listInvoked(f.timedSites...)
+	canFail := func(handler *site) bool {
+		for invoked := range listInvoked(handler) {
+			if f.canFailAnywhere || isTimed[invoked] || slices.Contains(f.failingSites, invoked) {
+				return true
+			}
+		}
+		return false
+	}
+	return slices.ContainsFunc(f.ignoringSites, canFail) || slices.ContainsFunc(f.swallowingSites, func(outer *site) bool {
+		isInvoked := listInvoked(outer.callees...)
+		return slices.ContainsFunc(f.translatingSites, func(inner *site) bool { return isInvoked[inner] && canFail(inner) })
+	})
+}
