@@ -39,7 +39,9 @@ func startPausableProxy(t *testing.T, serverAddress string, pause *sync.RWMutex)
 		if err != nil {
 			return
 		}
-		_ = server.(*net.TCPConn).SetReadBuffer(1 << 20) // This disables the kernel's growth of the buffer.
+		if socket, isTCP := server.(*net.TCPConn); isTCP {
+			_ = socket.SetReadBuffer(1 << 20) // This disables the kernel's growth of the buffer.
+		}
 		go func() { _, _ = io.Copy(server, client); _ = server.Close() }()
 		_, _ = io.Copy(pausableWriter{client, pause}, server)
 	}
