@@ -158,17 +158,17 @@ func TestOnlyAHandlerThatALockErrorReachesIsRefused(t *testing.T) {
 			EXECUTE 'SELECT FROM ' || (SELECT name FROM accounts LIMIT 1) || ' FOR UPDATE NOWAIT'; END $$;`)
 	const translation = `BEGIN PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN RAISE 'busy'; END;`
 	for block, isRefused := range map[string]bool{
-		`PERFORM lock_at_once(parse_integer('1'));`: false,
-		`PERFORM lock_briefly(parse_integer('1'));`: false,
-		`PERFORM lock_or_raise(), parse_integer('1');`: false,
-		`PERFORM lock_or_reraise(); EXCEPTION WHEN raise_exception THEN NULL;`: false,
-		`PERFORM lock_table('accounts');`: false,
-		`PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN NULL;`: true,
-		`PERFORM lock_briefly(1); EXCEPTION WHEN OTHERS THEN NULL;`: true,
-		`PERFORM parse_briefly();`: true,
-		`PERFORM lock_or_raise(); EXCEPTION WHEN raise_exception THEN NULL;`: true,
+		`PERFORM lock_at_once(parse_integer('1'));`:                                    false,
+		`PERFORM lock_briefly(parse_integer('1'));`:                                    false,
+		`PERFORM lock_or_raise(), parse_integer('1');`:                                 false,
+		`PERFORM lock_or_reraise(); EXCEPTION WHEN raise_exception THEN NULL;`:         false,
+		`PERFORM lock_table('accounts');`:                                              false,
+		`PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN NULL;`:                    true,
+		`PERFORM lock_briefly(1); EXCEPTION WHEN OTHERS THEN NULL;`:                    true,
+		`PERFORM parse_briefly();`:                                                     true,
+		`PERFORM lock_or_raise(); EXCEPTION WHEN raise_exception THEN NULL;`:           true,
 		`PERFORM lock_table('accounts'); EXCEPTION WHEN lock_not_available THEN NULL;`: true,
-		translation + `EXCEPTION WHEN raise_exception THEN NULL;`: true,
+		translation + `EXCEPTION WHEN raise_exception THEN NULL;`:                      true,
 	} {
 		_, err := f.rehearse(`DO $$ BEGIN INSERT INTO notes VALUES (1); ` + block + ` END $$`)
 		if isRefused {
