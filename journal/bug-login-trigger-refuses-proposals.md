@@ -23,3 +23,13 @@ Another tester found that only the first proposal of a session had the time zone
 **Cost.** In such a database, each attempt of a landing needs a new login. That is not measured.
 
 **Test.** `TestSessionKeepsTheSettingsOfAnEventTriggerOnLogin`.
+
+## The trigger's writes on a branch
+
+**A declined comparison.** A tester's trigger updated a row that a large change also wrote. The comparison's worker logged in while the rehearsal locked that row, so `shadow` was declined. If logins write tables, one worker now logs in before the rehearsal.
+
+**A wrong count.** Reading that code raised the suspicion, and a new test confirmed it: a slow count of the login log landed as 6,203 instead of 6,201. Its result came from a branch, with the rows of that branch's logins, which no change feed reports. A session now knows the tables that its login wrote. A proposal that uses one keeps no result from a branch.
+
+**Cost.** In such a database each rehearsal has one more login, and compares with one worker. Slow searches of a proposal that uses such a table are scanned on the primary. None of this is measured.
+
+**Test.** `test/login_trigger_test.go`.

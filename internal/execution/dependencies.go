@@ -33,6 +33,8 @@ type Dependencies struct {
 	HasClockLiteral bool `json:"has_clock_literal,omitempty"`
 	// HasLargeStatement is true if the dump of a statement was too slow for a landing that holds locks.
 	HasLargeStatement bool `json:"has_large_statement,omitempty"`
+	// UsesLoginTable is true if it uses a table that each login writes. A branch then has rows that no change feed reports.
+	UsesLoginTable bool `json:"uses_login_table,omitempty"`
 	// BaseImageOIDs lists the tables whose images have values that their row type rejects. See [catalog.BaseColumns].
 	BaseImageOIDs []uint32 `json:"base_image_oids,omitempty"`
 	// SoleWriters is the result of footprint.Analysis.ListSoleWriters.

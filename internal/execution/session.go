@@ -57,6 +57,8 @@ type Session struct {
 	hasSerializableDefault bool
 	// hasLoginTrigger is true if the application's code ran at the login. A reset would remove its settings.
 	hasLoginTrigger bool
+	// loginTableOIDs lists the tables that this code wrote.
+	loginTableOIDs []uint32
 
 	// isUseKnown is true if Begin or Matches was called since the last Reset.
 	isUseKnown    bool
@@ -74,12 +76,15 @@ type Session struct {
 // them, so a role that has any needs a second login.
 func Connect(ctx context.Context, config *pgx.ConnConfig, role, applicationName string) (*Session, error) {
 	var settings map[string]string
+	var loginTableOIDs []uint32
 	for range maxLoginCount {
 		session, err := logIn(ctx, config, role, applicationName, settings)
 		if err != nil {
 			return nil, fmt.Errorf("log in as %s: %w", config.User, err)
 		}
 		currentSettings, err := session.initialize(ctx, settings)
+		loginTableOIDs = append(loginTableOIDs, session.loginTableOIDs...)
+		session.loginTableOIDs = loginTableOIDs
 		if err == nil && maps.Equal(currentSettings, settings) {
 			return session, session.authorize(ctx)
 		}
@@ -135,6 +140,8 @@ func (s *Session) initialize(ctx context.Context, startupSettings map[string]str
 		slices.Collect(maps.Keys(reservedSettings)))
 	batch.Queue(`SELECT pgland.get_session_version(), pgland.has_serializable_default(), ` + install.HasLoginTriggerSQL).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&s.version, &s.hasSerializableDefault, &s.hasLoginTrigger) })
+	batch.Queue(`SELECT pg_catalog.current_setting('pgland.login_tables', true)::pg_catalog.oid[]`).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&s.loginTableOIDs) })
 	batch.Queue(`SELECT pg_catalog.json_object_agg(name, value)
 		FROM pgland.apply_login_settings(CASE WHEN `+install.HasLoginTriggerSQL+` THEN $1::pg_catalog.jsonb END)`, string(startupJSON)).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&settings) })
@@ -143,6 +150,9 @@ func (s *Session) initialize(ctx context.Context, startupSettings map[string]str
 	err = s.connection.SendBatch(ctx, batch).Close()
 	return settings, err
 }
+
+// GetLoginTableOIDs returns the tables that the application's event triggers on login wrote during Connect.
+func (s *Session) GetLoginTableOIDs() []uint32 { return s.loginTableOIDs }
 
 // GetConnection returns the underlying connection.
 func (s *Session) GetConnection() *pgx.Conn { return s.connection }

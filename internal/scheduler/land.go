@@ -67,6 +67,9 @@ func (j *landingJob) run(ctx context.Context) error {
 		Shadow:           j.describeShadow(&j.newest.evidence), OpenBranch: j.newBranchOpener(j.Submitter, j.Role),
 		Follower: j.followers.findFollower(j.newest.evidence.RunID),
 	}
+	if dependencies := j.newest.evidence.Dependencies; dependencies != nil && dependencies.UsesLoginTable {
+		request.OpenBranch = nil
+	}
 	if j.newest.report.Plan != nil {
 		request.ReportedStrategy = j.newest.report.Plan.Strategy
 	}

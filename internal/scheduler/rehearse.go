@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -135,12 +136,18 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	if tables.SchemaVersion < minSchemaVersion {
 		return store.Update{}, execution.ErrSchemaChanged
 	}
+	assessor := s.newAssessor(opened, job.Role)
+	closeWorker, err := connectWorkerEarly(ctx, &assessor, session)
+	if err != nil {
+		return store.Update{}, errors.Join(err, opened.Err(ctx))
+	}
+	defer closeWorker()
 	announcer := rehearsalAnnouncer{Scheduler: s, job: job, opened: opened}
 	defer announcer.stop()
 	var views map[int]*repair.View
 	rehearsed, err := runRehearsal(ctx, job, session, tables, file, rehearsal.Hooks{
 		Inspectors: []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error {
-			return s.assessShadow(ctx, s.newAssessor(opened, job.Role), session, rehearsed)
+			return s.assessShadow(ctx, assessor, session, rehearsed)
 		}},
 		ValidateEffect: s.Effects.ValidateEffect,
 		Replay: func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) (err error) {
@@ -162,7 +169,11 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 		return store.Update{}, err
 	}
 	rehearsed.Evidence.Elapsed, rehearsed.Evidence.RunID = time.Since(startedAt), announcer.runID
-	if len(appliedIDs) == 0 { // Otherwise the views have rows that the primary does not.
+	usesLoginTable := slices.ContainsFunc(session.GetLoginTableOIDs(), func(oid uint32) bool { return slices.Contains(rehearsed.Evidence.AccessedTables, oid) })
+	if usesLoginTable {
+		rehearsed.Evidence.Dependencies.UsesLoginTable = true
+	}
+	if len(appliedIDs) == 0 && !usesLoginTable { // Otherwise the views have rows that the primary does not.
 		announcer.offerViews(ctx, &rehearsed.Evidence, views)
 	}
 	return s.buildRehearsalUpdate(ctx, job, appliedIDs, session, rehearsed, opened)

@@ -22,6 +22,21 @@ func (s *Scheduler) newAssessor(opened *branch.Branch, role string) shadow.Asses
 	}}
 }
 
+// connectWorkerEarly gives assessor one worker that has logged in before the rehearsal in session, if logins
+// write tables. A later login could wait for the rehearsal's row locks, or change the rows to compare.
+func connectWorkerEarly(ctx context.Context, assessor *shadow.Assessor, session *execution.Session) (closeWorker func(), err error) {
+	if len(session.GetLoginTableOIDs()) == 0 || !assessor.Config.IsEnabled {
+		return func() {}, nil
+	}
+	worker, err := assessor.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	assessor.Config.WorkerCount = 1
+	assessor.Connect = func(context.Context) (*execution.Session, error) { return worker, nil }
+	return worker.Close, nil
+}
+
 // assessShadow records whether the shadow strategy fits a proposal that is too slow
 // for the fence. session is still in the rehearsal's transaction.
 func (s *Scheduler) assessShadow(ctx context.Context, assessor shadow.Assessor, session *execution.Session, rehearsed *rehearsal.Rehearsal) (err error) {
@@ -59,5 +74,10 @@ func (s *Scheduler) compareShadow(ctx context.Context, request landing.Request) 
 		return err
 	}
 	defer session.Close()
+	closeWorker, err := connectWorkerEarly(ctx, &assessor, session)
+	if err != nil {
+		return err
+	}
+	defer closeWorker()
 	return assessor.RehearseAndCompare(ctx, session, request.File, s.Effects.ValidateEffect)
 }

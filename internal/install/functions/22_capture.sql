@@ -49,6 +49,8 @@ BEGIN
     -- An implicit commit has no query either, but the session's first query defines this setting, and nothing makes it NULL again.
     IF pg_catalog.current_query() IS NULL AND pg_catalog.current_setting('pgland.settings_digest', true) IS NULL THEN
       DELETE FROM ONLY pgland.commit_tickets WHERE false;
+      PERFORM pg_catalog.set_config('pgland.login_tables', pg_catalog.array_append(pg_catalog.array_remove(
+        pg_catalog.current_setting('pgland.login_tables', true)::pg_catalog.oid[], TG_RELID), TG_RELID)::pg_catalog.text, false);
       RETURN NULL;
     END IF;
     PERFORM pgland.raise_violation('a proposal cannot change its session authorization', 'Use RESET ROLE.');
