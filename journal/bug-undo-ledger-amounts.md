@@ -16,7 +16,7 @@ Failed attempt: taking any log that gets one row for an update as a history. A s
 
 A third tester broke two more guesses: that any log with a JSON column is a history, and that a column whose values equal written keys is an account. Both now follow from the trigger's expressions.
 
-A fourth tester broke both again, with a row snapshot as a ledger's metadata and with a key in a record variable, and showed that a JSON audit table was refused. The guess that a table is a history is deleted. Each number is judged alone: a copy that only an insert or a delete appends is an amount. Accounts no longer follow from expressions either. The check groups by each column that has a written row's key or unchanged value, provided that the undo's rows have the same set of values in it.
+A fourth tester broke both again, with a row snapshot as a ledger's metadata and with a key in a record variable, and showed that a JSON audit table was refused. The guess that a table is a history is deleted. Each number is judged alone: a copy that only an insert or a delete appends is an amount. Accounts no longer follow from expressions either. The check groups by each column that has a written row's key or unchanged value, provided that the undo appends no other values to it.
 
 What remains a declared exception: numbers that are literals or copies for a write and for its inverse, and those that a trigger with invisible SQL puts beside whole rows, unless they equal a written number or its change. The widely used audit trigger with a row variable is of that kind. The file lists these columns.
 

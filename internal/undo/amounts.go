@@ -103,8 +103,8 @@ func (f *fileWriter) buildAmountQuery(log *table, writes []rowlog.Write) (string
 	columns := slices.Concat(log.accountColumns, log.candidateColumns, log.amountColumns)
 	landedRows := f.writeDataTable(log, log.listDataColumns(prefixLanded, columns), entries)
 	undoRows := log.formatImages(proposal.NewImageSchema)
-	// A candidate is NULL in every row unless both sides have the same values.
-	candidateFormat := fmt.Sprintf("CASE WHEN ARRAY(SELECT DISTINCT t.{column}::text FROM %s t ORDER BY 1) = ARRAY(SELECT DISTINCT {new}::text FROM %s u ORDER BY 1) "+
+	// A candidate is NULL in every row unless the landing's rows have each value of the undo's rows.
+	candidateFormat := fmt.Sprintf("CASE WHEN NOT EXISTS (SELECT t.{column}::text FROM %s t EXCEPT SELECT {new}::text FROM %s u) "+
 		"THEN t.{column}::text END AS {column}", undoRows, landedRows)
 	groupColumns := slices.Concat(log.accountColumns, log.candidateColumns)
 	key := joinNonEmpty(", ", log.formatColumns(groupColumns, ", ", "{label} || t.{column}::text"), log.formatColumns(log.amountColumns, ", ", "'sum of ' || {label} || sum(t.{column})::text"))

@@ -62,6 +62,8 @@ func TestUndoIsRefusedIfComputedAmountsDoNotCancel(t *testing.T) {
 		"an inverse without an amount": {allEvents, `INSERT INTO ledger VALUES (1, CASE WHEN TG_OP = 'INSERT' THEN NEW.balance ELSE 0 END)`, insertChange},
 		"a key in a record variable": {"UPDATE", `DECLARE account accounts := coalesce(NEW, OLD); BEGIN INSERT INTO ledger VALUES (account.id, NEW.balance - 5); END`,
 			`UPDATE accounts SET balance = CASE id WHEN 1 THEN 1 ELSE 9 END`},
+		"an account without a net change": {"UPDATE", `INSERT INTO ledger VALUES (NEW.id, CASE NEW.id WHEN 1 THEN 1 WHEN 2 THEN -1 ELSE 0 END * abs(NEW.balance - OLD.balance))`,
+			transferChange + `; INSERT INTO accounts VALUES (3, 1, 0); UPDATE accounts SET balance = 0 WHERE id = 3`},
 		"double entries with literal accounts": {"UPDATE", `INSERT INTO ledger VALUES (77, ` + creditValue + `), (88, -` + creditValue + `)`, transferChange},
 		"dynamic SQL beside a row snapshot":    {"UPDATE", `EXECUTE format('INSERT INTO %I VALUES (1, $1, $2)', 'ledger') USING ` + creditValue + `, to_jsonb(NEW)`, transferChange},
 	} {

@@ -19,7 +19,9 @@ const (
 	assignmentStamp
 	// assignmentIncrement adds to the column or subtracts from it.
 	assignmentIncrement
-	// assignmentAbsolute does not depend on the column.
+	// assignmentCopy stores a column of the written row, whatever the present value is.
+	assignmentCopy
+	// assignmentAbsolute is any other that does not depend on the column.
 	assignmentAbsolute
 	// assignmentCumulative depends on the column in another way, as with greatest().
 	assignmentCumulative
@@ -33,8 +35,11 @@ func (w *functionWrites) addAssignments(tableName string, targets []*pg.Node, co
 		target := node.GetResTarget()
 		name := columnName{tableName, target.GetName()}
 		kind := classifyAssignment(name.column, target.GetVal())
-		if kind == assignmentAbsolute && comparesOrder(condition, name.column) {
-			kind = assignmentCumulative
+		if kind != assignmentCumulative && !isIncrement(target.GetVal(), name.column) && readsColumn(condition, name.column) {
+			kind = assignmentAbsolute
+			if comparesOrder(condition, name.column) {
+				kind = assignmentCumulative
+			}
 		}
 		w.assignments[name] = max(w.assignments[name], kind)
 	}
@@ -51,6 +56,8 @@ func classifyAssignment(column string, value *pg.Node) assignmentKind {
 		return assignmentCumulative
 	case !readsRow(value) && isStamp(value, column, false):
 		return assignmentStamp
+	case value.GetColumnRef() != nil && syntax.GetNames(value.GetColumnRef().Fields)[0] == "new":
+		return assignmentCopy
 	}
 	return assignmentAbsolute
 }

@@ -60,8 +60,10 @@ func (s *Schema) findDerivation(target *table, column string, sources []*table) 
 			mayBeRebuilt = mayBeRebuilt || writes.hasHiddenSQL && !current.hasType(triggerBeforeRow) || writes.inserted[target.Name] && readsSource
 			found.isRecomputed = found.isRecomputed || kind >= assignmentIncrement && (readsSource || writes.hasHiddenSQL)
 			found.isCumulative = found.isCumulative || kind == assignmentCumulative
+			// A later row has another time.
+			isRepeatable := kind >= assignmentAbsolute || kind == assignmentCopy && !target.isTimestampColumn(column)
 			for _, key := range source.foreignKeys {
-				if kind >= assignmentAbsolute && key.parent == target && source != target && !slices.Contains(found.sourceKeys, key) {
+				if isRepeatable && key.parent == target && source != target && !slices.Contains(found.sourceKeys, key) {
 					found.sourceKeys = append(found.sourceKeys, key)
 				}
 			}

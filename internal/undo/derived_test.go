@@ -23,7 +23,8 @@ const (
 func formatAuctionSchema(events, body string) string {
 	return fmt.Sprintf(`
 		CREATE TABLE auctions (id int PRIMARY KEY, top_bid numeric DEFAULT 0, has_bids bool DEFAULT false, version int DEFAULT 0, updated_at timestamptz);
-		CREATE TABLE bids (id int PRIMARY KEY, auction_id int REFERENCES auctions, amount numeric); CREATE TABLE summaries (id int PRIMARY KEY, amount numeric);
+		CREATE TABLE bids (id int PRIMARY KEY, auction_id int REFERENCES auctions, amount numeric, created_at timestamptz DEFAULT now());
+		CREATE TABLE summaries (id int PRIMARY KEY, amount numeric);
 		CREATE VIEW top_bids AS SELECT auction_id, max(amount) AS amount FROM bids GROUP BY 1;
 		CREATE FUNCTION maintain() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE maximum numeric; BEGIN %s; RETURN NULL; END $$;
 		CREATE TRIGGER maintain AFTER %s ON bids FOR EACH ROW EXECUTE FUNCTION maintain();
@@ -44,6 +45,7 @@ var derivingTriggers = map[string]struct {
 	},
 	"a flag that is written only if it differs": {events: allEvents, body: `UPDATE auctions SET has_bids = NOT has_bids WHERE id = 2 AND has_bids <> ` + hasBidsQuery},
 	"a flag without an inverse":                 {events: `INSERT`, body: `UPDATE auctions SET has_bids = true` + auctionFilter},
+	"the time of the first row":                 {events: `INSERT`, body: `UPDATE auctions SET updated_at = now() WHERE id = 2 AND NEW.auction_id = 2 AND updated_at IS NULL`},
 	"a count of distinct values": {events: allEvents, body: `IF TG_OP = 'INSERT' THEN UPDATE auctions SET version = version + 1 WHERE id = 1 AND NEW.auction_id = 2
 		AND (SELECT count(*) FROM bids WHERE auction_id = 2) = 1; ELSIF OLD.auction_id = 2 AND NOT ` + hasBidsQuery + ` THEN UPDATE auctions SET version = version - 1 WHERE id = 1; END IF`},
 	"a shared row": {events: allEvents, body: `INSERT INTO summaries SELECT NEW.auction_id WHERE TG_OP = 'INSERT' ON CONFLICT DO NOTHING;
@@ -82,10 +84,11 @@ func TestUndoRestoresADerivedValueWithoutALaterWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) { requireRestored(t, test.events, test.body, test.needsOverride) })
 	}
 	for name, body := range map[string]string{
-		"a sum":               `UPDATE auctions SET top_bid = top_bid + NEW.amount` + auctionFilter,
-		"a modification time": `UPDATE auctions SET updated_at = now()` + auctionFilter,
-		"an upserted sum":     `INSERT INTO summaries VALUES (NEW.auction_id, NEW.amount) ON CONFLICT (id) DO UPDATE SET amount = summaries.amount + excluded.amount`,
-		"a row for each bid":  `INSERT INTO summaries VALUES (NEW.id, NEW.amount)`,
+		"a sum":                    `UPDATE auctions SET top_bid = top_bid + NEW.amount` + auctionFilter,
+		"a modification time":      `UPDATE auctions SET updated_at = now()` + auctionFilter,
+		"the time of the last row": `UPDATE auctions SET updated_at = NEW.created_at` + auctionFilter,
+		"an upserted sum":          `INSERT INTO summaries VALUES (NEW.auction_id, NEW.amount) ON CONFLICT (id) DO UPDATE SET amount = summaries.amount + excluded.amount`,
+		"a row for each bid":       `INSERT INTO summaries VALUES (NEW.id, NEW.amount)`,
 	} {
 		t.Run(name, func(t *testing.T) { requireRestored(t, `INSERT`, body, false) })
 	}

@@ -76,7 +76,7 @@ type table struct {
 	// In a log, the sum of each of amountColumns must be restored for each value of accountColumns.
 	amountColumns  []string
 	accountColumns []string
-	// candidateColumns are account columns too if the undo's rows have the values that the landing's rows have.
+	// candidateColumns are account columns too if the undo's rows have only values that the landing's rows have.
 	candidateColumns []string
 	// recordedColumns are the numbers of a log that are neither amounts nor in a constraint.
 	recordedColumns []string

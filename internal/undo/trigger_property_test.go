@@ -10,19 +10,20 @@ import (
 )
 
 const (
-	// Deferred triggers count and sum lines into invoices. That fires one that sums invoices into customers, and that
-	// one appends to a ledger. tags has no key, and a product's references have actions.
+	// Deferred triggers count, sum and maximize lines into invoices. That fires one that sums invoices into customers, and that
+	// one appends to a ledger. tags has no key, and a product has an audit trail, and references with actions.
 	triggerSchemaSQL = stampSQL + `
-		CREATE TABLE customers (id int PRIMARY KEY, total int NOT NULL DEFAULT 0, updated_at timestamptz);
-		CREATE TABLE ledger (amount int);
+		CREATE TABLE customers (id int PRIMARY KEY, total int NOT NULL DEFAULT 0, updated_at timestamptz, top_note int);
+		CREATE TABLE ledger (amount int, customer_id int); CREATE TABLE audit (id serial PRIMARY KEY, product_id int, content jsonb);
 		CREATE TABLE invoices (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers, total int NOT NULL DEFAULT 0, note int,
-		  line_count int NOT NULL DEFAULT 0, updated_at timestamptz);
+		  line_count int NOT NULL DEFAULT 0, updated_at timestamptz, max_amount int);
 		CREATE TABLE products (id int PRIMARY KEY, sku int UNIQUE);
 		CREATE TABLE lines (id int PRIMARY KEY, invoice_id int NOT NULL REFERENCES invoices ON DELETE CASCADE, amount int NOT NULL,
 		  sku int REFERENCES products (sku) ON UPDATE SET NULL ON DELETE SET NULL);
 		CREATE TABLE tags (id int UNIQUE, sku int REFERENCES products (sku) ON UPDATE CASCADE ON DELETE CASCADE, label int);
 		CREATE FUNCTION sum_lines() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-		  UPDATE invoices i SET total = (SELECT coalesce(sum(amount), 0) FROM lines WHERE invoice_id = i.id) WHERE id IN (OLD.invoice_id, NEW.invoice_id);
+		  UPDATE invoices i SET total = (SELECT coalesce(sum(amount), 0) FROM lines WHERE invoice_id = i.id),
+		    max_amount = (SELECT max(amount) FROM lines WHERE invoice_id = i.id) WHERE id IN (OLD.invoice_id, NEW.invoice_id);
 		  RETURN NULL;
 		END $$;
 		CREATE FUNCTION count_lines() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -37,18 +38,30 @@ const (
 		  UPDATE customers SET total = total + NEW.total WHERE id = NEW.customer_id AND NEW.total <> 0;
 		  RETURN NULL;
 		END $$;
-		CREATE FUNCTION append_entry() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO ledger VALUES (NEW.total - OLD.total); RETURN NULL; END';
+		CREATE FUNCTION append_entry() RETURNS trigger LANGUAGE plpgsql AS
+		  'DECLARE customer customers := coalesce(NEW, OLD); BEGIN INSERT INTO ledger VALUES (NEW.total - OLD.total, customer.id); RETURN NULL; END';
+		CREATE FUNCTION append_audit() RETURNS trigger LANGUAGE plpgsql AS
+		  'DECLARE content jsonb := to_jsonb(OLD); BEGIN INSERT INTO audit VALUES (DEFAULT, coalesce(NEW.id, OLD.id), content); RETURN NULL; END';
+		CREATE TRIGGER append_audit AFTER INSERT OR UPDATE OR DELETE ON products FOR EACH ROW EXECUTE FUNCTION append_audit();
+		CREATE FUNCTION find_top_note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  UPDATE customers SET top_note = (SELECT max(note) FROM invoices) WHERE id = 1 AND top_note IS DISTINCT FROM (SELECT max(note) FROM invoices);
+		  RETURN NULL;
+		END $$;
+		CREATE TRIGGER find_top_note AFTER INSERT OR UPDATE OF note OR DELETE ON invoices FOR EACH ROW EXECUTE FUNCTION find_top_note();
 		CREATE CONSTRAINT TRIGGER sum_lines AFTER INSERT OR UPDATE OF invoice_id, amount OR DELETE ON lines INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION sum_lines();
 		CREATE TRIGGER sum_invoices AFTER INSERT OR UPDATE OR DELETE ON invoices FOR EACH ROW EXECUTE FUNCTION sum_invoices();
 		CREATE TRIGGER stamp BEFORE UPDATE ON customers FOR EACH ROW EXECUTE FUNCTION stamp();
 		CREATE TRIGGER append_entry AFTER UPDATE ON customers FOR EACH ROW EXECUTE FUNCTION append_entry();
 		INSERT INTO customers VALUES (1), (2)`
 	triggerRowsSQL = `
-		DELETE FROM invoices; DELETE FROM tags; DELETE FROM products; DELETE FROM ledger;
+		DELETE FROM invoices; DELETE FROM tags; DELETE FROM products; DELETE FROM ledger; DELETE FROM audit;
 		INSERT INTO products SELECT id, id FROM generate_series(1, 5) id;
 		INSERT INTO invoices SELECT id, 1 + id % 2 FROM generate_series(1, 5) id;
 		INSERT INTO lines SELECT id, 1 + id / 2, 10 * id, id FROM generate_series(1, 4) id;
 		INSERT INTO tags SELECT id, id FROM generate_series(1, 3) id`
+	inconsistencyQuery = `
+		SELECT (SELECT count(*) FROM invoices i WHERE max_amount IS DISTINCT FROM (SELECT max(amount) FROM lines WHERE invoice_id = i.id)) + count(*) FROM customers c
+		WHERE total <> (SELECT coalesce(sum(amount), 0) FROM ledger WHERE customer_id = c.id) OR id = 1 AND top_note IS DISTINCT FROM (SELECT max(note) FROM invoices)`
 	triggerStateQuery = `
 		SELECT json_object_agg(format('%s id=%s', name, content -> 'id'), content) FROM (
 		  SELECT 'customers', to_jsonb(r) - 'updated_at' FROM customers r UNION ALL SELECT 'invoices', to_jsonb(r) - 'updated_at' FROM invoices r
@@ -65,6 +78,7 @@ var triggerStatementTemplates = []string{
 	`INSERT INTO invoices VALUES (#, 1)`,
 	`UPDATE invoices SET customer_id = 3 - customer_id WHERE id = #`,
 	`UPDATE invoices SET note = # WHERE id >= #`,
+	`UPDATE invoices SET note = # WHERE id = #`,
 	`DELETE FROM invoices WHERE id = #`,
 	`UPDATE products SET sku = # WHERE id = #`,
 	`WITH deleted AS (DELETE FROM products WHERE id = # RETURNING *) INSERT INTO products SELECT id + 10, sku FROM deleted`,
@@ -108,7 +122,7 @@ func TestUndoBesideTriggersAndCascadesLandsOnlyTheInverse(t *testing.T) {
 		}
 		require.Empty(t, conflicts)
 		require.Equal(t, expected, readState())
-		require.Zero(t, pgtest.QueryValue[int](f.t, f.customer, `SELECT sum(total) - (SELECT sum(amount) FROM ledger) FROM customers`))
+		require.Zero(t, pgtest.QueryValue[int](f.t, f.customer, inconsistencyQuery))
 		outcomeCounts["restored"]++
 	})
 	t.Log(outcomeCounts)
