@@ -125,6 +125,7 @@ func (j *job) beginBatch() *stagingBatch {
 }
 
 func (b *stagingBatch) queueEntry() {
+	b.queueAddedSettingCheck()
 	b.Queue(enterSQL, b.job.secret)
 	b.Queue(allowScansSQL, "off")
 	b.job.queueSettings(b.Batch)

@@ -66,6 +66,8 @@ type job struct {
 	// dependencies has the objects on which the plan depends, and their version before it was made.
 	dependencies   execution.Dependencies
 	hasAlternative bool
+	// undefinedSettings are the custom settings that the plan reads, and that did not exist when it was made.
+	undefinedSettings []string
 	// startComparison is called if the rehearsal has not compared this plan.
 	startComparison func()
 	// needsAllLeaves is true if a target can get rows in other partitions than in the rehearsal.

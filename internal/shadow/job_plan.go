@@ -65,7 +65,10 @@ func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
 		expected.accessedOIDs = evidence.AccessedTables
 	}
 	j.plan, err = newPlan(ctx, connection, program, expected, now, j.stager.Config)
-	return err
+	if err != nil {
+		return err
+	}
+	return connection.QueryRow(ctx, listUndefinedSettingsSQL, j.routines.ListSettingNames()).Scan(&j.undefinedSettings)
 }
 
 // bindScripts builds the job's SQL.

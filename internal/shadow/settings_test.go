@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
 )
 
 const (
@@ -57,4 +60,49 @@ func TestReloadThatIsRevertedDuringStagingAffectsNoRow(t *testing.T) {
 			assert.Equal(t, "{1}", f.queryText(listPointsSQL))
 		})
 	}
+}
+
+func TestSettingThatIsAddedAndRemovedDuringStagingAffectsNoRow(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, "")
+	current := f.stage(f.submit(`UPDATE accounts SET points = points + coalesce(nullif(current_setting('app.bonus', true), ''), '1')::int`))
+	reloadConfiguration := func(sql, expectedValue string) {
+		f.Exec(t, sql)
+		f.Exec(t, `SELECT pg_reload_conf()`)
+		f.waitUntil(`current_setting('app.bonus', true) = '` + expectedValue + `'`)
+	}
+	reloadConfiguration(`ALTER SYSTEM SET app.bonus = 2`, "2")
+	f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
+	_, err := current.Prepare(t.Context())
+	require.NoError(t, err)
+	reloadConfiguration(`ALTER SYSTEM RESET app.bonus`, "")
+
+	f.requireLanded(current)
+	assert.Equal(t, "{1}", f.queryText(listPointsSQL))
+}
+
+func TestUnrelatedReloadDoesNotRestartStaging(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, "")
+	current := f.stage(f.submit(`UPDATE accounts SET points = points + coalesce(current_setting('app.bonus', true), '1')::int`))
+	f.Exec(t, `ALTER SYSTEM SET work_mem = '7MB'`)
+	f.Exec(t, `SELECT pg_reload_conf()`)
+	f.waitUntil(`current_setting('work_mem') = '7MB'`)
+	f.requireLanded(current)
+	assert.Equal(t, "1", f.getJobCount())
+}
+
+// The configuration files may name a tablespace on which the role lacks CREATE, but SET may not.
+func TestConfiguredValueThatSetRejectsDoesNotPreventStaging(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, "")
+	admin := f.Connect(t)
+	for _, sql := range []string{
+		`SET allow_in_place_tablespaces = on`, `CREATE TABLESPACE temporary_files LOCATION ''`, `ALTER SYSTEM SET temp_tablespaces = 'temporary_files'`, `SELECT pg_reload_conf()`,
+	} {
+		pgtest.Execute(t, admin, sql)
+	}
+	f.waitUntil(`current_setting('temp_tablespaces') = 'temporary_files'`)
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	assert.Equal(t, "{1}", f.queryText(listPointsSQL))
 }

@@ -59,14 +59,17 @@ func isClockLiteral(text string) bool {
 	return len(words) <= maxWordCount && slices.ContainsFunc(words, func(word string) bool { return slices.Contains(clockLiterals, word) })
 }
 
-// isOrdinarySetting reports whether the first of arguments is the literal name of a
-// setting that staging leaves as it is.
-func isOrdinarySetting(arguments []*pg.Node) bool {
+// getSettingName returns the first of arguments in lower case, or "" unless that is a literal.
+func getSettingName(arguments []*pg.Node) string {
 	if len(arguments) == 0 {
-		return false
+		return ""
 	}
 	literal := cmp.Or(arguments[0].GetTypeCast().GetArg(), arguments[0])
-	name := strings.ToLower(literal.GetAConst().GetSval().GetSval())
+	return strings.ToLower(literal.GetAConst().GetSval().GetSval())
+}
+
+// isOrdinarySetting reports whether staging leaves the setting name as it is.
+func isOrdinarySetting(name string) bool {
 	isCustom := strings.Contains(name, ".") && !strings.HasPrefix(name, "pgland.")
 	return isCustom || slices.Contains([]string{"timezone", "datestyle", "intervalstyle"}, name)
 }

@@ -115,6 +115,7 @@ type Inspector struct {
 	inspectedTypes  map[string]bool
 	// clockReaders has each function that reads the transaction's time, by the name in its calls.
 	clockReaders map[reference]*function
+	settingNames []string
 }
 
 // NewInspector returns an Inspector that resolves names as connection does, and
@@ -225,6 +226,11 @@ func (i *Inspector) ListFunctionOIDs() []uint32 {
 		}
 	}
 	return oids
+}
+
+// ListSettingNames returns, in order, the settings that the inspected code reads with current_setting.
+func (i *Inspector) ListSettingNames() []string {
+	return slices.Compact(slices.Sorted(slices.Values(i.settingNames)))
 }
 
 // requireConstant inspects the functions of name, whose calls cannot be rewritten.

@@ -107,8 +107,12 @@ func (w *treeWalker) mayCall(call *pg.FuncCall, candidate *function) bool {
 func (w *treeWalker) inspectCall(ctx context.Context, call *pg.FuncCall) error {
 	name := newCallReference(call)
 	name.hasUnknownPath = w.hasUnknownPath
-	if name.name == "current_setting" && !isOrdinarySetting(call.Args) {
-		return obstacle.New("Write the value as a literal.", "current_setting() may read a setting that staging changes")
+	if name.name == "current_setting" {
+		settingName := getSettingName(call.Args)
+		if !isOrdinarySetting(settingName) {
+			return obstacle.New("Write the value as a literal.", "current_setting() may read a setting that staging changes")
+		}
+		w.settingNames = append(w.settingNames, settingName)
 	}
 	candidates, err := w.listCandidates(ctx, name)
 	if err != nil {
