@@ -36,6 +36,9 @@ also removed a conditionally replaced field from the footprint. It is deleted.
 A third version asked for a use of each stored read, but took any evaluation for a use. Independent model testers showed that it followed a variable past `EXECUTE ... INTO`, `FOREACH`
 and an inner declaration. Not counting a `SET` clause refused transfers, and counting it lost a deposit if the update matched no row. No analysis can tell those apart.
 
+The bug remains if a transfer writes no row, while the same statement changes that column in another row, as a loop can. The captured rows do not say which update wrote them, or from which value.
+`TestOverwriteRuleKnownBugs` shows it.
+
 ## Cost
 
 A constant after a plain `SELECT` of the column is refused if a customer changed it, and counts towards the limit of 2 million rows. So does a transfer through a variable.

@@ -20,7 +20,7 @@ A sum of a literal and such a zero is compared only in the rows that get the lit
 
 ## Failed attempts
 
-None.
+The property test found that `count(*) + CASE ... END` still passed if the landing selected the other constant, because its new value differed. Any value of such an expression now counts as a constant.
 
 ## Cost
 

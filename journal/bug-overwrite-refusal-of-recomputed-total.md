@@ -25,6 +25,8 @@ Such columns now count as holding the constant, as do those of `SET NULL` and `S
 
 At most a further analysis, whose time is not measured. The refusal remains if the file has writes that the analysis cannot see.
 
+An independent model tester's total is still refused in a new row, because the file sets a constant in another row of the summed column. The analysis cannot tell which rows the sum has.
+
 The property test shows two related refusals, which are open. Both need an earlier write of the same row by the proposal, with another value than in the rehearsal.
 If that write changes the key, the row has no counterpart. If a still earlier one wrote another column, the original value is not recorded.
 

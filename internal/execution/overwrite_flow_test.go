@@ -334,6 +334,11 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 			formatDynamic(formatScalarBlock(`SELECT sum(amount) INTO b FROM events; IF b > 50 THEN c := 110; ELSE c := 105; END IF; UPDATE accounts SET balance = c WHERE id = 1`)), changeBoth, true,
 		},
 		{
+			"a constant in a loop whose transfer matches a row only in other iterations",
+			formatBlock(`r record;`, `FOR r IN SELECT * FROM accounts LOOP
+				UPDATE events SET amount = amount + r.balance WHERE id = r.id - 1; UPDATE accounts SET balance = 0 WHERE id = r.id; END LOOP`), addDeposit, true,
+		},
+		{
 			"a total over a column in which the file sets a constant, in a new row",
 			`UPDATE events SET amount = 5 WHERE id = 1; UPDATE coupons SET amount = (SELECT sum(amount) FROM events)`, insertCoupon, false,
 		},

@@ -135,6 +135,11 @@ func TestOverwriteRuleCoversConstantsBesideNoRows(t *testing.T) {
 	}
 	f := newOverwriteFixture(t)
 	f.verifySources(addDeposit+`; UPDATE events SET amount = amount + 1; INSERT INTO events VALUES (3, 1, 1)`, "accounts.balance", refused, passed)
+	f.verifySources(changeBoth, "accounts.balance", []string{
+		`UPDATE accounts SET balance = (SELECT count(*) FROM corrections) + ` + selectAmount,
+		`UPDATE accounts SET balance = (SELECT concat(` + selectAmount + `, max(amount))::int * 2 FROM corrections)`,
+		formatScalarBlock(`SELECT count(*) INTO c FROM corrections; b := c + ` + selectAmount + `; UPDATE accounts SET balance = b`),
+	}, []string{`UPDATE accounts SET balance = points + ` + selectAmount})
 	f.verifySources(addDeposit+`; INSERT INTO accounts (id, balance, points, is_dirty) VALUES (9, 50, 0, true)`, "", nil, []string{
 		`UPDATE accounts SET balance = (SELECT 105 - count(*) FROM events)`,
 		`UPDATE accounts SET balance = points + (SELECT count(*) FROM corrections)`,

@@ -44,6 +44,23 @@ func (a *analyzer) foldOperator(expression *pg.A_Expr, env environment) (results
 	return results
 }
 
+// hasSelectedOperand reports whether node is an operator or a built-in function, and one of its operands is a constant that can differ between executions.
+func (a *analyzer) hasSelectedOperand(node *pg.Node, env environment) bool {
+	operands := []*pg.Node{node.GetAExpr().GetLexpr(), node.GetAExpr().GetRexpr()}
+	if call := node.GetFuncCall(); call != nil && a.isBuiltinCall(call) && !a.isAggregateCall(call) {
+		operands = call.Args
+	} else if node.GetAExpr().GetKind() != pg.A_Expr_Kind_AEXPR_OP {
+		return false
+	}
+	return slices.ContainsFunc(operands, func(operand *pg.Node) bool {
+		if operand == nil {
+			return false
+		}
+		value := a.describeValue(operand, env)
+		return value.isConstant && (len(value.listConstants()) > 1 || value.hasDataBranch)
+	})
+}
+
 // mayBeRounded reports whether operand is a cast that can round value, which is its argument.
 func mayBeRounded(operand *pg.Node, value float64) bool {
 	return operand.GetTypeCast() != nil && value != math.Trunc(value)

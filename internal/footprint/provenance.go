@@ -161,9 +161,14 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 	case len(results) > 1:
 		a.describeResults(value, results, env)
 	case node.GetTypeCast() != nil:
-		value.constants = a.describeValue(node.GetTypeCast().Arg, env).listConstants()
+		argument := a.describeValue(node.GetTypeCast().Arg, env)
+		if value.constants = argument.listConstants(); argument.isConstant && argument.hasDataBranch {
+			value.isConstant, value.hasDataBranch = true, true
+		}
 	case node.GetAExpr() != nil && value.isConstant && a.tracesConstants:
 		value.constants = a.foldOperator(node.GetAExpr(), env)
+	case a.tracesConstants && !value.isConstant && a.hasSelectedOperand(node, env): // The other operands can be empty, or constants too.
+		value.isConstant, value.hasDataBranch = true, true
 	case node.GetAExpr() != nil:
 		value.constants = a.listEmptySums(node.GetAExpr(), env)
 		value.isOtherwiseCurrent, value.hasDataBranch = value.constants != nil, value.constants != nil
