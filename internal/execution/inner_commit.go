@@ -28,15 +28,28 @@ const deferredTriggerQuery = `
 	WHERE tginitdeferred AND NOT tgisinternal AND tgenabled <> 'D' AND NOT starts_with(tgname, 'pgland_')
 	  AND ($1::oid[] IS NULL OR tgfoid = ANY ($1)) AND (tgrelid = ANY ($1) OR pg_catalog.pg_partition_root(tgrelid) = ANY ($1) OR $1 IS NULL)`
 
+// invokedCode is a statement of the file or stored code.
+type invokedCode struct{ Owner, Text string }
+
+// listInvokedCode returns the file's statements up to lastLine, and the result of invokedCodeQuery.
+func (p *Program) listInvokedCode(ctx context.Context, connection *pgx.Conn, objectOIDs []uint32, lastLine int) ([]invokedCode, error) {
+	var statements []invokedCode
+	for _, statement := range p.File.Statements {
+		if statement.Line <= lastLine && findCopyTarget(p.File, statement.Line) == nil {
+			statements = append(statements, invokedCode{fmt.Sprint("the statement on line ", statement.Line), statement.SQL})
+		}
+	}
+	rows, _ := connection.Query(ctx, invokedCodeQuery, objectOIDs)
+	return pgx.AppendRows(statements, rows, pgx.RowToStructByPos[invokedCode])
+}
+
 // VerifyInnerCommit returns a *model.Refusal if the file has a COMMIT before the end of its change, and ignoring
 // that can change the result. objectOIDs has the relations and functions that it can use, and is nil if that is any.
 func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, objectOIDs []uint32) error {
 	if p.File.InnerCommitLine == 0 {
 		return nil
 	}
-	type code struct{ Owner, Text string }
-	rows, _ := connection.Query(ctx, invokedCodeQuery, objectOIDs)
-	codes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[code])
+	codes, err := p.listInvokedCode(ctx, connection, objectOIDs, p.File.InnerCommitLine)
 	var triggerName *string
 	if err == nil {
 		err = connection.QueryRow(ctx, deferredTriggerQuery, objectOIDs).Scan(&triggerName)
@@ -54,13 +67,6 @@ func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, o
 	if triggerName != nil {
 		return refuse("fire the deferred trigger %s", *triggerName)
 	}
-	var statements []code
-	for _, statement := range p.File.Statements {
-		if statement.Line <= p.File.InnerCommitLine && findCopyTarget(p.File, statement.Line) == nil {
-			statements = append(statements, code{fmt.Sprint("the statement on line ", statement.Line), statement.SQL})
-		}
-	}
-	codes = append(statements, codes...)
 	words := make([]proposal.CodeWords, len(codes))
 	for index, current := range codes {
 		words[index] = proposal.ListCodeWords(current.Text)

@@ -70,6 +70,8 @@ type File struct {
 	CopyTargets []CopyTarget
 	// InnerCommitLine is that of the last omitted COMMIT that precedes a part of the change, or of its DO block. It can be 0.
 	InnerCommitLine int
+	// ApplicationNameLine is that of an omitted SET application_name, or of its DO block. It can be 0.
+	ApplicationNameLine int
 	// CreatedTableNames has the names, without a schema, of the permanent tables that the file may create.
 	CreatedTableNames []string
 }

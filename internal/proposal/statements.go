@@ -1,6 +1,8 @@
 package proposal
 
 import (
+	"strings"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -56,6 +58,10 @@ func (p *fileParser) validateStatement(statement fileStatement, isQuery bool) er
 	})
 }
 
+func countApplicationNames(sql string) int {
+	return strings.Count(strings.ToLower(sql), "application_name")
+}
+
 // addStatement adds a statement of the change, as it is or translated.
 func (p *fileParser) addStatement(statement fileStatement) error {
 	line := p.getLine(statement.start)
@@ -63,6 +69,9 @@ func (p *fileParser) addStatement(statement fileStatement) error {
 		p.addTableLocks(statement.node, len(p.file.Statements))
 		p.file.SelectsIsolationLevel = p.file.SelectsIsolationLevel || len(p.file.Statements) == 0 && selectsIsolationLevel(statement.node)
 		p.addNote(line, note)
+		if setting := statement.node.GetVariableSetStmt(); strings.EqualFold(setting.GetName(), "application_name") && len(setting.Args) > 0 {
+			p.file.ApplicationNameLine = line
+		}
 		if note == commitNote && p.validator.hasTransactionState {
 			p.statefulCommitLine = line
 		}
@@ -73,6 +82,9 @@ func (p *fileParser) addStatement(statement fileStatement) error {
 		p.statefulCommitLine = 0
 	}
 	texts, err := p.translateStatement(statement, line)
+	if statement.node.GetDoStmt() != nil && countApplicationNames(statement.sql) > countApplicationNames(strings.Join(texts, " ")) {
+		p.file.ApplicationNameLine = line
+	}
 	for _, sql := range texts {
 		p.file.Statements = append(p.file.Statements, Statement{SQL: sql, Line: line})
 	}

@@ -108,6 +108,8 @@ func TestGeneratedValuesKeepTheirRelations(t *testing.T) {
 	for name, script := range map[string]string{
 		"now() before a returned time": `BEGIN; UPDATE prices SET valid_to = now(); ` + pinningInsert + ` COMMIT;`,
 		"now() after a returned time":  `BEGIN; ` + pinningInsert + ` UPDATE prices SET valid_to = CURRENT_TIMESTAMP RETURNING valid_to; ` + laterWrite + ` COMMIT;`,
+		"now() in a condition": `BEGIN; INSERT INTO prices (name) VALUES ('a'), ('b') RETURNING *; DELETE FROM prices WHERE valid_from < now() AND name <> 'old'; COMMIT;
+			BEGIN; ` + pinningInsert + ` DELETE FROM prices WHERE valid_from < now(); COMMIT;`,
 		"earlier transactions": `UPDATE prices SET valid_to = transaction_timestamp(), valid_from = DEFAULT; INSERT INTO visits DEFAULT VALUES;
 			SET timezone = 'Asia/Tokyo'; UPDATE prices SET valid_to = (SELECT now FROM (SELECT now()) s WHERE CURRENT_DATE > '2020-01-01' AND LOCALTIME(0) IS NOT NULL);` + pinningInsert,
 		"defaults of each kind of insert": `BEGIN; INSERT INTO prices (name) VALUES ('a'), ('b'); INSERT INTO prices VALUES (DEFAULT, 'c');
@@ -143,11 +145,15 @@ func TestGeneratedValuesKeepTheirRelations(t *testing.T) {
 
 func TestGeneratedValuesThatWouldLoseTheirOrderAreRejected(t *testing.T) {
 	f := newOrderFixture(t)
+	f.Exec(t, `SET ROLE app; CREATE TABLE offers (valid_to timestamptz); CREATE POLICY is_expired ON offers USING (valid_to < now());
+		ALTER TABLE offers ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
 	for statement, expected := range map[string]string{
 		`UPDATE profiles SET name = 'new'`:                              "now in the function get_time can read the landing's time",
 		`UPDATE prices SET valid_to = clock_timestamp()`:                "clock_timestamp in the statement",
 		`DO $$ BEGIN INSERT INTO visits DEFAULT VALUES; END $$`:         "current_timestamp in the default of visits.seen_at",
 		`DO $$ BEGIN EXECUTE 'UPDATE prices SET cents = ' || 2; END $$`: "cannot analyze",
+		`DELETE FROM visits WHERE age(seen_at) > '1 day'`:               "current_date in the statement",
+		`DELETE FROM offers`:                                            "now in the policy is_expired",
 		`SELECT copy_price('a')`:                                        "draws a key for prices.id",
 		`INSERT INTO requests VALUES ('a')`:                             "deferred trigger draws a key",
 		`INSERT INTO prices (cents) VALUES (nextval('prices_id_seq'))`:  "draws a key for prices.id",

@@ -26,7 +26,7 @@ const (
 	eventDefault = "DEFAULT"
 )
 
-// storedCodeQuery describes foreign keys' actions, inheritance and updatable views as the statements that they imply.
+// storedCodeQuery describes operators, casts, foreign keys' actions, inheritance and updatable views as the statements that they imply.
 const storedCodeQuery = `
 	WITH relations AS (SELECT c.oid, relname::text AS name, relkind FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE pgland.is_user_schema(nspname)),
 	     events (event, trigger_bits, rule_type) AS (VALUES ('SELECT', 0, '1'), ('UPDATE', 16, '2'), ('INSERT INTO', 4, '3'), ('DELETE FROM', 40, '4'))
@@ -46,6 +46,14 @@ const storedCodeQuery = `
 	UNION
 	SELECT name, event, format('the definition of %s', name), substr(definition, strpos(definition, ' DO ')), false
 	FROM relations r JOIN pg_rewrite w ON ev_class = r.oid JOIN events ON ev_type::text = rule_type, pg_get_ruledef(w.oid) definition
+	UNION
+	SELECT name, 'SELECT', format('the policy %s', polname), pg_get_expr(polqual, polrelid), false
+	FROM relations r JOIN pg_policy ON polrelid = r.oid WHERE polqual IS NOT NULL
+	UNION
+	SELECT source.name, 'SELECT', '', format('%I()', proname), false
+	FROM (SELECT oprname::text, oprcode::oid FROM pg_operator UNION SELECT typname::text, castfunc FROM pg_cast JOIN pg_type t ON t.oid = casttarget) source (name, function_oid)
+	JOIN pg_proc p ON p.oid = function_oid JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+	WHERE pgland.is_user_schema(nspname) AND provolatile <> 'i' AND lanname NOT IN ('c', 'internal')
 	UNION
 	SELECT v.name, event, '', format('%s %I', event, base.name), false
 	FROM relations v JOIN pg_rewrite w ON ev_class = v.oid AND ev_type = '1' JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid
@@ -132,6 +140,23 @@ func (s *Schema) listReachedCode(entry *Entry, root *pg.Node, sql string) reache
 	return reached
 }
 
+// hasOneArgument reports whether the parentheses at the start of words contain no comma of their own.
+func hasOneArgument(words []string) bool {
+	depth := 0
+	for _, word := range words {
+		switch word {
+		case "(":
+			depth++
+		case ")":
+			depth--
+		}
+		if depth == 0 || depth == 1 && word == "," {
+			break
+		}
+	}
+	return depth == 0
+}
+
 // listWords returns the text of each token, with identifiers as PostgreSQL stores them.
 func listWords(text string, tokens []*syntax.Token) []string {
 	words := make([]string, len(tokens))
@@ -172,7 +197,7 @@ func (c *storedCode) scanText(text string) {
 			value, _ := syntax.GetStringConstant(syntax.ParseExpression(word))
 			if previous == "do" || previous == "as" || previous == "plpgsql" {
 				c.scanText(value)
-			} else if strings.EqualFold(value, "now") {
+			} else if syntax.HasClockWord(value) && !strings.Contains(strings.TrimSpace(value), " ") {
 				c.references = append(c.references, codeKey{"now", eventCall})
 			}
 			continue
@@ -183,7 +208,7 @@ func (c *storedCode) scanText(text string) {
 		case previous == "into" && hasUpsert:
 			events = append(events, eventInsert, eventUpdate, eventDefault)
 		case previous == "into", previous == "copy":
-			events = append(events, eventInsert, eventDefault)
+			events = []string{eventInsert, eventDefault}
 		case previous == "update" && hasDefault:
 			events = append(events, eventUpdate, eventDefault)
 		case previous == "update":
@@ -192,6 +217,8 @@ func (c *storedCode) scanText(text string) {
 			events = append(events, eventDelete)
 		case previous == "like" && slices.Contains(words, "including"), slices.Contains(words[:min(index, 1)], "create") && slices.Contains(words, "inherits"):
 			events = append(events, eventDefault)
+		case word == "age" && getWord(index+1) == "(" && hasOneArgument(words[index+1:]):
+			c.references = append(c.references, codeKey{"current_date", eventCall})
 		case getWord(index+1) == "(", tokens[index].KeywordKind == pg.KeywordKind_RESERVED_KEYWORD:
 			events = append(events, eventCall)
 		}

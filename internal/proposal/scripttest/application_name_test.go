@@ -1,0 +1,23 @@
+package scripttest_test
+
+import "testing"
+
+func TestApplicationNameIsIgnoredOnlyIfNothingReadsIt(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `
+		CREATE TABLE public.stamps (id int PRIMARY KEY, source text DEFAULT current_setting('application_name'));
+		CREATE TABLE public.audited (id int PRIMARY KEY, source text);
+		CREATE FUNCTION public.set_source() RETURNS trigger LANGUAGE plpgsql AS
+		  $$ BEGIN NEW.source := current_setting('application_name'); RETURN NEW; END $$;
+		CREATE TRIGGER set_source BEFORE INSERT ON public.audited FOR EACH ROW EXECUTE FUNCTION public.set_source();
+		CREATE TABLE public.applications (id int PRIMARY KEY, application_name text)`)
+	for name, script := range map[string]string{
+		"a default":   "-- refused: the definition of stamps reads it\nSET application_name = 'import'; INSERT INTO public.stamps VALUES (1);",
+		"a trigger":   "-- refused: the function set_source reads it\nSET application_name = 'import'; INSERT INTO public.audited VALUES (1);",
+		"a DO block":  "-- refused: the definition of stamps reads it\nDO $$ BEGIN SET LOCAL application_name = 'import'; INSERT INTO public.stamps VALUES (2); END $$;",
+		"a statement": "-- refused: line 3 reads it\nSET application_name = 'import';\nINSERT INTO public.applications VALUES (1, current_setting('application_name'));",
+		"a column":    "SET application_name = 'import'; CREATE TABLE names AS SELECT application_name FROM public.applications;",
+	} {
+		t.Run(name, func(t *testing.T) { f.compareWithPsql(t, script) })
+	}
+}

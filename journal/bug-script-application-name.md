@@ -1,0 +1,13 @@
+# `SET application_name` was ignored although rows stored it
+
+An independent model tester found it.
+
+**Symptom.** A script set `application_name`, and a default or an audit trigger stored the name of pgland's connection instead.
+
+**Cause.** The setting was listed among those that no row depends on.
+
+**Fix.** The rehearsal refuses such a file if one of its statements, or code that it can invoke, reads the setting. It cannot be applied, because pgland recognizes its connections by that name.
+
+**Cost.** One catalog query in the rehearsal of a file with that `SET`; its time was not measured.
+
+**Test.** `TestApplicationNameIsIgnoredOnlyIfNothingReadsIt` in `internal/proposal/scripttest`.
