@@ -67,7 +67,11 @@ func (a Assessor) Assess(ctx context.Context, whole *execution.Session, rehearse
 	case isRefusal && refusal.Reason == model.ReasonUnsupported:
 		return &rehearsal.ShadowAssessment{Obstacle: refusal}, nil
 	case ctx.Err() == nil && (isRefusal || (code != "" && code != pgerrcode.AdminShutdown)):
-		return &rehearsal.ShadowAssessment{Obstacle: newDeclination("that fails: %v", err)}, nil
+		declination := newDeclination("that fails: %v", err)
+		if code == pgerrcode.QueryCanceled {
+			declination.SQLState = code
+		}
+		return &rehearsal.ShadowAssessment{Obstacle: declination}, nil
 	}
 	return nil, err
 }

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/proposal"
@@ -99,4 +102,25 @@ func TestFailedComparisonEndsStagingAtOnce(t *testing.T) {
 	f.stager.Compare = func(context.Context, landing.Request) error { return errors.New("no branch") }
 	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonUnsupported)
 	assert.Contains(t, refusal.Message, "no branch")
+}
+
+// A branch host without CPU time exceeds the statement timeout of any comparison.
+func TestLateComparisonIsRepeatedAfterATimeout(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.submit(addPoint)
+	request.Evidence.Shadow.IsCompared = false
+	f.stager.Compare = func(ctx context.Context, request landing.Request) error {
+		assessor := f.newAssessor()
+		if f.comparisonCount.Add(1) > 1 {
+			return nil
+		}
+		assessor.Connect = func(context.Context) (*execution.Session, error) {
+			return nil, &pgconn.PgError{Code: pgerrcode.QueryCanceled, Message: "canceling statement due to statement timeout"}
+		}
+		session := f.connectRunner()
+		defer session.Close()
+		return assessor.RehearseAndCompare(ctx, session, request.File, acceptEffect)
+	}
+	f.requireLanded(f.newLanding(request))
+	assert.EqualValues(t, 2, f.comparisonCount.Load())
 }

@@ -18,7 +18,11 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const maxComparisonFailures = 10
+const (
+	maxComparisonFailures = 10
+	// maxComparisonTimeouts is lower, because a statement timeout can also show that a batch is too slow.
+	maxComparisonTimeouts = 3
+)
 
 // Landing makes the attempts for one proposal. It is not safe for concurrent use.
 type Landing struct {
@@ -114,12 +118,12 @@ func (l *Landing) startComparison(ctx context.Context, stopStaging context.Cance
 	}()
 }
 
-// runComparison takes a new branch after any error that is not a refusal.
+// runComparison takes a new branch after a statement timeout, and after any error that is not a refusal.
 func (l *Landing) runComparison(ctx context.Context) error {
 	for failureCount := 1; ; failureCount++ {
 		err := l.stager.Compare(ctx, l.request)
-		_, isRefusal := errors.AsType[*model.Refusal](err)
-		if err == nil || isRefusal {
+		refusal, isRefusal := errors.AsType[*model.Refusal](err)
+		if err == nil || (isRefusal && (refusal.SQLState != pgerrcode.QueryCanceled || failureCount >= maxComparisonTimeouts)) {
 			return err
 		}
 		if failureCount == maxComparisonFailures || clock.Sleep(ctx, time.Duration(failureCount)*lockRetryDelay) != nil {
