@@ -19,6 +19,8 @@ and through a branch for `INSERT` alone. Audit triggers with a cast, a row compa
 each filter of an appending statement is tested, and a comparison is symmetric if its operands are equal trees once `OLD` and `NEW` are exchanged.
 So an inner join to another table, or `ON CONFLICT`, makes the table no log.
 
+The property test found a refusal without a later write: a row that was changed and changed back has entries in its log, and the undo appends none. A log that no trigger of the undo can reach now needs none.
+
 **Cost.** An undo is refused if triggers rebuild rows under new keys, if the landing wrote a ledger both directly and through a trigger, or if a trigger updated a table that the role cannot read. The first two landed a wrong result before.
 
 **Test.** `TestUndoRestoresValuesBesideTriggers` and `TestUndoIsRefusedIfItWritesMoreThanTheInverse` in `internal/undo`, and `symmetry_test.go` there.

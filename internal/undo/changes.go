@@ -118,8 +118,9 @@ func listChains(writes []rowlog.Write, moves map[int]int) (chains [][]rowlog.Wri
 	successors := map[version][]int{}
 	// surplus counts the versions that existed before the landing.
 	surplus := map[version]int{}
+	isDisplaced := findDisplacedRows(writes, moves)
 	for index, write := range writes {
-		if write.Before != nil {
+		if write.Before != nil && !isDisplaced[index] {
 			key := version{write.Table.Name, *write.Before}
 			successors[key] = append(successors[key], index)
 			surplus[key]++
@@ -148,7 +149,7 @@ func listChains(writes []rowlog.Write, moves map[int]int) (chains [][]rowlog.Wri
 		if isMoved[index] {
 			continue
 		}
-		if write.Before == nil {
+		if write.Before == nil || isDisplaced[index] {
 			chains = append(chains, extendChain([]rowlog.Write{write}, write.Table.Name, write.After))
 		} else if key := (version{write.Table.Name, *write.Before}); surplus[key] > 0 {
 			surplus[key]--
@@ -160,6 +161,30 @@ func listChains(writes []rowlog.Write, moves map[int]int) (chains [][]rowlog.Wri
 		chains = append(chains, extendChain(nil, write.Table.Name, write.Before))
 	}
 	return slices.DeleteFunc(chains, func(chain []rowlog.Write) bool { return len(chain) == 0 })
+}
+
+// findDisplacedRows returns the indexes of the direct writes to a row whose whole content, with its key, a later direct update
+// gives to another row. Such a write starts a chain, and does not continue that of the update.
+func findDisplacedRows(writes []rowlog.Write, moves map[int]int) map[int]bool {
+	isDisplaced := map[int]bool{}
+	isCreated := map[version]bool{}
+	// firstWrites has the index of the write that replaced each version before any write created it.
+	firstWrites := map[version]int{}
+	for index, write := range writes {
+		if _, isMove := moves[index]; write.Before != nil && !write.IsFromTrigger && !isMove && !isCreated[version{write.Table.Name, *write.Before}] {
+			firstWrites[version{write.Table.Name, *write.Before}] = index
+		}
+		if write.After == nil {
+			continue
+		}
+		created := version{write.Table.Name, *write.After}
+		if firstIndex, isReplaced := firstWrites[created]; isReplaced && !isCreated[created] && !write.IsFromTrigger && write.Before != nil {
+			rows, err := write.Parse()
+			isDisplaced[firstIndex] = err == nil && write.Table.FormatRowKey(rows.Before) != write.Table.FormatRowKey(rows.After)
+		}
+		isCreated[created] = true
+	}
+	return isDisplaced
 }
 
 // findPartitionMoves maps the index of a delete to that of an insert if both are one update that moved a row to another

@@ -40,7 +40,7 @@ func (f *fileWriter) buildEnding(schema *Schema, tables []*table, changes []*cha
 	// A correction can fire triggers too, so a table comes before those that its triggers write.
 	reachedCounts := map[*table]int{}
 	for _, t := range tables {
-		reachedCounts[t] = schema.countReachedTables(t, tables)
+		reachedCounts[t] = len(schema.findReachedTables([]*table{t}, tables))
 		if len(e.corrections) == 0 && slices.ContainsFunc(t.triggers, func(current trigger) bool { return current.IsDeferrable }) {
 			e.corrections = append(e.corrections, "\n-- Deferred triggers run before the corrections.\nSET CONSTRAINTS ALL IMMEDIATE;\n")
 		}

@@ -52,7 +52,9 @@ func (f *fileWriter) writeTargets(tables, logs []*table) {
 		fmt.Fprintf(f, "-- pgland:target %s\n", t.formatDirectiveName())
 	}
 	for _, log := range logs {
-		fmt.Fprintf(f, "-- pgland:target %s %s\n", log.formatDirectiveName(), proposal.AppendOnlyOption)
+		if !log.receivesNoEntries {
+			fmt.Fprintf(f, "-- pgland:target %s %s\n", log.formatDirectiveName(), proposal.AppendOnlyOption)
+		}
 	}
 }
 

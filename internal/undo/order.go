@@ -24,6 +24,13 @@ type step struct {
 	changes []*change
 }
 
+func listStepChanges(steps []step) (changes []*change) {
+	for _, current := range steps {
+		changes = append(changes, current.changes...)
+	}
+	return changes
+}
+
 // node is a change in the dependency graph.
 type node struct {
 	*change

@@ -130,6 +130,10 @@ func TestUndoRestoresValuesBesideTriggers(t *testing.T) {
 		"a ledger beside an inserted account": {
 			schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO accounts VALUES (2, 0)`, query: ledgerQuery, expected: "0 0 2",
 		},
+		"a ledger of a row without a net change": {
+			schema: ledgerSQL + `CREATE TABLE t (id int)`, change: `UPDATE accounts SET balance = 10; UPDATE accounts SET balance = 0; INSERT INTO t VALUES (1)`,
+			query: ledgerQuery, expected: "0 0 2",
+		},
 		"a ledger with symmetric conditions": {
 			schema: strings.NewReplacer("FOR EACH ROW", "FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*)",
 				"'BEGIN INSERT INTO ledger", "'BEGIN IF TG_NARGS > 0 OR NEW.balance = OLD.balance THEN RETURN NULL; END IF; INSERT INTO ledger").Replace(ledgerSQL),
@@ -185,6 +189,18 @@ func TestUndoUpdatesRowsInPlace(t *testing.T) {
 		"a referenced row that one statement reinserted": {
 			schema: positionsSQL + `; INSERT INTO c VALUES (3)`, change: swapChange + `WITH deleted AS (DELETE FROM t WHERE id = 3 RETURNING id) INSERT INTO t SELECT id, -3 FROM deleted`,
 			query: `SELECT t::text FROM t JOIN c USING (id)`, expected: "(3,3,)",
+		},
+		"shifted keys of rows that are otherwise equal": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (3), (2), (1)`, change: `UPDATE t SET id = id + 1`,
+			later: `UPDATE t SET note = 'x' WHERE id = 3`, query: `SELECT string_agg(t::text, '' ORDER BY id) FROM t`, expected: "(1,)(2,x)(3,)",
+		},
+		"a deleted key that an equal row got": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1), (2)`, change: `DELETE FROM t WHERE id = 2; UPDATE t SET id = 2`,
+			later: `UPDATE t SET note = 'x'`, query: `SELECT string_agg(t::text, '' ORDER BY id) FROM t`, expected: "(1,x)(2,)",
+		},
+		"a key that was changed and changed back": {
+			schema: positionsSQL, change: `UPDATE t SET id = 9 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 9; UPDATE t SET note = 'x'`,
+			query: `SELECT string_agg(t::text, '' ORDER BY id) FROM t`, expected: "(1,1,)(2,2,)(3,3,)",
 		},
 		"a row that moved to another partition": {
 			schema: `CREATE TABLE t (id int, region text, note text, PRIMARY KEY (id, region)) PARTITION BY LIST (region);

@@ -84,6 +84,8 @@ type table struct {
 	hasOnlyDifferences bool
 	// lacksInverseEntries is true if a log got a row for an insert or a delete, and gets none for its inverse, or the reverse.
 	lacksInverseEntries bool
+	// receivesNoEntries is true for a log that no trigger of the undo writes.
+	receivesNoEntries bool
 	// writtenChildren are the inheritance children in whose trees the landing wrote.
 	writtenChildren []*table
 }

@@ -62,10 +62,7 @@ func countEqualGroups(steps []step) (count int) {
 
 // formatLoop returns the statements that run consecutive steps of one group, of which the first has firstNumber.
 func formatLoop(dataTable string, run []step, firstNumber int) string {
-	combined := step{group: run[0].group}
-	for _, current := range run {
-		combined.changes = append(combined.changes, current.changes...)
-	}
+	combined := step{group: run[0].group, changes: listStepChanges(run)}
 	statement := combined.formatStatement(fmt.Sprintf("(SELECT * FROM %s WHERE step = step_number) u", dataTable))
 	body := fmt.Sprintf("BEGIN FOR step_number IN %d..%d LOOP\n%s;\nEND LOOP; END", firstNumber, firstNumber+len(run)-1, statement)
 	return fmt.Sprintf("CREATE INDEX ON %[1]s (step);\nANALYZE %[1]s;\nDO %s", dataTable, syntax.QuoteLiteral(body))

@@ -159,10 +159,10 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, call invo
 	}
 }
 
-// countReachedTables returns the number of tables that the triggers of start write, directly or through other triggers.
-func (s *Schema) countReachedTables(start *table, tables []*table) int {
+// findReachedTables returns those of tables that the triggers of starts write, directly or through other triggers.
+func (s *Schema) findReachedTables(starts, tables []*table) map[*table]bool {
 	isReached := map[*table]bool{}
-	for pending := []*table{start}; len(pending) > 0; pending = pending[1:] {
+	for pending := slices.Clone(starts); len(pending) > 0; pending = pending[1:] {
 		for _, current := range pending[0].triggers {
 			writes := s.getFunctionWrites(current.FunctionOID)
 			for _, target := range tables {
@@ -174,7 +174,7 @@ func (s *Schema) countReachedTables(start *table, tables []*table) int {
 			}
 		}
 	}
-	return len(isReached)
+	return isReached
 }
 
 // listStampedColumns returns the columns in which a BEFORE trigger of t records the

@@ -63,7 +63,9 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	if err != nil {
 		return model.Undo{}, err
 	}
+	isReached := schema.findReachedTables(listTablesWithTriggers(slices.Concat(changes, listStepChanges(steps))), slices.Concat(tables, logs))
 	for _, log := range logs {
+		log.receivesNoEntries = !isReached[log]
 		if err := schema.setAmountColumns(log, tables, logs, writesByTable); err != nil {
 			return model.Undo{}, err
 		}
@@ -135,7 +137,11 @@ func (s *Schema) groupWrites(writes []rowlog.Write) (tables []*table, writesByTa
 // describeExceptions declares everything in which the undo may differ from the inverse of the landing.
 func (s *Schema) describeExceptions(tables, logs []*table) (notes []string) {
 	for _, log := range logs {
-		notes = append(notes, fmt.Sprintf("The writes to %s are not reverted. Triggers appended them, and the undo's triggers must append to it too.", log.QualifiedName))
+		reason := "the undo's triggers must append to it too"
+		if log.receivesNoEntries {
+			reason = "the rows that fired those triggers have no net change"
+		}
+		notes = append(notes, fmt.Sprintf("The writes to %s are not reverted. Triggers appended them, and %s.", log.QualifiedName, reason))
 		for _, column := range log.amountColumns {
 			notes = append(notes, fmt.Sprintf("Triggers compute column %s of %s, so its sum must be restored. "+
 				"If it is no amount, remove it from the check ledger_amounts_cancel.", quoteName(column), log.QualifiedName))

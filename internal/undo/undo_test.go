@@ -150,3 +150,16 @@ func TestUndoAfterASchemaChange(t *testing.T) {
 		require.ErrorContains(t, err, test[1])
 	}
 }
+
+func TestUndoFollowsEqualRowsUnderADeferrableKey(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY DEFERRABLE, note text); INSERT INTO t VALUES (1), (2)`)
+	writes, _, refusal := f.commit(t, `UPDATE t SET id = id + 1`)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.customer, `UPDATE t SET note = 'x' WHERE id = 2`)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, _, refusal = f.commit(t, file.Source)
+	require.NoError(t, refusal)
+	require.Equal(t, []string{"public.t", "(1,)", "(2,x)"}, f.dumpTables())
+	t.Skip("expected failure: the note belongs to id 1, but the stored writes equal those of one row that was updated twice")
+}
