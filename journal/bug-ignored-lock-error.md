@@ -10,6 +10,6 @@ The first version had two flags for the whole proposal, and trusted a handler th
 
 **Not done.** A `NOWAIT` whose text comes from a table is not found.
 
-**Cost.** A handler counts for its whole function, and any handler that continues counts for a translated error. A loop that retries until it has the lock is refused too.
+**Cost.** A handler counts for its whole function, and any handler that continues counts for a translated error with its own code. A loop that retries until it has the lock is refused too.
 
 **Tests.** `TestFunctionThatContinuesWithoutALockIsRefused` and `TestOnlyAHandlerThatALockErrorReachesIsRefused`.

@@ -12,7 +12,7 @@ A test then showed the same for a sorted temporary table under `row_number() OVE
 
 **Review.** An independent model tester found four faults in that fix:
 
-- An `INSERT` from a sorted temporary table or an array drew its serial numbers in the order of the view's entries. It now uses no entries. If an `ORDER BY` can have filled the table, it is not divided, and an index or a subquery that can become a join makes it run as written. Running all of them as written got the tester's script refused for contention.
+- An `INSERT` from a sorted temporary table or an array drew its serial numbers in the order of the view's entries. It now uses no entries. If an `ORDER BY` can have filled the table, it is not divided, and an index or a subquery that can become a join makes it run as written. Running all of them as written got the tester's script refused for contention. A second review found the same below a join, which now runs as written if it draws from a sequence.
 - A `LIMIT` above a join ignored the order of a temporary table, which a nested loop keeps. It now counts as a use of that order.
 - `shadow` did not know that `UNION ALL`, `VALUES` or a function gives a temporary table an order. A `CREATE TABLE AS` of those is not divided in place either.
 - `(SELECT cutoff FROM options LIMIT 1)` cost a slow search its view. A table whose only statement can write one row has no order.

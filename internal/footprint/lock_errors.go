@@ -24,8 +24,13 @@ type lockErrorFlow struct {
 	failingSites, timedSites []*site
 	// constraintSites have SET CONSTRAINTS.
 	constraintSites []*site
-	// These have a body with the [syntax.ErrorHandling] of that name.
-	ignoringSites, translatingSites, swallowingSites []*site
+	handlers        []siteHandlers
+}
+
+// siteHandlers describes the EXCEPTION clauses of one body in site.
+type siteHandlers struct {
+	syntax.ErrorHandling
+	site *site
 }
 
 // addNoWait records a NOWAIT in env.
@@ -50,14 +55,8 @@ func (f *lockErrorFlow) addText(text string, env environment) {
 }
 
 func (f *lockErrorFlow) addHandlers(handling syntax.ErrorHandling, body *site) {
-	if handling.IgnoresLockErrors {
-		f.ignoringSites = append(f.ignoringSites, body)
-	}
-	if handling.TranslatesLockErrors {
-		f.translatingSites = append(f.translatingSites, body)
-	}
-	if handling.SwallowsErrors {
-		f.swallowingSites = append(f.swallowingSites, body)
+	if handling != (syntax.ErrorHandling{}) {
+		f.handlers = append(f.handlers, siteHandlers{ErrorHandling: handling, site: body})
 	}
 }
 
@@ -91,8 +90,10 @@ func (f *lockErrorFlow) canIgnoreError(sites []*site) bool {
 		}
 		return false
 	}
-	return slices.ContainsFunc(f.ignoringSites, canFail) || slices.ContainsFunc(f.swallowingSites, func(outer *site) bool {
-		isInvoked := listInvoked(outer.callees...)
-		return slices.ContainsFunc(f.translatingSites, func(inner *site) bool { return isInvoked[inner] && canFail(inner) })
+	return slices.ContainsFunc(f.handlers, func(outer siteHandlers) bool {
+		isInvoked := listInvoked(outer.site.callees...)
+		return outer.IgnoresLockErrors && canFail(outer.site) || slices.ContainsFunc(f.handlers, func(inner siteHandlers) bool {
+			return outer.CanSwallow(inner.ErrorHandling) && isInvoked[inner.site] && canFail(inner.site)
+		})
 	})
 }

@@ -153,6 +153,8 @@ func TestOnlyAHandlerThatALockErrorReachesIsRefused(t *testing.T) {
 		CREATE FUNCTION parse_briefly() RETURNS int LANGUAGE sql SET lock_timeout = '5s' AS $$SELECT parse_integer('1')$$;
 		CREATE FUNCTION lock_or_raise() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
 			PERFORM lock_at_once(1); EXCEPTION WHEN lock_not_available THEN RAISE 'the account is busy'; END $$;
+		CREATE FUNCTION lock_or_raise_code() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM lock_at_once(1); EXCEPTION WHEN lock_not_available THEN RAISE 'busy' USING ERRCODE = '23505'; END $$;
 		CREATE FUNCTION lock_or_reraise() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN RAISE; END';
 		CREATE FUNCTION lock_table(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
 			EXECUTE 'SELECT FROM ' || (SELECT name FROM accounts LIMIT 1) || ' FOR UPDATE NOWAIT'; END $$;`)
@@ -165,6 +167,8 @@ func TestOnlyAHandlerThatALockErrorReachesIsRefused(t *testing.T) {
 		`PERFORM lock_table('accounts');`:                                              false,
 		`PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN NULL;`:                    true,
 		`PERFORM lock_briefly(1); EXCEPTION WHEN OTHERS THEN NULL;`:                    true,
+		`PERFORM lock_or_raise(); EXCEPTION WHEN unique_violation THEN NULL;`:          false,
+		`PERFORM lock_or_raise_code(); EXCEPTION WHEN unique_violation THEN NULL;`:     true,
 		`PERFORM parse_briefly();`:                                                     true,
 		`PERFORM lock_or_raise(); EXCEPTION WHEN raise_exception THEN NULL;`:           true,
 		`PERFORM lock_table('accounts'); EXCEPTION WHEN lock_not_available THEN NULL;`: true,

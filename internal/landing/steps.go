@@ -96,6 +96,7 @@ func collectUses(steps []*step, executed *footprint.Footprint) {
 			total.Tables = append(total.Tables, group.Tables...)
 			total.TemporaryWrites = append(total.TemporaryWrites, group.TemporaryWrites...)
 			total.TemporaryReads = append(total.TemporaryReads, group.TemporaryReads...)
+			total.Sequences = append(total.Sequences, group.Sequences...)
 			total.IsOpaque = total.IsOpaque || group.IsOpaque
 			total.IsBarrier = total.IsBarrier || group.IsBarrier
 		}
@@ -135,7 +136,7 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		s.rewrite.Obstacle = err.Error()
 		return
 	}
-	if fills.isOrderLost(tree) {
+	if fills.isOrderLost(tree, s) {
 		s.rejectView("it depends on the order of a temporary table, without an ORDER BY")
 		return
 	}

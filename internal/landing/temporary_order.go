@@ -25,9 +25,11 @@ func (f temporaryFills) insertsSortedRows(tree *relational.Tree) bool {
 	return inserted != nil && f.mayBeSorted(inserted.GetBoundName())
 }
 
-// isOrderLost reports whether the result of tree can depend on an order of a temporary table that its restricted form lacks.
-func (f temporaryFills) isOrderLost(tree *relational.Tree) bool {
-	return f.insertsSortedRows(tree) && !tree.IsRestrictedSequentially() ||
+// isOrderLost reports whether the result of tree, which is that of current, can depend on an order of a temporary table that its restricted form lacks.
+func (f temporaryFills) isOrderLost(tree *relational.Tree, current *step) bool {
+	numbersJoinedRows := len(current.uses.Sequences) > 0 &&
+		slices.ContainsFunc(tree.ListJoinedTemporaryTables(), func(input *relational.Input) bool { return f.mayBeSorted(input.GetBoundName()) })
+	return numbersJoinedRows || f.insertsSortedRows(tree) && !tree.IsRestrictedSequentially() ||
 		slices.ContainsFunc(tree.ListInputs(), func(input *relational.Input) bool {
 			return input.IsOrderUsed && !f.hasAtMostOneRow(input.GetBoundName())
 		})

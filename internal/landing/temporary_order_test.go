@@ -17,6 +17,7 @@ func TestInsertNumbersRowsInTheOrderOfItsSource(t *testing.T) {
 	)
 	for name, test := range map[string]struct{ preparation, source string }{
 		"sorted table":         {`SELECT 1; CREATE TEMP TABLE due AS ` + sorted, `due`},
+		"join":                 {`SELECT 1; CREATE TEMP TABLE due AS ` + sorted, `due, (SELECT max(balance) FROM accounts) highest`},
 		"copy of sorted table": {`CREATE TEMP TABLE ranked AS ` + sorted + `CREATE TEMP TABLE due AS TABLE ranked;`, `due`},
 		"copy of sorted view":  {`SELECT 1; CREATE TEMP TABLE due AS TABLE newest;`, `due`},
 		"listed table":         {`CREATE TEMP TABLE due (id int); INSERT INTO due VALUES (3), (2), (1);`, `due`},

@@ -97,21 +97,28 @@ func rejectReorderingFilter(source operator) {
 	}
 }
 
-// markOrderUse sets [Input.IsOrderUsed] for each temporary table whose order source can have. A join often keeps that of one side.
+// markOrderUse sets [Input.IsOrderUsed] for each temporary table whose order source can have.
 func markOrderUse(source operator) {
+	for _, input := range listOrderingTables(source) {
+		input.IsOrderUsed = true
+	}
+}
+
+// listOrderingTables returns the temporary tables whose order source can have. A join often keeps that of one side.
+func listOrderingTables(source operator) []*Input {
 	switch source := source.(type) {
 	case *scan:
-		source.input.IsOrderUsed = source.input.Kind == InputTemporary
+		if source.input.Kind == InputTemporary {
+			return []*Input{source.input}
+		}
 	case *aggregate:
-		return
+		return nil
 	case *sort:
 		if len(source.order) > 0 {
-			return
+			return nil
 		}
 	}
-	for _, child := range source.getNode().children {
-		markOrderUse(child)
-	}
+	return slices.Concat(mapSlice(source.getNode().children, listOrderingTables)...)
 }
 
 // GetInsertedTemporaryTable returns the temporary table in whose order an INSERT or a CREATE TABLE AS writes its rows, or nil.
@@ -121,6 +128,14 @@ func (t *Tree) GetInsertedTemporaryTable() *Input {
 		return table.input
 	}
 	return nil
+}
+
+// ListJoinedTemporaryTables returns the temporary tables below the joins of an INSERT or a CREATE TABLE AS without an order of its own.
+func (t *Tree) ListJoinedTemporaryTables() []*Input {
+	if !t.isInsert() || !t.plan.isDivisible || t.GetInsertedTemporaryTable() != nil {
+		return nil
+	}
+	return listOrderingTables(t.plan.source)
 }
 
 // IsRestrictedSequentially reports whether [Tree.Restrict] reads [Tree.GetInsertedTemporaryTable] in its physical

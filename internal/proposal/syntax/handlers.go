@@ -8,35 +8,60 @@ const errorLevel = 21
 // lockErrorConditions are the conditions that match lock_not_available.
 var lockErrorConditions = []string{"lock_not_available", "55P03", "object_not_in_prerequisite_state", "55000", "others"}
 
+// defaultErrorConditions are the conditions that match a RAISE without an error code.
+var defaultErrorConditions = []string{"raise_exception", "P0001", "plpgsql_error", "P0000", "others"}
+
+// errorCodeOption is PostgreSQL's PLPGSQL_RAISEOPTION_ERRCODE.
+const errorCodeOption = 0
+
 // ErrorHandling describes the EXCEPTION clauses of a body.
 type ErrorHandling struct {
 	// IgnoresLockErrors is true if the body can continue after lock_not_available.
 	IgnoresLockErrors bool
-	// TranslatesLockErrors is true if a handler raises another error for lock_not_available.
-	TranslatesLockErrors bool
-	// SwallowsErrors is true if any handler can end without an error.
-	SwallowsErrors bool
+	// raisesDefaultCode and raisesOwnCode are true if a handler raises such an error for lock_not_available, or for its translation.
+	raisesDefaultCode, raisesOwnCode bool
+	// swallowsDefaultCode and swallowsAnyCode are true if a handler for such an error can end without an error.
+	swallowsDefaultCode, swallowsAnyCode bool
 }
 
-// addBlock adds the handlers of one block, which can enclose any other block of the body or be inside it.
-func (h *ErrorHandling) addBlock(handlers []any) {
+// CanSwallow reports whether h can continue after an error that inner raises instead of lock_not_available.
+func (h ErrorHandling) CanSwallow(inner ErrorHandling) bool {
+	return h.swallowsDefaultCode && inner.raisesDefaultCode || h.swallowsAnyCode && inner.raisesOwnCode
+}
+
+// addBlock returns h with the handlers of one block, which can enclose any other block of the body or be inside it.
+func (h ErrorHandling) addBlock(handlers []any) ErrorHandling {
 	var block ErrorHandling
-	hasMatch := false
+	hasLockMatch := false
 	for _, handler := range handlers {
 		raise := findCertainRaise(getField[[]any](handler, "PLpgSQL_exception", "action"))
-		block.SwallowsErrors = block.SwallowsErrors || raise == nil
-		if !hasMatch && slices.ContainsFunc(getField[[]any](handler, "PLpgSQL_exception", "conditions"), func(condition any) bool {
-			return slices.Contains(lockErrorConditions, getField[string](condition, "PLpgSQL_condition", "condname"))
-		}) {
-			hasMatch = true
+		hasOwnCode := raise["condname"] != nil || slices.ContainsFunc(getField[[]any](raise, "options"), func(option any) bool {
+			return getField[float64](option, "PLpgSQL_raise_option", "opt_type") == errorCodeOption
+		})
+		catchesDefaultCode := hasCondition(handler, defaultErrorConditions)
+		block.swallowsAnyCode = block.swallowsAnyCode || raise == nil
+		block.swallowsDefaultCode = block.swallowsDefaultCode || raise == nil && catchesDefaultCode
+		block.raisesOwnCode = block.raisesOwnCode || hasOwnCode && catchesDefaultCode
+		if !hasLockMatch && hasCondition(handler, lockErrorConditions) {
+			hasLockMatch = true
 			block.IgnoresLockErrors = raise == nil
-			block.TranslatesLockErrors = raise["message"] != nil || raise["condname"] != nil || raise["options"] != nil
+			block.raisesOwnCode = block.raisesOwnCode || hasOwnCode
+			block.raisesDefaultCode = !hasOwnCode && (raise["message"] != nil || raise["options"] != nil)
 		}
 	}
-	h.IgnoresLockErrors = h.IgnoresLockErrors || block.IgnoresLockErrors ||
-		h.TranslatesLockErrors && block.SwallowsErrors || h.SwallowsErrors && block.TranslatesLockErrors
-	h.TranslatesLockErrors = h.TranslatesLockErrors || block.TranslatesLockErrors
-	h.SwallowsErrors = h.SwallowsErrors || block.SwallowsErrors
+	return ErrorHandling{
+		IgnoresLockErrors:   h.IgnoresLockErrors || block.IgnoresLockErrors || h.CanSwallow(block) || block.CanSwallow(h),
+		raisesDefaultCode:   h.raisesDefaultCode || block.raisesDefaultCode,
+		raisesOwnCode:       h.raisesOwnCode || block.raisesOwnCode,
+		swallowsDefaultCode: h.swallowsDefaultCode || block.swallowsDefaultCode,
+		swallowsAnyCode:     h.swallowsAnyCode || block.swallowsAnyCode,
+	}
+}
+
+func hasCondition(handler any, names []string) bool {
+	return slices.ContainsFunc(getField[[]any](handler, "PLpgSQL_exception", "conditions"), func(condition any) bool {
+		return slices.Contains(names, getField[string](condition, "PLpgSQL_condition", "condname"))
+	})
 }
 
 // findCertainRaise returns the first RAISE EXCEPTION of statements, or nil if RETURN, EXIT or CONTINUE can precede it.
