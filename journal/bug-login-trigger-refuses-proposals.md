@@ -33,3 +33,7 @@ Another tester found that only the first proposal of a session had the time zone
 **Cost.** In such a database each rehearsal has one more login, and compares with one worker. Slow searches of a proposal that uses such a table are scanned on the primary. None of this is measured.
 
 **Test.** `test/login_trigger_test.go`.
+
+## Open
+
+The trigger sees `pgland_run_ROLE` as `session_user`, because only the runner's first statement can change that. `TestEventTriggerOnLoginSeesTheRoleAsSessionUser` is an expected failure. The tables that logins write are known only from the rehearsal's first session, so a trigger that writes a table only at some logins can still put rows into a branch's result.

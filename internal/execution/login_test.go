@@ -216,3 +216,13 @@ func TestSessionKeepsTheSettingsOfAnEventTriggerOnLogin(t *testing.T) {
 	beginExecution(t, session, rehearseSource(t, session, `DELETE FROM notes`).Program)
 	assert.ErrorIs(t, session.Reset(t.Context()), execution.ErrSessionNotReusable)
 }
+
+// This is expected to fail: the trigger fires before the runner can change its session authorization.
+func TestEventTriggerOnLoginSeesTheRoleAsSessionUser(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, "")
+	database.Exec(t, `CREATE FUNCTION set_user() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.login', session_user, false); END $$;
+		CREATE EVENT TRIGGER set_user ON login EXECUTE FUNCTION set_user()`)
+	require.Equal(t, "pgland_run_app", pgtest.QueryValue[string](t, connectRunner(t, database).GetConnection(), `SHOW app.login`))
+	t.Skip("expected failure: the trigger derives its settings from the runner's name")
+}

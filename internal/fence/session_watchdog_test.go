@@ -105,7 +105,8 @@ func TestTransactionEndsWithItsWatchdog(t *testing.T) {
 func TestNoticesAtLoginDoNotBlockTheWatchdog(t *testing.T) {
 	f := newFixture(t)
 	f.Exec(t, `CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE INFO 'first'; RAISE INFO 'second'; END $$;
-		CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()`)
+		CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet();
+		ALTER ROLE pgland IN DATABASE `+f.Name+` SET event_triggers = on`)
 	finished := make(chan error, 1)
 	go func() {
 		finished <- f.run(func(ctx context.Context, guard *fence.Guard) error { return f.commit(ctx, guard, creditSQL) })

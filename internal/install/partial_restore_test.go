@@ -118,3 +118,14 @@ func TestRoleThatCannotReadEveryRowDumpsWithoutExcludingPgland(t *testing.T) {
 	require.Regexp(t, "permission denied|lack SELECT privilege", output)
 	t.Skip("expected failure: the dump of rows fails on pgland's tables")
 }
+
+// This is expected to fail: until `pgland init`, the user cannot call the functions that unpublish the table.
+func TestTableBecomesUnloggedAfterARestoreWithoutPrivileges(t *testing.T) {
+	t.Parallel()
+	dumpPath := createDump(t, installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY)`))
+	restored := pgtest.NewDatabase(t)
+	runProgram(t, restored, "pg_restore", "--exit-on-error", "--no-privileges", dumpPath)
+	_, err := pgtest.Connect(t, restored.GetRoleURL(installtest.AppRole, installtest.Password)).Exec(t.Context(), `ALTER TABLE accounts SET UNLOGGED`)
+	require.ErrorContains(t, err, "part of a publication")
+	t.Skip("expected failure: the table is still in pgland's publication")
+}
