@@ -10,8 +10,8 @@ An independent model tester found it.
 
 Rejected: leaving every value that a trigger wrote to the triggers. That refuses a parent's modification time, a counter without a trigger for deletes, and the reverse of a one-way cascade, although a later write would have changed those.
 
-Not detected: a later write that stores the value which the column already has, directly or by a trigger that assigns a constant without a foreign key to that table. An undo compares values.
+Not detected: a later write that stores the value which the column already has, other than by a trigger that several rows of another table fire. An undo compares values.
 
-**Cost.** Until the author deletes that line, an undo is refused without a later write if such a value was stale before the landing, or if its trigger has no inverse: `greatest()`, or an insert with `ON CONFLICT DO NOTHING`. The time is not measured.
+**Cost.** Until the author deletes that line, an undo is refused without a later write if such a value was stale before the landing, or if its trigger has no inverse: `greatest()`, a recomputed sum, a constant that other rows can assign too, or an insert with `ON CONFLICT DO NOTHING` under another key than the written row's. The time is not measured.
 
 **Test.** `derived_test.go` in `internal/undo`.

@@ -42,6 +42,9 @@ func (w *functionWrites) addAssignments(tableName string, targets []*pg.Node, co
 			}
 		}
 		w.assignments[name] = max(w.assignments[name], kind)
+		if kind >= assignmentCopy {
+			w.rowFields[name] = append(w.rowFields[name], slices.Concat(listRowFields(condition), listRowFields(target.GetVal())))
+		}
 	}
 }
 
@@ -52,9 +55,11 @@ func classifyAssignment(column string, value *pg.Node) assignmentKind {
 		return assignmentStamp
 	case isIncrement(value, column):
 		return assignmentIncrement
+	case value.GetMinMaxExpr().GetOp() == pg.MinMaxOp_IS_GREATEST && slices.ContainsFunc(value.GetMinMaxExpr().Args, isSessionValue):
+		return assignmentStamp
 	case readsColumn(value, column):
 		return assignmentCumulative
-	case !readsRow(value) && isStamp(value, column, false):
+	case isSessionValue(value):
 		return assignmentStamp
 	case value.GetColumnRef() != nil && syntax.GetNames(value.GetColumnRef().Fields)[0] == "new":
 		return assignmentCopy
@@ -62,17 +67,46 @@ func classifyAssignment(column string, value *pg.Node) assignmentKind {
 	return assignmentAbsolute
 }
 
-// isIncrement reports whether value is a sum whose first term is column.
+func isSessionValue(value *pg.Node) bool { return !readsRow(value) && isStamp(value, "", false) }
+
+// isIncrement reports whether value adds a term to column or subtracts one, also rounded, or in each branch of CASE.
 func isIncrement(value *pg.Node, column string) bool {
-	_, operator := syntax.SplitName(value.GetAExpr().GetName())
-	term := value.GetAExpr().GetLexpr()
-	if term == nil || operator != "+" && operator != "-" {
-		return false
+	isSummand := func(term *pg.Node) bool {
+		if arguments := term.GetCoalesceExpr().GetArgs(); arguments != nil {
+			term = arguments[0]
+		}
+		return isTargetColumn(term.GetColumnRef(), column) || isIncrement(term, column)
 	}
-	if arguments := term.GetCoalesceExpr().GetArgs(); arguments != nil {
-		term = arguments[0]
+	switch node := value.GetNode().(type) {
+	case *pg.Node_AExpr:
+		_, operator := syntax.SplitName(node.AExpr.Name)
+		return (operator == "+" || operator == "-") && isSummand(node.AExpr.Lexpr) || operator == "+" && isSummand(node.AExpr.Rexpr)
+	case *pg.Node_FuncCall:
+		_, name := syntax.SplitName(node.FuncCall.Funcname)
+		return name == "round" && len(node.FuncCall.Args) > 0 && isIncrement(node.FuncCall.Args[0], column)
+	case *pg.Node_CaseExpr:
+		return isSummand(node.CaseExpr.Defresult) && !slices.ContainsFunc(node.CaseExpr.Args, func(branch *pg.Node) bool {
+			return !isSummand(branch.GetCaseWhen().Result) || readsColumn(branch.GetCaseWhen().Expr, column)
+		})
 	}
-	return isTargetColumn(term.GetColumnRef(), column) || isIncrement(term, column)
+	return false
+}
+
+// listRowFields returns the fields of OLD and NEW in expression.
+func listRowFields(expression *pg.Node) (fields []string) {
+	syntax.Walk(expression, func(node any) bool {
+		reference, _ := node.(*pg.ColumnRef)
+		if names := syntax.GetNames(reference.GetFields()); len(names) == 2 && (names[0] == "old" || names[0] == "new") {
+			fields = append(fields, names[1])
+		}
+		return true
+	})
+	return fields
+}
+
+// identifiesRow reports whether fields has all columns of a unique index of t.
+func (t *table) identifiesRow(fields []string) bool {
+	return slices.ContainsFunc(t.uniqueColumns, func(columns []string) bool { return len(mergeColumns(fields, columns)) == len(fields) })
 }
 
 func isTargetColumn(reference *pg.ColumnRef, column string) bool {

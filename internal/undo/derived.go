@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgland/pgland/model"
 )
 
@@ -16,7 +18,7 @@ import (
 type derivation struct {
 	// isRecomputed is true if a trigger that assigns the column can read the other rows of its table.
 	isRecomputed bool
-	// isCumulative is true for a column with an assignmentCumulative.
+	// isCumulative is true for a column with an assignmentCumulative, or one that several rows can assign without a foreign key.
 	isCumulative bool
 	// isInferred is true if no trigger visibly assigns the column. It is then derived only in the rows in which a trigger changed it.
 	isInferred bool
@@ -42,7 +44,8 @@ func (s *Schema) setDerivations(target *table, sources []*table) {
 				_, isDerived := target.derivations[name.column]
 				isCounted = isCounted || name.table == target.Name && kind <= assignmentIncrement && !isDerived
 			}
-			target.hasSharedRows = target.hasSharedRows || source != target && (writes.upserted[target.Name] || writes.inserted[target.Name] && isConditional)
+			target.hasSharedRows = target.hasSharedRows || source != target && !insertsOwnRow(writes, source, target) &&
+				(writes.upserted[target.Name] || writes.inserted[target.Name] && isConditional)
 		}
 	}
 	// A later write that needs the row changes its counter, which unchanged_since_landing detects.
@@ -60,12 +63,8 @@ func (s *Schema) findDerivation(target *table, column string, sources []*table) 
 			mayBeRebuilt = mayBeRebuilt || writes.hasHiddenSQL && !current.hasType(triggerBeforeRow) || writes.inserted[target.Name] && readsSource
 			found.isRecomputed = found.isRecomputed || kind >= assignmentIncrement && (readsSource || writes.hasHiddenSQL)
 			found.isCumulative = found.isCumulative || kind == assignmentCumulative
-			// A later row has another time.
-			isRepeatable := kind >= assignmentAbsolute || kind == assignmentCopy && !target.isTimestampColumn(column)
-			for _, key := range source.foreignKeys {
-				if isRepeatable && key.parent == target && source != target && !slices.Contains(found.sourceKeys, key) {
-					found.sourceKeys = append(found.sourceKeys, key)
-				}
+			if source != target {
+				found.addSource(writes, source, target, column)
 			}
 		}
 	}
@@ -73,6 +72,38 @@ func (s *Schema) findDerivation(target *table, column string, sources []*table) 
 	found.isInferred = !isAssigned && mayBeRebuilt && !target.isConstrained(column) &&
 		!slices.ContainsFunc(s.viewTriggers, func(current trigger) bool { return s.getFunctionWrites(current.FunctionOID).modified[target.Name] })
 	return found, found.isRecomputed || found.isCumulative || found.isInferred || found.sourceKeys != nil
+}
+
+// addSource records whether another row of source can assign the value that writes gives to column of target.
+func (d *derivation) addSource(writes *functionWrites, source, target *table, column string) {
+	name := columnName{target.Name, column}
+	// A later row has another key and another time, unless the trigger compares it with the present value.
+	isUnique := !slices.ContainsFunc(writes.rowFields[name], func(fields []string) bool { return !source.identifiesRow(fields) })
+	if kind := writes.assignments[name]; kind < assignmentCopy || kind == assignmentCopy && !writes.read[target.Name] && (isUnique || target.isTimestampColumn(column)) {
+		return
+	}
+	keys := slices.DeleteFunc(slices.Clone(source.foreignKeys), func(key *foreignKey) bool { return key.parent != target })
+	d.isCumulative = d.isCumulative || len(keys) == 0 && !isUnique && !writes.upserted[target.Name]
+	for _, key := range keys {
+		if !slices.Contains(d.sourceKeys, key) {
+			d.sourceKeys = append(d.sourceKeys, key)
+		}
+	}
+}
+
+// insertsOwnRow reports whether each insert of writes into target has the key of the written row of source as its key.
+func insertsOwnRow(writes *functionWrites, source, target *table) bool {
+	return writes.inserted[target.Name] && !slices.ContainsFunc(writes.flow.inserts, func(insert *pg.InsertStmt) bool {
+		return insert.Relation.Relname == target.Name && (insert.SelectStmt == nil || slices.ContainsFunc(listRows(insert.SelectStmt.GetSelectStmt()), func(row []*pg.Node) bool {
+			var fields []string
+			for _, column := range target.Key {
+				if index := target.findInsertIndex(insert, column); index >= 0 && index < len(row) && row[index].GetColumnRef() != nil {
+					fields = append(fields, listRowFields(row[index])...)
+				}
+			}
+			return !source.identifiesRow(fields)
+		}))
+	})
 }
 
 // readsTable reports whether writes has a query of source, or of a view, which can read source.

@@ -60,6 +60,14 @@ func TestUndoDoesNotOverrideAValueThatTriggersDerive(t *testing.T) {
 	for name, test := range derivingTriggers {
 		cases[name] = undoCase{schema: formatAuctionSchema(test.events, test.body), change: highBidChange, later: lowBidChange, expected: "id="}
 	}
+	for name, body := range map[string]string{
+		"a flag without a foreign key": `UPDATE auctions SET has_bids = true` + auctionFilter,
+		"a maximum without a foreign key": `SELECT top_bid INTO maximum FROM auctions` + auctionFilter +
+			`; IF NEW.amount > maximum THEN UPDATE auctions SET top_bid = NEW.amount` + auctionFilter + `; END IF`,
+	} {
+		schema := formatAuctionSchema(`INSERT`, body) + `; ALTER TABLE bids DROP CONSTRAINT bids_auction_id_fkey`
+		cases[name] = undoCase{schema: schema, change: highBidChange, later: lowBidChange, expected: "id="}
+	}
 	runUndoCases(t, cases)
 }
 
@@ -87,6 +95,10 @@ func TestUndoRestoresADerivedValueWithoutALaterWrite(t *testing.T) {
 		"a sum":                    `UPDATE auctions SET top_bid = top_bid + NEW.amount` + auctionFilter,
 		"a modification time":      `UPDATE auctions SET updated_at = now()` + auctionFilter,
 		"the time of the last row": `UPDATE auctions SET updated_at = NEW.created_at` + auctionFilter,
+		"a rounded sum":            `UPDATE auctions SET top_bid = CASE WHEN NEW.amount > 0 THEN round(NEW.amount + top_bid, 2) ELSE top_bid END` + auctionFilter,
+		"the key of the last row":  `UPDATE auctions SET version = NEW.id` + auctionFilter,
+		"a monotonic time":         `UPDATE auctions SET updated_at = greatest(updated_at, now())` + auctionFilter,
+		"an upserted copy":         `INSERT INTO summaries VALUES (NEW.id, NEW.amount) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount`,
 		"an upserted sum":          `INSERT INTO summaries VALUES (NEW.auction_id, NEW.amount) ON CONFLICT (id) DO UPDATE SET amount = summaries.amount + excluded.amount`,
 		"a row for each bid":       `INSERT INTO summaries VALUES (NEW.id, NEW.amount)`,
 	} {
@@ -95,6 +107,16 @@ func TestUndoRestoresADerivedValueWithoutALaterWrite(t *testing.T) {
 	t.Run("a maximum beside a version number", func(t *testing.T) {
 		requireRestored(t, allEvents, `UPDATE auctions SET top_bid = `+maximumQuery+`, version = version + 1, updated_at = now()`+auctionFilter, false)
 	})
+}
+
+func TestUndoRevertsACascadeWhoseTriggerHasNoInverse(t *testing.T) {
+	runUndoCases(t, map[string]undoCase{"a soft delete": {
+		schema: `CREATE TABLE p (id int PRIMARY KEY, is_deleted bool); CREATE TABLE c (id int PRIMARY KEY, parent_id int, is_deleted bool);
+			CREATE FUNCTION delete_children() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE c SET is_deleted = true WHERE parent_id = NEW.id; RETURN NULL; END';
+			CREATE TRIGGER delete_children AFTER UPDATE ON p FOR EACH ROW WHEN (NEW.is_deleted) EXECUTE FUNCTION delete_children();
+			INSERT INTO p VALUES (1, false); INSERT INTO c VALUES (1, 1, false)`,
+		change: `UPDATE p SET is_deleted = true`, query: `SELECT c::text FROM c`, expected: "(1,1,f)",
+	}})
 }
 
 // deleteLines returns source without the lines that contain marker.

@@ -72,6 +72,8 @@ type functionWrites struct {
 	// read has the relations that it names other than as the target of a statement.
 	read        map[string]bool
 	assignments map[columnName]assignmentKind
+	// rowFields has the fields of OLD and NEW in the value and the condition of each assignment that is no stamp or increment.
+	rowFields map[columnName][][]string
 	// hasHiddenSQL is true if it can write other tables too.
 	hasHiddenSQL bool
 	// dependsOnDirection is true if it has a condition that can hold for a write and not for its inverse.
@@ -82,6 +84,7 @@ type functionWrites struct {
 func newFunctionWrites() *functionWrites {
 	return &functionWrites{
 		inserted: map[string]bool{}, modified: map[string]bool{}, upserted: map[string]bool{}, read: map[string]bool{}, assignments: map[columnName]assignmentKind{},
+		rowFields: map[columnName][][]string{},
 	}
 }
 

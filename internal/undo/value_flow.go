@@ -115,10 +115,7 @@ func (v *valueFlow) classifyColumn(target *table, column string, call invocation
 		if insert.Relation.Relname != target.Name || insert.SelectStmt == nil {
 			continue
 		}
-		index := target.FindColumn(column)
-		if insert.Cols != nil {
-			index = slices.IndexFunc(insert.Cols, func(name *pg.Node) bool { return name.GetResTarget().GetName() == column })
-		}
+		index := target.findInsertIndex(insert, column)
 		for _, row := range listRows(insert.SelectStmt.GetSelectStmt()) {
 			origin.rowCount++
 			switch {
@@ -130,6 +127,14 @@ func (v *valueFlow) classifyColumn(target *table, column string, call invocation
 			}
 		}
 	}
+}
+
+// findInsertIndex returns the index of column in each row of insert, or -1.
+func (t *table) findInsertIndex(insert *pg.InsertStmt, column string) int {
+	if insert.Cols == nil {
+		return t.FindColumn(column)
+	}
+	return slices.IndexFunc(insert.Cols, func(name *pg.Node) bool { return name.GetResTarget().GetName() == column })
 }
 
 // listRows returns the select lists and the VALUES lists from which query takes its rows.
