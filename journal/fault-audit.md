@@ -355,3 +355,23 @@ Three of four failover faults hit the primary in seed 311, and two in the first 
 - Steps of the primary's clock by 3 s change the leader.
 - With eight authors the machines were saturated, and most did not sustain the offered rate. Seed 323 therefore says little about 10,000 writes/s.
 - A standby that starts while landings are open accepts queries later, because each overflows the cache of subtransactions. The delay was not measured.
+
+## Every kind of fault, after the fixes of the known bugs
+
+A model that also wrote fixes ran these, with `--proposals 0 --faults 83` and the seeds' old options. The suite now reports the slowest small proposal, and is otherwise unchanged.
+Each run had 10 of 32 cores of a virtual machine on which other tests ran, so the load average was mostly above 100. Linux reports the CPU pressure of the whole machine, so pgland's limits for overload often applied.
+My own tests used some of the 10 cores during every run. Every run that was started is listed.
+
+| Commit | Seed | Faults | Valid ones landed | Swaps | Wait in ms (undecided) | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| dcf12dc | 402 | 83 | 1,855 of 1,862 | 35 | 33 to 53 (1) | passed |
+| dcf12dc | 414 | 4 | | | | Stopped, because it overloaded the cores that it shared with seed 402 |
+| f7959bc | 305 | 83 | 1,918 of 1,926 | 29 | 32 to 53 (1) | passed. Its last 10 faults ran beside the whole test suite. One large probe was [refused](bug-comparison-timeout.md). |
+| b5deb46 | 142 | 22 | | | | **Three waits of 3 minutes for a swap or a failpoint.** Stopped unvalidated, for lack of time. |
+
+Seed 323 was not run, for lack of time.
+
+Seed 142 ran beside the whole test suite, which used all 32 cores, and for 11 minutes beside the validation of seed 305. One swap with a mirror took 6.5 minutes and nine recorded attempts, of which seven
+exceeded their deadline while committing. In the last wait, the primary's log shows a failed try of some landing about every 3.5 s, and no attempt of the swap was recorded for over 2 minutes.
+I infer that the pause under CPU pressure, which all landings share, and the penalty for repeated failures left it too few fences. I took no stack dump, so a hang is not excluded.
+I did not change those limits: they protect customers, and no time remained for a run that would verify a change.
