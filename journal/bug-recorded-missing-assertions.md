@@ -11,3 +11,5 @@ Found by independent model testers.
 **Cost.** A `VOLATILE` lookup that returned NULL and was rolled back makes `propose` fail, as one that returned a value did.
 
 **Test.** `TestRecordAssertsWhatTheClientSaw` and `TestRecordThatOneSessionCannotRepeatIsRejected` in `internal/recording`.
+
+**Second review.** An independent model tester found that the order of a subquery's `ORDER BY` and the row count of a `COPY` that a trigger can skip were not asserted, and that the record dropped the semicolons of `BEGIN ATOMIC`. Such a `COPY` is now written as an `INSERT`. `TestRecordAssertsWhatTheClientSaw` and `TestRecordLandsTheRowsOfItsBranch` cover them.

@@ -6,7 +6,7 @@ An independent model tester found it.
 
 **Cause.** The planner calls stable functions, so that error arrives at Bind, where nothing was recorded. One exception handler covered the statement and the writes before it.
 
-**Fix.** An error at Bind is recorded, except a malformed parameter. The handler requires that the statement itself failed, and on the same constraint.
+**Fix.** An error at Bind is recorded, except a malformed parameter. The handler requires that the statement itself failed, with exactly that SQLSTATE and on the same constraint.
 
 **Cost.** None was measured.
 

@@ -25,6 +25,9 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 		CREATE FUNCTION set_flag() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM rates; NEW.is_known := FOUND; RETURN NEW; END';
 		CREATE TRIGGER set_flag BEFORE INSERT ON flags FOR EACH ROW EXECUTE FUNCTION set_flag();
 		CREATE DOMAIN rate_domain AS int DEFAULT convert_amount(1, 0); CREATE VIEW offer_view AS TABLE offers; ALTER TABLE offers OWNER TO app;
+		CREATE TABLE fees (amount int);
+		CREATE FUNCTION set_fee() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.amount := factor FROM rates; RETURN NEW; END';
+		CREATE TRIGGER set_fee BEFORE INSERT ON fees FOR EACH ROW EXECUTE FUNCTION set_fee();
 		GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO PUBLIC`)
 	const write = "\nINSERT INTO charges (amount) VALUES (1);"
 	for _, read := range []string{
@@ -54,6 +57,7 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 		`CREATE TEMP TABLE charges (amount int DEFAULT convert_amount(1, 0)); INSERT INTO charges VALUES (DEFAULT) RETURNING amount`: true,
 		`INSERT INTO charges (amount) VALUES (1) RETURNING table_to_xml('rates', true, false, '')`:                                   true,
 		`INSERT INTO offer_view VALUES (DEFAULT) RETURNING price`:                                                                    true,
+		`INSERT INTO fees VALUES (NULL) RETURNING amount`:                                                                            true,
 		`INSERT INTO offer_view VALUES (1) RETURNING price`:                                                                          false,
 		`CREATE TEMP TABLE bids (LIKE offers); INSERT INTO bids VALUES (1) RETURNING price`:                                          false,
 		`CREATE TEMP TABLE bids AS SELECT 1 AS id; ALTER TABLE bids ADD PRIMARY KEY (id); INSERT INTO bids VALUES (2) RETURNING id`:  false,

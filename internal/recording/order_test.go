@@ -202,11 +202,15 @@ func TestStoredValuesOfUpsertsAreAsserted(t *testing.T) {
 func TestFailureMustBeTheSame(t *testing.T) {
 	f := newOrderFixture(t)
 	f.Exec(t, `CREATE FUNCTION get_price(sought text) RETURNS int STABLE LANGUAGE plpgsql AS
-		'DECLARE result int; BEGIN SELECT cents INTO STRICT result FROM prices WHERE name = sought; RETURN result; END'`)
+		'DECLARE result int; BEGIN SELECT cents INTO STRICT result FROM prices WHERE name = sought; RETURN result; END';
+		CREATE FUNCTION has_price(text) RETURNS boolean STABLE LANGUAGE sql RETURN $1 IN (SELECT name FROM prices);
+		CREATE DOMAIN known_name AS text CHECK (has_price(VALUE))`)
 	for _, test := range []struct{ script, customerSQL, expected string }{
 		{`UPDATE accounts SET balance = 0 WHERE id = get_price('new');`, `INSERT INTO prices (name) VALUES ('new')`, "now succeeds"},
 		{`SELECT * FROM accounts WHERE id = get_price($1) \bind new \g`, `INSERT INTO prices (name) VALUES ('new')`, "now succeeds"},
 		{`BEGIN; INSERT INTO profiles VALUES (2); INSERT INTO profiles VALUES (1); ROLLBACK;`, `UPDATE profiles SET id = 2`, "an earlier write"},
+		{`SELECT credit(1) WHERE get_price($1::text) > 0 AND $2::known_name <> '' \bind old new \g`, `INSERT INTO prices (name) VALUES ('new')`, "now succeeds"},
+		{`DO $$ BEGIN INSERT INTO profiles VALUES (2); RAISE SQLSTATE '23000'; END $$ \; SELECT;`, `INSERT INTO profiles VALUES (2)`, "another error"},
 		{`INSERT INTO prices (id, name) VALUES (-1, 'old');`, `UPDATE prices SET id = -1, name = 'other'`, "another constraint"},
 	} {
 		f.runAfterReset(test.script, func(t *testing.T, b *testBranch) {

@@ -91,6 +91,7 @@ func TestRecordLandsTheRowsOfItsBranch(t *testing.T) {
 		"parentheses beside a pinned key": `INSERT INTO notes (body) SELECT ((id < 0 AND id > NULL) IS NOT NULL)::text || ((id > NULL AND id > 0) IS NULL)::text
 			FROM accounts WHERE id = 1 RETURNING id;`,
 		"repeated writes of a stable function": `BEGIN; SELECT credit(1); SELECT credit_quietly(2); SELECT credit_quietly(2); COMMIT;`,
+		"a function with BEGIN ATOMIC":         `CREATE FUNCTION pg_temp.credit_twice() RETURNS void LANGUAGE sql BEGIN ATOMIC SELECT credit(1); SELECT credit(1); END; SELECT pg_temp.credit_twice();`,
 		"any setting": `SET timezone_abbreviations = 'India'; SET quote_all_identifiers = on; SET xmlbinary = hex;
 			INSERT INTO notes (body) VALUES (concat('2026-01-01 12:00 IST'::timestamptz, quote_ident('a'), xmlelement(name a, 'x'::bytea)));`,
 		"a setting of an extension": `SET pg_trgm.similarity_threshold = 0.9; INSERT INTO notes (body) VALUES (('word' % 'words')::text);`,
@@ -117,6 +118,14 @@ func TestRecordAssertsWhatTheClientSaw(t *testing.T) {
 	f.run("the row count of an insert that a trigger can skip", func(_ *testing.T, b *testBranch) {
 		b.runPsql(`INSERT INTO payments VALUES (1); SELECT credit(1);`)
 		b.requireStaleRead(`INSERT INTO payments VALUES (1)`, "statement 1")
+	})
+	f.run("the row count of a COPY that a trigger can skip", func(_ *testing.T, b *testBranch) {
+		b.runPsql("COPY payments (reference) FROM stdin;\n2\n\\.\nSELECT credit(1);")
+		b.requireStaleRead(`INSERT INTO payments VALUES (2)`, "statement 1")
+	})
+	f.run("the order of a subquery", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`WITH ranked AS (SELECT id FROM accounts WHERE id IN (5, 6) ORDER BY balance, id) SELECT * FROM (TABLE ranked) s; SELECT credit(1);`)
+		b.requireStaleRead(`UPDATE accounts SET balance = 101 WHERE id = 5`, "another order")
 	})
 	f.run("a cursor's query with its parentheses", func(_ *testing.T, b *testBranch) {
 		b.runPsql(`BEGIN; DECLARE c CURSOR FOR SELECT id FROM accounts WHERE id = 2 AND (note = '' AND balance > 0) IS NULL; SELECT credit(1); COMMIT;`)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -72,6 +73,18 @@ func formatCopyAsInsert(statement *pg.CopyStmt, rows [][]*string) string {
 		lists[rowIndex] = "(" + strings.Join(values, ", ") + ")"
 	}
 	return fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES %s", FormatRelation(statement.Relation), formatColumnList(statement.Attlist), strings.Join(lists, ", "))
+}
+
+// convertSkippableCopy turns a COPY into an INSERT if its row count is to be asserted, because a trigger can skip its rows.
+func (s *Schema) convertSkippableCopy(entry *Entry) {
+	if len(entry.CopyRows) == 0 || entry.RowCount > maxAssertedRowCount {
+		return
+	}
+	statement := parseEntry(entry).GetCopyStmt()
+	if statement != nil && !s.insertsEveryRow(statement.Relation) && !slices.Contains(s.ruleRelations, statement.Relation.Relname) {
+		entry.SQL = formatCopyAsInsert(statement, entry.CopyRows)
+		entry.CopyRows = nil
+	}
 }
 
 // listCopyLiterals returns the values that a COPY FROM writes. statement may be nil.

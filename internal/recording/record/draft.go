@@ -66,6 +66,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 	for _, entry := range entries {
 		if entry.isCommittedWrite() && !slices.Contains(options.Omit, entry.Number) {
 			b.lastWriteNumber = entry.Number
+			schema.convertSkippableCopy(entry)
 			writes = append(writes, entry)
 		}
 	}

@@ -27,6 +27,9 @@ func (b *builder) formatFailureAssertion(entry *Entry) (string, error) {
 		}
 		fmt.Fprintf(&body, "  EXECUTE %s;\n", quoteWithDollars("sql", sql))
 	}
+	if strings.HasSuffix(failure.SQLState, "000") { // The handler catches the whole class.
+		handler.WriteString(formatStaleFailure(entry, "SQLSTATE <> "+QuoteText(failure.SQLState), "it now has another error"))
+	}
 	if failure.Constraint != "" {
 		declarations.WriteString(" DECLARE pgland_constraint text;")
 		handler.WriteString("\n  GET STACKED DIAGNOSTICS pgland_constraint = CONSTRAINT_NAME;")

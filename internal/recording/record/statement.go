@@ -95,7 +95,7 @@ func (s *Statement) classify(root *pg.Node) {
 		*pg.VacuumStmt, *pg.LockStmt, *pg.CheckPointStmt:
 		s.Class = ClassIgnored
 	case *pg.SelectStmt:
-		s.Class, s.IsOrdered = ClassRead, len(node.SortClause) > 0
+		s.Class, s.IsOrdered = ClassRead, hasOrder(node, nil)
 	case *pg.ExplainStmt:
 		s.Class = ClassIgnored
 		if slices.ContainsFunc(node.Options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "analyze" }) {
@@ -140,6 +140,24 @@ func (s *Statement) classify(root *pg.Node) {
 	if s.Class == ClassRead || s.Class == ClassWrite {
 		syntax.Walk(root, s.inspectNode)
 	}
+}
+
+// hasOrder reports whether query has ORDER BY, or passes on the rows of one subquery that has. visible has the outer WITH queries.
+func hasOrder(query *pg.SelectStmt, visible []*pg.Node) bool {
+	if len(query.GetSortClause()) > 0 {
+		return true
+	}
+	if len(query.GetFromClause()) != 1 || query.GroupClause != nil || query.DistinctClause != nil {
+		return false
+	}
+	visible = slices.Concat(visible, query.WithClause.GetCtes())
+	source := query.FromClause[0]
+	for index, node := range slices.Backward(visible) {
+		if definition := node.GetCommonTableExpr(); source.GetRangeVar().GetSchemaname() == "" && definition.Ctename == source.GetRangeVar().GetRelname() {
+			return hasOrder(definition.Ctequery.GetSelectStmt(), visible[:index])
+		}
+	}
+	return hasOrder(source.GetRangeSubselect().GetSubquery().GetSelectStmt(), visible)
 }
 
 // setInnerQuery also sets the Problem, which applies if that query cannot be recorded instead.

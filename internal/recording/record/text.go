@@ -31,10 +31,21 @@ func InlineParameters(sql string, parameters []Parameter) (string, error) {
 	}
 	replacements := map[int32]string{}
 	var code []*syntax.Token
+	var pendingSemicolons []*syntax.Token
 	for _, token := range tokens {
-		if syntax.IsComment(token) || token.Token == pg.Token_ASCII_59 {
+		switch {
+		case syntax.IsComment(token):
 			replacements[token.Start] = " "
-		} else {
+		case token.Token == pg.Token_ASCII_59:
+			replacements[token.Start] = " "
+			if len(code) > 0 {
+				pendingSemicolons = append(pendingSemicolons, token)
+			}
+		default:
+			for _, semicolon := range pendingSemicolons { // They are part of the statement, as in BEGIN ATOMIC.
+				delete(replacements, semicolon.Start)
+			}
+			pendingSemicolons = nil
 			code = append(code, token)
 		}
 	}
