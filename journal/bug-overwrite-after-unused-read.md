@@ -36,6 +36,8 @@ also removed a conditionally replaced field from the footprint. It is deleted.
 A third version asked for a use of each stored read, but took any evaluation for a use. Independent model testers showed that it followed a variable past `EXECUTE ... INTO`, `FOREACH`
 and an inner declaration. Not counting a `SET` clause refused transfers, and counting it lost a deposit if the update matched no row. No analysis can tell those apart.
 
+A reviewer of this fix lost a deposit after a transfer of only negative balances, after `ON CONFLICT DO NOTHING`, and with a message inside a function call or a variable. Each old value is now tested against the transfer's condition.
+
 The bug remains if a transfer writes no row, while the same statement changes that column in another row, as a loop can. The captured rows do not say which update wrote them, or from which value.
 `TestOverwriteRuleKnownBugs` shows it.
 

@@ -31,6 +31,8 @@ Treating every ambiguous name after hidden code as hidden would have refused rel
 
 The first version for computed names still took that column from the rehearsal's trace, so only the landing recorded it. The property test found a refusal without any customer.
 
+The first version for functions accepted constant arguments. An independent model tester replaced a deposit by `to_minor_units(1.05, 'USD')`.
+
 ## Cost
 
 One more analysis for such a file.

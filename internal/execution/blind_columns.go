@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -25,8 +26,10 @@ type blindColumn struct {
 	literals      literalSet
 	// fallbacks is set if every other new value follows from current data.
 	fallbacks literalSet
-	// transferNumber is that of a write without IsTransferTarget, or 0.
-	transferNumber int
+	// transferNumber and transferredValues are those of a write without IsTransferTarget.
+	transferNumber    int
+	transferredValues filter.Filter
+	class             filter.Class
 }
 
 // relativeEvidence says how a write that can be a constant is told from a relative one.
@@ -122,7 +125,7 @@ func listBlindColumns(program *Program, root *catalog.Table, statementIndex int)
 		}
 	}
 	for _, column := range root.Columns {
-		merged := blindColumn{name: column.Name, format: getValueFormat(program.Catalog, column)}
+		merged := blindColumn{name: column.Name, format: getValueFormat(program.Catalog, column), class: filter.GetClass(column.TypeOID)}
 		readsOldValue := slices.ContainsFunc(writes, func(write BlindWrite) bool { return write.ReadsOldValue && slices.Contains(write.Columns, column.Name) })
 		isGuarded := slices.ContainsFunc(writes, func(write BlindWrite) bool { return slices.Contains(write.GuardedColumns, column.Name) })
 		for _, write := range writes {
@@ -143,7 +146,7 @@ func listBlindColumns(program *Program, root *catalog.Table, statementIndex int)
 func (c *blindColumn) addWrite(write BlindWrite) {
 	c.kind = max(c.kind, write.Kind)
 	if write.TransferNumber != 0 && !write.IsTransferTarget {
-		c.transferNumber = write.TransferNumber
+		c.transferNumber, c.transferredValues = write.TransferNumber, write.TransferredValues
 	}
 	if write.IsOtherwiseCurrent {
 		c.fallbacks = c.fallbacks.add(write.Literals)

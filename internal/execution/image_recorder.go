@@ -294,7 +294,7 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 		if column.kind == footprint.BlindPreceding && (len(images.Rows) >= maxPrecedingRows || r.byteCount >= maxPrecedingBytes) {
 			continue
 		}
-		images.recordTransferNumber(key, column)
+		images.recordTransferNumber(key, column, before[column.name], after[column.name])
 		data = images.appendWrite(data, column, columnWrite{
 			kind: column.kind, isOriginal: replaced.IsOriginal, before: newImageValue(before[column.name]), after: newImageValue(after[column.name]),
 		})

@@ -89,6 +89,7 @@ func TestOverwriteRuleNeedsCompletedTransfer(t *testing.T) {
 		formatScalarBlock(selectBalance + `INSERT INTO corrections SELECT id, -b FROM events WHERE id = {id}; ` + clearBalance),
 		formatScalarBlock(selectBalance + `EXECUTE 'UPDATE events SET amount = amount + $1 WHERE id = {id}' USING b; ` + clearBalance),
 		formatScalarBlock(selectBalance + `PERFORM add_amount({id}, b); ` + clearBalance),
+		`SELECT add_amount({id}, balance) FROM accounts WHERE id = 1; ` + clearBalance,
 		formatBlock(`r record; total bigint := 0;`, sumBalances+`UPDATE events SET amount = total WHERE id = {id}`),
 		`UPDATE events SET amount = amount + (SELECT balance FROM accounts WHERE id = 1) WHERE id = {id}; ` + clearBalance,
 		`CREATE TEMP TABLE saved AS SELECT id, balance FROM accounts; UPDATE events SET amount = (SELECT sum(balance) FROM saved) WHERE id = {id}; ` + clearBalance,
@@ -146,6 +147,7 @@ func TestOverwriteRuleCoversConstantsBesideNoRows(t *testing.T) {
 		`UPDATE accounts SET balance = (SELECT round(coalesce(sum(amount), 0) * 1.2) FROM corrections)`,
 		`UPDATE accounts SET balance = (SELECT count(*) - coalesce(sum(amount), 0) FROM corrections)`,
 		`UPDATE accounts SET balance = (SELECT max(amount) + 5 FROM events)`,
+		`UPDATE accounts SET balance = concat('1', total)::int FROM (SELECT sum(amount) total FROM events GROUP BY day) sums`,
 		`UPDATE accounts SET balance = (SELECT count(*) > 0 FROM corrections)::int`,
 	})
 }
@@ -230,12 +232,21 @@ func TestOverwriteRuleTellsLogsFromTransfers(t *testing.T) {
 	const clearBalance = `UPDATE accounts SET balance = 0 WHERE id = 1`
 	newOverwriteFixture(t).verifySources(addDeposit, "accounts.balance", []string{
 		`UPDATE accounts SET balance = 105, token = 'was ' || balance WHERE id = 1`,
+		`UPDATE accounts SET balance = 105, token = trim('was ' || balance) WHERE id = 1`,
+		formatScalarBlock(selectBalance + `s := 'was ' || b; UPDATE accounts SET balance = 105, token = s WHERE id = 1`),
+		`INSERT INTO corrections SELECT id, -balance FROM accounts WHERE balance < 500; UPDATE accounts SET balance = 0`,
+		`UPDATE accounts SET points = balance WHERE balance < 500; UPDATE accounts SET balance = 0`,
+		`INSERT INTO coupons SELECT 'spring', -balance FROM accounts WHERE id = 1 ON CONFLICT DO NOTHING; ` + clearBalance,
+		`UPDATE accounts SET balance = 105, token = status || balance WHERE id = 1`,
 		`UPDATE accounts SET token = concat('was ', balance) WHERE id = 1; ` + replaceBalance,
 		formatScalarBlock(selectBalance + `UPDATE accounts SET balance = 105, token = format('was %s', b) WHERE id = 1`),
 		formatScalarBlock(selectBalance + `s := 'was ' || b; UPDATE notes SET note = s; ` + replaceBalance),
 		formatScalarBlock(selectBalance + `INSERT INTO audit VALUES ('changed by ' || (105 - b)); ` + replaceBalance),
 	}, []string{
 		`UPDATE accounts SET balance = (balance || '0')::int WHERE id = 1`,
+		`INSERT INTO corrections SELECT id, -balance FROM accounts WHERE balance > 0; UPDATE accounts SET balance = 0`,
+		`INSERT INTO corrections SELECT id, -balance FROM accounts WHERE balance <> 0; UPDATE accounts SET balance = 0`,
+		`INSERT INTO coupons SELECT 'fall', -balance FROM accounts WHERE id = 1 ON CONFLICT DO NOTHING; ` + clearBalance,
 		`UPDATE accounts SET balance = 0, points = points + balance WHERE id = 1`,
 		`WITH previous AS (SELECT id, balance FROM accounts),
 		   cleared AS (UPDATE accounts a SET balance = 0 FROM previous p WHERE p.id = a.id RETURNING a.id, p.balance)
@@ -279,9 +290,9 @@ func TestOverwriteRuleFollowsDataThroughFunctions(t *testing.T) {
 		}
 		return updates
 	}
-	refused := formatUpdates(`double_value(105)`, `limit_value(points)`, `replace_value(points)`, `hide_value(points)`, `select_value(points)`, `coalesce(compute_tax(points, 9), 105)`,
+	refused := formatUpdates(`double_value(105)`, `compute_tax(5, 1)`, `limit_value(points)`, `replace_value(points)`, `hide_value(points)`, `select_value(points)`, `coalesce(compute_tax(points, points), 105)`,
 		`CASE WHEN id > 0 THEN double_value(105) ELSE double_value(points) END`)
 	f.verifySources(`INSERT INTO wallets (balance, points) VALUES (7, 3)`, "wallets.balance",
 		append(refused, `UPDATE events SET amount = 105; UPDATE wallets SET balance = sum_events()`),
-		formatUpdates(`compute_tax(points, 1)`, `compute_tax(5, 1)`, `double_value(points)`, `negate_value(points) + 1`, `sum_events()`))
+		formatUpdates(`compute_tax(points, points / points)`, `double_value(points)`, `negate_value(points) + 1`, `sum_events()`))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/model"
 )
 
@@ -57,11 +58,26 @@ func (t transferTarget) isChangedIn(before, after model.Row) bool {
 }
 
 // recordTransferNumber runs before the write of column in the row key is added. Only the first blind write replaces a customer's value.
-func (t *TableImages) recordTransferNumber(key string, column blindColumn) {
+func (t *TableImages) recordTransferNumber(key string, column blindColumn, before, after *string) {
 	isBlind := func(write columnWrite) bool { return write.kind != footprint.BlindPreceding }
-	if column.transferNumber != 0 && column.kind != footprint.BlindPreceding && !slices.ContainsFunc(t.decodeWrites(key)[column.name], isBlind) {
+	if column.transferNumber == 0 || column.kind == footprint.BlindPreceding {
+		return
+	}
+	needsTransfer := columnWrite{before: newImageValue(before), after: newImageValue(after)}.needsTransfer()
+	if (column.isTransferred(before) || !needsTransfer) && !slices.ContainsFunc(t.decodeWrites(key)[column.name], isBlind) {
 		t.transferNumbers[rowColumn{key, column.name}] = column.transferNumber
 	}
+}
+
+// isTransferred reports whether value, which is nil for NULL, is one of c.transferredValues.
+func (c blindColumn) isTransferred(value *string) bool {
+	switch {
+	case c.transferredValues.IsAll():
+		return true
+	case value == nil:
+		return filter.New(c.name, c.class, filter.OperatorIsNull).Implies(c.transferredValues)
+	}
+	return c.class != "" && filter.New(c.name, c.class, filter.OperatorIn, *value).Implies(c.transferredValues)
 }
 
 // needsTransfer is false if w leaves 0 in its column. Code can skip the transfer of that.

@@ -313,7 +313,9 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 	case statement.GetSelectStmt() == nil: // Nothing reads the result of a top-level RETURNING.
 		a.analyzeStatement(statement, env)
 	default:
-		a.analyzeStatement(statement, env).markAll(environment{})
+		output := a.analyzeStatement(statement, env)
+		output.markAll(environment{})
+		output.consumeRows(false, env) // A function in the select list can transfer the values.
 	}
 }
 

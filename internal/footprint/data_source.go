@@ -257,7 +257,7 @@ func (a *analyzer) classifyAggregate(call *pg.FuncCall, name string, env environ
 		source = env.scope.output.getSource()
 	}
 	switch {
-	case call.Over != nil && call.AggFilter == nil:
+	case (call.Over != nil || env.scope.isGrouped) && call.AggFilter == nil && source == sourceData:
 		return source
 	case name == "count" || name == "regr_count":
 		return min(source, sourceDataOrEmpty)

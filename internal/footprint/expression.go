@@ -62,7 +62,7 @@ func (a *analyzer) readExpression(root any, env environment) {
 				syntax.WalkChildren(node, func(child any) bool { a.readExpression(child, env); return false })
 			}
 			a.analyzeCall(name, node.Args, env)
-			a.recordCallSource(node, name)
+			a.recordCallSource(node, name, env)
 			if name == "nextval" {
 				env.site.addSequences(node)
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
@@ -57,6 +58,8 @@ type BlindWrite struct {
 	// number and IsTransferTarget. They are no overwrite if one of those inserts a row or, with Columns, changes one to none of Literals.
 	TransferNumber   int  `json:"transfer_number,omitempty"`
 	IsTransferTarget bool `json:"is_transfer_target,omitempty"`
+	// TransferredValues restricts a write without IsTransferTarget to these old values.
+	TransferredValues filter.Filter `json:"transferred_values,omitzero"`
 }
 
 // CanReach reports whether the write can be to the table root.

@@ -103,3 +103,11 @@ func TestNestedConditionsAreAnalyzedOnce(t *testing.T) {
 		assert.Equal(t, parts[0] == "coalesce(", len(analysis.BlindWrites) == 0, parts[0])
 	}
 }
+
+func TestRecursiveFunctionWithReadArgumentIsAnalyzed(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION reduce_amount(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+		IF n > 0 THEN RETURN reduce_amount(n - 1); END IF; RETURN n; END $$`)
+	analysis, err := f.analyze("SELECT reduce_amount(balance) FROM accounts WHERE id = 1")
+	require.NoError(t, err)
+	assert.False(t, analysis.IsOpaque())
+}

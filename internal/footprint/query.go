@@ -67,6 +67,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		if query == env.location.Fragment.Node.GetSelectStmt() { // An outer query's conditions can be evaluated before the lock.
 			recordRowLocks(query, env.scope)
 		}
+		env.scope.isGrouped = len(query.GroupClause) > 0 && !syntax.Contains(query.GroupClause, isNodeOf[*pg.GroupingSet])
 		output = a.analyzeTargets(query.TargetList, env)
 		if len(query.LockingClause) > 0 {
 			for _, item := range env.scope.relations {

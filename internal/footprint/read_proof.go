@@ -21,7 +21,7 @@ func (c *column) prove(env environment) {
 	if env.defersReads || env.statement == nil {
 		return
 	}
-	isPrinted := env.isFormatted && c.isScanned() && !env.assignedColumn.isColumnOf(c.access, c.attribute.Name)
+	isPrinted := c.isScanned() && env.isPrinted(c.access, c.attribute.Name)
 	if c.recordUse(env); c.isProven || isPrinted || !c.isProvable() {
 		return
 	}

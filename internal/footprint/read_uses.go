@@ -49,7 +49,7 @@ func (c *column) recordUse(env environment) {
 		use := readUse{statement: env.statement, scan: flow.scan}
 		if assigned := env.assignedColumn; assigned != nil && assigned.isColumnOf(flow.read.reader, flow.read.name) {
 			use.soleTarget = assigned.access
-		} else if env.isFormatted {
+		} else if env.isPrinted(flow.read.reader, flow.read.name) || assigned != nil && flow.kind == flowFormatted {
 			continue
 		}
 		if flow.addUse(use, env.branch); !slices.Contains(env.statement.flows, flow) {

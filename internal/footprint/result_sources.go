@@ -3,6 +3,7 @@ package footprint
 // This file proves that the result of a user's function follows from current data.
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -37,8 +38,9 @@ func (a *analyzer) recordResultSource(output *relation, env environment) {
 	a.resultSources[env.site] = result
 }
 
-// recordCallSource runs right after the analysis of the functions that call can invoke.
-func (a *analyzer) recordCallSource(call *pg.FuncCall, name string) {
+// recordCallSource runs right after the analysis of the functions that call can invoke. A function can only convert or scale
+// a constant argument, so each must be current.
+func (a *analyzer) recordCallSource(call *pg.FuncCall, name string, env environment) {
 	functions := a.schema.listFunctions(name)
 	source := min(getDataSource(len(functions) > 0), sourceDataOrNull)
 	for _, function := range functions {
@@ -48,7 +50,9 @@ func (a *analyzer) recordCallSource(call *pg.FuncCall, name string) {
 			source = sourceUnknown
 		}
 	}
-	if source == sourceUnknown {
+	if source == sourceUnknown || slices.ContainsFunc(call.Args, func(argument *pg.Node) bool {
+		return a.classifyArgument(cmp.Or(argument.GetNamedArgExpr().GetArg(), argument), env) == sourceUnknown
+	}) {
 		delete(a.callSources, call)
 	} else {
 		a.callSources[call] = source

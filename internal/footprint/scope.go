@@ -132,6 +132,8 @@ type scope struct {
 	variables map[string]*column
 	// triggerTexts holds the values of special variables such as tg_table_name.
 	triggerTexts map[string]string
+	// isGrouped is true if each result row of the level has at least one input row for its aggregates.
+	isGrouped bool
 	// returningTarget is what unknown qualifiers denote in a RETURNING list,
 	// where PostgreSQL 18 provides "old", "new" and aliases for them.
 	returningTarget *relation

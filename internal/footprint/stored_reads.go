@@ -29,8 +29,10 @@ func (c *column) isColumnOf(reader *access, name string) bool {
 type flowKind int
 
 const (
-	// flowTested means that the read has only selected the value or its row, or is formatted in it.
-	flowTested flowKind = iota
+	// flowFormatted means that the read is a part of a message or a document.
+	flowFormatted flowKind = iota
+	// flowTested means that the read has only selected the value or its row.
+	flowTested
 	flowCopied
 	// flowComputed means that the read is an operand of arithmetic.
 	flowComputed
@@ -38,8 +40,8 @@ const (
 
 // combine returns the kind of a flow that passes through both k and other.
 func (k flowKind) combine(other flowKind) flowKind {
-	if min(k, other) == flowTested {
-		return flowTested
+	if min(k, other) <= flowTested {
+		return min(k, other)
 	}
 	return max(k, other)
 }
@@ -171,7 +173,7 @@ func (a *analyzer) listReadFlows(source *column, env environment) (flows []readF
 	var visit func(current *column, kind flowKind)
 	visit = func(current *column, kind flowKind) {
 		if current.isFormatted {
-			kind = flowTested
+			kind = flowFormatted
 		}
 		if visitedKind, isVisited := visitedKinds[current]; isVisited && visitedKind >= kind {
 			return
@@ -249,7 +251,7 @@ func (a *analyzer) storeFoundReads(env environment) {
 // listArgumentReads returns the value of a parameter whose argument is the analyzed expression argument, or nil if that has no read.
 func (a *analyzer) listArgumentReads(argument *pg.Node, env environment) []storedValue {
 	reads := a.storeReads(a.describeUses(argument, env), env)
-	if reads = slices.DeleteFunc(reads, func(flow readFlow) bool { return !flow.isStored }); len(reads) == 0 {
+	if len(reads) == 0 {
 		return nil
 	}
 	return []storedValue{{reads: reads}}
@@ -257,7 +259,8 @@ func (a *analyzer) listArgumentReads(argument *pg.Node, env environment) []store
 
 // addArgumentReads returns values, the result of describeArguments, with the stored reads and the sources of arguments, and whether there are any.
 func (a *analyzer) addArgumentReads(values []*column, function *functionDefinition, arguments []*pg.Node, env environment) (_ []*column, hasReads bool) {
-	if a.boundCallCount >= maxBoundCalls {
+	const maxBoundDepth = 4 // A recursive function must reach its shared analysis.
+	if a.boundCallCount >= maxBoundCalls || env.depth > maxBoundDepth {
 		return values, false
 	}
 	names, inputs := listInputArguments(function, arguments)

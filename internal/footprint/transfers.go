@@ -9,6 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -29,8 +30,8 @@ func (a *analyzer) recordAssignedReads(assigned *column, value *pg.Node, isSum b
 		mayReturnToRow := assigned.isColumnOf(flow.read.reader, flow.read.name) &&
 			(isSameRow || !isSum && !assigned.access.getLiteralFilter().IsDisjoint(flow.read.reader.getLiteralFilter()))
 		switch {
-		case flow.kind == flowTested || isBackup || mayReturnToRow:
-		case isSameRow && !flow.isStored:
+		case flow.kind <= flowTested || env.isPrinted(flow.read.reader, flow.read.name) || isBackup || mayReturnToRow:
+		case isSameRow && !flow.isStored && !flow.read.isTested():
 			flow.addUse(readUse{coversEarlierWrites: true}, env.branch)
 		default:
 			flow.read.transfers = append(flow.read.transfers, transferTarget{assigned.access, assigned.attribute.Name, flow.scan})
@@ -42,17 +43,41 @@ func (a *analyzer) recordAssignedReads(assigned *column, value *pg.Node, isSum b
 }
 
 // recordInsertedReads handles source, whose rows are inserted by writer. Any permanent
-// table can be a backup or a log, so only an operand of arithmetic is transferred.
-func (a *analyzer) recordInsertedReads(source *relation, writer *access, env environment) {
+// table can be a backup or a log, so only an operand of arithmetic is transferred. mayConflict stands for ON CONFLICT.
+func (a *analyzer) recordInsertedReads(source *relation, writer *access, mayConflict bool, env environment) {
 	for _, flow := range a.listReadFlows(deriveColumn("", source.columns...), env) {
+		hasAllRows := flow.scan != nil || !flow.isStored && flow.read.reader.selection != nil && flow.read.reader.selection.isConsumed
 		switch {
 		case flow.kind != flowComputed:
-		case flow.scan != nil || !flow.isStored && flow.read.reader.selection != nil && flow.read.reader.selection.isConsumed:
+		case hasAllRows && !mayConflict && !flow.read.isTested():
 			flow.addUse(readUse{scan: flow.scan, coversEarlierWrites: true}, env.branch)
 		default:
-			flow.read.transfers = append(flow.read.transfers, transferTarget{writer: writer})
+			flow.read.transfers = append(flow.read.transfers, transferTarget{writer: writer, scan: flow.scan})
 		}
 	}
+}
+
+// getTestedValues returns the values of the column that the reader's condition accepts.
+func (r *storedRead) getTestedValues() filter.Filter {
+	return r.reader.getLiteralFilter().Project(func(tested string) bool { return tested == r.name })
+}
+
+// isTested reports whether the reader omits rows for their value of the column.
+func (r *storedRead) isTested() bool { return !r.getTestedValues().IsAll() }
+
+// getTransferredValues returns the values of the column name that each of sources has transferred by some read.
+func getTransferredValues(sources []*write, name string) filter.Filter {
+	values := filter.All()
+	for _, source := range sources {
+		accepted := filter.None()
+		for _, read := range source.storedReads[name] {
+			if len(read.transfers) > 0 {
+				accepted = filter.Or(accepted, read.getTestedValues())
+			}
+		}
+		values = filter.And(values, accepted)
+	}
+	return values
 }
 
 // listTransfers returns the writes with a TransferNumber, for each column whose blind writes in a statement all have a transferred old value.
@@ -77,6 +102,7 @@ func (a *analyzer) listTransfers() (writes []BlindWrite) {
 			continue
 		}
 		source := BlindWrite{StatementIndex: column.statementIndex, Table: a.catalog.GetTable(column.rootOID).QualifiedName, Columns: []string{column.name}}
+		source.TransferredValues = getTransferredValues(sources[column], column.name)
 		for _, write := range append(targets, source) {
 			write.Kind, write.TransferNumber = BlindPreceding, index+1
 			writes = append(writes, write)
@@ -152,16 +178,27 @@ func isArithmetic(node any) bool {
 	return slices.Contains([]string{"+", "-", "*", "/", "sum"}, operation)
 }
 
+// isPrinted reports whether the SET clause of e has the column name of reader only in a message for another column, which includes a number as text.
+func (e environment) isPrinted(reader *access, name string) bool {
+	assigned := e.assignedColumn
+	if assigned == nil || assigned.attribute == nil || assigned.isColumnOf(reader, name) {
+		return false
+	}
+	return e.isFormatted || assigned.attribute.class == filter.ClassText && reader.table.Attributes[name].class == filter.ClassNumber
+}
+
 // formattingFunctions build a text or a document.
 var formattingFunctions = []string{"concat", "concat_ws", "format", "json_build_object", "jsonb_build_object", "to_json", "to_jsonb", "row_to_json"}
 
-// isFormatted reports whether node, which may be nil, builds a message or a document. That logs a value, and does not transfer it.
-func isFormatted(node *pg.Node) bool {
-	if cast := node.GetTypeCast(); cast != nil {
-		return isFormatted(cast.Arg)
-	}
-	_, name := syntax.SplitName(slices.Concat(node.GetFuncCall().GetFuncname(), node.GetAExpr().GetName()))
-	return slices.Contains(formattingFunctions, name) || name == "||" && slices.ContainsFunc([]*pg.Node{node.GetAExpr().GetLexpr(), node.GetAExpr().GetRexpr()}, func(operand *pg.Node) bool {
-		return operand.GetAConst() != nil || isFormatted(operand)
+// isFormatted reports whether a part of root, which may be nil, builds a message or a document. That logs a value, and does not transfer it.
+func isFormatted(root *pg.Node) (isFound bool) {
+	syntax.Walk(root, func(node any) bool {
+		call, _ := node.(*pg.FuncCall)
+		operation, _ := node.(*pg.A_Expr)
+		_, name := syntax.SplitName(slices.Concat(call.GetFuncname(), operation.GetName()))
+		isFound = isFound || slices.Contains(formattingFunctions, name) ||
+			name == "||" && (operation.GetLexpr().GetAConst() != nil || operation.GetRexpr().GetAConst() != nil)
+		return !isFound && !isNodeOf[*pg.SubLink](node)
 	})
+	return isFound
 }
