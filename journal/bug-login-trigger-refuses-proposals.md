@@ -37,3 +37,5 @@ Another tester found that only the first proposal of a session had the time zone
 ## Open
 
 The trigger sees `pgland_run_ROLE` as `session_user`, because only the runner's first statement can change that. `TestEventTriggerOnLoginSeesTheRoleAsSessionUser` is an expected failure. The tables that logins write are known only from the rehearsal's first session, so a trigger that writes a table only at some logins can still put rows into a branch's result.
+
+A later review by an independent model tester found that a trigger's `SET ROLE` was removed, so a proposal updated a row that the role's own session cannot see. Such a login now refuses the proposal: a second login with that role would run the trigger as another user. `TestEventTriggerOnLoginThatChangesTheRoleRefusesProposals` shows it.

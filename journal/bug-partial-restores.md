@@ -21,3 +21,5 @@ These have expected-failure tests, and no fix was implemented.
 - An owner who restores one schema of a full dump cannot add its tables to `pgland_keyed`. PostgreSQL checks the publication's owner, and an owner could stop the change feed.
 - A role that cannot read every row must exclude pgland from a dump of rows, and from any dump during a large change. Those tables hold the rows that it cannot read.
 - On a standby without `hot_standby_feedback`, pruning the servers' heartbeat rows cancels long queries and dumps, even if the application is idle. Unlogged heartbeats would not survive a failover, and the detection of restores reads them.
+
+Taking any `SET row_security` beside `check_function_bodies = off` for a restore left a migration's table unenrolled, as an independent model tester showed. The script must now have set `xmloption` too.

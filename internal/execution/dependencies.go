@@ -33,6 +33,8 @@ type Dependencies struct {
 	HasClockLiteral bool `json:"has_clock_literal,omitempty"`
 	// HasLargeStatement is true if the dump of a statement was too slow for a landing that holds locks.
 	HasLargeStatement bool `json:"has_large_statement,omitempty"`
+	// CatchesUnseenLockErrors is that of [footprint.Footprint].
+	CatchesUnseenLockErrors bool `json:"catches_unseen_lock_errors,omitempty"`
 	// UsesLoginTable is true if it uses a table that each login writes. A branch then has rows that no change feed reports.
 	UsesLoginTable bool `json:"uses_login_table,omitempty"`
 	// BaseImageOIDs lists the tables whose images have values that their row type rejects. See [catalog.BaseColumns].
@@ -48,7 +50,8 @@ const dependenciesQuery = `
 // LoadDependencies returns the dependencies of an execution in this session.
 func (s *Session) LoadDependencies(ctx context.Context, executed *footprint.Footprint, soleWriters map[uint32]int) (*Dependencies, error) {
 	dependencies := &Dependencies{
-		ObjectOIDs: executed.SchemaObjects, SettingsDigest: s.settingsDigest, IsOpaque: executed.IsOpaque,
+		CatchesUnseenLockErrors: executed.CatchesUnseenLockErrors,
+		ObjectOIDs:              executed.SchemaObjects, SettingsDigest: s.settingsDigest, IsOpaque: executed.IsOpaque,
 		ChangesSettings: executed.ChangesSettings || executed.DefinesSettings, SoleWriters: soleWriters, HasLargeStatement: s.hasDumpedLargeStatement,
 	}
 	var sources []string

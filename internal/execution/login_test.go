@@ -226,3 +226,15 @@ func TestEventTriggerOnLoginSeesTheRoleAsSessionUser(t *testing.T) {
 	require.Equal(t, "pgland_run_app", pgtest.QueryValue[string](t, connectRunner(t, database).GetConnection(), `SHOW app.login`))
 	t.Skip("expected failure: the trigger derives its settings from the runner's name")
 }
+
+func TestEventTriggerOnLoginThatChangesTheRoleRefusesProposals(t *testing.T) {
+	t.Parallel()
+	tenant := pgtest.NewName("tenant")
+	database := installtest.NewDatabase(t, "")
+	database.Exec(t, `CREATE ROLE `+tenant+` ROLE `+installtest.AppRole+`;
+		CREATE FUNCTION set_tenant() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN SET ROLE `+tenant+`; END';
+		CREATE EVENT TRIGGER set_tenant ON login EXECUTE FUNCTION set_tenant()`)
+	var refusal *model.Refusal
+	require.ErrorAs(t, tryLogin(t, database), &refusal)
+	assert.Contains(t, refusal.Message, tenant)
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/model"
 )
 
 const (
@@ -64,7 +65,8 @@ type Session struct {
 	isUseKnown    bool
 	hasState      bool
 	hasStalePlans bool
-	// hasPlannedSkipLocked is true once the dump of a query has had SKIP LOCKED.
+	// hasPlannedSkipLocked and hasPlannedNoWait are true once the dump of a query has had that clause.
+	hasPlannedNoWait        bool
 	hasPlannedSkipLocked    bool
 	hasDumpedLargeStatement bool
 }
@@ -135,6 +137,7 @@ func (s *Session) initialize(ctx context.Context, startupSettings map[string]str
 		return nil, err
 	}
 	batch := &pgx.Batch{}
+	batch.Queue(`SELECT current_user`).QueryRow(s.verifyLoginRole)
 	// A value of NULL restores the startup parameter.
 	batch.Queue(`SELECT pg_catalog.set_config(name, NULL, false) FROM pg_catalog.unnest($1::pg_catalog.text[]) name WHERE `+install.HasLoginTriggerSQL,
 		slices.Collect(maps.Keys(reservedSettings)))
@@ -149,6 +152,20 @@ func (s *Session) initialize(ctx context.Context, startupSettings map[string]str
 		QueryRow(func(row pgx.Row) error { return row.Scan(&s.settingsDigest) })
 	err = s.connection.SendBatch(ctx, batch).Close()
 	return settings, err
+}
+
+// verifyLoginRole refuses a session in which an event trigger on login has set a role, which every RESET ROLE would remove.
+func (s *Session) verifyLoginRole(row pgx.Row) error {
+	var currentUser string
+	err := row.Scan(&currentUser)
+	if err != nil || currentUser == s.role {
+		return err
+	}
+	return &model.Refusal{
+		Reason:  model.ReasonUnsupported,
+		Message: fmt.Sprintf("an event trigger on login changes the role from %s to %s, which a proposal's session cannot keep", s.role, currentUser),
+		Hint:    "Use ALTER ROLE ... SET role instead.",
+	}
 }
 
 // GetLoginTableOIDs returns the tables that the application's event triggers on login wrote during Connect.
@@ -196,7 +213,7 @@ func (s *Session) Rollback(ctx context.Context) {
 // error, such as ErrSessionNotReusable, the session must be closed.
 func (s *Session) Reset(ctx context.Context) error {
 	s.Rollback(ctx)
-	if s.hasState || s.hasLoginTrigger || s.hasPlannedSkipLocked || !s.isUseKnown {
+	if s.hasState || s.hasLoginTrigger || s.hasPlannedSkipLocked || s.hasPlannedNoWait || !s.isUseKnown {
 		return ErrSessionNotReusable
 	}
 	s.isUseKnown = false

@@ -22,6 +22,9 @@ import (
 // maxDumpBytes is the size of a dump that takes about 3 ms, in which no signal is handled.
 const maxDumpBytes = 128 << 10
 
+// noWaitField is LockWaitError in the text of a node tree.
+const noWaitField = " :waitPolicy 2 "
+
 func (s *Session) handleNotice(connection *pgconn.PgConn, notice *pgconn.Notice) {
 	// RAISE cannot set a notice's source file.
 	if notice.File != "print.c" {
@@ -29,9 +32,11 @@ func (s *Session) handleNotice(connection *pgconn.PgConn, notice *pgconn.Notice)
 		return
 	}
 	s.hasDumpedLargeStatement = s.hasDumpedLargeStatement || len(notice.Detail) > maxDumpBytes
-	// The dump's lines are broken at spaces.
-	s.hasPlannedSkipLocked = s.hasPlannedSkipLocked ||
-		strings.Contains(notice.Detail, ":waitPolicy") && strings.Contains(strings.ReplaceAll(notice.Detail, "\n", " "), footprint.SkipLockedField)
+	if strings.Contains(notice.Detail, ":waitPolicy") {
+		dump := strings.ReplaceAll(notice.Detail, "\n", " ") // Its lines are broken at spaces.
+		s.hasPlannedSkipLocked = s.hasPlannedSkipLocked || strings.Contains(dump, footprint.SkipLockedField)
+		s.hasPlannedNoWait = s.hasPlannedNoWait || strings.Contains(dump, noWaitField)
+	}
 }
 
 // queueUserCode is queueStep for a statement that can invoke the user's code.
@@ -46,6 +51,9 @@ func (t *Transaction) queueUserCode(batch *pgx.Batch, bound boundStep, readRows 
 	batch.Queue(setDumpsSQL, t.Secret, false).Exec(func(pgconn.CommandTag) error {
 		if t.session.hasPlannedSkipLocked {
 			return &model.Refusal{Reason: model.ReasonSQLError, Line: bound.line, Message: footprint.DescribeSkipLocked("a table")}
+		}
+		if t.session.hasPlannedNoWait && t.program.Dependencies != nil && t.program.Dependencies.CatchesUnseenLockErrors {
+			return &model.Refusal{Reason: model.ReasonSQLError, Line: bound.line, Message: footprint.DescribeIgnoredLockError()}
 		}
 		return nil
 	})

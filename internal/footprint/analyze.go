@@ -56,6 +56,8 @@ type Analysis struct {
 	opaqueReason   string
 	untrackedReads []UntrackedRead
 	uses           []UseGroup
+	// catchesUnseenLockErrors is that of [Footprint].
+	catchesUnseenLockErrors bool
 	// schemaObjects holds the OIDs of the relations and functions that were consulted.
 	schemaObjects map[uint32]bool
 
@@ -274,6 +276,7 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 		}
 	}
 	a.propagateSiteProperties(origins)
+	a.catchesUnseenLockErrors = a.lockErrors.canIgnoreUnseenError(a.sites)
 	a.resolveSetvalCalls()
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()

@@ -60,6 +60,16 @@ func (f *lockErrorFlow) addHandlers(handling syntax.ErrorHandling, body *site) {
 	}
 }
 
+// canIgnoreUnseenError is canIgnoreError for a NOWAIT in any opaque site.
+func (f *lockErrorFlow) canIgnoreUnseenError(sites []*site) bool {
+	unseen := lockErrorFlow{handlers: f.handlers, constraintSites: f.constraintSites}
+	unseen.failingSites = slices.DeleteFunc(slices.Clone(sites), func(current *site) bool { return current.opaqueReason == "" })
+	return unseen.canIgnoreError(sites)
+}
+
+// DescribeIgnoredLockError returns the message that refuses a proposal which can continue without a lock.
+func DescribeIgnoredLockError() string { return ignoredLockErrorMessage }
+
 // canIgnoreError reports whether a handler can continue after the error, or after one that another handler raised for it.
 func (f *lockErrorFlow) canIgnoreError(sites []*site) bool {
 	if !f.canFailAnywhere && len(f.failingSites)+len(f.timedSites) == 0 {

@@ -45,8 +45,8 @@ func TestTablesAreRestoredWithRowSecurityEnabled(t *testing.T) {
 		require.NoError(t, err, output)
 		assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), countUnenrolledSQL))
 	}
-	// Migration tools set only this.
-	database.Exec(t, `SET check_function_bodies = off; CREATE TABLE created (id int PRIMARY KEY)`)
+	// Migration tools set only these.
+	database.Exec(t, `SET check_function_bodies = off; CREATE TABLE created (id int PRIMARY KEY); SET row_security = on; CREATE TABLE secured (id int PRIMARY KEY)`)
 	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), countUnenrolledSQL))
 }
 

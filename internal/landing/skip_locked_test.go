@@ -183,9 +183,25 @@ func TestOnlyAHandlerThatALockErrorReachesIsRefused(t *testing.T) {
 	}
 }
 
-// This is expected to fail: no analysis sees the text.
-func TestNoWaitFromATableIsRefusedInsideAHandler(t *testing.T) {
-	f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'SELECT id FROM accounts FOR UPDATE NOWAIT';`)
-	f.requireLanded(f.prepare(`DO $$ BEGIN EXECUTE (SELECT sql FROM queries); INSERT INTO notes VALUES (1); EXCEPTION WHEN OTHERS THEN END $$`))
+const unseenLockSchema = skipLockedSchema + `CREATE VIEW new_notes AS TABLE notes; GRANT ALL ON new_notes TO PUBLIC;
+	CREATE FUNCTION add_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM accounts WHERE id = 1 FOR UPDATE NOWAIT; RETURN NEW; END';
+	CREATE TRIGGER add_note INSTEAD OF INSERT ON new_notes FOR EACH ROW EXECUTE FUNCTION add_note();
+	UPDATE queries SET sql = 'SELECT id FROM accounts FOR UPDATE NOWAIT';`
+
+func TestNoWaitInOpaqueCodeIsRefusedInsideAHandler(t *testing.T) {
+	f := newFixture(t, unseenLockSchema)
+	for _, statement := range []string{`EXECUTE (SELECT sql FROM queries);`, `INSERT INTO new_notes VALUES (1);`} {
+		block := `DO $$ BEGIN INSERT INTO notes VALUES (1); ` + statement
+		f.requireLanded(f.prepare(block + ` EXCEPTION WHEN unique_violation THEN END $$`))
+		refusal := f.requireRefused(f.prepare(block+` EXCEPTION WHEN OTHERS THEN END $$`), model.ReasonSQLError)
+		assert.Contains(t, refusal.Message, "lock_not_available", statement)
+		f.requireLanded(f.prepare(`DO $$ BEGIN EXECUTE (SELECT left(sql, -7) FROM queries); EXCEPTION WHEN OTHERS THEN END $$`))
+	}
+}
+
+// This is expected to fail: neither an analysis nor a dump shows the handler.
+func TestHandlerInOpaqueCodeIsRefusedAroundNoWait(t *testing.T) {
+	f := newFixture(t, unseenLockSchema+`UPDATE queries SET sql = 'DO $x$ BEGIN INSERT INTO new_notes VALUES (1); EXCEPTION WHEN OTHERS THEN END $x$';`)
+	f.requireLanded(f.prepare(`DO $$ BEGIN EXECUTE (SELECT sql FROM queries); INSERT INTO notes VALUES (1); END $$`))
 	t.Skip("expected failure: the proposal landed, although its result depends on open transactions")
 }
