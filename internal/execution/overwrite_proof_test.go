@@ -178,6 +178,7 @@ func TestOverwriteRuleProvesGuardsUnderComputedTableNames(t *testing.T) {
 	f.verifySources(insertCoupon, "coupons.amount", []string{
 		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1', r.tablename)`),
 		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1 WHERE amount IS NULL OR true', r.tablename)`),
+		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1 WHERE (amount IS NOT NULL) IS NOT UNKNOWN', r.tablename)`),
 		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1 FROM events e WHERE e.amount > 0', r.tablename)`),
 		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1 WHERE amount > 0 %s', r.tablename, btrim('OR true'))`),
 		formatLoop(`EXECUTE format('UPDATE %I SET amount = 1', r.tablename); ` + backfill),

@@ -48,6 +48,13 @@ func listGuardedColumns(update *pg.UpdateStmt) (names []string) {
 	for _, assignment := range syntax.ListAssignments(update) {
 		assigned := &column{name: assignment.Column}
 		level := newItemScope(&relation{name: assignment.Qualifier, columns: []*column{assigned}})
+		// The column can be NOT NULL, so that such a test reads nothing.
+		if syntax.Contains(assignment.Condition, func(node any) bool {
+			test, _ := node.(*pg.NullTest)
+			return test.GetNulltesttype() == pg.NullTestType_IS_NOT_NULL && syntax.RefersTo(test.Arg, assignment.Column)
+		}) {
+			assignment.Condition = nil
+		}
 		if search := (columnSearch{level: level}); slices.Contains(append(search.listTestedColumns(assignment.Condition, true), search.listColumns(assignment.Value)...), assigned) {
 			names = append(names, assignment.Column)
 		}
