@@ -106,6 +106,8 @@ func TestUndoKeepsRecordedValuesAndAmountsThatCancel(t *testing.T) {
 			transferChange + `; DELETE FROM accounts WHERE id = 1`, "8 40"},
 		"a JSON object": {"INSERT OR UPDATE", `IF TG_OP = 'INSERT' THEN INSERT INTO ledger (details, kind) VALUES (jsonb_build_object('id', NEW.id), 'created');
 			ELSE INSERT INTO ledger (details) VALUES (jsonb_build_object('balance', NEW.balance)); END IF`, insertChange, "10 50"},
+		"a key that equals the change, in dynamic SQL": {"UPDATE", `EXECUTE format('INSERT INTO %I VALUES (1, $1, $2)', 'ledger') USING NEW.id, to_jsonb(NEW)`,
+			`UPDATE accounts SET balance = balance + 1`, "8 40"},
 		"a direction beside a difference": {"UPDATE", `INSERT INTO ledger VALUES (NEW.id, NEW.balance - OLD.balance, to_jsonb(NEW),
 			CASE WHEN NEW.balance > OLD.balance THEN 'credit' ELSE 'debit' END)`, transferChange, "8 40"},
 		"double entries": {"UPDATE", `INSERT INTO ledger (amount, kind) VALUES (NEW.balance - OLD.balance, 'cash'), (OLD.balance - NEW.balance, 'revenue')`, transferChange, "16 80"},

@@ -3,6 +3,7 @@ package undo
 // This file classifies the assignments with which triggers update other rows.
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -34,8 +35,8 @@ func (w *functionWrites) addAssignments(tableName string, targets []*pg.Node, co
 	for _, node := range targets {
 		target := node.GetResTarget()
 		name := columnName{tableName, target.GetName()}
-		kind := classifyAssignment(name.column, target.GetVal())
-		if kind != assignmentCumulative && !isIncrement(target.GetVal(), name.column) && readsColumn(condition, name.column) {
+		kind := w.classifyAssignment(name.column, target.GetVal())
+		if kind != assignmentCumulative && !w.isIncrement(target.GetVal(), name.column) && readsColumn(condition, name.column) {
 			kind = assignmentAbsolute
 			if comparesOrder(condition, name.column) {
 				kind = assignmentCumulative
@@ -48,12 +49,12 @@ func (w *functionWrites) addAssignments(tableName string, targets []*pg.Node, co
 	}
 }
 
-func classifyAssignment(column string, value *pg.Node) assignmentKind {
+func (w *functionWrites) classifyAssignment(column string, value *pg.Node) assignmentKind {
 	_, operator := syntax.SplitName(value.GetAExpr().GetName())
 	switch {
-	case isIncrement(value, column) && operator == "+" && value.GetAExpr().Rexpr.GetAConst() != nil:
+	case w.isIncrement(value, column) && operator == "+" && value.GetAExpr().Rexpr.GetAConst() != nil:
 		return assignmentStamp
-	case isIncrement(value, column):
+	case w.isIncrement(value, column):
 		return assignmentIncrement
 	case value.GetMinMaxExpr().GetOp() == pg.MinMaxOp_IS_GREATEST && slices.ContainsFunc(value.GetMinMaxExpr().Args, isSessionValue):
 		return assignmentStamp
@@ -70,12 +71,16 @@ func classifyAssignment(column string, value *pg.Node) assignmentKind {
 func isSessionValue(value *pg.Node) bool { return !readsRow(value) && isStamp(value, "", false) }
 
 // isIncrement reports whether value adds a term to column or subtracts one, also rounded, or in each branch of CASE.
-func isIncrement(value *pg.Node, column string) bool {
+func (w *functionWrites) isIncrement(value *pg.Node, column string) bool {
 	isSummand := func(term *pg.Node) bool {
 		if arguments := term.GetCoalesceExpr().GetArgs(); arguments != nil {
 			term = arguments[0]
 		}
-		return isTargetColumn(term.GetColumnRef(), column) || isIncrement(term, column)
+		// A variable can hold the column's present value.
+		if names := syntax.GetNames(term.GetColumnRef().GetFields()); len(names) == 1 && len(w.flow.definitions[names[0]]) == 1 {
+			term = cmp.Or(w.flow.definitions[names[0]][0].GetResTarget().GetVal(), term)
+		}
+		return isTargetColumn(term.GetColumnRef(), column) || w.isIncrement(term, column)
 	}
 	switch node := value.GetNode().(type) {
 	case *pg.Node_AExpr:
@@ -83,7 +88,7 @@ func isIncrement(value *pg.Node, column string) bool {
 		return (operator == "+" || operator == "-") && isSummand(node.AExpr.Lexpr) || operator == "+" && isSummand(node.AExpr.Rexpr)
 	case *pg.Node_FuncCall:
 		_, name := syntax.SplitName(node.FuncCall.Funcname)
-		return name == "round" && len(node.FuncCall.Args) > 0 && isIncrement(node.FuncCall.Args[0], column)
+		return name == "round" && len(node.FuncCall.Args) > 0 && w.isIncrement(node.FuncCall.Args[0], column)
 	case *pg.Node_CaseExpr:
 		return isSummand(node.CaseExpr.Defresult) && !slices.ContainsFunc(node.CaseExpr.Args, func(branch *pg.Node) bool {
 			return !isSummand(branch.GetCaseWhen().Result) || readsColumn(branch.GetCaseWhen().Expr, column)

@@ -99,6 +99,7 @@ func TestUndoRestoresADerivedValueWithoutALaterWrite(t *testing.T) {
 		"the key of the last row":  `UPDATE auctions SET version = NEW.id` + auctionFilter,
 		"a monotonic time":         `UPDATE auctions SET updated_at = greatest(updated_at, now())` + auctionFilter,
 		"an upserted copy":         `INSERT INTO summaries VALUES (NEW.id, NEW.amount) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount`,
+		"a sum through a variable": `SELECT top_bid INTO maximum FROM auctions` + auctionFilter + `; UPDATE auctions SET top_bid = maximum + NEW.amount` + auctionFilter,
 		"an upserted sum":          `INSERT INTO summaries VALUES (NEW.auction_id, NEW.amount) ON CONFLICT (id) DO UPDATE SET amount = summaries.amount + excluded.amount`,
 		"a row for each bid":       `INSERT INTO summaries VALUES (NEW.id, NEW.amount)`,
 	} {
@@ -127,4 +128,15 @@ func deleteLines(source, marker string) (edited string) {
 		}
 	}
 	return edited
+}
+
+func TestUndoRestoresARecomputedSumWhoseTriggerHasNoInverse(t *testing.T) {
+	f := newFixture(t, formatAuctionSchema(`INSERT`, `UPDATE auctions SET top_bid = (SELECT sum(amount) FROM bids WHERE auction_id = NEW.auction_id)`+auctionFilter))
+	writes, _, refusal := f.commit(t, highBidChange)
+	require.NoError(t, refusal)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, _, refusal = f.commit(t, file.Source)
+	require.ErrorContains(t, refusal, "unchanged_since_landing")
+	t.Skip("expected failure: no trigger restores the sum, and nothing proves that no later write depends on it")
 }

@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"maps"
 	"math/big"
 	"slices"
 
@@ -14,14 +15,15 @@ type logEvidence struct {
 	hasSeveralEntries bool
 	// hasStableValue has the columns with a value that a written row has in a column which its write did not update, such as its key.
 	hasStableValue map[string]bool
-	// hasChangedNumber has the columns with the magnitude of a written number outside the constraints, or of its change.
+	// hasChangedNumber has the columns with the magnitude of a written number outside the constraints, or of its change,
+	// unless each of their values is a written key.
 	hasChangedNumber map[string]bool
 }
 
 // collectEvidence compares the landing's rows in log with those in sources.
 func collectEvidence(log *table, sources []*table, writesByTable map[*table][]rowlog.Write) (logEvidence, error) {
 	evidence := logEvidence{hasStableValue: map[string]bool{}, hasChangedNumber: map[string]bool{}}
-	isStable, isChanged := map[string]bool{}, map[string]bool{}
+	isStable, isChanged, isKey := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	writeCount := 0
 	for _, source := range sources {
 		if len(source.triggers) == 0 {
@@ -34,6 +36,12 @@ func collectEvidence(log *table, sources []*table, writesByTable map[*table][]ro
 		}
 		for _, row := range rows {
 			source.addValues(row, isStable, isChanged)
+			for _, image := range []model.Row{row.Before, row.After} {
+				values, _ := rowlog.GetValues(image, source.Key)
+				for _, value := range values {
+					isKey[value] = true
+				}
+			}
 		}
 	}
 	evidence.hasSeveralEntries = len(writesByTable[log]) > writeCount
@@ -46,6 +54,9 @@ func collectEvidence(log *table, sources []*table, writesByTable map[*table][]ro
 			}
 		}
 	}
+	maps.DeleteFunc(evidence.hasChangedNumber, func(column string, _ bool) bool {
+		return !slices.ContainsFunc(entries, func(entry model.RowChange) bool { return entry.After[column] != nil && !isKey[*entry.After[column]] })
+	})
 	return evidence, err
 }
 

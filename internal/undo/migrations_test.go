@@ -168,3 +168,16 @@ func TestUndoLandsAfterAnAddedColumnWasRewritten(t *testing.T) {
 	require.ErrorContains(t, refusal, "unchanged_since_landing")
 	t.Skip("expected failure: after a rewrite, the catalog no longer has the value that the row got from ADD COLUMN")
 }
+
+func TestUndoNoticesAConversionOfAWidenedKey(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)`)
+	writes, _, refusal := f.commit(t, `DELETE FROM t WHERE id = 1`)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.customer, `ALTER TABLE t ALTER id TYPE bigint USING id * 100`)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, _, refusal = f.commit(t, file.Source)
+	require.NoError(t, refusal)
+	require.Equal(t, []string{"public.t", "(1)", "(200)"}, f.dumpTables())
+	t.Skip("expected failure: a key that becomes a wider integer is rewritten with or without USING")
+}
