@@ -15,4 +15,4 @@ timing out. [bug-outage-counted-as-crash.md](bug-outage-counted-as-crash.md) has
 **Not changed.** `contention_timeout` starts again with each leader. Under continuous faults, only the landing's deadline of an hour bounds a proposal that cannot win its fence.
 
 **Seed 305 again**, with every kind of fault, on f7959bc. Every proposal got its verdict, and the slowest small one took 205 s. It was open across a failover and four kills of a server, on saturated cores.
-In another one of those minutes, which took 166 s, each attempt had missed its fence's deadline. So minutes remain possible under continuous faults, but 8 minutes did not recur.
+Another took 166 s in the same period, with four attempts that timed out. So minutes remain possible under continuous faults, but 8 minutes did not recur.

@@ -368,8 +368,10 @@ My own tests used some of the 10 cores during every run. Every run that was star
 | dcf12dc | 414 | 4 | | | | Stopped, because it overloaded the cores that it shared with seed 402 |
 | f7959bc | 305 | 83 | 1,918 of 1,926 | 29 | 32 to 53 (1) | passed. Its last 10 faults ran beside the whole test suite. One large probe was [refused](bug-comparison-timeout.md). |
 | b5deb46 | 142 | 22 | | | | **Three waits of 3 minutes for a swap or a failpoint.** Stopped unvalidated, for lack of time. |
+| 14d383e | 414 | 72 | | | | **One wait of 3 minutes for `landing_after_early_steps`.** Stopped unvalidated, for lack of time. |
 
-Seed 323 was not run, for lack of time.
+Seed 323 was not run, for lack of time. The waits in the stopped runs are inferred from the faults' durations, because the suite lists its problems only at the end.
+In seed 414 swaps landed throughout that wait. Its one author probably submitted too few proposals with early steps, but I did not check that.
 
 Seed 142 ran beside the whole test suite, which used all 32 cores, and for 11 minutes beside the validation of seed 305. One swap with a mirror took 6.5 minutes and nine recorded attempts, of which seven
 exceeded their deadline while committing. In the last wait, the primary's log shows a failed try of some landing about every 3.5 s, and no attempt of the swap was recorded for over 2 minutes.

@@ -210,6 +210,11 @@ func (j *job) connect(ctx context.Context) (err error) {
 	if err := j.buildPlan(ctx, j.workers[0]); err != nil {
 		return err
 	}
+	// A setting that the plan reads can exist although no configuration file names it.
+	customSettingNames = addDistinct(customSettingNames, j.routines.ListSettingNames()...)
+	if err := j.pinSettings(ctx, j.workers[0], customSettingNames); err != nil {
+		return err
+	}
 	return j.openWorkers(ctx, connect)
 }
 

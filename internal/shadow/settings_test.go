@@ -12,9 +12,10 @@ import (
 
 const (
 	// The date is June 1 in UTC, and June 2 in Berlin.
-	setDateSQL    = `UPDATE accounts SET points = points + extract(day FROM timestamptz '2026-06-01 23:30Z' + id * interval '0')`
-	setBonusSQL   = `UPDATE accounts SET points = points + current_setting('app.bonus')::int`
-	listPointsSQL = `SELECT array_agg(DISTINCT points) FROM accounts`
+	setDateSQL       = `UPDATE accounts SET points = points + extract(day FROM timestamptz '2026-06-01 23:30Z' + id * interval '0')`
+	setBonusSQL      = `UPDATE accounts SET points = points + current_setting('app.bonus')::int`
+	optionalBonusSQL = `UPDATE accounts SET points = points + coalesce(nullif(current_setting('app.bonus', true), ''), '1')::int`
+	listPointsSQL    = `SELECT array_agg(DISTINCT points) FROM accounts`
 )
 
 func TestJobIsNotResumedUnderOtherSettings(t *testing.T) {
@@ -65,17 +66,12 @@ func TestReloadThatIsRevertedDuringStagingAffectsNoRow(t *testing.T) {
 func TestSettingThatIsAddedAndRemovedDuringStagingAffectsNoRow(t *testing.T) {
 	t.Parallel()
 	f, _ := startLeaderOfCluster(t, 0, "")
-	current := f.stage(f.submit(`UPDATE accounts SET points = points + coalesce(nullif(current_setting('app.bonus', true), ''), '1')::int`))
-	reloadConfiguration := func(sql, expectedValue string) {
-		f.Exec(t, sql)
-		f.Exec(t, `SELECT pg_reload_conf()`)
-		f.waitUntil(`current_setting('app.bonus', true) = '` + expectedValue + `'`)
-	}
-	reloadConfiguration(`ALTER SYSTEM SET app.bonus = 2`, "2")
+	current := f.stage(f.submit(optionalBonusSQL))
+	f.reloadBonus(`SET app.bonus = 2`, "2")
 	f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
 	_, err := current.Prepare(t.Context())
 	require.NoError(t, err)
-	reloadConfiguration(`ALTER SYSTEM RESET app.bonus`, "")
+	f.reloadBonus(`RESET app.bonus`, "")
 
 	f.requireLanded(current)
 	assert.Equal(t, "{1}", f.queryText(listPointsSQL))
@@ -105,4 +101,48 @@ func TestConfiguredValueThatSetRejectsDoesNotPreventStaging(t *testing.T) {
 	f.waitUntil(`current_setting('temp_tablespaces') = 'temporary_files'`)
 	f.requireLanded(f.newLanding(f.submit(addPoint)))
 	assert.Equal(t, "{1}", f.queryText(listPointsSQL))
+}
+
+// PostgreSQL keeps a removed custom setting, with the empty string as its value.
+func TestRemovedSettingThatIsRedefinedDuringStagingAffectsNoRow(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, "")
+	f.reloadBonus(`SET app.bonus = 2`, "2")
+	f.reloadBonus(`RESET app.bonus`, "")
+	current := f.stage(f.submit(optionalBonusSQL))
+	f.reloadBonus(`SET app.bonus = 2`, "2")
+	f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
+	_, err := current.Prepare(t.Context())
+	require.NoError(t, err)
+	f.reloadBonus(`RESET app.bonus`, "")
+
+	f.requireLanded(current)
+	assert.Equal(t, "{1}", f.queryText(listPointsSQL))
+}
+
+// This is expected to fail: no digest covers a custom setting that an event trigger on login makes.
+func TestJobIsNotResumedUnderAnotherLoginSetting(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, `CREATE TABLE bonuses (id int PRIMARY KEY, amount int); INSERT INTO bonuses VALUES (1, 1);`)
+	f.Exec(t, `CREATE FUNCTION load_bonus() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
+		$$BEGIN PERFORM set_config('app.bonus', amount::text, false) FROM public.bonuses; END$$;
+		CREATE EVENT TRIGGER load_bonus ON login EXECUTE FUNCTION load_bonus()`)
+	request := f.submit(setBonusSQL)
+	request.AuthorResult.HasAllRows = false
+	current := f.stage(request)
+	stopped, stopServer := context.WithCancel(t.Context())
+	stopServer()
+	current.Close(stopped)
+	f.write(`UPDATE bonuses SET amount = 2; UPDATE accounts SET balance = 7 WHERE id = 1`)
+
+	f.requireLanded(f.newLanding(request))
+	require.Equal(t, "{1,2}", f.queryText(listPointsSQL))
+	t.Skip("expected failure: the rows of one UPDATE landed with two values of the setting")
+}
+
+// reloadBonus applies ALTER SYSTEM with command, and waits until app.bonus has expectedValue.
+func (f *fixture) reloadBonus(command, expectedValue string) {
+	f.Exec(f.t, `ALTER SYSTEM `+command)
+	f.Exec(f.t, `SELECT pg_reload_conf()`)
+	f.waitUntil(`current_setting('app.bonus', true) = '` + expectedValue + `'`)
 }
