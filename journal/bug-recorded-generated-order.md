@@ -6,10 +6,12 @@ An independent model tester found it.
 
 **Cause.** Only returned values were pinned, each by itself. All others were generated at landing, and so were later than every pinned one. The assertions cover only what the client saw, and the property test left keys and times out of its comparison.
 
-**Fix.** The recorder counts each statement's draws from each sequence, and a reservation includes lower keys for the earlier draws. The file gives those to `INSERT` and `COPY`, and `propose` fails if the count is not accounted for. Up to the last transaction with a pinned time, `now()` in statements and defaults becomes the time of its transaction. `propose` fails if the rewritten statement can still reach the clock through stored code.
+**Fix.** The recorder counts each statement's draws from each sequence, and a reservation includes lower keys for the earlier draws. The file gives those to `INSERT` and `COPY`, and `propose` fails if the count is not accounted for. Up to the last transaction with a pinned time, `now()` in inserted values and defaults becomes the time of its transaction. `propose` fails if the rewritten statement can still reach the clock through stored code.
+
+A failed attempt, shown by a second tester: replacing `now()` in conditions and assignments too. The file then redeemed a coupon that a customer had revoked since, and moved a customer's `updated_at` backward.
 
 Not chosen: reserving keys for every insert, which would make keys old in sessions that return none. Correcting a trigger's time with a later `UPDATE` would fire the trigger again.
 
-**Cost.** One more round trip for each recorded write, and one for a commit with deferred triggers; their time was not measured. A session that fires a trigger with `now()` up to its last transaction with a returned time needs `--literal`, unless only its last write returned one.
+**Cost.** One more round trip for each recorded write, and one for a commit with deferred triggers; their time was not measured. A session that has `now()` in a trigger, a condition or an assignment up to its last transaction with a returned time needs `--literal`, unless only its last write returned one.
 
 **Test.** `TestGeneratedValuesKeepTheirRelations`, `TestGeneratedValuesThatWouldLoseTheirOrderAreRejected` and `TestRandomSessionsKeepTheRelationsOfGeneratedValues` in `internal/recording`. The last compares the order of all keys and times with the branch's.

@@ -107,9 +107,7 @@ func TestGeneratedValuesKeepTheirRelations(t *testing.T) {
 	f := newOrderFixture(t)
 	for name, script := range map[string]string{
 		"now() before a returned time": `BEGIN; UPDATE prices SET valid_to = now(); ` + pinningInsert + ` COMMIT;`,
-		"now() after a returned time":  `BEGIN; ` + pinningInsert + ` UPDATE prices SET valid_to = CURRENT_TIMESTAMP RETURNING valid_to; ` + laterWrite + ` COMMIT;`,
-		"now() in a condition": `BEGIN; INSERT INTO prices (name) VALUES ('a'), ('b') RETURNING *; DELETE FROM prices WHERE valid_from < now() AND name <> 'old'; COMMIT;
-			BEGIN; ` + pinningInsert + ` DELETE FROM prices WHERE valid_from < now(); COMMIT;`,
+		"now() in new rows":            `BEGIN; ` + pinningInsert + ` INSERT INTO prices (name, valid_to) VALUES ('Now', DEFAULT); INSERT INTO prices (name, valid_to) SELECT 'a', now();` + laterWrite + ` COMMIT;`,
 		"earlier transactions": `UPDATE prices SET valid_to = transaction_timestamp(), valid_from = DEFAULT; INSERT INTO visits DEFAULT VALUES;
 			SET timezone = 'Asia/Tokyo'; UPDATE prices SET valid_to = (SELECT now FROM (SELECT now()) s WHERE CURRENT_DATE > '2020-01-01' AND LOCALTIME(0) IS NOT NULL);` + pinningInsert,
 		"defaults of each kind of insert": `BEGIN; INSERT INTO prices (name) VALUES ('a'), ('b'); INSERT INTO prices VALUES (DEFAULT, 'c');
@@ -124,7 +122,7 @@ func TestGeneratedValuesKeepTheirRelations(t *testing.T) {
 		"reservations that were not used": `INSERT INTO prices (name) VALUES ('a'); BEGIN; INSERT INTO prices (name) VALUES ('b') RETURNING id; ROLLBACK;
 			INSERT INTO prices (name) SELECT 'c' WHERE false RETURNING id; INSERT INTO prices (name) VALUES ('d');
 			INSERT INTO prices (name) VALUES ('d') ON CONFLICT DO NOTHING RETURNING id; INSERT INTO prices (name) VALUES ('e');` + pinningInsert,
-		"upserts": `INSERT INTO prices (name) VALUES ('old'), ('a') ON CONFLICT (name) DO UPDATE SET valid_to = now();
+		"upserts": `INSERT INTO prices (name) VALUES ('old'), ('a') ON CONFLICT (name) DO UPDATE SET cents = 4;
 			INSERT INTO prices (name, cents) VALUES ('old', 2) ON CONFLICT (name) DO UPDATE SET cents = excluded.cents RETURNING *;
 			INSERT INTO prices (name) VALUES ('b') ON CONFLICT (name) DO UPDATE SET valid_from = now() RETURNING *;
 			INSERT INTO prices (name) VALUES ('old'), ('c') ON CONFLICT (name) DO UPDATE SET cents = 3 RETURNING *;
@@ -153,6 +151,8 @@ func TestGeneratedValuesThatWouldLoseTheirOrderAreRejected(t *testing.T) {
 		`DO $$ BEGIN INSERT INTO visits DEFAULT VALUES; END $$`:         "current_timestamp in the default of visits.seen_at",
 		`DO $$ BEGIN EXECUTE 'UPDATE prices SET cents = ' || 2; END $$`: "cannot analyze",
 		`DELETE FROM visits WHERE age(seen_at) > '1 day'`:               "current_date in the statement",
+		`UPDATE prices SET cents = 0 WHERE valid_to > now()`:            "now in the statement",
+		`UPDATE prices SET valid_to = now()`:                            "now in the statement",
 		`DELETE FROM offers`:                                            "now in the policy is_expired",
 		`SELECT copy_price('a')`:                                        "draws a key for prices.id",
 		`INSERT INTO requests VALUES ('a')`:                             "deferred trigger draws a key",

@@ -1,7 +1,7 @@
 package record
 
 // A pinned time is earlier than each time that the landing reads. Up to the end of the last
-// transaction with one, every write therefore gets the time of its own transaction, or is a problem.
+// transaction with one, new rows therefore get the time of their own transaction, and any other reading is a problem.
 
 import (
 	"fmt"
@@ -42,19 +42,18 @@ func readsClock(expression *pg.Node) bool {
 	})
 }
 
-// getRecordedTime returns the value that node had in entry, and its column name, if node is now() or its like.
-func getRecordedTime(node *pg.Node, entry *Entry) (value *pg.Node, columnName string) {
+// getRecordedTime returns the value that node had in entry if node is now() or its like, and otherwise nil.
+func getRecordedTime(node *pg.Node, entry *Entry) *pg.Node {
 	literal := QuoteText(entry.Now) + "::timestamptz"
 	schema, name := syntax.SplitName(node.GetFuncCall().GetFuncname())
 	if (name == "now" || name == "transaction_timestamp") && (schema == "" || schema == "pg_catalog") && len(node.GetFuncCall().Args) == 0 {
-		return syntax.ParseExpression(literal), name
+		return syntax.ParseExpression(literal)
 	}
 	keyword := node.GetSqlvalueFunction()
 	typeName := clockTypes[keyword.GetOp()]
 	if typeName == "" {
-		return nil, ""
+		return nil
 	}
-	columnName = map[string]string{"date": "current_date", "timetz": "current_time", "timestamptz": "current_timestamp", "time": "localtime", "timestamp": "localtimestamp"}[typeName]
 	if keyword.Typmod >= 0 {
 		typeName = fmt.Sprintf("%s(%d)", typeName, keyword.Typmod)
 	}
@@ -65,40 +64,59 @@ func getRecordedTime(node *pg.Node, entry *Entry) (value *pg.Node, columnName st
 	default:
 		literal += "::" + typeName
 	}
-	return syntax.ParseExpression(literal), columnName
+	return syntax.ParseExpression(literal)
 }
 
-// replaceClock replaces now() and its like under root by their values in entry.
-func replaceClock(root *pg.Node, entry *Entry) (isChanged bool) {
-	syntax.Replace(root, func(node *pg.Node) *pg.Node {
-		if target := node.GetResTarget(); target != nil && target.Name == "" {
-			expression := target.Val
-			for expression.GetTypeCast() != nil {
-				expression = expression.GetTypeCast().Arg
-			}
-			_, target.Name = getRecordedTime(expression, entry)
-		}
-		value, _ := getRecordedTime(node, entry)
+// replaceClock replaces now() and its like in expression by their values in entry, unless expression also depends on data.
+func (s *Schema) replaceClock(expression *pg.Node, entry *Entry) (isChanged bool) {
+	hasColumn := syntax.Contains(expression, func(node any) bool {
+		_, isColumn := node.(*pg.ColumnRef)
+		return isColumn
+	})
+	if hasColumn || s.classifyExpression(expression) != expressionArbitrary {
+		return false
+	}
+	syntax.Replace(expression, func(node *pg.Node) *pg.Node {
+		value := getRecordedTime(node, entry)
 		isChanged = isChanged || value != nil
 		return value
 	})
 	return isChanged
 }
 
-// pinClock gives root, and the defaults that it uses, the time of entry's transaction.
+// pinClock gives the rows that root inserts the time of entry's transaction. A condition or
+// an assignment keeps now(), because customers can have written later times to existing rows.
 func (s *Schema) pinClock(entry *Entry, root *pg.Node) (isChanged bool) {
-	switch syntax.Unwrap(root).(type) {
-	case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.CopyStmt, *pg.SelectStmt, *pg.CreateTableAsStmt, *pg.CallStmt:
-	default: // A definition evaluates its expressions later.
+	if root.GetCreateFunctionStmt() != nil || root.GetRuleStmt() != nil { // A definition evaluates its expressions later.
 		return false
 	}
 	for _, use := range s.listDefaultUses(root, entry) {
 		expression := syntax.ParseExpression(use.column.defaultSQL)
-		if s.classifyExpression(expression) == expressionArbitrary && replaceClock(expression, entry) && use.replace(expression) {
-			isChanged = true
-		}
+		isChanged = s.replaceClock(expression, entry) && use.replace(expression) || isChanged
 	}
-	return replaceClock(root, entry) || isChanged
+	var values []*pg.Node
+	syntax.Walk(root, func(node any) bool {
+		if clause, ok := node.(*pg.MergeWhenClause); ok {
+			values = append(values, clause.Values...)
+		}
+		if insert, ok := node.(*pg.InsertStmt); ok {
+			for _, row := range listValuesRows(insert) {
+				values = append(values, row.GetList().Items...)
+			}
+			targets := insert.SelectStmt.GetSelectStmt().GetTargetList()
+			if insert == root.GetInsertStmt() && entry.Upsert.hasOnlyInserts() {
+				targets = slices.Concat(targets, insert.OnConflictClause.GetTargetList())
+			}
+			for _, target := range targets {
+				values = append(values, target.GetResTarget().Val)
+			}
+		}
+		return true
+	})
+	for _, value := range values {
+		isChanged = s.replaceClock(value, entry) || isChanged
+	}
+	return isChanged
 }
 
 // findClockReader returns what would read the landing's clock in reached, which is the code of entry, or "".

@@ -12,7 +12,7 @@ import (
 // defaultUse is a column whose default a statement can evaluate.
 type defaultUse struct {
 	column *columnDefinition
-	// replace writes an expression instead of the default, and reports whether it could.
+	// replace writes an expression instead of the default, and reports whether it could. It cannot in an assignment.
 	replace func(expression *pg.Node) bool
 }
 
@@ -91,10 +91,7 @@ func (s *Schema) listReplacements(write any, column *columnDefinition, entry *En
 	for _, node := range assignments {
 		assignment := node.GetResTarget()
 		if value := syntax.GetAssignedValue(assignment.Val); assignment.Name == column.name && value.GetSetToDefault() != nil {
-			replacements = append(replacements, func(expression *pg.Node) bool {
-				value.Node = expression.Node
-				return true
-			})
+			replacements = append(replacements, func(*pg.Node) bool { return false })
 		}
 	}
 	return replacements

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -153,11 +154,16 @@ func (s *Schema) appendToQuery(insert *pg.InsertStmt, column *columnDefinition, 
 
 // numberQueryRows is appendToQuery by the number of each row. A further row gets NULL.
 func (s *Schema) numberQueryRows(insert *pg.InsertStmt, column *columnDefinition, values []*string) error {
-	literals := make([]string, len(values))
-	for index, value := range values {
-		literals[index] = quoteValue(value)
+	var expression *pg.Node
+	if first, step, isRegular := findProgression(values); isRegular {
+		expression = syntax.ParseExpression(fmt.Sprintf("((nullif(least(row_number() OVER (), %d), %[1]d) - 1) * %d + %d)::%s", len(values)+1, step, first, column.typeName))
+	} else {
+		literals := make([]string, len(values))
+		for index, value := range values {
+			literals[index] = quoteValue(value)
+		}
+		expression = syntax.ParseExpression(fmt.Sprintf("(ARRAY[%s])[row_number() OVER ()]::%s", strings.Join(literals, ", "), column.typeName))
 	}
-	expression := syntax.ParseExpression(fmt.Sprintf("(ARRAY[%s])[row_number() OVER ()]::%s", strings.Join(literals, ", "), column.typeName))
 	if expression == nil {
 		return fmt.Errorf("the values of column %s cannot be written as SQL", column.name)
 	}
@@ -165,6 +171,23 @@ func (s *Schema) numberQueryRows(insert *pg.InsertStmt, column *columnDefinition
 	query := wrapInSubquery(insert)
 	query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(expression, -1))
 	return nil
+}
+
+// findProgression reports whether values are several integers that begin with first and increase by step.
+func findProgression(values []*string) (first, step int64, isRegular bool) {
+	for index, value := range values {
+		number, err := strconv.ParseInt(*value, 10, 64)
+		switch index {
+		case 0:
+			first = number
+		case 1:
+			step = number - first
+		}
+		if err != nil || number != first+int64(index)*step || strconv.FormatInt(number, 10) != *value {
+			return 0, 0, false
+		}
+	}
+	return first, step, step > 0
 }
 
 // formatStatement returns root as SQL whose literals have no line breaks, as in the record.

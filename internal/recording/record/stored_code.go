@@ -105,6 +105,12 @@ func (s *Schema) listReachedCode(entry *Entry, root *pg.Node, sql string) reache
 	statement := &storedCode{Label: "the statement", isScanned: true}
 	statement.scanText(sql)
 	reached := reachedCode{statement}
+	for _, found := range s.listLiterals(root) {
+		index := slices.Index(statement.references, codeKey{"now", eventCall})
+		if index >= 0 && isClockLiteral(found.text) && slices.Contains([]string{"text", "character varying"}, found.column.typeName) && !readsClock(root) && !hasTimeCast(root) {
+			statement.references = slices.Delete(statement.references, index, index+1)
+		}
+	}
 	// The tree says which defaults its own writes use.
 	syntax.Walk(root, func(node any) bool {
 		switch node.(type) {
@@ -138,6 +144,19 @@ func (s *Schema) listReachedCode(entry *Entry, root *pg.Node, sql string) reache
 		}
 	}
 	return reached
+}
+
+func isClockLiteral(text string) bool {
+	return syntax.HasClockWord(text) && !strings.Contains(strings.TrimSpace(text), " ")
+}
+
+// hasTimeCast reports whether root casts a word such as 'now' to another type than text.
+func hasTimeCast(root *pg.Node) bool {
+	return syntax.Contains(root, func(node any) bool {
+		cast, _ := node.(*pg.TypeCast)
+		_, name := syntax.SplitName(cast.GetTypeName().GetNames())
+		return isClockLiteral(getConstant(cast.GetArg()).GetSval().GetSval()) && name != "text" && name != "varchar"
+	})
 }
 
 // hasOneArgument reports whether the parentheses at the start of words contain no comma of their own.
@@ -197,7 +216,7 @@ func (c *storedCode) scanText(text string) {
 			value, _ := syntax.GetStringConstant(syntax.ParseExpression(word))
 			if previous == "do" || previous == "as" || previous == "plpgsql" {
 				c.scanText(value)
-			} else if syntax.HasClockWord(value) && !strings.Contains(strings.TrimSpace(value), " ") {
+			} else if isClockLiteral(value) {
 				c.references = append(c.references, codeKey{"now", eventCall})
 			}
 			continue
