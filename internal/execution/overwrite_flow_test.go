@@ -324,7 +324,11 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		CREATE UNIQUE INDEX ON products ((attributes ->> 'sku'));
 		INSERT INTO products (attributes, price) VALUES ('{"sku": "a"}', 1);
 		CREATE TABLE leases (id int PRIMARY KEY, is_reset boolean, ends_at timestamptz, duration interval, tags text[]);
-		INSERT INTO leases VALUES (1, false, '2030-01-02 10:00+00', '1 hour', '{a}')`)
+		INSERT INTO leases VALUES (1, false, '2030-01-02 10:00+00', '1 hour', '{a}');
+		CREATE FUNCTION require_true(is_true boolean) RETURNS void LANGUAGE plpgsql AS 'BEGIN ASSERT is_true; END'`)
+	formatGuard := func(guard string) string {
+		return formatScalarBlock(`SELECT balance INTO b FROM accounts WHERE id = 1;` + guard + `; UPDATE accounts SET balance = 0 WHERE id = 1`)
+	}
 	for _, test := range []struct {
 		name, source, customerWrite string
 		expectsRefusal              bool
@@ -341,6 +345,14 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		{
 			"a total over a column in which the file sets a constant, in a new row",
 			`UPDATE events SET amount = 5 WHERE id = 1; UPDATE coupons SET amount = (SELECT sum(amount) FROM events)`, insertCoupon, false,
+		},
+		{"a constant that a function guards", formatGuard(`PERFORM require_true(b > 0)`), addDeposit, false},
+		{"a constant whose guard also tests FOUND", formatGuard(`IF found AND b < 0 THEN RAISE 'overdrawn'; END IF`), addDeposit, false},
+		{"a constant whose guard raises in ELSE", formatGuard(`IF b > 9 THEN c := 1; ELSIF b > 0 THEN c := 2; ELSE RAISE 'overdrawn'; END IF`), addDeposit, false},
+		{"format around a subquery", `UPDATE leases SET tags = format('{%s}', (SELECT max(amount) FROM events))::text[]`, `UPDATE leases SET tags = '{z}'`, false},
+		{
+			"a JSON object with a constant field",
+			`UPDATE products SET attributes = jsonb_build_object('version', 2, 'price', price)`, `INSERT INTO products (price) VALUES (2)`, false,
 		},
 		{
 			"a relative branch whose result is within a day of a date literal",
