@@ -8,6 +8,8 @@ An independent model tester found it.
 
 **Fix.** The rehearsal refuses such a file if one of its statements, or code that it can invoke, reads the setting. It cannot be applied, because pgland recognizes its connections by that name.
 
-**Cost.** One catalog query in the rehearsal of a file with that `SET`; its time was not measured.
+A second tester found that the first version missed a trigger's `WHEN` clause. Check constraints and policies were missing too.
+
+**Cost.** A file with computed SQL is compared with all code of the database, so an unused view on `pg_stat_activity` refuses it. One catalog query in the rehearsal of a file with that `SET`; its time was not measured.
 
 **Test.** `TestApplicationNameIsIgnoredOnlyIfNothingReadsIt` in `internal/proposal/scripttest`.

@@ -60,3 +60,17 @@ Staging declined the other four: two for a record variable, one for a temporary 
 
 The corpus on 2e05d68, with `--timeout 60s`, again gave 293. The bank ran on a degraded machine, where customers' p99 reached 21 s. Three of its
 four misses then landed in 10 to 12 s when run alone on other machines, with a p99.9 of 21 to 37 ms. I did not separate the machine's share from pgland's.
+
+## The cost of the correctness fixes
+
+3f4b5f6 and dcf12dc ran alternately on one machine with 32 cores, in three parts of the corpus, with `--timeout 60s`. Each proposal ran once.
+
+| Application | 3f4b5f6 | dcf12dc |
+| --- | --- | --- |
+| billing, 76 | 72 | 75 |
+| shop, 74 | 63 | 67 |
+| tracker, 75 | 63 | 72 |
+| bank, 77 | 19 of the 26 in the one part whose output was kept | 69, and 22 of those 26 |
+
+The release lacks the planner's changes of 2e05d68, which landed 293 on other machines. Against that figure the fixes cost at most 10 proposals, three of them by the overwrite rule.
+One part of each version ran while the machine waited for its host's CPUs.

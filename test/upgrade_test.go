@@ -104,6 +104,7 @@ func TestUpgradeOfASavedRelease(t *testing.T) {
 	require.NoError(t, json.Unmarshal(content, &state))
 	u.execute(`CREATE ROLE pgland LOGIN REPLICATION IN ROLE pg_read_all_stats, pg_read_all_settings; ` + installtest.ReadVersion19Schema(t) + `;
 		SELECT pgland.enrol_table(table_oid, true) FROM pgland.enrolment; INSERT INTO pgland.roles VALUES ('app', 'pgland_run_app');
+		CREATE ROLE pgland_run_app LOGIN IN ROLE app;
 		SELECT setval(oid, 1000) FROM pg_class WHERE relnamespace = 'pgland'::regnamespace AND relname LIKE '%_seq';
 		ALTER TABLE pgland.proposals DISABLE TRIGGER USER; ALTER TABLE pgland.approvals DISABLE TRIGGER USER; DELETE FROM accounts`)
 	u.restoreToken()

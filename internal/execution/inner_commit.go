@@ -20,7 +20,11 @@ const invokedCodeQuery = `
 	SELECT pgland.escape_text('the definition of ' || relname), pgland.escape_text(code)
 	FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace, LATERAL (
 	  SELECT pg_catalog.pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid
-	  UNION ALL SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid) definitions (code)
+	  UNION ALL SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid
+	  UNION ALL SELECT pg_catalog.pg_get_triggerdef(oid) FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgqual IS NOT NULL AND NOT starts_with(tgname, 'pgland_')
+	  UNION ALL SELECT pg_catalog.pg_get_expr(conbin, conrelid) FROM pg_catalog.pg_constraint WHERE conrelid = c.oid AND contype = 'c'
+	  UNION ALL SELECT concat_ws(' AND ', pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid))
+	    FROM pg_catalog.pg_policy WHERE polrelid = c.oid) definitions (code)
 	WHERE pgland.is_user_schema(nspname) AND ($1::oid[] IS NULL OR c.oid = ANY ($1)) ORDER BY 1`
 
 const deferredTriggerQuery = `

@@ -325,6 +325,7 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		INSERT INTO products (attributes, price) VALUES ('{"sku": "a"}', 1);
 		CREATE TABLE leases (id int PRIMARY KEY, is_reset boolean, ends_at timestamptz, duration interval, tags text[]);
 		INSERT INTO leases VALUES (1, false, '2030-01-02 10:00+00', '1 hour', '{a}');
+		CREATE DOMAIN cents AS bigint; CREATE TABLE purses (id int PRIMARY KEY, balance cents, code int, label text); INSERT INTO purses VALUES (1, 5, 7);
 		CREATE FUNCTION require_true(is_true boolean) RETURNS void LANGUAGE plpgsql AS 'BEGIN ASSERT is_true; END'`)
 	formatGuard := func(guard string) string {
 		return formatScalarBlock(`SELECT balance INTO b FROM accounts WHERE id = 1;` + guard + `; UPDATE accounts SET balance = 0 WHERE id = 1`)
@@ -346,6 +347,11 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 			"a total over a column in which the file sets a constant, in a new row",
 			`UPDATE events SET amount = 5 WHERE id = 1; UPDATE coupons SET amount = (SELECT sum(amount) FROM events)`, insertCoupon, false,
 		},
+		{
+			"a transfer of a domain's value under a condition on it",
+			`INSERT INTO corrections SELECT id, -balance FROM purses WHERE balance > 0; UPDATE purses SET balance = 0`, `UPDATE purses SET balance = balance + 1`, false,
+		},
+		{"a number that moves to a text column", `UPDATE purses SET label = code::text, code = NULL`, `UPDATE purses SET code = code + 1`, false},
 		{"a constant that a function guards", formatGuard(`PERFORM require_true(b > 0)`), addDeposit, false},
 		{"a constant whose guard also tests FOUND", formatGuard(`IF found AND b < 0 THEN RAISE 'overdrawn'; END IF`), addDeposit, false},
 		{"a constant whose guard raises in ELSE", formatGuard(`IF b > 9 THEN c := 1; ELSIF b > 0 THEN c := 2; ELSE RAISE 'overdrawn'; END IF`), addDeposit, false},

@@ -155,6 +155,8 @@ func TestOnlyAHandlerThatALockErrorReachesIsRefused(t *testing.T) {
 			PERFORM lock_at_once(1); EXCEPTION WHEN lock_not_available THEN RAISE 'the account is busy'; END $$;
 		CREATE FUNCTION lock_or_raise_code() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
 			PERFORM lock_at_once(1); EXCEPTION WHEN lock_not_available THEN RAISE 'busy' USING ERRCODE = '23505'; END $$;
+		CREATE FUNCTION lock_or_raise_either() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN IF SQLSTATE = '55P03' THEN RAISE unique_violation; END IF; RAISE; END $$;
 		CREATE FUNCTION lock_or_reraise() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM lock_at_once(1); EXCEPTION WHEN OTHERS THEN RAISE; END';
 		CREATE FUNCTION lock_table(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
 			EXECUTE 'SELECT FROM ' || (SELECT name FROM accounts LIMIT 1) || ' FOR UPDATE NOWAIT'; END $$;`)
@@ -169,6 +171,7 @@ func TestOnlyAHandlerThatALockErrorReachesIsRefused(t *testing.T) {
 		`PERFORM lock_briefly(1); EXCEPTION WHEN OTHERS THEN NULL;`:                    true,
 		`PERFORM lock_or_raise(); EXCEPTION WHEN unique_violation THEN NULL;`:          false,
 		`PERFORM lock_or_raise_code(); EXCEPTION WHEN unique_violation THEN NULL;`:     true,
+		`PERFORM lock_or_raise_either(); EXCEPTION WHEN unique_violation THEN NULL;`:   true,
 		`PERFORM parse_briefly();`:                                                     true,
 		`PERFORM lock_or_raise(); EXCEPTION WHEN raise_exception THEN NULL;`:           true,
 		`PERFORM lock_table('accounts'); EXCEPTION WHEN lock_not_available THEN NULL;`: true,
@@ -204,4 +207,12 @@ func TestHandlerInOpaqueCodeIsRefusedAroundNoWait(t *testing.T) {
 	f := newFixture(t, unseenLockSchema+`UPDATE queries SET sql = 'DO $x$ BEGIN INSERT INTO new_notes VALUES (1); EXCEPTION WHEN OTHERS THEN END $x$';`)
 	f.requireLanded(f.prepare(`DO $$ BEGIN EXECUTE (SELECT sql FROM queries); INSERT INTO notes VALUES (1); END $$`))
 	t.Skip("expected failure: the proposal landed, although its result depends on open transactions")
+}
+
+// This is expected to fail: a dump does not say which code has the NOWAIT.
+func TestOpaqueNoWaitOutsideEveryHandlerLands(t *testing.T) {
+	f := newFixture(t, unseenLockSchema)
+	f.requireRefused(f.prepare(`INSERT INTO new_notes VALUES (1);
+		DO $$ BEGIN EXECUTE (SELECT left(sql, -7) FROM queries); EXCEPTION WHEN OTHERS THEN END $$`), model.ReasonSQLError)
+	t.Skip("expected failure: a handler around other opaque code refused the proposal")
 }

@@ -10,13 +10,22 @@ func TestApplicationNameIsIgnoredOnlyIfNothingReadsIt(t *testing.T) {
 		CREATE FUNCTION public.set_source() RETURNS trigger LANGUAGE plpgsql AS
 		  $$ BEGIN NEW.source := current_setting('application_name'); RETURN NEW; END $$;
 		CREATE TRIGGER set_source BEFORE INSERT ON public.audited FOR EACH ROW EXECUTE FUNCTION public.set_source();
+		CREATE TABLE public.imports (id int PRIMARY KEY);
+		CREATE TRIGGER skip_imports BEFORE UPDATE ON public.imports FOR EACH ROW WHEN (current_setting('application_name') <> 'import')
+		  EXECUTE FUNCTION suppress_redundant_updates_trigger();
+		CREATE TABLE public.checked (id int PRIMARY KEY CHECK (id > 0 OR current_setting('application_name') = 'import'));
+		CREATE TABLE public.secured (id int PRIMARY KEY);
+		CREATE POLICY imports ON public.secured USING (current_setting('application_name') = 'import');
 		CREATE TABLE public.applications (id int PRIMARY KEY, application_name text)`)
 	for name, script := range map[string]string{
-		"a default":   "-- refused: the definition of stamps reads it\nSET application_name = 'import'; INSERT INTO public.stamps VALUES (1);",
-		"a trigger":   "-- refused: the function set_source reads it\nSET application_name = 'import'; INSERT INTO public.audited VALUES (1);",
-		"a DO block":  "-- refused: the definition of stamps reads it\nDO $$ BEGIN SET LOCAL application_name = 'import'; INSERT INTO public.stamps VALUES (2); END $$;",
-		"a statement": "-- refused: line 3 reads it\nSET application_name = 'import';\nINSERT INTO public.applications VALUES (1, current_setting('application_name'));",
-		"a column":    "SET application_name = 'import'; CREATE TABLE names AS SELECT application_name FROM public.applications;",
+		"a default":    "-- refused: the definition of stamps reads it\nSET application_name = 'import'; INSERT INTO public.stamps VALUES (1);",
+		"a trigger":    "-- refused: the function set_source reads it\nSET application_name = 'import'; INSERT INTO public.audited VALUES (1);",
+		"a condition":  "-- refused: the definition of imports reads it\nSET application_name = 'import'; UPDATE public.imports SET id = id;",
+		"a constraint": "-- refused: the definition of checked reads it\nSET application_name = 'import'; INSERT INTO public.checked VALUES (1);",
+		"a policy":     "-- refused: the definition of secured reads it\nSET application_name = 'import'; DELETE FROM public.secured;",
+		"a DO block":   "-- refused: the definition of stamps reads it\nDO $$ BEGIN SET LOCAL application_name = 'import'; INSERT INTO public.stamps VALUES (2); END $$;",
+		"a statement":  "-- refused: line 3 reads it\nSET application_name = 'import';\nINSERT INTO public.applications VALUES (1, current_setting('application_name'));",
+		"a column":     "SET application_name = 'import'; CREATE TABLE names AS SELECT application_name FROM public.applications;",
 	} {
 		t.Run(name, func(t *testing.T) { f.compareWithPsql(t, script) })
 	}

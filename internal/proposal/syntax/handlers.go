@@ -1,6 +1,9 @@
 package syntax
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // errorLevel is PostgreSQL's ERROR.
 const errorLevel = 21
@@ -35,9 +38,8 @@ func (h ErrorHandling) addBlock(handlers []any) ErrorHandling {
 	hasLockMatch := false
 	for _, handler := range handlers {
 		raise := findCertainRaise(getField[[]any](handler, "PLpgSQL_exception", "action"))
-		hasOwnCode := raise["condname"] != nil || slices.ContainsFunc(getField[[]any](raise, "options"), func(option any) bool {
-			return getField[float64](option, "PLpgSQL_raise_option", "opt_type") == errorCodeOption
-		})
+		raises := listRaises(handler)
+		hasOwnCode := slices.ContainsFunc(raises, hasErrorCode)
 		catchesDefaultCode := hasCondition(handler, defaultErrorConditions)
 		block.swallowsAnyCode = block.swallowsAnyCode || raise == nil
 		block.swallowsDefaultCode = block.swallowsDefaultCode || raise == nil && catchesDefaultCode
@@ -46,7 +48,9 @@ func (h ErrorHandling) addBlock(handlers []any) ErrorHandling {
 			hasLockMatch = true
 			block.IgnoresLockErrors = raise == nil
 			block.raisesOwnCode = block.raisesOwnCode || hasOwnCode
-			block.raisesDefaultCode = !hasOwnCode && (raise["message"] != nil || raise["options"] != nil)
+			block.raisesDefaultCode = slices.ContainsFunc(raises, func(raise map[string]any) bool {
+				return !hasErrorCode(raise) && (raise["message"] != nil || raise["options"] != nil)
+			})
 		}
 	}
 	return ErrorHandling{
@@ -56,6 +60,23 @@ func (h ErrorHandling) addBlock(handlers []any) ErrorHandling {
 		swallowsDefaultCode: h.swallowsDefaultCode || block.swallowsDefaultCode,
 		swallowsAnyCode:     h.swallowsAnyCode || block.swallowsAnyCode,
 	}
+}
+
+// listRaises returns each RAISE EXCEPTION in value, at any depth.
+func listRaises(value any) (raises []map[string]any) {
+	if getField[float64](value, "PLpgSQL_stmt_raise", "elog_level") >= errorLevel {
+		return []map[string]any{getField[map[string]any](value, "PLpgSQL_stmt_raise")}
+	}
+	for _, child := range slices.AppendSeq(slices.Clone(getField[[]any](value)), maps.Values(getField[map[string]any](value))) {
+		raises = append(raises, listRaises(child)...)
+	}
+	return raises
+}
+
+func hasErrorCode(raise map[string]any) bool {
+	return raise["condname"] != nil || slices.ContainsFunc(getField[[]any](raise, "options"), func(option any) bool {
+		return getField[float64](option, "PLpgSQL_raise_option", "opt_type") == errorCodeOption
+	})
 }
 
 func hasCondition(handler any, names []string) bool {
