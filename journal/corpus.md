@@ -72,5 +72,5 @@ four misses then landed in 10 to 12 s when run alone on other machines, with a p
 | tracker, 75 | 63 | 72 |
 | bank, 77 | 19 of the 26 in the one part whose output was kept | 69, and 22 of those 26 |
 
-The release lacks the planner's changes of 2e05d68, which landed 293 on other machines. Against that figure the fixes cost at most 10 proposals, three of them by the overwrite rule.
+The release lacks the planner's changes of 2e05d68, which landed 293 on other machines. dcf12dc landed 10 fewer, and three of its misses are by the overwrite rule.
 One part of each version ran while the machine waited for its host's CPUs.
