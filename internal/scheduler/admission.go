@@ -35,10 +35,13 @@ type admissionQueue[T overlapper[T]] struct {
 	running []*admissionTicket[T]
 	// waiting is ordered by requestedAt.
 	waiting []*admissionTicket[T]
+	// penaltyWaivedAt is the time of the last waiver by waiveOldestPenalty.
+	penaltyWaivedAt time.Time
 }
 
 type admissionTicket[T any] struct {
 	requestedAt time.Time
+	enteredAt   time.Time
 	footprint   T
 	class       attemptClass
 	admitted    chan struct{}
@@ -48,7 +51,7 @@ type admissionTicket[T any] struct {
 
 // enter returns when the attempt may start. The caller calls leave after it.
 func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, footprint T, class attemptClass) (leave func(), err error) {
-	ticket := &admissionTicket[T]{requestedAt, footprint, class, make(chan struct{}), map[*admissionTicket[T]]bool{}}
+	ticket := &admissionTicket[T]{requestedAt, time.Now(), footprint, class, make(chan struct{}), map[*admissionTicket[T]]bool{}}
 	leave = func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
@@ -83,8 +86,28 @@ func (q *admissionQueue[T]) promoteUncontended() {
 	}
 }
 
+// waiveOldestPenalty orders one penalized attempt by its entry, once it has waited for queuePenalty. Otherwise its
+// wait in a busy queue would grow with each failure. penaltyWaiverInterval limits the share of such attempts.
+func (q *admissionQueue[T]) waiveOldestPenalty() {
+	now := time.Now()
+	if now.Sub(q.penaltyWaivedAt) < penaltyWaiverInterval {
+		return
+	}
+	var oldest *admissionTicket[T]
+	for _, ticket := range q.waiting {
+		if ticket.requestedAt.After(ticket.enteredAt) && (oldest == nil || ticket.enteredAt.Before(oldest.enteredAt)) {
+			oldest = ticket
+		}
+	}
+	if oldest != nil && now.Sub(oldest.enteredAt) >= queuePenalty {
+		oldest.requestedAt = oldest.enteredAt
+		q.penaltyWaivedAt = now
+	}
+}
+
 // admit starts each waiting attempt that overlaps no running or older one that it must wait for.
 func (q *admissionQueue[T]) admit() {
+	q.waiveOldestPenalty()
 	slices.SortStableFunc(q.waiting, func(a, b *admissionTicket[T]) int { return a.requestedAt.Compare(b.requestedAt) })
 	// Each ticket in blocked is in delayed, if it waits for a slow attempt, or else in imminent.
 	var blocked, delayed, imminent []*admissionTicket[T]
@@ -122,6 +145,7 @@ func (q *admissionQueue[T]) admit() {
 const (
 	unpenalizedAttemptCount = 2
 	queuePenalty            = 30 * time.Second
+	penaltyWaiverInterval   = 10 * time.Second
 )
 
 // getRetryPosition returns the requestedAt of the attempt that follows attemptCount failures.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -100,5 +101,51 @@ func TestAttemptsPassSlowerOnes(t *testing.T) {
 			}
 			attempts.Wait()
 		})
+	}
+}
+
+// measurePenalizedWaits keeps the queue busy with overlapping attempts of a second, and returns the
+// sorted waits of penalizedCount attempts that each follow 20 failures.
+func measurePenalizedWaits(t *testing.T, penalizedCount int) []time.Duration {
+	waits := make([]time.Duration, penalizedCount)
+	synctest.Test(t, func(t *testing.T) {
+		queue := &admissionQueue[rowSet]{capacity: 4}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		runAttempt := func(requestedAt time.Time) time.Duration {
+			enteredAt := time.Now()
+			leave, err := queue.enter(ctx, requestedAt, 1, attemptSlow)
+			wait := time.Since(enteredAt)
+			if err == nil {
+				time.Sleep(time.Second)
+				leave()
+			}
+			return wait
+		}
+		var newAttempts, penalizedAttempts sync.WaitGroup
+		for range 2 {
+			newAttempts.Go(func() {
+				for ctx.Err() == nil {
+					runAttempt(time.Now())
+				}
+			})
+		}
+		synctest.Wait()
+		for index := range waits {
+			penalizedAttempts.Go(func() { waits[index] = runAttempt(getRetryPosition(20)) })
+		}
+		penalizedAttempts.Wait()
+		cancel()
+		newAttempts.Wait()
+	})
+	slices.Sort(waits)
+	return waits
+}
+
+func TestPenalizedAttemptsTakeTurnsInBusyQueue(t *testing.T) {
+	t.Parallel()
+	expectedSeconds := []float64{30, 40, 50, 60}
+	for index, wait := range measurePenalizedWaits(t, len(expectedSeconds)) {
+		assert.InDelta(t, expectedSeconds[index], wait.Seconds(), 1, "attempt %d", index)
 	}
 }
