@@ -9,12 +9,10 @@
 | The same with a custom setting that a reload added and another removed. A second tester found it. | A session cannot keep a setting undefined. | The plan lists the undefined settings that it reads. Each batch and the fence restart the job if a reload has defined one, and PostgreSQL never forgets such a name. | `TestSettingThatIsAddedAndRemovedDuringStagingAffectsNoRow` |
 | After my fix of the second row, no job could start if `temp_tablespaces` named a tablespace that the role cannot use. The second tester found that too. | `SET` rejects some values that a configuration file may have. | Such a setting is skipped. | `TestConfiguredValueThatSetRejectsDoesNotPreventStaging` |
 | The second row again, for a custom setting that the configuration once had. A third tester found it. | PostgreSQL keeps it as an empty string, so it was neither in the files nor undefined. | The sessions also keep each setting that the plan reads. | `TestRemovedSettingThatIsRedefinedDuringStagingAffectsNoRow` |
+| A custom setting that an event trigger on login makes changed during staging. The rows landed with the old value, or with both after a resumption. The third tester found it. | No digest covers such a setting. | The plan records the values of the settings that it reads. A resumed job, each further staging session and the landing's session must have the same. A value that differs at every login therefore ends in a refusal that names the setting. | `TestJobIsNotResumedUnderAnotherLoginSetting`, `TestSwapRequiresTheLoginSettingOfItsStaging` |
 
 Each test failed before its fix.
 
 **Cost.** Three round trips for each staging session, and one query in each batch of a plan that reads an undefined setting. They are not measured. A job that an earlier version staged starts again after the upgrade.
 
 **What remains.** A runner cannot keep `session_replication_role` and `lo_compat_privileges` in that way, or a value that `SET` rejects. Only a reload that changes one of those and is reverted before the swap goes unnoticed.
-
-**Not fixed.** The third tester also showed that no digest covers a custom setting that an event trigger on login makes. If its value changes during staging, the rows land with the old one, or with both after a resumption.
-`TestJobIsNotResumedUnderAnotherLoginSetting` is an expected failure. I made no attempt, for lack of time. Comparing the values of `ListSettingNames` at a resumption and in the fence should fix it.

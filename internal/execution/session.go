@@ -168,6 +168,9 @@ func (s *Session) verifyLoginRole(row pgx.Row) error {
 	}
 }
 
+// HasLoginTrigger reports whether an event trigger of the application ran during Connect.
+func (s *Session) HasLoginTrigger() bool { return s.hasLoginTrigger }
+
 // GetLoginTableOIDs returns the tables that the application's event triggers on login wrote during Connect.
 func (s *Session) GetLoginTableOIDs() []uint32 { return s.loginTableOIDs }
 

@@ -68,6 +68,10 @@ type job struct {
 	hasAlternative bool
 	// undefinedSettings are the custom settings that the plan reads, and that did not exist when it was made.
 	undefinedSettings []string
+	// settingValues are the planning session's values of the settings that the plan reads.
+	settingValues string
+	// hasLoginTrigger is true if an event trigger on login can have made them.
+	hasLoginTrigger bool
 	// startComparison is called if the rehearsal has not compared this plan.
 	startComparison func()
 	// needsAllLeaves is true if a target can get rows in other partitions than in the rehearsal.
@@ -198,7 +202,11 @@ func (j *job) connect(ctx context.Context) (err error) {
 		if err != nil {
 			return nil, err
 		}
-		return worker, j.pinSettings(ctx, worker, customSettingNames) // The caller stores worker, which close then ends.
+		err = j.pinSettings(ctx, worker, customSettingNames)
+		if err == nil && j.plan != nil {
+			err = j.verifyLoginSettings(ctx, worker)
+		}
+		return worker, err // The caller stores worker, which close then ends.
 	}
 	j.workers = make([]*execution.Session, j.stager.Config.WorkerCount)
 	if j.workers[0], err = connect(ctx); err != nil {

@@ -68,6 +68,11 @@ func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
 	if err != nil {
 		return err
 	}
+	j.hasLoginTrigger = session.HasLoginTrigger()
+	j.settingValues, err = j.readSettingValues(ctx, session)
+	if err != nil {
+		return err
+	}
 	return connection.QueryRow(ctx, listUndefinedSettingsSQL, j.routines.ListSettingNames()).Scan(&j.undefinedSettings)
 }
 

@@ -88,7 +88,7 @@ func (j *job) adoptJob(ctx context.Context) error {
 
 // computePlanDigest covers all that decides what the job's tables contain.
 func (j *job) computePlanDigest() string {
-	statements := []string{fmt.Sprint(j.listSwappedOIDs(), j.settings, j.undefinedSettings), j.program.Catalog.SettingsDigest}
+	statements := []string{fmt.Sprint(j.listSwappedOIDs(), j.settings, j.undefinedSettings), j.program.Catalog.SettingsDigest, j.settingValues}
 	for _, s := range j.scripts {
 		statements = slices.Concat(statements, j.listUnitDefinitions(workspace{schema: temporarySchema}, s.unit), s.listRepairStatements(false))
 		for _, step := range s.rangeSteps {

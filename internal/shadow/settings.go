@@ -3,6 +3,8 @@ package shadow
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -24,7 +26,9 @@ const (
 	// findAddedSettingSQL returns one of the settings $1 that a reload after $2 may have defined. PostgreSQL never forgets such a name.
 	findAddedSettingSQL = `SELECT coalesce(pg_catalog.min(name), '') FROM pg_catalog.unnest($1::text[]) name
 		WHERE pg_catalog.current_setting(name, true) IS NOT NULL AND pg_catalog.pg_conf_load_time() > $2`
-	selectDigestsSQL = `SELECT pg_catalog.current_setting('pgland.settings_digest'), pgland.compute_settings_digest(pg_catalog.current_setting('search_path'))`
+	// selectSettingValuesSQL returns the values of the settings $1 as one text.
+	selectSettingValuesSQL = `SELECT ARRAY(SELECT pg_catalog.current_setting(pg_catalog.unnest($1::text[]), true))::text`
+	selectDigestsSQL       = `SELECT pg_catalog.current_setting('pgland.settings_digest'), pgland.compute_settings_digest(pg_catalog.current_setting('search_path'))`
 )
 
 // pinSettings makes a new worker keep its settings. It returns a *restartError unless those are the
@@ -60,6 +64,33 @@ func pinAcceptedSettings(ctx context.Context, connection *pgx.Conn, names []stri
 	}
 	middle := len(names) / 2
 	return errors.Join(pinAcceptedSettings(ctx, connection, names[:middle]), pinAcceptedSettings(ctx, connection, names[middle:]))
+}
+
+// listSessionSettings returns the settings that the plan reads, and that the proposal does not make itself.
+func (j *job) listSessionSettings() []string {
+	return slices.DeleteFunc(j.routines.ListSettingNames(), func(name string) bool {
+		_, isSet := j.settings[name]
+		return isSet
+	})
+}
+
+// readSettingValues returns session's values of the settings of listSessionSettings.
+func (j *job) readSettingValues(ctx context.Context, session *execution.Session) (values string, err error) {
+	err = session.GetConnection().QueryRow(ctx, selectSettingValuesSQL, j.listSessionSettings()).Scan(&values)
+	return values, err
+}
+
+// verifyLoginSettings returns a *restartError if an event trigger on login has given session other values
+// of the plan's settings than the planning session had. The settings digest omits such a custom setting.
+func (j *job) verifyLoginSettings(ctx context.Context, session *execution.Session) error {
+	if !session.HasLoginTrigger() && !j.hasLoginTrigger {
+		return nil
+	}
+	values, err := j.readSettingValues(ctx, session)
+	if err == nil && values != j.settingValues {
+		return &restartError{cause: "an event trigger on login gave a session another value of " + strings.Join(j.listSessionSettings(), " or ")}
+	}
+	return err
 }
 
 // queueAddedSettingCheck ends the job if a reload has defined a setting that its SQL read as NULL, which no session can pin.

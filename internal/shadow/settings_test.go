@@ -66,15 +66,7 @@ func TestReloadThatIsRevertedDuringStagingAffectsNoRow(t *testing.T) {
 func TestSettingThatIsAddedAndRemovedDuringStagingAffectsNoRow(t *testing.T) {
 	t.Parallel()
 	f, _ := startLeaderOfCluster(t, 0, "")
-	current := f.stage(f.submit(optionalBonusSQL))
-	f.reloadBonus(`SET app.bonus = 2`, "2")
-	f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
-	_, err := current.Prepare(t.Context())
-	require.NoError(t, err)
-	f.reloadBonus(`RESET app.bonus`, "")
-
-	f.requireLanded(current)
-	assert.Equal(t, "{1}", f.queryText(listPointsSQL))
+	f.verifyTemporaryBonusAffectsNoRow()
 }
 
 func TestUnrelatedReloadDoesNotRestartStaging(t *testing.T) {
@@ -109,24 +101,22 @@ func TestRemovedSettingThatIsRedefinedDuringStagingAffectsNoRow(t *testing.T) {
 	f, _ := startLeaderOfCluster(t, 0, "")
 	f.reloadBonus(`SET app.bonus = 2`, "2")
 	f.reloadBonus(`RESET app.bonus`, "")
-	current := f.stage(f.submit(optionalBonusSQL))
-	f.reloadBonus(`SET app.bonus = 2`, "2")
-	f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
-	_, err := current.Prepare(t.Context())
-	require.NoError(t, err)
-	f.reloadBonus(`RESET app.bonus`, "")
-
-	f.requireLanded(current)
-	assert.Equal(t, "{1}", f.queryText(listPointsSQL))
+	f.verifyTemporaryBonusAffectsNoRow()
 }
 
-// This is expected to fail: no digest covers a custom setting that an event trigger on login makes.
-func TestJobIsNotResumedUnderAnotherLoginSetting(t *testing.T) {
+// startLeaderWithLoginTrigger returns a fixture in which each login sets app.bonus to the amount in the table bonuses, which is 1.
+func startLeaderWithLoginTrigger(t *testing.T) *fixture {
+	t.Helper()
 	t.Parallel()
 	f, _ := startLeaderOfCluster(t, 0, `CREATE TABLE bonuses (id int PRIMARY KEY, amount int); INSERT INTO bonuses VALUES (1, 1);`)
 	f.Exec(t, `CREATE FUNCTION load_bonus() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
 		$$BEGIN PERFORM set_config('app.bonus', amount::text, false) FROM public.bonuses; END$$;
 		CREATE EVENT TRIGGER load_bonus ON login EXECUTE FUNCTION load_bonus()`)
+	return f
+}
+
+func TestJobIsNotResumedUnderAnotherLoginSetting(t *testing.T) {
+	f := startLeaderWithLoginTrigger(t)
 	request := f.submit(setBonusSQL)
 	request.AuthorResult.HasAllRows = false
 	current := f.stage(request)
@@ -136,8 +126,37 @@ func TestJobIsNotResumedUnderAnotherLoginSetting(t *testing.T) {
 	f.write(`UPDATE bonuses SET amount = 2; UPDATE accounts SET balance = 7 WHERE id = 1`)
 
 	f.requireLanded(f.newLanding(request))
-	require.Equal(t, "{1,2}", f.queryText(listPointsSQL))
-	t.Skip("expected failure: the rows of one UPDATE landed with two values of the setting")
+	assert.Equal(t, "{2}", f.queryText(listPointsSQL))
+}
+
+func TestSwapRequiresTheLoginSettingOfItsStaging(t *testing.T) {
+	f := startLeaderWithLoginTrigger(t)
+	current := f.stage(f.submit(setBonusSQL))
+	f.write(`UPDATE bonuses SET amount = 2`)
+
+	f.requireLanded(current)
+	assert.Equal(t, "{2}", f.queryText(listPointsSQL))
+}
+
+func TestUnchangedLoginSettingDoesNotRestartStaging(t *testing.T) {
+	f := startLeaderWithLoginTrigger(t)
+	f.requireLanded(f.stage(f.submit(`SET app.extra = 2; ` + setBonusSQL + ` + current_setting('app.extra')::int`)))
+	assert.Equal(t, "{3}", f.queryText(listPointsSQL))
+	assert.Equal(t, "1", f.getJobCount())
+}
+
+// verifyTemporaryBonusAffectsNoRow defines app.bonus during a repair, and removes it before the swap.
+func (f *fixture) verifyTemporaryBonusAffectsNoRow() {
+	f.t.Helper()
+	current := f.stage(f.submit(optionalBonusSQL))
+	f.reloadBonus(`SET app.bonus = 2`, "2")
+	f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
+	_, err := current.Prepare(f.t.Context())
+	require.NoError(f.t, err)
+	f.reloadBonus(`RESET app.bonus`, "")
+
+	f.requireLanded(current)
+	assert.Equal(f.t, "{1}", f.queryText(listPointsSQL))
 }
 
 // reloadBonus applies ALTER SYSTEM with command, and waits until app.bonus has expectedValue.

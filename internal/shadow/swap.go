@@ -57,6 +57,9 @@ func (s *swap) NeedsGate() bool {
 // truncate a file while customers wait, so it is emptied before each fence instead.
 func (s *swap) PrepareSession(ctx context.Context, session *execution.Session) error {
 	connection := session.GetConnection()
+	if err := s.verifyLoginSettings(ctx, session); err != nil {
+		return err
+	}
 	if err := s.createWorkspace(ctx, connection, "PRESERVE ROWS"); err != nil {
 		return err
 	}
