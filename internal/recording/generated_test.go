@@ -17,11 +17,7 @@ import (
 func TestValuesDerivedFromGeneratedOnesLand(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.run("a trigger's time beside a returned one", func(_ *testing.T, b *testBranch) {
-		b.runPsql(`INSERT INTO receipts DEFAULT VALUES RETURNING issued_at; UPDATE receipts SET signature = 'a';`)
-		b.requireProblem("now in the function touch can read the landing's time")
-	})
-	f.Exec(t, `DROP TRIGGER touch ON receipts; INSERT INTO receipts (reference) VALUES ('existing')`)
+	f.Exec(t, `INSERT INTO receipts (reference) VALUES ('existing')`)
 	for _, test := range []struct {
 		name, preparation, insert string
 		rowCount                  int

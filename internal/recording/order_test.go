@@ -1,9 +1,11 @@
 package recording_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -37,7 +39,7 @@ const (
 		ARRAY(SELECT name FROM visits ORDER BY id), ARRAY(SELECT name FROM profiles ORDER BY id))`
 	// timesQuery returns an object with each stored time in microseconds.
 	timesQuery = `SELECT coalesce(json_object_agg(label, (extract(epoch FROM moment) * 1e6)::bigint), '{}') FROM (
-		SELECT 'start of ' || name, valid_from FROM prices UNION ALL SELECT 'end of ' || name, valid_to FROM prices
+		SELECT 'price start of ' || name, valid_from FROM prices UNION ALL SELECT 'price end of ' || name, valid_to FROM prices
 		UNION ALL SELECT 'visit ' || row_number() OVER (ORDER BY id), seen_at FROM visits
 		UNION ALL SELECT 'profile ' || id, updated_at FROM profiles) times (label, moment) WHERE moment IS NOT NULL`
 	pinningInsert = `INSERT INTO prices (name) VALUES ('pinned') RETURNING *;`
@@ -58,13 +60,14 @@ func readGeneratedState(t *testing.T, url string) generatedState {
 }
 
 // assertSameRelations allows different times to become equal, because a landing is one transaction.
-func assertSameRelations(t *testing.T, expected, actual generatedState) {
+// Without comparesTables, it compares only the times within each table.
+func assertSameRelations(t *testing.T, expected, actual generatedState, comparesTables bool) {
 	t.Helper()
 	assert.Equal(t, expected.rows, actual.rows)
 	require.Len(t, actual.times, len(expected.times))
 	for first, firstTime := range expected.times {
 		for second, secondTime := range expected.times {
-			if firstTime <= secondTime {
+			if firstTime <= secondTime && (comparesTables || strings.Fields(first)[0] == strings.Fields(second)[0]) {
 				require.LessOrEqual(t, actual.times[first], actual.times[second], "%s and %s", first, second)
 			}
 		}
@@ -93,6 +96,13 @@ func (b *testBranch) requireSameRelations() {
 	b.t.Helper()
 	draft := b.getDraft(model.DraftOptions{})
 	expected := readGeneratedState(b.t, b.URL)
+	b.landDraft(draft)
+	assertSameRelations(b.t, expected, readGeneratedState(b.t, b.fixture.AppURL), true)
+}
+
+// landDraft drops the branch, and requires that draft lands.
+func (b *testBranch) landDraft(draft *model.Draft) {
+	b.t.Helper()
 	_, err := b.fixture.api.DropBranch(b.t.Context(), b.Name)
 	require.NoError(b.t, err)
 	require.Empty(b.t, draft.Problems)
@@ -100,7 +110,6 @@ func (b *testBranch) requireSameRelations() {
 	proposal, err := b.fixture.api.Run(b.t.Context(), client.Submission{Source: draft.Source}, nil)
 	require.NoError(b.t, err)
 	require.Nil(b.t, proposal.Verdict.Refusal)
-	assertSameRelations(b.t, expected, readGeneratedState(b.t, b.fixture.AppURL))
 }
 
 func TestGeneratedValuesKeepTheirRelations(t *testing.T) {
@@ -146,9 +155,9 @@ func TestGeneratedValuesThatWouldLoseTheirOrderAreRejected(t *testing.T) {
 	f.Exec(t, `SET ROLE app; CREATE TABLE offers (valid_to timestamptz); CREATE POLICY is_expired ON offers USING (valid_to < now());
 		ALTER TABLE offers ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
 	for statement, expected := range map[string]string{
-		`UPDATE profiles SET name = 'new'`:                              "now in the function get_time can read the landing's time",
+		`UPDATE prices SET valid_to = get_time()`:                       "now in the function get_time can read the landing's time",
 		`UPDATE prices SET valid_to = clock_timestamp()`:                "clock_timestamp in the statement",
-		`DO $$ BEGIN INSERT INTO visits DEFAULT VALUES; END $$`:         "current_timestamp in the default of visits.seen_at",
+		`DO $$ BEGIN INSERT INTO prices (id) VALUES (-1); END $$`:       "now in the default of prices.valid_from",
 		`DO $$ BEGIN EXECUTE 'UPDATE prices SET cents = ' || 2; END $$`: "cannot analyze",
 		`DELETE FROM visits WHERE age(seen_at) > '1 day'`:               "current_date in the statement",
 		`UPDATE prices SET cents = 0 WHERE valid_to > now()`:            "now in the statement",
@@ -167,6 +176,28 @@ func TestGeneratedValuesThatWouldLoseTheirOrderAreRejected(t *testing.T) {
 			b.propose(model.DraftOptions{Literal: []int{1}})
 		})
 	}
+}
+
+func TestCachedKeysOfSeveralConnections(t *testing.T) {
+	f := newOrderFixture(t)
+	insertInTurn := func(t *testing.T, b *testBranch, returning string, connectionIndexes ...int) {
+		connections := []*pgx.Conn{b.connect(), b.connect()}
+		for number, index := range connectionIndexes {
+			execute(t, connections[index], fmt.Sprintf(`INSERT INTO visits (name) VALUES ('%d') %s`, number, returning))
+		}
+	}
+	f.runAfterReset("a key below an earlier one", func(t *testing.T, b *testBranch) {
+		insertInTurn(t, b, "", 0, 1, 0)
+		b.requireProblem("from its connection's cache")
+	})
+	f.runAfterReset("one connection after the other", func(t *testing.T, b *testBranch) {
+		insertInTurn(t, b, "", 0, 0, 1, 1)
+		b.requireSameRelations()
+	})
+	f.runAfterReset("returned keys", func(t *testing.T, b *testBranch) {
+		insertInTurn(t, b, "RETURNING id", 0, 1, 0, 1)
+		b.requireSameRelations()
+	})
 }
 
 func TestStoredValuesOfUpsertsAreAsserted(t *testing.T) {

@@ -49,11 +49,13 @@ var indirectOrderTemplates = []string{
 func TestRandomSessionsKeepTheRelationsOfGeneratedValues(t *testing.T) {
 	f := newOrderFixture(t)
 	landedCount := 0
+	completeCount := 0
 	for seed := *replaySeed; seed < *replaySeed+*replayCaseCount; seed++ {
 		f.runAfterReset(fmt.Sprint("seed ", seed), func(t *testing.T, b *testBranch) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			templates := orderTemplates
-			if random.IntN(3) == 0 {
+			isIndirect := random.IntN(3) == 0
+			if isIndirect {
 				templates = slices.Concat(orderTemplates, indirectOrderTemplates)
 			}
 			connections := []*pgx.Conn{b.connect(), b.connect()}
@@ -80,10 +82,14 @@ func TestRandomSessionsKeepTheRelationsOfGeneratedValues(t *testing.T) {
 			t.Log(proposal.Verdict.Refusal)
 			if proposal.State == model.StateLanded {
 				landedCount++
-				assertSameRelations(t, expected, readGeneratedState(t, f.AppURL))
+				if options.Omit == nil {
+					completeCount++
+				}
+				// A time that a trigger or an assignment only stores is the landing's.
+				assertSameRelations(t, expected, readGeneratedState(t, f.AppURL), !isIndirect)
 			}
 		})
 	}
-	t.Logf("%d of %d records landed", landedCount, *replayCaseCount)
-	assert.GreaterOrEqual(t, uint64(landedCount), *replayCaseCount/2)
+	t.Logf("%d of %d records landed, %d of them with no statement omitted", landedCount, *replayCaseCount, completeCount)
+	assert.GreaterOrEqual(t, uint64(completeCount), *replayCaseCount/2)
 }

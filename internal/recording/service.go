@@ -252,7 +252,7 @@ func (s *Service) BuildDraft(ctx context.Context, owner Owner, name string, opti
 	if err != nil {
 		return nil, err
 	}
-	schema, err := record.LoadSchema(ctx, s.options.Pool)
+	schema, err := record.LoadSchema(ctx, s.options.Pool, owner.Role)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,9 @@ func (s *session) countDraws(entry *record.Entry, bound *portal) error {
 			start = max(start, *reserved)
 		}
 		count := (final.SessionLast-start-1)/final.Increment + 1
-		entry.Draws = append(entry.Draws, record.Draw{Column: final.Column, SequenceOID: final.SequenceOID, Increment: final.Increment, Count: count})
+		// A reservation empties the session's cache.
+		mayBeCached := final.isBehind && !slices.ContainsFunc(bound.reservedKeys, func(keys record.KeyRange) bool { return keys.SequenceOID == final.SequenceOID })
+		entry.Draws = append(entry.Draws, record.Draw{Column: final.Column, SequenceOID: final.SequenceOID, Increment: final.Increment, Count: count, MayBeCached: mayBeCached})
 		if !slices.ContainsFunc(bound.reservedKeys, func(keys record.KeyRange) bool {
 			return keys.First <= final.SessionLast && final.SessionLast <= keys.Last && keys.SequenceOID == final.SequenceOID
 		}) {
@@ -67,17 +69,19 @@ func (s *session) countDraws(entry *record.Entry, bound *portal) error {
 type movedPosition struct {
 	sequencePosition
 	start int64
+	// isBehind is true if the session's last value then was not the sequence's.
+	isBehind bool
 }
 
 // listMovedPositions returns those of final whose value is above that in initial.
 func listMovedPositions(initial, final []sequencePosition, getValue func(sequencePosition) int64) (moved []movedPosition) {
-	starts := map[uint32]int64{}
+	starts := map[uint32]sequencePosition{}
 	for _, position := range initial {
-		starts[position.SequenceOID] = getValue(position)
+		starts[position.SequenceOID] = position
 	}
 	for _, position := range final {
-		if start, isKnown := starts[position.SequenceOID]; isKnown && start < getValue(position) {
-			moved = append(moved, movedPosition{position, start})
+		if start, isKnown := starts[position.SequenceOID]; isKnown && getValue(start) < getValue(position) {
+			moved = append(moved, movedPosition{position, getValue(start), start.SessionLast != start.Last})
 		}
 	}
 	return moved

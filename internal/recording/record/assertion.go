@@ -45,14 +45,15 @@ func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (stri
 
 	names, stableNames := make([]string, len(entry.Result.Columns)), []string{}
 	stable := &Result{Rows: make([][]*string, len(entry.Result.Rows)), Digest: entry.Result.Digest, IsOrdered: entry.Result.IsOrdered}
+	precedesWrite := entry.Number < b.lastWriteNumber
 	for index := range names {
 		names[index] = fmt.Sprintf("column_%d", index+1)
-		if value := b.generated.findUnstableValue(entry, root.GetInsertStmt(), index); value == "" {
+		if value := b.generated.findUnstableValue(entry, root.GetInsertStmt(), index, precedesWrite); value == "" {
 			stableNames = append(stableNames, names[index])
 			for rowIndex, row := range entry.Result.Rows {
 				stable.Rows[rowIndex] = append(stable.Rows[rowIndex], row[index])
 			}
-		} else if entry.Number < b.lastWriteNumber && !slices.Contains(b.options.Literal, entry.Number) {
+		} else if precedesWrite && !slices.Contains(b.options.Literal, entry.Number) {
 			return "", fmt.Errorf("it showed the generated value %.100s in column %d, which will differ at landing; get it with INSERT ... VALUES ... RETURNING, "+
 				"or declare statement %d as literal if no later write depends on it", value, index+1, entry.Number)
 		}

@@ -1,11 +1,12 @@
 package record
 
 // A pinned time is earlier than each time that the landing reads. Up to the end of the last
-// transaction with one, new rows therefore get the time of their own transaction, and any other reading is a problem.
+// transaction with one, new rows therefore get the time of their own transaction, and any other reading must only be stored.
 
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -32,13 +33,21 @@ var clockTypes = map[pg.SQLValueFunctionOp]string{
 	pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N:    "timestamp",
 }
 
+// getFunctionName returns the unqualified name of a call or of a keyword such as CURRENT_DATE, and "" for any other node.
+func getFunctionName(node any) string {
+	if keyword, isKeyword := node.(*pg.SQLValueFunction); isKeyword {
+		return strings.ToLower(strings.TrimSuffix(strings.TrimPrefix(keyword.Op.String(), "SVFOP_"), "_N"))
+	}
+	call, _ := node.(*pg.FuncCall)
+	_, name := syntax.SplitName(call.GetFuncname())
+	return name
+}
+
 // readsClock reports whether expression itself calls a function of the clock.
 func readsClock(expression *pg.Node) bool {
 	return syntax.Contains(expression, func(node any) bool {
-		call, _ := node.(*pg.FuncCall)
-		keyword, _ := node.(*pg.SQLValueFunction)
-		_, name := syntax.SplitName(call.GetFuncname())
-		return slices.Contains(transactionClockFunctions, name) || slices.Contains(runningClockFunctions, name) || clockTypes[keyword.GetOp()] != ""
+		name := getFunctionName(node)
+		return slices.Contains(transactionClockFunctions, name) || slices.Contains(runningClockFunctions, name)
 	})
 }
 
@@ -84,56 +93,58 @@ func (s *Schema) replaceClock(expression *pg.Node, entry *Entry) (isChanged bool
 	return isChanged
 }
 
-// pinClock gives the rows that root inserts the time of entry's transaction. A condition or
-// an assignment keeps now(), because customers can have written later times to existing rows.
-func (s *Schema) pinClock(entry *Entry, root *pg.Node) (isChanged bool) {
+// pinClock gives the session's new rows the time of entry's transaction, and returns the names of the tables for which it changed root.
+// A condition, and an assignment to any other row, keep now(), because customers can have written later times to existing rows.
+func (g *generatedValues) pinClock(entry *Entry, root *pg.Node) (tables []string) {
 	if root.GetCreateFunctionStmt() != nil || root.GetRuleStmt() != nil { // A definition evaluates its expressions later.
-		return false
+		return nil
 	}
-	for _, use := range s.listDefaultUses(root, entry) {
+	for _, use := range g.schema.listDefaultUses(root, entry) {
 		expression := syntax.ParseExpression(use.column.defaultSQL)
-		isChanged = s.replaceClock(expression, entry) && use.replace(expression) || isChanged
-	}
-	var values []*pg.Node
-	syntax.Walk(root, func(node any) bool {
-		if clause, ok := node.(*pg.MergeWhenClause); ok {
-			values = append(values, clause.Values...)
+		if use.kind == writeInserted && use.column.isInsertable && g.schema.replaceClock(expression, entry) && use.replace(expression) {
+			tables = append(tables, use.column.table)
 		}
-		if insert, ok := node.(*pg.InsertStmt); ok {
-			for _, row := range listValuesRows(insert) {
-				values = append(values, row.GetList().Items...)
-			}
-			targets := insert.SelectStmt.GetSelectStmt().GetTargetList()
-			if insert == root.GetInsertStmt() && entry.Upsert.hasOnlyInserts() {
-				targets = slices.Concat(targets, insert.OnConflictClause.GetTargetList())
-			}
-			for _, target := range targets {
-				values = append(values, target.GetResTarget().Val)
+	}
+	writesOwnRows := entry.Upsert.hasOnlyInserts() || g.updatesOwnRow(entry, root.GetUpdateStmt())
+	for _, written := range g.schema.listWrittenValues(root, entry) {
+		if (written.kind == writeInserted || writesOwnRows && written.statement == syntax.Unwrap(root)) && g.schema.replaceClock(written.value, entry) {
+			tables = append(tables, written.relation.Relname)
+		}
+	}
+	return tables
+}
+
+// pinClockEqualities replaces now() in each `column = now()` of root by its value in entry.
+// Only rows that the transaction has written can match, and those of the file have that value.
+func pinClockEqualities(entry *Entry, root *pg.Node) (isChanged bool) {
+	syntax.Walk(root, func(node any) bool {
+		if comparison, _ := node.(*pg.A_Expr); isEquality(comparison) && comparison.Lexpr.GetColumnRef() != nil {
+			// Other rows can match a date or a rounded time.
+			if value := getRecordedTime(comparison.Rexpr, entry); value.GetTypeCast().GetArg().GetAConst() != nil {
+				comparison.Rexpr = value
+				isChanged = true
 			}
 		}
 		return true
 	})
-	for _, value := range values {
-		isChanged = s.replaceClock(value, entry) || isChanged
-	}
 	return isChanged
 }
 
-// findClockReader returns what would read the landing's clock in reached, which is the code of entry, or "".
-func (g *generatedValues) findClockReader(entry *Entry, reached reachedCode) string {
+// listClockReaders returns what would read the landing's clock in reached, which is the code of entry. Opaque code has no source.
+func (g *generatedValues) listClockReaders(entry *Entry, reached reachedCode) (readers []codeSource) {
 	functions := transactionClockFunctions
 	if entry.Number <= g.lastTimeNumber { // After that, a later time is right.
 		functions = slices.Concat(functions, runningClockFunctions)
 	}
 	for _, code := range reached {
 		if code.IsOpaque {
-			return code.Label + ", whose code pgland cannot analyze,"
+			readers = append(readers, codeSource{code: code})
 		}
 		for _, function := range functions {
-			if slices.Contains(code.references, codeKey{function, eventCall}) {
-				return function + " in " + code.Label
+			if source := (codeKey{function, eventCall}); slices.Contains(code.references, source) {
+				readers = append(readers, codeSource{code, source})
 			}
 		}
 	}
-	return ""
+	return readers
 }

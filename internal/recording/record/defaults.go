@@ -12,6 +12,8 @@ import (
 // defaultUse is a column whose default a statement can evaluate.
 type defaultUse struct {
 	column *columnDefinition
+	// kind is writeInserted unless an upsert also gives the proposed value to an existing row.
+	kind writeKind
 	// replace writes an expression instead of the default, and reports whether it could. It cannot in an assignment.
 	replace func(expression *pg.Node) bool
 }
@@ -32,8 +34,9 @@ func (s *Schema) listDefaultUses(root *pg.Node, entry *Entry) (uses []defaultUse
 			return true
 		}
 		for _, column := range s.findTarget(write.GetRelation(), entry).listColumns() {
+			insert, _ := node.(*pg.InsertStmt)
 			for _, replace := range s.listReplacements(node, column, entry) {
-				uses = append(uses, defaultUse{column, replace})
+				uses = append(uses, defaultUse{column, getInsertKind(insert, column), replace})
 			}
 		}
 		return true

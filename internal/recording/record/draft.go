@@ -55,6 +55,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 		draws: drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
 		generated: &generatedValues{
 			schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}, lastPinNumbers: map[Column]int{}, lastKeys: map[uint32]int64{},
+			ownKeys: map[literal]int{}, lastDrawingEntries: map[uint32]*Entry{},
 		},
 	}
 	for _, number := range slices.Concat(options.Omit, options.Literal) {
@@ -71,6 +72,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 		}
 	}
 	b.generated.locatePins(entries, writes)
+	b.generated.locatePinnedTimes(writes)
 	if b.lastWriteNumber == 0 {
 		b.addProblem(nil, "the record has no committed write")
 	}
@@ -194,6 +196,8 @@ func (b *builder) formatEntry(entry *Entry, root *pg.Node) (string, error) {
 	var problem error
 	if err == nil && entry.IsWrite {
 		sql, problem, err = b.generated.keepOrder(entry, root, sql, pins)
+	} else if err == nil {
+		sql, err = b.generated.keepReadTime(entry, root, sql)
 	}
 	if err != nil {
 		return "", err

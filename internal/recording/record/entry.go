@@ -89,6 +89,8 @@ type Draw struct {
 	SequenceOID uint32 `json:"sequence_oid"`
 	Increment   int64  `json:"increment"`
 	Count       int64  `json:"count"`
+	// MayBeCached is true if the values can be from a block that the session took before another session took a later one.
+	MayBeCached bool `json:"may_be_cached,omitempty"`
 }
 
 // Failure is an error that a client saw.

@@ -51,6 +51,11 @@ type generatedValues struct {
 	spareKeys          []KeyRange
 	// lastKeys has the highest reserved key so far of each sequence.
 	lastKeys map[uint32]int64
+	// lastDrawingEntries has the last write so far that drew from each sequence.
+	lastDrawingEntries map[uint32]*Entry
+	// ownKeys has the number of the statement that inserts the row with each key.
+	ownKeys     map[literal]int
+	storedTimes *storedTimes
 }
 
 func (g *generatedValues) addEntry(entry *Entry) {
@@ -90,12 +95,17 @@ func (g *generatedValues) isUnstableKey(text string, column *columnDefinition) b
 }
 
 // findUnstableValue returns a value of a result's column that will differ at landing, or "".
-func (g *generatedValues) findUnstableValue(entry *Entry, insert *pg.InsertStmt, index int) string {
+func (g *generatedValues) findUnstableValue(entry *Entry, insert *pg.InsertStmt, index int, precedesWrite bool) string {
 	column := g.schema.columns[entry.Result.Columns[index]]
 	// A key that was not drawn is that of an existing row, after ON CONFLICT.
 	mayBeGenerated := insert != nil && column != nil && !column.hasSequence && !g.schema.returnsStoredValue(entry, insert, column, index)
 	for rowIndex, row := range entry.Result.Rows {
-		if row[index] == nil || g.stableValues[columnValue{g.schema.getOrigin(column), *row[index]}] {
+		if row[index] == nil {
+			continue
+		}
+		// A trigger can have replaced a pinned time. Before the last write, the assertion tells.
+		mayBeReplaced := insert == nil && !precedesWrite && g.storedTimes.landingColumns[column]
+		if g.stableValues[columnValue{g.schema.getOrigin(column), *row[index]}] && !mayBeReplaced {
 			continue
 		}
 		isVolatile := mayBeGenerated && g.schema.classifyExpression(g.schema.findSource(insert, column, rowIndex)) != expressionDeterministic

@@ -59,6 +59,19 @@ func (g *generatedValues) checkCommitDraws(entry *Entry) error {
 	return nil
 }
 
+// checkCachedKeys follows entry, and rejects keys from its connection's cache that can be below those that another connection drew before.
+func (g *generatedValues) checkCachedKeys(entry *Entry) (err error) {
+	for _, draw := range entry.Draws {
+		previous, column := g.lastDrawingEntries[draw.SequenceOID], g.schema.columns[draw.Column]
+		if draw.MayBeCached && previous != nil && previous.Connection != entry.Connection && column != nil {
+			err = fmt.Errorf("it draws a key for %s.%s from its connection's cache, which at landing would be above the one that statement %d drew on another connection; "+
+				"use one connection, or get the key with INSERT ... VALUES ... RETURNING", column.table, column.name, previous.Number)
+		}
+		g.lastDrawingEntries[draw.SequenceOID] = entry
+	}
+	return err
+}
+
 // findDrawingColumn returns the only column of root's target table whose default is the next value of a sequence, or nil.
 func (g *generatedValues) findDrawingColumn(entry *Entry, root *pg.Node, sequenceOID uint32) (found *columnDefinition) {
 	relation := root.GetInsertStmt().GetRelation()
@@ -72,7 +85,7 @@ func (g *generatedValues) findDrawingColumn(entry *Entry, root *pg.Node, sequenc
 			continue
 		}
 		_, function := syntax.SplitName(syntax.ParseExpression(column.defaultSQL).GetFuncCall().GetFuncname())
-		if found != nil || !column.isIdentity && function != "nextval" {
+		if found != nil || !column.isInsertable || !column.isIdentity && function != "nextval" {
 			return nil
 		}
 		found = column
@@ -178,9 +191,5 @@ func (g *generatedValues) checkOrderedIdentifiers(entry *Entry, root *pg.Node, r
 }
 
 func callsFunction(root *pg.Node, expectedName string) bool {
-	return syntax.Contains(root, func(node any) bool {
-		call, _ := node.(*pg.FuncCall)
-		_, name := syntax.SplitName(call.GetFuncname())
-		return name == expectedName
-	})
+	return syntax.Contains(root, func(node any) bool { return getFunctionName(node) == expectedName })
 }

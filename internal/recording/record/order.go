@@ -63,21 +63,58 @@ func parseEntry(entry *Entry) *pg.Node {
 	return parsed[0].Node
 }
 
-// canPinClock reports whether entry can be written so that it does not read the landing's clock.
-func (g *generatedValues) canPinClock(entry *Entry) bool {
+// tryPins returns a new tree of entry with its values and its clock pinned, or nil, and the names of the tables that get a time of the branch.
+func (g *generatedValues) tryPins(entry *Entry) (root *pg.Node, tables []string) {
 	root, trial := parseEntry(entry), *entry
 	if root == nil {
-		return false
+		return nil, nil
 	}
 	trial.CopyRows = nil
 	for _, pinned := range g.listPins(entry, root.GetInsertStmt()) {
 		if g.schema.assignColumn(root.GetInsertStmt(), pinned.column, pinned.values) != nil {
-			return false
+			return nil, nil
+		}
+		if pinned.isTime {
+			tables = append(tables, pinned.column.table)
 		}
 	}
-	g.schema.pinClock(&trial, root)
+	return root, append(tables, g.pinClock(&trial, root)...)
+}
+
+// canPinClock reports whether entry can be written so that it does not read the landing's clock.
+func (g *generatedValues) canPinClock(entry *Entry) bool {
+	root, _ := g.tryPins(entry)
+	if root == nil {
+		return false
+	}
 	sql, err := formatWrite(root)
-	return err == nil && g.findClockReader(entry, g.schema.listReachedCode(entry, root, sql)) == ""
+	return err == nil && g.listClockReaders(entry, g.schema.listReachedCode(entry, root, sql)) == nil
+}
+
+// locatePinnedTimes follows locatePins. It finds the rows that writes insert, and the tables that get a time of the branch.
+func (g *generatedValues) locatePinnedTimes(writes []*Entry) {
+	g.storedTimes = &storedTimes{
+		schema: g.schema, writes: writes, pinnedTables: map[string]bool{},
+		followedColumns: map[*columnDefinition]bool{}, landingColumns: map[*columnDefinition]bool{},
+	}
+	for _, entry := range writes {
+		if entry.Number > g.lastClockNumber {
+			break
+		}
+		root, tables := g.tryPins(entry)
+		g.addOwnKeys(entry, root.GetInsertStmt())
+		for _, table := range tables {
+			g.storedTimes.pinnedTables[table] = true
+		}
+	}
+}
+
+// keepReadTime returns sql, which is the read root, changed so that it finds the rows that have the time of its transaction.
+func (g *generatedValues) keepReadTime(entry *Entry, root *pg.Node, sql string) (string, error) {
+	if entry.Number > g.lastClockNumber || !pinClockEqualities(entry, root) {
+		return sql, nil
+	}
+	return formatStatement(root)
 }
 
 // keepOrder returns sql, which is the committed write root with its values pinned, changed so that its generated values keep
@@ -92,8 +129,9 @@ func (g *generatedValues) keepOrder(entry *Entry, root *pg.Node, sql string, pin
 		}
 	}
 	hasFixedClock := entry.Number <= g.lastClockNumber
-	isChanged := hasFixedClock && g.schema.pinClock(entry, root)
+	isChanged := hasFixedClock && g.pinClock(entry, root) != nil
 	hasNewKeys, problem := g.assignKeys(entry, root, pinnedCounts)
+	problem = joinProblems(problem, g.checkCachedKeys(entry))
 	if isChanged || hasNewKeys {
 		if sql, err = formatWrite(root); err != nil {
 			return "", nil, err
@@ -103,11 +141,19 @@ func (g *generatedValues) keepOrder(entry *Entry, root *pg.Node, sql string, pin
 		return sql, problem, nil
 	}
 	reached := g.schema.listReachedCode(entry, root, sql)
-	if reader := g.findClockReader(entry, reached); reader != "" && hasFixedClock {
+	if readers := g.listClockReaders(entry, reached); readers != nil && hasFixedClock {
 		g.addTimes(entry)
-		problem = fmt.Errorf("%s can read the landing's time, but the file inserts the earlier time that statement %d returned; leave that column out of RETURNING", reader, g.lastTimeNumber)
+		problem = joinProblems(problem, g.storedTimes.checkReaders(entry, reached, readers, g.lastTimeNumber))
 	}
-	return sql, cmp.Or(problem, g.checkOrderedIdentifiers(entry, root, reached)), nil
+	return sql, joinProblems(problem, g.checkOrderedIdentifiers(entry, root, reached)), nil
+}
+
+// joinProblems keeps both, because declaring a statement as literal accepts all of its problems. Each may be nil.
+func joinProblems(first, second error) error {
+	if first == nil || second == nil {
+		return cmp.Or(first, second)
+	}
+	return fmt.Errorf("%w; also, %w", first, second)
 }
 
 func formatWrite(root *pg.Node) (string, error) {

@@ -27,7 +27,7 @@ func (g *generatedValues) listPins(entry *Entry, insert *pg.InsertStmt) (pins []
 	}
 	for index, returned := range entry.Result.Columns {
 		column := g.schema.columns[returned]
-		if column == nil || g.schema.findTable(insert.Relation).findColumn(column.name) != column ||
+		if column == nil || !column.isInsertable || g.schema.findTable(insert.Relation).findColumn(column.name) != column ||
 			slices.ContainsFunc(pins, func(pinned pinnedColumn) bool { return pinned.column == column }) {
 			continue
 		}

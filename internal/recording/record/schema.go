@@ -45,6 +45,10 @@ type columnDefinition struct {
 	table, name, typeName   string
 	isIdentity, hasSequence bool
 	isNotNull               bool
+	// isInsertable is true if the branch's role has the privilege, and isUnique if the column alone is a key.
+	isInsertable, isUnique bool
+	// hasDependents is true if the column is part of a constraint, a unique index, a policy, a generated column, a domain or an inheritance tree.
+	hasDependents bool
 	// isNamedByTrigger is true if the code of a BEFORE INSERT trigger contains the column's name.
 	isNamedByTrigger bool
 	// isNamedByUpdateTrigger is the same for BEFORE UPDATE.
@@ -54,8 +58,8 @@ type columnDefinition struct {
 	references Column
 }
 
-// LoadSchema reads the columns of all user tables.
-func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) {
+// LoadSchema reads the columns of all user tables. role is that of the branch.
+func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Schema, error) {
 	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}}
 	rows, _ := database.Query(ctx, `
 		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), a.attnotnull, a.attidentity <> '',
@@ -63,7 +67,17 @@ func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) 
 		         SELECT FROM pg_depend JOIN pg_sequence ON seqrelid = refobjid WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid),
 		       named.trigger_types & 4 > 0, named.trigger_types & 16 > 0,
 		       coalesce(CASE WHEN a.attgenerated = '' THEN pg_get_expr(d.adbin, d.adrelid) END, t.typdefault, ''),
-		       coalesce(f.confrelid, 0), coalesce(f.target, 0)
+		       coalesce(f.confrelid, 0), coalesce(f.target, 0),
+		       coalesce(has_column_privilege((SELECT oid FROM pg_roles WHERE rolname = $1), c.oid, a.attnum, 'INSERT'), false),
+		       (c.relkind = 'p' OR NOT c.relhassubclass) AND EXISTS (
+		         SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indnkeyatts = 1 AND indkey[0] = a.attnum AND indpred IS NULL),
+		       t.typtype = 'd' OR c.relhassubclass OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid)
+		         OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype <> 'n' AND conkey && ARRAY[a.attnum, 0::smallint])
+		         OR EXISTS (
+		           SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND refobjsubid = a.attnum AND CASE classid
+		             WHEN 'pg_class'::regclass THEN EXISTS (SELECT FROM pg_index WHERE indexrelid = objid AND (indisunique OR indisexclusion))
+		             WHEN 'pg_attrdef'::regclass THEN objid IS DISTINCT FROM d.oid
+		             ELSE classid = 'pg_policy'::regclass END)
 		FROM pg_class c
 		JOIN pg_namespace n ON n.oid = c.relnamespace
 		JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
@@ -76,13 +90,14 @@ func LoadSchema(ctx context.Context, database catalog.Querier) (*Schema, error) 
 		  SELECT coalesce(bit_or(tgtype), 0) AS trigger_types FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
 		  WHERE tgrelid = c.oid AND tgtype & 3 = 3 AND NOT starts_with(tgname, 'pgland_') AND strpos(lower(prosrc || encode(tgargs, 'escape')), lower(a.attname)) > 0) named
 		WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pgland.is_user_schema(n.nspname)
-		ORDER BY c.oid, a.attnum`)
+		ORDER BY c.oid, a.attnum`, role)
 	var schemaName string
 	var row columnDefinition
 	var table *tableDefinition
 	_, err := pgx.ForEachRow(rows, []any{
 		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.isNotNull, &row.isIdentity,
 		&row.hasSequence, &row.isNamedByTrigger, &row.isNamedByUpdateTrigger, &row.defaultSQL, &row.references.TableOID, &row.references.Number,
+		&row.isInsertable, &row.isUnique, &row.hasDependents,
 	}, func() error {
 		column := row
 		if table == nil || table.columns[0].TableOID != column.TableOID {

@@ -32,37 +32,38 @@ const storedCodeQuery = `
 	     events (event, trigger_bits, rule_type) AS (VALUES ('SELECT', 0, '1'), ('UPDATE', 16, '2'), ('INSERT INTO', 4, '3'), ('DELETE FROM', 40, '4'))
 	SELECT proname::text, 'CALL', 'the function ' || proname,
 	       CASE WHEN lanname IN ('sql', 'plpgsql') THEN concat(coalesce(pg_get_function_sqlbody(p.oid), prosrc), E'\n', pg_get_expr(proargdefaults, 0)) ELSE '' END,
-	       lanname NOT IN ('sql', 'plpgsql') AND (prorettype = 'trigger'::regtype OR lanname NOT IN ('c', 'internal') AND provolatile <> 'i')
+	       lanname NOT IN ('sql', 'plpgsql') AND (prorettype = 'trigger'::regtype OR lanname NOT IN ('c', 'internal') AND provolatile <> 'i'),
+	       coalesce(CASE WHEN lanname IN ('sql', 'plpgsql') THEN pg_get_functiondef(p.oid) END, '')
 	FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang WHERE pgland.is_user_schema(nspname)
 	UNION
-	SELECT name, event, format('the trigger %s', tgname), format('%I() %s', proname, CASE WHEN tgqual IS NOT NULL THEN split_part(pg_get_triggerdef(t.oid), ' WHEN ', 2) END), false
+	SELECT name, event, format('the trigger %s', tgname), format('%I() %s', proname, CASE WHEN tgqual IS NOT NULL THEN split_part(pg_get_triggerdef(t.oid), ' WHEN ', 2) END), false, ''
 	FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid JOIN events ON tgtype & trigger_bits <> 0
 	JOIN relations r ON r.oid IN (SELECT tgrelid UNION SELECT pg_partition_ancestors(tgrelid))
 	WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, 'pgland_')
 	UNION
-	SELECT name, 'DEFAULT', format('the default of %s.%s', name, attname), coalesce(pg_get_expr(adbin, adrelid), typdefault), false
+	SELECT name, 'DEFAULT', format('the default of %s.%s', name, attname), coalesce(pg_get_expr(adbin, adrelid), typdefault), false, ''
 	FROM relations r JOIN pg_attribute ON attrelid = r.oid AND NOT attisdropped JOIN pg_type t ON t.oid = atttypid
 	LEFT JOIN pg_attrdef ON adrelid = r.oid AND adnum = attnum WHERE adbin IS NOT NULL OR typdefault IS NOT NULL
 	UNION
-	SELECT name, event, format('the definition of %s', name), substr(definition, strpos(definition, ' DO ')), false
+	SELECT name, event, format('the definition of %s', name), substr(definition, strpos(definition, ' DO ')), false, ''
 	FROM relations r JOIN pg_rewrite w ON ev_class = r.oid JOIN events ON ev_type::text = rule_type, pg_get_ruledef(w.oid) definition
 	UNION
-	SELECT name, 'SELECT', format('the policy %s', polname), pg_get_expr(polqual, polrelid), false
+	SELECT name, 'SELECT', format('the policy %s', polname), pg_get_expr(polqual, polrelid), false, ''
 	FROM relations r JOIN pg_policy ON polrelid = r.oid WHERE polqual IS NOT NULL
 	UNION
-	SELECT source.name, 'SELECT', '', format('%I()', proname), false
+	SELECT source.name, 'SELECT', '', format('%I()', proname), false, ''
 	FROM (SELECT oprname::text, oprcode::oid FROM pg_operator UNION SELECT typname::text, castfunc FROM pg_cast JOIN pg_type t ON t.oid = casttarget) source (name, function_oid)
 	JOIN pg_proc p ON p.oid = function_oid JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
 	WHERE pgland.is_user_schema(nspname) AND provolatile <> 'i' AND lanname NOT IN ('c', 'internal')
 	UNION
-	SELECT v.name, event, '', format('%s %I', event, base.name), false
+	SELECT v.name, event, '', format('%s %I', event, base.name), false, ''
 	FROM relations v JOIN pg_rewrite w ON ev_class = v.oid AND ev_type = '1' JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid
 	JOIN relations base ON refclassid = 'pg_class'::regclass AND base.oid = refobjid, events WHERE event <> 'SELECT'
 	UNION
-	SELECT parent.name, event, '', format('%s %I', event, child.name), false
+	SELECT parent.name, event, '', format('%s %I', event, child.name), false, ''
 	FROM pg_inherits JOIN relations parent ON parent.oid = inhparent JOIN relations child ON child.oid = inhrelid, events WHERE event IN ('UPDATE', 'DELETE FROM')
 	UNION
-	SELECT parent.name, event, '', format('%s %I %s', CASE action WHEN 'c' THEN event ELSE 'UPDATE' END, child.name, CASE action WHEN 'd' THEN 'DEFAULT' END), false
+	SELECT parent.name, event, '', format('%s %I %s', CASE action WHEN 'c' THEN event ELSE 'UPDATE' END, child.name, CASE action WHEN 'd' THEN 'DEFAULT' END), false, ''
 	FROM pg_constraint JOIN relations parent ON parent.oid = confrelid JOIN relations child ON child.oid = conrelid,
 	     LATERAL (VALUES ('UPDATE', confupdtype::text), ('DELETE FROM', confdeltype::text)) actions (event, action) WHERE action IN ('c', 'n', 'd')
 	ORDER BY 3`
@@ -77,6 +78,15 @@ type storedCode struct {
 	IsOpaque   bool
 	references []codeKey
 	isScanned  bool
+	// Definition is the statement that creates a function, and root the tree of a recorded statement.
+	Definition string
+	root       *pg.Node
+	// defaultColumn and defaultKind are set for a default that the recorded statement itself uses.
+	defaultColumn *columnDefinition
+	defaultKind   writeKind
+	// parseCode sets the remaining fields.
+	fragments                   []syntax.Fragment
+	isParsed, isTriggerFunction bool
 }
 
 // reachedCode is a statement and all code that it can run.
@@ -90,7 +100,7 @@ func loadStoredCode(ctx context.Context, database catalog.Querier) (map[codeKey]
 	found := map[codeKey][]*storedCode{}
 	var row storedCode
 	rows, _ := database.Query(ctx, storedCodeQuery)
-	_, err := pgx.ForEachRow(rows, []any{&row.Name, &row.Event, &row.Label, &row.Text, &row.IsOpaque}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&row.Name, &row.Event, &row.Label, &row.Text, &row.IsOpaque, &row.Definition}, func() error {
 		found[row.codeKey] = append(found[row.codeKey], new(row))
 		return nil
 	})
@@ -102,7 +112,7 @@ func loadStoredCode(ctx context.Context, database catalog.Querier) (map[codeKey]
 
 // listReachedCode returns sql, which is the text of root, and the code that it can run.
 func (s *Schema) listReachedCode(entry *Entry, root *pg.Node, sql string) reachedCode {
-	statement := &storedCode{Label: "the statement", isScanned: true}
+	statement := &storedCode{Label: "the statement", isScanned: true, root: root}
 	statement.scanText(sql)
 	reached := reachedCode{statement}
 	for _, found := range s.listLiterals(root) {
@@ -126,7 +136,10 @@ func (s *Schema) listReachedCode(entry *Entry, root *pg.Node, sql string) reache
 	for _, use := range s.listDefaultUses(root, entry) {
 		if !isListed[use.column] {
 			isListed[use.column] = true
-			reached = append(reached, &storedCode{Label: fmt.Sprintf("the default of %s.%s", use.column.table, use.column.name), Text: use.column.defaultSQL})
+			reached = append(reached, &storedCode{
+				codeKey: codeKey{use.column.table, eventDefault}, Label: fmt.Sprintf("the default of %s.%s", use.column.table, use.column.name),
+				Text: use.column.defaultSQL, defaultColumn: use.column, defaultKind: use.kind,
+			})
 		}
 	}
 	isReached := map[codeKey]bool{}
