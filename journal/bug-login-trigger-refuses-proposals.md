@@ -39,3 +39,19 @@ Another tester found that only the first proposal of a session had the time zone
 The trigger sees `pgland_run_ROLE` as `session_user`, because only the runner's first statement can change that. `TestEventTriggerOnLoginSeesTheRoleAsSessionUser` is an expected failure. The tables that logins write are known only from the rehearsal's first session, so a trigger that writes a table only at some logins can still put rows into a branch's result.
 
 A later review by an independent model tester found that a trigger's `SET ROLE` was removed, so a proposal updated a row that the role's own session cannot see. Such a login now refuses the proposal: a second login with that role would run the trigger as another user. `TestEventTriggerOnLoginThatChangesTheRoleRefusesProposals` shows it.
+
+## A trigger that writes only at some logins
+
+An independent model tester noted that only the rehearsal's own login was examined.
+
+**Symptom.** With a trigger that wrote only for the sessions of scans, a slow count included rows that only a branch had. On a busy machine the same proposal was refused with `contention`, also if every login wrote.
+
+**Cause.** The logins of a landing's branch were not examined. And after one second a rehearsal opens a second session for its scans. That login added a row, so the view differed from the statement's result, and the landing had to run the search as written.
+
+**Fix.** If the database has a trigger on login, the rehearsal opens no such session, and keeps no views. A landing examines the logins of each branch that it scans, and moves to the primary if one has written a table of the proposal.
+
+**Rejected.** Scanning on the primary whenever a trigger exists. Most triggers write no table of a proposal, and a long snapshot on the primary delays pruning.
+
+**Cost.** In such a database a slow search is scanned after the rehearsal's execution instead of beside it, and again by the landing. That is not measured.
+
+**Test.** `TestSlowSearchCountsNoRowThatALoginWroteOnABranch`.

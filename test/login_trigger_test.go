@@ -23,9 +23,17 @@ func (h *harness) createLoginTrigger(statement string) {
 
 func TestSlowSearchCountsNoRowThatALoginWroteOnABranch(t *testing.T) {
 	t.Parallel()
+	for name, condition := range map[string]string{"every login": `true`, "only the logins of scans": `current_setting('application_name') = 'pgland_scan'`} {
+		t.Run(name, func(t *testing.T) { requireCountWithoutBranchLogins(t, condition) })
+	}
+}
+
+// requireCountWithoutBranchLogins lands a slow count of a table in which each login that satisfies condition inserts a row.
+func requireCountWithoutBranchLogins(t *testing.T, condition string) {
+	t.Parallel()
 	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.shadow.enabled = false")
 	h.execute(`CREATE TABLE logins (id uuid PRIMARY KEY DEFAULT gen_random_uuid()); INSERT INTO logins SELECT FROM generate_series(1, 6000); ANALYZE logins`)
-	h.createLoginTrigger(`INSERT INTO public.logins DEFAULT VALUES`)
+	h.createLoginTrigger(`IF ` + condition + ` THEN INSERT INTO public.logins DEFAULT VALUES; END IF`)
 	// Executed as written, the search would conflict with these inserts.
 	traffic := &faultTraffic{h: h}
 	traffic.startSession(h.GetAppURL(), 0, 100*time.Millisecond, func(*rand.Rand) string { return `INSERT INTO logins DEFAULT VALUES` })

@@ -99,3 +99,8 @@ func (s *Session) Matches(ctx context.Context, dependencies *Dependencies) (bool
 func (d *Dependencies) leavesSessionState() bool {
 	return d == nil || d.IsOpaque || d.ChangesSettings || d.CallsImmutableFunction
 }
+
+// ContainsAnyObject reports whether the proposal can use one of the relations or functions in oids. d can be nil.
+func (d *Dependencies) ContainsAnyObject(oids []uint32) bool {
+	return slices.ContainsFunc(oids, func(oid uint32) bool { return d == nil || d.ObjectOIDs == nil || slices.Contains(d.ObjectOIDs, oid) })
+}

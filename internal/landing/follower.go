@@ -35,16 +35,21 @@ const (
 	maxWaitingObservers = 4
 )
 
-var errFallingBehind = errors.New("its keys change faster than a branch evaluates them")
+var (
+	errFallingBehind = errors.New("its keys change faster than a branch evaluates them")
+	errLoginWrite    = errors.New("an event trigger on login wrote a table of the proposal on its branch")
+)
 
-// ScanBranch is a branch without committed writes, and a session of the proposal's role on it.
+// ScanBranch is a branch with no committed writes besides those of its logins, and a session of the proposal's role on it.
 type ScanBranch struct {
 	Session *execution.Session
 	// Reader also has further sessions, which wait for pages of a new branch concurrently.
 	Reader repair.Reader
 	// Since is the branch point.
 	Since seal.Since
-	Close func()
+	// LoginTableOIDs lists the tables that its logins wrote. No change feed reports those writes.
+	LoginTableOIDs []uint32
+	Close          func()
 }
 
 // ViewSource says where and as whom views are evaluated.
@@ -238,13 +243,16 @@ func (f *Follower) moveToNewBranch(ctx context.Context) error {
 	return err
 }
 
-// openVerified returns a branch with the rehearsal's schema, all of whose commits index has.
+// openVerified returns a branch with the rehearsal's schema, all of whose commits to the proposal's tables index has.
 func (s ViewSource) openVerified(ctx context.Context, index *seal.Index) (*ScanBranch, error) {
 	opened, err := s.OpenBranch(ctx)
 	if err != nil {
 		return nil, err
 	}
 	err = requireMatch(ctx, opened.Session, s.Dependencies)
+	if err == nil && s.Dependencies.ContainsAnyObject(opened.LoginTableOIDs) {
+		err = errLoginWrite
+	}
 	if err == nil {
 		err = index.WaitForFeed(ctx, opened.Since)
 	}

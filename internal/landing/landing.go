@@ -89,6 +89,8 @@ type Landing struct {
 	wasTimed        bool
 	needsTrace      bool
 	needsDryRun     bool
+	// hasLoginWrite is true after errLoginWrite. All scans then run on the primary.
+	hasLoginWrite bool
 	// earlyLockDuration is the time from the first row lock to the fence, in the last try that reached it.
 	earlyLockDuration time.Duration
 	// dryRunAt is the end of the last complete dry run.

@@ -3,6 +3,7 @@ package landing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,7 +27,11 @@ type scanRequest struct {
 }
 
 func (l *Landing) getViewSource() ViewSource {
-	return ViewSource{Role: l.request.Role, OpenBranch: l.request.OpenBranch, Dependencies: l.request.Evidence.Dependencies}
+	source := ViewSource{Role: l.request.Role, Dependencies: l.request.Evidence.Dependencies}
+	if !l.hasLoginWrite {
+		source.OpenBranch = l.request.OpenBranch
+	}
+	return source
 }
 
 // observeViews returns an observer with the views of scan, and perhaps others.
@@ -120,6 +125,10 @@ func (l *Landing) openViews(ctx context.Context) (err error) {
 	if err == nil {
 		l.observer, err = l.observeViews(ctx, scan)
 	}
+	if errors.Is(err, errLoginWrite) && !l.hasLoginWrite {
+		l.hasLoginWrite = true
+		return l.openViews(ctx)
+	}
 	if err == nil {
 		l.loadExpiresAt = time.Time{}
 		_, err = l.ChoosePlan(ctx)
@@ -136,7 +145,7 @@ func (l *Landing) selectBranchViews(stepIndexes []int) []int {
 		// After a query was too slow for the primary, only the fastest scans stay there.
 		isSuspect := l.needsBranch && (l.forcedPlan != nil || primaryDuration > maxPrimaryScanDuration/20)
 		needsBranch := isSuspect || l.steps[index].rewrite.IsViewKept || primaryDuration > maxPrimaryScanDuration
-		return l.request.OpenBranch == nil || !needsBranch
+		return l.getViewSource().OpenBranch == nil || !needsBranch
 	})
 }
 

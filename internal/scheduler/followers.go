@@ -257,8 +257,10 @@ func (s *Scheduler) connectScanBranch(ctx context.Context, opened *branch.Branch
 		return nil, err
 	}
 	var connections []*pgx.Conn
+	var loginTableOIDs []uint32
 	for _, session := range sessions {
 		connections = append(connections, session.GetConnection())
+		loginTableOIDs = append(loginTableOIDs, session.GetLoginTableOIDs()...)
 	}
-	return &landing.ScanBranch{Session: sessions[0], Reader: repair.NewParallelReader(connections), Since: since, Close: closeAll}, nil
+	return &landing.ScanBranch{Session: sessions[0], Reader: repair.NewParallelReader(connections), Since: since, LoginTableOIDs: loginTableOIDs, Close: closeAll}, nil
 }

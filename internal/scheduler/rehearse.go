@@ -144,6 +144,12 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 	defer closeWorker()
 	announcer := rehearsalAnnouncer{Scheduler: s, job: job, opened: opened}
 	defer announcer.stop()
+	var connectScanSession func(context.Context) (*execution.Session, error)
+	if !session.HasLoginTrigger() { // After a login's write, the view would differ from the step's result, and be rejected.
+		connectScanSession = func(ctx context.Context) (*execution.Session, error) {
+			return execution.Connect(ctx, opened.ConnConfig, job.Role, "pgland_scan")
+		}
+	}
 	var views map[int]*repair.View
 	rehearsed, err := runRehearsal(ctx, job, session, tables, file, rehearsal.Hooks{
 		Inspectors: []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error {
@@ -158,9 +164,7 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 			return err
 		},
 		ObserveStart: func(preliminary *footprint.Footprint) { announcer.start(ctx, preliminary) },
-		Connect: func(ctx context.Context) (*execution.Session, error) {
-			return execution.Connect(ctx, opened.ConnConfig, job.Role, "pgland_scan")
-		},
+		Connect:      connectScanSession,
 	})
 	if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {
 		err = errors.Join(err, opened.Err(ctx))
@@ -169,11 +173,11 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 		return store.Update{}, err
 	}
 	rehearsed.Evidence.Elapsed, rehearsed.Evidence.RunID = time.Since(startedAt), announcer.runID
-	usesLoginTable := slices.ContainsFunc(session.GetLoginTableOIDs(), func(oid uint32) bool { return slices.Contains(rehearsed.Evidence.AccessedTables, oid) })
-	if usesLoginTable {
+	if slices.ContainsFunc(session.GetLoginTableOIDs(), func(oid uint32) bool { return slices.Contains(rehearsed.Evidence.AccessedTables, oid) }) {
 		rehearsed.Evidence.Dependencies.UsesLoginTable = true
 	}
-	if len(appliedIDs) == 0 && !usesLoginTable { // Otherwise the views have rows that the primary does not.
+	// Otherwise the views can have rows that the primary does not. Any later login on this branch can write some.
+	if len(appliedIDs) == 0 && !session.HasLoginTrigger() {
 		announcer.offerViews(ctx, &rehearsed.Evidence, views)
 	}
 	return s.buildRehearsalUpdate(ctx, job, appliedIDs, session, rehearsed, opened)
