@@ -74,6 +74,9 @@ func (c *change) needsColumn(column string) bool {
 // the landing, also to the type that they had. That command both alters the column and rewrites the table.
 func (t *table) formatConversionQuery(changes []*change) string {
 	stored := t.storedLeaves[0]
+	if stored.ColumnVersions == nil {
+		return t.formatUnversionedConversionQuery(changes)
+	}
 	var versions, fileNodes []string
 	for index, version := range stored.ColumnVersions {
 		if !t.isWidenedKey(stored, index) && slices.ContainsFunc(changes, func(c *change) bool { return c.needsColumn(stored.Columns[index]) }) {
@@ -86,10 +89,32 @@ func (t *table) formatConversionQuery(changes []*change) string {
 	if versions == nil {
 		return ""
 	}
-	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'column ' || attname || ' was altered and its table rewritten; if no USING converted it, delete this query' AS \"key\"\n"+
-		"FROM pg_catalog.pg_attribute a WHERE attrelid = %[1]s::regclass AND CASE attnum %[2]s END <> %[3]s\n"+
-		"  AND (SELECT count(*) FROM pg_catalog.pg_class WHERE nullif(relfilenode, 0) IN (%[4]s)) < %[5]d",
-		syntax.QuoteLiteral(t.QualifiedName), strings.Join(versions, " "), catalog.ColumnVersionSQL, strings.Join(fileNodes, ", "), len(fileNodes))
+	return t.formatColumnQuery("was altered and its table rewritten; if no USING converted it", fmt.Sprintf(
+		"CASE attnum %s END <> %s\n  AND (SELECT count(*) FROM pg_catalog.pg_class WHERE nullif(relfilenode, 0) IN (%s)) < %d",
+		strings.Join(versions, " "), catalog.ColumnVersionSQL, strings.Join(fileNodes, ", "), len(fileNodes)))
+}
+
+// formatUnversionedConversionQuery is formatConversionQuery for rows that were stored without ColumnVersions. It compares with the
+// table's creation instead: no command updates the catalog's row for ctid, and a new table's relfilenode is its OID, or 0 if it has partitions.
+func (t *table) formatUnversionedConversionQuery(changes []*change) string {
+	var numbers []string
+	for _, name := range t.storedColumns {
+		if slices.ContainsFunc(changes, func(c *change) bool { return c.needsColumn(name) }) {
+			numbers = append(numbers, fmt.Sprint(t.Columns[t.FindColumn(name)].Number))
+		}
+	}
+	if numbers == nil {
+		return ""
+	}
+	return t.formatColumnQuery("was altered and its table rewritten at an unknown time; if no USING converted it after the landing", fmt.Sprintf(
+		"attnum IN (%s)\n  AND xmin <> (SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = a.attrelid AND attname = 'ctid')\n"+
+			"  AND (SELECT relfilenode <> oid FROM pg_catalog.pg_class WHERE oid = a.attrelid)", strings.Join(numbers, ", ")))
+}
+
+// formatColumnQuery reports problem for each column of t whose row a of pg_attribute satisfies condition.
+func (t *table) formatColumnQuery(problem, condition string) string {
+	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'column ' || attname || ' %[2]s, delete this query' AS \"key\"\n"+
+		"FROM pg_catalog.pg_attribute a WHERE attrelid = %[1]s::regclass AND %[3]s", syntax.QuoteLiteral(t.QualifiedName), problem, condition)
 }
 
 // checkConvertedColumns returns an *Error if changes need a stored value of a converted column.

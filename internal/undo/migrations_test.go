@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/rowlog"
 )
 
 func TestUndoKeepsAWriteToAnAddedColumn(t *testing.T) {
@@ -180,4 +181,77 @@ func TestUndoNoticesAConversionOfAWidenedKey(t *testing.T) {
 	require.NoError(t, refusal)
 	require.Equal(t, []string{"public.t", "(1)", "(200)"}, f.dumpTables())
 	t.Skip("expected failure: a key that becomes a wider integer is rewritten with or without USING")
+}
+
+const feeTableSQL = `CREATE TABLE t (id int PRIMARY KEY, fee int DEFAULT 0, note text)`
+
+// undoFeeChange lands an update of a fee from 1 to 0, runs laterSQL, and returns the result of the undo.
+// With isVersion28, the rows have only the fields that schema version 28 stored.
+func undoFeeChange(t *testing.T, schemaSQL, laterSQL string, isVersion28 bool) (fee int, failingKeys []string, refusal error) {
+	f := newFixture(t, schemaSQL)
+	pgtest.Execute(t, f.customer, `INSERT INTO t VALUES (1, 1)`)
+	writes, _, refusal := f.commit(t, `UPDATE t SET fee = 0`)
+	require.NoError(t, refusal)
+	if stored := writes[0].Table; isVersion28 {
+		*stored = rowlog.Table{Name: stored.Name, Columns: stored.Columns, Key: stored.Key, IsReadable: stored.IsReadable}
+	}
+	pgtest.Execute(t, f.customer, laterSQL)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, failingKeys, refusal = f.commit(t, file.Source)
+	return pgtest.QueryValue[int](t, f.customer, `SELECT fee::int FROM t`), failingKeys, refusal
+}
+
+func TestUndoNoticesAConversionOfRowsOfSchemaVersion28(t *testing.T) {
+	t.Parallel()
+	const conversionSQL = `ALTER TABLE t ALTER fee TYPE int USING fee * 100`
+	const partitionedSQL = feeTableSQL + ` PARTITION BY RANGE (id); CREATE TABLE t1 PARTITION OF t DEFAULT`
+	for name, test := range map[string]struct{ schemaSQL, laterSQL, convertedColumn string }{
+		"the same type":               {feeTableSQL, conversionSQL, "fee"},
+		"another type":                {feeTableSQL, `ALTER TABLE t ALTER fee TYPE bigint USING fee * 100`, "fee"},
+		"a key":                       {feeTableSQL, `ALTER TABLE t ALTER id TYPE int USING 2 - id`, "id"},
+		"partitions":                  {partitionedSQL, conversionSQL, "fee"},
+		"no migration":                {feeTableSQL, `SELECT`, ""},
+		"partitions and no migration": {partitionedSQL, `SELECT`, ""},
+		"a rewrite":                   {feeTableSQL, `VACUUM FULL t`, ""},
+		"a constraint":                {feeTableSQL, `ALTER TABLE t ALTER fee SET NOT NULL`, ""},
+		"an added column":             {feeTableSQL, `ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()`, ""},
+		"another column's conversion": {feeTableSQL, `ALTER TABLE t ALTER note TYPE int USING length(note)`, ""},
+		"an index and privileges":     {feeTableSQL, `CREATE INDEX ON t (fee); GRANT SELECT ON t TO PUBLIC; CLUSTER t USING t_pkey`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fee, failingKeys, refusal := undoFeeChange(t, test.schemaSQL, test.laterSQL, true)
+			if test.convertedColumn == "" {
+				require.NoError(t, refusal, failingKeys)
+				require.Equal(t, 1, fee)
+				return
+			}
+			require.ErrorContains(t, refusal, "values_not_converted")
+			require.Contains(t, failingKeys[0], "column "+test.convertedColumn+" was altered")
+		})
+	}
+}
+
+// The table is created again, as by the restore of a dump.
+func TestUndoNoticesAConversionOfRowsOfSchemaVersion28BeforeARestore(t *testing.T) {
+	fee, _, refusal := undoFeeChange(t, feeTableSQL, `ALTER TABLE t ALTER fee TYPE int USING fee * 100; CREATE TEMPORARY TABLE dumped AS TABLE t;
+		DROP TABLE t;`+feeTableSQL+`; INSERT INTO t TABLE dumped`, true)
+	require.NoError(t, refusal)
+	require.Equal(t, 1, fee)
+	t.Skip("expected failure: the undo restored 1 for 100, because the new table has no trace of the conversion")
+}
+
+func TestUndoLandsAfterAnUnrelatedAlterationAndRewrite(t *testing.T) {
+	t.Parallel()
+	const migrationSQL = `ALTER TABLE t ALTER id SET STATISTICS 5; CLUSTER t USING t_pkey`
+	t.Run("after the landing", func(t *testing.T) {
+		_, _, refusal := undoFeeChange(t, feeTableSQL, migrationSQL, false)
+		require.ErrorContains(t, refusal, "values_not_converted")
+		t.Skip("expected failure: the catalog has changed as after ALTER COLUMN ... USING")
+	})
+	t.Run("before a landing of schema version 28", func(t *testing.T) {
+		_, _, refusal := undoFeeChange(t, `BEGIN;`+feeTableSQL+`; COMMIT;`+migrationSQL, `SELECT`, true)
+		require.ErrorContains(t, refusal, "values_not_converted")
+		t.Skip("expected failure: the stored rows do not show that the migration preceded them")
+	})
 }
