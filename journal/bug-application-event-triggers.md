@@ -21,3 +21,13 @@ An independent model tester found it.
 **Cost.** A login log no longer has these logins. If the database has a trigger on login, `doctor` still reads the configuration, and only after the installation.
 
 **Test.** `TestPrivilegedLoginsFireNoEventTriggerOfTheApplication` and `TestEventTriggerSettingIsTheLoadedOne`.
+
+## The administrator's own value
+
+**Symptom.** An independent model tester set `event_triggers` with `ALTER ROLE` for the administrator, and `doctor` reported that value as the application's.
+
+**Fix.** `doctor` ignores a value whose source is the role, and reads the database's setting and the configuration instead.
+
+**Not done.** There, and with a trigger on login, an edit counts before its reload. PostgreSQL does not show the value that a role's setting or a startup parameter hides. A physical replication connection has neither, but pgland requires no line for one in `pg_hba.conf`.
+
+**Test.** `TestEventTriggerSettingIsNotTheAdministratorsOwn`. `TestEventTriggerSettingIsTheLoadedOneWithoutAPlainSession` is an expected failure.

@@ -136,3 +136,31 @@ func TestEventTriggerSettingIsTheLoadedOne(t *testing.T) {
 	database.Exec(t, `ALTER SYSTEM SET event_triggers = off`)
 	assert.Equal(t, expected, findProblems(t, database.ServiceURL)["event_triggers"])
 }
+
+func TestEventTriggerSettingIsNotTheAdministratorsOwn(t *testing.T) {
+	t.Parallel()
+	node := pgtest.NewCluster(t, 0).Primary
+	database := installtest.InstallInto(t, node.Database, itemsSchema)
+	database.Exec(t, `ALTER ROLE CURRENT_USER SET event_triggers = off`)
+	assert.NotContains(t, findProblems(t, database.AdminURL), "event_triggers")
+	database.Exec(t, `ALTER ROLE CURRENT_USER IN DATABASE `+database.Name+` SET event_triggers = on; ALTER DATABASE `+database.Name+` SET event_triggers = off`)
+	assert.Equal(t, "error: event_triggers is off", findProblems(t, database.AdminURL)["event_triggers"])
+}
+
+// This is expected to fail: no session of doctor has the server's value, so it reads the configuration files.
+func TestEventTriggerSettingIsTheLoadedOneWithoutAPlainSession(t *testing.T) {
+	t.Parallel()
+	node := pgtest.NewCluster(t, 0).Primary
+	database := installtest.InstallInto(t, node.Database, itemsSchema)
+	database.Exec(t, `ALTER SYSTEM SET event_triggers = off`)
+	for _, sql := range []string{
+		`ALTER ROLE CURRENT_USER SET event_triggers = on`,
+		`ALTER ROLE CURRENT_USER RESET event_triggers;
+		 CREATE FUNCTION on_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'; CREATE EVENT TRIGGER on_login ON login EXECUTE FUNCTION on_login()`,
+	} {
+		database.Exec(t, sql)
+		require.Equal(t, "on", pgtest.QueryValue[string](t, pgtest.Connect(t, database.AppURL), `SHOW event_triggers`))
+		require.Equal(t, "error: event_triggers is off", findProblems(t, database.AdminURL)["event_triggers"], sql)
+	}
+	t.Skip("expected failure: doctor reports a value that no reload has applied")
+}

@@ -69,7 +69,8 @@ func (i *inspection) checkEventTriggerSetting(ctx context.Context) error {
 	return nil
 }
 
-// readLoadedEventTriggerSetting opens a session without the override. It returns "" if that would fire an event trigger on login, or fails.
+// readLoadedEventTriggerSetting opens a session without the override. It returns "" if that would fire an
+// event trigger on login, if it fails, or if the session's role has its own value.
 func (i *inspection) readLoadedEventTriggerSetting(ctx context.Context) (value string, err error) {
 	var hasLoginTrigger bool
 	if err := i.pool.QueryRow(ctx, `SELECT `+install.HasLoginTriggerSQL).Scan(&hasLoginTrigger); err != nil || hasLoginTrigger {
@@ -84,9 +85,13 @@ func (i *inspection) readLoadedEventTriggerSetting(ctx context.Context) (value s
 	if config.User == install.ServiceRole && (!i.isInstalled || i.pool.QueryRow(ctx, `SELECT min(runner_name::text) FROM pgland.roles`).Scan(&config.User) != nil) {
 		return "", nil
 	}
+	var source string
 	if connection, connectError := pgx.ConnectConfig(ctx, config); connectError == nil {
 		defer connection.Close(ctx)
-		err = connection.QueryRow(ctx, `SHOW event_triggers`).Scan(&value)
+		err = connection.QueryRow(ctx, `SELECT setting, source FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'event_triggers'`).Scan(&value, &source)
+	}
+	if source == "user" || source == "database user" {
+		return "", err
 	}
 	return value, err
 }
