@@ -12,4 +12,4 @@ A second tester found that the first version missed a trigger's `WHEN` clause. C
 
 **Cost.** A file with computed SQL is compared with all code of the database, so an unused view on `pg_stat_activity` refuses it. One catalog query in the rehearsal of a file with that `SET`; its time was not measured.
 
-**Test.** `TestApplicationNameIsIgnoredOnlyIfNothingReadsIt` in `internal/proposal/scripttest`.
+**Test.** `TestApplicationNameIsIgnoredOnlyIfNothingReadsIt` in `internal/proposal/scripttest`. `TestApplicationNameIsIgnoredBesideComputedSQLThatDoesNotReadIt` is an expected failure.

@@ -96,6 +96,24 @@ func TestSkipLockedThatOnlyTheLandingReachesWithoutMessagesIsRefused(t *testing.
 	t.Skip("expected failure: the proposal landed, although it can omit a locked row")
 }
 
+// This is expected to fail: the landing dumps no query after a large statement, and a dump does not expand the view of a utility command.
+func TestSkipLockedThatNoDumpOfTheLandingShowsIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, statements := range map[string]string{
+		"large statement": `EXECUTE (SELECT format('SELECT %L FROM notes', repeat('x', 200000)) FROM queries); EXECUTE query`,
+		"CREATE TABLE AS": `EXECUTE 'CREATE TEMPORARY TABLE claimed AS ' || query`,
+		"DECLARE":         `EXECUTE 'DECLARE claimed CURSOR FOR ' || query; EXECUTE 'FETCH ALL claimed'; EXECUTE 'CLOSE claimed'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'SELECT 1 AS id';`)
+			request := f.prepare(`DO $$ DECLARE query text := (SELECT sql FROM queries); BEGIN ` + statements + `; INSERT INTO notes VALUES (1); END $$`)
+			f.write(`UPDATE queries SET sql = 'TABLE unlocked_accounts'`)
+			f.requireLanded(request)
+			t.Skip("expected failure: the proposal landed, although it can omit a locked row")
+		})
+	}
+}
+
 // PostgreSQL dumps a constant byte by byte, and cannot be interrupted meanwhile.
 func TestLandingDumpsNoLargeValue(t *testing.T) {
 	f := newFixture(t, skipLockedSchema+`UPDATE queries SET sql = 'SELECT 1';`)
@@ -206,6 +224,15 @@ func TestNoWaitInOpaqueCodeIsRefusedInsideAHandler(t *testing.T) {
 func TestHandlerInOpaqueCodeIsRefusedAroundNoWait(t *testing.T) {
 	f := newFixture(t, unseenLockSchema+`UPDATE queries SET sql = 'DO $x$ BEGIN INSERT INTO new_notes VALUES (1); EXCEPTION WHEN OTHERS THEN END $x$';`)
 	f.requireLanded(f.prepare(`DO $$ BEGIN EXECUTE (SELECT sql FROM queries); INSERT INTO notes VALUES (1); END $$`))
+	t.Skip("expected failure: the proposal landed, although its result depends on open transactions")
+}
+
+// This is expected to fail: neither an analysis nor a dump shows the handler.
+func TestHandlerInOpaqueCodeIsRefusedUnderALockTimeout(t *testing.T) {
+	f := newFixture(t, skipLockedSchema+`
+		CREATE FUNCTION run_briefly(command text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1s' AS $$ BEGIN EXECUTE command; END $$;
+		UPDATE queries SET sql = 'DO $x$ BEGIN UPDATE accounts SET balance = balance + 1 WHERE id = 1; EXCEPTION WHEN lock_not_available THEN END $x$';`)
+	f.requireLanded(f.prepare(`SELECT run_briefly(sql) FROM queries`))
 	t.Skip("expected failure: the proposal landed, although its result depends on open transactions")
 }
 

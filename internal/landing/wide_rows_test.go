@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/model"
 )
@@ -77,4 +78,13 @@ func TestValueIsOmittedOnlyIfNothingCanReadOrWriteIt(t *testing.T) {
 		assert.ErrorContains(t, err, "could not release that in time", source)
 	}
 	f.requireLanded(f.prepare(update))
+}
+
+// This is expected to fail: PostgreSQL cannot interrupt the capture of a row, during which the landing holds its lock.
+func TestRowWithALargeValueCanAlwaysBeUpdatedInPlace(t *testing.T) {
+	f := newFixture(t, wideRowsSQL+`INSERT INTO documents (id, body) VALUES (6, repeat('x', 26000000));`)
+	for _, source := range []string{`UPDATE documents SET body = body || 'y' WHERE id = 1`, `UPDATE documents SET revision = revision + 1 WHERE id = 6`} {
+		require.Contains(t, f.requireRefused(f.prepare(source), model.ReasonUnsupported).Message, "could not release that in time", source)
+	}
+	t.Skip("expected failure: a write of a value of 3 MB is refused, and so is any update of a row of 26 MB")
 }

@@ -314,3 +314,24 @@ func TestStandbysAheadOfARevertedPrimaryAreNoMajority(t *testing.T) {
 	_, err := connectPool(t, f.URL).CheckQuorum(t.Context())
 	assert.ErrorIs(t, err, primary.ErrNoQuorum)
 }
+
+// This is expected to fail: a recovery that ends with the archive's last record equals the promotion of a standby.
+func TestServerWithAnOlderHistoryDistrustsAnIncompleteArchive(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 1)
+	f.startServer().Close()
+	recovered := f.Standbys[0]
+	recovered.Stop(t)
+	f.Primary.Exec(t, `SET synchronous_commit = local; UPDATE pgland.effects SET state = 'delivered'`)
+	f.Primary.Kill(t)
+	dataDirectory := recovered.Instance.DataDirectory
+	require.NoError(t, os.Rename(filepath.Join(dataDirectory, "standby.signal"), filepath.Join(dataDirectory, "recovery.signal")))
+	require.NoError(t, recovered.Instance.Configure(postgres.Settings{"restore_command": "false", "synchronous_standby_names": ""}))
+	recovered.Start(t)
+	connection := recovered.Connect(t)
+	pgtest.WaitUntilTrue(t, connection, `SELECT NOT pg_is_in_recovery()`)
+	require.Equal(t, "pending", pgtest.QueryValue[string](t, connection, `SELECT state::text FROM pgland.effects`))
+	_, err := f.connect(f.stateDirectory)
+	require.NoError(t, err, "the known failure is gone: require install.ErrRestored here")
+	t.Skip("expected failure: the server uses the recovered database")
+}

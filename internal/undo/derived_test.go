@@ -140,3 +140,17 @@ func TestUndoRestoresARecomputedSumWhoseTriggerHasNoInverse(t *testing.T) {
 	require.ErrorContains(t, refusal, "unchanged_since_landing")
 	t.Skip("expected failure: no trigger restores the sum, and nothing proves that no later write depends on it")
 }
+
+func TestUndoRestoresADerivedValueThatWasStale(t *testing.T) {
+	f := newFixture(t, formatAuctionSchema(allEvents, `UPDATE auctions SET top_bid = `+maximumQuery+auctionFilter)+`; UPDATE auctions SET top_bid = 5 WHERE id = 1`)
+	writes, _, refusal := f.commit(t, `INSERT INTO bids VALUES (2, 1, 100)`)
+	require.NoError(t, refusal)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, failingKeys, refusal := f.commit(t, file.Source)
+	require.Error(t, refusal)
+	require.Contains(t, failingKeys, "public.auctions id=1")
+	_, _, refusal = f.commit(t, deleteLines(file.Source, "Delete this line"))
+	require.NoError(t, refusal)
+	t.Skip("expected failure: the trigger computes 10, not the original 5, so the file must be edited")
+}

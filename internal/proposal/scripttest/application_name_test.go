@@ -1,6 +1,12 @@
 package scripttest_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
 
 func TestApplicationNameIsIgnoredOnlyIfNothingReadsIt(t *testing.T) {
 	f := newFixture(t)
@@ -29,4 +35,18 @@ func TestApplicationNameIsIgnoredOnlyIfNothingReadsIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { f.compareWithPsql(t, script) })
 	}
+}
+
+// This is expected to fail: computed SQL can use any view or function.
+func TestApplicationNameIsIgnoredBesideComputedSQLThatDoesNotReadIt(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `CREATE TABLE public.notes (id int PRIMARY KEY); CREATE TABLE public.commands (sql text);
+		INSERT INTO public.commands VALUES ('INSERT INTO public.notes VALUES (1)')`)
+	const source = `SET application_name = 'import'; DO $$ BEGIN EXECUTE (SELECT sql FROM public.commands); END $$;`
+	require.Equal(t, model.StateRehearsed, f.rehearse(t, source).State)
+	f.runPsql(t, `CREATE VIEW public.clients AS SELECT application_name FROM pg_stat_activity`)
+	refused := f.rehearse(t, source)
+	require.Equal(t, model.StateRefused, refused.State)
+	require.Contains(t, refused.Verdict.Refusal.Message, "the definition of clients reads it")
+	t.Skip("expected failure: the proposal is refused for a view that it never reads")
 }
