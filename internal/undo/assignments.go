@@ -3,9 +3,9 @@ package undo
 // This file classifies the assignments with which triggers update other rows.
 
 import (
-	"cmp"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -30,37 +30,43 @@ const (
 
 type columnName struct{ table, column string }
 
-// addAssignments records the SET clause targets of a statement on tableName that has condition.
-func (w *functionWrites) addAssignments(tableName string, targets []*pg.Node, condition *pg.Node) {
+// writtenRowNames are the records with the values of the write that fired a trigger.
+var writtenRowNames = []string{"old", "new", "excluded"}
+
+// addAssignments records the SET clause targets of a statement on relation that has condition.
+func (w *functionWrites) addAssignments(relation *pg.RangeVar, targets []*pg.Node, condition *pg.Node) {
+	// With "IF NOT FOUND THEN RAISE", a write fails instead of skipping the assignment.
+	isGuarded := w.flow.isReferenced["found"] && !w.flow.isTested["found"]
 	for _, node := range targets {
-		target := node.GetResTarget()
-		name := columnName{tableName, target.GetName()}
-		kind := w.classifyAssignment(name.column, target.GetVal())
-		if kind != assignmentCumulative && !w.isIncrement(target.GetVal(), name.column) && readsColumn(condition, name.column) {
+		name, value := columnName{relation.Relname, node.GetResTarget().GetName()}, node.GetResTarget().GetVal()
+		target := assignmentTarget{flow: &w.flow, relation: relation, column: name.column, condition: condition}
+		kind, isIncrement := target.classifyValue(value), target.isIncrement(value)
+		switch {
+		case comparesOrder(condition, name.column) && (!isIncrement || !isGuarded):
+			kind = assignmentCumulative
+		case kind != assignmentCumulative && !isIncrement && readsColumn(condition, name.column):
 			kind = assignmentAbsolute
-			if comparesOrder(condition, name.column) {
-				kind = assignmentCumulative
-			}
 		}
 		w.assignments[name] = max(w.assignments[name], kind)
-		if kind >= assignmentCopy {
-			w.rowFields[name] = append(w.rowFields[name], slices.Concat(listRowFields(condition), listRowFields(target.GetVal())))
+		w.storesSessionValue[name] = w.storesSessionValue[name] || kind == assignmentStamp && !isIncrement
+		if kind >= assignmentCopy || !isIncrement {
+			w.rowFields[name] = append(w.rowFields[name], slices.Concat(listRowFields(condition), listRowFields(value)))
 		}
 	}
 }
 
-func (w *functionWrites) classifyAssignment(column string, value *pg.Node) assignmentKind {
+func (a assignmentTarget) classifyValue(value *pg.Node) assignmentKind {
 	_, operator := syntax.SplitName(value.GetAExpr().GetName())
 	switch {
-	case w.isIncrement(value, column) && operator == "+" && value.GetAExpr().Rexpr.GetAConst() != nil:
+	case a.isIncrement(value) && operator == "+" && value.GetAExpr().Rexpr.GetAConst() != nil:
 		return assignmentStamp
-	case w.isIncrement(value, column):
+	case a.isIncrement(value):
 		return assignmentIncrement
-	case value.GetMinMaxExpr().GetOp() == pg.MinMaxOp_IS_GREATEST && slices.ContainsFunc(value.GetMinMaxExpr().Args, isSessionValue):
+	case a.isMonotonicTime(value.GetMinMaxExpr()):
 		return assignmentStamp
-	case readsColumn(value, column):
+	case readsColumn(value, a.column):
 		return assignmentCumulative
-	case isSessionValue(value):
+	case !readsRow(value) && isStamp(value, "", false) && !syntax.Contains(value, isCurrentDate):
 		return assignmentStamp
 	case value.GetColumnRef() != nil && syntax.GetNames(value.GetColumnRef().Fields)[0] == "new":
 		return assignmentCopy
@@ -68,33 +74,31 @@ func (w *functionWrites) classifyAssignment(column string, value *pg.Node) assig
 	return assignmentAbsolute
 }
 
-func isSessionValue(value *pg.Node) bool { return !readsRow(value) && isStamp(value, "", false) }
+// isMonotonicTime reports whether maximum is greatest() of only the column and the current time.
+func (a assignmentTarget) isMonotonicTime(maximum *pg.MinMaxExpr) bool {
+	return maximum.GetOp() == pg.MinMaxOp_IS_GREATEST && slices.ContainsFunc(maximum.Args, isCurrentTime) && !slices.ContainsFunc(maximum.Args, func(argument *pg.Node) bool {
+		return !isCurrentTime(argument) && !isColumnOf(argument.GetColumnRef(), a.relation, a.column)
+	})
+}
 
-// isIncrement reports whether value adds a term to column or subtracts one, also rounded, or in each branch of CASE.
-func (w *functionWrites) isIncrement(value *pg.Node, column string) bool {
-	isSummand := func(term *pg.Node) bool {
-		if arguments := term.GetCoalesceExpr().GetArgs(); arguments != nil {
-			term = arguments[0]
-		}
-		// A variable can hold the column's present value.
-		if names := syntax.GetNames(term.GetColumnRef().GetFields()); len(names) == 1 && len(w.flow.definitions[names[0]]) == 1 {
-			term = cmp.Or(w.flow.definitions[names[0]][0].GetResTarget().GetVal(), term)
-		}
-		return isTargetColumn(term.GetColumnRef(), column) || w.isIncrement(term, column)
+func isCurrentTime(value *pg.Node) bool {
+	_, name := syntax.SplitName(value.GetFuncCall().GetFuncname())
+	return slices.Contains([]string{"now", "transaction_timestamp", "statement_timestamp", "clock_timestamp"}, name) ||
+		slices.Contains([]pg.SQLValueFunctionOp{pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP, pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP}, value.GetSqlvalueFunction().GetOp())
+}
+
+func isCurrentDate(node any) bool {
+	function, _ := node.(*pg.SQLValueFunction)
+	return function.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_DATE
+}
+
+// getAssignmentKind returns the kind of the assignments to column of target. All writes of one day store the same date, so that is no stamp.
+func (w *functionWrites) getAssignmentKind(target *table, column string) assignmentKind {
+	name := columnName{target.Name, column}
+	if w.storesSessionValue[name] && target.Columns[target.FindColumn(column)].TypeOID == pgtype.DateOID {
+		return max(w.assignments[name], assignmentAbsolute)
 	}
-	switch node := value.GetNode().(type) {
-	case *pg.Node_AExpr:
-		_, operator := syntax.SplitName(node.AExpr.Name)
-		return (operator == "+" || operator == "-") && isSummand(node.AExpr.Lexpr) || operator == "+" && isSummand(node.AExpr.Rexpr)
-	case *pg.Node_FuncCall:
-		_, name := syntax.SplitName(node.FuncCall.Funcname)
-		return name == "round" && len(node.FuncCall.Args) > 0 && w.isIncrement(node.FuncCall.Args[0], column)
-	case *pg.Node_CaseExpr:
-		return isSummand(node.CaseExpr.Defresult) && !slices.ContainsFunc(node.CaseExpr.Args, func(branch *pg.Node) bool {
-			return !isSummand(branch.GetCaseWhen().Result) || readsColumn(branch.GetCaseWhen().Expr, column)
-		})
-	}
-	return false
+	return w.assignments[name]
 }
 
 // listRowFields returns the fields of OLD and NEW in expression.
@@ -116,7 +120,7 @@ func (t *table) identifiesRow(fields []string) bool {
 
 func isTargetColumn(reference *pg.ColumnRef, column string) bool {
 	names := syntax.GetNames(reference.GetFields())
-	return len(names) > 0 && names[len(names)-1] == column && !slices.Contains([]string{"old", "new", "excluded"}, names[0])
+	return len(names) > 0 && names[len(names)-1] == column && !slices.Contains(writtenRowNames, names[0])
 }
 
 func readsColumn(value *pg.Node, column string) bool {

@@ -164,7 +164,7 @@ func listChains(writes []rowlog.Write, moves map[int]int) (chains [][]rowlog.Wri
 }
 
 // findDisplacedRows returns the indexes of the direct writes to a row whose whole content, with its key, a later direct update
-// gives to another row. Such a write starts a chain, and does not continue that of the update.
+// or insert gives to another row. Such a write starts a chain, and does not continue that of the later write.
 func findDisplacedRows(writes []rowlog.Write, moves map[int]int) map[int]bool {
 	isDisplaced := map[int]bool{}
 	isCreated := map[version]bool{}
@@ -178,13 +178,40 @@ func findDisplacedRows(writes []rowlog.Write, moves map[int]int) map[int]bool {
 			continue
 		}
 		created := version{write.Table.Name, *write.After}
-		if firstIndex, isReplaced := firstWrites[created]; isReplaced && !isCreated[created] && !write.IsFromTrigger && write.Before != nil {
+		if firstIndex, isReplaced := firstWrites[created]; isReplaced && !isCreated[created] && !write.IsFromTrigger {
 			rows, err := write.Parse()
 			isDisplaced[firstIndex] = err == nil && write.Table.FormatRowKey(rows.Before) != write.Table.FormatRowKey(rows.After)
 		}
 		isCreated[created] = true
 	}
 	return isDisplaced
+}
+
+// checkDeferrableKeys returns an *Error if one statement gave a row the whole content of another row, and then wrote either
+// of them. A deferrable primary key allows that, and the stored writes do not show which of the two it wrote.
+func checkDeferrableKeys(schema *Schema, writes []rowlog.Write) error {
+	// newKeys has the key of each version that the current statement created by changing a deferrable key.
+	newKeys := map[version]string{}
+	for _, write := range writes {
+		if write.StartsStatement {
+			clear(newKeys)
+		}
+		target := schema.tables[write.Table.Name]
+		if write.Before == nil || write.IsFromTrigger || !write.Table.IsReadable || len(target.Key) == 0 || target.identifiesRow(target.Key) {
+			continue
+		}
+		if key, isAmbiguous := newKeys[version{write.Table.Name, *write.Before}]; isAmbiguous {
+			return newError("its writes to table %s do not distinguish equal rows that had the deferrable key %s in one statement", write.Table.Name, key)
+		}
+		rows, err := write.Parse()
+		if err != nil {
+			return err
+		}
+		if key := write.Table.FormatRowKey(rows.After); write.After != nil && key != write.Table.FormatRowKey(rows.Before) {
+			newKeys[version{write.Table.Name, *write.After}] = key
+		}
+	}
+	return nil
 }
 
 // findPartitionMoves maps the index of a delete to that of an insert if both are one update that moved a row to another

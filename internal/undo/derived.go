@@ -9,8 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
+	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -27,7 +26,7 @@ type derivation struct {
 }
 
 // setDerivations sets target.derivations and target.hasSharedRows. sources are the written tables.
-func (s *Schema) setDerivations(target *table, sources []*table) {
+func (s *Schema) setDerivations(target *table, sources []*table, writesByTable map[*table][]rowlog.Write) {
 	target.derivations = map[string]derivation{}
 	for _, column := range target.storedColumns {
 		if found, isDerived := s.findDerivation(target, column, sources); isDerived {
@@ -44,8 +43,8 @@ func (s *Schema) setDerivations(target *table, sources []*table) {
 				_, isDerived := target.derivations[name.column]
 				isCounted = isCounted || name.table == target.Name && kind <= assignmentIncrement && !isDerived
 			}
-			target.hasSharedRows = target.hasSharedRows || source != target && !insertsOwnRow(writes, source, target) &&
-				(writes.upserted[target.Name] || writes.inserted[target.Name] && isConditional)
+			target.hasSharedRows = target.hasSharedRows || source != target &&
+				(writes.upserted[target.Name] || writes.inserted[target.Name] && isConditional) && !s.insertsOwnRow(writes, source, target, writesByTable[source])
 		}
 	}
 	// A later write that needs the row changes its counter, which unchanged_since_landing detects.
@@ -57,14 +56,14 @@ func (s *Schema) findDerivation(target *table, column string, sources []*table) 
 	for _, source := range sources {
 		for _, current := range source.triggers {
 			writes := s.getFunctionWrites(current.FunctionOID)
-			kind := writes.assignments[columnName{target.Name, column}]
+			kind := writes.getAssignmentKind(target, column)
 			readsSource := s.readsTable(writes, source)
 			isAssigned = isAssigned || kind != assignmentNone
 			mayBeRebuilt = mayBeRebuilt || writes.hasHiddenSQL && !current.hasType(triggerBeforeRow) || writes.inserted[target.Name] && readsSource
 			found.isRecomputed = found.isRecomputed || kind >= assignmentIncrement && (readsSource || writes.hasHiddenSQL)
 			found.isCumulative = found.isCumulative || kind == assignmentCumulative
 			if source != target {
-				found.addSource(writes, source, target, column)
+				found.addSource(current, writes, source, target, column)
 			}
 		}
 	}
@@ -75,11 +74,12 @@ func (s *Schema) findDerivation(target *table, column string, sources []*table) 
 }
 
 // addSource records whether another row of source can assign the value that writes gives to column of target.
-func (d *derivation) addSource(writes *functionWrites, source, target *table, column string) {
+func (d *derivation) addSource(current trigger, writes *functionWrites, source, target *table, column string) {
 	name := columnName{target.Name, column}
 	// A later row has another key and another time, unless the trigger compares it with the present value.
-	isUnique := !slices.ContainsFunc(writes.rowFields[name], func(fields []string) bool { return !source.identifiesRow(fields) })
-	if kind := writes.assignments[name]; kind < assignmentCopy || kind == assignmentCopy && !writes.read[target.Name] && (isUnique || target.isTimestampColumn(column)) {
+	isUnique := !slices.ContainsFunc(writes.rowFields[name], func(fields []string) bool { return !source.identifiesRow(fields) }) ||
+		writes.updatesOnlyChildren(current, source, target, column)
+	if kind := writes.getAssignmentKind(target, column); kind < assignmentCopy || kind == assignmentCopy && !writes.read[target.Name] && (isUnique || target.isTimestampColumn(column)) {
 		return
 	}
 	keys := slices.DeleteFunc(slices.Clone(source.foreignKeys), func(key *foreignKey) bool { return key.parent != target })
@@ -89,21 +89,6 @@ func (d *derivation) addSource(writes *functionWrites, source, target *table, co
 			d.sourceKeys = append(d.sourceKeys, key)
 		}
 	}
-}
-
-// insertsOwnRow reports whether each insert of writes into target has the key of the written row of source as its key.
-func insertsOwnRow(writes *functionWrites, source, target *table) bool {
-	return writes.inserted[target.Name] && !slices.ContainsFunc(writes.flow.inserts, func(insert *pg.InsertStmt) bool {
-		return insert.Relation.Relname == target.Name && (insert.SelectStmt == nil || slices.ContainsFunc(listRows(insert.SelectStmt.GetSelectStmt()), func(row []*pg.Node) bool {
-			var fields []string
-			for _, column := range target.Key {
-				if index := target.findInsertIndex(insert, column); index >= 0 && index < len(row) && row[index].GetColumnRef() != nil {
-					fields = append(fields, listRowFields(row[index])...)
-				}
-			}
-			return !source.identifiesRow(fields)
-		}))
-	})
 }
 
 // readsTable reports whether writes has a query of source, or of a view, which can read source.

@@ -16,14 +16,15 @@ type logEvidence struct {
 	// hasStableValue has the columns with a value that a written row has in a column which its write did not update, such as its key.
 	hasStableValue map[string]bool
 	// hasChangedNumber has the columns with the magnitude of a written number outside the constraints, or of its change,
-	// unless each of their values is a written key.
+	// except the column that findKeyColumn returns.
 	hasChangedNumber map[string]bool
 }
 
 // collectEvidence compares the landing's rows in log with those in sources.
 func collectEvidence(log *table, sources []*table, writesByTable map[*table][]rowlog.Write) (logEvidence, error) {
 	evidence := logEvidence{hasStableValue: map[string]bool{}, hasChangedNumber: map[string]bool{}}
-	isStable, isChanged, isKey := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	isStable, isChanged := map[string]bool{}, map[string]bool{}
+	var keySets []map[string]bool
 	writeCount := 0
 	for _, source := range sources {
 		if len(source.triggers) == 0 {
@@ -36,12 +37,9 @@ func collectEvidence(log *table, sources []*table, writesByTable map[*table][]ro
 		}
 		for _, row := range rows {
 			source.addValues(row, isStable, isChanged)
-			for _, image := range []model.Row{row.Before, row.After} {
-				values, _ := rowlog.GetValues(image, source.Key)
-				for _, value := range values {
-					isKey[value] = true
-				}
-			}
+		}
+		for _, column := range source.Key {
+			keySets = append(keySets, collectValues(rows, column))
 		}
 	}
 	evidence.hasSeveralEntries = len(writesByTable[log]) > writeCount
@@ -54,10 +52,48 @@ func collectEvidence(log *table, sources []*table, writesByTable map[*table][]ro
 			}
 		}
 	}
-	maps.DeleteFunc(evidence.hasChangedNumber, func(column string, _ bool) bool {
-		return !slices.ContainsFunc(entries, func(entry model.RowChange) bool { return entry.After[column] != nil && !isKey[*entry.After[column]] })
-	})
+	delete(evidence.hasChangedNumber, log.findKeyColumn(entries, keySets))
 	return evidence, err
+}
+
+// findKeyColumn returns the only column outside the key of t that has all values of one of keySets in entries, and only values of keySets.
+// It returns "" if there is none. A single key can equal an amount by coincidence, so it does not count.
+func (t *table) findKeyColumn(entries []model.RowChange, keySets []map[string]bool) string {
+	isKey := map[string]bool{}
+	for _, keys := range keySets {
+		maps.Copy(isKey, keys)
+	}
+	columns := slices.DeleteFunc(slices.Clone(t.storedColumns), func(column string) bool {
+		values := collectValues(entries, column)
+		return slices.Contains(t.Key, column) || !isSubset(values, isKey) ||
+			!slices.ContainsFunc(keySets, func(keys map[string]bool) bool { return len(keys) > 1 && isSubset(keys, values) })
+	})
+	if len(columns) != 1 {
+		return ""
+	}
+	return columns[0]
+}
+
+// collectValues returns the set of the values other than NULL that column has in the old and new images of rows.
+func collectValues(rows []model.RowChange, column string) map[string]bool {
+	values := map[string]bool{}
+	for _, row := range rows {
+		for _, value := range []*string{row.Before[column], row.After[column]} {
+			if value != nil {
+				values[*value] = true
+			}
+		}
+	}
+	return values
+}
+
+func isSubset(subset, set map[string]bool) bool {
+	for value := range subset {
+		if !set[value] {
+			return false
+		}
+	}
+	return true
 }
 
 // addValues adds the values of row that its write did not update to isStable, and the magnitudes of its changed numbers to isChanged.

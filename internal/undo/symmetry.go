@@ -4,7 +4,6 @@ package undo
 
 import (
 	"maps"
-	"reflect"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -118,11 +117,8 @@ func (i invocation) hasOppositeOperands(operation *pg.A_Expr) bool {
 // normalizeOperand returns a copy of operand without locations, in which each row version has its name in
 // replacements. It returns nil if operand reads anything but row versions and constants.
 func (i invocation) normalizeOperand(operand *pg.Node, replacements map[string]string) proto.Message {
-	normalized := proto.Clone(operand)
+	normalized := cloneWithoutLocations(operand)
 	readsOtherData := syntax.Contains(normalized, func(node any) bool {
-		if location := reflect.ValueOf(node).Elem().FieldByName("Location"); location.IsValid() {
-			location.SetZero()
-		}
 		reference, isReference := node.(*pg.ColumnRef)
 		if !isReference {
 			_, isSubquery := node.(*pg.SubLink)

@@ -72,8 +72,10 @@ type functionWrites struct {
 	// read has the relations that it names other than as the target of a statement.
 	read        map[string]bool
 	assignments map[columnName]assignmentKind
-	// rowFields has the fields of OLD and NEW in the value and the condition of each assignment that is no stamp or increment.
+	// rowFields has the fields of OLD and NEW in the value and the condition of each assignment that is no increment.
 	rowFields map[columnName][][]string
+	// storesSessionValue has the columns with an assignmentStamp that is no increment.
+	storesSessionValue map[columnName]bool
 	// hasHiddenSQL is true if it can write other tables too.
 	hasHiddenSQL bool
 	// dependsOnDirection is true if it has a condition that can hold for a write and not for its inverse.
@@ -84,7 +86,8 @@ type functionWrites struct {
 func newFunctionWrites() *functionWrites {
 	return &functionWrites{
 		inserted: map[string]bool{}, modified: map[string]bool{}, upserted: map[string]bool{}, read: map[string]bool{}, assignments: map[columnName]assignmentKind{},
-		rowFields: map[columnName][][]string{},
+		rowFields: map[columnName][][]string{}, storesSessionValue: map[columnName]bool{},
+		flow: valueFlow{definitions: map[string][]*pg.Node{}, queries: map[string]*pg.SelectStmt{}, isReferenced: map[string]bool{}, isTested: map[string]bool{}},
 	}
 }
 
@@ -99,10 +102,10 @@ func (w *functionWrites) addStatement(statement *pg.Node) {
 			name := node.Relation.Relname
 			isTarget[node.Relation], w.inserted[name] = true, true
 			w.upserted[name] = w.upserted[name] || node.OnConflictClause != nil
-			w.addAssignments(name, node.OnConflictClause.GetTargetList(), node.OnConflictClause.GetWhereClause())
+			w.addAssignments(node.Relation, node.OnConflictClause.GetTargetList(), node.OnConflictClause.GetWhereClause())
 		case *pg.UpdateStmt:
 			isTarget[node.Relation], w.modified[node.Relation.Relname] = true, true
-			w.addAssignments(node.Relation.Relname, node.TargetList, node.WhereClause)
+			w.addAssignments(node.Relation, node.TargetList, node.WhereClause)
 		case *pg.DeleteStmt:
 			isTarget[node.Relation], w.modified[node.Relation.Relname] = true, true
 		case *pg.MergeStmt:
@@ -110,7 +113,7 @@ func (w *functionWrites) addStatement(statement *pg.Node) {
 			isTarget[node.Relation], w.modified[name], w.upserted[name] = true, true, true
 			for _, clause := range node.MergeWhenClauses {
 				if action := clause.GetMergeWhenClause(); action.CommandType == pg.CmdType_CMD_UPDATE {
-					w.addAssignments(name, action.TargetList, action.Condition)
+					w.addAssignments(node.Relation, action.TargetList, action.Condition)
 				}
 			}
 		}

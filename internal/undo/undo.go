@@ -47,10 +47,10 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	tables = slices.DeleteFunc(tables, func(t *table) bool { return slices.Contains(logs, t) })
 	writes := slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return slices.Contains(logs, schema.tables[write.Table.Name]) })
 	for _, t := range tables {
-		schema.setDerivations(t, slices.Concat(tables, logs))
+		schema.setDerivations(t, slices.Concat(tables, logs), writesByTable)
 	}
 	changes, err := listNetChanges(schema, writes)
-	if err = cmp.Or(err, checkConvertedColumns(changes)); err != nil {
+	if err = cmp.Or(err, checkConvertedColumns(changes), checkDeferrableKeys(schema, writes)); err != nil {
 		return model.Undo{}, err
 	}
 	if len(changes) == 0 {

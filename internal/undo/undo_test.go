@@ -151,15 +151,21 @@ func TestUndoAfterASchemaChange(t *testing.T) {
 	}
 }
 
-func TestUndoFollowsEqualRowsUnderADeferrableKey(t *testing.T) {
+func TestUndoRefusesOnlyEqualRowsUnderADeferrableKey(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY DEFERRABLE, note text); INSERT INTO t VALUES (1), (2)`)
 	writes, _, refusal := f.commit(t, `UPDATE t SET id = id + 1`)
 	require.NoError(t, refusal)
-	pgtest.Execute(t, f.customer, `UPDATE t SET note = 'x' WHERE id = 2`)
-	file, err := f.buildUndo(t, writes)
-	require.NoError(t, err)
-	_, _, refusal = f.commit(t, file.Source)
-	require.NoError(t, refusal)
-	require.Equal(t, []string{"public.t", "(1,)", "(2,x)"}, f.dumpTables())
-	t.Skip("expected failure: the note belongs to id 1, but the stored writes equal those of one row that was updated twice")
+	_, err := f.buildUndo(t, writes)
+	require.ErrorContains(t, err, "table public.t do not distinguish equal rows that had the deferrable key id=2")
+
+	for _, change := range []string{`UPDATE t SET id = id + 10`, `UPDATE t SET id = -id; UPDATE t SET id = 1 - id`, `UPDATE t SET note = id; UPDATE t SET id = id + 1`} {
+		expected := f.dumpTables()
+		writes, _, refusal = f.commit(t, change)
+		require.NoError(t, refusal)
+		file, err := f.buildUndo(t, writes)
+		require.NoError(t, err, change)
+		_, _, refusal = f.commit(t, file.Source)
+		require.NoError(t, refusal, change)
+		require.Equal(t, expected, f.dumpTables(), change)
+	}
 }

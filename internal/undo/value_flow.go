@@ -34,15 +34,17 @@ var (
 type valueFlow struct {
 	// definitions has the values of each "name" and "name.field". A nil value is unknown.
 	definitions map[string][]*pg.Node
+	// queries has the last statement that assigns each name, if it is a SELECT.
+	queries map[string]*pg.SelectStmt
+	// isReferenced has the unqualified names in all fragments, and isTested those in a condition or in the value of a variable.
+	isReferenced, isTested map[string]bool
 	// derivedTables are the subqueries and functions in FROM and WITH clauses.
 	derivedTables []*pg.Node
 	inserts       []*pg.InsertStmt
+	updates       []*pg.UpdateStmt
 }
 
 func (v *valueFlow) define(name string, value *pg.Node) {
-	if v.definitions == nil {
-		v.definitions = map[string][]*pg.Node{}
-	}
 	v.definitions[name] = append(v.definitions[name], value)
 }
 
@@ -59,6 +61,7 @@ func (v *valueFlow) addBody(body *syntax.Procedure) {
 		targets := fragment.ListTargets()
 		values := fragment.Node.GetSelectStmt().GetTargetList()
 		for index, target := range targets {
+			v.queries[target] = fragment.Node.GetSelectStmt()
 			if len(values) == len(targets) {
 				v.define(target, values[index])
 			} else {
@@ -67,8 +70,15 @@ func (v *valueFlow) addBody(body *syntax.Procedure) {
 		}
 		syntax.Walk(fragment.Node, func(node any) bool {
 			switch node := node.(type) {
+			case *pg.ColumnRef:
+				if names := syntax.GetNames(node.Fields); len(names) == 1 {
+					v.isReferenced[names[0]] = true
+					v.isTested[names[0]] = v.isTested[names[0]] || fragment.IsCondition || targets != nil
+				}
 			case *pg.InsertStmt:
 				v.inserts = append(v.inserts, node)
+			case *pg.UpdateStmt:
+				v.updates = append(v.updates, node)
 			case *pg.RangeSubselect:
 				v.derivedTables = append(v.derivedTables, node.Subquery)
 			case *pg.CommonTableExpr:
