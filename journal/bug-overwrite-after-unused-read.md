@@ -38,16 +38,21 @@ and an inner declaration. Not counting a `SET` clause refused transfers, and cou
 
 A reviewer of this fix lost a deposit after a transfer of only negative balances, after `ON CONFLICT DO NOTHING`, and with a message inside a function call or a variable. Each old value is now tested against the transfer's condition.
 
-The bug remains if a transfer writes no row, while the same statement changes that column in another row, as a loop can. The captured rows do not say which update wrote them, or from which value.
-`TestOverwriteRuleKnownBugs` shows it.
+One written row then still counted for all values, so a deposit was lost if a loop, a function or `ON CONFLICT` omitted only its row, or if the block wrote that table elsewhere. Captured rows do not say which
+statement wrote them. The landing now counts the amounts of the target's rows, and needs one for each old value, or their sum. Any amount suffices only where the analysis proves
+that the insert is certain, or that the transfer runs once and is the only such write. An unrelated row that has exactly the customer's amount cannot be told from the transfer.
+
+The class of a domain's column was unknown at run time, so a transfer under a condition on it was refused. The analysis now passes it on.
 
 ## Cost
 
 A constant after a plain `SELECT` of the column is refused if a customer changed it, and counts towards the limit of 2 million rows. So does a transfer through a variable.
 `INSERT INTO ledger SELECT id, balance` before `SET balance = 0` has the form of a backup, so the update needs its own test of the balance.
+A conditional transfer of a scaled amount, such as `old * 0.9`, in a loop, in a function or beside another write of its target is refused if a customer changed the value.
+The landing parses each row of such a target. That time is not measured.
 A file whose only use follows the write, or that has none, is analysed once more. The time is not measured.
 
 ## Test
 
-`TestOverwriteRuleIgnoresReadsWithoutEffect`, `TestOverwriteRuleNeedsCompletedTransfer`, `TestOverwriteRuleRejectsUnusedReads`, `TestOverwriteRuleRejectsCopiesAsReads`,
+`TestOverwriteRuleIgnoresReadsWithoutEffect`, `TestOverwriteRuleNeedsCompletedTransfer`, `TestOverwriteRuleNeedsTransferOfEachValue`, `TestOverwriteRuleRejectsUnusedReads`, `TestOverwriteRuleRejectsCopiesAsReads`,
 `TestFieldThatIsAssignedBeforeItsUseIsNoRead` and `TestOverwriteRuleNeedsUseOfStoredValue` in internal/execution.

@@ -19,6 +19,12 @@ it passes if it is none of the constants, or if it adds the same amount as in th
 For code that the analysis cannot see, the rehearsal's trace has the literals of each `SET` clause. The constants among which the visible code selects count there too.
 Such code can compute with them, so any value that it assigns from a variable counts as a constant then. It also does if no query of the statement returns a value from a table.
 
+That missed a constant that the hidden code itself selects, in a statement that also fetches a value, because the trace has no PL/pgSQL expressions. But the call stack of each plan has the text of each
+`EXECUTE` and the name of each function. The file is now analysed once more with those texts, and with the trigger functions that no analysed write fires. A traced variable whose assignment that pass does not find is a constant.
+
+Tests of this fix found further misses. `CALL` or `GET DIAGNOSTICS` made the analysis forget the constants of all variables of a block, and now affects only those that it can assign. The trace took any mention of the column in a
+condition for a guard, also under `OR` or in `IS NOT NULL`. A tester's `10.45::numeric(3, 1)` in an integer column is rounded twice, and is now a constant that the analysis cannot list.
+
 ## Failed attempts
 
 - Marking the column for all rows of the statement refused rows in which it was not assigned. The write must change the value.
@@ -37,8 +43,12 @@ Beside a constant that the analysis cannot list, such as an interval or a functi
 That includes an array or a `bytea` literal. A relative result within a day of a date literal counts as that literal. These false refusals are open.
 A trigger that selects a status among constants is refused if a customer changed that status and the landing changes it again.
 
-The bug remains if that code itself selects the constant, in a statement that also fetches a value. The trace has no PL/pgSQL expressions, so that cannot be told from a recomputed total.
+A rehearsal whose hidden code updates or deletes rows runs a further analysis, with its own catalog queries. That time is not measured.
+A variable's value passes only if it adds the same amount as in the rehearsal where the call stack does not explain it: in another language, below `FOR ... IN EXECUTE`, under translated messages, or beyond 1,000 texts or 1 MiB.
+So does a literal argument that dynamic SQL computes from another column.
+
+Only the rehearsal's trace is analysed. If the landing executes another text, or hidden code computes with a selected constant for a rule's action, another new value still passes.
 
 ## Test
 
-`TestOverwriteRuleCoversChangedDynamicConstants`, `TestOverwriteRuleFollowsSelectedConstants`, `TestOverwriteRuleRecognizesConstantsOfEachType` and `TestOverwriteRulePassesDynamicTimes` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining cases.
+`TestOverwriteRuleCoversChangedDynamicConstants`, `TestOverwriteRuleFollowsSelectedConstants`, `TestOverwriteRuleFollowsConstantsInHiddenCode`, `TestOverwriteRuleComparesValuesOfUnresolvedCode`, `TestOverwriteRuleRecognizesConstantsOfEachType` and `TestOverwriteRulePassesDynamicTimes` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining cases.

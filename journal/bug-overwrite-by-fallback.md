@@ -22,13 +22,16 @@ A sum of a literal and such a zero is compared only in the rows that get the lit
 
 The property test found that `count(*) + CASE ... END` still passed if the landing selected the other constant, because its new value differed. Any value of such an expression now counts as a constant.
 
+A later version exempted each aggregate under `GROUP BY` or a window, because a group has a row. An independent model tester replaced a deposit by `105 + count(kind)` and `concat('105', max(kind))` over a group of `NULL` values.
+The exemption now needs `count(*)` or a `NOT NULL` column, and a window's default frame. `concat`, and `format` with only `%s`, are compared only in the rows that get the text of their literals.
+
 ## Cost
 
 The rows of such a statement are sent to the server, and those with the fallback count towards the limit of 2 million. All do if the fallback is an operand,
 or has a type whose output is unknown, such as an interval. A row that a customer inserted is refused if the fallback changes it. The time is not measured.
 
-A text or a JSON object that is built from literals and aggregates is compared in all rows, so it is refused if it changes a row that a customer inserted.
+Any other text or a JSON object that is built from literals and aggregates, also from grouped ones of a nullable column, is compared in all rows, so it is refused if it changes a row that a customer inserted.
 
 ## Test
 
-`TestOverwriteRuleCoversFallbacks` and `TestOverwriteRuleCoversConstantsBesideNoRows` in internal/execution.
+`TestOverwriteRuleCoversFallbacks`, `TestOverwriteRuleCoversConstantsBesideEmptyGroups` and `TestOverwriteRuleCoversConstantsBesideNoRows` in internal/execution.

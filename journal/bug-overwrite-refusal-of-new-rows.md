@@ -31,6 +31,9 @@ Treating every ambiguous name after hidden code as hidden would have refused rel
 
 The first version for computed names still took that column from the rehearsal's trace, so only the landing recorded it. The property test found a refusal without any customer.
 
+It also took a test for `NULL` for a read, although the column can be `NOT NULL`. Ignoring each condition with `IS NOT NULL` left `NOT (amount IS NULL)` and `CASE`, and refused
+`amount IS NOT NULL AND amount < 0`. The column now counts as `NOT NULL`, and only an `IS NULL` that must be true is a guard.
+
 The first version for functions accepted constant arguments. An independent model tester replaced a deposit by `to_minor_units(1.05, 'USD')`.
 
 ## Cost

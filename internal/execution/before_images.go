@@ -31,9 +31,9 @@ type TableImages struct {
 	overwrites    map[string]overwrite
 	// evidence is by column.
 	evidence map[string]relativeEvidence
-	// transferNumbers has the BlindWrite.TransferNumber of first writes, and completedTransfers is that of the recorder.
-	transferNumbers    map[rowColumn]int
-	completedTransfers map[int]bool
+	// transferredRows has the first writes with a BlindWrite.TransferNumber, and transfers is that of the recorder.
+	transferredRows map[rowColumn]transferredValue
+	transfers       map[int]*transferEvidence
 }
 
 // columnWrite is one write of one column of one row.

@@ -3,6 +3,7 @@ package execution
 // This file decides, by a program's blind writes and by the new value, how the overwrite rule treats a write of a column.
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"slices"
@@ -147,6 +148,7 @@ func (c *blindColumn) addWrite(write BlindWrite) {
 	c.kind = max(c.kind, write.Kind)
 	if write.TransferNumber != 0 && !write.IsTransferTarget {
 		c.transferNumber, c.transferredValues = write.TransferNumber, write.TransferredValues
+		c.class = cmp.Or(write.TransferredClass, c.class)
 	}
 	if write.IsOtherwiseCurrent {
 		c.fallbacks = c.fallbacks.add(write.Literals)

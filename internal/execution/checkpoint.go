@@ -58,12 +58,12 @@ func (t *Transaction) Restore(checkpoint *Checkpoint) {
 
 func (r *ImageRecorder) clone() *ImageRecorder {
 	copied := *r
-	copied.completedTransfers = maps.Clone(r.completedTransfers)
+	copied.transfers = cloneValues(r.transfers, (*transferEvidence).clone)
 	copied.Images = cloneValues(r.Images, func(images *TableImages) *TableImages {
 		return &TableImages{
 			IsReadable: images.IsReadable, Key: images.Key, Formats: maps.Clone(images.Formats), Columns: slices.Clip(images.Columns), Rows: cloneValues(images.Rows, slices.Clip),
 			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites), unchangedKeys: maps.Clone(images.unchangedKeys),
-			evidence: images.evidence, transferNumbers: maps.Clone(images.transferNumbers), completedTransfers: copied.completedTransfers,
+			evidence: images.evidence, transferredRows: maps.Clone(images.transferredRows), transfers: copied.transfers,
 		}
 	})
 	copied.lineage = r.lineage.clone()

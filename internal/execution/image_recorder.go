@@ -55,8 +55,8 @@ type ImageRecorder struct {
 	lastDeletes         map[writeSource]*replacedRow
 	rowCount, byteCount int
 	transferTargets     map[transferSource][]transferTarget
-	// completedTransfers is by BlindWrite.TransferNumber. Each of Images refers to it.
-	completedTransfers map[int]bool
+	// transfers is by BlindWrite.TransferNumber. Each of Images refers to it.
+	transfers map[int]*transferEvidence
 }
 
 // replacedRow is the old version of an update or a delete. It is immutable.
@@ -83,7 +83,7 @@ func NewImageRecorder(program *Program) *ImageRecorder {
 		Images: BeforeImages{}, program: program, columns: map[writeSource][]blindColumn{},
 		lineage: newRowLineage(), deletedRows: map[rowKey]*replacedRow{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]*replacedRow{},
 		inexactDeletes: map[rowKey][]*replacedRow{}, unchangedRows: map[rowKey]bool{},
-		transferTargets: indexTransferTargets(program), completedTransfers: map[int]bool{},
+		transferTargets: indexTransferTargets(program), transfers: newTransferEvidence(program),
 	}
 }
 
@@ -273,7 +273,7 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 	images := r.Images[root.QualifiedName]
 	if images == nil {
 		images = &TableImages{IsReadable: isReadable, Key: root.Key, Formats: map[string]string{}, Rows: map[string][]byte{}, unchangedKeys: map[string]bool{}}
-		images.evidence, images.transferNumbers, images.completedTransfers = mergeRelativeEvidence(r.program, root), map[rowColumn]int{}, r.completedTransfers
+		images.evidence, images.transferredRows, images.transfers = mergeRelativeEvidence(r.program, root), map[rowColumn]transferredValue{}, r.transfers
 		r.Images[root.QualifiedName] = images
 	}
 	data, isRecorded := images.Rows[key]
@@ -294,7 +294,7 @@ func (r *ImageRecorder) recordUpdate(source writeSource, replaced *replacedRow, 
 		if column.kind == footprint.BlindPreceding && (len(images.Rows) >= maxPrecedingRows || r.byteCount >= maxPrecedingBytes) {
 			continue
 		}
-		images.recordTransferNumber(key, column, before[column.name], after[column.name])
+		images.recordTransferredValue(key, column, before[column.name], after[column.name])
 		data = images.appendWrite(data, column, columnWrite{
 			kind: column.kind, isOriginal: replaced.IsOriginal, before: newImageValue(before[column.name]), after: newImageValue(after[column.name]),
 		})

@@ -49,7 +49,7 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 		t.overwrites = map[string]overwrite{}
 	}
 	hasSameColumns := slices.Equal(t.Columns, rehearsed.Columns)
-	var pendingKeys []string // A later statement can complete their transfer.
+	var pendingKeys []string // A later statement can change the evidence for their transfer.
 	for _, key := range t.uncomparedKeys {
 		delete(t.overwrites, key)
 		if hasSameColumns && bytes.Equal(t.Rows[key], rehearsed.Rows[key]) {
@@ -61,14 +61,15 @@ func (t *TableImages) compareWrittenRows(rehearsed *TableImages) {
 			if t.unchangedKeys[key] && (len(rehearsedWrites[column]) == 0 || comparison.hasOtherFormat) {
 				continue
 			}
-			transferNumber := t.transferNumbers[rowColumn{key, column}]
-			if transferNumber != 0 && (t.completedTransfers[transferNumber] || !slices.ContainsFunc(currentWrites[column], columnWrite.needsTransfer)) {
+			transferred, hasTransfer := t.transferredRows[rowColumn{key, column}]
+			if hasTransfer && (t.transfers[transferred.number].isComplete() || !slices.ContainsFunc(currentWrites[column], columnWrite.needsTransfer)) {
 				continue
 			}
-			if found, isFound := comparison.findOverwrite(rehearsedWrites[column], currentWrites[column]); isFound {
-				if transferNumber != 0 {
-					pendingKeys = append(pendingKeys, key)
-				}
+			found, isFound := comparison.findOverwrite(rehearsedWrites[column], currentWrites[column])
+			if isFound && hasTransfer && (len(pendingKeys) == 0 || pendingKeys[len(pendingKeys)-1] != key) {
+				pendingKeys = append(pendingKeys, key)
+			}
+			if isFound && (!hasTransfer || !t.transfers[transferred.number].hasReceived(transferred)) {
 				found.column = column
 				t.overwrites[key] = found
 				break

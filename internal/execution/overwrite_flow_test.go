@@ -186,6 +186,7 @@ func TestOverwriteRuleRecognizesConstantsOfEachType(t *testing.T) {
 		{"char(5)", `'a'`, `'b'`, `'c'`, `value || 'd'`},
 		{"int", `100`, `7 * 10 / 3`, `150`, `value * 2`},
 		{"int", `100`, `10.6::int * 10`, `150`, `value + 1`},
+		{"int", `100`, `10.45::numeric(3, 1)`, `150`, `value + 1`},
 		{"real", `1`, `1.0 / 3`, `2`, `value * 2`},
 		{"bytea", `'a'`, `'redacted'`, `'b'`, `value`},
 		{"int[]", `'{}'`, `'{1, 2}'`, `'{3}'`, `value`},
@@ -325,7 +326,7 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		INSERT INTO products (attributes, price) VALUES ('{"sku": "a"}', 1);
 		CREATE TABLE leases (id int PRIMARY KEY, is_reset boolean, ends_at timestamptz, duration interval, tags text[]);
 		INSERT INTO leases VALUES (1, false, '2030-01-02 10:00+00', '1 hour', '{a}');
-		CREATE DOMAIN cents AS bigint; CREATE TABLE purses (id int PRIMARY KEY, balance cents, code int, label text); INSERT INTO purses VALUES (1, 5, 7);
+		CREATE TABLE purses (id int PRIMARY KEY, code int, label text); INSERT INTO purses VALUES (1, 7);
 		CREATE FUNCTION require_true(is_true boolean) RETURNS void LANGUAGE plpgsql AS 'BEGIN ASSERT is_true; END'`)
 	formatGuard := func(guard string) string {
 		return formatScalarBlock(`SELECT balance INTO b FROM accounts WHERE id = 1;` + guard + `; UPDATE accounts SET balance = 0 WHERE id = 1`)
@@ -335,27 +336,14 @@ func TestOverwriteRuleKnownBugs(t *testing.T) {
 		expectsRefusal              bool
 	}{
 		{
-			"a constant that hidden code selects, in a statement that also fetches a value",
-			formatDynamic(formatScalarBlock(`SELECT sum(amount) INTO b FROM events; IF b > 50 THEN c := 110; ELSE c := 105; END IF; UPDATE accounts SET balance = c WHERE id = 1`)), changeBoth, true,
-		},
-		{
-			"a constant in a loop whose transfer matches a row only in other iterations",
-			formatBlock(`r record;`, `FOR r IN SELECT * FROM accounts LOOP
-				UPDATE events SET amount = amount + r.balance WHERE id = r.id - 1; UPDATE accounts SET balance = 0 WHERE id = r.id; END LOOP`), addDeposit, true,
-		},
-		{
 			"a total over a column in which the file sets a constant, in a new row",
 			`UPDATE events SET amount = 5 WHERE id = 1; UPDATE coupons SET amount = (SELECT sum(amount) FROM events)`, insertCoupon, false,
-		},
-		{
-			"a transfer of a domain's value under a condition on it",
-			`INSERT INTO corrections SELECT id, -balance FROM purses WHERE balance > 0; UPDATE purses SET balance = 0`, `UPDATE purses SET balance = balance + 1`, false,
 		},
 		{"a number that moves to a text column", `UPDATE purses SET label = code::text, code = NULL`, `UPDATE purses SET code = code + 1`, false},
 		{"a constant that a function guards", formatGuard(`PERFORM require_true(b > 0)`), addDeposit, false},
 		{"a constant whose guard also tests FOUND", formatGuard(`IF found AND b < 0 THEN RAISE 'overdrawn'; END IF`), addDeposit, false},
 		{"a constant whose guard raises in ELSE", formatGuard(`IF b > 9 THEN c := 1; ELSIF b > 0 THEN c := 2; ELSE RAISE 'overdrawn'; END IF`), addDeposit, false},
-		{"format around a subquery", `UPDATE leases SET tags = format('{%s}', (SELECT max(amount) FROM events))::text[]`, `UPDATE leases SET tags = '{z}'`, false},
+		{"format with %L around a subquery", `UPDATE purses SET label = format('%L', (SELECT max(amount) FROM events))`, `UPDATE purses SET label = 'z'`, false},
 		{
 			"a JSON object with a constant field",
 			`UPDATE products SET attributes = jsonb_build_object('version', 2, 'price', price)`, `INSERT INTO products (price) VALUES (2)`, false,

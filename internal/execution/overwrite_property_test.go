@@ -114,6 +114,14 @@ var itemTemplates = []itemTemplate{
 	{sql: formatItemRead(`INSERT INTO audit SELECT -n FROM events WHERE id < 0; ` + updateItem)},
 	{sql: formatDynamic(`SELECT write_item({code}, '{column}', {isRelative}, 1 + {amount})`)},
 	{sql: formatBlock(``, `EXECUTE format('UPDATE %I i SET {column} = {base}$1 WHERE {rows}', btrim('items')) USING {amount}`)},
+	{sql: formatDynamic(formatBlock(`n int;`, `SELECT sum(amount) INTO n FROM events; n := {amount}; UPDATE items i SET {column} = {base}n WHERE {rows}`))},
+	{sql: formatDynamic(formatItemRead(`n := 1 + {amount}; PERFORM write_item({code}, '{column}', {isRelative}, n)`))},
+	{sql: formatBlock(`r record;`, `FOR r IN SELECT * FROM items LOOP UPDATE events SET amount = amount + r.{column} WHERE id = r.code - 8;
+		UPDATE items i SET {column} = {base}{amount} WHERE code = r.code AND {rows}; END LOOP`)},
+	{sql: formatItemRead(`UPDATE events SET amount = amount + n WHERE id < 0; UPDATE events SET amount = amount + 1; ` + updateItem)},
+	{sql: `UPDATE items i SET {column} = {base}s.n FROM (SELECT {amount} + count(ends_on) AS n FROM deliveries GROUP BY id) s WHERE {rows}`},
+	{sql: `UPDATE items i SET {column} = {base}s.n FROM (SELECT concat({amount}, max(ends_on))::int AS n FROM deliveries GROUP BY id) s WHERE {rows}`},
+	{sql: formatBlock(``, `EXECUTE format('UPDATE %I i SET {column} = {base}$1 WHERE {rows} AND NOT ({column} IS NULL)', btrim('items')) USING {amount}`)},
 }
 
 func (w itemWrite) expand(template string, index int) string {
@@ -207,7 +215,7 @@ func TestOverwriteRuleMissesNothingAcrossSchemas(t *testing.T) {
 			statements, writes = append(statements, write.expand(template.sql, index)), append(writes, write)
 		}
 		source := rapid.SampledFrom([]string{"", "-- pgland:drift max 100\n"}).Draw(t, "directive") + strings.Join(statements, ";\n")
-		f.execute(t, `DROP TABLE IF EXISTS items; DELETE FROM switches;
+		f.execute(t, `DROP TABLE IF EXISTS items; DELETE FROM switches; CALL reset_rows();
 			CREATE TABLE items (code int, tier int DEFAULT 0, balance int, points int, created_at timestamptz DEFAULT '2030-01-01 00:00+00', `+layout+`;
 			INSERT INTO items (code, tier, balance, points) VALUES (1, 1, 100, 100), (2, 0, 100, 100), (3, 0, 100, 100), (9, 0, 100, 100);`+trigger)
 		first := f.rehearse(t, source)

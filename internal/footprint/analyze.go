@@ -242,6 +242,7 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 		origins = append(origins, origin)
 		a.rootSites[origin] = env.site
 		a.analyzeFileText(sql, env)
+		a.analyzeCallers(origin.getOrder(), env)
 		a.hasHiddenWrites = a.hasHiddenWrites || slices.ContainsFunc(a.sites[siteCount:], (*site).isHidingWrites)
 		a.verifyProofs(&a.pendingProofs)
 	}

@@ -29,6 +29,9 @@ func (c *column) listConstants() (constants []syntax.Literal) {
 	}
 	for _, node := range c.literals {
 		literal, _ := syntax.GetLiteral(node)
+		if mayBeRoundedTwice(node, literal) {
+			return nil
+		}
 		constants = append(constants, literal)
 	}
 	return constants
@@ -198,7 +201,7 @@ func (a *analyzer) assignConstants(output *relation, env environment) {
 		// A counter, or an initial value that a hidden assignment or an earlier iteration replaces, is no constant.
 		proof := loopProof{variable: body.Source + name}
 		if a.refutedProofs[proof] || env.isInLoop && syntax.RefersTo(fragment.Node, name) || slices.Contains(body.UntracedTargets, name) ||
-			body.HasHiddenAssignments && len(source.constants) == 1 {
+			len(source.constants) == 1 && a.hasHiddenAssignment(body, name) {
 			source = &column{}
 		}
 		if env.isInLoop && variable.isConstant && !source.isConstant {
@@ -213,6 +216,36 @@ func (a *analyzer) assignConstants(output *relation, env environment) {
 	if fragment.IsReturn || !body.IsPLpgSQL {
 		a.recordResult(output, env)
 	}
+}
+
+// hasHiddenAssignment reports whether body can assign the variable name through an alias, FOREACH, GET DIAGNOSTICS or an output parameter of CALL.
+func (a *analyzer) hasHiddenAssignment(body *syntax.Procedure, name string) bool {
+	assignmentCount := 0
+	for _, target := range body.HiddenTargets {
+		if target == name || target == "" {
+			assignmentCount++
+		}
+	}
+	for _, fragment := range body.Fragments {
+		call := fragment.Node.GetCallStmt().GetFunccall()
+		if assignmentCount == 0 || call == nil || fragment.IsExecuted || a.canCall(call, (*functionDefinition).hasOutputParameter) {
+			continue
+		}
+		syntax.Walk(call, func(node any) bool { // HiddenTargets has each name in a CALL.
+			if reference, _ := node.(*pg.ColumnRef); slices.Contains(syntax.GetNames(reference.GetFields()), name) {
+				assignmentCount--
+			}
+			return true
+		})
+	}
+	return body.HasAlias || assignmentCount > 0
+}
+
+func (f *functionDefinition) hasOutputParameter() bool {
+	return slices.ContainsFunc(f.parameters, func(node *pg.Node) bool {
+		mode := node.GetFunctionParameter().GetMode()
+		return mode == pg.FunctionParameterMode_FUNC_PARAM_OUT || mode == pg.FunctionParameterMode_FUNC_PARAM_INOUT
+	})
 }
 
 func (c *column) assignConstants(field string, source *column) {

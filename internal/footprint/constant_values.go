@@ -66,6 +66,19 @@ func mayBeRounded(operand *pg.Node, value float64) bool {
 	return operand.GetTypeCast() != nil && value != math.Trunc(value)
 }
 
+// mayBeRoundedTwice reports whether node, whose value is literal, rounds a fraction to a scale before a further cast or its assignment can.
+func mayBeRoundedTwice(node *pg.Node, literal syntax.Literal) bool {
+	for cast := node.GetTypeCast(); cast != nil; cast = cast.Arg.GetTypeCast() {
+		if modifiers := cast.TypeName.GetTypmods(); len(modifiers) == 2 {
+			_, fraction, _ := strings.Cut(literal.Text, ".")
+			if len(fraction) > int(modifiers[1].GetAConst().GetIval().GetIval()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // areComparable reports whether package execution recognizes each of literals in the output of the column name of table.
 func areComparable(literals []syntax.Literal, table *tableDefinition, name string) bool {
 	const moneyOID = 790

@@ -4,6 +4,7 @@ package footprint
 // find no row. Its NULL or zero then follows from the data too, but a constant that is computed from it does not.
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -257,12 +258,68 @@ func (a *analyzer) classifyAggregate(call *pg.FuncCall, name string, env environ
 		source = env.scope.output.getSource()
 	}
 	switch {
-	case (call.Over != nil || env.scope.isGrouped) && call.AggFilter == nil && source == sourceData:
+	case source == sourceData && hasAggregatedValue(call, name, env.scope):
 		return source
 	case name == "count" || name == "regr_count":
 		return min(source, sourceDataOrEmpty)
 	}
 	return min(source, sourceDataOrNull)
+}
+
+// totalAggregates have a result that follows from their input if that has one value other than NULL.
+var totalAggregates = []string{"count", "sum", "min", "max", "avg"}
+
+// hasAggregatedValue reports whether each result of the aggregate call, at level, follows from a row or from a value other than NULL.
+func hasAggregatedValue(call *pg.FuncCall, name string, level *scope) bool {
+	hasRow := level.isGrouped
+	if window := call.Over; window != nil { // Another frame, which a named window can have, can be empty.
+		const frameOptionNondefault = 1
+		hasRow = window.Name == "" && window.FrameOptions&frameOptionNondefault == 0
+	}
+	if !hasRow || call.AggFilter != nil || !slices.Contains(totalAggregates, name) {
+		return false
+	}
+	if call.AggStar {
+		return true
+	}
+	reference := call.Args[0].GetColumnRef()
+	return reference != nil && level.resolve(reference).attribute != nil && level.resolve(reference).attribute.IsNotNull
+}
+
+// listEmptyConcatenations returns the value of node if its operands find no row. That needs a call of
+// concat, or of format with only %s, whose operands are literals or are then NULL. node can be a cast of the call.
+func (a *analyzer) listEmptyConcatenations(node *pg.Node, env environment) []syntax.Literal {
+	call := cmp.Or(node.GetTypeCast().GetArg(), node).GetFuncCall()
+	_, name := syntax.SplitName(call.GetFuncname())
+	if name != "concat" && name != "format" || len(call.Args) == 0 || call.FuncVariadic || !a.isBuiltinCall(call) {
+		return nil
+	}
+	texts, hasData := make([]string, len(call.Args)), false
+	for index, argument := range call.Args {
+		switch constant := argument.GetAConst(); {
+		case constant.GetSval() != nil || constant.GetIval() != nil:
+			literal, _ := syntax.GetLiteral(argument)
+			texts[index] = literal.Text
+		case a.classifySource(argument, env) == sourceDataOrNull && (name == "concat" || index > 0):
+			hasData = true
+		default:
+			return nil
+		}
+	}
+	text := strings.Join(texts, "")
+	if name == "format" {
+		parts := strings.Split(texts[0], "%s")
+		if text = parts[0]; len(parts) != len(texts) || strings.Count(texts[0], "%") != len(parts)-1 {
+			return nil
+		}
+		for index, part := range parts[1:] {
+			text += texts[index+1] + part
+		}
+	}
+	if !hasData {
+		return nil
+	}
+	return []syntax.Literal{{Text: text}}
 }
 
 // listEmptySums returns the values of a sum of a literal and of an operand that is 0 if a query finds no row, in that case.

@@ -46,20 +46,38 @@ func (a *analyzer) addHiddenUpdates(updates *hiddenUpdates, expression *pg.Node,
 // listGuardedColumns returns the columns that update assigns, and certainly reads in its condition or in their own value.
 func listGuardedColumns(update *pg.UpdateStmt) (names []string) {
 	for _, assignment := range syntax.ListAssignments(update) {
-		assigned := &column{name: assignment.Column}
-		level := newItemScope(&relation{name: assignment.Qualifier, columns: []*column{assigned}})
-		// The column can be NOT NULL, so that such a test reads nothing.
-		if syntax.Contains(assignment.Condition, func(node any) bool {
-			test, _ := node.(*pg.NullTest)
-			return test.GetNulltesttype() == pg.NullTestType_IS_NOT_NULL && syntax.RefersTo(test.Arg, assignment.Column)
-		}) {
-			assignment.Condition = nil
-		}
-		if search := (columnSearch{level: level}); slices.Contains(append(search.listTestedColumns(assignment.Condition, true), search.listColumns(assignment.Value)...), assigned) {
+		// The column can be NOT NULL, so that a test for NULL reads nothing unless it is true.
+		assigned := &column{name: assignment.Column, attribute: &attribute{}}
+		assigned.attribute.IsNotNull = true
+		search := columnSearch{level: newItemScope(&relation{name: assignment.Qualifier, columns: []*column{assigned}})}
+		if search.isTestedBy(assigned, assignment.Condition) || search.isReadBy(assigned, assignment.Value) {
 			names = append(names, assignment.Column)
 		}
 	}
 	return names
+}
+
+// isTestedBy reports whether condition, which may be nil, is true only where it has read tested or found it NULL.
+func (s columnSearch) isTestedBy(tested *column, condition *pg.Node) bool {
+	isTested := func(operand *pg.Node) bool { return s.isTestedBy(tested, operand) }
+	switch expression, test := condition.GetBoolExpr(), condition.GetNullTest(); {
+	case expression.GetBoolop() == pg.BoolExprType_AND_EXPR:
+		return slices.ContainsFunc(expression.Args, isTested)
+	case expression.GetBoolop() == pg.BoolExprType_OR_EXPR:
+		return !slices.ContainsFunc(expression.Args, func(operand *pg.Node) bool { return !isTested(operand) })
+	case test.GetNulltesttype() == pg.NullTestType_IS_NULL && test.Arg.GetColumnRef() != nil:
+		return s.level.resolve(test.Arg.GetColumnRef()) == tested
+	}
+	return slices.Contains(s.listTestedColumns(condition, true), tested)
+}
+
+// isReadBy reports whether each result of value has read tested, or is that of a branch of CASE that has found it NULL.
+func (s columnSearch) isReadBy(tested *column, value *pg.Node) bool {
+	expression := value.GetCaseExpr()
+	return slices.Contains(s.listColumns(value), tested) || expression != nil && expression.Arg == nil && s.isReadBy(tested, expression.Defresult) &&
+		!slices.ContainsFunc(expression.Args, func(branch *pg.Node) bool {
+			return !s.isTestedBy(tested, branch.GetCaseWhen().Expr) && !s.isReadBy(tested, branch.GetCaseWhen().Result)
+		})
 }
 
 // addGuardedColumns sets GuardedColumns in the writes to any table, outside triggers.

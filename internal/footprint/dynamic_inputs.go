@@ -20,6 +20,8 @@ type dynamicInput struct {
 	site *site
 	// dataColumns lists the columns into whose assignments data flows. "*" stands for any.
 	dataColumns []string
+	// hasDataRows is true if data flows into a VALUES list.
+	hasDataRows bool
 	// parameters are those of USING.
 	parameters []*column
 }
@@ -81,7 +83,12 @@ func (a *analyzer) recordTemplate(text *pg.Node, usingValues []*column, env envi
 		return false
 	}
 	for _, statement := range statements {
-		syntax.Walk(statement.Node, func(node any) bool { a.recordCaseConstants(node, env); return true })
+		syntax.Walk(statement.Node, func(node any) bool {
+			a.recordCaseConstants(node, env)
+			query, _ := node.(*pg.SelectStmt)
+			input.hasDataRows = input.hasDataRows || syntax.Contains(query.GetValuesLists(), isData)
+			return true
+		})
 		for _, assignment := range syntax.ListAssignments(statement.Node) {
 			if !syntax.Contains(assignment.Value, isData) {
 				continue
@@ -91,7 +98,7 @@ func (a *analyzer) recordTemplate(text *pg.Node, usingValues []*column, env envi
 			}
 		}
 	}
-	if len(input.dataColumns)+len(input.parameters) > 0 {
+	if len(input.dataColumns)+len(input.parameters) > 0 || input.hasDataRows {
 		a.dynamicInputs = append(a.dynamicInputs, input)
 	}
 }
@@ -110,6 +117,11 @@ func (a *Analysis) hasDataInput(origin Origin, name string) bool {
 	return slices.ContainsFunc(a.dynamicInputs, func(input dynamicInput) bool {
 		return slices.Contains(input.site.origins, origin) && containsAny(input.dataColumns, []string{name, "*"})
 	})
+}
+
+// hasDataRows reports whether dynamic SQL of origin computes a value of a VALUES list.
+func (a *Analysis) hasDataRows(origin Origin) bool {
+	return slices.ContainsFunc(a.dynamicInputs, func(input dynamicInput) bool { return input.hasDataRows && slices.Contains(input.site.origins, origin) })
 }
 
 // listParameterValues returns what the visible code of origin passes as the parameter with this number.

@@ -19,7 +19,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	}
 	target := a.openTarget(statement.Relation, env)
 	if target.base != nil {
-		a.recordInsertedReads(source, target.base, statement.OnConflictClause != nil, sourceEnv)
+		a.recordInsertedReads(statement, source, target.base, sourceEnv)
 	}
 	env.scope.addItems(newItemScope(target))
 	conflict := statement.OnConflictClause

@@ -4,11 +4,13 @@ package footprint
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint/trace"
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -112,8 +114,8 @@ func (a *analyzer) listHiddenLiteralWrites(untraced untracedWrites) (writes []Bl
 	return writes
 }
 
-// listConstantColumns returns the assignments that a pass with tracesConstants has found.
-func (a *analyzer) listConstantColumns() literalColumnSet {
+// listConstantColumns returns the assignments that a pass with tracesConstants has found, except those for which isOmitted, which may be nil, is true.
+func (a *analyzer) listConstantColumns(isOmitted func(current *write, name string) bool) literalColumnSet {
 	columns := literalColumnSet{}
 	for _, current := range a.writes {
 		rootOID, values := current.target.table.RootOID, current.assignedValues
@@ -122,7 +124,7 @@ func (a *analyzer) listConstantColumns() literalColumnSet {
 		}
 		for _, name := range addNames(current.assignedColumns, slices.Collect(maps.Keys(values))...) {
 			assignment := literalColumn{hasOtherValue: true}
-			if value := values[name]; value != nil && slices.Contains(current.blindColumns, name) {
+			if value := values[name]; value != nil && slices.Contains(current.blindColumns, name) && (isOmitted == nil || !isOmitted(current, name)) {
 				assignment = literalColumn{value.listConstants(), value.isUnknownConstant(), !value.isConstant || value.hasDataBranch}
 				if (value.isConstant || value.hasDataBranch) && !areComparable(assignment.literals, current.target.table, name) {
 					assignment.hasUnknownConstant = true
@@ -170,11 +172,41 @@ func (a *analyzer) listFallbackWrites() (writes []BlindWrite) {
 	return writes
 }
 
-// ListTracedLiteralWrites returns what the trace has observed about the values of statements with hidden writes.
-func (a *Analysis) ListTracedLiteralWrites() []BlindWrite {
+// ListTracedLiteralWrites returns what the trace has observed about the values of statements with hidden writes. The arguments are those of [Analyze].
+func (a *Analysis) ListTracedLiteralWrites(ctx context.Context, querier catalog.Querier, file *proposal.File) ([]BlindWrite, error) {
 	if a.tracer == nil {
-		return nil
+		return nil, nil
 	}
+	traced, err := a.analyzeTracedCode(ctx, querier, file)
+	if err != nil || traced == nil {
+		return a.listObservedLiteralWrites(nil), err
+	}
+	extended, selectingWrites := *a, traced.listSelectingCallers()
+	extended.BlindWrites = slices.Concat(a.BlindWrites, selectingWrites)
+	return slices.Concat(selectingWrites, extended.listObservedLiteralWrites(traced)), nil
+}
+
+// listCallerLiteralWrites returns the constants that traced has found in statements with hidden writes. mayBeComputed
+// is true for a column whose literals in an executed text can follow from its old value.
+func (a *Analysis) listCallerLiteralWrites(traced *analyzer, mayBeComputed func(statementColumn) bool) []BlindWrite {
+	columns := traced.listConstantColumns(func(current *write, name string) bool {
+		origin := current.target.site.origins[0]
+		column := statementColumn{origin.Index, tableColumn{current.target.table.RootOID, name}}
+		value := current.assignedValues[name]
+		isLiteral := value != nil && value.literals != nil
+		return traced.isExecutedText(current) && (traced.hasDataInput(origin, name) || isLiteral && (mayBeComputed(column) || traced.hasDataRows(origin)))
+	})
+	untraced, byIsTraced := a.indexUntracedWrites(), map[bool]literalColumnSet{false: {}, true: {}}
+	for column, merged := range columns {
+		if merged.hasOtherValue = true; untraced.isHidden(column.statementIndex) {
+			byIsTraced[!mayBeComputed(column)][column] = merged
+		}
+	}
+	return slices.Concat(a.listLiteralWrites(byIsTraced[false], false), a.listLiteralWrites(byIsTraced[true], true))
+}
+
+// listObservedLiteralWrites takes the result of analyzeTracedCode, which may be nil.
+func (a *Analysis) listObservedLiteralWrites(traced *analyzer) []BlindWrite {
 	// isRead has the columns that a statement's queries read. The name "*" stands for all.
 	isRead := map[statementColumn]bool{}
 	a.visitTracedScans(func(query *trace.Query, scan *trace.Scan, table *catalog.Table, origin Origin) {
@@ -182,7 +214,11 @@ func (a *Analysis) ListTracedLiteralWrites() []BlindWrite {
 			isRead[statementColumn{origin.Index, tableColumn{table.RootOID, name}}] = true
 		}
 	})
-	columns, isBlind, inputs := literalColumnSet{}, map[statementColumn]bool{}, a.findHiddenInputs()
+	// Code that has read the column can have computed a literal from it.
+	mayBeComputed := func(column statementColumn) bool {
+		return isRead[column] || isRead[statementColumn{column.statementIndex, tableColumn{column.rootOID, "*"}}]
+	}
+	columns, isBlind, inputs := literalColumnSet{}, map[statementColumn]bool{}, a.findHiddenInputs(traced)
 	a.visitTracedScans(func(query *trace.Query, scan *trace.Scan, table *catalog.Table, origin Origin) {
 		for name, assignment := range query.Assignments {
 			if !scan.IsTarget || table.FindColumn(name) < 0 {
@@ -190,10 +226,12 @@ func (a *Analysis) ListTracedLiteralWrites() []BlindWrite {
 			}
 			column := tableColumn{table.RootOID, name}
 			described := literalColumn{hasOtherValue: true}
-			// Code that has read the column can have computed a literal from it.
-			mayBeComputed := isRead[statementColumn{origin.Index, column}] || isRead[statementColumn{origin.Index, tableColumn{table.RootOID, "*"}}]
-			if !mayBeComputed && !a.hasDataInput(origin, name) {
-				described = a.describeTracedAssignment(query, name, origin)
+			if !a.hasDataInput(origin, name) {
+				isComputed := mayBeComputed(statementColumn{origin.Index, column})
+				if !isComputed || inputs.selectsConstants[origin.Index] {
+					described = a.describeTracedAssignment(query, name, origin)
+				}
+				described.hasOtherValue = described.hasOtherValue || isComputed
 				described.hasUnknownConstant = described.hasUnknownConstant || inputs.mayBeConstant(query, table, name, origin)
 			}
 			for _, key := range []statementColumn{{origin.Index, column}, {InTrigger, column}} {
@@ -203,6 +241,9 @@ func (a *Analysis) ListTracedLiteralWrites() []BlindWrite {
 		}
 	})
 	writes, untraced := a.listLiteralWrites(columns, true), a.indexUntracedWrites()
+	if traced != nil {
+		writes = append(writes, a.listCallerLiteralWrites(traced, mayBeComputed)...)
+	}
 	for _, column := range slices.SortedFunc(maps.Keys(isBlind), compareStatementColumns) {
 		hasLiterals := slices.ContainsFunc(untraced[column.statementIndex], func(write BlindWrite) bool { return write.Table == "" && write.HasLiteralValues })
 		if hasLiterals && !isBlind[column] {

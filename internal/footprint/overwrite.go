@@ -55,11 +55,14 @@ type BlindWrite struct {
 	// IsOtherwiseCurrent is true if each blind write of the statement to the column has one of Literals, or follows from current data.
 	IsOtherwiseCurrent bool `json:"is_otherwise_current,omitempty"`
 	// TransferNumber is set, with BlindPreceding, if the old values that the statement replaces flow into the writes with the same
-	// number and IsTransferTarget. They are no overwrite if one of those inserts a row or, with Columns, changes one to none of Literals.
+	// number and IsTransferTarget. Those insert a row or, with Columns, change one to none of Literals. An old value is not overwritten
+	// if such a row has its amount, or with AcceptsAnyAmount if there is one.
 	TransferNumber   int  `json:"transfer_number,omitempty"`
 	IsTransferTarget bool `json:"is_transfer_target,omitempty"`
-	// TransferredValues restricts a write without IsTransferTarget to these old values.
+	AcceptsAnyAmount bool `json:"accepts_any_amount,omitempty"`
+	// TransferredValues restricts a write without IsTransferTarget to these old values. TransferredClass is the class of its column.
 	TransferredValues filter.Filter `json:"transferred_values,omitzero"`
+	TransferredClass  filter.Class  `json:"transferred_class,omitempty"`
 }
 
 // CanReach reports whether the write can be to the table root.

@@ -160,6 +160,8 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 	case value.isCurrent() || node.GetCoalesceExpr() != nil && !value.isConstant && a.hasNeutralFallback(node.GetCoalesceExpr()):
 	case len(results) > 1:
 		a.describeResults(value, results, env)
+	case a.listEmptyConcatenations(node, env) != nil:
+		value.constants, value.isOtherwiseCurrent, value.hasDataBranch = a.listEmptyConcatenations(node, env), true, true
 	case node.GetTypeCast() != nil:
 		argument := a.describeValue(node.GetTypeCast().Arg, env)
 		if value.constants = argument.listConstants(); argument.isConstant && argument.hasDataBranch {

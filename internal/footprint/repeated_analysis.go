@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/footprint/trace"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
@@ -37,6 +38,8 @@ type analysisPass struct {
 	pendingProofs, pendingUses []pendingProof
 	// tracesConstants selects the pass that constant_flow.go describes. Only its constants and dynamic inputs are used.
 	tracesConstants bool
+	// tracedCallers is by the index of a statement, in the pass that traced_code.go describes.
+	tracedCallers map[int][]trace.Caller
 	// followsSearchPath makes names resolve by the latest top-level SET search_path, and replacesRowTypes
 	// selects syntax.ParseDoBlockWithRowTypes. Only the blind writes of such a pass are used.
 	followsSearchPath, replacesRowTypes bool
@@ -64,6 +67,8 @@ type valueFlow struct {
 	constantVersions map[uint32]int
 	// selectedConstants has those among which the code of a site selects.
 	selectedConstants map[*site][]syntax.Literal
+	// callerSites has the site of each element of analysisPass.tracedCallers.
+	callerSites map[int]*site
 }
 
 func newValueFlow() valueFlow {
@@ -71,20 +76,26 @@ func newValueFlow() valueFlow {
 		storedReads: map[tableColumn][]*storedRead{}, cursorReaders: map[cursorKey][]*access{}, functionSites: map[uint32]*site{},
 		siteResults: map[*site]*column{}, storedConstants: map[tableColumn][]syntax.Literal{}, constantVersions: map[uint32]int{},
 		selectedConstants: map[*site][]syntax.Literal{}, resultSources: map[*site]resultSource{}, callSources: map[*pg.FuncCall]dataSource{},
+		callerSites: map[int]*site{},
 	}
 }
 
-// analyzeFile repeats the analysis until it relies on no proof that a loop refutes.
+// repeatAnalysisPass repeats pass until it relies on no proof that a loop refutes.
+func repeatAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, pass analysisPass) (*analyzer, error) {
+	pass.refutedProofs = map[loopProof]bool{}
+	for {
+		refutedCount := len(pass.refutedProofs)
+		a, err := runAnalysisPass(ctx, querier, file, tables, pass)
+		if err != nil || len(pass.refutedProofs) == refutedCount {
+			return a, err
+		}
+	}
+}
+
+// analyzeFile runs the passes that file needs before its execution.
 func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog) (*analyzer, error) {
 	repeatPasses := func(pass analysisPass) (*analyzer, error) {
-		pass.refutedProofs = map[loopProof]bool{}
-		for {
-			refutedCount := len(pass.refutedProofs)
-			a, err := runAnalysisPass(ctx, querier, file, tables, pass)
-			if err != nil || len(pass.refutedProofs) == refutedCount {
-				return a, err
-			}
-		}
+		return repeatAnalysisPass(ctx, querier, file, tables, pass)
 	}
 	a, err := repeatPasses(analysisPass{})
 	if err != nil {
@@ -110,7 +121,7 @@ func analyzeFile(ctx context.Context, querier catalog.Querier, file *proposal.Fi
 	if err != nil {
 		return nil, err
 	}
-	a.BlindWrites = slices.Concat(a.BlindWrites, a.listLiteralWrites(traced.listConstantColumns(), false), traced.listHiddenLiteralWrites(a.indexUntracedWrites()))
+	a.BlindWrites = slices.Concat(a.BlindWrites, a.listLiteralWrites(traced.listConstantColumns(nil), false), traced.listHiddenLiteralWrites(a.indexUntracedWrites()))
 	a.dynamicInputs = traced.dynamicInputs
 	return a, nil
 }

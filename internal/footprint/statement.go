@@ -65,6 +65,7 @@ func (a *analyzer) recordRechecks(target *access, expressions any) {
 // analyzeAssignments analyzes a SET list and returns the columns that can change.
 func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, env environment) []string {
 	update := &write{operation: operationUpdate, target: target.base, assignedValues: map[string]*column{}}
+	update.assignedExpressions, update.isInBody = map[string]*pg.Node{}, env.location.Body != nil
 	a.recordRechecks(target.base, assignments)
 	conditionColumns := target.listProvenColumns()
 	for _, node := range assignments {
@@ -76,7 +77,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			continue
 		}
 		name := assigned.attribute.Name
-		update.columns = addNames(update.columns, name)
+		update.columns, update.assignedExpressions[name] = addNames(update.columns, name), value
 		env := env
 		env.assignedColumn, env.isFormatted = assigned, isFormatted(value)
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.

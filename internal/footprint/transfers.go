@@ -6,6 +6,7 @@ package footprint
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -19,6 +20,18 @@ type transferTarget struct {
 	name   string
 	// scan is that of the readFlow.
 	scan *selection
+	// isCertain is true for an insert that has a row for each value that reaches it.
+	isCertain bool
+	// mayOmitValues is true if the write can have a row for some of the values, and none for others.
+	mayOmitValues bool
+}
+
+// newTransferTarget describes the write in env, which gets flow. mayConflict stands for ON CONFLICT.
+func newTransferTarget(writer *access, name string, flow readFlow, mayConflict bool, env environment) transferTarget {
+	reader := flow.read.reader
+	isSingleValue := reader.selection != nil && reader.selection.isSingleRow && !reader.site.isShared
+	mayOmitValues := env.isInLoop || !isSingleValue && (mayConflict || env.site.isShared)
+	return transferTarget{writer: writer, name: name, scan: flow.scan, mayOmitValues: mayOmitValues}
 }
 
 // recordAssignedReads handles the analyzed expression value, which a SET clause stores in assigned or, with isSum, adds to it.
@@ -34,17 +47,18 @@ func (a *analyzer) recordAssignedReads(assigned *column, value *pg.Node, isSum b
 		case isSameRow && !flow.isStored && !flow.read.isTested():
 			flow.addUse(readUse{coversEarlierWrites: true}, env.branch)
 		default:
-			flow.read.transfers = append(flow.read.transfers, transferTarget{assigned.access, assigned.attribute.Name, flow.scan})
+			flow.read.transfers = append(flow.read.transfers, newTransferTarget(assigned.access, assigned.attribute.Name, flow, env.isConflictUpdate, env))
 			if env.isConflictUpdate && isSum { // The first amount is inserted.
-				flow.read.transfers = append(flow.read.transfers, transferTarget{writer: assigned.access, scan: flow.scan})
+				flow.read.transfers = append(flow.read.transfers, newTransferTarget(assigned.access, "", flow, true, env))
 			}
 		}
 	}
 }
 
-// recordInsertedReads handles source, whose rows are inserted by writer. Any permanent
-// table can be a backup or a log, so only an operand of arithmetic is transferred. mayConflict stands for ON CONFLICT.
-func (a *analyzer) recordInsertedReads(source *relation, writer *access, mayConflict bool, env environment) {
+// recordInsertedReads handles source, the rows of statement, which writer inserts. Any permanent
+// table can be a backup or a log, so only an operand of arithmetic is transferred.
+func (a *analyzer) recordInsertedReads(statement *pg.InsertStmt, source *relation, writer *access, env environment) {
+	mayConflict, hasValuesList := statement.OnConflictClause != nil, len(statement.SelectStmt.GetSelectStmt().GetValuesLists()) > 0
 	for _, flow := range a.listReadFlows(deriveColumn("", source.columns...), env) {
 		hasAllRows := flow.scan != nil || !flow.isStored && flow.read.reader.selection != nil && flow.read.reader.selection.isConsumed
 		switch {
@@ -52,7 +66,9 @@ func (a *analyzer) recordInsertedReads(source *relation, writer *access, mayConf
 		case hasAllRows && !mayConflict && !flow.read.isTested():
 			flow.addUse(readUse{scan: flow.scan, coversEarlierWrites: true}, env.branch)
 		default:
-			flow.read.transfers = append(flow.read.transfers, transferTarget{writer: writer, scan: flow.scan})
+			target := newTransferTarget(writer, "", flow, mayConflict, env)
+			target.isCertain = !mayConflict && (hasAllRows || hasValuesList) && a.writesEveryRow(writer.table, operationInsert)
+			flow.read.transfers = append(flow.read.transfers, target)
 		}
 	}
 }
@@ -103,12 +119,47 @@ func (a *analyzer) listTransfers() (writes []BlindWrite) {
 		}
 		source := BlindWrite{StatementIndex: column.statementIndex, Table: a.catalog.GetTable(column.rootOID).QualifiedName, Columns: []string{column.name}}
 		source.TransferredValues = getTransferredValues(sources[column], column.name)
+		source.TransferredClass = sources[column][0].target.table.Attributes[column.name].class
+		source.AcceptsAnyAmount = a.isAnyRowSufficient(sources[column], column.name, untraced)
 		for _, write := range append(targets, source) {
 			write.Kind, write.TransferNumber = BlindPreceding, index+1
 			writes = append(writes, write)
 		}
 	}
 	return writes
+}
+
+// isAnyRowSufficient reports whether one row of a target proves that the column name of each of sources was transferred. Captured
+// rows do not say which write of their statement made them, so that needs a certain transfer, or one that nothing else can imitate.
+func (a *analyzer) isAnyRowSufficient(sources []*write, name string, untraced untracedWrites) bool {
+	listTransfers := func(source *write) (transfers []transferTarget) {
+		for _, read := range source.storedReads[name] {
+			transfers = append(transfers, read.transfers...)
+		}
+		return transfers
+	}
+	isUncertain := func(source *write) bool {
+		return slices.ContainsFunc(source.storedReads[name], func(read *storedRead) bool {
+			return len(read.transfers) > 0 && !slices.ContainsFunc(read.transfers, func(transfer transferTarget) bool {
+				return transfer.isCertain && (transfer.scan == nil || transfer.scan.isConsumed) && strings.HasPrefix(source.target.branch, transfer.writer.branch)
+			})
+		})
+	}
+	if !slices.ContainsFunc(sources, isUncertain) {
+		return true
+	}
+	return len(sources) == 1 && !slices.ContainsFunc(listTransfers(sources[0]), func(transfer transferTarget) bool {
+		indexes, writers := transfer.writer.site.listStatementIndexes(), a.getWriteSet(transfer.writer.table).inserts
+		if transfer.name != "" {
+			writers = a.getWriteSet(transfer.writer.table).updatesByColumn[transfer.name]
+		}
+		isSameColumn := transfer.name == name && transfer.writer.table.RootOID == sources[0].target.table.RootOID // BlindWrite.Literals excludes the source.
+		writers = slices.DeleteFunc(slices.Clone(writers), func(writer *write) bool {
+			return writer == sources[0] && isSameColumn ||
+				!slices.ContainsFunc(writer.target.site.listStatementIndexes(), func(index int) bool { return slices.Contains(indexes, index) })
+		})
+		return transfer.mayOmitValues || len(writers) > 1 || slices.ContainsFunc(indexes, untraced.isHidden)
+	})
 }
 
 // listTransferTargets returns the writes that receive the old values of column, or nil unless each of sources has one.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgland/pgland/internal/footprint/filter"
 )
 
@@ -34,6 +36,9 @@ type write struct {
 	blindColumns, constantColumns []string
 	// assignedValues has the values of the columns that a SET clause replaces, unless they are current.
 	assignedValues map[string]*column
+	// assignedExpressions has the expressions of the SET clause, and isInBody is true if that is in a function or a DO block.
+	assignedExpressions map[string]*pg.Node
+	isInBody            bool
 	// storedReads has, by column, the earlier reads of all rows of an update or a delete.
 	storedReads map[string][]*storedRead
 	// computedColumns lists the other assigned columns, except those to which a literal is added.

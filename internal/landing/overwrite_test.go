@@ -87,6 +87,17 @@ func TestOverwriteRulePassesUnchangedRows(t *testing.T) {
 	}
 }
 
+func TestOverwriteRulePassesRowWithAnotherWrittenColumn(t *testing.T) {
+	f := newFixture(t, `
+		CREATE TABLE offers (id int PRIMARY KEY, tier text NOT NULL, discount int NOT NULL);
+		INSERT INTO offers VALUES (1, 'gold', 0), (2, 'basic', 0)`)
+	request := f.prepare("-- pgland:drift max 100\nUPDATE offers SET discount = 10 WHERE tier = 'gold'")
+	request.OldestRunningXID = f.queryText(`SELECT pg_current_xact_id()`)
+	f.write(`UPDATE offers SET tier = 'gold' WHERE id = 2`)
+	require.Contains(t, f.requireRefused(request, model.ReasonOverwrite).Message, "row id=2 has '0'")
+	t.Skip("expected failure: the age of a row does not show that its customer wrote only another column")
+}
+
 // A row version can be older than the submission although the rehearsal did not see it.
 func TestOverwriteRuleDistrustsOldRowVersions(t *testing.T) {
 	t.Parallel()

@@ -172,7 +172,11 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
-	program.BlindWrites = slices.Concat(program.BlindWrites, analysis.ListTracedLiteralWrites())
+	tracedWrites, err := analysis.ListTracedLiteralWrites(ctx, connection, program.File)
+	if err != nil {
+		return nil, fmt.Errorf("analyze the traced code: %w", err)
+	}
+	program.BlindWrites = slices.Concat(program.BlindWrites, tracedWrites)
 	executed, err := transaction.FinishFootprint(ctx, analysis)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -49,6 +50,16 @@ func TestRowInsertedInPlaceLocksItsParent(t *testing.T) {
 	assert.NoError(t, <-committed)
 	assert.ErrorContains(t, err, "whose row in public.parents does not exist")
 	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM children WHERE id = -1`))
+}
+
+func TestOverwriteRulePassesUnchangedRowThatBeginsToMatch(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE cutoff (last_id int PRIMARY KEY); INSERT INTO cutoff VALUES (4000);`)
+	request := f.submit(`UPDATE accounts SET points = 5 WHERE id <= (SELECT last_id FROM cutoff)`)
+	request.OldestRunningXID = f.queryText(`SELECT pg_current_xact_id()`)
+	f.write(`UPDATE cutoff SET last_id = last_id + 1`)
+	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonOverwrite)
+	require.Contains(t, refusal.Message, "row id=4001 has '0'")
+	t.Skip("expected failure: staging does not examine the age of a row that the rehearsal did not write")
 }
 
 func TestReplacedRowFollowsTheOverwriteRule(t *testing.T) {

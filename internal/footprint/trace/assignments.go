@@ -32,9 +32,29 @@ type assignmentSet struct {
 	literals    map[string][]syntax.Literal
 }
 
+func (s assignmentSet) hasComputedValue() bool {
+	for _, assignment := range s.assignments {
+		if assignment.HasComputedValue {
+			return true
+		}
+	}
+	return false
+}
+
+// DescribeAssignment returns what a trace records for target.
+func DescribeAssignment(target syntax.Assignment) Assignment {
+	set := newAssignmentSet()
+	set.addAssignment(target)
+	return set.assignments[target.Column]
+}
+
+func newAssignmentSet() assignmentSet {
+	return assignmentSet{map[string]Assignment{}, map[string][]syntax.Literal{}}
+}
+
 // findAssignments parses the text of query, because a plan does not name the columns that it assigns.
 func (r *Recorder) findAssignments(query *Query) assignmentSet {
-	if !r.countsScans || len(query.Upserts) == 0 && !slices.ContainsFunc(query.Scans, func(scan *Scan) bool { return scan.IsTarget }) {
+	if !r.countsScans || !query.replacesRows() {
 		return assignmentSet{}
 	}
 	assignments, isParsed := r.assignmentsBySQL[query.sql]
@@ -60,7 +80,7 @@ func (q *Query) addAssignedLiterals(literals map[string][]syntax.Literal) {
 }
 
 func parseAssignments(sql string) assignmentSet {
-	set := assignmentSet{map[string]Assignment{}, map[string][]syntax.Literal{}}
+	set := newAssignmentSet()
 	statements, _ := syntax.Parse(sql) // A text that cannot be parsed proves no literal.
 	for _, statement := range statements {
 		for _, target := range syntax.ListAssignments(statement.Node) {
@@ -72,7 +92,7 @@ func parseAssignments(sql string) assignmentSet {
 
 func (s assignmentSet) addAssignment(target syntax.Assignment) {
 	assignment := s.assignments[target.Column]
-	isRelative := readsColumn(target.Value, target) || hasColumn(target.Condition, target)
+	isRelative := readsColumn(target.Value, target) || testsColumn(target.Condition, target)
 	assignment.HasBlindValue = assignment.HasBlindValue || !isRelative
 	for _, result := range syntax.ListResults(target.Value) {
 		literal, isLiteral := syntax.GetLiteral(result)
@@ -113,6 +133,24 @@ func readsColumn(value *pg.Node, target syntax.Assignment) bool {
 		isAlwaysRead = isAlwaysRead && readsColumn(branch.GetCaseWhen().Result, target)
 	}
 	return isTested || isAlwaysRead
+}
+
+// testsColumn reports whether condition, which may be nil or a list of conjuncts, is true only by the value of the column
+// of target. The column can be NOT NULL, so a test for NULL counts only where it must be true.
+func testsColumn(condition *pg.Node, target syntax.Assignment) bool {
+	isTest := func(operand *pg.Node) bool { return testsColumn(operand, target) }
+	switch expression := condition.GetBoolExpr(); {
+	case condition.GetList() != nil || expression.GetBoolop() == pg.BoolExprType_AND_EXPR:
+		return slices.ContainsFunc(slices.Concat(condition.GetList().GetItems(), expression.GetArgs()), isTest)
+	case expression.GetBoolop() == pg.BoolExprType_OR_EXPR:
+		return !slices.ContainsFunc(expression.Args, func(operand *pg.Node) bool { return !isTest(operand) })
+	case condition.GetNullTest().GetNulltesttype() == pg.NullTestType_IS_NULL:
+		return hasColumn(condition, target)
+	}
+	return hasColumn(condition, target) && !syntax.Contains(condition, func(node any) bool {
+		test, isNullTest := node.(*pg.NullTest)
+		return isNullTest && hasColumn(test.Arg, target)
+	})
 }
 
 // hasColumn reports whether root names the column of target outside its scalar subqueries.
