@@ -204,6 +204,32 @@ func TestOnlyAHandlerThatALockErrorReachesIsRefused(t *testing.T) {
 	}
 }
 
+func TestLockErrorThatAHandlerTranslatesWithoutRaiseIsFollowed(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION translate_error(code text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RAISE SQLSTATE 'U0001'; END $$`)
+	for statements, isRefused := range map[string]bool{
+		`PERFORM translate_error(SQLSTATE); RAISE;`:                             true,
+		`detail := public.translate_error(SQLSTATE); RAISE;`:                    true,
+		`RAISE '%', translate_error(SQLSTATE);`:                                 true,
+		`ASSERT SQLSTATE <> '55P03'; RAISE;`:                                    true,
+		`RAISE;`:                                                                false,
+		`RAISE 'failed: %', SQLERRM;`:                                           false,
+		`RAISE USING MESSAGE = format('failed: %s', SQLERRM);`:                  false,
+		`RAISE NOTICE '%', concat(now(), coalesce(SQLERRM, '')); RAISE;`:        false,
+		`GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL; RAISE;`:          false,
+		`detail := 'failed (' || SQLERRM || ')'; RAISE '%', detail;`:            false,
+		`IF SQLSTATE IN ('55P03') AND (true) THEN RAISE 'busy'; END IF; RAISE;`: false,
+	} {
+		f.write(`CREATE OR REPLACE FUNCTION lock_account() RETURNS void LANGUAGE plpgsql AS $$ DECLARE detail text; BEGIN
+			PERFORM FROM accounts WHERE id = 1 FOR UPDATE NOWAIT; EXCEPTION WHEN lock_not_available THEN ` + statements + ` END $$`)
+		_, err := f.rehearse(`DO $$ BEGIN PERFORM lock_account(); INSERT INTO notes VALUES (1); EXCEPTION WHEN SQLSTATE 'U0001' OR assert_failure THEN END $$`)
+		if isRefused {
+			assert.ErrorContains(t, err, "lock_not_available", statements)
+		} else {
+			assert.NoError(t, err, statements)
+		}
+	}
+}
+
 const unseenLockSchema = skipLockedSchema + `CREATE VIEW new_notes AS TABLE notes; GRANT ALL ON new_notes TO PUBLIC;
 	CREATE FUNCTION add_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM accounts WHERE id = 1 FOR UPDATE NOWAIT; RETURN NEW; END';
 	CREATE TRIGGER add_note INSTEAD OF INSERT ON new_notes FOR EACH ROW EXECUTE FUNCTION add_note();

@@ -3,6 +3,9 @@ package syntax
 import (
 	"maps"
 	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
 // errorLevel is PostgreSQL's ERROR.
@@ -13,6 +16,12 @@ var lockErrorConditions = []string{"lock_not_available", "55P03", "object_not_in
 
 // defaultErrorConditions are the conditions that match a RAISE without an error code.
 var defaultErrorConditions = []string{"raise_exception", "P0001", "plpgsql_error", "P0000", "others"}
+
+// messageStatements and messageFunctions let a handler build its message, and run no code of the application.
+var (
+	messageStatements = []string{"raise", "if", "getdiag", "assign"}
+	messageFunctions  = []string{"format", "concat", "concat_ws", "quote_ident", "quote_literal", "now", "clock_timestamp"}
+)
 
 // errorCodeOption is PostgreSQL's PLPGSQL_RAISEOPTION_ERRCODE.
 const errorCodeOption = 0
@@ -39,7 +48,7 @@ func (h ErrorHandling) addBlock(handlers []any) ErrorHandling {
 	for _, handler := range handlers {
 		raise := findCertainRaise(getField[[]any](handler, "PLpgSQL_exception", "action"))
 		raises := listRaises(handler)
-		hasOwnCode := slices.ContainsFunc(raises, hasErrorCode)
+		hasOwnCode := slices.ContainsFunc(raises, hasErrorCode) || raise != nil && canRaiseIndirectly(handler)
 		catchesDefaultCode := hasCondition(handler, defaultErrorConditions)
 		block.swallowsAnyCode = block.swallowsAnyCode || raise == nil
 		block.swallowsDefaultCode = block.swallowsDefaultCode || raise == nil && catchesDefaultCode
@@ -71,6 +80,30 @@ func listRaises(value any) (raises []map[string]any) {
 		raises = append(raises, listRaises(child)...)
 	}
 	return raises
+}
+
+// canRaiseIndirectly reports whether value has a statement or a call that can raise any error without a RAISE in value.
+func canRaiseIndirectly(value any) bool {
+	for key, child := range getField[map[string]any](value) {
+		kind, isStatement := strings.CutPrefix(key, "PLpgSQL_stmt_")
+		if isStatement && !slices.Contains(messageStatements, kind) || key == "PLpgSQL_expr" && hasCallOrQuery(getField[string](child, "query")) || canRaiseIndirectly(child) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(getField[[]any](value), canRaiseIndirectly)
+}
+
+// hasCallOrQuery ignores messageFunctions. It is also true if expression cannot be divided into tokens.
+func hasCallOrQuery(expression string) bool {
+	tokens, err := Scan(expression)
+	for index, token := range tokens {
+		isName := token.Token == pg.Token_IDENT || token.KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD || token.KeywordKind == pg.KeywordKind_TYPE_FUNC_NAME_KEYWORD
+		isCall := isName && index+1 < len(tokens) && tokens[index+1].Token == pg.Token_ASCII_40
+		if isCall && !slices.Contains(messageFunctions, strings.ToLower(expression[token.Start:token.End])) || token.Token == pg.Token_FROM || token.Token == pg.Token_TABLE {
+			return true
+		}
+	}
+	return err != nil
 }
 
 func hasErrorCode(raise map[string]any) bool {
