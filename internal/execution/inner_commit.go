@@ -13,15 +13,22 @@ import (
 
 // invokedCodeQuery returns the code of the functions, views, rules and defaults of the OIDs $1, or all if that is NULL.
 const invokedCodeQuery = `
-	SELECT pgland.escape_text('the function ' || proname), pgland.escape_text(coalesce(pg_catalog.pg_get_function_sqlbody(p.oid), prosrc))
-	FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-	WHERE pgland.is_user_schema(nspname) AND ($1::oid[] IS NULL OR p.oid = ANY ($1))
+	SELECT pgland.escape_text('the function ' || proname), pgland.escape_text(code)
+	FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace,
+	  LATERAL (VALUES (coalesce(pg_catalog.pg_get_function_sqlbody(p.oid), prosrc)), (pg_catalog.pg_get_expr(proargdefaults, 0))) definitions (code)
+	WHERE code IS NOT NULL AND pgland.is_user_schema(nspname) AND ($1::oid[] IS NULL OR p.oid = ANY ($1))
 	UNION ALL
 	SELECT pgland.escape_text('the definition of ' || relname), pgland.escape_text(code)
 	FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace, LATERAL (
 	  SELECT pg_catalog.pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid
 	  UNION ALL SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid
-	  UNION ALL SELECT pg_catalog.pg_get_triggerdef(oid) FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgqual IS NOT NULL AND NOT starts_with(tgname, 'pgland_')
+	  UNION ALL SELECT pg_catalog.pg_get_expr(typdefaultbin, 0) FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
+	    WHERE attrelid = c.oid AND typdefaultbin IS NOT NULL AND NOT atthasdef
+	  UNION ALL SELECT pg_catalog.pg_get_expr(conbin, 0) FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_constraint ON contypid = atttypid
+	    WHERE attrelid = c.oid AND contypid <> 0 AND contype = 'c'
+	  -- The word EXECUTE would count as dynamic SQL.
+	  UNION ALL SELECT replace(pg_catalog.pg_get_triggerdef(oid), ' EXECUTE FUNCTION ', ' ') FROM pg_catalog.pg_trigger
+	    WHERE tgrelid = c.oid AND (tgqual IS NOT NULL OR tgnargs > 0) AND NOT starts_with(tgname, 'pgland_')
 	  UNION ALL SELECT pg_catalog.pg_get_expr(conbin, conrelid) FROM pg_catalog.pg_constraint WHERE conrelid = c.oid AND contype = 'c'
 	  UNION ALL SELECT concat_ws(' AND ', pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid))
 	    FROM pg_catalog.pg_policy WHERE polrelid = c.oid) definitions (code)
