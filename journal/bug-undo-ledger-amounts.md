@@ -18,8 +18,10 @@ A third tester broke two more guesses: that any log with a JSON column is a hist
 
 A fourth tester broke both again, with a row snapshot as a ledger's metadata and with a key in a record variable, and showed that a JSON audit table was refused. The guess that a table is a history is deleted. Each number is judged alone: a copy that only an insert or a delete appends is an amount. Accounts no longer follow from expressions either. The check groups by each column that has a written row's key or unchanged value, provided that the undo appends no other values to it.
 
+A fifth tester credited 10 to accounts 1 to 100 through dynamic SQL, and the amount was taken for a key because it was among the written keys. A column now counts as the key only if it alone has all keys of several written rows and no other value. The undo of a single row whose key equals its change is refused beside such a trigger.
+
 What remains a declared exception: numbers that are literals or copies for a write and for its inverse, and those that a trigger with invisible SQL puts beside whole rows, unless they equal a written number or its change. The widely used audit trigger with a row variable is of that kind. The file lists these columns.
 
 **Cost.** An undo is refused beside a computed number that is no amount, such as `max(version) + 1` outside a key, or an absolute amount with a direction column, until the author removes it from the check.
 
-**Test.** `amounts_test.go` and `TestUndoUpdatesRowsInPlace` in `internal/undo`.
+**Test.** `amounts_test.go`, `TestUndoIsRefusedIfAnAmountEqualsAWrittenKey` and `TestUndoUpdatesRowsInPlace` in `internal/undo`.

@@ -42,7 +42,7 @@ func (w *functionWrites) addAssignments(relation *pg.RangeVar, targets []*pg.Nod
 		target := assignmentTarget{flow: &w.flow, relation: relation, column: name.column, condition: condition}
 		kind, isIncrement := target.classifyValue(value), target.isIncrement(value)
 		switch {
-		case comparesOrder(condition, name.column) && (!isIncrement || !isGuarded):
+		case comparesOrder(condition, name.column) && (!isIncrement || !isGuarded), isIncrement && target.hasLimitInCondition():
 			kind = assignmentCumulative
 		case kind != assignmentCumulative && !isIncrement && readsColumn(condition, name.column):
 			kind = assignmentAbsolute

@@ -59,7 +59,12 @@ func TestUndoRevertsASumBesideAGuard(t *testing.T) {
 	test.later, test.query, test.expected = "", `SELECT sum(top_bid)::text FROM auctions`, "10"
 	guarded := test
 	guarded.schema = formatAuctionSchema(`INSERT`, `UPDATE auctions SET top_bid = top_bid + NEW.amount`+auctionFilter+` AND top_bid < 1000; IF NOT FOUND THEN RAISE 'limit exceeded'; END IF`)
-	runUndoCases(t, map[string]undoCase{"on a variable": test, "on FOUND": guarded})
+	cases := map[string]undoCase{"on a variable": test, "on FOUND": guarded}
+	for name, condition := range map[string]string{"on the written row": `NEW.amount > 0`, "on existence": `maximum IS NOT NULL`} {
+		test.schema = formatAuctionSchema(`INSERT`, readTopBid+`IF `+condition+` THEN UPDATE auctions SET top_bid = top_bid + NEW.amount`+auctionFilter+`; END IF`)
+		cases[name] = test
+	}
+	runUndoCases(t, cases)
 }
 
 // Each body lands without a later write in TestUndoRestoresADerivedValueWithoutALaterWrite.
@@ -152,5 +157,14 @@ func TestUndoDistinguishesARowWithAChangedKeyFromAnEqualInsertedRow(t *testing.T
 		"a write to the inserted row":     {schema: schema, change: change, later: `UPDATE t SET note = 'x' WHERE id = 1`, expected: "public.t id=1"},
 		"a reference to the inserted row": {schema: schema, change: change, later: `INSERT INTO c VALUES (2, 1)`, expected: "id="},
 		"a write to the original row":     {schema: schema, change: change, later: `UPDATE t SET note = 'x' WHERE id = 9`, query: query, expected: `{"(1,x)"}{"(1,1)"}`},
+	})
+}
+
+func TestUndoIsRefusedIfASeparateQueryLimitsACounter(t *testing.T) {
+	const increment = ` THEN UPDATE auctions SET top_bid = top_bid + 100` + auctionFilter + `; END IF`
+	runUndoCases(t, map[string]undoCase{
+		"a variable": buildRefusedBidCase(readTopBid + `IF maximum < 100` + increment),
+		"a subquery": buildRefusedBidCase(`IF (SELECT top_bid FROM auctions` + auctionFilter + `) < 100` + increment),
+		"a record":   buildRefusedBidCase(`DECLARE auction record; BEGIN SELECT * INTO auction FROM auctions` + auctionFilter + `; IF auction.top_bid < 100` + increment + `; END`),
 	})
 }

@@ -38,6 +38,8 @@ type valueFlow struct {
 	queries map[string]*pg.SelectStmt
 	// isReferenced has the unqualified names in all fragments, and isTested those in a condition or in the value of a variable.
 	isReferenced, isTested map[string]bool
+	// conditions are the expressions that decide whether a statement other than RAISE runs.
+	conditions []*pg.Node
 	// derivedTables are the subqueries and functions in FROM and WITH clauses.
 	derivedTables []*pg.Node
 	inserts       []*pg.InsertStmt
@@ -58,6 +60,9 @@ func (v *valueFlow) addBody(body *syntax.Procedure) {
 		v.define(target, nil)
 	}
 	for _, fragment := range body.Fragments {
+		if fragment.IsCondition {
+			v.conditions = append(v.conditions, fragment.Node)
+		}
 		targets := fragment.ListTargets()
 		values := fragment.Node.GetSelectStmt().GetTargetList()
 		for index, target := range targets {
