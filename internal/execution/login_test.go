@@ -238,3 +238,18 @@ func TestEventTriggerOnLoginThatChangesTheRoleRefusesProposals(t *testing.T) {
 	require.ErrorAs(t, tryLogin(t, database), &refusal)
 	assert.Contains(t, refusal.Message, tenant)
 }
+
+// This is expected to fail: a runner's first login only lists the role's settings, so the trigger fires without them.
+func TestEventTriggerOnLoginHasTheSettingsOfTheRole(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, "")
+	database.Exec(t, `ALTER ROLE app IN DATABASE `+database.Name+` SET app.region = 'eu';
+		CREATE FUNCTION read_region() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM current_setting('app.region'); END $$;
+		CREATE EVENT TRIGGER read_region ON login EXECUTE FUNCTION read_region()`)
+	pgtest.Connect(t, database.AppURL)
+	config, err := pgx.ParseConfig(database.RunnerURL)
+	require.NoError(t, err)
+	_, err = execution.Connect(t.Context(), config, installtest.AppRole, "test")
+	require.ErrorContains(t, err, "app.region")
+	t.Skip("expected failure: the role can log in, but its runner cannot")
+}

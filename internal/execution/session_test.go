@@ -75,7 +75,8 @@ func TestTableNamesAndSmallRowImagesIgnoreTheSettingsOfTheRole(t *testing.T) {
 
 func TestSessionAndDependenciesNoticeWhatALoginWould(t *testing.T) {
 	t.Parallel()
-	database := installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, `CREATE TABLE notes (id int); CREATE TABLE unrelated ()`)
+	database := installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, `CREATE TABLE notes (id int); CREATE TABLE unrelated ();
+		CREATE FUNCTION set_region() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN SET app.region = 'eu'; END $$`)
 	admin := database.Connect(t)
 	for _, test := range []struct {
 		command string
@@ -90,6 +91,7 @@ func TestSessionAndDependenciesNoticeWhatALoginWould(t *testing.T) {
 		{`ALTER ROLE app BYPASSRLS`, false},
 		{`ALTER TABLE notes ALTER id TYPE numeric`, false},
 		{`ALTER TABLE unrelated ADD id int`, true},
+		{`CREATE EVENT TRIGGER set_region ON login EXECUTE FUNCTION set_region()`, true},
 	} {
 		session := connectRunner(t, database)
 		program := rehearseSource(t, session, `INSERT INTO notes VALUES (1)`).Program

@@ -66,6 +66,10 @@ var compositions = map[string][2]string{
 	"block with a row count": {`CREATE TABLE runs (row_count bigint);`, `DO $$ DECLARE factor int := 3; row_count bigint; BEGIN
 		UPDATE children SET value = value * factor WHERE value % 2 = 0; GET DIAGNOSTICS row_count = ROW_COUNT;
 		IF row_count > 9999 THEN RAISE 'too many'; END IF; INSERT INTO runs VALUES (row_count); END $$`},
+	"block with notices": {"", `DO $$ DECLARE row_count bigint; started_at timestamptz := now(); BEGIN RAISE NOTICE 'started at %', clock_timestamp();
+		UPDATE children SET value = value * 2; GET DIAGNOSTICS row_count = ROW_COUNT; IF NOT FOUND THEN RAISE NOTICE 'none: %', FOUND; END IF;
+		IF row_count > 0 THEN RAISE NOTICE '% rows, sum %', row_count, (SELECT sum(value) FROM children); ELSE RAISE NOTICE '%', 1 / row_count; END IF;
+		RAISE INFO '%', format('%s rows in %s', row_count, clock_timestamp() - started_at) USING HINT = 'done'; END $$`},
 	"settings": {"", `SET LOCAL TimeZone = 'Asia/Tokyo'; SET LOCAL work_mem = '9MB'; SELECT set_config('app.actor', 'support', true);
 		UPDATE totals SET note = note || current_setting('app.actor') || to_timestamp(parent_id)`},
 	"function that reads a table": {`CREATE TABLE rates (rate int); INSERT INTO rates VALUES (3);

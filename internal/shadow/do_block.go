@@ -40,15 +40,17 @@ type blockFields struct {
 	Statement  blockNode   `json:"sqlstmt"`
 	IsStrict   bool        `json:"strict"`
 	// Target is a row after INTO, and the number of a variable in GET DIAGNOSTICS.
-	Target    json.RawMessage `json:"target"`
-	Items     []blockNode     `json:"diag_items"`
-	Kind      string          `json:"kind"`
-	Level     int             `json:"elog_level"`
-	Condition blockNode       `json:"cond"`
-	Then      []blockNode     `json:"then_body"`
-	Else      []blockNode     `json:"else_body"`
-	ElseIfs   []blockNode     `json:"elsif_list"`
-	Fields    []struct {
+	Target     json.RawMessage `json:"target"`
+	Items      []blockNode     `json:"diag_items"`
+	Kind       string          `json:"kind"`
+	Level      int             `json:"elog_level"`
+	Parameters []blockNode     `json:"params"`
+	Options    []blockNode     `json:"options"`
+	Condition  blockNode       `json:"cond"`
+	Then       []blockNode     `json:"then_body"`
+	Else       []blockNode     `json:"else_body"`
+	ElseIfs    []blockNode     `json:"elsif_list"`
+	Fields     []struct {
 		Name string `json:"name"`
 	} `json:"fields"`
 }
@@ -176,7 +178,7 @@ func (b *doBlock) addBlockStatement(ctx context.Context, kind string, fields blo
 		return b.addCondition(ctx, `true`, []blockNode{{kind: fields}})
 	case "if":
 		err := b.addCondition(ctx, fields.Condition.getSQL(), slices.Concat(fields.Then, fields.ElseIfs))
-		if err != nil {
+		if err != nil || len(fields.Else) == 0 {
 			return err
 		}
 		return b.addCondition(ctx, `(`+fields.Condition.getSQL()+`) IS NOT TRUE`, fields.Else)
@@ -187,18 +189,68 @@ func (b *doBlock) addBlockStatement(ctx context.Context, kind string, fields blo
 // addCondition takes the statements that run if condition is true.
 func (b *doBlock) addCondition(ctx context.Context, condition string, statements []blockNode) error {
 	raisesError := false
+	var printedExpressions []string
 	for _, statement := range statements {
 		kind, fields := statement.split()
 		if kind != "raise" {
 			return newBlockObstacle("ELSIF, or an IF that does more than RAISE")
 		}
 		raisesError = raisesError || fields.Level >= errorLevel
+		for _, parameter := range fields.Parameters {
+			printedExpressions = append(printedExpressions, parameter.getSQL())
+		}
+		for _, option := range fields.Options {
+			printedExpressions = append(printedExpressions, option.getFields().Expression.getSQL())
+		}
+	}
+	if !raisesError {
+		return b.addNotices(ctx, condition, slices.DeleteFunc(printedExpressions, isInfallible))
 	}
 	sql, err := b.substituteVariables(`SELECT WHERE ` + condition)
-	if err != nil || !raisesError {
+	if err != nil {
 		return err
 	}
 	return cmp.Or(b.addGuard(ctx, guard{sql, newDeclination("its DO block raises an error")}), b.checkFunctionTables())
+}
+
+// addNotices evaluates condition and, if it is true, the expressions that messages print. Either can fail or write.
+func (b *doBlock) addNotices(ctx context.Context, condition string, expressions []string) error {
+	if len(expressions) == 0 && isInfallible(condition) {
+		return nil
+	}
+	var targets []string
+	for _, expression := range expressions {
+		targets = append(targets, `(`+expression+`)`)
+	}
+	query, err := parseStatement(`SELECT ` + strings.Join(targets, ", ") + ` WHERE ` + condition)
+	if err != nil {
+		return err
+	}
+	// A guard cannot read the clock. No row gets the value, so the transaction's time can replace it.
+	syntax.Walk(query, func(node any) bool {
+		call, _ := node.(*pg.FuncCall)
+		if schema, name := syntax.SplitName(call.GetFuncname()); name == "clock_timestamp" && (schema == "" || schema == "pg_catalog") {
+			call.Funcname[len(call.Funcname)-1] = pg.MakeStrNode("now")
+		}
+		return true
+	})
+	sql, err := relational.DeparseStatement(query)
+	if err != nil {
+		return err
+	}
+	return b.addSQL(ctx, sql)
+}
+
+// isInfallible is true for a constant, a variable, and a test of their truth.
+func isInfallible(expression string) bool {
+	root := syntax.ParseExpression(expression)
+	return root != nil && !syntax.Contains(root, func(node any) bool {
+		switch node.(type) {
+		case *pg.A_Const, *pg.ColumnRef, *pg.String, *pg.BoolExpr, *pg.BooleanTest:
+			return false
+		}
+		return true
+	})
 }
 
 // substituteVariables relies on PL/pgSQL having rejected, in the rehearsal, a name that could also be a column's.

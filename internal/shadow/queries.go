@@ -119,6 +119,32 @@ func (p *planner) addGuard(ctx context.Context, added guard) error {
 	return err
 }
 
+// addDiscardedQuery adds a SELECT whose rows are discarded, but whose errors are not. An aggregate consumes
+// every value. A condition that rejects every row would let PostgreSQL skip the query's own conditions.
+func (p *planner) addDiscardedQuery(ctx context.Context, node *pg.Node) error {
+	query := node.GetSelectStmt()
+	// A division omits a sort that no LIMIT needs.
+	for _, item := range query.SortClause {
+		key := item.GetSortBy().GetNode()
+		if len(query.TargetList) > 0 && key.GetColumnRef() == nil && key.GetAConst() == nil {
+			query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(key, 0))
+		}
+	}
+	var parts printer
+	sql := `SELECT ROW(q.*)::pg_catalog.text AS row_text FROM (` + parts.formatStatement(node) + `) q`
+	if parts.err != nil {
+		return parts.err
+	}
+	placements, err := p.placeSet(ctx, sql, false)
+	for _, placed := range placements {
+		statement := placed.FormatStatement(p.now)
+		p.addStep(placed.owner, stagedStep{kind: kindGuard, violation: newDeclination("it has a query"), format: func(w workspace) string {
+			return `SELECT 1 FROM (` + placed.formatWith(w) + statement + `) q HAVING pg_catalog.count(row_text) OPERATOR(pg_catalog.<) 0`
+		}})
+	}
+	return err
+}
+
 func (p *planner) addGuardStep(owner *unit, formatOrigins formatter, violation *model.Refusal) {
 	p.addStep(owner, stagedStep{kind: kindGuard, format: formatOrigins, formatOrigins: formatOrigins, violation: violation})
 }

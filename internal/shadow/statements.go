@@ -2,7 +2,6 @@ package shadow
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -204,15 +203,9 @@ func (p *planner) addCommonTable(ctx context.Context, clause *pg.WithClause) (*t
 
 // addPart adds a bound statement without a WITH query that writes. returned, which may be nil, receives the rows of RETURNING.
 func (p *planner) addPart(ctx context.Context, node *pg.Node, returned *table) error {
-	var parts printer
 	switch {
 	case node.GetSelectStmt() != nil:
-		// The query's rows are discarded, but its errors are not.
-		sql := fmt.Sprintf(`SELECT FROM (%s) q WHERE ROW(q.*)::pg_catalog.text IS NULL`, parts.formatStatement(node))
-		if parts.err != nil {
-			return parts.err
-		}
-		return p.addGuard(ctx, guard{sql, newDeclination("it has a query")})
+		return p.addDiscardedQuery(ctx, node)
 	case node.GetInsertStmt().GetOnConflictClause() != nil:
 		return p.addUpsert(ctx, node.GetInsertStmt(), returned)
 	case node.GetMergeStmt() != nil:

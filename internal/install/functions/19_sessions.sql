@@ -158,7 +158,9 @@ END $$;
 -- it resolved when it compiled a function, so that includes every schema change.
 CREATE OR REPLACE FUNCTION pgland.get_session_version() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN concat_ws(' ', extract(epoch FROM pg_conf_load_time()), pgland.count_schema_changes(), hashtextextended(pgland.describe_login(), 0));
+  RETURN concat_ws(' ', extract(epoch FROM pg_conf_load_time()), pgland.count_schema_changes(), hashtextextended(pgland.describe_login(), 0),
+    -- No event trigger fires for a command on an event trigger.
+    ARRAY(SELECT (evtfoid, evtenabled) FROM pg_event_trigger WHERE evtevent = 'login' ORDER BY evtname));
 END $$;
 
 -- True once the session has used a temporary table's pages. temp_buffers cannot change from then on.

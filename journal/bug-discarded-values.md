@@ -1,0 +1,19 @@
+# A large change skipped expressions whose values are discarded
+
+An independent model tester found it.
+
+**Symptom.** A `DO` block had `RAISE NOTICE '%', verify_disputes()` before a large `UPDATE`. A dispute was opened during staging, so plain SQL would have failed, but `shadow` landed.
+A function that writes in the condition of an `IF` that only prints was not called either.
+
+**Cause.** The plan ignored every `RAISE` below the level `EXCEPTION`, with its condition.
+
+**Fix.** Such a condition, parameter or option becomes a query, unless it has only constants and variables.
+
+**The same mistake elsewhere.** My first fix still missed the condition. A `SELECT` or `PERFORM` in the change was staged with a filter that no row passes, and PostgreSQL evaluated that filter first, or folded it.
+`SELECT id FROM disputes WHERE verify_dispute(id)` therefore never raised its error, nor did a join condition or a sort key. An aggregate now consumes every value of the divided query, and sort keys are among those values.
+
+**Failed attempt.** `clock_timestamp()` in a progress message made `shadow` decline. It is evaluated as `now()` there, because no row gets its value.
+
+**Cost.** A message with a subquery is staged like any query, and `shadow` declines if it cannot be. The time is not measured.
+
+**Tests.** internal/shadow/discarded_values_test.go, in which the cases with `RAISE`, a filter, a join and a sort key failed first, and "block with notices" in `TestComposedChangesGiveTheResultOfPlainSQL`.
