@@ -12,8 +12,10 @@ A function that writes in the condition of an `IF` that only prints was not call
 **The same mistake elsewhere.** My first fix still missed the condition. A `SELECT` or `PERFORM` in the change was staged with a filter that no row passes, and PostgreSQL evaluated that filter first, or folded it.
 `SELECT id FROM disputes WHERE verify_dispute(id)` therefore never raised its error, nor did a join condition or a sort key. An aggregate now consumes every value of the divided query, and sort keys are among those values.
 
+The tester then found that the `RETURNING` list of a single `UPDATE` or `DELETE` was omitted, so `RETURNING require_funds(balance)` could not fail. A statement with an expression there now runs on the workspace instead of being projected.
+
 **Failed attempt.** `clock_timestamp()` in a progress message made `shadow` decline. It is evaluated as `now()` there, because no row gets its value.
 
 **Cost.** A message with a subquery is staged like any query, and `shadow` declines if it cannot be. The time is not measured.
 
-**Tests.** internal/shadow/discarded_values_test.go, in which the cases with `RAISE`, a filter, a join and a sort key failed first, and "block with notices" in `TestComposedChangesGiveTheResultOfPlainSQL`.
+**Tests.** internal/shadow/discarded_values_test.go, in which the cases with `RAISE`, a filter, a join, a sort key and `RETURNING` failed first, and "block with notices" in `TestComposedChangesGiveTheResultOfPlainSQL`.

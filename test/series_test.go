@@ -214,6 +214,26 @@ func TestSeriesIsAnalyzedAgainAfterASchemaChange(t *testing.T) {
 	require.Contains(t, stopped.Verdict.Refusal.Message, "other parts may write")
 }
 
+// The part for the key 2 is past its seal when the migration commits. As text, its range also has 10.
+func TestWaitingPartDoesNotLandAfterItsKeyIsAltered(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML)
+	h.execute(`CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0); INSERT INTO wallets VALUES (1), (2), (10)`)
+	id := h.rehearseAfter("", "-- pgland:drift max 9\n"+batchWallets+`UPDATE wallets SET points = points + 1`).ID
+	migration := h.lockRows("wallets WHERE id = 2")
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT sum(points) = 1 FROM wallets`)
+	h.waitForSQL(`SELECT EXISTS (SELECT FROM pgland.proposals WHERE series_id = $1 AND state = 'landing' AND submitted_at < now() - interval '5 s')`, id)
+	_, err = migration.Exec(h.ctx, `ALTER TABLE wallets ALTER id TYPE text`)
+	require.NoError(t, err)
+	require.NoError(t, migration.Commit(h.ctx))
+
+	stopped := h.landWithReason(id, model.ReasonUnsupported)
+	require.Contains(t, stopped.Verdict.Refusal.Message, "was altered during the series")
+	require.EqualValues(t, 1, h.queryInteger("SELECT sum(points) FROM wallets"))
+}
+
 func TestProposalIsRehearsedOnAndLandsAfterItsPredecessors(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)

@@ -22,8 +22,8 @@ func TestWhatOneSerialTransactionDoesNotNeedIsOmittedAndNoted(t *testing.T) {
 		{"SET LOCAL app.actor = 'a'; DELETE FROM t;\n-- pgland:check a\nSELECT 1;\nCOMMIT;", "SET LOCAL app.actor = 'a'; DELETE FROM t", []int{4}},
 		{"SELECT skip locked, 1 nowait FROM t, skip\nFOR NO KEY UPDATE OF t, skip SKIP LOCKED FOR SHARE NOWAIT", "SELECT skip locked, 1 nowait FROM t, skip FOR NO KEY UPDATE OF t, skip FOR SHARE", []int{2, 2}},
 		{
-			"DO $$ BEGIN LOOP\nPERFORM 'COMMIT;', CASE WHEN a THEN commit END FROM t FOR UPDATE SKIP LOCKED;\nCOMMIT;\nPERFORM pg_sleep(0.5);\nPERFORM pg_sleep(f()); END LOOP; END $$",
-			"DO $$ BEGIN LOOP PERFORM 'COMMIT;', CASE WHEN a THEN commit END FROM t FOR UPDATE ; NULL ; PERFORM 1 ; PERFORM pg_sleep(f()); END LOOP; END $$", []int{2, 3, 4},
+			"DO $$ BEGIN LOOP\nPERFORM 'COMMIT;', CASE WHEN a THEN commit END FROM t FOR UPDATE SKIP LOCKED;\nCOMMIT;\nPERFORM pg_sleep(0.5);\nPERFORM pg_sleep(f()); PERFORM pg_sleep((1)) WHERE (a); END LOOP; END $$",
+			"DO $$ BEGIN LOOP PERFORM 'COMMIT;', CASE WHEN a THEN commit END FROM t FOR UPDATE ; NULL ; PERFORM 1 ; PERFORM pg_sleep(f()); PERFORM 1 WHERE (a); END LOOP; END $$", []int{2, 3, 4, 5},
 		},
 	} {
 		file := parse(t, test.source)

@@ -273,6 +273,7 @@ func (p *fileParser) omitBlockStatement(code []byte, tokens []*syntax.Token, lin
 	if hasLoop && isSleep(statements[0].Node.GetSelectStmt()) {
 		note = sleepNote
 		replacement = "PERFORM 1" // It sets FOUND and ROW_COUNT as the call does.
+		end = findCallEnd(tokens[:end])
 	}
 	if note != "" {
 		p.addTableLocks(statements[0].Node, len(p.file.Statements)+1)
@@ -280,6 +281,20 @@ func (p *fileParser) omitBlockStatement(code []byte, tokens []*syntax.Token, lin
 		p.addNote(line, note)
 	}
 	return note
+}
+
+// findCallEnd returns the index after the parenthesis that closes the first one in tokens.
+func findCallEnd(tokens []*syntax.Token) int {
+	depth := 0
+	return 1 + slices.IndexFunc(tokens, func(token *syntax.Token) bool {
+		if token.Token == pg.Token_ASCII_40 {
+			depth++
+		} else if token.Token == pg.Token_ASCII_41 {
+			depth--
+			return depth == 0
+		}
+		return false
+	})
 }
 
 // replaceTokens overwrites tokens with replacement and spaces, so that offsets and lines are kept.

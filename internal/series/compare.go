@@ -149,6 +149,10 @@ func (d *Division) executePart(ctx context.Context, transaction *execution.Trans
 		return err
 	}
 	var parts []execution.Part
+	if keyRange.Lower != nil {
+		// The previous part's deferred triggers have made every constraint immediate.
+		parts = append(parts, execution.Part{Step: execution.Step{Kind: execution.StepStatement}, SQL: "SET CONSTRAINTS ALL DEFERRED", IsSmall: true})
+	}
 	for _, name := range temporaryTables {
 		parts = append(parts, execution.Part{
 			Step: execution.Step{Kind: execution.StepStatement}, SQL: "DROP TABLE IF EXISTS pg_temp." + syntax.QuoteIdentifier(name) + " CASCADE", IsSmall: true,
@@ -167,8 +171,7 @@ func (d *Division) executePart(ctx context.Context, transaction *execution.Trans
 		parts = append(parts, part)
 	}
 	batch := &pgx.Batch{}
-	// Running the deferred triggers makes every constraint immediate, so only the last part does.
-	transaction.QueueParts(batch, parts, keyRange.Upper == nil)
+	transaction.QueueParts(batch, parts, true)
 	err = transaction.Send(ctx, batch)
 	if err != nil {
 		return err

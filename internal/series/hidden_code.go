@@ -3,6 +3,7 @@ package series
 // This file refuses the references and calls whose result the text of a query does not determine.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -45,7 +46,12 @@ func (r *restriction) checkVolatileCalls(root any, isRepeated bool) (err error) 
 			}
 		case *pg.SelectStmt:
 			isInnerRepeated = !r.dividedQueries[node]
-		case *pg.RangeFunction, *pg.RangeTableFunc, *pg.RangeTableSample, *pg.JsonTable, *pg.CreateStmt:
+		case *pg.RangeTableSample:
+			isInnerRepeated = true
+			if node.Repeatable == nil {
+				err = errors.New("every part would draw another TABLESAMPLE; add REPEATABLE")
+			}
+		case *pg.RangeFunction, *pg.RangeTableFunc, *pg.JsonTable, *pg.CreateStmt:
 			isInnerRepeated = true
 		}
 		if isInnerRepeated != isRepeated && err == nil {

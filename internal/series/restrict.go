@@ -316,13 +316,6 @@ func listDistinctExpressions(node *pg.SelectStmt) (expressions []*pg.Node) {
 	return expressions
 }
 
-func (r *restriction) isGrouped(node *pg.SelectStmt) bool {
-	return len(node.GroupClause) > 0 || node.HavingClause != nil || containsCall(node, func(call *pg.FuncCall) bool {
-		_, name := syntax.SplitName(call.Funcname)
-		return call.Over == nil && slices.Contains(r.aggregateNames, name)
-	})
-}
-
 // containsCall searches the output and the order of a query, but not its subqueries.
 func containsCall(query *pg.SelectStmt, isSought func(*pg.FuncCall) bool) (isFound bool) {
 	syntax.Walk(slices.Concat(query.TargetList, query.SortClause), func(node any) bool {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/shadow"
 	"github.com/pgland/pgland/model"
 )
 
@@ -32,10 +33,7 @@ func TestDiscardedValueIsEvaluated(t *testing.T) {
 			f := startScenario(t, scenario{schema: disputesSQL})
 			current := f.stage(f.submit(`DO $$BEGIN ` + statement + incrementSQL + ` END$$`))
 			f.write(`INSERT INTO disputes VALUES (1)`)
-			_, err := f.finish(current)
-			var refusal *model.Refusal
-			require.ErrorAs(t, err, &refusal)
-			assert.Equal(t, model.ReasonSQLError, refusal.Reason, refusal.Message)
+			f.requireSQLError(current)
 		})
 	}
 }
@@ -61,4 +59,24 @@ func TestDiscardedQueryEvaluatesNoValueOfAnExcludedRow(t *testing.T) {
 			SELECT DISTINCT value % 3 FROM items ORDER BY value % 3; SELECT * FROM items ORDER BY id LIMIT 5; SELECT 'done'; ` + incrementSQL,
 	}
 	startScenario(t, s).requireResultOfPlainSQL(s, false)
+}
+
+func TestDiscardedReturningListIsEvaluated(t *testing.T) {
+	t.Parallel()
+	for _, statement := range []string{`UPDATE items SET note = note || '!'`, `DELETE FROM items WHERE id > 1`} {
+		t.Run(statement, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL})
+			current := f.stage(f.submit(statement + ` RETURNING id, 1 / value`))
+			f.write(`UPDATE items SET value = 0 WHERE id = 7`)
+			f.requireSQLError(current)
+		})
+	}
+}
+
+func (f *fixture) requireSQLError(current *shadow.Landing) {
+	f.t.Helper()
+	_, err := f.finish(current)
+	var refusal *model.Refusal
+	require.ErrorAs(f.t, err, &refusal)
+	assert.Equal(f.t, model.ReasonSQLError, refusal.Reason, refusal.Message)
 }

@@ -39,6 +39,8 @@ func newProjection(bound *pg.Node, returned *table) (*projection, error) {
 		projected.values[node.GetResTarget().Name] = parts.formatExpression(node.GetResTarget().Val)
 	}
 	for _, node := range *clauses.returning {
+		// formatFill omits a list that nothing receives, but an expression in it can fail.
+		isSupported = isSupported && (returned != nil || node.GetResTarget().Val.GetColumnRef() != nil)
 		projected.returnedValues = append(projected.returnedValues, parts.formatExpression(node.GetResTarget().Val))
 	}
 	if !isSupported {

@@ -1,0 +1,53 @@
+package series_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pgland/pgland/internal/install/installtest"
+)
+
+func TestValueOfTheWholeFileIsNotComputedInEachPart(t *testing.T) {
+	t.Parallel()
+	connection := connectRunner(t, installtest.NewDatabase(t, schemaSQL)).GetConnection()
+	const sample = "UPDATE accounts SET balance = 0 WHERE owner_id IN (SELECT id FROM owners TABLESAMPLE BERNOULLI (50)"
+	formatInsert := func(subquery string) string { return "INSERT INTO ledger SELECT 0, (" + subquery + ") FROM accounts a" }
+	for sql, expectedMessage := range map[string]string{
+		sample + ")":                "TABLESAMPLE",
+		sample + " REPEATABLE (1))": "",
+		formatInsert("SELECT total * sum(a.balance) FROM owners WHERE id = 1"):                         "aggregates",
+		formatInsert("SELECT total * sum(balance) FROM owners WHERE id = 1"):                           "aggregates",
+		formatInsert("SELECT (SELECT max(a.balance)) FROM owners WHERE id = 1"):                        "aggregates",
+		formatInsert("SELECT sum(a.balance) FROM generate_series(1, 1) n"):                             "aggregates",
+		formatInsert("SELECT count(*) FROM cards WHERE account_id = a.id"):                             "",
+		formatInsert("SELECT sum(fee * a.balance) FROM cards WHERE account_id = a.id"):                 "",
+		formatInsert("SELECT sum(c.fee) FROM cards c JOIN owners ON owners.id = 1"):                    "",
+		formatInsert("SELECT sum(cards.fee) + count(cards) FROM cards"):                                "",
+		formatInsert("SELECT sum(a.balance) FILTER (WHERE fee > 1) FROM cards"):                        "",
+		formatInsert("SELECT sum(n) + sum(n.n) FROM generate_series(1, a.balance) n"):                  "",
+		formatInsert("SELECT sum(generate_series.generate_series) FROM generate_series(1, a.balance)"): "",
+		formatInsert("SELECT sum(fee) + sum(q.fee) FROM (SELECT fee FROM cards) q"):                    "",
+		formatInsert("SELECT sum(a.balance) OVER () FROM owners WHERE id = 1"):                         "",
+	} {
+		_, err := bindSource(t, connection, batchAccounts+sql)
+		if expectedMessage == "" {
+			assert.NoError(t, err, sql)
+		} else {
+			assert.ErrorContains(t, err, expectedMessage, sql)
+		}
+	}
+}
+
+func TestRehearsalChecksDeferredConstraintsAfterEachPart(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `
+		CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes DEFERRABLE INITIALLY DEFERRED);
+		CREATE TABLE orders (id int PRIMARY KEY);
+		CREATE TABLE order_lines (order_id int REFERENCES orders DEFERRABLE INITIALLY DEFERRED);
+		INSERT INTO nodes SELECT n, nullif(n - 1, 0) FROM generate_series(1, 40) n;
+		INSERT INTO orders SELECT generate_series(1, 40); INSERT INTO order_lines TABLE orders;`)
+	assert.ErrorContains(t, rehearseSource(t, database, "-- pgland:batch nodes\nDELETE FROM nodes"), "a part fails")
+	assert.NoError(t, rehearseSource(t, database, `-- pgland:batch orders
+		CREATE TEMP TABLE removed AS TABLE orders; DELETE FROM orders; DELETE FROM order_lines USING removed WHERE order_id = removed.id`))
+}
