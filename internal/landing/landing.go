@@ -39,6 +39,8 @@ type Request struct {
 	OpenBranch func(context.Context) (*ScanBranch, error)
 	// Follower, if set, has the views that the newest rehearsal scanned.
 	Follower *Follower
+	// VerifyDefinitions, if set, is called in each attempt's session after its catalog is bound. An error ends the attempt.
+	VerifyDefinitions func(context.Context, catalog.Querier) error
 	// VerifyInFence, if set, is called while the gate is closed. An error ends
 	// the attempt.
 	VerifyInFence func(context.Context) error
@@ -281,6 +283,9 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	err = l.verifyEvidence(ctx, current.session)
 	if err == nil {
 		err = l.preparationError
+	}
+	if err == nil && l.request.VerifyDefinitions != nil {
+		err = l.request.VerifyDefinitions(ctx, current.session.GetConnection())
 	}
 	if err == nil {
 		err = current.run(ctx)

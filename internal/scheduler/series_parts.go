@@ -101,7 +101,7 @@ func (t *term) loadSeriesRehearsal(ctx context.Context, id string) (*seriesRehea
 	return &seriesRehearsal{result: stored.Report.Result, beforeImages: evidence.BeforeImages}, err
 }
 
-// applySeriesLimits measures a part's drift and overwrites from the rehearsal of its series.
+// applySeriesLimits measures a part's drift and overwrites from the rehearsal of its series, and requires an unchanged key.
 func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Request) error {
 	if j.SeriesID == "" {
 		return nil
@@ -113,6 +113,7 @@ func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Req
 	}
 	drift.Series.Rehearsed = rehearsed.result
 	request.File.Drift = drift
+	request.VerifyDefinitions = getKeyRange(j.Job).Key.VerifySignature
 	request.AuthorEvidence = new(*request.AuthorEvidence)
 	request.AuthorEvidence.BeforeImages = rehearsed.beforeImages
 	return nil
