@@ -82,6 +82,14 @@ func newFixture(t testing.TB, extraSchemaSQL string) *fixture {
 	return startFixture(t, installtest.NewDatabase(t, schemaSQL+extraSchemaSQL))
 }
 
+// newIsolatedFixture is newFixture on a server of its own. A landing that reads roles or databases needs
+// one, because it must lock the catalogs that other tests' CREATE DATABASE and DROP DATABASE write.
+func newIsolatedFixture(t *testing.T, extraSchemaSQL string) *fixture {
+	t.Helper()
+	t.Parallel()
+	return startFixture(t, installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, schemaSQL+extraSchemaSQL))
+}
+
 func startFixture(t testing.TB, database *installtest.Database) *fixture {
 	t.Helper()
 	logger := slog.New(slog.DiscardHandler)

@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -22,8 +21,7 @@ import (
 // This is expected to fail: the fence's timeout and the watchdog are signals, which a backend handles only
 // while it is scheduled. SIGSTOP simulates CPU starvation. It would delay other tests on the shared server.
 func TestUnscheduledBackendReleasesItsRowLocksAtTheFenceTimeout(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, schemaSQL+pauseSQL))
+	f := newIsolatedFixture(t, pauseSQL)
 	request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id = 1; SELECT pause()`)
 	f.warm()
 	lockTimeout := 2 * generousLimits.FenceTimeout

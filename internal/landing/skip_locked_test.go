@@ -53,7 +53,7 @@ func TestSkipLockedInAViewWithAComputedNameIsRefused(t *testing.T) {
 }
 
 func TestSkipLockedThatOnlyTheLandingReachesIsRefused(t *testing.T) {
-	f := newFixture(t, skipLockedSchema+`
+	f := newIsolatedFixture(t, skipLockedSchema+`
 		CREATE FUNCTION run_query() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE (SELECT sql FROM queries); RETURN NULL; END $$;
 		CREATE CONSTRAINT TRIGGER run_query AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION run_query();`)
 	for _, source := range []string{

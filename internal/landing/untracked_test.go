@@ -6,13 +6,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/pgtest"
 )
 
 // Writers of large objects and roles pass neither the gate nor the change feed.
-// On the shared server, each other test's DROP DATABASE is such a writer until a checkpoint has ended.
 func TestLandingExcludesWritersOfUntrackedData(t *testing.T) {
 	t.Parallel()
 	for name, current := range map[string]struct{ value, write string }{
@@ -21,8 +19,7 @@ func TestLandingExcludesWritersOfUntrackedData(t *testing.T) {
 			"DO $$ BEGIN EXECUTE format('COMMENT ON DATABASE %I IS %L', current_database(), 'new'); END $$"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, schemaSQL+"SELECT lo_from_bytea(7, 'old')"))
+			f := newIsolatedFixture(t, "SELECT lo_from_bytea(7, 'old')")
 			request := f.prepare("UPDATE accounts SET status = coalesce(" + current.value + ", '') WHERE id = 1")
 			writer, err := f.Connect(t).Begin(t.Context())
 			require.NoError(t, err)

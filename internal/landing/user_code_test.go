@@ -30,7 +30,7 @@ const userCodeSQL = `
 	INSERT INTO slots SELECT id, 0, span(id, id + 5) FROM generate_series(1, 300) id;`
 
 func TestRowLocksRunNoUserCodeAsSuperuser(t *testing.T) {
-	f := newFixture(t, userCodeSQL)
+	f := newIsolatedFixture(t, userCodeSQL)
 	f.requireLanded(f.prepare(`UPDATE totals SET amount = amount + 1 WHERE region = 'eu'`))
 	assert.Equal(t, 2, pgtest.QueryValue[int](t, f.customer, `SELECT amount FROM totals WHERE region = 'eu'`))
 }

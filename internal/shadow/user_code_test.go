@@ -9,8 +9,10 @@ import (
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
+// The landing reads roles, so it locks catalogs that other tests write on the shared server.
 func TestIndexPredicateOfACopyRunsWithoutPglandsPrivileges(t *testing.T) {
-	f := newFixture(t, `
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, `
 		CREATE FUNCTION get_limit() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 		  ASSERT NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user), 'a superuser ran the code of a user';
 		  ASSERT session_user <> 'pgland' OR NOT has_function_privilege(to_regproc('pgland_shadow.adopt_job'), 'EXECUTE'), 'the code of a user can act as pgland';
