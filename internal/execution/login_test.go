@@ -230,7 +230,8 @@ func TestEventTriggerOnLoginSeesTheRoleAsSessionUser(t *testing.T) {
 func TestEventTriggerOnLoginThatChangesTheRoleRefusesProposals(t *testing.T) {
 	t.Parallel()
 	tenant := pgtest.NewName("tenant")
-	database := installtest.NewDatabase(t, "")
+	// On the shared cluster, the role's new membership would be a schema change for other tests.
+	database := installtest.InstallInto(t, pgtest.NewCluster(t, 0).Primary.Database, "")
 	database.Exec(t, `CREATE ROLE `+tenant+` ROLE `+installtest.AppRole+`;
 		CREATE FUNCTION set_tenant() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN SET ROLE `+tenant+`; END';
 		CREATE EVENT TRIGGER set_tenant ON login EXECUTE FUNCTION set_tenant()`)
