@@ -23,3 +23,5 @@ Not detected: a later write that stores the value which the column already has, 
 **Cost.** Until the author deletes that line, an undo is refused without a later write if such a value was stale before the landing, or if its trigger has no inverse: `greatest()`, a recomputed sum, a counter with a limit (also one whose `ELSE` raises), the current date, a constant that other rows can assign too, or an insert with `ON CONFLICT DO NOTHING` under another key than the written row's, or after an update. The time is not measured.
 
 **Test.** `derived_test.go` and `later_write_test.go` in `internal/undo`.
+
+A counter with a limit such as `WHERE n <> 3` or `WHERE n IN (0, 1)` was still taken for an increment, and its undo ignored a later write. Any comparison of the column now counts as a limit. Both cases failed first in `TestUndoIsRefusedIfAnAssignmentOnlyResemblesAnIncrementOrAStamp`.

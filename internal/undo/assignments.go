@@ -42,7 +42,7 @@ func (w *functionWrites) addAssignments(relation *pg.RangeVar, targets []*pg.Nod
 		target := assignmentTarget{flow: &w.flow, relation: relation, column: name.column, condition: condition}
 		kind, isIncrement := target.classifyValue(value), target.isIncrement(value)
 		switch {
-		case comparesOrder(condition, name.column) && (!isIncrement || !isGuarded), isIncrement && target.hasLimitInCondition():
+		case !isIncrement && comparesOrder(condition, name.column), isIncrement && (comparesValue(condition, name.column) && !isGuarded || target.hasLimitInCondition()):
 			kind = assignmentCumulative
 		case kind != assignmentCumulative && !isIncrement && readsColumn(condition, name.column):
 			kind = assignmentAbsolute
@@ -136,5 +136,13 @@ func comparesOrder(condition *pg.Node, column string) bool {
 		comparison, _ := node.(*pg.A_Expr)
 		_, operator := syntax.SplitName(comparison.GetName())
 		return slices.Contains([]string{"<", "<=", ">", ">="}, operator) && (readsColumn(comparison.Lexpr, column) || readsColumn(comparison.Rexpr, column))
+	})
+}
+
+// comparesValue reports whether column is an operand of any operator in condition.
+func comparesValue(condition *pg.Node, column string) bool {
+	return syntax.Contains(condition, func(node any) bool {
+		comparison, _ := node.(*pg.A_Expr)
+		return comparison != nil && (readsColumn(comparison.Lexpr, column) || readsColumn(comparison.Rexpr, column))
 	})
 }

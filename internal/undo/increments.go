@@ -77,7 +77,7 @@ func (a assignmentTarget) isPresentValue(reference *pg.ColumnRef) bool {
 		isColumnOf(a.flow.definitions[names[0]][0].GetResTarget().GetVal().GetColumnRef(), source, a.column)
 }
 
-// hasLimitInCondition reports whether a condition of the function compares the order of the column, in a subquery or through a variable.
+// hasLimitInCondition reports whether a condition of the function compares the column, in a subquery or through a variable.
 func (a assignmentTarget) hasLimitInCondition() bool {
 	namesRelation := func(node any) bool {
 		relation, _ := node.(*pg.RangeVar)
@@ -93,8 +93,8 @@ func (a assignmentTarget) hasLimitInCondition() bool {
 	}
 	return slices.ContainsFunc(a.flow.conditions, func(condition *pg.Node) bool {
 		// With a record variable, the condition names the column as a field.
-		return comparesOrder(condition, a.column) && (variables != nil || syntax.Contains(condition, namesRelation)) ||
-			slices.ContainsFunc(variables, func(name string) bool { return comparesOrder(condition, name) })
+		return comparesValue(condition, a.column) && (variables != nil || syntax.Contains(condition, namesRelation)) ||
+			slices.ContainsFunc(variables, func(name string) bool { return comparesValue(condition, name) })
 	})
 }
 

@@ -38,6 +38,7 @@ func TestUndoIsRefusedIfAnAssignmentOnlyResemblesAnIncrementOrAStamp(t *testing.
 		"a limit on a variable":         {readTopBid, `top_bid = CASE WHEN maximum < 100 THEN maximum + 100 ELSE maximum END`},
 		"a limit beside the column":     {readTopBid, `top_bid = CASE WHEN maximum < 100 THEN top_bid + 100 ELSE top_bid END`},
 		"a limit in IF":                 {readTopBid + `IF maximum >= 100 THEN RETURN NULL; END IF;`, `top_bid = maximum + 100`},
+		"an equality in IF":             {readTopBid + `IF maximum = 110 THEN RETURN NULL; END IF;`, `top_bid = top_bid + 100`},
 		"a limit in a simple CASE":      {``, `version = CASE version WHEN 1 THEN version ELSE version + 1 END`},
 		"a term that reads the column":  {``, `top_bid = top_bid + greatest(NEW.amount - top_bid, 0)`},
 		"a maximum beside the time":     {``, `updated_at = greatest(updated_at, to_timestamp(NEW.amount * 1e8), now())`},
@@ -47,6 +48,8 @@ func TestUndoIsRefusedIfAnAssignmentOnlyResemblesAnIncrementOrAStamp(t *testing.
 		cases[name] = buildRefusedBidCase(test.prefix + `UPDATE auctions SET ` + test.assignment + auctionFilter)
 	}
 	cases["a limit in WHERE"] = buildRefusedBidCase(`UPDATE auctions SET version = version + 1` + auctionFilter + ` AND version < 1`)
+	cases["a limit by inequality"] = buildRefusedBidCase(`UPDATE auctions SET version = version + 1` + auctionFilter + ` AND version <> 1`)
+	cases["a limit by a list"] = buildRefusedBidCase(`UPDATE auctions SET version = version + 1` + auctionFilter + ` AND version IN (-1, 0)`)
 	dated := buildRefusedBidCase(`UPDATE auctions SET updated_at = greatest(updated_at, now())` + auctionFilter)
 	dated.schema += `; ALTER TABLE auctions ALTER updated_at TYPE date`
 	cases["the time in a date column"] = dated
