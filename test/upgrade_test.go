@@ -104,7 +104,8 @@ func TestUpgradeOfASavedRelease(t *testing.T) {
 	require.NoError(t, json.Unmarshal(content, &state))
 	u.execute(`CREATE ROLE pgland LOGIN REPLICATION IN ROLE pg_read_all_stats, pg_read_all_settings; ` + installtest.ReadVersion19Schema(t) + `;
 		SELECT pgland.enrol_table(table_oid, true) FROM pgland.enrolment; INSERT INTO pgland.roles VALUES ('app', 'pgland_run_app');
-		CREATE ROLE pgland_run_app LOGIN IN ROLE app;
+		CREATE ROLE pgland_run_app LOGIN NOINHERIT; ALTER ROLE pgland_run_app SET deadlock_timeout = '1d';
+		GRANT pgland_run_app TO pgland WITH INHERIT TRUE, SET FALSE; GRANT app TO pgland_run_app WITH INHERIT FALSE, SET TRUE;
 		SELECT setval(oid, 1000) FROM pg_class WHERE relnamespace = 'pgland'::regnamespace AND relname LIKE '%_seq';
 		ALTER TABLE pgland.proposals DISABLE TRIGGER USER; ALTER TABLE pgland.approvals DISABLE TRIGGER USER; DELETE FROM accounts`)
 	u.restoreToken()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/model"
@@ -31,7 +32,47 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 			}
 		}
 	}
-	return nil
+	return removeUnreadableErrorDetail(ctx, database, proposal)
+}
+
+// removeUnreadableErrorDetail removes the DETAIL of a PostgreSQL error, which can quote a row, unless the role can
+// now read the error's table or a partitioned table above it. Such an error has the table's name without quotes.
+func removeUnreadableErrorDetail(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
+	if proposal.Verdict == nil || proposal.Verdict.Refusal == nil {
+		return nil
+	}
+	refusal := proposal.Verdict.Refusal
+	step, failure, _ := strings.Cut(refusal.Message, " failed: ")
+	primaryMessage, _, hasDetail := strings.Cut(failure, ": ")
+	if !hasDetail || refusal.SQLState == "" || refusal.Table == "" {
+		return nil
+	}
+	// A table that neither exists nor is in a report was the proposal's own, such as a temporary one.
+	var names []string
+	err := database.QueryRow(ctx, `
+		SELECT ARRAY(
+		  SELECT pgland.format_table_name(ancestor_schema.nspname, ancestor.relname)
+		  FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+		    JOIN pg_class ancestor ON ancestor.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)))
+		    JOIN pg_namespace ancestor_schema ON ancestor_schema.oid = ancestor.relnamespace
+		  WHERE starts_with($1, n.nspname || '.') AND c.relname = substr($1, length(n.nspname) + 2)::name AND c.relpersistence <> 't'
+		  UNION
+		  SELECT name FROM pgland.rehearsals, jsonb_object_keys(nullif(report -> 'table_oids', 'null')) name
+		  WHERE proposal_id = $2 AND array_to_string(parse_ident(name), '.') = $1)`, refusal.Table, proposal.ID).Scan(&names)
+	if err != nil {
+		return fmt.Errorf("find the table of a refusal: %w", err)
+	} else if len(names) == 0 {
+		return nil
+	}
+	readableNames, err := ListReadableTables(ctx, database, proposal, model.StageRehearsal, names)
+	if err == nil && len(readableNames) == 0 {
+		refusal.Message = fmt.Sprintf("%s failed: %s: %s", step, primaryMessage, describeHiddenDetails(proposal.Role, refusal.Table))
+	}
+	return err
+}
+
+func describeHiddenDetails(role, table string) string {
+	return fmt.Sprintf("the details are hidden, because role %q cannot read every row of %s", role, table)
 }
 
 // listRemovals returns, by the table's qualified name, functions that remove its values from proposal:
@@ -67,7 +108,7 @@ func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func
 		refusal := proposal.Verdict.Refusal
 		add(refusal.Table, len(refusal.Keys), func() {
 			refusal.Keys = nil
-			refusal.Message = fmt.Sprintf("the details are hidden, because role %q cannot read every row of %s", proposal.Role, refusal.Table)
+			refusal.Message = describeHiddenDetails(proposal.Role, refusal.Table)
 		})
 	}
 	return removals

@@ -80,6 +80,7 @@ func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*co
 		config.RuntimeParams["client_encoding"] = "UTF8"
 		config.RuntimeParams["search_path"] = primary.SystemSearchPath
 		config.RuntimeParams["default_transaction_read_only"] = "off"
+		maps.Copy(config.RuntimeParams, install.GetSyntaxSettings())
 		// A revocation must survive a failover.
 		config.RuntimeParams["synchronous_commit"] = "on"
 		connection, err := primary.ConnectWithoutEventTriggers(func(parameters map[string]string) (*pgx.Conn, error) {
@@ -91,6 +92,11 @@ func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*co
 			return fmt.Errorf("connect to DATABASE_URL: %w", err)
 		}
 		defer connection.Close(command.Context())
+		// Triggers write the audit trail. A startup parameter would always need the privilege for this setting.
+		_, err = connection.Exec(command.Context(), `SELECT set_config('session_replication_role', 'origin', false) WHERE current_setting('session_replication_role') = 'replica'`)
+		if err != nil {
+			return fmt.Errorf("set session_replication_role to origin: %w", err)
+		}
 		if err := install.CheckVersion(command.Context(), connection); err != nil {
 			return err
 		}

@@ -164,3 +164,10 @@ func TestEventTriggerSettingIsTheLoadedOneWithoutAPlainSession(t *testing.T) {
 	}
 	t.Skip("expected failure: doctor reports a value that no reload has applied")
 }
+
+func TestRoleWithoutTemporaryPrivilegeGetsAWarning(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, itemsSchema)
+	database.Exec(t, `REVOKE TEMPORARY ON DATABASE `+database.Name+` FROM PUBLIC, `+installtest.AppRole)
+	assert.Contains(t, findProblems(t, database.URL)["temporary_tables"], "warning: ")
+}

@@ -177,6 +177,13 @@ func (i *inspection) checkProposalRoles(ctx context.Context) error {
 		success: "every registered role can run proposals",
 		fix:     "Run pgland init --role ROLE with an unprivileged role, or revoke the privilege that is named. pgland init also unregisters a role that was dropped or renamed.",
 	}, objectRule{
+		check: "temporary_tables", level: LevelWarning,
+		query: `SELECT quote_ident(role_name) FROM pgland.roles JOIN pg_roles ON rolname = role_name
+		        WHERE NOT has_database_privilege(pg_roles.oid, current_database(), 'TEMPORARY') ORDER BY 1`,
+		problem: "roles lack the privilege TEMPORARY, which undo, COPY and the shadow strategy need",
+		success: "every registered role can create temporary tables",
+		fix:     "Run GRANT TEMPORARY ON DATABASE ... TO ROLE.",
+	}, objectRule{
 		check: "runner_logins", level: LevelError,
 		query: `SELECT quote_ident(runner_name) FROM pgland.roles
 		        LEFT JOIN pg_roles runner ON runner.rolname = runner_name

@@ -32,9 +32,38 @@ func listCounts(result model.Result) map[countName]int64 {
 // limit.MaxCount, only that bounds the counts.
 func CheckDrift(rehearsed, current model.Result, limit proposal.Drift) error {
 	if limit.Series != nil {
-		return checkSeriesDrift(current, limit)
+		current.Effects = nil // See CheckSeriesEffects.
+		return cmp.Or(checkSeriesDrift(current, limit), checkObjectDrift(limit.Series.Rehearsed.Objects, current.Objects))
 	}
-	expected, actual := listCounts(rehearsed), listCounts(current)
+	return cmp.Or(compareCounts(listCounts(rehearsed), listCounts(current), limit),
+		checkObjectDrift(rehearsed.Objects, current.Objects), checkCreatedRowCounts(rehearsed.Objects, current.Objects, limit))
+}
+
+// CheckSeriesEffects applies the limit of a series to the effects of a part. It omits the
+// keys that were released before, whose numbers by destination are in reusedCounts.
+func CheckSeriesEffects(effects []model.EffectResult, reusedCounts map[string]int64, limit proposal.Drift) error {
+	effects = slices.Clone(effects)
+	for index, summary := range effects {
+		effects[index].Count -= summary.ReusedCount + reusedCounts[summary.Destination]
+	}
+	return checkSeriesDrift(model.Result{Effects: effects}, limit)
+}
+
+// checkCreatedRowCounts applies limit to each created table that has a RowCount in rehearsed and in current.
+func checkCreatedRowCounts(rehearsed, current []model.ObjectChange, limit proposal.Drift) error {
+	expected, actual := map[countName]int64{}, map[countName]int64{}
+	for _, rehearsedChange := range rehearsed {
+		for _, change := range current {
+			if change.Name == rehearsedChange.Name && change.RowCount != nil && rehearsedChange.RowCount != nil {
+				name := countName{change.Name, "rows of the created table " + change.Name}
+				expected[name], actual[name] = *rehearsedChange.RowCount, *change.RowCount
+			}
+		}
+	}
+	return compareCounts(expected, actual, limit)
+}
+
+func compareCounts(expected, actual map[countName]int64, limit proposal.Drift) error {
 	names := slices.AppendSeq(slices.Collect(maps.Keys(expected)), maps.Keys(actual))
 	slices.SortFunc(names, func(a, b countName) int { return strings.Compare(a.description, b.description) })
 	for _, name := range names {
@@ -59,7 +88,7 @@ func CheckDrift(rehearsed, current model.Result, limit proposal.Drift) error {
 			Hint: "Submit the proposal again to review the current result, or widen the limit with `-- pgland:drift N%`.",
 		}
 	}
-	return checkObjectDrift(rehearsed.Objects, current.Objects)
+	return nil
 }
 
 // checkSeriesDrift returns a *model.Refusal if part would take a total of its series above limit.
@@ -76,5 +105,5 @@ func checkSeriesDrift(part model.Result, limit proposal.Drift) error {
 			}
 		}
 	}
-	return checkObjectDrift(limit.Series.Rehearsed.Objects, part.Objects)
+	return nil
 }

@@ -56,6 +56,9 @@ type Session struct {
 	version string
 	// hasSerializableDefault is pgland.has_serializable_default() at the login.
 	hasSerializableDefault bool
+	// isReadOnlyByTrigger and isSerializableByTrigger are the transaction defaults that an event trigger on login has set.
+	isReadOnlyByTrigger     bool
+	isSerializableByTrigger bool
 	// hasLoginTrigger is true if the application's code ran at the login. A reset would remove its settings.
 	hasLoginTrigger bool
 	// loginTableOIDs lists the tables that this code wrote.
@@ -138,6 +141,9 @@ func (s *Session) initialize(ctx context.Context, startupSettings map[string]str
 	}
 	batch := &pgx.Batch{}
 	batch.Queue(`SELECT current_user`).QueryRow(s.verifyLoginRole)
+	batch.Queue(`SELECT pg_catalog.current_setting('default_transaction_read_only')::pg_catalog.bool,
+		pg_catalog.current_setting('default_transaction_isolation') OPERATOR(pg_catalog.=) 'serializable'`).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&s.isReadOnlyByTrigger, &s.isSerializableByTrigger) })
 	// A value of NULL restores the startup parameter.
 	batch.Queue(`SELECT pg_catalog.set_config(name, NULL, false) FROM pg_catalog.unnest($1::pg_catalog.text[]) name WHERE `+install.HasLoginTriggerSQL,
 		slices.Collect(maps.Keys(reservedSettings)))

@@ -67,6 +67,8 @@ type Transaction struct {
 	// objectChanges is read after each batch of parts, if canChangeObjects.
 	objectChanges    []model.ObjectChange
 	canChangeObjects bool
+	// countsCreatedRows makes a landing scan its created tables, as a rehearsal does.
+	countsCreatedRows bool
 	// hasDeferrableTriggers is true if a table of the user's had one when the execution began.
 	hasDeferrableTriggers bool
 	// markTime and markWriteCount are the database's clock and the number of
@@ -82,7 +84,13 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 	transaction := &Transaction{
 		Secret: rand.Text(), session: s, program: program, options: options, observations: newObservations(program),
 	}
-	if s.hasSerializableDefault && !program.File.SelectsIsolationLevel {
+	if s.isReadOnlyByTrigger {
+		return transaction, &model.Refusal{
+			Reason:  model.ReasonUnsupported,
+			Message: fmt.Sprintf("sessions of role %q are read-only, because an event trigger on login sets default_transaction_read_only", s.role),
+		}
+	}
+	if (s.hasSerializableDefault || s.isSerializableByTrigger) && !program.File.SelectsIsolationLevel {
 		return transaction, &model.Refusal{
 			Reason: model.ReasonUnsupported,
 			Message: fmt.Sprintf("default_transaction_isolation is serializable for role %q, but a landing cannot make an open transaction fail with 40001",

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -198,6 +199,8 @@ func connectAdmin(ctx context.Context, adminURL string) (*pgx.Conn, error) {
 	config.RuntimeParams["default_transaction_isolation"] = "read committed"
 	config.RuntimeParams["default_transaction_read_only"] = "off"
 	config.RuntimeParams["jit"] = "off"
+	maps.Copy(config.RuntimeParams, GetSyntaxSettings())
+	config.RuntimeParams["session_replication_role"] = "origin"
 	// The application's event triggers, including those on login, would run with a superuser's privileges.
 	config.RuntimeParams["event_triggers"] = "off"
 	connection, err := pgx.ConnectConfig(ctx, config)

@@ -50,10 +50,12 @@ func createServiceRole(ctx context.Context, transaction pgx.Tx, password string)
 		return "", fmt.Errorf("update the memberships of pgland's logins: %w", err)
 	}
 	// An event trigger of the application on login would run with the service role's privileges.
-	err = executeGenerated(ctx, transaction, `SELECT format('ALTER ROLE %I SET event_triggers = off', rolname)
-		FROM pg_roles WHERE rolname = $1 AND ('event_triggers=off' = ANY (rolconfig)) IS NOT TRUE`, ServiceRole)
+	// session_replication_role = replica would disable the triggers and foreign keys of pgland's tables.
+	err = executeGenerated(ctx, transaction, `SELECT format('ALTER ROLE %I SET %s', rolname, setting)
+		FROM pg_roles, unnest(ARRAY['event_triggers=off', 'session_replication_role=origin']) setting
+		WHERE rolname = $1 AND (setting = ANY (rolconfig)) IS NOT TRUE`, ServiceRole)
 	if err != nil {
-		return "", fmt.Errorf("set event_triggers for role %s: %w", ServiceRole, err)
+		return "", fmt.Errorf("set event_triggers and session_replication_role for role %s: %w", ServiceRole, err)
 	}
 	if password != "" {
 		// A verifier keeps the password itself out of the server's log.

@@ -14,26 +14,30 @@ const (
 	minCheckedBytes = 4_000_000
 
 	// measureCaptureSpaceSQL estimates the size of $2 images of the rows of the tables $1, and returns it with the free space
-	// for pgland.captured_rows. The factor 2 covers the text format. The limits cover a table that is empty or bloated.
+	// for pgland.captured_rows. It adds $3 new rows for each table in the same tablespace, and returns the number of
+	// images whose writes add such a row. The factor 2 covers the text format. The limits cover a table that is empty or bloated.
 	measureCaptureSpaceSQL = `
-		SELECT (SELECT 2 * sum(image_count * least(greatest(row_bytes, 100), 2000))::bigint
-		        FROM unnest($1::text[], $2::bigint[]) written (name, image_count), LATERAL (
-		          SELECT sum(relpages) * current_setting('block_size')::bigint / nullif(sum(reltuples), 0) AS row_bytes
-		          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-		          WHERE format('%I.%I', nspname, relname) = name AND reltuples > 0 AND relpages > 0) widths),
-		       identity, available_bytes
-		FROM pgland_shadow.list_volumes(ARRAY['pgland.captured_rows'::regclass::oid]) WHERE holds_data`
+		SELECT required_bytes, stored_image_count, identity, available_bytes
+		FROM (SELECT sum((2 * image_count + new_row_count * is_in_default_tablespace::integer) * least(greatest(row_bytes, 100), 2000))::bigint AS required_bytes,
+		             sum(least(image_count, 2 * new_row_count) * is_in_default_tablespace::integer)::bigint AS stored_image_count
+		      FROM unnest($1::text[], $2::bigint[], $3::bigint[]) written (name, image_count, new_row_count), LATERAL (
+		        SELECT max(relpages * current_setting('block_size')::bigint / reltuples) FILTER (WHERE reltuples > 0 AND relpages > 0) AS row_bytes,
+		               bool_or(reltablespace = 0) IS NOT FALSE AS is_in_default_tablespace
+		        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+		        WHERE format('%I.%I', nspname, relname) = name) widths) estimate,
+		  pgland_shadow.list_volumes(ARRAY['pgland.captured_rows'::regclass::oid]) WHERE holds_data`
 )
 
-// checkCaptureSpace returns a refusal if the rows that an attempt captures could fill the
+// checkCaptureSpace returns a refusal if the rows that an attempt writes and captures could fill the
 // database's default tablespace, which would fail customers' writes.
 func (l *Landing) checkCaptureSpace(ctx context.Context) error {
 	var tableNames []string
-	var imageCounts []int64
+	var imageCounts, newRowCounts []int64
 	var totalCount int64
 	for _, table := range l.request.AuthorResult.Tables {
 		imageCount := table.Inserted + 2*table.Updated + table.Deleted
 		tableNames, imageCounts = append(tableNames, table.Table), append(imageCounts, imageCount)
+		newRowCounts = append(newRowCounts, table.Inserted+table.Updated)
 		totalCount += imageCount
 	}
 	// The tables' statistics omit TOAST values, which the rehearsal's rows include.
@@ -41,17 +45,19 @@ func (l *Landing) checkCaptureSpace(ctx context.Context) error {
 	if totalCount < minCheckedImageCount && rehearsedBytes < minCheckedBytes {
 		return nil
 	}
-	var requiredBytes, availableBytes int64
+	var requiredBytes, storedImageCount, availableBytes int64
 	var volume string
-	err := l.lander.Pool.QueryRow(ctx, measureCaptureSpaceSQL, tableNames, imageCounts).Scan(&requiredBytes, &volume, &availableBytes)
-	requiredBytes = max(requiredBytes, rehearsedBytes)
+	err := l.lander.Pool.QueryRow(ctx, measureCaptureSpaceSQL, tableNames, imageCounts, newRowCounts).Scan(&requiredBytes, &storedImageCount, &volume, &availableBytes)
+	// An update's new row can account for the length of both its images.
+	tableBytes := int64(float64(rehearsedBytes) * float64(storedImageCount) / float64(max(totalCount, 1)))
+	requiredBytes = max(requiredBytes, rehearsedBytes+tableBytes)
 	isMeasured := err == nil // As for staging, a node without the program stat is not checked.
 	if !isMeasured || availableBytes >= requiredBytes {
 		return nil
 	}
 	return &model.Refusal{
 		Reason: model.ReasonUnsupported,
-		Message: fmt.Sprintf("a landing in place needs about %.3g GB in the database's default tablespace to record its rows, but %s has %.3g GB free",
+		Message: fmt.Sprintf("a landing in place needs about %.3g GB in the database's default tablespace to write and record its rows, but %s has %.3g GB free",
 			float64(requiredBytes)/1e9, volume, float64(availableBytes)/1e9),
 		Hint: "Free disk space, or change fewer rows at once.",
 	}

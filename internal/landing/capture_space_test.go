@@ -55,9 +55,18 @@ func TestEstimateOfCapturedRowsIncludesToastValues(t *testing.T) {
 	f.setAvailableBytes(6e6)
 	request := f.prepare(updateDocumentsSQL)
 	assert.Contains(t, requireRefusal(t, f.prepareLanding(request), model.ReasonUnsupported).Message, "default tablespace")
+	f.setAvailableBytes(12e6)
 	assert.NoError(t, f.prepareLanding(f.prepare(updateDocumentsSQL+` WHERE id <= 25`)))
-	f.setAvailableBytes(9e6)
+	f.setAvailableBytes(18e6)
 	assert.NoError(t, f.prepareLanding(request))
+}
+
+func TestSpaceEstimateIncludesNewRowsOfWrittenTables(t *testing.T) {
+	f := newFixture(t, documentsSQL+`UPDATE documents SET body = repeat('x', 200000)`)
+	f.setAvailableBytes(12e6)
+	request := f.prepare(`INSERT INTO documents SELECT id + 100, 0, body FROM documents`)
+	assert.Contains(t, requireRefusal(t, f.prepareLanding(request), model.ReasonUnsupported).Message, "default tablespace")
+	assert.NoError(t, f.prepareLanding(f.prepare(`DELETE FROM documents`)))
 }
 
 // This is expected to fail: the free space is compared only with an estimate, before the attempt.

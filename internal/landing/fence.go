@@ -64,6 +64,9 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	if err == nil {
 		err = a.verifyOutcome()
 	}
+	if err == nil {
+		err = a.verifyRemainingCounts(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ const SystemSearchPath = "pg_catalog, pg_temp"
 // serviceSettings are sent in the startup packet, where they take precedence
 // over ALTER DATABASE, ALTER ROLE and postgresql.conf.
 var serviceSettings = map[string]string{
+	"array_nulls":                         "on",
 	"client_encoding":                     "UTF8",
 	"client_min_messages":                 "warning",
 	"DateStyle":                           "ISO",
@@ -41,12 +42,14 @@ var serviceSettings = map[string]string{
 	"IntervalStyle":                       "postgres",
 	"jit":                                 "off",
 	"lock_timeout":                        "10s",
+	"quote_all_identifiers":               "off",
 	"search_path":                         SystemSearchPath,
 	"standard_conforming_strings":         "on",
 	"statement_timeout":                   "30s",
 	"synchronous_commit":                  "on",
 	"TimeZone":                            "UTC",
 	"transaction_timeout":                 "0",
+	"transform_null_equals":               "off",
 }
 
 // ConnectNode opens a session with the settings of a [Pool] on the one host of url,

@@ -123,7 +123,7 @@ func (p *planner) listFunctionTables(ctx context.Context, tableNames []string) (
 		return nil, nil
 	}
 	rows, _ := p.connection.Query(ctx, `SELECT oid, oid::regclass::text FROM pg_catalog.pg_class
-		WHERE relname = ANY ($1::text[]::name[]) AND NOT starts_with(relnamespace::regnamespace::text, 'pgland') ORDER BY 1`, tableNames)
+		WHERE relname = ANY ($1::text[]::name[]) AND NOT starts_with(ltrim(relnamespace::regnamespace::text, '"'), 'pgland') ORDER BY 1`, tableNames)
 	var tables []*table
 	var oid uint32
 	var name string

@@ -129,6 +129,13 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Returns an upper bound for the rows of a table that this transaction has created, or NULL if it has deleted any or the table is partitioned.
+CREATE OR REPLACE FUNCTION pgland.estimate_created_rows(qualified_name text) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT pg_stat_get_xact_tuples_inserted(oid) FROM pg_class
+          WHERE oid = to_regclass(qualified_name) AND relkind = 'r' AND NOT relhassubclass AND pg_stat_get_xact_tuples_deleted(oid) = 0);
+END $$;
+
 -- Completes the pending changes. The caller is the verdict's function, after enable_functions.
 CREATE OR REPLACE FUNCTION pgland.apply_pending_objects() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

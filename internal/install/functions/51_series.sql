@@ -43,13 +43,18 @@ END $$;
 CREATE TRIGGER refuse_open_parts AFTER UPDATE OF state ON pgland.proposals FOR EACH ROW
   WHEN (NEW.state = 'refused' AND NEW.strategy = 'series') EXECUTE FUNCTION pgland.refuse_open_parts();
 
+-- An effect counts only in the part that releases its key.
 CREATE OR REPLACE FUNCTION pgland.add_series_counts() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   series text := (SELECT series_id FROM pgland.proposals WHERE id = NEW.proposal_id);
 BEGIN
   IF series IS NOT NULL THEN
-    INSERT INTO pgland.series_counts SELECT series, * FROM pgland.list_result_counts(NEW.result)
+    INSERT INTO pgland.series_counts
+      SELECT series, counts.target, counts.kind, counts.count - coalesce((
+        SELECT (summary -> 'reused_count')::bigint FROM jsonb_path_query(NEW.result, '$.effects[*]') summary
+        WHERE counts.kind = 'effects' AND summary ->> 'destination' = counts.target), 0)
+      FROM pgland.list_result_counts(NEW.result) counts
       ON CONFLICT (series_id, target, kind) DO UPDATE SET count = series_counts.count + excluded.count;
   END IF;
   RETURN NULL;

@@ -64,7 +64,7 @@ BEGIN
     SELECT DISTINCT c.oid::regclass::text
     FROM pg_class c JOIN pg_depend d ON classid = c.tableoid AND objid = c.oid AND objsubid = 0 AND deptype = 'a'
       JOIN pg_type t ON refclassid = t.tableoid AND refobjid = t.oid JOIN pg_namespace n ON n.oid = typnamespace
-    WHERE relkind IN ('r', 'p') AND (relpersistence = 't' OR starts_with(relnamespace::regnamespace::text, 'pgland_shadow')) AND pgland.is_user_schema(nspname)
+    WHERE relkind IN ('r', 'p') AND (relpersistence = 't' OR starts_with(ltrim(relnamespace::regnamespace::text, '"'), 'pgland_shadow')) AND pgland.is_user_schema(nspname)
       AND t.oid = ANY (containing_oids) AND (SELECT typtype IN ('c', 'r', 'm') OR typcategory = 'A' FROM pg_type WHERE oid = pg_basetype(t.oid))
       AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = t.tableoid AND refobjid = t.oid AND classid = c.tableoid AND objsubid > 0
                       AND (SELECT relkind IN ('r', 'p', 'm') FROM pg_class WHERE oid = objid)))

@@ -1,0 +1,38 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+func TestDatabaseSettingsDoNotChangeTheInstallationOrTheAuditTrail(t *testing.T) {
+	t.Parallel()
+	u := newUpgrade(t)
+	u.execute(`DO $$ BEGIN
+		EXECUTE format('ALTER DATABASE %1$I SET session_replication_role = replica; ALTER DATABASE %1$I SET quote_all_identifiers = on', current_database());
+	END $$`)
+	require.NoError(t, u.Install(u.ctx))
+	assert.EqualValues(t, 1, u.queryInteger(`SELECT count(*) FROM pg_trigger WHERE tgrelid = 'pgland.approval_policy'::regclass AND tgname = 'check_writer'`))
+	u.restoreToken()
+	require.NoError(t, u.BranchHosts[0].Start(u.ctx))
+	u.startServer(u.Servers[0])
+	landed := u.runSource(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`)
+	require.Equal(t, model.StateLanded, landed.State, "%+v", landed.Verdict.Refusal)
+	assert.EqualValues(t, 2, u.queryInteger(`SELECT count(*) FROM pgland.audit_events WHERE action IN ('submitted', 'landed')`))
+}
+
+func TestTransactionDefaultsOfALoginTriggerRefuseAProposal(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	for name, value := range map[string]string{"default_transaction_read_only": "on", "default_transaction_isolation": "serializable"} {
+		h.createLoginTrigger(`SET ` + name + ` = ` + value)
+		refused := h.runSource(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`)
+		require.Equal(t, model.ReasonUnsupported, refused.Reason, name)
+		assert.Contains(t, refused.Verdict.Refusal.Message, name)
+		h.execute(`DROP FUNCTION record_login CASCADE`)
+	}
+}
