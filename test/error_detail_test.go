@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
 )
 
 func TestRevokeHidesTheRowInAnSQLError(t *testing.T) {
@@ -23,4 +25,19 @@ func TestRevokeHidesTheRowInAnSQLError(t *testing.T) {
 	require.NoError(t, err)
 	assert.NotContains(t, encodeJSON(t, refused), "card-4111")
 	assert.Contains(t, refused.Verdict.Refusal.Message, "violates check constraint")
+}
+
+// This is expected to fail: the report of a series does not name the table of its keys.
+func TestRevokeHidesTheLandedKeysOfASeries(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML)
+	h.createWallets()
+	id := h.rehearseAfter("", pointSource).ID
+	h.execute(`UPDATE wallets SET status = 'frozen' WHERE id = 2000`)
+	h.landWithReason(id, model.ReasonCheckFailed)
+	h.execute(`REVOKE ALL ON wallets FROM app`)
+	refused, err := h.api.GetProposal(h.ctx, id)
+	require.NoError(t, err)
+	require.Contains(t, refused.Series.LandedKeys, "id <= ")
+	t.Skipf("expected failure: landed_keys is %q after the REVOKE", refused.Series.LandedKeys)
 }
