@@ -17,7 +17,7 @@ type ObjectChange struct {
 	Kind ObjectChangeKind `json:"kind"`
 	// Name is schema-qualified, and quoted where SQL requires it.
 	Name string `json:"name"`
-	// RowCount is the size of a created table. Only a rehearsal counts it.
+	// RowCount is the size of a created table. Only a rehearsal's result has it.
 	RowCount *int64 `json:"row_count,omitempty"`
 	// NextValue is the decimal value that an advanced sequence returns next, unless it is already past that.
 	NextValue *string `json:"next_value,omitempty"`
