@@ -138,7 +138,7 @@ func (c *completion) addRead(planned *plannedRead) {
 		narrowed = narrowed.Project(func(name string) bool { return slices.Contains(identity, name) })
 	}
 	read.Filter = filter.And(narrowed, read.Filter)
-	if planned.first.kind == accessAbsence && !read.Filter.IsAll() {
+	if planned.first.isProvenAbsent() && !read.Filter.IsAll() {
 		read.Baseline = &Baseline{}
 	}
 	if !c.reserveFilterBytes(read.Filter) {

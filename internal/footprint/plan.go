@@ -60,7 +60,7 @@ func (a *Analysis) planReads() {
 	}
 	for _, read := range a.reads {
 		read.mergeParts()
-		read.IgnoresDeletes = read.isLockedOnMatch && !read.first.readsVersion || read.first.isEmpty || read.first.kind == accessAbsence && !read.first.site.catchesErrors
+		read.IgnoresDeletes = read.isLockedOnMatch && !read.first.readsVersion || read.first.isEmpty || read.first.isProvenAbsent()
 	}
 }
 
@@ -106,10 +106,15 @@ func (r *plannedRead) listValueColumns() []string {
 	return subtractNames(r.Columns, r.first.table.description.Identity)
 }
 
+// isProvenAbsent reports whether the access is a constraint check that cannot have found
+// a row. Under an exception handler, the execution also continues if it has found one.
+func (a *access) isProvenAbsent() bool { return a.kind == accessAbsence && !a.site.catchesErrors }
+
 // needsBaseline reports whether recording the rows would make the seal more precise.
 func (r *plannedRead) needsBaseline() bool {
 	identity := r.first.table.description.Identity
-	return (r.first.isScanned() || r.first.kind == accessImage) && len(identity) > 0 && !r.Filter.IsNone() &&
+	canHaveRows := r.first.isScanned() || r.first.kind == accessImage || r.first.kind == accessAbsence && !r.first.isProvenAbsent()
+	return canHaveRows && len(identity) > 0 && !r.Filter.IsNone() &&
 		(len(r.listValueColumns()) > 0 || r.Residual != nil || !containsAll(identity, r.Filter.ListColumns()))
 }
 

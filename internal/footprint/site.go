@@ -19,6 +19,8 @@ type site struct {
 	// catchesErrors is true if an EXCEPTION clause can undo the site's writes. Any
 	// constraint can then select a branch, and the failed write is neither recorded nor locked.
 	catchesErrors bool
+	// runsInHandledPart is true if SET CONSTRAINTS can run the site under an EXCEPTION clause, in a part that is not among its origins.
+	runsInHandledPart bool
 	// changesContext is true if the site can run as another user or under other settings than its statement.
 	changesContext bool
 	// opaqueReason is set if the site can read or write what the analysis does not see.
@@ -131,7 +133,7 @@ func (a *analyzer) propagateSiteProperties(origins []Origin) {
 		}
 	}
 	propagateFlag(a.sites, func(current *site) *bool { return &current.isDeferred })
-	propagateFlag(a.sites, func(current *site) *bool { return &current.catchesErrors })
+	a.propagateErrorHandlers()
 	propagateFlag(a.sites, func(current *site) *bool { return &current.changesContext })
 	opaqueOrigins, firstOpaqueStatement := map[Origin]bool{}, len(origins)
 	for _, current := range a.sites {
@@ -148,5 +150,22 @@ func (a *analyzer) propagateSiteProperties(origins []Origin) {
 		if opaqueOrigins[origin] || index >= firstOpaqueStatement {
 			a.opaqueOrigins = append(a.opaqueOrigins, origin)
 		}
+	}
+}
+
+// propagateErrorHandlers completes catchesErrors. SET CONSTRAINTS runs the checks and triggers that any earlier statement has deferred.
+func (a *analyzer) propagateErrorHandlers() {
+	propagateFlag(a.sites, func(current *site) *bool { return &current.catchesErrors })
+	if !slices.ContainsFunc(a.lockErrors.constraintSites, func(current *site) bool { return current.catchesErrors }) {
+		return
+	}
+	for _, current := range a.accesses {
+		if current.kind == accessPresence || current.kind == accessAbsence && !current.isEnforcedByIndex {
+			current.site.runsInHandledPart = true
+		}
+	}
+	for _, current := range a.sites {
+		current.runsInHandledPart = current.runsInHandledPart || current.isDeferred
+		current.catchesErrors = current.catchesErrors || current.runsInHandledPart
 	}
 }

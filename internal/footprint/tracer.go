@@ -184,6 +184,9 @@ func (a *Analysis) addObservation(result *Footprint, observed *observation) {
 
 // isObservable reports whether a trace of the part origin covers current, which is nil for a table-wide read.
 func (a *Analysis) isObservable(current *access, origin Origin) bool {
+	if current != nil && current.site.runsInHandledPart {
+		return false
+	}
 	return a.isOpaquePart(origin) || current != nil && current.isNested
 }
 

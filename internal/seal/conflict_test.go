@@ -287,6 +287,18 @@ var conflictCases = map[string]struct {
 		"DO $$ BEGIN INSERT INTO ledger (account_id, amount) VALUES (30, 1); EXCEPTION WHEN foreign_key_violation THEN END $$",
 		"UPDATE accounts SET balance = 1", "INSERT INTO accounts VALUES (30)",
 	},
+	"deleted child of a foreign key violation that a handler catches": {
+		"DO $$ BEGIN DELETE FROM accounts WHERE id = 4; EXCEPTION WHEN foreign_key_violation THEN END $$",
+		"INSERT INTO ledger VALUES (50, 15, 1); UPDATE ledger SET amount = 2 WHERE id = 50; DELETE FROM ledger WHERE id = 50", "DELETE FROM ledger WHERE account_id = 4",
+	},
+	"updated child of a foreign key violation that a handler catches": {
+		"DO $$ BEGIN UPDATE accounts SET id = 44 WHERE id = 4; EXCEPTION WHEN foreign_key_violation THEN END $$",
+		"UPDATE limits SET amount = 1", "UPDATE ledger SET account_id = 5 WHERE account_id = 4",
+	},
+	"updated row of a unique violation that a handler catches": {
+		"DO $$ BEGIN UPDATE accounts SET email = '5@example.com' WHERE id = 4; EXCEPTION WHEN unique_violation THEN END $$",
+		"UPDATE limits SET amount = 1", "UPDATE accounts SET email = 'other' WHERE id = 5",
+	},
 	"query in a string": {
 		"INSERT INTO history SELECT length(query_to_xml('TABLE accounts', true, true, '')::text) FROM accounts WHERE id = 1",
 		"UPDATE limits SET amount = 1", "UPDATE accounts SET balance = 1 WHERE id = 2",
@@ -324,5 +336,19 @@ func TestConflicts(t *testing.T) {
 			assert.NotEmpty(t, f.sealOnce(t, f.index, target, since).Conflicts)
 			assert.NotEmpty(t, f.sealOnce(t, f.summaryIndex, target, since).Conflicts)
 		})
+	}
+}
+
+// The handler's own block writes nothing, and an earlier statement has deferred the check.
+func TestDeferredCheckUnderAHandlerConflicts(t *testing.T) {
+	t.Parallel()
+	const source = `DELETE FROM teams WHERE id = 1;
+		DO $$ BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN foreign_key_violation THEN PERFORM pg_catalog.set_config('app.is_referenced', 'on', true); END $$;
+		INSERT INTO teams SELECT 1 WHERE current_setting('app.is_referenced', true) = 'on'`
+	for _, method := range []footprint.Method{footprint.MethodPredicted, footprint.MethodObserved} {
+		f := newFixture(t, `CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1);
+			CREATE TABLE seats (id int PRIMARY KEY, team_id int REFERENCES teams INITIALLY DEFERRED); INSERT INTO seats VALUES (1, 1)`)
+		f.method = method
+		assert.NotEmpty(t, f.sealAfterWrite(t, source, "DELETE FROM seats", beforeSeal), method)
 	}
 }
