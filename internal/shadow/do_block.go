@@ -98,6 +98,9 @@ func (p *planner) addDoBlock(ctx context.Context, statement *pg.DoStmt) error {
 	if action.Exceptions != nil {
 		return newBlockObstacle("an exception handler")
 	}
+	if len(block.datums) > 1 && hasDeclaredCollation(body) {
+		return newBlockObstacle("a variable that is declared with COLLATE")
+	}
 	// The first variable is FOUND.
 	for _, datum := range block.datums[1:] {
 		err = block.declareVariable(ctx, datum)
@@ -106,6 +109,25 @@ func (p *planner) addDoBlock(ctx context.Context, statement *pg.DoStmt) error {
 		}
 	}
 	return block.addStatements(ctx, action.Body)
+}
+
+// hasDeclaredCollation reports whether a declaration in the outermost block of body has a COLLATE clause, which the parser's tree omits.
+func hasDeclaredCollation(body string) bool {
+	tokens, err := syntax.Scan(body)
+	isInDefault := false
+	for index, token := range tokens {
+		switch {
+		case token.Token == pg.Token_BEGIN_P && (index == 0 || tokens[index-1].Token == pg.Token_ASCII_59):
+			return false
+		case token.Token == pg.Token_COLLATE && !isInDefault:
+			return true
+		case token.Token == pg.Token_ASCII_59:
+			isInDefault = false
+		case token.Token == pg.Token_COLON_EQUALS || token.Token == pg.Token_ASCII_61 || token.Token == pg.Token_DEFAULT:
+			isInDefault = true
+		}
+	}
+	return err != nil
 }
 
 func (b *doBlock) declareVariable(ctx context.Context, datum blockNode) error {

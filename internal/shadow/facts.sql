@@ -54,6 +54,7 @@ SELECT json_build_object(
         'is_deferrable', NOT indimmediate,
         'is_inherited', EXISTS (SELECT FROM pg_inherits WHERE inhrelid = indexrelid),
         'predicate', coalesce(pg_get_expr(indpred, indrelid), 'true'),
+        'expressions', pg_get_expr(indexprs, indrelid),
         -- An expression can read the whole row, which leaves no dependency on a column.
         'columns', CASE WHEN strpos(concat(indexprs, indpred), ':varattno 0 ') > 0 THEN pgland.list_column_names(indrelid, NULL)
                         ELSE plain_columns || pgland.list_column_names(indrelid, ARRAY(

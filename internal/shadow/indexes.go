@@ -36,6 +36,8 @@ type indexFacts struct {
 	// IsInherited is true for a partition of another index.
 	IsInherited bool   `json:"is_inherited"`
 	Predicate   string `json:"predicate"`
+	// Expressions is the comma-separated list of the index's expressions, or "".
+	Expressions string `json:"expressions"`
 	// Columns are those that decide whether two rows conflict.
 	Columns []string `json:"columns"`
 	// Entries is empty unless the index is the root's, is unique, treats NULLs as distinct, and has the default operators.

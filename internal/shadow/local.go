@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	_ "embed" // The catalog queries are embedded files.
 	"fmt"
@@ -143,7 +144,7 @@ func (p *planner) addTableAs(ctx context.Context, statement *pg.CreateTableAsStm
 	return p.addDataStatement(ctx, with+` INSERT INTO `+local.QualifiedName+` `+query)
 }
 
-// addUniqueGuards checks the unique indexes and the guardedColumns of the local tables that were written at position. No workspace has all their rows.
+// addUniqueGuards checks the indexes and the guardedColumns of the local tables that were written at position. No workspace has all their rows.
 func (p *planner) addUniqueGuards(ctx context.Context, position int) error {
 	for _, oid := range slices.Sorted(maps.Keys(p.locals)) {
 		if !slices.ContainsFunc(p.locals[oid].fragments, func(added *fragment) bool { return added.lastPosition == position }) {
@@ -166,7 +167,14 @@ func (p *planner) addUniqueGuardsOf(ctx context.Context, local *table) error {
 		}
 	}
 	for _, index := range local.facts.Indexes {
-		if !index.IsUnique || len(local.fragments) == 0 {
+		if len(local.fragments) == 0 {
+			break
+		}
+		if !index.IsUnique {
+			err := p.addIndexExpressionGuard(ctx, local, index)
+			if err != nil {
+				return err
+			}
 			continue
 		}
 		if len(index.Entries) == 0 {
@@ -179,4 +187,13 @@ func (p *planner) addUniqueGuardsOf(ctx context.Context, local *table) error {
 		}
 	}
 	return nil
+}
+
+// addIndexExpressionGuard evaluates the predicate and the expressions of index for each row of local. The guard returns no row, but raises their errors.
+func (p *planner) addIndexExpressionGuard(ctx context.Context, local *table, index indexFacts) error {
+	if index.Expressions == "" && index.Predicate == "true" {
+		return nil
+	}
+	sql := fmt.Sprintf(`SELECT FROM %s WHERE CASE WHEN %s THEN ROW(%s)::pg_catalog.text IS NULL END`, local.QualifiedName, index.Predicate, cmp.Or(index.Expressions, "NULL"))
+	return p.addGuard(ctx, guard{sql, newDeclination("%s has an expression index", local.QualifiedName)})
 }

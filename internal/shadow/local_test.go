@@ -43,3 +43,33 @@ func TestLaterPrimaryKeyOfATemporaryTableAppliesOnlyToLaterRows(t *testing.T) {
 		})
 	}
 }
+
+func TestIndexOfATemporaryTableIsEvaluated(t *testing.T) {
+	t.Parallel()
+	const (
+		createSQL = `CREATE TEMP TABLE copied AS SELECT id, value FROM items;`
+		indexSQL  = `CREATE INDEX ON copied (id, (1 / (value + 7)))`
+	)
+	for name, test := range map[string]struct {
+		steps    string
+		isFailed bool
+	}{
+		"expression":    {indexSQL, true},
+		"predicate":     {`CREATE INDEX ON copied (id) WHERE 1 / (value + 7) = 0`, true},
+		"later write":   {`CREATE INDEX ON copied ((1 / (value + 8))); UPDATE copied SET value = value - 1`, true},
+		"excluded row":  {indexSQL + ` WHERE id <> 9`, false},
+		"another value": {`CREATE INDEX ON copied (abs(value), (value::text) text_pattern_ops DESC)`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL})
+			current := f.stage(f.submit(createSQL + test.steps + `; ` + incrementSQL))
+			f.write(`UPDATE items SET value = -7 WHERE id = 9`)
+			_, err := f.finish(current)
+			if test.isFailed {
+				assert.ErrorContains(t, err, "division by zero")
+			} else {
+				assert.NoError(t, err)
+			}
+		})
+	}
+}

@@ -89,3 +89,20 @@ func TestVariableGivesItsNameToAnOutputColumn(t *testing.T) {
 	}
 	startScenario(t, s).requireResultOfPlainSQL(s, false)
 }
+
+func TestCollationOfAVariableIsAnObstacle(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL})
+	for declarations, isObstacle := range map[string]bool{
+		`bound text COLLATE "POSIX" := 'm';`:                                       true,
+		`first int := (SELECT 1 AS begin); bound CONSTANT text COLLATE "C" = 'm';`: true,
+		`bound text := 'm' COLLATE "POSIX";`:                                       false,
+		`bound text DEFAULT 'm' COLLATE "POSIX";`:                                  false,
+	} {
+		rehearsed := f.rehearse(`DO $$DECLARE ` + declarations + ` BEGIN UPDATE items SET value = value + 1 WHERE id::text COLLATE "C" < bound; END$$`)
+		if !isObstacle {
+			assert.Nil(t, rehearsed.Evidence.Shadow.Obstacle, declarations)
+		} else if assert.NotNil(t, rehearsed.Evidence.Shadow.Obstacle, declarations) {
+			assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, "COLLATE", declarations)
+		}
+	}
+}
