@@ -218,3 +218,54 @@ func TestGuardIsNotDisarmedByAReferenceToAPartitionedTable(t *testing.T) {
 		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), "%s: %v", sql, err)
 	}
 }
+
+// An INSERT plans no scan, and these fire no AFTER ROW trigger. The reader has planned each one before the swap.
+func TestGuardFailsAnUpsertThatWritesNoRow(t *testing.T) {
+	f := newFixture(t, eventsSQL)
+	upserts := []string{
+		`INSERT INTO events VALUES (1, 0) ON CONFLICT DO NOTHING`,
+		`INSERT INTO old_events VALUES (1, 0) ON CONFLICT DO NOTHING`,
+		`INSERT INTO events VALUES (2000, 0) ON CONFLICT (id) DO UPDATE SET amount = 5 WHERE events.amount < 0`,
+	}
+	var reader *pgx.Conn
+	committedReader := pgtest.Connect(t, f.AppURL)
+	f.beforeSwap = func() {
+		reader = beginBareSnapshot(t, f.AppURL)
+		pgtest.Execute(t, reader, `SAVEPOINT s; `+strings.Join(upserts, "; ")+`; ROLLBACK TO s`)
+		pgtest.Execute(t, committedReader, `BEGIN; DECLARE held CURSOR FOR SELECT 1`)
+	}
+	f.requireLanded(f.newLanding(f.submit(`UPDATE events SET amount = amount + 1`)))
+	for _, sql := range upserts {
+		_, err := reader.Exec(t.Context(), sql)
+		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), "%s: %v", sql, err)
+		pgtest.Execute(t, reader, `ROLLBACK TO s`)
+		pgtest.Execute(t, committedReader, sql)
+	}
+	pgtest.Execute(t, committedReader, `INSERT INTO events VALUES (4600, 7); COMMIT`)
+	assert.Equal(t, "4507", f.queryText(`SELECT sum(amount) FROM events`))
+	require.NoError(t, reader.Close(t.Context()))
+	f.waitForCleanup()
+}
+
+// The rollback releases the table's lock, but not the predicate locks on the row and on the index's page.
+func TestSwapWaitsForPredicateLocksOnTuplesAndPages(t *testing.T) {
+	t.Parallel()
+	for name, accountID := range map[string]string{"tuple": "3", "index page": "-3"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			reader := pgtest.Connect(t, f.AppURL)
+			f.beforeSwap = func() {
+				pgtest.Execute(t, reader, `BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s; SELECT points FROM accounts WHERE id = `+accountID+`; ROLLBACK TO s`)
+			}
+			hasWaited := false
+			f.afterProgress = func(progress string) {
+				if !hasWaited && strings.Contains(progress, "predicate lock") {
+					hasWaited = true
+					pgtest.Execute(t, reader, `COMMIT`)
+				}
+			}
+			f.requireLanded(f.newLanding(f.submit(addPoint)))
+			assert.True(t, hasWaited)
+		})
+	}
+}

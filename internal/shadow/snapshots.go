@@ -33,6 +33,12 @@ const findLongHolderSQL = `
 	    AND (a.state = 'active' AND a.usename IN (SELECT rolname FROM pg_roles WHERE rolname = ANY ($3) AND NOT rolsuper)) IS NOT TRUE
 	    AND (a.backend_type <> 'autovacuum worker' OR a.query LIKE '%wraparound%') LIMIT 1), '')`
 
+// findPredicateLockHolderSQL describes a transaction older than $2 that holds only predicate locks on rows or pages of the tables $1.
+const findPredicateLockHolderSQL = `
+	SELECT coalesce((SELECT pgland_shadow.find_predicate_lock_holder($1, $2)
+	  WHERE EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now() - $2::interval)
+	     OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database() AND prepared < now() - $2::interval)), '')`
+
 // waitUntilSwappable returns once a moment has shown that staging need not be in vain.
 func (j *job) waitUntilSwappable(ctx context.Context) error {
 	return j.waitForBlockers(ctx, longHolderAge/2, quickLockTimeout, func() (string, error) { return j.findNodeBlocker(ctx) })
@@ -42,6 +48,9 @@ func (j *job) waitUntilSwappable(ctx context.Context) error {
 func (j *job) findNodeBlocker(ctx context.Context) (string, error) {
 	var blocker string
 	err := j.control.QueryRow(ctx, findLongHolderSQL, j.listSwappedOIDs(), longHolderAge, j.stager.Config.CancelledRoles).Scan(&blocker)
+	if err == nil && blocker == "" {
+		err = j.control.QueryRow(ctx, findPredicateLockHolderSQL, j.listSwappedOIDs(), longHolderAge).Scan(&blocker)
+	}
 	if err != nil || blocker != "" {
 		return blocker, err
 	}

@@ -87,6 +87,7 @@ func TestChangeOfAJobsObjectRestartsStaging(t *testing.T) {
 	for _, command := range []string{
 		`REINDEX INDEX CONCURRENTLY %[2]s`, `DROP INDEX %[2]s`, `TRUNCATE %[1]s`, `ALTER TABLE %[1]s ADD extra int`,
 		`DROP STATISTICS pgland_shadow.guard_1_%[3]s`, `UPDATE pg_trigger SET tgenabled = 'D' WHERE tgname = 'pgland_shadow_1' AND tgrelid = %[3]s`,
+		`UPDATE pg_trigger SET tgenabled = 'D' WHERE tgname = 'pgland_shadow_1_guard' AND tgrelid = %[3]s`,
 	} {
 		t.Run(command, func(t *testing.T) {
 			f := newFixture(t, "")

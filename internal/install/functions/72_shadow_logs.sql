@@ -66,7 +66,7 @@ BEGIN
   -- It runs in customers' transactions, so it has no SET clause and qualifies every name.
   EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS %L', function_name, format($body$
     BEGIN
-      -- The guard is always false. An INSERT plans no scan, so it has not evaluated it.
+      -- The guard is always false. It also rejects an old snapshot's write to a table that is only logged.
       IF pgland_shadow.guard_%10$s(%6$L::pg_catalog.regclass, false) OR NOT pgland_shadow.can_log(%6$L::pg_catalog.regclass, %7$L::pg_catalog.regclass, %8$L, %9$L) THEN
         INSERT INTO pgland_shadow.mirror_failures VALUES (%10$s, 0, 'the columns of a table changed');
         RETURN NULL;
@@ -166,6 +166,10 @@ BEGIN
   PERFORM pgland.invalidate_table(target, -102);
 END $$;
 
+-- Returns the names of a job's triggers on a live table: that of the log, and that of the guard.
+CREATE OR REPLACE FUNCTION pgland_shadow.list_trigger_names(job bigint) RETURNS name[] LANGUAGE sql STABLE
+RETURN ARRAY[format('pgland_shadow_%s', job), format('pgland_shadow_%s_guard', job)]::name[];
+
 -- Gives the logged tables their triggers, and the swapped ones their guards. CREATE TRIGGER would block
 -- writers, so each object is created on a table of the job's and then moved. See attachments.go.
 CREATE OR REPLACE FUNCTION pgland_shadow.attach_job(job bigint) RETURNS void
@@ -183,8 +187,10 @@ BEGIN
   FOREACH target IN ARRAY targets LOOP
     PERFORM pgland_shadow.begin_attachment_change(target), pgland_shadow.move_guard(format('guard_%s_%s', job, target), target);
     WITH moved AS (
-      UPDATE pg_trigger SET (tgrelid, tgname, tgenabled) = (target, 'pgland_shadow_' || job, 'A') WHERE tgrelid = gate AND tgname = ('log_' || target)::name RETURNING oid)
-    UPDATE pg_depend SET refobjid = target WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE moved) AND refclassid = 'pg_class'::regclass;
+      UPDATE pg_trigger SET (tgrelid, tgname, tgenabled) = (target, new_name, 'A')
+      FROM unnest(ARRAY['log_' || target, 'guard_' || target]::name[], pgland_shadow.list_trigger_names(job)) renamed (old_name, new_name)
+      WHERE tgrelid = gate AND tgname = old_name RETURNING oid)
+    UPDATE pg_depend SET refobjid = target WHERE classid = 'pg_trigger'::regclass AND objid = ANY (ARRAY(TABLE moved)) AND refclassid = 'pg_class'::regclass;
     UPDATE pg_class SET relhastriggers = true WHERE oid = target AND NOT relhastriggers;
   END LOOP;
   PERFORM pgland_shadow.update_export_wrapper();
@@ -192,7 +198,7 @@ END $$;
 
 -- Objects are found by name, which also works in a restored dump.
 CREATE OR REPLACE VIEW pgland_shadow.attachments AS
-SELECT j.id AS job_id, t.tgrelid AS table_oid FROM pgland_shadow.jobs j JOIN pg_trigger t ON t.tgname = 'pgland_shadow_' || j.id
+SELECT j.id AS job_id, t.tgrelid AS table_oid FROM pgland_shadow.jobs j JOIN pg_trigger t ON t.tgname = ANY (pgland_shadow.list_trigger_names(j.id))
 UNION
 SELECT j.id, stxrelid FROM pgland_shadow.jobs j JOIN pg_statistic_ext ON stxnamespace = 'pgland_shadow'::regnamespace AND split_part(stxname, '_', 2) = j.id::text
   AND stxrelid <> to_regclass('pgland_shadow.gate_' || j.id);
@@ -224,8 +230,8 @@ BEGIN
   EXECUTE coalesce('LOCK TABLE ' || to_regclass('pgland_shadow.barrier_' || job) || ' NOWAIT', '');
   FOR target IN SELECT table_oid FROM pgland_shadow.attachments WHERE job_id = job LOOP
     PERFORM pgland_shadow.begin_attachment_change(target), pgland_shadow.detach_guard(job, target);
-    WITH removed AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgname = ('pgland_shadow_' || job)::name RETURNING oid)
-    DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE removed);
+    WITH removed AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgname = ANY (pgland_shadow.list_trigger_names(job)) RETURNING oid)
+    DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = ANY (ARRAY(TABLE removed));
   END LOOP;
   PERFORM pgland_shadow.update_export_wrapper();
 END $$;

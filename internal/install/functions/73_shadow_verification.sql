@@ -69,9 +69,10 @@ BEGIN
     (SELECT format('the trigger that logs the writes to table %s was dropped or disabled', live_oid::regclass) FROM pgland_shadow.relations
      WHERE job_id = job AND kind = 'log'
        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = live_oid AND tgname = ('pgland_shadow_' || job)::name AND tgenabled = 'A') LIMIT 1),
-    (SELECT format('the guard of table %s was dropped', live_oid::regclass) FROM pgland_shadow.relations
+    (SELECT format('the guard of table %s was dropped or disabled', live_oid::regclass) FROM pgland_shadow.relations
      WHERE job_id = job AND kind = 'table'
-       AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = live_oid AND stxname = ('guard_' || job || '_' || live_oid)::name) LIMIT 1),
+       AND NOT (EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = live_oid AND stxname = ('guard_' || job || '_' || live_oid)::name)
+         AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = live_oid AND tgname = ('pgland_shadow_' || job || '_guard')::name AND tgenabled = 'A')) LIMIT 1),
     (SELECT 'pg_export_snapshot does not reject old snapshots' FROM pg_proc
      WHERE oid = 'pg_export_snapshot()'::regprocedure AND prosrc <> pgland_shadow.get_export_wrapper()),
     -- A CREATE INDEX CONCURRENTLY that fails leaves an index but fires no event trigger.

@@ -216,7 +216,8 @@ BEGIN
   IF NOT pgland.is_runner() THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
-  problem := pgland_shadow.find_starting_dump();
+  problem := coalesce(pgland_shadow.find_starting_dump(),
+    pgland_shadow.find_predicate_lock_holder(ARRAY(SELECT live_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table'), '0'));
   IF problem IS NOT NULL AND job IS NOT NULL THEN
     RAISE '%', problem USING ERRCODE = 'lock_not_available';
   END IF;

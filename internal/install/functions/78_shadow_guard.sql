@@ -149,11 +149,19 @@ BEGIN
     GRANT EXECUTE ON FUNCTION pgland_shadow.guard_%1$s TO PUBLIC$sql$, job, ('pgland_shadow.gate_' || job)::regclass::oid);
 END $$;
 
--- Creates the guard of leaf on the table holder.
+-- Creates the guard of leaf on the table holder. An INSERT plans no scan, and ON CONFLICT can read a row
+-- without firing an AFTER trigger, so a BEFORE trigger also calls it. That runs in customers' transactions.
 CREATE OR REPLACE FUNCTION pgland_shadow.create_guard(job bigint, leaf oid, holder regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('CREATE STATISTICS pgland_shadow.guard_%1$s_%2$s ON (pgland_shadow.guard_%1$s(%2$s::oid, true)) FROM %3$s;
                   ALTER STATISTICS pgland_shadow.guard_%1$s_%2$s SET STATISTICS 0', job, leaf, holder);
+  EXECUTE format($sql$
+    CREATE OR REPLACE FUNCTION pgland_shadow.guard_%1$s_%2$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $body$BEGIN
+      IF pgland_shadow.guard_%1$s(%2$L::pg_catalog.regclass, false) THEN NULL; END IF;
+      RETURN NEW;
+    END$body$;
+    REVOKE ALL ON FUNCTION pgland_shadow.guard_%1$s_%2$s FROM PUBLIC;
+    CREATE TRIGGER guard_%2$s BEFORE INSERT ON %3$s FOR EACH ROW EXECUTE FUNCTION pgland_shadow.guard_%1$s_%2$s()$sql$, job, leaf, holder);
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland_shadow.move_guard(guard_name text, target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -193,4 +201,22 @@ BEGIN
     RAISE 'process % waits in % with a snapshot from before the swap', waiting.pid, upper(waiting.keyword)
       USING ERRCODE = 'lock_not_available', COLUMN = waiting.keyword;
   END IF;
+END $$;
+
+-- Describes an open transaction, at least min_age old, that has a predicate lock on a page or tuple of table_oids or of their indexes, and no
+-- other lock on those tables. ROLLBACK TO SAVEPOINT leaves it so. A swap moves the rows, and later writers would not conflict with that lock.
+-- A committed transaction's locks matter only to writers whose snapshots are older than the swap, and the guard rejects those.
+CREATE OR REPLACE FUNCTION pgland_shadow.find_predicate_lock_holder(table_oids oid[], min_age interval) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  relation_oids oid[] := table_oids || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (table_oids));
+  database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+BEGIN
+  RETURN (
+    SELECT format('%s has a predicate lock on %s', coalesce('the SERIALIZABLE transaction of process ' || pid, 'a prepared transaction'), relation::regclass)
+    FROM (SELECT min(pid) AS pid, min(relation) FILTER (WHERE locktype IN ('page', 'tuple') AND mode = 'SIReadLock' AND relation = ANY (relation_oids)) AS relation
+          FROM pg_locks WHERE granted AND (database = database_oid OR locktype IN ('virtualxid', 'transactionid')) GROUP BY virtualtransaction
+          HAVING bool_or(locktype IN ('virtualxid', 'transactionid')) AND bool_or(mode <> 'SIReadLock' AND relation = ANY (table_oids)) IS NOT TRUE) holder
+    WHERE CASE WHEN relation IS NULL THEN false WHEN pid IS NULL OR min_age = '0' THEN true
+               ELSE (SELECT xact_start < now() - min_age FROM pg_stat_get_activity(holder.pid)) END LIMIT 1);
 END $$;

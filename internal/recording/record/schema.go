@@ -115,8 +115,9 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 		       EXISTS (SELECT FROM pgland.list_stored_code() code WHERE lower(code) LIKE ANY ('{%currval%, %lastval%}')),
 		       ARRAY(SELECT relname::text FROM pg_class c WHERE relkind = 'f'
 		         OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND is_instead)
-		         OR relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgtype & 7 = 7)
-		         OR relkind = 'p' AND EXISTS (SELECT FROM pg_trigger WHERE pg_partition_root(tgrelid) = pg_partition_root(c.oid) AND tgtype & 7 = 7)),
+		         OR relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgtype & 7 = 7 AND NOT starts_with(tgname, 'pgland_shadow_'))
+		         OR relkind = 'p' AND EXISTS (SELECT FROM pg_trigger WHERE pg_partition_root(tgrelid) = pg_partition_root(c.oid) AND tgtype & 7 = 7
+		                                      AND NOT starts_with(tgname, 'pgland_shadow_'))),
 		       ARRAY(SELECT relname::text FROM pg_class c JOIN pg_rewrite ON ev_class = c.oid WHERE ev_type <> '1')
 		FROM pg_proc p WHERE provolatile = 'v' OR provolatile = 's' AND p.oid >= 16384`)
 	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue, &schema.skippingRelations, &schema.ruleRelations}, func() error { return nil }); err != nil {
