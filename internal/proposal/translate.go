@@ -287,13 +287,15 @@ func (p *fileParser) omitBlockStatement(code []byte, tokens []*syntax.Token, lin
 func findCallEnd(tokens []*syntax.Token) int {
 	depth := 0
 	return 1 + slices.IndexFunc(tokens, func(token *syntax.Token) bool {
-		if token.Token == pg.Token_ASCII_40 {
+		switch token.Token {
+		case pg.Token_ASCII_40:
 			depth++
-		} else if token.Token == pg.Token_ASCII_41 {
+		case pg.Token_ASCII_41:
 			depth--
-			return depth == 0
+		default:
+			return false
 		}
-		return false
+		return depth == 0
 	})
 }
 
