@@ -20,6 +20,15 @@ The proofs reused the footprint's over-approximations, and assumed that every co
 - The blind writes of a cursor count for every later statement.
 - A trigger derives a column only if it is enabled in all partitions and assigns it unconditionally, or under `IF TG_OP = 'UPDATE'`.
 
+Another independent model tester found four more misses:
+
+| Form | Cause | Fix |
+| --- | --- | --- |
+| `jsonb_build_object('plan', 'basic', 'changed_at', now())` | Another new value was evidence of a relative update. | Any value of a container with a constant element counts as a constant. |
+| `'{"plan": "basic"}'::jsonb \|\| jsonb_build_object('id', id)` | The operator had the source of its strongest operand. | A concatenation whose text shows an array or a document needs each operand to be current, unless one can be a stored array or document. |
+| An `INSERT` before a `DELETE`, under a deferred unique constraint | Only the other order was matched. | The inserted keys of such a table are kept, and the old values of a deleted row with one of them are compared. |
+| A read only in the condition of a `LEFT JOIN` | It counted as a test, although the row exists either way. | The condition of an outer join proves no read. |
+
 ## Failed attempts
 
 None.
@@ -29,6 +38,9 @@ None.
 Writes that lost their proof are compared at run time, and count towards the limit of 2 million rows. One of them is a total that is recomputed from a table
 to which the proposal adds constants. It is refused if a customer changed the total and the sum stayed the same.
 
+A constant is now also refused, if a customer changed its column, under an anti-join whose `ON` clause alone tests that column.
+The catalog has one more subquery for each table. That time is not measured.
+
 ## Test
 
-`TestOverwriteRuleRejectsFalseProofs` and `TestOverwriteRuleCoversConstantFields` in internal/execution.
+`TestOverwriteRuleRejectsFalseProofs`, `TestOverwriteRuleCoversConstantPartsBesideChangingValues`, `TestOverwriteRuleCoversInsertBeforeDelete`, `TestOverwriteRuleIgnoresConditionsOfOuterJoins` and `TestOverwriteRuleCoversConstantFields` in internal/execution.

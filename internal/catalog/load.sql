@@ -38,6 +38,7 @@ SELECT pgland.escape_text(json_build_object(
         ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid LIMIT 1) AS key,
       (SELECT json_agg(pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1]) ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid)
         FROM pg_index i WHERE i.indrelid = c.oid AND i.indisunique AND i.indexprs IS NULL) AS unique_keys,
+      EXISTS (SELECT FROM pg_index i WHERE i.indrelid = c.oid AND i.indisunique AND NOT i.indimmediate) AS has_deferrable_key,
       (SELECT json_agg(json_build_object('expressions', i.indexprs::text, 'elements', (
           SELECT json_agg(json_build_object(
               'column_number', i.indkey[position],

@@ -51,6 +51,8 @@ type Table struct {
 	Key []string `json:"key"`
 	// UniqueKeys has the columns of each unique index without expressions. The primary key is the first.
 	UniqueKeys [][]string `json:"unique_keys"`
+	// HasDeferrableKey is true if two rows can have the same value of one of those until the commit.
+	HasDeferrableKey bool `json:"has_deferrable_key,omitempty"`
 	// InexactIndexes lists the table's own unique indexes in which rows can collide that differ in each of the root's UniqueKeys.
 	InexactIndexes []InexactIndex `json:"inexact_indexes"`
 	// InexactUniqueKeys is set for a root. For each InexactIndex of its partition tree, it has the

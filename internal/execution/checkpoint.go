@@ -71,6 +71,7 @@ func (r *ImageRecorder) clone() *ImageRecorder {
 	copied.inexactDeletes = cloneValues(r.inexactDeletes, slices.Clip)
 	copied.unchangedRows = maps.Clone(r.unchangedRows)
 	copied.hasDroppedDeletes = maps.Clone(r.hasDroppedDeletes)
+	copied.insertedKeys = maps.Clone(r.insertedKeys)
 	copied.lastDeletes = maps.Clone(r.lastDeletes)
 	return &copied
 }

@@ -48,6 +48,8 @@ type ImageRecorder struct {
 	// deletedRows holds, under each unique key, the deletes that an insert can still turn into
 	// an update. Past the limits they are dropped, which matters only if an insert follows.
 	deletedRows map[rowKey]*replacedRow
+	// insertedKeys has the unique keys of the blind inserts into tables with a deferrable key. A later delete can complete a replacement.
+	insertedKeys map[rowKey]bool
 	// inexactDeletes has, by listFoldedValues, the deletes that a new row can replace.
 	inexactDeletes      map[rowKey][]*replacedRow
 	deletedBytes        int
@@ -82,7 +84,7 @@ func NewImageRecorder(program *Program) *ImageRecorder {
 	return &ImageRecorder{
 		Images: BeforeImages{}, program: program, columns: map[writeSource][]blindColumn{},
 		lineage: newRowLineage(), deletedRows: map[rowKey]*replacedRow{}, hasDroppedDeletes: map[uint32]bool{}, lastDeletes: map[writeSource]*replacedRow{},
-		inexactDeletes: map[rowKey][]*replacedRow{}, unchangedRows: map[rowKey]bool{},
+		inexactDeletes: map[rowKey][]*replacedRow{}, unchangedRows: map[rowKey]bool{}, insertedKeys: map[rowKey]bool{},
 		transferTargets: indexTransferTargets(program), transfers: newTransferEvidence(program),
 	}
 }
@@ -135,6 +137,7 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 		if !isBlind {
 			return nil
 		}
+		r.recordInsertedKeys(root, after)
 		return r.recordInexactReplacements(root, after, isReadable)
 	}
 	if after == nil {
@@ -142,6 +145,9 @@ func (r *ImageRecorder) Record(write RowWrite, isReadable bool) error {
 			return nil
 		}
 		r.recordDelete(root, before, replaced)
+		if r.hasInsertedKey(root, before) {
+			replaced = &replacedRow{RowWrite: write, identity: replaced.identity, hasUnknownSuccessor: true}
+		}
 		// The old values are evidence also for an execution that alone inserts the row again.
 		return r.recordUpdate(source, replaced, before, nil, isReadable)
 	}
@@ -203,6 +209,20 @@ func (r *ImageRecorder) recordDelete(root *catalog.Table, row model.Row, deleted
 	for _, key := range listFoldedValues(root, row) {
 		r.inexactDeletes[key] = append(r.inexactDeletes[key], deleted)
 	}
+}
+
+func (r *ImageRecorder) recordInsertedKeys(root *catalog.Table, row model.Row) {
+	if root.HasDeferrableKey && len(r.insertedKeys) < maxImageRows {
+		for _, key := range listUniqueValues(root, row) {
+			r.insertedKeys[key] = true
+		}
+	}
+}
+
+// hasInsertedKey reports whether an earlier insert can have a unique key of row. Beyond maxImageRows keys, any can.
+func (r *ImageRecorder) hasInsertedKey(root *catalog.Table, row model.Row) bool {
+	return root.HasDeferrableKey &&
+		(len(r.insertedKeys) >= maxImageRows || slices.ContainsFunc(listUniqueValues(root, row), func(key rowKey) bool { return r.insertedKeys[key] }))
 }
 
 // recordInexactReplacements records each deleted row of root that no insert has matched, and that can collide

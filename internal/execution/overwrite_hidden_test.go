@@ -155,3 +155,59 @@ func TestOverwriteRuleCoversConstantsBesideEmptyGroups(t *testing.T) {
 		`UPDATE accounts a SET balance = format('1%s', (SELECT max(present) FROM readings WHERE account = a.id))::int WHERE id IN (1, 9)`,
 	))
 }
+
+func TestOverwriteRuleCoversConstantPartsBesideChangingValues(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `CREATE TABLE profiles (id int PRIMARY KEY, tier text, settings jsonb, tags text[]); INSERT INTO profiles VALUES (1, 'gold', '{}', '{}')`)
+	f.verifySources(`UPDATE profiles SET settings = jsonb_build_object('plan', random()), tags = ARRAY[random()::text], tier = random()`, "profiles.", []string{
+		`UPDATE profiles SET settings = jsonb_build_object('plan', 'basic', 'changed_at', now())`,
+		`UPDATE profiles SET settings = jsonb_build_object('plan', 'basic', 'tier', tier)`,
+		`UPDATE profiles SET settings = jsonb_set('{"plan": "basic"}', '{changed_at}', to_jsonb(now()))`,
+		`UPDATE profiles SET settings = '{"plan": "basic"}'::jsonb || jsonb_build_object('id', id)`,
+		`UPDATE profiles SET settings = '{"plan": "basic"}' || jsonb_build_object('changed_at', now())`,
+		`UPDATE profiles SET tags = ARRAY['x'] || tier`,
+		formatDynamic(`UPDATE profiles SET settings = jsonb_build_object('plan', 'basic', 'changed_at', now())`),
+	}, []string{
+		`UPDATE profiles SET settings = settings || jsonb_build_object('plan', 'basic', 'changed_at', now())`,
+		`UPDATE profiles SET settings = coalesce(settings, '{}') || '{"is_beta": true}'`,
+		`UPDATE profiles SET settings = jsonb_set(settings, '{is_beta}', 'true')`,
+		`UPDATE profiles SET settings = jsonb_build_object('plan', settings -> 'plan', 'version', 2)`,
+		`UPDATE profiles SET settings = jsonb_build_object('id', id) || jsonb_build_object('tier', tier, 'changed_at', now())`,
+		`UPDATE profiles SET tags = ARRAY['x'] || tags`,
+		`UPDATE profiles SET tags = ARRAY[id::text] || tier`,
+		`UPDATE profiles SET tags = ('{' || tier || '}')::text[]`,
+		formatDynamic(`UPDATE profiles SET settings = settings || jsonb_build_object('plan', 'basic', 'changed_at', now())`),
+		formatBlock(`s jsonb;`, `SELECT settings INTO s FROM profiles WHERE id = 1; UPDATE profiles SET settings = s || '{"is_beta": true}' WHERE id = 1`),
+	})
+}
+
+func TestOverwriteRuleCoversInsertBeforeDelete(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `CREATE TABLE members (id int PRIMARY KEY, email text UNIQUE DEFERRABLE INITIALLY DEFERRED, plan text); INSERT INTO members VALUES (1, 'ada', 'trial')`)
+	const (
+		deleteMember  = `; DELETE FROM members WHERE id = 1`
+		replaceMember = `INSERT INTO members VALUES (2, 'ada', 'basic')` + deleteMember
+		changePlan    = `UPDATE members SET plan = plan || 'x'`
+	)
+	f.verifyCases([]overwriteCase{
+		{replaceMember, changePlan, "members.plan"},
+		{formatDynamic(replaceMember), changePlan, "members.plan"},
+
+		{replaceMember, addDeposit, ""},
+		{"-- pgland:overwrite members.plan\n" + replaceMember, changePlan, ""},
+		{`INSERT INTO members VALUES (2, 'bob', 'basic')` + deleteMember, changePlan, ""},
+		{`INSERT INTO members SELECT 2, email, plan FROM members` + deleteMember, changePlan, ""},
+	})
+}
+
+func TestOverwriteRuleIgnoresConditionsOfOuterJoins(t *testing.T) {
+	const update = `UPDATE accounts a SET balance = 105 FROM accounts b `
+	newOverwriteFixture(t).verifySources(addDeposit, "accounts.balance", []string{
+		update + `LEFT JOIN events e ON e.id = b.id AND e.amount = b.balance WHERE b.id = a.id`,
+		update + `LEFT JOIN (SELECT amount AS balance FROM events) e USING (balance) WHERE b.id = a.id`,
+	}, []string{
+		update + `JOIN events e ON e.id = b.id AND e.amount < b.balance WHERE b.id = a.id`,
+		update + `LEFT JOIN events e ON e.id = b.id WHERE b.id = a.id AND b.balance > 0`,
+		`UPDATE accounts a SET balance = e.amount FROM accounts b LEFT JOIN events e ON e.id = b.id AND e.amount < b.balance WHERE b.id = a.id AND a.id = 1`,
+	})
+}

@@ -122,6 +122,7 @@ var itemTemplates = []itemTemplate{
 	{sql: `UPDATE items i SET {column} = {base}s.n FROM (SELECT {amount} + count(ends_on) AS n FROM deliveries GROUP BY id) s WHERE {rows}`},
 	{sql: `UPDATE items i SET {column} = {base}s.n FROM (SELECT concat({amount}, max(ends_on))::int AS n FROM deliveries GROUP BY id) s WHERE {rows}`},
 	{sql: formatBlock(``, `EXECUTE format('UPDATE %I i SET {column} = {base}$1 WHERE {rows} AND NOT ({column} IS NULL)', btrim('items')) USING {amount}`)},
+	{sql: `UPDATE items i SET {column} = {base}{amount} FROM items b LEFT JOIN events e ON e.amount = b.{column} + 1 WHERE b.ctid = i.ctid AND {rows}`},
 }
 
 func (w itemWrite) expand(template string, index int) string {

@@ -44,10 +44,22 @@ func (a *analyzer) foldOperator(expression *pg.A_Expr, env environment) (results
 	return results
 }
 
+// hasSelectedOperandOrConstantPart reports whether any value of node counts as a constant. The other operands of a selected one can be empty, or constants too.
+func (a *analyzer) hasSelectedOperandOrConstantPart(node *pg.Node, env environment) bool {
+	// Each of the two describes the operands, so calling both would take exponential time.
+	if buildsContainer(node.GetAExpr(), env.scope) || len(listElements(node)) > 0 || isEditingCall(node) {
+		return a.hasConstantPart(node, env)
+	}
+	return a.hasSelectedOperand(node, env)
+}
+
 // hasSelectedOperand reports whether node is an operator or a built-in function, and one of its operands is a constant that can differ between executions.
 func (a *analyzer) hasSelectedOperand(node *pg.Node, env environment) bool {
 	operands := []*pg.Node{node.GetAExpr().GetLexpr(), node.GetAExpr().GetRexpr()}
 	if call := node.GetFuncCall(); call != nil && a.isBuiltinCall(call) && !a.isAggregateCall(call) {
+		if _, name := syntax.SplitName(call.Funcname); name == "cardinality" && len(call.Args) == 1 && mergesContainers(call.Args[0].GetAExpr()) { // No element is in its result.
+			return false
+		}
 		operands = call.Args
 	} else if node.GetAExpr().GetKind() != pg.A_Expr_Kind_AEXPR_OP {
 		return false

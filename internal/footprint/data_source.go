@@ -198,6 +198,8 @@ func (a *analyzer) classifyOperator(expression *pg.A_Expr, env environment) data
 		return a.classifySource(expression.Lexpr, env)
 	case expression.Kind != pg.A_Expr_Kind_AEXPR_OP:
 		return a.classifyTest(operands, env)
+	case buildsContainer(expression, env.scope) && !env.isSessionCurrent:
+		return a.classifyContainer(operands, env)
 	case expression.Lexpr == nil || slices.Contains(emptyPreservingOperators, operator):
 		_, strongest := a.classifySources(operands, env)
 		return strongest
@@ -223,10 +225,8 @@ func (a *analyzer) classifyCall(call *pg.FuncCall, env environment) dataSource {
 	case len(call.Args) == 0 && !call.AggStar:
 		_, strongest := a.classifySources(call.Over.GetOrderClause(), env)
 		return strongest
-	case name == "json_build_array" || name == "jsonb_build_array":
-		return a.classifyContainer(call.Args, env)
-	case name == "json_build_object" || name == "jsonb_build_object":
-		return a.classifyContainer(listObjectValues(call.Args), env)
+	case listCallElements(call) != nil:
+		return a.classifyContainer(listCallElements(call), env)
 	case a.isAggregateCall(call):
 		return a.classifyAggregate(call, name, env)
 	}

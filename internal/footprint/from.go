@@ -86,7 +86,7 @@ func (a *analyzer) analyzeJoin(join *pg.JoinExpr, lateral *scope, env environmen
 	} else {
 		nullable = append(nullable, left.listColumns()...)
 	}
-	env.scope = joined
+	env.scope, env.provesReads = joined, env.provesReads && !keepsLeft && !keepsRight // An outer join has a row whatever its condition reads.
 	a.applyCondition(join.Quals, restricted, env)
 	if join.IsNatural || len(join.UsingClause) > 0 {
 		a.mergeJoinColumns(join, left, right, restricted, env)

@@ -232,7 +232,8 @@ func (s blindWriteSet) addReplacements(root *catalog.Table, writes *writeSet) {
 		}
 	}
 	for _, insert := range writes.inserts {
-		if len(writes.deletes) == 0 || writes.deletes[0].target.site.origins[0].getOrder() > insert.target.site.getLastOrder() && !insert.target.site.isDeferred {
+		mayPrecedeDelete := insert.target.site.isDeferred || root.HasDeferrableKey
+		if len(writes.deletes) == 0 || writes.deletes[0].target.site.origins[0].getOrder() > insert.target.site.getLastOrder() && !mayPrecedeDelete {
 			continue
 		}
 		keys := insert.target.table.UniqueKeys

@@ -169,7 +169,7 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 		}
 	case node.GetAExpr() != nil && value.isConstant && a.tracesConstants:
 		value.constants = a.foldOperator(node.GetAExpr(), env)
-	case a.tracesConstants && !value.isConstant && a.hasSelectedOperand(node, env): // The other operands can be empty, or constants too.
+	case a.tracesConstants && !value.isConstant && a.hasSelectedOperandOrConstantPart(node, env):
 		value.isConstant, value.hasDataBranch = true, true
 	case node.GetAExpr() != nil:
 		value.constants = a.listEmptySums(node.GetAExpr(), env)
