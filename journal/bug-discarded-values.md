@@ -14,8 +14,9 @@ A function that writes in the condition of an `IF` that only prints was not call
 
 The tester then found that the `RETURNING` list of a single `UPDATE` or `DELETE` was omitted, so `RETURNING require_funds(balance)` could not fail. A statement with an expression there now runs on the workspace instead of being projected.
 
-**Failed attempt.** `clock_timestamp()` in a progress message made `shadow` decline. It is evaluated as `now()` there, because no row gets its value.
+**Failed attempts.** `clock_timestamp()` in a progress message made `shadow` decline. Replacing it by `now()` made a rate of rows per second divide by zero, and a second tester found that, `FOUND`, `timeofday()` and table sizes.
+Those functions now get fixed substitutes, because no row gets their values, and a message that reads `FOUND` is evaluated for both of its values. That tester also found that a NULL option of `RAISE` is an error, which now has a guard.
 
-**Cost.** A message with a subquery is staged like any query, and `shadow` declines if it cannot be. The time is not measured.
+**Cost.** A message with a subquery is staged like any query, and `shadow` declines if it cannot be, as for one that reads `pg_class`. The time is not measured.
 
 **Tests.** internal/shadow/discarded_values_test.go, in which the cases with `RAISE`, a filter, a join, a sort key and `RETURNING` failed first, and "block with notices" in `TestComposedChangesGiveTheResultOfPlainSQL`.

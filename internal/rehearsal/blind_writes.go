@@ -16,18 +16,26 @@ import (
 )
 
 // ReanalyzeBlindWrites returns what e.BlindWrites would be under the schema and the settings of connection.
+// It returns a *model.Refusal if a rehearsal under them would refuse the file's translation.
 func (e *Evidence) ReanalyzeBlindWrites(ctx context.Context, connection *pgx.Conn, file *proposal.File, tables *catalog.Catalog) ([]execution.BlindWrite, error) {
 	analysis, err := analyzeFile(ctx, connection, file.QualifyImages(tables.IsAmbiguous), tables)
 	if err != nil {
 		return nil, err
 	}
 	writes, err := exemptDerivedColumns(ctx, connection, tables, analysis.BlindWrites, e.AccessedTables)
+	if err != nil {
+		return nil, err
+	}
 	for _, write := range e.BlindWrites {
 		if write.HasLiteralValues { // Only a trace finds some of these.
 			writes = append(writes, write)
 		}
 	}
-	return writes, err
+	program, err := execution.NewProgram(file, tables, nil)
+	if err != nil {
+		return nil, err
+	}
+	return writes, verifyTranslation(ctx, connection, program, analysis.Complete(e.AccessedTables, nil))
 }
 
 // analyzeFile returns a defect of file as a *model.Refusal.

@@ -181,8 +181,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(program.VerifyInnerCommit(ctx, connection, executed.SchemaObjects), program.VerifyCopyViews(ctx, connection),
-		program.VerifyApplicationName(ctx, connection, executed.SchemaObjects)); err != nil {
+	if err := verifyTranslation(ctx, connection, program, executed); err != nil {
 		return nil, err
 	}
 	rehearsal := &Rehearsal{Program: program, outcome: outcome, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{

@@ -22,6 +22,13 @@ import (
 // comparedRangeCount is the number of ranges of equal size that a rehearsal executes.
 const comparedRangeCount = 16
 
+// deferredConstraintsQuery lists the INITIALLY DEFERRED constraints that SET CONSTRAINTS can name. It rejects a name that one which is not deferrable shares.
+const deferredConstraintsQuery = `
+	SELECT coalesce(pg_catalog.string_agg(name, ', '), '') FROM (
+	  SELECT pg_catalog.format('%I.%I', nspname, conname) AS name FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
+	  WHERE pg_catalog.has_schema_privilege(n.oid, 'USAGE') AND pgland.is_user_schema(nspname) AND NOT pg_catalog.starts_with(conname, 'pgland_')
+	  GROUP BY 1 HAVING pg_catalog.bool_or(condeferred) AND pg_catalog.bool_and(condeferrable)) constraints`
+
 // Rehearse rehearses the file as written in session, which is connected to a branch, and then in parts.
 func (d *Division) Rehearse(ctx context.Context, session *execution.Session, validateEffect func(model.Effect) error) (*rehearsal.Rehearsal, error) {
 	isRepeated := false
@@ -102,11 +109,16 @@ func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, m
 	if err != nil {
 		return convertQueryError(err, d.key)
 	}
+	var deferredNames string
+	err = connection.QueryRow(ctx, deferredConstraintsQuery).Scan(&deferredNames)
+	if err != nil {
+		return err
+	}
 	keyRange := KeyRange{Key: d.key}
 	for _, upper := range append(bounds, nil) {
 		keyRange.Lower = keyRange.Upper
 		keyRange.Upper = upper
-		err := d.executePart(ctx, replay.Transaction, keyRange)
+		err := d.executePart(ctx, replay.Transaction, keyRange, deferredNames)
 		_, isRewriteError := errors.AsType[*execution.RewriteError](err)
 		refusal, isRefusal := errors.AsType[*model.Refusal](err)
 		switch {
@@ -139,7 +151,7 @@ func (d *Division) listComparedBounds(ctx context.Context, querier catalog.Queri
 }
 
 // executePart runs the steps for keyRange. Its checks and effects see the row images of only this part.
-func (d *Division) executePart(ctx context.Context, transaction *execution.Transaction, keyRange KeyRange) error {
+func (d *Division) executePart(ctx context.Context, transaction *execution.Transaction, keyRange KeyRange, deferredNames string) error {
 	file, temporaryTables, err := d.restrictFile(keyRange)
 	if err != nil {
 		return err
@@ -149,9 +161,9 @@ func (d *Division) executePart(ctx context.Context, transaction *execution.Trans
 		return err
 	}
 	var parts []execution.Part
-	if keyRange.Lower != nil {
+	if keyRange.Lower != nil && deferredNames != "" {
 		// The previous part's deferred triggers have made every constraint immediate.
-		parts = append(parts, execution.Part{Step: execution.Step{Kind: execution.StepStatement}, SQL: "SET CONSTRAINTS ALL DEFERRED", IsSmall: true})
+		parts = append(parts, execution.Part{Step: execution.Step{Kind: execution.StepStatement}, SQL: "SET CONSTRAINTS " + deferredNames + " DEFERRED", IsSmall: true})
 	}
 	for _, name := range temporaryTables {
 		parts = append(parts, execution.Part{

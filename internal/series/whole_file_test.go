@@ -51,3 +51,10 @@ func TestRehearsalChecksDeferredConstraintsAfterEachPart(t *testing.T) {
 	assert.NoError(t, rehearseSource(t, database, `-- pgland:batch orders
 		CREATE TEMP TABLE removed AS TABLE orders; DELETE FROM orders; DELETE FROM order_lines USING removed WHERE order_id = removed.id`))
 }
+
+func TestRehearsalKeepsADeferrableConstraintImmediateInEachPart(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE items (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE);
+		INSERT INTO items SELECT n, CASE WHEN n < 20 THEN 2 * n ELSE n + 100 END FROM generate_series(1, 60) n;`)
+	assert.ErrorContains(t, rehearseSource(t, database, "-- pgland:batch items\nUPDATE items SET rank = rank + 1; UPDATE items SET rank = -rank"), "a part fails")
+}

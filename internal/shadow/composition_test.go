@@ -70,6 +70,11 @@ var compositions = map[string][2]string{
 		UPDATE children SET value = value * 2; GET DIAGNOSTICS row_count = ROW_COUNT; IF NOT FOUND THEN RAISE NOTICE 'none: %', FOUND; END IF;
 		IF row_count > 0 THEN RAISE NOTICE '% rows, sum %', row_count, (SELECT sum(value) FROM children); ELSE RAISE NOTICE '%', 1 / row_count; END IF;
 		RAISE INFO '%', format('%s rows in %s', row_count, clock_timestamp() - started_at) USING HINT = 'done'; END $$`},
+	"block with progress messages": {"", `DO $$ DECLARE row_count bigint; started_at timestamptz := clock_timestamp(); BEGIN
+		UPDATE children SET value = value * 2; GET DIAGNOSTICS row_count = ROW_COUNT;
+		IF FOUND THEN RAISE NOTICE 'finished at %, %', now(), CASE WHEN FOUND THEN timeofday() ELSE statement_timestamp()::text END; END IF;
+		RAISE NOTICE '% or % rows/s', row_count / extract(epoch FROM clock_timestamp() - now()), round(row_count / extract(epoch FROM clock_timestamp() - started_at));
+		RAISE NOTICE USING MESSAGE = format('%s in %s of %s', pg_size_pretty(pg_total_relation_size('children')), txid_current(), pg_backend_pid()); END $$`},
 	"settings": {"", `SET LOCAL TimeZone = 'Asia/Tokyo'; SET LOCAL work_mem = '9MB'; SELECT set_config('app.actor', 'support', true);
 		UPDATE totals SET note = note || current_setting('app.actor') || to_timestamp(parent_id)`},
 	"function that reads a table": {`CREATE TABLE rates (rate int); INSERT INTO rates VALUES (3);

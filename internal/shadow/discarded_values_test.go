@@ -27,6 +27,7 @@ func TestDiscardedValueIsEvaluated(t *testing.T) {
 		"filter":       `PERFORM id FROM disputes WHERE verify_dispute(id);`,
 		"join":         `PERFORM i.id FROM items i JOIN disputes d ON d.id = i.id AND 1 / (d.id - i.value) > 0;`,
 		"sort key":     `PERFORM id FROM disputes ORDER BY verify_dispute(id);`,
+		"not found":    `PERFORM WHERE false; IF NOT FOUND THEN RAISE NOTICE '%', verify_disputes(); END IF;`,
 		"division":     `RAISE NOTICE '%', 1 / (1 - (SELECT count(*) FROM disputes));`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,6 +37,14 @@ func TestDiscardedValueIsEvaluated(t *testing.T) {
 			f.requireSQLError(current)
 		})
 	}
+}
+
+func TestNullOptionOfANoticeDeclines(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL})
+	current := f.stage(f.submit(`DO $$DECLARE detail text := (SELECT note FROM items WHERE id = 1); BEGIN RAISE NOTICE 'started' USING DETAIL = detail; ` + incrementSQL + ` END$$`))
+	f.write(`UPDATE items SET note = NULL WHERE id = 1`)
+	_, err := f.finish(current)
+	assert.ErrorContains(t, err, "its DO block raises an error")
 }
 
 func TestConditionThatWritesIsAnObstacle(t *testing.T) {

@@ -211,68 +211,26 @@ func (b *doBlock) addBlockStatement(ctx context.Context, kind string, fields blo
 // addCondition takes the statements that run if condition is true.
 func (b *doBlock) addCondition(ctx context.Context, condition string, statements []blockNode) error {
 	raisesError := false
-	var printedExpressions []string
 	for _, statement := range statements {
 		kind, fields := statement.split()
 		if kind != "raise" {
 			return newBlockObstacle("ELSIF, or an IF that does more than RAISE")
 		}
 		raisesError = raisesError || fields.Level >= errorLevel
-		for _, parameter := range fields.Parameters {
-			printedExpressions = append(printedExpressions, parameter.getSQL())
-		}
-		for _, option := range fields.Options {
-			printedExpressions = append(printedExpressions, option.getFields().Expression.getSQL())
-		}
 	}
 	if !raisesError {
-		return b.addNotices(ctx, condition, slices.DeleteFunc(printedExpressions, isInfallible))
+		return b.addNotices(ctx, condition, statements)
 	}
-	sql, err := b.substituteVariables(`SELECT WHERE ` + condition)
+	return b.addErrorGuard(ctx, `SELECT WHERE `+condition)
+}
+
+// addErrorGuard takes a query that returns a row if the block fails.
+func (b *doBlock) addErrorGuard(ctx context.Context, query string) error {
+	sql, err := b.substituteVariables(query)
 	if err != nil {
 		return err
 	}
 	return cmp.Or(b.addGuard(ctx, guard{sql, newDeclination("its DO block raises an error")}), b.checkFunctionTables())
-}
-
-// addNotices evaluates condition and, if it is true, the expressions that messages print. Either can fail or write.
-func (b *doBlock) addNotices(ctx context.Context, condition string, expressions []string) error {
-	if len(expressions) == 0 && isInfallible(condition) {
-		return nil
-	}
-	var targets []string
-	for _, expression := range expressions {
-		targets = append(targets, `(`+expression+`)`)
-	}
-	query, err := parseStatement(`SELECT ` + strings.Join(targets, ", ") + ` WHERE ` + condition)
-	if err != nil {
-		return err
-	}
-	// A guard cannot read the clock. No row gets the value, so the transaction's time can replace it.
-	syntax.Walk(query, func(node any) bool {
-		call, _ := node.(*pg.FuncCall)
-		if schema, name := syntax.SplitName(call.GetFuncname()); name == "clock_timestamp" && (schema == "" || schema == "pg_catalog") {
-			call.Funcname[len(call.Funcname)-1] = pg.MakeStrNode("now")
-		}
-		return true
-	})
-	sql, err := relational.DeparseStatement(query)
-	if err != nil {
-		return err
-	}
-	return b.addSQL(ctx, sql)
-}
-
-// isInfallible is true for a constant, a variable, and a test of their truth.
-func isInfallible(expression string) bool {
-	root := syntax.ParseExpression(expression)
-	return root != nil && !syntax.Contains(root, func(node any) bool {
-		switch node.(type) {
-		case *pg.A_Const, *pg.ColumnRef, *pg.String, *pg.BoolExpr, *pg.BooleanTest:
-			return false
-		}
-		return true
-	})
 }
 
 // substituteVariables relies on PL/pgSQL having rejected, in the rehearsal, a name that could also be a column's.
