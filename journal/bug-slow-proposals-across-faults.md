@@ -16,3 +16,7 @@ timing out. [bug-outage-counted-as-crash.md](bug-outage-counted-as-crash.md) has
 
 **Seed 305 again**, with every kind of fault, on f7959bc. Every proposal got its verdict, and the slowest small one took 205 s. It was open across a failover and four kills of a server, on saturated cores.
 Another took 166 s in the same period, with four attempts that timed out. So minutes remain possible under continuous faults, but 8 minutes did not recur.
+
+**Seed 142, with the attempts of each slow proposal.** The slowest small one took 125 s, and was open across two failovers and two kills of the primary. Six attempts timed out, and the seventh committed.
+The CPU pressure was above 80% for nearly all of that time, at which attempts are up to 3.5 s apart. Its longest gap between attempts, of 49 s, overlapped a swap's attempt of 20 s.
+The data of the 205 s in seed 305 is gone, so its cause remains inferred. [The penalty for failed attempts](bug-retry-penalty-starved-landings.md) could add minutes to such a wait, and is now limited.

@@ -377,3 +377,19 @@ Seed 142 ran beside the whole test suite, which used all 32 cores, and for 11 mi
 exceeded their deadline while committing. In the last wait, the primary's log shows a failed try of some landing about every 3.5 s, and no attempt of the swap was recorded for over 2 minutes.
 I infer that the pause under CPU pressure, which all landings share, and the penalty for repeated failures left it too few fences. I took no stack dump, so a hang is not excluded.
 I did not change those limits: they protect customers, and no time remained for a run that would verify a change.
+
+## The three remaining seeds
+
+A model that also wrote [one fix](bug-retry-penalty-starved-landings.md) ran these one after another, with the same options and an unchanged suite. Each had 10 of 32 cores, and other tests used the rest.
+A script read the open proposals from the primary every 10 s. Every run that was started is listed.
+
+| Commit | Seed | Faults | CPU pressure in %: median (highest) | Longest fault | Valid ones landed | Swaps | Wait in ms (undecided) | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 98325d9 | 414 | 83 | 75 (83) | 60 s | 365 of 366 | 52 | 31 to 39 (0) | passed |
+| 681fb57 | 142 | 83 | 73 (86) | 75 s | 2,254 of 2,257 | 48 | 34 to 48 (0) | passed, with one undecided failure of a read |
+
+**Seed 414 passed without a fix for its earlier failure, whose cause is in the suite.** The fault `stop_at_landing_after_early_steps` waits for up to three `optimistic` tries, and submits no proposal that makes one.
+In this run the proposals 297, 308 and 334 landed as `optimistic` during that fault, which took 59 s. No other from 309 to 375 did. The seed fixes the proposals, and in the failed run the wait covered about those from 325 to 364.
+So it probably saw one such proposal, while its author completed 40 in 190 s. The suite still has this defect. It can fail a correct system, and cannot hide a violation. The fault should submit its own proposals, as those of the outbox do.
+
+**Seed 142 ran with the fix, but does not show that the fix is why it passed.** The failed run shared its cores with the whole test suite and with another run. Its slowest proposal was a swap of 144 s, across two failovers and two kills of the primary.
