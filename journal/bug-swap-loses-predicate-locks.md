@@ -8,4 +8,6 @@
 
 **Cost.** The fence reads `pg_locks` once more, and such a transaction delays the landing like any lock holder. It is not measured.
 
-**Test.** `TestSwapWaitsForPredicateLocksOnTuplesAndPages`.
+A second tester measured that read on a loaded machine: with 137,000 predicate locks on another table, writers waited 126 to 295 ms, and with 9,000 no wait was logged. The swap therefore waits while an old transaction is open and more than 15,000 exist.
+
+**Tests.** `TestSwapWaitsForPredicateLocksOnTuplesAndPages` and `TestSwapWaitsUntilThereAreFewPredicateLocks`.

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
@@ -268,4 +270,23 @@ func TestSwapWaitsForPredicateLocksOnTuplesAndPages(t *testing.T) {
 			assert.True(t, hasWaited)
 		})
 	}
+}
+
+// The fence reads pg_locks, which takes too long if another table has very many predicate locks.
+func TestSwapWaitsUntilThereAreFewPredicateLocks(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 0, postgres.Settings{"max_pred_locks_per_transaction": "256", "max_pred_locks_per_relation": "99999", "max_pred_locks_per_page": "999"})
+	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL+`CREATE TABLE orders (id int PRIMARY KEY, note text); INSERT INTO orders SELECT generate_series(1, 20000);`)
+	f := startLeader(t, database, database.ServiceURL)
+	reader := pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, reader, `BEGIN ISOLATION LEVEL SERIALIZABLE; SET enable_seqscan = off; SELECT count(note) FROM orders WHERE id > 0`)
+	hasWaited := false
+	f.afterProgress = func(progress string) {
+		if !hasWaited && strings.Contains(progress, "predicate locks exist") {
+			hasWaited = true
+			pgtest.Execute(t, reader, `COMMIT`)
+		}
+	}
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	assert.True(t, hasWaited)
 }

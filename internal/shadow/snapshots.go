@@ -16,8 +16,10 @@ const (
 	longHolderAge = 50 * time.Millisecond
 	// longStandbyHolderAge is that age on a standby, where no write waits. See also remote_apply.go.
 	longStandbyHolderAge = 500 * time.Millisecond
-	snapshotPollGap      = 2 * time.Millisecond
-	flushLogSQL          = `SELECT pg_logical_emit_message(false, 'pgland.probe', '', true)::text`
+	// maxPredicateLockCount bounds the time for which the fence reads pg_locks under its exclusive locks.
+	maxPredicateLockCount = 15000
+	snapshotPollGap       = 2 * time.Millisecond
+	flushLogSQL           = `SELECT pg_logical_emit_message(false, 'pgland.probe', '', true)::text`
 )
 
 // findLongHolderSQL describes a transaction older than $2 that holds one of the tables $1.
@@ -34,8 +36,10 @@ const findLongHolderSQL = `
 	    AND (a.backend_type <> 'autovacuum worker' OR a.query LIKE '%wraparound%') LIMIT 1), '')`
 
 // findPredicateLockHolderSQL describes a transaction older than $2 that holds only predicate locks on rows or pages of the tables $1.
+// Such a transaction can also retain more than $3 predicate locks on any tables.
 const findPredicateLockHolderSQL = `
-	SELECT coalesce((SELECT pgland_shadow.find_predicate_lock_holder($1, $2)
+	SELECT coalesce((SELECT coalesce(pgland_shadow.find_predicate_lock_holder($1, $2), (
+	    SELECT format('%s predicate locks exist, and a swap can examine %s in time', count(*), $3::bigint) FROM pg_locks WHERE mode = 'SIReadLock' HAVING count(*) > $3))
 	  WHERE EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now() - $2::interval)
 	     OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database() AND prepared < now() - $2::interval)), '')`
 
@@ -49,7 +53,7 @@ func (j *job) findNodeBlocker(ctx context.Context) (string, error) {
 	var blocker string
 	err := j.control.QueryRow(ctx, findLongHolderSQL, j.listSwappedOIDs(), longHolderAge, j.stager.Config.CancelledRoles).Scan(&blocker)
 	if err == nil && blocker == "" {
-		err = j.control.QueryRow(ctx, findPredicateLockHolderSQL, j.listSwappedOIDs(), longHolderAge).Scan(&blocker)
+		err = j.control.QueryRow(ctx, findPredicateLockHolderSQL, j.listSwappedOIDs(), longHolderAge, maxPredicateLockCount).Scan(&blocker)
 	}
 	if err != nil || blocker != "" {
 		return blocker, err

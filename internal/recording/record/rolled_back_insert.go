@@ -17,7 +17,7 @@ const readingCodeQuery = `
 	SELECT ARRAY(SELECT proname FROM routines UNION SELECT oprname::text FROM pg_operator JOIN routines ON routines.oid = oprcode
 	             UNION SELECT typname::text FROM pg_cast JOIN routines ON routines.oid = castfunc JOIN pg_type t ON t.oid = casttarget),
 	       ARRAY(SELECT relname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid IN (tgrelid, pg_partition_root(tgrelid))
-	             WHERE tgtype & 7 = 7 AND (lower(prosrc) LIKE ANY ('{%select%, %perform%, %execute%, %into%, %table%, %from%}')
+	             WHERE tgtype & 7 = 7 AND NOT starts_with(tgname, 'pgland_shadow_') AND (lower(prosrc) LIKE ANY ('{%select%, %perform%, %execute%, %into%, %table%, %from%}')
 	               OR EXISTS (SELECT FROM routines WHERE strpos(lower(prosrc), lower(routines.proname)) > 0))),
 	       EXISTS (SELECT FROM pg_foreign_table)`
 
