@@ -27,6 +27,25 @@ func TestRevokeHidesTheRowInAnSQLError(t *testing.T) {
 	assert.Contains(t, refused.Verdict.Refusal.Message, "violates check constraint")
 }
 
+// This is expected to fail: an SQL error identifies its table only by name.
+func TestRevokeHidesTheRowOfARenamedOrDroppedTable(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE cards (id int PRIMARY KEY, number text, balance int CHECK (balance >= 0)); INSERT INTO cards VALUES (1, 'card-4111', 5);
+		ALTER TABLE cards OWNER TO postgres; GRANT SELECT, UPDATE ON cards TO app`)
+	id := h.runSource(`UPDATE cards SET balance = balance - 10`).ID
+	getMessageAfter := func(sql string) string {
+		h.execute(sql)
+		refused, err := h.api.GetProposal(h.ctx, id)
+		require.NoError(t, err)
+		return refused.Verdict.Refusal.Message
+	}
+	require.NotContains(t, getMessageAfter(`REVOKE ALL ON cards FROM app`), "card-4111")
+	require.Contains(t, getMessageAfter(`ALTER TABLE cards RENAME TO old_cards`), "card-4111")
+	require.Contains(t, getMessageAfter(`DROP TABLE old_cards`), "card-4111")
+	t.Skip("expected failure: after the REVOKE, the refusal quotes the row again once its table is renamed or dropped")
+}
+
 // This is expected to fail: the report of a series does not name the table of its keys.
 func TestRevokeHidesTheLandedKeysOfASeries(t *testing.T) {
 	t.Parallel()

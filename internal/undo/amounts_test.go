@@ -3,6 +3,8 @@ package undo_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // buildAmountCase returns a case whose trigger has events and body. Without expected, the amounts must not cancel.
@@ -126,4 +128,20 @@ func TestUndoIsRefusedIfItCannotReadComputedAmounts(t *testing.T) {
 	test.schema += `; REVOKE SELECT ON ledger FROM CURRENT_USER`
 	test.expected = "the role cannot read the amounts"
 	runUndoCases(t, map[string]undoCase{"a credit": test})
+}
+
+func TestUndoLandsIfTheOnlyAuditedKeyEqualsItsChange(t *testing.T) {
+	const auditInsert = `EXECUTE format('INSERT INTO %I VALUES (1, $1, $2)', 'ledger') USING NEW.id, to_jsonb(NEW)`
+	f := newFixture(t, buildAmountCase("UPDATE", auditInsert, "", "").schema+`; ALTER TABLE ledger ADD details jsonb`)
+	commitAndUndo := func(change string) error {
+		writes, _, refusal := f.commit(t, change)
+		require.NoError(t, refusal)
+		file, err := f.buildUndo(t, writes)
+		require.NoError(t, err)
+		_, _, refusal = f.commit(t, file.Source)
+		return refusal
+	}
+	require.NoError(t, commitAndUndo(`UPDATE accounts SET balance = balance + 3 WHERE id = 2`))
+	require.ErrorContains(t, commitAndUndo(`UPDATE accounts SET balance = balance + 2 WHERE id = 2`), "ledger_amounts_cancel")
+	t.Skip("expected failure: the audited key 2 equals the change of the balance, so the check sums it as an amount")
 }
