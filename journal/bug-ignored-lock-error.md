@@ -8,7 +8,7 @@
 
 The first version had two flags for the whole proposal, and trusted a handler that always raises an error. An independent model tester showed that an unrelated `WHEN OTHERS` refused valid work, and that an outer handler caught the translated error: 19 of 20 credits landed.
 
-A second review found a `NOWAIT` in an `INSTEAD OF` trigger, which the analysis does not see. If a handler encloses opaque code, a `NOWAIT` in the [dumps of queries](bug-skip-locked-in-function.md) now refuses the landing. A third found an error code that a handler raises only under an `IF`, so every `RAISE` of a handler counts. A fourth translated the error in a called function, and by `ASSERT`. A handler that does more than build a message now counts as raising any code.
+A second review found a `NOWAIT` in an `INSTEAD OF` trigger, which the analysis does not see. If a handler encloses opaque code, a `NOWAIT` in the [dumps of queries](bug-skip-locked-in-function.md) now refuses the landing. A third found an error code that a handler raises only under an `IF`, so every `RAISE` of a handler counts. A fourth translated the error in a called function, and by `ASSERT`. A handler that does more than build a message now counts as raising any code. A fifth showed that `to_char` in a message then refused valid code. The common built-in functions and `EXTRACT` are now accepted there, by name, unless the call names another schema.
 
 **Not done.** A handler, a `lock_timeout` or a `LOCK ... NOWAIT` that is itself in opaque code is not found: `TestHandlerInOpaqueCodeIsRefusedAroundNoWait` is an expected failure.
 

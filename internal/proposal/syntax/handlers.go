@@ -20,7 +20,14 @@ var defaultErrorConditions = []string{"raise_exception", "P0001", "plpgsql_error
 // messageStatements and messageFunctions let a handler build its message, and run no code of the application.
 var (
 	messageStatements = []string{"raise", "if", "getdiag", "assign"}
-	messageFunctions  = []string{"format", "concat", "concat_ws", "quote_ident", "quote_literal", "now", "clock_timestamp"}
+	messageFunctions  = []string{
+		"format", "concat", "concat_ws", "quote_ident", "quote_literal", "quote_nullable", "to_char", "lower", "upper", "initcap", "left", "right",
+		"length", "char_length", "btrim", "ltrim", "rtrim", "lpad", "rpad", "replace", "substr", "split_part", "md5", "chr", "abs", "round", "trunc", "floor", "ceil",
+		"array_to_string", "array_length", "cardinality", "to_json", "to_jsonb", "row_to_json", "json_build_object", "jsonb_build_object",
+		"json_build_array", "jsonb_build_array", "jsonb_pretty", "now", "clock_timestamp", "statement_timestamp", "transaction_timestamp", "timeofday",
+		"age", "date_trunc", "date_part", "current_database", "current_schema", "current_setting", "current_query", "pg_backend_pid", "pg_blocking_pids",
+		"txid_current", "pg_current_xact_id", "inet_client_addr", "pg_typeof", "pg_size_pretty",
+	}
 )
 
 // errorCodeOption is PostgreSQL's PLPGSQL_RAISEOPTION_ERRCODE.
@@ -96,10 +103,14 @@ func canRaiseIndirectly(value any) bool {
 // hasCallOrQuery ignores messageFunctions. It is also true if expression cannot be divided into tokens.
 func hasCallOrQuery(expression string) bool {
 	tokens, err := Scan(expression)
+	getText := func(index int) string { return strings.ToLower(expression[tokens[index].Start:tokens[index].End]) }
 	for index, token := range tokens {
 		isName := token.Token == pg.Token_IDENT || token.KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD || token.KeywordKind == pg.KeywordKind_TYPE_FUNC_NAME_KEYWORD
 		isCall := isName && index+1 < len(tokens) && tokens[index+1].Token == pg.Token_ASCII_40
-		if isCall && !slices.Contains(messageFunctions, strings.ToLower(expression[token.Start:token.End])) || token.Token == pg.Token_FROM || token.Token == pg.Token_TABLE {
+		hasOtherSchema := index > 1 && tokens[index-1].Token == pg.Token_ASCII_46 && getText(index-2) != "pg_catalog"
+		// FROM is also part of EXTRACT(field FROM value).
+		isFromClause := token.Token == pg.Token_FROM && (index < 3 || tokens[index-3].Token != pg.Token_EXTRACT || tokens[index-2].Token != pg.Token_ASCII_40)
+		if isCall && (hasOtherSchema || !slices.Contains(messageFunctions, getText(index))) || isFromClause || token.Token == pg.Token_TABLE {
 			return true
 		}
 	}
