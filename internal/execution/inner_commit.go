@@ -24,8 +24,15 @@ const invokedCodeQuery = `
 	  UNION ALL SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid
 	  UNION ALL SELECT pg_catalog.pg_get_expr(typdefaultbin, 0) FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
 	    WHERE attrelid = c.oid AND typdefaultbin IS NOT NULL AND NOT atthasdef
-	  UNION ALL SELECT pg_catalog.pg_get_expr(conbin, 0) FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_constraint ON contypid = atttypid
-	    WHERE attrelid = c.oid AND contypid <> 0 AND contype = 'c'
+	  -- A domain can be the base of another, or be inside an array, a composite type, a range or a multirange.
+	  UNION ALL (WITH RECURSIVE types (type_oid) AS (
+	      SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384
+	      UNION SELECT part_oid FROM types JOIN pg_catalog.pg_type t ON t.oid = type_oid, LATERAL (
+	        VALUES (typbasetype), (typelem)
+	        UNION ALL SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = typrelid
+	        UNION ALL SELECT rngsubtype FROM pg_catalog.pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts (part_oid)
+	      WHERE part_oid >= 16384)
+	    SELECT pg_catalog.pg_get_expr(conbin, 0) FROM types JOIN pg_catalog.pg_constraint ON contypid = type_oid WHERE contype = 'c')
 	  -- The word EXECUTE would count as dynamic SQL.
 	  UNION ALL SELECT replace(pg_catalog.pg_get_triggerdef(oid), ' EXECUTE FUNCTION ', ' ') FROM pg_catalog.pg_trigger
 	    WHERE tgrelid = c.oid AND (tgqual IS NOT NULL OR tgnargs > 0) AND NOT starts_with(tgname, 'pgland_')

@@ -60,6 +60,24 @@ func TestApplicationNameIsIgnoredBesideComputedSQLThatDoesNotReadIt(t *testing.T
 	t.Skip("expected failure: the proposal is refused for a view that it never reads")
 }
 
+func TestCheckOfANestedDomainReadsApplicationName(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `CREATE DOMAIN public.note AS text CHECK (current_setting('application_name') <> 'import');
+		CREATE DOMAIN public.short_note AS public.note;
+		CREATE TYPE public.note_range AS RANGE (subtype = public.note); CREATE DOMAIN public.title AS text CHECK (VALUE <> '');
+		CREATE TABLE public.derived (id int PRIMARY KEY, body public.short_note);
+		CREATE TABLE public.composites (id int PRIMARY KEY, versions public.derived[]);
+		CREATE TABLE public.ranges (id int PRIMARY KEY, notes public.note_multirange);
+		CREATE TABLE public.titles (id int PRIMARY KEY, titles public.title[])`)
+	for _, table := range []string{"derived", "composites", "ranges"} {
+		refused := f.rehearse(t, `SET application_name = 'import'; INSERT INTO public.`+table+` VALUES (1);`)
+		require.Equal(t, model.StateRefused, refused.State, table)
+		require.Contains(t, refused.Verdict.Refusal.Message, "the definition of "+table+" reads it")
+	}
+	rehearsed := f.rehearse(t, `SET application_name = 'import'; INSERT INTO public.titles VALUES (1);`)
+	require.Equal(t, model.StateRehearsed, rehearsed.State, "%+v", rehearsed.Verdict)
+}
+
 func TestTriggerConditionRefusesOnlyFilesThatItAffects(t *testing.T) {
 	f := newFixture(t)
 	f.runPsql(t, `CREATE TABLE public.tasks (id int PRIMARY KEY, title text);
