@@ -33,6 +33,24 @@ func TestApprovalLapsesWithTheApproversTokens(t *testing.T) {
 	}
 }
 
+func TestSecondApprovalOutlivesTheFirst(t *testing.T) {
+	t.Parallel()
+	f := newReviewFixture(t)
+	secondReviewer := f.createClient(t, "bob", auth.KindPerson)
+	proposal := f.rehearse(t, client.Submission{Source: validSource}, newResult(1))
+	for _, reviewer := range []*client.Client{f.reviewer, secondReviewer, f.reviewer, secondReviewer} {
+		_, err := reviewer.Approve(t.Context(), proposal.ID, proposal.ReviewHash)
+		require.NoError(t, err)
+	}
+	f.Exec(t, `UPDATE pgland.tokens SET revoked_at = now() WHERE principal = 'grace'`)
+	proposal, err := f.client.RequestLanding(t.Context(), proposal.ID)
+	require.NoError(t, err)
+	assert.Equal(t, model.StateSealing, proposal.State)
+	assert.Equal(t, "bob", proposal.Approval.Approver)
+	assert.Equal(t, []string{"grace", "bob"},
+		pgtest.QueryValue[[]string](t, f.Connect(t), `SELECT array_agg(actor ORDER BY id) FROM pgland.audit_events WHERE action = 'approved'`))
+}
+
 func TestTokenForAnUnrelatedRoleKeepsNoApprovalValid(t *testing.T) {
 	t.Parallel()
 	f := newReviewFixture(t)

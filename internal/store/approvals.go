@@ -23,7 +23,7 @@ var (
 
 // Approve durably records that approver reviewed the file and the counts that
 // reviewHash identifies, and starts the landing if that is requested. It changes
-// nothing if the proposal has a valid approval with that hash.
+// nothing if approver has a valid approval with that hash, or an approved landing has started.
 func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (model.Proposal, error) {
 	if !isValidID(id) {
 		return model.Proposal{}, ErrNotFound
@@ -36,11 +36,13 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 	batch := newWrite()
 	batch.Queue(`SELECT FROM pgland.proposals WHERE id = $1 FOR NO KEY UPDATE`, id)
 	// The wait for approval does not count towards the landing's position in the queue.
+	// approved_at is part of the primary key, so it is read under the lock.
 	batch.Queue(`
 		WITH approved AS (
-		  INSERT INTO pgland.approvals (proposal_id, review_hash, approver)
-		  SELECT id, $3, $2 FROM pgland.proposals
-		  WHERE id = $1 AND `+isApprovable+` AND pgland.get_review_hash(id) = $3 AND (pgland.find_stored_approval(id)).proposal_id IS NULL
+		  INSERT INTO pgland.approvals (proposal_id, review_hash, approver, approved_at)
+		  SELECT id, $3, $2, clock_timestamp() FROM pgland.proposals
+		  WHERE id = $1 AND `+isApprovable+` AND pgland.get_review_hash(id) = $3
+		    AND NOT EXISTS (SELECT FROM pgland.list_valid_approvals($1) WHERE approver = $2)
 		  RETURNING proposal_id)
 		UPDATE pgland.proposals SET version = version + 1, land_requested_at = CASE WHEN land_requested_by IS NOT NULL THEN now() END
 		WHERE id = (SELECT proposal_id FROM approved)`, id, approver, reviewHash)

@@ -64,19 +64,25 @@ BEGIN
       AND ('*' = ANY (r.destinations) OR r.destinations @> landing.destinations));
 END $$;
 
--- Returns the stored approval that counts, or NULL. A token that was created after an approval does not revive it.
+-- Returns the stored approvals that count. A token that was created after an approval does not revive it.
+CREATE OR REPLACE FUNCTION pgland.list_valid_approvals(proposal text) RETURNS SETOF pgland.approvals
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT * FROM pgland.approvals
+  WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal)
+    AND (approver IS NULL OR (SELECT state <> 'rehearsed' FROM pgland.proposals WHERE id = proposal) OR EXISTS (
+      SELECT FROM pgland.tokens WHERE principal = approver AND 'approve' = ANY (scopes) AND created_at <= approved_at
+        AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE
+        AND pg_has_role(to_regrole(quote_ident(tokens.role_name)),
+                        (SELECT to_regrole(quote_ident(role_name)) FROM pgland.proposals WHERE id = proposal), 'USAGE, SET')));
+END $$;
+
+-- Returns the latest approval that counts, or NULL.
 CREATE OR REPLACE FUNCTION pgland.find_stored_approval(proposal text, OUT stored pgland.approvals)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF EXISTS (SELECT FROM pgland.approvals WHERE proposal_id = proposal) THEN
-    SELECT * INTO stored FROM pgland.approvals
-    WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal)
-      AND (approver IS NULL OR (SELECT state <> 'rehearsed' FROM pgland.proposals WHERE id = proposal) OR EXISTS (
-        SELECT FROM pgland.tokens WHERE principal = approver AND 'approve' = ANY (scopes) AND created_at <= approved_at
-          AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE
-          AND pg_has_role(to_regrole(quote_ident(tokens.role_name)),
-                          (SELECT to_regrole(quote_ident(role_name)) FROM pgland.proposals WHERE id = proposal), 'USAGE, SET')))
-    ORDER BY approved_at DESC LIMIT 1;
+    SELECT * INTO stored FROM pgland.list_valid_approvals(proposal) ORDER BY approved_at DESC LIMIT 1;
   END IF;
 END $$;
 
