@@ -41,3 +41,17 @@ A backend that gets no CPU at all keeps its row locks. Only it can release them,
 `TestUnscheduledBackendReleasesItsRowLocksAtTheFenceTimeout` therefore stays an expected failure.
 
 **Tests.** `TestTransactionWaitsUntilAHotRowHasCaughtUp` in `internal/load`, and `TestIndexesOfALargeTableAreFilledBesideAHotRow` in `internal/shadow`.
+
+## Runs on an idle machine
+
+98325d9, with unchanged scenarios on 32 cores. All nodes and the branch host shared one virtual disk. The figures are p99.9 in ms, without and with proposals.
+
+| `run` | Transactions | Hot row | Longest lock wait, upper bound |
+| --- | --- | --- | --- |
+| `live-table` | 7, 33 | **236, 4,090** | 40 |
+| `live-table` | 24, 36 | 569, 100 (undecided) | 38 |
+| `live-table` | 59, 31 | **25, 867** | 35 |
+| `staging` | **35, 334** | 12, 11 | 25 |
+
+No lock wait exceeded 50 ms, but three of the four runs failed at the client. In `live-table`, the hot row fell from 5,000 to as few as 4,200 writes/s during landings, and a backlog grew in its clients.
+In `staging`, the most sampled waits were for replication and for the WAL's flush. I made no further attempt at either.
