@@ -16,6 +16,7 @@ The tester then found that the `RETURNING` list of a single `UPDATE` or `DELETE`
 
 **Failed attempts.** `clock_timestamp()` in a progress message made `shadow` decline. Replacing it by `now()` made a rate of rows per second divide by zero, and a second tester found that, `FOUND`, `timeofday()` and table sizes.
 Those functions now get fixed substitutes, because no row gets their values, and a message that reads `FOUND` is evaluated for both of its values. That tester also found that a NULL option of `RAISE` is an error, which now has a guard.
+A third found that a substitute clock two days ahead overflows `numeric(8, 3)`, so it is ten seconds ahead. A message that fails only under the other value of `FOUND` still makes `shadow` decline: `TestNoticeThatFoundPreventsIsNotEvaluated` is an expected failure.
 
 **Cost.** A message with a subquery is staged like any query, and `shadow` declines if it cannot be, as for one that reads `pg_class`. The time is not measured.
 

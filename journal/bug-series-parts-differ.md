@@ -12,6 +12,7 @@ An independent model tester found these.
 
 Each test failed before its fix.
 
-**What remains.** An unqualified column counts as a subquery's own if that reads a function, a `WITH` query, a temporary table or another subquery. Only the rehearsal's comparison can then find an outer aggregate.
+**What remains.** `SET CONSTRAINTS` cannot name one of two constraints with the same name in a schema, so the rehearsal can then refuse a valid series or pass an invalid one (`TestRehearsalDefersAConstraintThatSharesItsName`).
+An unqualified column counts as a subquery's own if that reads a function, a `WITH` query, a temporary table or another subquery. Only the rehearsal's comparison can then find an outer aggregate.
 
 **Cost.** One catalog query for each attempt of a part. It is not measured.

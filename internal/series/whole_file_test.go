@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/install/installtest"
 )
@@ -57,4 +58,16 @@ func TestRehearsalKeepsADeferrableConstraintImmediateInEachPart(t *testing.T) {
 	database := installtest.NewDatabase(t, `CREATE TABLE items (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE);
 		INSERT INTO items SELECT n, CASE WHEN n < 20 THEN 2 * n ELSE n + 100 END FROM generate_series(1, 60) n;`)
 	assert.ErrorContains(t, rehearseSource(t, database, "-- pgland:batch items\nUPDATE items SET rank = rank + 1; UPDATE items SET rank = -rank"), "a part fails")
+}
+
+// This is expected to fail: SET CONSTRAINTS cannot tell two constraints of one name and schema apart.
+func TestRehearsalDefersAConstraintThatSharesItsName(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE orders (id int PRIMARY KEY);
+		CREATE TABLE order_lines (order_id int CONSTRAINT order_key REFERENCES orders INITIALLY DEFERRED);
+		CREATE TABLE notes (order_id int CONSTRAINT order_key REFERENCES orders);
+		INSERT INTO orders SELECT generate_series(1, 40); INSERT INTO order_lines TABLE orders;`)
+	require.ErrorContains(t, rehearseSource(t, database, `-- pgland:batch orders
+		CREATE TEMP TABLE removed AS TABLE orders; DELETE FROM orders; DELETE FROM order_lines USING removed WHERE order_id = removed.id`), "a part fails")
+	t.Skip("expected failure: the rehearsal checks the deferred constraint at once in each part but the first")
 }

@@ -74,6 +74,7 @@ var compositions = map[string][2]string{
 		UPDATE children SET value = value * 2; GET DIAGNOSTICS row_count = ROW_COUNT;
 		IF FOUND THEN RAISE NOTICE 'finished at %, %', now(), CASE WHEN FOUND THEN timeofday() ELSE statement_timestamp()::text END; END IF;
 		RAISE NOTICE '% or % rows/s', row_count / extract(epoch FROM clock_timestamp() - now()), round(row_count / extract(epoch FROM clock_timestamp() - started_at));
+		RAISE NOTICE '% s, % bytes, %', extract(epoch FROM clock_timestamp() - started_at)::numeric(8, 3), pg_table_size('children'::regclass), pg_current_xact_id();
 		RAISE NOTICE USING MESSAGE = format('%s in %s of %s', pg_size_pretty(pg_total_relation_size('children')), txid_current(), pg_backend_pid()); END $$`},
 	"settings": {"", `SET LOCAL TimeZone = 'Asia/Tokyo'; SET LOCAL work_mem = '9MB'; SELECT set_config('app.actor', 'support', true);
 		UPDATE totals SET note = note || current_setting('app.actor') || to_timestamp(parent_id)`},

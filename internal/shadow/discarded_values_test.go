@@ -47,6 +47,16 @@ func TestNullOptionOfANoticeDeclines(t *testing.T) {
 	assert.ErrorContains(t, err, "its DO block raises an error")
 }
 
+// This is expected to fail: a message under FOUND is evaluated for both of its values.
+func TestNoticeThatFoundPreventsIsNotEvaluated(t *testing.T) {
+	f := startScenario(t, scenario{schema: disputesSQL})
+	rehearsed := f.rehearse(`DO $$BEGIN PERFORM FROM disputes WHERE id = 1;
+		IF FOUND THEN RAISE NOTICE '%', 1 / (SELECT count(*) FROM disputes); END IF; ` + incrementSQL + ` END$$`)
+	require.NotNil(t, rehearsed.Evidence.Shadow.Obstacle)
+	require.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, "division by zero")
+	t.Skip("expected failure: shadow evaluates a message that plain SQL skips")
+}
+
 func TestConditionThatWritesIsAnObstacle(t *testing.T) {
 	f := startScenario(t, scenario{schema: disputesSQL})
 	rehearsed := f.rehearse(`DO $$BEGIN IF close_disputes() THEN RAISE NOTICE 'closed'; END IF; ` + incrementSQL + ` END$$`)

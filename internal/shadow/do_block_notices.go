@@ -3,6 +3,7 @@ package shadow
 // This file evaluates the expressions of a DO block's messages, which can fail or write.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -14,13 +15,14 @@ import (
 )
 
 // noticeSubstitutes replace the built-in functions that cannot be staged, and whose values no row determines. Only a message gets those
-// values. The clock is later than any reading during the staging, so that an elapsed time is a valid divisor.
+// values. The clock differs from now(), so that an elapsed time is a valid divisor.
 var noticeSubstitutes = map[string]string{
-	"clock_timestamp":        `pg_catalog.now() OPERATOR(pg_catalog.+) interval '2 days'`,
+	"clock_timestamp":        `pg_catalog.now() OPERATOR(pg_catalog.+) interval '10.000001 s'`,
 	"statement_timestamp":    `pg_catalog.now()`,
 	"timeofday":              `pg_catalog.now()::pg_catalog.text`,
 	"pg_backend_pid":         `1`,
 	"txid_current":           `1::bigint`,
+	"pg_current_xact_id":     `'1'::pg_catalog.xid8`,
 	"pg_relation_size":       `1::bigint`,
 	"pg_table_size":          `1::bigint`,
 	"pg_total_relation_size": `1::bigint`,
@@ -81,7 +83,10 @@ func (b *doBlock) findNoticeSubstitute(node *pg.Node, found string) string {
 	}
 	call := node.GetFuncCall()
 	schema, name := syntax.SplitName(call.GetFuncname())
-	if (schema != "" && schema != "pg_catalog") || slices.ContainsFunc(call.GetArgs(), func(argument *pg.Node) bool { return argument.GetAConst() == nil }) {
+	isComputed := func(argument *pg.Node) bool {
+		return cmp.Or(argument.GetTypeCast().GetArg(), argument).GetAConst() == nil
+	}
+	if (schema != "" && schema != "pg_catalog") || slices.ContainsFunc(call.GetArgs(), isComputed) {
 		return ""
 	}
 	return noticeSubstitutes[name]
