@@ -20,8 +20,10 @@ That tester also showed a false refusal: a soft delete of children through a fun
 
 Not detected: a later write that stores the value which the column already has, other than by a trigger that several rows of another table fire. An undo compares values.
 
-**Cost.** Until the author deletes that line, an undo is refused without a later write if such a value was stale before the landing, or if its trigger has no inverse: `greatest()`, a recomputed sum, a counter with a limit (also one whose `ELSE` raises), the current date, a constant that other rows can assign too, or an insert with `ON CONFLICT DO NOTHING` under another key than the written row's, or after an update. The time is not measured.
+**Cost.** Until the author deletes that line, an undo is refused without a later write if such a value was stale before the landing, or if its trigger has no inverse: `greatest()`, a recomputed sum, a counter with a limit, the current date, a constant that other rows can assign too, or an insert with `ON CONFLICT DO NOTHING` under another key than the written row's, or after an update. The time is not measured.
 
 **Test.** `derived_test.go` and `later_write_test.go` in `internal/undo`.
 
 A counter with a limit such as `WHERE n <> 3` or `WHERE n IN (0, 1)` was still taken for an increment, and its undo ignored a later write. Any comparison of the column now counts as a limit. Both cases failed first in `TestUndoIsRefusedIfAnAssignmentOnlyResemblesAnIncrementOrAStamp`.
+
+An independent model tester found that an undo still reset a counter whose limit went through `FOUND`, a boolean, a function or a second variable, because only direct comparisons counted. `limits.go` now follows each condition, filter and term to a read of the column, with a visited set. A view, dynamic SQL and an invisible function count as such a read. A condition with one result that always raises an uncaught error is a guard, so a counter whose `ELSE` raises is reverted again. The tests are in `limits_test.go`, which also has an expected failure for each valid form that stays refused. The time is not measured.

@@ -35,16 +35,16 @@ var writtenRowNames = []string{"old", "new", "excluded"}
 
 // addAssignments records the SET clause targets of a statement on relation that has condition.
 func (w *functionWrites) addAssignments(relation *pg.RangeVar, targets []*pg.Node, condition *pg.Node) {
-	// With "IF NOT FOUND THEN RAISE", a write fails instead of skipping the assignment.
-	isGuarded := w.flow.isReferenced["found"] && !w.flow.isTested["found"]
 	for _, node := range targets {
 		name, value := columnName{relation.Relname, node.GetResTarget().GetName()}, node.GetResTarget().GetVal()
 		target := assignmentTarget{flow: &w.flow, relation: relation, column: name.column, condition: condition}
 		kind, isIncrement := target.classifyValue(value), target.isIncrement(value)
 		switch {
-		case !isIncrement && comparesOrder(condition, name.column), isIncrement && (comparesValue(condition, name.column) && !isGuarded || target.hasLimitInCondition()):
+		case !isIncrement && comparesOrder(condition, name.column):
 			kind = assignmentCumulative
-		case kind != assignmentCumulative && !isIncrement && readsColumn(condition, name.column):
+		case isIncrement:
+			w.increments = append(w.increments, increment{target, value})
+		case kind != assignmentCumulative && readsColumn(condition, name.column):
 			kind = assignmentAbsolute
 		}
 		w.assignments[name] = max(w.assignments[name], kind)
@@ -136,13 +136,5 @@ func comparesOrder(condition *pg.Node, column string) bool {
 		comparison, _ := node.(*pg.A_Expr)
 		_, operator := syntax.SplitName(comparison.GetName())
 		return slices.Contains([]string{"<", "<=", ">", ">="}, operator) && (readsColumn(comparison.Lexpr, column) || readsColumn(comparison.Rexpr, column))
-	})
-}
-
-// comparesValue reports whether column is an operand of any operator in condition.
-func comparesValue(condition *pg.Node, column string) bool {
-	return syntax.Contains(condition, func(node any) bool {
-		comparison, _ := node.(*pg.A_Expr)
-		return comparison != nil && (readsColumn(comparison.Lexpr, column) || readsColumn(comparison.Rexpr, column))
 	})
 }

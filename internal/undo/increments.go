@@ -77,27 +77,6 @@ func (a assignmentTarget) isPresentValue(reference *pg.ColumnRef) bool {
 		isColumnOf(a.flow.definitions[names[0]][0].GetResTarget().GetVal().GetColumnRef(), source, a.column)
 }
 
-// hasLimitInCondition reports whether a condition of the function compares the column, in a subquery or through a variable.
-func (a assignmentTarget) hasLimitInCondition() bool {
-	namesRelation := func(node any) bool {
-		relation, _ := node.(*pg.RangeVar)
-		return relation.GetRelname() == a.relation.Relname
-	}
-	var variables []string
-	for name, query := range a.flow.queries {
-		if query != nil && syntax.Contains(query, namesRelation) && slices.ContainsFunc(a.flow.definitions[name], func(value *pg.Node) bool {
-			return readsColumn(value, a.column) || syntax.Contains(value, func(node any) bool { _, isStar := node.(*pg.A_Star); return isStar })
-		}) {
-			variables = append(variables, name)
-		}
-	}
-	return slices.ContainsFunc(a.flow.conditions, func(condition *pg.Node) bool {
-		// With a record variable, the condition names the column as a field.
-		return comparesValue(condition, a.column) && (variables != nil || syntax.Contains(condition, namesRelation)) ||
-			slices.ContainsFunc(variables, func(name string) bool { return comparesValue(condition, name) })
-	})
-}
-
 // isColumnOf reports whether reference names column without a qualifier, or with the name or the alias of relation.
 func isColumnOf(reference *pg.ColumnRef, relation *pg.RangeVar, column string) bool {
 	names := syntax.GetNames(reference.GetFields())

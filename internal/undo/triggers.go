@@ -72,6 +72,7 @@ type functionWrites struct {
 	// read has the relations that it names other than as the target of a statement.
 	read        map[string]bool
 	assignments map[columnName]assignmentKind
+	increments  []increment
 	// rowFields has the fields of OLD and NEW in the value and the condition of each assignment that is no increment.
 	rowFields map[columnName][][]string
 	// storesSessionValue has the columns with an assignmentStamp that is no increment.
@@ -87,7 +88,8 @@ func newFunctionWrites() *functionWrites {
 	return &functionWrites{
 		inserted: map[string]bool{}, modified: map[string]bool{}, upserted: map[string]bool{}, read: map[string]bool{}, assignments: map[columnName]assignmentKind{},
 		rowFields: map[columnName][][]string{}, storesSessionValue: map[columnName]bool{},
-		flow: valueFlow{definitions: map[string][]*pg.Node{}, queries: map[string]*pg.SelectStmt{}, isReferenced: map[string]bool{}, isTested: map[string]bool{}},
+		flow: valueFlow{definitions: map[string][]*pg.Node{}, queries: map[string]*pg.SelectStmt{}, isTested: map[string]bool{},
+			bodies: map[uint32]*syntax.Procedure{}, isGuardBySQL: map[string]bool{}},
 	}
 }
 
@@ -135,9 +137,13 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, call invo
 	if isVisited[oid] {
 		return
 	}
+	if len(isVisited) == 0 {
+		defer s.markLimitedIncrements(writes)
+	}
 	isVisited[oid] = true
 	body := s.functions[oid].parseBody()
 	if body != nil {
+		writes.flow.addGuards(body)
 		if pruned, err := body.PruneBranches(s.functions[oid].Definition, call.evaluate); err == nil {
 			body = pruned
 		} else {
@@ -148,6 +154,7 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, call invo
 	if body == nil {
 		return
 	}
+	writes.flow.bodies[oid] = body
 	writes.flow.addBody(body)
 	for _, fragment := range body.Fragments {
 		writes.dependsOnDirection = writes.dependsOnDirection || s.isDirectedFragment(fragment, body, call)

@@ -36,10 +36,14 @@ type valueFlow struct {
 	definitions map[string][]*pg.Node
 	// queries has the last statement that assigns each name, if it is a SELECT.
 	queries map[string]*pg.SelectStmt
-	// isReferenced has the unqualified names in all fragments, and isTested those in a condition or in the value of a variable.
-	isReferenced, isTested map[string]bool
-	// conditions are the expressions that decide whether a statement other than RAISE runs.
-	conditions []*pg.Node
+	// isTested has the unqualified names in a condition or in the value of a variable.
+	isTested map[string]bool
+	// bodies has the visible bodies by the OID of their function, and fragments has their fragments.
+	bodies    map[uint32]*syntax.Procedure
+	fragments []syntax.Fragment
+	// isGuardBySQL is true for a condition with one result that always raises an error.
+	isGuardBySQL        map[string]bool
+	hasExceptionHandler bool
 	// derivedTables are the subqueries and functions in FROM and WITH clauses.
 	derivedTables []*pg.Node
 	inserts       []*pg.InsertStmt
@@ -60,9 +64,7 @@ func (v *valueFlow) addBody(body *syntax.Procedure) {
 		v.define(target, nil)
 	}
 	for _, fragment := range body.Fragments {
-		if fragment.IsCondition {
-			v.conditions = append(v.conditions, fragment.Node)
-		}
+		v.fragments = append(v.fragments, fragment)
 		targets := fragment.ListTargets()
 		values := fragment.Node.GetSelectStmt().GetTargetList()
 		for index, target := range targets {
@@ -77,7 +79,6 @@ func (v *valueFlow) addBody(body *syntax.Procedure) {
 			switch node := node.(type) {
 			case *pg.ColumnRef:
 				if names := syntax.GetNames(node.Fields); len(names) == 1 {
-					v.isReferenced[names[0]] = true
 					v.isTested[names[0]] = v.isTested[names[0]] || fragment.IsCondition || targets != nil
 				}
 			case *pg.InsertStmt:
