@@ -1,11 +1,15 @@
 package test
 
 import (
+	"net/url"
+	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/devcluster/devclustertest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -23,6 +27,15 @@ func TestDatabaseSettingsDoNotChangeTheInstallationOrTheAuditTrail(t *testing.T)
 	landed := u.runSource(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`)
 	require.Equal(t, model.StateLanded, landed.State, "%+v", landed.Verdict.Refusal)
 	assert.EqualValues(t, 2, u.queryInteger(`SELECT count(*) FROM pgland.audit_events WHERE action IN ('submitted', 'landed')`))
+
+	u.execute(`CREATE ROLE auditor LOGIN PASSWORD 'auditor' IN ROLE pg_read_all_data`)
+	listing := exec.CommandContext(u.ctx, devclustertest.NewOptions(t).Executable, "token", "list")
+	auditorURL, err := url.Parse(u.GetDatabaseURL())
+	require.NoError(t, err)
+	auditorURL.User = url.UserPassword("auditor", "auditor")
+	listing.Env = append(os.Environ(), "DATABASE_URL="+auditorURL.String())
+	output, err := listing.CombinedOutput()
+	assert.NoError(t, err, "%s", output)
 }
 
 func TestTransactionDefaultsOfALoginTriggerRefuseAProposal(t *testing.T) {

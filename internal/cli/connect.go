@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/client"
@@ -94,6 +97,10 @@ func connectAndRun(run func(*cobra.Command, *pgx.Conn, []string) error) func(*co
 		defer connection.Close(command.Context())
 		// Triggers write the audit trail. A startup parameter would always need the privilege for this setting.
 		_, err = connection.Exec(command.Context(), `SELECT set_config('session_replication_role', 'origin', false) WHERE current_setting('session_replication_role') = 'replica'`)
+		if databaseError, _ := errors.AsType[*pgconn.PgError](err); databaseError != nil && databaseError.Code == pgerrcode.InsufficientPrivilege {
+			// The role can still run the commands that only read.
+			_, err = connection.Exec(command.Context(), `SET default_transaction_read_only = on`)
+		}
 		if err != nil {
 			return fmt.Errorf("set session_replication_role to origin: %w", err)
 		}
