@@ -52,10 +52,9 @@ func (f *fixture) prepareLanding(request landing.Request) error {
 
 func TestEstimateOfCapturedRowsIncludesToastValues(t *testing.T) {
 	f := newFixture(t, documentsSQL+enlargeDocumentsSQL)
-	f.setAvailableBytes(6e6)
+	f.setAvailableBytes(12e6)
 	request := f.prepare(updateDocumentsSQL)
 	assert.Contains(t, requireRefusal(t, f.prepareLanding(request), model.ReasonUnsupported).Message, "default tablespace")
-	f.setAvailableBytes(12e6)
 	assert.NoError(t, f.prepareLanding(f.prepare(updateDocumentsSQL+` WHERE id <= 25`)))
 	f.setAvailableBytes(18e6)
 	assert.NoError(t, f.prepareLanding(request))
