@@ -1,0 +1,27 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRevokeHidesTheReferencedKeyInAnSQLError(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE cards (id int PRIMARY KEY, number text UNIQUE); INSERT INTO cards VALUES (1, 'card-4111');
+		CREATE TABLE charges (id int PRIMARY KEY, number text REFERENCES cards (number)); INSERT INTO charges VALUES (1, 'card-4111');
+		ALTER TABLE cards OWNER TO postgres; GRANT ALL ON cards, charges TO app`)
+	deletion := h.runSource(`DELETE FROM cards WHERE id = 1`)
+	require.Contains(t, deletion.Verdict.Refusal.Message, "card-4111")
+	insertion := h.runSource(`INSERT INTO charges VALUES (2, 'card-5222')`)
+
+	h.execute(`REVOKE ALL ON cards FROM app`)
+	deletion, err := h.api.GetProposal(h.ctx, deletion.ID)
+	require.NoError(t, err)
+	assert.NotContains(t, encodeJSON(t, deletion), "card-4111")
+	insertion, err = h.api.GetProposal(h.ctx, insertion.ID)
+	require.NoError(t, err)
+	assert.Contains(t, insertion.Verdict.Refusal.Message, "card-5222")
+}
