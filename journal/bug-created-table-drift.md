@@ -6,8 +6,10 @@ Found by an independent model tester.
 
 **Cause.** Only a rehearsal counted the rows.
 
-**Fix.** A landing compares the transaction's statistics of inserted rows with the limit. They include inserts that were rolled back, so it scans the tables before it refuses. It also scans them if the file has deleted from one, or one is partitioned.
+**Fix.** A landing counts the rows after its preparation and its cold phase. Inside the fence it adds the inserts and deletes that the transaction's statistics show since then. Those include writes that were rolled back, so if there are any, it counts again when the tables have at most 256 kB, or when the sum is outside the limit. A later rollback in a larger table can still pass the limit.
 
-**Test.** `TestDriftLimitAppliesToTheRowsOfACreatedTable`.
+**Failed attempt.** The first fix counted inside the fence after any delete, so a pruned backup of 600,000 rows beside a hot row was refused with `contention`. It also took the inserts for a lower bound, so a backup that an exception handler had rolled back landed empty. An independent model tester found both.
 
-**Cost.** One more round trip inside the fence for a file that creates a table, and the scan in those cases. Not measured.
+**Test.** `TestCheckOfCreatedRowsDoesNotScanALargeTable`, `TestDriftLimitAppliesToTheRowsOfACreatedTable`, `TestDriftLimitOmitsRolledBackRowsOfACreatedTable`.
+
+**Cost.** One more round trip inside the fence for a file that creates a table, and the scans. Not measured.

@@ -22,6 +22,17 @@ func TestDriftLimitAppliesToTheRowsOfACreatedTable(t *testing.T) {
 	h.landWithReason(prunedID, "")
 }
 
+func TestDriftLimitOmitsRolledBackRowsOfACreatedTable(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML)
+	h.execute(`CREATE TABLE codes (id int PRIMARY KEY, code text); INSERT INTO codes SELECT g, 'c' || g FROM generate_series(1, 100) g; GRANT ALL ON codes TO app`)
+	id := h.rehearseAfter("", `CREATE TABLE backup (LIKE codes); CREATE UNIQUE INDEX ON backup (code);
+		DO $$ BEGIN INSERT INTO backup SELECT * FROM codes ORDER BY id; EXCEPTION WHEN unique_violation THEN NULL; END $$;
+		DELETE FROM codes`).ID
+	h.execute(`UPDATE codes SET code = 'c1' WHERE id = 95`)
+	assert.Contains(t, h.landWithReason(id, model.ReasonDrift).Verdict.Refusal.Message, "100 in the rehearsal and 0 now")
+}
+
 func TestSeriesCountsAnEffectKeyOfSeveralPartsOnce(t *testing.T) {
 	t.Parallel()
 	h := newConfiguredHarness(t, longFenceTOML)

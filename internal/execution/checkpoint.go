@@ -23,6 +23,7 @@ type observations struct {
 	summedCounts map[uint32]int64
 	// hasEndedChange is true once the deferred triggers have run.
 	hasEndedChange bool
+	createdRows    createdRowCounts
 }
 
 func newObservations(program *Program) observations {
@@ -36,7 +37,7 @@ func (o observations) clone() observations {
 	return observations{
 		capture: o.capture.clone(), images: o.images.clone(), effects: o.effects.clone(), checks: maps.Clone(o.checks),
 		durations: maps.Clone(o.durations), queuedEffectCounts: maps.Clone(o.queuedEffectCounts), filledImages: maps.Clone(o.filledImages),
-		summedCounts: maps.Clone(o.summedCounts), hasEndedChange: o.hasEndedChange,
+		summedCounts: maps.Clone(o.summedCounts), hasEndedChange: o.hasEndedChange, createdRows: o.createdRows,
 	}
 }
 

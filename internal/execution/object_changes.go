@@ -1,14 +1,12 @@
 package execution
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/footprint"
-	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/model"
 )
 
@@ -31,37 +29,6 @@ func (t *Transaction) queueObjectChanges(batch *pgx.Batch) {
 		t.objectChanges, err = pgx.AppendRows([]model.ObjectChange(nil), rows, pgx.RowToStructByPos[model.ObjectChange])
 		return err
 	})
-}
-
-// CheckCreatedRows applies limit to the rows of the tables that a landing has created. It scans them only if the
-// transaction's statistics, which include writes that were rolled back, show a delete or a count outside limit.
-func (t *Transaction) CheckCreatedRows(ctx context.Context, rehearsed []model.ObjectChange, limit proposal.Drift) error {
-	estimates := slices.DeleteFunc(slices.Clone(t.objectChanges), func(change model.ObjectChange) bool { return change.Kind != model.ObjectCreatedTable })
-	if len(estimates) == 0 {
-		return nil
-	}
-	batch := &pgx.Batch{}
-	for index, table := range estimates {
-		batch.Queue(`SELECT pgland.estimate_created_rows($1)`, table.Name).QueryRow(func(row pgx.Row) error {
-			estimates[index].RowCount = nil
-			return row.Scan(&estimates[index].RowCount)
-		})
-	}
-	if err := t.Send(ctx, batch); err != nil {
-		return err
-	}
-	isUnknown := func(table model.ObjectChange) bool { return table.RowCount == nil }
-	if !slices.ContainsFunc(estimates, isUnknown) && checkCreatedRowCounts(rehearsed, estimates, limit) == nil {
-		return nil
-	}
-	batch = &pgx.Batch{}
-	t.countsCreatedRows = true
-	t.queueEpilogue(batch, false)
-	t.countsCreatedRows = false
-	if err := t.Send(ctx, batch); err != nil {
-		return err
-	}
-	return checkCreatedRowCounts(rehearsed, t.objectChanges, limit)
 }
 
 // checkObjectDrift returns a *model.Refusal if current changes an object that rehearsed does not, or

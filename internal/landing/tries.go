@@ -41,6 +41,9 @@ func (a *attempt) runTries(ctx context.Context) error {
 	if err == nil && a.early.analysis != nil {
 		err = a.processEarlyRows(ctx, plan.PhasePrepare)
 	}
+	if err == nil {
+		err = a.countCreatedRows(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -128,7 +131,7 @@ func (a *attempt) runTry(ctx context.Context) error {
 // runEarlyParts runs the phases between the preparation and the fence.
 func (a *attempt) runEarlyParts(ctx context.Context) (err error) {
 	if a.early.analysis == nil {
-		return nil
+		return a.countCreatedRows(ctx)
 	}
 	a.transaction.SetRecording(true)
 	for _, phase := range []plan.Phase{plan.PhaseCold, plan.PhaseWarm} {
@@ -139,6 +142,10 @@ func (a *attempt) runEarlyParts(ctx context.Context) (err error) {
 		}
 		if err == nil {
 			err = a.runPhase(ctx, phase)
+		}
+		// Customers can wait for the warm rows, so no scan follows that phase.
+		if err == nil && phase == plan.PhaseCold {
+			err = a.countCreatedRows(ctx)
 		}
 		if err != nil {
 			return err

@@ -1,0 +1,44 @@
+package execution_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+)
+
+func TestCheckOfCreatedRowsDoesNotScanALargeTable(t *testing.T) {
+	t.Parallel()
+	session := connectRunner(t, installtest.NewDatabase(t, `CREATE TABLE archive (id int PRIMARY KEY); INSERT INTO archive SELECT generate_series(1, 20000)`))
+	rehearsed := rehearseSource(t, session, `CREATE TABLE backup AS SELECT * FROM archive; DELETE FROM backup WHERE id > 15000`)
+	steps := rehearsed.Program.ListSteps()
+	for earlyCount := range len(steps) + 1 {
+		transaction := beginExecution(t, session, rehearsed.Program)
+		require.NoError(t, sendSteps(t, transaction, steps[:earlyCount]))
+		require.NoError(t, transaction.CountCreatedRows(t.Context()))
+		require.NoError(t, sendSteps(t, transaction, steps[earlyCount:]))
+		const scanCountSQL = `SELECT pg_stat_get_xact_numscans('backup'::regclass)`
+		scanCount := pgtest.QueryValue[int](t, session.GetConnection(), scanCountSQL)
+		require.NoError(t, transaction.CheckCreatedRows(t.Context(), rehearsed.Result.Objects, rehearsed.Program.File.Drift))
+		assert.Equal(t, scanCount, pgtest.QueryValue[int](t, session.GetConnection(), scanCountSQL), "earlyCount %d", earlyCount)
+		session.Rollback(t.Context())
+	}
+}
+
+// This is expected to fail: the statistics of the writes after CountCreatedRows include those that were rolled back.
+func TestCheckOfCreatedRowsOmitsALargeRollback(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE codes (id int PRIMARY KEY, code int); INSERT INTO codes SELECT g, g FROM generate_series(1, 20000) g`)
+	session := connectRunner(t, database)
+	rehearsed := rehearseSource(t, session, `CREATE TABLE backup (LIKE codes); CREATE UNIQUE INDEX ON backup (code);
+		DO $$ BEGIN INSERT INTO backup SELECT * FROM codes ORDER BY id; EXCEPTION WHEN unique_violation THEN NULL; END $$`)
+	pgtest.Execute(t, database.Connect(t), `UPDATE codes SET code = 1 WHERE id = 20000`)
+	transaction := beginExecution(t, session, rehearsed.Program)
+	require.NoError(t, sendSteps(t, transaction, rehearsed.Program.ListSteps()))
+	require.NoError(t, transaction.CheckCreatedRows(t.Context(), rehearsed.Result.Objects, rehearsed.Program.File.Drift))
+	require.Zero(t, pgtest.QueryValue[int](t, session.GetConnection(), `SELECT count(*) FROM backup`))
+	t.Skip("expected failure: a backup of 0 rows passes the drift limit, and the rehearsal had 20,000")
+}
