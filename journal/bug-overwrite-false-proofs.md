@@ -29,9 +29,26 @@ Another independent model tester found four more misses:
 | An `INSERT` before a `DELETE`, under a deferred unique constraint | Only the other order was matched. | The inserted keys of such a table are kept, and the old values of a deleted row with one of them are compared. |
 | A read only in the condition of a `LEFT JOIN` | It counted as a test, although the row exists either way. | The condition of an outer join proves no read. |
 
-## Failed attempts
+A third independent model tester found eight more misses, of which three are fixed:
 
-None.
+| Form | Cause | Fix |
+| --- | --- | --- |
+| `JSON_OBJECT('plan': 'basic', 'changed_at': now())`, and so `JSON_ARRAY` | These constructors are no function calls, so their values were not listed. | A constant among their values makes the result a constant. They get no proof of current data. |
+| `array_prepend(tier, ARRAY['x'])` | Only the first argument was classified. | A constant array makes the result a constant. |
+| `coalesce(jsonb_build_object('plan', 'basic', 'changed_at', now()), '{}')` | An empty fallback ended the analysis of the first argument. | A container in that argument is tested for a constant part. |
+
+## Open
+
+No fix was attempted for the other five, or for two false refusals that the same tester found: none is a small change that can only refuse more.
+The causes are from reading the code.
+
+| Form | Cause | Expected-failure test |
+| --- | --- | --- |
+| `d := '{"plan": "basic"}'; d := d \|\| jsonb_build_object('changed_at', now())`, then `SET settings = d` | `buildsContainer` assumes that a variable can hold the stored value. | `TestOverwriteRuleMissesConstantFields` |
+| `to_jsonb` of a subquery's row with a constant column, or `format(...)::jsonb` | Neither counts as a container. | The same |
+| An `INSERT`, an `UPDATE` of the new row to the old row's deferrable key, then the `DELETE` | Only the keys of an insert are recorded. | `TestOverwriteRuleMissesDeferredReplacements` |
+| An `INSERT` before a `DELETE` under a deferrable exclusion constraint | Only unique indexes are loaded as keys. | The same |
+| Refused: `SET note = '{greeting}' \|\| tier`, and `array_to_string(ARRAY['x'] \|\| tier, ',')` | `mergesContainers` has no types, and a constant part also counts in a text result. | `TestOverwriteRuleRefusesDerivedText` |
 
 ## Cost
 
@@ -39,8 +56,8 @@ Writes that lost their proof are compared at run time, and count towards the lim
 to which the proposal adds constants. It is refused if a customer changed the total and the sum stayed the same.
 
 A constant is now also refused, if a customer changed its column, under an anti-join whose `ON` clause alone tests that column.
-The catalog has one more subquery for each table. That time is not measured.
+The catalog has one more subquery for each table. That time is not measured, nor is that of the analysis of further containers.
 
 ## Test
 
-`TestOverwriteRuleRejectsFalseProofs`, `TestOverwriteRuleCoversConstantPartsBesideChangingValues`, `TestOverwriteRuleCoversInsertBeforeDelete`, `TestOverwriteRuleIgnoresConditionsOfOuterJoins` and `TestOverwriteRuleCoversConstantFields` in internal/execution.
+`TestOverwriteRuleRejectsFalseProofs`, `TestOverwriteRuleCoversConstantPartsBesideChangingValues`, `TestOverwriteRuleCoversJSONConstructorsPrependAndCoalesce`, `TestOverwriteRuleCoversInsertBeforeDelete`, `TestOverwriteRuleIgnoresConditionsOfOuterJoins` and `TestOverwriteRuleCoversConstantFields` in internal/execution.

@@ -156,10 +156,15 @@ func TestOverwriteRuleCoversConstantsBesideEmptyGroups(t *testing.T) {
 	))
 }
 
+const (
+	createProfiles = `CREATE TABLE profiles (id int PRIMARY KEY, tier text, settings jsonb, tags text[]); INSERT INTO profiles VALUES (1, 'gold', '{}', '{}')`
+	changeProfiles = `UPDATE profiles SET settings = jsonb_build_object('plan', random()), tags = ARRAY[random()::text], tier = random()`
+)
+
 func TestOverwriteRuleCoversConstantPartsBesideChangingValues(t *testing.T) {
 	f := newOverwriteFixture(t)
-	f.execute(t, `CREATE TABLE profiles (id int PRIMARY KEY, tier text, settings jsonb, tags text[]); INSERT INTO profiles VALUES (1, 'gold', '{}', '{}')`)
-	f.verifySources(`UPDATE profiles SET settings = jsonb_build_object('plan', random()), tags = ARRAY[random()::text], tier = random()`, "profiles.", []string{
+	f.execute(t, createProfiles)
+	f.verifySources(changeProfiles, "profiles.", []string{
 		`UPDATE profiles SET settings = jsonb_build_object('plan', 'basic', 'changed_at', now())`,
 		`UPDATE profiles SET settings = jsonb_build_object('plan', 'basic', 'tier', tier)`,
 		`UPDATE profiles SET settings = jsonb_set('{"plan": "basic"}', '{changed_at}', to_jsonb(now()))`,
@@ -178,6 +183,44 @@ func TestOverwriteRuleCoversConstantPartsBesideChangingValues(t *testing.T) {
 		`UPDATE profiles SET tags = ('{' || tier || '}')::text[]`,
 		formatDynamic(`UPDATE profiles SET settings = settings || jsonb_build_object('plan', 'basic', 'changed_at', now())`),
 		formatBlock(`s jsonb;`, `SELECT settings INTO s FROM profiles WHERE id = 1; UPDATE profiles SET settings = s || '{"is_beta": true}' WHERE id = 1`),
+	})
+}
+
+func TestOverwriteRuleCoversJSONConstructorsPrependAndCoalesce(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, createProfiles)
+	const stampObject = `JSON_OBJECT('plan': 'basic', 'changed_at': now() RETURNING jsonb)`
+	formatLoop := func(assignment string) string {
+		return formatBlock(`r record;`, `FOR r IN SELECT * FROM profiles LOOP UPDATE profiles SET `+assignment+` WHERE id = r.id; END LOOP`)
+	}
+	f.verifySources(changeProfiles, "profiles.", []string{
+		`UPDATE profiles SET settings = ` + stampObject,
+		`UPDATE profiles SET settings = JSON_ARRAY('basic', now() RETURNING jsonb)`,
+		`UPDATE profiles SET settings = JSON_OBJECT('plan': 'basic', 'tier': tier)::jsonb`,
+		`UPDATE profiles SET settings = '{"plan": "basic"}' || JSON_OBJECT('changed_at': now() RETURNING jsonb)`,
+		`UPDATE profiles SET settings = coalesce(jsonb_build_object('plan', 'basic', 'changed_at', now()), '{}')`,
+		`UPDATE profiles SET settings = coalesce(` + stampObject + `, '{}')`,
+		`UPDATE profiles SET tags = array_prepend(tier, ARRAY['x'])`,
+		formatDynamic(`UPDATE profiles SET settings = ` + stampObject),
+	}, []string{
+		`UPDATE profiles SET settings = settings || ` + stampObject,
+		`UPDATE profiles SET settings = coalesce(settings, '{}') || ` + stampObject,
+		`UPDATE profiles SET settings = coalesce(settings, ` + stampObject + `)`,
+		`UPDATE profiles SET settings = jsonb_set(settings, '{audit}', ` + stampObject + `)`,
+		`UPDATE profiles SET settings = JSON_OBJECT('plan': settings -> 'plan', 'version': 2 RETURNING jsonb)`,
+		`UPDATE profiles SET settings = JSON_OBJECT('tier': tier, 'changed_at': now() RETURNING jsonb)`,
+		`UPDATE profiles SET settings = JSON_ARRAY(id, tier RETURNING jsonb)`,
+		`UPDATE profiles SET settings = coalesce(jsonb_set(settings, '{is_beta}', 'true'), '{}')`,
+		`UPDATE profiles SET settings = coalesce(jsonb_build_object('tier', tier), '{}')`,
+		`UPDATE profiles SET tags = array_prepend('x', tags)`,
+		`UPDATE profiles SET tags = array_prepend(tier, coalesce(tags, '{}'))`,
+		`UPDATE profiles SET tags = array_prepend(tier, ARRAY[id::text])`,
+		`UPDATE profiles SET tags = coalesce(array_append(tags, 'x'), '{}')`,
+		formatLoop(`settings = r.settings || ` + stampObject),
+		formatLoop(`settings = JSON_OBJECT('version': 2, 'data': r.settings RETURNING jsonb)`),
+		formatLoop(`tags = array_prepend('x', r.tags)`),
+		formatLoop(`tags = coalesce(array_append(r.tags, 'x'), '{}')`),
+		formatDynamic(`UPDATE profiles SET settings = settings || ` + stampObject),
 	})
 }
 

@@ -30,6 +30,30 @@ func listCallElements(call *pg.FuncCall) []*pg.Node {
 	return nil
 }
 
+// listConstructorValues returns the values of node if it is JSON_OBJECT or JSON_ARRAY, or nil.
+func listConstructorValues(node *pg.Node) (values []*pg.Node) {
+	for _, field := range node.GetJsonObjectConstructor().GetExprs() {
+		values = append(values, field.GetJsonKeyValue().GetValue().GetRawExpr())
+	}
+	for _, element := range node.GetJsonArrayConstructor().GetExprs() {
+		values = append(values, element.GetJsonValueExpr().GetRawExpr())
+	}
+	return values
+}
+
+// getPrependTarget returns the array argument of call, which may be nil, if it is array_prepend, or nil.
+func getPrependTarget(call *pg.FuncCall) *pg.Node {
+	if _, name := syntax.SplitName(call.GetFuncname()); name != "array_prepend" || len(call.Args) != 2 {
+		return nil
+	}
+	return call.Args[1]
+}
+
+// isContainerExpression reports whether node builds, merges or edits a container.
+func isContainerExpression(node *pg.Node, level *scope) bool {
+	return buildsContainer(node.GetAExpr(), level) || len(listElements(node)) > 0 || listConstructorValues(node) != nil || isEditingCall(node)
+}
+
 // mergesContainers reports whether the text of expression, which may be nil, shows a concatenation of arrays or of JSON documents.
 func mergesContainers(expression *pg.A_Expr) bool {
 	_, operator := syntax.SplitName(expression.GetName())
@@ -58,7 +82,7 @@ func isEditingCall(node *pg.Node) bool {
 // hasConstantPart reports whether node, which builds, merges or edits a container, has a constant element or a selected operand.
 // An operand of unknown source can be the old value, to which a merge or an edit only adds.
 func (a *analyzer) hasConstantPart(node *pg.Node, env environment) bool {
-	parts, keepsOperands := listElements(node), true
+	parts, keepsOperands := slices.Concat(listElements(node), listConstructorValues(node)), true
 	switch expression := node.GetAExpr(); {
 	case expression != nil:
 		parts = []*pg.Node{expression.Lexpr, expression.Rexpr}
@@ -72,7 +96,8 @@ func (a *analyzer) hasConstantPart(node *pg.Node, env environment) bool {
 		value := a.describeValue(part, env)
 		hasSelected = hasSelected || value.isConstant && len(value.listConstants()) > 1
 		if index == 0 || !isEditingCall(node) {
-			hasConstant, hasUnknown = hasConstant || value.isConstant, hasUnknown || !value.isConstant && !value.isCurrent()
+			hasConstant = hasConstant || value.isConstant
+			hasUnknown = hasUnknown || !value.isConstant && !value.isCurrent() && listConstructorValues(part) == nil
 		}
 	}
 	return hasSelected || hasConstant && (!keepsOperands || !hasUnknown)

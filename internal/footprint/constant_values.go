@@ -47,13 +47,14 @@ func (a *analyzer) foldOperator(expression *pg.A_Expr, env environment) (results
 // hasSelectedOperandOrConstantPart reports whether any value of node counts as a constant. The other operands of a selected one can be empty, or constants too.
 func (a *analyzer) hasSelectedOperandOrConstantPart(node *pg.Node, env environment) bool {
 	// Each of the two describes the operands, so calling both would take exponential time.
-	if buildsContainer(node.GetAExpr(), env.scope) || len(listElements(node)) > 0 || isEditingCall(node) {
+	if isContainerExpression(node, env.scope) {
 		return a.hasConstantPart(node, env)
 	}
 	return a.hasSelectedOperand(node, env)
 }
 
-// hasSelectedOperand reports whether node is an operator or a built-in function, and one of its operands is a constant that can differ between executions.
+// hasSelectedOperand reports whether node is an operator or a built-in function, and one of its operands is a constant that can differ between executions,
+// or the constant array of array_prepend.
 func (a *analyzer) hasSelectedOperand(node *pg.Node, env environment) bool {
 	operands := []*pg.Node{node.GetAExpr().GetLexpr(), node.GetAExpr().GetRexpr()}
 	if call := node.GetFuncCall(); call != nil && a.isBuiltinCall(call) && !a.isAggregateCall(call) {
@@ -69,7 +70,7 @@ func (a *analyzer) hasSelectedOperand(node *pg.Node, env environment) bool {
 			return false
 		}
 		value := a.describeValue(operand, env)
-		return value.isConstant && (len(value.listConstants()) > 1 || value.hasDataBranch)
+		return value.isConstant && (len(value.listConstants()) > 1 || value.hasDataBranch || operand == getPrependTarget(node.GetFuncCall()))
 	})
 }
 

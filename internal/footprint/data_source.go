@@ -227,6 +227,8 @@ func (a *analyzer) classifyCall(call *pg.FuncCall, env environment) dataSource {
 		return strongest
 	case listCallElements(call) != nil:
 		return a.classifyContainer(listCallElements(call), env)
+	case getPrependTarget(call) != nil && !env.isSessionCurrent && a.isConstant(getPrependTarget(call), env):
+		return sourceUnknown
 	case a.isAggregateCall(call):
 		return a.classifyAggregate(call, name, env)
 	}

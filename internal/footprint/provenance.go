@@ -157,7 +157,11 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 	switch results := syntax.ListResults(node); {
 	case isLiteral(node):
 		value.literals = []*pg.Node{node}
-	case value.isCurrent() || node.GetCoalesceExpr() != nil && !value.isConstant && a.hasNeutralFallback(node.GetCoalesceExpr()):
+	case value.isCurrent():
+	case node.GetCoalesceExpr() != nil && !value.isConstant && a.hasNeutralFallback(node.GetCoalesceExpr()):
+		if first := node.GetCoalesceExpr().Args[0]; a.tracesConstants && isContainerExpression(first, env.scope) && a.hasConstantPart(first, env) {
+			value.isConstant, value.hasDataBranch = true, true
+		}
 	case len(results) > 1:
 		a.describeResults(value, results, env)
 	case a.listEmptyConcatenations(node, env) != nil:
