@@ -63,6 +63,7 @@ func TestUndoLandsWithoutALaterWriteBesideAnUnprovenTrigger(t *testing.T) {
 		"a sum through a record":            `DECLARE a record; BEGIN SELECT * INTO a FROM auctions` + auctionFilter + `; UPDATE auctions SET top_bid = a.top_bid + 1` + auctionFilter + `; END`,
 		"a sum through an alias":            `SELECT a.top_bid INTO maximum FROM auctions a WHERE a.id = NEW.auction_id; UPDATE auctions SET top_bid = maximum + 1` + auctionFilter,
 		"a variable in CASE":                `maximum := NEW.amount; UPDATE auctions SET top_bid = CASE WHEN maximum > 0 THEN top_bid + 1 ELSE top_bid - 1 END` + auctionFilter,
+		"a sum in a second variable":        readTopBid + `DECLARE total numeric; BEGIN total := maximum + 1; UPDATE auctions SET top_bid = total` + auctionFilter + `; END`,
 	} {
 		cases[name] = undoCase{schema: formatAuctionSchema(`INSERT`, body), change: highBidChange}
 	}
