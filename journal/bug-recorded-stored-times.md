@@ -12,8 +12,17 @@ An independent model tester found it.
 
 A second reading of the earlier fix found two more faults. `DO UPDATE SET used_at = excluded.used_at` still moved a customer's time backward, and a statement's problem with the clock hid its problem with keys, which `--literal` then accepted unseen.
 
+An independent model tester then showed that this fix landed wrong results, and the acceptance was narrowed:
+
+- Periods overlapped if a trigger with `WHEN` or an early `RETURN` ended them. Only a trigger without any condition now sets a modification time.
+- They also overlapped if the next period began with a copied or literal time. Any time that is not read from the clock now counts as the branch's.
+- `ORDER BY to_jsonb(o) #>> '{updated_at}'` selected another row. A whole-row reference now reads every column.
+- An upsert's new row had two values of `now()`. The proposed value is pinned again, and only an existing row with a later time gets the landing's.
+
+Still open: an earlier update's `updated_at` is later than a subsequent insert's. Rejecting that would reject the ordinary ORM session. `TestModificationTimesKeepTheirOrder` is its expected failure.
+
 Not chosen: accepting `now()` in a condition on columns that the file does not write. A session can archive the rows before a returned time and then delete those before `now()`, which at landing are more.
 
-**Cost.** A stored time can be later than a returned time of a later transaction. A trigger that compares whole rows sees it as a change, where the branch can have had two equal times. `propose` reads each function's definition; its time was not measured.
+**Cost.** A stored time can be later than a returned time of a later transaction. An `updated_at` trigger beside a comparison of whole rows or a history table with copied times needs `--literal`. `propose` reads each function's definition; its time was not measured.
 
 **Test.** `TestTimesThatAreOnlyStoredLand`, `TestTimesOnWhichRowsDependAreRejected` and `TestCustomersTimesDoNotMoveBackward` in `internal/recording`. `TestKnownIssuesOfGeneratedValues` has the sessions that still fail.

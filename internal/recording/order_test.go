@@ -2,6 +2,7 @@ package recording_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,14 +61,15 @@ func readGeneratedState(t *testing.T, url string) generatedState {
 }
 
 // assertSameRelations allows different times to become equal, because a landing is one transaction.
-// Without comparesTables, it compares only the times within each table.
-func assertSameRelations(t *testing.T, expected, actual generatedState, comparesTables bool) {
+// A time whose label starts with one of landingLabels is the landing's, and may be later than times in other tables.
+func assertSameRelations(t *testing.T, expected, actual generatedState, landingLabels ...string) {
 	t.Helper()
 	assert.Equal(t, expected.rows, actual.rows)
 	require.Len(t, actual.times, len(expected.times))
 	for first, firstTime := range expected.times {
+		isLandingTime := slices.ContainsFunc(landingLabels, func(label string) bool { return strings.HasPrefix(first, label) })
 		for second, secondTime := range expected.times {
-			if firstTime <= secondTime && (comparesTables || strings.Fields(first)[0] == strings.Fields(second)[0]) {
+			if firstTime <= secondTime && (!isLandingTime || strings.Fields(first)[0] == strings.Fields(second)[0]) {
 				require.LessOrEqual(t, actual.times[first], actual.times[second], "%s and %s", first, second)
 			}
 		}
@@ -97,7 +99,7 @@ func (b *testBranch) requireSameRelations() {
 	draft := b.getDraft(model.DraftOptions{})
 	expected := readGeneratedState(b.t, b.URL)
 	b.landDraft(draft)
-	assertSameRelations(b.t, expected, readGeneratedState(b.t, b.fixture.AppURL), true)
+	assertSameRelations(b.t, expected, readGeneratedState(b.t, b.fixture.AppURL))
 }
 
 // landDraft drops the branch, and requires that draft lands.

@@ -46,6 +46,18 @@ var indirectOrderTemplates = []string{
 	`WITH added AS (INSERT INTO prices (name) VALUES ('l###')) SELECT 1`,
 }
 
+// listLandingLabels returns the labels in timesQuery of the columns that source leaves to the landing's clock.
+func listLandingLabels(source string) (labels []string) {
+	for statement, label := range map[string]string{
+		"UPDATE profiles": "profile", "SET valid_to = now()": "price end", "SET valid_from = DEFAULT": "price start", "BEGIN INSERT INTO visits": "visit",
+	} {
+		if strings.Contains(source, statement) {
+			labels = append(labels, label)
+		}
+	}
+	return labels
+}
+
 func TestRandomSessionsKeepTheRelationsOfGeneratedValues(t *testing.T) {
 	f := newOrderFixture(t)
 	landedCount := 0
@@ -54,8 +66,7 @@ func TestRandomSessionsKeepTheRelationsOfGeneratedValues(t *testing.T) {
 		f.runAfterReset(fmt.Sprint("seed ", seed), func(t *testing.T, b *testBranch) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			templates := orderTemplates
-			isIndirect := random.IntN(3) == 0
-			if isIndirect {
+			if random.IntN(3) == 0 {
 				templates = slices.Concat(orderTemplates, indirectOrderTemplates)
 			}
 			connections := []*pgx.Conn{b.connect(), b.connect()}
@@ -85,8 +96,7 @@ func TestRandomSessionsKeepTheRelationsOfGeneratedValues(t *testing.T) {
 				if options.Omit == nil {
 					completeCount++
 				}
-				// A time that a trigger or an assignment only stores is the landing's.
-				assertSameRelations(t, expected, readGeneratedState(t, f.AppURL), !isIndirect)
+				assertSameRelations(t, expected, readGeneratedState(t, f.AppURL), listLandingLabels(draft.Source)...)
 			}
 		})
 	}

@@ -56,20 +56,22 @@ func TestTimesThatAreOnlyStoredLand(t *testing.T) {
 	f := newOrderFixture(t)
 	for _, test := range []cartCase{
 		{name: "an updated_at trigger", trigger: beforeUpdate, body: touchCart, statements: updateNewCart + `; UPDATE carts SET label = 'a' WHERE id = -1`},
-		{name: "a trigger with a condition", trigger: beforeUpdate + ` WHEN (OLD.* IS DISTINCT FROM NEW.*)`, statements: updateNewCart,
-			body: `IF NEW IS DISTINCT FROM OLD THEN NEW.updated_at = timezone('utc', CURRENT_TIMESTAMP(3)); END IF`},
+		{name: "a trigger with a condition", trigger: beforeUpdate + ` WHEN (OLD.label IS DISTINCT FROM NEW.label)`, statements: updateNewCart,
+			body: `IF NEW.label IS DISTINCT FROM OLD.label THEN NEW.updated_at = timezone('utc', CURRENT_TIMESTAMP(3)); END IF`},
 		{name: "a function and a variable", trigger: beforeUpdate, body: `moment := get_time(); NEW.updated_at := greatest(moment, OLD.updated_at)`, statements: updateNewCart},
 		{name: "an audit trigger", trigger: afterWrite, body: logCart, statements: updateNewCart},
 		{name: "an audit trigger with the time in JSON", trigger: afterWrite, statements: updateNewCart,
 			body: `INSERT INTO cart_events (cart_id, content, logged_at) SELECT NEW.id, jsonb_build_object('at', now(), 'row', NEW), clock_timestamp()`},
-		{name: "a history table", trigger: beforeUpdate, body: touchCart + `; INSERT INTO cart_history SELECT NEW.*`, statements: updateNewCart},
+		{name: "a modification time without a default", body: touchCart, schemaSQL: `ALTER TABLE carts ALTER updated_at DROP DEFAULT`, statements: updateNewCart},
+		{name: "an upsert of a new row", statements: `INSERT INTO carts (id, paid_at) VALUES (-2, now()) ON CONFLICT (id) DO UPDATE SET paid_at = excluded.paid_at`},
+		{name: "an upsert of an existing row", statements: `INSERT INTO carts AS c (id, paid_at) VALUES (-1, now()), (-2, now())
+			ON CONFLICT (id) DO UPDATE SET paid_at = excluded.paid_at, updated_at = excluded.updated_at`},
 		{name: "a trigger that updates another table", trigger: afterWrite, body: `UPDATE wallets SET cents = cents + 1, used_at = now()`},
 		{name: "an assignment to the new row", statements: `UPDATE carts SET paid_at = now() WHERE carts.id = :id AND label = 'new'`},
 		{name: "an assignment to a modification time", statements: `UPDATE carts SET label = 'a', updated_at = now() WHERE id = -1`},
 		{name: "an assignment in another table", statements: `UPDATE wallets SET cents = cents + 5, used_at = now()`},
 		{name: "an offset in a list of assignments", statements: `UPDATE wallets SET (cents, used_at) = (1, now() + '2 days' - interval '1 day')`},
 		{name: "a default of COPY", statements: "COPY wallets (id) FROM stdin;\n2\n\\.\nSELECT"},
-		{name: "a query with a star", statements: `INSERT INTO wallets SELECT * FROM (VALUES (2, 5)) source`},
 		{name: "a default without the privilege to insert it", statements: `INSERT INTO wallets (id) VALUES (2)`,
 			schemaSQL: `REVOKE INSERT ON wallets FROM app; GRANT INSERT (id) ON wallets TO app`},
 		{name: "a read that compares with now()", statements: `SELECT label FROM carts WHERE created_at = now()`},
@@ -102,6 +104,16 @@ func TestCustomersTimesDoNotMoveBackward(t *testing.T) {
 	}
 }
 
+func TestModificationTimesKeepTheirOrder(t *testing.T) {
+	f := newOrderFixture(t)
+	f.runAfterReset("an update before an insert", func(t *testing.T, b *testBranch) {
+		b.runPsql(`UPDATE profiles SET name = 'updated'; INSERT INTO profiles VALUES (2, 'inserted') RETURNING updated_at;` + laterWrite)
+		b.land()
+		require.Equal(t, "inserted,updated", f.queryText(t, `SELECT string_agg(name, ',' ORDER BY updated_at) FROM profiles`))
+		t.Skip("expected failure: the earlier update has the landing's time, and the later insert the branch's")
+	})
+}
+
 func TestTimesOnWhichRowsDependAreRejected(t *testing.T) {
 	f := newOrderFixture(t)
 	const (
@@ -121,7 +133,23 @@ func TestTimesOnWhichRowsDependAreRejected(t *testing.T) {
 		{name: "a later transaction", statements: `COMMIT; BEGIN; DO $$ BEGIN DELETE FROM carts WHERE updated_at > created_at; END $$`, expectedProblem: hasReader},
 		{name: "a view", schemaSQL: `CREATE VIEW edited_carts AS SELECT id FROM carts WHERE updated_at > created_at`,
 			statements: `DELETE FROM carts WHERE id IN (SELECT id FROM edited_carts)`, expectedProblem: hasReader},
-		{name: "a copy", statements: `INSERT INTO cart_history SELECT * FROM carts; DELETE FROM cart_history WHERE last_at > first_at`, expectedProblem: hasReader + "cart_history"},
+		{name: "a copy", statements: `INSERT INTO cart_history SELECT * FROM carts; DELETE FROM cart_history WHERE last_at > first_at`, expectedProblem: hasPeriod},
+		{name: "a copy of one column", statements: `UPDATE wallets SET cents = extract(year FROM updated_at) FROM carts; DELETE FROM wallets WHERE cents > 0`,
+			expectedProblem: hasReader + "wallets"},
+		{name: "a history table", body: touchCart + `; INSERT INTO cart_history SELECT NEW.*`, expectedProblem: hasPeriod},
+		{name: "a comparison of whole rows", body: `IF NEW IS DISTINCT FROM OLD THEN NEW.updated_at := now(); END IF`, expectedProblem: hasReader},
+		{name: "whole rows in WHEN", trigger: beforeUpdate + ` WHEN (OLD.* IS DISTINCT FROM NEW.*)`, expectedProblem: hasReader},
+		{name: "a query with a star", statements: `INSERT INTO wallets SELECT * FROM (VALUES (2, 5)) source`, expectedProblem: hasPeriod},
+		{name: "a JSON path", statements: `UPDATE wallets SET cents = (SELECT id FROM carts c ORDER BY to_jsonb(c) #>> '{updated_at}' LIMIT 1)`, expectedProblem: hasReader},
+		{name: "the end of a period with WHEN", trigger: beforeUpdate + ` WHEN (NEW.label = 'complete')`, body: `NEW.paid_at := now()`, expectedProblem: hasPeriod},
+		{name: "the end of a period with UPDATE OF", trigger: `BEFORE UPDATE OF label ON carts FOR EACH ROW`, body: `NEW.paid_at := now()`, expectedProblem: hasPeriod},
+		{name: "the end of a period after RETURN", body: `IF NEW.label = 'a' THEN RETURN NEW; END IF; NEW.paid_at := now()`, expectedProblem: hasPeriod},
+		{name: "a period that starts with a copy", expectedProblem: hasPeriod,
+			body: `UPDATE cart_history SET last_at = now(); INSERT INTO cart_history (first_at) VALUES (NEW.created_at)`},
+		{name: "a period that starts with a literal", body: "NULL", expectedProblem: hasPeriod,
+			statements: `UPDATE cart_history SET last_at = now(); INSERT INTO cart_history (first_at) VALUES (:'created_at')`},
+		{name: "an upsert with an offset", body: "NULL", expectedProblem: "the upsert would give carts.paid_at",
+			statements: `INSERT INTO carts (id, paid_at) VALUES (-2, now() + '1 day') ON CONFLICT (id) DO UPDATE SET paid_at = excluded.paid_at`},
 		{name: "other names", statements: `DELETE FROM carts WHERE id IN (SELECT id FROM carts c (id, label, a, b) WHERE b > a)`, expectedProblem: hasReader},
 		{name: "the order of a log", trigger: afterWrite, body: logCart,
 			statements: `UPDATE wallets SET cents = (SELECT cart_id FROM cart_events ORDER BY logged_at LIMIT 1)`, expectedProblem: hasReader + "cart_events"},

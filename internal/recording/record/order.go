@@ -144,6 +144,13 @@ func (g *generatedValues) keepOrder(entry *Entry, root *pg.Node, sql string, pin
 	if readers := g.listClockReaders(entry, reached); readers != nil && hasFixedClock {
 		g.addTimes(entry)
 		problem = joinProblems(problem, g.storedTimes.checkReaders(entry, reached, readers, g.lastTimeNumber))
+		hasProposedTimes, upsertProblem := g.pinProposedTimes(entry, root)
+		problem = joinProblems(problem, upsertProblem)
+		if hasProposedTimes {
+			if sql, err = formatWrite(root); err != nil {
+				return "", nil, err
+			}
+		}
 	}
 	return sql, joinProblems(problem, g.checkOrderedIdentifiers(entry, root, reached)), nil
 }

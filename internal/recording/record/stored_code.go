@@ -36,7 +36,7 @@ const storedCodeQuery = `
 	       coalesce(CASE WHEN lanname IN ('sql', 'plpgsql') THEN pg_get_functiondef(p.oid) END, '')
 	FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang WHERE pgland.is_user_schema(nspname)
 	UNION
-	SELECT name, event, format('the trigger %s', tgname), format('%I() %s', proname, CASE WHEN tgqual IS NOT NULL THEN split_part(pg_get_triggerdef(t.oid), ' WHEN ', 2) END), false, ''
+	SELECT name, event, format('the trigger %s', tgname), format('%I() %s', proname, CASE WHEN tgqual IS NOT NULL THEN split_part(pg_get_triggerdef(t.oid), ' WHEN ', 2) WHEN tgattr::text <> '' THEN 'true' END), false, ''
 	FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid JOIN events ON tgtype & trigger_bits <> 0
 	JOIN relations r ON r.oid IN (SELECT tgrelid UNION SELECT pg_partition_ancestors(tgrelid))
 	WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, 'pgland_')

@@ -80,10 +80,9 @@ func (t *storedTimes) findUse(write *analyzedWrite, reader codeSource, origin *c
 		write.flows[code] = flows
 	}
 	flows = slices.DeleteFunc(slices.Clone(flows), func(flow valueFlow) bool { return flow.source != source })
-	// The text can have calls that the tree lacks. The condition of a trigger has a star only in a comparison of whole rows.
+	// The text can have calls that the tree lacks.
 	referenceCount := len(slices.DeleteFunc(slices.Clone(code.references), func(key codeKey) bool { return key != source }))
-	isUnparsed := code.fragments == nil && (source != allColumns || code.root != nil || code.Event == eventCall)
-	if referenceCount > len(flows) && (source.Event == eventCall || isUnparsed) {
+	if referenceCount > len(flows) && (source.Event == eventCall || code.fragments == nil) {
 		flows = append(flows, valueFlow{})
 	}
 	for _, flow := range flows {
@@ -119,7 +118,7 @@ func (t *storedTimes) findColumnUse(column *columnDefinition, kind writeKind) st
 	switch {
 	case column.hasDependents:
 		return fmt.Sprintf("a constraint, a policy, a generated column or a partition can depend on %s.%s", column.table, column.name)
-	case t.pinnedTables[column.table] && kind != writeEveryVersion && (kind == writeInserted || !column.defaultsToCurrentTime()):
+	case kind != writeEveryVersion && (kind == writeInserted || !column.defaultsToCurrentTime()) && t.canGetBranchTime(column, kind):
 		return fmt.Sprintf("%s.%s would have the landing's time in a table whose new rows have the branch's", column.table, column.name)
 	case t.followedColumns[column]:
 		return ""

@@ -14,7 +14,8 @@ import (
 
 // passingFunctions return their arguments in another form.
 var passingFunctions = []string{
-	"timezone", "date_trunc", "extract", "date_part", "floor", "round", "to_char", "to_json", "to_jsonb", "json_build_object", "jsonb_build_object",
+	"timezone", "date_trunc", "extract", "date_part", "floor", "round", "to_char", "to_json", "to_jsonb", "row_to_json",
+	"json_build_object", "jsonb_build_object",
 }
 
 // allColumns is the source of a flow that can have any column under another name.
@@ -91,12 +92,13 @@ func (s *Schema) listFlows(entry *Entry, reached reachedCode, code *storedCode) 
 
 func (f *flowFinder) markFragment(fragment syntax.Fragment) {
 	for _, written := range f.schema.listWrittenValues(fragment.Node, f.entry) {
+		if written.kind == writeEveryVersion && written.statement != syntax.Unwrap(f.code.root) { // pinProposedTimes cannot change it.
+			written.kind = writeInserted
+		}
 		if written.column != nil {
 			f.markValue(written.value, flowTarget{columns: []*columnDefinition{written.column}, kind: written.kind})
 		} else if table := f.schema.findTarget(written.relation, f.entry); table != nil && syntax.IsStar(written.value) {
-			columns := slices.DeleteFunc(slices.Clone(table.columns), func(column *columnDefinition) bool {
-				return column.typeName != "date" && !strings.HasPrefix(column.typeName, "time")
-			})
+			columns := slices.DeleteFunc(slices.Clone(table.columns), func(column *columnDefinition) bool { return !column.hasTimeType() })
 			f.targets[syntax.Unwrap(written.value)] = flowTarget{columns: columns}
 		}
 	}
@@ -111,15 +113,51 @@ func (f *flowFinder) markFragment(fragment syntax.Fragment) {
 		f.markValue(fragment.Node, flowTarget{columns: f.listDefaultColumns(), kind: f.code.defaultKind})
 	case fragment.IsReturn && f.code.Event == eventCall && !f.code.isTriggerFunction:
 		f.markValue(value, flowTarget{isResult: true})
+	case fragment.IsReturn && f.code.isTriggerFunction:
+		f.markValue(value, flowTarget{isReturned: true})
 	case f.code.isTriggerFunction && isNewColumn:
 		target := flowTarget{columns: f.listTriggerColumns(column), kind: writeAssigned}
-		if fragment.Branch == "" && value.GetCaseExpr() == nil {
+		if value != nil && isUnconditional(value) && f.isAlwaysAssigned(fragment.Target) {
 			target.kind = writeEveryVersion
 		}
 		f.markValue(value, target)
 	case f.code.isTriggerFunction && !strings.Contains(fragment.Target, ".") && fragment.Target != "new":
 		f.markValue(value, flowTarget{variable: fragment.Target})
 	}
+}
+
+// isAlwaysAssigned reports whether the code is a function without branches that assigns target once, and its triggers have no WHEN or UPDATE OF.
+func (f *flowFinder) isAlwaysAssigned(target string) bool {
+	assignmentCount := 0
+	for _, fragment := range f.code.fragments {
+		if fragment.IsCondition || fragment.Branch != "" {
+			return false
+		}
+		if fragment.Target == target || slices.Contains(fragment.IntoTargets, target) {
+			assignmentCount++
+		}
+	}
+	return assignmentCount == 1 && !slices.ContainsFunc(f.reached, func(trigger *storedCode) bool {
+		return f.isCallingTrigger(trigger) && !strings.HasSuffix(trigger.Text, "() ")
+	})
+}
+
+func (f *flowFinder) isCallingTrigger(trigger *storedCode) bool {
+	return trigger.Name != "" && trigger.Event != eventCall && slices.Contains(trigger.references, f.code.codeKey)
+}
+
+// isWholeRow reports whether reference is a star, or can name a row of a trigger or of a relation in the code.
+func (f *flowFinder) isWholeRow(reference *pg.ColumnRef) bool {
+	last := reference.Fields[len(reference.Fields)-1]
+	name := last.GetString_().GetSval()
+	return last.GetAStar() != nil || name == "new" || name == "old" || name == "excluded" ||
+		slices.ContainsFunc(f.code.fragments, func(fragment syntax.Fragment) bool {
+			return syntax.Contains(fragment.Node, func(node any) bool {
+				relation, _ := node.(*pg.RangeVar)
+				alias, _ := node.(*pg.Alias)
+				return relation.GetRelname() == name || relation.GetAlias().GetAliasname() == name || alias.GetAliasname() == name
+			})
+		})
 }
 
 // getFragmentValue returns the expression of RETURN or of a query that has nothing else, or nil.
@@ -147,7 +185,7 @@ func (f *flowFinder) listDefaultColumns() (columns []*columnDefinition) {
 // listTriggerColumns returns the column with this name of each table whose trigger runs the code, or nil if one is unknown.
 func (f *flowFinder) listTriggerColumns(name string) (columns []*columnDefinition) {
 	for _, trigger := range f.reached {
-		if trigger.Name != "" && trigger.Event != eventCall && slices.Contains(trigger.references, f.code.codeKey) {
+		if f.isCallingTrigger(trigger) {
 			columns = append(columns, f.schema.findTarget(&pg.RangeVar{Relname: trigger.Name}, f.entry).findColumn(name))
 		}
 	}
@@ -167,7 +205,8 @@ func (f *flowFinder) markValue(expression *pg.Node, target flowTarget) {
 		// The difference from another time, which can be a returned one, is a use.
 		_, operator := syntax.SplitName(node.Name)
 		_, rightType := syntax.SplitName(node.Rexpr.GetTypeCast().GetTypeName().GetNames())
-		if operator == "+" || operator == "*" && getConstant(node.Rexpr) != nil || operator == "-" && rightType == "interval" {
+		removesKey := operator == "-" && getFunctionName(syntax.Unwrap(node.Lexpr)) == "to_jsonb"
+		if removesKey || operator == "+" || operator == "*" && getConstant(node.Rexpr) != nil || operator == "-" && rightType == "interval" {
 			operands = []*pg.Node{node.Lexpr}
 		}
 	case *pg.MultiAssignRef:
@@ -209,6 +248,9 @@ func (f *flowFinder) addFlows(node any) bool {
 	switch node := node.(type) {
 	case *pg.ColumnRef:
 		addNames(node.Fields, f.targets[node])
+		if f.isWholeRow(node) {
+			f.flows = append(f.flows, valueFlow{allColumns, f.targets[node]})
+		}
 	case *pg.A_Indirection:
 		addNames(node.Indirection, flowTarget{})
 	case *pg.JoinExpr:

@@ -1,0 +1,82 @@
+package record
+
+// A table can also get a time of the branch as a copy or a literal. Any time that is not read from the clock can be one.
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// canGetBranchTime reports whether a write can give a time of the branch to the table of column, which gets the landing's in a write of this kind.
+func (t *storedTimes) canGetBranchTime(column *columnDefinition, kind writeKind) bool {
+	// other is nil if it is unknown. A period can also be stored as two numbers.
+	canHoldTime := func(other *columnDefinition) bool {
+		return other == nil || other.hasTimeType() || kind != writeInserted && other != column && other.typeName == column.typeName
+	}
+	return t.pinnedTables[column.table] || slices.ContainsFunc(t.listAnalyzedWrites(), func(write *analyzedWrite) bool {
+		return slices.ContainsFunc(write.reached, func(code *storedCode) bool {
+			finder := &flowFinder{schema: t.schema, entry: write.entry, reached: write.reached, code: code}
+			return finder.writesOtherTime(column.table, canHoldTime)
+		})
+	})
+}
+
+// writesOtherTime reports whether the code can write anything but NULL or the landing's time to a column of table for which canHoldTime is true.
+func (f *flowFinder) writesOtherTime(table string, canHoldTime func(*columnDefinition) bool) bool {
+	f.code.parseCode()
+	if f.code.fragments == nil {
+		return slices.ContainsFunc(f.code.references, func(key codeKey) bool { return key.Name == table && key.Event != eventRead && key.Event != eventCall })
+	}
+	writesTable := func(relation *pg.RangeVar) bool { // A view writes the table that its definition names.
+		return relation.GetRelname() == table || slices.ContainsFunc(f.reached, func(code *storedCode) bool {
+			return code.Name == relation.GetRelname() && code.Name != "" && slices.ContainsFunc(code.references, func(key codeKey) bool { return key.Name == table })
+		})
+	}
+	for _, fragment := range f.code.fragments {
+		for _, written := range f.schema.listWrittenValues(fragment.Node, f.entry) {
+			if writesTable(written.relation) && canHoldTime(written.column) && (written.kind == writeEveryVersion || !isClockOrNull(written.value)) {
+				return true
+			}
+		}
+		if statement := fragment.Node.GetCopyStmt(); statement.GetIsFrom() && writesTable(statement.Relation) {
+			names := syntax.GetNames(statement.Attlist)
+			if slices.ContainsFunc(f.schema.findTarget(statement.Relation, f.entry).listColumns(), func(column *columnDefinition) bool {
+				return canHoldTime(column) && (len(names) == 0 || slices.Contains(names, column.name))
+			}) {
+				return true
+			}
+		}
+		for _, target := range append(slices.Clone(fragment.IntoTargets), fragment.Target) {
+			name, isNewColumn := strings.CutPrefix(target, "new.")
+			if isNewColumn && !isClockOrNull(getFragmentValue(fragment.Node)) &&
+				slices.ContainsFunc(f.listTriggerColumns(name), func(column *columnDefinition) bool { return column.table == table && canHoldTime(column) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isClockOrNull reports whether value, which may be nil, is NULL, DEFAULT, or computed from the clock without data or conditions.
+func isClockOrNull(value *pg.Node) bool {
+	return value != nil && (value.GetAConst().GetIsnull() || value.GetSetToDefault() != nil || readsClock(value) && isUnconditional(value))
+}
+
+// isUnconditional reports whether value has no column, variable, query or CASE.
+func isUnconditional(value *pg.Node) bool {
+	return !syntax.Contains(value, func(node any) bool {
+		switch node.(type) {
+		case *pg.ColumnRef, *pg.ParamRef, *pg.SubLink, *pg.CaseExpr:
+			return true
+		}
+		return false
+	})
+}
+
+func (c *columnDefinition) hasTimeType() bool {
+	return slices.ContainsFunc([]string{"date", "time", "tsrange", "tstzrange"}, func(prefix string) bool { return strings.HasPrefix(c.typeName, prefix) })
+}
