@@ -387,9 +387,12 @@ A script read the open proposals from the primary every 10 s. Every run that was
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 98325d9 | 414 | 83 | 75 (83) | 60 s | 365 of 366 | 52 | 31 to 39 (0) | passed |
 | 681fb57 | 142 | 83 | 73 (86) | 75 s | 2,254 of 2,257 | 48 | 34 to 48 (0) | passed, with one undecided failure of a read |
+| 4e08b48 | 323 | 83 | 60 (85) | 72 s | 2,066 of 2,071 | 40 | 35 to 45 (0) | passed, at 6,471 of 10,000 writes/s |
 
 **Seed 414 passed without a fix for its earlier failure, whose cause is in the suite.** The fault `stop_at_landing_after_early_steps` waits for up to three `optimistic` tries, and submits no proposal that makes one.
 In this run the proposals 297, 308 and 334 landed as `optimistic` during that fault, which took 59 s. No other from 309 to 375 did. The seed fixes the proposals, and in the failed run the wait covered about those from 325 to 364.
 So it probably saw one such proposal, while its author completed 40 in 190 s. The suite still has this defect. It can fail a correct system, and cannot hide a violation. The fault should submit its own proposals, as those of the outbox do.
 
 **Seed 142 ran with the fix, but does not show that the fix is why it passed.** The failed run shared its cores with the whole test suite and with another run. Its slowest proposal was a swap of 144 s, across two failovers and two kills of the primary.
+
+**In seed 323 no landing hung.** One large probe was refused as `unsupported`, 0.2 s after the start of `full_disk_primary`. The full disk is the likely cause, but the refusal's message was not kept.
