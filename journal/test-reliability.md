@@ -15,6 +15,7 @@ Few of the failures were timing mistakes in a test.
 | The defect without deadlines blocked nobody | A new rule of the watchdog ended the landing before the customer's deadlock check | Test |
 | A shadow landing never reached the failpoint after its commit, twice | It had landed, but the server logged nothing. We infer that the deadline ended its session between the commit and the reply. The test now gives that fault to the next proposal. | Test |
 | A swap starved for two minutes | The test's two readers nearly always held a snapshot | Test |
+| A series stopped one key before its locked row, once, at a load average of 150 | Its `contention_timeout` was 1 s, which one starved attempt of an unlocked key can use up. That is inferred from the log. It is now 5 s, with the same assertions. | Test |
 | A landing that reads `pg_database` had no verdict within a minute, once | It must lock that catalog, which other tests' `CREATE DATABASE` and `DROP DATABASE` write on the shared server. Under load they held it in 12 to 64% of the samples, and for up to 13.5 s without a gap. That this caused the failure is inferred. With that lock held throughout a run of every package that uses the shared server, it failed with the same error, and so did three other tests. All four now have their own servers. | Test |
 
 Wrong guess: the first reproduction of the storage failure delayed the standby with `post_auth_delay`

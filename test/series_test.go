@@ -117,7 +117,7 @@ func TestCheckerFindsRepeatedAndSkippedKeysOfASeries(t *testing.T) {
 
 func TestSeriesDividesPartsUpToALockedRow(t *testing.T) {
 	t.Parallel()
-	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.contention_timeout = '1s'")
+	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.contention_timeout = '5s'")
 	id := h.rehearseAfter("", "-- pgland:batch accounts\nUPDATE accounts SET balance = balance + 1").ID
 	h.lockRows("accounts WHERE id = 3")
 	require.Equal(t, "id <= '2'", h.landWithReason(id, model.ReasonContention).Series.LandedKeys)

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -43,21 +42,5 @@ func TestKnownIssuesOfGeneratedValues(t *testing.T) {
 		b.land()
 		require.Equal(t, "2", f.queryText(t, `SELECT count(*) FROM visits`))
 		t.Skip("expected failure: both transactions have the landing's now(), so the rows that the client deleted remain")
-	})
-}
-
-func TestKnownIssueOfTriggerTimeBesideReturnedTime(t *testing.T) {
-	f := newOrderFixture(t)
-	f.runCartSession(cartCase{
-		name:       "a trigger that compares whole rows",
-		body:       touchCart + `; IF NEW IS DISTINCT FROM OLD THEN INSERT INTO cart_events (cart_id) VALUES (NEW.id); END IF`,
-		statements: `UPDATE carts SET label = 'new' WHERE id = :id`,
-	}, func(t *testing.T, b *testBranch) {
-		const query = `SELECT (updated_at = created_at, (SELECT count(*) FROM cart_events))::text FROM carts WHERE label = 'new'`
-		draft := b.getDraft(model.DraftOptions{})
-		require.Equal(t, "(t,0)", pgtest.QueryValue[string](t, b.connect(), query))
-		b.landDraft(draft)
-		require.Equal(t, "(f,1)", f.queryText(t, query))
-		t.Skip("expected failure: updated_at has the landing's time, so the trigger inserts a row that the branch does not have")
 	})
 }

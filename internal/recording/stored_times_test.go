@@ -138,6 +138,7 @@ func TestTimesOnWhichRowsDependAreRejected(t *testing.T) {
 			expectedProblem: hasReader + "wallets"},
 		{name: "a history table", body: touchCart + `; INSERT INTO cart_history SELECT NEW.*`, expectedProblem: hasPeriod},
 		{name: "a comparison of whole rows", body: `IF NEW IS DISTINCT FROM OLD THEN NEW.updated_at := now(); END IF`, expectedProblem: hasReader},
+		{name: "a write under a comparison of whole rows", body: touchCart + `; IF NEW IS DISTINCT FROM OLD THEN INSERT INTO cart_events (cart_id) VALUES (NEW.id); END IF`, expectedProblem: hasReader},
 		{name: "whole rows in WHEN", trigger: beforeUpdate + ` WHEN (OLD.* IS DISTINCT FROM NEW.*)`, expectedProblem: hasReader},
 		{name: "a query with a star", statements: `INSERT INTO wallets SELECT * FROM (VALUES (2, 5)) source`, expectedProblem: hasPeriod},
 		{name: "a JSON path", statements: `UPDATE wallets SET cents = (SELECT id FROM carts c ORDER BY to_jsonb(c) #>> '{updated_at}' LIMIT 1)`, expectedProblem: hasReader},
