@@ -10,6 +10,8 @@ Found by an independent model tester.
 
 The first fix missed a foreign key's referenced table, because the error has the referencing one. The role must now also read it if the message names it and the constraint in double quotes, as the English messages do (`TestRevokeHidesTheReferencedKeyInAnSQLError`).
 
+bug-error-detail-of-renamed-table.md replaces the matching by name.
+
 **Test.** `TestRevokeHidesTheRowInAnSQLError`.
 
 **Cost.** Up to two more queries when such a refusal is read. Not measured.

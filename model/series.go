@@ -6,7 +6,8 @@ type Series struct {
 	// IsAtomic is always false: readers see each part when it lands.
 	IsAtomic        bool `json:"is_atomic"`
 	LandedPartCount int  `json:"landed_part_count"`
-	// LandedKeys is an SQL condition for the keys of those parts. Lists and redacted records omit it.
+	// LandedKeys is an SQL condition for the keys of those parts. Lists and redacted records omit it,
+	// and it is empty if the role can no longer read the keys.
 	LandedKeys string `json:"landed_keys,omitempty"`
 	// Landed has the total counts of those parts.
 	Landed Result `json:"landed"`

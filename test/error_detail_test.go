@@ -1,11 +1,13 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/model"
 )
 
@@ -27,36 +29,126 @@ func TestRevokeHidesTheRowInAnSQLError(t *testing.T) {
 	assert.Contains(t, refused.Verdict.Refusal.Message, "violates check constraint")
 }
 
-// This is expected to fail: an SQL error identifies its table only by name.
-func TestRevokeHidesTheRowOfARenamedOrDroppedTable(t *testing.T) {
-	t.Parallel()
-	h := newHarness(t)
-	h.execute(`CREATE TABLE cards (id int PRIMARY KEY, number text, balance int CHECK (balance >= 0)); INSERT INTO cards VALUES (1, 'card-4111', 5);
-		ALTER TABLE cards OWNER TO postgres; GRANT SELECT, UPDATE ON cards TO app`)
-	id := h.runSource(`UPDATE cards SET balance = balance - 10`).ID
-	getMessageAfter := func(sql string) string {
-		h.execute(sql)
-		refused, err := h.api.GetProposal(h.ctx, id)
-		require.NoError(t, err)
-		return refused.Verdict.Refusal.Message
-	}
-	require.NotContains(t, getMessageAfter(`REVOKE ALL ON cards FROM app`), "card-4111")
-	require.Contains(t, getMessageAfter(`ALTER TABLE cards RENAME TO old_cards`), "card-4111")
-	require.Contains(t, getMessageAfter(`DROP TABLE old_cards`), "card-4111")
-	t.Skip("expected failure: after the REVOKE, the refusal quotes the row again once its table is renamed or dropped")
+// getProposalJSON returns the proposal id as the API now shows it.
+func (h *harness) getProposalJSON(id string) string {
+	h.t.Helper()
+	proposal, err := h.api.GetProposal(h.ctx, id)
+	require.NoError(h.t, err)
+	return encodeJSON(h.t, proposal)
 }
 
-// This is expected to fail: the report of a series does not name the table of its keys.
+func TestRevokeHidesTheRowOfARenamedOrDroppedTable(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML)
+	h.execute(`CREATE TABLE cards (id int PRIMARY KEY, number text, balance int CHECK (balance >= 0)); INSERT INTO cards VALUES (1, 'card-4111', 15);
+		ALTER TABLE cards OWNER TO postgres; GRANT SELECT, UPDATE ON cards TO app`)
+	const source = `UPDATE cards SET balance = balance - 10`
+	landingID := h.rehearseAfter("", source).ID
+	h.execute(`UPDATE cards SET balance = 5`)
+	h.landWithReason(landingID, model.ReasonSQLError)
+	ids := []string{landingID, h.runSource(source).ID}
+	for _, step := range []struct {
+		sql       string
+		isVisible bool
+	}{
+		{`REVOKE ALL ON cards FROM app`, false},
+		{`ALTER TABLE cards RENAME TO old_cards`, false},
+		{`CREATE TABLE cards (id int PRIMARY KEY); GRANT SELECT ON cards TO app`, false},
+		{`GRANT SELECT ON old_cards TO app`, true},
+		{`DROP TABLE old_cards`, false},
+	} {
+		h.execute(step.sql)
+		for _, id := range ids {
+			assert.Equal(t, step.isVisible, strings.Contains(h.getProposalJSON(id), "card-4111"), step.sql)
+		}
+	}
+}
+
+func TestErrorDetailWithoutValidOIDsFollowsTheTableName(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE cards (id int PRIMARY KEY, number text, balance int CHECK (balance >= 0)); INSERT INTO cards VALUES (1, 'card-4111', 5)`)
+	id := h.runSource(`UPDATE cards SET balance = balance - 10`).ID
+	temporaryID := h.runSource(`CREATE TEMP TABLE amounts (amount int CHECK (amount > 0)); INSERT INTO amounts VALUES (-70 - 7)`).ID
+	// The first refusal is from the restore of a dump, and the second from an earlier version.
+	for _, refusal := range []string{`jsonb_set(refusal, '{error_tables, database_identity}', '"other"')`, `refusal - 'error_tables'`} {
+		h.execute(`UPDATE pgland.verdicts SET refusal = ` + refusal)
+		assert.Contains(t, h.getProposalJSON(id), "card-4111", refusal)
+		assert.Contains(t, h.getProposalJSON(temporaryID), "(-77)", refusal)
+		h.execute(`ALTER TABLE cards RENAME TO old_cards`)
+		assert.NotContains(t, h.getProposalJSON(id), "card-4111", refusal)
+		h.execute(`ALTER TABLE old_cards RENAME TO cards`)
+	}
+}
+
+// stopCardSeries creates the table cards, executes setupSQL, and returns the ID of a series that stopped at its last key.
+func (h *harness) stopCardSeries(setupSQL string) string {
+	h.t.Helper()
+	h.execute(createCardsSQL + setupSQL)
+	id := h.rehearseAfter("", strings.ReplaceAll(pointSource, "wallets", "cards")).ID
+	h.execute(`UPDATE cards SET status = 'frozen' WHERE id = 'card-2000'`)
+	h.landWithReason(id, model.ReasonCheckFailed)
+	return id
+}
+
+const createCardsSQL = `CREATE TABLE cards (id text PRIMARY KEY, points int NOT NULL DEFAULT 0, status text NOT NULL DEFAULT 'open');
+	INSERT INTO cards SELECT 'card-' || generate_series(1001, 2000); ALTER TABLE cards OWNER TO postgres; GRANT SELECT, UPDATE ON cards TO app;`
+
 func TestRevokeHidesTheLandedKeysOfASeries(t *testing.T) {
 	t.Parallel()
 	h := newConfiguredHarness(t, longFenceTOML)
-	h.createWallets()
-	id := h.rehearseAfter("", pointSource).ID
-	h.execute(`UPDATE wallets SET status = 'frozen' WHERE id = 2000`)
-	h.landWithReason(id, model.ReasonCheckFailed)
-	h.execute(`REVOKE ALL ON wallets FROM app`)
-	refused, err := h.api.GetProposal(h.ctx, id)
+	ids := []string{h.stopCardSeries("")}
+	parts, err := h.api.ListProposals(h.ctx, client.ListOptions{SeriesID: ids[0]})
 	require.NoError(t, err)
-	require.Contains(t, refused.Series.LandedKeys, "id <= ")
-	t.Skipf("expected failure: landed_keys is %q after the REVOKE", refused.Series.LandedKeys)
+	for _, part := range parts.Proposals {
+		ids = append(ids, part.ID)
+	}
+	for _, step := range []struct {
+		sql       string
+		isVisible bool
+	}{
+		{`SELECT`, true},
+		{`REVOKE ALL ON cards FROM app`, false},
+		{`GRANT SELECT (points) ON cards TO app`, false},
+		{`ALTER TABLE cards RENAME TO old_cards; CREATE TABLE cards (id text PRIMARY KEY); GRANT SELECT ON cards TO app`, false},
+		{`GRANT SELECT (id) ON old_cards TO app`, true},
+		{`ALTER TABLE old_cards ENABLE ROW LEVEL SECURITY`, false},
+		{`DROP TABLE old_cards`, false},
+		// After the restore of a dump, the name decides.
+		{`UPDATE pgland.rehearsals SET report = jsonb_set(report, '{database_identity}', '"other"')`, true},
+	} {
+		h.execute(step.sql)
+		for _, id := range ids {
+			report := h.getProposalJSON(id)
+			// The row card-2000 is a result of the check, and stays visible.
+			assert.Equal(t, step.isVisible, strings.Contains(report, "card-1"), "%s: %s", step.sql, report)
+		}
+	}
+}
+
+func TestSeriesUnderRowSecurityShowsItsLandedKeysUntilARevoke(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML)
+	id := h.stopCardSeries(`ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON cards USING (id <> 'card-1001')`)
+	assert.Contains(t, h.getProposalJSON(id), `"landed_keys"`)
+	h.execute(`REVOKE ALL ON cards FROM app`)
+	assert.NotContains(t, h.getProposalJSON(id), "card-1")
+}
+
+func TestRevokeHidesTheKeysInTheProgressOfASeries(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML)
+	h.execute(createCardsSQL)
+	id := h.rehearseAfter("", strings.ReplaceAll(pointSource, "wallets", "cards")).ID
+	h.lockRows(`cards WHERE id = 'card-2000'`)
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForProgress(id, "card-1")
+	_, err = h.api.Pause(h.ctx, id)
+	require.NoError(t, err)
+
+	h.execute(`REVOKE ALL ON cards FROM app`)
+	page, err := h.api.ListProposals(h.ctx, client.ListOptions{})
+	require.NoError(t, err)
+	assert.NotContains(t, encodeJSON(t, page)+h.getProposalJSON(id), "card-1")
 }

@@ -25,3 +25,22 @@ func TestRevokeHidesTheReferencedKeyInAnSQLError(t *testing.T) {
 	require.NoError(t, err)
 	assert.Contains(t, insertion.Verdict.Refusal.Message, "card-5222")
 }
+
+func TestReferencedKeyStaysHiddenWithoutItsConstraintOrTable(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE cards (number text PRIMARY KEY) PARTITION BY RANGE (number); CREATE TABLE all_cards PARTITION OF cards DEFAULT;
+		CREATE TABLE charges (id int PRIMARY KEY, number text CONSTRAINT fk_charges_cards REFERENCES cards);
+		INSERT INTO cards VALUES ('card-4111'); INSERT INTO charges VALUES (1, 'card-4111');
+		ALTER TABLE cards OWNER TO postgres; ALTER TABLE all_cards OWNER TO postgres; GRANT ALL ON cards, all_cards, charges TO app`)
+	deletionID := h.runSource(`DELETE FROM cards`).ID
+	require.Contains(t, h.getProposalJSON(deletionID), "card-4111")
+	insertionID := h.runSource(`INSERT INTO charges VALUES (2, 'card-' || 5222)`).ID
+	for _, sql := range []string{
+		`REVOKE ALL ON cards, all_cards FROM app`, `ALTER TABLE all_cards RENAME TO other`, `ALTER TABLE charges DROP CONSTRAINT fk_charges_cards`, `DROP TABLE cards`,
+	} {
+		h.execute(sql)
+		assert.NotContains(t, h.getProposalJSON(deletionID), "card-4111", sql)
+		assert.Contains(t, h.getProposalJSON(insertionID), "card-5222", sql)
+	}
+}

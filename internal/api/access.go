@@ -54,6 +54,10 @@ func (c *call) filterProposal(ctx context.Context, stored model.Proposal, err er
 		return nil, err
 	}
 	filtered := c.principal.FilterProposal(&stored)
+	err = c.removeUnreadableKeyBounds(ctx, filtered)
+	if err != nil {
+		return nil, err
+	}
 	if err := auth.RemoveUnreadableSamples(ctx, c.Pool, filtered); err != nil {
 		return nil, err
 	}

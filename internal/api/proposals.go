@@ -72,10 +72,17 @@ func listProposals(ctx context.Context, current *call, input *listProposalsInput
 		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, Limit: input.Limit, Cursor: input.Cursor,
 		IsByVerdict: input.Order == "verdict", SeriesID: input.SeriesID,
 	})
+	if err != nil {
+		return nil, err
+	}
 	for index := range page.Proposals {
 		page.Proposals[index] = *current.principal.FilterProposal(&page.Proposals[index])
+		err = current.removeUnreadableKeyBounds(ctx, &page.Proposals[index])
+		if err != nil {
+			return nil, err
+		}
 	}
-	return &page, err
+	return &page, nil
 }
 
 func (a *API) getProposal(ctx context.Context, current *call, input *getProposalInput) (*model.Proposal, error) {

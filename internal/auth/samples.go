@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/model"
@@ -35,65 +34,6 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 	return removeUnreadableErrorDetail(ctx, database, proposal)
 }
 
-// removeUnreadableErrorDetail removes the DETAIL of a PostgreSQL error, which can quote a row, unless the role can
-// now read the error's table or a partitioned table above it. Such an error has the table's name without quotes.
-func removeUnreadableErrorDetail(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
-	if proposal.Verdict == nil || proposal.Verdict.Refusal == nil {
-		return nil
-	}
-	refusal := proposal.Verdict.Refusal
-	step, failure, _ := strings.Cut(refusal.Message, " failed: ")
-	primaryMessage, _, hasDetail := strings.Cut(failure, ": ")
-	if !hasDetail || refusal.SQLState == "" || refusal.Table == "" {
-		return nil
-	}
-	// The error of a delete or an update of a referenced row has the referencing table. Only its message names the referenced one.
-	var referencedTables []string
-	err := database.QueryRow(ctx, `
-		SELECT ARRAY(
-		  SELECT referenced_schema.nspname || '.' || referenced.relname
-		  FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid JOIN pg_namespace n ON n.oid = c.relnamespace
-		    JOIN pg_class referenced ON referenced.oid = k.confrelid JOIN pg_namespace referenced_schema ON referenced_schema.oid = referenced.relnamespace
-		  WHERE $3 IN ('23001', '23503') AND n.nspname || '.' || c.relname = $1
-		    AND strpos($2, '"' || k.conname || '"') > 0 AND strpos($2, '"' || referenced.relname || '"') > 0)`,
-		refusal.Table, primaryMessage, refusal.SQLState).Scan(&referencedTables)
-	if err != nil {
-		return fmt.Errorf("find the referenced table of a refusal: %w", err)
-	}
-	for _, table := range append([]string{refusal.Table}, referencedTables...) {
-		if isHidden, err := isErrorTableHidden(ctx, database, proposal, table); err != nil {
-			return err
-		} else if isHidden {
-			refusal.Message = fmt.Sprintf("%s failed: %s: %s", step, primaryMessage, describeHiddenDetails(proposal.Role, table))
-			break
-		}
-	}
-	return nil
-}
-
-// isErrorTableHidden reports whether the proposal's role can read neither table, a name without quotes, nor an ancestor of it.
-func isErrorTableHidden(ctx context.Context, database catalog.Querier, proposal *model.Proposal, table string) (bool, error) {
-	// A table that neither exists nor is in a report was the proposal's own, such as a temporary one.
-	var names []string
-	err := database.QueryRow(ctx, `
-		SELECT ARRAY(
-		  SELECT pgland.format_table_name(ancestor_schema.nspname, ancestor.relname)
-		  FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-		    JOIN pg_class ancestor ON ancestor.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)))
-		    JOIN pg_namespace ancestor_schema ON ancestor_schema.oid = ancestor.relnamespace
-		  WHERE starts_with($1, n.nspname || '.') AND c.relname = substr($1, length(n.nspname) + 2)::name AND c.relpersistence <> 't'
-		  UNION
-		  SELECT name FROM pgland.rehearsals, jsonb_object_keys(nullif(report -> 'table_oids', 'null')) name
-		  WHERE proposal_id = $2 AND array_to_string(parse_ident(name), '.') = $1)`, table, proposal.ID).Scan(&names)
-	if err != nil {
-		return false, fmt.Errorf("find the table of a refusal: %w", err)
-	} else if len(names) == 0 {
-		return false, nil
-	}
-	readableNames, err := ListReadableTables(ctx, database, proposal, model.StageRehearsal, names)
-	return len(readableNames) == 0, err
-}
-
 func describeHiddenDetails(role, table string) string {
 	return fmt.Sprintf("the details are hidden, because role %q cannot read every row of %s", role, table)
 }
@@ -121,7 +61,12 @@ func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func
 	}
 	if proposal.Rehearsal != nil {
 		addResult(&proposal.Rehearsal.Result)
+		plan := proposal.Rehearsal.Plan
+		if plan != nil && plan.Risk != nil {
+			add(plan.Risk.Table, len(plan.Risk.Keys), func() { plan.Risk.Keys = nil })
+		}
 	}
+	addStagedErrorRemovals(removals, proposal)
 	for _, attempt := range proposal.Attempts {
 		for index, conflict := range attempt.Conflicts {
 			add(conflict.Table, len(conflict.Keys), func() { attempt.Conflicts[index].Keys = nil })

@@ -106,6 +106,8 @@ func describeNextStep(proposal *model.Proposal) string {
 	switch {
 	case proposal.State == model.StateLanded:
 		return "None. The change is committed."
+	case proposal.State == model.StateRefused && proposal.HasLandedParts() && proposal.Series.LandedKeys == "":
+		return "A series is not atomic: some parts are committed, and their keys are no longer shown. Do not submit the same file again."
 	case proposal.State == model.StateRefused && proposal.HasLandedParts():
 		return "A series is not atomic: the keys in series.landed_keys are committed. Exclude them if you submit the file again."
 	case proposal.Paused:

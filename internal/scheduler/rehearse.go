@@ -166,7 +166,11 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 		ObserveStart: func(preliminary *footprint.Footprint) { announcer.start(ctx, preliminary) },
 		Connect:      connectScanSession,
 	})
-	if _, isRefusal := errors.AsType[*model.Refusal](err); err != nil && !isRefusal {
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	if isRefusal && len(appliedIDs) == 0 { // A table that a predecessor creates has another OID on the primary.
+		return store.Update{ErrorTables: store.FindErrorTables(ctx, session.GetConnection(), refusal)}, err
+	}
+	if err != nil && !isRefusal {
 		err = errors.Join(err, opened.Err(ctx))
 	}
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
@@ -203,6 +204,18 @@ type Update struct {
 	// Refusal, with an optional Result, ends the proposal instead.
 	Refusal *model.Refusal
 	Result  *model.Result
+	// ErrorTables has the tables of Refusal on a branch. If it is nil, Update finds them on the primary.
+	ErrorTables *catalog.ErrorTables
+}
+
+// FindErrorTables returns the [Update.ErrorTables] for refusal, or nil if refusal is nil or not an SQL error of a table.
+// A failed query also gives nil, so that it cannot prevent a verdict. Readers then resolve the table's name.
+func FindErrorTables(ctx context.Context, querier catalog.Querier, refusal *model.Refusal) *catalog.ErrorTables {
+	if refusal == nil || refusal.SQLState == "" || refusal.Table == "" {
+		return nil
+	}
+	found, _ := catalog.FindErrorTables(ctx, querier, refusal.Table, refusal.SQLState, refusal.Message)
+	return found
 }
 
 // Update applies update if the lease is still held, and otherwise returns
@@ -211,6 +224,9 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 	cipher, err := s.pool.GetCipher(ctx)
 	if err != nil {
 		return err
+	}
+	if update.ErrorTables == nil {
+		update.ErrorTables = FindErrorTables(ctx, s.pool, update.Refusal)
 	}
 	encrypted, err := encryptUpdate(cipher, update)
 	if err != nil {
