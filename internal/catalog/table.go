@@ -58,6 +58,8 @@ type Table struct {
 	// InexactUniqueKeys is set for a root. For each InexactIndex of its partition tree, it has the
 	// columns, possibly none, in which colliding rows differ at most in case and in surrounding spaces.
 	InexactUniqueKeys [][]string `json:"-"`
+	// DeferrableInexactKeys lists those of InexactUniqueKeys in which two rows can collide until the commit.
+	DeferrableInexactKeys [][]string `json:"-"`
 	// ReplicaIdentity names the columns of the replica identity index.
 	ReplicaIdentity []string `json:"replica_identity"`
 	// HasFullIdentity is true for REPLICA IDENTITY FULL.

@@ -48,7 +48,7 @@ type ImageRecorder struct {
 	// deletedRows holds, under each unique key, the deletes that an insert can still turn into
 	// an update. Past the limits they are dropped, which matters only if an insert follows.
 	deletedRows map[rowKey]*replacedRow
-	// insertedKeys has the unique keys of the blind inserts into tables with a deferrable key. A later delete can complete a replacement.
+	// insertedKeys has listDeferrableValues of the blind inserts, and of the updates of new rows. A later delete can complete a replacement.
 	insertedKeys map[rowKey]bool
 	// inexactDeletes has, by listFoldedValues, the deletes that a new row can replace.
 	inexactDeletes      map[rowKey][]*replacedRow
@@ -212,8 +212,8 @@ func (r *ImageRecorder) recordDelete(root *catalog.Table, row model.Row, deleted
 }
 
 func (r *ImageRecorder) recordInsertedKeys(root *catalog.Table, row model.Row) {
-	if root.HasDeferrableKey && len(r.insertedKeys) < maxImageRows {
-		for _, key := range listUniqueValues(root, row) {
+	if len(r.insertedKeys) < maxImageRows {
+		for _, key := range listDeferrableValues(root, row) {
 			r.insertedKeys[key] = true
 		}
 	}
@@ -221,8 +221,8 @@ func (r *ImageRecorder) recordInsertedKeys(root *catalog.Table, row model.Row) {
 
 // hasInsertedKey reports whether an earlier insert can have a unique key of row. Beyond maxImageRows keys, any can.
 func (r *ImageRecorder) hasInsertedKey(root *catalog.Table, row model.Row) bool {
-	return root.HasDeferrableKey &&
-		(len(r.insertedKeys) >= maxImageRows || slices.ContainsFunc(listUniqueValues(root, row), func(key rowKey) bool { return r.insertedKeys[key] }))
+	keys := listDeferrableValues(root, row)
+	return len(keys) > 0 && (len(r.insertedKeys) >= maxImageRows || slices.ContainsFunc(keys, func(key rowKey) bool { return r.insertedKeys[key] }))
 }
 
 // recordInexactReplacements records each deleted row of root that no insert has matched, and that can collide
@@ -260,6 +260,7 @@ func (r *ImageRecorder) recordKeyTakeover(update RowWrite, after model.Row, isRe
 		return "", err
 	}
 	if deleted == nil {
+		r.recordInsertedKeys(root, after)
 		return exemptRow, r.recordInexactReplacements(root, after, isReadable)
 	}
 	return deleted.identity, r.recordUpdate(writeSource{deleted.StatementIndex, root.OID}, deleted, before, after, isReadable)

@@ -82,58 +82,6 @@ func TestOverwriteRuleRefusesUnprovenUsesOfOldValue(t *testing.T) {
 	}
 }
 
-// In each case, source replaces the customer's document by one with a constant field. The rule refuses the similar controlSource.
-func TestOverwriteRuleMissesConstantFields(t *testing.T) {
-	f := newOverwriteFixture(t)
-	f.execute(t, createProfiles)
-	const (
-		setSettings   = `UPDATE profiles SET settings = `
-		controlSource = setSettings + `jsonb_build_object('plan', 'basic', 'token', gen_random_uuid())`
-	)
-	for _, test := range []struct{ name, source string }{
-		{"a variable that is concatenated", formatBlock(`d jsonb;`, `d := '{"plan": "basic"}'; d := d || jsonb_build_object('token', gen_random_uuid()); `+setSettings+`d`)},
-		{"to_jsonb of a subquery's row", setSettings + `(SELECT to_jsonb(s) FROM (SELECT 'basic' AS plan, gen_random_uuid() AS token) s)`},
-		{"text that is cast to jsonb", setSettings + `format('{"plan": "basic", "token": "%s"}', gen_random_uuid())::jsonb`},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			require.NotNil(t, f.findOverwrite(t, controlSource, changeProfiles, 0))
-			require.Nil(t, f.findOverwrite(t, test.source, changeProfiles, 0), "the bug is fixed: move this case to a regular test")
-			f.execute(t, test.source) // findOverwrite has rolled back its execution.
-			require.Equal(t, "basic", pgtest.QueryValue[string](t, f.customer, `SELECT settings ->> 'plan' FROM profiles`))
-			t.Skip("expected failure: the overwrite rule misses a constant field in " + test.name)
-		})
-	}
-}
-
-// In each case, source replaces the customer's row under constraint. The rule refuses an INSERT of the final key under a unique constraint.
-func TestOverwriteRuleMissesDeferredReplacements(t *testing.T) {
-	const (
-		insertMember = `INSERT INTO members VALUES (2, 'ada', 'basic')`
-		deleteMember = `DELETE FROM members WHERE id = 1`
-		changePlan   = `UPDATE members SET plan = plan || 'x'`
-	)
-	t.Parallel()
-	for _, test := range []struct{ name, constraint, source string }{
-		{
-			"a new row that an UPDATE gives the deferrable key", `UNIQUE (email)`,
-			`INSERT INTO members VALUES (2, 'bob', 'basic'); UPDATE members SET email = 'ada' WHERE id = 2; ` + deleteMember,
-		},
-		{"an INSERT before a DELETE under a deferrable exclusion constraint", `EXCLUDE (email WITH =)`, insertMember + `; ` + deleteMember},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			f := newOverwriteFixture(t)
-			f.execute(t, `CREATE TABLE members (id int PRIMARY KEY, email text, plan text, CONSTRAINT email_key UNIQUE (email) DEFERRABLE INITIALLY DEFERRED);
-				INSERT INTO members VALUES (1, 'ada', 'trial')`)
-			require.NotNil(t, f.findOverwrite(t, insertMember+`; `+deleteMember, changePlan, 0))
-			f.execute(t, `ALTER TABLE members DROP CONSTRAINT email_key, ADD `+test.constraint+` DEFERRABLE INITIALLY DEFERRED`)
-			require.Nil(t, f.findOverwrite(t, test.source, changePlan, 0), "the bug is fixed: move this case to a regular test")
-			f.execute(t, test.source) // findOverwrite has rolled back its execution.
-			require.Equal(t, "basic", pgtest.QueryValue[string](t, f.customer, `SELECT plan FROM members WHERE email = 'ada'`))
-			t.Skip("expected failure: the overwrite rule misses " + test.name)
-		})
-	}
-}
-
 // In each case, source derives text from the column tier, as does controlSource, which the rule passes.
 func TestOverwriteRuleRefusesDerivedText(t *testing.T) {
 	f := newOverwriteFixture(t)

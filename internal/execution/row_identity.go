@@ -124,8 +124,21 @@ func listUniqueValues(root *catalog.Table, row model.Row) (keys []rowKey) {
 }
 
 // listFoldedValues returns a text for each inexact unique key of root that is equal for the rows that can collide with row.
-func listFoldedValues(root *catalog.Table, row model.Row) (keys []rowKey) {
-	for index, columns := range root.InexactUniqueKeys {
+func listFoldedValues(root *catalog.Table, row model.Row) []rowKey {
+	return foldKeys(root, root.InexactUniqueKeys, row)
+}
+
+// listDeferrableValues returns the keys of row that another row of root can have until the commit.
+func listDeferrableValues(root *catalog.Table, row model.Row) []rowKey {
+	keys := foldKeys(root, root.DeferrableInexactKeys, row)
+	if root.HasDeferrableKey {
+		keys = append(keys, listUniqueValues(root, row)...)
+	}
+	return keys
+}
+
+func foldKeys(root *catalog.Table, keyColumns [][]string, row model.Row) (keys []rowKey) {
+	for index, columns := range keyColumns {
 		parts := []string{strconv.Itoa(index)}
 		for _, name := range columns {
 			parts = append(parts, foldCase(*cmp.Or(row[name], new(""))))

@@ -37,6 +37,8 @@ type column struct {
 	// besides computed values. With isOtherwiseCurrent, those are all current, and with hasDataBranch there can be some despite isConstant.
 	constants                         []syntax.Literal
 	isOtherwiseCurrent, hasDataBranch bool
+	// document describes the parts of the values. Use getDocument to read it.
+	document document
 	// usedColumns are those of the column's expression. A proof of this column's read proves theirs.
 	usedColumns []*column
 	// operands are those of them that are in arithmetic.
@@ -140,7 +142,7 @@ func (c *column) getTupleAccess() *access {
 func (c *column) copyValues(name string) *column {
 	return &column{
 		name: name, access: c.access, attribute: c.attribute, literals: c.literals, isConstant: c.isConstant, source: c.source,
-		constants: c.constants, isOtherwiseCurrent: c.isOtherwiseCurrent, hasDataBranch: c.hasDataBranch, isStored: true, isMarked: true,
+		constants: c.constants, isOtherwiseCurrent: c.isOtherwiseCurrent, hasDataBranch: c.hasDataBranch, document: c.document, isStored: true, isMarked: true,
 	}
 }
 

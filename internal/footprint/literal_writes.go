@@ -126,7 +126,8 @@ func (a *analyzer) listConstantColumns(isOmitted func(current *write, name strin
 			assignment := literalColumn{hasOtherValue: true}
 			if value := values[name]; value != nil && slices.Contains(current.blindColumns, name) && (isOmitted == nil || !isOmitted(current, name)) {
 				assignment = literalColumn{value.listConstants(), value.isUnknownConstant(), !value.isConstant || value.hasDataBranch}
-				if (value.isConstant || value.hasDataBranch) && !areComparable(assignment.literals, current.target.table, name) {
+				if !value.isConstant && value.document.hasConstantBesideData() ||
+					(value.isConstant || value.hasDataBranch) && !areComparable(assignment.literals, current.target.table, name) {
 					assignment.hasUnknownConstant = true
 				}
 			}

@@ -232,7 +232,7 @@ func (s blindWriteSet) addReplacements(root *catalog.Table, writes *writeSet) {
 		}
 	}
 	for _, insert := range writes.inserts {
-		mayPrecedeDelete := insert.target.site.isDeferred || root.HasDeferrableKey
+		mayPrecedeDelete := insert.target.site.isDeferred || root.HasDeferrableKey || len(root.DeferrableInexactKeys) > 0
 		if len(writes.deletes) == 0 || writes.deletes[0].target.site.origins[0].getOrder() > insert.target.site.getLastOrder() && !mayPrecedeDelete {
 			continue
 		}

@@ -154,9 +154,16 @@ func (a *analyzer) describeValue(node *pg.Node, env environment) *column {
 		}
 	}
 	value := &column{isConstant: a.isConstant(node, env), source: a.classifySource(node, env), isGenerated: isGeneratorCall(node)}
+	value.document = a.describeDocument(node, env)
+	hasConstantField := !value.isConstant && !env.isSessionCurrent && value.document.hasConstantBesideData()
+	if hasConstantField {
+		value.source = sourceUnknown
+	}
 	switch results := syntax.ListResults(node); {
 	case isLiteral(node):
 		value.literals = []*pg.Node{node}
+	case hasConstantField && a.tracesConstants:
+		value.isConstant, value.hasDataBranch = true, true
 	case value.isCurrent():
 	case node.GetCoalesceExpr() != nil && !value.isConstant && a.hasNeutralFallback(node.GetCoalesceExpr()):
 		if first := node.GetCoalesceExpr().Args[0]; a.tracesConstants && isContainerExpression(first, env.scope) && a.hasConstantPart(first, env) {

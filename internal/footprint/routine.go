@@ -243,6 +243,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		output.consumeRows(len(fragment.ListTargets()) > 0, env)
 		a.markStoredColumns(output, env)
 		a.recordOutcomes(index, outcomes, env)
+		assignDocuments(output, env)
 		env.scope.assignVariables(fragment, output)
 		if a.assignText(fragment, env); a.tracesConstants {
 			a.assignConstants(output, env)
