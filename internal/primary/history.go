@@ -163,12 +163,13 @@ func (h *history) saveMark(isSynced bool) error {
 func (p *Pool) saveHistory(ctx context.Context) {
 	var syncedAt time.Time
 	var wasFailing bool
-	for ctx.Err() == nil {
+	for isLast := false; !isLast; {
 		select {
 		case <-p.history.raised:
 		case <-ctx.Done():
 		}
-		isSynced := ctx.Err() != nil || time.Since(syncedAt) >= historyInterval
+		isLast = ctx.Err() != nil // The last save begins after ctx has ended, so it has the final mark.
+		isSynced := isLast || time.Since(syncedAt) >= historyInterval
 		if isSynced {
 			syncedAt = time.Now()
 		}
