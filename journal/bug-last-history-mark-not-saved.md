@@ -7,3 +7,5 @@
 **Fix.** The last save begins after the context has ended.
 
 **Test.** The same test covers it, but does not force the race.
+
+**Cost.** At most one more write and `fsync` at shutdown. It was not measured.
