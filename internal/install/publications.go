@@ -11,6 +11,25 @@ import (
 // dropPublicationsSQL also applies without the schema pgland, because a dump that excludes it has the publications.
 const dropPublicationsSQL = `DROP PUBLICATION IF EXISTS pgland_keyed, pgland_keyless`
 
+// listExcessMembersSQL lists the published tables beyond the first max_locks_per_transaction.
+// It lists none after a restore that has omitted the two functions, or has given them to a role that is no superuser.
+const listExcessMembersSQL = `SELECT format('%I.%I', nspname, relname) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+	JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace
+	WHERE pubname IN ('pgland_keyed', 'pgland_keyless') AND 2 = (
+	  SELECT count(*) FROM pg_proc f JOIN pg_roles r ON r.oid = proowner
+	  WHERE rolsuper AND f.oid IN (to_regproc('pgland.set_publication'), to_regproc('pgland.record_schema_change')))
+	OFFSET current_setting('max_locks_per_transaction')::int`
+
+// shrinkPublications unpublishes tables, each in its own transaction, because DROP PUBLICATION takes a lock for each member.
+// The recorded schema change tells a running server that the change feed no longer covers the table.
+func shrinkPublications(ctx context.Context, connection *pgx.Conn) error {
+	_, err := alterTables(ctx, connection, listExcessMembersSQL, func(table string) string {
+		return fmt.Sprintf(`LOCK TABLE ONLY %s IN SHARE ROW EXCLUSIVE MODE;
+			SELECT pgland.set_publication(%[2]s, NULL), pgland.record_schema_change(ARRAY[%[2]s::oid])`, table, buildRegclassLiteral(table))
+	})
+	return err
+}
+
 // checkAllTablesPublications refuses a first installation that would stop the
 // user's logical replication. A publication FOR ALL TABLES also publishes
 // pgland's tables, and a subscriber fails on a table that it does not have.

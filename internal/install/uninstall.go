@@ -57,6 +57,9 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err := waitForOlderSnapshots(ctx, connection); err != nil {
 		return err
 	}
+	if err := shrinkPublications(ctx, connection); err != nil {
+		return err
+	}
 	// Without the event triggers no new partition is enrolled.
 	dropSQL := `DROP EVENT TRIGGER IF EXISTS ` + strings.Join(EventTriggerNames, `; DROP EVENT TRIGGER IF EXISTS `)
 	if err := executeWithLockRetry(ctx, connection, ownTables, dropSQL+`; `+dropPublicationsSQL); err != nil {

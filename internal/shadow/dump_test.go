@@ -37,6 +37,34 @@ func TestDumpOfAStagedJobCanBeRestored(t *testing.T) {
 	f.requireLanded(current)
 }
 
+func TestOwnerCanWriteAfterRestoringADumpOfAStagedJob(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	path := filepath.Join(t.TempDir(), "dump")
+	require.NoError(t, exec.CommandContext(t.Context(), f.Instance.Binaries.GetPath("pg_dump"), "--format=custom", "--file="+path, f.AdminURL).Run())
+	f.requireLanded(current)
+
+	restored := pgtest.NewDatabase(t)
+	pgtest.Execute(t, restored.Connect(t), `DO $$ BEGIN EXECUTE format('ALTER DATABASE %I OWNER TO `+installtest.AppRole+`', current_database()); END $$`)
+	ownerURL := restored.GetRoleURL(installtest.AppRole, installtest.Password)
+	// pg_restore reports the objects that need a superuser.
+	require.Error(t, exec.CommandContext(t.Context(), f.Instance.Binaries.GetPath("pg_restore"), "--dbname="+ownerURL, path).Run())
+	tag, err := pgtest.Connect(t, ownerURL).Exec(t.Context(), `UPDATE accounts SET points = points + 1 WHERE id = 1`)
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, tag.RowsAffected())
+}
+
+// This is expected to fail: pg_dump --table includes the job's trigger, but not its function.
+func TestTableDumpOfAStagedJobOmitsItsTrigger(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	output, err := exec.CommandContext(t.Context(), f.Instance.Binaries.GetPath("pg_dump"), "--schema-only", "--table=accounts", f.AdminURL).Output()
+	require.NoError(t, err)
+	f.requireLanded(current)
+	require.Contains(t, string(output), "EXECUTE FUNCTION pgland_shadow.log_")
+	t.Skip("expected failure: the dump has a trigger whose function exists only during the job")
+}
+
 // A copy without rows has a placeholder, which violates its constraints.
 func TestDumpOfAStagedJobThatEmptiesAPartitionCanBeRestored(t *testing.T) {
 	f := newFixture(t, eventsSQL)

@@ -86,6 +86,21 @@ RETURN ARRAY(
 CREATE OR REPLACE FUNCTION pgland.list_expected_triggers(coverage text) RETURNS name[] LANGUAGE sql IMMUTABLE
 RETURN '{pgland_write, pgland_truncate}'::name[] || CASE WHEN coverage = 'keyless' THEN '{pgland_keyless, pgland_keyless_delete}'::name[] END;
 
+-- True if target is in pgland_keyed, and ALTER TABLE rejects it because a customer's transaction has
+-- a pending trigger event or an open cursor on it. DROP INDEX removes the replica identity of such a table too.
+CREATE OR REPLACE FUNCTION pgland.is_keyed_table_in_use(target regclass) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+BEGIN
+  IF NOT pgland.is_runner() AND EXISTS (
+    SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE prrelid = target AND pubname = 'pgland_keyed')
+  THEN
+    EXECUTE format('ALTER TABLE ONLY %s RESET (pgland)', target);
+  END IF;
+  RETURN false;
+EXCEPTION WHEN object_in_use THEN
+  RETURN true;
+END $$;
+
 -- Makes target a member of publication_name, or of none if that is NULL, instead of
 -- pgland's other publication. It writes the rows that ALTER PUBLICATION would. That
 -- command locks the publication until the commit, so customers' transactions that
@@ -95,8 +110,13 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off 
 DECLARE
   publication_oid oid;
 BEGIN
-  -- This changes nothing, but locks the table and makes every session and change feed reload it.
-  EXECUTE format('ALTER TABLE ONLY %s RESET (pgland)', target);
+  -- Either branch changes nothing, but locks the table and makes every session and change feed reload it.
+  IF (CASE WHEN publication_name = 'pgland_keyless' THEN pgland.is_keyed_table_in_use(target) END) THEN
+    EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', target);
+    UPDATE pg_class SET reloptions = reloptions WHERE oid = target;
+  ELSE
+    EXECUTE format('ALTER TABLE ONLY %s RESET (pgland)', target);
+  END IF;
   WITH removed AS (
     DELETE FROM pg_publication_rel r USING pg_publication p
     WHERE prrelid = target AND p.oid = prpubid AND pubname IN ('pgland_keyed', 'pgland_keyless') RETURNING r.oid)
@@ -131,6 +151,10 @@ BEGIN
   -- A landing records the tables that it creates with its verdict.
   PERFORM pgland.record_schema_change(ARRAY[target::oid]) WHERE NOT pgland.is_runner();
   IF status.publication_name IS DISTINCT FROM expected_publication THEN
+    IF adds_triggers AND expected_publication = 'pgland_keyless' THEN
+      -- create_trigger needs ALTER TABLE. Without the triggers the coverage is 'none', as after DROP INDEX CONCURRENTLY.
+      adds_triggers := NOT pgland.is_keyed_table_in_use(target);
+    END IF;
     PERFORM pgland.set_publication(target, expected_publication);
   END IF;
   IF adds_triggers THEN

@@ -68,7 +68,10 @@ BEGIN
     BEGIN
       -- The guard is always false. It also rejects an old snapshot's write to a table that is only logged.
       IF pgland_shadow.guard_%10$s(%6$L::pg_catalog.regclass, false) OR NOT pgland_shadow.can_log(%6$L::pg_catalog.regclass, %7$L::pg_catalog.regclass, %8$L, %9$L) THEN
-        INSERT INTO pgland_shadow.mirror_failures VALUES (%10$s, 0, 'the columns of a table changed');
+        -- In a dump that the table's owner has restored, this function is that role's, which cannot record the gap.
+        IF TG_RELID OPERATOR(pg_catalog.=) %6$L::pg_catalog.oid OR pg_catalog.pg_has_role(10::pg_catalog.oid, 'USAGE') THEN
+          INSERT INTO pgland_shadow.mirror_failures VALUES (%10$s, 0, 'the columns of a table changed');
+        END IF;
         RETURN NULL;
       %11$s
       ELSIF TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN

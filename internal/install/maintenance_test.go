@@ -1,0 +1,84 @@
+package install_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/sqlstate"
+)
+
+func TestIdentityIndexCanBeDroppedWithPendingTriggerEvents(t *testing.T) {
+	t.Parallel()
+	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		t.Run(isolation, func(t *testing.T) {
+			t.Parallel()
+			database := installtest.NewDatabase(t, `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
+				CREATE TABLE child (id int NOT NULL, parent_id int REFERENCES parent INITIALLY DEFERRED);
+				CREATE UNIQUE INDEX child_id ON child (id); ALTER TABLE child REPLICA IDENTITY USING INDEX child_id`)
+			customer := pgtest.Connect(t, database.AppURL)
+			pgtest.Execute(t, customer, `UPDATE child SET id = 0`)
+			pgtest.Execute(t, pgtest.Connect(t, database.AppURL), `BEGIN ISOLATION LEVEL `+isolation+`;
+				INSERT INTO child VALUES (1, 1); DROP INDEX child_id; UPDATE child SET id = 2; COMMIT`)
+			pgtest.Execute(t, customer, `UPDATE child SET id = 3`)
+
+			const coverageSQL = `SELECT coverage FROM pgland.enrolment WHERE is_enrolled AND table_name = 'public.child'`
+			admin := database.Connect(t)
+			assert.Equal(t, "none", pgtest.QueryValue[string](t, admin, coverageSQL))
+			database.Install(t)
+			assert.Equal(t, "keyless", pgtest.QueryValue[string](t, admin, coverageSQL))
+		})
+	}
+}
+
+func TestUninstallLimitsItsLocksOnPublishedTables(t *testing.T) {
+	t.Parallel()
+	database := newOwnCluster(t)
+	database.Exec(t, `DO $$ BEGIN FOR i IN 1..2 * current_setting('max_locks_per_transaction')::int LOOP
+		EXECUTE format('CREATE TABLE tenant_%s (id int PRIMARY KEY)', i); END LOOP; END $$`)
+	// This transaction's lock on the publication delays DROP PUBLICATION, which would lock each remaining member.
+	migration := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, migration, `BEGIN; CREATE TABLE orders (id int PRIMARY KEY)`)
+	result := startCall(func() error { return install.Uninstall(t.Context(), database.AdminURL, false) })
+	pgtest.WaitUntilTrue(t, database.Connect(t), `SELECT count(*) <= current_setting('max_locks_per_transaction')::int FROM pg_publication_rel`)
+	pgtest.Execute(t, migration, `COMMIT`)
+	require.NoError(t, pgtest.ReceiveValue(t, result))
+}
+
+// This is expected to fail: each writing transaction locks pgland.commit_tickets, and so do REINDEX DATABASE and VACUUM FULL.
+func TestReindexDatabaseBlocksNoWriteToAnotherTable(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE items (id int PRIMARY KEY)`)
+	writer := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, writer, `CREATE TABLE jobs (id int PRIMARY KEY)`)
+	pgtest.Execute(t, writer, `BEGIN; INSERT INTO jobs VALUES (1)`)
+	admin := database.Connect(t)
+	result := startCall(func() error {
+		// This is one step of REINDEX DATABASE, whose order of tables depends on the physical order of pg_class.
+		_, err := admin.Exec(t.Context(), `REINDEX TABLE pgland.commit_tickets`)
+		return err
+	})
+	pgtest.WaitUntilTrue(t, database.Connect(t), `SELECT EXISTS (SELECT FROM pg_stat_activity
+		WHERE datname = current_database() AND wait_event = 'relation' AND starts_with(query, 'REINDEX'))`)
+	_, err := pgtest.Connect(t, database.AppURL).Exec(t.Context(), `SET lock_timeout = '100ms'; INSERT INTO items VALUES (1)`)
+	pgtest.Execute(t, writer, `COMMIT`)
+	require.NoError(t, pgtest.ReceiveValue(t, result))
+	require.Equal(t, pgerrcode.LockNotAvailable, sqlstate.GetCode(err), err)
+	t.Skip("expected failure: the write waits behind REINDEX for pgland.commit_tickets")
+}
+
+// This is expected to fail: PostgreSQL locks each trigger and publication membership that it drops.
+func TestDropTableTakesNoLockForEnrolment(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE events (day int)`)
+	customer := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, customer, `BEGIN; DROP TABLE events`)
+	require.Equal(t, 5, pgtest.QueryValue[int](t, customer, `SELECT count(*) FROM pg_locks
+		WHERE pid = pg_backend_pid() AND classid IN ('pg_trigger'::regclass, 'pg_publication_rel'::regclass)`))
+	t.Skip("expected failure: dropping a keyless table takes 5 more entries of the lock table")
+}
