@@ -23,6 +23,13 @@ A value with constant and computed parts, and none from a stored container, coun
 A comparison of the written values, field by field, was considered and not built. A field that follows from an unchanged column is equal
 in both executions, just as a constant is, so it would refuse valid updates. It would also need a new format of the stored evidence.
 
+The first version missed constants from `VALUES` and from calls. It refused `'row ' || ARRAY[id]::text`, and a `CASE` with one constant branch inside `format`.
+
+## Open
+
+A constant is still missed if a variable's subscript gets it, or if it is one row of `jsonb_object_agg` beside a changing one. A `document`
+describes a whole variable and a whole column. `TestOverwriteRuleMissesConstantFields` shows both.
+
 ## Cost
 
 Such a write is now recorded, and counts towards the rule's limit of 2 million rows. The time of the analysis is not measured.

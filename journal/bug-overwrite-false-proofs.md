@@ -40,7 +40,8 @@ A third independent model tester found eight more misses, of which three are fix
 ## Open
 
 No fix was attempted for the other five, or for two false refusals that the same tester found: none is a small change that can only refuse more.
-The causes are from reading the code.
+The causes are from reading the code. The five were fixed later, with other tests: see [constant fields](bug-overwrite-by-constant-field.md) and
+[deferrable constraints](bug-overwrite-under-deferrable-constraint.md).
 
 | Form | Cause | Expected-failure test |
 | --- | --- | --- |

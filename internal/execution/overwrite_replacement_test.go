@@ -30,6 +30,9 @@ func TestOverwriteRuleFollowsConstantFields(t *testing.T) {
 		setSettings + `(SELECT row_to_json(s.*) FROM ` + planRow + `)::jsonb`,
 		setSettings + `(SELECT jsonb_agg(s) FROM ` + planRow + `)`,
 		setSettings + `jsonb_strip_nulls(to_jsonb(s)) FROM ` + planRow,
+		setSettings + `to_jsonb(v) FROM (VALUES ('basic', random())) v (plan, seed)`,
+		setSettings + `v.d || ` + tokenObject + ` FROM (VALUES (1, '{"plan": "basic"}'::jsonb), (2, '{"plan": "pro"}')) v (id, d) WHERE v.id = profiles.id`,
+		setSettings + `format('{"plan": "%s", "tier": "%s"}', lower('BASIC'), tier)::jsonb`,
 		setSettings + formattedText + `::jsonb`,
 		setSettings + `coalesce(` + formattedText + `::jsonb, '{}')`,
 		setSettings + `CASE WHEN id = 1 THEN ` + formattedText + `::jsonb ELSE ` + tokenObject + ` END`,
@@ -57,6 +60,10 @@ func TestOverwriteRuleFollowsConstantFields(t *testing.T) {
 		setSettings + `(SELECT to_jsonb(s) FROM (SELECT tier, now() AS changed_at) s)`,
 		setSettings + `format('{"plan": %s, "version": 2}', settings -> 'plan')::jsonb`,
 		setSettings + `format('{"tier": "tier %s", "id": %s}', tier, id)::jsonb`,
+		setSettings + `format('{"id": %s, "rank": %s}', id, CASE WHEN id < 0 THEN 0 ELSE id END)::jsonb`,
+		setSettings + `settings || v.d || ` + tokenObject + ` FROM (VALUES (1, '{"plan": "basic"}'::jsonb)) v (id, d) WHERE v.id = profiles.id`,
+		`UPDATE profiles SET tier = 'row ' || jsonb_build_object('id', id)::text`,
+		`UPDATE profiles SET tier = 'row ' || ARRAY[id]::text`,
 		formatDynamic(setSettings + `settings || ` + formattedText + `::jsonb`),
 	})
 }

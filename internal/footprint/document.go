@@ -19,6 +19,8 @@ import (
 const (
 	// dataPlaceholder stands for a computed part of document.text. It is valid JSON both inside and outside a string.
 	dataPlaceholder = "918273645546372819"
+	// constantPlaceholder does the same for a constant whose text is unknown.
+	constantPlaceholder = "0"
 	// maxDocumentBytes limits a computed document.text.
 	maxDocumentBytes = 1 << 16
 )
@@ -76,6 +78,16 @@ func (d document) parseArray() document {
 	return d
 }
 
+func (d document) applyCast(typeName *pg.TypeName) document {
+	switch _, name := syntax.SplitName(typeName.GetNames()); {
+	case len(typeName.GetArrayBounds()) > 0:
+		return d.parseArray()
+	case d.isContainer && (name == "text" || name == "varchar"): // "||" then concatenates text, and adds no element.
+		return newTextDocument("["+d.getText()+"]", []document{d})
+	}
+	return d
+}
+
 func hasConstantLeaf(value any) bool {
 	switch value := value.(type) {
 	case map[string]any:
@@ -119,7 +131,7 @@ func newTextDocument(text string, parts []document) document {
 func (d document) getText() string {
 	switch {
 	case d.hasConstant:
-		return "0"
+		return constantPlaceholder
 	case d.isContainer:
 		return dataPlaceholder
 	}
@@ -182,7 +194,7 @@ func (c *column) getDocument() document {
 
 // selectDocument describes a value that is either previous or next.
 func selectDocument(previous, next document) document {
-	if previous.hasConstantBesideData() && !next.mayBeStored {
+	if previous.hasData && !next.hasData || previous.hasConstantBesideData() && !next.mayBeStored {
 		return previous
 	}
 	next.mayBeStored = next.mayBeStored || previous.mayBeStored
@@ -215,10 +227,8 @@ func (a *analyzer) describeDocument(node *pg.Node, env environment) document {
 		return document{text: literal.Text}
 	case node.GetColumnRef() != nil:
 		return env.scope.resolve(node.GetColumnRef()).getDocument()
-	case len(node.GetTypeCast().GetTypeName().GetArrayBounds()) > 0:
-		return a.describeDocument(node.GetTypeCast().Arg, env).parseArray()
 	case node.GetTypeCast() != nil:
-		return a.describeDocument(node.GetTypeCast().Arg, env)
+		return a.describeDocument(node.GetTypeCast().Arg, env).applyCast(node.GetTypeCast().TypeName)
 	case len(elements) > 0:
 		return mergeDocuments(a.describeDocuments(elements, env)...)
 	case operator == "||" && node.GetAExpr().Lexpr != nil:
@@ -269,6 +279,8 @@ func (a *analyzer) describeDocumentCall(node *pg.Node, env environment) document
 		return mergeDocuments(arguments[0], arguments[2])
 	case isEditingCall(node):
 		return mergeDocuments(arguments...)
+	case !slices.ContainsFunc(arguments, func(argument document) bool { return argument.hasData }) && a.isConstant(node, env):
+		return document{text: constantPlaceholder}
 	}
 	return newComputedDocument(slices.ContainsFunc(arguments, func(argument document) bool { return argument.mayBeStored }))
 }

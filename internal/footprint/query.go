@@ -162,6 +162,7 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 				result.usedColumns = append(result.usedColumns, value)
 			}
 			result.source = min(result.source, value.source)
+			result.document = selectDocument(result.document, value.getDocument())
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
 			result.mayBeDefault = result.mayBeDefault || cell.GetSetToDefault() != nil
