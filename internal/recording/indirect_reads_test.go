@@ -2,6 +2,7 @@ package recording_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -89,5 +90,40 @@ func TestIndirectReadsAreAssertedOrRejected(t *testing.T) {
 		execute(t, connection, `INSERT INTO charges (amount) VALUES (72)`)
 		b.land()
 		assert.Equal(t, "142", f.queryText(t, `SELECT sum(amount)::text FROM charges WHERE amount >= 70`))
+	})
+}
+
+func TestComputedValuesAreAsserted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	const (
+		copyToRow     = `UPDATE accounts SET balance = (SELECT balance + 1 FROM accounts WHERE id = 2) WHERE id = 1;`
+		readRow       = `SELECT balance FROM accounts WHERE id = 1;`
+		copyToSetting = `DO $$ BEGIN PERFORM set_config('app.balance', (SELECT balance + 1 FROM accounts WHERE id = 2)::text, false); END $$;`
+		write         = `UPDATE accounts SET balance = 101 WHERE id = 3;`
+	)
+	for name, script := range map[string]string{
+		"a rollback":                `BEGIN;` + copyToRow + readRow + `ROLLBACK;`,
+		"a rollback to a savepoint": `BEGIN;` + write + `SAVEPOINT a;` + copyToRow + readRow + `ROLLBACK TO a; COMMIT;`,
+		"nested rollbacks":          `BEGIN;` + copyToRow + `SAVEPOINT a;` + write + readRow + `ROLLBACK TO a; ROLLBACK;`,
+		"a rolled-back insert":      `BEGIN; INSERT INTO accounts VALUES (-1, (SELECT balance + 1 FROM accounts WHERE id = 2)); SELECT balance FROM accounts WHERE id = -1; ROLLBACK;`,
+		"current_setting":           copyToSetting + `SELECT current_setting('app.balance');`,
+		"SHOW":                      copyToSetting + `SHOW app.balance;`,
+		"a rolled-back setting":     `BEGIN;` + copyToSetting + `SHOW app.balance; ROLLBACK;`,
+	} {
+		f.Exec(t, `UPDATE accounts SET balance = 100 WHERE id <= 3`)
+		f.run(name+" with unchanged input", func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(script+write), "ERROR")
+			b.land()
+			assert.Equal(t, "{100,100,101}", f.queryText(t, `SELECT array_agg(balance ORDER BY id) FROM accounts WHERE id <= 3`))
+		})
+		f.run(name+" with changed input", func(_ *testing.T, b *testBranch) {
+			b.runPsql(script + write)
+			b.requireStaleRead(`UPDATE accounts SET balance = 5 WHERE id = 2`, "now has the row (6)")
+		})
+	}
+	f.run("too many rolled-back writes", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`BEGIN;` + strings.Repeat(copyToRow, 51) + readRow + `ROLLBACK;` + write)
+		b.requireProblem("more than 50 writes")
 	})
 }

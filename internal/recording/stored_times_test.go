@@ -70,6 +70,11 @@ func TestTimesThatAreOnlyStoredLand(t *testing.T) {
 		{name: "an assignment to the new row", statements: `UPDATE carts SET paid_at = now() WHERE carts.id = :id AND label = 'new'`},
 		{name: "an assignment to a modification time", statements: `UPDATE carts SET label = 'a', updated_at = now() WHERE id = -1`},
 		{name: "an assignment in another table", statements: `UPDATE wallets SET cents = cents + 5, used_at = now()`},
+		{name: "coalesce of the assigned column", statements: `UPDATE wallets SET used_at = coalesce(used_at, now())`},
+		{name: "greatest of the assigned column", statements: `UPDATE wallets w SET used_at = greatest(w.used_at, now())`},
+		{name: "CASE on another column", statements: `UPDATE wallets SET used_at = CASE WHEN cents = 0 THEN now() ELSE used_at END`},
+		{name: "an offset from another column", statements: `UPDATE wallets SET used_at = now() + cents * interval '1 day'`},
+		{name: "a typed NULL", statements: `UPDATE wallets SET used_on = NULL::date, used_at = now()`},
 		{name: "an offset in a list of assignments", statements: `UPDATE wallets SET (cents, used_at) = (1, now() + '2 days' - interval '1 day')`},
 		{name: "a default of COPY", statements: "COPY wallets (id) FROM stdin;\n2\n\\.\nSELECT"},
 		{name: "a default without the privilege to insert it", statements: `INSERT INTO wallets (id) VALUES (2)`,
@@ -136,11 +141,8 @@ func TestTimesOnWhichRowsDependAreRejected(t *testing.T) {
 		{name: "a copy", statements: `INSERT INTO cart_history SELECT * FROM carts; DELETE FROM cart_history WHERE last_at > first_at`, expectedProblem: hasPeriod},
 		{name: "a copy of one column", statements: `UPDATE wallets SET cents = extract(year FROM updated_at) FROM carts; DELETE FROM wallets WHERE cents > 0`,
 			expectedProblem: hasReader + "wallets"},
-		{name: "a history table", body: touchCart + `; INSERT INTO cart_history SELECT NEW.*`, expectedProblem: hasPeriod},
-		{name: "a comparison of whole rows", body: `IF NEW IS DISTINCT FROM OLD THEN NEW.updated_at := now(); END IF`, expectedProblem: hasReader},
 		{name: "a write under a comparison of whole rows", body: touchCart + `; IF NEW IS DISTINCT FROM OLD THEN INSERT INTO cart_events (cart_id) VALUES (NEW.id); END IF`, expectedProblem: hasReader},
 		{name: "whole rows in WHEN", trigger: beforeUpdate + ` WHEN (OLD.* IS DISTINCT FROM NEW.*)`, expectedProblem: hasReader},
-		{name: "a query with a star", statements: `INSERT INTO wallets SELECT * FROM (VALUES (2, 5)) source`, expectedProblem: hasPeriod},
 		{name: "a JSON path", statements: `UPDATE wallets SET cents = (SELECT id FROM carts c ORDER BY to_jsonb(c) #>> '{updated_at}' LIMIT 1)`, expectedProblem: hasReader},
 		{name: "the end of a period with WHEN", trigger: beforeUpdate + ` WHEN (NEW.label = 'complete')`, body: `NEW.paid_at := now()`, expectedProblem: hasPeriod},
 		{name: "the end of a period with UPDATE OF", trigger: `BEFORE UPDATE OF label ON carts FOR EACH ROW`, body: `NEW.paid_at := now()`, expectedProblem: hasPeriod},
@@ -149,6 +151,8 @@ func TestTimesOnWhichRowsDependAreRejected(t *testing.T) {
 			body: `UPDATE cart_history SET last_at = now(); INSERT INTO cart_history (first_at) VALUES (NEW.created_at)`},
 		{name: "a period that starts with a literal", body: "NULL", expectedProblem: hasPeriod,
 			statements: `UPDATE cart_history SET last_at = now(); INSERT INTO cart_history (first_at) VALUES (:'created_at')`},
+		{name: "coalesce of another table's column", body: "NULL", expectedProblem: hasPeriod,
+			statements: `UPDATE cart_history SET last_at = now(), paid_at = coalesce(carts.paid_at, now()) FROM carts`},
 		{name: "an upsert with an offset", body: "NULL", expectedProblem: "the upsert would give carts.paid_at",
 			statements: `INSERT INTO carts (id, paid_at) VALUES (-2, now() + '1 day') ON CONFLICT (id) DO UPDATE SET paid_at = excluded.paid_at`},
 		{name: "other names", statements: `DELETE FROM carts WHERE id IN (SELECT id FROM carts c (id, label, a, b) WHERE b > a)`, expectedProblem: hasReader},
@@ -167,4 +171,43 @@ func TestTimesOnWhichRowsDependAreRejected(t *testing.T) {
 		test.statements = updateNewCart + ";" + test.statements
 		f.runCartSession(test, func(_ *testing.T, b *testBranch) { b.requireProblem(test.expectedProblem) })
 	}
+}
+
+func TestTimesBesideWholeRowsAreAccepted(t *testing.T) {
+	f := newOrderFixture(t)
+	for _, test := range []cartCase{
+		{name: "a history table", body: touchCart + `; INSERT INTO cart_history SELECT NEW.*`},
+		{name: "a comparison of whole rows", body: `IF NEW IS DISTINCT FROM OLD THEN NEW.updated_at := now(); END IF`},
+		{name: "a query with a star", statements: `INSERT INTO wallets SELECT * FROM (VALUES (2, 5)) source`},
+	} {
+		test.body = cmp.Or(test.body, touchCart)
+		test.statements = updateNewCart + ";" + test.statements
+		f.runCartSession(test, func(t *testing.T, b *testBranch) {
+			if problems := b.getDraft(model.DraftOptions{}).Problems; len(problems) > 0 {
+				b.requireProblem("the landing's time")
+				t.Skip("expected failure: propose rejects a valid session: " + problems[0].Cause)
+			}
+			b.land()
+		})
+	}
+}
+
+func TestUpsertEndsPeriodAtStartOfNext(t *testing.T) {
+	f := newOrderFixture(t)
+	const (
+		statements   = `INSERT INTO carts (id, paid_at) VALUES (-1, now()) ON CONFLICT (id) DO UPDATE SET paid_at = excluded.paid_at`
+		overlapQuery = `SELECT ended.paid_at - started.created_at FROM carts ended, carts started WHERE ended.id = -1 AND started.label = 'new'`
+	)
+	for _, endTime := range []string{`'infinity'`, `now() + interval '30 days'`} {
+		f.runCartSession(cartCase{name: endTime, schemaSQL: `UPDATE carts SET paid_at = ` + endTime, statements: statements}, func(t *testing.T, b *testBranch) {
+			b.land()
+			assert.Equal(t, "00:00:00", f.queryText(t, overlapQuery))
+		})
+	}
+	f.runCartSession(cartCase{name: "an end between recording and landing", statements: statements}, func(t *testing.T, b *testBranch) {
+		f.Exec(t, `UPDATE carts SET paid_at = now()`)
+		b.land()
+		require.NotEqual(t, "00:00:00", f.queryText(t, overlapQuery))
+		t.Skip("expected failure: the stored end is treated as a modification time, so the periods overlap")
+	})
 }

@@ -81,6 +81,9 @@ func (s *session) recordPortal(bound *portal) error {
 	isNewCursor := s.trackCursors(bound)
 	found := bound.inspection
 	isWrite := bound.Class == record.ClassWrite || found.MayWrite
+	if err := s.recordSettingReads(bound); err != nil {
+		return err
+	}
 	if bound.Class == record.ClassIgnored {
 		return nil
 	}
@@ -129,6 +132,7 @@ func (s *session) recordPortal(bound *portal) error {
 	if err := s.setFinalState(entry, final); err != nil {
 		return err
 	}
+	s.trackComputedSettings(found.Settings, final.Settings)
 	return s.addEntry(entry)
 }
 

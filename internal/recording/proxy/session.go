@@ -35,6 +35,8 @@ type session struct {
 	portals    map[string]*portal
 	// settingNames are the settings that are recorded with each statement.
 	settingNames []string
+	// computedSettings has the last value that a recorded statement gave to each custom setting.
+	computedSettings map[string]string
 	// isCursorHeld has an entry for each cursor whose rows the record accounts for.
 	isCursorHeld map[string]bool
 	// temporarySchemaOID is as of the last recorded statement.

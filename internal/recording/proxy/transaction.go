@@ -12,7 +12,7 @@ package proxy
 //     it did not see. Its assertion then fails; it never passes wrongly.
 //  4. A read that followed a write which is then rolled back is executed again
 //     without that write, and the new result is stored. A failure that followed such
-//     writes is stored with them.
+//     writes is stored with them, and so is the original result if they used stored data.
 //  5. The client learns of a commit only after it is stored. If that fails, or
 //     the outcome of a commit is unknown, the branch closes.
 
@@ -150,12 +150,14 @@ func (s *session) discardWrites(firstIndex int, query func(*record.Entry) ([][]*
 	discarded := slices.Clone(current.entries[firstIndex:])
 	current.entries = current.entries[:firstIndex]
 	var undoneWrites []*record.Entry
+	hasComputingWrite := false
 	for _, entry := range discarded {
 		if entry.Failure != nil {
 			entry.Failure.PrecedingWrites = slices.Concat(undoneWrites, entry.Failure.PrecedingWrites)
 		}
 		if entry.IsWrite && !entry.IsRolledBack {
 			undoneWrites = append(undoneWrites, entry)
+			hasComputingWrite = hasComputingWrite || entry.CanComputeFromData()
 		}
 		if entry.IsWrite {
 			entry.IsRolledBack = true
@@ -163,6 +165,7 @@ func (s *session) discardWrites(firstIndex int, query func(*record.Entry) ([][]*
 				continue
 			}
 		} else if entry.Problem == "" && entry.Result != nil {
+			entry.KeepRolledBackResult(undoneWrites, hasComputingWrite)
 			rows, err := query(entry)
 			if isStatementError(err) {
 				entry.Problem = "it was rolled back, and fails as a read without that work: " + err.Error()

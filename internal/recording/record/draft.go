@@ -203,6 +203,11 @@ func (b *builder) formatEntry(entry *Entry, root *pg.Node) (string, error) {
 		return "", err
 	}
 	sql, err = b.wrapInAssertion(entry, root, sql)
+	if err == nil && entry.RolledBackRead != nil && entry.Number < b.lastWriteNumber {
+		var assertion string
+		assertion, err = b.formatRolledBackAssertion(entry)
+		sql += ";\n" + assertion
+	}
 	return conflictAssertion + sql, cmp.Or(err, b.applyLiteralOption(entry, problem))
 }
 

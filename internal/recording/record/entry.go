@@ -43,6 +43,8 @@ type Entry struct {
 	Problem string `json:"problem,omitempty"`
 	// Failure is set if the statement failed because of the data.
 	Failure *Failure `json:"failure,omitempty"`
+	// RolledBackRead is set for a read that followed writes which were rolled back. Result is then the result without them.
+	RolledBackRead *RolledBackRead `json:"rolled_back_read,omitempty"`
 	// CopyRows holds the rows of a COPY FROM, in text format. NULL is nil.
 	CopyRows [][]*string `json:"copy_rows,omitempty"`
 	// Settings holds the session's settings that differ from a landing's.

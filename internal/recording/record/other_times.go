@@ -3,6 +3,7 @@ package record
 // A table can also get a time of the branch as a copy or a literal. Any time that is not read from the clock can be one.
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -38,7 +39,7 @@ func (f *flowFinder) writesOtherTime(table string, canHoldTime func(*columnDefin
 	}
 	for _, fragment := range f.code.fragments {
 		for _, written := range f.schema.listWrittenValues(fragment.Node, f.entry) {
-			if writesTable(written.relation) && canHoldTime(written.column) && (written.kind == writeEveryVersion || !isClockOrNull(written.value)) {
+			if writesTable(written.relation) && canHoldTime(written.column) && (written.kind == writeEveryVersion || !written.isClockOrUnchanged(syntax.GetAssignedValue(written.value))) {
 				return true
 			}
 		}
@@ -59,6 +60,38 @@ func (f *flowFinder) writesOtherTime(table string, canHoldTime func(*columnDefin
 		}
 	}
 	return false
+}
+
+// isClockOrUnchanged reports whether each result of value, which is part of w.value and may be nil,
+// satisfies isClockOrNull or is the value that the assigned column already has.
+func (w writtenValue) isClockOrUnchanged(value *pg.Node) bool {
+	if isClockOrNull(value) {
+		return true
+	}
+	var results []*pg.Node
+	switch node := syntax.Unwrap(value).(type) {
+	case *pg.ColumnRef:
+		qualifier, name := syntax.SplitName(node.Fields)
+		return w.kind == writeAssigned && w.column != nil && name == w.column.name && len(node.Fields) <= 2 &&
+			(qualifier == "" || qualifier == cmp.Or(w.relation.GetAlias().GetAliasname(), w.relation.Relname))
+	case *pg.TypeCast:
+		return node.Arg.GetAConst().GetIsnull()
+	case *pg.A_Expr: // Only an offset can be added to a time.
+		_, operator := syntax.SplitName(node.Name)
+		return operator == "+" && slices.Contains([]string{"now", "current_timestamp"}, getFunctionName(syntax.Unwrap(node.Lexpr)))
+	case *pg.CoalesceExpr:
+		results = node.Args
+	case *pg.MinMaxExpr:
+		results = node.Args
+	case *pg.CaseExpr:
+		if node.Defresult != nil {
+			results = append(results, node.Defresult)
+		}
+		for _, clause := range node.Args {
+			results = append(results, clause.GetCaseWhen().Result)
+		}
+	}
+	return results != nil && !slices.ContainsFunc(results, func(result *pg.Node) bool { return !w.isClockOrUnchanged(result) })
 }
 
 // isClockOrNull reports whether value, which may be nil, is NULL, DEFAULT, or computed from the clock without data or conditions.

@@ -12,6 +12,7 @@ import (
 
 // pinProposedTimes gives the branch's time to each column that an upsert in root sets to excluded.column, like the rest of a new row.
 // An existing row with a later time gets the landing's instead, which the caller must have checked.
+// A future time, such as 'infinity', is the end of a period unless the column's default is the current time.
 func (g *generatedValues) pinProposedTimes(entry *Entry, root *pg.Node) (isChanged bool, problem error) {
 	insert := root.GetInsertStmt()
 	// clockCalls has the original expression of each proposed row.
@@ -55,7 +56,11 @@ func (g *generatedValues) pinProposedTimes(entry *Entry, root *pg.Node) (isChang
 		if insert.Relation.Alias != nil {
 			relationName = insert.Relation.Alias.Aliasname
 		}
-		value := syntax.ParseExpression(fmt.Sprintf("CASE WHEN %s > %s THEN NULL ELSE %[2]s END",
+		condition := "%[1]s > %[2]s"
+		if !column.defaultsToCurrentTime() { // The interval allows for rounding and for clock skew of a customer.
+			condition += " AND %[1]s < pg_catalog.clock_timestamp() + interval '1 minute'"
+		}
+		value := syntax.ParseExpression(fmt.Sprintf("CASE WHEN "+condition+" THEN NULL ELSE %[2]s END",
 			pgx.Identifier{relationName, column.name}.Sanitize(), pgx.Identifier{"excluded", column.name}.Sanitize()))
 		value.GetCaseExpr().Args[0].GetCaseWhen().Result = calls[0]
 		findConflictAssignment(insert, column).Val = value

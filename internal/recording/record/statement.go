@@ -39,6 +39,8 @@ type Statement struct {
 	// SettingNames are the settings that the statement sets or reads by a literal name.
 	SettingNames []string
 	IsOrdered    bool
+	// ShownSetting is the name in SHOW.
+	ShownSetting string
 	// DependsOnParseSettings is true if a literal can be a time, an amount of money or an array.
 	DependsOnParseSettings bool
 	// LocksRows is true for FOR UPDATE and the like.
@@ -91,7 +93,9 @@ func (s *Statement) classify(root *pg.Node) {
 		s.Class, s.PreparedName = ClassIgnored, node.Name
 	case *pg.DeallocateStmt:
 		s.Class, s.PreparedName = ClassIgnored, node.Name
-	case *pg.VariableShowStmt, *pg.DiscardStmt, *pg.ListenStmt, *pg.UnlistenStmt,
+	case *pg.VariableShowStmt:
+		s.Class, s.ShownSetting = ClassIgnored, node.Name
+	case *pg.DiscardStmt, *pg.ListenStmt, *pg.UnlistenStmt,
 		*pg.VacuumStmt, *pg.LockStmt, *pg.CheckPointStmt:
 		s.Class = ClassIgnored
 	case *pg.SelectStmt:
