@@ -88,7 +88,15 @@ func TestRecordsLand(t *testing.T) {
 		assert.Contains(t, output, "app|app")
 		assert.Equal(t, "100", f.queryText(t, `SELECT balance FROM accounts WHERE id = 1`))
 		source := b.land()
-		assert.Equal(t, 1, strings.Count(source, "rolled back"), "only the assertion of the failed commit has such a write")
+		var occurrenceCounts []int
+		for index, part := range strings.Split(source, "$block$") {
+			if index%2 == 0 {
+				assert.NotContains(t, part, "rolled back", "only an assertion's DO block may have such a write")
+			} else if count := strings.Count(part, "rolled back"); count > 0 {
+				occurrenceCounts = append(occurrenceCounts, count)
+			}
+		}
+		assert.Equal(t, []int{1, 2, 1}, occurrenceCounts, "a repeated write, a repeated write with its result, and the failed commit")
 		assert.NotContains(t, source, "pg_catalog")
 		assert.Equal(t, "(1,105,) (2,100,) (3,102,) (4,100,) (5,99,) (6,101,)",
 			f.queryText(t, `SELECT string_agg(a::text, ' ' ORDER BY id) FROM accounts a WHERE id <= 7`))
