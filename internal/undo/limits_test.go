@@ -49,6 +49,19 @@ func TestUndoRevertsACounterWithoutALimit(t *testing.T) {
 	runUndoCases(t, cases)
 }
 
+func TestUndoRevertsACounterBesideACursor(t *testing.T) {
+	const declaration = `DECLARE amounts CURSOR FOR SELECT NEW.amount; BEGIN `
+	cases := map[string]undoCase{}
+	for name, body := range map[string]string{
+		"FETCH": `OPEN amounts; FETCH amounts INTO maximum; CLOSE amounts; ` + addToTopBid,
+		"MOVE":  `OPEN amounts; MOVE amounts; CLOSE amounts; ` + addToTopBid,
+		"FOR":   `FOR entry IN amounts LOOP ` + addToTopBid + `; END LOOP`,
+	} {
+		cases[name] = undoCase{schema: formatAuctionSchema(`INSERT`, declaration+body+`; END`), change: highBidChange, query: `SELECT sum(top_bid)::text FROM auctions`, expected: "100"}
+	}
+	runUndoCases(t, cases)
+}
+
 func TestUndoLandsWithoutALaterWriteBesideAnUnprovenTrigger(t *testing.T) {
 	t.Parallel()
 	cases := map[string]undoCase{"an upserted row beside an update": {

@@ -25,7 +25,7 @@ func (p *Procedure) PruneBranches(definition string, evaluate Evaluator) (*Proce
 	pruner := branchPruner{evaluate: evaluate, hasExceptionHandler: p.HasExceptionHandler}
 	function := getField[map[string]any](tree[0], "PLpgSQL_function")
 	function["action"], _ = pruner.pruneStatements([]any{function["action"]})
-	pruned := &Procedure{Source: p.Source, IsPLpgSQL: true}
+	pruned := &Procedure{Source: p.Source, IsPLpgSQL: true, FetchTargets: map[string][][]string{}}
 	return pruned, pruned.collect("", tree, 1)
 }
 
