@@ -91,9 +91,9 @@ func (d *derivation) addSource(current trigger, writes *functionWrites, source, 
 	}
 }
 
-// readsTable reports whether writes has a query of source, or of a view, which can read source.
+// readsTable reports whether writes has a query of source, or of a view that can read source.
 func (s *Schema) readsTable(writes *functionWrites, source *table) bool {
-	return writes.read[source.Name] || slices.ContainsFunc(s.viewNames, func(name string) bool { return writes.read[name] })
+	return writes.read[source.Name] || slices.ContainsFunc(s.viewNames, func(name string) bool { return writes.read[name] && s.canViewRead(name, source.Name) })
 }
 
 // listDerivedColumns returns the columns of an update that only triggers may restore.

@@ -20,6 +20,16 @@ SELECT pgland.escape_text(json_build_object(
   'partition_columns', (
     SELECT json_agg(json_build_object('oid', partrelid::bigint, 'columns', pgland.list_column_names(partrelid, partattrs::int2[]))) FROM pg_partitioned_table),
   'view_names', ARRAY(SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v' AND pgland.is_user_schema(nspname)),
+  'set_function_names', ARRAY(SELECT DISTINCT proname FROM pg_proc WHERE proretset),
+  'checked_columns', (
+    SELECT json_agg(json_build_object('oid', conrelid::bigint, 'columns', ARRAY(
+      SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND (attnum = ANY (conkey) OR 0 = ANY (conkey)))))
+    FROM pg_constraint WHERE contype = 'c' AND conrelid = ANY ($1::oid[])),
+  'generation_inputs', (
+    SELECT json_agg(json_build_object('oid', adrelid::bigint, 'columns', ARRAY[a.attname, g.attname]))
+    FROM pg_attrdef d JOIN pg_attribute g ON g.attrelid = adrelid AND g.attnum = adnum
+    JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass AND refobjid = adrelid AND refobjsubid <> adnum
+    JOIN pg_attribute a ON a.attrelid = adrelid AND a.attnum = refobjsubid WHERE adrelid = ANY ($1::oid[])),
   'triggers', (
     SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'type', tgtype, 'is_deferrable', tgdeferrable, 'function_oid', tgfoid::bigint,
       'conditional_definition', CASE WHEN tgqual IS NOT NULL AND tgrelid = ANY ($1::oid[]) THEN pg_get_triggerdef(oid) END, 'old_table', tgoldtable, 'new_table', tgnewtable,

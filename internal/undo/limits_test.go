@@ -1,6 +1,7 @@
 package undo_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,98 @@ func TestUndoIsRefusedIfACounterHasAnIndirectLimit(t *testing.T) {
 		test.schema = `CREATE FUNCTION is_below_limit(auction_key int) RETURNS bool LANGUAGE plpgsql AS
 			'BEGIN RETURN (SELECT top_bid < 100 FROM auctions WHERE id = auction_key); END';` + test.schema
 		cases[name] = test
+	}
+	runUndoCases(t, cases)
+}
+
+// limitObjectsSQL follows the tables of formatAuctionSchema.
+const limitObjectsSQL = `
+	ALTER TABLE auctions ADD remaining numeric GENERATED ALWAYS AS (nullif(100 - top_bid, 0)) STORED, ADD is_listed bool GENERATED ALWAYS AS (id > 0) STORED;
+	CREATE TABLE settings (top_bid numeric); INSERT INTO settings VALUES (100);
+	CREATE FUNCTION is_below_limit(auction_key int) RETURNS bool LANGUAGE sql AS 'SELECT top_bid < 100 FROM auctions WHERE id = auction_key';
+	CREATE FUNCTION is_missing(auction_key int) RETURNS bool LANGUAGE sql AS 'SELECT NOT EXISTS (SELECT FROM auctions WHERE id = auction_key)';
+	CREATE FUNCTION add_bid(auction_key int) RETURNS void LANGUAGE sql AS 'UPDATE auctions SET top_bid = top_bid + 100 WHERE id = auction_key';
+	CREATE VIEW current_settings AS TABLE settings;
+	CREATE VIEW listed_auctions AS SELECT *, nullif(top_bid, 100) AS open_bid FROM auctions WHERE is_listed;
+	CREATE VIEW open_auctions AS SELECT id FROM listed_auctions WHERE open_bid < 100;
+	CREATE VIEW tested_auctions AS SELECT id FROM auctions WHERE is_below_limit(id);
+	CREATE VIEW bid_counts AS SELECT auction_id AS id, count(*) AS bid_count FROM bids GROUP BY 1;`
+
+func formatLimitSchema(body string) string {
+	return strings.Replace(formatAuctionSchema(`INSERT`, body), `CREATE VIEW`, limitObjectsSQL+`CREATE VIEW`, 1)
+}
+
+func TestUndoIsRefusedIfAQueryOrACallerLimitsACounter(t *testing.T) {
+	const (
+		loop          = ` LOOP ` + addToTopBid + `; END LOOP`
+		openAuction   = ` FROM auctions` + auctionFilter + ` AND top_bid < 100`
+		limitedUpdate = addToTopBid + ` AND top_bid < 100`
+		guard         = `; IF NOT FOUND THEN RAISE 'full'; END IF`
+	)
+	cases := map[string]undoCase{}
+	addCase := func(name, schema string) {
+		cases[name] = undoCase{schema: schema, change: `INSERT INTO bids VALUES (3, 2, 100)`, later: `INSERT INTO bids VALUES (5, 2, 50)`, expected: "public.auctions id=2"}
+	}
+	for name, body := range map[string]string{
+		"a loop's query":              `FOR maximum IN SELECT id` + openAuction + loop,
+		"a loop's cursor":             `DECLARE ids CURSOR FOR SELECT id` + openAuction + `; BEGIN FOR auction IN ids` + loop + `; END`,
+		"a loop's parameter":          readTopBid + `FOR maximum IN EXECUTE 'SELECT 1 WHERE $1 < 100' USING maximum` + loop,
+		"a nested loop's bound":       readTopBid + `FOR i IN 1..1 LOOP FOR j IN 1..1 - maximum` + loop + `; END LOOP`,
+		"a set-returning function":    `FOR maximum IN SELECT generate_series(1, 1 - top_bid) FROM auctions` + auctionFilter + loop,
+		"an update in WITH":           `WITH updated AS (` + limitedUpdate + ` RETURNING id) SELECT count(*) INTO maximum FROM updated` + guard,
+		"WITH before an insert":       `WITH updated AS (` + limitedUpdate + `) INSERT INTO summaries VALUES (NEW.id)` + guard,
+		"NOT FOUND and a function":    limitedUpdate + `; IF NOT FOUND AND is_missing(2) THEN RAISE 'missing'; END IF`,
+		"FOUND or a setting":          limitedUpdate + `; ASSERT FOUND OR current_user <> ''`,
+		"a guard for two rows":        `INSERT INTO auctions VALUES (-NEW.id); UPDATE auctions SET top_bid = top_bid + 100 WHERE id IN (NEW.auction_id, -NEW.id) AND top_bid < 100` + guard,
+		"a guard for two upserts":     `INSERT INTO auctions AS a VALUES (NEW.auction_id), (-NEW.id) ON CONFLICT (id) DO UPDATE SET top_bid = a.top_bid + 100 WHERE a.top_bid < 100` + guard,
+		"a guard after a loop":        `FOR maximum IN SELECT 1 LOOP ` + limitedUpdate + `; END LOOP` + guard,
+		"a guard after EXECUTE":       `PERFORM 1; EXECUTE 'UPDATE auctions SET top_bid = top_bid + 100 WHERE top_bid < 100 AND id IN (SELECT auction_id FROM bids)'` + guard,
+		"a parameter of EXECUTE":      readTopBid + `EXECUTE 'UPDATE auctions SET top_bid = top_bid + 100 WHERE id = $1 AND $2 < 100' USING NEW.auction_id, maximum`,
+		"a caller's filter":           `PERFORM add_bid(id)` + openAuction,
+		"a caller's argument":         `PERFORM add_bid(CASE WHEN top_bid < 100 THEN id END) FROM auctions` + auctionFilter,
+		"a join with USING":           `IF NOT EXISTS (SELECT FROM auctions JOIN settings USING (top_bid)` + auctionFilter + `)` + thenIncrement,
+		"a column alias":              `IF EXISTS (SELECT FROM auctions a (id, total)` + auctionFilter + ` AND total < 100)` + thenIncrement,
+		"a count of written rows":     `IF (SELECT count(*) FROM bids WHERE auction_id = NEW.auction_id) = 1` + thenIncrement,
+		"that count in a view":        `IF (SELECT bid_count FROM bid_counts` + auctionFilter + `) = 1` + thenIncrement,
+		"a view's filter":             `IF EXISTS (SELECT FROM open_auctions` + auctionFilter + `)` + thenIncrement,
+		"a view's function":           `IF EXISTS (SELECT FROM tested_auctions` + auctionFilter + `)` + thenIncrement,
+		"a view's column":             `SELECT open_bid INTO maximum FROM listed_auctions` + auctionFilter + `; IF maximum IS NOT NULL` + thenIncrement,
+		"a view's column in the term": `UPDATE auctions a SET top_bid = a.top_bid + coalesce(l.open_bid + 100, 0) FROM listed_auctions l WHERE l.id = a.id AND a.id = NEW.auction_id`,
+		"a self-join in the term":     `UPDATE auctions a SET top_bid = a.top_bid + (100 - l.top_bid) FROM auctions l WHERE l.id = a.id AND a.id = NEW.auction_id`,
+		"a view's row":                `IF (SELECT to_jsonb(a) ->> 'open_bid' FROM listed_auctions a` + auctionFilter + `) <> ''` + thenIncrement,
+		"a view's record":             `DECLARE a record; BEGIN SELECT * INTO a FROM listed_auctions` + auctionFilter + `; IF a.open_bid < 100` + thenIncrement + `; END`,
+		"a generated column":          addToTopBid + ` AND remaining > 0`,
+		"a generated NULL":            `SELECT remaining INTO maximum FROM auctions` + auctionFilter + `; IF maximum IS NOT NULL` + thenIncrement,
+		"an outer reference":          addToTopBid + ` AND EXISTS (SELECT FROM settings s WHERE auctions.top_bid < s.top_bid)`,
+		"an unqualified one":          addToTopBid + ` AND EXISTS (SELECT FROM settings, (SELECT WHERE top_bid < 100) s)`,
+		"a reused alias":              addToTopBid + ` AND EXISTS (SELECT FROM settings s) AND id IN (SELECT id FROM auctions s WHERE s.top_bid < 100)`,
+	} {
+		addCase(name, formatLimitSchema(body))
+	}
+	addCase("WHEN", strings.Replace(formatLimitSchema(addToTopBid), `FOR EACH ROW`, `FOR EACH ROW WHEN (is_below_limit(NEW.auction_id))`, 1))
+	addCase("a caught violation", formatLimitSchema(`BEGIN `+addToTopBid+`; EXCEPTION WHEN check_violation THEN NULL; END`)+`; ALTER TABLE auctions ADD CHECK (top_bid <= 100)`)
+	runUndoCases(t, cases)
+}
+
+func TestUndoRevertsACounterBesideAnUnrelatedRead(t *testing.T) {
+	cases := map[string]undoCase{}
+	for name, body := range map[string]string{
+		"a loop":                    `DECLARE a record; BEGIN FOR a IN SELECT * FROM auctions` + auctionFilter + ` LOOP ` + addToTopBid + ` AND id = a.id; END LOOP; END`,
+		"NOT FOUND or a function":   addToTopBid + ` AND top_bid < 1000; IF NOT FOUND OR is_missing(2) THEN RAISE 'full'; END IF`,
+		"FOUND = false":             addToTopBid + ` AND top_bid < 1000; IF FOUND = false THEN RAISE 'full'; END IF`,
+		"ASSERT FOUND IS TRUE":      addToTopBid + ` AND top_bid < 1000; ASSERT FOUND IS TRUE`,
+		"a guarded upsert":          `INSERT INTO auctions AS a VALUES (NEW.auction_id) ON CONFLICT (id) DO UPDATE SET top_bid = a.top_bid + 100 WHERE a.top_bid < 1000; ASSERT FOUND`,
+		"a caller":                  `PERFORM add_bid(id) FROM auctions` + auctionFilter,
+		"a view of another table":   `IF (SELECT top_bid FROM current_settings) > 0` + thenIncrement,
+		"a view in the filter":      addToTopBid + ` AND (SELECT s.top_bid FROM current_settings s) > 0`,
+		"a view in the term":        `UPDATE auctions SET top_bid = top_bid + (SELECT top_bid FROM current_settings)` + auctionFilter,
+		"another column of a view":  addToTopBid + ` AND id IN (SELECT id FROM listed_auctions)`,
+		"a generated column":        addToTopBid + ` AND is_listed`,
+		"a qualified column":        `UPDATE auctions a SET top_bid = a.top_bid + s.top_bid FROM settings s` + auctionFilter + ` AND s.top_bid > 0`,
+		"a subquery's own column":   addToTopBid + ` AND EXISTS (SELECT FROM settings WHERE top_bid > 0)`,
+		"the star of another table": addToTopBid + ` AND (SELECT * FROM settings) > 0`,
+	} {
+		cases[name] = undoCase{schema: formatLimitSchema(body), change: highBidChange, query: `SELECT sum(top_bid)::text FROM auctions`, expected: "100"}
 	}
 	runUndoCases(t, cases)
 }

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/rowlog"
 )
 
@@ -26,9 +29,13 @@ var detailsQuery string
 type Schema struct {
 	catalog *catalog.Catalog
 	// tables has the root tables, by qualified name.
-	tables                  map[string]*table
-	viewTriggers            []trigger
-	viewNames               []string
+	tables       map[string]*table
+	viewTriggers []trigger
+	viewNames    []string
+	// viewQueries has the queries of the views with each name. They are unknown if it has none.
+	viewQueries             map[string][]*pg.Node
+	setFunctionNames        []string
+	bodies                  map[uint32]*syntax.Procedure
 	functions               map[uint32]function
 	functionOIDs            map[string][]uint32
 	writesByFunction        map[uint32]*functionWrites
@@ -52,6 +59,10 @@ type table struct {
 	identityColumns  []string
 	partitionColumns []string
 	numericColumns   []string
+	// checkedColumns are in a CHECK constraint.
+	checkedColumns []string
+	// dependentColumns has, for each column, the generated columns that are computed from it.
+	dependentColumns map[string][]string
 	// initialValues has the SQL of the value that ADD COLUMN gave to the existing rows, until a rewrite removes it from the catalog.
 	initialValues map[string]string
 	// columnSignature is the result of signatureSQL.
@@ -111,6 +122,10 @@ type details struct {
 	ColumnSignatures        map[uint32]string            `json:"column_signatures"`
 	InitialValues           map[uint32]map[string]string `json:"initial_values"`
 	IsUTF8                  bool                         `json:"is_utf8"`
+	SetFunctionNames        []string                     `json:"set_function_names"`
+	CheckedColumns          []columnList                 `json:"checked_columns"`
+	// Each of GenerationInputs has a column, and a generated column that is computed from it.
+	GenerationInputs []columnList `json:"generation_inputs"`
 }
 
 type foreignKey struct {
@@ -126,14 +141,16 @@ func LoadSchema(ctx context.Context, querier catalog.Querier, writes []rowlog.Wr
 		return nil, err
 	}
 	var loaded details
-	if err := querier.QueryRow(ctx, strings.Replace(detailsQuery, "{signature}", signatureSQL, 1), listWrittenOIDs(tables, writes)).Scan(&loaded); err != nil {
+	writtenOIDs := listWrittenOIDs(tables, writes)
+	if err := querier.QueryRow(ctx, strings.Replace(detailsQuery, "{signature}", signatureSQL, 1), writtenOIDs).Scan(&loaded); err != nil {
 		return nil, fmt.Errorf("read the unique indexes and triggers: %w", err)
 	}
 	schema := &Schema{
 		catalog: tables, tables: map[string]*table{}, functions: map[uint32]function{}, functionOIDs: map[string][]uint32{},
 		writesByFunction: map[uint32]*functionWrites{},
 		writesByEvent:    map[triggerEvent]*functionWrites{}, hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8,
-		exactSettings: loaded.ExactSettings, viewNames: loaded.ViewNames,
+		exactSettings: loaded.ExactSettings, viewNames: loaded.ViewNames, setFunctionNames: loaded.SetFunctionNames,
+		viewQueries: map[string][]*pg.Node{}, bodies: map[uint32]*syntax.Procedure{},
 	}
 	for _, current := range loaded.Functions {
 		schema.functions[current.OID] = current
@@ -143,7 +160,9 @@ func LoadSchema(ctx context.Context, querier catalog.Querier, writes []rowlog.Wr
 	for _, member := range tables.Tables {
 		root := tables.GetRoot(member.OID)
 		if schema.tables[root.QualifiedName] == nil {
-			schema.tables[root.QualifiedName] = &table{Table: root, columnSignature: loaded.ColumnSignatures[root.OID], initialValues: map[string]string{}}
+			schema.tables[root.QualifiedName] = &table{
+				Table: root, columnSignature: loaded.ColumnSignatures[root.OID], initialValues: map[string]string{}, dependentColumns: map[string][]string{},
+			}
 		}
 		rootsByOID[member.OID] = schema.tables[root.QualifiedName]
 	}
@@ -160,7 +179,21 @@ func LoadSchema(ctx context.Context, querier catalog.Querier, writes []rowlog.Wr
 		}
 	}
 	loaded.addColumnLists(rootsByOID)
-	return schema, nil
+	loaded.addColumnDependencies(rootsByOID)
+	return schema, schema.loadViewQueries(ctx, querier, loaded.Triggers, writtenOIDs)
+}
+
+func (d details) addColumnDependencies(rootsByOID map[uint32]*table) {
+	for _, checked := range d.CheckedColumns {
+		if root := rootsByOID[checked.OID]; root != nil {
+			root.checkedColumns = mergeColumns(root.checkedColumns, checked.Columns)
+		}
+	}
+	for _, pair := range d.GenerationInputs {
+		if root := rootsByOID[pair.OID]; root != nil {
+			root.dependentColumns[pair.Columns[0]] = mergeColumns(root.dependentColumns[pair.Columns[0]], pair.Columns[1:])
+		}
+	}
 }
 
 // listWrittenOIDs returns the OIDs of the tables of writes and of their partitions.

@@ -89,7 +89,7 @@ func newFunctionWrites() *functionWrites {
 		inserted: map[string]bool{}, modified: map[string]bool{}, upserted: map[string]bool{}, read: map[string]bool{}, assignments: map[columnName]assignmentKind{},
 		rowFields: map[columnName][][]string{}, storesSessionValue: map[columnName]bool{},
 		flow: valueFlow{definitions: map[string][]*pg.Node{}, queries: map[string]*pg.SelectStmt{}, isTested: map[string]bool{},
-			bodies: map[uint32]*syntax.Procedure{}, isGuardBySQL: map[string]bool{}},
+			bodies: map[uint32]*syntax.Procedure{}, isGuardBySQL: map[string]bool{}, requiresRowBySQL: map[string]bool{}},
 	}
 }
 
@@ -138,7 +138,7 @@ func (s *Schema) addFunctionWrites(writes *functionWrites, oid uint32, call invo
 		return
 	}
 	if len(isVisited) == 0 {
-		defer s.markLimitedIncrements(writes)
+		defer s.markLimitedIncrements(writes, oid)
 	}
 	isVisited[oid] = true
 	body := s.functions[oid].parseBody()

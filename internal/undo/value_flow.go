@@ -42,7 +42,9 @@ type valueFlow struct {
 	bodies    map[uint32]*syntax.Procedure
 	fragments []syntax.Fragment
 	// isGuardBySQL is true for a condition with one result that always raises an error.
-	isGuardBySQL        map[string]bool
+	isGuardBySQL map[string]bool
+	// requiresRowBySQL is true for a statement after which such a condition raises its error if FOUND is false.
+	requiresRowBySQL    map[string]bool
 	hasExceptionHandler bool
 	// derivedTables are the subqueries and functions in FROM and WITH clauses.
 	derivedTables []*pg.Node

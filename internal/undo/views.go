@@ -1,0 +1,193 @@
+package undo
+
+// This file follows the SQL of triggers into views.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+const viewDefinitionsQuery = `SELECT pgland.escape_text(json_object_agg(name, ARRAY(
+	SELECT pg_get_viewdef(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+	WHERE relname = name AND relkind = 'v' AND pgland.is_user_schema(nspname)))::text)::json FROM unnest($1::text[]) name`
+
+// loadViewQueries sets s.viewQueries. pg_get_viewdef locks the tables of its view, so
+// only the views that the triggers of the tables with tableOIDs can read are loaded.
+func (s *Schema) loadViewQueries(ctx context.Context, querier catalog.Querier, triggers []trigger, tableOIDs []uint32) error {
+	var statements []*pg.Node
+	for _, current := range triggers {
+		if slices.Contains(tableOIDs, current.TableOID) {
+			statements = append(statements, current.parseCondition())
+			statements = append(statements, listStatements(s.getBody(current.FunctionOID))...)
+		}
+	}
+	for {
+		names, _ := s.listReachedRelations(statements)
+		names = slices.DeleteFunc(names, func(name string) bool { return s.viewQueries[name] != nil || !slices.Contains(s.viewNames, name) })
+		if len(names) == 0 {
+			return nil
+		}
+		var definitions map[string][]string
+		if err := querier.QueryRow(ctx, viewDefinitionsQuery, names).Scan(&definitions); err != nil {
+			return fmt.Errorf("read the definitions of the views %q: %w", names, err)
+		}
+		for _, name := range names {
+			s.viewQueries[name] = parseQueries(definitions[name])
+		}
+	}
+}
+
+// parseQueries returns an empty slice other than nil if one of definitions cannot be parsed.
+func parseQueries(definitions []string) []*pg.Node {
+	queries := []*pg.Node{}
+	for _, definition := range definitions {
+		statements, err := syntax.Parse(definition)
+		if err != nil || len(statements) != 1 {
+			return []*pg.Node{}
+		}
+		queries = append(queries, statements[0].Node)
+	}
+	return queries
+}
+
+// getBody returns the same tree for each call with oid, or nil if the function's body is not visible.
+func (s *Schema) getBody(oid uint32) *syntax.Procedure {
+	if _, isParsed := s.bodies[oid]; !isParsed {
+		s.bodies[oid] = s.functions[oid].parseBody()
+	}
+	return s.bodies[oid]
+}
+
+func listStatements(body *syntax.Procedure) (statements []*pg.Node) {
+	if body != nil {
+		for _, fragment := range body.Fragments {
+			statements = append(statements, fragment.Node)
+		}
+	}
+	return statements
+}
+
+// parseCondition returns the trigger's WHEN clause, or nil.
+func (t trigger) parseCondition() *pg.Node {
+	statements, err := syntax.Parse(t.ConditionalDefinition)
+	if err != nil || len(statements) == 0 {
+		return nil
+	}
+	return statements[0].Node.GetCreateTrigStmt().GetWhenClause()
+}
+
+// walkReachedNodes calls visit for each node of statements, and of the views and functions that they use at any depth.
+func (s *Schema) walkReachedNodes(statements []*pg.Node, visit func(node any)) (hasHiddenSQL bool) {
+	isVisited := map[*pg.Node]bool{}
+	for pending := slices.Clone(statements); len(pending) > 0; pending = pending[1:] {
+		if isVisited[pending[0]] {
+			continue
+		}
+		isVisited[pending[0]] = true
+		syntax.Walk(pending[0], func(node any) bool {
+			visit(node)
+			if relation, isRelation := node.(*pg.RangeVar); isRelation && slices.Contains(s.viewNames, relation.Relname) {
+				hasHiddenSQL = hasHiddenSQL || len(s.viewQueries[relation.Relname]) == 0
+				pending = append(pending, s.viewQueries[relation.Relname]...)
+			}
+			for _, oid := range s.listCallees(node) {
+				body := s.getBody(oid)
+				hasHiddenSQL = hasHiddenSQL || body == nil || body.HasDynamicSQL
+				pending = append(pending, listStatements(body)...)
+			}
+			return true
+		})
+	}
+	return hasHiddenSQL
+}
+
+// listCallees returns the OIDs of the user's functions that node can call, if it is a function call.
+func (s *Schema) listCallees(node any) []uint32 {
+	call, isCall := node.(*pg.FuncCall)
+	if !isCall {
+		return nil
+	}
+	_, name := syntax.SplitName(call.Funcname)
+	return s.functionOIDs[name]
+}
+
+// listReachedRelations returns the names of the relations that walkReachedNodes finds.
+func (s *Schema) listReachedRelations(statements []*pg.Node) (names []string, hasHiddenSQL bool) {
+	isReached := map[string]bool{}
+	hasHiddenSQL = s.walkReachedNodes(statements, func(node any) {
+		if relation, isRelation := node.(*pg.RangeVar); isRelation {
+			isReached[relation.Relname] = true
+		}
+	})
+	return slices.Sorted(maps.Keys(isReached)), hasHiddenSQL
+}
+
+// canViewRead reports whether the view viewName can read rows of the table tableName.
+func (s *Schema) canViewRead(viewName, tableName string) bool {
+	names, hasHiddenSQL := s.listReachedRelations([]*pg.Node{pg.MakeSimpleRangeVarNode(viewName, 0)})
+	return hasHiddenSQL || slices.ContainsFunc(s.listOverlappingTables(tableName), func(name string) bool { return slices.Contains(names, name) })
+}
+
+// listOverlappingTables returns tableName, and the names of its partitions, inheritance children and ancestors.
+func (s *Schema) listOverlappingTables(tableName string) []string {
+	isLeaf := map[*catalog.Table]bool{}
+	for _, member := range s.catalog.Tables {
+		if member.Name == tableName {
+			for _, leaf := range s.catalog.ListLeaves(member.OID) {
+				isLeaf[leaf] = true
+			}
+		}
+	}
+	names := []string{tableName}
+	for _, member := range s.catalog.Tables {
+		if slices.ContainsFunc(s.catalog.ListLeaves(member.OID), func(leaf *catalog.Table) bool { return isLeaf[leaf] }) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// getOutputName returns the name of target, which is an element of a view's select list.
+func getOutputName(target *pg.Node) string {
+	_, column := syntax.SplitName(target.GetResTarget().GetVal().GetColumnRef().GetFields())
+	return cmp.Or(target.GetResTarget().GetName(), column)
+}
+
+// listRelationColumns returns columns of the table or the view with name, or nil if there are several such relations.
+func (s *Schema) listRelationColumns(name string) (columns []string) {
+	tables := s.listTablesByName(name)
+	if len(tables) == 1 && !slices.Contains(s.viewNames, name) {
+		return tables[0].ListColumnNames()
+	}
+	if len(tables) == 0 && len(s.viewQueries[name]) == 1 {
+		for _, target := range s.viewQueries[name][0].GetSelectStmt().GetTargetList() {
+			columns = append(columns, getOutputName(target))
+		}
+	}
+	return columns
+}
+
+// searchView reports whether the rows of the view viewName, or its columns in isUsed, depend on the column. "*" stands for all columns.
+func (d dependencySearch) searchView(viewName string, isUsed map[string]bool) bool {
+	if slices.Contains(d.enclosingViews, viewName) || len(d.schema.viewQueries[viewName]) == 0 ||
+		slices.ContainsFunc(d.writtenTables, func(name string) bool { return d.schema.canViewRead(viewName, name) }) {
+		return true
+	}
+	d.enclosingViews = append(slices.Clone(d.enclosingViews), viewName)
+	return slices.ContainsFunc(d.schema.viewQueries[viewName], func(query *pg.Node) bool {
+		isIgnored := map[any]bool{}
+		for _, node := range d.listScalarTargets(query.GetSelectStmt()) {
+			name := getOutputName(node)
+			isIgnored[node.GetResTarget()] = name != "" && !isUsed[name] && !isUsed["*"]
+		}
+		return d.searchExpression(query, false, isIgnored)
+	})
+}
