@@ -44,7 +44,14 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	if err != nil {
 		return nil, err
 	}
-	file, err := undo.Build(schema, undo.Landing{ID: proposal.ID, Title: proposal.Title, Writes: log.writes, Notes: notes})
+	confirmationID, err := current.Store.GetConfirmationTransactionID(ctx, proposal.ID)
+	if err != nil {
+		return nil, err
+	}
+	file, err := undo.Build(schema, undo.Landing{
+		ID: proposal.ID, Title: proposal.Title, Writes: log.writes, Notes: notes,
+		TransactionID: proposal.Verdict.TransactionID, LaterTransactionID: confirmationID, IsStaged: proposal.Strategy == model.StrategyShadow,
+	})
 	if undoError, ok := errors.AsType[*undo.Error](err); ok {
 		return nil, newProblem(model.ErrorInvalidState, "proposal %s cannot be undone: %v", proposal.ID, undoError)
 	}

@@ -52,7 +52,7 @@ func (f *fileWriter) buildEnding(schema *Schema, tables []*table, changes []*cha
 		e.columnQueries = append(e.columnQueries, t.formatSignatureQuery())
 		e.conversionQueries = append(e.conversionQueries, t.formatConversionQuery(own))
 		landed := f.writeValueSet(t, landedImage, filterChanges(own, func(c *change) bool { return c.landed != nil }))
-		e.valueQueries = append(e.valueQueries, landed.formatQuery(), f.buildAbsenceQuery(t, own), f.buildAddedColumnQuery(t, own))
+		e.valueQueries = append(e.valueQueries, landed.formatQuery(), f.buildAbsenceQuery(t, own), f.buildReinsertionQuery(t, own), f.buildAddedColumnQuery(t, own))
 		if slices.ContainsFunc(own, func(c *change) bool { return c.isExposedToTriggers(tablesWithTriggers) }) {
 			restored := filterChanges(own, func(c *change) bool { return c.original != nil })
 			underived := selectColumns(restored, func(_ *change, _ string, isDerived bool) bool { return !isDerived })

@@ -17,6 +17,8 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+const transactionIDQuery = `SELECT pg_current_xact_id()::text::bigint`
+
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
 // fixture executes proposals in a runner's session, with no concurrent transaction.
@@ -27,6 +29,8 @@ type fixture struct {
 	customer *pgx.Conn
 	session  *execution.Session
 	cipher   *vault.Cipher
+	// landings has the transaction IDs of each commit, by the table of its first write.
+	landings map[*rowlog.Table]undo.Landing
 }
 
 func newFixture(t *testing.T, schemaSQL string) *fixture {
@@ -36,6 +40,7 @@ func newFixture(t *testing.T, schemaSQL string) *fixture {
 	// A landing's verdict does this.
 	database.Exec(t, `CREATE FUNCTION allow_commit() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'SELECT pgland.enable_functions()'`)
 	f := &fixture{t: t, admin: database.Connect(t), service: pgtest.Connect(t, database.ServiceURL), customer: pgtest.Connect(t, database.AppURL)}
+	f.landings = map[*rowlog.Table]undo.Landing{}
 	config, err := pgx.ParseConfig(database.RunnerURL)
 	require.NoError(t, err)
 	f.session, err = execution.Connect(t.Context(), config, installtest.AppRole, "test")
@@ -71,6 +76,8 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 	batch := &pgx.Batch{}
 	transaction.QueueSteps(batch, rehearsed.Program.ListSteps())
 	batch.Queue(`SELECT public.allow_commit()`)
+	var landing undo.Landing
+	batch.Queue(transactionIDQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&landing.TransactionID) })
 	batch.Queue(`COMMIT`)
 	batch.Queue(`DISCARD TEMP`)
 	require.NoError(t, transaction.Send(ctx, batch))
@@ -81,13 +88,22 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 		writes, err = rowlog.DecodeChunk(writes, chunk, nil)
 		require.NoError(t, err)
 	}
+	if len(writes) > 0 {
+		landing.LaterTransactionID = pgtest.QueryValue[uint64](f.t, f.service, transactionIDQuery)
+		f.landings[writes[0].Table] = landing
+	}
 	return writes, nil, nil
 }
 
 func (f *fixture) buildUndo(t require.TestingT, writes []rowlog.Write) (model.Undo, error) {
 	schema, err := undo.LoadSchema(f.t.Context(), f.service, writes)
 	require.NoError(t, err)
-	return undo.Build(schema, undo.Landing{ID: "landed", Title: "A mistake", Writes: writes})
+	landing := undo.Landing{ID: "landed", Title: "A mistake", Writes: writes}
+	if len(writes) > 0 {
+		landing.TransactionID = f.landings[writes[0].Table].TransactionID
+		landing.LaterTransactionID = f.landings[writes[0].Table].LaterTransactionID
+	}
+	return undo.Build(schema, landing)
 }
 
 // dumpTables returns the text of every row.

@@ -75,6 +75,9 @@ type table struct {
 
 	// storedLeaves describe the stored records. A leaf can have several.
 	storedLeaves []*rowlog.Table
+	// The landing's rows have an xmin from landingTransactionID to before laterTransactionID. Either is 0 if it is unknown.
+	landingTransactionID uint64
+	laterTransactionID   uint64
 	// storedColumns omits generated columns, and those that were added after the landing.
 	storedColumns  []string
 	stampedColumns []string

@@ -101,13 +101,18 @@ func (s step) formatStatement(source string) string {
 }
 
 // formatKeylessSource adds to each row of source the location of one row of t with its content. Of
-// several equal rows, only as many are found as the landing wrote.
+// several equal rows, only as many are found as the landing wrote: its own first, and none from before it.
 func (t *table) formatKeylessSource(source string) string {
+	var order, filter string
+	if t.landingTransactionID != 0 {
+		order = " ORDER BY " + formatTransactionDistance(t.landingTransactionID)
+		filter = "\n      AND " + formatWrittenSince(t.landingTransactionID)
+	}
 	return fmt.Sprintf(`(
   SELECT * FROM (SELECT *, %[3]s AS content, row_number() OVER (PARTITION BY %[3]s) AS number FROM %[2]s) u JOIN (
-    SELECT t.tableoid AS table_oid, t.ctid AS tuple_id, %[4]s AS content, row_number() OVER (PARTITION BY %[4]s) AS number
-    FROM %[1]s t WHERE %[4]s IN (SELECT %[3]s FROM %[2]s)) locations USING (content, number)) u`, t.formatTarget(), source,
-		"ROW("+t.formatColumns(t.storedColumns, ", ", "{key}")+")::text", "ROW("+t.formatColumns(t.storedColumns, ", ", "t.{column}")+")::text")
+    SELECT t.tableoid AS table_oid, t.ctid AS tuple_id, %[4]s AS content, row_number() OVER (PARTITION BY %[4]s%[5]s) AS number
+    FROM %[1]s t WHERE %[4]s IN (SELECT %[3]s FROM %[2]s)%[6]s) locations USING (content, number)) u`, t.formatTarget(), source,
+		"ROW("+t.formatColumns(t.storedColumns, ", ", "{key}")+")::text", "ROW("+t.formatColumns(t.storedColumns, ", ", "t.{column}")+")::text", order, filter)
 }
 
 func (t *table) formatAssignments(common, partial []string) string {

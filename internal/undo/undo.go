@@ -35,6 +35,11 @@ type Landing struct {
 	Writes []rowlog.Write
 	// Notes describe the effects that it released, and what else no undo reverts.
 	Notes []string
+	// TransactionID is that of its commit. LaterTransactionID was assigned after that commit and before any undo. Either is 0 if it is unknown.
+	TransactionID      uint64
+	LaterTransactionID uint64
+	// IsStaged is true if earlier transactions than TransactionID wrote its rows.
+	IsStaged bool
 }
 
 // Build returns the file that reverts landing, or an *Error.
@@ -47,6 +52,7 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	tables = slices.DeleteFunc(tables, func(t *table) bool { return slices.Contains(logs, t) })
 	writes := slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return slices.Contains(logs, schema.tables[write.Table.Name]) })
 	for _, t := range tables {
+		t.setTransactionIDs(landing)
 		schema.setDerivations(t, slices.Concat(tables, logs), writesByTable)
 	}
 	changes, err := listNetChanges(schema, writes)
