@@ -25,10 +25,14 @@ in both executions, just as a constant is, so it would refuse valid updates. It 
 
 The first version missed constants from `VALUES` and from calls. It refused `'row ' || ARRAY[id]::text`, and a `CASE` with one constant branch inside `format`.
 
-## Open
+## Subscripts and aggregated rows
 
-A constant is still missed if a variable's subscript gets it, or if it is one row of `jsonb_object_agg` beside a changing one. A `document`
-describes a whole variable and a whole column. `TestOverwriteRuleMissesConstantFields` shows both.
+The second version still missed a constant in a variable's subscript, and in one row of `jsonb_object_agg` beside a changing one. An assignment
+to a subscript now merges its value into the variable's `document`. A column of `VALUES` or `UNION` records that one of its rows is
+a constant, and an aggregate or `ARRAY(...)` that collects the rows makes that a constant part.
+
+It also refused `array_prepend(tier, '{}')`, because any constant array counted as a constant element. An empty array and `NULL` no longer do.
+`TestOverwriteRuleCoversJSONConstructorsPrependAndCoalesce` has those cases.
 
 ## Cost
 

@@ -201,6 +201,7 @@ func TestOverwriteRuleCoversJSONConstructorsPrependAndCoalesce(t *testing.T) {
 		`UPDATE profiles SET settings = coalesce(jsonb_build_object('plan', 'basic', 'changed_at', now()), '{}')`,
 		`UPDATE profiles SET settings = coalesce(` + stampObject + `, '{}')`,
 		`UPDATE profiles SET tags = array_prepend(tier, ARRAY['x'])`,
+		`UPDATE profiles SET tags = array_prepend('x', '{}'::text[])`,
 		formatDynamic(`UPDATE profiles SET settings = ` + stampObject),
 	}, []string{
 		`UPDATE profiles SET settings = settings || ` + stampObject,
@@ -213,6 +214,9 @@ func TestOverwriteRuleCoversJSONConstructorsPrependAndCoalesce(t *testing.T) {
 		`UPDATE profiles SET settings = coalesce(jsonb_set(settings, '{is_beta}', 'true'), '{}')`,
 		`UPDATE profiles SET settings = coalesce(jsonb_build_object('tier', tier), '{}')`,
 		`UPDATE profiles SET tags = array_prepend('x', tags)`,
+		`UPDATE profiles SET tags = array_prepend(tier, '{}')`,
+		`UPDATE profiles SET tags = array_prepend(tier, ARRAY[]::text[])`,
+		`UPDATE profiles SET tags = array_prepend(tier, NULL::text[])`,
 		`UPDATE profiles SET tags = array_prepend(tier, coalesce(tags, '{}'))`,
 		`UPDATE profiles SET tags = array_prepend(tier, ARRAY[id::text])`,
 		`UPDATE profiles SET tags = coalesce(array_append(tags, 'x'), '{}')`,

@@ -82,28 +82,6 @@ func TestOverwriteRuleRefusesUnprovenUsesOfOldValue(t *testing.T) {
 	}
 }
 
-// In each case, source replaces the customer's document by one with a constant field. The rule refuses the similar controlSource.
-func TestOverwriteRuleMissesConstantFields(t *testing.T) {
-	f := newOverwriteFixture(t)
-	f.execute(t, createProfiles)
-	const (
-		setSettings   = `UPDATE profiles SET settings = `
-		controlSource = setSettings + `jsonb_build_object('plan', 'basic', 'token', gen_random_uuid())`
-	)
-	for _, test := range []struct{ name, source string }{
-		{"a variable's subscript", formatBlock(`d jsonb;`, `d := jsonb_build_object('token', gen_random_uuid()); d['plan'] := '"basic"'; `+setSettings+`d`)},
-		{"one row of an aggregate", setSettings + `(SELECT jsonb_object_agg(k, v) FROM (VALUES ('plan', 'basic'), ('token', gen_random_uuid()::text)) s (k, v))`},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			require.NotNil(t, f.findOverwrite(t, controlSource, changeProfiles, 0))
-			require.Nil(t, f.findOverwrite(t, test.source, changeProfiles, 0), "the bug is fixed: move this case to a regular test")
-			f.execute(t, test.source) // findOverwrite has rolled back its execution.
-			require.Equal(t, "basic", pgtest.QueryValue[string](t, f.customer, `SELECT settings ->> 'plan' FROM profiles`))
-			t.Skip("expected failure: the overwrite rule misses a constant field in " + test.name)
-		})
-	}
-}
-
 // In each case, source derives text from the column tier, as does controlSource, which the rule passes.
 func TestOverwriteRuleRefusesDerivedText(t *testing.T) {
 	f := newOverwriteFixture(t)

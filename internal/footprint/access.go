@@ -75,6 +75,8 @@ type access struct {
 	isEnforcedByIndex bool
 	// firstRows is set if only the first rows in some order are read.
 	firstRows *rowLimit
+	// equalities lists the columns that its conditions equate with another column, a variable or a parameter.
+	equalities []equality
 	// tupleSource is an access whose tuple IDs select the rows.
 	tupleSource *access
 	// cursorReader is the cursor's access for WHERE CURRENT OF.

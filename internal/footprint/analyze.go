@@ -162,6 +162,8 @@ type environment struct {
 	provesReads bool
 	// defersReads is true in a select list. See analyzeOutputValue.
 	defersReads bool
+	// isInCondition is true in a condition of SQL or PL/pgSQL, and in its subqueries.
+	isInCondition bool
 	// statement is nil in SQL that is stored in the catalog, outside functions.
 	statement *statementReads
 	// controllingReads decide whether the node runs, and selectingReads are those of them that have a part in either outcome.

@@ -15,6 +15,11 @@ import (
 type columnSearch struct {
 	level     *scope
 	listOther func(node any) []*column
+	// These may be nil. They have the meaning of the analyzer's methods.
+	listUnusedArguments func(call *pg.FuncCall) []*pg.Node
+	findFieldTest       func(node any) (selectors []*pg.Node, isFound bool)
+	// isInCondition enables findFieldTest.
+	isInCondition bool
 }
 
 // listCertainColumns returns the columns that the expressions in root evaluate for every row, outside subqueries.
@@ -24,7 +29,11 @@ func listCertainColumns(root any, level *scope) []*column {
 
 // newColumnSearch returns a search for expressions whose subqueries have been analyzed.
 func (a *analyzer) newColumnSearch(env environment) columnSearch {
-	return columnSearch{env.scope, func(node any) []*column {
+	search := columnSearch{level: env.scope, isInCondition: env.isInCondition}
+	env.isInCondition = true
+	search.listUnusedArguments = func(call *pg.FuncCall) []*pg.Node { return a.listUnusedArguments(call, env) }
+	search.findFieldTest = func(node any) ([]*pg.Node, bool) { return a.findFieldTest(node, env) }
+	search.listOther = func(node any) []*column {
 		if parameter, isParameter := node.(*pg.ParamRef); isParameter {
 			return []*column{a.getParameter(parameter, env)}
 		}
@@ -32,7 +41,21 @@ func (a *analyzer) newColumnSearch(env environment) columnSearch {
 			return a.subLinkOutputs[link].columns
 		}
 		return nil
-	}}
+	}
+	return search
+}
+
+// findCertainOperands reports whether node is a call or a test of a field that uses only some of its operands whole, and returns those.
+func (s columnSearch) findCertainOperands(node any) (operands []*pg.Node, isFound bool) {
+	if call, isCall := node.(*pg.FuncCall); isCall && s.listUnusedArguments != nil {
+		if unused := s.listUnusedArguments(call); len(unused) > 0 {
+			return slices.DeleteFunc(slices.Clone(call.Args), func(argument *pg.Node) bool { return slices.Contains(unused, argument) }), true
+		}
+	}
+	if s.findFieldTest == nil || !s.isInCondition {
+		return nil, false
+	}
+	return s.findFieldTest(node)
 }
 
 // listColumns returns the columns of the expressions in root, whatever their results.
@@ -40,6 +63,10 @@ func (s columnSearch) listColumns(root any) (columns []*column) {
 	syntax.Walk(root, func(node any) bool {
 		if columns = append(columns, listWholeRowReads(node, s.level)...); s.listOther != nil {
 			columns = append(columns, s.listOther(node)...)
+		}
+		if operands, isFound := s.findCertainOperands(node); isFound {
+			columns = append(columns, s.listColumns(operands)...)
+			return false
 		}
 		switch node := node.(type) {
 		case *pg.ColumnRef:
@@ -119,12 +146,14 @@ func (s columnSearch) listCommonColumns(alternatives []*pg.Node, lists [][]*colu
 }
 
 func (s columnSearch) listCaseColumns(expression *pg.CaseExpr) []*column {
+	conditionSearch := s
+	conditionSearch.isInCondition = true
 	common := s.listColumns(expression.Defresult)
 	for _, node := range slices.Backward(expression.Args) {
-		ifTrue, ifFalse := s.listColumnsByOutcome(node.GetCaseWhen().Expr)
+		ifTrue, ifFalse := conditionSearch.listColumnsByOutcome(node.GetCaseWhen().Expr)
 		common = intersectColumns(append(ifTrue, s.listColumns(node.GetCaseWhen().Result)...), append(common, ifFalse...))
 	}
-	return append(common, s.listColumns(expression.Arg)...)
+	return append(common, conditionSearch.listColumns(expression.Arg)...)
 }
 
 // intersectColumns removes from left the columns that right lacks. Each reference to a field has its own column.
@@ -180,6 +209,7 @@ func hasConditionalOperands(node any, env environment) bool {
 
 // proveTestedColumns proves the reads of condition for the rows in which its result is isTrue.
 func (a *analyzer) proveTestedColumns(condition *pg.Node, isTrue bool, env environment) {
+	env.isInCondition = true
 	if env.provesReads {
 		deriveColumn("", a.newColumnSearch(env).listTestedColumns(condition, isTrue)...).prove(env)
 	}
@@ -193,6 +223,7 @@ func (a *analyzer) readCondition(condition *pg.Node, env environment) {
 		}
 		return
 	}
+	env.isInCondition = true
 	a.readExpression(condition, env)
 	a.proveTestedColumns(condition, true, env)
 }

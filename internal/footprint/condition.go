@@ -22,6 +22,7 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 		}
 		return
 	}
+	env.isInCondition = true
 	t := translator{analyzer: a, env: env, restricted: restricted}
 	if link := getMembershipTest(condition); link != nil {
 		condition = &pg.Node{Node: &pg.Node_SubLink{SubLink: link}}
@@ -55,6 +56,7 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 	} else {
 		a.readCondition(condition, env)
 	}
+	a.recordEqualities(condition, env)
 }
 
 // getMembershipTest returns condition if it is a subquery. For "x = (SELECT ...)"

@@ -207,6 +207,10 @@ func (a *analyzer) assignConstants(output *relation, env environment) {
 		if env.isInLoop && variable.isConstant && !source.isConstant {
 			a.refutedProofs[proof] = true
 		}
+		isParameter := slices.ContainsFunc(env.parameters, func(parameter *column) bool { return parameter.name == name })
+		if isParameter && field == "" && fragment.Branch != "" && !source.isConstant { // It can keep its argument.
+			source = &column{constants: addLiterals(source.constants, variable.constants)}
+		}
 		variable.assignConstants(field, source)
 		a.recordSelectedConstants(variable, env)
 	}

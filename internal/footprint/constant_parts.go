@@ -41,12 +41,21 @@ func listConstructorValues(node *pg.Node) (values []*pg.Node) {
 	return values
 }
 
-// getPrependTarget returns the array argument of call, which may be nil, if it is array_prepend, or nil.
+// getPrependTarget returns the array argument of call, which may be nil, if it is array_prepend and that array can have an element, or nil.
 func getPrependTarget(call *pg.FuncCall) *pg.Node {
-	if _, name := syntax.SplitName(call.GetFuncname()); name != "array_prepend" || len(call.Args) != 2 {
+	if _, name := syntax.SplitName(call.GetFuncname()); name != "array_prepend" || len(call.Args) != 2 || isEmptyArray(call.Args[1]) {
 		return nil
 	}
 	return call.Args[1]
+}
+
+// isEmptyArray reports whether node, which has an array type, is NULL or a literal without elements.
+func isEmptyArray(node *pg.Node) bool {
+	if cast := node.GetTypeCast(); cast != nil {
+		return isEmptyArray(cast.Arg)
+	}
+	constant, array := node.GetAConst(), node.GetAArrayExpr()
+	return constant.GetIsnull() || constant.GetSval().GetSval() == "{}" || array != nil && len(array.Elements) == 0
 }
 
 // isContainerExpression reports whether node builds, merges or edits a container.

@@ -42,6 +42,8 @@ type document struct {
 	hasConstant, hasData bool
 	// mayBeStored is true if a part can come from a stored container, and so from the old value.
 	mayBeStored bool
+	// hasConstantRow is true for a column of VALUES or UNION that is a constant in some row.
+	hasConstantRow bool
 }
 
 func newComputedDocument(mayBeStored bool) document {
@@ -108,6 +110,7 @@ func mergeDocuments(parts ...document) document {
 	for _, part := range parts {
 		part = part.parseJSON()
 		merged.hasConstant = merged.hasConstant || part.hasConstant || !part.isContainer && !part.hasData
+		merged.hasConstantRow = merged.hasConstantRow || part.hasConstantRow
 		merged.hasData = merged.hasData || part.hasData
 		merged.mayBeStored = merged.mayBeStored || part.mayBeStored
 	}
@@ -201,6 +204,20 @@ func selectDocument(previous, next document) document {
 	return next
 }
 
+// uniteDocuments describes a column that has the rows of both previous, which can be undescribed, and next.
+func uniteDocuments(previous, next document) document {
+	united := selectDocument(previous, next)
+	united.hasConstantRow = previous.hasConstantRow || next.hasConstantRow || !next.hasData || previous != document{} && !previous.hasData
+	return united
+}
+
+// collectDocuments describes an aggregate that has each row of values as an element.
+func collectDocuments(values document) document {
+	collected := mergeDocuments(values)
+	collected.hasConstant = collected.hasConstant || values.hasConstantRow
+	return collected
+}
+
 // assignDocuments records that env's fragment stores output in its targets. An assignment in a branch may not run.
 func assignDocuments(output *relation, env environment) {
 	targets := env.location.Fragment.ListTargets()
@@ -209,6 +226,8 @@ func assignDocuments(output *relation, env environment) {
 			assigned := newComputedDocument(true)
 			if variable.name == target && len(targets) == len(output.columns) && !output.hasUnknownWidth {
 				assigned = output.columns[position].getDocument()
+			} else if variable.name == env.location.Fragment.Target && len(output.columns) == 2 && variable.document != (document{}) {
+				assigned = mergeDocuments(variable.document.applyCast(variable.parseType()), output.columns[1].getDocument()) // The target has a subscript.
 			}
 			if env.location.Fragment.Branch != "" {
 				assigned = selectDocument(variable.document, assigned)
@@ -247,6 +266,10 @@ func (a *analyzer) describeDocument(node *pg.Node, env environment) document {
 		if output := a.subLinkOutputs[node.GetSubLink()]; output != nil && len(output.columns) == 1 {
 			return output.columns[0].getDocument()
 		}
+	case node.GetSubLink().GetSubLinkType() == pg.SubLinkType_ARRAY_SUBLINK:
+		if output := a.subLinkOutputs[node.GetSubLink()]; output != nil && len(output.columns) == 1 && output.columns[0].getDocument().hasConstantRow {
+			return collectDocuments(output.columns[0].getDocument())
+		}
 	case len(node.GetFuncCall().GetArgs()) > 0 && a.isBuiltinCall(node.GetFuncCall()):
 		return a.describeDocumentCall(node, env)
 	}
@@ -273,6 +296,8 @@ func (a *analyzer) describeDocumentCall(node *pg.Node, env environment) document
 	case name == "replace" && len(arguments) == 3 && arguments[1].text != "" && !arguments[1].hasData:
 		replacement := arguments[2].getText()
 		return newTextDocument(strings.Replace(arguments[0].getText(), arguments[1].text, replacement, maxDocumentBytes/(len(replacement)+1)+1), arguments)
+	case slices.Contains(collectingAggregates, name) && name != "string_agg" && strings.HasSuffix(name, "_agg") && arguments[len(arguments)-1].hasConstantRow:
+		return collectDocuments(arguments[len(arguments)-1])
 	case slices.Contains(convertingFunctions, name):
 		return arguments[0]
 	case isEditingCall(node) && len(arguments) > 2: // The second argument is a path.

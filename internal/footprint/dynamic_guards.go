@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
@@ -45,11 +46,16 @@ func (a *analyzer) addHiddenUpdates(updates *hiddenUpdates, expression *pg.Node,
 
 // listGuardedColumns returns the columns that update assigns, and certainly reads in its condition or in their own value.
 func listGuardedColumns(update *pg.UpdateStmt) (names []string) {
+	assignsField := slices.ContainsFunc(update.TargetList, func(target *pg.Node) bool { return len(target.GetResTarget().Indirection) > 0 })
 	for _, assignment := range syntax.ListAssignments(update) {
-		// The column can be NOT NULL, so that a test for NULL reads nothing unless it is true.
-		assigned := &column{name: assignment.Column, attribute: &attribute{}}
+		// The column can be NOT NULL, so that a test for NULL reads nothing unless it is true. It can also be a JSON document.
+		assigned := &column{name: assignment.Column, attribute: &attribute{BaseTypeOID: pgtype.JSONBOID}}
 		assigned.attribute.IsNotNull = true
 		search := columnSearch{level: newItemScope(&relation{name: assignment.Qualifier, columns: []*column{assigned}})}
+		search.findFieldTest = func(node any) ([]*pg.Node, bool) {
+			container, selectors := findFieldRead(node, search.level)
+			return selectors, container != nil && !assignsField
+		}
 		if search.isTestedBy(assigned, assignment.Condition) || search.isReadBy(assigned, assignment.Value) {
 			names = append(names, assignment.Column)
 		}
@@ -59,6 +65,7 @@ func listGuardedColumns(update *pg.UpdateStmt) (names []string) {
 
 // isTestedBy reports whether condition, which may be nil, is true only where it has read tested or found it NULL.
 func (s columnSearch) isTestedBy(tested *column, condition *pg.Node) bool {
+	s.isInCondition = true
 	isTested := func(operand *pg.Node) bool { return s.isTestedBy(tested, operand) }
 	switch expression, test := condition.GetBoolExpr(), condition.GetNullTest(); {
 	case expression.GetBoolop() == pg.BoolExprType_AND_EXPR:

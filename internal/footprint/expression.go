@@ -30,6 +30,10 @@ func (a *analyzer) readExpression(root any, env environment) {
 		if env.provesReads {
 			deriveColumn("", listWholeRowReads(node, env.scope)...).prove(env)
 		}
+		if _, isFieldTest := a.findFieldTest(node, env); env.provesReads && (isFieldTest || hasConditionalOperands(node, env)) {
+			a.readConditionalOperands(node, env)
+			return false
+		}
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			a.resolveColumn(node, env).mark(env)
@@ -38,17 +42,6 @@ func (a *analyzer) readExpression(root any, env environment) {
 			if env.provesReads {
 				a.getParameter(node, env).prove(env)
 			}
-		case *pg.CaseExpr, *pg.CoalesceExpr, *pg.BoolExpr, *pg.A_Expr:
-			if !env.provesReads || !hasConditionalOperands(node, env) {
-				break
-			}
-			conditional := env
-			conditional.provesReads = false
-			a.readExpression(node, conditional)
-			if !env.defersReads {
-				deriveColumn("", a.newColumnSearch(env).listColumns(node)...).prove(env)
-			}
-			return false
 		case *pg.SubLink:
 			a.readExpression(node.Testexpr, env)
 			a.analyzeSubLink(node, env)
@@ -59,14 +52,17 @@ func (a *analyzer) readExpression(root any, env environment) {
 		case *pg.FuncCall:
 			_, name := syntax.SplitName(node.Funcname)
 			if a.tracesConstants { // The call's analysis needs that of its arguments.
-				syntax.WalkChildren(node, func(child any) bool { a.readExpression(child, env); return false })
+				a.readArguments(node, env)
 			}
 			a.analyzeCall(name, node.Args, env)
 			a.recordCallSource(node, name, env)
 			if name == "nextval" {
 				env.site.addSequences(node)
 			}
-			return !a.tracesConstants
+			if !a.tracesConstants {
+				a.readArguments(node, env)
+			}
+			return false
 		case *pg.A_Indirection: // (value).name can call the function name.
 			for _, name := range syntax.GetNames(node.Indirection) {
 				a.analyzeCall(name, nil, env)
@@ -77,6 +73,30 @@ func (a *analyzer) readExpression(root any, env environment) {
 			env.markUnknownReads("WHERE CURRENT OF is not analyzed")
 		}
 		return true
+	})
+}
+
+// readConditionalOperands is readExpression for a node that proves only the reads which listColumns finds.
+func (a *analyzer) readConditionalOperands(node any, env environment) {
+	conditional := env
+	conditional.provesReads = false
+	a.readExpression(node, conditional)
+	if !env.defersReads {
+		deriveColumn("", a.newColumnSearch(env).listColumns(node)...).prove(env)
+	}
+}
+
+// readArguments is readExpression for the arguments and the clauses of call.
+func (a *analyzer) readArguments(call *pg.FuncCall, env environment) {
+	unused := a.listUnusedArguments(call, env)
+	syntax.WalkChildren(call, func(child any) bool {
+		childEnv := env
+		// A select list proves its reads through listColumns, and a subquery there can still pass its value to the function's writes.
+		if !env.defersReads && slices.ContainsFunc(unused, func(argument *pg.Node) bool { return syntax.Unwrap(argument) == child }) {
+			childEnv.provesReads = false
+		}
+		a.readExpression(child, childEnv)
+		return false
 	})
 }
 

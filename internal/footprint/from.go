@@ -121,6 +121,9 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 		leftColumn, rightColumn := left.output.getColumn(name), right.output.getColumn(name)
 		result := deriveColumn(name, leftColumn, rightColumn)
 		result.mark(env)
+		if env.provesReads {
+			recordEquality(leftColumn, rightColumn)
+		}
 		for _, pair := range [][2]*column{{leftColumn, rightColumn}, {rightColumn, leftColumn}} {
 			if target := pair[0]; target.isPushable && slices.Contains(restricted, target) {
 				target.access.conjuncts = append(target.access.conjuncts, newJoinTerm(target.attribute, pair[1]))

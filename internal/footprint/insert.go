@@ -109,6 +109,9 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	for _, current := range target.columns {
 		if target.isWritable(current) {
 			value := values[current.attribute.Name]
+			if !value.mayBeDefault && !value.isGenerated {
+				recordEquality(current, value)
+			}
 			excluded.columns = append(excluded.columns, &column{
 				name: current.name, isConstant: value.isConstant, source: value.source, constants: value.listConstants(), usedColumns: []*column{value},
 			})

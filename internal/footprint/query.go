@@ -136,6 +136,9 @@ func (a *analyzer) analyzeSetOperation(query *pg.SelectStmt, env environment) *r
 		if !left.hasUnknownWidth && !right.hasUnknownWidth && index < len(right.columns) {
 			united = mergeValues(current, right.columns[index])
 			united.literals, united.usedColumns = nil, []*column{current, right.columns[index]}
+			if rows := uniteDocuments(current.getDocument(), right.columns[index].getDocument()); query.Op == pg.SetOperation_SETOP_UNION && rows.hasConstantRow {
+				united.document = rows
+			}
 		}
 		output.columns = append(output.columns, united)
 	}
@@ -162,7 +165,7 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 				result.usedColumns = append(result.usedColumns, value)
 			}
 			result.source = min(result.source, value.source)
-			result.document = selectDocument(result.document, value.getDocument())
+			result.document = uniteDocuments(result.document, value.getDocument())
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
 			result.mayBeDefault = result.mayBeDefault || cell.GetSetToDefault() != nil

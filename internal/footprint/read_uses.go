@@ -150,13 +150,18 @@ func (a *analyzer) recordOutcomes(index int, outcomes outcomeReads, env environm
 	}
 	branch := env.branch
 	if exit.IsInClause {
-		branch = branch[:strings.LastIndex(strings.TrimSuffix(branch, "/"), "/")+1]
+		branch = getOuterBranch(branch)
 	}
 	// A jump between an earlier write and this condition can skip it.
 	coversEarlierWrites := exit.IsError && !exit.IsInClause && !env.location.Body.HasReturn && !env.location.Body.HasLoop
 	for _, flow := range outcomes[index].byOutcome[exit.ContinuesIfTrue] {
 		flow.addUse(readUse{coversEarlierWrites: coversEarlierWrites}, branch)
 	}
+}
+
+// getOuterBranch returns branch without its innermost statement list.
+func getOuterBranch(branch string) string {
+	return branch[:strings.LastIndex(strings.TrimSuffix(branch, "/"), "/")+1]
 }
 
 // hasConnective reports whether condition is AND or OR, below any number of NOT.
@@ -181,7 +186,10 @@ func (r *storedRead) isUsedFor(target *access, uses []readUse) bool {
 		case use.statement != nil && use.statement != target.statement:
 			return false
 		case use.temporaryName != "":
-			return slices.Contains(target.site.sessionUse.TemporaryReads, use.temporaryName)
+			isSingleRow := r.reader.selection != nil && r.reader.selection.isSingleRow
+			mayJoinByTupleID := target.readsVersion && r.reader.readsVersion
+			return slices.Contains(target.site.sessionUse.TemporaryReads, use.temporaryName) &&
+				(isSingleRow || mayJoinByTupleID || canSelectByKey(target, r.reader, map[*access]bool{}))
 		case scan == nil || scan.isConsumed && (scan.enclosingScope == nil || use.statement != nil):
 			return true
 		default:

@@ -16,13 +16,14 @@ import (
 
 // loopProof names the proofs, inside loops, that a column holds current data or, with isRead, that it was read.
 // With writeNumber, it names the proof for that write by a later use, and with variable the proof that this has only constants.
-// With isShared, it names those in shared code.
+// With isShared, it names those in shared code. For isAssignedWhole, see column.getFieldProof.
 type loopProof struct {
-	column      tableColumn
-	isRead      bool
-	isShared    bool
-	writeNumber int
-	variable    string
+	column          tableColumn
+	isRead          bool
+	isShared        bool
+	isAssignedWhole bool
+	writeNumber     int
+	variable        string
 }
 
 type pendingProof struct {
@@ -62,6 +63,8 @@ type valueFlow struct {
 	resultSources map[*site]resultSource
 	// callSources has the source of each call of a user's function, by its latest analysis.
 	callSources map[*pg.FuncCall]dataSource
+	// independentResults caches listIndependentResults.
+	independentResults map[parameterKey][]*pg.Node
 	// storedConstants has those that the change writes. constantVersions counts their changes, by root OID.
 	storedConstants  map[tableColumn][]syntax.Literal
 	constantVersions map[uint32]int
@@ -76,7 +79,7 @@ func newValueFlow() valueFlow {
 		storedReads: map[tableColumn][]*storedRead{}, cursorReaders: map[cursorKey][]*access{}, functionSites: map[uint32]*site{},
 		siteResults: map[*site]*column{}, storedConstants: map[tableColumn][]syntax.Literal{}, constantVersions: map[uint32]int{},
 		selectedConstants: map[*site][]syntax.Literal{}, resultSources: map[*site]resultSource{}, callSources: map[*pg.FuncCall]dataSource{},
-		callerSites: map[int]*site{},
+		callerSites: map[int]*site{}, independentResults: map[parameterKey][]*pg.Node{},
 	}
 }
 

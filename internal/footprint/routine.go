@@ -211,7 +211,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		env.site.addNontransactionalUse()
 	}
 	a.declareVariables(body, parameters, env)
-	storeParameterReads(body, env)
+	storeParameterReads(body, parameters, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
 	isInLoop, provesReads, hasOuterLoop, arguments := env.mayRepeat, env.provesReads, env.isInLoop, env.parameters
@@ -232,6 +232,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		env.location.Body = body
 		env.location.Fragment = fragment
 		env.provesReads = provesReads && !fragment.IsCursor
+		env.isInCondition = fragment.IsCondition
 		env.site.opensCursor = env.site.opensCursor || fragment.IsCursor && (fragment.IsDynamicSQL || a.callsWriter(fragment.Node))
 		env.parameters, env.statement = arguments, &statementReads{}
 		env.controllingReads, env.selectingReads = outcomes.listControllingReads(fragment, outerReads), outcomes.listSelectingReads(fragment)

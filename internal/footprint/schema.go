@@ -212,6 +212,8 @@ type functionDefinition struct {
 	// body is nil unless the function is in SQL or PL/pgSQL and could be parsed.
 	body       *syntax.Procedure
 	parameters []*pg.Node
+	// resultTypeName is the unqualified name of the result's type, if the definition could be parsed.
+	resultTypeName string
 	// rowTypeBody is set if only syntax.ParseFunctionWithRowTypes can parse the function.
 	rowTypeBody *syntax.Procedure
 	// summary is cached here if isTemporary, which means that the file creates the function.
@@ -283,6 +285,7 @@ func (f *functionDefinition) parseBody() {
 		return
 	}
 	f.parameters = statement.Parameters
+	_, f.resultTypeName = syntax.SplitName(statement.ReturnType.GetNames())
 	if body, err := syntax.ParseFunction(f.Definition, statement); err == nil {
 		f.body = body
 	} else if body, err := syntax.ParseFunctionWithRowTypes(f.Definition, statement); err == nil {

@@ -81,6 +81,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 		env := env
 		env.assignedColumn, env.isFormatted = assigned, isFormatted(value)
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
+			a.recordFieldAssignment(assigned)
 			assigned.mark(environment{}) // That is no read of the part that is replaced.
 			a.readExpression(node, env)
 			if a.recordAssignedReads(assigned, value, false, env); a.classifySource(value, env) == sourceUnknown {
@@ -116,7 +117,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			continue
 		}
 		update.addBlindColumn(name, source.isConstant)
-		update.assignedValues[name] = source
+		update.assignedValues[name] = a.describeConditionalCall(value, source, env)
 		a.recordStoredConstants(target.base.table, name, source)
 	}
 	update.assignedColumns = update.columns

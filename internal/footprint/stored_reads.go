@@ -129,6 +129,11 @@ func (c *column) listStoredReads(env environment) (flows []readFlow) {
 			kept = append(kept, value.keptReads...)
 		}
 	}
+	if len(c.storedValues) == 1 && c.storedValues[0].fragment.Guard != nil { // The variable stays NULL unless that IF assigns it.
+		for index, flow := range flows {
+			flows[index] = flow.restrictTo(c.storedValues[0].branch)
+		}
+	}
 	flows = append(flows, kept...)
 	for index := range flows {
 		flows[index].isStored, flows[index].scan = true, c.scan
@@ -276,9 +281,14 @@ func (a *analyzer) addArgumentReads(values []*column, function *functionDefiniti
 	return values, hasReads
 }
 
-// storeParameterReads gives the variables of body the stored reads and the sources of env.parameters.
-func storeParameterReads(body *syntax.Procedure, env environment) {
+// storeParameterReads gives the variables of body the stored reads and the sources of env.parameters. arguments has each parameter's name.
+func storeParameterReads(body *syntax.Procedure, arguments map[string]*pg.Node, env environment) {
 	env.location.Body, env.location.Fragment = body, syntax.Fragment{}
+	for name := range arguments { // A parameter keeps its argument unless a later assignment runs.
+		if variable := env.scope.variables[name]; variable != nil {
+			variable.storedValues = []storedValue{{}}
+		}
+	}
 	for _, parameter := range env.parameters {
 		variable := env.scope.variables[parameter.name]
 		if body.HasHiddenAssignments || parameter.name != "" && (variable == nil || variable.assignmentCount != 1 || isShadowed(body, parameter.name)) {

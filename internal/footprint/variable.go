@@ -97,6 +97,9 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 			declared.text, _ = syntax.GetStringConstant(argument)
 		} else if isKnown && !isParameter && variable.Type != "" {
 			declared.literals = []*pg.Node{}
+			if declared.assignmentCount == 0 && (declared.isJSON() || strings.HasSuffix(strings.TrimSpace(variable.Type), "]")) {
+				declared.document = mergeDocuments() // An assignment to a subscript treats NULL as empty.
+			}
 		}
 		// A variable can be declared with a collation, and a parameter takes that of any argument.
 		if a.schema.getImplicitCode().HasNondeterministicCollation && isPlainCast(declared.parseType(), &attribute{class: filter.ClassText}) {

@@ -1,0 +1,94 @@
+package footprint
+
+// This file finds the conditions that test only a part of a document, an array or a row. The write
+// of a whole column also replaces its other parts, so such a test proves no read.
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+var (
+	// fieldOperators test a part of their left operand, if that is a JSON document.
+	fieldOperators = []string{"?", "?|", "?&", "@>", "@?", "@@"}
+	// fieldFunctionPrefixes begin the names of the functions that read a part of their first argument.
+	fieldFunctionPrefixes = []string{"json_extract_path", "jsonb_extract_path", "jsonb_path_", "jsonb_exists"}
+)
+
+// findFieldRead returns the column of which node reads only a part, or nil, and the expressions that select the part.
+func findFieldRead(node any, level *scope) (container *column, selectors []*pg.Node) {
+	var operand *pg.Node
+	isContainer := func(*column) bool { return true }
+	switch node := node.(type) {
+	case *pg.A_Expr:
+		_, operator := syntax.SplitName(node.Name)
+		if slices.Contains(fieldOperators, operator) {
+			isContainer = (*column).isJSON
+		} else if !slices.Contains(lookupOperators, operator) {
+			return nil, nil
+		}
+		operand, selectors = node.Lexpr, []*pg.Node{node.Rexpr}
+	case *pg.A_Indirection: // An element of a variable can be the whole value of a column.
+		operand, selectors, isContainer = node.Arg, node.Indirection, func(candidate *column) bool { return candidate.attribute != nil || candidate.isJSON() }
+	case *pg.JsonFuncExpr:
+		operand, selectors = node.GetContextItem().GetRawExpr(), append([]*pg.Node{node.Pathspec}, node.Passing...)
+	case *pg.FuncCall:
+		_, name := syntax.SplitName(node.Funcname)
+		if len(node.Args) > 1 && slices.ContainsFunc(fieldFunctionPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			operand, selectors = node.Args[0], node.Args[1:]
+		}
+	}
+	if operand == nil {
+		return nil, nil
+	}
+	operand = unwrapContainer(operand)
+	if reference := operand.GetColumnRef(); reference != nil && isContainer(level.resolve(reference)) {
+		return level.resolve(reference), selectors
+	}
+	container, innerSelectors := findFieldRead(syntax.Unwrap(operand), level)
+	return container, slices.Concat(innerSelectors, selectors)
+}
+
+// unwrapContainer returns operand without its casts and the fallbacks of COALESCE.
+func unwrapContainer(operand *pg.Node) *pg.Node {
+	switch node := syntax.Unwrap(operand).(type) {
+	case *pg.TypeCast:
+		return unwrapContainer(node.Arg)
+	case *pg.CoalesceExpr:
+		return unwrapContainer(node.Args[0])
+	}
+	return operand
+}
+
+// isJSON reports whether c is known to be a column or a variable of the type jsonb.
+func (c *column) isJSON() bool {
+	return c.attribute != nil && c.attribute.BaseTypeOID == pgtype.JSONBOID || strings.EqualFold(strings.TrimSpace(c.typeText), "jsonb")
+}
+
+// getFieldProof names the assumption that no SET clause assigns a part of c or, if c is not from a table, of any column.
+func (c *column) getFieldProof() loopProof {
+	if c.access == nil {
+		return loopProof{isAssignedWhole: true}
+	}
+	return loopProof{column: tableColumn{c.access.table.RootOID, c.attribute.Name}, isAssignedWhole: true}
+}
+
+// recordFieldAssignment makes the next pass accept the test of a field of assigned, because a SET clause keeps its other fields.
+func (a *analyzer) recordFieldAssignment(assigned *column) {
+	a.refutedProofs[assigned.getFieldProof()] = true
+	a.refutedProofs[(&column{}).getFieldProof()] = true
+}
+
+// findFieldTest reports whether node, in a condition, reads only a part of a column. It also returns the expressions that select the part.
+func (a *analyzer) findFieldTest(node any, env environment) (selectors []*pg.Node, isFound bool) {
+	if !env.isInCondition {
+		return nil, false
+	}
+	container, selectors := findFieldRead(node, env.scope)
+	return selectors, container != nil && !a.refutedProofs[container.getFieldProof()]
+}

@@ -1,0 +1,114 @@
+package footprint
+
+// This file decides whether a write takes its rows from a temporary table by their key. Only
+// then does the condition that filled that table describe the rows that are written.
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+)
+
+// equality says that a condition equates the column name of an access with source.
+type equality struct {
+	name   string
+	source *column
+}
+
+// recordEqualities records those of conjunct, whose subqueries must have been analyzed. An anti-join counts like a join.
+func (a *analyzer) recordEqualities(conjunct *pg.Node, env environment) {
+	if !env.provesReads {
+		return
+	}
+	if negation := conjunct.GetBoolExpr(); negation.GetBoolop() == pg.BoolExprType_NOT_EXPR && negation.Args[0].GetSubLink() != nil {
+		conjunct = negation.Args[0]
+	}
+	var lefts, rights []*column
+	link, comparison := conjunct.GetSubLink(), conjunct.GetAExpr()
+	_, operator := syntax.SplitName(slices.Concat(link.GetOperName(), comparison.GetName()))
+	switch kind := comparison.GetKind(); {
+	case operator != "" && operator != "=":
+	case link.GetSubLinkType() == pg.SubLinkType_ANY_SUBLINK && a.subLinkOutputs[link] != nil:
+		lefts, rights = a.listComparedColumns(link.Testexpr, env), a.subLinkOutputs[link].columns
+		if a.subLinkOutputs[link].hasUnknownWidth {
+			rights = slices.Repeat([]*column{{}}, len(lefts))
+		}
+	case kind == pg.A_Expr_Kind_AEXPR_OP || kind == pg.A_Expr_Kind_AEXPR_OP_ANY || kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT:
+		lefts, rights = a.listComparedColumns(comparison.Lexpr, env), a.listComparedColumns(comparison.Rexpr, env)
+	}
+	for index := range min(len(lefts), len(rights)) {
+		recordEquality(lefts[index], rights[index])
+	}
+}
+
+// listComparedColumns returns the column, variable or parameter that operand or each field of it is, and nil for any other value.
+func (a *analyzer) listComparedColumns(operand *pg.Node, env environment) (columns []*column) {
+	switch node := syntax.Unwrap(operand).(type) {
+	case *pg.TypeCast:
+		return a.listComparedColumns(node.Arg, env)
+	case *pg.ColumnRef:
+		return []*column{env.scope.resolve(node)}
+	case *pg.ParamRef:
+		return []*column{a.getParameter(node, env)}
+	case *pg.RowExpr:
+		for _, field := range node.Args {
+			columns = append(columns, a.listComparedColumns(field, env)...)
+		}
+		return columns
+	}
+	return []*column{nil}
+}
+
+// recordEquality records that left equals right, unless one of them is nil.
+func recordEquality(left, right *column) {
+	for _, pair := range [][2]*column{{left, right}, {right, left}} {
+		if target := pair[0]; target != nil && pair[1] != nil && target.access != nil && !target.isStored && target.assignmentCount == 0 {
+			source := pair[1].copyValues(pair[1].name) // RETURNING redefines the columns of its target in place.
+			target.access.equalities = append(target.access.equalities, equality{target.attribute.Name, source})
+		}
+	}
+}
+
+// canSelectByKey reports whether the conditions of target equate a key with that of reader, or with a value whose origin
+// is unknown, as that of a temporary table is in a DO block. In a table without a key, any column stands for it.
+// It adds the accesses that it examines to results.
+func canSelectByKey(target, reader *access, results map[*access]bool) bool {
+	if result, isKnown := results[target]; isKnown {
+		return result
+	}
+	results[target] = false
+	var joined []string
+	for _, current := range target.equalities {
+		other := current.source.access
+		isSelfJoin := other != nil && other.table.RootOID == target.table.RootOID && current.source.attribute.Name == current.name
+		if canEqualColumn(current.source, reader, current.name, map[*column]bool{}) || isSelfJoin && canSelectByKey(other, reader, results) {
+			joined = append(joined, current.name)
+		}
+	}
+	table := target.table
+	// The key of a partitioned table must also have the partitioning columns.
+	isGeneratedIdentifier := func(name string) bool {
+		return table.Attributes[name].IsIdentity || isGeneratorCall(table.Attributes[name].defaultExpression)
+	}
+	results[target] = len(table.UniqueKeys) == 0 && len(joined) > 0 || slices.ContainsFunc(joined, isGeneratedIdentifier) ||
+		slices.ContainsFunc(table.UniqueKeys, func(key []string) bool { return containsAll(joined, key) })
+	return results[target]
+}
+
+// canEqualColumn reports whether source can be the column name of reader, or is equated with one that can.
+func canEqualColumn(source *column, reader *access, name string, isVisited map[*column]bool) bool {
+	switch {
+	case isVisited[source] || source.literals != nil:
+		return false
+	case source.access == nil:
+		return source.name == name || reader.table.Attributes[source.name] == nil
+	case source.access == reader && source.attribute.Name == name:
+		return true
+	}
+	isVisited[source] = true
+	return slices.ContainsFunc(source.access.equalities, func(next equality) bool {
+		return next.name == source.attribute.Name && canEqualColumn(next.source, reader, name, isVisited)
+	})
+}
