@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/footprint"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/shadow/obstacle"
 	"github.com/pgland/pgland/model"
@@ -35,6 +36,7 @@ type foreignKey struct {
 	IsMatchFull    bool     `json:"is_match_full"`
 	IsDeferrable   bool     `json:"is_deferrable"`
 	IsDeferred     bool     `json:"is_deferred"`
+	IsValid        bool     `json:"is_valid"`
 	// Condition is true if the row "child" references the row "parent". It has the
 	// constraint's own operators, and is empty if the columns' collations differ.
 	Condition string `json:"condition"`
@@ -163,14 +165,26 @@ func (p *planner) addDeletionRule(ctx context.Context, parent *table, key foreig
 	return p.addGuard(ctx, added)
 }
 
-// addReferenceGuards requires a parent for each row that was inserted at position, or whose reference changed.
+// assignsReference reports whether the statement at position can give t's own rows a reference under key.
+func (t *table) assignsReference(key foreignKey, position int) bool {
+	return slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool {
+		return write.position == position && t.includesColumn(write.columns, key.ChildColumns) && (key.IsMatchFull || !t.includesColumn(write.nullColumns, key.ChildColumns))
+	})
+}
+
+// canUpdateAgain reports whether the statement at position can update a row of t that the change has already updated.
+func (p *plan) canUpdateAgain(t *table, position int) bool {
+	updates := slices.DeleteFunc(slices.Clone(t.ownWrites), func(write ownWrite) bool { return len(write.columns) == 0 })
+	return slices.ContainsFunc(updates, func(write ownWrite) bool { return write.position == position }) &&
+		(updates[0].position < position || p.statementIndexes[position-1] == footprint.InTrigger)
+}
+
+// addReferenceGuards requires a parent for each row that was inserted at position, whose reference changed, or that was updated again.
 func (p *planner) addReferenceGuards(ctx context.Context, position int) error {
 	for _, t := range slices.Clone(p.tables) {
 		for _, key := range t.facts.ForeignKeys {
 			var written []piece
-			if slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool {
-				return write.position == position && t.includesColumn(write.columns, key.ChildColumns) && (key.IsMatchFull || !t.includesColumn(write.nullColumns, key.ChildColumns))
-			}) {
+			if t.assignsReference(key, position) || (!key.IsValid && p.canUpdateAgain(t, position)) {
 				written = append(written, piece{table: t, relation: relationNew})
 			}
 			for _, added := range t.fragments {
@@ -179,7 +193,7 @@ func (p *planner) addReferenceGuards(ctx context.Context, position int) error {
 				}
 			}
 			for index := 0; index < len(written) && p.program.Catalog.GetRoot(key.ChildOID) == t.Table; index++ {
-				err := p.addReferenceGuard(ctx, written[index], key)
+				err := p.addReferenceGuard(ctx, written[index], key, position)
 				if err != nil {
 					return fmt.Errorf("it writes the columns of foreign key %s, and %w", key.Name, err)
 				}
@@ -195,7 +209,7 @@ func (p *planner) referencesOrigin(children piece, key foreignKey, parent *table
 		slices.EqualFunc(key.ChildColumns, key.ParentColumns, func(name, parentName string) bool { return children.findLiveColumn(name) == parentName })
 }
 
-func (p *planner) addReferenceGuard(ctx context.Context, children piece, key foreignKey) error {
+func (p *planner) addReferenceGuard(ctx context.Context, children piece, key foreignKey, position int) error {
 	err := p.checkForeignKey(key)
 	if err != nil {
 		return err
@@ -217,24 +231,32 @@ func (p *planner) addReferenceGuard(ctx context.Context, children piece, key for
 	if key.IsMatchFull {
 		conditions = `num_nonnulls(` + joinColumns("child", key.ChildColumns) + `) > 0`
 	}
-	if children.fragment == nil {
+	isAssigned := children.fragment != nil || t.assignsReference(key, position)
+	// The foreign key itself keeps a live parent of an unassigned reference, so no lookup needs that reference in the copy.
+	if children.fragment == nil && (isAssigned || len(parents.derived) > 0) {
 		t.guardedReferences = append(t.guardedReferences, guardedReference{key, p.getPosition()})
 	}
 	description := fmt.Sprintf("writes a row of %s whose row in %s does not exist", t.QualifiedName, parent.QualifiedName)
+	violation := newDeclination("it %s", description)
+	if isAssigned {
+		violation = p.newReferenceViolation(parent.Table, t.Table, description)
+	}
 	p.addGuardStep(owner, func(w workspace) string {
 		orphans := fmt.Sprintf(`SELECT * FROM %s child WHERE %s AND NOT EXISTS (SELECT FROM %s parent WHERE %s OFFSET 0)`,
 			children.formatRows(w), conditions, parents.format(w), key.Condition)
 		if siblingIndex >= 0 {
 			orphans += fmt.Sprintf(` AND NOT EXISTS (SELECT FROM %s parent WHERE parent.%s = child.%[2]s AND %s)`, pieces[siblingIndex].formatRows(w), originColumn, key.Condition)
 		}
-		// PostgreSQL does not check a reference that stays the same, which a key that is NOT VALID allows to be wrong.
-		isChanged := "true"
+		// PostgreSQL omits the check only if a transaction's first update of a row keeps the reference,
+		// which a key that is NOT VALID allows to be wrong.
+		isChecked := "true"
 		if children.fragment == nil {
-			isChanged = t.expand(`NOT EXISTS (SELECT FROM {table} s WHERE {s=t} AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0)`,
-				joinColumns("s", key.ChildColumns), joinColumns("t", key.ChildColumns))
+			isChecked = w.expand(t, `NOT EXISTS (SELECT FROM {table} s WHERE {s=t} AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0)
+				OR t.%s IN (SELECT {t.origin} FROM {replaced} t GROUP BY 1 HAVING count(*) > 1)`,
+				joinColumns("s", key.ChildColumns), joinColumns("t", key.ChildColumns), originColumn)
 		}
-		return fmt.Sprintf(`SELECT %s FROM (%s OFFSET 0) t WHERE %s`, originColumn, orphans, isChanged)
-	}, p.newReferenceViolation(parent.Table, t.Table, description))
+		return fmt.Sprintf(`SELECT %s FROM (%s OFFSET 0) t WHERE %s`, originColumn, orphans, isChecked)
+	}, violation)
 	if siblingIndex >= 0 {
 		pieces[siblingIndex].fragment.isSearchedByOrigin = true
 	}
