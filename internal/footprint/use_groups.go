@@ -26,6 +26,7 @@ type useGroups struct {
 }
 
 func (a *analyzer) listUseGroups() []UseGroup {
+	a.markDefiningFunctions()
 	result := useGroups{indexes: map[*site]int{}, timings: a.assignTimings(), isListed: map[string]bool{}}
 	indexesByOrigins := map[string]int{}
 	for _, current := range a.sites {

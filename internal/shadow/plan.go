@@ -168,7 +168,7 @@ func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
 			return &p.step, err
 		}
 	}
-	for _, complete := range []func(context.Context) error{p.completeTables, p.checkLoggedTables, p.bindFencedSteps} {
+	for _, complete := range []func(context.Context) error{p.completeTables, p.checkLoggedTables, p.bindFencedSteps, p.checkFunctionSettings} {
 		err = complete(ctx)
 		if err != nil {
 			return nil, err

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/shadow/obstacle"
 	"github.com/pgland/pgland/internal/sqlstate"
 )
 
@@ -64,6 +65,18 @@ func pinAcceptedSettings(ctx context.Context, connection *pgx.Conn, names []stri
 	}
 	middle := len(names) / 2
 	return errors.Join(pinAcceptedSettings(ctx, connection, names[:middle]), pinAcceptedSettings(ctx, connection, names[middle:]))
+}
+
+// checkFunctionSettings rejects a read of a custom setting for which a function has a SET clause. Unless the
+// file sets it, its value can be NULL in a session that has not called the function, and empty in one that has.
+func (p *planner) checkFunctionSettings(context.Context) error {
+	for _, name := range p.routines.ListSettingNames() {
+		_, isSet := p.settings[name]
+		if !isSet && p.routines.DefinesSetting(name) {
+			return obstacle.New("Set it at the start of the file.", "it reads the setting %q, which the SET clause of a function defines", name)
+		}
+	}
+	return nil
 }
 
 // listSessionSettings returns the settings that the plan reads, and that the proposal does not make itself.

@@ -165,3 +165,13 @@ func (f *fixture) reloadBonus(command, expectedValue string) {
 	f.Exec(f.t, `SELECT pg_reload_conf()`)
 	f.waitUntil(`current_setting('app.bonus', true) = '` + expectedValue + `'`)
 }
+
+func TestReadOfASettingThatAFunctionDefinesIsAnObstacle(t *testing.T) {
+	const change = `UPDATE items SET value = value + num_nulls(current_setting('app.tenant', true)) WHERE value < 0; UPDATE items SET note = note || get_suffix()`
+	f := startScenario(t, scenario{schema: itemsSQL})
+	f.Exec(t, `CREATE FUNCTION get_suffix() RETURNS text LANGUAGE plpgsql STABLE SET app.tenant = 5 AS $$BEGIN RETURN '!'; END$$`)
+	refusal := f.rehearse(change).Evidence.Shadow.Obstacle
+	require.NotNil(t, refusal)
+	require.Contains(t, refusal.Message, "app.tenant")
+	require.Nil(t, f.rehearse(`SET app.tenant = '';`+change).Evidence.Shadow.Obstacle)
+}

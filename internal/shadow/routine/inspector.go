@@ -14,6 +14,7 @@ import (
 	_ "embed" // The catalog queries are embedded files.
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -116,6 +117,8 @@ type Inspector struct {
 	// clockReaders has each function that reads the transaction's time, by the name in its calls.
 	clockReaders map[reference]*function
 	settingNames []string
+	// functionSettingNames has the names in the SET clauses of the inspected functions.
+	functionSettingNames []string
 }
 
 // NewInspector returns an Inspector that resolves names as connection does, and
@@ -233,6 +236,11 @@ func (i *Inspector) ListSettingNames() []string {
 	return slices.Compact(slices.Sorted(slices.Values(i.settingNames)))
 }
 
+// DefinesSetting reports whether an inspected function has a SET clause for the custom setting name.
+func (i *Inspector) DefinesSetting(name string) bool {
+	return strings.Contains(name, ".") && slices.Contains(i.functionSettingNames, name)
+}
+
 // requireConstant inspects the functions of name, whose calls cannot be rewritten.
 func (i *Inspector) requireConstant(ctx context.Context, name reference) error {
 	candidates, err := i.listCandidates(ctx, name)
@@ -272,6 +280,10 @@ func (i *Inspector) inspectFunction(ctx context.Context, called *function, hasUn
 		return traits, obstacle.New(obstacle.UseBuiltIns, "function %s may depend on more than its arguments", called.Name)
 	}
 	i.traits[key] = nil
+	for _, setting := range called.Settings {
+		name, _, _ := strings.Cut(setting, "=")
+		i.functionSettingNames = append(i.functionSettingNames, strings.ToLower(name))
+	}
 	walker := &treeWalker{Inspector: i, hasUnknownPath: hasUnknownPath || called.hasOwnContext()}
 	err := walker.inspectBody(ctx, called, nil)
 	if err != nil {

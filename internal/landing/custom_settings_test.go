@@ -1,0 +1,60 @@
+package landing_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/landing"
+)
+
+// After a call of either function, the session reads app.tenant as an empty string instead of NULL.
+const tenantFunctionsSQL = `
+	CREATE FUNCTION get_suffix() RETURNS text LANGUAGE plpgsql STABLE SET app.tenant = 5 AS $$BEGIN RETURN '!'; END$$;
+	CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql SET app.tenant = 5 AS $$BEGIN RETURN NEW; END$$;
+	CREATE TRIGGER keep_row BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION keep_row();`
+
+func TestViewSeesCustomSettingThatAFunctionDefined(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]string{
+		"function": `UPDATE notes SET note = note || get_suffix();`,
+		"trigger":  `INSERT INTO notes VALUES (8, '');`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			f.Exec(t, tenantFunctionsSQL)
+			request := f.prepare("-- pgland:drift 1000%\n"+statement+`UPDATE accounts SET balance = balance + 1 WHERE id = 1 OR id = 2 AND current_setting('app.tenant', true) = ''`, 1)
+			request.Evidence.Rewrites[1].KeyedDuration = time.Millisecond
+			f.requireLanded(request)
+			assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM accounts WHERE balance = 101`))
+		})
+	}
+}
+
+func TestInterruptedTryDefinesNoCustomSetting(t *testing.T) {
+	t.Parallel()
+	const updateSQL = `UPDATE accounts SET balance = balance + num_nulls(current_setting('app.tenant', true)) WHERE id < 50;`
+	for name, statement := range map[string]string{
+		"function":   `UPDATE accounts SET status = status || get_suffix() WHERE id = 6;`,
+		"set_config": `SELECT set_config('app.tenant', '5', true);`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, pauseSQL)
+			f.Exec(t, tenantFunctionsSQL)
+			f.lander.SetRetryPeriod(time.Minute)
+			request := f.prepare(`INSERT INTO ledger (account_id, amount) VALUES (99, 1);`+updateSQL+statement+`SELECT pause()`, 0, 1, 2, 3)
+			pauser := f.Connect(t)
+			finished := f.startPausedAttempt(request, pauser)
+			f.write(`UPDATE accounts SET status = 'viewed' WHERE id = 7`)
+			require.NoError(t, pauser.Close(t.Context()))
+			err := <-finished
+			if err != nil {
+				require.ErrorAs(t, err, new(*landing.ContentionError))
+				f.requireLanded(request)
+			}
+			assert.Equal(t, "{101,101}", f.queryText(`SELECT array_agg(balance) FROM accounts WHERE id IN (6, 7)`))
+		})
+	}
+}
