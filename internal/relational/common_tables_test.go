@@ -44,3 +44,31 @@ func TestExponentialExpansionOfCommonTablesIsUnsupported(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyMaterializedValuesThatCanRaiseAreUnsupported(t *testing.T) {
+	t.Parallel()
+	connection := connectToAccounts(t)
+	const quotients = ` (SELECT id, 1 / balance AS quotient FROM accounts) `
+	statements := map[string]bool{
+		`WITH c AS MATERIALIZED (SELECT array_agg(id ORDER BY id) FROM accounts) TABLE c`:          false,
+		`WITH c AS` + quotients + `SELECT id FROM c`:                                               false,
+		`WITH c AS NOT MATERIALIZED` + quotients + `SELECT id FROM c JOIN c other USING (id)`:      false,
+		`WITH c AS` + quotients + `SELECT id FROM c JOIN c other USING (id)`:                       true,
+		`WITH c AS` + quotients + `, copied AS MATERIALIZED (TABLE c) SELECT id FROM copied`:       true,
+		`WITH c AS MATERIALIZED (SELECT * FROM` + quotients + `q) SELECT id FROM c WHERE id > 100`: true,
+	}
+	for value, canRaise := range map[string]bool{
+		`balance * 1.5 / 100`: false, `balance % 2`: false, `coalesce(balance, 0)::text LIKE '1%'`: false,
+		`date_trunc('day', now())::date`: false, `(SELECT count(*)::int FROM accounts o WHERE o.id < a.id)`: false,
+		`id % balance`: true, `sqrt(balance)`: true, `(balance || '')::int`: true, `(SELECT o.id FROM accounts o WHERE o.balance = a.balance)`: true,
+	} {
+		statements[`WITH c AS MATERIALIZED (SELECT id, `+value+` AS value FROM accounts a) SELECT id FROM c`] = canRaise
+	}
+	for sql, isRejected := range statements {
+		_, err := relational.Analyze(t.Context(), connection, sql)
+		require.Equal(t, isRejected, relational.NeedsMaterialization(err), sql)
+		if !isRejected {
+			require.NoError(t, err, sql)
+		}
+	}
+}

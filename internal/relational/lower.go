@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
@@ -28,6 +29,10 @@ type lowerer struct {
 	inputs   map[*relation]*Input
 	// commonTableReferences has the shared operator of each reference to a common table expression.
 	commonTableReferences []operator
+	// statements has the bound statement, and the query of each view that has been lowered.
+	statements []*pg.Node
+	// fallibleValueCount increases with each use of a select list that can raise an error.
+	fallibleValueCount int
 }
 
 // reject ends the lowering with an [*UnsupportedError], which catchRejection returns.
@@ -85,6 +90,7 @@ func lowerWithoutTypes(analysis *Analysis) (tree *Tree, err error) {
 		}
 	}
 	statement := mustParse(analysis.SQL)
+	l.statements = []*pg.Node{proto.CloneOf(statement)}
 	plan, rest, err := l.lowerLargestPart(statement)
 	if err != nil {
 		return nil, err

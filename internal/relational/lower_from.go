@@ -82,7 +82,9 @@ func (s *scope) lowerTable(table *pg.RangeVar) relationPlan {
 		reject("a view of %s, which has row security", described.Name)
 	case described.Definition != "":
 		view := &scope{lowerer: s.lowerer, isInView: true}
-		return view.lowerRelation(mustParse(described.Definition).GetSelectStmt())
+		query := mustParse(described.Definition)
+		s.lowerer.statements = append(s.lowerer.statements, query)
+		return view.lowerRelation(query.GetSelectStmt())
 	}
 	return s.lowerer.newScan(described, table.Inh)
 }
@@ -169,9 +171,22 @@ func (s *scope) addCommonTables(clause *pg.WithClause) *scope {
 			reject("a forward reference in WITH RECURSIVE")
 		}
 		current = current.newChild()
-		current.commonTables[table.Ctename] = sync.OnceValue(func() relationPlan {
-			return definitionScope.lowerCommonTable(node, clause.Recursive)
+		lowerOnce := sync.OnceValues(func() (relationPlan, bool) {
+			initialCount := s.lowerer.fallibleValueCount
+			shared := definitionScope.lowerCommonTable(node, clause.Recursive)
+			isFallible := s.lowerer.fallibleValueCount > initialCount
+			if isFallible && s.lowerer.isMaterialized(table) {
+				reject(fallibleValueConstruct)
+			}
+			return shared, isFallible
 		})
+		current.commonTables[table.Ctename] = func() relationPlan {
+			shared, isFallible := lowerOnce()
+			if isFallible {
+				s.lowerer.fallibleValueCount++
+			}
+			return shared
+		}
 	}
 	return current.newChild()
 }

@@ -134,7 +134,7 @@ func (t *Tree) Restrict(state State, keys Keys) string {
 		sql = t.plan.sql.format(&state)
 	}
 	if t.followers != nil {
-		commonTables = slices.Concat(commonTables, []string{t.followers.declaration + " AS (" + sql + ")"}, t.followers.commonTables)
+		commonTables = slices.Concat(commonTables, []string{t.followers.declaration + " (" + sql + ")"}, t.followers.commonTables)
 		sql = t.followers.main
 	}
 	if len(commonTables) == 0 {
@@ -170,9 +170,9 @@ func (t *Tree) FormatExecution(state State, keys Keys) string {
 	state.isExecuting = true
 	rest := t.followers
 	if rest == nil {
-		rest = &followers{declaration: writeName, name: writeName}
+		rest = &followers{declaration: writeName + " AS", name: writeName}
 	}
-	commonTables := append([]string{t.formatSource(&state, keys), rest.declaration + " AS (" + t.plan.returningSQL.format(&state) + ")"}, rest.commonTables...)
+	commonTables := append([]string{t.formatSource(&state, keys), rest.declaration + " (" + t.plan.returningSQL.format(&state) + ")"}, rest.commonTables...)
 	values := append(listTextValues(t.key), "CASE WHEN "+t.formatIsComplete(rest.name)+" THEN "+t.formatDigest()+" END")
 	query := "SELECT " + joinList(values) + " FROM " + sourceName
 	if rest.main != "" {

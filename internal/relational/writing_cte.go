@@ -13,7 +13,7 @@ import (
 // followers is the rest of a statement of which only one common table expression, the
 // driver, is lowered. They run as they are written, on what the driver returns.
 type followers struct {
-	// declaration is the name and the column names of the driver.
+	// declaration is the text that precedes the driver's query.
 	declaration string
 	name        string
 	// commonTables has the later ones, as "name AS (statement)".
@@ -82,7 +82,7 @@ func (l *lowerer) newFollowers(earlier, commonTables []*pg.Node, main *pg.Node) 
 	readable := []string{driver.Ctename}
 	for _, node := range commonTables[1:] {
 		table := node.GetCommonTableExpr()
-		rest.commonTables = append(rest.commonTables, formatDeclaration(table)+" AS ("+l.addFollower(rest, table.Ctequery, readable)+")")
+		rest.commonTables = append(rest.commonTables, formatDeclaration(table)+" ("+l.addFollower(rest, table.Ctequery, readable)+")")
 		readable = append(readable, table.Ctename)
 	}
 	rest.main = l.addFollower(rest, main, readable)
@@ -94,7 +94,10 @@ func formatDeclaration(table *pg.CommonTableExpr) string {
 	if len(table.Aliascolnames) > 0 {
 		declaration += " (" + joinList(mapSlice(syntax.GetNames(table.Aliascolnames), syntax.QuoteIdentifier)) + ")"
 	}
-	return declaration
+	if isAlwaysMaterialized(table) {
+		return declaration + " AS MATERIALIZED"
+	}
+	return declaration + " AS"
 }
 
 // addFollower returns the SQL of statement, which may read tables and the common table expressions named in readable.

@@ -148,7 +148,7 @@ func (p *planner) addAtNewPosition(ctx context.Context, statementIndex int, addW
 	return p.checkFunctionTables()
 }
 
-// addParts adds a bound statement. If a WITH query of it writes or generates values, each one becomes
+// addParts adds a bound statement. If a WITH query of it writes, generates values or must be computed whole, each one becomes
 // a step of its own, which leaves its result in a temporary table of the same name.
 func (p *planner) addParts(ctx context.Context, node *pg.Node, functions []relational.Function) error {
 	clause := *getClauses(node).with
@@ -158,7 +158,7 @@ func (p *planner) addParts(ctx context.Context, node *pg.Node, functions []relat
 		_, name := syntax.SplitName(call.GetFuncname())
 		return slices.ContainsFunc(functions, func(called relational.Function) bool { return called.Name == name && called.Volatility == "v" })
 	}
-	if !hasWrites && !syntax.Contains(clause, isVolatile) {
+	if !hasWrites && !syntax.Contains(clause, isVolatile) && (clause == nil || !p.needsMaterialization(ctx, node)) {
 		return p.addPart(ctx, node, nil)
 	}
 	*getClauses(node).with = nil
@@ -179,12 +179,36 @@ func (p *planner) addParts(ctx context.Context, node *pg.Node, functions []relat
 	return err
 }
 
+// needsMaterialization leaves any other error of the bound statement node to addPart.
+func (p *planner) needsMaterialization(ctx context.Context, node *pg.Node) bool {
+	sql, err := relational.DeparseStatement(node)
+	if err != nil {
+		return false
+	}
+	analysis, err := relational.Analyze(ctx, p.connection, sql)
+	if err == nil {
+		err = relational.CheckWholeStatement(analysis)
+	}
+	return relational.NeedsMaterialization(err)
+}
+
 // addCommonTable adds the only query of clause, and returns the table of its result, if it has one.
 func (p *planner) addCommonTable(ctx context.Context, clause *pg.WithClause) (*table, error) {
 	common := clause.Ctes[0].GetCommonTableExpr()
 	isQuery := common.Ctequery.GetSelectStmt() != nil
 	if !isQuery && len(*getClauses(common.Ctequery).returning) == 0 {
 		return nil, p.addPart(ctx, common.Ctequery, nil)
+	}
+	if isQuery {
+		// The table receives every value, and staging locks no row, so the query itself can be inlined.
+		common.Ctematerialized = pg.CTEMaterialize_CTEMaterializeNever
+		syntax.Walk(common, func(node any) bool {
+			query, isSelect := node.(*pg.SelectStmt)
+			if isSelect {
+				query.LockingClause = nil
+			}
+			return true
+		})
 	}
 	var parts printer
 	query := parts.formatWith(clause) + ` SELECT * FROM ` + syntax.QuoteIdentifier(common.Ctename)
