@@ -16,7 +16,7 @@ A fourth tester changed a composite type, and reused a label inside an array of 
 
 `ALTER COLUMN ... USING` both changes the column's row in the catalog and rewrites the table, so stored rows have a version of each. The check `values_not_converted` fails if both have changed, also if the type has not. A new modifier is accepted if the table was not rewritten.
 
-Not detected: `USING` on a key that becomes another integer type.
+For `USING` on a key that becomes another integer type, see [bug-undo-widened-key.md](bug-undo-widened-key.md).
 
 Rows of schema version 28 have neither version, so no conversion was noticed for them. The check now compares with the table's creation: the column's `xmin` in `pg_attribute` with that of `ctid`, and `relfilenode` with the OID. Comparing with the landing's transaction ID was rejected, because a migration can get its ID before a landing and convert the column after it. A restore from a dump still hides an earlier conversion from such rows, and a harmless migration before the landing refuses their undo until that query is deleted. Both are expected failures.
 

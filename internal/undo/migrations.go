@@ -79,7 +79,7 @@ func (t *table) formatConversionQuery(changes []*change) string {
 	}
 	var versions, fileNodes []string
 	for index, version := range stored.ColumnVersions {
-		if !t.isWidenedKey(stored, index) && slices.ContainsFunc(changes, func(c *change) bool { return c.needsColumn(stored.Columns[index]) }) {
+		if slices.ContainsFunc(changes, func(c *change) bool { return c.needsColumn(stored.Columns[index]) }) {
 			versions = append(versions, fmt.Sprintf("WHEN %d THEN %s", stored.ColumnNumbers[index], syntax.QuoteLiteral(version)))
 		}
 	}

@@ -1,6 +1,7 @@
 package undo_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,7 @@ func TestUndoNeedsTheTypesOfTheValuesThatItRestores(t *testing.T) {
 	require.ErrorContains(t, err, `column "amount" of table public.t has another type`)
 	file, err := f.buildUndo(t, renaming)
 	require.NoError(t, err)
-	_, _, refusal = f.commit(t, file.Source)
+	_, _, refusal = f.commit(t, f.removeConversionCheck(file.Source))
 	require.NoError(t, refusal)
 }
 
@@ -56,7 +57,6 @@ func TestUndoNoticesAConversionThatKeepsTheType(t *testing.T) {
 	}
 	for name, later := range map[string]string{
 		"wider types":    `ALTER TABLE t ALTER amount TYPE numeric(14, 2), ALTER name TYPE text`,
-		"a wider key":    `ALTER TABLE t ALTER id TYPE bigint`,
 		"a rewrite":      `CLUSTER t USING t_pkey`,
 		"other commands": `ALTER TABLE t ALTER name SET NOT NULL, ALTER fee SET DEFAULT 1, ALTER amount SET STATISTICS 5`,
 	} {
@@ -178,9 +178,30 @@ func TestUndoNoticesAConversionOfAWidenedKey(t *testing.T) {
 	file, err := f.buildUndo(t, writes)
 	require.NoError(t, err)
 	_, _, refusal = f.commit(t, file.Source)
+	require.ErrorContains(t, refusal, "values_not_converted")
+	require.Equal(t, []string{"public.t", "(200)"}, f.dumpTables())
+}
+
+// removeConversionCheck returns source without values_not_converted, after it has verified that only the column id of t fails a check.
+func (f *fixture) removeConversionCheck(source string) string {
+	_, failingKeys, _ := f.commit(f.t, source)
+	require.Equal(f.t, []string{"public.t column id was altered and its table rewritten; if no USING converted it, delete this query"}, failingKeys)
+	before, check, _ := strings.Cut(source, "-- pgland:check values_not_converted")
+	_, after, _ := strings.Cut(check, ";\n")
+	return before + after
+}
+
+func TestUndoLandsAfterAKeyWasOnlyWidened(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY, name varchar(5), amount numeric(10, 2), fee int DEFAULT 0); INSERT INTO t VALUES (1, 'a', 5, 1)`)
+	writes, _, refusal := f.commit(t, `DELETE FROM t`)
 	require.NoError(t, refusal)
-	require.Equal(t, []string{"public.t", "(1)", "(200)"}, f.dumpTables())
-	t.Skip("expected failure: a key that becomes a wider integer is rewritten with or without USING")
+	pgtest.Execute(t, f.customer, `ALTER TABLE t ALTER id TYPE bigint`)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, _, refusal = f.commit(t, f.removeConversionCheck(file.Source))
+	require.NoError(t, refusal)
+	require.Equal(t, []string{"public.t", "(1,a,5.00,1)"}, f.dumpTables())
+	t.Skip("expected failure: the undo needs an edit, because the catalog has changed as after ALTER COLUMN ... USING")
 }
 
 const feeTableSQL = `CREATE TABLE t (id int PRIMARY KEY, fee int DEFAULT 0, note text)`
