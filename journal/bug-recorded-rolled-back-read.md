@@ -10,4 +10,4 @@ Found by an independent model tester.
 
 **Test.** `TestComputedValuesAreAsserted`.
 
-**Cost and open cases.** Entries have an optional field `rolled_back_read`. The landing repeats the writes for each such read, and `propose` rejects more than 50. A generated value in that result causes `stale_read`. `COPY` and plain `INSERT ... VALUES` alone are not repeated, so data that their triggers or functions read is not asserted.
+**Cost and open cases.** Entries have an optional field `rolled_back_read`. The landing repeats the writes for each such read, and `propose` rejects more than 50. A generated value in that result causes `stale_read`. `COPY` and plain `INSERT ... VALUES` alone were not repeated, so data that their triggers or functions read was not asserted until bug-recorded-rolled-back-insert-read.md.

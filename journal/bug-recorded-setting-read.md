@@ -10,4 +10,4 @@ Found by an independent model tester.
 
 **Test.** `TestComputedValuesAreAsserted`.
 
-**Cost and open cases.** A generated value that is read in this way causes `stale_read`. If another connection's statement is recorded between the two statements, the file restores the setting from a literal, and the assertion passes.
+**Cost and open cases.** A generated value that is read in this way causes `stale_read`. If another connection's statement is recorded between the two statements, the file restores the setting from a literal, and the assertion passes. bug-recorded-setting-across-connections.md fixes that.

@@ -127,3 +127,70 @@ func TestComputedValuesAreAsserted(t *testing.T) {
 		b.requireProblem("more than 50 writes")
 	})
 }
+
+func TestDataThatARolledBackInsertRevealedIsAsserted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE FUNCTION read_limit() RETURNS int STABLE LANGUAGE sql AS 'SELECT balance + 1 FROM public.accounts WHERE id = 2';
+		CREATE TABLE quotes (amount int); CREATE TABLE offers (amount int DEFAULT read_limit()); CREATE TABLE requests (id int);
+		CREATE TABLE holds (account_id int REFERENCES accounts, amount int, token uuid DEFAULT gen_random_uuid());
+		CREATE VIEW held_limits AS SELECT balance + 1 FROM holds JOIN accounts ON id = account_id;
+		CREATE FUNCTION set_amount() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.amount := read_limit(); RETURN NEW; END';
+		CREATE TRIGGER set_amount BEFORE INSERT ON quotes FOR EACH ROW EXECUTE FUNCTION set_amount();
+		CREATE FUNCTION add_offer() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO offers DEFAULT VALUES; RETURN NULL; END';
+		CREATE TRIGGER add_offer AFTER INSERT ON requests EXECUTE FUNCTION add_offer();
+		GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC`)
+	const ending = "\nROLLBACK; UPDATE accounts SET balance = 101 WHERE id = 3;"
+	for name, script := range map[string]string{
+		"a row trigger":          `INSERT INTO quotes VALUES (0); TABLE quotes;`,
+		"a trigger of COPY":      "COPY quotes FROM STDIN;\n0\n\\.\nTABLE quotes;",
+		"a statement trigger":    `INSERT INTO requests VALUES (1); TABLE offers;`,
+		"a default":              `INSERT INTO offers DEFAULT VALUES; TABLE offers;`,
+		"a function in VALUES":   `INSERT INTO holds VALUES (1, read_limit()); SELECT amount FROM holds;`,
+		"a join":                 `INSERT INTO holds VALUES (2); SELECT balance + 1 FROM holds JOIN accounts ON id = account_id;`,
+		"a view":                 `INSERT INTO holds VALUES (2); TABLE held_limits;`,
+		"a function in the read": `INSERT INTO holds VALUES (2); SELECT read_limit() FROM holds;`,
+	} {
+		f.Exec(t, `UPDATE accounts SET balance = 100 WHERE id <= 3`)
+		f.run(name, func(t *testing.T, b *testBranch) {
+			require.Contains(t, b.runPsql("BEGIN;\n"+script+ending), "\n101\n")
+			b.requireStaleRead(`UPDATE accounts SET balance = 5 WHERE id = 2`, "now has the row (6)")
+		})
+	}
+	f.run("a read of only the inserted rows", func(t *testing.T, b *testBranch) {
+		require.NotContains(t, b.runPsql(`BEGIN;`+strings.Repeat(`INSERT INTO holds VALUES (2);`, 51)+`TABLE holds;`+ending), "ERROR")
+		b.land()
+	})
+}
+
+func TestComputedSettingIsAssertedAcrossConnections(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for name, test := range map[string]struct{ otherSQL, ownSQL string }{
+		"a read":           {`SELECT FROM accounts WHERE id = 1`, `SHOW app.balance; UPDATE accounts SET balance = 101 WHERE id = 3`},
+		"a write":          {`SELECT FROM accounts WHERE id = 1`, `UPDATE accounts SET balance = current_setting('app.balance')::int WHERE id = 3`},
+		"an equal literal": {`SET app.balance = 101; UPDATE accounts SET balance = current_setting('app.balance')::int WHERE id = 3`, `SELECT`},
+	} {
+		recordSessions := func(t *testing.T, b *testBranch) {
+			connection := b.connect()
+			execute(t, connection, `DO $$ BEGIN PERFORM set_config('app.balance', (SELECT balance + 1 FROM accounts WHERE id = 2)::text, false); END $$`)
+			execute(t, b.connect(), test.otherSQL)
+			execute(t, connection, test.ownSQL)
+		}
+		f.Exec(t, `UPDATE accounts SET balance = 100 WHERE id <= 3`)
+		f.run(name+" with unchanged input", func(t *testing.T, b *testBranch) {
+			recordSessions(t, b)
+			b.land()
+			assert.Equal(t, "101", f.queryText(t, `SELECT balance FROM accounts WHERE id = 3`))
+		})
+		f.run(name+" with changed input", func(t *testing.T, b *testBranch) {
+			recordSessions(t, b)
+			b.requireStaleRead(`UPDATE accounts SET balance = 5 WHERE id = 2`, "now has the row (6)")
+		})
+	}
+	f.run("a generated value that no later statement has", func(t *testing.T, b *testBranch) {
+		execute(t, b.connect(), `DO $$ BEGIN PERFORM set_config('app.request', gen_random_uuid()::text, false); END $$`)
+		execute(t, b.connect(), `UPDATE accounts SET balance = balance + 1 WHERE id = 3`)
+		b.land()
+	})
+}

@@ -56,6 +56,7 @@ type Recorder struct {
 	typeNames       map[uint32]string
 	defaultSettings map[string]string
 	sequences       map[uint32]sequenceState
+	readingCode     *record.ReadingCode
 	// spareKeys holds those that no stored entry has yet.
 	spareKeys []record.KeyRange
 }
@@ -209,6 +210,20 @@ func queryCached[Key comparable](r *Recorder, cache map[Key]string, key Key, sql
 		cache[key] = *rows[0][0]
 	}
 	return cache[key], nil
+}
+
+// getReadingCode reads the catalog at its first call. After an error it returns the zero value, which only adds assertions.
+func (r *Recorder) getReadingCode() *record.ReadingCode {
+	r.helperMutex.Lock()
+	defer r.helperMutex.Unlock()
+	if r.readingCode == nil {
+		r.readingCode = &record.ReadingCode{}
+		rows, err := r.helper.query(record.ReadingCodeSQL)
+		if err == nil && json.Unmarshal([]byte(*rows[0][0]), r.readingCode) != nil {
+			r.readingCode = &record.ReadingCode{}
+		}
+	}
+	return r.readingCode
 }
 
 func (r *Recorder) getTypeName(oid uint32) (string, error) {

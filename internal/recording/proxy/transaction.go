@@ -12,7 +12,7 @@ package proxy
 //     it did not see. Its assertion then fails; it never passes wrongly.
 //  4. A read that followed a write which is then rolled back is executed again
 //     without that write, and the new result is stored. A failure that followed such
-//     writes is stored with them, and so is the original result if they used stored data.
+//     writes is stored with them, and so is the original result if it can have other stored data.
 //  5. The client learns of a commit only after it is stored. If that fails, or
 //     the outcome of a commit is unknown, the branch closes.
 
@@ -157,7 +157,7 @@ func (s *session) discardWrites(firstIndex int, query func(*record.Entry) ([][]*
 		}
 		if entry.IsWrite && !entry.IsRolledBack {
 			undoneWrites = append(undoneWrites, entry)
-			hasComputingWrite = hasComputingWrite || entry.CanComputeFromData()
+			hasComputingWrite = hasComputingWrite || s.recorder.getReadingCode().CanComputeFromData(entry)
 		}
 		if entry.IsWrite {
 			entry.IsRolledBack = true
@@ -165,14 +165,13 @@ func (s *session) discardWrites(firstIndex int, query func(*record.Entry) ([][]*
 				continue
 			}
 		} else if entry.Problem == "" && entry.Result != nil {
-			entry.KeepRolledBackResult(undoneWrites, hasComputingWrite)
 			rows, err := query(entry)
 			if isStatementError(err) {
 				entry.Problem = "it was rolled back, and fails as a read without that work: " + err.Error()
 			} else if err != nil {
 				return err
 			}
-			entry.SetRows(rows)
+			entry.ReplaceRolledBackResult(rows, undoneWrites, hasComputingWrite, s.recorder.getReadingCode())
 		}
 		current.entries = append(current.entries, entry)
 	}

@@ -46,13 +46,15 @@ type builder struct {
 	tableConnections map[string]int64
 	temporaryTables  map[string]*temporaryTable
 	draws            drawHistory
+	computedSettings computedSettings
 }
 
 // BuildDraft returns the proposal file for entries. options.Title is required.
 func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) model.Draft {
 	b := &builder{
 		options: options, assertedReads: map[string]bool{}, tableConnections: map[string]int64{}, temporaryTables: map[string]*temporaryTable{},
-		draws: drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
+		draws:            drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
+		computedSettings: newComputedSettings(entries),
 		generated: &generatedValues{
 			schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}, lastPinNumbers: map[Column]int{}, lastKeys: map[uint32]int64{},
 			ownKeys: map[literal]int{}, lastDrawingEntries: map[uint32]*Entry{},
@@ -159,6 +161,7 @@ func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
 	if err != nil {
 		return err
 	}
+	b.assertComputedSettings(entry)
 	settingChanges, kind := tableChanges+b.changeSettings(entry.Settings), "read"
 	if entry.IsWrite {
 		kind = "write"
@@ -176,6 +179,7 @@ func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
 		b.assertedReads[key] = true
 	}
 	b.settings = entry.FinalSettings
+	b.computedSettings.addEntry(entry)
 	b.write(entry, fmt.Sprintf("\n-- Statement %d: %s\n%s%s;\n", entry.Number, kind, settingChanges, sql))
 	if root.GetCopyStmt() != nil && entry.Failure == nil {
 		b.write(entry, formatCopyRows(entry.CopyRows))

@@ -16,13 +16,18 @@ type RolledBackRead struct {
 	PrecedingWrites []*Entry `json:"preceding_writes"`
 }
 
-// KeepRolledBackResult saves the result of the read e, which followed writes, if one of them can have computed a value from stored data.
-func (e *Entry) KeepRolledBackResult(writes []*Entry, hasComputingWrite bool) {
+// ReplaceRolledBackResult sets the result of the read e to rows, which it returns without the preceding writes. It saves the original result
+// if one of the writes can have computed a value from stored data, or if e can have joined their rows with stored data.
+func (e *Entry) ReplaceRolledBackResult(rows [][]*string, writes []*Entry, hasComputingWrite bool, code *ReadingCode) {
+	original := &RolledBackRead{Result: *e.Result, RowCount: e.RowCount}
+	e.SetRows(rows)
 	if e.RolledBackRead == nil {
-		if !hasComputingWrite {
+		isEqual := e.Result.Digest == original.Result.Digest &&
+			slices.EqualFunc(e.Result.Rows, original.Result.Rows, func(left, right []*string) bool { return formatRow(left) == formatRow(right) })
+		if len(writes) == 0 || !hasComputingWrite && (isEqual || !code.CanReadSeveralTables(e)) {
 			return
 		}
-		e.RolledBackRead = &RolledBackRead{Result: *e.Result, RowCount: e.RowCount}
+		e.RolledBackRead = original
 	}
 	if len(writes)+len(e.RolledBackRead.PrecedingWrites) > maxRepeatedWriteCount {
 		e.RolledBackRead = nil
@@ -30,18 +35,6 @@ func (e *Entry) KeepRolledBackResult(writes []*Entry, hasComputingWrite bool) {
 		return
 	}
 	e.RolledBackRead.PrecedingWrites = slices.Concat(writes, e.RolledBackRead.PrecedingWrites)
-}
-
-// CanComputeFromData reports whether the write e has scanned a table, and is neither COPY nor INSERT ... VALUES without a subquery or ON CONFLICT.
-func (e *Entry) CanComputeFromData() bool {
-	if e.ScansNoTable {
-		return false
-	}
-	statement := Analyze(e.SQL)
-	if insert := statement.Insert; insert != nil {
-		return insertsQuery(insert) || insert.OnConflictClause != nil || len(statement.Relations) > 1
-	}
-	return statement.CopyFrom == nil
 }
 
 // formatRolledBackAssertion returns a DO block that repeats the writes of entry.RolledBackRead in a
