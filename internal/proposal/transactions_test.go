@@ -106,3 +106,29 @@ func TestDataFileWithAnAmbiguousEndIsRejected(t *testing.T) {
 		assert.ErrorContains(t, err, test.expected)
 	}
 }
+
+func TestVariablesThatChangeExecutionAreFollowedOrRejected(t *testing.T) {
+	t.Parallel()
+	const statements = "\nDELETE FROM t\nWHERE id = 1;"
+	for commands, expected := range map[string]string{
+		`\set SINGLELINE on`:                          "SINGLELINE",
+		`\set SINGLELINE`:                             "SINGLELINE",
+		"\\set name SINGLELINE\n\\set :name 1":        "SINGLELINE",
+		`\set SINGLESTEP yes`:                         "SINGLESTEP",
+		"\\set name AUTOCOMMIT\n\\set :name off":      "AUTOCOMMIT",
+		"\\set name AUTOCOMMIT\n\\unset :name":        "AUTOCOMMIT",
+		`\unset AUTOCOMMIT`:                           "has no COMMIT",
+		"\\set SINGLELINE off\n\\unset SINGLESTEP":    "",
+		"\\if false\n\\set SINGLELINE on\n\\endif":    "",
+		"\\set 'AUTOCOMMIT' on\n\\set FETCH_COUNT 10": "",
+	} {
+		_, err := proposal.Parse([]byte(commands + statements))
+		if expected == "" {
+			assert.NoError(t, err, commands)
+		} else {
+			assert.ErrorContains(t, err, expected, commands)
+		}
+	}
+	_, err := psql.Resolve(statements, psql.Options{Assignments: []string{"SINGLELINE=on"}})
+	assert.ErrorContains(t, err, "SINGLELINE")
+}

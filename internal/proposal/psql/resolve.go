@@ -173,6 +173,8 @@ func (r *resolver) addCommand(command Segment) error {
 	case name == "q" || name == "quit":
 		r.hasQuit = true
 		return nil
+	case (name == "set" || name == "unset") && len(arguments) > 0 && arguments[0] == "AUTOCOMMIT" && strings.ReplaceAll(strings.Fields(text)[0], "'", "") != "AUTOCOMMIT":
+		return errors.New("the name AUTOCOMMIT cannot be computed; write it in the meta-command") // The parser follows it in the text.
 	case name == "unset" && len(arguments) > 0:
 		delete(r.variables, arguments[0])
 	case name == "set" && len(arguments) > 0:

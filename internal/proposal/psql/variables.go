@@ -16,6 +16,12 @@ const maxValueBytes = 4 << 20
 
 var errLongValue = fmt.Errorf("the variables expand to more than %d MiB", maxValueBytes>>20)
 
+// unsupportedModes has the effect of each of psql's variables that changes which statements it executes.
+var unsupportedModes = map[string]string{
+	"SINGLELINE": "ends a statement at each newline",
+	"SINGLESTEP": "asks before each statement whether to skip it",
+}
+
 type variables map[string]string
 
 // parseAssignments reads NAME=VALUE pairs.
@@ -39,6 +45,12 @@ func parseAssignments(assignments []string) (variables, error) {
 func (v variables) setValue(name, value string) error {
 	if name == "" || strings.TrimLeftFunc(name, isNameCharacter) != "" {
 		return fmt.Errorf("the variable name %.60q must consist of letters, digits and underscores", name)
+	}
+	if effect, isUnsupported := unsupportedModes[name]; isUnsupported {
+		isOn, err := parseCondition(value)
+		if isOn || err != nil { // An empty value means on.
+			return fmt.Errorf("the variable %s is not supported, except as off: with it, psql %s", name, effect)
+		}
 	}
 	v[name] = value
 	return nil
