@@ -36,6 +36,8 @@ type output struct {
 	Rows                                      []model.RowWrite
 	Proposals                                 []model.Proposal
 	NextCursor                                string `json:"next_cursor"`
+	Notices                                   []string
+	OmittedNoticeCount                        int `json:"omitted_notice_count"`
 	Approval                                  *model.Approval
 	Result                                    model.Result
 	Results                                   []struct {
@@ -202,4 +204,14 @@ func TestAgentReadsAllRowsAndProposesAnUndo(t *testing.T) {
 	assert.EqualValues(t, 100, f.getBalance(8))
 	assert.Len(t, f.call("list_proposals", arguments{"title": "undo"}).Proposals, 1)
 	assert.Equal(t, "forbidden", f.callTool("forget_proposal", arguments{"id": id}, true).Error.Code)
+}
+
+func TestQueryCountsOmittedNotices(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	branch := f.call("open_branch", nil).Name
+	result := f.call("query_branch", arguments{"branch": branch, "sql": "DO $$ BEGIN FOR index IN 1..8 LOOP RAISE NOTICE '%', index; END LOOP; END $$"})
+	assert.Len(t, result.Notices, 5)
+	assert.Equal(t, 3, result.OmittedNoticeCount)
+	assert.Zero(t, f.call("query_branch", arguments{"branch": branch, "sql": "SELECT 1"}).OmittedNoticeCount)
 }

@@ -40,6 +40,8 @@ type queryOutput struct {
 	// OmittedResultCount counts the statements after the last of Results. They have run.
 	OmittedResultCount int      `json:"omitted_result_count,omitempty"`
 	Notices            []string `json:"notices,omitempty"`
+	// OmittedNoticeCount counts the notices and warnings after the last of Notices.
+	OmittedNoticeCount int `json:"omitted_notice_count,omitempty"`
 	// Transaction is "none", "open" or "failed".
 	Transaction string `json:"transaction"`
 }
@@ -65,6 +67,8 @@ type branchSession struct {
 	mutex      sync.Mutex
 	connection *pgconn.PgConn
 	notices    []string
+	// noticeCount includes those that notices omits.
+	noticeCount int
 }
 
 // lockSession returns the session of a branch, which the caller unlocks.
@@ -118,6 +122,7 @@ func (b *branchSessions) connectSession(ctx context.Context, name string, sessio
 		return err
 	}
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		session.noticeCount++
 		if len(session.notices) < maxNoticeCount {
 			session.notices = append(session.notices, notice.Severity+": "+truncateText(notice.Message, maxValueLength))
 		}
@@ -140,6 +145,7 @@ func (b *branchSessions) runQuery(ctx context.Context, input queryInput) (*query
 	ctx, cancel := context.WithTimeout(ctx, min(cmp.Or(time.Duration(input.TimeoutSeconds)*time.Second, defaultQueryTimeout), maxQueryTimeout))
 	defer cancel()
 	session.notices = nil
+	session.noticeCount = 0
 	output, remainingBytes := &queryOutput{Results: []queryResult{}}, maxOutputBytes*3/4
 	results := session.connection.Exec(ctx, input.SQL)
 	if strings.Contains(strings.ToLower(input.SQL), "copy") {
@@ -156,6 +162,7 @@ func (b *branchSessions) runQuery(ctx context.Context, input queryInput) (*query
 	}
 	err := results.Close()
 	output.Notices, output.Transaction = session.notices, transactionStates[session.connection.TxStatus()]
+	output.OmittedNoticeCount = session.noticeCount - len(session.notices)
 	if err == nil {
 		return output, nil
 	}
