@@ -88,6 +88,7 @@ func Run(ctx context.Context, url string) ([]Finding, error) {
 		{"tables", i.checkTables, true},
 		{"service_role", i.checkServiceRole, true},
 		{"proposal_roles", i.checkProposalRoles, true},
+		{"read_only_roles", i.checkReadOnlyRoles, true},
 		{"disk_space", i.checkDiskSpace, true},
 		{"node_agent", i.checkNodeAgents, true},
 	} {

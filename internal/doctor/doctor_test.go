@@ -96,6 +96,11 @@ func TestDamagedInstallation(t *testing.T) {
 		{"schema_triggers", `ALTER EVENT TRIGGER pgland_drop DISABLE`, "pgland_drop", true},
 		{"owner", `CREATE ROLE former_superuser SUPERUSER; ALTER EVENT TRIGGER pgland_ddl_end OWNER TO former_superuser; ALTER ROLE former_superuser NOSUPERUSER`, "former_superuser", true},
 		{"commit_gate", `ALTER TABLE pgland.commit_tickets DISABLE TRIGGER ALL`, "pgland_pass_gate", true},
+		{"own_triggers", `ALTER TABLE pgland.audit_events DISABLE TRIGGER ALL; ALTER TABLE pgland.audit_events ENABLE TRIGGER ALL`, "append_only on pgland.audit_events", true},
+		{"own_triggers", `ALTER TABLE pgland.proposals DISABLE TRIGGER require_approval`, "require_approval on pgland.proposals", true},
+		{"schema_usage", `REVOKE USAGE ON SCHEMA pgland FROM PUBLIC`, "pgland (app)", true},
+		{"read_only_roles", `DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = yes', current_database()); END $$`, ": app", false},
+		{"read_only_roles", `DO $$ BEGIN EXECUTE format('ALTER ROLE app IN DATABASE %I SET default_transaction_read_only = on', current_database()); END $$`, ": app", false},
 		{"publications", `ALTER PUBLICATION pgland_keyed SET (publish = 'insert')`, "pgland_keyed", false},
 		{"system_views", `REVOKE SELECT ON pg_settings FROM PUBLIC; GRANT SELECT ON pg_settings TO app`, "pg_settings (pgland)", false},
 		{"system_views", `REVOKE SELECT ON pg_settings FROM PUBLIC; GRANT SELECT ON pg_settings TO pgland`, "pg_settings (app)", false},
@@ -170,4 +175,24 @@ func TestRoleWithoutTemporaryPrivilegeGetsAWarning(t *testing.T) {
 	database := installtest.NewDatabase(t, itemsSchema)
 	database.Exec(t, `REVOKE TEMPORARY ON DATABASE `+database.Name+` FROM PUBLIC, `+installtest.AppRole)
 	assert.Contains(t, findProblems(t, database.URL)["temporary_tables"], "warning: ")
+}
+
+// pg_restore --data-only --disable-triggers executes these statements for each table.
+func TestInitRestoresTheModeOfEveryTriggerOnItsTables(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, itemsSchema)
+	connection := pgtest.Connect(t, database.AdminURL)
+	listModes := func() (modes []string) {
+		require.NoError(t, connection.QueryRow(t.Context(), `SELECT ARRAY(SELECT concat_ws(' ', tgrelid::regclass, tgname, tgenabled) FROM pg_trigger ORDER BY 1)`).Scan(&modes))
+		return modes
+	}
+	expected := listModes()
+	assert.Contains(t, expected, "pgland.proposals audit_insert O")
+	database.Exec(t, `DO $$ DECLARE target regclass; BEGIN
+		FOR target IN SELECT oid FROM pg_class WHERE relkind = 'r' AND pgland.is_installed_object(relnamespace, relname) LOOP
+		  EXECUTE format('ALTER TABLE %s DISABLE TRIGGER ALL', target); COMMIT;
+		  EXECUTE format('ALTER TABLE %s ENABLE TRIGGER ALL', target); COMMIT;
+		END LOOP; END $$`)
+	database.Install(t)
+	assert.Equal(t, expected, listModes())
 }

@@ -120,6 +120,12 @@ func (i *inspection) checkTables(ctx context.Context) error {
 		success: "none of pgland's triggers is disabled",
 		fix:     "Run pgland init.",
 	}, objectRule{
+		check: "own_triggers", level: LevelError,
+		query:   `SELECT format('%I on %s', trigger_name, table_name) FROM ` + install.AlteredTriggersSQL + ` ORDER BY 1`,
+		problem: "triggers that protect pgland's tables are disabled, or no longer enabled always",
+		success: "the triggers on pgland's tables are enabled",
+		fix:     "Run pgland init.",
+	}, objectRule{
 		check: "enrolment", level: LevelWarning,
 		query: `SELECT table_name FROM pgland.enrolment
 		        WHERE NOT has_disabled_trigger AND (NOT is_enrolled OR coverage <> expected_coverage) ORDER BY 1`,
@@ -177,6 +183,13 @@ func (i *inspection) checkProposalRoles(ctx context.Context) error {
 		success: "every registered role can run proposals",
 		fix:     "Run pgland init --role ROLE with an unprivileged role, or revoke the privilege that is named. pgland init also unregisters a role that was dropped or renamed.",
 	}, objectRule{
+		check: "schema_usage", level: LevelError,
+		query: `SELECT format('%I (%I)', nspname, rolname) FROM pgland.roles JOIN pg_roles r ON rolname = role_name, pg_namespace n
+		        WHERE nspname IN ('pgland', 'pgland_shadow') AND NOT has_schema_privilege(r.oid, n.oid, 'USAGE') ORDER BY 1`,
+		problem: "proposals fail, because roles lack USAGE on pgland's schemas",
+		success: "every registered role can use pgland's schemas",
+		fix:     "Run pgland init.",
+	}, objectRule{
 		check: "temporary_tables", level: LevelWarning,
 		query: `SELECT quote_ident(role_name) FROM pgland.roles JOIN pg_roles ON rolname = role_name
 		        WHERE NOT has_database_privilege(pg_roles.oid, current_database(), 'TEMPORARY') ORDER BY 1`,
@@ -197,5 +210,25 @@ func (i *inspection) checkProposalRoles(ctx context.Context) error {
 		problem: "runner logins are missing, locked or without their memberships, or have others",
 		success: "every registered role has a working runner login",
 		fix:     "Run pgland init. If that does not help, drop each of these logins, then run pgland init --role ROLE for its role.",
+	})
+}
+
+// checkReadOnlyRoles does nothing if an administrator has revoked the access to pg_db_role_setting.
+func (i *inspection) checkReadOnlyRoles(ctx context.Context) error {
+	var canRead bool
+	err := i.pool.QueryRow(ctx, `SELECT has_table_privilege('pg_db_role_setting', 'SELECT')`).Scan(&canRead)
+	if err != nil || !canRead {
+		return err
+	}
+	return i.applyRules(ctx, objectRule{
+		check: "read_only_roles", level: LevelError,
+		query: `SELECT quote_ident(role_name) FROM pgland.roles JOIN pg_roles r ON rolname = role_name
+		        WHERE (SELECT split_part(setting, '=', 2) FROM pg_db_role_setting, unnest(setconfig) setting
+		               WHERE starts_with(setting, 'default_transaction_read_only=') AND setrole IN (0, r.oid)
+		                 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+		               ORDER BY setrole DESC, setdatabase DESC LIMIT 1)::boolean ORDER BY 1`,
+		problem: "default_transaction_read_only refuses every proposal of",
+		success: "no registered role has default_transaction_read_only",
+		fix:     "Run ALTER ROLE ... IN DATABASE ... SET default_transaction_read_only = off.",
 	})
 }

@@ -133,6 +133,17 @@ func (s *Session) authorize(ctx context.Context) error {
 	return nil
 }
 
+func (s *Session) verifySchemaUsage(row pgx.Row) error {
+	var hasUsage bool
+	err := row.Scan(&hasUsage)
+	if err != nil || hasUsage {
+		return err
+	}
+	return &model.Refusal{
+		Reason: model.ReasonUnsupported, Message: fmt.Sprintf("role %q lacks USAGE on the schema pgland", s.role), Hint: "Run `pgland init`, and submit it again.",
+	}
+}
+
 // initialize returns the role's settings that can be startup parameters. The login had startupSettings.
 func (s *Session) initialize(ctx context.Context, startupSettings map[string]string) (settings map[string]string, err error) {
 	startupJSON, err := json.Marshal(startupSettings)
@@ -141,6 +152,7 @@ func (s *Session) initialize(ctx context.Context, startupSettings map[string]str
 	}
 	batch := &pgx.Batch{}
 	batch.Queue(`SELECT current_user`).QueryRow(s.verifyLoginRole)
+	batch.Queue(`SELECT pg_catalog.has_schema_privilege('pgland', 'USAGE')`).QueryRow(s.verifySchemaUsage)
 	batch.Queue(`SELECT pg_catalog.current_setting('default_transaction_read_only')::pg_catalog.bool,
 		pg_catalog.current_setting('default_transaction_isolation') OPERATOR(pg_catalog.=) 'serializable'`).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&s.isReadOnlyByTrigger, &s.isSerializableByTrigger) })

@@ -169,9 +169,13 @@ func installSchema(ctx context.Context, transaction pgx.Tx, options Options, sum
 	if _, err := transaction.Exec(ctx, `SELECT pgland.defer_gate_trigger()`); err != nil {
 		return fmt.Errorf("defer the trigger pgland_pass_gate: %w", err)
 	}
-	err = executeGenerated(ctx, transaction, enableLoginTriggersSQL)
+	err = executeGenerated(ctx, transaction, enableOwnTriggersSQL)
 	if err != nil {
-		return fmt.Errorf("enable the triggers of pgland.logins: %w", err)
+		return fmt.Errorf("enable the triggers of pgland's tables: %w", err)
+	}
+	err = executeGenerated(ctx, transaction, grantSchemaUsageSQL)
+	if err != nil {
+		return fmt.Errorf("grant USAGE on pgland's schemas: %w", err)
 	}
 	if summary.Roles, err = createRunners(ctx, transaction, options.Roles); err != nil {
 		return err

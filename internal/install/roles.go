@@ -24,10 +24,10 @@ const membershipsSQL = `
 	SELECT format('GRANT %s TO %s WITH INHERIT TRUE', roleid::regrole, member::regrole)
 	FROM pg_auth_members WHERE pg_get_userbyid(member) = $2 || pg_get_userbyid(roleid) AND NOT pg_has_role(member, roleid, 'USAGE')`
 
-// enableLoginTriggersSQL makes them fire under every session_replication_role.
-const enableLoginTriggersSQL = `
-	SELECT format('ALTER TABLE pgland.logins ENABLE ALWAYS TRIGGER %I', tgname)
-	FROM pg_trigger WHERE tgrelid = 'pgland.logins'::regclass AND tgenabled <> 'A'`
+// grantSchemaUsageSQL repairs a REVOKE from PUBLIC.
+const grantSchemaUsageSQL = `
+	SELECT format('GRANT USAGE ON SCHEMA %I TO PUBLIC', nspname)
+	FROM pg_namespace WHERE nspname IN ('pgland', 'pgland_shadow') AND NOT has_schema_privilege('public', oid, 'USAGE')`
 
 // createServiceRole creates or updates ServiceRole, and returns its password if
 // it had to generate one.

@@ -46,7 +46,8 @@ BEGIN
   GRANT EXECUTE ON FUNCTION pgland.capture_row TO PUBLIC;
 END $$;
 REVOKE CREATE ON SCHEMA pgland FROM PUBLIC;
-GRANT USAGE ON SCHEMA pgland, pgland_shadow TO PUBLIC;
+-- With its own grant, a server can still report a REVOKE from PUBLIC.
+GRANT USAGE ON SCHEMA pgland, pgland_shadow TO PUBLIC, pgland;
 GRANT SELECT ON pgland.enrolment TO PUBLIC;
 GRANT INSERT ON pgland.logins TO PUBLIC;
 GRANT SELECT, INSERT, UPDATE, DELETE, MAINTAIN ON ALL TABLES IN SCHEMA pgland TO pgland;
