@@ -152,3 +152,51 @@ func TestRevokeHidesTheKeysInTheProgressOfASeries(t *testing.T) {
 	require.NoError(t, err)
 	assert.NotContains(t, encodeJSON(t, page)+h.getProposalJSON(id), "card-1")
 }
+
+func TestRevokeHidesAnErrorThatNamesNoTable(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE cards (id int PRIMARY KEY, number text); INSERT INTO cards VALUES (1, '1'); CREATE VIEW card_view AS TABLE cards;
+		ALTER TABLE cards OWNER TO postgres; ALTER VIEW card_view OWNER TO postgres; GRANT SELECT ON cards, card_view TO app`)
+	const source = `UPDATE accounts SET balance = balance + (SELECT number::int FROM cards) WHERE id = 1`
+	viewSource := strings.ReplaceAll(source, "cards", "card_view")
+	ids := map[string]string{"landing": h.rehearseAfter("", source).ID, "landing with a view": h.rehearseAfter("", viewSource).ID}
+	h.execute(`UPDATE cards SET number = 'card-4111'`)
+	for _, id := range ids {
+		h.landWithReason(id, model.ReasonSQLError)
+	}
+	ids["rehearsal"] = h.runSource(source).ID
+	ids["view"] = h.runSource(viewSource).ID
+	ids["RAISE"] = h.runSource(`DO $$ DECLARE value text := (SELECT number FROM cards); BEGIN RAISE '% failed: x', value USING HINT = value; END $$`).ID
+	ids["dynamic SQL"] = h.runSource(`DO $$ BEGIN EXECUTE 'SELECT number::int FROM ' || reverse('sdrac'); END $$`).ID
+	assertVisibility := func(sql string, isVisible bool) {
+		h.execute(sql)
+		for name, id := range ids {
+			assert.Equal(t, isVisible, strings.Contains(h.getProposalJSON(id), "card-4111"), "%s after %s", name, sql)
+		}
+	}
+	assertVisibility(`DROP TABLE totals`, true)
+	assertVisibility(`REVOKE ALL ON cards, card_view FROM app`, false)
+	assertVisibility(`GRANT SELECT (id) ON cards, card_view TO app`, false)
+	h.execute(`GRANT SELECT ON cards TO app`)
+	assert.NotContains(t, h.getProposalJSON(ids["view"])+h.getProposalJSON(ids["landing with a view"]), "card-4111")
+	assertVisibility(`GRANT SELECT ON card_view TO app`, true)
+	// After the restore of a dump, the names decide.
+	assertVisibility(`UPDATE pgland.verdicts SET refusal = jsonb_set(refusal, '{error_tables, database_identity}', '"other"')`, true)
+	assertVisibility(`ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON cards USING (id = 1)`, false)
+
+	t.Log("A role that never could read the whole table gets its error.")
+	h.execute(`REVOKE ALL ON cards FROM app; GRANT SELECT (number) ON cards TO app`)
+	ids = map[string]string{"column": h.runSource(source).ID}
+	assertVisibility(`GRANT SELECT (id) ON cards TO app`, true)
+	assertVisibility(`REVOKE SELECT (number) ON cards FROM app`, false)
+}
+
+func TestChangedPolicyHidesTheLandedKeysOfASeries(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.stopCardSeries(`ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON cards USING (id <> 'card-1001')`)
+	h.execute(`ALTER POLICY visible ON cards USING (false)`)
+	require.Contains(t, h.getProposalJSON(id), "card-1")
+	t.Skip("expected failure: the report has a key of a row that the policy now hides")
+}

@@ -180,3 +180,22 @@ func TestRevokeHidesTheDetailOfTranslatedAndStagedErrors(t *testing.T) {
 		}
 	}
 }
+
+func TestRevokeHidesTheErrorThatRuledOutShadow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE TABLE cards (number text); ALTER TABLE cards OWNER TO CURRENT_USER; GRANT SELECT ON cards TO app`)
+	const reason = "the change cannot be staged key by key, because that fails: invalid input syntax for type integer: hidden-value"
+	id := f.storeVerdict(t, &model.Refusal{Reason: model.ReasonContention, Message: "Shadow tables do not help: " + reason})
+	f.Exec(t, `UPDATE pgland.attempts SET attempt = jsonb_set(attempt, '{detail}', '"strategy shadow: `+reason+`"')`)
+	f.Exec(t, `UPDATE pgland.rehearsals SET report = report || '{"read_tables": ["public.cards"], "plan": {"risk": {"message": "`+reason+`"}}}'`)
+	proposal, err := f.client.GetProposal(t.Context(), id)
+	require.NoError(t, err)
+	assert.Contains(t, proposal.Verdict.Refusal.Message, "hidden-value")
+	assert.Contains(t, proposal.Rehearsal.Plan.Risk.Message, "hidden-value")
+
+	f.Exec(t, `REVOKE ALL ON cards FROM app`)
+	proposal, err = f.client.GetProposal(t.Context(), id)
+	require.NoError(t, err)
+	assert.NotContains(t, encodeJSON(t, proposal), "hidden-value")
+}

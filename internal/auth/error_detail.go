@@ -18,8 +18,11 @@ func removeUnreadableErrorDetail(ctx context.Context, database catalog.Querier, 
 		return nil
 	}
 	refusal := proposal.Verdict.Refusal
+	if refusal.SQLState != "" && refusal.Table == "" {
+		return removeErrorAfterRevoke(ctx, database, proposal)
+	}
 	step, primaryMessage, hasDetail := catalog.SplitErrorMessage(refusal.Message)
-	if !hasDetail || refusal.SQLState == "" || refusal.Table == "" {
+	if !hasDetail || refusal.SQLState == "" {
 		return nil
 	}
 	table, err := findUnreadableErrorTable(ctx, database, proposal)
@@ -27,6 +30,27 @@ func removeUnreadableErrorDetail(ctx context.Context, database catalog.Querier, 
 		refusal.Message = fmt.Sprintf("%s failed: %s: %s", step, primaryMessage, describeHiddenDetails(proposal.Role, table))
 	}
 	return err
+}
+
+// removeErrorAfterRevoke removes the text of an error that names no table, such as that of a failed cast,
+// if the role has since lost a privilege on a relation that the proposal can have read.
+func removeErrorAfterRevoke(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
+	var found *catalog.ErrorTables
+	err := database.QueryRow(ctx, `SELECT (SELECT refusal -> 'error_tables' FROM pgland.verdicts WHERE proposal_id = $1 AND refusal ? 'encrypted')`, proposal.ID).Scan(&found)
+	if err != nil || found == nil || len(found.ReadPrivileges) == 0 {
+		return err
+	}
+	relation, err := found.FindLostPrivilege(ctx, database, proposal.Role)
+	if relation == "" {
+		return err
+	}
+	refusal := proposal.Verdict.Refusal
+	step, _, _ := strings.Cut(refusal.Message, ": ")
+	refusal.Message = step + ": " + describeHiddenDetails(proposal.Role, relation)
+	if proposal.Series == nil || proposal.Rehearsal == nil { // The hint of a stopped series is pgland's own.
+		refusal.Hint = ""
+	}
+	return nil
 }
 
 // findUnreadableErrorTable returns a table of the proposal's refusal that is unknown or that its role cannot read, or else "".
@@ -82,7 +106,10 @@ func canReadErrorTable(ctx context.Context, database catalog.Querier, proposal *
 // stagedErrorPrefixes precede the DETAIL of an error of a shadow table, which does not name the original table.
 var stagedErrorPrefixes = []string{"a staged row violates a constraint: ", "two of its rows conflict: "}
 
-// addStagedErrorRemovals adds to removals, for each table that the rehearsal wrote, the removal of each such DETAIL.
+// planErrorPrefixes precede an error that ruled out a plan, and that can quote any table that the proposal reads.
+var planErrorPrefixes = []string{"because that fails: ", "could not be compared on a branch: ", "its updates cannot be queued: "}
+
+// addStagedErrorRemovals adds to removals the removal of each such text, for each table of the rehearsal that it can quote.
 func addStagedErrorRemovals(removals map[string][]func(), proposal *model.Proposal) {
 	if proposal.Rehearsal == nil {
 		return
@@ -94,19 +121,30 @@ func addStagedErrorRemovals(removals map[string][]func(), proposal *model.Propos
 	if proposal.Verdict != nil && proposal.Verdict.Refusal != nil {
 		texts = append(texts, &proposal.Verdict.Refusal.Message)
 	}
-	for _, text := range texts {
-		for _, prefix := range stagedErrorPrefixes {
+	if plan := proposal.Rehearsal.Plan; plan != nil && plan.Risk != nil {
+		texts = append(texts, &plan.Risk.Message)
+	}
+	var writtenTables []string
+	for _, written := range proposal.Rehearsal.Result.Tables {
+		writtenTables = append(writtenTables, written.Table)
+	}
+	addRemovals := func(text *string, prefixes, tables []string) {
+		for _, prefix := range prefixes {
 			if !strings.Contains(*text, prefix) {
 				continue
 			}
-			for _, written := range proposal.Rehearsal.Result.Tables {
-				removals[written.Table] = append(removals[written.Table], func() {
+			for _, table := range tables {
+				removals[table] = append(removals[table], func() {
 					before, _, hasDetail := strings.Cut(*text, prefix) // Another removal can have replaced text.
 					if hasDetail {
-						*text = before + prefix + describeHiddenDetails(proposal.Role, "the written tables")
+						*text = before + prefix + describeHiddenDetails(proposal.Role, "the proposal's tables")
 					}
 				})
 			}
 		}
+	}
+	for _, text := range texts {
+		addRemovals(text, stagedErrorPrefixes, writtenTables)
+		addRemovals(text, planErrorPrefixes, slices.Concat(writtenTables, proposal.Rehearsal.ReadTables))
 	}
 }

@@ -15,6 +15,8 @@ type ErrorTables struct {
 	DatabaseIdentity string `json:"database_identity"`
 	// Tables is empty if the error's table is temporary or does not exist.
 	Tables []ErrorTable `json:"tables"`
+	// ReadPrivileges is set for an error that names no table.
+	ReadPrivileges []ReadPrivilege `json:"read_privileges,omitempty"`
 	// LacksForeignKey is true for the violation of a foreign key that does not exist.
 	LacksForeignKey bool `json:"-"`
 }

@@ -151,6 +151,7 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 		}
 	}
 	var views map[int]*repair.View
+	var objectOIDs []uint32
 	rehearsed, err := runRehearsal(ctx, job, session, tables, file, rehearsal.Hooks{
 		Inspectors: []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error {
 			return s.assessShadow(ctx, assessor, session, rehearsed)
@@ -163,12 +164,16 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 			views = replay.Views
 			return err
 		},
-		ObserveStart: func(preliminary *footprint.Footprint) { announcer.start(ctx, preliminary) },
-		Connect:      connectScanSession,
+		ObserveStart: func(preliminary *footprint.Footprint) {
+			objectOIDs = preliminary.SchemaObjects
+			announcer.start(ctx, preliminary)
+		},
+		Connect: connectScanSession,
 	})
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
 	if isRefusal && len(appliedIDs) == 0 { // A table that a predecessor creates has another OID on the primary.
-		return store.Update{ErrorTables: store.FindErrorTables(ctx, session.GetConnection(), refusal)}, err
+		privileges := store.FindReadPrivileges(ctx, session.GetConnection(), refusal, job.Role, objectOIDs)
+		return store.Update{ErrorTables: cmp.Or(privileges, store.FindErrorTables(ctx, session.GetConnection(), refusal))}, err
 	}
 	if err != nil && !isRefusal {
 		err = errors.Join(err, opened.Err(ctx))

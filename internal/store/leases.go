@@ -218,6 +218,36 @@ func FindErrorTables(ctx context.Context, querier catalog.Querier, refusal *mode
 	return found
 }
 
+// FindReadPrivileges is [FindErrorTables] for an SQL error that names no table. objectOIDs is nil if the proposal can use any relation.
+func FindReadPrivileges(ctx context.Context, querier catalog.Querier, refusal *model.Refusal, role string, objectOIDs []uint32) *catalog.ErrorTables {
+	if !isErrorWithoutTable(refusal) {
+		return nil
+	}
+	found, _ := catalog.FindReadPrivileges(ctx, querier, role, objectOIDs)
+	return found
+}
+
+func isErrorWithoutTable(refusal *model.Refusal) bool {
+	return refusal != nil && refusal.SQLState != "" && refusal.Table == ""
+}
+
+// findRehearsedPrivileges is [FindReadPrivileges] for the tables of the proposal's rehearsals, and the views on them.
+func (s *Store) findRehearsedPrivileges(ctx context.Context, proposalID string, refusal *model.Refusal) *catalog.ErrorTables {
+	var role string
+	var objectOIDs []uint32
+	err := s.pool.QueryRow(ctx, `
+		WITH RECURSIVE relations (oid) AS (
+		  SELECT value::oid FROM pgland.rehearsals, jsonb_each_text(nullif(report -> 'table_oids', 'null')) WHERE proposal_id = $1 AND value IS NOT NULL
+		  UNION
+		  SELECT ev_class FROM relations JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relations.oid
+		  JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid)
+		SELECT role_name, (SELECT array_agg(oid) FROM relations) FROM pgland.proposals WHERE id = $1`, proposalID).Scan(&role, &objectOIDs)
+	if err != nil {
+		return nil
+	}
+	return FindReadPrivileges(ctx, s.pool, refusal, role, objectOIDs)
+}
+
 // Update applies update if the lease is still held, and otherwise returns
 // ErrLeaseLost. A rehearsal or a refusal still needs [Store.Confirm].
 func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
@@ -225,7 +255,9 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 	if err != nil {
 		return err
 	}
-	if update.ErrorTables == nil {
+	if update.ErrorTables == nil && isErrorWithoutTable(update.Refusal) {
+		update.ErrorTables = s.findRehearsedPrivileges(ctx, lease.ProposalID, update.Refusal)
+	} else if update.ErrorTables == nil {
 		update.ErrorTables = FindErrorTables(ctx, s.pool, update.Refusal)
 	}
 	encrypted, err := encryptUpdate(cipher, update)
