@@ -2,6 +2,7 @@ package test
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/devcluster/devclustertest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/model"
 )
@@ -88,4 +90,41 @@ func TestSchemaChangeAfterTheSealCausesAnotherRehearsal(t *testing.T) {
 	require.Equal(t, model.StateLanded, landed.State, "%+v", landed.Verdict.Refusal)
 	assert.Equal(t, expectedBalance, h.queryInteger(balanceSQL))
 	assert.Greater(t, h.queryInteger(rehearsalCountSQL, rehearsed.ID), rehearsalCount)
+}
+
+// After its third rehearsal, a landing scans on a branch of its own, and keeps that between its attempts.
+func TestViewsOfAWaitingLandingLeaveItsSubmitterABranch(t *testing.T) {
+	t.Parallel()
+	options := devclustertest.NewOptions(t)
+	options.BranchHostCount = 1
+	options.BranchHostTOML += "\nmax_branch_count_per_principal = 1"
+	h := startHarness(t, options, longFenceTOML+"\nscheduler.shadow.enabled = false")
+	h.execute(`CREATE TABLE cards (id serial PRIMARY KEY, credit bigint NOT NULL);
+		INSERT INTO cards (credit) SELECT 1 FROM generate_series(1, 6000); ANALYZE cards`)
+	require.NoError(t, h.Install(h.ctx))
+	traffic := &faultTraffic{h: h}
+	traffic.startSession(h.GetAppURL(), 0, 100*time.Millisecond, func(*rand.Rand) string { return `INSERT INTO cards (credit) VALUES (0)` })
+	id := h.rehearseAfter("", `UPDATE accounts SET balance = balance + (SELECT sum(credit) FROM cards WHERE md5(repeat(id::text, 20000)) <> '') WHERE id = 1`).ID
+	h.execute(`INSERT INTO pgland.rehearsals SELECT (jsonb_populate_record(r, '{"number": 3}')).* FROM pgland.rehearsals r;
+		UPDATE pgland.proposals SET rehearsal_count = 3`)
+	h.restartServer()
+	h.waitUntil("the change feed streams", func() bool { // An open transaction would delay its start.
+		status, err := h.api.GetStatus(h.ctx)
+		return err == nil && !strings.Contains(strings.Join(status.Problems, ""), "change feed") &&
+			h.queryInteger(`SELECT count(confirmed_flush_lsn) FROM pg_replication_slots`) > 0
+	})
+	h.lockRows(`accounts WHERE id = 1`)
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitUntil("an attempt has failed on the locked row", func() bool {
+		progress := h.getProgress(id)
+		return strings.Contains(progress, "trying again") && !strings.Contains(progress, "change feed")
+	})
+
+	other, err := h.api.Submit(h.ctx, client.Submission{Source: `UPDATE accounts SET balance = balance + 1 WHERE id = 2`})
+	require.NoError(t, err)
+	h.waitUntil("the other proposal is rehearsed", func() bool {
+		require.NotContains(t, h.getProgress(other.ID), "max_branch_count_per_principal")
+		return h.queryInteger(`SELECT rehearsal_count FROM pgland.proposals WHERE id = $1`, other.ID) > 0
+	})
 }

@@ -60,11 +60,13 @@ func (j *landingJob) run(ctx context.Context) error {
 			return err
 		}
 	}
+	// A landing keeps its branch between attempts, so it must not use up those of its submitter's rehearsals.
+	principal := j.Submitter + " (landings)"
 	request := landing.Request{
 		Lease: j.Lease, Role: j.Role, File: file,
 		AuthorResult: j.first.report.Result, AuthorEvidence: &j.first.evidence, Evidence: &j.newest.evidence,
 		OldestRunningXID: j.OldestRunningXID,
-		Shadow:           j.describeShadow(&j.newest.evidence), OpenBranch: j.newBranchOpener(j.Submitter, j.Role),
+		Shadow:           j.describeShadow(&j.newest.evidence), OpenBranch: j.newBranchOpener(principal, j.Role),
 		Follower: j.followers.findFollower(j.newest.evidence.RunID),
 	}
 	if dependencies := j.newest.evidence.Dependencies; dependencies != nil && dependencies.UsesLoginTable {
