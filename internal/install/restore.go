@@ -75,5 +75,22 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared b
 	if err != nil {
 		return nil, fmt.Errorf("adopt the restored database: %w", err)
 	}
+	if err := advanceCounters(ctx, transaction); err != nil {
+		return nil, fmt.Errorf("advance the counters of the restored database: %w", err)
+	}
 	return &adoption, nil
+}
+
+// advanceCounters repairs a restore into the existing database, which keeps the later rows of pgland's
+// tables, sets their identity sequences back, and adds an earlier row to pgland_shadow.counter.
+func advanceCounters(ctx context.Context, transaction pgx.Tx) error {
+	_, err := transaction.Exec(ctx, `DELETE FROM pgland_shadow.counter WHERE last_job_id < (SELECT max(last_job_id) FROM pgland_shadow.counter)`)
+	if err != nil {
+		return err
+	}
+	return executeGenerated(ctx, transaction, `
+		SELECT format('SELECT setval(%1$L, max(%2$I)) FROM %3$s HAVING max(%2$I) > coalesce(pg_sequence_last_value(%1$L), 0)',
+		  pg_get_serial_sequence(c.oid::regclass::text, attname), attname, c.oid::regclass)
+		FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+		WHERE relnamespace = 'pgland'::regnamespace AND relkind = 'r' AND attidentity <> '' AND NOT attisdropped`)
 }

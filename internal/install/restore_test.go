@@ -1,6 +1,7 @@
 package install_test
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -91,4 +92,33 @@ func TestAllTablesPublicationNeedsConsent(t *testing.T) {
 	pgtest.Execute(t, admin, `DELETE FROM pgland.schema_changes`)
 	_, err = install.Install(t.Context(), node.URL, install.Options{})
 	require.NoError(t, err)
+}
+
+// A restore into the existing database sets the sequences back, and leaves the later rows.
+func TestAdoptionAdvancesSequencesBeyondExistingRows(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY)`)
+	dumpPath := createDump(t, database)
+	database.Exec(t, openWorkSQL+`; INSERT INTO pgland.attempts (proposal_id, attempt) VALUES ('open', '{}'); UPDATE pgland_shadow.counter SET last_job_id = 5`)
+	output, err := exec.CommandContext(t.Context(), database.Instance.Binaries.GetPath("pg_restore"), "--data-only", "--dbname", database.AdminURL, dumpPath).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "duplicate key")
+
+	_, err = install.Install(t.Context(), database.AdminURL, install.Options{IsRestored: true})
+	require.NoError(t, err)
+	admin := database.Connect(t)
+	for table, column := range map[string]string{"proposals": "sequence_number", "attempts": "sequence_number", "effects": "sequence_number", "audit_events": "id"} {
+		query := fmt.Sprintf(`SELECT nextval(pg_get_serial_sequence('pgland.%[1]s', '%[2]s')) > max(%[2]s) FROM pgland.%[1]s`, table, column)
+		assert.True(t, pgtest.QueryValue[bool](t, admin, query), table)
+	}
+	assert.Equal(t, []int64{5}, pgtest.QueryValue[[]int64](t, admin, `SELECT ARRAY(TABLE pgland_shadow.counter)`))
+}
+
+func TestSequenceNumberCollisionDoesNotCountAsAReleasedEffect(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, "")
+	database.Exec(t, openWorkSQL+`; ALTER TABLE pgland.effects ALTER sequence_number RESTART`)
+	_, err := pgtest.Connect(t, database.RunnerURL).Exec(t.Context(), `SELECT pgland.begin_execution('secret', 1);
+		SELECT pgland.insert_effects('secret', 'open', 'email', '{unused}', ARRAY['{}'::jsonb])`)
+	require.ErrorContains(t, err, "effects_sequence_number_key")
 }

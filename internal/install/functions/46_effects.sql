@@ -14,7 +14,7 @@ BEGIN
   INSERT INTO pgland.effects (destination, key_digest, content, proposal_id, ordinal)
     SELECT effect_destination, key, content, proposal, ordinal_offset + ordinal
     FROM unnest(keys, contents) WITH ORDINALITY AS new (key, content, ordinal)
-    ON CONFLICT DO NOTHING;
+    ON CONFLICT (destination, key_digest) DO NOTHING;
   GET DIAGNOSTICS inserted_count = ROW_COUNT;
   IF ordinal_offset + cardinality(keys) > 100 THEN
     INSERT INTO pgland.effect_backlogs VALUES (effect_destination, proposal) ON CONFLICT DO NOTHING;
