@@ -136,11 +136,11 @@ func applyMigration(ctx context.Context, transaction pgx.Tx, version int) error 
 }
 
 func createSchema(ctx context.Context, transaction pgx.Tx) error {
-	var hasSchema, hasMigrations, hasOrdinaryOwner bool
+	var hasSchema, hasMigrations, hasFunctions, hasOrdinaryOwner bool
 	err := transaction.QueryRow(ctx, `
-		SELECT to_regnamespace('pgland') IS NOT NULL, to_regclass('pgland.migrations') IS NOT NULL,
+		SELECT to_regnamespace('pgland') IS NOT NULL, to_regclass('pgland.migrations') IS NOT NULL, `+hasFunctionsSQL+`,
 		       EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'pgland' AND NOT rolsuper)`).
-		Scan(&hasSchema, &hasMigrations, &hasOrdinaryOwner)
+		Scan(&hasSchema, &hasMigrations, &hasFunctions, &hasOrdinaryOwner)
 	switch {
 	case hasMigrations && hasOrdinaryOwner:
 		return errors.New("the schema pgland was restored by a role that is not a superuser, and is incomplete: run `pgland uninstall --force` first")
@@ -152,6 +152,8 @@ func createSchema(ctx context.Context, transaction pgx.Tx) error {
 			return errors.New("the schema pgland was restored without its rows: run `pgland uninstall --force` first")
 		}
 		return err
+	case hasFunctions:
+		return errMissingTables
 	case hasSchema:
 		return errors.New("the database has a schema named pgland that pgland did not create: rename it")
 	}

@@ -1,6 +1,7 @@
 package install_test
 
 import (
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -128,4 +129,28 @@ func TestTableBecomesUnloggedAfterARestoreWithoutPrivileges(t *testing.T) {
 	_, err := pgtest.Connect(t, restored.GetRoleURL(installtest.AppRole, installtest.Password)).Exec(t.Context(), `ALTER TABLE accounts SET UNLOGGED`)
 	require.ErrorContains(t, err, "part of a publication")
 	t.Skip("expected failure: the table is still in pgland's publication")
+}
+
+func TestUninstallRemovesARestoreWithoutPglandTables(t *testing.T) {
+	t.Parallel()
+	dumpPath := createDump(t, installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY)`), "--exclude-table=pgland*.*")
+	restored := pgtest.NewCluster(t, 0).Primary.Database
+	// pg_restore reports the objects that refer to the excluded tables.
+	require.Error(t, exec.CommandContext(t.Context(), restored.Instance.Binaries.GetPath("pg_restore"), "--dbname", restored.URL, dumpPath).Run())
+	admin := restored.Connect(t)
+	const countObjectsSQL = `SELECT count(*) FROM (
+		SELECT nspname FROM pg_namespace UNION ALL SELECT tgname FROM pg_trigger UNION ALL SELECT evtname FROM pg_event_trigger) WHERE starts_with(nspname, 'pgland')`
+	require.Positive(t, pgtest.QueryValue[int](t, admin, countObjectsSQL))
+
+	_, err := install.Install(t.Context(), restored.URL, install.Options{})
+	assert.ErrorContains(t, err, "pgland uninstall --force")
+	assert.ErrorContains(t, install.Uninstall(t.Context(), restored.URL, false), "--force")
+	require.NoError(t, install.Uninstall(t.Context(), restored.URL, true))
+	assert.Zero(t, pgtest.QueryValue[int](t, admin, countObjectsSQL))
+	pgtest.Execute(t, admin, `INSERT INTO accounts VALUES (1)`)
+
+	// A user's schema of the same name stays.
+	pgtest.Execute(t, admin, `CREATE SCHEMA pgland; CREATE TABLE pgland.notes ()`)
+	require.NoError(t, install.Uninstall(t.Context(), restored.URL, true))
+	pgtest.Execute(t, admin, `TABLE pgland.notes`)
 }

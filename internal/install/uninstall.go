@@ -24,6 +24,11 @@ const restoreCatalogSQL = `UPDATE pg_catalog.pg_proc SET prolang = (SELECT oid F
 const dropSchemasSQL = `DO $$ BEGIN EXECUTE (SELECT 'DROP SCHEMA IF EXISTS ' || string_agg(quote_ident(nspname), ', ') || ' CASCADE'
 	FROM pg_namespace WHERE nspname ~ '` + ownSchemaPattern + `'); END $$`
 
+// hasFunctionsSQL distinguishes pgland's schema from a user's schema of the same name.
+const hasFunctionsSQL = `to_regproc('pgland.capture_row') IS NOT NULL`
+
+var errMissingTables = errors.New("the schema pgland was restored without its tables: run `pgland uninstall --force` to remove it")
+
 // Uninstall removes every object that Install created, including the history of
 // proposals. It keeps a login that another database of the cluster still uses.
 // It refuses while a server is running or an effect is undelivered, unless
@@ -35,8 +40,16 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	}
 	defer func() { _ = connection.Close(ctx) }()
 
+	var hasFunctions bool
+	if err := connection.QueryRow(ctx, `SELECT `+hasFunctionsSQL).Scan(&hasFunctions); err != nil {
+		return err
+	}
 	err = checkTables(ctx, connection)
 	switch versionError, isVersionError := errors.AsType[*VersionError](err); {
+	case errors.Is(err, ErrNotInstalled) && hasFunctions:
+		if !force {
+			return errMissingTables
+		}
 	case errors.Is(err, ErrNotInstalled):
 		if err := executeWithLockRetry(ctx, connection, ownTables, dropPublicationsSQL); err != nil {
 			return fmt.Errorf("drop the publications: %w", err)
