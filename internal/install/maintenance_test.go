@@ -82,3 +82,35 @@ func TestDropTableTakesNoLockForEnrolment(t *testing.T) {
 		WHERE pid = pg_backend_pid() AND classid IN ('pg_trigger'::regclass, 'pg_publication_rel'::regclass)`))
 	t.Skip("expected failure: dropping a keyless table takes 5 more entries of the lock table")
 }
+
+func TestSchemaChangesFollowAnIndexDropWithPendingTriggerEvents(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ isolation, concurrentSQL string }{
+		"current catalog":  {"READ COMMITTED", `SELECT`},
+		"outdated catalog": {"REPEATABLE READ", `GRANT SELECT ON child TO PUBLIC`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database := installtest.NewDatabase(t, `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1); CREATE INDEX parent_id ON parent (id);
+				CREATE TABLE child (id int NOT NULL, parent_id int REFERENCES parent INITIALLY DEFERRED); CREATE INDEX child_parent ON child (parent_id);
+				CREATE UNIQUE INDEX child_id ON child (id); ALTER TABLE child REPLICA IDENTITY USING INDEX child_id`)
+			customer := pgtest.Connect(t, database.AppURL)
+			migration := pgtest.Connect(t, database.AppURL)
+			pgtest.Execute(t, migration, `BEGIN ISOLATION LEVEL `+testCase.isolation+`; INSERT INTO child VALUES (1, 1)`)
+			pgtest.Execute(t, customer, testCase.concurrentSQL)
+			for _, statement := range []string{
+				`DROP INDEX child_id`, `DROP INDEX child_parent`, `DROP INDEX parent_id`, `ALTER TABLE child RENAME parent_id TO owner_id`,
+				`CREATE POLICY all_rows ON child USING (true)`,
+				`CREATE TRIGGER skip_update BEFORE UPDATE ON child FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`,
+				`UPDATE child SET id = 2`, `COMMIT`,
+			} {
+				pgtest.Execute(t, migration, statement)
+			}
+			pgtest.Execute(t, customer, `UPDATE child SET id = 3`)
+
+			const coverageSQL = `SELECT coverage FROM pgland.enrolment WHERE is_enrolled AND table_name = 'public.child'`
+			assert.Equal(t, "none", pgtest.QueryValue[string](t, customer, coverageSQL))
+			pgtest.WaitUntilTrue(t, pgtest.Connect(t, database.ServiceURL), `SELECT (`+coverageSQL+`) = 'keyless' FROM pgland.republish_requested_table()`)
+		})
+	}
+}

@@ -76,6 +76,18 @@ BEGIN
     END || ' EXECUTE FUNCTION pgland.capture_row(); ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$I', trigger_name, target);
 END $$;
 
+-- Calls create_trigger for each of trigger_names. It creates none if ALTER TABLE rejects target, because a customer's transaction
+-- has a pending trigger event or an open cursor on it. A keyless table's coverage is then 'none', as after DROP INDEX CONCURRENTLY.
+CREATE OR REPLACE FUNCTION pgland.create_triggers_unless_in_use(target regclass, trigger_names name[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.create_trigger(target, name) FROM unnest(trigger_names) name;
+EXCEPTION WHEN object_in_use THEN
+  IF pgland.is_runner() THEN
+    RAISE;
+  END IF;
+END $$;
+
 -- Returns the triggers of target that always fire and have a condition of create_trigger's.
 CREATE OR REPLACE FUNCTION pgland.list_current_triggers(target oid) RETURNS name[] LANGUAGE sql STABLE
 RETURN ARRAY(
@@ -144,6 +156,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off 
 DECLARE
   status pgland.enrolment := (SELECT e FROM pgland.enrolment e WHERE table_oid = target);
   expected_publication name := nullif('pgland_' || status.expected_coverage, 'pgland_none');
+  missing_triggers name[];
 BEGIN
   IF status.table_oid IS NULL THEN
     RETURN;
@@ -151,15 +164,17 @@ BEGIN
   -- A landing records the tables that it creates with its verdict.
   PERFORM pgland.record_schema_change(ARRAY[target::oid]) WHERE NOT pgland.is_runner();
   IF status.publication_name IS DISTINCT FROM expected_publication THEN
-    IF adds_triggers AND expected_publication = 'pgland_keyless' THEN
-      -- create_trigger needs ALTER TABLE. Without the triggers the coverage is 'none', as after DROP INDEX CONCURRENTLY.
-      adds_triggers := NOT pgland.is_keyed_table_in_use(target);
-    END IF;
     PERFORM pgland.set_publication(target, expected_publication);
   END IF;
   IF adds_triggers THEN
-    PERFORM pgland.create_trigger(target, name) FROM unnest(pgland.list_expected_triggers(status.expected_coverage)) name
-    WHERE name <> ALL (pgland.list_current_triggers(target));
+    missing_triggers := ARRAY(
+      SELECT name FROM unnest(pgland.list_expected_triggers(status.expected_coverage)) name WHERE name <> ALL (pgland.list_current_triggers(target)));
+    -- The commit gate's triggers are never omitted.
+    IF status.is_enrolled THEN
+      PERFORM pgland.create_triggers_unless_in_use(target, missing_triggers);
+    ELSE
+      PERFORM pgland.create_trigger(target, name) FROM unnest(missing_triggers) name;
+    END IF;
     IF status.expected_coverage <> 'keyless' AND status.publication_name = 'pgland_keyless' THEN
       EXECUTE format('DROP TRIGGER IF EXISTS pgland_keyless ON %1$s; DROP TRIGGER IF EXISTS pgland_keyless_delete ON %1$s', target);
     END IF;

@@ -56,7 +56,7 @@ BEGIN
     WHERE indexrelid = identity_index AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attnum = column_number AND attgenerated = '')))
   THEN
     EXECUTE format('ALTER PUBLICATION pgland_keyed DROP TABLE ONLY %1$s; ALTER PUBLICATION pgland_keyless ADD TABLE ONLY %1$s', target);
-    PERFORM pgland.create_trigger(target, 'pgland_keyless'), pgland.create_trigger(target, 'pgland_keyless_delete');
+    PERFORM pgland.create_triggers_unless_in_use(target, '{pgland_keyless, pgland_keyless_delete}');
   END IF;
 END $$;
 
