@@ -30,33 +30,59 @@ func enrolTables(ctx context.Context, connection *pgx.Conn) (totalCount, newCoun
 	return totalCount, newCount, err
 }
 
-// alterTables runs buildScript's commands for each table that listQuery returns.
-func alterTables(ctx context.Context, connection *pgx.Conn, listQuery string, buildScript func(table string) string) (int, error) {
-	rows, _ := connection.Query(ctx, listQuery)
-	tables, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err != nil {
-		return 0, fmt.Errorf("list the tables: %w", err)
-	}
-	for _, table := range tables {
-		if err := executeWithLockRetry(ctx, connection, table, buildScript(table)); err != nil {
-			return 0, fmt.Errorf("alter table %s: %w", table, err)
+// alterTables runs buildScript's commands for each table that listQuery returns. If a name no longer
+// exists, it repeats listQuery, because the table or its schema may have been renamed.
+func alterTables(ctx context.Context, connection *pgx.Conn, listQuery string, buildScript func(table string) string) (alteredCount int, err error) {
+	attemptedTables := map[string]bool{}
+	for needsListing := true; needsListing; {
+		needsListing = false
+		rows, _ := connection.Query(ctx, listQuery)
+		tables, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		if err != nil {
+			return 0, fmt.Errorf("list the tables: %w", err)
+		}
+		for _, table := range tables {
+			if attemptedTables[table] {
+				continue
+			}
+			attemptedTables[table] = true
+			err := retryScript(ctx, connection, table, buildScript(table))
+			switch {
+			case isMissingTable(err, table):
+				needsListing = true
+			case err != nil:
+				return 0, fmt.Errorf("alter table %s: %w", table, err)
+			default:
+				alteredCount++
+			}
 		}
 	}
 	// Each script committed asynchronously. This commit waits for all of them.
 	_, err = connection.Exec(ctx, `SELECT pg_logical_emit_message(true, 'pgland.install', '')`)
-	return len(tables), err
+	return alteredCount, err
 }
 
-// executeWithLockRetry repeats script, which locks table, until it commits. The short
-// deadlock_timeout also cancels an ordinary autovacuum.
+// executeWithLockRetry is retryScript, but succeeds if table was dropped meanwhile.
 func executeWithLockRetry(ctx context.Context, connection *pgx.Conn, table, script string) error {
-	err := retryLockFailures(ctx, connection, table, func() error {
-		return fence.RunScript(ctx, connection, `SET LOCAL deadlock_timeout = '1ms'; SET LOCAL pgland.is_enrolling = on; `+script)
-	})
-	if sqlstate.GetCode(err) == pgerrcode.UndefinedTable {
-		return nil // The table was dropped meanwhile.
+	err := retryScript(ctx, connection, table, script)
+	if isMissingTable(err, table) {
+		return nil
 	}
 	return err
+}
+
+// retryScript repeats script, which locks table, until it commits. The short
+// deadlock_timeout also cancels an ordinary autovacuum.
+func retryScript(ctx context.Context, connection *pgx.Conn, table, script string) error {
+	return retryLockFailures(ctx, connection, table, func() error {
+		return fence.RunScript(ctx, connection, `SET LOCAL deadlock_timeout = '1ms'; SET LOCAL pgland.is_enrolling = on; `+script)
+	})
+}
+
+// isMissingTable reports whether err can mean that table, or its schema if that is a user's, was dropped or renamed.
+func isMissingTable(err error, table string) bool {
+	code := sqlstate.GetCode(err)
+	return code == pgerrcode.UndefinedTable || code == pgerrcode.InvalidSchemaName && table != ownTables
 }
 
 // buildRegclassLiteral returns an expression for the named table that is valid
