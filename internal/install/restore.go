@@ -16,6 +16,10 @@ import (
 // may have been sent.
 var ErrRestored = errors.New("this database was restored, upgraded or copied, or has lost commits: run `pgland init`")
 
+// listJobGrantsSQL lets a server vacuum the tables of shadow jobs, which their cleanup needs. A restore can omit that privilege.
+const listJobGrantsSQL = `SELECT format('GRANT MAINTAIN ON %s TO pgland', oid::regclass) FROM pg_class
+	WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind = 'r' AND NOT pgland.is_installed_object(relnamespace, relname)`
+
 // Adoption counts what Install changed in a restored database.
 type Adoption struct {
 	// Cause is the evidence of the restore.
@@ -77,6 +81,9 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared b
 	}
 	if err := advanceCounters(ctx, transaction); err != nil {
 		return nil, fmt.Errorf("advance the counters of the restored database: %w", err)
+	}
+	if err := executeGenerated(ctx, transaction, listJobGrantsSQL); err != nil {
+		return nil, fmt.Errorf("grant the privileges on restored shadow jobs: %w", err)
 	}
 	return &adoption, nil
 }
