@@ -200,10 +200,12 @@ func (t *TableImages) buildRefusal(table string, rehearsed *TableImages) *model.
 	switch {
 	case rehearsed.Formats != nil && !slices.Equal(t.Key, rehearsed.Key):
 		refusal.Message = prefix + "the old values of the rehearsal no longer apply, because the table's key has changed"
+	case rehearsed.Formats == nil && len(rehearsed.Columns) > 0 && (first.rehearsed == "" || t.hasOtherFormat(rehearsed, first.column)):
+		refusal.Message = prefix + "an earlier release of pgland rehearsed it, so submit it again"
 	case t.hasOtherFormat(rehearsed, first.column):
 		refusal.Message = prefix + "the old values of the rehearsal no longer apply, because the column's type or a setting has changed"
 	case !slices.Contains(rehearsed.Columns, first.column):
-		refusal.Message = prefix + "the rehearsal replaced no value of that column, so the rows or the schema have changed"
+		refusal.Message = prefix + "the rehearsal replaced no value of that column, so the rows or the schema have changed (after an upgrade of pgland, submit it again)"
 	case first.rehearsed == "":
 		refusal.Message = prefix + "replaces a value that the rehearsal did not see"
 	}

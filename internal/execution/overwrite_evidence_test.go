@@ -151,3 +151,17 @@ func TestOverwriteRuleTrustsNoTextOfAnEarlierRelease(t *testing.T) {
 	newest := f.rehearse(t, formatDynamic(`UPDATE terms SET ends_at = '2031-01-01 00:00Z'`))
 	require.NotNil(t, f.compareExecution(t, newest, first, 0))
 }
+
+func TestOverwriteRefusalNamesAnUpgrade(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, `CALL reset_rows()`)
+	first := f.rehearse(t, replaceBalance)
+	newest := f.rehearse(t, replaceBalance)
+	// An earlier release recorded no corresponding row, or not even the table.
+	images := first.Evidence.BeforeImages["public.accounts"]
+	images.Formats = nil
+	clear(images.Rows)
+	require.Contains(t, f.compareExecution(t, newest, first, 0).Message, "an earlier release of pgland rehearsed it, so submit it again")
+	clear(first.Evidence.BeforeImages)
+	require.Contains(t, f.compareExecution(t, newest, first, 0).Message, "after an upgrade of pgland, submit it again")
+}
