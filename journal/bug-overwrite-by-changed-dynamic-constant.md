@@ -49,6 +49,11 @@ So does a literal argument that dynamic SQL computes from another column.
 
 Only the rehearsal's trace is analysed. If the landing executes another text, or hidden code computes with a selected constant for a rule's action, another new value still passes.
 
+A later attempt refused every blind write of a number that adds another amount than in the rehearsal. That caught both cases of
+`TestOverwriteRuleMissesConstants`, but refused 32 valid statements of `TestOverwriteRuleFollowsSelectedConstants`, and the relative branch of the
+same rule. Ignoring a transfer whose target column has a second write caught that test's third case, and refused a valid transfer beside such a write.
+Captured rows do not say which write made them, so both changes were reverted.
+
 ## Test
 
 `TestOverwriteRuleCoversChangedDynamicConstants`, `TestOverwriteRuleFollowsSelectedConstants`, `TestOverwriteRuleFollowsConstantsInHiddenCode`, `TestOverwriteRuleComparesValuesOfUnresolvedCode`, `TestOverwriteRuleRecognizesConstantsOfEachType` and `TestOverwriteRulePassesDynamicTimes` in internal/execution. `TestOverwriteRuleKnownBugs` has the remaining cases.

@@ -168,6 +168,7 @@ func TestOverwriteRuleNeedsTestOfWholeDocument(t *testing.T) {
 	}
 	f.verifySources(changeOtherFields, "profiles.", append(formatGuards(setDocument),
 		setDocument+`settings @> '{"plan": "trial"}'`,
+		setDocument+`'{"plan": "trial"}' <@ settings`,
 		setDocument+`settings ? 'plan'`,
 		setDocument+`settings['plan'] = '"trial"'`,
 		setDocument+`settings -> 'limits' ->> 'seats' IS NULL`,

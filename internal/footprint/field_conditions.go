@@ -27,12 +27,15 @@ func findFieldRead(node any, level *scope) (container *column, selectors []*pg.N
 	switch node := node.(type) {
 	case *pg.A_Expr:
 		_, operator := syntax.SplitName(node.Name)
-		if slices.Contains(fieldOperators, operator) {
+		operand, selectors = node.Lexpr, []*pg.Node{node.Rexpr}
+		switch {
+		case operator == "<@":
+			operand, selectors, isContainer = node.Rexpr, []*pg.Node{node.Lexpr}, (*column).isJSON
+		case slices.Contains(fieldOperators, operator):
 			isContainer = (*column).isJSON
-		} else if !slices.Contains(lookupOperators, operator) {
+		case !slices.Contains(lookupOperators, operator):
 			return nil, nil
 		}
-		operand, selectors = node.Lexpr, []*pg.Node{node.Rexpr}
 	case *pg.A_Indirection: // An element of a variable can be the whole value of a column.
 		operand, selectors, isContainer = node.Arg, node.Indirection, func(candidate *column) bool { return candidate.attribute != nil || candidate.isJSON() }
 	case *pg.JsonFuncExpr:
