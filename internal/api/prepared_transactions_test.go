@@ -1,0 +1,35 @@
+package api_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/postgres"
+)
+
+func TestStatusNamesAPreparedTransactionThatHoldsTheGate(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 0, postgres.Settings{"max_prepared_transactions": "2"})
+	database := installtest.InstallInto(t, cluster.Primary.Database, `CREATE TABLE orders (id int PRIMARY KEY)`)
+	f := serveDatabase(t, database)
+	getProblems := func() string {
+		status, err := f.client.GetStatus(t.Context())
+		require.NoError(t, err)
+		return strings.Join(status.Problems, "\n")
+	}
+	customer := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, customer, `BEGIN; TABLE orders; PREPARE TRANSACTION 'reader'`)
+	pgtest.Execute(t, customer, `BEGIN; INSERT INTO orders VALUES (1); PREPARE TRANSACTION 'writer'`)
+	transactionID := pgtest.QueryValue[string](t, customer, `SELECT transaction::text FROM pg_prepared_xacts WHERE gid = 'writer'`)
+	pgtest.WaitUntilTrue(t, customer, `SELECT max(prepared) < now() - interval '5 seconds' FROM pg_prepared_xacts`)
+	assert.Contains(t, getProblems(), "prepared transaction "+transactionID+" ")
+
+	pgtest.Execute(t, customer, `COMMIT PREPARED 'writer'`)
+	assert.NotContains(t, getProblems(), "prepared transaction")
+	pgtest.Execute(t, customer, `COMMIT PREPARED 'reader'`)
+}
