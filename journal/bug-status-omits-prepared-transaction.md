@@ -12,7 +12,7 @@ The gate's deferred trigger fires at `PREPARE TRANSACTION`, and the transaction 
 
 ## Fix
 
-`status` names the oldest prepared transaction that has held the gate for over 5 seconds. `doctor` and the refusal's hint do not mention it.
+`status` and `doctor` name the oldest prepared transaction that has held the gate for over 5 seconds. The refusal's hint does not mention it.
 
 ## Cost
 

@@ -1,12 +1,14 @@
 package api_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/doctor"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
@@ -28,6 +30,9 @@ func TestStatusNamesAPreparedTransactionThatHoldsTheGate(t *testing.T) {
 	transactionID := pgtest.QueryValue[string](t, customer, `SELECT transaction::text FROM pg_prepared_xacts WHERE gid = 'writer'`)
 	pgtest.WaitUntilTrue(t, customer, `SELECT max(prepared) < now() - interval '5 seconds' FROM pg_prepared_xacts`)
 	assert.Contains(t, getProblems(), "prepared transaction "+transactionID+" ")
+	findings, err := doctor.Run(t.Context(), database.AdminURL)
+	require.NoError(t, err)
+	assert.Contains(t, fmt.Sprint(findings), "prepared transaction "+transactionID+" ")
 
 	pgtest.Execute(t, customer, `COMMIT PREPARED 'writer'`)
 	assert.NotContains(t, getProblems(), "prepared transaction")

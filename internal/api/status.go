@@ -54,11 +54,7 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 	if err != nil {
 		return nil, err
 	}
-	preparedProblems, err := listPreparedTransactionProblems(ctx, current.Pool)
-	if err != nil {
-		return nil, err
-	}
-	status.Problems = append(status.Problems, slices.Concat(obstacles, preparedProblems, listProblems(status))...)
+	status.Problems = append(status.Problems, slices.Concat(obstacles, listProblems(status))...)
 	return status, nil
 }
 

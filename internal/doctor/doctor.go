@@ -89,6 +89,7 @@ func Run(ctx context.Context, url string) ([]Finding, error) {
 		{"service_role", i.checkServiceRole, true},
 		{"proposal_roles", i.checkProposalRoles, true},
 		{"read_only_roles", i.checkReadOnlyRoles, true},
+		{"prepared_transactions", i.checkPreparedTransactions, true},
 		{"disk_space", i.checkDiskSpace, true},
 		{"node_agent", i.checkNodeAgents, true},
 	} {
