@@ -96,6 +96,9 @@ func (r *restriction) rewriteSQL(sql *string, origin footprint.Origin, restrict 
 	}
 	restricted, err := relational.DeparseStatement(tree)
 	if err == nil {
+		restricted, err = restoreReturningAliases(*sql, restricted)
+	}
+	if err == nil {
 		*sql = restricted
 	}
 	return err
