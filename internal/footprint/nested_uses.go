@@ -23,6 +23,8 @@ type NestedUses struct {
 	IsWritten map[uint32]bool
 	// ChangedColumns lists, by root OID, the columns that an update or a BEFORE INSERT trigger can set.
 	ChangedColumns map[uint32][]string
+
+	volatileFunctions map[invocation]string
 }
 
 // orderedUse is a scan or a write. Constraint checks are omitted, because another order can only make them fail.
@@ -69,7 +71,8 @@ func AnalyzeNestedUses(ctx context.Context, querier catalog.Querier, file *propo
 		result.ChangedColumns[table.RootOID] = addNames(result.ChangedColumns[table.RootOID], columns...)
 	}
 	result.addOverlaps(uses)
-	return result, nil
+	result.volatileFunctions, err = a.schema.findVolatileFunctions(ctx, file)
+	return result, err
 }
 
 func (s *site) findRepetitionObstacle() error {

@@ -115,6 +115,11 @@ func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, m
 		return err
 	}
 	keyRange := KeyRange{Key: d.key}
+	_, temporaryTables, err := d.restrictFile(keyRange)
+	if err != nil {
+		return err
+	}
+	tableHashes := map[string]string{}
 	for _, upper := range append(bounds, nil) {
 		keyRange.Lower = keyRange.Upper
 		keyRange.Upper = upper
@@ -131,6 +136,10 @@ func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, m
 		case isRefusal:
 			return d.newRefusal("the file", cmp.Or(refusal.Line, d.file.Batch.Line), errors.New("a part fails, although the whole file does not: "+refusal.Message))
 		case err != nil:
+			return err
+		}
+		err = d.compareRepeatedTables(ctx, connection, temporaryTables, tableHashes)
+		if err != nil {
 			return err
 		}
 	}
@@ -165,7 +174,7 @@ func (d *Division) executePart(ctx context.Context, transaction *execution.Trans
 		// The previous part's deferred triggers have made every constraint immediate.
 		parts = append(parts, execution.Part{Step: execution.Step{Kind: execution.StepStatement}, SQL: "SET CONSTRAINTS " + deferredNames + " DEFERRED", IsSmall: true})
 	}
-	for _, name := range temporaryTables {
+	for name := range temporaryTables {
 		parts = append(parts, execution.Part{
 			Step: execution.Step{Kind: execution.StepStatement}, SQL: "DROP TABLE IF EXISTS pg_temp." + syntax.QuoteIdentifier(name) + " CASCADE", IsSmall: true,
 		})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -119,8 +118,8 @@ func findBatchTable(tables *catalog.Catalog, batch *proposal.Batch) (*catalog.Ta
 	return nil, refusal
 }
 
-// restrictFile returns the file for keyRange, and the names of the temporary tables that it creates.
-func (d *Division) restrictFile(keyRange KeyRange) (part *proposal.File, temporaryTables []string, err error) {
+// restrictFile returns the file for keyRange, and the temporary tables that it creates, by name.
+func (d *Division) restrictFile(keyRange KeyRange) (part *proposal.File, temporaryTables map[string]relation, err error) {
 	part = new(*d.file)
 	part.Statements = slices.Clone(part.Statements)
 	part.Checks = slices.Clone(part.Checks)
@@ -150,7 +149,7 @@ func (d *Division) restrictFile(keyRange KeyRange) (part *proposal.File, tempora
 			return nil, nil, d.newRefusal("effect "+effect.Destination, effect.Line, err)
 		}
 	}
-	return part, slices.Collect(maps.Keys(current.temporaryTables)), nil
+	return part, current.temporaryTables, nil
 }
 
 func (d *Division) newRefusal(subject string, line int, cause error) *model.Refusal {

@@ -3,6 +3,7 @@ package series
 // This file refuses the references and calls whose result the text of a query does not determine.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,9 +40,9 @@ func (r *restriction) checkVolatileCalls(root any, isRepeated bool) (err error) 
 	syntax.Walk(root, func(node any) bool {
 		isInnerRepeated := isRepeated
 		switch node := node.(type) {
-		case *pg.FuncCall:
-			_, name := syntax.SplitName(node.Funcname)
-			if isRepeated && slices.Contains(r.volatileNames, name) {
+		case *pg.FuncCall, *pg.A_Expr, *pg.SubLink, *pg.TypeCast:
+			name := r.findVolatileFunction(node)
+			if isRepeated && name != "" {
 				err = fmt.Errorf("every part would repeat its call of the volatile function %s", name)
 			}
 		case *pg.SelectStmt:
@@ -61,4 +62,36 @@ func (r *restriction) checkVolatileCalls(root any, isRepeated bool) (err error) 
 		return err == nil
 	})
 	return err
+}
+
+// findVolatileFunction returns the name of a volatile function that node calls, also through other functions, or else "".
+func (d *Division) findVolatileFunction(node any) string {
+	call, _ := node.(*pg.FuncCall)
+	_, name := syntax.SplitName(call.GetFuncname())
+	if slices.Contains(d.volatileNames, name) {
+		return name
+	}
+	return d.nestedUses.FindVolatileFunction(node)
+}
+
+// compareRepeatedTables follows the execution of a part. It returns a *model.Refusal if a temporary table that is not
+// divided has other rows than in the previous part. hashes has those of that part by table name, and is updated.
+func (d *Division) compareRepeatedTables(ctx context.Context, querier catalog.Querier, temporaryTables map[string]relation, hashes map[string]string) error {
+	for name, content := range temporaryTables {
+		if content.isDivided {
+			continue
+		}
+		var hash string
+		err := querier.QueryRow(ctx, `SELECT coalesce(pg_catalog.sum(pg_catalog.hashtextextended(ROW(t.*)::pg_catalog.text COLLATE pg_catalog."C", 0)), 0)::pg_catalog.text
+			FROM pg_temp.`+syntax.QuoteIdentifier(name)+` t`).Scan(&hash)
+		if err != nil {
+			return err
+		}
+		if hashes[name] != "" && hashes[name] != hash {
+			return d.newRefusal("the file", d.file.Batch.Line,
+				fmt.Errorf("every part would put other values into the temporary table %s, as a domain's default with a volatile function does", name))
+		}
+		hashes[name] = hash
+	}
+	return nil
 }
