@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/signal"
 	"slices"
@@ -95,7 +96,7 @@ func newRootCommand() *cobra.Command {
 // or unknown subcommand an error; cobra would print the help and succeed.
 func prepareCommands(command *cobra.Command, hasStarted *bool) {
 	if run := command.RunE; run != nil {
-		command.Args = checkArgumentCount
+		command.Args = cobra.MatchAll(checkArgumentCount, checkEmptyFlags)
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*hasStarted = true
 			return run(command, arguments)
@@ -118,6 +119,29 @@ func checkArgumentCount(command *cobra.Command, arguments []string) error {
 	}
 	if missing := parameters[len(arguments):]; len(missing) > 0 && !strings.HasPrefix(missing[0], "[") {
 		return fmt.Errorf("the argument %s is missing: expected `%s`", missing[0], command.UseLine())
+	}
+	return nil
+}
+
+// nonEmptyFlags describes the expected value of each flag whose default must not replace an empty value, as that of an unset shell variable.
+var nonEmptyFlags = map[string]string{
+	"after":           "the ID of a proposal",
+	"approval":        "required or off",
+	"idempotency-key": "1 to 200 characters",
+	"review-hash":     "the hash of the reviewed proposal",
+	"rules":           "the path of a TOML file",
+	"scope":           "at least one scope",
+}
+
+func checkEmptyFlags(command *cobra.Command, _ []string) error {
+	for _, name := range slices.Sorted(maps.Keys(nonEmptyFlags)) {
+		if !command.Flags().Changed(name) {
+			continue
+		}
+		value := command.Flags().Lookup(name).Value
+		if value.String() == "" || value.Type() == "stringSlice" && value.String() == "[]" {
+			return fmt.Errorf("--%s is empty, expected %s", name, nonEmptyFlags[name])
+		}
 	}
 	return nil
 }

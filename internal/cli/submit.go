@@ -38,9 +38,6 @@ func setSubmitFunc(command *cobra.Command, submit submitFunc) *cobra.Command {
 	afterID := command.Flags().String("after", "", "rehearse on top of the proposal with this ID, and land only after it")
 	assignments := command.Flags().StringArray("set", nil, "psql variable as NAME=VALUE; repeat it for more")
 	return setClientFunc(command, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
-		if *afterID == "" && command.Flags().Changed("after") {
-			return newUsageError("--after is empty, expected the ID of a proposal")
-		}
 		source, err := loadSource(arguments[0], command.InOrStdin(), *assignments)
 		if err != nil {
 			return err
