@@ -3,6 +3,8 @@ package mcp
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"time"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -66,7 +68,8 @@ func (s *Server) addProposalTools(protocol *sdk.Server) {
 			if err != nil {
 				return nil, err
 			}
-			return s.waitUntil(ctx, proposal, input.waitInput, (*model.Proposal).NeedsApproval)
+			current, err := s.waitUntil(ctx, proposal, input.waitInput, (*model.Proposal).NeedsApproval)
+			return current, markOutcomeUnknown(err, "")
 		})
 	addTool(protocol, "wait_for_proposal", impactNone,
 		"Wait for a proposal's verdict, which includes the wait for an approval. If its landing is not requested, wait only for its rehearsal.",
@@ -108,13 +111,25 @@ func (s *Server) submitProposal(ctx context.Context, input submitInput) (*propos
 	} else if input.Title != "" || len(input.Omit)+len(input.Literal) > 0 {
 		return nil, newToolError(model.ErrorInvalidRequest, "title, omit and literal apply only with branch", "Write the title in source: -- pgland:title TEXT")
 	}
-	proposal, err := s.api.Submit(ctx, client.Submission{Source: source, Variables: input.Variables, IdempotencyKey: input.IdempotencyKey, AfterID: input.AfterID})
+	idempotencyKey := cmp.Or(input.IdempotencyKey, rand.Text())
+	proposal, err := s.api.Submit(ctx, client.Submission{Source: source, Variables: input.Variables, IdempotencyKey: idempotencyKey, AfterID: input.AfterID})
 	if err != nil {
 		failure := describeError(err)
 		failure.SourceLine = getSourceLine(source, failure.Line)
 		return nil, failure
 	}
-	return s.waitUntil(ctx, proposal, input.waitInput, needsLandingRequest)
+	current, err := s.waitUntil(ctx, proposal, input.waitInput, needsLandingRequest)
+	return current, markOutcomeUnknown(err, idempotencyKey)
+}
+
+// markOutcomeUnknown marks the failure of a wait that follows an accepted request. idempotencyKey is empty unless that was a submission.
+func markOutcomeUnknown(err error, idempotencyKey string) error {
+	failure, isRequestError := errors.AsType[*client.Error](err)
+	if isRequestError {
+		failure.OutcomeUnknown = true
+		failure.IdempotencyKey = idempotencyKey
+	}
+	return err
 }
 
 func (s *Server) listProposals(ctx context.Context, input listInput) (*model.ProposalPage, error) {
