@@ -32,12 +32,15 @@ type ProposalFilter struct {
 	Limit       int
 }
 
-// searchCondition matches the table name in $6 as it is, and in each schema.
+// searchCondition matches the table name in $6 as it is, and in each schema with or without its quotes.
 const searchCondition = `CASE $7::text WHEN '' THEN series_id IS NULL ELSE series_id = $7 END
 	AND ($4 = '' OR strpos(lower(title), lower($4)) > 0) AND ($5 = '' OR lower(submitter) = lower($5))
 	AND ($6 = '' OR id = ANY (ARRAY(
 	  SELECT proposal_id FROM pgland.rehearsals WHERE number = 1 AND jsonb_path_query_array(report, '$.result.tables[*].table')
-	    ?| ($6::text || ARRAY(SELECT pgland.format_table_name(nspname, $6) FROM pg_catalog.pg_namespace)))))`
+	    ?| ($6::text || ARRAY(
+	      SELECT DISTINCT pgland.format_table_name(nspname, table_name)
+	      FROM pg_catalog.pg_namespace, unnest(ARRAY[$6, replace($6, '"', '')]) spelling,
+	        unnest(ARRAY[spelling, CASE WHEN starts_with(spelling, nspname || '.') THEN substr(spelling, length(nspname) + 2) ELSE spelling END]) table_name)))))`
 
 // Each of these queries returns the $3 proposals with the highest position below $2.
 const (
