@@ -89,7 +89,9 @@ func (c *call) readRowLog(ctx context.Context, proposal model.Proposal) (log row
 	switch {
 	case proposal.ValuesRemoved:
 		return log, newProblem(model.ErrorInvalidState, "%v", store.ErrValuesRemoved)
-	case proposal.State == model.StateLanded && proposal.Series == nil:
+	case proposal.State == model.StateLanded && proposal.Series != nil:
+		return log, newSeriesRowsProblem(proposal.ID)
+	case proposal.State == model.StateLanded:
 		log.stage = model.StageLanding
 		result = proposal.Verdict.Result
 	case proposal.Rehearsal != nil:
@@ -117,6 +119,11 @@ func (c *call) readRowLog(ctx context.Context, proposal model.Proposal) (log row
 	return log, err
 }
 
+func newSeriesRowsProblem(id string) error {
+	return newProblem(model.ErrorInvalidState, "proposal %s is a series, whose landed rows can be listed only part by part", id).
+		setHint("`pgland list --series " + id + " --state landed` lists the parts.")
+}
+
 func (c *call) getAccessibleProposal(ctx context.Context, id string) (model.Proposal, error) {
 	if err := c.checkAccess(ctx, id); err != nil {
 		return model.Proposal{}, err
@@ -129,7 +136,11 @@ func listRows(ctx context.Context, current *call, input *listRowsInput) (*model.
 	if err != nil {
 		return nil, err
 	}
-	log, err := current.readRowLog(ctx, proposal)
+	return current.readRowPage(ctx, proposal, input)
+}
+
+func (c *call) readRowPage(ctx context.Context, proposal model.Proposal, input *listRowsInput) (*model.RowPage, error) {
+	log, err := c.readRowLog(ctx, proposal)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +192,14 @@ func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*
 }
 
 func exportRows(ctx context.Context, current *call, input *RowFilterInput) (*csvOutput, error) {
-	page, err := listRows(ctx, current, &listRowsInput{RowFilterInput: *input, Limit: model.MaxStoredWrites})
+	proposal, err := current.getAccessibleProposal(ctx, input.ID)
+	if err != nil {
+		return nil, err
+	}
+	if proposal.HasLandedParts() { // The file could not say that its rows are those of the rehearsal.
+		return nil, newSeriesRowsProblem(proposal.ID)
+	}
+	page, err := current.readRowPage(ctx, proposal, &listRowsInput{RowFilterInput: *input, Limit: model.MaxStoredWrites})
 	if err != nil {
 		return nil, err
 	}
