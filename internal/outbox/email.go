@@ -129,7 +129,9 @@ func (e email) formatMessage(from *mail.Address, effect model.Effect, date time.
 	}
 	message.WriteString("\r\n")
 	encoder := quotedprintable.NewWriter(&message)
-	_, _ = encoder.Write([]byte(e.body)) // A bytes.Buffer does not fail.
+	// After a lone CR, the encoder would drop an LF that follows only encoded bytes.
+	body := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(e.body)
+	_, _ = encoder.Write([]byte(body)) // A bytes.Buffer does not fail.
 	_ = encoder.Close()
 	return message.Bytes()
 }
