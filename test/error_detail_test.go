@@ -200,3 +200,40 @@ func TestChangedPolicyHidesTheLandedKeysOfASeries(t *testing.T) {
 	require.Contains(t, h.getProposalJSON(id), "card-1")
 	t.Skip("expected failure: the report has a key of a row that the policy now hides")
 }
+
+func TestLostAccessHidesEveryErrorThatNamesNoTable(t *testing.T) {
+	t.Parallel()
+	const (
+		castSource = `UPDATE accounts SET balance = balance + (SELECT number::int FROM cards) WHERE id = 1`
+		revokeSQL  = `REVOKE ALL ON cards FROM app`
+	)
+	for name, test := range map[string]struct{ setupSQL, source, beforeLandingSQL, hidingSQL string }{
+		"a changed policy": {
+			setupSQL: `ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON cards USING (id = 1)`,
+			source:   castSource, hidingSQL: `ALTER POLICY visible ON cards USING (false)`,
+		},
+		"an earlier version": {source: castSource, hidingSQL: `UPDATE pgland.verdicts SET refusal = refusal - 'error_tables';` + revokeSQL},
+		"a table that only the landing's dynamic SQL read": {
+			source: `UPDATE accounts SET balance = balance + 1 WHERE id = 1; DO $$ BEGIN
+				IF (SELECT balance > 900000 FROM accounts WHERE id = 1) THEN EXECUTE 'SELECT number::int FROM ' || reverse('sdrac'); END IF; END $$`,
+			beforeLandingSQL: `UPDATE accounts SET balance = 900000 WHERE id = 1`, hidingSQL: revokeSQL,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newConfiguredHarness(t, longFenceTOML)
+			h.execute(`CREATE TABLE cards (id int PRIMARY KEY, number text); INSERT INTO cards VALUES (1, 'card-4111');
+				ALTER TABLE cards OWNER TO postgres; GRANT SELECT ON cards TO app;` + test.setupSQL)
+			var id string
+			if test.beforeLandingSQL == "" {
+				id = h.runSource(test.source).ID
+			} else {
+				id = h.rehearseAfter("", test.source).ID
+				h.execute(test.beforeLandingSQL)
+				h.landWithReason(id, model.ReasonSQLError)
+			}
+			h.execute(test.hidingSQL)
+			require.Contains(t, h.getProposalJSON(id), "card-4111")
+			t.Skip("expected failure: the error quotes a value that the role can no longer read")
+		})
+	}
+}

@@ -30,6 +30,7 @@ type overwriteFixture struct {
 	t        *testing.T
 	session  *execution.Session
 	customer *pgx.Conn
+	database *installtest.Database
 	// timeZone is that of compareExecution, or empty for the default.
 	timeZone string
 }
@@ -42,7 +43,7 @@ func newOverwriteFixture(t *testing.T) *overwriteFixture {
 	session, err := execution.Connect(t.Context(), config, installtest.AppRole, "test")
 	require.NoError(t, err)
 	t.Cleanup(session.Close)
-	f := &overwriteFixture{t: t, session: session, customer: pgtest.Connect(t, database.AppURL)}
+	f := &overwriteFixture{t: t, session: session, customer: pgtest.Connect(t, database.AppURL), database: database}
 	_, err = f.customer.Exec(t.Context(), `SET app.actor = 'customer'`)
 	require.NoError(t, err)
 	return f

@@ -1,6 +1,7 @@
 package shadow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +55,33 @@ func TestOverflowAndConditionOfAMaterializedQueryAreEvaluated(t *testing.T) {
 			t.Skip("expected failure: the change lands, but plain SQL fails for a row that the statement excludes later")
 		})
 	}
+}
+
+func TestFallibleMaterializedQueryCanBeStaged(t *testing.T) {
+	t.Parallel()
+	const querySQL = `WITH c AS %s` + quotientsSQL + `SELECT id FROM c WHERE quotient > 1`
+	for name, template := range map[string]string{
+		"check":    incrementSQL + "\n-- pgland:check quotients\n" + querySQL,
+		"effect":   incrementSQL + "\n-- pgland:effect webhook\n" + `SELECT id::text AS idempotency_key, to_jsonb(id) AS payload FROM (` + querySQL + `) q`,
+		"subquery": `UPDATE items SET note = note || '!' WHERE id NOT IN (` + querySQL + `)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL})
+			require.Nil(t, f.rehearse(fmt.Sprintf(template, "NOT MATERIALIZED")).Evidence.Shadow.Obstacle)
+			obstacle := f.rehearse(fmt.Sprintf(template, "MATERIALIZED")).Evidence.Shadow.Obstacle
+			require.NotNil(t, obstacle)
+			require.Contains(t, obstacle.Message, "a materialized WITH query")
+			t.Skip("expected failure: the query can be staged only with NOT MATERIALIZED")
+		})
+	}
+}
+
+func TestUnfetchedRowOfAMaterializedQueryIsNotEvaluated(t *testing.T) {
+	const change = `WITH c AS MATERIALIZED` + quotientsSQL + `UPDATE items SET note = note || '!' WHERE EXISTS (SELECT FROM c)`
+	f := startScenario(t, scenario{schema: itemsSQL})
+	current := f.stage(f.submit(change))
+	f.write(`UPDATE items SET value = 0 WHERE id = 7`)
+	f.write(`BEGIN;` + change + `; ROLLBACK`)
+	f.requireSQLError(current)
+	t.Skip("expected failure: shadow reports a division by zero in a row that plain SQL does not fetch")
 }

@@ -58,3 +58,15 @@ func TestOrphanThatPostgreSQLDoesNotCheckLands(t *testing.T) {
 		})
 	}
 }
+
+func TestOrphanOfAValidatedKeyThatIsUpdatedTwiceIsChecked(t *testing.T) {
+	const appendNoteSQL = `UPDATE items SET note = note || '!' WHERE value > 0;`
+	f := startScenario(t, scenario{schema: teamsSQL + `ALTER TABLE items ADD FOREIGN KEY (team_id) REFERENCES teams;`})
+	f.Exec(t, `SET LOCAL session_replication_role = replica; UPDATE items SET team_id = 9, value = 0 WHERE id = 7`)
+	current := f.stage(f.submit(appendNoteSQL + appendNoteSQL))
+	f.write(`UPDATE items SET value = 1 WHERE id = 7`)
+	_, err := f.Connect(t).Exec(t.Context(), appendNoteSQL+appendNoteSQL)
+	require.ErrorContains(t, err, "SQLSTATE 23503")
+	f.requireLanded(current)
+	t.Skip("expected failure: the change lands, but plain SQL fails for the existing orphan")
+}

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/rowlog"
+	"github.com/pgland/pgland/internal/undo"
 )
 
 const (
@@ -76,4 +78,42 @@ func TestUndoOfADeleteLandsAfterAnotherInsertOfAnEqualRow(t *testing.T) {
 	require.Error(t, refusal)
 	require.Contains(t, failingKeys[0], "delete this query")
 	t.Skip("expected failure: the customer's row cannot be distinguished from one that an earlier undo inserted")
+}
+
+func TestSecondUndoKeepsAnOlderEqualRow(t *testing.T) {
+	t.Parallel()
+	for operation, change := range map[string]string{"INSERT": `INSERT INTO t VALUES (1, 'x')`, "UPDATE": `UPDATE t SET a = 1, b = 'x' WHERE a = 2`} {
+		for name, test := range map[string]struct {
+			laterSQL              string
+			isStaged, isVersion28 bool
+		}{
+			"a rewrite":         {laterSQL: `ALTER TABLE t ADD token float DEFAULT random(); ALTER TABLE t DROP token`},
+			"schema version 28": {isVersion28: true},
+			"a staged landing":  {isStaged: true},
+		} {
+			t.Run(operation+" and "+name, func(t *testing.T) {
+				f := newFixture(t, keylessSQL)
+				writes, _, refusal := f.commit(t, change)
+				require.NoError(t, refusal)
+				stored := writes[0].Table
+				if test.isVersion28 {
+					*stored = rowlog.Table{Name: stored.Name, Columns: stored.Columns, Key: stored.Key, IsReadable: stored.IsReadable}
+				}
+				pgtest.Execute(t, f.customer, test.laterSQL+";")
+				schema, err := undo.LoadSchema(t.Context(), f.service, writes)
+				require.NoError(t, err)
+				landing := f.landings[stored]
+				landing.ID, landing.Writes, landing.IsStaged = "landed", writes, test.isStaged
+				file, err := undo.Build(schema, landing)
+				require.NoError(t, err)
+				_, failingKeys, refusal := f.commit(t, file.Source)
+				require.NoError(t, refusal, failingKeys)
+				require.Equal(t, "1x 1x 1x 2", pgtest.QueryValue[string](t, f.customer, keylessQuery))
+				_, _, refusal = f.commit(t, file.Source)
+				require.NoError(t, refusal)
+				require.Equal(t, 2, pgtest.QueryValue[int](t, f.customer, `SELECT count(*) FROM t WHERE a = 1`))
+				t.Skip("expected failure: the second undo changed a row that the landing did not write")
+			})
+		}
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/pgtest"
 )
 
 const (
@@ -184,6 +186,32 @@ func TestUndoLandsWithoutALaterWriteBesideAnUnprovenTrigger(t *testing.T) {
 			require.Error(t, refusal)
 			require.Contains(t, file.Source, "Delete this line")
 			t.Skip("expected failure: the undo is refused until its marked line is deleted")
+		})
+	}
+}
+
+func TestUndoIsRefusedIfACounterIsLimitedThroughAnUpdatableView(t *testing.T) {
+	const viewsSQL = `CREATE VIEW all_auctions AS TABLE auctions; CREATE VIEW low_auctions AS SELECT * FROM all_auctions WHERE top_bid < 100;
+		CREATE VIEW auction_totals AS SELECT id, top_bid AS total FROM auctions; CREATE VIEW`
+	t.Parallel()
+	for name, body := range map[string]string{
+		"the statement's filter": `UPDATE all_auctions SET top_bid = top_bid + 100` + auctionFilter + ` AND top_bid < 100`,
+		"the view's filter":      `UPDATE low_auctions SET top_bid = top_bid + 100` + auctionFilter,
+		"a renamed column":       `UPDATE auction_totals SET total = least(total + 100, 100)` + auctionFilter,
+		"a maximum":              `UPDATE all_auctions SET top_bid = greatest(top_bid, NEW.amount)` + auctionFilter,
+		"a constant":             `UPDATE all_auctions SET top_bid = 100` + auctionFilter,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, strings.Replace(formatAuctionSchema(`INSERT`, body), `CREATE VIEW`, viewsSQL, 1))
+			writes, _, refusal := f.commit(t, `INSERT INTO bids VALUES (3, 2, 100)`)
+			require.NoError(t, refusal)
+			pgtest.Execute(t, f.customer, `INSERT INTO bids VALUES (5, 2, 50)`)
+			file, err := f.buildUndo(t, writes)
+			require.NoError(t, err)
+			_, _, refusal = f.commit(t, file.Source)
+			require.NoError(t, refusal)
+			require.Zero(t, pgtest.QueryValue[int](t, f.customer, `SELECT top_bid::int FROM auctions WHERE id = 2`))
+			t.Skip("expected failure: the counter omits the customer's bid")
 		})
 	}
 }
