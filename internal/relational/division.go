@@ -139,7 +139,7 @@ func (d *Division) ChooseKey(isIndivisible bool) []string {
 	columns := filterSlice(d.key, func(column *column) bool { return column.dataType.IsCanonical && !isIndivisible })
 	candidates := append([][]*column{columns}, slices.Collect(slices.Chunk(columns, 1))...)
 	for _, d.key = range append(candidates, nil) {
-		if !slices.ContainsFunc(d.ListReads(), func(read *Read) bool { return slices.ContainsFunc(d.ListRoutes(read), Route.IsTotal) }) {
+		if !slices.ContainsFunc(d.ListReads(), func(read *Read) bool { return slices.ContainsFunc(d.listShortestRoutes(read), Route.IsTotal) }) {
 			break
 		}
 	}

@@ -6,9 +6,19 @@ import "slices"
 // are described by the row's own values for as long as the operators keep them, and then by
 // the rows of another scan that an equality links to them, which in turn count as changed.
 //
-// Filters that read other rows are ignored, so the result holds in every state. A route can
-// therefore read the present rows of the scans that it passes: if one of those has changed
-// too, its own route starts from both of its versions.
+// Any difference between two states is a sequence of insertions and deletions of one row at
+// one reference to a scan. The routes reach every key that such a step affects, because:
+//
+//  1. Each altered row of an operator has the values in lineage.known. Aggregates, windows and set
+//     operations keep only their groups' columns. LIMIT, the nullable side of an outer join, the
+//     top of a subquery and an unknown operator keep none. See vertex for the exceptions.
+//  2. An edge exists only if each altered row of its target's path[exactDepth] was computed from a row
+//     of the target that satisfies the equalities. That row can be of either state. Filters that
+//     read other rows are ignored.
+//  3. So a chain of row versions leads along the route to each affected key. Those after its last
+//     changed row are present rows, and [Division.ListRoutes] has the suffix that starts at that row.
+//
+// Where these give no route, the route is total.
 
 // scanPath lists the operators from a root down to one reference to a scan.
 type scanPath []operator
@@ -56,9 +66,10 @@ type equality struct {
 type lineage struct {
 	vertex
 	// known defines, over the scan's columns, the output columns whose values all altered rows have.
-	known      []definition
-	edges      []edge
-	isNullable bool
+	known []definition
+	edges []edge
+	// hasOtherSources is true if the operator can have rows that were not computed from a row of the scan.
+	hasOtherSources bool
 }
 
 func (v vertex) trace() *lineage {
@@ -84,16 +95,17 @@ func (l *lineage) ascend(depth int) {
 		l.define(parent.definitions)
 	case *join:
 		isPreserved := parent.kind == fullJoin || parent.kind == leftJoin && parent.left == l.path[depth+1]
-		isNullable := parent.kind == fullJoin || parent.kind == leftJoin && !isPreserved
+		isNullable := parent.isNullableSide(l.path[depth+1])
 		if !isPreserved {
 			l.addEdges(depth, parent.predicates...)
 		}
-		l.isNullable = l.isNullable || isNullable
+		l.hasOtherSources = l.hasOtherSources || isNullable
 		if isNullable && !isExact {
 			l.known = nil
 		}
 	case *aggregate:
 		l.keepGroups(parent.groupColumns)
+		l.hasOtherSources = l.hasOtherSources || len(parent.groupColumns) == 0
 	case *window:
 		if !isExact {
 			l.keepGroups(parent.partitionColumns)
@@ -102,6 +114,7 @@ func (l *lineage) ascend(depth int) {
 	case *setOperation:
 		l.define(parent.listConversions(slices.Index(parent.children, l.path[depth+1])))
 		l.keepGroups(parent.columns)
+		l.hasOtherSources = true
 	case *stored:
 	case *sort:
 		if len(parent.limit) > 0 && !isExact {
@@ -109,7 +122,12 @@ func (l *lineage) ascend(depth int) {
 		}
 	default:
 		l.known = nil
+		l.hasOtherSources = true
 	}
+}
+
+func (j *join) isNullableSide(side operator) bool {
+	return j.kind == fullJoin || j.kind == leftJoin && side != j.left
 }
 
 // convert returns value over the scan's columns, or nil.
@@ -137,7 +155,7 @@ func (l *lineage) keepGroups(groupColumns []*column) {
 }
 
 func (l *lineage) addPeers(depth int) {
-	if len(l.known) == 0 || l.isNullable {
+	if len(l.known) == 0 || l.hasOtherSources {
 		return
 	}
 	l.edges = append(l.edges, edge{target: vertex{path: l.path, exactDepth: depth}, matchesNull: true, equalities: mapSlice(l.known, func(known definition) equality {
@@ -176,14 +194,31 @@ func (p scanPath) resolve(value expression) (vertex, expression) {
 		if child == nil {
 			continue
 		}
+		exactDepth := depth
+		if canAlterOtherRows(ancestor, child) {
+			exactDepth++
+		}
 		path := append(slices.Clone(p[:depth+1]), child)
 		for value != nil && path.getScan() == nil {
 			child, value = descend(child, value)
 			path = append(path, child)
 		}
-		return vertex{path: path, exactDepth: depth}, value
+		return vertex{path: path, exactDepth: exactDepth}, value
 	}
 	return vertex{}, nil
+}
+
+// canAlterOtherRows reports whether the value of an expression of parent for one
+// row of child can alter output rows that were not computed from that row.
+func canAlterOtherRows(parent, child operator) bool {
+	switch parent := parent.(type) {
+	case *filter, *project, *aggregate:
+		return false
+	case *join:
+		return parent.isNullableSide(child)
+	default:
+		return true
+	}
 }
 
 // findProvider returns the child of parent that has all the columns of value, or nil.

@@ -25,8 +25,34 @@ type Route struct {
 // IsTotal reports whether a row can affect any key.
 func (r Route) IsTotal() bool { return r.Anchor == nil && len(r.key) == 0 }
 
-// ListRoutes returns a route for each reference to read, which is not an anchor.
+// ListRoutes returns the routes that each changed row of read, which is not an anchor, must take: one for
+// each reference to read, and the suffix of each route that passes its present rows. Some can be equal.
 func (d *Division) ListRoutes(read *Read) []Route {
+	var routes []Route
+	for _, path := range listScanPaths([]operator{d.rows}) {
+		route := d.findShortestRoute(path)
+		for index := range len(route.edges) + 1 {
+			if route.getVertex(index).path.getScan() == read.scan {
+				routes = append(routes, route.getSuffix(index))
+			}
+		}
+	}
+	return routes
+}
+
+// getSuffix returns the part of r from the vertex at index, or a total route if that needs a column that is not logged.
+func (r Route) getSuffix(index int) Route {
+	start := r.getVertex(index)
+	if !start.path.getScan().hasOnlyLoggedColumns(r.listOutputs(index)...) {
+		return Route{division: r.division, start: start}
+	}
+	r.start = start
+	r.edges = r.edges[index:]
+	return r
+}
+
+// listShortestRoutes returns a route for each reference to read.
+func (d *Division) listShortestRoutes(read *Read) []Route {
 	paths := filterSlice(listScanPaths([]operator{d.rows}), func(path scanPath) bool { return path.getScan() == read.scan })
 	return mapSlice(paths, d.findShortestRoute)
 }

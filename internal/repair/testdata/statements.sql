@@ -90,3 +90,9 @@ SELECT max(a + b), min(DISTINCT id) FROM keyless HAVING count(*) > 2;
 SELECT a, b % 2, sum(a), count(*) FROM plain GROUP BY CUBE (a, b % 2) HAVING a IS DISTINCT FROM 1;
 INSERT INTO sink SELECT coalesce(a, 9), b, max(id) FROM keyless WHERE id > 6 GROUP BY GROUPING SETS ((a, b), (), ROLLUP (b));
 SELECT id, a, a + 1 FROM composite GROUP BY id, GROUPING SETS (a, a + 1);
+-- A changed row alters rows that were not computed from it.
+UPDATE plain t SET b = r.n FROM (SELECT id, row_number() OVER (PARTITION BY a ORDER BY id) n FROM partitioned WHERE b > 0) r WHERE r.id = t.id;
+UPDATE plain t SET b = r.b FROM (SELECT DISTINCT ON (a) id, b FROM partitioned WHERE b > 0 ORDER BY a, id DESC) r WHERE r.id = t.id;
+SELECT t.id, r.n FROM plain t JOIN (SELECT id, sum(b) OVER (PARTITION BY a) n FROM (TABLE partitioned UNION ALL TABLE keyless) u) r USING (id);
+SELECT t.id, r.n FROM plain t JOIN (SELECT coalesce(p.id, 1) id, count(*) n FROM keyless k
+  LEFT JOIN partitioned p ON p.id = k.id AND EXISTS (SELECT FROM composite c WHERE c.a = p.a AND c.b <> k.b) GROUP BY 1) r USING (id);
