@@ -198,5 +198,8 @@ func readResult(reader *pgconn.ResultReader, remainingBytes *int) queryResult {
 	}
 	tag, _ := reader.Close() // The caller gets the error from the multi-result reader.
 	result.Command = tag.String()
+	if strings.HasPrefix(result.Command, "COPY ") { // pgconn discards the rows of COPY TO STDOUT.
+		result.OmittedRowCount = int(tag.RowsAffected())
+	}
 	return result
 }
