@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -176,13 +177,25 @@ func (r *resolver) addCommand(command Segment) error {
 	case (name == "set" || name == "unset") && len(arguments) > 0 && arguments[0] == "AUTOCOMMIT" && strings.ReplaceAll(strings.Fields(text)[0], "'", "") != "AUTOCOMMIT":
 		return errors.New("the name AUTOCOMMIT cannot be computed; write it in the meta-command") // The parser follows it in the text.
 	case name == "unset" && len(arguments) > 0:
-		delete(r.variables, arguments[0])
+		r.variables.unsetValue(arguments[0])
 	case name == "set" && len(arguments) > 0:
 		value := strings.Join(arguments[1:], "")
 		err = errors.Join(r.countExpansion(value), r.variables.setValue(arguments[0], value))
+		if len(r.options.Assignments) > 0 && !isValidWithoutVariables(text) { // The output is resolved again, without the assignments.
+			command.Text = `\set ` + arguments[0] + " '" + argumentEscaper.Replace(value) + "'"
+		}
 	}
 	r.output.WriteString(command.Text)
 	return err
+}
+
+var argumentEscaper = strings.NewReplacer(`'`, `''`, `\`, `\\`, "\n", `\n`, "\r", `\r`)
+
+// isValidWithoutVariables reports whether \set accepts the arguments in text at the start of a script without assignments.
+func isValidWithoutVariables(text string) bool {
+	initial := maps.Clone(controlDefaults)
+	arguments, err := initial.splitArguments(text)
+	return err == nil && initial.setValue(arguments[0], strings.Join(arguments[1:], "")) == nil
 }
 
 func (r *resolver) addCopy(command Segment, arguments string) error {

@@ -3,6 +3,7 @@ package psql
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,9 +25,20 @@ var unsupportedModes = map[string]string{
 
 type variables map[string]string
 
+// controlDefaults has the initial values of the variables that control psql. They are always defined.
+var controlDefaults = variables{
+	"AUTOCOMMIT": "on", "COMP_KEYWORD_CASE": "preserve-upper", "ECHO": "none", "ECHO_HIDDEN": "off", "FETCH_COUNT": "0", "HIDE_TABLEAM": "off",
+	"HIDE_TOAST_COMPRESSION": "off", "HISTCONTROL": "none", "HISTSIZE": "500", "IGNOREEOF": "0", "ON_ERROR_ROLLBACK": "off", "ON_ERROR_STOP": "off",
+	"QUIET": "off", "SHOW_ALL_RESULTS": "on", "SHOW_CONTEXT": "errors", "SINGLELINE": "off", "SINGLESTEP": "off", "VERBOSITY": "default",
+}
+
+func isBooleanControl(name string) bool {
+	return controlDefaults[name] == "on" || controlDefaults[name] == "off"
+}
+
 // parseAssignments reads NAME=VALUE pairs.
 func parseAssignments(assignments []string) (variables, error) {
-	parsed := variables{}
+	parsed := maps.Clone(controlDefaults)
 	for _, assignment := range assignments {
 		name, value, hasValue := strings.Cut(assignment, "=")
 		if !hasValue {
@@ -52,14 +64,29 @@ func (v variables) setValue(name, value string) error {
 			return fmt.Errorf("the variable %s is not supported, except as off: with it, psql %s", name, effect)
 		}
 	}
+	if value == "" && isBooleanControl(name) {
+		value = "on"
+	}
 	v[name] = value
 	return nil
+}
+
+func (v variables) unsetValue(name string) {
+	switch {
+	case isBooleanControl(name):
+		v[name] = "off"
+	case controlDefaults[name] != "":
+		v[name] = controlDefaults[name]
+	default:
+		delete(v, name)
+	}
 }
 
 // sessionVariables are set by psql itself, from its connection and its last statement.
 var sessionVariables = []string{
 	"DBNAME", "ENCODING", "ERROR", "HOST", "LASTOID", "LAST_ERROR_MESSAGE", "LAST_ERROR_SQLSTATE", "PORT", "ROW_COUNT", "SERVER_VERSION_NAME",
 	"SERVER_VERSION_NUM", "SERVICE", "SHELL_ERROR", "SHELL_EXIT_CODE", "SQLSTATE", "USER", "VERSION", "VERSION_NAME", "VERSION_NUM",
+	"PIPELINE_COMMAND_COUNT", "PIPELINE_RESULT_COUNT", "PIPELINE_SYNC_COUNT", "PROMPT1", "PROMPT2", "PROMPT3", "WATCH_INTERVAL",
 }
 
 var errSessionVariable = errors.New("has no value in a proposal; use SQL or a DO block, or pass a value with --set NAME=VALUE")
