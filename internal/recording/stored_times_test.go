@@ -151,6 +151,8 @@ func TestTimesOnWhichRowsDependAreRejected(t *testing.T) {
 			body: `UPDATE cart_history SET last_at = now(); INSERT INTO cart_history (first_at) VALUES (NEW.created_at)`},
 		{name: "a period that starts with a literal", body: "NULL", expectedProblem: hasPeriod,
 			statements: `UPDATE cart_history SET last_at = now(); INSERT INTO cart_history (first_at) VALUES (:'created_at')`},
+		{name: "a later offset that cancels the clock", body: "NULL", expectedProblem: hasPeriod,
+			statements: `UPDATE cart_history SET last_at = now(); COMMIT; BEGIN; INSERT INTO cart_history (first_at) SELECT now() + (created_at - now()) FROM carts`},
 		{name: "coalesce of another table's column", body: "NULL", expectedProblem: hasPeriod,
 			statements: `UPDATE cart_history SET last_at = now(), paid_at = coalesce(carts.paid_at, now()) FROM carts`},
 		{name: "an upsert with an offset", body: "NULL", expectedProblem: "the upsert would give carts.paid_at",

@@ -76,9 +76,9 @@ func (w writtenValue) isClockOrUnchanged(value *pg.Node) bool {
 			(qualifier == "" || qualifier == cmp.Or(w.relation.GetAlias().GetAliasname(), w.relation.Relname))
 	case *pg.TypeCast:
 		return node.Arg.GetAConst().GetIsnull()
-	case *pg.A_Expr: // Only an offset can be added to a time.
+	case *pg.A_Expr: // Only an offset can be added to a time. One that reads the clock can cancel it.
 		_, operator := syntax.SplitName(node.Name)
-		return operator == "+" && slices.Contains([]string{"now", "current_timestamp"}, getFunctionName(syntax.Unwrap(node.Lexpr)))
+		return operator == "+" && !readsClock(node.Rexpr) && slices.Contains([]string{"now", "current_timestamp"}, getFunctionName(syntax.Unwrap(node.Lexpr)))
 	case *pg.CoalesceExpr:
 		results = node.Args
 	case *pg.MinMaxExpr:
