@@ -23,6 +23,9 @@ var recordedSettings = []string{
 // voidOID is that of the type void.
 const voidOID = 2278
 
+// maxDigestedResultCount limits the entries of a transaction that keep Entry.DigestedRows in memory.
+const maxDigestedResultCount = 100
+
 // harmlessFunctions are volatile, but return the same value every time.
 var harmlessFunctions = []string{"pg_sleep", "set_config", "pg_advisory_xact_lock"}
 
@@ -145,6 +148,9 @@ func (s *session) addEntry(entry *record.Entry) error {
 	}
 	if !entry.IsWrite && len(s.transaction.entries) == 0 {
 		return s.storeNow(entry)
+	}
+	if len(s.transaction.entries) >= maxDigestedResultCount {
+		entry.DigestedRows = nil
 	}
 	s.transaction.entries = append(s.transaction.entries, entry)
 	s.transaction.byteCount += measureEntry(entry)

@@ -47,6 +47,8 @@ type builder struct {
 	temporaryTables  map[string]*temporaryTable
 	draws            drawHistory
 	computedSettings computedSettings
+	// allDrawnKeys covers the whole record, because the keys of a rolled-back transaction are stored with the next write.
+	allDrawnKeys []KeyRange
 }
 
 // BuildDraft returns the proposal file for entries. options.Title is required.
@@ -67,6 +69,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) mo
 	}
 	var writes []*Entry
 	for _, entry := range entries {
+		b.allDrawnKeys = append(b.allDrawnKeys, entry.DrawnKeys...)
 		if entry.isCommittedWrite() && !slices.Contains(options.Omit, entry.Number) {
 			b.lastWriteNumber = entry.Number
 			schema.convertSkippableCopy(entry)
@@ -125,6 +128,8 @@ func (b *builder) addEntry(entry *Entry) error {
 	switch {
 	case isOmitted:
 		b.write(entry, fmt.Sprintf("\n-- Statement %d is omitted by the author.\n", entry.Number))
+		return nil
+	case entry.IsRolledBack && root.GetExplainStmt() != nil: // A plan shows only row counts.
 		return nil
 	case entry.Problem != "":
 		return errors.New(entry.Problem)
@@ -233,8 +238,15 @@ func (b *builder) checkTemporaryTables(entry *Entry, root *pg.Node) (err error) 
 
 // changeSettings returns the statements that give the landing these settings.
 func (b *builder) changeSettings(settings map[string]Setting) string {
+	statements := formatSettingChanges("SELECT", b.settings, settings)
+	b.settings = settings
+	return statements
+}
+
+// formatSettingChanges returns the statements that replace current by settings. command is SELECT or PERFORM.
+func formatSettingChanges(command string, current, settings map[string]Setting) string {
 	values := map[string]string{}
-	for name, previous := range b.settings {
+	for name, previous := range current {
 		// The setting of an extension has no value before its library is loaded. NULL restores the default.
 		values[name] = "NULL"
 		if previous.Default != "" {
@@ -242,14 +254,13 @@ func (b *builder) changeSettings(settings map[string]Setting) string {
 		}
 	}
 	for name, setting := range settings {
-		if values[name] = QuoteText(setting.Value); b.settings[name] == setting {
+		if values[name] = QuoteText(setting.Value); current[name] == setting {
 			delete(values, name)
 		}
 	}
-	b.settings = settings
 	var statements strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		fmt.Fprintf(&statements, "SELECT set_config(%s, %s, true);\n", QuoteText(name), values[name])
+		fmt.Fprintf(&statements, "%s set_config(%s, %s, true);\n", command, QuoteText(name), values[name])
 	}
 	return statements.String()
 }

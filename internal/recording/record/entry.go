@@ -83,6 +83,8 @@ type Entry struct {
 	ScansNoTable bool `json:"scans_no_table,omitempty"`
 	// CommitDraws is set like CommitSQL. It holds the columns from whose sequences the commit drew.
 	CommitDraws []Column `json:"commit_draws,omitempty"`
+	// DigestedRows holds the rows of a read's digest, if they are within the limits for a write. A rollback needs them.
+	DigestedRows [][]*string `json:"-"`
 }
 
 // Draw says how many values a statement took from a column's sequence.
@@ -154,8 +156,12 @@ func (e *Entry) SetRows(rows [][]*string) {
 		byteCount += len(text)
 	}
 	e.RowCount, e.Result.Rows, e.Result.Digest = int64(len(rows)), rows, ""
+	e.DigestedRows = nil
 	if len(rows) <= maxRows && byteCount <= maxBytes {
 		return
+	}
+	if len(rows) <= maxWriteRows && byteCount <= maxWriteBytes {
+		e.DigestedRows = rows
 	}
 	if !e.Result.IsOrdered {
 		slices.SortFunc(hashes, bytes.Compare)

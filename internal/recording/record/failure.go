@@ -15,11 +15,14 @@ import (
 func (b *builder) formatFailureAssertion(entry *Entry) (string, error) {
 	var declarations, body, handler strings.Builder
 	failure := entry.Failure
+	settings := entry.Settings
 	for _, repeated := range append(slices.Clip(failure.PrecedingWrites), entry) {
 		sql, err := b.formatRepeatedStatement(repeated)
 		if err != nil {
 			return "", fmt.Errorf("it failed, and that cannot be repeated: %w", err)
 		}
+		body.WriteString(formatSettingChanges("  PERFORM", settings, repeated.Settings))
+		settings = repeated.FinalSettings
 		if repeated == entry && len(failure.PrecedingWrites) > 0 {
 			declarations.WriteString(" DECLARE pgland_is_reached boolean := false;")
 			body.WriteString("  pgland_is_reached := true;\n")
