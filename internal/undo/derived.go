@@ -52,7 +52,7 @@ func (s *Schema) setDerivations(target *table, sources []*table, writesByTable m
 }
 
 func (s *Schema) findDerivation(target *table, column string, sources []*table) (found derivation, isDerived bool) {
-	isAssigned, mayBeRebuilt := false, false
+	isAssigned, mayBeRebuilt, isDerivedThroughView := false, false, false
 	for _, source := range sources {
 		for _, current := range source.triggers {
 			writes := s.getFunctionWrites(current.FunctionOID)
@@ -62,6 +62,7 @@ func (s *Schema) findDerivation(target *table, column string, sources []*table) 
 			mayBeRebuilt = mayBeRebuilt || writes.hasHiddenSQL && !current.hasType(triggerBeforeRow) || writes.inserted[target.Name] && readsSource
 			found.isRecomputed = found.isRecomputed || kind >= assignmentIncrement && (readsSource || writes.hasHiddenSQL)
 			found.isCumulative = found.isCumulative || kind == assignmentCumulative
+			isDerivedThroughView = isDerivedThroughView || s.canDeriveThroughView(current, source, target, column)
 			if source != target {
 				found.addSource(current, writes, source, target, column)
 			}
@@ -70,6 +71,10 @@ func (s *Schema) findDerivation(target *table, column string, sources []*table) 
 	// The undo fires no trigger of a view, and the action of a foreign key has no inverse.
 	found.isInferred = !isAssigned && mayBeRebuilt && !target.isConstrained(column) &&
 		!slices.ContainsFunc(s.viewTriggers, func(current trigger) bool { return s.getFunctionWrites(current.FunctionOID).modified[target.Name] })
+	if isDerivedThroughView {
+		isOtherwiseDerived := found.isRecomputed || found.isCumulative || found.sourceKeys != nil
+		return derivation{isCumulative: true, isInferred: !isOtherwiseDerived}, true
+	}
 	return found, found.isRecomputed || found.isCumulative || found.isInferred || found.sourceKeys != nil
 }
 

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pgland/pgland/internal/pgtest"
 )
 
 const (
@@ -190,28 +188,38 @@ func TestUndoLandsWithoutALaterWriteBesideAnUnprovenTrigger(t *testing.T) {
 	}
 }
 
-func TestUndoIsRefusedIfACounterIsLimitedThroughAnUpdatableView(t *testing.T) {
+func formatUpdatableViewSchema(events, body string) string {
 	const viewsSQL = `CREATE VIEW all_auctions AS TABLE auctions; CREATE VIEW low_auctions AS SELECT * FROM all_auctions WHERE top_bid < 100;
 		CREATE VIEW auction_totals AS SELECT id, top_bid AS total FROM auctions; CREATE VIEW`
-	t.Parallel()
+	return strings.Replace(formatAuctionSchema(events, body), `CREATE VIEW`, viewsSQL, 1)
+}
+
+func TestUndoIsRefusedIfACounterIsLimitedThroughAnUpdatableView(t *testing.T) {
+	cases := map[string]undoCase{}
 	for name, body := range map[string]string{
 		"the statement's filter": `UPDATE all_auctions SET top_bid = top_bid + 100` + auctionFilter + ` AND top_bid < 100`,
 		"the view's filter":      `UPDATE low_auctions SET top_bid = top_bid + 100` + auctionFilter,
 		"a renamed column":       `UPDATE auction_totals SET total = least(total + 100, 100)` + auctionFilter,
+		"a read of the table":    readTopBid + `UPDATE all_auctions SET top_bid = top_bid + 100` + auctionFilter + ` AND maximum < 100`,
 		"a maximum":              `UPDATE all_auctions SET top_bid = greatest(top_bid, NEW.amount)` + auctionFilter,
 		"a constant":             `UPDATE all_auctions SET top_bid = 100` + auctionFilter,
 	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, strings.Replace(formatAuctionSchema(`INSERT`, body), `CREATE VIEW`, viewsSQL, 1))
-			writes, _, refusal := f.commit(t, `INSERT INTO bids VALUES (3, 2, 100)`)
-			require.NoError(t, refusal)
-			pgtest.Execute(t, f.customer, `INSERT INTO bids VALUES (5, 2, 50)`)
-			file, err := f.buildUndo(t, writes)
-			require.NoError(t, err)
-			_, _, refusal = f.commit(t, file.Source)
-			require.NoError(t, refusal)
-			require.Zero(t, pgtest.QueryValue[int](t, f.customer, `SELECT top_bid::int FROM auctions WHERE id = 2`))
-			t.Skip("expected failure: the counter omits the customer's bid")
-		})
+		cases[name] = undoCase{
+			schema: formatUpdatableViewSchema(`INSERT`, body),
+			change: `INSERT INTO bids VALUES (3, 2, 100)`, later: `INSERT INTO bids VALUES (5, 2, 50)`, expected: "public.auctions id=2",
+		}
 	}
+	runUndoCases(t, cases)
+}
+
+func TestUndoRevertsACounterOfAnUpdatableView(t *testing.T) {
+	cases := map[string]undoCase{}
+	for name, schema := range map[string]string{
+		"no limit": formatUpdatableViewSchema(`INSERT`, `UPDATE all_auctions SET top_bid = top_bid + 100, version = version + 1, updated_at = now()`+auctionFilter),
+		"an inverse": formatUpdatableViewSchema(`INSERT OR DELETE`,
+			`UPDATE auction_totals SET total = least(total + CASE TG_OP WHEN 'INSERT' THEN 100 ELSE -100 END, 900)`+auctionFilter),
+	} {
+		cases[name] = undoCase{schema: schema, change: highBidChange, query: `SELECT sum(top_bid)::text FROM auctions`, expected: "100"}
+	}
+	runUndoCases(t, cases)
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/catalog"
@@ -190,4 +191,59 @@ func (d dependencySearch) searchView(viewName string, isUsed map[string]bool) bo
 		}
 		return d.searchExpression(query, false, isIgnored)
 	})
+}
+
+// canDeriveThroughView reports whether current, a trigger of source, can assign column of target through a view, other than as a stamp or an unlimited counter.
+func (s *Schema) canDeriveThroughView(current trigger, source, target *table, column string) bool {
+	writes := s.getFunctionWrites(current.FunctionOID)
+	for name, kind := range writes.assignments {
+		if !slices.Contains(s.viewNames, name.table) || !s.canViewUpdate(name, target.Name, column) {
+			continue
+		}
+		// markLimitedIncrements has searched only for reads of the view's own column.
+		canHaveLimit := s.readsTable(writes, target) || s.readsTable(writes, source) || writes.flow.hasExceptionHandler ||
+			current.ConditionalDefinition != "" || len(target.dependentColumns[column]) > 0 || s.canViewTest(name.table, column)
+		isCounter := slices.ContainsFunc(writes.increments, func(other increment) bool { return name == columnName{other.relation.Relname, other.column} })
+		isDate := writes.storesSessionValue[name] && target.Columns[target.FindColumn(column)].TypeOID == pgtype.DateOID
+		if kind > assignmentIncrement || isDate || isCounter && canHaveLimit {
+			return true
+		}
+	}
+	return false
+}
+
+// canViewUpdate reports whether assigned, which is a column of a view, can be column of the table tableName.
+func (s *Schema) canViewUpdate(assigned columnName, tableName, column string) bool {
+	columns, isTableReached := []string{assigned.column}, false
+	tableNames := s.listOverlappingTables(tableName)
+	s.walkReachedNodes([]*pg.Node{pg.MakeSimpleRangeVarNode(assigned.table, 0)}, func(node any) {
+		switch node := node.(type) {
+		case *pg.RangeVar:
+			isTableReached = isTableReached || slices.Contains(tableNames, node.Relname)
+		case *pg.ResTarget: // An outer view is visited before those that it reads.
+			if _, name := syntax.SplitName(node.Val.GetColumnRef().GetFields()); name != "" && slices.Contains(columns, node.Name) {
+				columns = append(columns, name)
+			}
+		}
+	})
+	return isTableReached && slices.Contains(columns, column) || len(s.viewQueries[assigned.table]) == 0
+}
+
+// canViewTest reports whether the view viewName can use column other than as an output column of the same name.
+func (s *Schema) canViewTest(viewName, column string) (canTest bool) {
+	isOutput := map[*pg.ColumnRef]bool{}
+	hasHiddenSQL := s.walkReachedNodes([]*pg.Node{pg.MakeSimpleRangeVarNode(viewName, 0)}, func(node any) {
+		switch node := node.(type) {
+		case *pg.ResTarget:
+			isOutput[node.Val.GetColumnRef()] = node.Name == ""
+		case *pg.ColumnRef:
+			_, name := syntax.SplitName(node.Fields)
+			canTest = canTest || !isOutput[node] && (name == column || name == "*")
+		case *pg.SubLink:
+			canTest = true
+		case *pg.FuncCall:
+			canTest = canTest || len(s.listCallees(node)) > 0
+		}
+	})
+	return canTest || hasHiddenSQL
 }
