@@ -13,6 +13,8 @@ Plain SQL failed with `23503`. `shadow` landed the orphan.
 
 **Cost.** A change that updates a table with a `NOT VALID` foreign key more than once searches the parent for each written row, and cannot use `shadow` if the role cannot read that parent. The time is not measured.
 
-**What remains.** By the code, an orphan under a validated key, which needs disabled triggers or replica mode, does not stop two updates of its other columns. They create no new orphan.
+**What remains.** An orphan under a validated key, which needs disabled triggers or replica mode, does not stop two updates of its other columns. They create no new orphan. `TestOrphanOfAValidatedKeyThatIsUpdatedTwiceIsChecked` is an expected failure.
+
+**Failed attempt.** The same guard for validated keys found that orphan, but denied `shadow` to a valid change whose role cannot read the parent (`TestTwoUpdatesNeedNoPrivilegeOnTheParentOfAValidatedKey`). It was reverted.
 
 **Tests.** All four cases of `TestUnchangedReferenceOfARowThatIsUpdatedTwiceIsChecked` failed first. `TestOrphanThatPostgreSQLDoesNotCheckLands` has changes that must still land.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/install/installtest"
 )
 
 // teamsSQL has items that reference team 1. The foreign key is added by each test.
@@ -69,4 +71,10 @@ func TestOrphanOfAValidatedKeyThatIsUpdatedTwiceIsChecked(t *testing.T) {
 	require.ErrorContains(t, err, "SQLSTATE 23503")
 	f.requireLanded(current)
 	t.Skip("expected failure: the change lands, but plain SQL fails for the existing orphan")
+}
+
+func TestTwoUpdatesNeedNoPrivilegeOnTheParentOfAValidatedKey(t *testing.T) {
+	f := startScenario(t, scenario{schema: teamsSQL + `ALTER TABLE items ADD FOREIGN KEY (team_id) REFERENCES teams;`})
+	f.Exec(t, `ALTER TABLE teams OWNER TO postgres; REVOKE ALL ON teams FROM `+installtest.AppRole)
+	f.requireLanded(f.stage(f.submit(incrementSQL + incrementSQL)))
 }
