@@ -19,14 +19,21 @@ an assignment to a part of a column repeats the analysis, which then accepts the
 Two cases of `TestOverwriteRuleFollowsConstantFields` expected that `WHERE settings ? 'plan'` exempts a constant document, which is this bug.
 They now expect a refusal, and the same statements with `WHERE settings <> '{}'` must pass.
 
+## Second fix
+
+Tests confirmed two limits that the code suggested: a field that was first copied to a variable or an output column, and a file that assigns both a part and the whole.
+A field in a select list outside `SET` now proves no read of its container. An assignment of the whole column that does not use it cancels the exception for subscripts.
+
 ## Limits
 
-The test of a field still counts in a file that assigns both a part of the column and the whole, and if the field is first copied to a variable or an output column.
+Only the listed operators and functions count as reads of a field.
 
 ## Cost
 
 A file that assigns to a subscript or a field is analysed in one more pass.
+In a file with both kinds of assignment, the test of a field no longer guards the subscript either, and the analysis can take a further pass.
 
 ## Test
 
 `TestOverwriteRuleNeedsTestOfWholeDocument` in internal/execution.
+All cases of `TestOverwriteRuleCoversDocumentAfterFieldTest` failed without the second fix.

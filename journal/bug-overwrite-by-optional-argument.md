@@ -16,14 +16,20 @@ A variable has the reads that all of its possible assignments have. An argument 
 Each parameter starts with an assignment without reads, and keeps its argument's constants after a conditional assignment.
 A local variable whose only assignment is under an `IF` has its reads only inside that `IF`.
 
+## Second fix
+
+Tests confirmed that nested or several branches hid the initial NULL of a variable. `isAssignedOnAllPaths` now requires an assignment or a jump for each outcome of `IF` and `CASE`.
+
 ## Limits
 
-A local variable without an initial value still has the reads of its assignments if it has several, or one in a nested branch. The analysis does not know whether they cover all paths.
+The body of a loop or of a block with a handler still counts as run. `TestOverwriteRuleMissesVariableOfALoopWithoutIterations` is an expected failure.
 
 ## Cost
 
 Such a write is now recorded and compared by value. So is one whose parameter gets the old value in both branches of an `IF`.
+So is one whose `IF` and `ELSIF` cover all values without an `ELSE`.
 
 ## Test
 
 `TestOverwriteRuleCoversOptionalArguments` in internal/execution.
+Both cases of `TestOverwriteRuleCoversUnassignedVariable` failed without the second fix.

@@ -21,15 +21,21 @@ column of the tested rows, also through further joins. A generated identifier co
 `isJoinedByKey` was not usable: a `DO` block does not know the origin of a temporary table's columns, and it knows only one key.
 The first version refused an upsert from the temporary table, and a self-join through a second unique key.
 
+## Second fix
+
+Tests confirmed the overwrite in a table without a unique index, and through a renamed column in a `DO` block. No arbitrary column stands for a missing key any more.
+Each access now records the names under which temporary tables store its columns.
+
 ## Limits
 
-In a `DO` block or a function, a value of unknown origin that is equated with the key counts as the key, unless it has the name of another column.
-In a table without a unique index, a join on any one column counts.
+In a `DO` block or a function, a computed column or a variable that is equated with the key still counts as the key. `TestOverwriteRuleMissesJoinByComputedColumn` is an expected failure.
 
 ## Cost
 
 A constant in rows that are joined by a part of their key, or by an expression, is now compared with the rehearsal.
+So is one in a table without a unique index, unless it is joined by `ctid` or a generated identifier.
 
 ## Test
 
 `TestOverwriteRuleNeedsKeyJoinWithTestedRows` in internal/execution.
+Both cases of `TestOverwriteRuleCoversJoinWithoutKey` failed without the second fix.

@@ -12,37 +12,48 @@ import (
 
 const (
 	// createLanguage defines a language whose bodies the analysis does not parse.
-	createLanguage = `CREATE TRUSTED LANGUAGE other_language HANDLER plpgsql_call_handler`
-	hasConstantSQL = `SELECT balance = 105 FROM accounts WHERE id = 1`
+	createLanguage   = `CREATE TRUSTED LANGUAGE other_language HANDLER plpgsql_call_handler`
+	hasConstantSQL   = `SELECT balance = 105 FROM accounts WHERE id = 1`
+	returnBranches   = `IF is_kept THEN RETURN amount + 1; END IF; RETURN 105;`
+	createPickPrefix = `DROP FUNCTION IF EXISTS pick; CREATE FUNCTION pick(amount bigint, is_kept boolean`
 )
 
-// skipMissedOverwrite requires that the rule passes source, and that source changes the result of isReplacedSQL to true.
+// requireReplacement executes source, and requires that it changes the result of isReplacedSQL to true.
+func (f *overwriteFixture) requireReplacement(t *testing.T, source, isReplacedSQL string) {
+	require.False(t, pgtest.QueryValue[bool](t, f.customer, isReplacedSQL))
+	f.execute(t, source+`; DISCARD TEMP`)
+	require.True(t, pgtest.QueryValue[bool](t, f.customer, isReplacedSQL))
+}
+
+func (f *overwriteFixture) requireRefusedOverwrite(t *testing.T, source, customerWrite, isReplacedSQL string) {
+	require.NotNil(t, f.findOverwrite(t, source, customerWrite, 0))
+	f.requireReplacement(t, source, isReplacedSQL)
+}
+
 func (f *overwriteFixture) skipMissedOverwrite(t *testing.T, source, customerWrite, isReplacedSQL string) {
 	require.Nil(t, f.findOverwrite(t, source, customerWrite, 0), "the bug is fixed: move this case to a regular test")
-	require.False(t, pgtest.QueryValue[bool](t, f.customer, isReplacedSQL))
-	f.execute(t, source+`; DISCARD TEMP`) // findOverwrite has rolled back its execution.
-	require.True(t, pgtest.QueryValue[bool](t, f.customer, isReplacedSQL))
+	f.requireReplacement(t, source, isReplacedSQL)
 	t.Skip("expected failure: the overwrite rule passes a constant that replaces the customer's value")
 }
 
-func TestOverwriteRuleMissesConstantResultOfUnfollowedBody(t *testing.T) {
+func TestOverwriteRuleCoversConstantResultOfEachBody(t *testing.T) {
 	f := newOverwriteFixture(t)
-	f.database.Exec(t, createLanguage)
-	const branches = `IF is_kept THEN RETURN amount + 1; END IF; RETURN 105;`
 	for name, definition := range map[string]string{
-		"a loop":           `) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN FOR i IN 1..2 LOOP NULL; END LOOP; ` + branches + ` END'`,
-		"a handler":        `) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN ` + branches + ` EXCEPTION WHEN division_by_zero THEN RETURN amount; END'`,
-		"an OUT parameter": `, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN result := 105; IF is_kept THEN result := amount + 1; END IF; END'`,
-		"another language": `) RETURNS bigint LANGUAGE other_language IMMUTABLE AS 'BEGIN ` + branches + ` END'`,
+		"a loop":             `) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN FOR i IN 1..2 LOOP NULL; END LOOP; ` + returnBranches + ` END'`,
+		"a handler":          `) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN ` + returnBranches + ` EXCEPTION WHEN division_by_zero THEN RETURN amount; END'`,
+		"an OUT parameter":   `, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN result := 105; IF is_kept THEN result := amount + 1; END IF; END'`,
+		"an early RETURN":    `, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN IF NOT is_kept THEN result := 105; RETURN; END IF; result := amount + 1; END'`,
+		"a constant handler": `) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN amount + 1 / is_kept::int; EXCEPTION WHEN OTHERS THEN RETURN 105; END'`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f.execute(t, `DROP FUNCTION IF EXISTS pick; CREATE FUNCTION pick(amount bigint, is_kept boolean`+definition)
-			f.skipMissedOverwrite(t, `UPDATE accounts SET balance = pick(balance, status = 'x') WHERE id = 1`, addDeposit, hasConstantSQL)
+			f.execute(t, createPickPrefix+definition)
+			require.Nil(t, f.findOverwrite(t, `UPDATE coupons SET amount = pick(amount, code <> 'x')`, `UPDATE coupons SET amount = 90; `+insertCoupon, 0))
+			f.requireRefusedOverwrite(t, `UPDATE accounts SET balance = pick(balance, status = 'x') WHERE id = 1`, addDeposit, hasConstantSQL)
 		})
 	}
 }
 
-func TestOverwriteRuleMissesUnassignedVariable(t *testing.T) {
+func TestOverwriteRuleCoversUnassignedVariable(t *testing.T) {
 	f := newOverwriteFixture(t)
 	for name, branches := range map[string]string{
 		"nested branches":  `IF random() < 1 THEN IF random() > 1 THEN c := b; END IF; END IF`,
@@ -50,12 +61,12 @@ func TestOverwriteRuleMissesUnassignedVariable(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			source := formatScalarBlock(selectBalance + branches + `; UPDATE accounts SET balance = coalesce(c, 105) WHERE id = 1`)
-			f.skipMissedOverwrite(t, source, addDeposit, hasConstantSQL)
+			f.requireRefusedOverwrite(t, source, addDeposit, hasConstantSQL)
 		})
 	}
 }
 
-func TestOverwriteRuleMissesDocumentAfterFieldTest(t *testing.T) {
+func TestOverwriteRuleCoversDocumentAfterFieldTest(t *testing.T) {
 	f := newOverwriteFixture(t)
 	f.execute(t, createProfiles)
 	const setDocument = `UPDATE profiles p SET settings = '{"plan": "basic"}' `
@@ -67,12 +78,12 @@ func TestOverwriteRuleMissesDocumentAfterFieldTest(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f.execute(t, `UPDATE profiles SET settings = '{"plan": "trial"}'`)
-			f.skipMissedOverwrite(t, source, `UPDATE profiles SET settings['theme'] = '"dark"'`, `SELECT NOT settings ? 'theme' FROM profiles`)
+			f.requireRefusedOverwrite(t, source, `UPDATE profiles SET settings['theme'] = '"dark"'`, `SELECT NOT settings ? 'theme' FROM profiles`)
 		})
 	}
 }
 
-func TestOverwriteRuleMissesJoinWithoutKey(t *testing.T) {
+func TestOverwriteRuleCoversJoinWithoutKey(t *testing.T) {
 	f := newOverwriteFixture(t)
 	const (
 		createTable = `CREATE TEMP TABLE f AS SELECT region, parent_id AS target_id FROM tenants WHERE status = 'frozen'; `
@@ -85,9 +96,85 @@ func TestOverwriteRuleMissesJoinWithoutKey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f.execute(t, `DROP TABLE IF EXISTS tenants; CREATE TABLE tenants (id int `+test.constraint+`, parent_id int, region int, status text);
 				INSERT INTO tenants VALUES (1, 2, 7, 'frozen'), (2, 1, 7, 'open')`)
-			f.skipMissedOverwrite(t, createTable+test.source, `UPDATE tenants SET status = 'closed' WHERE id = 2`, `SELECT status = 'frozen' FROM tenants WHERE id = 2`)
+			f.requireRefusedOverwrite(t, createTable+test.source, `UPDATE tenants SET status = 'closed' WHERE id = 2`, `SELECT status = 'frozen' FROM tenants WHERE id = 2`)
 		})
 	}
+}
+
+func TestOverwriteRuleMissesConstantResultOfUnfollowedBody(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.database.Exec(t, createLanguage)
+	for name, test := range map[string]struct{ definition, field string }{
+		"another language": {definition: `) RETURNS bigint LANGUAGE other_language IMMUTABLE AS 'BEGIN ` + returnBranches + ` END'`},
+		"ALIAS":            {definition: `) RETURNS bigint LANGUAGE plpgsql AS 'DECLARE a ALIAS FOR $1; BEGIN ` + returnBranches + ` END'`},
+		"EXECUTE INTO":     {definition: `) RETURNS bigint LANGUAGE plpgsql AS 'DECLARE v int; BEGIN EXECUTE ''SELECT 105'' INTO v; RETURN v; END'`},
+		"an earlier iteration": {definition: `) RETURNS bigint LANGUAGE plpgsql AS
+			'BEGIN LOOP IF is_kept THEN RETURN amount; END IF; amount := 105; is_kept := true; END LOOP; END'`},
+		"two OUT parameters": {`, OUT result bigint, OUT note text) LANGUAGE plpgsql AS 'BEGIN result := 105; note := amount; END'`, `.result`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f.execute(t, createPickPrefix+test.definition)
+			f.skipMissedOverwrite(t, `UPDATE accounts SET balance = (pick(balance, status = 'x'))`+test.field+` WHERE id = 1`, addDeposit, hasConstantSQL)
+		})
+	}
+}
+
+func TestOverwriteRuleMissesVariableOfALoopWithoutIterations(t *testing.T) {
+	source := formatScalarBlock(selectBalance + `FOR i IN 1..0 LOOP c := b; END LOOP; UPDATE accounts SET balance = coalesce(c, 105) WHERE id = 1`)
+	newOverwriteFixture(t).skipMissedOverwrite(t, source, addDeposit, hasConstantSQL)
+}
+
+func TestOverwriteRuleMissesJoinByComputedColumn(t *testing.T) {
+	source := `CREATE TEMP TABLE f AS SELECT id - 1 AS target_id FROM accounts WHERE balance < 1000; ` +
+		formatBlock(``, `UPDATE accounts SET balance = 105 FROM f WHERE id = f.target_id`)
+	newOverwriteFixture(t).skipMissedOverwrite(t, source, addDeposit, hasConstantSQL)
+}
+
+func TestOverwriteRulePassesOldValueOnAllPaths(t *testing.T) {
+	f := newOverwriteFixture(t)
+	const customerWrite = `UPDATE coupons SET amount = 90; ` + insertCoupon
+	for _, definition := range []string{
+		`) RETURNS bigint LANGUAGE plpgsql AS 'DECLARE v int := 0; BEGIN FOR i IN 1..least(amount, 3) LOOP v := v + i; END LOOP; RETURN v; END'`,
+		`) RETURNS bigint LANGUAGE plpgsql AS 'DECLARE v int := 1; BEGIN WHILE v < amount LOOP v := v * 1000; END LOOP; RETURN v; END'`,
+		`) RETURNS bigint LANGUAGE plpgsql AS 'DECLARE v int := 1; BEGIN LOOP v := v * 1000; EXIT WHEN v > coalesce(amount, 0); END LOOP; RETURN v; END'`,
+		`) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN FOR i IN 1..2 LOOP IF amount < -i THEN RETURN i; END IF; END LOOP; RETURN 0; END'`,
+		`) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN FOR i IN 1..2 LOOP amount := amount * 2; END LOOP; RETURN amount; END'`,
+		`, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN IF amount > 0 THEN result := 7; ELSE result := 0; END IF; END'`,
+		`, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN result := 7; IF amount > 0 THEN RETURN; END IF; result := 0; END'`,
+	} {
+		f.execute(t, createPickPrefix+definition)
+		f.verifySources(customerWrite, "", nil, []string{`UPDATE coupons SET amount = pick(amount, false) /* ` + definition + ` */`})
+	}
+	f.execute(t, `ALTER TABLE coupons ADD PRIMARY KEY (code)`)
+	for _, branches := range []string{
+		`IF random() > 1 THEN c := r.amount; ELSIF random() > 1 THEN c := r.amount + 1; ELSE c := r.amount + 2; END IF`,
+		`IF random() > 1 THEN c := r.amount; ELSIF random() < 1 THEN c := r.amount + 1; ELSE RAISE 'unknown'; END IF`,
+		`IF random() < 1 THEN IF random() > 1 THEN c := r.amount; ELSE c := r.amount + 1; END IF; ELSE c := r.amount + 2; END IF`,
+		`CASE r.code WHEN 'x' THEN c := r.amount; ELSE c := r.amount + 1; END CASE`,
+		`CASE WHEN r.code = 'x' THEN c := r.amount; WHEN r.code <> 'x' THEN c := r.amount + 1; END CASE`,
+		`BEGIN c := r.amount * 2; EXCEPTION WHEN numeric_value_out_of_range THEN c := r.amount; END`,
+	} {
+		source := formatBlock(`r record; c bigint;`, `FOR r IN TABLE coupons LOOP `+branches+`; UPDATE coupons SET amount = c WHERE code = r.code; END LOOP`)
+		f.verifySources(customerWrite, "", nil, []string{source})
+	}
+}
+
+func TestOverwriteRulePassesDocumentFromItsCopiedField(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, createProfiles)
+	f.verifySources(changeProfiles+`; INSERT INTO profiles SELECT max(id) + 1, 'x', '{"plan": 1}', '{x,y}' FROM profiles`, "", nil, []string{
+		`UPDATE profiles p SET settings = s.plan FROM (SELECT id, settings -> 'plan' AS plan FROM profiles) s WHERE s.id = p.id`,
+		`UPDATE profiles p SET tags = s.rest FROM (SELECT id, tags[2:] AS rest FROM profiles) s WHERE s.id = p.id`,
+		`WITH s AS (SELECT id, settings ->> 'plan' AS plan FROM profiles) UPDATE profiles p SET settings = jsonb_build_object('tier', plan) FROM s WHERE s.id = p.id`,
+		formatBlock(`r record;`, `FOR r IN SELECT id, settings -> 'plan' AS plan FROM profiles LOOP UPDATE profiles SET settings = r.plan WHERE id = r.id; END LOOP`),
+	})
+}
+
+func TestOverwriteRulePassesJoinByRenamedKey(t *testing.T) {
+	newOverwriteFixture(t).verifySources(addDeposit, "", nil, []string{
+		`CREATE TEMP TABLE f AS SELECT id AS target_id FROM accounts WHERE balance > 0; ` +
+			formatBlock(``, `UPDATE accounts SET balance = 105 FROM f WHERE id = f.target_id`),
+	})
 }
 
 func TestOverwriteRuleRefusesValueFromDocumentWithConstantField(t *testing.T) {

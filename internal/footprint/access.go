@@ -77,6 +77,8 @@ type access struct {
 	firstRows *rowLimit
 	// equalities lists the columns that its conditions equate with another column, a variable or a parameter.
 	equalities []equality
+	// copiedColumns lists, by the name of a temporary table's column, those of its columns that were stored there.
+	copiedColumns map[string][]string
 	// tupleSource is an access whose tuple IDs select the rows.
 	tupleSource *access
 	// cursorReader is the cursor's access for WHERE CURRENT OF.

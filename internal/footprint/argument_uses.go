@@ -18,14 +18,17 @@ type parameterKey struct {
 	index    int
 }
 
-// parameterFlow follows one parameter through a body without loops.
+// parameterFlow follows one parameter through a body in text order.
 type parameterFlow struct {
 	search    columnSearch
 	parameter *column
+	hasLoop   bool
 	// controlledBranches has the branches whose remaining statements follow a test of the parameter, or a write that uses it.
 	controlledBranches []string
 	isDependentOutcome map[syntax.Outcome]bool
 	assignments        map[*column][]parameterAssignment
+	// untracedVariables are assigned without a fragment, as by FETCH. They are assumed to depend on the parameter.
+	untracedVariables []*column
 }
 
 // parameterAssignment is an assignment in branch. With isControlled, the parameter decides whether it runs.
@@ -39,7 +42,7 @@ type parameterAssignment struct {
 // It returns nil for a body whose assignments it cannot follow.
 func (a *analyzer) listIndependentResults(function *functionDefinition, index int) (results []*pg.Node) {
 	body := a.getBody(function)
-	if body == nil || body.HasLoop || body.HasHiddenAssignments || body.HasExceptionHandler || len(body.UntracedTargets) > 0 {
+	if body == nil || body.HasAlias {
 		return nil
 	}
 	key := parameterKey{function, index}
@@ -48,6 +51,7 @@ func (a *analyzer) listIndependentResults(function *functionDefinition, index in
 	}
 	a.independentResults[key] = nil // This ends a recursion.
 	flow := a.newParameterFlow(body, function.parameters[index].GetFunctionParameter().GetName(), index)
+	output := flow.declareOutput(function, body)
 	for fragmentIndex, fragment := range body.Fragments {
 		isResult := fragment.IsReturn || !body.IsPLpgSQL && fragmentIndex == len(body.Fragments)-1
 		isDependent := flow.addFragment(fragmentIndex, fragment)
@@ -55,8 +59,53 @@ func (a *analyzer) listIndependentResults(function *functionDefinition, index in
 			results = append(results, flow.listIndependentValues(value, fragment.Branch)...)
 		}
 	}
+	if output != nil {
+		results = append(results, flow.listIndependentOutputs(output, body)...)
+	}
 	a.independentResults[key] = results
 	return results
+}
+
+// declareOutput returns the variable of the only output parameter of function, or nil. It records the initial NULL of an OUT parameter.
+func (f *parameterFlow) declareOutput(function *functionDefinition, body *syntax.Procedure) *column {
+	outputs := slices.DeleteFunc(slices.Clone(function.parameters), func(node *pg.Node) bool {
+		mode := node.GetFunctionParameter().GetMode()
+		return mode != pg.FunctionParameterMode_FUNC_PARAM_OUT && mode != pg.FunctionParameterMode_FUNC_PARAM_INOUT
+	})
+	if !body.IsPLpgSQL || len(outputs) != 1 {
+		return nil
+	}
+	parameter := outputs[0].GetFunctionParameter()
+	output := f.search.level.variables[parameter.Name]
+	if output != nil && output != f.parameter {
+		var initialValue *pg.Node
+		if parameter.Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT {
+			initialValue = syntax.ParseExpression("NULL")
+		}
+		f.assignments[output] = []parameterAssignment{{value: initialValue}}
+	}
+	return output
+}
+
+// listIndependentOutputs returns the values, nil for an unknown one, that body can return in output without depending on the parameter.
+func (f *parameterFlow) listIndependentOutputs(output *column, body *syntax.Procedure) (values []*pg.Node) {
+	if slices.Contains(f.controlledBranches, "") {
+		return nil
+	}
+	for _, assignment := range slices.Backward(f.assignments[output]) {
+		switch {
+		case assignment.isDependent || assignment.isControlled:
+		case assignment.value == nil:
+			values = append(values, nil)
+		default:
+			values = append(values, f.listIndependentValues(assignment.value, assignment.branch)...)
+		}
+		// A RETURN without an expression has no fragment, so it can precede any assignment.
+		if !body.HasReturn && (assignment.isControlled || assignment.branch == "") {
+			break
+		}
+	}
+	return values
 }
 
 // getResultValue returns the only expression of a RETURN or a select list, or nil.
@@ -72,8 +121,11 @@ func (a *analyzer) newParameterFlow(body *syntax.Procedure, name string, index i
 	for _, variable := range body.Variables {
 		level.variables[variable.Name] = &column{name: variable.Name}
 	}
-	flow := &parameterFlow{parameter: level.variables[name], isDependentOutcome: map[syntax.Outcome]bool{}}
+	flow := &parameterFlow{parameter: level.variables[name], hasLoop: body.HasLoop, isDependentOutcome: map[syntax.Outcome]bool{}}
 	flow.assignments = map[*column][]parameterAssignment{flow.parameter: {{isDependent: true}}}
+	for _, target := range slices.Concat(body.UntracedTargets, body.HiddenTargets) {
+		flow.untracedVariables = slices.Concat(flow.untracedVariables, level.listAssignedVariables(target), level.listAssignedVariables(foundVariable))
+	}
 	flow.search = columnSearch{level: level, listUnusedArguments: func(call *pg.FuncCall) []*pg.Node { return a.listUnusedArguments(call, environment{}) }}
 	listVariables := func(node any) (variables []*column) {
 		if parameter, _ := node.(*pg.ParamRef); int(parameter.GetNumber()) == index+1 {
@@ -113,6 +165,9 @@ func (f *parameterFlow) addFragment(index int, fragment syntax.Fragment) bool {
 		return condition.GetBoolop() == pg.BoolExprType_AND_EXPR || isNodeOf[*pg.JoinExpr](clause)
 	})
 	isDependent := f.hasDependentVariable(columns, fragment.Branch)
+	if fragment.IsLoopHeader {
+		f.isDependentOutcome[syntax.Outcome{FragmentIndex: index, IsTrue: true}] = isDependent
+	}
 	for _, target := range fragment.ListTargets() {
 		for _, variable := range f.search.level.listAssignedVariables(target) {
 			if isDependent || variable.name == target { // An assignment to a field keeps the others.
@@ -140,6 +195,9 @@ func (f *parameterFlow) addCondition(index int, fragment syntax.Fragment) {
 			if exit.IsInClause {
 				branch = getOuterBranch(branch)
 			}
+			if f.hasLoop && !exit.IsError { // The parameter can decide how often a loop runs, and so every later value.
+				branch = ""
+			}
 			f.controlledBranches = append(f.controlledBranches, branch)
 		}
 	}
@@ -148,7 +206,7 @@ func (f *parameterFlow) addCondition(index int, fragment syntax.Fragment) {
 // hasDependentVariable reports whether one of variables certainly depends on the parameter in branch.
 func (f *parameterFlow) hasDependentVariable(variables []*column, branch string) bool {
 	return slices.ContainsFunc(variables, func(variable *column) bool {
-		return len(f.assignments[variable]) > 0 && len(f.listIndependentAssignments(variable, branch)) == 0
+		return slices.Contains(f.untracedVariables, variable) || len(f.assignments[variable]) > 0 && len(f.listIndependentAssignments(variable, branch)) == 0
 	})
 }
 

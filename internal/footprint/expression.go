@@ -140,6 +140,7 @@ func (a *analyzer) analyzeOutputValue(node *pg.Node, env environment) *column {
 	if !env.provesReads || node.GetColumnRef() != nil || isLiteral(node) {
 		return value
 	}
+	env.isInCondition = env.isInCondition || env.assignedColumn == nil // A later condition can test a copied field.
 	uses := a.describeUses(node, env)
 	value.usedColumns, value.operands, value.isFormatted = uses.usedColumns, uses.operands, uses.isFormatted
 	return value

@@ -87,11 +87,24 @@ func (a *analyzer) recordFieldAssignment(assigned *column) {
 	a.refutedProofs[(&column{}).getFieldProof()] = true
 }
 
+// getReplacementProof names the assumption that no SET clause replaces all of c or, if c is not from a table, of any column with an assigned part.
+func (c *column) getReplacementProof() loopProof {
+	return loopProof{column: c.getFieldProof().column, isNeverReplaced: true}
+}
+
+// recordWholeAssignment cancels recordFieldAssignment in the next pass, unless value uses the old value of assigned.
+func (a *analyzer) recordWholeAssignment(assigned *column, value *pg.Node, env environment) {
+	if a.refutedProofs[assigned.getFieldProof()] && !slices.Contains(listCertainColumns(value, env.scope), assigned) {
+		a.refutedProofs[assigned.getReplacementProof()] = true
+		a.refutedProofs[(&column{}).getReplacementProof()] = true
+	}
+}
+
 // findFieldTest reports whether node, in a condition, reads only a part of a column. It also returns the expressions that select the part.
 func (a *analyzer) findFieldTest(node any, env environment) (selectors []*pg.Node, isFound bool) {
 	if !env.isInCondition {
 		return nil, false
 	}
 	container, selectors := findFieldRead(node, env.scope)
-	return selectors, container != nil && !a.refutedProofs[container.getFieldProof()]
+	return selectors, container != nil && (!a.refutedProofs[container.getFieldProof()] || a.refutedProofs[container.getReplacementProof()])
 }

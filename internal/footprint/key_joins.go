@@ -71,8 +71,19 @@ func recordEquality(left, right *column) {
 	}
 }
 
+// recordCopy records the origin of c, which is a column of a temporary table.
+func (c *column) recordCopy() {
+	if c.access == nil || c.name == "" {
+		return
+	}
+	if c.access.copiedColumns == nil {
+		c.access.copiedColumns = map[string][]string{}
+	}
+	c.access.copiedColumns[c.name] = addNames(c.access.copiedColumns[c.name], c.attribute.Name)
+}
+
 // canSelectByKey reports whether the conditions of target equate a key with that of reader, or with a value whose origin
-// is unknown, as that of a temporary table is in a DO block. In a table without a key, any column stands for it.
+// is unknown, as that of a temporary table is in a DO block.
 // It adds the accesses that it examines to results.
 func canSelectByKey(target, reader *access, results map[*access]bool) bool {
 	if result, isKnown := results[target]; isKnown {
@@ -92,7 +103,7 @@ func canSelectByKey(target, reader *access, results map[*access]bool) bool {
 	isGeneratedIdentifier := func(name string) bool {
 		return table.Attributes[name].IsIdentity || isGeneratorCall(table.Attributes[name].defaultExpression)
 	}
-	results[target] = len(table.UniqueKeys) == 0 && len(joined) > 0 || slices.ContainsFunc(joined, isGeneratedIdentifier) ||
+	results[target] = slices.ContainsFunc(joined, isGeneratedIdentifier) ||
 		slices.ContainsFunc(table.UniqueKeys, func(key []string) bool { return containsAll(joined, key) })
 	return results[target]
 }
@@ -102,6 +113,8 @@ func canEqualColumn(source *column, reader *access, name string, isVisited map[*
 	switch {
 	case isVisited[source] || source.literals != nil:
 		return false
+	case source.access == nil && reader.copiedColumns[source.name] != nil:
+		return slices.Contains(reader.copiedColumns[source.name], name)
 	case source.access == nil:
 		return source.name == name || reader.table.Attributes[source.name] == nil
 	case source.access == reader && source.attribute.Name == name:

@@ -16,12 +16,13 @@ import (
 
 // loopProof names the proofs, inside loops, that a column holds current data or, with isRead, that it was read.
 // With writeNumber, it names the proof for that write by a later use, and with variable the proof that this has only constants.
-// With isShared, it names those in shared code. For isAssignedWhole, see column.getFieldProof.
+// With isShared, it names those in shared code. For isAssignedWhole, see column.getFieldProof, and for isNeverReplaced column.getReplacementProof.
 type loopProof struct {
 	column          tableColumn
 	isRead          bool
 	isShared        bool
 	isAssignedWhole bool
+	isNeverReplaced bool
 	writeNumber     int
 	variable        string
 }

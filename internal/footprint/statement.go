@@ -89,6 +89,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, 
 			}
 			continue
 		}
+		a.recordWholeAssignment(assigned, value, env)
 		if sum := parseSum(value, assigned, env.scope); sum != nil {
 			update.sums = append(update.sums, *sum)
 			env.assignedColumn = &column{} // The operands replace no value.

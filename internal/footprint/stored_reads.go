@@ -115,6 +115,7 @@ const foundVariable = "found"
 // listStoredReads returns the reads that the value of c has in env, whichever assignments have run.
 func (c *column) listStoredReads(env environment) (flows []readFlow) {
 	var kept []readFlow
+	isAssigned := false
 	for index, value := range slices.Backward(c.storedValues) {
 		if !value.isVisibleIn(env.location.Fragment) {
 			return nil
@@ -123,15 +124,17 @@ func (c *column) listStoredReads(env environment) (flows []readFlow) {
 			flows = value.reads
 		}
 		if flows = intersectFlows(flows, value.reads); strings.HasPrefix(env.branch, value.branch) {
+			isAssigned = true
 			break
 		}
 		if len(kept) < maxReadCandidates {
 			kept = append(kept, value.keptReads...)
 		}
 	}
-	if len(c.storedValues) == 1 && c.storedValues[0].fragment.Guard != nil { // The variable stays NULL unless that IF assigns it.
+	hasOneGuardedValue := len(c.storedValues) == 1 && c.storedValues[0].fragment.Guard != nil
+	if hasOneGuardedValue || len(flows) > 0 && !isAssigned && !c.isAssignedOnAllPaths(env) { // The variable stays NULL unless a branch assigns it.
 		for index, flow := range flows {
-			flows[index] = flow.restrictTo(c.storedValues[0].branch)
+			flows[index] = flow.restrictTo(c.storedValues[len(c.storedValues)-1].branch)
 		}
 	}
 	flows = append(flows, kept...)
@@ -139,6 +142,42 @@ func (c *column) listStoredReads(env environment) (flows []readFlow) {
 		flows[index].isStored, flows[index].scan = true, c.scan
 	}
 	return flows
+}
+
+// isAssignedOnAllPaths reports whether, for all outcomes of IF and CASE that reach env's fragment, one of c.storedValues runs.
+func (c *column) isAssignedOnAllPaths(env environment) bool {
+	body := env.location.Body
+	var paths [][]syntax.Outcome
+	for _, value := range c.storedValues {
+		path := slices.DeleteFunc(slices.Clone(value.fragment.Controls), func(outcome syntax.Outcome) bool {
+			if body == nil || outcome.FragmentIndex >= len(body.Fragments) {
+				return false
+			}
+			condition := body.Fragments[outcome.FragmentIndex]
+			return condition.IsLoopHeader || slices.Contains(condition.JumpResults, !outcome.IsTrue) ||
+				slices.Contains(env.location.Fragment.Controls, outcome)
+		})
+		slices.SortFunc(path, func(left, right syntax.Outcome) int { return left.FragmentIndex - right.FragmentIndex })
+		paths = append(paths, path)
+	}
+	return coversAllOutcomes(paths)
+}
+
+// coversAllOutcomes reports whether each execution has all outcomes of one of paths. A path starts with its outermost condition.
+func coversAllOutcomes(paths [][]syntax.Outcome) bool {
+	suffixes := map[syntax.Outcome][][]syntax.Outcome{}
+	for _, path := range paths {
+		if len(path) == 0 {
+			return true
+		}
+		suffixes[path[0]] = append(suffixes[path[0]], path[1:])
+	}
+	for outcome, ifTrue := range suffixes {
+		if outcome.IsTrue && coversAllOutcomes(ifTrue) && coversAllOutcomes(suffixes[syntax.Outcome{FragmentIndex: outcome.FragmentIndex}]) {
+			return true
+		}
+	}
+	return false
 }
 
 // describeField returns value, which is the field name of the variable c, with the assignments that can have set it.

@@ -49,6 +49,9 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 		declared.contents.columns = append(declared.contents.columns, stored)
 	}
 	declared.contents.renameColumns(into.ColNames, env)
+	for _, stored := range declared.contents.columns {
+		stored.recordCopy()
+	}
 	a.temporaryTables[name], a.usesSessionState = declared, true
 	if a.hidesRelation(into.Rel) {
 		env.markOpaque("the temporary table %s hides a permanent one", name)
@@ -108,6 +111,7 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 		if sourceIndex >= 0 && sourceIndex < len(source.columns) {
 			reads = append(reads, a.storeReads(source.columns[sourceIndex], env)...)
 			inserted = source.columns[sourceIndex].castValues(previous.name, table.types[position])
+			source.columns[sourceIndex].copyValues(previous.name).recordCopy()
 		}
 		if !table.isEmpty {
 			inserted = mergeValues(previous, inserted)

@@ -47,6 +47,9 @@ func (p *Procedure) recordControl(key string, object map[string]any, firstIndex 
 		bodies, elseBody := listClauseBodies(object, "case_when_list", "PLpgSQL_case_when"), getField[[]any](object, "else_stmts")
 		p.addFalseControls(indexes)
 		p.recordExits(indexes, bodies, elseBody)
+		if len(indexes) > 0 && !getField[bool](object, "have_else") { // PostgreSQL raises case_not_found.
+			p.addJumpResult(indexes[len(indexes)-1], false)
+		}
 		if object["t_expr"] == nil {
 			return
 		}
@@ -99,8 +102,20 @@ func listClauseBodies(statement map[string]any, listKey, clauseKey string) (bodi
 	return bodies
 }
 
-// recordExits sets Exit for the conditions at indexes, which select bodies or elseBody.
+func (p *Procedure) addJumpResult(index int, result bool) {
+	p.Fragments[index].JumpResults = append(p.Fragments[index].JumpResults, result)
+}
+
+// recordExits sets JumpResults and Exit for the conditions at indexes, which select bodies or elseBody.
 func (p *Procedure) recordExits(indexes []int, bodies [][]any, elseBody []any) {
+	for position, body := range bodies[:min(len(bodies), len(indexes))] {
+		if isJump, _ := classifyEnd(body); isJump {
+			p.addJumpResult(indexes[position], true)
+		}
+		if isJump, _ := classifyEnd(elseBody); isJump && position == len(bodies)-1 {
+			p.addJumpResult(indexes[position], false)
+		}
+	}
 	for position, body := range bodies[:min(len(bodies), len(indexes))] {
 		isJump, isError := classifyEnd(body)
 		continuesIfTrue := !isJump

@@ -108,6 +108,8 @@ type Fragment struct {
 	// Controls lists the outcomes without which the fragment does not run, and Exit is set for a condition that can skip later statements.
 	Controls []Outcome
 	Exit     *Exit
+	// JumpResults lists the results of a condition whose branch ends with a jump or an error. Unlike Exit, it is set in every clause.
+	JumpResults []bool
 	// AssignmentEpoch differs between two fragments if a variable can change between them,
 	// other than by the fragments that lie between them.
 	AssignmentEpoch int
