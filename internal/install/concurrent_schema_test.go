@@ -36,3 +36,28 @@ func TestInstallAndUninstallTolerateAConcurrentChangeOfASchema(t *testing.T) {
 		})
 	}
 }
+
+func TestInstallEnrolsTheTablesOfSwappedSchemas(t *testing.T) {
+	t.Parallel()
+	const renameSQL = `ALTER SCHEMA live RENAME TO previous; ALTER SCHEMA next RENAME TO live`
+	for name, statement := range map[string]string{"new name": renameSQL, "same names": renameSQL + `; ALTER SCHEMA previous RENAME TO next`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database := pgtest.NewCluster(t, 0).Primary.Database
+			admin := database.Connect(t)
+			writer := database.Connect(t)
+			for _, schema := range []string{"live", "metrics", "next"} {
+				pgtest.Execute(t, admin, `CREATE SCHEMA `+schema+` CREATE TABLE items (id int PRIMARY KEY)`)
+			}
+			pgtest.Execute(t, writer, `BEGIN; INSERT INTO metrics.items VALUES (1)`)
+			result := startCall(func() error {
+				_, err := install.Install(t.Context(), database.URL, install.Options{})
+				return err
+			})
+			pgtest.WaitUntilTrue(t, admin, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'metrics.items'::regclass AND NOT granted)`)
+			pgtest.Execute(t, writer, statement+`; COMMIT`)
+			require.NoError(t, pgtest.ReceiveValue(t, result))
+			assert.Zero(t, pgtest.QueryValue[int](t, admin, countUnenrolledSQL))
+		})
+	}
+}

@@ -26,7 +26,7 @@ const (
 
 	// listOutdatedTablesSQL finds the tables whose trigger for TRUNCATE has the condition of schema version 19.
 	listOutdatedTablesSQL = `
-		SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid
+		SELECT c.oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid
 		JOIN pg_depend ON classid = t.tableoid AND objid = t.oid AND refobjid = to_regproc('pgland.is_runner') AND refclassid = 'pg_proc'::regclass
 		WHERE tgname = 'pgland_truncate' AND tgenabled = 'A' AND to_regclass('pgland.function_set') IS NULL`
 )

@@ -13,7 +13,7 @@ const dropPublicationsSQL = `DROP PUBLICATION IF EXISTS pgland_keyed, pgland_key
 
 // listExcessMembersSQL lists the published tables beyond the first max_locks_per_transaction.
 // It lists none after a restore that has omitted the two functions, or has given them to a role that is no superuser.
-const listExcessMembersSQL = `SELECT format('%I.%I', nspname, relname) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+const listExcessMembersSQL = `SELECT c.oid, format('%I.%I', nspname, relname) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
 	JOIN pg_class c ON c.oid = prrelid JOIN pg_namespace n ON n.oid = relnamespace
 	WHERE pubname IN ('pgland_keyed', 'pgland_keyless') AND 2 = (
 	  SELECT count(*) FROM pg_proc f JOIN pg_roles r ON r.oid = proowner

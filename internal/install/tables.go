@@ -13,9 +13,9 @@ import (
 
 const (
 	// listEnrolledTablesSQL also works after a restore that lacks some of pgland's objects.
-	listEnrolledTablesSQL = `SELECT DISTINCT format('%I.%I', nspname, relname) FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
+	listEnrolledTablesSQL = `SELECT DISTINCT c.oid, format('%I.%I', nspname, relname) FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
 		JOIN pg_namespace n ON n.oid = relnamespace WHERE tgfoid = to_regproc('pgland.capture_row')`
-	listUnenrolledTablesSQL = `SELECT table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
+	listUnenrolledTablesSQL = `SELECT table_oid::oid, table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
 		OR NOT pgland.list_expected_triggers(expected_coverage) <@ pgland.list_current_triggers(table_oid)`
 )
 
@@ -30,14 +30,20 @@ func enrolTables(ctx context.Context, connection *pgx.Conn) (totalCount, newCoun
 	return totalCount, newCount, err
 }
 
-// alterTables runs buildScript's commands for each table that listQuery returns. If a name no longer
-// exists, it repeats listQuery, because the table or its schema may have been renamed.
+// listedTable is a row of the listQuery of alterTables.
+type listedTable struct {
+	OID           uint32
+	QualifiedName string
+}
+
+// alterTables runs buildScript's commands for each table that listQuery returns. It repeats listQuery until
+// that returns no new row, because after a concurrent rename a name can be missing or refer to another table.
 func alterTables(ctx context.Context, connection *pgx.Conn, listQuery string, buildScript func(table string) string) (alteredCount int, err error) {
-	attemptedTables := map[string]bool{}
+	attemptedTables := map[listedTable]bool{}
 	for needsListing := true; needsListing; {
 		needsListing = false
 		rows, _ := connection.Query(ctx, listQuery)
-		tables, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[listedTable])
 		if err != nil {
 			return 0, fmt.Errorf("list the tables: %w", err)
 		}
@@ -46,14 +52,12 @@ func alterTables(ctx context.Context, connection *pgx.Conn, listQuery string, bu
 				continue
 			}
 			attemptedTables[table] = true
-			err := retryScript(ctx, connection, table, buildScript(table))
-			switch {
-			case isMissingTable(err, table):
-				needsListing = true
-			case err != nil:
-				return 0, fmt.Errorf("alter table %s: %w", table, err)
-			default:
+			needsListing = true
+			err := retryScript(ctx, connection, table.QualifiedName, buildScript(table.QualifiedName))
+			if err == nil {
 				alteredCount++
+			} else if !isMissingTable(err, table.QualifiedName) {
+				return 0, fmt.Errorf("alter table %s: %w", table.QualifiedName, err)
 			}
 		}
 	}
