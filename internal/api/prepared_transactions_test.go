@@ -38,3 +38,16 @@ func TestStatusNamesAPreparedTransactionThatHoldsTheGate(t *testing.T) {
 	assert.NotContains(t, getProblems(), "prepared transaction")
 	pgtest.Execute(t, customer, `COMMIT PREPARED 'reader'`)
 }
+
+func TestStatusNeedsNoAccessToPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	for _, object := range []string{"pg_prepared_xacts", "FUNCTION pg_prepared_xact"} {
+		t.Run(object, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.Exec(t, `REVOKE ALL ON `+object+` FROM PUBLIC`)
+			_, err := f.client.GetStatus(t.Context())
+			require.NoError(t, err)
+		})
+	}
+}
