@@ -90,6 +90,7 @@ func Run(ctx context.Context, url string) ([]Finding, error) {
 		{"proposal_roles", i.checkProposalRoles, true},
 		{"read_only_roles", i.checkReadOnlyRoles, true},
 		{"prepared_transactions", i.checkPreparedTransactions, true},
+		{"key_share", i.checkKeyShare, true},
 		{"disk_space", i.checkDiskSpace, true},
 		{"node_agent", i.checkNodeAgents, true},
 	} {

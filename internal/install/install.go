@@ -158,6 +158,9 @@ func installSchema(ctx context.Context, transaction pgx.Tx, options Options, sum
 	if err := updateRegistrations(ctx, transaction); err != nil {
 		return fmt.Errorf("update the registered roles: %w", err)
 	}
+	if err := removeDuplicateKeyShares(ctx, transaction); err != nil {
+		return err
+	}
 	if summary.Adoption, err = adoptRestoredDatabase(ctx, transaction, options.IsRestored); err != nil {
 		return err
 	}
