@@ -154,3 +154,18 @@ func TestUninstallRemovesARestoreWithoutPglandTables(t *testing.T) {
 	require.NoError(t, install.Uninstall(t.Context(), restored.URL, true))
 	pgtest.Execute(t, admin, `TABLE pgland.notes`)
 }
+
+func TestUninstallRemovesARestoreWithOnlyTheAuxiliarySchemas(t *testing.T) {
+	t.Parallel()
+	dumpPath := createDump(t, installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY)`), "--exclude-schema=pgland")
+	restored := pgtest.NewCluster(t, 0).Primary.Database
+	// pg_restore reports the objects that refer to the excluded schema.
+	require.Error(t, exec.CommandContext(t.Context(), restored.Instance.Binaries.GetPath("pg_restore"), "--dbname", restored.URL, dumpPath).Run())
+
+	_, err := install.Install(t.Context(), restored.URL, install.Options{})
+	assert.ErrorContains(t, err, "pgland uninstall --force")
+	require.NoError(t, install.Uninstall(t.Context(), restored.URL, true))
+	assert.Zero(t, pgtest.QueryValue[int](t, restored.Connect(t), `SELECT count(*) FROM pg_namespace WHERE starts_with(nspname, 'pgland')`))
+	_, err = install.Install(t.Context(), restored.URL, install.Options{})
+	require.NoError(t, err)
+}

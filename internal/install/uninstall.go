@@ -25,7 +25,9 @@ const dropSchemasSQL = `DO $$ BEGIN EXECUTE (SELECT 'DROP SCHEMA IF EXISTS ' || 
 	FROM pg_namespace WHERE nspname ~ '` + ownSchemaPattern + `'); END $$`
 
 // hasFunctionsSQL distinguishes pgland's schema from a user's schema of the same name.
-const hasFunctionsSQL = `to_regproc('pgland.capture_row') IS NOT NULL`
+// pg_dump --exclude-schema=pgland omits that schema, but not pgland_shadow.
+const hasFunctionsSQL = `(to_regproc('pgland.capture_row') IS NOT NULL
+	OR to_regnamespace('pgland') IS NULL AND to_regproc('pgland_shadow.adopt_job') IS NOT NULL)`
 
 var errMissingTables = errors.New("the schema pgland was restored without its tables: run `pgland uninstall --force` to remove it")
 
