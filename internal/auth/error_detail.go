@@ -18,21 +18,23 @@ func removeUnreadableErrorDetail(ctx context.Context, database catalog.Querier, 
 		return nil
 	}
 	refusal := proposal.Verdict.Refusal
-	if refusal.SQLState != "" && refusal.Table == "" {
+	step, primaryMessage, hasDetail := catalog.SplitErrorMessage(refusal.Message)
+	if hasDetail && refusal.SQLState != "" && refusal.Table != "" {
+		table, err := findUnreadableErrorTable(ctx, database, proposal)
+		if err != nil {
+			return err
+		}
+		if table != "" {
+			refusal.Message = fmt.Sprintf("%s failed: %s: %s", step, primaryMessage, describeHiddenDetails(proposal.Role, table))
+		}
+	}
+	if catalog.CanQuoteAnyTable(refusal.SQLState, refusal.Table) {
 		return removeErrorAfterRevoke(ctx, database, proposal)
 	}
-	step, primaryMessage, hasDetail := catalog.SplitErrorMessage(refusal.Message)
-	if !hasDetail || refusal.SQLState == "" {
-		return nil
-	}
-	table, err := findUnreadableErrorTable(ctx, database, proposal)
-	if table != "" {
-		refusal.Message = fmt.Sprintf("%s failed: %s: %s", step, primaryMessage, describeHiddenDetails(proposal.Role, table))
-	}
-	return err
+	return nil
 }
 
-// removeErrorAfterRevoke removes the text of an error that names no table, such as that of a failed cast,
+// removeErrorAfterRevoke removes the text of an error such as a failed cast or a RAISE,
 // if the role has since lost a privilege on a relation that the proposal can have read.
 func removeErrorAfterRevoke(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
 	var found *catalog.ErrorTables

@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"fmt"
+
+	"github.com/jackc/pgerrcode"
 )
 
 // maxReadPrivilegeCount limits the size of a verdict.
@@ -21,6 +23,12 @@ type ReadPrivilege struct {
 
 // hasRowSecuritySQL is true if policies apply to the role r on the relation c.
 const hasRowSecuritySQL = `(c.relrowsecurity AND NOT r.rolbypassrls AND (c.relforcerowsecurity OR NOT pg_catalog.pg_has_role(r.oid, c.relowner, 'USAGE')))`
+
+// CanQuoteAnyTable reports whether the primary message of an error with the SQLSTATE code, which names table, can have a value of any table.
+// RAISE can set both fields. PostgreSQL's constraint violations have values only in their DETAIL.
+func CanQuoteAnyTable(code, table string) bool {
+	return code != "" && (table == "" || !pgerrcode.IsIntegrityConstraintViolation(code))
+}
 
 // FindReadPrivileges returns the [ErrorTables] of an error that names no table: the privileges
 // of role on the relations among objectOIDs, or on all but partitions if objectOIDs is nil.

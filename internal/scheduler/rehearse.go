@@ -234,6 +234,10 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, app
 		Report:   model.Rehearsal{BranchPoint: opened.Point, BranchHost: opened.Host, ReadTables: rehearsed.ReadTables, Result: rehearsed.Result, Plan: predicted},
 		Evidence: evidence, EvidenceFormat: rehearsal.EvidenceFormat, RowLog: rowLog, TableOIDs: map[string]uint32{},
 	}
+	if executed := rehearsed.Evidence.Footprint; executed != nil {
+		update.Rehearsal.ObjectOIDs = executed.SchemaObjects
+		update.Rehearsal.HasUnknownRelations = executed.IsOpaque || executed.SchemaObjects == nil
+	}
 	for _, oid := range rehearsed.Evidence.AccessedTables {
 		root := rehearsed.Program.Catalog.GetRoot(oid)
 		update.Rehearsal.TableOIDs[root.QualifiedName] = root.OID

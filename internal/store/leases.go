@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -187,6 +188,10 @@ type Rehearsal struct {
 	RowLog [][]byte
 	// TableOIDs has the OID that each accessed table's name had on the branch. GetRehearsal omits it.
 	TableOIDs map[string]uint32
+	// ObjectOIDs has the relations and functions that the proposal is known to use. GetRehearsal omits it.
+	ObjectOIDs []uint32
+	// HasUnknownRelations is true if a landing can use others. GetRehearsal omits it.
+	HasUnknownRelations bool
 }
 
 // Update is one atomic change of a leased proposal. Zero fields change nothing,
@@ -218,34 +223,57 @@ func FindErrorTables(ctx context.Context, querier catalog.Querier, refusal *mode
 	return found
 }
 
-// FindReadPrivileges is [FindErrorTables] for an SQL error that names no table. objectOIDs is nil if the proposal can use any relation.
+// FindReadPrivileges is [FindErrorTables] for an SQL error that can quote any table. objectOIDs is nil if the proposal can use any relation.
 func FindReadPrivileges(ctx context.Context, querier catalog.Querier, refusal *model.Refusal, role string, objectOIDs []uint32) *catalog.ErrorTables {
-	if !isErrorWithoutTable(refusal) {
+	if !canQuoteAnyTable(refusal) {
 		return nil
 	}
 	found, _ := catalog.FindReadPrivileges(ctx, querier, role, objectOIDs)
-	return found
+	if found == nil || refusal.Table == "" {
+		return found
+	}
+	named := FindErrorTables(ctx, querier, refusal)
+	if named != nil {
+		named.ReadPrivileges = found.ReadPrivileges
+	}
+	return named
 }
 
-func isErrorWithoutTable(refusal *model.Refusal) bool {
-	return refusal != nil && refusal.SQLState != "" && refusal.Table == ""
+func canQuoteAnyTable(refusal *model.Refusal) bool {
+	return refusal != nil && catalog.CanQuoteAnyTable(refusal.SQLState, refusal.Table)
 }
 
-// findRehearsedPrivileges is [FindReadPrivileges] for the tables of the proposal's rehearsals, and the views on them.
+// findRehearsedPrivileges is [FindReadPrivileges] for the tables and views of the proposal's rehearsals. It adds as
+// assumed relations the other views on those tables, or any relation if a rehearsal has unknown ones.
 func (s *Store) findRehearsedPrivileges(ctx context.Context, proposalID string, refusal *model.Refusal) *catalog.ErrorTables {
 	var role string
-	var objectOIDs []uint32
+	var usedOIDs, candidateOIDs []uint32
 	err := s.pool.QueryRow(ctx, `
-		WITH RECURSIVE relations (oid) AS (
-		  SELECT value::oid FROM pgland.rehearsals, jsonb_each_text(nullif(report -> 'table_oids', 'null')) WHERE proposal_id = $1 AND value IS NOT NULL
+		WITH RECURSIVE reports AS (SELECT report FROM pgland.rehearsals WHERE proposal_id = $1),
+		relations (oid, is_used) AS (
+		  SELECT value::oid, true FROM reports, jsonb_each_text(nullif(report -> 'table_oids', 'null')) WHERE value IS NOT NULL
 		  UNION
-		  SELECT ev_class FROM relations JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relations.oid
+		  SELECT ev_class, EXISTS (SELECT FROM reports WHERE report -> 'object_oids' @> to_jsonb(ev_class::bigint))
+		  FROM relations JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relations.oid
 		  JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid)
-		SELECT role_name, (SELECT array_agg(oid) FROM relations) FROM pgland.proposals WHERE id = $1`, proposalID).Scan(&role, &objectOIDs)
+		SELECT role_name, ARRAY(SELECT oid FROM relations WHERE is_used),
+		  (SELECT array_agg(oid) FROM relations WHERE NOT EXISTS (SELECT FROM reports WHERE report -> 'has_unknown_relations' = 'true'))
+		FROM pgland.proposals WHERE id = $1`, proposalID).Scan(&role, &usedOIDs, &candidateOIDs)
 	if err != nil {
 		return nil
 	}
-	return FindReadPrivileges(ctx, s.pool, refusal, role, objectOIDs)
+	found := FindReadPrivileges(ctx, s.pool, refusal, role, usedOIDs)
+	candidates, _ := catalog.FindReadPrivileges(ctx, s.pool, role, candidateOIDs)
+	if found == nil || candidates == nil {
+		return found
+	}
+	for _, privilege := range candidates.ReadPrivileges {
+		if !slices.Contains(usedOIDs, privilege.OID) {
+			privilege.IsAssumed = true
+			found.ReadPrivileges = append(found.ReadPrivileges, privilege)
+		}
+	}
+	return found
 }
 
 // Update applies update if the lease is still held, and otherwise returns
@@ -255,7 +283,7 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 	if err != nil {
 		return err
 	}
-	if update.ErrorTables == nil && isErrorWithoutTable(update.Refusal) {
+	if update.ErrorTables == nil && canQuoteAnyTable(update.Refusal) {
 		update.ErrorTables = s.findRehearsedPrivileges(ctx, lease.ProposalID, update.Refusal)
 	} else if update.ErrorTables == nil {
 		update.ErrorTables = FindErrorTables(ctx, s.pool, update.Refusal)
@@ -285,10 +313,11 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 		  INSERT INTO pgland.row_chunks SELECT id, 'rehearsal', number, chunk FROM updated, unnest($11::bytea[]) WITH ORDINALITY chunks (chunk, number)),
 		new_rehearsal AS (
 		  INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence, evidence_format)
-		  SELECT id, rehearsal_count, $6 || jsonb_build_object('table_oids', $12::jsonb), $7, $10 FROM updated WHERE $6 IS NOT NULL)
+		  SELECT id, rehearsal_count, $6 || jsonb_build_object('table_oids', $12::jsonb, 'object_oids', $13::jsonb, 'has_unknown_relations', $14::boolean), $7, $10
+		  FROM updated WHERE $6 IS NOT NULL)
 		SELECT EXISTS (SELECT FROM updated)`,
 		lease.ProposalID, lease.Token, cipher.EncryptText(update.Progress), update.Strategy, encrypted.attempts, encrypted.report, encrypted.evidence,
-		update.State, update.RehearsedTimeout, rehearsal.EvidenceFormat, rehearsal.RowLog, rehearsal.TableOIDs,
+		update.State, update.RehearsedTimeout, rehearsal.EvidenceFormat, rehearsal.RowLog, rehearsal.TableOIDs, rehearsal.ObjectOIDs, rehearsal.HasUnknownRelations,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(&isHeld) })
 
 	var signals []string
