@@ -18,4 +18,4 @@ Found by an independent model tester (1 and 2), and by writing down the proof of
 
 **`optimistic`** evaluates affected groups in both states, and does not have these mistakes. Its corpus has the shapes now.
 
-**Tests.** `TestWriteBelowWindowOrOuterJoinIsRepaired` in internal/shadow: five of six cases failed before the fix. `TestRoutesReachEveryAffectedKey` in internal/relational nests 30 query templates at random, and compares the routed keys with those that differ between two states: 7 of its 100 seeds failed before. `-routes.seeds` runs more.
+**Tests.** `TestWriteBelowWindowOrOuterJoinIsRepaired` in internal/shadow: five of six cases failed before the fix. `TestRoutesReachEveryAffectedKey` in internal/relational nests 30 query templates at random, and compares the routed keys with those that differ between two states: 11 of its 100 seeds failed before. `-routes.seeds` runs more. It skips a query whose generated SQL exceeds 200 kB: seed 374 generates 174 MB.

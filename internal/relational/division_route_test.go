@@ -53,8 +53,6 @@ var routeTemplates = []string{
 	`SELECT #, #, (SELECT count(*)::int FROM @ y WHERE y.# = x.#) FROM @ x`,
 }
 
-const routeTableCount = 3
-
 // expandRouteTemplate nests at most depth further templates in template.
 func expandRouteTemplate(random *rand.Rand, template string, depth int) string {
 	var sql strings.Builder
@@ -65,7 +63,7 @@ func expandRouteTemplate(random *rand.Rand, template string, depth int) string {
 		case character != '@':
 			sql.WriteRune(character)
 		case random.IntN(depth*depth+1) == 0:
-			fmt.Fprintf(&sql, "input_%d", random.IntN(routeTableCount))
+			sql.WriteString("inputs")
 		default:
 			query := expandRouteTemplate(random, routeTemplates[random.IntN(len(routeTemplates))], depth-1)
 			sql.WriteString("(SELECT * FROM (" + query + ") q (id, a, b))")
@@ -92,9 +90,6 @@ func divideQuery(t *testing.T, connection *pgx.Conn, sql string) (*relational.Di
 	division, err := relational.Divide(tree)
 	require.NoError(t, err, sql)
 	reads := division.ListReads()
-	for _, read := range reads {
-		read.Source = read.Name
-	}
 	index := slices.IndexFunc(reads, func(read *relational.Read) bool { return read.Name == "public.anchors" })
 	if index < 0 {
 		division.ChooseKey(false)
@@ -106,25 +101,28 @@ func divideQuery(t *testing.T, connection *pgx.Conn, sql string) (*relational.Di
 }
 
 // generateVersions fills the table versions. A row is in state 0, in state 1, or in both if its state is NULL.
-func generateVersions(t *testing.T, connection *pgx.Conn, random *rand.Rand) {
+// Each read has rows of its own, which change only if it has no total route.
+func generateVersions(t *testing.T, connection *pgx.Conn, random *rand.Rand, division *relational.Division, reads []*relational.Read) {
 	const rowCount = 8
 	generateValue := func() string { return []string{"NULL", "0", "1", "2", "3", "4"}[random.IntN(6)] }
 	var rows []string
-	for index := range routeTableCount * rowCount {
-		state := "NULL"
-		if random.IntN(rowCount) == 0 {
-			state = []string{"0", "1"}[random.IntN(2)]
+	for index, read := range reads {
+		isTotal := slices.ContainsFunc(division.ListRoutes(read), relational.Route.IsTotal)
+		for range rowCount {
+			state := "NULL"
+			if !isTotal && random.IntN(rowCount) == 0 {
+				state = []string{"0", "1"}[random.IntN(2)]
+			}
+			rows = append(rows, fmt.Sprintf("(%d, %s, %s, %s, %s)", index, state, generateValue(), generateValue(), generateValue()))
 		}
-		rows = append(rows, fmt.Sprintf("('public.input_%d', %s, %s, %s, %s)", index/rowCount, state, generateValue(), generateValue(), generateValue()))
 	}
-	pgtest.Execute(t, connection, `DELETE FROM versions; INSERT INTO versions VALUES `+strings.Join(rows, ", "))
+	pgtest.Execute(t, connection, `TRUNCATE versions; INSERT INTO versions VALUES `+strings.Join(rows, ", "))
 }
 
-// readRowsByKey puts the input tables in state, and returns the text of the rows of each key of division.
-func readRowsByKey(t *testing.T, connection *pgx.Conn, division *relational.Division, state int) map[string]string {
-	for index := range routeTableCount {
-		pgtest.Execute(t, connection, fmt.Sprintf(`DELETE FROM input_%d;
-			INSERT INTO input_%[1]d SELECT id, a, b FROM versions WHERE name = 'public.input_%[1]d' AND coalesce(state = %d, true)`, index, state))
+// readRowsByKey gives reads their rows of state, and returns the text of the rows of each key of division.
+func readRowsByKey(t *testing.T, connection *pgx.Conn, division *relational.Division, reads []*relational.Read, state int) map[string]string {
+	for index, read := range reads {
+		read.Source = fmt.Sprintf(`(SELECT * FROM versions WHERE read_index = %d AND coalesce(state = %d, true))`, index, state)
 	}
 	rowsByKey := map[string]string{}
 	for _, text := range queryTexts(t, connection, fmt.Sprintf(`SELECT %s || ':' || string_agg(ROW(%s)::text, '' ORDER BY ROW(%[2]s)::text) FROM (%s) q GROUP BY %[1]s`,
@@ -135,33 +133,28 @@ func readRowsByKey(t *testing.T, connection *pgx.Conn, division *relational.Divi
 	return rowsByKey
 }
 
-// listRoutedKeys returns the keys to which the changed rows of reads lead. isTotal is true if they can affect any key.
-func listRoutedKeys(t *testing.T, connection *pgx.Conn, division *relational.Division, reads []*relational.Read) (keys []string, isTotal bool) {
-	for _, read := range reads {
-		changes := `(SELECT * FROM versions WHERE state IS NOT NULL AND name = '` + read.Name + `')`
+// listRoutedKeys returns the keys to which the changed rows of reads lead.
+func listRoutedKeys(t *testing.T, connection *pgx.Conn, division *relational.Division, reads []*relational.Read) []string {
+	var keys []string
+	for index, read := range reads {
+		changes := fmt.Sprintf(`(SELECT * FROM versions WHERE read_index = %d AND state IS NOT NULL)`, index)
 		for _, route := range division.ListRoutes(read) {
-			found := queryTexts(t, connection, route.FormatKeys(time.Time{}, changes, anchorRowsSQL))
-			if route.IsTotal() && len(found) > 0 {
-				return nil, true
-			}
-			keys = append(keys, found...)
+			keys = append(keys, queryTexts(t, connection, route.FormatKeys(time.Time{}, changes, anchorRowsSQL))...)
 		}
 	}
-	return keys, false
+	return keys
 }
 
 func TestRoutesReachEveryAffectedKey(t *testing.T) {
 	t.Parallel()
 	const transitionCount = 6
+	const maxSourceBytes = 200_000
 	connection := pgtest.NewDatabase(t).Connect(t)
-	pgtest.Execute(t, connection, `SET jit = off; CREATE TABLE anchors AS SELECT generate_series(0, 9) AS id; CREATE TABLE versions (name text, state int, id int, a int, b int)`)
-	for index := range routeTableCount {
-		pgtest.Execute(t, connection, fmt.Sprintf(`CREATE TABLE input_%d (id int, a int, b int)`, index))
-	}
+	pgtest.Execute(t, connection, `SET jit = off; CREATE TABLE anchors AS SELECT generate_series(0, 9) AS id;
+		CREATE TABLE inputs (id int, a int, b int); CREATE TABLE versions (read_index int, state int, LIKE inputs)`)
 	affectedKeyCount := 0
 	for seed := range *routeSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			pgtest.Execute(t, connection, `TRUNCATE versions, input_0, input_1, input_2`)
 			random := rand.New(rand.NewPCG(1, uint64(seed)))
 			sql := expandRouteTemplate(random, []string{
 				`SELECT x.* FROM anchors JOIN @ x ON x.# = anchors.id`,
@@ -170,13 +163,16 @@ func TestRoutesReachEveryAffectedKey(t *testing.T) {
 				`SELECT #, array_agg(ARRAY[id, a, b] ORDER BY id, a, b) FROM @ x GROUP BY 1`,
 			}[seed%4], 2+random.IntN(2))
 			division, reads := divideQuery(t, connection, sql)
+			if len(division.FormatSource(time.Time{}, "")) > maxSourceBytes {
+				t.Skip("the generated SQL exceeds maxSourceBytes, and could take minutes to plan")
+			}
 			for range transitionCount {
-				generateVersions(t, connection, random)
-				states := []map[string]string{readRowsByKey(t, connection, division, 0), readRowsByKey(t, connection, division, 1)}
-				keys, isTotal := listRoutedKeys(t, connection, division, reads)
+				generateVersions(t, connection, random, division, reads)
+				states := []map[string]string{readRowsByKey(t, connection, division, reads, 0), readRowsByKey(t, connection, division, reads, 1)}
+				keys := listRoutedKeys(t, connection, division, reads)
 				for _, rowsByKey := range states {
 					for key := range rowsByKey {
-						if !isTotal && states[0][key] != states[1][key] {
+						if states[0][key] != states[1][key] {
 							affectedKeyCount++
 							require.Contains(t, keys, key, sql)
 						}
