@@ -54,20 +54,33 @@ func (a *aggregate) restrict(state *State, restrictions []restriction) selection
 	if a.totals != nil && a.totals.isAvailable(state) {
 		return a.totals.formatAggregate(state, pushed).addRestrictions(state, remaining)
 	}
-	members, _ := splitRestrictions(remaining, a.getMemberValue)
-	rows := restrictToGroupsOf(state, a.child, a.groupColumns, pushed, members)
+	rows := restrictToGroupsOf(state, a.child, a.groupColumns, pushed, a.listMemberRestrictions(remaining))
 	return a.apply(rows, formatDefinitions(state, a.listDefinitions()), "").addRestrictions(state, remaining)
 }
 
-// getMemberValue converts a term on min(x) or max(x) to one on x, which some row of a matching group satisfies.
-func (a *aggregate) getMemberValue(condition term) expression {
-	references := listReferences(condition.value)
+// listMemberRestrictions returns restrictions that one row of each group which matches restrictions satisfies.
+// They are those of a single call, because the extrema of two calls can be in different rows.
+func (a *aggregate) listMemberRestrictions(restrictions []restriction) []restriction {
 	for _, call := range a.calls {
-		if (call.function == "min" || call.function == "max") && slices.Equal(references, []*column{call.column}) {
-			return substitute(condition.value, []definition{{column: call.column, value: call.argument}})
+		members, _ := splitRestrictions(restrictions, call.getMemberValue)
+		if len(members) > 0 {
+			return members
 		}
 	}
 	return nil
+}
+
+// getMemberValue converts a term on min(x) or max(x) to one on x, which some row of a matching group satisfies.
+func (c aggregateCall) getMemberValue(condition term) expression {
+	if c.function != "min" && c.function != "max" || !slices.Equal(listReferences(condition.value), []*column{c.column}) {
+		return nil
+	}
+	value := c.argument
+	if c.condition != nil {
+		// The result is NULL if FILTER excludes every row, and an excluded row's argument is not evaluated.
+		value = concatenate("CASE WHEN ", c.condition, " THEN ", c.argument, " END")
+	}
+	return substitute(condition.value, []definition{{column: c.column, value: value}})
 }
 
 func (a *aggregate) apply(rows selection, values []string, having string) selection {
