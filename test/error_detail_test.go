@@ -207,7 +207,10 @@ func TestLostAccessHidesEveryErrorThatNamesNoTable(t *testing.T) {
 		castSource = `UPDATE accounts SET balance = balance + (SELECT number::int FROM cards) WHERE id = 1`
 		revokeSQL  = `REVOKE ALL ON cards FROM app`
 	)
-	for name, test := range map[string]struct{ setupSQL, source, beforeLandingSQL, hidingSQL string }{
+	for name, test := range map[string]struct {
+		setupSQL, source, beforeLandingSQL, hidingSQL string
+		isHidden                                      bool
+	}{
 		"a changed policy": {
 			setupSQL: `ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON cards USING (id = 1)`,
 			source:   castSource, hidingSQL: `ALTER POLICY visible ON cards USING (false)`,
@@ -216,7 +219,7 @@ func TestLostAccessHidesEveryErrorThatNamesNoTable(t *testing.T) {
 		"a table that only the landing's dynamic SQL read": {
 			source: `UPDATE accounts SET balance = balance + 1 WHERE id = 1; DO $$ BEGIN
 				IF (SELECT balance > 900000 FROM accounts WHERE id = 1) THEN EXECUTE 'SELECT number::int FROM ' || reverse('sdrac'); END IF; END $$`,
-			beforeLandingSQL: `UPDATE accounts SET balance = 900000 WHERE id = 1`, hidingSQL: revokeSQL,
+			beforeLandingSQL: `UPDATE accounts SET balance = 900000 WHERE id = 1`, hidingSQL: revokeSQL, isHidden: true,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -232,6 +235,10 @@ func TestLostAccessHidesEveryErrorThatNamesNoTable(t *testing.T) {
 				h.landWithReason(id, model.ReasonSQLError)
 			}
 			h.execute(test.hidingSQL)
+			if test.isHidden {
+				assert.NotContains(t, h.getProposalJSON(id), "card-4111")
+				return
+			}
 			require.Contains(t, h.getProposalJSON(id), "card-4111")
 			t.Skip("expected failure: the error quotes a value that the role can no longer read")
 		})
