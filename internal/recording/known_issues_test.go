@@ -44,3 +44,44 @@ func TestKnownIssuesOfGeneratedValues(t *testing.T) {
 		t.Skip("expected failure: both transactions have the landing's now(), so the rows that the client deleted remain")
 	})
 }
+
+func TestKnownIssuesOfRolledBackDryRuns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE TABLE fees (id int PRIMARY KEY, amount int, due_at timestamptz, token uuid DEFAULT gen_random_uuid());
+		INSERT INTO fees VALUES (1, 100, '2020-01-01'), (2, 100, '2020-01-02');
+		CREATE VIEW fee_tokens AS SELECT id, token FROM fees;
+		CREATE FUNCTION generate_token() RETURNS uuid RETURN gen_random_uuid();
+		ALTER TABLE fees OWNER TO app; ALTER VIEW fee_tokens OWNER TO app`)
+	const (
+		update   = `UPDATE fees SET amount = amount + 1, due_at = now(), token = gen_random_uuid() WHERE id = 1;`
+		rollback = `ROLLBACK; UPDATE accounts SET balance = balance + 1 WHERE id = 3;`
+	)
+	for _, column := range []string{"due_at", "token"} {
+		f.run("a stored "+column+" in a row that only the dry run selects", func(t *testing.T, b *testBranch) {
+			output := b.runPsql(`BEGIN;` + update + `UPDATE fees SET amount = amount - 1 WHERE id = 2; SELECT ` + column + ` FROM fees WHERE amount < 100;` + rollback)
+			require.Contains(t, output, f.queryText(t, `SELECT left(`+column+`::text, 7) FROM fees WHERE id = 2`))
+			f.Exec(t, `UPDATE fees SET due_at = due_at + '1 day', token = DEFAULT WHERE id = 2`)
+			b.land()
+			t.Skip("expected failure: the file landed, although a stored value that the client read has changed")
+		})
+	}
+	for name, statements := range map[string]string{
+		"a generated value in an expression": update + `SELECT upper(token::text) FROM fees WHERE id = 1;`,
+		"a generated value in a view":        update + `SELECT token FROM fee_tokens WHERE id = 1;`,
+		"a value that a function generated":  `UPDATE fees SET token = generate_token() WHERE id = 1; SELECT token FROM fees WHERE id = 1;`,
+	} {
+		f.run(name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(`BEGIN;`+statements+rollback), "ERROR")
+			proposal, err := f.api.Run(t.Context(), client.Submission{Source: b.propose(model.DraftOptions{})}, nil)
+			require.NoError(t, err)
+			require.Equal(t, model.ReasonStaleRead, proposal.Reason, "%+v", proposal.Verdict.Refusal)
+			t.Skip("expected failure: the file is refused, although no data has changed")
+		})
+	}
+	f.run("a read after DDL", func(t *testing.T, b *testBranch) {
+		require.NotContains(t, b.runPsql(`BEGIN; ALTER TABLE fees ADD note text;`+update+`SELECT amount FROM fees WHERE id = 1;`+rollback), "ERROR")
+		b.requireProblem("schema changes are not allowed")
+		t.Skip("expected failure: propose rejects a schema change that was rolled back")
+	})
+}

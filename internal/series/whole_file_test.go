@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/series"
+	"github.com/pgland/pgland/model"
 )
 
 func TestValueOfTheWholeFileIsNotComputedInEachPart(t *testing.T) {
@@ -70,4 +72,29 @@ func TestRehearsalDefersAConstraintThatSharesItsName(t *testing.T) {
 	require.ErrorContains(t, rehearseSource(t, database, `-- pgland:batch orders
 		CREATE TEMP TABLE removed AS TABLE orders; DELETE FROM orders; DELETE FROM order_lines USING removed WHERE order_id = removed.id`), "a part fails")
 	t.Skip("expected failure: the rehearsal checks the deferred constraint at once in each part but the first")
+}
+
+// This is expected to fail: the rehearsal's ranges have other bounds than the parts that land.
+func TestRehearsalFindsASelfReferenceAcrossAPartBound(t *testing.T) {
+	t.Parallel()
+	const source = "-- pgland:batch nodes\nDELETE FROM nodes"
+	database := installtest.NewDatabase(t, `CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes); CREATE INDEX ON nodes (parent_id);
+		INSERT INTO nodes SELECT n, CASE n WHEN 1001 THEN 1000 END FROM generate_series(1, 1200) n;`)
+	require.NoError(t, rehearseSource(t, database, source))
+	connection := connectRunner(t, database).GetConnection()
+	division, err := bindSource(t, connection, source)
+	require.NoError(t, err)
+	var previous *series.KeyRange
+	executeNextPart := func() error {
+		keyRange, err := division.FindNextRange(t.Context(), connection, previous, series.FindNextStep(nil, model.Result{}).KeyCount)
+		require.NoError(t, err)
+		previous = &keyRange
+		sql, err := division.FormatPart(keyRange)
+		require.NoError(t, err)
+		_, err = database.Connect(t).Exec(t.Context(), sql)
+		return err
+	}
+	require.NoError(t, executeNextPart())
+	require.ErrorContains(t, executeNextPart(), "nodes_parent_id_fkey")
+	t.Skip("expected failure: the rehearsal passed, but the second part deletes a row that the third references")
 }

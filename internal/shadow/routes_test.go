@@ -57,3 +57,30 @@ func TestWriteBelowWindowOrOuterJoinIsRepaired(t *testing.T) {
 		})
 	}
 }
+
+// This is expected to fail: no route leads from the customer's row to the affected keys.
+func TestWriteWithoutARouteDoesNotRestartStaging(t *testing.T) {
+	t.Parallel()
+	const writeCount = 4
+	for name, query := range map[string]string{
+		"window over UNION ALL": `SELECT id, sum(amount) OVER (PARTITION BY reference ORDER BY id) FROM (TABLE payments UNION ALL TABLE refunds) entries`,
+		"subquery in the condition of an outer join": `SELECT coalesce(p.id, 0), count(*) FROM generate_series(1, 20) i
+			LEFT JOIN payments p ON p.id = i AND EXISTS (SELECT FROM refunds r WHERE r.reference = p.reference AND r.amount > -i) GROUP BY 1`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: routedTablesSQL})
+			current := f.stage(f.submit("-- pgland:drift 100%\n" + `UPDATE orders o SET total = total + q.value FROM (` + query + `) q (id, value) WHERE q.id = o.id`))
+			defer current.Close(t.Context())
+			var err error
+			for range writeCount {
+				require.NoError(t, err)
+				f.write(`UPDATE refunds SET amount = amount + 1 WHERE reference = 1`)
+				_, err = current.Attempt(t.Context())
+				require.Error(t, err)
+				_, err = current.Prepare(t.Context())
+			}
+			require.ErrorContains(t, err, "the rows were staged 4 times in vain, the last time because public.refunds changed")
+			t.Skip("expected failure: each write of one row restarts staging, and the fourth refuses the landing")
+		})
+	}
+}
