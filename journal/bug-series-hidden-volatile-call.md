@@ -10,7 +10,7 @@
 
 A search of the column types was rejected: a domain also arrives by `LIKE` and `CREATE TABLE AS`, and its default is harmless if the file supplies the value. The first version passed a body to `syntax.Walk`, which does not enter its fragments; the test showed that.
 
-By the code, a repeated call is still missed in an implicit cast, an aggregate's support function, a policy, or a function that is called in attribute notation, unless its value reaches a temporary table. The comparison needs one row in the batch table, and values that differ in the rehearsal.
+bug-series-implicit-volatile-call.md has the calls that this search missed. The comparison needs one row in the batch table, and values that differ in the rehearsal.
 
 **Test.** `TestRepeatedVolatileCallOutsideTheTextIsRefused`, and `TestVolatileCallThatNoPartRepeatsIsAccepted` for the forms that stay valid.
 

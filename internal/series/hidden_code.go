@@ -39,12 +39,10 @@ func (r *restriction) checkRelationKinds(tree *pg.Node) (err error) {
 func (r *restriction) checkVolatileCalls(root any, isRepeated bool) (err error) {
 	syntax.Walk(root, func(node any) bool {
 		isInnerRepeated := isRepeated
+		if isRepeated && err == nil {
+			err = r.checkRepeatedNode(node)
+		}
 		switch node := node.(type) {
-		case *pg.FuncCall, *pg.A_Expr, *pg.SubLink, *pg.TypeCast:
-			name := r.findVolatileFunction(node)
-			if isRepeated && name != "" {
-				err = fmt.Errorf("every part would repeat its call of the volatile function %s", name)
-			}
 		case *pg.SelectStmt:
 			isInnerRepeated = !r.dividedQueries[node]
 		case *pg.RangeTableSample:
@@ -64,14 +62,21 @@ func (r *restriction) checkVolatileCalls(root any, isRepeated bool) (err error) 
 	return err
 }
 
-// findVolatileFunction returns the name of a volatile function that node calls, also through other functions, or else "".
-func (d *Division) findVolatileFunction(node any) string {
-	call, _ := node.(*pg.FuncCall)
+// checkRepeatedNode returns an error if node, which every part evaluates, can run a volatile function. It ignores the children of node.
+func (d *Division) checkRepeatedNode(node any) error {
+	call, isCall := node.(*pg.FuncCall)
 	_, name := syntax.SplitName(call.GetFuncname())
-	if slices.Contains(d.volatileNames, name) {
-		return name
+	if !isCall || !slices.Contains(d.volatileNames, name) {
+		name = d.nestedUses.FindVolatileFunction(node)
 	}
-	return d.nestedUses.FindVolatileFunction(node)
+	if name != "" {
+		return fmt.Errorf("every part would repeat its call of the volatile function %s", name)
+	}
+	name = d.nestedUses.FindVolatileCastFunction()
+	if name != "" {
+		return fmt.Errorf("every part could repeat a call of the volatile function %s through an implicit cast", name)
+	}
+	return nil
 }
 
 // compareRepeatedTables follows the execution of a part. It returns a *model.Refusal if a temporary table that is not
