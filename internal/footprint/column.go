@@ -64,6 +64,9 @@ type column struct {
 	versionName string
 	// fields has the columns of a record variable, if they are known.
 	fields *relation
+	// rowType is the table whose row type a variable has. typeAttribute is the column whose type a field of it has, or that %TYPE names.
+	rowType       *tableDefinition
+	typeAttribute *attribute
 	// For a variable: the number of assignments so far, and in its whole body.
 	version, assignmentCount int
 	// typeText is the declared type of a variable, and text its value from foldText

@@ -302,6 +302,11 @@ func (a *analyzer) describeDocumentCall(node *pg.Node, env environment) document
 		return arguments[0]
 	case isEditingCall(node) && len(arguments) > 2: // The second argument is a path.
 		return mergeDocuments(arguments[0], arguments[2])
+	case name == "array_prepend" && len(arguments) == 2:
+		if getPrependTarget(node.GetFuncCall()) == nil {
+			return mergeDocuments(arguments[0])
+		}
+		return mergeDocuments(arguments[0], arguments[1].parseArray())
 	case isEditingCall(node):
 		return mergeDocuments(arguments...)
 	case !slices.ContainsFunc(arguments, func(argument document) bool { return argument.hasData }) && a.isConstant(node, env):

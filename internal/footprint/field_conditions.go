@@ -4,6 +4,7 @@ package footprint
 // of a whole column also replaces its other parts, so such a test proves no read.
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -28,16 +29,27 @@ func findFieldRead(node any, level *scope) (container *column, selectors []*pg.N
 	case *pg.A_Expr:
 		_, operator := syntax.SplitName(node.Name)
 		operand, selectors = node.Lexpr, []*pg.Node{node.Rexpr}
+		isDocumentOrArray := func(candidate *column) bool {
+			return candidate.isJSON() || candidate.isStoredArray() || hasJSONCast(operand)
+		}
 		switch {
+		case node.Kind == pg.A_Expr_Kind_AEXPR_OP_ANY || node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL || operator == "&&":
+			if reference := unwrapContainer(node.Rexpr).GetColumnRef(); reference != nil && level.resolve(reference).isStoredArray() {
+				return level.resolve(reference), []*pg.Node{node.Lexpr}
+			}
+			if operator != "&&" && !slices.Contains(fieldOperators, operator) {
+				return nil, nil
+			}
+			isContainer = isDocumentOrArray
 		case operator == "<@":
-			operand, selectors, isContainer = node.Rexpr, []*pg.Node{node.Lexpr}, (*column).isJSON
+			operand, selectors, isContainer = node.Rexpr, []*pg.Node{node.Lexpr}, isDocumentOrArray
 		case slices.Contains(fieldOperators, operator):
-			isContainer = (*column).isJSON
+			isContainer = isDocumentOrArray
 		case !slices.Contains(lookupOperators, operator):
 			return nil, nil
 		}
 	case *pg.A_Indirection: // An element of a variable can be the whole value of a column.
-		operand, selectors, isContainer = node.Arg, node.Indirection, func(candidate *column) bool { return candidate.attribute != nil || candidate.isJSON() }
+		operand, selectors, isContainer = node.Arg, node.Indirection, func(candidate *column) bool { return candidate.getTypeAttribute() != nil || candidate.isJSON() }
 	case *pg.JsonFuncExpr:
 		operand, selectors = node.GetContextItem().GetRawExpr(), append([]*pg.Node{node.Pathspec}, node.Passing...)
 	case *pg.FuncCall:
@@ -49,11 +61,11 @@ func findFieldRead(node any, level *scope) (container *column, selectors []*pg.N
 	if operand == nil {
 		return nil, nil
 	}
-	operand = unwrapContainer(operand)
-	if reference := operand.GetColumnRef(); reference != nil && isContainer(level.resolve(reference)) {
+	unwrapped := unwrapContainer(operand)
+	if reference := unwrapped.GetColumnRef(); reference != nil && isContainer(level.resolve(reference)) {
 		return level.resolve(reference), selectors
 	}
-	container, innerSelectors := findFieldRead(syntax.Unwrap(operand), level)
+	container, innerSelectors := findFieldRead(syntax.Unwrap(unwrapped), level)
 	return container, slices.Concat(innerSelectors, selectors)
 }
 
@@ -68,9 +80,29 @@ func unwrapContainer(operand *pg.Node) *pg.Node {
 	return operand
 }
 
+// hasJSONCast reports whether unwrapContainer removes a cast to jsonb from operand.
+func hasJSONCast(operand *pg.Node) bool {
+	switch node := syntax.Unwrap(operand).(type) {
+	case *pg.TypeCast:
+		_, name := syntax.SplitName(node.TypeName.GetNames())
+		return name == "jsonb"
+	case *pg.CoalesceExpr:
+		return hasJSONCast(node.Args[0])
+	}
+	return false
+}
+
+// getTypeAttribute returns a table's column that has the type of c, or nil.
+func (c *column) getTypeAttribute() *attribute { return cmp.Or(c.attribute, c.typeAttribute) }
+
+// isStoredArray reports whether c has the type of a table's array column. An element of another array can be the whole value of a column.
+func (c *column) isStoredArray() bool {
+	return c.getTypeAttribute() != nil && strings.HasSuffix(c.getTypeAttribute().BaseTypeName, "[]")
+}
+
 // isJSON reports whether c is known to be a column or a variable of the type jsonb.
 func (c *column) isJSON() bool {
-	return c.attribute != nil && c.attribute.BaseTypeOID == pgtype.JSONBOID || strings.EqualFold(strings.TrimSpace(c.typeText), "jsonb")
+	return c.getTypeAttribute() != nil && c.getTypeAttribute().BaseTypeOID == pgtype.JSONBOID || strings.EqualFold(strings.TrimSpace(c.typeText), "jsonb")
 }
 
 // getFieldProof names the assumption that no SET clause assigns a part of c or, if c is not from a table, of any column.

@@ -41,12 +41,47 @@ func (a *analyzer) keepsColumnNames(variable *column, output *relation) bool {
 		return true
 	}
 	typeText, attribute, _ := strings.Cut(variable.typeText, "%")
-	schema, name := syntax.SplitName(syntax.ParseExpression(typeText).GetColumnRef().GetFields())
-	candidates := slices.DeleteFunc(slices.Clone(a.schema.listRelations(name)), func(candidate relationDefinition) bool { return schema != "" && candidate.Schema != schema })
+	candidates := a.listNamedRelations(syntax.ParseExpression(typeText).GetColumnRef().GetFields())
 	if len(candidates) != 1 || strings.EqualFold(strings.TrimSpace(attribute), "type") || a.catalog.GetTable(candidates[0].OID) == nil {
 		return false
 	}
 	return slices.EqualFunc(output.columns, a.catalog.GetTable(candidates[0].OID).ListColumnNames(), func(current *column, name string) bool { return current.name == name })
+}
+
+// listNamedRelations returns the relations that names, a relation's name with an optional schema, can denote.
+func (a *analyzer) listNamedRelations(names []*pg.Node) []relationDefinition {
+	schema, name := syntax.SplitName(names)
+	return slices.DeleteFunc(slices.Clone(a.schema.listRelations(name)), func(candidate relationDefinition) bool { return schema != "" && candidate.Schema != schema })
+}
+
+// resolveDeclaredType sets variable.rowType or variable.typeAttribute if its declaration names a table or a column.
+func (a *analyzer) resolveDeclaredType(variable *column) {
+	typeText, suffix, _ := strings.Cut(variable.typeText, "%")
+	if isRecordType(typeText) {
+		return
+	}
+	names, columnName := syntax.ParseExpression(typeText).GetColumnRef().GetFields(), ""
+	if len(names) > 0 && strings.EqualFold(strings.TrimSpace(suffix), "type") {
+		_, columnName = syntax.SplitName(names)
+		names = names[:len(names)-1]
+	}
+	if len(names) == 0 {
+		return
+	}
+	for _, candidate := range a.listNamedRelations(names) {
+		if a.catalog.GetTable(candidate.OID) == nil {
+			continue
+		}
+		switch table := a.schema.getTable(candidate.OID); {
+		case table == nil:
+		case columnName == "":
+			variable.rowType = table
+			return
+		case table.Attributes[columnName] != nil:
+			variable.typeAttribute = table.Attributes[columnName]
+			return
+		}
+	}
 }
 
 // listUsedFields returns, in lower case, the names that follow "variable." in source.

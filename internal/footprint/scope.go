@@ -218,6 +218,9 @@ func (s *scope) resolve(reference *pg.ColumnRef) *column {
 		found = variable.describeField(variable.fields.getColumn(name), name)
 	case variable != nil:
 		found = variable.describeField(&column{name: name, isConstant: variable.isConstant, source: variable.source}, name)
+		if variable.rowType != nil && len(qualifier) == 1 {
+			found.typeAttribute = variable.rowType.Attributes[name]
+		}
 	}
 	for level := s; level != nil; level = level.parent {
 		isRowVersion := names[0] == "old" || names[0] == "new"

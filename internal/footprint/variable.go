@@ -89,6 +89,7 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 		// PL/pgSQL itself assigns "found" and the variables of CASE, whose names start with "__".
 		isKnown := variables[variable.Name] == nil && !body.HasHiddenAssignments && variable.Name != "found" && !strings.HasPrefix(variable.Name, "__")
 		declared := &column{name: variable.Name, typeText: variable.Type, isConstant: isKnown && (!isParameter || argument != nil)}
+		a.resolveDeclaredType(declared)
 		if !isKnown || isParameter || slices.Contains(body.UntracedTargets, variable.Name) {
 			declared.assignmentCount = 1
 		}
