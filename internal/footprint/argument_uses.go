@@ -275,14 +275,21 @@ func (a *analyzer) listResultsWithout(argument *pg.Node, call *pg.FuncCall, env 
 // describeConditionalCall returns value, which describes node in a SET clause. If each result of node is a
 // literal or depends on the old value of the assigned column, it returns a copy that lists those literals.
 func (a *analyzer) describeConditionalCall(node *pg.Node, value *column, env environment) *column {
-	call := node.GetFuncCall()
-	index := slices.IndexFunc(call.GetArgs(), func(argument *pg.Node) bool {
-		return slices.Contains(a.newColumnSearch(env).listColumns(argument), env.assignedColumn)
-	})
-	if index < 0 || value.isConstant {
+	if value.isConstant || !syntax.Contains(node, a.isUserCall) {
 		return value
 	}
-	results := a.listResultsWithout(call.Args[index], call, env)
+	usesOldValue := func(argument *pg.Node) bool {
+		return slices.ContainsFunc(a.newColumnSearch(env).listColumns(argument), func(used *column) bool {
+			return used == env.assignedColumn || used.hasStoredOldValue(env)
+		})
+	}
+	var results []*pg.Node
+	call := node.GetFuncCall()
+	if index := slices.IndexFunc(call.GetArgs(), usesOldValue); index >= 0 {
+		results = a.listResultsWithout(call.Args[index], call, env)
+	} else if slices.ContainsFunc(a.listArgumentsUsedUnlessNull(node, env), usesOldValue) {
+		results = []*pg.Node{syntax.ParseExpression("NULL")}
+	}
 	if len(results) == 0 || slices.ContainsFunc(results, func(result *pg.Node) bool { return result == nil || !isLiteral(result) }) {
 		return value
 	}

@@ -213,6 +213,9 @@ func (a *analyzer) proveTestedColumns(condition *pg.Node, isTrue bool, env envir
 	if env.provesReads {
 		deriveColumn("", a.newColumnSearch(env).listTestedColumns(condition, isTrue)...).prove(env)
 	}
+	if env.provesReads && isTrue {
+		deriveColumn("", a.newColumnSearch(env).listColumns(a.listArgumentsUsedUnlessNull(condition, env))...).prove(env)
+	}
 }
 
 // readCondition is readExpression for a condition, which may be nil, that the statement's rows satisfy.

@@ -126,10 +126,25 @@ func (c *column) getReplacementProof() loopProof {
 
 // recordWholeAssignment cancels recordFieldAssignment in the next pass, unless value uses the old value of assigned.
 func (a *analyzer) recordWholeAssignment(assigned *column, value *pg.Node, env environment) {
-	if a.refutedProofs[assigned.getFieldProof()] && !slices.Contains(listCertainColumns(value, env.scope), assigned) {
+	if isEditedCopy(value, env) {
+		a.recordFieldAssignment(assigned)
+	} else if a.refutedProofs[assigned.getFieldProof()] && !slices.Contains(listCertainColumns(value, env.scope), assigned) {
 		a.refutedProofs[assigned.getReplacementProof()] = true
 		a.refutedProofs[(&column{}).getReplacementProof()] = true
 	}
+}
+
+// isEditedCopy reports whether value is a variable that has the old value of env.assignedColumn, changed by assignments to subscripts.
+func isEditedCopy(value *pg.Node, env environment) bool {
+	if value.GetColumnRef() == nil {
+		return false
+	}
+	variable := env.scope.resolve(value.GetColumnRef())
+	original := *variable
+	original.storedValues = slices.DeleteFunc(slices.Clone(variable.storedValues), func(stored storedValue) bool {
+		return stored.fragment.Target != "" && len(stored.fragment.Node.GetSelectStmt().GetTargetList()) == 2 // The target has a subscript.
+	})
+	return len(original.storedValues) < len(variable.storedValues) && original.hasStoredOldValue(env)
 }
 
 // findFieldTest reports whether node, in a condition, reads only a part of a column. It also returns the expressions that select the part.

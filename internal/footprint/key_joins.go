@@ -5,9 +5,11 @@ package footprint
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
@@ -52,6 +54,14 @@ func (a *analyzer) listComparedColumns(operand *pg.Node, env environment) (colum
 		return []*column{env.scope.resolve(node)}
 	case *pg.ParamRef:
 		return []*column{a.getParameter(node, env)}
+	case *pg.SubLink:
+		return []*column{a.findCollectedColumn(node)}
+	case *pg.A_Indirection: // An element of an array variable counts like that variable under ANY.
+		if reference := node.Arg.GetColumnRef(); reference != nil && len(node.Indirection) == 1 && node.Indirection[0].GetAIndices() != nil {
+			if variable := env.scope.resolve(reference); variable.access == nil && strings.HasSuffix(strings.TrimSpace(variable.typeText), "]") {
+				return []*column{variable}
+			}
+		}
 	case *pg.RowExpr:
 		for _, field := range node.Args {
 			columns = append(columns, a.listComparedColumns(field, env)...)
@@ -61,10 +71,39 @@ func (a *analyzer) listComparedColumns(operand *pg.Node, env environment) (colum
 	return []*column{nil}
 }
 
+// findCollectedColumn returns the column whose values the analyzed subquery link returns as an array, or nil.
+func (a *analyzer) findCollectedColumn(link *pg.SubLink) *column {
+	output := a.subLinkOutputs[link]
+	if output == nil || len(output.columns) != 1 {
+		return nil
+	}
+	if link.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
+		return output.columns[0]
+	}
+	call, used := getResultValue(link.Subselect).GetFuncCall(), output.columns[0].usedColumns
+	if _, name := syntax.SplitName(call.GetFuncname()); name != "array_agg" || !a.isBuiltinCall(call) || len(call.Args) != 1 ||
+		call.Args[0].GetColumnRef() == nil || call.AggFilter != nil || len(used) == 0 {
+		return nil
+	}
+	return used[0] // The argument precedes the columns of ORDER BY.
+}
+
 // recordEquality records that left equals right, unless one of them is nil.
 func recordEquality(left, right *column) {
+	if left == nil || right == nil {
+		return
+	}
+	if first, second := left.getTupleAccess(), right.getTupleAccess(); first != nil && second != nil && first.table.OID == second.table.OID {
+		for _, leftInput := range left.inputs { // Equal tuple IDs identify one row.
+			for _, rightInput := range right.inputs {
+				if leftInput.attribute.Name == rightInput.attribute.Name {
+					recordEquality(leftInput, rightInput)
+				}
+			}
+		}
+	}
 	for _, pair := range [][2]*column{{left, right}, {right, left}} {
-		if target := pair[0]; target != nil && pair[1] != nil && target.access != nil && !target.isStored && target.assignmentCount == 0 {
+		if target := pair[0]; target.access != nil && !target.isStored && target.assignmentCount == 0 {
 			source := pair[1].copyValues(pair[1].name) // RETURNING redefines the columns of its target in place.
 			target.access.equalities = append(target.access.equalities, equality{target.attribute.Name, source})
 		}
@@ -90,7 +129,7 @@ func canSelectByKey(target, reader *access, results map[*access]bool) bool {
 		return result
 	}
 	results[target] = false
-	var joined []string
+	joined := listColumnsWithSameLiteral(target, reader)
 	for _, current := range target.equalities {
 		other := current.source.access
 		isSelfJoin := other != nil && other.table.RootOID == target.table.RootOID && current.source.attribute.Name == current.name
@@ -106,6 +145,15 @@ func canSelectByKey(target, reader *access, results map[*access]bool) bool {
 	results[target] = slices.ContainsFunc(joined, isGeneratedIdentifier) ||
 		slices.ContainsFunc(table.UniqueKeys, func(key []string) bool { return containsAll(joined, key) })
 	return results[target]
+}
+
+// listColumnsWithSameLiteral returns the columns that the conditions of both target and reader restrict to the same single value.
+func listColumnsWithSameLiteral(target, reader *access) []string {
+	targetRows, readerRows := target.getLiteralFilter(), reader.getLiteralFilter()
+	return slices.DeleteFunc(readerRows.ListColumns(), func(name string) bool {
+		values := readerRows.Project(func(tested string) bool { return tested == name })
+		return values.Operator != filter.OperatorIn || len(values.Values) != 1 || !targetRows.Implies(values)
+	})
 }
 
 // canEqualColumn reports whether source can be the column name of reader, or is equated with one that can.

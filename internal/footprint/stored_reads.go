@@ -180,6 +180,14 @@ func coversAllOutcomes(paths [][]syntax.Outcome) bool {
 	return false
 }
 
+// hasStoredOldValue reports whether the variable c has, or is computed from, the value of env.assignedColumn in the row that is written.
+func (c *column) hasStoredOldValue(env environment) bool {
+	return slices.ContainsFunc(c.listStoredReads(env), func(flow readFlow) bool {
+		return flow.kind >= flowCopied && strings.HasPrefix(env.branch, flow.branch) &&
+			env.assignedColumn.isColumnOf(flow.read.reader, flow.read.name) && isJoinedByKey(env.assignedColumn.access, flow.read.reader)
+	})
+}
+
 // describeField returns value, which is the field name of the variable c, with the assignments that can have set it.
 func (c *column) describeField(value *column, name string) *column {
 	field := *value
