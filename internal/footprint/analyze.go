@@ -133,6 +133,8 @@ type analyzer struct {
 	// irreversibleFunction is one that stored code calls and that no proposal may.
 	irreversibleFunction string
 	setvalSites          []*site
+	// definingSites lists the sites of the current statement that can define a custom setting.
+	definingSites []*site
 	// skipLockedTarget names a table that can be read with SKIP LOCKED, or is empty.
 	skipLockedTarget string
 	// hasSkipLockedString is true if a string beside dynamic SQL has SKIP LOCKED.
@@ -245,6 +247,8 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 		a.rootSites[origin] = env.site
 		a.analyzeFileText(sql, env)
 		a.analyzeCallers(origin.getOrder(), env)
+		a.markDefiningSites() // The order of analysis within a statement is not the order of evaluation.
+		a.definingSites = nil
 		a.hasHiddenWrites = a.hasHiddenWrites || slices.ContainsFunc(a.sites[siteCount:], (*site).isHidingWrites)
 		a.verifyProofs(&a.pendingProofs)
 	}

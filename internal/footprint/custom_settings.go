@@ -14,3 +14,15 @@ func (a *analyzer) markDefiningFunctions() {
 		}
 	}
 }
+
+// markDefiningSites makes a.definingSites nontransactional if the code so far reads a setting.
+// In a second try, that read would find the setting defined.
+func (a *analyzer) markDefiningSites() {
+	if !a.readsSettings {
+		return
+	}
+	for _, current := range a.definingSites {
+		current.addNontransactionalUse()
+	}
+	a.definingSites = nil
+}

@@ -99,8 +99,9 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	a.setsMessageLevel = a.setsMessageLevel || name == "" || name == messageLevelSetting
 	env.site.sessionUse.IsBarrier = true
 	a.definesSettings = a.definesSettings || name == "" || isCustom
-	if (name == "" || isCustom) && a.readsSettings {
-		env.site.addNontransactionalUse() // In a second try, the earlier read would find the setting defined.
+	if name == "" || isCustom {
+		a.definingSites = append(a.definingSites, env.site)
+		a.markDefiningSites()
 	}
 	isNeutral := IsNeutralSetting(name) ||
 		isCustom && !slices.Contains(a.schema.getImplicitCode().ExtensionNames, prefix) && prefix != "plpgsql"

@@ -1,6 +1,7 @@
 package landing_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -37,14 +38,18 @@ func TestInterruptedTryDefinesNoCustomSetting(t *testing.T) {
 	t.Parallel()
 	const updateSQL = `UPDATE accounts SET balance = balance + num_nulls(current_setting('app.tenant', true)) WHERE id < 50;`
 	for name, statement := range map[string]string{
-		"function":   `UPDATE accounts SET status = status || get_suffix() WHERE id = 6;`,
-		"set_config": `SELECT set_config('app.tenant', '5', true);`,
+		"function":   updateSQL + `UPDATE accounts SET status = status || get_suffix() WHERE id = 6;`,
+		"set_config": updateSQL + `SELECT set_config('app.tenant', '5', true);`,
+		"read in an argument": `UPDATE accounts SET status = status || '!' WHERE id < 50;
+			SELECT set_config('app.tenant', num_nulls(current_setting('app.tenant', true))::text, true);
+			UPDATE accounts SET balance = balance + current_setting('app.tenant')::int WHERE id < 50;`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, pauseSQL)
 			f.Exec(t, tenantFunctionsSQL)
 			f.lander.SetRetryPeriod(time.Minute)
-			request := f.prepare(`INSERT INTO ledger (account_id, amount) VALUES (99, 1);`+updateSQL+statement+`SELECT pause()`, 0, 1, 2, 3)
+			stepIndexes := []int{0, 1, 2, 3, 4}[:strings.Count(statement, ";")+2]
+			request := f.prepare(`INSERT INTO ledger (account_id, amount) VALUES (99, 1);`+statement+`SELECT pause()`, stepIndexes...)
 			pauser := f.Connect(t)
 			finished := f.startPausedAttempt(request, pauser)
 			f.write(`UPDATE accounts SET status = 'viewed' WHERE id = 7`)
