@@ -60,15 +60,27 @@ func TestOnlyMaterializedValuesThatCanRaiseAreUnsupported(t *testing.T) {
 	for value, canRaise := range map[string]bool{
 		`balance * 1.5 / 100`: false, `balance % 2`: false, `coalesce(balance, 0)::text LIKE '1%'`: false,
 		`date_trunc('day', now())::date`: false, `(SELECT count(*)::int FROM accounts o WHERE o.id < a.id)`: false,
+		`to_char(now(), 'YYYY-MM')`: false, `split_part(id::text, '-', 1)`: false, `substring(id::text FROM 1 FOR 2)`: false,
+		`replace(id::text, '1', '2')`: false, `now() AT TIME ZONE 'UTC'`: false, `jsonb_build_object('id', id)`: false, `balance - 1`: false,
+		`to_char(id, id::text)`: true, `split_part('a', '-', id::int)`: true, `split_part(id::text, '-', 0)`: true, `substr(id::text, 1, -1)`: true,
+		`now() AT TIME ZONE id::text`: true, `jsonb_build_object(balance, id)`: true, `to_jsonb(balance) - 'key'`: true,
 		`id % balance`: true, `sqrt(balance)`: true, `(balance || '')::int`: true, `(SELECT o.id FROM accounts o WHERE o.balance = a.balance)`: true,
 	} {
 		statements[`WITH c AS MATERIALIZED (SELECT id, `+value+` AS value FROM accounts a) SELECT id FROM c`] = canRaise
 	}
+	for source, canRaise := range map[string]bool{
+		`(VALUES (1 / balance))`: true, `sqrt(balance)`: true, `generate_series(1, 2, balance)`: true,
+		`(VALUES (balance + 1))`: false, `generate_series(1, balance)`: false, `unnest(ARRAY[id, balance])`: false,
+	} {
+		statements[`WITH c AS MATERIALIZED (SELECT id, value FROM accounts, LATERAL `+source+` v (value)) SELECT id FROM c`] = canRaise
+	}
 	for sql, isRejected := range statements {
 		_, err := relational.Analyze(t.Context(), connection, sql)
-		require.Equal(t, isRejected, relational.NeedsMaterialization(err), sql)
-		if !isRejected {
-			require.NoError(t, err, sql)
-		}
+		t.Run(sql, func(t *testing.T) {
+			require.Equal(t, isRejected, relational.NeedsMaterialization(err), err)
+			if !isRejected {
+				require.NoError(t, err)
+			}
+		})
 	}
 }

@@ -22,14 +22,23 @@ var (
 	infallibleOperators = []string{"=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "||", "->", "->>", "#>", "#>>", "@>", "<@", "&&", "?"}
 	patternOperators    = []string{"~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*"}
 	// quantityFunctions return a number or a time. So do unitFunctions, whose first argument names a unit.
-	quantityFunctions   = []string{"abs", "avg", "ceil", "count", "dense_rank", "floor", "length", "now", "rank", "round", "row_number", "sum", "trunc"}
+	quantityFunctions = []string{
+		"abs", "array_length", "avg", "cardinality", "ceil", "ceiling", "char_length", "character_length", "count", "cume_dist", "dense_rank",
+		"floor", "length", "now", "num_nonnulls", "num_nulls", "octet_length", "percent_rank", "position", "rank", "round", "row_number", "sign",
+		"stddev", "stddev_pop", "stddev_samp", "strpos", "sum", "transaction_timestamp", "trunc", "var_pop", "var_samp", "variance",
+	}
 	unitFunctions       = []string{"date_part", "date_trunc", "extract"}
 	infallibleFunctions = []string{
 		"bool_and", "bool_or", "btrim", "concat", "concat_ws", "every", "first_value", "json_agg", "jsonb_agg", "lag", "last_value", "lead", "left",
 		"lower", "ltrim", "max", "md5", "min", "right", "rtrim", "string_agg", "to_jsonb", "upper",
+		"age", "array_to_string", "initcap", "json_build_array", "jsonb_build_array", "jsonb_extract_path", "jsonb_extract_path_text",
+		"jsonb_strip_nulls", "jsonb_typeof", "make_interval", "quote_ident", "quote_literal", "quote_nullable", "replace", "reverse", "row_to_json",
+		"sha256", "starts_with", "string_to_array", "to_hex", "to_json", "translate", "unnest",
 	}
-	quantityTypes = []string{"date", "float4", "float8", "int2", "int4", "int8", "numeric", "timestamp", "timestamptz"}
-	stringTypes   = []string{"bpchar", "text", "varchar"}
+	// formatFunctions accept any first argument. The others are a format, a pattern or a length, which can be invalid.
+	formatFunctions = []string{"encode", "lpad", "regexp_like", "regexp_match", "regexp_replace", "repeat", "rpad", "substr", "substring", "to_char"}
+	quantityTypes   = []string{"date", "float4", "float8", "int2", "int4", "int8", "numeric", "timestamp", "timestamptz"}
+	stringTypes     = []string{"bpchar", "text", "varchar"}
 )
 
 // NeedsMaterialization reports whether err rejects a statement because one of its common table expressions must be computed whole.
@@ -55,9 +64,26 @@ func (l *lowerer) isMaterialized(table *pg.CommonTableExpr) bool {
 		slices.ContainsFunc(l.statements, func(statement *pg.Node) bool { return countReferences(statement, table.Ctename) > 1 })
 }
 
-// countFallibleValues increments lowerer.fallibleValueCount if the select list of query can raise an error.
+// IsMaterialized reports whether PostgreSQL materializes table, a query of statement that calls no volatile function.
+func IsMaterialized(table *pg.CommonTableExpr, statement *pg.Node) bool {
+	return countReferences(statement, table.Ctename) > 0 && (&lowerer{statements: []*pg.Node{statement}}).isMaterialized(table)
+}
+
+// ListUsedCommonTables returns the elements of commonTables that reader refers to, directly or through later elements.
+func ListUsedCommonTables(commonTables []*pg.Node, reader *pg.Node) []*pg.Node {
+	var used []*pg.Node
+	for _, entry := range slices.Backward(commonTables) {
+		name := entry.GetCommonTableExpr().Ctename
+		if countReferences(reader, name)+countReferences(used, name) > 0 {
+			used = slices.Insert(used, 0, entry)
+		}
+	}
+	return used
+}
+
+// countFallibleValues increments lowerer.fallibleValueCount if the select list or the VALUES lists of query can raise an error.
 func (s *scope) countFallibleValues(query *pg.SelectStmt) {
-	if syntax.Contains(query.TargetList, s.isFallible) {
+	if syntax.Contains(query.TargetList, s.isFallible) || syntax.Contains(query.ValuesLists, s.isFallible) {
 		s.lowerer.fallibleValueCount++
 	}
 }
@@ -66,7 +92,7 @@ func (s *scope) countFallibleValues(query *pg.SelectStmt) {
 func (s *scope) isFallible(node any) bool {
 	switch node := node.(type) {
 	case *pg.A_Expr:
-		return isFallibleOperation(node)
+		return isFallibleOperation(node) || s.isJSONDeletion(node)
 	case *pg.FuncCall:
 		return s.isFallibleCall(node)
 	case *pg.TypeCast:
@@ -105,11 +131,47 @@ func isFallibleOperation(operation *pg.A_Expr) bool {
 	return !slices.Contains(infallibleOperators, symbol) && (literal == nil || !slices.Contains(patternOperators, symbol))
 }
 
+// isJSONDeletion reports whether operation can be the operator - of jsonb, which raises an error for a scalar.
+func (s *scope) isJSONDeletion(operation *pg.A_Expr) bool {
+	isUsed := slices.ContainsFunc(s.lowerer.analysis.Functions, func(function Function) bool { return function.Name == "jsonb_delete" })
+	return isUsed && getBuiltInName(operation.Name) == "-" && operation.Lexpr != nil && !s.isQuantity(operation.Lexpr)
+}
+
+// isVariableOrNegative reports whether node is anything but a literal, or is a negative integer, which bound SQL has as a cast string.
+func isVariableOrNegative(node *pg.Node) bool {
+	literal := getLiteral(node)
+	return literal == nil || getIntegerValue(literal) < 0
+}
+
+// getIntegerValue returns 0 if literal is nil or not an integer.
+func getIntegerValue(literal *pg.A_Const) int {
+	value, _ := strconv.Atoi(literal.GetSval().GetSval())
+	return cmp.Or(value, int(literal.GetIval().GetIval()))
+}
+
+// hasLiteralKeys reports whether each key in arguments, which alternate between keys and values, is a string literal.
+func hasLiteralKeys(arguments []*pg.Node) bool {
+	for pair := range slices.Chunk(arguments, 2) {
+		if len(pair) == 1 || getLiteral(pair[0]).GetSval() == nil {
+			return false
+		}
+	}
+	return true
+}
+
 func (s *scope) isFallibleCall(call *pg.FuncCall) bool {
 	name := getBuiltInName(call.Funcname)
 	switch {
-	case slices.Contains(unitFunctions, name):
+	case slices.Contains(unitFunctions, name), name == "timezone":
 		return getLiteral(call.Args[0]) == nil || len(call.Args) != 2
+	case slices.Contains(formatFunctions, name):
+		return len(call.Args) == 0 || slices.ContainsFunc(call.Args[1:], isVariableOrNegative)
+	case name == "split_part":
+		return len(call.Args) <= 2 || getIntegerValue(getLiteral(call.Args[2])) == 0
+	case name == "generate_series":
+		return len(call.Args) > 2 && hasNode[*pg.ColumnRef](call.Args[2])
+	case name == "json_build_object", name == "jsonb_build_object":
+		return !hasLiteralKeys(call.Args)
 	case name == "array_agg":
 		elementType := s.findColumnType(call.Args[0])
 		return elementType.Name == "" || elementType.IsArray

@@ -187,6 +187,9 @@ func (p *plan) explain(err error, step *execution.Step) error {
 	case isObstacle:
 	case isRejected:
 		return rejection
+	case relational.NeedsMaterialization(err):
+		cause = &obstacle.Error{Remedy: "Write NOT MATERIALIZED in that query, which can be in a view or a subquery, or move it to the top of the statement."}
+		err = errors.New("it uses " + unsupported.Construct)
 	case isUnsupported:
 		cause = &obstacle.Error{Remedy: obstacle.UsePlainForm}
 		err = errors.New("it uses " + unsupported.Construct)

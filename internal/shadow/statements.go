@@ -148,8 +148,9 @@ func (p *planner) addAtNewPosition(ctx context.Context, statementIndex int, addW
 	return p.checkFunctionTables()
 }
 
-// addParts adds a bound statement. If a WITH query of it writes, generates values or must be computed whole, each one becomes
+// addParts adds a bound statement. If a WITH query of it writes or generates values, each one becomes
 // a step of its own, which leaves its result in a temporary table of the same name.
+// If one must only be computed whole, that applies to those that PostgreSQL materializes.
 func (p *planner) addParts(ctx context.Context, node *pg.Node, functions []relational.Function) error {
 	clause := *getClauses(node).with
 	hasWrites := slices.ContainsFunc(clause.GetCtes(), func(entry *pg.Node) bool { return entry.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil })
@@ -158,19 +159,39 @@ func (p *planner) addParts(ctx context.Context, node *pg.Node, functions []relat
 		_, name := syntax.SplitName(call.GetFuncname())
 		return slices.ContainsFunc(functions, func(called relational.Function) bool { return called.Name == name && called.Volatility == "v" })
 	}
-	if !hasWrites && !syntax.Contains(clause, isVolatile) && (clause == nil || !p.needsMaterialization(ctx, node)) {
+	hasSideEffects := hasWrites || syntax.Contains(clause, isVolatile)
+	if !hasSideEffects && (clause == nil || !p.needsMaterialization(ctx, node)) {
 		return p.addPart(ctx, node, nil)
 	}
+	staged := slices.DeleteFunc(slices.Clone(clause.Ctes), func(entry *pg.Node) bool {
+		return !hasSideEffects && !relational.IsMaterialized(entry.GetCommonTableExpr(), node)
+	})
+	return p.addStagedParts(ctx, node, staged)
+}
+
+// addStagedParts adds a step for each WITH query of node that is in staged, and then node. The other queries stay in the parts that read them.
+func (p *planner) addStagedParts(ctx context.Context, node *pg.Node, staged []*pg.Node) error {
+	clause := *getClauses(node).with
 	*getClauses(node).with = nil
 	var names []string
+	var inlined []*pg.Node
 	for _, entry := range clause.Ctes {
-		local, err := p.addCommonTable(ctx, &pg.WithClause{Ctes: []*pg.Node{entry}, Recursive: clause.Recursive})
+		if !slices.Contains(staged, entry) {
+			inlined = append(inlined, entry)
+			continue
+		}
+		entries := append(relational.ListUsedCommonTables(inlined, entry), entry)
+		local, err := p.addCommonTable(ctx, &pg.WithClause{Ctes: entries, Recursive: clause.Recursive})
 		if err != nil {
 			return err
 		}
 		if local != nil {
 			names = append(names, local.QualifiedName)
 		}
+	}
+	inlined = relational.ListUsedCommonTables(inlined, node)
+	if len(inlined) > 0 {
+		*getClauses(node).with = &pg.WithClause{Ctes: inlined, Recursive: clause.Recursive}
 	}
 	err := p.addPart(ctx, node, nil)
 	if err == nil && len(names) > 0 {
@@ -192,9 +213,9 @@ func (p *planner) needsMaterialization(ctx context.Context, node *pg.Node) bool 
 	return relational.NeedsMaterialization(err)
 }
 
-// addCommonTable adds the only query of clause, and returns the table of its result, if it has one.
+// addCommonTable adds the last query of clause, and returns the table of its result, if it has one.
 func (p *planner) addCommonTable(ctx context.Context, clause *pg.WithClause) (*table, error) {
-	common := clause.Ctes[0].GetCommonTableExpr()
+	common := clause.Ctes[len(clause.Ctes)-1].GetCommonTableExpr()
 	isQuery := common.Ctequery.GetSelectStmt() != nil
 	if !isQuery && len(*getClauses(common.Ctequery).returning) == 0 {
 		return nil, p.addPart(ctx, common.Ctequery, nil)
