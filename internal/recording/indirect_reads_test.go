@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/model"
 )
 
@@ -192,5 +193,91 @@ func TestComputedSettingIsAssertedAcrossConnections(t *testing.T) {
 		execute(t, b.connect(), `DO $$ BEGIN PERFORM set_config('app.request', gen_random_uuid()::text, false); END $$`)
 		execute(t, b.connect(), `UPDATE accounts SET balance = balance + 1 WHERE id = 3`)
 		b.land()
+	})
+}
+
+func TestReadThatCombinesRowsAfterARolledBackInsertIsAsserted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE TABLE offers (id int PRIMARY KEY, sku text, price int); INSERT INTO offers VALUES (1, 'a', 10); GRANT ALL ON offers TO PUBLIC`)
+	const ending = `; ROLLBACK; UPDATE accounts SET balance = balance + 1 WHERE id = 3;`
+	for name, query := range map[string]string{
+		"HAVING":                `SELECT min(price) FROM offers GROUP BY sku HAVING count(*) > 1`,
+		"a window function":     `SELECT lag(price) OVER (ORDER BY id) FROM offers`,
+		"OFFSET":                `SELECT * FROM offers ORDER BY id DESC OFFSET 1`,
+		"LIMIT":                 `SELECT id FROM offers ORDER BY price DESC LIMIT 1`,
+		"DISTINCT ON":           `SELECT DISTINCT ON (sku) sku, id FROM offers ORDER BY sku, price DESC`,
+		"an expression":         `SELECT max(price) - min(price) FROM offers`,
+		"an aggregate DISTINCT": `SELECT count(DISTINCT price) FROM offers`,
+		"a subquery":            `SELECT min FROM (SELECT min(price), count(*) FROM offers) totals WHERE count > 1`,
+	} {
+		script := `BEGIN; INSERT INTO offers VALUES (2, 'a', 99); ` + query + ending
+		f.Exec(t, `UPDATE offers SET price = 10`)
+		f.run(name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(script), "ERROR")
+			newPrice := "100"
+			if name == "an aggregate DISTINCT" {
+				newPrice = "99"
+			}
+			b.requireStaleRead(`UPDATE offers SET price = `+newPrice, "changed since the client read it")
+		})
+	}
+	f.run("reads that the result without the inserts determines", func(t *testing.T, b *testBranch) {
+		script := `BEGIN;`
+		for id := 2; id <= 52; id++ {
+			script += fmt.Sprintf(`INSERT INTO offers VALUES (%d, 'a', 99);`, id)
+		}
+		script += `SELECT sku, count(*), sum(price) FROM offers GROUP BY sku; SELECT * FROM offers ORDER BY id DESC LIMIT 1 OFFSET 0;
+			SELECT offers.id FROM offers ORDER BY offers.id DESC LIMIT 1`
+		require.NotContains(t, b.runPsql(script+ending), "ERROR")
+		b.land()
+	})
+}
+
+func TestRandomSettingHasOneValueAcrossConnections(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.run("a read between two writes", func(t *testing.T, b *testBranch) {
+		connection := b.connect()
+		execute(t, connection, `DO $$ BEGIN PERFORM set_config('app.request', gen_random_uuid()::text, false); END $$`)
+		execute(t, connection, `UPDATE accounts SET note = current_setting('app.request') WHERE id = 1`)
+		execute(t, b.connect(), `SELECT balance FROM accounts WHERE id = 3`)
+		execute(t, connection, `UPDATE accounts SET note = current_setting('app.request') WHERE id = 2`)
+		b.land()
+		assert.Equal(t, "1", f.queryText(t, `SELECT count(DISTINCT note::uuid) FROM accounts WHERE id IN (1, 2)`))
+	})
+}
+
+func TestKnownIssuesOfRepeatedInserts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE TABLE carts (id serial PRIMARY KEY, code text); CREATE TABLE cart_items (cart_id int REFERENCES carts); CREATE TABLE cart_events (cart_id int);
+		CREATE TABLE gift_cards (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), account_id int, label text);
+		INSERT INTO carts (code) VALUES ('old'); INSERT INTO gift_cards (account_id, label) SELECT 1, generate_series(1, 30);
+		GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC; GRANT ALL ON carts_id_seq TO PUBLIC`)
+	const ending = `; ROLLBACK; UPDATE accounts SET balance = balance + 1 WHERE id = 3;`
+	for name, script := range map[string]string{
+		"a parent's key from a query": "INSERT INTO carts (code) VALUES ('a'); SELECT id FROM carts WHERE code = 'a' \\gset\n" +
+			`INSERT INTO cart_items VALUES (:id); SELECT code FROM carts JOIN cart_items ON id = cart_id`,
+		"ORDER BY a random key": `INSERT INTO gift_cards (account_id, label) VALUES (1, 'a'), (1, 'b'), (1, 'c'), (1, 'd'), (1, 'e'), (1, 'f'), (1, 'g'), (1, 'h');
+			SELECT c.* FROM gift_cards c JOIN accounts a ON a.id = account_id ORDER BY c.id`,
+		"currval in a column without a foreign key": `INSERT INTO carts (code) VALUES ('b'); INSERT INTO cart_events VALUES (currval('carts_id_seq'));
+			SELECT * FROM carts JOIN cart_events ON id = cart_id`,
+	} {
+		f.run(name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(`BEGIN;`+script+ending), "ERROR")
+			f.Exec(t, `SELECT nextval('carts_id_seq') FROM generate_series(1, 1000)`)
+			proposal, err := f.api.Run(t.Context(), client.Submission{Source: b.propose(model.DraftOptions{})}, nil)
+			require.NoError(t, err)
+			require.Equal(t, model.StateRefused, proposal.State)
+			t.Skip("expected failure: the repeated inserts generate other keys, so the file is refused although no row has changed")
+		})
+	}
+	f.run("a COPY of more than 1 MiB", func(t *testing.T, b *testBranch) {
+		rows := strings.Repeat("1\t"+strings.Repeat("x", 4000)+"\n", 300)
+		require.NotContains(t, b.runPsql("BEGIN; COPY gift_cards (account_id, label) FROM STDIN;\n"+rows+
+			"\\.\nSELECT count(*) FROM gift_cards JOIN accounts a ON a.id = account_id"+ending), "ERROR")
+		b.requireProblem("COPY")
+		t.Skip("expected failure: the assertion repeats the COPY as an INSERT, which exceeds the size limit of SQL")
 	})
 }
