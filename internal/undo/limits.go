@@ -21,7 +21,7 @@ type increment struct {
 
 // addGuards records the conditions of body, which is not pruned, for which one result always raises an error.
 func (v *valueFlow) addGuards(body *syntax.Procedure) {
-	v.hasExceptionHandler = v.hasExceptionHandler || body.HasExceptionHandler
+	v.hasExceptionHandler = v.hasExceptionHandler || body.ErrorHandling.CanContinue()
 	for index, fragment := range body.Fragments {
 		if !fragment.IsCondition {
 			continue
@@ -54,6 +54,7 @@ func (s *Schema) buildDependencySearch(writes *functionWrites, oid uint32, curre
 	search := dependencySearch{schema: s, increment: current, columns: []string{current.column}, tableNames: s.listOverlappingTables(tableName), isVisited: map[searchKey]bool{}}
 	for _, target := range s.listTablesByName(tableName) {
 		search.columns = mergeColumns(search.columns, target.dependentColumns[current.column])
+		addChainedWrites(&search, target, oid)
 	}
 	for _, fragment := range writes.flow.fragments {
 		if syntax.Contains(fragment.Node, func(node any) bool { return node == any(current.relation) }) {
@@ -86,8 +87,10 @@ type dependencySearch struct {
 	schema *Schema
 	// statement has the increment.
 	statement syntax.Fragment
-	// columns has that column, and then the generated columns that are computed from it.
+	// columns has that column, and then the columns that triggers or generation expressions compute from it.
 	columns []string
+	// chainedColumns has the columns of other tables that the triggers of its table assign.
+	chainedColumns []columnName
 	// tableNames is the result of listOverlappingTables for its table.
 	tableNames []string
 	// triggerConditions has the WHEN clauses of the triggers that run the increment.
@@ -235,14 +238,17 @@ func (d dependencySearch) searchExpression(root *pg.Node, isInScope bool, isIgno
 	isOther := d.findOtherReferences(root, rowNames)
 	isInScope = isInScope || syntax.Contains(root, d.isOwnTable)
 	var viewNames []string
+	isLookup := map[*pg.RangeVar]bool{}
 	syntax.Walk(root, func(node any) bool {
 		isDependent = isDependent || slices.ContainsFunc(listImplicitColumns(node), d.isOwnColumn) && syntax.Contains(node, d.isOwnTable)
 		if isDependent || isIgnored[node] {
 			return false
 		}
 		switch node := node.(type) {
+		case *pg.SelectStmt:
+			isLookup[d.schema.findKeyLookup(node)] = true
 		case *pg.RangeVar:
-			isDependent = slices.Contains(d.limitingTables, node.Relname)
+			isDependent = slices.Contains(d.limitingTables, node.Relname) && !isLookup[node]
 			if d.isView(node) {
 				viewNames = append(viewNames, node.Relname)
 			}
@@ -272,7 +278,8 @@ func (d dependencySearch) searchExpression(root *pg.Node, isInScope bool, isIgno
 		}
 		return true
 	})
-	return isDependent || slices.ContainsFunc(viewNames, func(name string) bool { return d.searchView(name, d.schema.findUsedColumns(root, isIgnored)) })
+	return isDependent || d.readsChainedColumn(root, isInScope, isIgnored) ||
+		slices.ContainsFunc(viewNames, func(name string) bool { return d.searchView(name, d.schema.findUsedColumns(root, isIgnored)) })
 }
 
 // listAliases returns the aliases of the increment's table in root.

@@ -44,7 +44,8 @@ type valueFlow struct {
 	// isGuardBySQL is true for a condition with one result that always raises an error.
 	isGuardBySQL map[string]bool
 	// requiresRowBySQL is true for a statement after which such a condition raises its error if FOUND is false.
-	requiresRowBySQL    map[string]bool
+	requiresRowBySQL map[string]bool
+	// hasExceptionHandler ignores the handlers that always raise an error.
 	hasExceptionHandler bool
 	// derivedTables are the subqueries and functions in FROM and WITH clauses.
 	derivedTables []*pg.Node

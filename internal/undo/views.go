@@ -202,7 +202,8 @@ func (s *Schema) canDeriveThroughView(current trigger, source, target *table, co
 		}
 		// markLimitedIncrements has searched only for reads of the view's own column.
 		canHaveLimit := s.readsTable(writes, target) || s.readsTable(writes, source) || writes.flow.hasExceptionHandler ||
-			current.ConditionalDefinition != "" || len(target.dependentColumns[column]) > 0 || s.canViewTest(name.table, column)
+			current.ConditionalDefinition != "" || len(target.dependentColumns[column]) > 0 || s.canViewTest(name.table, column) ||
+			s.canReadChainedValue(current.FunctionOID, target, column)
 		isCounter := slices.ContainsFunc(writes.increments, func(other increment) bool { return name == columnName{other.relation.Relname, other.column} })
 		isDate := writes.storesSessionValue[name] && target.Columns[target.FindColumn(column)].TypeOID == pgtype.DateOID
 		if kind > assignmentIncrement || isDate || isCounter && canHaveLimit {
