@@ -27,3 +27,22 @@ func TestUndoOfADeleteWithoutAKeyLandsOnlyOnce(t *testing.T) {
 	require.Equal(t, model.ReasonCheckFailed, h.runSource(repeated.Source).Reason)
 	require.EqualValues(t, 3, h.queryInteger(`SELECT count(*) FROM visits`))
 }
+
+func TestUndoOfADeleteWithoutAKeyIgnoresUnrelatedInserts(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE visits (user_id int, page text); INSERT INTO visits VALUES (1, 'it''s'), (1, NULL), (2, 'b')`)
+	landed := h.runSource(`DELETE FROM visits WHERE user_id = 1`)
+	require.Equal(t, model.StateLanded, landed.State, "%+v", landed.Verdict.Refusal)
+	file, err := h.api.GetUndo(h.ctx, landed.ID)
+	require.NoError(t, err)
+	rehearsedID := h.rehearseWithoutChecker(file.Source)
+	h.execute(`INSERT INTO visits VALUES (3, 'c')`)
+
+	undone := h.landByID(rehearsedID)
+	require.Equal(t, model.StateLanded, undone.State, "%+v", undone.Verdict.Refusal)
+	for _, attempt := range undone.Attempts {
+		require.Empty(t, attempt.Conflicts, "%s", attempt.Stage)
+	}
+	require.EqualValues(t, 4, h.queryInteger(`SELECT count(*) FROM visits`))
+}

@@ -31,9 +31,7 @@ var (
 func (s *Schema) listConvertedColumns(t *table) (columns []string) {
 	stored := t.storedLeaves[0]
 	// PostgreSQL changes a modifier without a rewrite only if it keeps each value.
-	isRewritten := slices.ContainsFunc(t.storedLeaves, func(storedLeaf *rowlog.Table) bool {
-		return !slices.ContainsFunc(s.catalog.ListLeaves(t.OID), func(leaf *catalog.Table) bool { return leaf.FileNode == storedLeaf.FileNode })
-	})
+	isRewritten := s.isRewritten(t)
 	for index, storedType := range stored.ColumnTypes {
 		column := t.Columns[t.FindColumn(stored.Columns[index])]
 		current := rowlog.DescribeType(column.TypeOID, column.TypeName, column.TypeMembers)
@@ -44,6 +42,13 @@ func (s *Schema) listConvertedColumns(t *table) (columns []string) {
 		}
 	}
 	return columns
+}
+
+// isRewritten reports whether a leaf of t that the landing wrote has another file now.
+func (s *Schema) isRewritten(t *table) bool {
+	return slices.ContainsFunc(t.storedLeaves, func(storedLeaf *rowlog.Table) bool {
+		return !slices.ContainsFunc(s.catalog.ListLeaves(t.OID), func(leaf *catalog.Table) bool { return leaf.FileNode == storedLeaf.FileNode })
+	})
 }
 
 // isWidenedKey reports whether the column of stored at index is in a constraint, and has got another integer type.

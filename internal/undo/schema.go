@@ -78,6 +78,8 @@ type table struct {
 	// The landing's rows have an xmin from landingTransactionID to before laterTransactionID. Either is 0 if it is unknown.
 	landingTransactionID uint64
 	laterTransactionID   uint64
+	// isRewritten is true if a rewrite of the table can have given them a later xmin.
+	isRewritten bool
 	// storedColumns omits generated columns, and those that were added after the landing.
 	storedColumns  []string
 	stampedColumns []string

@@ -106,7 +106,7 @@ func (t *table) formatKeylessSource(source string) string {
 	var order, filter string
 	if t.landingTransactionID != 0 {
 		order = " ORDER BY " + formatTransactionDistance(t.landingTransactionID)
-		filter = "\n      AND " + formatWrittenSince(t.landingTransactionID)
+		filter = "\n      AND " + formatWrittenSince(t.landingTransactionID) + t.formatUpperBound()
 	}
 	return fmt.Sprintf(`(
   SELECT * FROM (SELECT *, %[3]s AS content, row_number() OVER (PARTITION BY %[3]s) AS number FROM %[2]s) u JOIN (

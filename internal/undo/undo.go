@@ -53,6 +53,7 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	writes := slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return slices.Contains(logs, schema.tables[write.Table.Name]) })
 	for _, t := range tables {
 		t.setTransactionIDs(landing)
+		t.isRewritten = schema.isRewritten(t)
 		schema.setDerivations(t, slices.Concat(tables, logs), writesByTable)
 	}
 	changes, err := listNetChanges(schema, writes)
