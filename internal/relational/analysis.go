@@ -318,7 +318,8 @@ func (a *analyzer) describeRelation(ctx context.Context, oid uint32) (*relation,
 	return described, err
 }
 
-func (a *analyzer) describeColumns(ctx context.Context) error {
+func (a *analyzer) describeColumns(ctx context.Context) (err error) {
+	defer catchRejection(&err)
 	tree, err := lowerWithoutTypes(a.result)
 	if err != nil {
 		return err

@@ -28,6 +28,8 @@ type Division struct {
 	outputs []*column
 	sql     expression
 	reads   map[*Input]*Read
+	// maxSQLBytes is the limit of [Division.CheckSQLSize].
+	maxSQLBytes int
 	// referenceCounts is for the scans of the whole statement, of which the division may be a part.
 	referenceCounts map[*scan]int
 	key             []*column
@@ -69,7 +71,7 @@ func Divide(tree *Tree) (*Division, error) {
 	d := &Division{
 		IsOrdered: tree.plan.target == nil && !tree.plan.isDivisible,
 		rows:      tree.rows, outputs: tree.plan.inputs, sql: tree.plan.sql, key: tree.key,
-		reads: map[*Input]*Read{}, referenceCounts: map[*scan]int{},
+		reads: map[*Input]*Read{}, referenceCounts: map[*scan]int{}, maxSQLBytes: tree.analysis.computeMaxSQLBytes(),
 	}
 	for _, source := range tree.listScans() {
 		d.referenceCounts[source]++
@@ -110,6 +112,7 @@ func (d *Division) ListReads() []*Read {
 // newPart returns a division that evaluates sql on the outputs of rows.
 func (d *Division) newPart(rows operator, outputs []*column, sql expression) *Division {
 	part := &Division{rows: rows, outputs: outputs, sql: sql, key: rows.chooseKey().columns, reads: map[*Input]*Read{}, referenceCounts: d.referenceCounts}
+	part.maxSQLBytes = d.maxSQLBytes
 	markUsed(part.key...)
 	return part
 }
@@ -157,7 +160,10 @@ func (d *Division) newState(now time.Time) *State {
 // FormatSource returns the query for [SourceName], with now as the transaction's time. The Source of
 // an anchor must have [OriginColumn]. keys, unless it is empty, is a query for values of the chosen key.
 func (d *Division) FormatSource(now time.Time, keys string) string {
-	state := d.newState(now)
+	return d.formatSource(d.newState(now), keys)
+}
+
+func (d *Division) formatSource(state *State, keys string) string {
 	if len(d.anchors) > 0 {
 		// No scan applies this hint. It makes each join pass the anchor's values to its grouped partners.
 		hint := restriction{terms: newKeyTerms(d.origins[:1]), query: "SELECT", isHint: true, isOnlyForLookup: true}

@@ -86,6 +86,9 @@ func divideQuery(t *testing.T, connection *pgx.Conn, sql string) (*relational.Di
 	analysis, err := relational.Analyze(t.Context(), connection, sql)
 	require.NoError(t, err, sql)
 	tree, err := relational.Lower(analysis)
+	if err != nil && strings.Contains(err.Error(), "generated SQL would exceed") {
+		t.Skip(err)
+	}
 	require.NoError(t, err, sql)
 	division, err := relational.Divide(tree)
 	require.NoError(t, err, sql)

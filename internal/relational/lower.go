@@ -78,6 +78,7 @@ func Lower(analysis *Analysis) (tree *Tree, err error) {
 		*unknown = *analysis.ColumnTypes[index]
 	}
 	lowered.chooseKeys()
+	lowered.checkSQLSize()
 	return lowered, nil
 }
 
@@ -158,7 +159,7 @@ func (t *Tree) listScans() []*scan { return listOperatorsOfType[*scan](t.rows) }
 // listTypeQueries returns queries that read no table, and that together return the
 // OID and the collation of each of types, in order.
 func (t *Tree) listTypeQueries() (queries []string, types []*dataType) {
-	state := &State{Locals: map[*Input][]Row{}}
+	state := &State{Locals: map[*Input][]Row{}, maxSQLBytes: t.analysis.computeMaxSQLBytes()}
 	for _, input := range t.inputs {
 		state.Locals[input] = nil
 	}

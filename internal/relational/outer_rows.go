@@ -12,7 +12,7 @@ type outerRows struct {
 // restrictPartners returns hints that keep each row of partner that
 // satisfies predicates with one of o.
 func (o outerRows) restrictPartners(state *State, partner operator, predicates []predicate) []restriction {
-	if !partner.getNode().hasGroups && state.transition == nil {
+	if !partner.getNode().hasGroups && state.transition == nil && !state.simulatesTransition {
 		return nil
 	}
 	return o.listHints(state, partner, predicates, !partner.getNode().hasGroups)
@@ -40,6 +40,7 @@ func (o outerRows) listHints(state *State, partner operator, predicates []predic
 	if len(terms) == 0 {
 		return nil
 	}
+	state.checkSQLSize(o.selection)
 	return []restriction{{terms: terms, query: formatKeyQuery(o.selection, keyValues), isHint: true, isOnlyForLookup: isOnlyForLookup}}
 }
 

@@ -134,6 +134,7 @@ func (r restriction) formatCombinations(state *State, keys []Row) string {
 }
 
 func (s selection) addRestrictions(state *State, restrictions []restriction) selection {
+	state.checkSQLSize(s)
 	for _, restriction := range restrictions {
 		if !restriction.isHint {
 			s = s.addConditions(restriction.format(state))

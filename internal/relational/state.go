@@ -33,6 +33,10 @@ type State struct {
 	outer outerRows
 	// isExecuting is true for SQL that the proposal's own transaction runs.
 	isExecuting bool
+	// maxSQLBytes, unless it is 0, makes formatting call reject as soon as a selection is longer.
+	maxSQLBytes int
+	// simulatesTransition gives joins the hints that they have during [Tree.Advance].
+	simulatesTransition bool
 }
 
 // Thresholds says how much a State keeps.

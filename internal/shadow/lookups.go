@@ -34,6 +34,10 @@ type lookup struct {
 
 // addExternalReads gives placed the reads that are not among anchors.
 func (p *planner) addExternalReads(ctx context.Context, placed *placement, traits routine.Traits, anchors map[*relational.Read]piece) error {
+	err := placed.CheckSQLSize()
+	if err != nil {
+		return err
+	}
 	placed.now = p.now
 	placed.mayGenerate = placed.mayGenerate || traits.GeneratesValues
 	for _, read := range placed.ListReads() {
