@@ -59,13 +59,22 @@ func (t *totals) decorrelate() bool {
 		return false
 	}
 	for _, link := range t.links {
-		inner, _ := link.splitEquality(t.input.listColumns())
-		if inner == nil || !areCanonical(listReferences(inner)) {
+		inner, outer := link.splitEquality(t.input.listColumns())
+		if !matchesOneGroup(inner, outer) {
 			return false
 		}
 		t.groupColumns = unite(t.groupColumns, listReferences(inner))
 	}
 	return true
+}
+
+// matchesOneGroup reports whether inner is a column of which at most one value equals outer.
+// formatAggregate requires that, because it reads no input row for an outer row that matches a kept group.
+func matchesOneGroup(inner, outer expression) bool {
+	if inner.isIntegerColumn() {
+		return true
+	}
+	return inner.isColumnOrItsText() && outer.isColumnOrItsText() && areCanonical(listReferences(inner, outer))
 }
 
 func (t *totals) listCalls() []aggregateCall {
