@@ -15,7 +15,12 @@ func (l *lowerer) aggregateGlobally(source operator, calls []aggregateCall) (row
 			otherCalls = append(otherCalls, call)
 			continue
 		}
-		argument := l.columns.define(call.argument)
+		value := call.argument
+		if call.condition != nil && value.getColumn() == nil {
+			// PostgreSQL may reorder the two filters, and the argument can raise an error for a row that FILTER excludes.
+			value = concatenate("CASE WHEN ", call.condition, " THEN ", value, " END")
+		}
+		argument := l.columns.define(value)
 		candidates := newFilter(extend(source, []definition{argument}), predicate{value: expression{argument.column, " IS DISTINCT FROM NULL"}})
 		if call.condition != nil {
 			candidates = newFilter(candidates, predicate{value: call.condition})

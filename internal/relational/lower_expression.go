@@ -177,6 +177,8 @@ func (s *scope) lowerCondition(node *pg.Node) []predicate {
 	switch {
 	case node == nil:
 		return nil
+	case s.block.findGroup(node) != nil, connective.GetBoolop() == pg.BoolExprType_NOT_EXPR && s.block.findGroup(connective.Args[0]) != nil:
+		// The operands of a GROUP BY expression have no value in a group.
 	case connective.GetBoolop() == pg.BoolExprType_AND_EXPR:
 		return slices.Concat(mapSlice(connective.Args, s.lowerCondition)...)
 	case isComparison && operation.Lexpr != nil && operation.Lexpr.GetRowExpr() == nil:

@@ -59,10 +59,17 @@ func isUnionOfGroupingSets(query *pg.SelectStmt) bool {
 
 // lowerGroupingSets returns the UNION ALL of query for each of its sets. Its plan is nil if query is not equal to that.
 func (s *scope) lowerGroupingSets(query *pg.SelectStmt) (united relationPlan) {
+	if hasFlattenedMember(query) {
+		reject("a condition of a grouping set that begins a longer AND or OR")
+	}
 	if !isUnionOfGroupingSets(query) {
 		return united
 	}
 	source := s.lowerSource(query)
+	// A subquery would read the input column where a set has NULL.
+	if s.hasCorrelatedSubquery(query.TargetList) || s.hasCorrelatedSubquery(query.HavingClause) {
+		return united
+	}
 	sets := listGroupingSets(query.GroupClause)
 	members := mapSlice(slices.Concat(sets...), s.lowerExpression)
 	// PostgreSQL does not match a constant inside another expression with a member.
@@ -83,6 +90,32 @@ func (s *scope) lowerGroupingSets(query *pg.SelectStmt) (united relationPlan) {
 		united = rows
 	}
 	return united
+}
+
+// hasFlattenedMember reports whether an AND or OR in the GROUP BY clause of query is a prefix of a longer one.
+// The parser flattens (a AND b) AND c, so bound SQL no longer matches such a member.
+func hasFlattenedMember(query *pg.SelectStmt) bool {
+	clauses := slices.Concat(query.TargetList, query.SortClause, query.DistinctClause, query.WindowClause, []*pg.Node{query.HavingClause})
+	return syntax.Contains(query.GroupClause, func(node any) bool {
+		member, isConnective := node.(*pg.BoolExpr)
+		return isConnective && syntax.Contains(clauses, func(node any) bool {
+			longer, _ := node.(*pg.BoolExpr)
+			return len(longer.GetArgs()) > len(member.Args) && proto.Equal(member, &pg.BoolExpr{Boolop: longer.Boolop, Args: longer.Args[:len(member.Args)]})
+		})
+	})
+}
+
+// hasCorrelatedSubquery reports whether a subquery in tree refers to a FROM item of s.
+func (s *scope) hasCorrelatedSubquery(tree any) bool {
+	isLocalReference := func(node any) bool {
+		reference, isReference := node.(*pg.ColumnRef)
+		alias, _ := syntax.SplitName(reference.GetFields())
+		return isReference && slices.ContainsFunc(s.items, func(item *fromItem) bool { return item.alias == alias })
+	}
+	return syntax.Contains(tree, func(node any) bool {
+		link, isLink := node.(*pg.SubLink)
+		return isLink && syntax.Contains(link.Subselect, isLocalReference)
+	})
 }
 
 // hasKnownTypes reports whether [substituteNulls] can replace columns.

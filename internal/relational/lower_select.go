@@ -193,6 +193,9 @@ func (s *scope) lowerBlock(query *pg.SelectStmt, source operator, groupNodes, ab
 			lowered.values, listPredicateValues(having), []expression{lowered.order}, listColumnValues(distinctColumns),
 			listValues(outputs.definitions, current.windowInputs.definitions, current.windowCalls))...)
 		dependent := filterSlice(references, func(column *column) bool { return slices.Contains(current.inputColumns, column) })
+		if !containsAll(s.listDeterminedColumns(groupColumns), dependent) {
+			reject("a reference to a column that neither GROUP BY nor a grouped replica identity determines")
+		}
 		if len(groupColumns) == 0 {
 			source = s.lowerer.aggregateGlobally(source, current.aggregateCalls)
 		} else {
@@ -210,6 +213,17 @@ func (s *scope) lowerBlock(query *pg.SelectStmt, source operator, groupNodes, ab
 		lowered.source = s.lowerer.selectFirstRows(lowered.source, unite(distinctColumns), lowered.order)
 	}
 	return lowered
+}
+
+// listDeterminedColumns returns groupColumns, and the columns of each table in s whose unique key they include.
+func (s *scope) listDeterminedColumns(groupColumns []*column) []*column {
+	determined := groupColumns
+	for _, item := range s.items {
+		if item.scan != nil && item.scan.input.relation.IsKeyUnique && containsAll(groupColumns, item.scan.listLocators()) {
+			determined = slices.Concat(determined, item.scan.columns)
+		}
+	}
+	return determined
 }
 
 func listValues(lists ...[]definition) []expression {
