@@ -70,3 +70,34 @@ func TestRolledBackDryRunLands(t *testing.T) {
 		assert.Equal(t, model.ReasonStaleRead, proposal.Reason)
 	})
 }
+
+func TestOffsetThatRolledBackWritesSelectIsAsserted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE TABLE bills (id int PRIMARY KEY, tier text, due date DEFAULT current_date + 30); INSERT INTO bills VALUES (1);
+		CREATE FUNCTION set_due() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  IF (SELECT tier FROM bills WHERE id = 1) = 'gold' THEN NEW.due := current_date + 60; END IF; RETURN NEW; END $$;
+		CREATE TRIGGER set_due BEFORE INSERT ON bills FOR EACH ROW EXECUTE FUNCTION set_due(); GRANT ALL ON bills TO PUBLIC`)
+	const updateGold = `UPDATE bills SET due = current_date + 60 WHERE tier = 'gold';`
+	for name, test := range map[string]struct {
+		writes  string
+		isStale bool
+	}{
+		"two offsets":             {updateGold + `UPDATE bills SET due = current_date + 30 WHERE tier <> 'gold';`, true},
+		"a default and a trigger": {`INSERT INTO bills VALUES (2);`, true},
+		"equal offsets":           {updateGold + `UPDATE bills SET due = current_date + 60 WHERE tier <> 'gold';`, false},
+	} {
+		f.Exec(t, `UPDATE bills SET tier = 'gold', due = NULL`)
+		f.run(name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(`BEGIN;`+test.writes+`SELECT due FROM bills; ROLLBACK; UPDATE accounts SET balance = balance + 1 WHERE id = 3;`), "ERROR")
+			f.Exec(t, `UPDATE bills SET tier = 'basic'`)
+			if !test.isStale {
+				b.land()
+				return
+			}
+			proposal, err := f.api.Run(t.Context(), client.Submission{Source: b.propose(model.DraftOptions{})}, nil)
+			require.NoError(t, err)
+			assert.Equal(t, model.ReasonStaleRead, proposal.Reason)
+		})
+	}
+}

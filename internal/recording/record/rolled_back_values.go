@@ -112,11 +112,11 @@ func (s *Schema) isDataIndependent(value *pg.Node) bool {
 func (s *Schema) findArbitraryColumns(writes []*Entry) map[*columnDefinition]bool {
 	isArbitrary := map[*columnDefinition]bool{}
 	dependsOnData := map[*columnDefinition]bool{nil: true}
+	lastValues := map[*columnDefinition]*pg.Node{}
 	for _, write := range writes {
 		reached := s.listReachedCode(write, parseEntry(write), write.SQL)
 		for _, code := range reached {
 			finder := &flowFinder{schema: s, entry: write, reached: reached, code: code}
-			lastValues := map[*columnDefinition]*pg.Node{}
 			finder.visitStoredValues(func(column *columnDefinition, value *pg.Node) {
 				if !s.isDataIndependent(value) {
 					dependsOnData[column] = true
@@ -125,8 +125,8 @@ func (s *Schema) findArbitraryColumns(writes []*Entry) map[*columnDefinition]boo
 				if s.classifyExpression(value) != expressionArbitrary {
 					return
 				}
-				// A function's condition on data can select one of several offsets.
-				if last := lastValues[column]; last != nil && last != value && len(code.fragments) > 1 && (hasConstant(last) || hasConstant(value)) {
+				// A condition on data, in any of the writes or their code, can select one of several offsets.
+				if last := lastValues[column]; last != nil && !isSameExpression(last, value) && (hasConstant(last) || hasConstant(value)) {
 					dependsOnData[column] = true
 				}
 				lastValues[column] = value
@@ -136,6 +136,18 @@ func (s *Schema) findArbitraryColumns(writes []*Entry) map[*columnDefinition]boo
 	}
 	maps.DeleteFunc(isArbitrary, func(column *columnDefinition, _ bool) bool { return dependsOnData[column] })
 	return isArbitrary
+}
+
+// isSameExpression reports whether left and right are known to have the same SQL text.
+func isSameExpression(left, right *pg.Node) bool {
+	formatValue := func(value *pg.Node) (string, error) {
+		return formatStatement(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+			TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(value, -1)}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
+		}}})
+	}
+	leftSQL, leftError := formatValue(left)
+	rightSQL, rightError := formatValue(right)
+	return left == right || leftError == nil && rightError == nil && leftSQL == rightSQL
 }
 
 func hasConstant(value *pg.Node) bool {
