@@ -75,6 +75,10 @@ func (c aggregateCall) getMemberValue(condition term) expression {
 	if c.function != "min" && c.function != "max" || !slices.Equal(listReferences(condition.value), []*column{c.column}) {
 		return nil
 	}
+	if !condition.value.isColumnOrItsText() {
+		// Another expression could raise an error for a row that is not the extremum.
+		return nil
+	}
 	value := c.argument
 	if c.condition != nil {
 		// The result is NULL if FILTER excludes every row, and an excluded row's argument is not evaluated.

@@ -18,3 +18,15 @@ func TestGroupsOfExtremaEqualTheirRepairedForms(t *testing.T) {
 		})
 	}
 }
+
+func TestExtremumIsNotEvaluatedForOtherRows(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]string{
+		"filter":     `SELECT max(12 / b) FILTER (WHERE abs(abs(abs(b))) <> 0) FROM plain`,
+		"expression": `SELECT k.id, g.a FROM keyless k JOIN (SELECT a, max(id - 1) m FROM plain GROUP BY a HAVING max(id) > 1) g ON 4 / g.m = k.a`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, 12, func(int) string { return statement })
+		})
+	}
+}
