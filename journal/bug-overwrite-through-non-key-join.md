@@ -28,7 +28,7 @@ Each access now records the names under which temporary tables store its columns
 
 ## Limits
 
-In a `DO` block or a function, a computed column or a variable that is equated with the key still counts as the key. `TestOverwriteRuleMissesJoinByComputedColumn` is an expected failure.
+A variable that is equated with the key still counts as the key. Computed columns were fixed later: see bug-overwrite-through-untested-keys.md.
 
 ## Cost
 

@@ -124,10 +124,10 @@ func TestOverwriteRuleMissesVariableOfALoopWithoutIterations(t *testing.T) {
 	newOverwriteFixture(t).skipMissedOverwrite(t, source, addDeposit, hasConstantSQL)
 }
 
-func TestOverwriteRuleMissesJoinByComputedColumn(t *testing.T) {
+func TestOverwriteRuleCoversJoinByComputedColumn(t *testing.T) {
 	source := `CREATE TEMP TABLE f AS SELECT id - 1 AS target_id FROM accounts WHERE balance < 1000; ` +
 		formatBlock(``, `UPDATE accounts SET balance = 105 FROM f WHERE id = f.target_id`)
-	newOverwriteFixture(t).skipMissedOverwrite(t, source, addDeposit, hasConstantSQL)
+	newOverwriteFixture(t).requireRefusedOverwrite(t, source, addDeposit, hasConstantSQL)
 }
 
 func TestOverwriteRulePassesOldValueOnAllPaths(t *testing.T) {

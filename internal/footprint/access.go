@@ -79,6 +79,8 @@ type access struct {
 	equalities []equality
 	// copiedColumns lists, by the name of a temporary table's column, those of its columns that were stored there.
 	copiedColumns map[string][]string
+	// computedColumns lists, by the name of a temporary table's column that is computed from its columns, those that the result can equal.
+	computedColumns map[string][]string
 	// tupleSource is an access whose tuple IDs select the rows.
 	tupleSource *access
 	// cursorReader is the cursor's access for WHERE CURRENT OF.

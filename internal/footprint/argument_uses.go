@@ -22,7 +22,6 @@ type parameterKey struct {
 type parameterFlow struct {
 	search    columnSearch
 	parameter *column
-	hasLoop   bool
 	// controlledBranches has the branches whose remaining statements follow a test of the parameter, or a write that uses it.
 	controlledBranches []string
 	isDependentOutcome map[syntax.Outcome]bool
@@ -50,7 +49,11 @@ func (a *analyzer) listIndependentResults(function *functionDefinition, index in
 		return known
 	}
 	a.independentResults[key] = nil // This ends a recursion.
-	flow := a.newParameterFlow(body, function.parameters[index].GetFunctionParameter().GetName(), index)
+	referenceIndex := index
+	if !body.IsPLpgSQL { // In SQL, $n counts only the input parameters.
+		referenceIndex = len(listInputParameters(function.parameters[:index]))
+	}
+	flow := a.newParameterFlow(body, function.parameters[index].GetFunctionParameter().GetName(), referenceIndex)
 	output := flow.declareOutput(function, body)
 	for fragmentIndex, fragment := range body.Fragments {
 		isResult := fragment.IsReturn || !body.IsPLpgSQL && fragmentIndex == len(body.Fragments)-1
@@ -121,7 +124,7 @@ func (a *analyzer) newParameterFlow(body *syntax.Procedure, name string, index i
 	for _, variable := range body.Variables {
 		level.variables[variable.Name] = &column{name: variable.Name}
 	}
-	flow := &parameterFlow{parameter: level.variables[name], hasLoop: body.HasLoop, isDependentOutcome: map[syntax.Outcome]bool{}}
+	flow := &parameterFlow{parameter: level.variables[name], isDependentOutcome: map[syntax.Outcome]bool{}}
 	flow.assignments = map[*column][]parameterAssignment{flow.parameter: {{isDependent: true}}}
 	for _, target := range slices.Concat(body.UntracedTargets, body.HiddenTargets) {
 		flow.untracedVariables = slices.Concat(flow.untracedVariables, level.listAssignedVariables(target), level.listAssignedVariables(foundVariable))
@@ -195,10 +198,21 @@ func (f *parameterFlow) addCondition(index int, fragment syntax.Fragment) {
 			if exit.IsInClause {
 				branch = getOuterBranch(branch)
 			}
-			if f.hasLoop && !exit.IsError { // The parameter can decide how often a loop runs, and so every later value.
-				branch = ""
+			if fragment.LoopBranch != "" && !exit.IsError { // The parameter can decide how often a loop runs, and so every later value in its branch.
+				branch = strings.TrimSuffix(fragment.Branch, fragment.LoopBranch)
+				loopNumber, _, _ := strings.Cut(fragment.LoopBranch, "/")
+				f.markAssignmentsDependent(branch + loopNumber + "/")
 			}
 			f.controlledBranches = append(f.controlledBranches, branch)
+		}
+	}
+}
+
+// markAssignmentsDependent records that the earlier assignments in loopBranch depend on the parameter.
+func (f *parameterFlow) markAssignmentsDependent(loopBranch string) {
+	for _, assignments := range f.assignments {
+		for index, assignment := range assignments {
+			assignments[index].isDependent = assignment.isDependent || strings.HasPrefix(assignment.branch, loopBranch)
 		}
 	}
 }
@@ -264,12 +278,24 @@ func (a *analyzer) listResultsWithout(argument *pg.Node, call *pg.FuncCall, env 
 			function.resultTypeName == "bool" && env.assignedColumn == nil {
 			continue
 		}
-		_, inputs := listInputArguments(function, call.Args)
+		parameters := function.parameters
+		if function.resultTypeName != "" { // Only a procedure takes arguments for OUT parameters.
+			parameters = listInputParameters(parameters)
+		}
+		_, inputs := listInputArguments(&functionDefinition{parameters: parameters}, call.Args)
 		if index := slices.Index(inputs, argument); index >= 0 {
-			results = append(results, a.listIndependentResults(function, index)...)
+			results = append(results, a.listIndependentResults(function, slices.Index(function.parameters, parameters[index]))...)
 		}
 	}
 	return results
+}
+
+// listInputParameters returns parameters without those of the modes OUT and TABLE.
+func listInputParameters(parameters []*pg.Node) []*pg.Node {
+	return slices.DeleteFunc(slices.Clone(parameters), func(node *pg.Node) bool {
+		mode := node.GetFunctionParameter().GetMode()
+		return mode == pg.FunctionParameterMode_FUNC_PARAM_OUT || mode == pg.FunctionParameterMode_FUNC_PARAM_TABLE
+	})
 }
 
 // describeConditionalCall returns value, which describes node in a SET clause. If each result of node is a

@@ -126,9 +126,13 @@ func (c *column) getReplacementProof() loopProof {
 
 // recordWholeAssignment cancels recordFieldAssignment in the next pass, unless value uses the old value of assigned.
 func (a *analyzer) recordWholeAssignment(assigned *column, value *pg.Node, env environment) {
+	search := columnSearch{level: env.scope, findFieldTest: func(node any) ([]*pg.Node, bool) {
+		container, selectors := findFieldRead(node, env.scope)
+		return selectors, container != nil
+	}}
 	if isEditedCopy(value, env) {
 		a.recordFieldAssignment(assigned)
-	} else if a.refutedProofs[assigned.getFieldProof()] && !slices.Contains(listCertainColumns(value, env.scope), assigned) {
+	} else if a.refutedProofs[assigned.getFieldProof()] && !slices.Contains(search.listColumns(value), assigned) {
 		a.refutedProofs[assigned.getReplacementProof()] = true
 		a.refutedProofs[(&column{}).getReplacementProof()] = true
 	}

@@ -121,6 +121,41 @@ func (c *column) recordCopy() {
 	c.access.copiedColumns[c.name] = addNames(c.access.copiedColumns[c.name], c.attribute.Name)
 }
 
+// recordComputedCopy records the inputs of c, if that is an expression, which a temporary table stores in its column name.
+func (c *column) recordComputedCopy(name string) {
+	if c.access != nil || name == "" {
+		return
+	}
+	for _, used := range slices.Concat(c.usedColumns, c.operands) {
+		if used.access == nil {
+			continue
+		}
+		if used.access.computedColumns == nil {
+			used.access.computedColumns = map[string][]string{}
+		}
+		names := used.access.computedColumns[name]
+		if !slices.Contains(c.operands, used) {
+			names = addNames(names, used.attribute.Name)
+		}
+		used.access.computedColumns[name] = names
+	}
+}
+
+// recordAddedRows records that t, whose name is name, gets the rows that testedReads select. An earlier
+// condition on a column that testedReads lack then no longer describes all rows of t.
+func (t *temporaryTable) recordAddedRows(name string, testedReads []readFlow) {
+	for _, earlier := range t.selectingReads {
+		if !slices.ContainsFunc(testedReads, func(flow readFlow) bool {
+			return flow.read.name == earlier.name && flow.read.reader.table.RootOID == earlier.reader.table.RootOID
+		}) {
+			earlier.extendedTables = addNames(earlier.extendedTables, name)
+		}
+	}
+	for _, flow := range testedReads {
+		t.selectingReads = append(t.selectingReads, flow.read)
+	}
+}
+
 // canSelectByKey reports whether the conditions of target equate a key with that of reader, or with a value whose origin
 // is unknown, as that of a temporary table is in a DO block.
 // It adds the accesses that it examines to results.
@@ -158,8 +193,9 @@ func listColumnsWithSameLiteral(target, reader *access) []string {
 
 // canEqualColumn reports whether source can be the column name of reader, or is equated with one that can.
 func canEqualColumn(source *column, reader *access, name string, isVisited map[*column]bool) bool {
+	inputNames, isComputed := reader.computedColumns[source.name]
 	switch {
-	case isVisited[source] || source.literals != nil:
+	case isVisited[source] || source.literals != nil || source.access == nil && isComputed && !slices.Contains(inputNames, name):
 		return false
 	case source.access == nil && reader.copiedColumns[source.name] != nil:
 		return slices.Contains(reader.copiedColumns[source.name], name)

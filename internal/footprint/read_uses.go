@@ -188,7 +188,7 @@ func (r *storedRead) isUsedFor(target *access, uses []readUse) bool {
 		case use.temporaryName != "":
 			isSingleRow := r.reader.selection != nil && r.reader.selection.isSingleRow
 			mayJoinByTupleID := target.readsVersion && r.reader.readsVersion
-			return slices.Contains(target.site.sessionUse.TemporaryReads, use.temporaryName) &&
+			return slices.Contains(target.site.sessionUse.TemporaryReads, use.temporaryName) && !slices.Contains(r.extendedTables, use.temporaryName) &&
 				(isSingleRow || mayJoinByTupleID || canSelectByKey(target, r.reader, map[*access]bool{}))
 		case scan == nil || scan.isConsumed && (scan.enclosingScope == nil || use.statement != nil):
 			return true

@@ -18,6 +18,8 @@ type storedRead struct {
 	name      string
 	uses      []readUse
 	transfers []transferTarget
+	// extendedTables names the temporary tables that got further rows from a statement that does not test the column.
+	extendedTables []string
 }
 
 // isColumnOf reports whether c is the column name of the partition tree that reader scans.
@@ -154,7 +156,7 @@ func (c *column) isAssignedOnAllPaths(env environment) bool {
 				return false
 			}
 			condition := body.Fragments[outcome.FragmentIndex]
-			return condition.IsLoopHeader || slices.Contains(condition.JumpResults, !outcome.IsTrue) ||
+			return condition.IsLoopHeader || condition.IsCaseOperand || slices.Contains(condition.JumpResults, !outcome.IsTrue) ||
 				slices.Contains(env.location.Fragment.Controls, outcome)
 		})
 		slices.SortFunc(path, func(left, right syntax.Outcome) int { return left.FragmentIndex - right.FragmentIndex })

@@ -29,6 +29,8 @@ type temporaryTable struct {
 	// lastScan is the latest use of contents, by the site lastReader.
 	lastScan   *selection
 	lastReader *site
+	// selectingReads are those of the conditions that selected the rows.
+	selectingReads []*storedRead
 }
 
 // declareTemporaryTable records the creation of a table that holds the rows of source.
@@ -49,9 +51,13 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 		declared.contents.columns = append(declared.contents.columns, stored)
 	}
 	declared.contents.renameColumns(into.ColNames, env)
-	for _, stored := range declared.contents.columns {
+	for index, stored := range declared.contents.columns {
 		stored.recordCopy()
+		if index < len(source.columns) && !source.hasUnknownWidth {
+			source.columns[index].recordComputedCopy(stored.name)
+		}
 	}
+	declared.recordAddedRows(name, a.listTestedReads(env))
 	a.temporaryTables[name], a.usesSessionState = declared, true
 	if a.hidesRelation(into.Rel) {
 		env.markOpaque("the temporary table %s hides a permanent one", name)
@@ -96,6 +102,7 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 	table := a.temporaryTables[name]
 	if table != nil {
 		a.recordSelectedRows(name, env)
+		table.recordAddedRows(name, a.listTestedReads(env))
 	}
 	hasIndirection := slices.ContainsFunc(names, func(node *pg.Node) bool { return len(node.GetResTarget().Indirection) > 0 })
 	if table == nil || table.contents == nil || table.types == nil || source.hasUnknownWidth || hasIndirection || env.isNested && !a.tracesConstants {
@@ -112,6 +119,7 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 			reads = append(reads, a.storeReads(source.columns[sourceIndex], env)...)
 			inserted = source.columns[sourceIndex].castValues(previous.name, table.types[position])
 			source.columns[sourceIndex].copyValues(previous.name).recordCopy()
+			source.columns[sourceIndex].recordComputedCopy(previous.name)
 		}
 		if !table.isEmpty {
 			inserted = mergeValues(previous, inserted)

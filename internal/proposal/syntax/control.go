@@ -53,6 +53,7 @@ func (p *Procedure) recordControl(key string, object map[string]any, firstIndex 
 		if object["t_expr"] == nil {
 			return
 		}
+		first.IsCaseOperand = true
 		p.addControl(Outcome{firstIndex, true}, firstIndex+1, len(p.Fragments))
 		for _, body := range append(bodies, elseBody) {
 			if isJump, _ := classifyEnd(body); isJump {

@@ -90,6 +90,10 @@ type Fragment struct {
 	// Branch names the conditional statement lists around the fragment. An earlier
 	// fragment has certainly run if its Branch is a prefix of this one.
 	Branch string
+	// LoopBranch is the suffix of Branch that starts with the body of the outermost loop, or empty outside loops.
+	LoopBranch string
+	// IsCaseOperand is true for the operand of a simple CASE statement.
+	IsCaseOperand bool
 	// Guard is the condition of the IF whose THEN list is the only one in Branch, or nil.
 	Guard *pg.Node
 	// IsCursor is true for the query of a cursor, which runs only as far as its rows are fetched.
@@ -290,6 +294,9 @@ func (p *Procedure) collectChild(key, childKey string, object map[string]any, li
 	for index := fragmentCount; index < len(p.Fragments); index++ {
 		if isBranch {
 			p.Fragments[index].Branch = strconv.Itoa(p.branchCount) + "/" + p.Fragments[index].Branch
+			if slices.Contains(loopKeys, key) {
+				p.Fragments[index].LoopBranch = p.Fragments[index].Branch
+			}
 		} else if childKey == "cond" || childKey == "t_expr" || key == "PLpgSQL_case_when" {
 			p.Fragments[index].IsCondition = true
 		}
