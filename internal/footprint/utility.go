@@ -67,7 +67,9 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		if node.Nowait {
 			a.lockErrors.addNoWait(env)
 		}
-	case *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.NotifyStmt:
+	case *pg.VariableShowStmt:
+		a.readsSettings = true
+	case *pg.FetchStmt, *pg.ClosePortalStmt, *pg.NotifyStmt:
 	default:
 		env.markOpaque("a statement of type %T is not analyzed", node)
 	}

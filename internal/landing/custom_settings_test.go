@@ -40,6 +40,8 @@ func TestInterruptedTryDefinesNoCustomSetting(t *testing.T) {
 	for name, statement := range map[string]string{
 		"function":   updateSQL + `UPDATE accounts SET status = status || get_suffix() WHERE id = 6;`,
 		"set_config": updateSQL + `SELECT set_config('app.tenant', '5', true);`,
+		"SHOW": `UPDATE accounts SET balance = balance + num_nulls(show_tenant()) WHERE id < 50;
+			SELECT set_config('app.tenant', '5', true);`,
 		"read in an argument": `UPDATE accounts SET status = status || '!' WHERE id < 50;
 			SELECT set_config('app.tenant', num_nulls(current_setting('app.tenant', true))::text, true);
 			UPDATE accounts SET balance = balance + current_setting('app.tenant')::int WHERE id < 50;`,
@@ -47,6 +49,8 @@ func TestInterruptedTryDefinesNoCustomSetting(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, pauseSQL)
 			f.Exec(t, tenantFunctionsSQL)
+			f.Exec(t, `CREATE FUNCTION show_tenant(OUT tenant text) LANGUAGE plpgsql AS
+				'BEGIN SHOW app.tenant INTO tenant; EXCEPTION WHEN undefined_object THEN NULL; END'`)
 			f.lander.SetRetryPeriod(time.Minute)
 			stepIndexes := []int{0, 1, 2, 3, 4}[:strings.Count(statement, ";")+2]
 			request := f.prepare(`INSERT INTO ledger (account_id, amount) VALUES (99, 1);`+statement+`SELECT pause()`, stepIndexes...)

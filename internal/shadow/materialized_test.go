@@ -85,3 +85,14 @@ func TestUnfetchedRowOfAMaterializedQueryIsNotEvaluated(t *testing.T) {
 	f.requireSQLError(current)
 	t.Skip("expected failure: shadow reports a division by zero in a row that plain SQL does not fetch")
 }
+
+func TestInlinedQueryBesideAWriteIsNotEvaluatedWhole(t *testing.T) {
+	const change = `WITH c AS` + quotientsSQL + `, written AS (UPDATE items SET note = note || '!' RETURNING id)
+		SELECT sum(quotient) FROM c WHERE id <> 7`
+	f := startScenario(t, scenario{schema: itemsSQL})
+	current := f.stage(f.submit(change))
+	f.write(`UPDATE items SET value = 0 WHERE id = 7`)
+	f.write(`BEGIN;` + change + `; ROLLBACK`)
+	f.requireSQLError(current)
+	t.Skip("expected failure: shadow reports a division by zero in a row that plain SQL excludes")
+}
