@@ -6,7 +6,7 @@ An independent model tester found these regressions of [the search for limits](b
 
 **Cause.** Only generated columns counted as computed from the counter. Every handler counted as able to skip the increment, and every read of the trigger's table as a count.
 
-**Fix.** The search follows the `UPDATE` triggers of the counter's table. Their assigned columns count as the counter, and so does any view of a table in which they write more than a stamp. A handler counts only if it can end without an error. A lookup that equates a unique key with fields of `NEW` or `OLD` is no count.
+**Fix.** The search follows the `UPDATE` triggers of the counter's table. Their assigned columns count as the counter, and so does any view of a table in which they write more than a stamp. A handler counts only if it can end without an error. An exemption for lookups by fields of `NEW` or `OLD` was [unsound and is removed](bug-undo-key-lookup-limit.md).
 
 Rejected: exempting every lookup by a key. `NOT EXISTS (... WHERE number = 3)` is a limit.
 

@@ -89,8 +89,10 @@ func (d dependencySearch) triggerReadsColumn(current trigger) (isRead bool) {
 	hasHiddenSQL := d.schema.walkReachedNodes(append(listStatements(d.schema.getBody(current.FunctionOID)), current.parseCondition()), func(node any) {
 		reference, _ := node.(*pg.ColumnRef)
 		constant, _ := node.(*pg.A_Const)
+		selection, _ := node.(*pg.A_Indirection)
 		_, name := syntax.SplitName(reference.GetFields())
-		isRead = isRead || slices.Contains(d.columns, name) || slices.Contains(d.columns, constant.GetSval().GetSval())
+		isRead = isRead || slices.Contains(d.columns, name) || slices.Contains(d.columns, constant.GetSval().GetSval()) ||
+			slices.ContainsFunc(selection.GetIndirection(), func(field *pg.Node) bool { return slices.Contains(d.columns, field.GetString_().GetSval()) })
 	})
 	return isRead || hasHiddenSQL
 }

@@ -66,7 +66,6 @@ func TestUndoDistinguishesALimitFromAHandlerOrALookup(t *testing.T) {
 	cases := map[string]undoCase{}
 	for name, body := range map[string]string{
 		"a translated error": translatedError,
-		"a lookup by key":    `SELECT auction_id INTO maximum FROM bids WHERE id = NEW.id; UPDATE auctions SET top_bid = top_bid + 100 WHERE id = maximum`,
 	} {
 		cases[name] = undoCase{schema: formatSchema(body), change: highBidChange, query: `SELECT sum(top_bid)::text FROM auctions`, expected: "100"}
 	}

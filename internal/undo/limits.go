@@ -238,17 +238,14 @@ func (d dependencySearch) searchExpression(root *pg.Node, isInScope bool, isIgno
 	isOther := d.findOtherReferences(root, rowNames)
 	isInScope = isInScope || syntax.Contains(root, d.isOwnTable)
 	var viewNames []string
-	isLookup := map[*pg.RangeVar]bool{}
 	syntax.Walk(root, func(node any) bool {
 		isDependent = isDependent || slices.ContainsFunc(listImplicitColumns(node), d.isOwnColumn) && syntax.Contains(node, d.isOwnTable)
 		if isDependent || isIgnored[node] {
 			return false
 		}
 		switch node := node.(type) {
-		case *pg.SelectStmt:
-			isLookup[d.schema.findKeyLookup(node)] = true
 		case *pg.RangeVar:
-			isDependent = slices.Contains(d.limitingTables, node.Relname) && !isLookup[node]
+			isDependent = slices.Contains(d.limitingTables, node.Relname)
 			if d.isView(node) {
 				viewNames = append(viewNames, node.Relname)
 			}

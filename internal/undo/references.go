@@ -107,30 +107,6 @@ func (s *Schema) findUsedColumns(root *pg.Node, isIgnored map[any]bool) map[stri
 	return isUsed
 }
 
-// findKeyLookup returns the only relation of query if its filter equates a unique key with fields of NEW or OLD, or else nil.
-func (s *Schema) findKeyLookup(query *pg.SelectStmt) *pg.RangeVar {
-	if len(query.FromClause) != 1 || query.FromClause[0].GetRangeVar() == nil || query.WhereClause == nil {
-		return nil
-	}
-	relation := query.FromClause[0].GetRangeVar()
-	isRowField := func(operand *pg.Node) bool {
-		qualifier, _ := syntax.SplitName(operand.GetColumnRef().GetFields())
-		return slices.Contains(writtenRowNames, qualifier)
-	}
-	for _, target := range s.listTablesByName(relation.Relname) {
-		var columns []string
-		for _, conjunct := range syntax.ListConjuncts(query.WhereClause) {
-			if isRowField(conjunct.GetAExpr().GetLexpr()) || isRowField(conjunct.GetAExpr().GetRexpr()) {
-				columns = mergeColumns(columns, assignmentTarget{relation: relation, condition: conjunct}.listEquatedColumns(target))
-			}
-		}
-		if !target.identifiesRow(columns) {
-			return nil
-		}
-	}
-	return relation
-}
-
 // listTablesByName returns the root tables with name in any schema.
 func (s *Schema) listTablesByName(name string) (tables []*table) {
 	for _, candidate := range s.tables {
