@@ -101,3 +101,36 @@ func TestOffsetThatRolledBackWritesSelectIsAsserted(t *testing.T) {
 		})
 	}
 }
+
+func TestStoredValueThatOnlyDryRunSelectsIsNotMasked(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE TABLE fees (id int PRIMARY KEY, amount int, due_at timestamptz(3) DEFAULT now(), due_on date DEFAULT current_date + 30,
+		  token uuid DEFAULT gen_random_uuid(), code char(20) DEFAULT left(md5(random()::text), 16),
+		  logged_at timestamptz DEFAULT clock_timestamp(), sent_at timestamp DEFAULT statement_timestamp());
+		INSERT INTO fees VALUES (1, 100, '2020-01-01', '2020-01-01'), (2, 100, '2020-01-02', '2020-01-02'); ALTER TABLE fees OWNER TO app`)
+	const rollback = `ROLLBACK; UPDATE accounts SET balance = balance + 1 WHERE id = 3;`
+	for _, column := range []string{"due_at", "due_on", "token", "code", "logged_at", "sent_at"} {
+		f.run("a stored "+column, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(`BEGIN; UPDATE fees SET `+column+` = DEFAULT WHERE id = 1; UPDATE fees SET amount = amount - 1 WHERE id = 2;
+				SELECT `+column+` FROM fees WHERE amount < 100;`+rollback), "ERROR")
+			f.Exec(t, `UPDATE fees SET `+column+` = DEFAULT WHERE id = 2`)
+			proposal, err := f.api.Run(t.Context(), client.Submission{Source: b.propose(model.DraftOptions{})}, nil)
+			require.NoError(t, err)
+			assert.Equal(t, model.ReasonStaleRead, proposal.Reason)
+		})
+	}
+	for name, writes := range map[string]string{
+		"defaults":                   `INSERT INTO fees (id) SELECT id + 2 FROM fees;`,
+		"a digest":                   `INSERT INTO fees (id) SELECT generate_series(3, amount) FROM fees WHERE id = 1;`,
+		"returned values":            `INSERT INTO fees (id) VALUES (3) RETURNING *; UPDATE fees SET amount = 1;`,
+		"a returned time":            `INSERT INTO fees (id) VALUES (3) RETURNING due_at; INSERT INTO fees (id) SELECT id + 3 FROM fees;`,
+		"constants beside a default": `UPDATE fees SET due_at = '2021-01-01', code = 'a', token = NULL WHERE id = 1; INSERT INTO fees VALUES (3, 1, DEFAULT);`,
+	} {
+		f.run("generated values land with "+name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(`BEGIN;`+writes+`SELECT * FROM fees ORDER BY id;`+rollback), "ERROR")
+			b.land()
+			assert.Equal(t, "2", f.queryText(t, `SELECT count(*) FROM fees`))
+		})
+	}
+}

@@ -57,15 +57,6 @@ func TestKnownIssuesOfRolledBackDryRuns(t *testing.T) {
 		update   = `UPDATE fees SET amount = amount + 1, due_at = now(), token = gen_random_uuid() WHERE id = 1;`
 		rollback = `ROLLBACK; UPDATE accounts SET balance = balance + 1 WHERE id = 3;`
 	)
-	for _, column := range []string{"due_at", "token"} {
-		f.run("a stored "+column+" in a row that only the dry run selects", func(t *testing.T, b *testBranch) {
-			output := b.runPsql(`BEGIN;` + update + `UPDATE fees SET amount = amount - 1 WHERE id = 2; SELECT ` + column + ` FROM fees WHERE amount < 100;` + rollback)
-			require.Contains(t, output, f.queryText(t, `SELECT left(`+column+`::text, 7) FROM fees WHERE id = 2`))
-			f.Exec(t, `UPDATE fees SET due_at = due_at + '1 day', token = DEFAULT WHERE id = 2`)
-			b.land()
-			t.Skip("expected failure: the file landed, although a stored value that the client read has changed")
-		})
-	}
 	for name, statements := range map[string]string{
 		"a generated value in an expression": update + `SELECT upper(token::text) FROM fees WHERE id = 1;`,
 		"a generated value in a view":        update + `SELECT token FROM fee_tokens WHERE id = 1;`,

@@ -96,8 +96,13 @@ func (b *builder) formatRolledBackAssertion(entry *Entry) (string, error) {
 		fmt.Fprintf(&body, "  EXECUTE %s;\n", quoteWithDollars("sql", sql))
 	}
 	body.WriteString(formatSettingChanges("  PERFORM", settings, entry.Settings))
-	original := b.maskGeneratedValues(entry, writes)
+	original, previousValuesSQL := b.maskGeneratedValues(entry, writes)
 	assertion, err := b.wrapInAssertion(original, parseEntry(entry), original.SQL)
-	return "DO " + quoteWithDollars("block", fmt.Sprintf(" BEGIN\n%s  EXECUTE %s;\n  RAISE SQLSTATE 'PLRBK';\nEXCEPTION WHEN SQLSTATE 'PLRBK' THEN NULL;\nEND ",
-		body.String(), quoteWithDollars("sql", assertion))), err
+	const rollback = "  RAISE SQLSTATE 'PLRBK';\nEXCEPTION WHEN SQLSTATE 'PLRBK' THEN NULL;\nEND"
+	if previousValuesSQL == "" {
+		return "DO " + quoteWithDollars("block", fmt.Sprintf(" BEGIN\n%s  EXECUTE %s;\n%s ", body.String(), quoteWithDollars("sql", assertion), rollback)), err
+	}
+	return "DO " + quoteWithDollars("block", fmt.Sprintf(" DECLARE pgland_values text[]; BEGIN FOR pgland_execution IN 1..2 LOOP BEGIN\n%s"+
+		"  IF pgland_execution = 1 THEN EXECUTE %s INTO pgland_values;\n  ELSE EXECUTE %s USING pgland_values;\n  END IF;\n%s; END LOOP; END ",
+		body.String(), quoteWithDollars("sql", previousValuesSQL), quoteWithDollars("sql", assertion), rollback)), err
 }

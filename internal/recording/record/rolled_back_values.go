@@ -43,41 +43,53 @@ func collectValues(rows [][]*string, index int) map[string]bool {
 }
 
 // maskGeneratedValues returns entry with the result that the client saw. Its SQL and its rows have generatedPlaceholder for each generated value.
-func (b *builder) maskGeneratedValues(entry *Entry, writes []*Entry) *Entry {
+// Unless previousValuesSQL is empty, that SQL has the parameter $1 for its result after an earlier execution of writes.
+func (b *builder) maskGeneratedValues(entry *Entry, writes []*Entry) (maskedEntry *Entry, previousValuesSQL string) {
 	read := entry.RolledBackRead
 	masked := *entry
 	masked.Result = new(read.Result)
 	masked.RowCount = read.RowCount
 	if len(read.NewValues) == 0 {
-		return &masked
+		return &masked, ""
 	}
 	var rows [][]*string
 	for _, row := range read.Result.Rows {
 		rows = append(rows, slices.Clone(row))
 	}
-	isArbitrary := b.generated.schema.findArbitraryColumns(writes)
-	var names, targets []string
+	arbitraryColumns := b.generated.schema.findArbitraryColumns(writes)
+	var names, targets, comparedValues []string
 	for index, resultColumn := range read.Result.Columns {
 		column := b.generated.schema.columns[resultColumn]
 		isGenerated := map[string]bool{}
 		for _, value := range read.NewValues[index] {
-			if isArbitrary[column] || value == entry.Now || value == entry.LocalNow || b.isRolledBackKey(value, column, writes) {
+			if arbitraryColumns[column] != nil || value == entry.Now || value == entry.LocalNow || b.isRolledBackKey(value, column, writes) {
 				isGenerated[value] = true
 			}
 		}
 		name := fmt.Sprintf("column_%d", index+1)
 		names = append(names, name)
-		targets = append(targets, maskColumn(rows, index, name, isGenerated))
+		condition := "true"
+		if expressions := arbitraryColumns[column]; expressions != nil && len(isGenerated) > 0 {
+			var needsPreviousValues bool
+			condition, needsPreviousValues = b.generated.schema.formatGeneratedCondition(name, column, expressions, isGenerated)
+			if needsPreviousValues {
+				comparedValues = append(comparedValues, "pg_catalog.concat("+name+")")
+			}
+		}
+		targets = append(targets, maskColumn(rows, index, name, isGenerated, condition))
 	}
 	if !slices.Equal(names, targets) {
 		masked.SQL = fmt.Sprintf("SELECT %s FROM (\n%s\n) pgland_read (%s)", strings.Join(targets, ", "), entry.SQL, strings.Join(names, ", "))
 	}
+	if len(comparedValues) > 0 {
+		previousValuesSQL = fmt.Sprintf("SELECT pg_catalog.array_agg(%s) FROM (\n%s\n) pgland_read (%s)", formatDistinctArray(comparedValues), entry.SQL, strings.Join(names, ", "))
+	}
 	masked.SetRows(rows)
-	return &masked
+	return &masked, previousValuesSQL
 }
 
-// maskColumn replaces the generated values at index in rows, and returns an expression that does the same for the column name at landing.
-func maskColumn(rows [][]*string, index int, name string, isGenerated map[string]bool) string {
+// maskColumn replaces the generated values at index in rows, and returns an expression that does the same for the column name at landing, if condition holds.
+func maskColumn(rows [][]*string, index int, name string, isGenerated map[string]bool, condition string) string {
 	if len(isGenerated) == 0 {
 		return name
 	}
@@ -91,8 +103,8 @@ func maskColumn(rows [][]*string, index int, name string, isGenerated map[string
 			storedLiterals[QuoteText(*row[index])] = true
 		}
 	}
-	return fmt.Sprintf("CASE WHEN %[1]s IS NULL THEN NULL WHEN pg_catalog.concat(%[1]s) = ANY (ARRAY[%[2]s]::text[]) THEN pg_catalog.concat(%[1]s) ELSE %[3]s END",
-		name, strings.Join(slices.Sorted(maps.Keys(storedLiterals)), ", "), QuoteText(generatedPlaceholder))
+	return fmt.Sprintf("CASE WHEN %[1]s IS NULL THEN NULL WHEN pg_catalog.concat(%[1]s) = ANY (ARRAY[%[2]s]::text[]) THEN pg_catalog.concat(%[1]s) WHEN %[4]s THEN %[3]s ELSE pg_catalog.concat(%[1]s) END",
+		name, strings.Join(slices.Sorted(maps.Keys(storedLiterals)), ", "), QuoteText(generatedPlaceholder), condition)
 }
 
 // isRolledBackKey reports whether the branch drew value from the sequence of column, which may be nil, and one of writes drew from it.
@@ -109,7 +121,9 @@ func (s *Schema) isDataIndependent(value *pg.Node) bool {
 }
 
 // findArbitraryColumns returns the columns to which writes or their stored code give a time or a random value, and no value that depends on data.
-func (s *Schema) findArbitraryColumns(writes []*Entry) map[*columnDefinition]bool {
+// Each has the expressions that it can get.
+func (s *Schema) findArbitraryColumns(writes []*Entry) map[*columnDefinition][]columnExpression {
+	expressions := map[*columnDefinition][]columnExpression{}
 	isArbitrary := map[*columnDefinition]bool{}
 	dependsOnData := map[*columnDefinition]bool{nil: true}
 	lastValues := map[*columnDefinition]*pg.Node{}
@@ -122,6 +136,7 @@ func (s *Schema) findArbitraryColumns(writes []*Entry) map[*columnDefinition]boo
 					dependsOnData[column] = true
 					return
 				}
+				expressions[column] = append(expressions[column], columnExpression{value, write})
 				if s.classifyExpression(value) != expressionArbitrary {
 					return
 				}
@@ -134,19 +149,16 @@ func (s *Schema) findArbitraryColumns(writes []*Entry) map[*columnDefinition]boo
 			})
 		}
 	}
-	maps.DeleteFunc(isArbitrary, func(column *columnDefinition, _ bool) bool { return dependsOnData[column] })
-	return isArbitrary
+	maps.DeleteFunc(expressions, func(column *columnDefinition, _ []columnExpression) bool {
+		return !isArbitrary[column] || dependsOnData[column]
+	})
+	return expressions
 }
 
 // isSameExpression reports whether left and right are known to have the same SQL text.
 func isSameExpression(left, right *pg.Node) bool {
-	formatValue := func(value *pg.Node) (string, error) {
-		return formatStatement(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
-			TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(value, -1)}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
-		}}})
-	}
-	leftSQL, leftError := formatValue(left)
-	rightSQL, rightError := formatValue(right)
+	leftSQL, leftError := formatValueExpression(left)
+	rightSQL, rightError := formatValueExpression(right)
 	return left == right || leftError == nil && rightError == nil && leftSQL == rightSQL
 }
 

@@ -45,6 +45,8 @@ type columnDefinition struct {
 	table, name, typeName   string
 	isIdentity, hasSequence bool
 	isNotNull               bool
+	// declaredType is typeName with its modifier, such as a precision.
+	declaredType string
 	// isInsertable is true if the branch's role has the privilege, and isUnique if the column alone is a key.
 	isInsertable, isUnique bool
 	// hasDependents is true if the column is part of a constraint, a unique index, a policy, a generated column, a domain or an inheritance tree.
@@ -62,7 +64,7 @@ type columnDefinition struct {
 func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Schema, error) {
 	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}}
 	rows, _ := database.Query(ctx, `
-		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), a.attnotnull, a.attidentity <> '',
+		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), format_type(a.atttypid, a.atttypmod), a.attnotnull, a.attidentity <> '',
 		       a.attidentity <> '' OR t.typcategory = 'N' AND EXISTS (
 		         SELECT FROM pg_depend JOIN pg_sequence ON seqrelid = refobjid WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid),
 		       named.trigger_types & 4 > 0, named.trigger_types & 16 > 0,
@@ -95,7 +97,7 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 	var row columnDefinition
 	var table *tableDefinition
 	_, err := pgx.ForEachRow(rows, []any{
-		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.isNotNull, &row.isIdentity,
+		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.declaredType, &row.isNotNull, &row.isIdentity,
 		&row.hasSequence, &row.isNamedByTrigger, &row.isNamedByUpdateTrigger, &row.defaultSQL, &row.references.TableOID, &row.references.Number,
 		&row.isInsertable, &row.isUnique, &row.hasDependents,
 	}, func() error {
