@@ -12,6 +12,6 @@ It was a lead from the code, which a test confirmed.
 
 **Cost.** Without an inverse, the undo needs its marked line deleted for a value that is copied through a view. So it does for a counter whose view renames it or has a subquery or a user's function, or whose trigger reads either table or has `WHEN` or a handler.
 
-**Not examined.** Rows that a trigger inserts through a view, and views that a rule or an `INSTEAD OF` trigger makes writable.
+**Not examined.** Views that a rule or an `INSTEAD OF` trigger makes writable.
 
 **Tests.** `TestUndoIsRefusedIfACounterIsLimitedThroughAnUpdatableView` failed first. `TestUndoRevertsACounterOfAnUpdatableView` has undos that must still land.

@@ -32,11 +32,14 @@ func (s *Schema) setDerivations(target *table, sources []*table, writesByTable m
 		if found, isDerived := s.findDerivation(target, column, sources); isDerived {
 			target.derivations[column] = found
 		}
+		s.addFilteredStampDerivation(target, column, sources)
 	}
-	isCounted := false
+	isCounted, isSharedThroughView, isCountedThroughView := false, false, false
 	for _, source := range sources {
 		for _, current := range source.triggers {
 			writes := s.getFunctionWrites(current.FunctionOID)
+			isSharedThroughView = isSharedThroughView || source != target && s.canShareRowThroughView(writes, source, target, writesByTable[source])
+			isCountedThroughView = isCountedThroughView || s.hasCounterThroughView(writes, target)
 			isConditional := writes.read[target.Name] || s.readsTable(writes, source)
 			for name, kind := range writes.assignments {
 				isConditional = isConditional || name.table == target.Name
@@ -48,7 +51,7 @@ func (s *Schema) setDerivations(target *table, sources []*table, writesByTable m
 		}
 	}
 	// A later write that needs the row changes its counter, which unchanged_since_landing detects.
-	target.hasSharedRows = target.hasSharedRows && !isCounted
+	target.hasSharedRows = (target.hasSharedRows || isSharedThroughView && !isCountedThroughView) && !isCounted
 }
 
 func (s *Schema) findDerivation(target *table, column string, sources []*table) (found derivation, isDerived bool) {

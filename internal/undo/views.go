@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/rowlog"
 )
 
 const viewDefinitionsQuery = `SELECT pgland.escape_text(json_object_agg(name, ARRAY(
@@ -247,4 +248,96 @@ func (s *Schema) canViewTest(viewName, column string) (canTest bool) {
 		}
 	})
 	return canTest || hasHiddenSQL
+}
+
+// addFilteredStampDerivation makes column of target derived if a trigger of sources stamps it through a view that tests it.
+// A later write can then leave the stamp unchanged. An existing derivation is only restricted further.
+func (s *Schema) addFilteredStampDerivation(target *table, column string, sources []*table) {
+	found, isDerived := target.derivations[column]
+	if !isDerived {
+		found = derivation{isCumulative: true, isInferred: true}
+	} else if found.sourceKeys == nil {
+		return
+	}
+	for _, source := range sources {
+		if !slices.ContainsFunc(source.triggers, func(current trigger) bool { return s.hasFilteredStamp(current, target, column) }) {
+			continue
+		}
+		for _, key := range source.foreignKeys {
+			if key.parent == target && !slices.Contains(found.sourceKeys, key) {
+				found.sourceKeys = append(found.sourceKeys, key)
+			}
+		}
+		target.derivations[column] = found
+	}
+}
+
+func (s *Schema) hasFilteredStamp(current trigger, target *table, column string) bool {
+	for name, isStamped := range s.getFunctionWrites(current.FunctionOID).storesSessionValue {
+		if isStamped && slices.Contains(s.viewNames, name.table) && s.canViewUpdate(name, target.Name, column) &&
+			s.canViewEvaluateColumns(name.table, append([]string{column}, target.dependentColumns[column]...)) {
+			return true
+		}
+	}
+	return false
+}
+
+// canViewEvaluateColumns reports whether the view viewName can use one of columns, or an alias of one, other than as an output column.
+func (s *Schema) canViewEvaluateColumns(viewName string, columns []string) bool {
+	isOutput, isEvaluated, aliases := map[*pg.ColumnRef]bool{}, map[string]bool{}, map[string][]string{}
+	hasHiddenSQL := s.walkReachedNodes([]*pg.Node{pg.MakeSimpleRangeVarNode(viewName, 0)}, func(node any) {
+		switch node := node.(type) {
+		case *pg.RangeVar: // A view's name is visited before its query.
+			isEvaluated["*"] = isEvaluated["*"] || node.Alias.GetColnames() != nil
+			for _, query := range s.viewQueries[node.Relname] {
+				for _, target := range query.GetSelectStmt().GetTargetList() {
+					reference := target.GetResTarget().GetVal().GetColumnRef()
+					_, name := syntax.SplitName(reference.GetFields())
+					isOutput[reference], aliases[name] = true, append(aliases[name], getOutputName(target))
+				}
+			}
+		case *pg.ColumnRef:
+			_, name := syntax.SplitName(node.Fields)
+			isEvaluated[name] = isEvaluated[name] || !isOutput[node]
+		}
+	})
+	for pending := slices.Clone(columns); len(pending) > 0; pending = pending[1:] {
+		if isEvaluated[pending[0]] {
+			return true
+		}
+		pending = append(pending, aliases[pending[0]]...)
+		delete(aliases, pending[0])
+	}
+	return hasHiddenSQL || isEvaluated["*"]
+}
+
+// canViewWrite reports whether name is that of a view through which a statement can write target.
+func (s *Schema) canViewWrite(name string, target *table) bool {
+	return slices.Contains(s.viewNames, name) && s.canViewUpdate(columnName{name, "*"}, target.Name, "*")
+}
+
+// canShareRowThroughView reports whether writes, of a trigger of source, can insert a row of target on demand, if each view counts as its tables.
+func (s *Schema) canShareRowThroughView(writes *functionWrites, source, target *table, sourceWrites []rowlog.Write) bool {
+	hasView := func(isWritten map[string]bool) bool {
+		return slices.ContainsFunc(s.viewNames, func(name string) bool { return isWritten[name] && s.canViewWrite(name, target) })
+	}
+	isConditional := s.readsTable(writes, target) || s.readsTable(writes, source)
+	for name := range writes.assignments {
+		isConditional = isConditional || name.table == target.Name || s.canViewWrite(name.table, target)
+	}
+	return hasView(writes.upserted) ||
+		isConditional && (hasView(writes.inserted) || writes.inserted[target.Name] && !s.insertsOwnRow(writes, source, target, sourceWrites))
+}
+
+// hasCounterThroughView reports whether writes increments or stamps a column of target through a view. Columns in target.derivations do not count.
+func (s *Schema) hasCounterThroughView(writes *functionWrites, target *table) bool {
+	for name, kind := range writes.assignments {
+		if kind <= assignmentIncrement && len(s.viewQueries[name.table]) > 0 && slices.ContainsFunc(target.storedColumns, func(column string) bool {
+			_, isDerived := target.derivations[column]
+			return !isDerived && s.canViewUpdate(name, target.Name, column)
+		}) {
+			return true
+		}
+	}
+	return false
 }
