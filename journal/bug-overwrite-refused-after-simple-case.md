@@ -18,7 +18,7 @@ The operand has only the outcome true, but `coversAllOutcomes` also required fal
 
 `TestOverwriteRuleRefusesUnprovenUpdatesOfNewRow` has four other refusals as expected failures. No fix was tried, because each needs a new proof.
 The new test also found that a variable which only one branch assigns can write `NULL` over a customer's value, with or without this fix.
-`TestOverwriteRuleMissesNullAfterEmptyCaseBranch` is its expected failure.
+That was fixed later: see bug-overwrite-after-skipped-assignment.md.
 
 ## Cost
 

@@ -17,7 +17,7 @@ The key came from a later `INSERT`, from `id - 1` or from `coalesce(parent_id, i
 
 ## Limits
 
-An array variable of other keys, and a row that was stored before the tested ones, still pass: `TestOverwriteRuleMissesKeysOfUntestedRows` is an expected failure. No fix was tried.
+An array variable of other keys, and a row that was stored before the tested ones, were fixed later: see bug-overwrite-through-array-variable.md and bug-overwrite-through-earlier-key.md.
 
 ## Cost
 

@@ -87,19 +87,45 @@ func TestOverwriteRuleFollowsAllBranchesOfSimpleCase(t *testing.T) {
 	}, nil)
 }
 
-func TestOverwriteRuleMissesKeysOfUntestedRows(t *testing.T) {
+func TestOverwriteRuleCoversUntestedKeysInArrayVariable(t *testing.T) {
 	f := newOverwriteFixture(t)
 	f.execute(t, createCharges)
-	for name, source := range map[string]string{
-		"an array variable": formatBlock(`ids int[];`,
-			`ids := ARRAY(SELECT parent_id FROM charges WHERE amount = 100); UPDATE charges SET amount = 105 WHERE id = ANY (ids)`),
-		"an earlier row": `CREATE TEMP TABLE due AS SELECT 1 AS due_id; INSERT INTO due SELECT id` + fromTestedCharges + updateDueCharges,
-	} {
-		t.Run(name, func(t *testing.T) {
-			f.execute(t, `UPDATE charges SET amount = 100`)
-			f.skipMissedOverwrite(t, source, changeChargeAmount, `SELECT amount = 105 FROM charges WHERE id = 1`)
-		})
+	formatSources := func(key string) []string {
+		const update = `UPDATE charges SET amount = 105 WHERE id = ANY (ids)`
+		assignment := `ids := ARRAY(SELECT ` + key + ` FROM charges WHERE amount = 100); `
+		return []string{
+			formatBlock(`ids int[];`, assignment+update),
+			formatBlock(`ids int[];`, assignment+`IF cardinality(ids) > 0 THEN `+update+`; END IF`),
+			formatBlock(`ids int[];`, assignment+`FOR i IN 1..cardinality(ids) LOOP UPDATE charges SET amount = 105 WHERE id = ids[i]; END LOOP`),
+			formatBlock(`ids int[];`, `SELECT ARRAY(SELECT `+key+` FROM charges WHERE amount = 100)::int[] INTO ids; `+update),
+		}
 	}
+	for _, source := range append(formatSources(`parent_id`), formatSources(`id - 1`)[0]) {
+		f.verifySources(changeChargeAmount, "charges.amount", []string{source}, nil)
+		f.execute(t, `UPDATE charges SET amount = 100`)
+	}
+	f.verifySources(insertCharge, "", nil, formatSources(`id`))
+}
+
+func TestOverwriteRuleCoversEarlierUntestedKeyInTemporaryTable(t *testing.T) {
+	f := newOverwriteFixture(t)
+	f.execute(t, createCharges)
+	const (
+		createDue = `CREATE TEMP TABLE due AS SELECT id AS due_id FROM charges `
+		suffix    = `; INSERT INTO due SELECT id` + fromTestedCharges + updateDueCharges
+	)
+	for _, prefix := range []string{
+		`CREATE TEMP TABLE due AS SELECT 1 AS due_id`,
+		`CREATE TEMP TABLE due (due_id int); INSERT INTO due VALUES (1)`,
+		createDue + `WHERE currency = 'USD'; DELETE FROM due WHERE due_id = 2`,
+	} {
+		f.verifySources(changeChargeAmount, "charges.amount", []string{prefix + suffix}, nil)
+		f.execute(t, `UPDATE charges SET amount = 100`)
+	}
+	for _, clause := range []string{`WITH NO DATA`, `LIMIT 0`, `WHERE false`, `WHERE 1 = 0`, `; DELETE FROM due`, `; TRUNCATE due`} {
+		f.verifySources(insertCharge, "", nil, []string{createDue + clause + suffix})
+	}
+	f.verifySources(insertCharge, "", nil, []string{`CREATE TEMP TABLE due (due_id int)` + suffix})
 }
 
 func TestOverwriteRuleRefusesUnprovenUpdatesOfNewRow(t *testing.T) {
@@ -137,10 +163,30 @@ func TestOverwriteRuleAcceptsRoundedOutputParameter(t *testing.T) {
 	})
 }
 
-func TestOverwriteRuleMissesNullAfterEmptyCaseBranch(t *testing.T) {
+func TestOverwriteRuleCoversNullAfterSkippedAssignment(t *testing.T) {
 	f := newOverwriteFixture(t)
 	f.execute(t, createCharges)
-	source := formatBlock(`r record; v numeric;`, `FOR r IN SELECT * FROM charges ORDER BY id LOOP
-		CASE r.currency WHEN 'EUR' THEN v := r.amount; ELSE NULL; END CASE; UPDATE charges SET amount = v WHERE id = r.id; END LOOP`)
-	f.skipMissedOverwrite(t, source, changeChargeAmount, `SELECT amount IS NULL FROM charges WHERE id = 1`)
+	const (
+		update   = `UPDATE charges SET amount = v WHERE id = r.id`
+		ifDollar = `IF r.currency = 'USD' THEN v := r.amount * 2; `
+	)
+	formatLoop := func(statements string) string {
+		return formatBlock(`r record; s record; v numeric;`, `FOR r IN SELECT * FROM charges ORDER BY id LOOP `+statements+`; END LOOP`)
+	}
+	f.verifySources(changeChargeAmount, "charges.amount", []string{
+		formatLoop(`CASE r.currency WHEN 'EUR' THEN v := r.amount; ELSE NULL; END CASE; ` + update),
+		formatLoop(`IF r.currency = 'EUR' THEN v := r.amount; END IF; ` + update),
+		formatLoop(`IF r.currency = 'EUR' THEN SELECT * INTO s FROM charges WHERE id = r.id; v := s.amount; END IF; ` +
+			`UPDATE charges SET amount = v * 2 WHERE id = r.id`),
+	}, nil)
+	for _, customerWrite := range []string{changeChargeAmount, insertCharge} {
+		f.verifySources(customerWrite, "", nil, []string{
+			formatLoop(`v := r.amount * 2; ` + update),
+			formatLoop(ifDollar + update + `; END IF`),
+			formatLoop(ifDollar + `ELSE CONTINUE; END IF; ` + update),
+			formatLoop(ifDollar + `END IF; IF r.currency = 'USD' THEN ` + update + `; END IF`),
+			formatLoop(ifDollar + `END IF; IF v IS NOT NULL THEN ` + update + `; END IF`),
+			formatLoop(ifDollar + `END IF; UPDATE charges SET amount = coalesce(v, amount) WHERE id = r.id`),
+		})
+	}
 }

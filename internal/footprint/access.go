@@ -81,6 +81,8 @@ type access struct {
 	copiedColumns map[string][]string
 	// computedColumns lists, by the name of a temporary table's column that is computed from its columns, those that the result can equal.
 	computedColumns map[string][]string
+	// arrayVariables names the variables that collect a value of each row. The two maps above have their names too.
+	arrayVariables []string
 	// tupleSource is an access whose tuple IDs select the rows.
 	tupleSource *access
 	// cursorReader is the cursor's access for WHERE CURRENT OF.

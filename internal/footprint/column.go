@@ -77,6 +77,8 @@ type column struct {
 	hasValue       bool
 	definition     *pg.Node
 	fieldConstants map[string][]syntax.Literal
+	// mayBeUnassigned is true for a variable, or its field, that follows from current data unless its only assignment was skipped.
+	mayBeUnassigned bool
 	// These stop mark, markVersion and prove from visiting shared inputs again.
 	isMarked, isVersionMarked, isProven bool
 }

@@ -181,6 +181,8 @@ func (a *analyzer) classifyCoalesce(expression *pg.CoalesceExpr, env environment
 		return source
 	case source != sourceUnknown && a.hasNeutralFallback(expression):
 		return source.replaceNull()
+	case expression.Args[0].GetColumnRef() != nil && env.scope.resolve(expression.Args[0].GetColumnRef()).mayBeUnassigned:
+		source = sourceDataOrNull
 	}
 	for _, argument := range expression.Args[1:] {
 		if fallback := a.classifySource(argument, env); source == sourceDataOrNull || fallback == sourceUnknown {

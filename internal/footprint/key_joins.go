@@ -88,6 +88,41 @@ func (a *analyzer) findCollectedColumn(link *pg.SubLink) *column {
 	return used[0] // The argument precedes the columns of ORDER BY.
 }
 
+// recordArrayVariables records the origin of the elements of each array that env's fragment collects in a variable.
+func (a *analyzer) recordArrayVariables(env environment) {
+	names, values := env.location.Fragment.ListTargets(), env.location.Fragment.Node.GetSelectStmt().GetTargetList()
+	if len(names) != len(values) {
+		return
+	}
+	for index, name := range names {
+		value := values[index].GetResTarget().GetVal()
+		for value.GetTypeCast() != nil {
+			value = value.GetTypeCast().Arg
+		}
+		var element *column
+		if link := value.GetSubLink(); link != nil {
+			element = a.findCollectedColumn(link)
+		}
+		if element == nil {
+			continue
+		}
+		element.copyValues(name).recordCopy()
+		element.recordComputedCopy(name)
+		for _, reader := range env.statement.listAccesses() {
+			reader.arrayVariables = addNames(reader.arrayVariables, name)
+		}
+	}
+}
+
+// selectsOtherRowsByArray reports whether target takes its rows from an array variable that reader filled, but not by the key of reader.
+func selectsOtherRowsByArray(target, reader *access) bool {
+	isSingleRow := reader.selection != nil && reader.selection.isSingleRow
+	return !isSingleRow && slices.ContainsFunc(target.equalities, func(current equality) bool {
+		mayIdentifyRow := len(target.table.UniqueKeys) == 0 && canEqualColumn(current.source, reader, current.name, map[*column]bool{})
+		return current.source.access == nil && slices.Contains(reader.arrayVariables, current.source.name) && !mayIdentifyRow
+	}) && !canSelectByKey(target, reader, map[*access]bool{})
+}
+
 // recordEquality records that left equals right, unless one of them is nil.
 func recordEquality(left, right *column) {
 	if left == nil || right == nil {
@@ -142,7 +177,7 @@ func (c *column) recordComputedCopy(name string) {
 }
 
 // recordAddedRows records that t, whose name is name, gets the rows that testedReads select. An earlier
-// condition on a column that testedReads lack then no longer describes all rows of t.
+// condition on a column that testedReads lack then no longer describes all rows of t, nor does a new one that earlier rows lack.
 func (t *temporaryTable) recordAddedRows(name string, testedReads []readFlow) {
 	for _, earlier := range t.selectingReads {
 		if !slices.ContainsFunc(testedReads, func(flow readFlow) bool {
@@ -151,9 +186,16 @@ func (t *temporaryTable) recordAddedRows(name string, testedReads []readFlow) {
 			earlier.extendedTables = addNames(earlier.extendedTables, name)
 		}
 	}
+	testedColumns := map[tableColumn]bool{}
 	for _, flow := range testedReads {
 		t.selectingReads = append(t.selectingReads, flow.read)
+		if tested := (tableColumn{flow.read.reader.table.RootOID, flow.read.name}); t.testedColumns == nil || t.testedColumns[tested] {
+			testedColumns[tested] = true
+		} else {
+			flow.read.extendedTables = addNames(flow.read.extendedTables, name)
+		}
 	}
+	t.testedColumns = testedColumns
 }
 
 // canSelectByKey reports whether the conditions of target equate a key with that of reader, or with a value whose origin

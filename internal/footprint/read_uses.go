@@ -200,6 +200,7 @@ func (r *storedRead) isUsedFor(target *access, uses []readUse) bool {
 
 // isStoredReadUsed reports whether one of reads, which have all rows of target, has an effect that exempts its write.
 func (a *analyzer) isStoredReadUsed(target *access, reads []*storedRead, env environment) bool {
+	reads = slices.DeleteFunc(slices.Clone(reads), func(read *storedRead) bool { return selectsOtherRowsByArray(target, read.reader) })
 	useCounts := map[*storedRead]int{}
 	for _, read := range reads {
 		if read.isUsedFor(target, read.uses) || slices.ContainsFunc(env.controllingReads, func(flow readFlow) bool {

@@ -236,6 +236,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		env.site.opensCursor = env.site.opensCursor || fragment.IsCursor && (fragment.IsDynamicSQL || a.callsWriter(fragment.Node))
 		env.parameters, env.statement = arguments, &statementReads{}
 		env.controllingReads, env.selectingReads = outcomes.listControllingReads(fragment, outerReads), outcomes.listSelectingReads(fragment)
+		widenConditionalVariables(env)
 		usingValues := a.describeUsingValues(env)
 		if fragment.IsExecuted && !fragment.IsDynamicSQL {
 			env.parameters = usingValues
@@ -245,6 +246,7 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		a.markStoredColumns(output, env)
 		a.recordOutcomes(index, outcomes, env)
 		assignDocuments(output, env)
+		a.recordArrayVariables(env)
 		env.scope.assignVariables(fragment, output)
 		if a.assignText(fragment, env); a.tracesConstants {
 			a.assignConstants(output, env)

@@ -32,6 +32,9 @@ func (a *analyzer) analyzeDelete(statement *pg.DeleteStmt, env environment) *rel
 	target := a.openFilteredTarget(statement.Relation, statement.UsingClause, statement.WhereClause, env)
 	a.addWrite(&write{operation: operationDelete, target: target.base}, env)
 	a.recordTemporaryDelete(target.temporaryName)
+	if statement.WhereClause == nil && len(statement.UsingClause) == 0 {
+		a.recordTemporaryTruncation(target.temporaryName, env)
+	}
 	return a.analyzeReturning(statement.ReturningList, target, func(string) bool { return true }, env)
 }
 

@@ -31,6 +31,10 @@ type temporaryTable struct {
 	lastReader *site
 	// selectingReads are those of the conditions that selected the rows.
 	selectingReads []*storedRead
+	// testedColumns has the columns that each statement which added rows has tested. It is nil while the table has no rows.
+	testedColumns map[tableColumn]bool
+	// branch is that of the statement that created the table.
+	branch string
 }
 
 // declareTemporaryTable records the creation of a table that holds the rows of source.
@@ -43,7 +47,7 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 	env.site.addTemporaryWrite(name)
 	a.recordSelectedRows(name, env)
 	previous := a.temporaryTables[name]
-	declared := &temporaryTable{isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
+	declared := &temporaryTable{branch: env.branch, isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
 	declared.contents = &relation{hasUnknownWidth: source.hasUnknownWidth, areUnknownConstant: source.areUnknownConstant}
 	for _, current := range source.columns {
 		stored := current.copyValues(current.name)
@@ -67,7 +71,7 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 
 func (a *analyzer) declareEmptyTable(statement *pg.CreateStmt, env environment) {
 	declared := a.declareTemporaryTable(&pg.IntoClause{Rel: statement.Relation}, &relation{}, statement.IfNotExists, env)
-	declared.isEmpty = true
+	declared.isEmpty, declared.testedColumns = true, nil
 	for _, element := range statement.TableElts {
 		if definition := element.GetColumnDef(); definition != nil {
 			declared.contents.columns = append(declared.contents.columns, &column{name: definition.Colname})
@@ -150,6 +154,23 @@ func (a *analyzer) recordTemporaryDelete(name string) {
 	if table := a.temporaryTables[name]; table != nil {
 		table.hasDeletes = true
 	}
+}
+
+// recordTemporaryTruncation records that env's statement removes all rows of the named table, if it is temporary.
+func (a *analyzer) recordTemporaryTruncation(name string, env environment) {
+	if table := a.temporaryTables[name]; table != nil && strings.HasPrefix(table.branch, env.branch) {
+		table.testedColumns = nil
+	}
+}
+
+// isEmptyQuery reports whether query, which may be nil, has LIMIT 0, WHERE false, or equates two different integers in WHERE.
+func isEmptyQuery(query *pg.SelectStmt) bool {
+	limit, truth := query.GetLimitCount().GetAConst().GetIval(), query.GetWhereClause().GetAConst().GetBoolval()
+	comparison := query.GetWhereClause().GetAExpr()
+	left, right := comparison.GetLexpr().GetAConst().GetIval(), comparison.GetRexpr().GetAConst().GetIval()
+	_, operator := syntax.SplitName(comparison.GetName())
+	return limit != nil && limit.Ival == 0 || truth != nil && !truth.Boolval ||
+		comparison.GetKind() == pg.A_Expr_Kind_AEXPR_OP && operator == "=" && left != nil && right != nil && left.Ival != right.Ival
 }
 
 // openTemporaryTable knows the values only outside loops and functions, where no

@@ -28,14 +28,18 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		a.readExpression(node.Returnval, env)
 	case *pg.CreateTableAsStmt:
 		if node.Into.SkipData { // WITH NO DATA does not execute the query.
-			a.declareTemporaryTable(&pg.IntoClause{Rel: node.Into.Rel}, &relation{}, node.IfNotExists, env).contents = nil
+			declared := a.declareTemporaryTable(&pg.IntoClause{Rel: node.Into.Rel}, &relation{}, node.IfNotExists, env)
+			declared.contents, declared.testedColumns = nil, nil
 			break
 		}
 		env.provesReads = env.provesReads && !createsBackup(node.Into)
 		output := a.analyzeStatement(node.Query, env)
 		output.markAll(environment{})
 		output.consumeRows(false, env)
-		a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
+		declared := a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
+		if isEmptyQuery(node.Query.GetSelectStmt()) {
+			declared.testedColumns = nil
+		}
 	case *pg.CreateStmt:
 		a.declareEmptyTable(node, env)
 		a.checkTemporaryDefinition(node, env)
@@ -61,7 +65,12 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.DropStmt:
 		env.site.addTemporaryWrite(anyName)
 		env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || len(a.schema.temporaryFunctions)+len(a.schema.temporaryViews) > 0
-	case *pg.TruncateStmt, *pg.VacuumStmt, *pg.CommentStmt:
+	case *pg.TruncateStmt:
+		env.site.addTemporaryWrite(anyName)
+		for _, table := range node.Relations {
+			a.recordTemporaryTruncation(table.GetRangeVar().GetRelname(), env)
+		}
+	case *pg.VacuumStmt, *pg.CommentStmt:
 		env.site.addTemporaryWrite(anyName)
 	case *pg.LockStmt:
 		if node.Nowait {

@@ -40,6 +40,27 @@ func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 	}
 }
 
+// widenConditionalVariables handles each variable whose only assignment an IF or a CASE can skip before
+// env's fragment. It can then hold NULL, whatever the data is.
+func widenConditionalVariables(env environment) {
+	for _, variable := range env.scope.variables {
+		if variable.assignmentCount != 1 || len(variable.storedValues) != 1 ||
+			strings.HasPrefix(env.branch, variable.storedValues[0].branch) || variable.isAssignedOnAllPaths(env) {
+			continue
+		}
+		values := []*column{variable}
+		if variable.fields != nil {
+			values = append(values, variable.fields.columns...)
+		}
+		for _, value := range values {
+			if value.isCurrent() {
+				value.source, value.constants = sourceUnknown, addLiterals(value.constants, []syntax.Literal{{IsNull: true}})
+				value.isOtherwiseCurrent, value.hasDataBranch, value.mayBeUnassigned = true, true, true
+			}
+		}
+	}
+}
+
 // assignText records the value of a text variable with one assignment.
 func (a *analyzer) assignText(fragment syntax.Fragment, env environment) {
 	if variable := env.scope.variables[fragment.Target]; variable != nil && variable.assignmentCount == 1 && strings.EqualFold(strings.TrimSpace(variable.typeText), "text") {
