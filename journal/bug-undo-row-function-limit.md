@@ -8,6 +8,6 @@ An independent model tester found this gap in [an earlier fix](bug-undo-chained-
 
 **Fix.** A field selection with the column's name counts as a read. This can only add refusals.
 
-**Open.** A read of the whole row that does not name the column, as in `to_jsonb(NEW) @> '{"taken": 0}'`, is still missed. Conversely, every column that a trigger assigns counts as derived once it reads the counter. So a trigger that validates the counter and lowercases a lookup column causes a needless refusal. Both need the data flow of each assignment, which was not attempted: counting every use of the whole row would extend that refusal.
+**Open.** Every column that a trigger assigns counts as derived once it reads the counter. So a trigger that validates the counter and lowercases a lookup column causes a needless refusal. That needs the data flow of each assignment, which was not attempted. For reads of the whole row, see `bug-undo-whole-row-limit.md`.
 
 **Test.** `limit_lookups_test.go` in `internal/undo`, with expected failures for both open forms.

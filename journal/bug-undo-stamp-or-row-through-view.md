@@ -10,6 +10,6 @@ An independent model tester found it.
 
 **Cost.** A row that a trigger upserts through a view under a unique key of the written row needs the marked line deleted, unless it references that row, has a counter, or a trigger deletes it.
 
-**Open, with no fix attempted.** The undo of a counter that a view renames, or of a timestamp copied through a view, is refused without a later write. Rules and `INSTEAD OF` triggers are not examined, so nothing proves them safe (`TestUndoRevertsAnUnprovenWriteThroughAView`). A stamp is still cleared if an `IF` tests it, with or without a view (`TestUndoKeepsAStampThatAnotherStatementTests`).
+**Open, with no fix attempted.** The undo of a counter that a view renames, or of a timestamp copied through a view, is refused without a later write. Rules and `INSTEAD OF` triggers are not examined, so nothing proves them safe (`TestUndoRevertsAnUnprovenWriteThroughAView`).
 
 **Tests.** `TestUndoIsRefusedIfALaterRowNeedsAWriteThroughAView` failed first. `TestUndoRevertsAStampOrAnInsertThroughAView` has undos that must still land.

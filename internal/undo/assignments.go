@@ -49,6 +49,9 @@ func (w *functionWrites) addAssignments(relation *pg.RangeVar, targets []*pg.Nod
 		}
 		w.assignments[name] = max(w.assignments[name], kind)
 		w.storesSessionValue[name] = w.storesSessionValue[name] || kind == assignmentStamp && !isIncrement
+		if kind == assignmentStamp && !isIncrement {
+			w.stamps = append(w.stamps, target)
+		}
 		if kind >= assignmentCopy || !isIncrement {
 			w.rowFields[name] = append(w.rowFields[name], slices.Concat(listRowFields(condition), listRowFields(value)))
 		}

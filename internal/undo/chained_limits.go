@@ -22,7 +22,7 @@ func addChainedWrites(d *dependencySearch, target *table, oid uint32) {
 			if !isComplete || len(mergeColumns(stampedColumns, columns)) > len(stampedColumns) {
 				d.writtenTables = append(d.writtenTables, target.Name)
 			}
-			if len(columns) == 0 || !d.triggerReadsColumn(current) {
+			if len(columns) == 0 || !d.triggerReadsColumn(current) && !d.triggerReadsWholeRow(current) {
 				continue
 			}
 			for _, column := range columns {
@@ -95,6 +95,45 @@ func (d dependencySearch) triggerReadsColumn(current trigger) (isRead bool) {
 			slices.ContainsFunc(selection.GetIndirection(), func(field *pg.Node) bool { return slices.Contains(d.columns, field.GetString_().GetSval()) })
 	})
 	return isRead || hasHiddenSQL
+}
+
+// triggerReadsWholeRow reports whether current uses a whole row of its table, other than to return it or to compare OLD with NEW.
+func (d dependencySearch) triggerReadsWholeRow(current trigger) (isRead bool) {
+	statements := []*pg.Node{current.parseCondition()}
+	if body := d.schema.getBody(current.FunctionOID); body != nil {
+		for _, fragment := range body.Fragments {
+			if !fragment.IsReturn || syntax.Contains(fragment.Node, func(node any) bool { return d.schema.listCallees(node) != nil }) {
+				statements = append(statements, fragment.Node)
+			}
+		}
+	}
+	for _, statement := range statements {
+		rowNames := slices.Concat(writtenRowNames, d.tableNames, d.listAliases(statement))
+		syntax.Walk(statement, func(node any) bool {
+			reference, _ := node.(*pg.ColumnRef)
+			isRead = isRead || isRowReference(reference, rowNames)
+			return !isRowChangeTest(node)
+		})
+	}
+	return isRead
+}
+
+// isRowReference reports whether reference is "name" or "name.*" for one of rowNames.
+func isRowReference(reference *pg.ColumnRef, rowNames []string) bool {
+	names := syntax.GetNames(reference.GetFields())
+	return (len(names) == 1 || len(names) == 2 && names[1] == "*") && slices.Contains(rowNames, names[0])
+}
+
+// isRowChangeTest reports whether node tests OLD and NEW for equality. Its result is the same for every increment.
+func isRowChangeTest(node any) bool {
+	comparison, _ := node.(*pg.A_Expr)
+	_, operator := syntax.SplitName(comparison.GetName())
+	return (operator == "=" || operator == "<>") && !slices.ContainsFunc([]*pg.Node{comparison.Lexpr, comparison.Rexpr}, func(operand *pg.Node) bool {
+		if fields := operand.GetRowExpr().GetArgs(); len(fields) == 1 {
+			operand = fields[0]
+		}
+		return !isRowReference(operand.GetColumnRef(), writtenRowNames)
+	})
 }
 
 // readsChainedColumn reports whether root can read one of d.chainedColumns. The parameters are those of searchExpression.

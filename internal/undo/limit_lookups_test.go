@@ -30,16 +30,29 @@ func TestUndoIsRefusedIfAKeyLookupOrARowFunctionLimitsACounter(t *testing.T) {
 }
 
 func TestUndoIsRefusedIfAFlagFromAJSONRowLimitsACounter(t *testing.T) {
-	f := newFixture(t, formatChainedSchema("BEFORE", `NEW.is_open := to_jsonb(NEW) @> '{"taken": 0}'`, `(SELECT is_open FROM events)`))
-	writes, _, refusal := f.commit(t, signupChange)
-	require.NoError(t, refusal)
-	pgtest.Execute(t, f.customer, `INSERT INTO signups VALUES (2, 1)`)
-	file, err := f.buildUndo(t, writes)
-	require.NoError(t, err)
-	_, _, refusal = f.commit(t, file.Source)
-	require.NoError(t, refusal)
-	require.Zero(t, pgtest.QueryValue[int](t, f.customer, `SELECT taken FROM events`))
-	t.Skip("expected failure: the undo reset the counter to 0 although one signup remains")
+	cases := map[string]undoCase{}
+	for name, body := range map[string]string{
+		"an assignment": `NEW.is_open := to_jsonb(NEW) @> '{"taken": 0}'`,
+		"a condition":   `IF to_jsonb(NEW.*) @> '{"taken": 1}' THEN NEW.is_open := false; ELSE NEW.is_open := true; END IF`,
+		"a variable":    `DECLARE document jsonb := to_jsonb(NEW); BEGIN NEW.is_open := document @> '{"taken": 0}'; END`,
+	} {
+		cases[name] = undoCase{
+			schema: formatChainedSchema("BEFORE", body, `(SELECT is_open FROM events)`),
+			change: signupChange, later: `INSERT INTO signups VALUES (2, 1)`, expected: "public.events id=1",
+		}
+	}
+	runUndoCases(t, cases)
+}
+
+func TestUndoRevertsACounterBesideAReadOfTheWholeRow(t *testing.T) {
+	cases := map[string]undoCase{}
+	for name, schema := range map[string]string{
+		"an unread flag":   formatChainedSchema("BEFORE", `NEW.is_open := to_jsonb(NEW) @> '{"taken": 0}'`, `EXISTS (SELECT FROM events WHERE id = 1)`),
+		"a row comparison": formatChainedSchema("BEFORE", `IF NEW IS DISTINCT FROM OLD THEN NEW.is_open := true; END IF`, `(SELECT is_open FROM events)`),
+	} {
+		cases[name] = undoCase{schema: schema, change: signupChange, query: `SELECT taken::text FROM events`, expected: "0"}
+	}
+	runUndoCases(t, cases)
 }
 
 func TestUndoRevertsAnUnlimitedCounterBesideALookupOrAValidation(t *testing.T) {

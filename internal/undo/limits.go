@@ -85,6 +85,8 @@ func (s *Schema) buildDependencySearch(writes *functionWrites, oid uint32, curre
 type dependencySearch struct {
 	increment
 	schema *Schema
+	// isStamp is true if the assignment is a stamp instead of an increment. A NULL test of a copy then counts as a read.
+	isStamp bool
 	// statement has the increment.
 	statement syntax.Fragment
 	// columns has that column, and then the columns that triggers or generation expressions compute from it.
@@ -256,7 +258,7 @@ func (d dependencySearch) searchExpression(root *pg.Node, isInScope bool, isIgno
 				}
 			}
 		case *pg.NullTest:
-			if name := strings.Join(syntax.GetNames(node.Arg.GetColumnRef().GetFields()), "."); d.isColumnCopy(name) {
+			if name := strings.Join(syntax.GetNames(node.Arg.GetColumnRef().GetFields()), "."); !d.isStamp && d.isColumnCopy(name) {
 				isDependent = d.searchAssignments(name, true)
 				return false
 			}

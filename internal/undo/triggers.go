@@ -73,6 +73,8 @@ type functionWrites struct {
 	read        map[string]bool
 	assignments map[columnName]assignmentKind
 	increments  []increment
+	// stamps has each assignmentStamp that is no increment.
+	stamps []assignmentTarget
 	// rowFields has the fields of OLD and NEW in the value and the condition of each assignment that is no increment.
 	rowFields map[columnName][][]string
 	// storesSessionValue has the columns with an assignmentStamp that is no increment.

@@ -250,7 +250,7 @@ func (s *Schema) canViewTest(viewName, column string) (canTest bool) {
 	return canTest || hasHiddenSQL
 }
 
-// addFilteredStampDerivation makes column of target derived if a trigger of sources stamps it through a view that tests it.
+// addFilteredStampDerivation makes column of target derived if a trigger of sources stamps it under a condition, or through a view, that tests it.
 // A later write can then leave the stamp unchanged. An existing derivation is only restricted further.
 func (s *Schema) addFilteredStampDerivation(target *table, column string, sources []*table) {
 	found, isDerived := target.derivations[column]
@@ -260,7 +260,7 @@ func (s *Schema) addFilteredStampDerivation(target *table, column string, source
 		return
 	}
 	for _, source := range sources {
-		if !slices.ContainsFunc(source.triggers, func(current trigger) bool { return s.hasFilteredStamp(current, target, column) }) {
+		if !slices.ContainsFunc(source.triggers, func(current trigger) bool { return s.hasFilteredStamp(current, source, target, column) }) {
 			continue
 		}
 		for _, key := range source.foreignKeys {
@@ -272,14 +272,37 @@ func (s *Schema) addFilteredStampDerivation(target *table, column string, source
 	}
 }
 
-func (s *Schema) hasFilteredStamp(current trigger, target *table, column string) bool {
+func (s *Schema) hasFilteredStamp(current trigger, source, target *table, column string) bool {
 	for name, isStamped := range s.getFunctionWrites(current.FunctionOID).storesSessionValue {
 		if isStamped && slices.Contains(s.viewNames, name.table) && s.canViewUpdate(name, target.Name, column) &&
 			s.canViewEvaluateColumns(name.table, append([]string{column}, target.dependentColumns[column]...)) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(s.getFunctionWrites(current.FunctionOID).stamps, func(stamp assignmentTarget) bool {
+		name := columnName{stamp.relation.Relname, stamp.column}
+		isAssigned := name == columnName{target.Name, column} || slices.Contains(s.viewNames, name.table) && s.canViewUpdate(name, target.Name, column)
+		return isAssigned && s.canSkipStamp(current, stamp, source, target, column)
+	})
+}
+
+// canSkipStamp reports whether the present value of column of target, or the other rows of source, can decide whether the trigger current runs stamp.
+func (s *Schema) canSkipStamp(current trigger, stamp assignmentTarget, source, target *table, column string) bool {
+	search := dependencySearch{
+		schema: s, increment: increment{assignmentTarget: stamp}, isStamp: true, isVisited: map[searchKey]bool{},
+		columns:           mergeColumns([]string{column}, append([]string{stamp.column}, target.dependentColumns[column]...)),
+		tableNames:        s.listOverlappingTables(target.Name),
+		triggerConditions: []*pg.Node{current.parseCondition()},
+	}
+	if source != target {
+		search.writtenTables, search.limitingTables = []string{source.Name}, []string{source.Name}
+	}
+	for _, fragment := range stamp.flow.fragments {
+		if syntax.Contains(fragment.Node, func(node any) bool { return node == any(stamp.relation) }) {
+			search.statement = fragment
+		}
+	}
+	return search.hasLimit()
 }
 
 // canViewEvaluateColumns reports whether the view viewName can use one of columns, or an alias of one, other than as an output column.

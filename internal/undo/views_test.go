@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pgland/pgland/internal/pgtest"
 )
 
 func formatWritableViewSchema(events, body string) string {
@@ -80,15 +78,27 @@ func TestUndoRevertsAnUnprovenWriteThroughAView(t *testing.T) {
 }
 
 func TestUndoKeepsAStampThatAnotherStatementTests(t *testing.T) {
-	f := newFixture(t, formatWritableViewSchema(`INSERT`,
-		`IF EXISTS (SELECT FROM auctions`+auctionFilter+` AND updated_at IS NULL) THEN UPDATE auctions SET updated_at = now()`+auctionFilter+`; END IF`))
-	writes, _, refusal := f.commit(t, firstBidChange)
-	require.NoError(t, refusal)
-	pgtest.Execute(t, f.customer, `INSERT INTO bids VALUES (5, 2, 50)`)
-	file, err := f.buildUndo(t, writes)
-	require.NoError(t, err)
-	_, _, refusal = f.commit(t, file.Source)
-	require.NoError(t, refusal)
-	require.True(t, pgtest.QueryValue[bool](t, f.customer, `SELECT updated_at IS NULL FROM auctions WHERE id = 2`))
-	t.Skip("expected failure: the undo cleared updated_at, which the customer's later bid would have set")
+	const (
+		ifInactive = `IF EXISTS (SELECT FROM auctions` + auctionFilter + ` AND updated_at IS NULL)`
+		thenStamp  = ` THEN UPDATE auctions SET updated_at = now()` + auctionFilter + `; END IF`
+		stampQuery = `SELECT count(updated_at)::text FROM auctions WHERE id = 2`
+	)
+	cases := map[string]undoCase{"an unrelated condition": {
+		schema: formatWritableViewSchema(`INSERT`, `IF EXISTS (SELECT FROM auctions`+auctionFilter+` AND version = 0)`+thenStamp) +
+			`; INSERT INTO bids VALUES (2, 2, 10); UPDATE auctions SET updated_at = NULL`,
+		change: firstBidChange, query: stampQuery, expected: "0",
+	}}
+	for name, body := range map[string]string{
+		"a subquery":     ifInactive + thenStamp,
+		"a row count":    `IF (SELECT count(*) FROM bids WHERE auction_id = NEW.auction_id) = 1` + thenStamp,
+		"a read view":    `IF EXISTS (SELECT FROM inactive_auctions` + auctionFilter + `)` + thenStamp,
+		"a written view": ifInactive + ` THEN UPDATE auction_times SET bid_at = now()` + auctionFilter + `; END IF`,
+		"FOUND":          `PERFORM FROM auctions` + auctionFilter + ` AND updated_at IS NULL; IF FOUND` + thenStamp,
+		"a variable":     `DECLARE first_at timestamptz; BEGIN SELECT updated_at INTO first_at FROM auctions` + auctionFilter + `; IF first_at IS NULL` + thenStamp + `; END`,
+	} {
+		schema := formatWritableViewSchema(`INSERT`, body)
+		cases[name] = undoCase{schema: schema, change: firstBidChange, later: `INSERT INTO bids VALUES (5, 2, 50)`, expected: "public.auctions id=2"}
+		cases[name+" without a later row"] = undoCase{schema: schema, change: firstBidChange, query: stampQuery, expected: "0"}
+	}
+	runUndoCases(t, cases)
 }
