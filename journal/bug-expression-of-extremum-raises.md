@@ -11,3 +11,5 @@ Found by an independent model tester.
 **Test.** `TestExtremumIsNotEvaluatedForOtherRows`.
 
 **Cost.** A join on an expression of an extremum aggregates all groups. The time was not measured.
+
+**Open.** An ungrouped extremum's argument can still be evaluated before `WHERE` or a join. No fix was tried. `TestArgumentOfAnExtremumIsNotEvaluatedForExcludedRows` is its expected failure.

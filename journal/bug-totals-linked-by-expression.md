@@ -8,6 +8,8 @@ Found by an independent model tester.
 
 **Fix.** A correlated aggregate keeps totals only if each link matches at most one group.
 
+**Failed attempt.** The first fix accepted any two columns. An independent model tester showed that two timestamps equal one `timestamptz` at a change of the UTC offset, and that domains over text were refused. The operands now need one type, after a cast to text. `TestTotalsIncludeEveryTimestampThatEqualsTheOuterTime` shows the first.
+
 **Not built.** Grouping the totals by the expression's value would keep them. It needs a new column whose type is known when the totals are chosen.
 
 **Test.** `TestTotalsOfSeveralLinkedGroupsEqualTheirRepairedForms`. Only its case "two columns" fails without the fix.

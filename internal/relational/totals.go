@@ -74,7 +74,21 @@ func matchesOneGroup(inner, outer expression) bool {
 	if inner.isIntegerColumn() {
 		return true
 	}
-	return inner.isColumnOrItsText() && outer.isColumnOrItsText() && areCanonical(listReferences(inner, outer))
+	// Across types, several values can equal one: two timestamps at a change of the UTC offset equal one timestamptz.
+	typeName := getComparedTypeName(inner)
+	return typeName != "" && typeName == getComparedTypeName(outer) && areCanonical(listReferences(inner, outer))
+}
+
+// getComparedTypeName returns the type of operand if it is a column or its cast to text, and otherwise "".
+func getComparedTypeName(operand expression) string {
+	if operand.getColumn() != nil {
+		return operand.getColumn().dataType.Name
+	}
+	parts := listParts[string](operand)
+	if len(listParts[*column](operand)) == 1 && len(parts) == len(operand)-1 && strings.Trim(strings.Join(parts, ""), "()") == "::text" {
+		return "pg_catalog.text"
+	}
+	return ""
 }
 
 func (t *totals) listCalls() []aggregateCall {
