@@ -8,7 +8,7 @@ func addCommands(root *cobra.Command) {
 		newSubmitCommand(), newLandCommand(), newRunCommand(),
 		newShowCommand(), newListCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand(), newStatusCommand(), newEffectsCommand(),
 		newRowsCommand(), newUndoCommand(), newForgetCommand(),
-		newApproveCommand(), newRejectCommand(), newAuditCommand(), newPolicyCommand(),
+		newApproveCommand(), newRejectCommand(), newAuditCommand(), newPolicyCommand(), newDeclareCommand(),
 		newBranchCommand(), newMCPCommand(),
 		newInitCommand(), newDoctorCommand(), newUninstallCommand(), newTokenCommand(),
 		newDevCommand(), newBranchHostCommand(), newNodeAgentCommand(),

@@ -29,7 +29,7 @@ var (
 
 	// serviceDefiners are granted only to the role pgland.
 	serviceDefiners = strings.Fields(`
-		pgland.check_history pgland.get_custom_settings pgland.read_process_status pgland.republish_requested_table pgland.reserve_keys
+		pgland.check_history pgland.expire_declarations pgland.get_custom_settings pgland.read_process_status pgland.republish_requested_table pgland.reserve_keys
 		pgland.terminate_realtime_runners pgland.update_dump_members
 		pgland_shadow.abandon_job pgland_shadow.add_hot_rows pgland_shadow.adopt_job pgland_shadow.attach_job pgland_shadow.change_placeholders
 		pgland_shadow.complete_key pgland_shadow.create_copy pgland_shadow.create_index pgland_shadow.create_job pgland_shadow.create_log
@@ -51,7 +51,7 @@ var (
 	// publicDefiners reach only the caller's own session or execution, or versions, counts and states that hold no row value.
 	publicDefiners = strings.Fields(`
 		pgland.apply_privileged_setting pgland.can_read_many_images pgland.compute_settings_digest pgland.count_deferrable_writes
-		pgland.capture_row pgland.count_row_writes pgland.find_restore_cause pgland.has_serializable_default
+		pgland.capture_row pgland.count_row_writes pgland.find_restore_cause pgland.has_serializable_default pgland.list_declarations
 		pgland.get_database_identity pgland.get_object_version pgland.get_schema_version pgland.get_session_version pgland.has_event_triggers_by_default pgland.has_landed
 		pgland.is_rehearsal pgland.list_function_commands pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
 		pgland.list_row_versions pgland.list_sequence_positions pgland.raise_violation pgland.read_images pgland.read_many_images

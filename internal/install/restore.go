@@ -85,6 +85,9 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared b
 	if err := executeGenerated(ctx, transaction, listJobGrantsSQL); err != nil {
 		return nil, fmt.Errorf("grant the privileges on restored shadow jobs: %w", err)
 	}
+	if _, err := transaction.Exec(ctx, `SELECT pgland.rebind_declarations()`); err != nil {
+		return nil, fmt.Errorf("bind the declarations to the restored objects: %w", err)
+	}
 	return &adoption, nil
 }
 

@@ -24,7 +24,7 @@ func (s *Store) ExpireProposals(ctx context.Context) (ids []string, err error) {
 	return ids, err
 }
 
-// DeleteGarbage removes what finished transactions and departed servers left.
+// DeleteGarbage removes what finished transactions and departed servers left, and records the expiry of declarations.
 func (s *Store) DeleteGarbage(ctx context.Context) error {
 	batch := newWrite()
 	batch.Queue(`DELETE FROM pgland.captured_rows WHERE transaction_id = ANY (ARRAY(SELECT transaction_id FROM pgland.executions))`)
@@ -32,6 +32,7 @@ func (s *Store) DeleteGarbage(ctx context.Context) error {
 	batch.Queue(`DELETE FROM pgland.running_rehearsals r WHERE NOT ` + hasLease)
 	batch.Queue(`DELETE FROM pgland.servers WHERE NOT `+isRecent("$1"), serverRetention)
 	batch.Queue(`SELECT pgland.merge_schema_changes()`)
+	batch.Queue(`SELECT pgland.expire_declarations()`)
 	err := s.sendWrite(ctx, s.pool, batch)
 	if err != nil {
 		return err

@@ -61,6 +61,8 @@ BEGIN
     details := to_jsonb(NEW);
   WHEN 'rule_removed' THEN
     details := jsonb_build_object('name', OLD.name);
+  WHEN 'declaration_saved', 'declaration_expired', 'declaration_removed' THEN
+    details := jsonb_build_object('kind', coalesce(NEW.kind, OLD.kind), 'object', coalesce(NEW.object_name, OLD.object_name));
   END CASE;
   details := details || coalesce((
     SELECT CASE WHEN series_id IS NOT NULL THEN jsonb_build_object('series_id', series_id, 'part_number', part_number)
@@ -106,3 +108,9 @@ CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.approval_rules FOR 
   EXECUTE FUNCTION pgland.append_audit_event('rule_saved');
 CREATE TRIGGER audit_delete AFTER DELETE ON pgland.approval_rules FOR EACH ROW
   EXECUTE FUNCTION pgland.append_audit_event('rule_removed');
+CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.declarations FOR EACH ROW
+  WHEN (NEW.object_oid IS NOT NULL) EXECUTE FUNCTION pgland.append_audit_event('declaration_saved');
+CREATE TRIGGER audit_expiry AFTER UPDATE ON pgland.declarations FOR EACH ROW
+  WHEN (NEW.object_oid IS NULL) EXECUTE FUNCTION pgland.append_audit_event('declaration_expired');
+CREATE TRIGGER audit_delete AFTER DELETE ON pgland.declarations FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('declaration_removed');

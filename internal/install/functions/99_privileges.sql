@@ -52,7 +52,7 @@ GRANT SELECT ON pgland.enrolment TO PUBLIC;
 GRANT INSERT ON pgland.logins TO PUBLIC;
 GRANT SELECT, INSERT, UPDATE, DELETE, MAINTAIN ON ALL TABLES IN SCHEMA pgland TO pgland;
 REVOKE INSERT, UPDATE, DELETE ON pgland.audit_events, pgland.approval_policy, pgland.approval_rules, pgland.origin,
-  pgland.migrations, pgland.function_set FROM pgland;
+  pgland.declarations, pgland.migrations, pgland.function_set FROM pgland;
 GRANT USAGE ON ALL SEQUENCES IN SCHEMA pgland TO pgland;
 REVOKE USAGE ON pgland.encryption_key_a, pgland.encryption_key_b, pgland.encryption_key_c, pgland.encryption_key_d FROM pgland;
 GRANT SELECT ON pgland.encryption_key_a, pgland.encryption_key_b, pgland.encryption_key_c, pgland.encryption_key_d TO pgland;
@@ -62,7 +62,7 @@ REVOKE INSERT, UPDATE ON pgland.executions, pgland.captured_rows, pgland.pending
 -- A test of session_user would also admit a table owner's code, which an index build or a vacuum runs in the service role's session.
 DO $$
 DECLARE
-  service_functions constant text := 'pgland.check_history, pgland.derive_secret, pgland.get_custom_settings, pgland.read_process_status,
+  service_functions constant text := 'pgland.check_history, pgland.derive_secret, pgland.expire_declarations, pgland.get_custom_settings, pgland.read_process_status,
     pgland.republish_requested_table, pgland.reserve_keys, pgland.terminate_realtime_runners,
     pgland.unseal_key, pgland.update_dump_members,
     pgland_shadow.abandon_job, pgland_shadow.add_hot_rows, pgland_shadow.adopt_job, pgland_shadow.attach_job, pgland_shadow.change_placeholders,

@@ -1,0 +1,63 @@
+package declaration
+
+import (
+	"fmt"
+	"strings"
+)
+
+// ObjectType is the class of database object that a declaration names.
+type ObjectType string
+
+// The values of pgland.declarations.object_type.
+const (
+	objectTable        ObjectType = "table"
+	objectColumn       ObjectType = "column"
+	objectFunction     ObjectType = "function"
+	objectLoginTrigger ObjectType = "login trigger"
+)
+
+// Kind is a property that an administrator can declare for an object.
+type Kind struct {
+	// Name is the argument of `pgland declare`, and is stored in the database.
+	Name        string
+	ObjectType  ObjectType
+	Description string
+}
+
+// Kinds has every kind, in the order of registration.
+var Kinds []Kind
+
+// The registry. docs/review.md lists the same kinds.
+var (
+	Overwrite            = registerKind("overwrite", objectColumn, "Proposals may overwrite customers' writes to it.")
+	AuditTable           = registerKind("audit-table", objectTable, "An undo leaves its rows.")
+	NoIncrementalReaders = registerKind("no-incremental-readers", objectTable, "No consumer finds its changed rows by xmin or by a timestamp.")
+	HarmlessLoginTrigger = registerKind("harmless-login-trigger", objectLoginTrigger, "Proposals are correct although it sees their runner as session_user.")
+	LockIndependent      = registerKind("lock-independent", objectFunction, "Its result does not depend on other sessions' locks.")
+)
+
+func registerKind(name string, objectType ObjectType, description string) Kind {
+	kind := Kind{Name: name, ObjectType: objectType, Description: description}
+	Kinds = append(Kinds, kind)
+	return kind
+}
+
+// ParseKind returns the kind with the given name.
+func ParseKind(name string) (Kind, error) {
+	var names []string
+	for _, kind := range Kinds {
+		if kind.Name == name {
+			return kind, nil
+		}
+		names = append(names, kind.Name)
+	}
+	return Kind{}, fmt.Errorf("the kind is %q, expected one of %s", name, strings.Join(names, ", "))
+}
+
+// FormatCommand returns the shell command that declares k for object, for the hint of a refusal.
+func (k Kind) FormatCommand(object string) string {
+	if strings.Trim(object, "abcdefghijklmnopqrstuvwxyz0123456789_.") != "" {
+		object = "'" + strings.ReplaceAll(object, "'", `'\''`) + "'"
+	}
+	return "pgland declare " + k.Name + " " + object
+}

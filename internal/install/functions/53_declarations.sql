@@ -1,0 +1,57 @@
+-- Administrators' declarations about tables, columns, functions and login triggers.
+--
+--   1. A declaration is in effect only while its object has the stored OID, name and definition digest.
+--   2. A restore changes OIDs, so `pgland init` then binds each declaration to the object with its name and digest.
+--   3. The leader clears the OID of a declaration that is no longer in effect, and step 2 skips those.
+
+-- Returns the objects of object_type that a declaration can name. It has no SET clause, so that the planner inlines it.
+CREATE OR REPLACE FUNCTION pgland.list_declarable_objects(object_type text)
+RETURNS TABLE (object_oid oid, column_number smallint, object_name text, name_parts name[], function_oid oid) LANGUAGE sql STABLE AS $$
+  SELECT c.oid, 0::smallint, format('%I.%I', nspname, relname) || CASE object_type WHEN 'column' THEN '.*' ELSE '' END, ARRAY[nspname, relname], NULL::oid
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE object_type IN ('table', 'column') AND relkind IN ('r', 'p') AND NOT relispartition AND pgland.is_user_schema(nspname)
+  UNION ALL
+  SELECT c.oid, attnum, format('%I.%I.%I', nspname, relname, attname), ARRAY[nspname, relname, attname], NULL::oid
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+  WHERE object_type = 'column' AND relkind IN ('r', 'p') AND NOT relispartition AND pgland.is_user_schema(nspname)
+  UNION ALL
+  SELECT p.oid, 0::smallint, (pg_identify_object('pg_proc'::regclass, p.oid, 0)).identity, ARRAY[nspname, proname], p.oid
+  FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE object_type = 'function' AND prokind <> 'a'
+  UNION ALL
+  SELECT oid, 0::smallint, quote_ident(evtname), ARRAY[evtname], evtfoid
+  FROM pg_event_trigger WHERE object_type = 'login trigger' AND evtevent = 'login'
+$$;
+
+-- Returns an empty value if function_oid is NULL. The settings fix how the constants in a definition are printed.
+CREATE OR REPLACE FUNCTION pgland.compute_definition_digest(function_oid oid) RETURNS bytea
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET standard_conforming_strings = on
+SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = 'hex' AS $$
+  SELECT coalesce(sha256(convert_to(pg_get_functiondef(function_oid), getdatabaseencoding())), '')
+$$;
+
+-- Returns the declarations that are in effect. Every role can call it, because it returns only names from the catalog.
+CREATE OR REPLACE FUNCTION pgland.list_declarations() RETURNS TABLE (kind text, object_name text, object_oid oid, table_name text, column_name text)
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET jit = off AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pgland.declarations) THEN
+    RETURN QUERY SELECT d.kind, d.object_name, d.object_oid,
+        CASE WHEN d.object_type IN ('table', 'column') THEN pgland.format_table_name(o.name_parts[1], o.name_parts[2]) END, o.name_parts[3]::text
+      FROM pgland.declarations d, LATERAL (
+        SELECT * FROM pgland.list_declarable_objects(d.object_type) c WHERE c.object_oid = d.object_oid AND c.column_number = d.column_number OFFSET 0) o
+      WHERE o.object_name = d.object_name AND pgland.compute_definition_digest(o.function_oid) = d.definition_digest;
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.expire_declarations() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pgland.declarations SET object_oid = NULL
+  WHERE object_oid IS NOT NULL AND (kind, object_name) NOT IN (SELECT kind, object_name FROM pgland.list_declarations())
+    AND (SELECT pgland.find_restore_cause()) IS NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.rebind_declarations() RETURNS void
+LANGUAGE sql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+  UPDATE pgland.declarations d SET object_oid = o.object_oid, column_number = o.column_number
+  FROM (SELECT DISTINCT object_type FROM pgland.declarations) t, pgland.list_declarable_objects(t.object_type) o
+  WHERE d.object_oid IS NOT NULL AND d.object_type = t.object_type AND d.object_name = o.object_name
+$$;
