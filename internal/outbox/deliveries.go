@@ -49,7 +49,8 @@ var resolveQueries = map[model.Resolution]string{
 		UPDATE pgland.effects e SET state = 'delivered', delivered_at = now(), claim_token = NULL, resolved_by = $2
 		WHERE sequence_number = $1 AND state <> 'delivered' AND last_error <> '' AND attempt_count >= $3`,
 	model.ResolutionResend: `
-		UPDATE pgland.effects e SET state = 'pending', next_attempt_at = now(), claim_token = NULL, resolved_by = $2
+		UPDATE pgland.effects e SET state = 'pending', next_attempt_at = now(), claim_token = NULL, resolved_by = $2,
+		  resolved_restart_id = (SELECT coalesce(max(id), 0) FROM pgland.unattended_restarts)
 		WHERE sequence_number = $1 AND state IN ('in_doubt', 'failed') AND attempt_count = $3 AND NOT ` + hasOpenSubmissionCondition,
 }
 

@@ -160,6 +160,10 @@ func (d *dispatcher) updateQueue(ctx context.Context, claimLimit int) []*claim {
 }
 
 func (d *dispatcher) attemptDelivery(ctx context.Context, claim *claim) result {
+	if claim.restartAge != nil && d.destination.Type == TypeSMTP {
+		outcome := newRestartOutcome(*claim.restartAge)
+		return result{claim: claim, outcome: outcome, retryDelay: outcome.minRetryDelay}
+	}
 	failpoint.Inject("outbox_before_send")
 	ctx, cancel := context.WithTimeout(ctx, d.destination.Timeout.Duration())
 	defer cancel()

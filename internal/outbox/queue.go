@@ -78,10 +78,10 @@ DELETE FROM pgland.effect_backlogs WHERE destination = $1 AND proposal_id = ANY 
 // claimQueryFormat takes the three ranges in order of preference.
 const claimQueryFormat = `
 WITH first_range AS MATERIALIZED (%s), second_range AS MATERIALIZED (%s), third_range AS MATERIALIZED (%s)
-UPDATE pgland.effects
+UPDATE pgland.effects e
 SET claim_token = gen_random_uuid(), attempt_count = attempt_count + 1, next_attempt_at = now() + $3::interval
 WHERE sequence_number = ANY (ARRAY(TABLE first_range UNION ALL TABLE second_range UNION ALL TABLE third_range))
-RETURNING sequence_number, claim_token, attempt_count, proposal_id, destination, content`
+RETURNING sequence_number, claim_token, attempt_count, proposal_id, destination, content, ` + restartAgeExpression
 
 const recordResultQuery = `
 UPDATE pgland.effects
@@ -113,6 +113,8 @@ type claim struct {
 	attemptCount int
 	proposalID   string
 	effect       model.Effect
+	// restartAge is the value of restartAgeExpression.
+	restartAge *time.Duration
 }
 
 // result is a finished attempt.
@@ -185,7 +187,7 @@ func buildClaimQuery(prefersRetries bool) string {
 func scanClaim(cipher *vault.Cipher, row pgx.CollectableRow) (*claim, error) {
 	var c claim
 	var content []byte
-	err := row.Scan(&c.id, &c.token, &c.attemptCount, &c.proposalID, &c.effect.Destination, &content)
+	err := row.Scan(&c.id, &c.token, &c.attemptCount, &c.proposalID, &c.effect.Destination, &content, &c.restartAge)
 	if err != nil {
 		return nil, err
 	}

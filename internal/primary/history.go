@@ -10,8 +10,8 @@ package primary
 //     selected. So no statement reaches it, not even a heartbeat.
 //  4. The verdict is stored on that node, where it stops the other servers too,
 //     until `pgland init` adopts the database.
-//  5. The time of the last successful comparison is kept too. A server that stopped
-//     while others went on cannot know what they did after a backup.
+//  5. A process's first probe of a new primary reports its last probe of the previous one.
+//     Unless one server does so, the restart is unattended, and can have been a restore.
 
 import (
 	"context"
@@ -33,17 +33,10 @@ const (
 	// numberQuery draws more than the 32 values that PostgreSQL logs in advance, so
 	// a backup from before any confirmation has a lower number.
 	numberQuery       = `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`
-	checkHistoryQuery = `
-		SELECT coalesce(pgland.check_history($1, $2, to_timestamp(nullif($3::bigint, 0) / 1e6)), ''), (extract(epoch FROM now()) * 1e6)::bigint`
+	checkHistoryQuery = `SELECT coalesce(pgland.check_history($1, $2, $3), ''), now()`
 	// markFormat has a fixed width, so one write replaces the file's content.
-	markFormat = "%10d %20d %20d\n"
+	markFormat = "%10d %20d\n"
 )
-
-// suspicionPrefix begins a cause from pgland.check_history that is no evidence.
-const suspicionPrefix = "no server has seen it since"
-
-// ErrOnlySuspected accompanies install.ErrRestored if a server with a current history can still clear the database.
-var ErrOnlySuspected = errors.New("that is only suspected")
 
 // historyMark is the highest timeline and number that were confirmed.
 type historyMark struct {
@@ -61,9 +54,12 @@ type history struct {
 	mutex    sync.Mutex
 	identity string
 	mark     historyMark
-	// checkTime is the database's clock at the last check without a restore cause, in Unix microseconds, or 0.
-	checkTime int64
-	file      *os.File
+	file     *os.File
+	// hasConfirmed is true once this process has confirmed a commit, and so also its record of an unattended restart.
+	hasConfirmed bool
+	// checkedAt is the database's clock at the last check without a restore cause, and primaryStartedAt is the start time of that node.
+	checkedAt        time.Time
+	primaryStartedAt time.Time
 }
 
 // Option configures [Connect].
@@ -78,21 +74,21 @@ func WithHistory(directory string) Option {
 
 // findRestoreCause returns "" if the writable node at conn may be used. That
 // includes a database without this version of pgland, which the caller reports.
-func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn) (cause string, err error) {
+func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn, startedAt time.Time) (cause string, err error) {
 	var identity string
 	var mark historyMark
-	var checkTime int64
+	var checkedAt time.Time
 	if err = conn.QueryRow(ctx, `SELECT pgland.get_database_identity()`).Scan(&identity); err == nil {
-		mark, checkTime, err = h.getMark(identity)
+		mark, err = h.getMark(identity)
 	}
 	if err == nil { // The mark is older than the node's answer, so a sound node is never below it.
-		err = conn.QueryRow(ctx, checkHistoryQuery, mark.timeline, mark.number, checkTime).Scan(&cause, &checkTime)
+		err = conn.QueryRow(ctx, checkHistoryQuery, mark.timeline, mark.number, h.getPreviousCheckTime(startedAt)).Scan(&cause, &checkedAt)
 	}
 	if err == nil && cause == "" {
 		h.mutex.Lock()
-		h.checkTime = checkTime
+		h.checkedAt = checkedAt
+		h.primaryStartedAt = startedAt
 		h.mutex.Unlock()
-		h.raiseMark(historyMark{}) // It only requests a save.
 	}
 	if pgError, ok := errors.AsType[*pgconn.PgError](err); ok {
 		switch pgError.Code {
@@ -103,38 +99,50 @@ func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn) (cause s
 	return cause, err
 }
 
+// getPreviousCheckTime returns when this process last checked the primary before the one that
+// started at startedAt. It returns nil if there was none, or if it has reported that time already.
+func (h *history) getPreviousCheckTime(startedAt time.Time) *time.Time {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.hasConfirmed || startedAt.Equal(h.primaryStartedAt) {
+		return nil
+	}
+	return new(h.checkedAt)
+}
+
 // parseConfirmedTimeline returns the timeline that a cause from pgland.check_history names, or 0.
 func parseConfirmedTimeline(restoreCause string) (timeline uint32) {
 	_, _ = fmt.Sscanf(restoreCause, "it lacks commits that a server confirmed on timeline %d", &timeline)
 	return timeline
 }
 
-func (h *history) getMark(identity string) (mark historyMark, checkTime int64, err error) {
+func (h *history) getMark(identity string) (mark historyMark, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if identity == h.identity {
-		return h.mark, h.checkTime, nil
+		return h.mark, nil
 	}
 	if h.directory != "" {
 		file, err := os.OpenFile(filepath.Join(h.directory, "history-"+identity), os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
-			return historyMark{}, 0, fmt.Errorf("open the history in state_directory: %w", err)
+			return historyMark{}, fmt.Errorf("open the history in state_directory: %w", err)
 		}
 		// A file that a power loss has damaged counts as empty.
 		if _, err := fmt.Fscan(file, &mark.timeline, &mark.number); err != nil {
 			mark = historyMark{}
 		}
-		_, _ = fmt.Fscan(file, &checkTime) // A file of an earlier version has none.
-		_ = h.file.Close()                 // It can be nil.
+		_ = h.file.Close() // It can be nil.
 		h.file = file
 	}
-	h.identity, h.mark, h.checkTime = identity, mark, checkTime
-	return mark, checkTime, nil
+	h.identity = identity
+	h.mark = mark
+	return mark, nil
 }
 
 func (h *history) raiseMark(mark historyMark) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.hasConfirmed = true
 	if mark.number > h.mark.number {
 		h.mark = mark
 	}
@@ -147,12 +155,13 @@ func (h *history) raiseMark(mark historyMark) {
 // saveMark does not hold the mutex during the write, so a slow disk delays no Confirm.
 func (h *history) saveMark(isSynced bool) error {
 	h.mutex.Lock()
-	file, mark, checkTime := h.file, h.mark, h.checkTime
+	file := h.file
+	mark := h.mark
 	h.mutex.Unlock()
 	if file == nil {
 		return nil
 	}
-	_, err := fmt.Fprintf(io.NewOffsetWriter(file, 0), markFormat, mark.timeline, mark.number, checkTime)
+	_, err := fmt.Fprintf(io.NewOffsetWriter(file, 0), markFormat, mark.timeline, mark.number)
 	if err == nil && isSynced {
 		err = file.Sync()
 	}

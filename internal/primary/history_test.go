@@ -1,13 +1,11 @@
 package primary_test
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -169,92 +167,41 @@ func TestPointInTimeRecoveryIsDetectedWithoutAHistory(t *testing.T) {
 	f.requireAdoption(`at restore point "before_accident"`)
 }
 
-func TestNewServerDistrustsAnUnattendedDatabase(t *testing.T) {
-	t.Parallel()
-	f := newHistoryFixture(t, 0)
-	const age = `UPDATE pgland.origin SET checked_at = now() - interval '1 hour'`
-	f.startServer().Close()
-	f.Primary.Exec(t, age)
-	f.startServer().Close()
-
-	f.Primary.Exec(t, age)
-	paths, _ := filepath.Glob(filepath.Join(f.stateDirectory, "*"))
-	require.Len(t, paths, 1)
-	require.NoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
-	f.requireAdoption("cannot rule out a restore")
+func countUnattendedRestarts(t *testing.T, pool *primary.Pool) (restartCount int) {
+	t.Helper()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		assert.NoError(c, pool.QueryRow(t.Context(), `SELECT count(*) FROM pgland.unattended_restarts WHERE last_effect_number = 1`).Scan(&restartCount))
+	}, waitTimeout, pollInterval)
+	return restartCount
 }
 
-func TestNewServerDistrustsARecentlyRevertedDisk(t *testing.T) {
-	t.Parallel()
-	f := newHistoryFixture(t, 0)
-	revert := f.takeDiskSnapshot()
-	f.Primary.Exec(t, `UPDATE pgland.effects SET state = 'delivered'`)
-	revert()
-	f.requireAdoption("cannot rule out a restore")
-}
-
-func TestServerWithAHistoryAdmitsNewServersAfterARestart(t *testing.T) {
-	t.Parallel()
-	f := newHistoryFixture(t, 0)
-	f.startServer().Close()
-	f.Primary.Stop(t)
-	f.Primary.Start(t)
-	_, err := f.connect(t.TempDir())
-	require.ErrorIs(t, err, install.ErrRestored)
-	f.startServer().Close()
-	_, err = f.connect(t.TempDir())
-	require.NoError(t, err)
-}
-
-// insertHeartbeat records that another server ran a minute after the last check in stateDirectory.
-func (f *historyFixture) insertHeartbeat() {
-	paths, _ := filepath.Glob(filepath.Join(f.stateDirectory, "history-*"))
-	require.Len(f.t, paths, 1)
-	content, err := os.ReadFile(paths[0])
-	require.NoError(f.t, err)
-	var timeline, number, checkTime int64
-	_, _ = fmt.Sscan(string(content), &timeline, &number, &checkTime)
-	require.NoError(f.t, os.WriteFile(paths[0], fmt.Appendln(nil, timeline, number, checkTime-time.Minute.Microseconds()), 0o600))
-	f.Primary.Exec(f.t, `INSERT INTO pgland.servers VALUES ('other', 'other', now())`)
-}
-
-func TestServerThatStoppedBeforeAnotherDistrustsARevertedDisk(t *testing.T) {
-	t.Parallel()
-	f := newHistoryFixture(t, 0)
-	f.startServer().Close()
-	f.insertHeartbeat()
-	revert := f.takeDiskSnapshot()
-	f.Primary.Exec(t, `UPDATE pgland.effects SET state = 'delivered'`)
-	revert()
-	f.requireAdoption("cannot rule out a restore")
-}
-
-func TestServerThatRanLastAdmitsOtherServersAfterARestart(t *testing.T) {
-	t.Parallel()
-	f := newHistoryFixture(t, 0)
-	f.startServer().Close()
-	lastServer := &historyFixture{Cluster: f.Cluster, t: t, stateDirectory: t.TempDir()}
-	pool := lastServer.startServer()
-	f.insertHeartbeat()
-	pool.Close()
-	f.Primary.Kill(t)
-	f.Primary.Start(t)
-	_, err := f.connect(f.stateDirectory)
-	require.ErrorIs(t, err, install.ErrRestored)
-	lastServer.startServer().Close()
-	f.startServer().Close()
-}
-
-func TestServerThatStoppedBeforeAnotherAcceptsAFailover(t *testing.T) {
+func TestRestartBesideARunningServerIsAttended(t *testing.T) {
 	t.Parallel()
 	f := newHistoryFixture(t, 1)
-	f.Primary.Exec(t, `UPDATE pgland.origin SET checked_at = now()`)
-	f.startServer().Close()
-	f.insertHeartbeat()
+	pool := f.startServer()
+	f.Primary.Kill(t)
+	f.Primary.Start(t)
+	assert.Zero(t, countUnattendedRestarts(t, pool))
+	f.Primary.WaitForStandby(t, f.Standbys[0])
 	f.Primary.Kill(t)
 	f.Standbys[0].Promote(t)
-	_, err := f.connect(f.stateDirectory)
+	assert.Zero(t, countUnattendedRestarts(t, pool))
+}
+
+func TestOnlyAServerThatRanUntilTheRestartRemovesItsRecord(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.Primary.Exec(t, `INSERT INTO pgland.servers VALUES ('other', 'other', now())`)
+	f.Primary.Stop(t)
+	f.Primary.Start(t)
+	pool := f.startServer()
+	const checkSQL = `SELECT pgland.check_history(0, 0, heartbeat_at - $1::interval) FROM pgland.servers`
+	_, err := pool.Exec(t.Context(), checkSQL, "1 minute")
 	require.NoError(t, err)
+	assert.Equal(t, 1, countUnattendedRestarts(t, pool))
+	_, err = pool.Exec(t.Context(), checkSQL, "1 second")
+	require.NoError(t, err)
+	assert.Zero(t, countUnattendedRestarts(t, pool))
 }
 
 func TestBaseBackupIsDetectedWithoutAnyLaterHistory(t *testing.T) {
@@ -280,17 +227,15 @@ func TestBaseBackupIsDetectedWithoutAnyLaterHistory(t *testing.T) {
 	f.startServer().Close()
 }
 
-// This is expected to fail: a disk snapshot from a time without a running server equals the disk after a restart.
-func TestServerWithAnOlderHistoryDistrustsARevertedDisk(t *testing.T) {
+// A disk snapshot from a time without a running server equals the disk after a restart.
+func TestRevertedDiskWithoutEvidenceIsAnUnattendedRestart(t *testing.T) {
 	t.Parallel()
 	f := newHistoryFixture(t, 0)
 	f.startServer().Close()
 	revert := f.takeDiskSnapshot()
 	f.Primary.Exec(t, `UPDATE pgland.effects SET state = 'delivered'`)
 	revert()
-	_, err := f.connect(f.stateDirectory)
-	require.NoError(t, err, "the known failure is gone: require install.ErrRestored here")
-	t.Skip("expected failure: the server uses the restored database")
+	assert.Equal(t, 1, countUnattendedRestarts(t, f.startServer()))
 }
 
 func TestStandbysAheadOfARevertedPrimaryAreNoMajority(t *testing.T) {
@@ -315,8 +260,8 @@ func TestStandbysAheadOfARevertedPrimaryAreNoMajority(t *testing.T) {
 	assert.ErrorIs(t, err, primary.ErrNoQuorum)
 }
 
-// This is expected to fail: a recovery that ends with the archive's last record equals the promotion of a standby.
-func TestServerWithAnOlderHistoryDistrustsAnIncompleteArchive(t *testing.T) {
+// A recovery that ends with the archive's last record equals the promotion of a standby.
+func TestRecoveryFromAnIncompleteArchiveIsAnUnattendedRestart(t *testing.T) {
 	t.Parallel()
 	f := newHistoryFixture(t, 1)
 	f.startServer().Close()
@@ -331,7 +276,7 @@ func TestServerWithAnOlderHistoryDistrustsAnIncompleteArchive(t *testing.T) {
 	connection := recovered.Connect(t)
 	pgtest.WaitUntilTrue(t, connection, `SELECT NOT pg_is_in_recovery()`)
 	require.Equal(t, "pending", pgtest.QueryValue[string](t, connection, `SELECT state::text FROM pgland.effects`))
-	_, err := f.connect(f.stateDirectory)
-	require.NoError(t, err, "the known failure is gone: require install.ErrRestored here")
-	t.Skip("expected failure: the server uses the recovered database")
+	pool, err := f.connect(f.stateDirectory)
+	require.NoError(t, err)
+	assert.Equal(t, 1, countUnattendedRestarts(t, pool))
 }

@@ -86,7 +86,7 @@ func (p *prober) probeHost(ctx context.Context) (state hostState, err error) {
 		_, err = postgres.ParseSupportedVersion(p.conn.PgConn().ParameterStatus("server_version"))
 	}
 	if err == nil && state.timeline != 0 && p.history != nil {
-		state.restoreCause, err = p.history.findRestoreCause(ctx, p.conn)
+		state.restoreCause, err = p.history.findRestoreCause(ctx, p.conn, state.startedAt)
 	}
 	if err != nil {
 		_ = p.conn.Close(ctx)
@@ -191,8 +191,6 @@ func (p *Pool) describeMissingPrimary() error {
 			states[index] = fmt.Sprintf("%s: %s", host.address, strings.Join(strings.Fields(host.err.Error()), " "))
 		case host.state.timeline == 0:
 			states[index] = host.address + " is a standby"
-		case strings.HasPrefix(host.state.restoreCause, suspicionPrefix) && !isFormerPrimary:
-			return fmt.Errorf("%w: %s: %w (%w: %s)", ErrNoPrimary, host.address, install.ErrRestored, ErrOnlySuspected, host.state.restoreCause)
 		case host.state.restoreCause != "" && !isFormerPrimary:
 			return fmt.Errorf("%w: %s: %w (%s)", ErrNoPrimary, host.address, install.ErrRestored, host.state.restoreCause)
 		case host.state.timeline < confirmedTimeline:

@@ -71,7 +71,7 @@ func watchSchemaVersion(ctx context.Context, pool *primary.Pool) error {
 		// The pool reports a restore itself, and distinguishes it from a former primary.
 		err := install.CheckVersion(ctx, pool)
 		if _, isOtherVersion := errors.AsType[*install.VersionError](err); isOtherVersion || errors.Is(err, install.ErrOtherFunctions) ||
-			errors.Is(err, install.ErrNotInstalled) || errors.Is(err, install.ErrRestored) && !errors.Is(err, primary.ErrOnlySuspected) {
+			errors.Is(err, install.ErrNotInstalled) || errors.Is(err, install.ErrRestored) {
 			return err
 		}
 	}

@@ -1,7 +1,7 @@
 -- Detection of a restored database, which may have forgotten landings and sent
 -- effects. Servers do not use one until `pgland init` has adopted it.
 --
--- There are five kinds of evidence:
+-- There are four kinds of evidence:
 --
 -- 1. The identity has changed: a dump, pg_upgrade or CREATE DATABASE ... TEMPLATE.
 -- 2. The timeline history has a recovery that stopped at a target.
@@ -9,9 +9,8 @@
 --    That covers every physical backup, and a failover that lost commits.
 -- 4. The primary was started from a base backup of its own timeline. A standby that was
 --    cloned from one gets a new timeline at its promotion.
--- 5. A server finds open work, no server has seen the database since its last start, and the
---    server's history is missing or ends before another server's last heartbeat. That is only a
---    suspicion, which a server with a current history removes if the database has all that it confirmed.
+--
+-- A restore while no server ran can leave no evidence, so the outbox sends no email from before an unattended restart.
 
 CREATE OR REPLACE FUNCTION pgland.get_database_identity() RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -57,46 +56,43 @@ BEGIN
       AND fields[3] <> 'no recovery target specified' LIMIT 1));
 END $$;
 
--- Compares the database with the highest timeline and number that the calling
--- server has confirmed, which are 0 if it knows none. last_checked_at is the time of that server's
--- last successful check, or NULL. It stores evidence of a restore for the other servers, and returns find_restore_cause.
-CREATE OR REPLACE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint, last_checked_at timestamptz DEFAULT NULL) RETURNS text
+-- Records a new primary in pgland.unattended_restarts, and deletes that row if the calling server observed the
+-- restart. previous_check_at is when its process last checked the previous primary, or NULL.
+CREATE OR REPLACE FUNCTION pgland.record_restart(previous_check_at timestamptz) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pgland.origin SET primary_started_at = DEFAULT WHERE primary_started_at <> pg_postmaster_start_time();
+  IF FOUND THEN
+    INSERT INTO pgland.unattended_restarts (last_heartbeat_at, last_effect_number, proposal_ids) VALUES (
+      (SELECT coalesce(max(heartbeat_at), '-infinity') FROM pgland.servers),
+      (SELECT coalesce(max(sequence_number), 0) FROM pgland.effects),
+      ARRAY(SELECT id FROM pgland.proposals WHERE state IN ('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing') AND land_requested_by IS NOT NULL));
+  END IF;
+  -- A server that was paused or disconnected while another ran is no observer. The margin covers servers that lose the primary together.
+  DELETE FROM pgland.unattended_restarts
+  WHERE primary_started_at = pg_postmaster_start_time() AND last_heartbeat_at < previous_check_at + interval '10 seconds';
+END $$;
+
+-- Compares the database with the highest timeline and number that the calling server has confirmed, which are 0 if it knows
+-- none. It stores evidence of a restore for the other servers, and returns find_restore_cause. record_restart describes previous_check_at.
+CREATE OR REPLACE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint, previous_check_at timestamptz DEFAULT NULL) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin pgland.origin := (SELECT o FROM pgland.origin o);
   cause text := pgland.find_restore_cause();
-  suspicion_prefix constant text := 'no server has seen it since';
-  has_history boolean := confirmed_number >= origin.first_confirmation;
-  -- The margin covers a history file's last unsynced second, and servers that fail together. A failover can set the clock back.
-  has_current_history boolean := has_history
-    AND NOT EXISTS (SELECT FROM pgland.servers WHERE heartbeat_at BETWEEN last_checked_at + interval '10 seconds' AND now());
-  is_unchecked boolean := origin.checked_at < pg_postmaster_start_time();
 BEGIN
   IF session_user <> 'pgland' THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
-  ELSIF cause IS NOT NULL AND NOT (has_history AND starts_with(cause, suspicion_prefix)) THEN
-    RETURN cause;
-  ELSIF has_history AND (confirmed_timeline > pgland.get_timeline() OR confirmed_number > pg_sequence_last_value('pgland.confirmations')) THEN
-    has_current_history := true;
-    cause := format('it lacks commits that a server confirmed on timeline %s', confirmed_timeline);
-  ELSIF has_current_history THEN
-    cause := NULL;
   ELSIF cause IS NOT NULL THEN
     RETURN cause;
-  ELSIF is_unchecked
-    AND (EXISTS (SELECT FROM pgland.proposals WHERE state IN ('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing'))
-         OR EXISTS (SELECT FROM pgland.effects WHERE state = 'pending'))
-  THEN
-    cause := format('%s %s, it has open proposals or pending effects, '
-                    'and a server without a current history in its state_directory cannot rule out a restore; '
-                    'after a restart of PostgreSQL, start the server that ran last', suspicion_prefix, origin.checked_at);
   END IF;
-  IF cause IS DISTINCT FROM origin.restore_cause OR is_unchecked OR origin.checked_at NOT BETWEEN now() - interval '1 minute' AND now() THEN
-    PERFORM set_config('synchronous_commit', 'off', true);
-    -- A concurrent check takes precedence over one without a current history. No check removes evidence.
-    UPDATE pgland.origin o SET checked_at = now(), restore_cause = cause
-    WHERE starts_with(coalesce(o.restore_cause, suspicion_prefix), suspicion_prefix) AND (has_current_history OR o.checked_at = origin.checked_at);
-    RETURN pgland.find_restore_cause();
+  PERFORM set_config('synchronous_commit', 'off', true);
+  IF confirmed_number >= origin.first_confirmation
+    AND (confirmed_timeline > pgland.get_timeline() OR confirmed_number > pg_sequence_last_value('pgland.confirmations'))
+  THEN
+    cause := format('it lacks commits that a server confirmed on timeline %s', confirmed_timeline);
+    UPDATE pgland.origin SET restore_cause = cause WHERE restore_cause IS NULL;
+  ELSIF origin.primary_started_at <> pg_postmaster_start_time() OR previous_check_at IS NOT NULL THEN
+    PERFORM pgland.record_restart(previous_check_at);
   END IF;
   RETURN cause;
 END $$;
