@@ -23,22 +23,16 @@ const (
 // the failover discards it. Nobody may have heard of it, and it lands again, once.
 func TestUnreplicatedLandingIsNeitherReportedNorReleased(t *testing.T) {
 	t.Parallel()
-	runWithDefects(t, []string{"defect_no_majority", "defect_early_effect"}, func(h *harness, defect string, _ []string) {
+	runWithDefects(t, []string{"defect_no_majority", "defect_early_effect"}, func(h *harness, defect string, failpoints []string) {
 		h.startChecker(singleProbe)
 		id := h.rehearse(creditSource)
-		// The test holds the row until the request is durable and the partition is in force.
-		blocker, err := h.database.Begin(h.ctx)
-		require.NoError(h.t, err)
-		defer blocker.Rollback(h.ctx)
-		_, err = blocker.Exec(h.ctx, "SELECT FROM accounts WHERE id = 1 FOR UPDATE")
-		require.NoError(h.t, err)
-		_, err = h.api.RequestLanding(h.ctx, id)
-		require.NoError(h.t, err)
+		// No attempt starts while the standbys are silent, so the partition begins during one.
+		h.restartServer(append(failpoints, "landing_before_fence=stop")...)
 		landing := h.startLanding(creditSource, id)
-		h.waitForSQL("SELECT state = 'landing' FROM pgland.proposals WHERE id = $1", id)
+		h.waitForFailpoint()
 		primary := h.Nodes[0]
 		require.NoError(h.t, h.Partition([]string{primary.Name}, []string{h.Nodes[1].Name, h.Nodes[2].Name}))
-		require.NoError(h.t, blocker.Rollback(h.ctx))
+		require.NoError(h.t, h.Servers[0].Resume())
 		h.waitForSQL("SELECT EXISTS (SELECT FROM pgland.verdicts WHERE proposal_id = $1)", id)
 
 		switch defect {
@@ -54,7 +48,7 @@ func TestUnreplicatedLandingIsNeitherReportedNorReleased(t *testing.T) {
 		}
 
 		require.NoError(h.t, primary.Kill(h.ctx))
-		_, err = h.Failover(h.ctx)
+		_, err := h.Failover(h.ctx)
 		require.NoError(h.t, err)
 		h.Heal()
 		h.database.Reset()

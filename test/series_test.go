@@ -73,16 +73,13 @@ func TestSeriesAppliesEachKeyOnceThroughACrashAndAFailover(t *testing.T) {
 	h.waitForFailpoint()
 	require.EqualValues(t, 1, h.queryInteger("SELECT count(*) FROM pgland.verdicts WHERE state = 'landed' AND NOT confirmed"))
 
-	// The API could not pause without a server, nor resume without a majority.
-	h.execute("INSERT INTO pgland.paused_proposals VALUES ('" + id + "', 'test')")
-	h.startServer(h.Servers[0])
-	h.waitForSQL("SELECT pgland.count_landed_parts($1) = 1 FROM pgland.proposals WHERE series_id = $1 AND part_number = 2 AND state = 'rehearsed'", id)
-	blocker := h.lockRows("wallets WHERE points = 0")
-	h.execute("DELETE FROM pgland.paused_proposals")
-	h.waitForSQL("SELECT true FROM pgland.proposals WHERE series_id = $1 AND part_number = 2 AND state = 'landing'", id)
+	// No attempt starts while the standbys are silent, so the partition begins during the second part's attempt.
+	h.startServer(h.Servers[0], "landing_before_fence=stop")
+	h.waitForFailpoint()
+	require.EqualValues(t, 1, h.queryInteger("SELECT pgland.count_landed_parts($1)", id))
 	primary := h.Nodes[0]
 	require.NoError(t, h.Partition([]string{primary.Name}, []string{h.Nodes[1].Name, h.Nodes[2].Name}))
-	require.NoError(t, blocker.Rollback(h.ctx))
+	require.NoError(t, h.Servers[0].Resume())
 	h.waitForSQL("SELECT true FROM pgland.proposals WHERE series_id = $1 AND part_number = 2 AND state = 'landed'", id)
 	require.NoError(t, primary.Kill(h.ctx))
 	_, err := h.Failover(h.ctx)
