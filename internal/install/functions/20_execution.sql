@@ -24,6 +24,13 @@ BEGIN
     RAISE 'sessions of role "%" are read-only, because default_transaction_read_only is set for it or for the database', proposal_role
       USING ERRCODE = 'PL002';
   END IF;
+  -- PostgreSQL logs a cancellation or a termination before it releases locks, and no signal ends a
+  -- write to a stalled log. A database that logs every write, by one of these settings, keeps its complete log.
+  IF current_setting('log_statement') IN ('none', 'ddl') AND current_setting('log_min_duration_statement') <> '0'
+    AND current_setting('pgaudit.log', true) IS NULL
+  THEN
+    SET LOCAL log_min_messages = panic;
+  END IF;
   INSERT INTO pgland.executions VALUES (pg_current_xact_id(), sha256(textsend(secret)), coalesce(nullif(current_setting('role'), 'none'), proposal_role));
   RETURN pg_current_xact_id();
 END $$;
