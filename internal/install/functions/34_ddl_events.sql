@@ -205,10 +205,11 @@ BEGIN
   ELSIF TG_EVENT = 'sql_drop' THEN
     is_permanent := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary);
   ELSE
+    -- A query of a system catalog would keep its lock until the customer's commit. A trigger has no schema_name.
     is_permanent := command_tables <> '{}' OR EXISTS (
       SELECT FROM pg_event_trigger_ddl_commands()
-      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND NOT (classid = 'pg_trigger'::regclass AND EXISTS (
-        SELECT FROM pg_trigger t JOIN pg_class c ON c.oid = t.tgrelid WHERE t.oid = objid AND c.relpersistence = 't' OFFSET 0)));
+      WHERE 'pg_temp' IS DISTINCT FROM CASE
+        WHEN classid = 'pg_trigger'::regclass THEN (pg_identify_object_as_address(classid, objid, 0)).object_names[1] ELSE schema_name END);
   END IF;
   IF NOT is_permanent THEN
     RETURN;
