@@ -81,6 +81,19 @@ type Transaction struct {
 // ErrSchemaChanged if program's catalog or dependencies are outdated. The caller
 // ends the transaction in any case.
 func (s *Session) Begin(ctx context.Context, program *Program, options Options) (*Transaction, error) {
+	transaction, err := s.BeginWithoutSetup(ctx, program, options)
+	if err != nil {
+		return transaction, err
+	}
+	batch := &pgx.Batch{}
+	transaction.QueueInitialSetup(batch)
+	return transaction, transaction.Send(ctx, batch)
+}
+
+// BeginWithoutSetup is the part of Begin that acquires options.WatchKey. The caller
+// continues with QueueInitialSetup once its watchdog is running.
+func (s *Session) BeginWithoutSetup(ctx context.Context, program *Program, options Options) (*Transaction, error) {
+	options.WatchKey = cmp.Or(options.WatchKey, NewWatchKey())
 	transaction := &Transaction{
 		Secret: rand.Text(), session: s, program: program, options: options, observations: newObservations(program),
 	}
@@ -104,23 +117,28 @@ func (s *Session) Begin(ctx context.Context, program *Program, options Options) 
 	}
 	s.queuePlanDiscard(batch)
 	s.recordUse(program.Dependencies)
-	isOpaque := program.isOpaque()
 	replacesFunctions := program.Queue != nil && len(program.Queue.Functions) > 0
-	if isOpaque || replacesFunctions || program.SetvalMode != footprint.SetvalForbidden {
+	if program.isOpaque() || replacesFunctions || program.SetvalMode != footprint.SetvalForbidden {
 		batch.Queue(`SELECT pgland.lock_function_catalog()`)
 	}
 	if replacesFunctions {
 		batch.Queue(`SELECT pgland.lock_user_functions()`)
 	}
-	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.to_json(pg_catalog.now())`, transaction.Secret, cmp.Or(options.WatchKey, NewWatchKey())).
-		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &transaction.StartedAt) })
-	transaction.queueDeferredTriggerSetup(batch)
-	if !options.IsRehearsal {
-		transaction.QueuePermissions(batch, isOpaque)
-	}
-	transaction.queueDependencyCheck(batch)
-	transaction.queueSetup(batch)
+	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)`, options.WatchKey)
 	return transaction, transaction.Send(ctx, batch)
+}
+
+// QueueInitialSetup completes BeginWithoutSetup. Its statements keep locks on system
+// catalogs and on users' tables until the transaction ends.
+func (t *Transaction) QueueInitialSetup(batch *pgx.Batch) {
+	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.to_json(pg_catalog.now())`, t.Secret, t.options.WatchKey).
+		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &t.StartedAt) })
+	t.queueDeferredTriggerSetup(batch)
+	if !t.options.IsRehearsal {
+		t.QueuePermissions(batch, t.program.isOpaque())
+	}
+	t.queueDependencyCheck(batch)
+	t.queueSetup(batch)
 }
 
 // queueSetup starts the audit, and creates the program's temporary objects.

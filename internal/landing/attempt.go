@@ -125,7 +125,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 			if err != nil {
 				return err
 			}
-			a.transaction, err = a.session.Begin(ctx, a.program, options)
+			a.transaction, err = a.session.BeginWithoutSetup(ctx, a.program, options)
 			return err
 		},
 	}
@@ -136,7 +136,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	err := a.lander.Fences.Run(ctx, transaction, func(ctx context.Context, guard *fence.Guard) error {
 		a.guard = guard
 		a.fileLocks = listFileLocks(a.request.File, a.request.Evidence.Footprint, a.program.Catalog.SearchPath)
-		if err := a.lockCatalogs(ctx); err != nil {
+		if err := a.setUpTransaction(ctx); err != nil {
 			return err
 		}
 		return body(ctx)
@@ -148,13 +148,12 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	return classifyError(err)
 }
 
-// lockCatalogs protects the reads of data whose writers do not pass the gate.
-func (a *attempt) lockCatalogs(ctx context.Context) error {
+// setUpTransaction takes the transaction's first locks, and so runs under the watchdog. The
+// catalog locks protect the reads of data whose writers do not pass the gate.
+func (a *attempt) setUpTransaction(ctx context.Context) error {
 	batch := &pgx.Batch{}
+	a.transaction.QueueInitialSetup(batch)
 	a.request.Evidence.Footprint.QueueCatalogLocks(batch, a.transaction.Secret)
-	if batch.Len() == 0 {
-		return nil
-	}
 	return a.transaction.Send(ctx, batch)
 }
 
