@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
 	"github.com/pgland/pgland/client"
@@ -21,8 +22,17 @@ import (
 func (f *runFlags) addClusterFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&f.usesExisting, "existing", false, "use the cluster that the environment names")
-	flags.BoolVar(&f.keepsCluster, "keep", false, "keep the stopped cluster's data and logs")
+	f.addNewClusterFlags(flags)
 	flags.StringVar(&f.executable, "pgland", "", "pgland executable (default the one beside this program); with --existing, it may be another version")
+	flags.StringVar(&f.template, "template", "", "directory that keeps the dataset between runs; the first run creates it")
+	for _, name := range []string{"keep", "setting", "wal-mb", "wal-dir", "branch-dir", "branch-cpus", "server-toml", "branch-host-toml", "template"} {
+		command.MarkFlagsMutuallyExclusive("existing", name)
+	}
+}
+
+// addNewClusterFlags adds those flags of addClusterFlags that suit a command which always starts its clusters.
+func (f *runFlags) addNewClusterFlags(flags *pflag.FlagSet) {
+	flags.BoolVar(&f.keepsCluster, "keep", false, "keep the stopped cluster's data and logs")
 	flags.StringToStringVar(&f.settings, "setting", nil, "PostgreSQL setting NAME=VALUE for every node")
 	flags.Int64Var(&f.walMegabytes, "wal-mb", 0, "WAL to preallocate on each node (default 1 MB for each 30 writes/s of --rate)")
 	flags.StringVar(&f.walDirectory, "wal-dir", "", "parent of the nodes' WAL, which the PostgreSQL account must reach (default --work-dir)")
@@ -30,10 +40,6 @@ func (f *runFlags) addClusterFlags(command *cobra.Command) {
 	flags.StringVar(&f.branchCPUs, "branch-cpus", "", "cores to which the branch host is confined, such as 24-31")
 	flags.StringVar(&f.serverTOML, "server-toml", "", "extra configuration of the servers")
 	flags.StringVar(&f.branchHostTOML, "branch-host-toml", "", "extra configuration of the branch host")
-	flags.StringVar(&f.template, "template", "", "directory that keeps the dataset between runs; the first run creates it")
-	for _, name := range []string{"keep", "setting", "wal-mb", "wal-dir", "branch-dir", "branch-cpus", "server-toml", "branch-host-toml", "template"} {
-		command.MarkFlagsMutuallyExclusive("existing", name)
-	}
 }
 
 // useTarget calls use with the existing cluster, or with one that lives as long
@@ -111,7 +117,14 @@ func (f *runFlags) getClusterOptions() (devcluster.Options, error) {
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(cmp.Or(f.branchDirectory, f.options.WorkDirectory, os.TempDir()), &fileSystem)
 	options.NoLoopFile = fileSystem.Type == unix.BTRFS_SUPER_MAGIC
-	options.ServerTOML, options.BranchHostTOML, options.WaitsForCPU = f.serverTOML, f.branchHostTOML, true
+	options.ServerTOML = f.serverTOML
+	options.BranchHostTOML = f.branchHostTOML
+	options.WaitsForCPU = !f.ignoresCPULoad
+	if f.omitsServices {
+		options.ServerCount = 0
+		options.BranchHostCount = 0
+		options.NoNodeAgents = true
+	}
 	return options, err
 }
 
@@ -125,6 +138,9 @@ type clusterFlags struct {
 	branchCPUs                    string
 	serverTOML, branchHostTOML    string
 	nodeCount                     int
+	omitsServices                 bool
+	// ignoresCPULoad lets landings start on a saturated machine.
+	ignoresCPULoad bool
 	// dataset is nil for a cluster with an empty database.
 	dataset *workload.DatasetOptions
 }

@@ -4,18 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/internal/bench"
-	"github.com/pgland/pgland/internal/workload"
 )
 
 // rowCountUnit makes the dataset's account and customer counts whole numbers.
 const rowCountUnit = 16
 
 const largeChangeDescription = `Change every row of a large table under the customers' load, on a new development cluster.
+It fails if a landing raises customers' p99.9 by 50 ms.
 
 Steps:
   live      land an update of every account, including those that customers write
@@ -37,19 +36,20 @@ These steps run only if --steps names them:
 
 func newLargeChangeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "large-change", Short: "Compare ways to change millions of rows under load", Long: largeChangeDescription, Args: cobra.NoArgs}
-	var change bench.LargeChange
+	change := bench.NewLargeChange()
 	var run runFlags
 	flags := command.Flags()
-	flags.Int64Var(&change.RowCount, "rows", 1_000_000, "number of rows that each step changes")
+	flags.Int64Var(&change.RowCount, "rows", change.RowCount, "number of rows that each step changes")
 	flags.Int64Var(&change.ColdRowCount, "cold-rows", 0, "number of rows that the step cold changes (default --rows)")
-	flags.Float64Var(&change.Rate, "rate", workload.ReferenceRate, "customers' row writes per second")
+	flags.Float64Var(&change.Rate, "rate", change.Rate, "customers' row writes per second")
 	flags.Float64Var(&change.HotRowRate, "hot-row-rate", 0, "writes per second to account 1 (default a twelfth of --rate)")
 	flags.IntVar(&change.ConnectionCount, "connections", 0, "number of ordinary customer sessions (default 8 to 96, by --rate)")
-	flags.StringSliceVar(&change.Steps, "steps", bench.LargeChangeSteps, "steps to run")
-	flags.IntVar(&change.BackfillSessionCount, "backfill-sessions", 8, "number of the backfill's sessions")
-	flags.Int64Var(&change.BackfillBatchRows, "backfill-rows", 1000, "number of rows in each of its transactions")
-	flags.DurationVar(&change.BackfillMaxLatency, "backfill-latency", 100*time.Millisecond, "customers' latency above which it pauses")
-	flags.BoolVar(&run.options.SkipsChecker, "no-checker", false, "check only lock waits and the final rows")
+	flags.StringSliceVar(&change.Steps, "steps", change.Steps, "steps to run")
+	flags.DurationVar(&change.LandTimeout, "timeout", change.LandTimeout, "cancel a landing after this time")
+	flags.IntVar(&change.BackfillSessionCount, "backfill-sessions", change.BackfillSessionCount, "number of the backfill's sessions")
+	flags.Int64Var(&change.BackfillBatchRows, "backfill-rows", change.BackfillBatchRows, "number of rows in each of its transactions")
+	flags.DurationVar(&change.BackfillMaxLatency, "backfill-latency", change.BackfillMaxLatency, "customers' latency above which it pauses")
+	flags.BoolVar(&run.options.SkipsChecker, "no-checker", false, "check only customers' latency, lock waits and the final rows")
 	flags.StringVar(&run.options.WorkDirectory, "work-dir", os.TempDir(), "parent of the cluster's and the checker's files")
 	flags.IntVar(&run.nodeCount, "nodes", 0, "number of database nodes (default 3)")
 	run.addClusterFlags(command)

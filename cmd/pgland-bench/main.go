@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as one JSON object")
+	root.AddCommand(newScorecardCommand())
 	root.AddCommand(newRunCommand())
 	root.AddCommand(newCorpusCommand())
 	root.AddCommand(newLargeChangeCommand())

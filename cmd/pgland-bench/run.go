@@ -129,13 +129,19 @@ func overrideScenario(flags *pflag.FlagSet, scenario *bench.Scenario) (err error
 	if size := flags.Lookup("size"); size.Changed {
 		scenario.AccountCount, err = parseAccountCount(size.Value.String())
 	}
+	err = errors.Join(err, copyChangedFlags(flags, func(bound *pflag.FlagSet) { bindScenarioFlags(bound, scenario) }))
+	return cmp.Or(err, scenario.Validate())
+}
+
+// copyChangedFlags assigns the values that the user set in flags to the variables that bindFlags binds.
+func copyChangedFlags(flags *pflag.FlagSet, bindFlags func(*pflag.FlagSet)) (err error) {
 	bound := pflag.NewFlagSet("", pflag.ContinueOnError)
-	bindScenarioFlags(bound, scenario)
+	bindFlags(bound)
 	bound.VisitAll(func(target *pflag.Flag) {
 		if source := flags.Lookup(target.Name); source.Changed {
 			// A list is printed in brackets.
 			err = errors.Join(err, target.Value.Set(strings.Trim(source.Value.String(), "[]")))
 		}
 	})
-	return cmp.Or(err, scenario.Validate())
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/tools/txtar"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/devcluster"
 	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/verify/nodes"
@@ -63,7 +65,7 @@ func (a *Application) createSchema(ctx context.Context, binaries postgres.Binari
 	return nil
 }
 
-// startReportsAndDDL runs overlapping reports on every node, and DDL on an unrelated table. It returns the primary.
+// startReportsAndDDL runs overlapping reports on every running node, and DDL on an unrelated table. It returns the primary.
 func startReportsAndDDL(ctx context.Context, group *errgroup.Group, target Target, reportSQL string) (nodes.Node, error) {
 	nodeList, err := nodes.Split(target.AdminURL)
 	if err != nil {
@@ -74,12 +76,22 @@ func startReportsAndDDL(ctx context.Context, group *errgroup.Group, target Targe
 		return primary, err
 	}
 	for _, node := range nodeList {
+		if target.isNodeDown(node) {
+			continue
+		}
 		for _, delay := range []time.Duration{0, reportOffset} {
 			group.Go(func() error { return repeatStatement(ctx, node, reportSQL, delay, 0) })
 		}
 	}
 	group.Go(func() error { return repeatStatement(ctx, primary, backgroundDDLSQL, 0, backgroundInterval) })
 	return primary, nil
+}
+
+// isNodeDown reports whether node is a stopped node of a development cluster.
+func (t Target) isNodeDown(node nodes.Node) bool {
+	return t.Cluster != nil && slices.ContainsFunc(t.Cluster.Nodes, func(process *devcluster.Process) bool {
+		return process.GetAddress() == node.Address && !process.IsRunning()
+	})
 }
 
 // runTraffic runs the application's customers until ctx ends, beside overlapping

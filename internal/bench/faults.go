@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/devcluster"
 )
 
 // Event is a fault that the run injected, or a change of role that it observed.
@@ -78,16 +79,22 @@ func (r *runner) restartLeader(ctx context.Context) error {
 }
 
 func (r *runner) failOver(ctx context.Context) error {
-	cluster := r.target.Cluster
-	primary, err := cluster.FindPrimary(ctx)
+	killed, err := r.killPrimaryAndPromote(ctx)
 	if err != nil {
 		return err
 	}
+	return r.target.Cluster.Rejoin(ctx, killed)
+}
+
+// killPrimaryAndPromote leaves the killed node down.
+func (r *runner) killPrimaryAndPromote(ctx context.Context) (killed *devcluster.Process, err error) {
+	primary, err := r.target.Cluster.FindPrimary(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := primary.Kill(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	if _, err := cluster.Failover(ctx); err != nil {
-		return err
-	}
-	return cluster.Rejoin(ctx, primary)
+	_, err = r.target.Cluster.Failover(ctx)
+	return primary, err
 }

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -29,10 +27,13 @@ const (
 	cleanupTimeout       = 15 * time.Minute
 	// plainTimeout ends a plain UPDATE, during which customers stand still.
 	plainTimeout = 10 * time.Minute
-)
+	// largeDrainTimeout limits the wait for the customers' backlog after a step.
+	largeDrainTimeout = time.Minute
 
-// LargeChangeSteps are the steps of RunLargeChange, in their default order.
-var LargeChangeSteps = []string{"live", "cold", "backfill", "plain", "credit", "delete"}
+	stepQuiet       = "quiet"
+	stepLive        = "live"
+	attachedJobsSQL = `SELECT job_id::text FROM pgland_shadow.attachments`
+)
 
 // LargeChange describes a comparison of ways to change RowCount rows under load.
 type LargeChange struct {
@@ -45,6 +46,8 @@ type LargeChange struct {
 	HotRowRate      float64  `json:"hot_row_rate,omitempty"`
 	ConnectionCount int      `json:"connection_count,omitempty"`
 	Steps           []string `json:"steps"`
+	// LandTimeout limits the wait from a landing request to its verdict, except for a series.
+	LandTimeout time.Duration `json:"land_timeout_ns"`
 
 	BackfillSessionCount int   `json:"backfill_session_count"`
 	BackfillBatchRows    int64 `json:"backfill_batch_rows"`
@@ -52,25 +55,17 @@ type LargeChange struct {
 	BackfillMaxLatency time.Duration `json:"backfill_max_latency_ns"`
 }
 
-// LargeStep is the measurement of one step.
-type LargeStep struct {
-	Name string `json:"name"`
-	// Outcome is the strategy of a landing, or how a baseline ended.
-	Outcome          string  `json:"outcome"`
-	RehearsalSeconds float64 `json:"rehearsal_s,omitempty"`
-	// Seconds runs from the landing request to the verdict, or to a baseline's last commit.
-	Seconds           float64  `json:"duration_s"`
-	FenceMilliseconds float64  `json:"fence_ms,omitempty"`
-	Attempts          []string `json:"attempts,omitempty"`
-	// Load is what customers got meanwhile.
-	Load workload.LoadResult `json:"load"`
-}
-
-// LargeChangeReport is the result of RunLargeChange.
-type LargeChangeReport struct {
-	LargeChange LargeChange    `json:"scenario"`
-	Steps       []LargeStep    `json:"steps"`
-	Checker     *verify.Report `json:"checker"`
+// NewLargeChange returns the default comparison.
+func NewLargeChange() LargeChange {
+	return LargeChange{
+		RowCount:             1_000_000,
+		Rate:                 workload.ReferenceRate,
+		Steps:                []string{stepLive, "cold", methodBackfill, methodPlain, "credit", "delete"},
+		LandTimeout:          time.Hour,
+		BackfillSessionCount: 8,
+		BackfillBatchRows:    1000,
+		BackfillMaxLatency:   100 * time.Millisecond,
+	}
 }
 
 type largeRunner struct {
@@ -79,9 +74,8 @@ type largeRunner struct {
 	api  *client.Client
 	load *workload.Load
 	// checker is nil with SkipsChecker.
-	checker *verify.Checker
-	// customerDelay is how late, in nanoseconds, the last ordinary transaction started.
-	customerDelay atomic.Int64
+	checker       *verify.Checker
+	customerDelay customerDelay
 	// executionCounts has the number of times that each scenario was applied.
 	executionCounts map[string]int
 	// rehearsals has those that were made in advance, by step.
@@ -154,9 +148,7 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	r.rehearseUpdates(ctx)
 	record := loadOptions.OnTransaction
 	loadOptions.OnTransaction = func(transaction workload.Transaction) {
-		if transaction.IsSynchronous {
-			r.customerDelay.Store(int64(transaction.StartedAt.Sub(transaction.ScheduledAt)))
-		}
+		r.customerDelay.recordTransaction(transaction)
 		if record != nil {
 			record(transaction)
 		}
@@ -176,7 +168,7 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	if report.Checker, checkError = finishChecking(); report.Checker != nil && len(report.Checker.Violations) > 0 {
 		checkError = fmt.Errorf("promises were broken: %v", report.Checker.Violations)
 	}
-	return report, errors.Join(err, checkError, r.verifyRows(ctx), r.verifyScenarios(ctx))
+	return report, errors.Join(err, checkError, report.getLatencyError(), r.verifyRows(ctx), r.verifyScenarios(ctx))
 }
 
 func (r *largeRunner) startChecking(ctx context.Context, loadOptions *workload.LoadOptions, submitter *submitter) (func() (*verify.Report, error), error) {
@@ -196,11 +188,11 @@ func (r *largeRunner) startChecking(ctx context.Context, loadOptions *workload.L
 
 func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (err error) {
 	_ = clock.Sleep(ctx, largeQuietDuration/2)
-	for _, name := range slices.Concat([]string{"quiet"}, r.Steps) {
+	for _, name := range slices.Concat([]string{stepQuiet}, r.Steps) {
 		r.Logger.InfoContext(ctx, "running a step", "name", name)
 		step := LargeStep{Name: name}
 		switch name {
-		case "quiet":
+		case stepQuiet:
 			err = r.measure(ctx, &step, func() error { return clock.Sleep(ctx, largeQuietDuration) })
 		case stepSeries:
 			err = r.landSeries(ctx, &step)
@@ -208,6 +200,14 @@ func (r *largeRunner) runSteps(ctx context.Context, report *LargeChangeReport) (
 			err = r.landSeries(ctx, &step, r.restartLeader, r.failOver)
 		default:
 			err = r.runScenarioStep(ctx, &step)
+		}
+		if name != stepQuiet {
+			quiet := report.Steps[0].Load
+			r.getMeter().drainBacklog(ctx, &step.Load, quiet, largeDrainTimeout)
+			_, method := parseLargeStep(name)
+			if method == "" && name != stepSeriesFaults {
+				step.LatencyRises = r.compareCustomerLatencies(quiet, step.Load)
+			}
 		}
 		report.Steps = append(report.Steps, step)
 		if r.Logger.InfoContext(ctx, step.format()); err != nil {
@@ -230,12 +230,7 @@ func (r *largeRunner) runScenarioStep(ctx context.Context, step *LargeStep) (err
 			return r.executePlain(ctx, step, scenario.table, r.formatSQL(name, scenario.changeSQL, "true"))
 		})
 	case method == methodBackfill:
-		backfill := rangeJob{1, r.getLastID(name), max(1, r.BackfillBatchRows/scenario.rowsPerID), r.BackfillSessionCount, func() bool {
-			return time.Duration(r.customerDelay.Load()) > r.BackfillMaxLatency
-		}}
-		err = r.measure(ctx, step, func() error {
-			return backfill.execute(ctx, r.target.AppURL+"&synchronous_commit=off", r.formatSQL(name, scenario.changeSQL, "id BETWEEN $1 AND $2"))
-		})
+		err = r.measure(ctx, step, func() error { return r.executeBackfill(ctx, r.target.AppURL, name, &r.customerDelay) })
 	default:
 		err = r.land(ctx, step)
 	}
@@ -245,31 +240,13 @@ func (r *largeRunner) runScenarioStep(ctx context.Context, step *LargeStep) (err
 	return err
 }
 
-// measure first lets customers catch up with the previous step, and logs a timeline.
-func (r *largeRunner) measure(ctx context.Context, step *LargeStep, run func() error) error {
-	for deadline, isBehind := time.Now().Add(time.Minute), true; isBehind && time.Now().Before(deadline); {
-		if err := clock.Sleep(ctx, timelineInterval); err != nil {
-			return err
-		}
-		isBehind = time.Duration(r.customerDelay.Load()) > 10*time.Millisecond
-	}
-	r.load.TakeResult()
-	step.Load = r.load.TakeResult()
-	startedAt, finished := time.Now(), make(chan error)
-	go func() { finished <- run() }()
-	for ticks := time.Tick(timelineInterval); ; {
-		select {
-		case err := <-finished:
-			step.Seconds = time.Since(startedAt).Seconds()
-			step.Load.Append(r.load.TakeResult())
-			return err
-		case <-ticks:
-			interval := r.load.TakeResult()
-			step.Load.Append(interval)
-			r.Logger.InfoContext(ctx, "customers", "rate", int(interval.GetRate()), "hot_row_rate", int(interval.GetHotRowRate()),
-				"median_ms", int(interval.Latency.GetMilliseconds(50)), "max_ms", int(interval.Latency.GetMilliseconds(100)))
-		}
-	}
+func (r *largeRunner) getMeter() customerMeter { return customerMeter{load: r.load, logger: r.Logger} }
+
+// measure sets step.Load, and step.Seconds unless run does.
+func (r *largeRunner) measure(ctx context.Context, step *LargeStep, run func() error) (err error) {
+	step.Load, err = r.getMeter().measureLoad(ctx, run)
+	step.Seconds = cmp.Or(step.Seconds, step.Load.DurationSeconds)
+	return err
 }
 
 // executePlain takes the table's lock first, because it would lose a deadlock otherwise.
@@ -306,17 +283,23 @@ func (r *largeRunner) land(ctx context.Context, step *LargeStep) error {
 	if rehearsed.err != nil {
 		return rehearsed.err
 	}
-	var response *model.Proposal
-	if err := r.measure(ctx, step, func() (err error) {
-		startedAt, reported := time.Now(), ""
-		response, err = r.api.Land(ctx, rehearsed.id, func(current *model.Proposal) {
-			if current.Progress != reported {
-				reported = current.Progress
-				r.Logger.InfoContext(ctx, "landing", "elapsed", time.Since(startedAt).Round(time.Millisecond), "progress", reported)
-			}
-		})
-		return err
-	}); err != nil {
+	return r.measure(ctx, step, func() error { return r.landAndCleanUp(ctx, step, rehearsed.id) })
+}
+
+func (r *largeRunner) landAndCleanUp(ctx context.Context, step *LargeStep, proposalID string) error {
+	// The verdict says whether the cancellation came in time.
+	cancellation := time.AfterFunc(r.LandTimeout, func() { _, _ = r.api.Cancel(ctx, proposalID) })
+	startedAt := time.Now()
+	reported := ""
+	response, err := r.api.Land(ctx, proposalID, func(current *model.Proposal) {
+		if current.Progress != reported {
+			reported = current.Progress
+			r.Logger.InfoContext(ctx, "landing", "elapsed", time.Since(startedAt).Round(time.Millisecond), "progress", reported)
+		}
+	})
+	step.Seconds = time.Since(startedAt).Seconds()
+	cancellation.Stop()
+	if err != nil {
 		return err
 	}
 	for _, attempt := range response.Attempts {
@@ -328,11 +311,11 @@ func (r *largeRunner) land(ctx context.Context, step *LargeStep) error {
 	if step.Outcome, step.FenceMilliseconds = string(response.Strategy), response.Verdict.FenceMilliseconds; response.Verdict.Refusal != nil {
 		return response.Verdict.Refusal
 	}
-	return r.waitForCleanup(ctx, `SELECT job_id::text FROM pgland_shadow.attachments`)
+	return r.waitForCleanup(ctx, attachedJobsSQL)
 }
 
 // waitForCleanup returns when sql selects no ID of a shadow job.
-func (r *largeRunner) waitForCleanup(ctx context.Context, sql string) error {
+func (r *runner) waitForCleanup(ctx context.Context, sql string) error {
 	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
 	for {
@@ -344,25 +327,4 @@ func (r *largeRunner) waitForCleanup(ctx context.Context, sql string) error {
 		}
 		_ = clock.Sleep(ctx, timelineInterval) // The next query reports the end of ctx.
 	}
-}
-
-func (s LargeStep) format() string {
-	return fmt.Sprintf("%-8s %6.1f s  %6.0f writes/s  hot %5.0f/s  p99.9 %6.1f ms  max %7.1f ms  errors %v  %s rehearsal %.0f s  fence %.1f ms  attempts %d",
-		s.Name, s.Seconds, s.Load.GetRate(), s.Load.GetHotRowRate(), s.Load.Latency.GetMilliseconds(99.9), s.Load.Latency.GetMilliseconds(100),
-		s.Load.ErrorCounts, s.Outcome, s.RehearsalSeconds, s.FenceMilliseconds, len(s.Attempts))
-}
-
-// FormatText formats the report for a terminal.
-func (r *LargeChangeReport) FormatText() string {
-	lines := []string{fmt.Sprintf("%d rows, %.0f customer writes/s", r.LargeChange.RowCount, r.LargeChange.Rate)}
-	for _, step := range r.Steps {
-		lines = append(lines, step.format())
-	}
-	if r.Checker != nil && r.Checker.LandedCount > 0 {
-		lines = append(lines, r.Checker.String())
-	} else if r.Checker != nil {
-		lines = append(lines, fmt.Sprintf("longest wait on a landing: %.1f to %.1f ms; %d violations",
-			r.Checker.Waits.LowerBoundMilliseconds, r.Checker.Waits.UpperBoundMilliseconds, len(r.Checker.Violations)))
-	}
-	return strings.Join(lines, "\n") + "\n"
 }

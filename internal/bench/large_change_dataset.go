@@ -49,7 +49,7 @@ func (r *largeRunner) createAccounts(ctx context.Context) error {
 	case layout.AccountCount == r.getAccountCount():
 		points, err := queryText(ctx, r.target.AppURL, `SELECT points::text FROM accounts WHERE id = 1`)
 		if err == nil {
-			r.executionCounts["live"], err = strconv.Atoi(points)
+			r.executionCounts[stepLive], err = strconv.Atoi(points)
 		}
 		return err
 	default:
@@ -136,7 +136,7 @@ func (r *largeRunner) verifyRows(ctx context.Context) error {
 		 FROM accounts LEFT JOIN (SELECT account_id AS id, sum(amount) AS total FROM ledger GROUP BY 1) entries USING (id)
 		 WHERE points <> %d OR (balance <> coalesce(total, 0) AND id <> %d AND (id > %d OR EXISTS (SELECT FROM ledger WHERE ledger.id = 1))) LIMIT 5)
 		UNION ALL SELECT 'account_count=' || count(*) FROM accounts HAVING count(*) <> %d`,
-		r.executionCounts["live"], workload.HotAccountID, r.scenario.AccountCount, r.getAccountCount()))
+		r.executionCounts[stepLive], workload.HotAccountID, r.scenario.AccountCount, r.getAccountCount()))
 	if violations != "" {
 		return fmt.Errorf("the rows are wrong: %s", violations)
 	}

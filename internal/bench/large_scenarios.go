@@ -48,7 +48,7 @@ type largeScenario struct {
 }
 
 var largeScenarios = map[string]largeScenario{
-	"live": {
+	stepLive: {
 		table: "accounts", rowsPerID: 1, changeSQL: `UPDATE accounts SET points = points + 1 WHERE {range}`, checkSQL: `SELECT id FROM pgland_new.accounts WHERE points <= 0`,
 	},
 	"cold":   {table: "ledger", rowsPerID: 1, changeSQL: `UPDATE ledger SET reference = concat(reference, 'x') WHERE id <= {rows} AND {range}`},
@@ -112,9 +112,9 @@ var largeScenarios = map[string]largeScenario{
 func parseLargeStep(step string) (name, method string) {
 	switch step {
 	case methodPlain, methodBackfill:
-		return "live", step
+		return stepLive, step
 	case stepSeries, stepSeriesFaults:
-		return "live", ""
+		return stepLive, ""
 	}
 	name, method, _ = strings.Cut(step, "-")
 	return name, method

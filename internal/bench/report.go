@@ -126,9 +126,7 @@ func (r *Report) Err() error {
 	if r.UnfinishedCount > 0 {
 		problems = append(problems, fmt.Errorf("the run was stopped with %d unfinished proposals", r.UnfinishedCount))
 	}
-	for _, rise := range r.LatencyRises {
-		problems = append(problems, rise.Err())
-	}
+	problems = append(problems, joinViolations(r.LatencyRises))
 	if r.Checker != nil {
 		problems = append(problems, r.Checker.Err())
 	}

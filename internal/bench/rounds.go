@@ -82,11 +82,7 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 		report.Events = listRoleChanges(report.Timeline)
 	}
 	if !r.hasFaults() {
-		limit := cmp.Or(r.MaxCustomerWait, verify.DefaultMaxCustomerWait)
-		report.LatencyRises = []verify.LatencyRise{
-			verify.CompareLatencies("transactions", report.Quiet.Load.Latency, report.Busy.Load.Latency, limit),
-			verify.CompareLatencies("the hot row", report.Quiet.Load.HotRowLatency, report.Busy.Load.HotRowLatency, limit),
-		}
+		report.LatencyRises = r.compareCustomerLatencies(report.Quiet.Load, report.Busy.Load)
 	}
 	return outcomes, nil
 }
@@ -139,9 +135,6 @@ func (r *runner) recordBusyPeriod(ctx context.Context, report *Report, recorder 
 // recordBacklog adds latencies to report.Busy until customers have caught up. In a
 // quiet period they would hide the rise that the proposals caused.
 func recordBacklog(ctx context.Context, report *Report, recorder *timeline) (isDrained bool) {
-	isDelayed := func(current, quiet workload.Histogram) bool {
-		return convertMilliseconds(current.GetMilliseconds(99)-quiet.GetMilliseconds(99)) >= verify.DefaultMaxCustomerWait
-	}
 	for range maxDrainSampleCount {
 		if clock.Sleep(ctx, minTimelineInterval) != nil {
 			return false
@@ -150,8 +143,7 @@ func recordBacklog(ctx context.Context, report *Report, recorder *timeline) (isD
 		recorder.takeSample(ctx, &drain)
 		report.Busy.Load.Latency.Merge(drain.Load.Latency)
 		report.Busy.Load.HotRowLatency.Merge(drain.Load.HotRowLatency)
-		isStalled := drain.Load.Latency.GetCount() == 0 && report.Quiet.Load.Latency.GetCount() > 0
-		if !isStalled && !isDelayed(drain.Load.Latency, report.Quiet.Load.Latency) && !isDelayed(drain.Load.HotRowLatency, report.Quiet.Load.HotRowLatency) {
+		if !hasBacklog(drain.Load, report.Quiet.Load) {
 			return true
 		}
 	}

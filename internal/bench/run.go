@@ -266,16 +266,23 @@ func (r *runner) startChecker(ctx context.Context, loadOptions *workload.LoadOpt
 func (r *runner) checkInvariants(ctx context.Context, report *Report) error {
 	// Index scans need no temporary files, which would take gigabytes at 50 GB.
 	const plannerSettings = "SET enable_hashagg = off; SET enable_hashjoin = off; SET enable_sort = off"
+	failures, err := listBrokenInvariants(ctx, r.target.AppURL, plannerSettings)
+	report.Failures = append(report.Failures, failures...)
+	return err
+}
+
+// listBrokenInvariants describes each invariant of the dataset that does not hold. It executes plannerSettings before each query.
+func listBrokenInvariants(ctx context.Context, databaseURL, plannerSettings string) (failures []string, err error) {
 	for _, invariant := range workload.Invariants {
-		violations, err := queryText(ctx, r.target.AppURL, invariant.SQL+" LIMIT 5", plannerSettings)
+		violations, err := queryText(ctx, databaseURL, invariant.SQL+" LIMIT 5", plannerSettings)
 		if err != nil {
-			return fmt.Errorf("check the invariant %s: %w", invariant.Name, err)
+			return failures, fmt.Errorf("check the invariant %s: %w", invariant.Name, err)
 		}
 		if violations != "" {
-			report.Failures = append(report.Failures, fmt.Sprintf("the invariant %s does not hold: %s", invariant.Name, violations))
+			failures = append(failures, fmt.Sprintf("the invariant %s does not hold: %s", invariant.Name, violations))
 		}
 	}
-	return nil
+	return failures, nil
 }
 
 // queryText runs sql in a new session, after setupStatements, and joins the rows of its one column.

@@ -105,9 +105,7 @@ func ListScenarios() []Scenario {
 		{
 			Name: hotRowScenario, Description: "proposals that read or write the hot row, beside two retry baselines",
 			ProposalCount: 1_000, SubmitterCount: 8, ComparesRetries: true,
-			Kinds: workload.SelectKinds(func(kind workload.Kind) bool {
-				return kind.UsesHotRow && kind.Class == workload.ClassSmall && kind.Expected == workload.ExpectLanded
-			}),
+			Kinds: listHotRowKinds(),
 		},
 		{
 			Name: "burst", Description: "three bursts of fifty overlapping proposals, one after another",
@@ -164,6 +162,12 @@ func ListScenarios() []Scenario {
 		}
 	}
 	return scenarios
+}
+
+func listHotRowKinds() []string {
+	return workload.SelectKinds(func(kind workload.Kind) bool {
+		return kind.UsesHotRow && kind.Class == workload.ClassSmall && kind.Expected == workload.ExpectLanded
+	})
 }
 
 // GetScenario returns the scenario with the given name.

@@ -45,7 +45,7 @@ func (r *largeRunner) landSeries(ctx context.Context, step *LargeStep, faults ..
 		case response.Verdict.Refusal != nil:
 			return response.Verdict.Refusal
 		}
-		r.executionCounts["live"]++
+		r.executionCounts[stepLive]++
 		step.Outcome = fmt.Sprintf("%d parts, %d faults,", response.Series.LandedPartCount, faultCount)
 		if faultCount < len(faults) {
 			return fmt.Errorf("the series ended after %d of %d faults: use more rows", faultCount, len(faults))

@@ -44,6 +44,11 @@ func (r LatencyRise) isViolation() bool {
 	return r.SampleCount >= minLatencySampleCount && r.BusyMilliseconds-r.QuietMilliseconds >= r.LimitMilliseconds
 }
 
+// IsUndecided reports whether too few samples, or stalls without proposals, could hide a violation.
+func (r LatencyRise) IsUndecided() bool {
+	return !r.isViolation() && (r.SampleCount < minLatencySampleCount || min(r.QuietMilliseconds, r.BusyMilliseconds) >= r.LimitMilliseconds)
+}
+
 // Err is nil unless the rise violates P5.
 func (r LatencyRise) Err() error {
 	if !r.isViolation() {
@@ -60,7 +65,7 @@ func (r LatencyRise) String() string {
 		verdict = fmt.Sprintf("a rise over the limit of %.0f ms", r.LimitMilliseconds)
 	case r.SampleCount < minLatencySampleCount:
 		verdict = fmt.Sprintf("undecided with %d of %d required samples", r.SampleCount, minLatencySampleCount)
-	case min(r.QuietMilliseconds, r.BusyMilliseconds) >= r.LimitMilliseconds:
+	case r.IsUndecided():
 		verdict = "undecided, because stalls without proposals could hide a rise"
 	}
 	return fmt.Sprintf("p99.9 of %s was %.1f ms without proposals and %.1f ms with them: %s", r.Class, r.QuietMilliseconds, r.BusyMilliseconds, verdict)

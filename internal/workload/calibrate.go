@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/pgland/pgland/internal/clock"
@@ -32,6 +33,15 @@ type Calibration struct {
 func (r *LoadResult) IsSustained() bool {
 	return r.GetRate() >= minSustainedShare*r.TargetRate &&
 		max(r.Latency.GetMilliseconds(99), r.HotRowLatency.GetMilliseconds(99)) <= maxSustainedMilliseconds
+}
+
+// RecommendRate returns TargetRate if that was sustained. Otherwise it returns 70% of the
+// achieved rate, or of the rate at which the hot row would have kept up if that is lower.
+func (r *LoadResult) RecommendRate() float64 {
+	if r.IsSustained() {
+		return r.TargetRate
+	}
+	return max(math.Round(fallbackShare*min(r.TargetRate, r.GetRate(), r.GetHotRowRate()*ReferenceRate/ReferenceHotRowRate)), 1)
 }
 
 // RunLoad runs a load for warmup and then for duration, and returns the result

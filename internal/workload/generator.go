@@ -31,6 +31,7 @@ import (
 const (
 	DefaultMaxMediumRowCount = 5_000
 	DefaultLargeRowCount     = 100_000
+	defaultCreditRowCount    = 10_000
 )
 
 // GeneratorOptions configures a Generator.
@@ -53,6 +54,8 @@ type GeneratorOptions struct {
 	MaxMediumRowCount int64
 	// LargeRowCount is the number of rows that a large proposal writes.
 	LargeRowCount int64
+	// CreditRowCount is the number of accounts that live_credit writes.
+	CreditRowCount int64
 	// SearchCost is the number of times that long_search hashes each ledger entry.
 	SearchCost int
 }
@@ -106,6 +109,7 @@ func NewGenerator(layout Layout, options GeneratorOptions) (*Generator, error) {
 	options.RunID = cmp.Or(options.RunID, fmt.Sprintf("seed%d", options.Seed))
 	options.MaxMediumRowCount = cmp.Or(options.MaxMediumRowCount, DefaultMaxMediumRowCount)
 	options.LargeRowCount = cmp.Or(options.LargeRowCount, DefaultLargeRowCount)
+	options.CreditRowCount = cmp.Or(options.CreditRowCount, defaultCreditRowCount)
 	options.SearchCost = max(options.SearchCost, 1)
 	if len(options.Kinds) == 0 {
 		options.Kinds = SelectKinds(func(kind Kind) bool {

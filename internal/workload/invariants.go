@@ -28,6 +28,6 @@ var Invariants = []Invariant{
 		SQL: `SELECT format('id=%s balance=%s ledger=%s', a.id, a.balance, l.total)
 			FROM accounts a
 			LEFT JOIN (SELECT account_id, sum(amount) AS total FROM ledger GROUP BY 1) l ON l.account_id = a.id
-			WHERE a.id <> 1 AND a.balance IS DISTINCT FROM l.total`,
+			WHERE a.id <> 1 AND a.balance <> coalesce(l.total, 0)`,
 	},
 }

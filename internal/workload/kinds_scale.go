@@ -12,10 +12,7 @@ var scaleKinds = []Kind{
 	{Name: "live_credit", Class: ClassMedium, Expected: ExpectLanded, isOptional: true, weight: 10, build: buildLiveCredit},
 }
 
-const (
-	sampledEntryCount    = 300
-	creditedAccountCount = 10_000
-)
+const sampledEntryCount = 300
 
 // buildLedgerCheck has a check on which every customer's transfer has an effect.
 func buildLedgerCheck(b *builder) {
@@ -38,7 +35,7 @@ WHERE id IN (SELECT account_id FROM sampled GROUP BY account_id ORDER BY max(id)
 
 // buildLiveCredit credits accounts that are spread over all live ones.
 func buildLiveCredit(b *builder) {
-	count := min(creditedAccountCount, b.layout.countLiveAccounts())
+	count := min(b.options.CreditRowCount, b.layout.countLiveAccounts())
 	stride := b.layout.countLiveAccounts() / count
 	firstID := b.drawInteger(firstLiveAccountID, firstLiveAccountID+stride-1)
 	ids := fmt.Sprintf("generate_series(%d, %d, %d)", firstID, firstID+(count-1)*stride, stride)

@@ -1,0 +1,64 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pgland/pgland/internal/install"
+	"github.com/pgland/pgland/internal/workload"
+)
+
+// saturationFactor times the scorecard's rate is offered to measure the highest throughput.
+const saturationFactor = 3
+
+// Capacity is what customers achieve while no pgland process runs.
+type Capacity struct {
+	// Plain is the load at Scorecard.Rate, with pgland not installed.
+	Plain workload.LoadResult `json:"not_installed"`
+	// PlainSaturated and InstalledSaturated have saturationFactor times that rate.
+	// The second includes pgland's triggers.
+	PlainSaturated     workload.LoadResult `json:"not_installed_saturated"`
+	InstalledSaturated workload.LoadResult `json:"installed_saturated"`
+}
+
+func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
+	if err := install.Uninstall(ctx, r.target.AdminURL, true); err != nil {
+		return fmt.Errorf("uninstall pgland: %w", err)
+	}
+	if err := r.createBackgroundTables(ctx); err != nil {
+		return err
+	}
+	var capacity Capacity
+	capacity.Plain, err = r.measureRate(ctx, r.report.Rate)
+	if err != nil {
+		return err
+	}
+	capacity.PlainSaturated, err = r.measureRate(ctx, saturationFactor*r.report.Rate)
+	if err != nil {
+		return err
+	}
+	if err := r.target.enrolTables(ctx); err != nil {
+		return fmt.Errorf("install pgland: %w", err)
+	}
+	capacity.InstalledSaturated, err = r.measureRate(ctx, saturationFactor*r.report.Rate)
+	if err != nil {
+		return err
+	}
+	r.report.Capacity = &capacity
+	if r.report.Scorecard.LowersRate {
+		r.report.Rate = capacity.Plain.RecommendRate()
+	}
+	return nil
+}
+
+// measureRate runs the reference load at rate for one quiet period.
+func (r *scorecardRunner) measureRate(ctx context.Context, rate float64) (workload.LoadResult, error) {
+	r.scenario.Rate = rate
+	stopTraffic, err := r.startTraffic(ctx, nil)
+	if err != nil {
+		return workload.LoadResult{}, err
+	}
+	result := r.measureQuietPeriod(ctx)
+	return result, errors.Join(stopTraffic(), ctx.Err())
+}
