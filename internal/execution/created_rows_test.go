@@ -28,7 +28,6 @@ func TestCheckOfCreatedRowsDoesNotScanALargeTable(t *testing.T) {
 	}
 }
 
-// This is expected to fail: the statistics of the writes after CountCreatedRows include those that were rolled back.
 func TestCheckOfCreatedRowsOmitsALargeRollback(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, `CREATE TABLE codes (id int PRIMARY KEY, code int); INSERT INTO codes SELECT g, g FROM generate_series(1, 20000) g`)
@@ -38,7 +37,26 @@ func TestCheckOfCreatedRowsOmitsALargeRollback(t *testing.T) {
 	pgtest.Execute(t, database.Connect(t), `UPDATE codes SET code = 1 WHERE id = 20000`)
 	transaction := beginExecution(t, session, rehearsed.Program)
 	require.NoError(t, sendSteps(t, transaction, rehearsed.Program.ListSteps()))
-	require.NoError(t, transaction.CheckCreatedRows(t.Context(), rehearsed.Result.Objects, rehearsed.Program.File.Drift))
-	require.Zero(t, pgtest.QueryValue[int](t, session.GetConnection(), `SELECT count(*) FROM backup`))
-	t.Skip("expected failure: a backup of 0 rows passes the drift limit, and the rehearsal had 20,000")
+	err := transaction.CheckCreatedRows(t.Context(), rehearsed.Result.Objects, rehearsed.Program.File.Drift)
+	require.ErrorContains(t, err, "20000 in the rehearsal and 0 now")
+}
+
+func TestUntaggedWriteToALargeCreatedTableNeedsAnEarlierScan(t *testing.T) {
+	t.Parallel()
+	session := connectRunner(t, installtest.NewDatabase(t, `CREATE TABLE archive (id int PRIMARY KEY); INSERT INTO archive SELECT generate_series(1, 20000)`))
+	rehearsed := rehearseSource(t, session, `CREATE TABLE "Backup" AS TABLE archive; DO $$ BEGIN DELETE FROM "Backup" WHERE id > 10; END $$`)
+	steps := rehearsed.Program.ListSteps()
+	for earlyCount, isRefused := range []bool{false, true, false} {
+		transaction := beginExecution(t, session, rehearsed.Program)
+		require.NoError(t, sendSteps(t, transaction, steps[:earlyCount]))
+		require.NoError(t, transaction.CountCreatedRows(t.Context()))
+		require.NoError(t, sendSteps(t, transaction, steps[earlyCount:]))
+		err := transaction.CheckCreatedRows(t.Context(), rehearsed.Result.Objects, rehearsed.Program.File.Drift)
+		if isRefused {
+			require.ErrorContains(t, err, "the drift limit cannot count the rows")
+		} else {
+			require.NoError(t, err)
+		}
+		session.Rollback(t.Context())
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/model"
 )
 
@@ -20,6 +21,8 @@ type Part struct {
 	SQL string
 	// IsSmall says that the part writes at most a few hundred rows, although its statement writes more.
 	IsSmall bool
+	// IsAuxiliary says that SQL is a query of pgland, and executes nothing of the step.
+	IsAuxiliary bool
 	// QueueLocks, if set, queues the row locks that precede the part. They are not traced.
 	QueueLocks func(*pgx.Batch)
 	// ReadRows, if set, receives the result of a statement.
@@ -116,8 +119,12 @@ func (t *Transaction) queuePart(batch *pgx.Batch, part Part, readRows func(pgx.R
 		batch.Queue(setLevel, t.Secret, bulkTableOIDs, true)
 		defer batch.Queue(setLevel, t.Secret, bulkTableOIDs, false)
 	}
+	var statement proposal.Statement
+	if part.Step.Kind == StepStatement && !part.IsAuxiliary {
+		statement = t.program.File.Statements[part.Step.Index]
+	}
 	t.tracer.QueueStep(batch, part.Step.GetOrigin(), bound.sql)
-	t.queueUserCode(batch, bound, readRows)
+	t.queueUserCode(batch, bound, t.countCreatedTableWrites(statement.CreatedTableWrite, readRows))
 }
 
 func queueStep(batch *pgx.Batch, bound boundStep, readRows func(pgx.Rows) error) {

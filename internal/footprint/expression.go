@@ -64,6 +64,7 @@ func (a *analyzer) readExpression(root any, env environment) {
 			}
 			return false
 		case *pg.A_Indirection: // (value).name can call the function name.
+			env.site.addTransactionIDRead(node)
 			for _, name := range syntax.GetNames(node.Indirection) {
 				a.analyzeCall(name, nil, env)
 			}
@@ -102,6 +103,7 @@ func (a *analyzer) readArguments(call *pg.FuncCall, env environment) {
 
 // resolveColumn resolves reference, which can also call a function of a row.
 func (a *analyzer) resolveColumn(reference *pg.ColumnRef, env environment) *column {
+	env.site.addTransactionIDRead(reference)
 	resolved := env.scope.resolve(reference)
 	if _, name := syntax.SplitName(reference.Fields); len(reference.Fields) > 1 && resolved.access == nil && resolved.literals == nil {
 		a.analyzeCall(name, nil, env)

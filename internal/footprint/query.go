@@ -70,6 +70,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		env.scope.isGrouped = len(query.GroupClause) > 0 && !syntax.Contains(query.GroupClause, isNodeOf[*pg.GroupingSet])
 		output = a.analyzeTargets(query.TargetList, env)
 		if len(query.LockingClause) > 0 {
+			env.site.sessionUse.TakesExplicitLock = true
 			for _, item := range env.scope.relations {
 				a.recordRechecks(item.base, query)
 			}

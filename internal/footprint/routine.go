@@ -57,6 +57,7 @@ func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
 	}
 	syntax.Walk(expression, func(node any) bool {
 		a.readsUser = a.readsUser || isUserNode(node)
+		env.site.addTransactionIDRead(node)
 		if call, isCall := node.(*pg.FuncCall); isCall {
 			_, name := syntax.SplitName(call.Funcname)
 			a.analyzeCall(name, nil, env)
@@ -106,6 +107,9 @@ func (a *analyzer) analyzeBuiltinCall(name string, arguments []*pg.Node, env env
 	}
 	env.site.readsCurrval = env.site.readsCurrval || name == "currval" || name == "lastval"
 	env.site.addClockRead(name)
+	if strings.HasPrefix(name, "pg_advisory_xact_lock") {
+		env.site.sessionUse.TakesExplicitLock = true
+	}
 	env.site.addUntrackedRead(classifyBuiltinFunction(name))
 	a.looksUpObjects = a.looksUpObjects || readsDefinitions(name)
 	a.readsSystemTables = a.readsSystemTables || a.looksUpObjects

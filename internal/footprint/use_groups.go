@@ -39,7 +39,7 @@ func (a *analyzer) listUseGroups() []UseGroup {
 		}
 		result.indexes[current] = index
 		current.sessionUse.HasOpaqueCode = current.opaqueReason != ""
-		result.groups[index].add(current.sessionUse)
+		result.groups[index].Add(current.sessionUse)
 	}
 	for _, current := range a.accesses {
 		if current.kind != accessNone {

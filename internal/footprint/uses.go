@@ -51,6 +51,10 @@ type SessionUse struct {
 	ReadsStatementTime bool `json:"reads_statement_time,omitempty"`
 	// ReadsClock is true for a call of clock_timestamp or uuidv7, whose values increase from row to row.
 	ReadsClock bool `json:"reads_clock,omitempty"`
+	// ReadsTransactionID is true for a use of the system column xmin or xmax.
+	ReadsTransactionID bool `json:"reads_transaction_id,omitempty"`
+	// TakesExplicitLock is true for a locking clause such as FOR UPDATE, an advisory lock, or LOCK in stored code.
+	TakesExplicitLock bool `json:"takes_explicit_lock,omitempty"`
 }
 
 // TableUse is a read or a write of the partition tree RootOID.
@@ -97,7 +101,8 @@ type Dependency struct {
 	// OwnTables has the root OIDs of the tables in which their own uses overlap, and
 	// NestedTables those of all other overlaps. See [TableUse.IsOwn].
 	OwnTables, NestedTables []uint32
-	SharesSequence          bool
+	// SharesSequence is also true if both read a clock that advances within a transaction.
+	SharesSequence bool
 	// SharesSessionState covers temporary tables, [SessionUse.IsBarrier] and opaque code.
 	SharesSessionState bool
 }
@@ -151,12 +156,13 @@ func (x *UseIndex) visitPairs(left, right Origin, visit func(left, right TableUs
 
 func (x *UseIndex) getSessionUse(origin Origin) (total SessionUse) {
 	for _, group := range x.groups[origin] {
-		total.add(*group.SessionUse)
+		total.Add(*group.SessionUse)
 	}
 	return total
 }
 
-func (u *SessionUse) add(other SessionUse) {
+// Add makes u include other.
+func (u *SessionUse) Add(other SessionUse) {
 	u.TemporaryReads = addNames(u.TemporaryReads, other.TemporaryReads...)
 	u.TemporaryWrites = addNames(u.TemporaryWrites, other.TemporaryWrites...)
 	u.Sequences = addNames(u.Sequences, other.Sequences...)
@@ -167,10 +173,19 @@ func (u *SessionUse) add(other SessionUse) {
 	u.HasStatementTrigger = u.HasStatementTrigger || other.HasStatementTrigger
 	u.ReadsStatementTime = u.ReadsStatementTime || other.ReadsStatementTime
 	u.ReadsClock = u.ReadsClock || other.ReadsClock
+	u.ReadsTransactionID = u.ReadsTransactionID || other.ReadsTransactionID
+	u.TakesExplicitLock = u.TakesExplicitLock || other.TakesExplicitLock
 }
 
+// GeneratesOrderedValues reports whether u advances a sequence, or reads a clock that advances within a transaction.
+func (u *SessionUse) GeneratesOrderedValues() bool {
+	return len(u.Sequences) > 0 || u.readsAdvancingClock()
+}
+
+func (u *SessionUse) readsAdvancingClock() bool { return u.ReadsClock || u.ReadsStatementTime }
+
 func (u *SessionUse) affects(other SessionUse) bool {
-	return u.IsBarrier || u.IsOpaque || sharesName(u.TemporaryWrites, slices.Concat(other.TemporaryReads, other.TemporaryWrites))
+	return u.IsBarrier || u.IsOpaque || u.ReadsTransactionID || sharesName(u.TemporaryWrites, slices.Concat(other.TemporaryReads, other.TemporaryWrites))
 }
 
 // CanWriteTemporaryTable reports whether TemporaryWrites covers the temporary table name.
@@ -187,7 +202,7 @@ func (x *UseIndex) GetDependency(left, right Origin) Dependency {
 	leftSession := x.getSessionUse(left)
 	rightSession := x.getSessionUse(right)
 	result := Dependency{
-		SharesSequence:     sharesName(leftSession.Sequences, rightSession.Sequences),
+		SharesSequence:     sharesName(leftSession.Sequences, rightSession.Sequences) || leftSession.readsAdvancingClock() && rightSession.readsAdvancingClock(),
 		SharesSessionState: leftSession.affects(rightSession) || rightSession.affects(leftSession),
 	}
 	x.visitPairs(left, right, func(left, right TableUse) {
@@ -209,7 +224,7 @@ func (x *UseIndex) GetDependency(left, right Origin) Dependency {
 func (x *UseIndex) IsDivisible(origin Origin) bool {
 	session := x.getSessionUse(origin)
 	isDivisible := !session.IsBarrier && !session.HasOpaqueCode && !session.HasStatementTrigger && !session.ReadsStatementTime &&
-		!sharesName(session.TemporaryWrites, session.TemporaryReads)
+		!session.ReadsTransactionID && !sharesName(session.TemporaryWrites, session.TemporaryReads)
 	x.visitPairs(origin, origin, func(writer, reader TableUse) {
 		isDivisible = isDivisible && (canInterleave(writer, reader) || !writer.affects(reader))
 	})

@@ -15,8 +15,11 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		a.analyzeEventTriggers(env)
 	case *pg.DeclareCursorStmt, *pg.FetchStmt, *pg.ClosePortalStmt:
 		env.site.addNontransactionalUse()
-	case *pg.ConstraintsSetStmt, *pg.LockStmt:
+	case *pg.ConstraintsSetStmt:
 		env.site.sessionUse.IsBarrier = true
+	case *pg.LockStmt:
+		env.site.sessionUse.IsBarrier = true
+		env.site.sessionUse.TakesExplicitLock = true
 	}
 	a.usesReservedName = a.usesReservedName || syntax.Contains(statement, isReservedName)
 	switch node := statement.(type) {

@@ -43,6 +43,10 @@ func (f Forecast) assessQueue(ctx context.Context, a *assessor, rehearsed *rehea
 	}
 	queue, obstacle, err := updatequeue.Build(ctx, a.Session.GetConnection(), a.program.File, a.program.Catalog, rootOIDs, a.program.BlindWrites)
 	a.evidence.QueueObstacle = obstacle
+	if queue != nil && a.evidence.Footprint.CanObserveSavepoints() {
+		a.evidence.QueueObstacle = "its updates cannot be queued, because it reads xmin or xmax, or has code that cannot be analysed"
+		return err
+	}
 	var difference string
 	if err == nil && queue != nil {
 		difference, err = f.verifyQueue(ctx, a, rehearsed, queue)

@@ -91,7 +91,7 @@ func (e *executor) addSessionGuards(parts []execution.Part) (guarded []execution
 			return err
 		}
 		if part.SQL != "" && expected != nil {
-			guarded = append(guarded, execution.Part{Step: part.Step, SQL: sessionStateQuery, IsSmall: true, ReadRows: checkState})
+			guarded = append(guarded, execution.Part{Step: part.Step, SQL: sessionStateQuery, IsSmall: true, IsAuxiliary: true, ReadRows: checkState})
 		}
 		guarded = append(guarded, part)
 	}

@@ -94,11 +94,7 @@ func collectUses(steps []*step, executed *footprint.Footprint) {
 		for _, origin := range group.Origins {
 			total := byOrigin[origin]
 			total.Tables = append(total.Tables, group.Tables...)
-			total.TemporaryWrites = append(total.TemporaryWrites, group.TemporaryWrites...)
-			total.TemporaryReads = append(total.TemporaryReads, group.TemporaryReads...)
-			total.Sequences = append(total.Sequences, group.Sequences...)
-			total.IsOpaque = total.IsOpaque || group.IsOpaque
-			total.IsBarrier = total.IsBarrier || group.IsBarrier
+			total.Add(group.SessionUse)
 		}
 	}
 	hasNewMeaning := false

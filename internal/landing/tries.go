@@ -47,6 +47,10 @@ func (a *attempt) runTries(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if a.canObserveSavepoints() {
+		a.tryCount++
+		return a.runTry(ctx)
+	}
 	preparedState := a.tryState
 	checkpoint := a.transaction.Checkpoint()
 	prepared := a.executor.progress
@@ -63,7 +67,7 @@ func (a *attempt) runTries(ctx context.Context) error {
 		a.tryCount++
 		err = a.guard.Try(ctx, a.runTry)
 		contention := findRepeatableFailure(err, prepared)
-		if contention == nil || time.Now().After(deadline) || a.keepsOrder || !a.request.Evidence.Footprint.CanRetryFromSavepoint() {
+		if contention == nil || time.Now().After(deadline) || !a.request.Evidence.Footprint.CanRetryFromSavepoint() {
 			return err
 		}
 		// Only the end of the transaction shows whether a lock had a long holder.

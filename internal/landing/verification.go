@@ -64,7 +64,7 @@ func (l *Landing) verifyOnBranch(ctx context.Context) error {
 		return err
 	}
 	defer opened.Close()
-	replay, err := rehearsal.Repeat(ctx, opened.Session, l.program, l.lander.ValidateEffect)
+	replay, err := rehearsal.Repeat(ctx, opened.Session, l.program, l.evidence, l.lander.ValidateEffect)
 	if isStatementError(err) {
 		// The landing's own transaction decides whether the file fails.
 		l.load.CanVerify = false

@@ -18,6 +18,8 @@ const (
 	commonDelimiters = ";,\t|"
 	// maxArrayBytes ends a literal. PostgreSQL cannot be interrupted while it parses one.
 	maxArrayBytes = 128 << 10
+	// createTemporaryTablePrefix begins each statement of translateCopy that is DDL.
+	createTemporaryTablePrefix = "CREATE TEMP TABLE "
 )
 
 // fieldEscaper escapes a quoted field of a record, inside a quoted element of an array.
@@ -65,14 +67,14 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 	p.validator.recordWrite(statement.Relation)
 	p.file.CopyTargets = append(p.file.CopyTargets, CopyTarget{Table: statement.Relation.Relname, Line: line, FieldCount: rows.fieldCount, DelimiterAdvice: rows.delimiterAdvice})
 	p.addNote(line, fmt.Sprintf("COPY runs as one INSERT (row count: %d).", rows.count))
-	statements := []string{fmt.Sprintf("CREATE TEMP TABLE %s AS SELECT %s FROM %s WITH NO DATA", rowType, selectList, target)}
+	statements := []string{fmt.Sprintf(createTemporaryTablePrefix+"%s AS SELECT %s FROM %s WITH NO DATA", rowType, selectList, target)}
 	insert := fmt.Sprintf("INSERT INTO %s%s OVERRIDING SYSTEM VALUE ", target, columnList)
 	// A trigger can store current_query() with each row, so the INSERT of a permanent table contains no data.
 	if len(rows.arrays) == 1 && p.validator.isTemporaryRelation(statement.Relation) {
 		return append(statements, insert+fmt.Sprintf("SELECT * FROM pg_catalog.unnest(%s::%s[])", syntax.QuoteLiteral(rows.arrays[0]), rowType)), nil
 	}
 	dataTable := "pg_temp." + FormatCopyDataName(line)
-	statements = append(statements, fmt.Sprintf("CREATE TEMP TABLE %s (position pg_catalog.int4, items %s[])", dataTable, rowType))
+	statements = append(statements, fmt.Sprintf(createTemporaryTablePrefix+"%s (position pg_catalog.int4, items %s[])", dataTable, rowType))
 	for position, array := range rows.arrays {
 		statements = append(statements, fmt.Sprintf("INSERT INTO %s VALUES (%d, %s)", dataTable, position, syntax.QuoteLiteral(array)))
 	}

@@ -70,6 +70,8 @@ type File struct {
 	CopyTargets []CopyTarget
 	// InnerCommitLine is that of the last omitted COMMIT that precedes a part of the change, or of its DO block. It can be 0.
 	InnerCommitLine int
+	// SavepointLine is that of the last omitted SAVEPOINT. It can be 0.
+	SavepointLine int
 	// ApplicationNameLine is that of an omitted SET application_name, or of its DO block. It can be 0.
 	ApplicationNameLine int
 	// CreatedTableNames has the names, without a schema, of the permanent tables that the file may create.
@@ -93,6 +95,10 @@ type Statement struct {
 	SQL string
 	// Line is the line of the first token, counted from 1.
 	Line int
+	// IsInternalDDL is true for the creation of a temporary table by the translation of COPY. It fires no event trigger.
+	IsInternalDDL bool
+	// CreatedTableWrite is zero unless the statement inserts into or deletes from one of File.CreatedTableNames.
+	CreatedTableWrite CreatedTableWrite
 }
 
 // Query is the read-only query of a check or an effect.

@@ -72,6 +72,9 @@ func (p *fileParser) addStatement(statement fileStatement) error {
 		if setting := statement.node.GetVariableSetStmt(); strings.EqualFold(setting.GetName(), "application_name") && len(setting.Args) > 0 {
 			p.file.ApplicationNameLine = line
 		}
+		if statement.node.GetTransactionStmt().GetKind() == pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT {
+			p.file.SavepointLine = line
+		}
 		if note == commitNote && p.validator.hasTransactionState {
 			p.statefulCommitLine = line
 		}
@@ -86,7 +89,11 @@ func (p *fileParser) addStatement(statement fileStatement) error {
 		p.file.ApplicationNameLine = line
 	}
 	for _, sql := range texts {
-		p.file.Statements = append(p.file.Statements, Statement{SQL: sql, Line: line})
+		isInternalDDL := statement.node.GetCopyStmt() != nil && strings.HasPrefix(sql, createTemporaryTablePrefix)
+		p.file.Statements = append(p.file.Statements, Statement{SQL: sql, Line: line, IsInternalDDL: isInternalDDL})
+	}
+	if len(texts) > 0 {
+		p.file.Statements[len(p.file.Statements)-1].CreatedTableWrite = p.validator.findCreatedTableWrite(statement.node)
 	}
 	return err
 }

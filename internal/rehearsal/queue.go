@@ -30,7 +30,7 @@ func (r *Replay) RunQueued(ctx context.Context, rehearsed *Rehearsal, queue *upd
 	if err != nil {
 		return nil, nil, err
 	}
-	replay, err := startReplay(ctx, r.Session, transaction)
+	replay, err := startReplay(ctx, r.Session, transaction, false)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -155,7 +155,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
-	replay, err := startReplay(ctx, session, transaction)
+	replay, err := startReplay(ctx, session, transaction, analysis.CanObserveSavepoints())
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,8 @@ type Rewrite struct {
 	FixedDuration time.Duration `json:"fixed_duration,omitempty"`
 }
 
-// Replay repeats a proposal in the transaction of its rehearsal, and so with the same now().
+// Replay repeats a proposal in the transaction of its rehearsal, and so with the same now(). A proposal
+// that can observe savepoints instead gets a new transaction for each repetition.
 type Replay struct {
 	Session     *execution.Session
 	Transaction *execution.Transaction
@@ -42,12 +43,16 @@ type Replay struct {
 	// EarlierOutcome is that of the first execution as written if there were two, and otherwise empty.
 	EarlierOutcome execution.Outcome
 
+	// checkpoint is nil if there is no savepoint.
 	checkpoint    *execution.Checkpoint
 	prescans      map[int]*prescan
 	savepointName string
 }
 
-func startReplay(ctx context.Context, session *execution.Session, transaction *execution.Transaction) (*Replay, error) {
+func startReplay(ctx context.Context, session *execution.Session, transaction *execution.Transaction, canObserveSavepoints bool) (*Replay, error) {
+	if canObserveSavepoints {
+		return &Replay{Session: session, Transaction: transaction}, nil
+	}
 	name := "pgland_" + rand.Text()
 	_, err := session.GetConnection().Exec(ctx, `SAVEPOINT `+name)
 	return &Replay{Session: session, Transaction: transaction, checkpoint: transaction.Checkpoint(), savepointName: name}, err
@@ -55,6 +60,9 @@ func startReplay(ctx context.Context, session *execution.Session, transaction *e
 
 // Rewind returns to the state before the first step, also after an SQL error.
 func (r *Replay) Rewind(ctx context.Context) error {
+	if r.checkpoint == nil {
+		return r.Transaction.Restart(ctx)
+	}
 	r.Transaction.Restore(r.checkpoint)
 	_, err := r.Session.GetConnection().Exec(ctx, `ROLLBACK TO SAVEPOINT `+r.savepointName)
 	return err
@@ -71,12 +79,12 @@ func (r *Replay) RepeatFile(ctx context.Context, program *execution.Program) err
 
 // Repeat executes a rehearsed program as written in session, which is connected to another
 // branch. The transaction stays open.
-func Repeat(ctx context.Context, session *execution.Session, program *execution.Program, validateEffect func(model.Effect) error) (*Replay, error) {
+func Repeat(ctx context.Context, session *execution.Session, program *execution.Program, evidence *Evidence, validateEffect func(model.Effect) error) (*Replay, error) {
 	transaction, err := session.Begin(ctx, program, execution.Options{ValidateEffect: validateEffect})
 	if err != nil {
 		return nil, err
 	}
-	replay, err := startReplay(ctx, session, transaction)
+	replay, err := startReplay(ctx, session, transaction, evidence.Footprint.CanObserveSavepoints())
 	if err != nil {
 		return nil, err
 	}

@@ -130,7 +130,8 @@ BEGIN
 END $$;
 
 -- Returns the write statistics and the size of each table that this transaction has created, with those of its descendants.
-CREATE OR REPLACE FUNCTION pgland.list_created_table_statistics() RETURNS TABLE (table_name text, inserted_count bigint, deleted_count bigint, byte_count bigint)
+CREATE OR REPLACE FUNCTION pgland.list_created_table_statistics()
+RETURNS TABLE (table_name text, unqualified_name text, inserted_count bigint, deleted_count bigint, byte_count bigint)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN QUERY
@@ -138,6 +139,7 @@ BEGIN
       SELECT object_oid, object_oid FROM pgland.list_pending_objects() WHERE kind = 'created_table'
       UNION SELECT root_oid, inhrelid FROM members JOIN pg_inherits ON inhparent = member_oid)
     SELECT (SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root_oid),
+           (SELECT relname::text FROM pg_class WHERE oid = root_oid),
            sum(pg_stat_get_xact_tuples_inserted(member_oid))::bigint, sum(pg_stat_get_xact_tuples_deleted(member_oid))::bigint, sum(pg_relation_size(member_oid))::bigint
     FROM members WHERE EXISTS (SELECT FROM pg_class WHERE oid = root_oid) GROUP BY root_oid;
 END $$;
