@@ -17,8 +17,6 @@ import (
 const (
 	branchesPath       = "v1/branches"
 	branchPollInterval = 50 * time.Millisecond
-	// draftDuration is how long a server may take to write the file for a large record.
-	draftDuration = 10 * time.Second
 )
 
 // CreateBranch opens a recorded branch and waits until it accepts connections.
@@ -59,13 +57,13 @@ func (c *Client) ListBranches(ctx context.Context) (*model.RecordedBranchList, e
 // GetDraft returns the proposal file for what has been committed on a branch. A
 // record that cannot be replayed is not an error: the draft then has Problems.
 func (c *Client) GetDraft(ctx context.Context, name string, options model.DraftOptions) (*model.Draft, error) {
-	query := url.Values{"title": {options.Title}}
+	query := url.Values{"title": {options.Title}, "unasserted": options.Unasserted}
 	for key, numbers := range map[string][]int{"omit": options.Omit, "literal": options.Literal} {
 		for _, number := range numbers {
 			query.Add(key, strconv.Itoa(number))
 		}
 	}
-	return callBranch[model.Draft](ctx, c, name, request{method: http.MethodGet, path: "/draft", query: query, pollDuration: draftDuration})
+	return callBranch[model.Draft](ctx, c, name, request{method: http.MethodGet, path: "/draft", query: query, pollDuration: model.DraftTimeout})
 }
 
 // DropBranch deletes a recorded branch and its record, if it exists.

@@ -40,9 +40,16 @@ type DraftOptions struct {
 	Title string `json:"title,omitempty"`
 	// Omit lists the statements to leave out.
 	Omit []int `json:"omit,omitempty"`
-	// Literal lists the statements on whose generated values, shown or apparently used, no write depends.
+	// Literal lists the statements that are correct as written, although they return, seem to use or
+	// write a value that differs in the landing.
 	Literal []int `json:"literal,omitempty"`
+	// Unasserted lists the responses on which no write depends: TABLE.COLUMN or SCHEMA.TABLE.COLUMN
+	// for one column of every result, or a statement's number for its rows and its row count.
+	Unasserted []string `json:"unasserted,omitempty"`
 }
+
+// DraftTimeout is how long a server may take to write and replay the file for a record.
+const DraftTimeout = 100 * time.Second
 
 // Draft is the proposal file for a record, or the reasons why there is none.
 type Draft struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -19,10 +20,13 @@ type BranchInput struct {
 
 type draftInput struct {
 	BranchInput
-	Title   string `query:"title" maxLength:"200"`
-	Omit    []int  `query:"omit,explode" doc:"Repeatable. The number of a statement to leave out."`
-	Literal []int  `query:"literal,explode" doc:"Repeatable. The number of a statement on whose generated values no write depends."`
+	Title      string   `query:"title" maxLength:"200"`
+	Omit       []int    `query:"omit,explode" doc:"Repeatable. The number of a statement to leave out."`
+	Literal    []int    `query:"literal,explode" doc:"Repeatable. The number of a statement that is correct as written, although a value differs in the landing."`
+	Unasserted []string `query:"unasserted,explode" doc:"Repeatable. TABLE.COLUMN, or the number of a statement, on whose returned values no write depends."`
 }
+
+func (*draftInput) getWait() time.Duration { return model.DraftTimeout }
 
 func (a *API) addBranchOperations() {
 	const path = "/v1/branches/{name}"
@@ -48,7 +52,7 @@ func (a *API) addBranchOperations() {
 		OperationID: "get-draft", Method: http.MethodGet, Path: path + "/draft", Summary: "Turn a branch's record into a proposal file",
 		Description: "Submits nothing. If a statement cannot be replayed, the response has problems and no source.",
 	}, func(ctx context.Context, current *call, input *draftInput) (*model.Draft, error) {
-		options := model.DraftOptions{Title: input.Title, Omit: input.Omit, Literal: input.Literal}
+		options := model.DraftOptions{Title: input.Title, Omit: input.Omit, Literal: input.Literal, Unasserted: input.Unasserted}
 		return convertBranchError(current.Recordings.BuildDraft(ctx, current.getOwner(), input.Name, options))
 	})
 	addOperation(a, huma.Operation{
@@ -70,6 +74,8 @@ func convertBranchError[Body any](body *Body, err error) (*Body, error) {
 		err = newProblem(model.ErrorNotFound, "%v", err).setHint("`pgland branch list` shows your branches.")
 	case errors.Is(err, recording.ErrTooManyBranches):
 		err = newProblem(model.ErrorLimitExceeded, "%v", err).setHint("Drop one with `pgland branch drop`.")
+	case errors.Is(err, recording.ErrNoBranchHost):
+		err = newProblem(model.ErrorUnavailable, "%v", err).setHint("`pgland status` shows the branch hosts.")
 	case errors.Is(err, recording.ErrIncompleteRecord):
 		err = newProblem(model.ErrorInvalidState, "%v", err).setHint("Repeat the work on a new branch.")
 	}

@@ -45,7 +45,7 @@ type Branch struct {
 func (f *Fleet) newBranch(host hostapi.Registration, loginRole string, response hostapi.OpenResponse) (*Branch, error) {
 	branch := &Branch{Point: response.Point, Host: host.Name, fleet: f, registration: host, path: "/v1/branches/" + response.ID}
 	branch.handle = Handle{Host: host.Name, LoginRole: loginRole, Response: response}
-	config, err := hostapi.NewTunnelConfig(host.Name, branch.dial)
+	config, err := hostapi.NewTunnelConfig(host.Name, func(ctx context.Context) (net.Conn, error) { return branch.dial(ctx, "") })
 	if err != nil {
 		f.releaseHost(host.Name, false)
 		return nil, err
@@ -56,6 +56,13 @@ func (f *Fleet) newBranch(host hostapi.Registration, loginRole string, response 
 	branch.lifetime, branch.end = context.WithCancelCause(context.Background())
 	branch.renewer.Go(func() { branch.renewLease(response.LeaseDuration) })
 	return branch, nil
+}
+
+// GetBaselineConfig is ConnConfig for the second server of a branch that was opened with HasBaseline.
+func (b *Branch) GetBaselineConfig() *pgx.ConnConfig {
+	config := b.ConnConfig.Copy()
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return b.dial(ctx, "?baseline") }
+	return config
 }
 
 // Handle lets another server use an open branch. It has the branch's password.
@@ -97,13 +104,13 @@ func (t tunnel) Close() error {
 	return t.Conn.Close()
 }
 
-func (b *Branch) dial(ctx context.Context) (net.Conn, error) {
+func (b *Branch) dial(ctx context.Context, query string) (net.Conn, error) {
 	if err := context.Cause(b.lifetime); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, hostapi.HeartbeatTimeout)
 	defer cancel()
-	connection, err := b.fleet.client.Dial(ctx, b.registration, b.path+"/connection")
+	connection, err := b.fleet.client.Dial(ctx, b.registration, b.path+"/connection"+query)
 	if err != nil {
 		return nil, err
 	}

@@ -69,6 +69,10 @@ type Request struct {
 	// branch can then reuse the server of an earlier one that did the same, whose
 	// only trace is that sequences have advanced. Hosts verify the rollbacks.
 	RollsBack bool
+	// LogsWrites makes the function pgland.drain_write_log return each written row. It excludes RollsBack.
+	LogsWrites bool
+	// HasBaseline adds a second server at the same branch point; see [Branch.GetBaselineConfig].
+	HasBaseline bool
 	// OnWait, if set, is called on the goroutine of Open whenever the reason
 	// for waiting changes.
 	OnWait func(status string)
@@ -173,7 +177,10 @@ const positionQuery = `
 func (f *Fleet) tryHosts(ctx context.Context, request Request, reportWait func(string)) (*Branch, error) {
 	queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	message := hostapi.OpenRequest{Principal: request.Principal, LoginRole: request.LoginRole, RollsBack: request.RollsBack}
+	message := hostapi.OpenRequest{
+		Principal: request.Principal, LoginRole: request.LoginRole,
+		RollsBack: request.RollsBack, LogsWrites: request.LogsWrites, HasBaseline: request.HasBaseline,
+	}
 	err := f.database.QueryRow(queryContext, positionQuery, request.MinLSN).Scan(&message.MinLSN, &message.Timeline)
 	if err != nil {
 		return nil, fmt.Errorf("read the primary's position: %w", err)

@@ -28,6 +28,7 @@ const branchProposeDescription = `Write what has been committed on a branch as a
 
 Each result that a client saw becomes an assertion, so the proposal is refused with
 stale_read if that result has changed by the time of the landing.
+The file is first run at the branch point, and must reproduce the session there.
 NAME can be left out if you have only one branch.`
 
 func newBranchCommand() *cobra.Command {
@@ -75,7 +76,8 @@ func newBranchProposeCommand() *cobra.Command {
 	path := command.Flags().StringP("output", "o", "-", "the file to create; - is standard output")
 	command.Flags().StringVar(&options.Title, "title", "", "the proposal's title")
 	command.Flags().IntSliceVar(&options.Omit, "omit", nil, "leave out the statements with these numbers")
-	command.Flags().IntSliceVar(&options.Literal, "literal", nil, "no write depends on the generated values that these statements showed or seem to use")
+	command.Flags().IntSliceVar(&options.Literal, "literal", nil, "the statements with these numbers are correct as written, although a value differs in the landing")
+	command.Flags().StringSliceVar(&options.Unasserted, "unasserted", nil, "do not assert this `TABLE.COLUMN`, or the response of the statement with this number, because no write depends on it")
 	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		if len(arguments) == 0 {
 			list, err := api.ListBranches(command.Context())

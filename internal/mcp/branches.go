@@ -19,9 +19,10 @@ type branchInput struct {
 }
 
 type draftInput struct {
-	Title   string `json:"title,omitempty" jsonschema:"The proposal's title. Everyone can read it."`
-	Omit    []int  `json:"omit,omitempty" jsonschema:"Numbers of recorded statements to leave out. Omit a read only if no written value depends on it."`
-	Literal []int  `json:"literal,omitempty" jsonschema:"Numbers of recorded statements on whose generated values no write depends. Use it only where a problem asks for it and that is true."`
+	Title      string   `json:"title,omitempty" jsonschema:"The proposal's title. Everyone can read it."`
+	Omit       []int    `json:"omit,omitempty" jsonschema:"Numbers of recorded statements to leave out. Omit a read only if no written value depends on it."`
+	Literal    []int    `json:"literal,omitempty" jsonschema:"Numbers of recorded statements that are correct as written. Use it only where a problem names --literal and that is true."`
+	Unasserted []string `json:"unasserted,omitempty" jsonschema:"Each is TABLE.COLUMN, or a statement's number as a string, on whose returned values no write depends. Use it only where a problem or a stale_read refusal names --unasserted and that is true. The reviewer sees it."`
 }
 
 type proposeInput struct {
@@ -89,7 +90,7 @@ func (s *Server) getDraft(ctx context.Context, branch string, input draftInput) 
 	}
 	if len(draft.Problems) > 0 {
 		failure := newToolError(model.ErrorInvalidFile, "the record cannot be replayed faithfully",
-			"List a statement in omit if no written value depends on it, or repeat the work on a new branch.")
+			"Pass the option that a problem names (unasserted, literal or omit) if its condition is true, or repeat the work on a new branch.")
 		failure.Problems = draft.Problems
 		return "", failure
 	}

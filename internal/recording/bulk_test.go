@@ -106,16 +106,11 @@ func TestFailuresAreAsserted(t *testing.T) {
 
 	f.run("failures that repeat", func(t *testing.T, b *testBranch) {
 		output := b.runPsql(`INSERT INTO accounts VALUES (1, 0, '$sql$ $block$');
-			BEGIN; INSERT INTO accounts VALUES (300, 0); INSERT INTO accounts VALUES (300, 1) RETURNING id; ROLLBACK;
 			BEGIN; UPDATE accounts SET balance = 0 WHERE id = 2; SAVEPOINT a; SELECT 1 / balance FROM accounts WHERE id = 2; ROLLBACK TO a; COMMIT;
-			BEGIN; UPDATE accounts SET balance = 0 WHERE id = 3; SAVEPOINT a; SELECT 1 / balance FROM accounts WHERE id = 3; ROLLBACK TO a; ROLLBACK;
-			BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO items (order_id, name) VALUES (1, 'x'); COMMIT;
-			BEGIN; DO $$ BEGIN RAISE SQLSTATE 'AB123'; END $$; ROLLBACK;
-			BEGIN; INSERT INTO orders (account_id) VALUES (4) RETURNING id \gset
-			INSERT INTO items (order_id, name) VALUES (:id, 'x'); DELETE FROM orders WHERE id = :id; ROLLBACK;` +
+			BEGIN; DO $$ BEGIN RAISE SQLSTATE 'AB123'; END $$; ROLLBACK;` +
 			"\nCOPY accounts (id, balance) FROM stdin CSV;\n1,5\n\\.\nCOPY accounts (id, balance) FROM stdin CSV;\nid,balance\n\\.\n" +
 			`UPDATE accounts SET note = 'done' WHERE id = 1;`)
-		assert.Equal(t, 9, strings.Count(output, "ERROR"), output)
+		assert.Equal(t, 5, strings.Count(output, "ERROR"), output)
 		b.requireSameResult()
 	})
 

@@ -1,9 +1,11 @@
 package recording_test
 
 import (
+	"context"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -76,6 +78,12 @@ func (f *fixture) createBranch(t *testing.T) *testBranch {
 	t.Helper()
 	branch, err := f.api.CreateBranch(t.Context(), "", nil)
 	require.NoError(t, err)
+	api := f.api
+	t.Cleanup(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_, _ = api.DropBranch(ctx, branch.Name) // Its server may have stopped.
+	})
 	return &testBranch{RecordedBranch: branch, fixture: f, t: t}
 }
 
@@ -106,6 +114,16 @@ func (b *testBranch) getDraft(options model.DraftOptions) *model.Draft {
 	draft, err := b.fixture.api.GetDraft(b.t.Context(), b.Name, options)
 	require.NoError(b.t, err)
 	return draft
+}
+
+// requireRemedy requires that the record has no file, and that its first problem is in the statement with this number and contains expected.
+func (b *testBranch) requireRemedy(number int, expected string, options ...model.DraftOptions) {
+	b.t.Helper()
+	draft := b.getDraft(append(options, model.DraftOptions{})[0])
+	require.Empty(b.t, draft.Source)
+	require.Contains(b.t, draft.Problems[0].Cause, expected)
+	require.Equal(b.t, number, draft.Problems[0].Statement, draft.Problems[0].Cause)
+	b.t.Log(draft.Problems[0].Cause)
 }
 
 // propose returns the file and drops the branch.

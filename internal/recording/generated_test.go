@@ -28,16 +28,16 @@ func TestValuesDerivedFromGeneratedOnesLand(t *testing.T) {
 		{"a query", "", `(body, issued_at) SELECT note, '2026-01-01' FROM accounts WHERE id = 1`, 1},
 		{"an ORM's ordered batch", "", `(body) SELECT body FROM (VALUES ('b', 1), ('a', 0), ('c', 2)) v (body, position) ORDER BY position`, 3},
 		{"an upsert", "", `(reference) VALUES ('new'), ('existing') ON CONFLICT (reference) DO UPDATE SET issued_at = excluded.issued_at`, 2},
-		{"a branch ahead of the primary", `INSERT INTO receipts (body) SELECT 'bulk' FROM generate_series(1, 50)`, `(body) VALUES ('a'), ('b')`, 2},
+		{"a branch ahead of the primary", `BEGIN; DO 'BEGIN INSERT INTO receipts (body) SELECT generate_series(1, 50); END'; ROLLBACK`, `(body) VALUES ('a'), ('b')`, 2},
 	} {
 		f.run(test.name, func(t *testing.T, b *testBranch) {
 			connection := b.connect()
 			execute(t, connection, test.preparation)
-			rows, _ := connection.Query(t.Context(), `INSERT INTO receipts `+test.insert+` RETURNING id, token, issued_at, body`, pgx.QueryExecModeSimpleProtocol)
+			rows, _ := connection.Query(t.Context(), `INSERT INTO receipts `+test.insert+` RETURNING id, token, body`, pgx.QueryExecModeSimpleProtocol)
 			signatures := map[string]string{}
 			for rows.Next() {
 				values := rows.RawValues()
-				signatures[string(values[0])] = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s%s%s%s", values[0], values[1], values[2], values[3])))
+				signatures[string(values[0])] = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s%s%s", values[0], values[1], values[2])))
 			}
 			require.NoError(t, rows.Err())
 			require.Len(t, signatures, test.rowCount)
@@ -48,7 +48,7 @@ func TestValuesDerivedFromGeneratedOnesLand(t *testing.T) {
 			b.land()
 			for id, signature := range signatures {
 				assert.Equal(t, signature+signature, f.queryText(t,
-					`SELECT signature || encode(sha256(textsend(concat(id, token, issued_at, body))), 'hex') FROM receipts WHERE id = `+id))
+					`SELECT signature || encode(sha256(textsend(concat(id, token, body))), 'hex') FROM receipts WHERE id = `+id))
 			}
 		})
 	}

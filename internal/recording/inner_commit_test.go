@@ -20,9 +20,9 @@ func TestProceduralCodeCommitsOnABranch(t *testing.T) {
 		assert.Equal(t, "6", f.queryText(t, `SELECT sum(id)::text FROM batches`))
 	})
 	f.Exec(t, `CREATE PROCEDURE insert_twice() LANGUAGE sql AS 'INSERT INTO batches VALUES (8), (8)'`)
-	f.run("a failure without an inner commit is asserted", func(t *testing.T, b *testBranch) {
+	f.run("a failed commit is no partial commit", func(t *testing.T, b *testBranch) {
 		require.Contains(t, b.runPsql(`CALL insert_twice(); INSERT INTO batches VALUES (9);`), "duplicate key")
-		b.land()
+		b.land(b.omitRolledBackReads(1))
 	})
 	f.Exec(t, `CREATE PROCEDURE commit_batch() LANGUAGE plpgsql AS 'BEGIN INSERT INTO batches VALUES (10); COMMIT; END'`)
 	f.run("a stored procedure that commits is named", func(t *testing.T, b *testBranch) {

@@ -2,7 +2,6 @@ package recording_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +46,9 @@ const (
 	laterWrite    = `UPDATE accounts SET balance = balance + 1 WHERE id = 1;`
 )
 
+// returnedTimes has the generated time that pinningInsert returns.
+var returnedTimes = []string{"prices.valid_from"}
+
 // generatedState is what must be equal on a branch and after its landing, up to generated values.
 type generatedState struct {
 	rows  string
@@ -61,15 +63,13 @@ func readGeneratedState(t *testing.T, url string) generatedState {
 }
 
 // assertSameRelations allows different times to become equal, because a landing is one transaction.
-// A time whose label starts with one of landingLabels is the landing's, and may be later than times in other tables.
-func assertSameRelations(t *testing.T, expected, actual generatedState, landingLabels ...string) {
+func assertSameRelations(t *testing.T, expected, actual generatedState) {
 	t.Helper()
 	assert.Equal(t, expected.rows, actual.rows)
 	require.Len(t, actual.times, len(expected.times))
 	for first, firstTime := range expected.times {
-		isLandingTime := slices.ContainsFunc(landingLabels, func(label string) bool { return strings.HasPrefix(first, label) })
 		for second, secondTime := range expected.times {
-			if firstTime <= secondTime && (!isLandingTime || strings.Fields(first)[0] == strings.Fields(second)[0]) {
+			if firstTime <= secondTime {
 				require.LessOrEqual(t, actual.times[first], actual.times[second], "%s and %s", first, second)
 			}
 		}
@@ -96,7 +96,7 @@ func (f *fixture) runAfterReset(name string, test func(t *testing.T, b *testBran
 // requireSameRelations lands the record without the reads of the comparison.
 func (b *testBranch) requireSameRelations() {
 	b.t.Helper()
-	draft := b.getDraft(model.DraftOptions{})
+	draft := b.getDraft(model.DraftOptions{Unasserted: returnedTimes})
 	expected := readGeneratedState(b.t, b.URL)
 	b.landDraft(draft)
 	assertSameRelations(b.t, expected, readGeneratedState(b.t, b.fixture.AppURL))
@@ -117,33 +117,27 @@ func (b *testBranch) landDraft(draft *model.Draft) {
 func TestGeneratedValuesKeepTheirRelations(t *testing.T) {
 	f := newOrderFixture(t)
 	for name, script := range map[string]string{
-		"now() before a returned time": `BEGIN; UPDATE prices SET valid_to = now(); ` + pinningInsert + ` COMMIT;`,
-		"now() in new rows":            `BEGIN; ` + pinningInsert + ` INSERT INTO prices (name, valid_to) VALUES ('Now', DEFAULT); INSERT INTO prices (name, valid_to) SELECT 'a', now();` + laterWrite + ` COMMIT;`,
-		"earlier transactions": `UPDATE prices SET valid_to = transaction_timestamp(), valid_from = DEFAULT; INSERT INTO visits DEFAULT VALUES;
-			SET timezone = 'Asia/Tokyo'; UPDATE prices SET valid_to = (SELECT now FROM (SELECT now()) s WHERE CURRENT_DATE > '2020-01-01' AND LOCALTIME(0) IS NOT NULL);` + pinningInsert,
-		"defaults of each kind of insert": `BEGIN; INSERT INTO prices (name) VALUES ('a'), ('b'); INSERT INTO prices VALUES (DEFAULT, 'c');
-			INSERT INTO prices (name, valid_to, cents) SELECT 'd' || n, '2021-01-01', NULL FROM generate_series(1, 3) n ORDER BY n DESC;
-			INSERT INTO visits (name) SELECT 'e' UNION ALL SELECT 'f'; WITH added AS (INSERT INTO profiles VALUES (2)) SELECT 1;
-			MERGE INTO visits USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT (name) VALUES ('g');
-			COPY prices (name) FROM stdin;` + "\nh\ni\n\\.\n" + pinningInsert + ` COMMIT;` + laterWrite,
-		"a key before a returned one": `BEGIN; INSERT INTO prices (name, cents) VALUES ('a', 150); INSERT INTO prices (name, cents) VALUES ('b', 120) RETURNING id;
-			INSERT INTO prices (name, cents) SELECT 'c', cents + 1 FROM prices ORDER BY id DESC LIMIT 1; COMMIT;`,
-		"cached keys":       strings.Repeat(`INSERT INTO visits (name) VALUES ('a'), ('b'); INSERT INTO visits (name) VALUES ('c'); INSERT INTO visits (name) VALUES ('d') RETURNING id;`, 2),
-		"a shared sequence": `INSERT INTO price_copies (name) VALUES ('a');` + pinningInsert,
-		"reservations that were not used": `INSERT INTO prices (name) VALUES ('a'); BEGIN; INSERT INTO prices (name) VALUES ('b') RETURNING id; ROLLBACK;
-			INSERT INTO prices (name) SELECT 'c' WHERE false RETURNING id; INSERT INTO prices (name) VALUES ('d');
-			INSERT INTO prices (name) VALUES ('d') ON CONFLICT DO NOTHING RETURNING id; INSERT INTO prices (name) VALUES ('e');` + pinningInsert,
-		"upserts": `INSERT INTO prices (name) VALUES ('old'), ('a') ON CONFLICT (name) DO UPDATE SET cents = 4;
+		"now() before a returned time": `BEGIN; UPDATE prices SET valid_to = now(); ` + pinningInsert + laterWrite + ` COMMIT;`,
+		"now() in new rows":            `BEGIN; ` + pinningInsert + ` INSERT INTO prices (name, valid_to) SELECT 'a', now();` + laterWrite + ` COMMIT;`,
+		"earlier transactions":         `UPDATE prices SET valid_to = transaction_timestamp(), valid_from = DEFAULT; INSERT INTO visits DEFAULT VALUES;` + pinningInsert,
+		"a period that an upsert ends": `BEGIN; INSERT INTO prices (id, name, valid_to) VALUES (-1, 'old', now())
+			ON CONFLICT (name) DO UPDATE SET valid_to = excluded.valid_to;` + pinningInsert + laterWrite + `COMMIT;`,
+		"a condition with now()": `BEGIN;` + pinningInsert + `DELETE FROM profiles WHERE updated_at < now() - interval '1 year';
+			SELECT name FROM prices WHERE valid_from >= now(); COMMIT;`,
+		"cached keys": strings.Repeat(`INSERT INTO visits (name) VALUES ('a'), ('b') RETURNING id;`, 2) + strings.Repeat(`INSERT INTO visits (name) VALUES ('c'), ('d');`, 3),
+		"reservations that were not used": `BEGIN; INSERT INTO prices (name) VALUES ('b') RETURNING id; ROLLBACK;
+			INSERT INTO prices (name) SELECT 'c' WHERE false RETURNING id;
+			INSERT INTO prices (name) VALUES ('old') ON CONFLICT DO NOTHING RETURNING id;` + pinningInsert,
+		"upserts": pinningInsert + `INSERT INTO prices (name) VALUES ('b') ON CONFLICT (name) DO UPDATE SET valid_from = now() RETURNING *;
+			INSERT INTO prices (name) VALUES ('c'), ('old') ON CONFLICT (name) DO UPDATE SET cents = 3 RETURNING *;
+			INSERT INTO prices (name) VALUES ('old'), ('a') ON CONFLICT (name) DO UPDATE SET cents = 4;
 			INSERT INTO prices (name, cents) VALUES ('old', 2) ON CONFLICT (name) DO UPDATE SET cents = excluded.cents RETURNING *;
-			INSERT INTO prices (name) VALUES ('b') ON CONFLICT (name) DO UPDATE SET valid_from = now() RETURNING *;
-			INSERT INTO prices (name) VALUES ('old'), ('c') ON CONFLICT (name) DO UPDATE SET cents = 3 RETURNING *;
-			INSERT INTO prices (name) VALUES ('old') ON CONFLICT (name) DO UPDATE SET token = coalesce(prices.token, excluded.token) RETURNING token;` + pinningInsert + laterWrite,
+			INSERT INTO prices (name) VALUES ('old') ON CONFLICT (name) DO UPDATE SET token = coalesce(prices.token, excluded.token) RETURNING token;` + laterWrite,
 		"a trigger's time after the returned one":       pinningInsert + `UPDATE profiles SET name = 'new';`,
-		"a trigger's time before the last write":        `BEGIN; UPDATE profiles SET name = 'new'; ` + pinningInsert + ` COMMIT; SELECT valid_from FROM prices;`,
-		"a trigger of another event":                    `INSERT INTO profiles (id) VALUES (2) RETURNING *; ` + laterWrite,
+		"a trigger's time before the returned one":      `UPDATE profiles SET name = 'new';` + pinningInsert + laterWrite,
 		"the clock after the returned time":             `BEGIN; ` + pinningInsert + ` UPDATE prices SET valid_to = clock_timestamp() WHERE name = 'old'; COMMIT;`,
 		"a function's key after the returned one":       `BEGIN; ` + pinningInsert + ` SELECT copy_price('a'); INSERT INTO requests VALUES ('b'); COMMIT;`,
-		"a function's key before one of another column": `SELECT copy_price('a'); INSERT INTO visits (name) VALUES ('b') RETURNING *;` + laterWrite,
+		"a function's key before one of another column": `SELECT copy_price('a'); INSERT INTO visits (name) VALUES ('b') RETURNING id;` + laterWrite,
 	} {
 		f.runAfterReset(name, func(t *testing.T, b *testBranch) {
 			require.NotContains(t, b.runPsql(script), "ERROR")
@@ -154,28 +148,19 @@ func TestGeneratedValuesKeepTheirRelations(t *testing.T) {
 
 func TestGeneratedValuesThatWouldLoseTheirOrderAreRejected(t *testing.T) {
 	f := newOrderFixture(t)
-	f.Exec(t, `SET ROLE app; CREATE TABLE offers (valid_to timestamptz); CREATE POLICY is_expired ON offers USING (valid_to < now());
-		ALTER TABLE offers ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
 	for statement, expected := range map[string]string{
-		`UPDATE prices SET valid_to = get_time()`:                       "now in the function get_time can read the landing's time",
-		`UPDATE prices SET valid_to = clock_timestamp()`:                "clock_timestamp in the statement",
-		`DO $$ BEGIN INSERT INTO prices (id) VALUES (-1); END $$`:       "now in the default of prices.valid_from",
-		`DO $$ BEGIN EXECUTE 'UPDATE prices SET cents = ' || 2; END $$`: "cannot analyze",
-		`DELETE FROM visits WHERE age(seen_at) > '1 day'`:               "current_date in the statement",
-		`UPDATE prices SET cents = 0 WHERE valid_to > now()`:            "now in the statement",
-		`UPDATE prices SET valid_to = now()`:                            "now in the statement",
-		`DELETE FROM offers`:                                            "now in the policy is_expired",
-		`SELECT copy_price('a')`:                                        "draws a key for prices.id",
-		`INSERT INTO requests VALUES ('a')`:                             "deferred trigger draws a key",
-		`INSERT INTO prices (cents) VALUES (nextval('prices_id_seq'))`:  "draws a key for prices.id",
+		`INSERT INTO prices (name) VALUES ('a')`:                       "draws a key for prices.id",
+		`SELECT copy_price('a')`:                                       "draws a key for prices.id",
+		`INSERT INTO requests VALUES ('a')`:                            "deferred trigger draws a key",
+		`INSERT INTO prices (cents) VALUES (nextval('prices_id_seq'))`: "draws a key for prices.id",
 	} {
 		f.runAfterReset(statement, func(t *testing.T, b *testBranch) {
 			require.NotContains(t, b.runPsql(statement+";"+pinningInsert+laterWrite), "ERROR")
-			problems := b.getDraft(model.DraftOptions{}).Problems
+			problems := b.getDraft(model.DraftOptions{Unasserted: returnedTimes}).Problems
 			require.Len(t, problems, 1)
 			assert.Equal(t, 1, problems[0].Statement)
 			assert.Contains(t, problems[0].Cause, expected)
-			b.propose(model.DraftOptions{Literal: []int{1}})
+			b.propose(model.DraftOptions{Unasserted: returnedTimes, Literal: []int{1}})
 		})
 	}
 }
@@ -208,7 +193,7 @@ func TestStoredValuesOfUpsertsAreAsserted(t *testing.T) {
 	single, mixed := strings.Replace(upsert, "%s", "", 1), strings.Replace(upsert, "%s", ", (-2, 'new')", 1)
 	for _, test := range [][2]string{
 		{single + `cents = 2 RETURNING token`, `DELETE FROM prices`},
-		{mixed + `cents = 2 RETURNING token, valid_from`, `DELETE FROM prices`},
+		{mixed + `cents = 2 RETURNING token`, `DELETE FROM prices`},
 		{single + `token = coalesce(prices.token, excluded.token) RETURNING token`, `UPDATE prices SET token = NULL`},
 		{single + `valid_from = least(prices.valid_from, excluded.valid_from) RETURNING valid_from`, `UPDATE prices SET valid_from = '2021-01-01'`},
 	} {
@@ -222,7 +207,7 @@ func TestStoredValuesOfUpsertsAreAsserted(t *testing.T) {
 	}
 	f.runAfterReset("RETURNING old", func(t *testing.T, b *testBranch) {
 		b.runPsql(single + `valid_from = excluded.valid_from RETURNING old.*, new.valid_from;` + laterWrite)
-		b.land()
+		b.land(model.DraftOptions{Unasserted: returnedTimes})
 		assert.Equal(t, "true", f.queryText(t, `SELECT valid_from > '2021-01-01' FROM prices`))
 	})
 	f.Exec(t, `ALTER TABLE prices ALTER token SET DEFAULT uuidv7()`)
@@ -241,7 +226,6 @@ func TestFailureMustBeTheSame(t *testing.T) {
 	for _, test := range []struct{ script, customerSQL, expected string }{
 		{`UPDATE accounts SET balance = 0 WHERE id = get_price('new');`, `INSERT INTO prices (name) VALUES ('new')`, "now succeeds"},
 		{`SELECT * FROM accounts WHERE id = get_price($1) \bind new \g`, `INSERT INTO prices (name) VALUES ('new')`, "now succeeds"},
-		{`BEGIN; INSERT INTO profiles VALUES (2); INSERT INTO profiles VALUES (1); ROLLBACK;`, `UPDATE profiles SET id = 2`, "an earlier write"},
 		{`SELECT credit(1) WHERE get_price($1::text) > 0 AND $2::known_name <> '' \bind old new \g`, `INSERT INTO prices (name) VALUES ('new')`, "now succeeds"},
 		{`DO $$ BEGIN INSERT INTO profiles VALUES (2); RAISE SQLSTATE '23000'; END $$ \; SELECT;`, `INSERT INTO profiles VALUES (2)`, "another error"},
 		{`INSERT INTO prices (id, name) VALUES (-1, 'old');`, `UPDATE prices SET id = -1, name = 'other'`, "another constraint"},

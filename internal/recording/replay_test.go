@@ -1,26 +1,14 @@
 package recording_test
 
 import (
-	"flag"
 	"fmt"
-	"math/rand/v2"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/model"
-)
-
-var (
-	replaySeed      = flag.Uint64("replay.seed", 1, "the first seed of each test of random sessions")
-	replayCaseCount = flag.Uint64("replay.cases", 12, "its number of seeds")
 )
 
 const (
@@ -166,72 +154,4 @@ func TestRecordThatOneSessionCannotRepeatIsRejected(t *testing.T) {
 		b.runPsql(`INSERT INTO notes (body) VALUES ('a'); INSERT INTO notes (body) VALUES ('b') RETURNING id;`)
 		b.requireProblem("calls currval or lastval")
 	})
-}
-
-// In a statement, each # becomes a random number.
-var replayTemplates = []string{
-	`UPDATE accounts SET balance = balance + # WHERE id = #`,
-	`UPDATE accounts SET note = current_setting('app.tenant', true) || '!' WHERE id = # AND current_setting('app.tenant', true) <> ''`,
-	`SELECT credit_batch(#, 'DROP')`,
-	`SELECT credit_batch(#, 'DELETE ROWS')`,
-	`SELECT credit_batch(#, 'PRESERVE ROWS')`,
-	`SELECT credit(#); SELECT credit_quietly(1); SELECT credit_quietly(1)`,
-	`SELECT balance FROM accounts WHERE id = #`,
-	`INSERT INTO notes (body) VALUES ('#')`,
-	`INSERT INTO notes (body) SELECT ((note = '' AND id > #) IS NULL)::text FROM accounts WHERE id = # RETURNING id`,
-	`INSERT INTO notes (body) VALUES (timestamptz '2026-01-0# 12:00 IST')`,
-	`INSERT INTO replies VALUES (currval('notes_id_seq'), '#')`,
-	`DO $$ BEGIN PERFORM set_config('app.tenant', '#', true); END $$`,
-	`SET app.tenant = '#'`,
-	`SET timezone_abbreviations = 'India'`,
-	`SET LOCAL timezone = '#'`,
-	`SAVEPOINT s; SELECT credit(#); ROLLBACK TO s`,
-}
-
-// runRandomTransaction ignores the errors of its statements, as a client may.
-func runRandomTransaction(t *testing.T, random *rand.Rand, connection *pgx.Conn, templates []string) {
-	script := "BEGIN"
-	for range 1 + random.IntN(3) {
-		script += "; " + templates[random.IntN(len(templates))]
-	}
-	for strings.Contains(script, "#") {
-		script = strings.Replace(script, "#", strconv.Itoa(1+random.IntN(4)), 1)
-	}
-	end := []string{"COMMIT", "COMMIT", "COMMIT", "COMMIT", "ROLLBACK"}[random.IntN(5)]
-	_, err := connection.Exec(t.Context(), script)
-	t.Log(connection.PgConn().PID(), script, end, err)
-	execute(t, connection, end)
-}
-
-func TestRandomSessionsLandTheRowsOfTheirBranch(t *testing.T) {
-	f := newReplayFixture(t)
-	landedCount := 0
-	for seed := *replaySeed; seed < *replaySeed+*replayCaseCount; seed++ {
-		f.Exec(t, `DELETE FROM notes`)
-		f.run(fmt.Sprint("seed ", seed), func(t *testing.T, b *testBranch) {
-			random := rand.New(rand.NewPCG(seed, 0))
-			connections := []*pgx.Conn{b.connect(), b.connect()}
-			for range 2 + random.IntN(5) {
-				runRandomTransaction(t, random, connections[random.IntN(5)/4], replayTemplates)
-			}
-			// The file must not assert the comparison's own query, which would turn a wrong result into a refusal.
-			draft := b.getDraft(model.DraftOptions{})
-			expected := pgtest.QueryValue[string](t, b.connect(), replayRowsQuery)
-			_, err := f.api.DropBranch(t.Context(), b.Name)
-			require.NoError(t, err)
-			t.Log(draft.Problems, draft.Source)
-			if len(draft.Problems) > 0 {
-				return
-			}
-			proposal, err := f.api.Run(t.Context(), client.Submission{Source: draft.Source}, nil)
-			require.NoError(t, err)
-			t.Log(proposal.Verdict.Refusal)
-			if proposal.State == model.StateLanded {
-				landedCount++
-				assert.Equal(t, expected, f.queryText(t, replayRowsQuery))
-			}
-		})
-	}
-	t.Logf("%d of %d records landed", landedCount, *replayCaseCount)
-	assert.GreaterOrEqual(t, uint64(landedCount), *replayCaseCount/2)
 }

@@ -7,11 +7,11 @@
 // before each commit is acknowledged, so any server can turn it into a file,
 // also after the branch has closed.
 //
-// The subpackage proxy speaks the protocol, and record writes the file.
+// The subpackage proxy speaks the protocol, record writes the file, and replay
+// compares it with the session, whose written rows writelog summarizes.
 package recording
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,7 +28,6 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/recording/proxy"
-	"github.com/pgland/pgland/internal/recording/record"
 	"github.com/pgland/pgland/model"
 )
 
@@ -156,7 +155,7 @@ func (s *Service) startBranch(id string, owner Owner, minLSN pglogrepl.LSN) {
 		s.options.Logger.Info("closed a recorded branch", "principal", owner.Principal, "cause", cause)
 		ctx, cancel := context.WithTimeout(context.Background(), heartbeatInterval)
 		defer cancel()
-		_ = s.store.setState(ctx, id, model.RecordedBranch{State: model.BranchClosed, Detail: cause.Error()}) // The missing heartbeat closes it too.
+		_ = s.store.setState(ctx, id, model.RecordedBranch{State: model.BranchClosed, Detail: cause.Error()}, nil) // The missing heartbeat closes it too.
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.owned, id)
@@ -168,9 +167,9 @@ func (s *Service) serveBranch(ctx context.Context, id string, owner Owner, minLS
 	openContext, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	opened, err := s.options.Fleet.Open(openContext, branch.Request{
-		Principal: owner.Principal, LoginRole: owner.Role, MinLSN: minLSN,
+		Principal: owner.Principal, LoginRole: owner.Role, MinLSN: minLSN, LogsWrites: true, HasBaseline: true,
 		OnWait: func(status string) {
-			_ = s.store.setState(openContext, id, model.RecordedBranch{State: model.BranchOpening, Detail: status}) // It is only progress.
+			_ = s.store.setState(openContext, id, model.RecordedBranch{State: model.BranchOpening, Detail: status}, nil) // It is only progress.
 		},
 	})
 	if err != nil {
@@ -179,7 +178,7 @@ func (s *Service) serveBranch(ctx context.Context, id string, owner Owner, minLS
 	defer opened.Close(ctx)
 	ctx, closeRecorder := context.WithCancelCause(ctx)
 	defer func() { closeRecorder(err) }()
-	config := &opened.ConnConfig.Config
+	config := opened.ConnConfig
 	recorder, err := proxy.NewRecorder(ctx, config, s.options.Config.MaxRecordBytes, branchStore{store: s.store, id: id})
 	if err != nil {
 		return err
@@ -198,7 +197,7 @@ func (s *Service) serveBranch(ctx context.Context, id string, owner Owner, minLS
 		Path: "/" + config.Database, RawQuery: "sslmode=" + sslMode,
 	}
 	err = retry(ctx, func(ctx context.Context) error {
-		return s.store.setState(ctx, id, model.RecordedBranch{State: model.BranchOpen, URL: location.String(), BranchPoint: &opened.Point})
+		return s.store.setState(ctx, id, model.RecordedBranch{State: model.BranchOpen, URL: location.String(), BranchPoint: &opened.Point}, new(opened.GetHandle()))
 	})
 	for err == nil {
 		select {
@@ -244,18 +243,4 @@ func (s *Service) Drop(ctx context.Context, owner Owner, name string) (existed b
 		closeBranch(errDropped)
 	}
 	return id != "", err
-}
-
-// BuildDraft returns the proposal file for what has been committed on a branch so far.
-func (s *Service) BuildDraft(ctx context.Context, owner Owner, name string, options model.DraftOptions) (*model.Draft, error) {
-	entries, err := s.store.readEntries(ctx, owner, name)
-	if err != nil {
-		return nil, err
-	}
-	schema, err := record.LoadSchema(ctx, s.options.Pool, owner.Role)
-	if err != nil {
-		return nil, err
-	}
-	options.Title = cmp.Or(options.Title, "Changes of the branch "+name)
-	return new(record.BuildDraft(entries, schema, options)), nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/primary"
 	"github.com/pgland/pgland/internal/recording/proxy"
@@ -33,6 +34,8 @@ var (
 	ErrTooManyBranches = errors.New("too many branches are open")
 	// ErrIncompleteRecord means that the primary has lost statements that a majority had.
 	ErrIncompleteRecord = errors.New("the record is incomplete")
+	// ErrNoBranchHost means that the record of a closed branch could not be replayed.
+	ErrNoBranchHost = errors.New("no branch host can replay the record")
 )
 
 // store keeps branches and their records on the primary.
@@ -84,11 +87,24 @@ func (s store) insert(ctx context.Context, id string, owner Owner, name, serverN
 	return minLSN, err
 }
 
-func (s store) setState(ctx context.Context, id string, state model.RecordedBranch) error {
+// setState also replaces the branch's handle, which is nil unless the branch is open.
+func (s store) setState(ctx context.Context, id string, state model.RecordedBranch, handle *branch.Handle) error {
+	var encryptedHandle json.RawMessage
+	if handle != nil {
+		cipher, err := s.pool.GetCipher(ctx)
+		if err != nil {
+			return err
+		}
+		plaintext, err := json.Marshal(handle)
+		if err != nil {
+			return err
+		}
+		encryptedHandle = cipher.EncryptJSON(plaintext)
+	}
 	return s.writeDurably(ctx, nil, `
 		WITH updated AS (
-		  UPDATE pgland.recorded_branches SET state = $2, detail = $3, url = $4, branch_point = coalesce($5, branch_point) WHERE id = $1)
-		SELECT true`, id, state.State, state.Detail, state.URL, state.BranchPoint)
+		  UPDATE pgland.recorded_branches SET state = $2, detail = $3, url = $4, branch_point = coalesce($5, branch_point), encrypted_handle = $6 WHERE id = $1)
+		SELECT true`, id, state.State, state.Detail, state.URL, state.BranchPoint, encryptedHandle)
 }
 
 // renew returns those of ids that exist and whose principal may still use a branch.
@@ -195,31 +211,35 @@ func (s store) derivePassword(ctx context.Context, id string) (password string, 
 	return password, err
 }
 
-func (s store) readEntries(ctx context.Context, owner Owner, name string) (entries []*record.Entry, err error) {
+// readRecord returns a branch's entries, and its handle unless it has closed.
+func (s store) readRecord(ctx context.Context, owner Owner, name string) (entries []*record.Entry, handle *branch.Handle, err error) {
 	cipher, err := s.pool.GetCipher(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var expectedCount int
 	var contents [][]byte
+	var encryptedHandle []byte
 	err = s.pool.QueryRow(ctx, `
-		SELECT statement_count, ARRAY(SELECT content FROM pgland.recorded_statements WHERE branch_id = id ORDER BY statement_number)
+		SELECT statement_count, ARRAY(SELECT content FROM pgland.recorded_statements WHERE branch_id = id ORDER BY statement_number), encrypted_handle
 		FROM pgland.recorded_branches WHERE principal = $1 AND role_name = $2 AND name = $3`,
-		owner.Principal, owner.Role, name).Scan(&expectedCount, &contents)
+		owner.Principal, owner.Role, name).Scan(&expectedCount, &contents, &encryptedHandle)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return nil, ErrNotFound
+		return nil, nil, ErrNotFound
 	case err == nil && len(contents) != expectedCount:
-		return nil, fmt.Errorf("%w: it has %d of %d statements", ErrIncompleteRecord, len(contents), expectedCount)
+		return nil, nil, fmt.Errorf("%w: it has %d of %d statements", ErrIncompleteRecord, len(contents), expectedCount)
+	case err == nil && encryptedHandle != nil:
+		handle, err = vault.DecryptDocument[branch.Handle](cipher, encryptedHandle)
 	}
 	for _, content := range contents {
 		entry, err := vault.DecryptDocument[record.Entry](cipher, content)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		entries = append(entries, entry)
 	}
-	return entries, err
+	return entries, handle, err
 }
 
 // delete returns the ID of the deleted branch, or "".

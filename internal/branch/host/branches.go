@@ -32,6 +32,8 @@ type branch struct {
 	server        *server
 	point         wal.Point
 	rollsBack     bool
+	// baseline is nil unless the request had HasBaseline.
+	baseline *server
 	// lifetime ends when the branch is dropped, which closes its tunnels.
 	lifetime context.Context
 	end      context.CancelFunc
@@ -144,7 +146,7 @@ func (s *branchSet) renewLease(id string) error {
 }
 
 // connect opens a socket to a branch's server. The caller closes it and calls release.
-func (s *branchSet) connect(ctx context.Context, id string) (_ net.Conn, release func(), err error) {
+func (s *branchSet) connect(ctx context.Context, id string, isBaseline bool) (_ net.Conn, release func(), err error) {
 	// The mutex keeps the server from being destroyed. A Unix socket connects without waiting.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -152,7 +154,14 @@ func (s *branchSet) connect(ctx context.Context, id string) (_ net.Conn, release
 	if err != nil {
 		return nil, nil, err
 	}
-	connection, err := found.server.Dial(ctx)
+	target := found.server
+	if isBaseline {
+		target = found.baseline
+	}
+	if target == nil {
+		return nil, nil, hostapi.NewError(http.StatusUnprocessableEntity, "the branch was opened without has_baseline")
+	}
+	connection, err := target.Dial(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -190,6 +199,9 @@ func (s *branchSet) drop(id, cause, reason string) {
 		s.servers.recycle(context.Background(), dropped.server)
 	} else {
 		s.servers.discard(dropped.server)
+	}
+	if dropped.baseline != nil {
+		dropped.baseline.destroy()
 	}
 	s.cancelReservation(dropped.principal)
 	s.metrics.drops.WithLabelValues(cause).Inc()

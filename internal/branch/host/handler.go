@@ -110,7 +110,7 @@ func (h *host) handleDrop(writer http.ResponseWriter, request *http.Request) err
 }
 
 func (h *host) handleConnection(writer http.ResponseWriter, request *http.Request) error {
-	server, release, err := h.branches.connect(request.Context(), request.PathValue("id"))
+	server, release, err := h.branches.connect(request.Context(), request.PathValue("id"), request.URL.Query().Has("baseline"))
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,9 @@ func (h *host) enforceDiskLimits() {
 	var largestGrowth int64
 	for _, current := range h.branches.list() {
 		growth := h.storage.GetSize(current.server.DataDirectory) - current.server.initialBytes
+		if current.baseline != nil {
+			growth = max(growth, h.storage.GetSize(current.baseline.DataDirectory)-current.baseline.initialBytes)
+		}
 		if growth > h.config.MaxBranchDiskMegabytes<<20 {
 			h.branches.drop(current.id, causeDisk, fmt.Sprintf("it grew by more than max_branch_disk_mb (%d)", h.config.MaxBranchDiskMegabytes))
 		} else if largestID == "" || growth > largestGrowth {

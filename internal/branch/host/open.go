@@ -31,23 +31,35 @@ func (h *host) openBranch(ctx context.Context, request hostapi.OpenRequest) (_ *
 	if err != nil {
 		return nil, err
 	}
-	acquired, err := h.servers.acquire(ctx, requirement, request.RollsBack)
+	servers, err := h.acquireServers(ctx, requirement, request)
 	if err != nil {
 		return nil, err
 	}
+	acquired := servers[0]
 	point := acquired.GetPoint(request.MinLSN)
 	response := &hostapi.OpenResponse{
 		ID: rand.Text(), Database: acquired.database, Password: rand.Text(), LeaseDuration: h.config.LeaseDuration.Duration(),
 		Point: model.BranchPoint{LSN: point.LSN.String(), Timeline: point.Timeline.ID, Time: requirement.GetTime(acquired.Clone)},
 	}
-	err = errors.Join(h.replica.UpdateSettings(ctx, acquired.Clone), acquired.grantLogin(ctx, request, response.Password))
+	for _, current := range servers {
+		if request.LogsWrites {
+			err = errors.Join(err, current.enableWriteLog(ctx, response.Password))
+		}
+		err = errors.Join(err, h.replica.UpdateSettings(ctx, current.Clone), current.grantLogin(ctx, request, response.Password))
+	}
 	if err != nil {
-		h.servers.discard(acquired)
+		for _, current := range servers {
+			h.servers.discard(current)
+		}
 		return nil, fmt.Errorf("configure the branch: %w", err)
 	}
 	h.metrics.openSeconds.WithLabelValues(acquired.method).Observe(time.Since(startedAt).Seconds())
 	h.logger.Debug("opened a branch", "principal", request.Principal, "lsn", point.LSN, "method", acquired.method, "duration", time.Since(startedAt))
-	h.branches.add(&branch{id: response.ID, principal: request.Principal, server: acquired, point: point, rollsBack: request.RollsBack})
+	opened := &branch{id: response.ID, principal: request.Principal, server: acquired, point: point, rollsBack: request.RollsBack}
+	if request.HasBaseline {
+		opened.baseline = servers[1]
+	}
+	h.branches.add(opened)
 	return response, nil
 }
 
@@ -62,6 +74,9 @@ func (h *host) getDatabaseName() (string, error) {
 func (h *host) checkAdmission(request hostapi.OpenRequest) error {
 	if request.LoginRole == "" {
 		return hostapi.NewError(http.StatusUnprocessableEntity, "login_role is required")
+	}
+	if request.RollsBack && (request.LogsWrites || request.HasBaseline) {
+		return hostapi.NewError(http.StatusUnprocessableEntity, "rolls_back excludes logs_writes and has_baseline")
 	}
 	if h.isDraining.Load() || h.isStopping.Load() {
 		return hostapi.NewError(http.StatusServiceUnavailable, "the host is draining")

@@ -46,6 +46,10 @@ type OpenRequest struct {
 	Timeline uint32        `json:"timeline"`
 	// RollsBack permits a server that other such branches have used.
 	RollsBack bool `json:"rolls_back"`
+	// LogsWrites installs pgland.drain_write_log.
+	LogsWrites bool `json:"logs_writes,omitempty"`
+	// HasBaseline starts a second server at the same branch point.
+	HasBaseline bool `json:"has_baseline,omitempty"`
 }
 
 // OpenResponse describes a new branch.

@@ -133,7 +133,12 @@ type Reservation struct {
 // Reserve returns the fastest way to a Clone that meets the Requirement. If
 // there is none yet, it returns nil, and asks for a snapshot, after which
 // Options.OnSupply is called. It does not block.
-func (q Requirement) Reserve() *Reservation {
+func (q Requirement) Reserve() *Reservation { return q.reserveClone(true) }
+
+// ReserveWithoutSpare is Reserve for a Reservation that can be started several times.
+func (q Requirement) ReserveWithoutSpare() *Reservation { return q.reserveClone(false) }
+
+func (q Requirement) reserveClone(allowsSpare bool) *Reservation {
 	f := q.follower
 	newest := f.snapshots.getNewest()
 	if newest == nil || f.lifetime.Err() != nil {
@@ -142,7 +147,7 @@ func (q Requirement) Reserve() *Reservation {
 	end, _ := f.log.GetEnd()
 	isMet := q.IsMetAt(newest.getPosition())
 	// Only a clone in the page store starts sooner than a spare is promoted.
-	if !isMet || f.options.Storage.GetKind() != storage.Pages {
+	if allowsSpare && (!isMet || f.options.Storage.GetKind() != storage.Pages) {
 		if taken := f.takeSpare(); taken != nil {
 			return &Reservation{Method: "spare", Position: end, follower: f, spare: taken}
 		}
@@ -152,7 +157,7 @@ func (q Requirement) Reserve() *Reservation {
 	}
 	backlog := end.LSN - newest.CompleteLSN
 	limit := f.tuning.maxTopUpBytes
-	if f.options.SpareCount > 0 && f.options.Storage.GetKind() != storage.Copy {
+	if allowsSpare && f.options.SpareCount > 0 && f.options.Storage.GetKind() != storage.Copy {
 		limit = min(limit, maxTopUpBytesWithSpares)
 	}
 	if backlog > min(limit, f.tuning.maxTopUpBytes/2) {

@@ -51,6 +51,7 @@ BEGIN
       SELECT FROM pg_catalog.pg_class
       WHERE oid >= first_user_oid AND relname = ANY (ARRAY(SELECT jsonb_array_elements_text(request->'relations')::name))),
     'isolation', current_setting('transaction_isolation'),
+    'clock_microseconds', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
     'now', now()::text,
     'local_now', localtimestamp::text,
     'positions', CASE WHEN functions.may_write OR (request->'needs_lock')::boolean THEN pgland.list_sequence_positions() END) || pgland.read_session_state(request->'settings');
@@ -181,11 +182,30 @@ END $$;
 
 -- The remaining functions run in proposals. A row is given in the text format of a record.
 
-CREATE OR REPLACE FUNCTION pgland.raise_stale_read(label text, difference text) RETURNS void LANGUAGE plpgsql STABLE AS $$
+-- changed_columns has the TABLE.COLUMN of each column that differs. It is NULL if those are unknown.
+CREATE OR REPLACE FUNCTION pgland.raise_stale_read(label text, difference text, changed_columns text[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RAISE 'the result of % changed since the client read it: %', label, difference USING ERRCODE = 'PL010',
-    HINT = 'Repeat the work on a new branch. If no written value depends on this result, remove the assertion.';
+    HINT = 'Repeat the work on a new branch. If no write depends on ' || CASE
+      WHEN changed_columns IS NOT NULL THEN format('%s, run `pgland branch propose` with --unasserted %s.',
+        array_to_string(changed_columns, ' or '), array_to_string(changed_columns, ' --unasserted '))
+      WHEN starts_with(label, 'statement ') THEN format('this result, run `pgland branch propose` with --unasserted %s.', split_part(label, ' ', 2))
+      ELSE 'this result, remove the assertion.' END;
 END $$;
+
+-- Returns for each column of records the sum of the first 32 bits of its fields' SHA-256 hashes.
+CREATE OR REPLACE FUNCTION pgland.hash_columns(records text[]) RETURNS bigint[] LANGUAGE sql STABLE
+RETURN ARRAY(
+  SELECT sum(('x' || left(encode(sha256(convert_to(field[1], 'UTF8')), 'hex'), 8))::bit(32)::bigint)::bigint
+  FROM unnest(records) record_text, regexp_matches(substr(record_text, 2), '("(?:[^"]|"")*"|[^,")]*)[,)]', 'g') WITH ORDINALITY fields (field, number)
+  GROUP BY number ORDER BY number);
+
+-- Returns the elements of column_names whose values in actual do not have expected_hashes. It returns
+-- NULL if there are none, or if one is empty, as for an expression.
+CREATE OR REPLACE FUNCTION pgland.list_changed_columns(actual text[], column_names text[], expected_hashes bigint[]) RETURNS text[] LANGUAGE sql STABLE
+RETURN (
+  SELECT array_agg(DISTINCT name) FROM unnest(column_names, pgland.hash_columns(actual), expected_hashes) hashes (name, actual_hash, expected_hash)
+  WHERE actual_hash <> expected_hash HAVING bool_and(name <> ''));
 
 -- Follows a statement that is expected to fail.
 CREATE OR REPLACE FUNCTION pgland.assert_failure(label text, expected_sqlstate text) RETURNS void LANGUAGE plpgsql STABLE AS $$
@@ -200,7 +220,7 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION pgland.assert_rows(label text, actual text[], expected text[], is_ordered boolean DEFAULT false)
+CREATE OR REPLACE FUNCTION pgland.assert_rows(label text, actual text[], expected text[], is_ordered boolean DEFAULT false, column_names text[] DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql STABLE AS $$
 DECLARE
   missing_row text;
@@ -213,14 +233,16 @@ BEGIN
   added_row := (SELECT unnest(actual) EXCEPT ALL SELECT unnest(expected) ORDER BY 1 LIMIT 1);
   IF missing_row IS NOT NULL OR added_row IS NOT NULL THEN
     PERFORM pgland.raise_stale_read(label, format('it had %s and now has %s',
-      coalesce('the row ' || left(missing_row, 300), 'fewer rows'), coalesce('the row ' || left(added_row, 300), 'fewer rows')));
+      coalesce('the row ' || left(missing_row, 300), 'fewer rows'), coalesce('the row ' || left(added_row, 300), 'fewer rows')),
+      CASE WHEN cardinality(actual) = cardinality(expected) THEN pgland.list_changed_columns(actual, column_names, pgland.hash_columns(expected)) END);
   ELSIF is_ordered IS NOT FALSE THEN
     PERFORM pgland.raise_stale_read(label, 'the same rows are in another order');
   END IF;
 END $$;
 
 -- expected is the SHA-256 hash of the rows' SHA-256 hashes, which are sorted unless is_ordered.
-CREATE OR REPLACE FUNCTION pgland.assert_digest(label text, actual text[], row_count bigint, expected text, is_ordered boolean DEFAULT false)
+CREATE OR REPLACE FUNCTION pgland.assert_digest(label text, actual text[], row_count bigint, expected text, is_ordered boolean DEFAULT false,
+  column_names text[] DEFAULT NULL, column_hashes bigint[] DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   PERFORM pgland.assert_row_count(label, coalesce(cardinality(actual), 0), row_count);
@@ -229,6 +251,7 @@ BEGIN
     FROM (SELECT sha256(convert_to(row_text, 'UTF8')) AS row_hash, row_number
           FROM unnest(actual) WITH ORDINALITY numbered (row_text, row_number)) hashes)
   THEN
-    PERFORM pgland.raise_stale_read(label, format('its %s rows have other values or another order', row_count));
+    PERFORM pgland.raise_stale_read(label, format('its %s rows have other values or another order', row_count),
+      CASE WHEN column_hashes IS NOT NULL THEN pgland.list_changed_columns(actual, column_names, column_hashes) END);
   END IF;
 END $$;

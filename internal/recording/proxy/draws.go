@@ -21,14 +21,6 @@ type sequencePosition struct {
 	SessionLast int64 `json:"session_last"`
 }
 
-// sequenceState is what the recorder knows about one sequence.
-type sequenceState struct {
-	// unreservedCount is the number of draws since the last reservation that it did not cover.
-	unreservedCount int64
-	// reservedPosition precedes the first key of that reservation. PostgreSQL reports no position until its first draw.
-	reservedPosition *int64
-}
-
 // countDraws sets entry.Draws, for a write that has just run.
 func (s *session) countDraws(entry *record.Entry, bound *portal) error {
 	row, err := s.server.queryRow(listPositionsSQL, nil, nil, nil)
@@ -41,26 +33,18 @@ func (s *session) countDraws(entry *record.Entry, bound *portal) error {
 	}
 	s.recorder.helperMutex.Lock()
 	defer s.recorder.helperMutex.Unlock()
-	unreservedCounts := map[uint32]int64{}
 	for _, final := range listMovedPositions(bound.inspection.Positions, s.transaction.positions, func(position sequencePosition) int64 { return position.SessionLast }) {
 		start := final.start
-		if reserved := s.recorder.sequences[final.SequenceOID].reservedPosition; reserved != nil && *reserved < final.SessionLast {
-			start = max(start, *reserved)
+		reserved, isReserved := s.recorder.reservedPositions[final.SequenceOID]
+		if isReserved && reserved < final.SessionLast {
+			start = max(start, reserved)
 		}
 		count := (final.SessionLast-start-1)/final.Increment + 1
 		// A reservation empties the session's cache.
 		mayBeCached := final.isBehind && !slices.ContainsFunc(bound.reservedKeys, func(keys record.KeyRange) bool { return keys.SequenceOID == final.SequenceOID })
-		entry.Draws = append(entry.Draws, record.Draw{Column: final.Column, SequenceOID: final.SequenceOID, Increment: final.Increment, Count: count, MayBeCached: mayBeCached})
-		if !slices.ContainsFunc(bound.reservedKeys, func(keys record.KeyRange) bool {
-			return keys.First <= final.SessionLast && final.SessionLast <= keys.Last && keys.SequenceOID == final.SequenceOID
-		}) {
-			unreservedCounts[final.SequenceOID] = count
-		}
-	}
-	for sequenceOID, count := range unreservedCounts {
-		state := s.recorder.sequences[sequenceOID]
-		state.unreservedCount += count
-		s.recorder.sequences[sequenceOID] = state
+		entry.Draws = append(entry.Draws, record.Draw{
+			Column: final.Column, SequenceOID: final.SequenceOID, Increment: final.Increment, Count: count, Last: final.SessionLast, MayBeCached: mayBeCached,
+		})
 	}
 	return nil
 }

@@ -23,9 +23,6 @@ var recordedSettings = []string{
 // voidOID is that of the type void.
 const voidOID = 2278
 
-// maxDigestedResultCount limits the entries of a transaction that keep Entry.DigestedRows in memory.
-const maxDigestedResultCount = 100
-
 // harmlessFunctions are volatile, but return the same value every time.
 var harmlessFunctions = []string{"pg_sleep", "set_config", "pg_advisory_xact_lock"}
 
@@ -39,6 +36,8 @@ type inspection struct {
 	Isolation        string `json:"isolation"`
 	Now              string `json:"now"`
 	LocalNow         string `json:"local_now"`
+	// ClockMicroseconds is the value for record.Entry.StartedAt.
+	ClockMicroseconds int64 `json:"clock_microseconds"`
 	// Positions is set if the statement can write.
 	Positions []sequencePosition `json:"positions"`
 	sessionState
@@ -97,6 +96,9 @@ func (s *session) recordPortal(bound *portal) error {
 	// An operator, a cast or a built-in function can use a table that the statement does not name. FETCH continues an asserted query.
 	usesData := found.ReadsData || final.ScanCount > found.ScanCount && bound.FetchedCursor == "" || final.WriteCount > found.WriteCount
 	isRecorded := isWrite || isNewCursor || bound.DeclaredCursor != "" || (usesData || bound.UsesSequence()) && !bound.IsExplain
+	if !isRecorded && bound.ReadsClock && !bound.IsExplain && bound.description != nil {
+		return s.recordClockReading(bound)
+	}
 	if !isRecorded && len(bound.SettingNames) == 0 {
 		return nil
 	}
@@ -104,6 +106,7 @@ func (s *session) recordPortal(bound *portal) error {
 		return s.recordInnerQuery(bound)
 	}
 	entry := &record.Entry{Connection: s.number, SQL: bound.SQL, IsWrite: isWrite, Now: found.Now, LocalNow: found.LocalNow, RowCount: bound.tag.RowsAffected()}
+	entry.StartedAt = found.ClockMicroseconds
 	entry.Problem = s.findProblem(bound, isWrite)
 	if err := s.readLastTransactionTime(entry); err != nil {
 		return err
@@ -116,7 +119,6 @@ func (s *session) recordPortal(bound *portal) error {
 		if err := s.setUpsertCounts(entry, bound); err != nil {
 			return err
 		}
-		entry.ScansNoTable = final.ScanCount == found.ScanCount
 	}
 	settingCount := len(s.settingNames)
 	if err := s.fillEntry(entry, bound); err != nil {
@@ -139,6 +141,17 @@ func (s *session) recordPortal(bound *portal) error {
 	return s.addEntry(entry)
 }
 
+// recordClockReading records a query such as SELECT now(), because a later write can send its result back.
+func (s *session) recordClockReading(bound *portal) error {
+	entry := &record.Entry{Connection: s.number, SQL: bound.SQL, IsClockReading: true}
+	err := s.fillEntry(entry, bound)
+	if err != nil {
+		entry.Problem = err.Error()
+	}
+	s.trackSettings(record.Analyze(entry.SQL).SettingNames)
+	return s.addEntry(entry)
+}
+
 func (s *session) addEntry(entry *record.Entry) error {
 	if len(entry.SQL) > proposal.MaxSQLBytes {
 		entry.SQL, entry.Problem = fmt.Sprintf("%.1000s", entry.SQL), fmt.Sprintf("it is longer than a proposal file may be (%d bytes)", proposal.MaxSQLBytes)
@@ -148,9 +161,6 @@ func (s *session) addEntry(entry *record.Entry) error {
 	}
 	if !entry.IsWrite && len(s.transaction.entries) == 0 {
 		return s.storeNow(entry)
-	}
-	if len(s.transaction.entries) >= maxDigestedResultCount {
-		entry.DigestedRows = nil
 	}
 	s.transaction.entries = append(s.transaction.entries, entry)
 	s.transaction.byteCount += measureEntry(entry)
@@ -227,6 +237,10 @@ func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 		entry.Result, entry.ReservedKeys = &record.Result{Columns: bound.listColumns(), IsOrdered: bound.IsOrdered}, bound.reservedKeys
 		entry.Result.IsVoid = !slices.ContainsFunc(bound.description.Fields, func(field pgproto3.FieldDescription) bool { return field.DataTypeOID != voidOID })
 		entry.SetRows(rows)
+		// Only --unasserted needs the rows of a large read, so they must not fill the record.
+		if !entry.IsWrite && s.recorder.recordBytes.Load()+s.transaction.byteCount > s.recorder.maxRecordBytes/2 {
+			entry.Result.DigestLargeRead()
+		}
 	}
 	sql, err := record.InlineParameters(cmp.Or(bound.InnerQuery, bound.SQL), parameters)
 	if err == nil && bound.IsPositioned {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 
 	"github.com/jackc/pgerrcode"
 
@@ -48,7 +47,7 @@ func (s *session) reserveKeys(bound *portal) error {
 	}
 	for _, request := range requests {
 		request.Count = record.CountInsertedRows(bound.Insert)
-		keys, err := s.recorder.reserveWithSpareKeys(request)
+		keys, err := s.recorder.reserveKeys(request)
 		if err != nil {
 			return s.failStatement(pgerrcode.SystemError, "cannot reserve keys on the primary: "+err.Error())
 		}
@@ -64,16 +63,8 @@ func (s *session) reserveKeys(bound *portal) error {
 	return nil
 }
 
-// reserveWithSpareKeys also reserves a lower key for each earlier draw from the sequence that has none.
-func (r *Recorder) reserveWithSpareKeys(request KeyRequest) (*record.KeyRange, error) {
-	r.helperMutex.Lock()
-	spareCount := r.sequences[request.SequenceOID].unreservedCount
-	r.helperMutex.Unlock()
-	if spareCount > math.MaxInt32/2 {
-		return nil, nil //nolint:nilnil // The primary would decline too.
-	}
-	request.Count += int(spareCount)
-	request.Position -= spareCount * request.Increment
+// reserveKeys returns nil if the primary declines request.
+func (r *Recorder) reserveKeys(request KeyRequest) (*record.KeyRange, error) {
 	keys, err := r.primary.ReserveKeys(r.lifetime, request)
 	if keys == nil || err != nil {
 		return nil, err
@@ -81,13 +72,7 @@ func (r *Recorder) reserveWithSpareKeys(request KeyRequest) (*record.KeyRange, e
 	r.helperMutex.Lock()
 	defer r.helperMutex.Unlock()
 	keys.SequenceOID = request.SequenceOID
-	spare := *keys
-	keys.First += spareCount * request.Increment
-	spare.Last = keys.First - request.Increment
-	if spareCount > 0 {
-		r.spareKeys = append(r.spareKeys, spare)
-	}
-	r.sequences[request.SequenceOID] = sequenceState{reservedPosition: &spare.Last}
+	r.reservedPositions[request.SequenceOID] = keys.First - request.Increment
 	return keys, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -48,6 +49,8 @@ type Recorder struct {
 	entryCount int
 	// lastKeys holds the position of each column's sequence as of the last entry.
 	lastKeys map[record.Column]int64
+	// logReader is the session that drains the branch's write log.
+	logReader *pgx.Conn
 
 	// helperMutex guards the remaining fields. helper is a session with the
 	// settings of a landing, in which an error cannot abort a client's transaction.
@@ -55,19 +58,17 @@ type Recorder struct {
 	helper          *backend
 	typeNames       map[uint32]string
 	defaultSettings map[string]string
-	sequences       map[uint32]sequenceState
-	readingCode     *record.ReadingCode
-	// spareKeys holds those that no stored entry has yet.
-	spareKeys []record.KeyRange
+	// reservedPositions precede the first key of each sequence's last reservation. PostgreSQL reports no position until its first draw.
+	reservedPositions map[uint32]int64
 }
 
 // NewRecorder returns the recorder of the branch to which config connects.
 // It lasts until ctx ends or an entry cannot be stored.
-func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int64, primary Primary) (*Recorder, error) {
+func NewRecorder(ctx context.Context, config *pgx.ConnConfig, maxRecordBytes int64, primary Primary) (*Recorder, error) {
 	r := &Recorder{
-		config: config, primary: primary, maxRecordBytes: maxRecordBytes,
+		config: &config.Config, primary: primary, maxRecordBytes: maxRecordBytes,
 		lastKeys: map[record.Column]int64{}, typeNames: map[uint32]string{}, defaultSettings: map[string]string{},
-		sequences: map[uint32]sequenceState{},
+		reservedPositions: map[uint32]int64{},
 	}
 	r.idleSince.Store(new(time.Now()))
 	helperConfig := config.Copy()
@@ -76,7 +77,7 @@ func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int6
 		"role": "none", "idle_session_timeout": "0", "statement_timeout": "1min", "lock_timeout": "5s",
 	})
 	var err error
-	if r.helper, err = connectBackend(ctx, helperConfig); err != nil {
+	if r.helper, err = connectBackend(ctx, &helperConfig.Config); err != nil {
 		return nil, err
 	}
 	r.lifetime, r.end = context.WithCancelCause(ctx)
@@ -90,6 +91,9 @@ func NewRecorder(ctx context.Context, config *pgconn.Config, maxRecordBytes int6
 	}
 	if err == nil {
 		err = r.loadTransactionScope()
+	}
+	if err == nil {
+		err = r.connectLogReader(helperConfig)
 	}
 	if err != nil {
 		r.end(err)
@@ -136,14 +140,14 @@ func (r *Recorder) store(entries []*record.Entry) error {
 	var err error
 	if slices.ContainsFunc(entries, func(entry *record.Entry) bool { return entry.IsWrite }) {
 		entries[0].DrawnKeys, err = r.listDrawnKeys()
-		r.helperMutex.Lock()
-		entries[0].SpareKeys, r.spareKeys = r.spareKeys, nil
-		r.helperMutex.Unlock()
 	}
 	for _, entry := range entries {
 		r.entryCount++
 		entry.Number = r.entryCount
 		r.recordBytes.Add(measureEntry(entry))
+	}
+	if err == nil {
+		err = r.summarizeWrites(entries)
 	}
 	if err == nil {
 		err = r.primary.AppendEntries(r.lifetime, entries)
@@ -210,20 +214,6 @@ func queryCached[Key comparable](r *Recorder, cache map[Key]string, key Key, sql
 		cache[key] = *rows[0][0]
 	}
 	return cache[key], nil
-}
-
-// getReadingCode reads the catalog at its first call. After an error it returns the zero value, which only adds assertions.
-func (r *Recorder) getReadingCode() *record.ReadingCode {
-	r.helperMutex.Lock()
-	defer r.helperMutex.Unlock()
-	if r.readingCode == nil {
-		r.readingCode = &record.ReadingCode{}
-		rows, err := r.helper.query(record.ReadingCodeSQL)
-		if err == nil && json.Unmarshal([]byte(*rows[0][0]), r.readingCode) != nil {
-			r.readingCode = &record.ReadingCode{}
-		}
-	}
-	return r.readingCode
 }
 
 func (r *Recorder) getTypeName(oid uint32) (string, error) {

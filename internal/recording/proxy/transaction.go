@@ -10,9 +10,8 @@ package proxy
 //     before the client gets its rows, whatever becomes of the transaction. If it
 //     ran while another connection committed, it can be stored after a write that
 //     it did not see. Its assertion then fails; it never passes wrongly.
-//  4. A read that followed a write which is then rolled back is executed again
-//     without that write, and the new result is stored. A failure that followed such
-//     writes is stored with them, and so is the original result if it can have other stored data.
+//  4. A statement that followed a write which is then rolled back is stored with
+//     FollowsRolledBackWrite, because no history without that write explains its response.
 //  5. The client learns of a commit only after it is stored. If that fails, or
 //     the outcome of a commit is unknown, the branch closes.
 
@@ -104,7 +103,7 @@ func (s *session) controlTransaction(portalName string, bound *portal) error {
 		current.savepoints = current.savepoints[:current.findSavepoint(bound.Transaction.SavepointName)]
 	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
 		current.savepoints = current.savepoints[:current.findSavepoint(bound.Transaction.SavepointName)+1]
-		return s.discardWrites(current.savepoints[len(current.savepoints)-1].entryCount, s.queryInSavepoint)
+		return s.discardWrites(current.savepoints[len(current.savepoints)-1].entryCount)
 	default:
 	}
 	return nil
@@ -118,7 +117,7 @@ func (s *session) endTransaction(isCommitted bool) error {
 		return err
 	}
 	if !isCommitted {
-		return s.discardWrites(0, s.queryInHelper)
+		return s.discardWrites(0)
 	}
 	if slices.ContainsFunc(s.transaction.entries, func(entry *record.Entry) bool { return entry.IsWrite && !entry.IsRolledBack }) {
 		s.recorder.commitCount.Add(1)
@@ -145,35 +144,18 @@ func (s *session) abandonCommit(cause error) {
 
 // discardWrites handles the rollback of the entries from firstIndex on. It keeps
 // what the client learned from them. It requires the result of lockOrderIfWriting.
-func (s *session) discardWrites(firstIndex int, query func(*record.Entry) ([][]*string, error)) error {
+func (s *session) discardWrites(firstIndex int) error {
 	current := &s.transaction
 	discarded := slices.Clone(current.entries[firstIndex:])
 	current.entries = current.entries[:firstIndex]
-	var undoneWrites []*record.Entry
-	hasComputingWrite := false
+	followsWrite := false
 	for _, entry := range discarded {
-		if entry.Failure != nil {
-			entry.Failure.PrecedingWrites = slices.Concat(undoneWrites, entry.Failure.PrecedingWrites)
+		entry.FollowsRolledBackWrite = entry.FollowsRolledBackWrite || followsWrite
+		followsWrite = followsWrite || entry.IsCommittedWrite()
+		entry.IsRolledBack = entry.IsWrite
+		if !entry.IsWrite || entry.HasReturnedValue() || entry.HasRowCount() {
+			current.entries = append(current.entries, entry)
 		}
-		if entry.IsWrite && !entry.IsRolledBack {
-			undoneWrites = append(undoneWrites, entry)
-			hasComputingWrite = hasComputingWrite || s.recorder.getReadingCode().CanComputeFromData(entry)
-		}
-		if entry.IsWrite {
-			entry.IsRolledBack = true
-			if !hasReturnedValue(entry) {
-				continue
-			}
-		} else if entry.Problem == "" && entry.Result != nil {
-			rows, err := query(entry)
-			if isStatementError(err) {
-				entry.Problem = "it was rolled back, and fails as a read without that work: " + err.Error()
-			} else if err != nil {
-				return err
-			}
-			entry.ReplaceRolledBackResult(rows, undoneWrites, hasComputingWrite, s.recorder.getReadingCode())
-		}
-		current.entries = append(current.entries, entry)
 	}
 	if firstIndex > 0 {
 		return nil
@@ -185,27 +167,4 @@ func (s *session) discardWrites(firstIndex int, query func(*record.Entry) ([][]*
 		current.savepoints[index].entryCount = 0
 	}
 	return s.recorder.store(kept)
-}
-
-// hasReturnedValue is false for a function of type void, and for RETURNING without a row, which shows only the row count.
-// NULL and the absence of a function's rows tell the client something about the data too.
-func hasReturnedValue(entry *record.Entry) bool {
-	return entry.Result != nil && !entry.Result.IsVoid && (entry.RowCount > 0 || record.Analyze(entry.SQL).Class != record.ClassWrite)
-}
-
-func (s *session) queryInHelper(entry *record.Entry) (rows [][]*string, err error) {
-	err = s.recorder.useHelper(entry.Settings, func() (err error) {
-		rows, err = s.recorder.helper.query(record.RemoveRowLocks(entry.SQL))
-		return err
-	})
-	return rows, err
-}
-
-// queryInSavepoint sees the writes that the client's transaction has kept.
-func (s *session) queryInSavepoint(entry *record.Entry) ([][]*string, error) {
-	rows, err := s.server.query("SAVEPOINT " + ownName + "; SET TRANSACTION READ ONLY;" + formatSettings(entry.Settings) + record.RemoveRowLocks(entry.SQL))
-	if _, err := s.server.query("ROLLBACK TO " + ownName + "; RELEASE " + ownName); err != nil {
-		return nil, fmt.Errorf("end the recorder's savepoint: %s", err.Error()) // It must end the session.
-	}
-	return rows, err
 }

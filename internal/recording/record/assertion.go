@@ -1,89 +1,163 @@
 package record
 
 import (
-	"errors"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-const (
-	resultName = "pgland_result"
-	// maxAssertedRowCount is the highest count of written rows that is asserted.
-	// Clients branch on "no row" and "one row", as optimistic locking does.
-	// Higher counts are left to the drift limit.
-	maxAssertedRowCount = 1
-)
+const resultName = "pgland_result"
+
+var arrayElementEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
 
 // wrapInAssertion returns sql, which is entry's statement with its values
-// pinned, inside an assertion of what the client saw.
+// pinned, inside an assertion of the response that the client got.
 func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (string, error) {
-	label := fmt.Sprintf("'statement %d'", entry.Number)
-	countAssertion := fmt.Sprintf("pgland.assert_row_count(%s, count(*), %d)", label, entry.RowCount)
 	if entry.Result == nil {
-		if created := getFilledTable(root); created != nil && entry.RowCount <= maxAssertedRowCount {
-			name := slices.DeleteFunc(pgx.Identifier{created.Schemaname, created.Relname}, func(part string) bool { return part == "" })
-			return fmt.Sprintf("%s\n;\nSELECT %s FROM %s", sql, countAssertion, name.Sanitize()), nil
-		}
-		if entry.RowCount > maxAssertedRowCount || !b.generated.schema.hasVariableRowCount(root) {
-			return sql, nil
-		}
-		if write, ok := syntax.Unwrap(root).(interface{ GetRelation() *pg.RangeVar }); ok && slices.Contains(b.generated.schema.ruleRelations, write.GetRelation().Relname) {
-			return "DO " + quoteWithDollars("block", fmt.Sprintf(" DECLARE pgland_count bigint; BEGIN\n  EXECUTE %s;\n  GET DIAGNOSTICS pgland_count = ROW_COUNT;\n"+
-				"  PERFORM pgland.assert_row_count(%s, pgland_count, %d);\nEND ", quoteWithDollars("sql", sql), label, entry.RowCount)), nil
-		}
-		return wrapInQuery(sql+"\nRETURNING 1", "", countAssertion), nil
+		return b.wrapInCountAssertion(entry, root, sql), nil
 	}
-	if _, isWrite := syntax.Unwrap(root).(interface{ GetReturningList() []*pg.Node }); !isWrite && root.GetSelectStmt() == nil {
-		return "", errors.New("the rows that it returned cannot be asserted; only those of SELECT and RETURNING can")
+	indexes, err := b.selectAssertedColumns(entry, root.GetInsertStmt())
+	switch {
+	case err != nil || b.unasserted.numbers[entry.Number]:
+		return sql, err
+	case root.GetSelectStmt() == nil && !entry.HasRowCount():
+		return "", fmt.Errorf("the rows that it returned cannot be asserted; add --unasserted %d if no write depends on them", entry.Number)
+	case len(indexes) == 0:
+		return wrapInQuery(sql, "", formatCountAssertion(entry)), nil
 	}
-
-	names, stableNames := make([]string, len(entry.Result.Columns)), []string{}
-	stable := &Result{Rows: make([][]*string, len(entry.Result.Rows)), Digest: entry.Result.Digest, IsOrdered: entry.Result.IsOrdered}
-	precedesWrite := entry.Number < b.lastWriteNumber
-	for index := range names {
-		names[index] = fmt.Sprintf("column_%d", index+1)
-		if value := b.generated.findUnstableValue(entry, root.GetInsertStmt(), index, precedesWrite); value == "" {
-			stableNames = append(stableNames, names[index])
-			for rowIndex, row := range entry.Result.Rows {
-				stable.Rows[rowIndex] = append(stable.Rows[rowIndex], row[index])
-			}
-		} else if precedesWrite && !slices.Contains(b.options.Literal, entry.Number) {
-			return "", fmt.Errorf("it showed the generated value %.100s in column %d, which will differ at landing; get it with INSERT ... VALUES ... RETURNING, "+
-				"or declare statement %d as literal if no later write depends on it", value, index+1, entry.Number)
+	asserted := Result{Rows: make([][]*string, len(entry.Result.Rows)), Digest: entry.Result.Digest, IsOrdered: entry.Result.IsOrdered}
+	var aliases, assertedAliases, columnNames []string
+	for index, column := range entry.Result.Columns {
+		aliases = append(aliases, fmt.Sprintf("column_%d", index+1))
+		if !slices.Contains(indexes, index) {
+			continue
+		}
+		assertedAliases = append(assertedAliases, aliases[index])
+		columnNames = append(columnNames, b.generated.schema.columnNames[column].String())
+		for rowIndex, row := range entry.Result.Rows {
+			asserted.Rows[rowIndex] = append(asserted.Rows[rowIndex], row[index])
 		}
 	}
-	switch len(stableNames) {
-	case len(names):
-		return wrapInQuery(sql, "", formatRowAssertion(label, resultName, entry.RowCount, stable)), nil
-	case 0:
-		return wrapInQuery(sql, "", countAssertion), nil
+	rowExpression := resultName
+	columnList := ""
+	if len(indexes) < len(aliases) {
+		rowExpression = "ROW(" + strings.Join(assertedAliases, ", ") + ")"
+		columnList = " (" + strings.Join(aliases, ", ") + ")"
 	}
-	return wrapInQuery(sql, " ("+strings.Join(names, ", ")+")", formatRowAssertion(label, "ROW("+strings.Join(stableNames, ", ")+")", entry.RowCount, stable)), nil
+	return wrapInQuery(sql, columnList, formatRowAssertion(entry.Number, rowExpression, entry.RowCount, asserted, columnNames)), nil
 }
 
-func formatRowAssertion(label, rowExpression string, rowCount int64, result *Result) string {
-	option := ""
-	if result.IsOrdered && rowCount > 1 {
-		option = ", is_ordered => true"
+// selectAssertedColumns returns the indexes of the columns of entry's result that the file asserts. insert is entry's statement or nil.
+func (b *builder) selectAssertedColumns(entry *Entry, insert *pg.InsertStmt) (indexes []int, err error) {
+	var firstUnstable string
+	var missingFlags []string
+	isWhollyDeclared := b.unasserted.numbers[entry.Number]
+	for index, column := range entry.Result.Columns {
+		name := b.generated.schema.columnNames[column]
+		unstable, hasStoredValue := b.generated.findUnstableValue(entry, insert, index)
+		isDeclared := isWhollyDeclared || b.unasserted.columns[column]
+		switch {
+		case !isDeclared && unstable == "":
+			indexes = append(indexes, index)
+			continue
+		case !isWhollyDeclared && entry.Result.Digest != "":
+			return nil, fmt.Errorf("its result was too large to store, so %s cannot be left out of its assertion; select fewer rows or columns, "+
+				"or add --unasserted %d if no write depends on the result", name, entry.Number)
+		case !isDeclared && (entry.Number < b.lastWriteNumber || hasStoredValue) && !slices.Contains(b.options.Literal, entry.Number):
+			firstUnstable = cmp.Or(firstUnstable, unstable)
+			missingFlags = append(missingFlags, "--unasserted "+cmp.Or(name.String(), strconv.Itoa(entry.Number)))
+		}
+		b.unasserted.addColumn(entry, index, !hasStoredValue && unstable != "")
+		if (hasStoredValue || unstable == "") && (insert == nil || IsUpsert(insert)) {
+			b.unasserted.storedColumns[name] = entry.Number
+		}
 	}
+	if len(missingFlags) > 0 {
+		return nil, fmt.Errorf("it returned the generated value %.100s, which will differ at landing; add %s if no write depends on that",
+			firstUnstable, strings.Join(slices.Compact(missingFlags), " "))
+	}
+	return indexes, nil
+}
+
+// wrapInCountAssertion is wrapInAssertion for a statement that returns no rows.
+func (b *builder) wrapInCountAssertion(entry *Entry, root *pg.Node, sql string) string {
+	created := getFilledTable(root)
+	write, hasTarget := syntax.Unwrap(root).(interface{ GetRelation() *pg.RangeVar })
+	switch {
+	case b.unasserted.numbers[entry.Number]:
+		return sql
+	case created != nil:
+		return fmt.Sprintf("%s\n;\nSELECT %s FROM %s", sql, formatCountAssertion(entry), FormatRelation(created))
+	case !b.generated.schema.hasVariableRowCount(root):
+		return sql
+	case hasTarget && slices.Contains(b.generated.schema.ruleRelations, write.GetRelation().Relname):
+		return formatCountBlock(entry, sql)
+	}
+	return wrapInQuery(sql+"\nRETURNING 1", "", formatCountAssertion(entry))
+}
+
+func formatCountAssertion(entry *Entry) string {
+	return fmt.Sprintf("pgland.assert_row_count('statement %d', count(*), %d)", entry.Number, entry.RowCount)
+}
+
+// formatRowAssertion returns the call that asserts result for the statement with this number.
+// columnNames lets a refusal name the columns that have changed.
+func formatRowAssertion(number int, rowExpression string, rowCount int64, result Result, columnNames []string) string {
+	options := ""
+	if result.IsOrdered && rowCount > 1 {
+		options = ", is_ordered => true"
+	}
+	rows := result.Rows
+	hasNames := len(rows) > 0 && strings.Join(columnNames, "") != ""
+	if hasNames {
+		options += ",\n  column_names => " + formatTextArray(columnNames)
+	}
+	result.DigestLargeRead()
 	if result.Digest != "" {
-		return fmt.Sprintf("pgland.assert_digest(%s, array_agg(%s::text), %d, '%s'%s)", label, rowExpression, rowCount, result.Digest, option)
+		if hasNames {
+			options += ",\n  column_hashes => " + formatColumnHashes(rows)
+		}
+		return fmt.Sprintf("pgland.assert_digest('statement %d', array_agg(%s::text), %d, '%s'%s)", number, rowExpression, rowCount, result.Digest, options)
 	}
 	expected := "'{}'"
-	if len(result.Rows) > 0 {
-		rows := make([]string, len(result.Rows))
-		for index, row := range result.Rows {
-			rows[index] = QuoteText(formatRow(row))
+	if len(rows) > 0 {
+		literals := make([]string, len(rows))
+		for index, row := range rows {
+			literals[index] = QuoteText(formatRow(row))
 		}
-		expected = "ARRAY[\n  " + strings.Join(rows, ",\n  ") + "]"
+		expected = "ARRAY[\n  " + strings.Join(literals, ",\n  ") + "]"
 	}
-	return fmt.Sprintf("pgland.assert_rows(%s, array_agg(%s::text), %s%s)", label, rowExpression, expected, option)
+	return fmt.Sprintf("pgland.assert_rows('statement %d', array_agg(%s::text), %s%s)", number, rowExpression, expected, options)
+}
+
+func formatTextArray(values []string) string {
+	elements := make([]string, len(values))
+	for index, value := range values {
+		elements[index] = `"` + arrayElementEscaper.Replace(value) + `"`
+	}
+	return QuoteText("{" + strings.Join(elements, ",") + "}")
+}
+
+// formatColumnHashes returns a literal with the result of pgland.hash_columns for rows, which is not empty.
+func formatColumnHashes(rows [][]*string) string {
+	sums := make([]string, len(rows[0]))
+	for index := range sums {
+		var sum int64
+		for _, row := range rows {
+			hash := sha256.Sum256([]byte(formatField(row[index])))
+			sum += int64(binary.BigEndian.Uint32(hash[:]))
+		}
+		sums[index] = strconv.FormatInt(sum, 10)
+	}
+	return "'{" + strings.Join(sums, ",") + "}'"
 }
 
 // wrapInQuery returns a query that selects targets from the rows of sql. A WITH

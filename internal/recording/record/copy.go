@@ -12,6 +12,9 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
+// maxConvertedCopyRows limits a COPY that becomes an INSERT, which counts towards the size limit of SQL.
+const maxConvertedCopyRows = 1000
+
 var copyFieldEscaper = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)
 
 // FormatRelation returns the quoted name of relation.
@@ -77,7 +80,7 @@ func formatCopyAsInsert(statement *pg.CopyStmt, rows [][]*string) string {
 
 // convertSkippableCopy turns a COPY into an INSERT if its row count is to be asserted, because a trigger can skip its rows.
 func (s *Schema) convertSkippableCopy(entry *Entry) {
-	if len(entry.CopyRows) == 0 || entry.RowCount > maxAssertedRowCount {
+	if len(entry.CopyRows) == 0 || len(entry.CopyRows) > maxConvertedCopyRows {
 		return
 	}
 	statement := parseEntry(entry).GetCopyStmt()

@@ -16,30 +16,28 @@ import (
 )
 
 const (
-	maxProblemCount     = 20
 	maxProblemSQLLength = 300
 
 	header = `--
 -- Each assertion holds a result that the client saw. The proposal is refused if
--- that result is different at landing. Remove an assertion only if no written
--- value depends on it. Add checks and effects at the end.
-
--- pgland:change
+-- that result is different at landing. Add checks and effects at the end.
 `
 )
 
 // builder writes the proposal file of one record.
 type builder struct {
-	options         model.DraftOptions
-	generated       *generatedValues
-	lastWriteNumber int
-	text            strings.Builder
-	lineCount       int
-	// lastLines holds the last line of the text of each of writtenEntries.
-	lastLines      []int
-	writtenEntries []*Entry
-	problems       []model.RecordProblem
-	settings       map[string]Setting
+	options    model.DraftOptions
+	generated  *generatedValues
+	unasserted *unassertedValues
+	// lastCommitNumber is the last entry of the transaction of lastWriteNumber.
+	lastWriteNumber, lastCommitNumber int
+	steps                             []Step
+	text                              strings.Builder
+	lineCount                         int
+	// lastLines holds the last line of the text of each of steps.
+	lastLines []int
+	problems  []model.RecordProblem
+	settings  map[string]Setting
 	// assertedReads holds the reads since the last write, without their labels.
 	assertedReads map[string]bool
 	// tableConnections maps each temporary table to the connection that created it.
@@ -47,103 +45,156 @@ type builder struct {
 	temporaryTables  map[string]*temporaryTable
 	draws            drawHistory
 	computedSettings computedSettings
-	// allDrawnKeys covers the whole record, because the keys of a rolled-back transaction are stored with the next write.
-	allDrawnKeys []KeyRange
 }
 
-// BuildDraft returns the proposal file for entries. options.Title is required.
-func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) model.Draft {
+// BuildDraft returns the proposal file for entries, and its steps. options.Title is required.
+func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (model.Draft, []Step) {
 	b := &builder{
 		options: options, assertedReads: map[string]bool{}, tableConnections: map[string]int64{}, temporaryTables: map[string]*temporaryTable{},
 		draws:            drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
 		computedSettings: newComputedSettings(entries),
 		generated: &generatedValues{
-			schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}, lastPinNumbers: map[Column]int{}, lastKeys: map[uint32]int64{},
-			ownKeys: map[literal]int{}, lastDrawingEntries: map[uint32]*Entry{},
+			schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}, lastPinNumbers: map[Column]int{}, lastDrawingEntries: map[uint32]*Entry{},
 		},
 	}
-	for _, number := range slices.Concat(options.Omit, options.Literal) {
-		if number < 1 || number > len(entries) {
-			b.addProblem(nil, fmt.Sprintf("the record has no statement %d: it has %d statements", number, len(entries)))
-		}
-	}
-	var writes []*Entry
-	for _, entry := range entries {
-		b.allDrawnKeys = append(b.allDrawnKeys, entry.DrawnKeys...)
-		if entry.isCommittedWrite() && !slices.Contains(options.Omit, entry.Number) {
-			b.lastWriteNumber = entry.Number
-			schema.convertSkippableCopy(entry)
-			writes = append(writes, entry)
-		}
-	}
-	b.generated.locatePins(entries, writes)
-	b.generated.locatePinnedTimes(writes)
-	if b.lastWriteNumber == 0 {
-		b.addProblem(nil, "the record has no committed write")
-	}
-	b.write(nil, "-- pgland:title "+strings.Join(strings.Fields(options.Title), " ")+"\n"+header)
-	for _, entry := range entries {
-		switch err := b.addEntry(entry); {
-		case err == nil:
-		case entry.Number > b.lastWriteNumber: // No written value can depend on it.
-			b.write(entry, fmt.Sprintf("\n-- Statement %d follows the last write and cannot be asserted.\n", entry.Number))
-		default:
-			b.addProblem(entry, err.Error())
-		}
-		if err := b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)); err != nil {
-			b.addProblem(entry, err.Error())
-		}
-		if commitSQL := entry.CommitSQL + b.formatCommitActions(entry); commitSQL != "" {
+	b.parseOptions(len(entries))
+	b.locateWrites(entries)
+	b.write(nil, formatHeader(options))
+	// Nothing that was committed can depend on a later response.
+	for _, entry := range entries[:b.lastCommitNumber] {
+		b.addProblem(entry, b.addEntry(entry))
+		b.addProblem(entry, b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)))
+		commitSQL := entry.CommitSQL + b.formatCommitActions(entry)
+		if commitSQL != "" {
 			b.write(entry, "\n-- The client committed here.\n"+commitSQL)
 			clear(b.assertedReads)
 		}
 	}
-	if resets := b.changeSettings(nil) + b.formatFinalDrops(); resets != "" {
+	resets := b.changeSettings(nil) + b.formatFinalDrops()
+	if resets != "" {
 		b.write(nil, "\n"+resets)
 	}
 	if len(b.problems) == 0 {
 		b.validateFile()
 	}
 	if len(b.problems) > 0 {
-		return model.Draft{Problems: b.problems[:min(len(b.problems), maxProblemCount)]}
+		return model.Draft{Problems: b.problems}, nil
 	}
-	return model.Draft{Source: b.text.String()}
+	return model.Draft{Source: b.text.String()}, b.steps
+}
+
+func (b *builder) parseOptions(entryCount int) {
+	for _, number := range slices.Concat(b.options.Omit, b.options.Literal) {
+		if number < 1 || number > entryCount {
+			b.addProblem(nil, fmt.Errorf("the record has no statement %d: it has %d statements", number, entryCount))
+		}
+	}
+	var unknown []string
+	b.unasserted, unknown = parseUnasserted(b.options.Unasserted, b.generated.schema, entryCount)
+	for _, declaration := range unknown {
+		b.addProblem(nil, fmt.Errorf("--unasserted is %q, expected the TABLE.COLUMN of an existing column or a statement number from 1 to %d", declaration, entryCount))
+	}
+}
+
+// locateWrites sets b.lastWriteNumber and b.lastCommitNumber, and finds the pinned values.
+func (b *builder) locateWrites(entries []*Entry) {
+	var writes []*Entry
+	isCommitPending := false
+	for _, entry := range entries {
+		if entry.IsCommittedWrite() && !slices.Contains(b.options.Omit, entry.Number) {
+			b.lastWriteNumber = entry.Number
+			b.generated.schema.convertSkippableCopy(entry)
+			writes = append(writes, entry)
+			isCommitPending = true
+		}
+		if isCommitPending {
+			b.lastCommitNumber = entry.Number
+			isCommitPending = !entry.EndsTransaction
+		}
+	}
+	b.generated.locatePins(writes)
+	if len(writes) == 0 {
+		b.addProblem(nil, errors.New("the record has no committed write"))
+	}
+}
+
+// formatHeader returns the start of the file, which shows each of the author's declarations to the reviewer.
+func formatHeader(options model.DraftOptions) string {
+	var text strings.Builder
+	text.WriteString("-- pgland:title " + strings.Join(strings.Fields(options.Title), " ") + "\n" + header)
+	if len(options.Unasserted)+len(options.Literal)+len(options.Omit) > 0 {
+		text.WriteString("--\n-- The author has declared the following, which pgland cannot verify:\n")
+	}
+	for _, declaration := range options.Unasserted {
+		subject := strings.Join(strings.Fields(declaration), " ")
+		if !strings.Contains(subject, ".") {
+			subject = "the response of statement " + subject
+		}
+		fmt.Fprintf(&text, "--   UNASSERTED: no write depends on %s.\n", subject)
+	}
+	for _, number := range options.Literal {
+		fmt.Fprintf(&text, "--   LITERAL: statement %d is correct as written, although a value differs at landing.\n", number)
+	}
+	for _, number := range options.Omit {
+		fmt.Fprintf(&text, "--   OMITTED: no write depends on statement %d.\n", number)
+	}
+	return text.String() + "\n-- pgland:change\n"
 }
 
 func (b *builder) addEntry(entry *Entry) error {
 	b.generated.addEntry(entry)
 	currentValueError := b.draws.checkCurrentValue(entry, b.generated.schema.usesCurrentValue)
-	parsed, err := syntax.Parse(entry.SQL)
-	var root *pg.Node
-	if len(parsed) == 1 {
-		root = parsed[0].Node
-	}
+	root := parseEntry(entry)
 	isOmitted := slices.Contains(b.options.Omit, entry.Number)
-	if insert := root.GetInsertStmt(); insert != nil && entry.Result != nil && (isOmitted || entry.IsRolledBack) {
+	if root.GetInsertStmt() != nil && entry.Result != nil && (isOmitted || entry.IsRolledBack) {
 		b.generated.releaseKeys(entry)
-		if !isOmitted && b.generated.schema.returnsOnlyOwnValues(insert, entry) {
-			return nil
-		}
 	}
-	switch {
-	case isOmitted:
+	isOnlyResponse := entry.Failure != nil || entry.IsRolledBack || entry.hasSeenRolledBackWrite()
+	if isOmitted || isOnlyResponse && !entry.IsCommittedWrite() && b.unasserted.numbers[entry.Number] {
 		b.write(entry, fmt.Sprintf("\n-- Statement %d is omitted by the author.\n", entry.Number))
 		return nil
-	case entry.IsRolledBack && root.GetExplainStmt() != nil: // A plan shows only row counts.
+	}
+	isNeeded, err := b.needsStatement(entry, root)
+	if err != nil {
+		return fmt.Errorf("%w; or add --omit %d if no write depends on it", err, entry.Number)
+	}
+	if entry.IsClockReading {
+		for index := range entry.Result.Columns {
+			b.unasserted.addColumn(entry, index, true)
+		}
+	}
+	if !isNeeded {
 		return nil
+	}
+	pins := b.generated.listPins(entry, root.GetInsertStmt())
+	problems := []error{b.generated.checkKeyUses(entry, root), currentValueError}
+	if entry.IsCommittedWrite() {
+		problems = append(problems, b.generated.checkKeyOrder(entry, root, pins), cmp.Or(b.unasserted.checkAssignments(entry, root), b.unasserted.checkSentValues(entry, root)))
+	}
+	// Each is reported, because --literal accepts all of them.
+	for _, problem := range problems {
+		b.addProblem(entry, b.applyLiteralOption(entry, problem))
+	}
+	return b.addStatement(entry, root, pins)
+}
+
+// needsStatement reports whether the file must have entry, whose tree is root. It returns an error if it must and cannot.
+func (b *builder) needsStatement(entry *Entry, root *pg.Node) (bool, error) {
+	switch {
+	case entry.IsRolledBack && root.GetExplainStmt() != nil: // A plan is no result.
+		return false, nil
 	case entry.Problem != "":
-		return errors.New(entry.Problem)
-	case entry.Failure != nil && entry.Number > b.lastWriteNumber:
-		return nil
-	case entry.IsRolledBack:
-		return errors.New("it returned rows and was rolled back, so a later write may depend on values that cannot be asserted")
+		return false, errors.New(entry.Problem)
 	case root == nil:
-		return fmt.Errorf("pgland cannot parse it: %w", err)
+		return false, errors.New("pgland cannot parse it")
+	case entry.IsClockReading:
+		return false, nil
+	case entry.IsRolledBack:
+		return b.generated.schema.needsRolledBackAssertion(entry, root)
+	case entry.hasSeenRolledBackWrite():
+		return false, errRolledBackRead
 	}
-	if err := b.applyLiteralOption(entry, cmp.Or(b.generated.checkKeyUses(entry, root), currentValueError)); err != nil {
-		return err
-	}
-	return b.addStatement(entry, root)
+	return true, nil
 }
 
 // applyLiteralOption returns nil if problem is nil or the author has declared entry as literal.
@@ -151,14 +202,15 @@ func (b *builder) applyLiteralOption(entry *Entry, problem error) error {
 	if problem == nil || slices.Contains(b.options.Literal, entry.Number) {
 		return nil
 	}
-	return fmt.Errorf("%w; or declare statement %d as literal if it is right as it is", problem, entry.Number)
+	return fmt.Errorf("%w; or add --literal %d if it is correct as written", problem, entry.Number)
 }
 
-func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
-	if err := b.checkTemporaryTables(entry, root); err != nil {
+func (b *builder) addStatement(entry *Entry, root *pg.Node, pins []pinnedColumn) error {
+	err := b.checkTemporaryTables(entry, root)
+	if err != nil {
 		return err
 	}
-	sql, err := b.formatEntry(entry, root)
+	sql, kind, err := b.formatEntry(entry, root, pins)
 	if err != nil {
 		return err
 	}
@@ -167,57 +219,52 @@ func (b *builder) addStatement(entry *Entry, root *pg.Node) error {
 		return err
 	}
 	b.assertComputedSettings(entry)
-	settingChanges, kind := tableChanges+b.changeSettings(entry.Settings), "read"
-	if entry.IsWrite {
-		kind = "write"
-		b.trackTemporaryTables(entry)
-	} else if entry.Failure != nil {
-		kind = "failure"
-	}
+	settingChanges := tableChanges + b.changeSettings(entry.Settings)
 	if entry.IsWrite || settingChanges != "" {
 		clear(b.assertedReads)
 	}
-	if key := strings.Replace(sql, fmt.Sprintf("('statement %d',", entry.Number), "", 1); !entry.IsWrite {
+	if !entry.IsWrite {
+		key := strings.Replace(sql, fmt.Sprintf("('statement %d',", entry.Number), "", 1)
 		if b.assertedReads[key] {
 			return nil
 		}
 		b.assertedReads[key] = true
 	}
-	b.settings = entry.FinalSettings
-	b.computedSettings.addEntry(entry)
-	b.write(entry, fmt.Sprintf("\n-- Statement %d: %s\n%s%s;\n", entry.Number, kind, settingChanges, sql))
-	if root.GetCopyStmt() != nil && entry.Failure == nil {
-		b.write(entry, formatCopyRows(entry.CopyRows))
+	if entry.IsCommittedWrite() {
+		b.trackTemporaryTables(entry)
 	}
+	if !entry.IsRolledBack {
+		b.settings = entry.FinalSettings
+		b.computedSettings.addEntry(entry)
+	}
+	b.write(entry, fmt.Sprintf("\n-- Statement %d: %s\n%s", entry.Number, kind, settingChanges))
+	step := newStatementStep(entry, sql, pins)
+	if root.GetCopyStmt() != nil && entry.Failure == nil {
+		step.CopyData = formatCopyRows(entry.CopyRows)
+	}
+	b.addStep(step, sql+";\n"+step.CopyData)
 	return nil
 }
 
-func (b *builder) formatEntry(entry *Entry, root *pg.Node) (string, error) {
-	if entry.Failure != nil {
-		return b.formatFailureAssertion(entry)
+// formatEntry returns the file's SQL for entry, and the kind of statement for its comment. It modifies root.
+func (b *builder) formatEntry(entry *Entry, root *pg.Node, pins []pinnedColumn) (sql, kind string, err error) {
+	switch {
+	case entry.Failure != nil:
+		return formatFailureAssertion(entry, root), "failure", nil
+	case entry.IsRolledBack:
+		return formatCountBlock(entry, entry.SQL), "row count of a write that was rolled back", nil
+	case !entry.IsWrite:
+		sql, err = b.wrapInAssertion(entry, root, entry.SQL)
+		return sql, "read", err
 	}
-	pins := b.generated.listPins(entry, root.GetInsertStmt())
 	conflictAssertion, err := b.generated.schema.formatConflictAssertion(entry, root.GetInsertStmt(), pins)
-	if err != nil {
-		return "", err
+	if err == nil {
+		sql, err = b.generated.pinValues(entry, root, pins)
 	}
-	sql, err := b.generated.pinValues(entry, root, pins)
-	var problem error
-	if err == nil && entry.IsWrite {
-		sql, problem, err = b.generated.keepOrder(entry, root, sql, pins)
-	} else if err == nil {
-		sql, err = b.generated.keepReadTime(entry, root, sql)
+	if err == nil {
+		sql, err = b.wrapInAssertion(entry, root, sql)
 	}
-	if err != nil {
-		return "", err
-	}
-	sql, err = b.wrapInAssertion(entry, root, sql)
-	if err == nil && entry.RolledBackRead != nil && entry.Number < b.lastWriteNumber {
-		var assertion string
-		assertion, err = b.formatRolledBackAssertion(entry)
-		sql += ";\n" + assertion
-	}
-	return conflictAssertion + sql, cmp.Or(err, b.applyLiteralOption(entry, problem))
+	return conflictAssertion + sql, "write", err
 }
 
 // checkTemporaryTables rejects a name that two connections use for a temporary
@@ -238,13 +285,13 @@ func (b *builder) checkTemporaryTables(entry *Entry, root *pg.Node) (err error) 
 
 // changeSettings returns the statements that give the landing these settings.
 func (b *builder) changeSettings(settings map[string]Setting) string {
-	statements := formatSettingChanges("SELECT", b.settings, settings)
+	statements := formatSettingChanges(b.settings, settings)
 	b.settings = settings
 	return statements
 }
 
-// formatSettingChanges returns the statements that replace current by settings. command is SELECT or PERFORM.
-func formatSettingChanges(command string, current, settings map[string]Setting) string {
+// formatSettingChanges returns the statements that replace current by settings.
+func formatSettingChanges(current, settings map[string]Setting) string {
 	values := map[string]string{}
 	for name, previous := range current {
 		// The setting of an extension has no value before its library is loaded. NULL restores the default.
@@ -260,15 +307,20 @@ func formatSettingChanges(command string, current, settings map[string]Setting) 
 	}
 	var statements strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		fmt.Fprintf(&statements, "%s set_config(%s, %s, true);\n", command, QuoteText(name), values[name])
+		fmt.Fprintf(&statements, "SELECT set_config(%s, %s, true);\n", QuoteText(name), values[name])
 	}
 	return statements.String()
 }
 
-func (b *builder) write(entry *Entry, text string) {
+// write appends sql, which belongs to entry or to none, to the file.
+func (b *builder) write(entry *Entry, sql string) { b.addStep(Step{Entry: entry, SQL: sql}, sql) }
+
+// addStep appends text, which is the file's form of step.
+func (b *builder) addStep(step Step, text string) {
 	b.text.WriteString(text)
 	b.lineCount += strings.Count(text, "\n")
-	b.lastLines, b.writtenEntries = append(b.lastLines, b.lineCount), append(b.writtenEntries, entry)
+	b.lastLines = append(b.lastLines, b.lineCount)
+	b.steps = append(b.steps, step)
 }
 
 // validateFile applies the rules of proposal files, which reject DDL and more.
@@ -276,14 +328,21 @@ func (b *builder) validateFile() {
 	_, err := proposal.Parse([]byte(b.text.String()))
 	if fileError, ok := errors.AsType[*proposal.Error](err); ok {
 		index, _ := slices.BinarySearch(b.lastLines, fileError.Line)
-		b.addProblem(b.writtenEntries[min(index, len(b.writtenEntries)-1)], fileError.Message)
+		b.addProblem(b.steps[min(index, len(b.steps)-1)].Entry, errors.New(fileError.Message))
 	}
 }
 
-func (b *builder) addProblem(entry *Entry, cause string) {
-	problem := model.RecordProblem{Cause: cause}
-	if entry != nil {
-		problem.Statement, problem.SQL = entry.Number, fmt.Sprintf("%.*s", maxProblemSQLLength, entry.SQL)
+// addProblem does nothing if cause is nil.
+func (b *builder) addProblem(entry *Entry, cause error) {
+	if cause != nil {
+		b.problems = append(b.problems, NewProblem(entry, cause.Error()))
 	}
-	b.problems = append(b.problems, problem)
+}
+
+// NewProblem returns a problem of entry, or of the whole record if entry is nil.
+func NewProblem(entry *Entry, cause string) model.RecordProblem {
+	if entry == nil {
+		return model.RecordProblem{Cause: cause}
+	}
+	return model.RecordProblem{Statement: entry.Number, SQL: fmt.Sprintf("%.*s", maxProblemSQLLength, entry.SQL), Cause: cause}
 }

@@ -6,26 +6,31 @@
 // a client saw in an assertion, which refuses the proposal unless the result is
 // the same at that point of the landing.
 //
-// Generated keys, random values and now() are different in every execution. The
-// file inserts the very values that the client saw, so whatever the client
-// computed from them stays right.
+// The file is one transaction with one clock. It inserts the keys and the random
+// values that INSERT ... RETURNING gave the client, so whatever the client computed
+// from them stays right. Every time is the landing's.
 package record
 
 import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/proposal/syntax"
+	"github.com/pgland/pgland/internal/recording/writelog"
 )
 
-// A result above these limits is stored and asserted as a digest. The limits
-// for a write are higher, because its rows can hold generated keys.
+// A read above the first two limits is asserted as a digest. Any result above the last two is also stored as one.
 const (
-	maxReadRows   = 50
-	maxReadBytes  = 8 << 10
-	maxWriteRows  = 5000
-	maxWriteBytes = 256 << 10
+	maxListedRows  = 50
+	maxListedBytes = 8 << 10
+	maxStoredRows  = 5000
+	maxStoredBytes = 1 << 20
 )
 
 // Entry is one executed statement.
@@ -37,14 +42,22 @@ type Entry struct {
 	// SQL has literals instead of parameters, and no comments.
 	SQL     string `json:"sql"`
 	IsWrite bool   `json:"is_write,omitempty"`
-	// IsRolledBack marks a write that is kept only for the rows that it returned.
+	// IsRolledBack marks a write that is kept only for its response.
 	IsRolledBack bool `json:"is_rolled_back,omitempty"`
 	// Problem says why the statement cannot be replayed.
 	Problem string `json:"problem,omitempty"`
 	// Failure is set if the statement failed because of the data.
 	Failure *Failure `json:"failure,omitempty"`
-	// RolledBackRead is set for a read that followed writes which were rolled back. Result is then the result without them.
-	RolledBackRead *RolledBackRead `json:"rolled_back_read,omitempty"`
+	// FollowsRolledBackWrite is true if the statement saw a write that was then rolled back.
+	FollowsRolledBackWrite bool `json:"follows_rolled_back_write,omitempty"`
+	// RolledBackRead means the same in the stored records of earlier releases.
+	RolledBackRead json.RawMessage `json:"rolled_back_read,omitempty"`
+	// IsClockReading is true for a query that reads the clock and no data. The file omits it.
+	IsClockReading bool `json:"is_clock_reading,omitempty"`
+	// StartedAt is the branch's clock before the statement, in Unix microseconds. It is 0 in a record without Writes.
+	StartedAt int64 `json:"started_at,omitempty"`
+	// Writes has the rows that a committed write wrote, with those of the commit if it is the transaction's last.
+	Writes writelog.Summary `json:"writes,omitempty"`
 	// CopyRows holds the rows of a COPY FROM, in text format. NULL is nil.
 	CopyRows [][]*string `json:"copy_rows,omitempty"`
 	// Settings holds the session's settings that differ from a landing's.
@@ -73,18 +86,12 @@ type Entry struct {
 	DrawnKeys []KeyRange `json:"drawn_keys,omitempty"`
 	// ReservedKeys holds the values that the primary's sequences set aside for this statement.
 	ReservedKeys []KeyRange `json:"reserved_keys,omitempty"`
-	// SpareKeys is set like DrawnKeys. It holds reserved values for the draws that preceded a reservation.
-	SpareKeys []KeyRange `json:"spare_keys,omitempty"`
 	// Draws has an element for each column from whose sequence the statement drew.
 	Draws []Draw `json:"draws,omitempty"`
 	// Upsert is set for ON CONFLICT DO UPDATE with RETURNING.
 	Upsert *UpsertCounts `json:"upsert,omitempty"`
-	// ScansNoTable is true for a write during which the session scanned nothing but catalogs.
-	ScansNoTable bool `json:"scans_no_table,omitempty"`
 	// CommitDraws is set like CommitSQL. It holds the columns from whose sequences the commit drew.
 	CommitDraws []Column `json:"commit_draws,omitempty"`
-	// DigestedRows holds the rows of a read's digest, if they are within the limits for a write. A rollback needs them.
-	DigestedRows [][]*string `json:"-"`
 }
 
 // Draw says how many values a statement took from a column's sequence.
@@ -93,6 +100,8 @@ type Draw struct {
 	SequenceOID uint32 `json:"sequence_oid"`
 	Increment   int64  `json:"increment"`
 	Count       int64  `json:"count"`
+	// Last is the last of those values.
+	Last int64 `json:"last"`
 	// MayBeCached is true if the values can be from a block that the session took before another session took a later one.
 	MayBeCached bool `json:"may_be_cached,omitempty"`
 }
@@ -102,8 +111,8 @@ type Failure struct {
 	SQLState string `json:"sqlstate"`
 	// Constraint is the name of the violated one, or "".
 	Constraint string `json:"constraint,omitempty"`
-	// PrecedingWrites holds the earlier writes that were rolled back with the statement.
-	PrecedingWrites []*Entry `json:"preceding_writes,omitempty"`
+	// PrecedingWrites means Entry.FollowsRolledBackWrite in the stored records of earlier releases.
+	PrecedingWrites json.RawMessage `json:"preceding_writes,omitempty"`
 }
 
 // KeyRange holds the values from First to Last, inclusive, of a column's sequence.
@@ -139,35 +148,62 @@ type Column struct {
 	Number   int    `json:"number,omitempty"`
 }
 
-func (e *Entry) isCommittedWrite() bool { return e.IsWrite && !e.IsRolledBack }
+// IsCommittedWrite is false for a read, and for a write that has been rolled back.
+func (e *Entry) IsCommittedWrite() bool { return e.IsWrite && !e.IsRolledBack }
+
+// HasReturnedValue is false for a function of type void, and for RETURNING without a row, which shows only the row count.
+// NULL and the absence of a function's rows tell the client something about the data too.
+func (e *Entry) HasReturnedValue() bool {
+	return e.Result != nil && !e.Result.IsVoid && (e.RowCount > 0 || !e.HasRowCount())
+}
+
+// HasRowCount reports whether the statement is an INSERT, an UPDATE, a DELETE or a MERGE.
+func (e *Entry) HasRowCount() bool {
+	_, hasRowCount := syntax.Unwrap(parseEntry(e)).(interface{ GetReturningList() []*pg.Node })
+	return hasRowCount
+}
+
+func (e *Entry) hasSeenRolledBackWrite() bool {
+	return e.FollowsRolledBackWrite || e.RolledBackRead != nil || e.Failure != nil && e.Failure.PrecedingWrites != nil
+}
+
+// parseEntry returns nil unless entry's SQL is one statement.
+func parseEntry(entry *Entry) *pg.Node {
+	parsed, _ := syntax.Parse(entry.SQL)
+	if len(parsed) != 1 {
+		return nil
+	}
+	return parsed[0].Node
+}
 
 // SetRows stores rows in e.Result, or their digest if they are many.
 func (e *Entry) SetRows(rows [][]*string) {
-	maxRows, maxBytes := maxReadRows, maxReadBytes
-	if e.IsWrite {
-		maxRows, maxBytes = maxWriteRows, maxWriteBytes
-	}
+	e.RowCount = int64(len(rows))
+	e.Result.Rows = rows
+	e.Result.digestRowsAbove(maxStoredRows, maxStoredBytes)
+}
+
+// DigestLargeRead replaces r.Rows by their digest if a file would not list them.
+func (r *Result) DigestLargeRead() { r.digestRowsAbove(maxListedRows, maxListedBytes) }
+
+func (r *Result) digestRowsAbove(maxRows, maxBytes int) {
 	byteCount := 0
-	hashes := make([][]byte, len(rows))
-	for index, row := range rows {
+	hashes := make([][]byte, len(r.Rows))
+	for index, row := range r.Rows {
 		text := formatRow(row)
 		hash := sha256.Sum256([]byte(text))
 		hashes[index] = hash[:]
 		byteCount += len(text)
 	}
-	e.RowCount, e.Result.Rows, e.Result.Digest = int64(len(rows)), rows, ""
-	e.DigestedRows = nil
-	if len(rows) <= maxRows && byteCount <= maxBytes {
+	if len(r.Rows) <= maxRows && byteCount <= maxBytes {
 		return
 	}
-	if len(rows) <= maxWriteRows && byteCount <= maxWriteBytes {
-		e.DigestedRows = rows
-	}
-	if !e.Result.IsOrdered {
+	if !r.IsOrdered {
 		slices.SortFunc(hashes, bytes.Compare)
 	}
 	digest := sha256.Sum256(bytes.Join(hashes, nil))
-	e.Result.Rows, e.Result.Digest = nil, hex.EncodeToString(digest[:])
+	r.Rows = nil
+	r.Digest = hex.EncodeToString(digest[:])
 }
 
 var fieldEscaper = strings.NewReplacer(`"`, `""`, `\`, `\\`)
@@ -176,13 +212,17 @@ var fieldEscaper = strings.NewReplacer(`"`, `""`, `\`, `\\`)
 func formatRow(row []*string) string {
 	fields := make([]string, len(row))
 	for index, value := range row {
-		switch {
-		case value == nil:
-		case *value == "" || strings.ContainsAny(*value, "\"\\(), \t\n\v\f\r"):
-			fields[index] = `"` + fieldEscaper.Replace(*value) + `"`
-		default:
-			fields[index] = *value
-		}
+		fields[index] = formatField(value)
 	}
 	return "(" + strings.Join(fields, ",") + ")"
+}
+
+func formatField(value *string) string {
+	switch {
+	case value == nil:
+		return ""
+	case *value == "" || strings.ContainsAny(*value, "\"\\(), \t\n\v\f\r"):
+		return `"` + fieldEscaper.Replace(*value) + `"`
+	}
+	return *value
 }

@@ -1,66 +1,83 @@
 package record
 
+// A client can act on the failure of a statement, or on the row count of a write that it
+// then rolled back. The file repeats that one statement in a subtransaction to assert it.
+
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/pgland/pgland/internal/proposal/syntax"
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// formatFailureAssertion returns a DO block that repeats the failed work of entry in a subtransaction, and
-// refuses the proposal unless entry's own statement fails with the same SQLSTATE and on the same constraint.
-func (b *builder) formatFailureAssertion(entry *Entry) (string, error) {
-	var declarations, body, handler strings.Builder
-	failure := entry.Failure
-	settings := entry.Settings
-	for _, repeated := range append(slices.Clip(failure.PrecedingWrites), entry) {
-		sql, err := b.formatRepeatedStatement(repeated)
-		if err != nil {
-			return "", fmt.Errorf("it failed, and that cannot be repeated: %w", err)
-		}
-		body.WriteString(formatSettingChanges("  PERFORM", settings, repeated.Settings))
-		settings = repeated.FinalSettings
-		if repeated == entry && len(failure.PrecedingWrites) > 0 {
-			declarations.WriteString(" DECLARE pgland_is_reached boolean := false;")
-			body.WriteString("  pgland_is_reached := true;\n")
-			handler.WriteString(formatStaleFailure(entry, "NOT pgland_is_reached", "an earlier write of its transaction now fails"))
-		}
-		fmt.Fprintf(&body, "  EXECUTE %s;\n", quoteWithDollars("sql", sql))
+const dryRunRemedy = "make dry runs on another branch"
+
+var errRolledBackRead = errors.New("it read after a write that was rolled back, so its response cannot be asserted; " + dryRunRemedy)
+
+// formatFailureAssertion returns a DO block that refuses the proposal unless root, which is
+// entry's statement, fails with the same SQLSTATE and on the same constraint.
+func formatFailureAssertion(entry *Entry, root *pg.Node) string {
+	sql := entry.SQL
+	if root.GetCopyStmt() != nil {
+		sql = formatCopyAsInsert(root.GetCopyStmt(), entry.CopyRows)
 	}
+	var declarations, handler string
+	failure := entry.Failure
 	if strings.HasSuffix(failure.SQLState, "000") { // The handler catches the whole class.
-		handler.WriteString(formatStaleFailure(entry, "SQLSTATE <> "+QuoteText(failure.SQLState), "it now has another error"))
+		handler += formatStaleFailure(entry, "SQLSTATE <> "+QuoteText(failure.SQLState), "it now has another error")
 	}
 	if failure.Constraint != "" {
-		declarations.WriteString(" DECLARE pgland_constraint text;")
-		handler.WriteString("\n  GET STACKED DIAGNOSTICS pgland_constraint = CONSTRAINT_NAME;")
-		handler.WriteString(formatStaleFailure(entry, "pgland_constraint <> "+QuoteText(failure.Constraint), "it now violates another constraint"))
+		declarations = " DECLARE pgland_constraint text;"
+		handler += "\n  GET STACKED DIAGNOSTICS pgland_constraint = CONSTRAINT_NAME;"
+		handler += formatStaleFailure(entry, "pgland_constraint <> "+QuoteText(failure.Constraint), "it now violates another constraint")
 	}
-	return "DO " + quoteWithDollars("block", fmt.Sprintf("%s BEGIN\n%s  PERFORM pgland.assert_failure('statement %d', %[4]s);\nEXCEPTION WHEN SQLSTATE %[4]s THEN%s\nEND ",
-		declarations.String(), body.String(), entry.Number, QuoteText(failure.SQLState), cmp.Or(handler.String(), " NULL;"))), nil
+	return "DO " + quoteWithDollars("block", fmt.Sprintf("%s BEGIN\n  EXECUTE %s;\n  PERFORM pgland.assert_failure('statement %d', %[4]s);\nEXCEPTION WHEN SQLSTATE %[4]s THEN%s\nEND ",
+		declarations, quoteWithDollars("sql", sql), entry.Number, QuoteText(failure.SQLState), cmp.Or(handler, " NULL;")))
 }
 
 // formatStaleFailure returns a statement for an exception handler. If condition is true, it raises what pgland.raise_stale_read does.
 func formatStaleFailure(entry *Entry, condition, difference string) string {
-	return fmt.Sprintf("\n  IF %s THEN\n    RAISE 'the result of statement %d changed since the client read it: %s: %%', SQLERRM USING ERRCODE = 'PL010';\n  END IF;",
-		condition, entry.Number, difference)
+	return fmt.Sprintf("\n  IF %s THEN\n    RAISE 'the result of statement %d changed since the client read it: %s: %%', SQLERRM\n"+
+		"      USING ERRCODE = 'PL010', HINT = 'Repeat the work on a new branch.';\n  END IF;", condition, entry.Number, difference)
 }
 
-func (b *builder) formatRepeatedStatement(entry *Entry) (string, error) {
-	if entry.Problem != "" {
-		return "", errors.New(entry.Problem)
+// needsRolledBackAssertion reports whether the row count of entry, a write that was rolled back, depends on
+// the data. It returns an error if the file cannot assert entry's response.
+func (s *Schema) needsRolledBackAssertion(entry *Entry, root *pg.Node) (bool, error) {
+	switch {
+	case entry.HasReturnedValue() && !returnsOnlyReservedKeys(entry):
+		return false, errors.New("it returned rows and was rolled back, so its response cannot be asserted; " + dryRunRemedy)
+	case !s.hasVariableRowCount(root):
+		return false, nil
+	case entry.FollowsRolledBackWrite:
+		return false, errRolledBackRead
+	case entry.RowCount > 1: // The landing would lock all those rows.
+		return false, fmt.Errorf("it wrote %d rows and was rolled back, and the landing would have to repeat that to assert the row count; %s", entry.RowCount, dryRunRemedy)
 	}
-	parsed, err := syntax.Parse(entry.SQL)
-	if err != nil {
-		return "", err
+	return true, nil
+}
+
+func returnsOnlyReservedKeys(entry *Entry) bool {
+	for _, row := range entry.Result.Rows {
+		for index, column := range entry.Result.Columns {
+			if row[index] == nil || !containsKey(entry.ReservedKeys, column, *row[index]) {
+				return false
+			}
+		}
 	}
-	copyStatement := parsed[0].Node.GetCopyStmt()
-	if copyStatement != nil {
-		return formatCopyAsInsert(copyStatement, entry.CopyRows), nil
+	return len(entry.Result.Rows) > 0
+}
+
+// formatCountBlock returns a DO block that runs sql and asserts entry's row count. It rolls back if entry was rolled back.
+func formatCountBlock(entry *Entry, sql string) string {
+	ending := ""
+	if entry.IsRolledBack {
+		ending = "  RAISE SQLSTATE 'PL011';\nEXCEPTION WHEN SQLSTATE 'PL011' THEN NULL;\n"
 	}
-	return b.generated.pinValues(entry, parsed[0].Node, b.generated.listPins(entry, parsed[0].Node.GetInsertStmt()))
+	return "DO " + quoteWithDollars("block", fmt.Sprintf(" DECLARE pgland_count bigint; BEGIN\n  EXECUTE %s;\n  GET DIAGNOSTICS pgland_count = ROW_COUNT;\n"+
+		"  PERFORM pgland.assert_row_count('statement %d', pgland_count, %d);\n%sEND ", quoteWithDollars("sql", sql), entry.Number, entry.RowCount, ending))
 }
 
 // quoteWithDollars returns a dollar-quoted literal whose tag begins with tag.

@@ -5,12 +5,13 @@ package record
 // generated value that the client saw is either pinned or a problem:
 //
 //  1. INSERT ... RETURNING pins the keys that were reserved on the primary, and
-//     random and clock values. The landing inserts those very values.
-//  2. Any other key from a sequence, clock reading or volatile default is unstable.
+//     random values. The landing inserts those very values.
+//  2. Any other key from a sequence, time or volatile default is unstable.
 //     The author must declare that no later write depends on it.
 //  3. What is not recognized as either is asserted, so it lands only if it is equal.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,30 +45,15 @@ type generatedValues struct {
 	lastPinNumbers map[Column]int
 	// orderedColumns are those with a pinned value of uuidv7.
 	orderedColumns []*columnDefinition
-	// lastTimeNumber is the last statement that pins a time, and lastClockNumber the last of its transaction.
-	lastTimeNumber, lastClockNumber int
-	// unpinnedTimeNumber is the last write if it gets the landing's time although it returned one.
-	unpinnedTimeNumber int
-	spareKeys          []KeyRange
-	// lastKeys has the highest reserved key so far of each sequence.
-	lastKeys map[uint32]int64
 	// lastDrawingEntries has the last write so far that drew from each sequence.
 	lastDrawingEntries map[uint32]*Entry
-	// ownKeys has the number of the statement that inserts the row with each key.
-	ownKeys     map[literal]int
-	storedTimes *storedTimes
 }
 
 func (g *generatedValues) addEntry(entry *Entry) {
 	g.drawnKeys = append(g.drawnKeys, entry.DrawnKeys...)
-	if entry.Number > g.lastClockNumber {
-		g.addTimes(entry)
-	}
-}
-
-func (g *generatedValues) addTimes(entry *Entry) {
-	if entry.Now != "" && entry.isCommittedWrite() {
-		g.times[entry.Now], g.times[entry.LocalNow] = true, true
+	if entry.Now != "" && entry.IsCommittedWrite() {
+		g.times[entry.Now] = true
+		g.times[entry.LocalNow] = true
 	}
 }
 
@@ -94,29 +80,26 @@ func (g *generatedValues) isUnstableKey(text string, column *columnDefinition) b
 	return origin != nil && containsKey(g.drawnKeys, origin.Column, text) && !g.stableValues[columnValue{origin, text}]
 }
 
-// findUnstableValue returns a value of a result's column that will differ at landing, or "".
-func (g *generatedValues) findUnstableValue(entry *Entry, insert *pg.InsertStmt, index int, precedesWrite bool) string {
+// findUnstableValue returns a value in the column at index of entry's result that will differ
+// at landing, or "". hasStoredValue is true if another value of that column can be stored data.
+func (g *generatedValues) findUnstableValue(entry *Entry, insert *pg.InsertStmt, index int) (unstable string, hasStoredValue bool) {
 	column := g.schema.columns[entry.Result.Columns[index]]
 	// A key that was not drawn is that of an existing row, after ON CONFLICT.
 	mayBeGenerated := insert != nil && column != nil && !column.hasSequence && !g.schema.returnsStoredValue(entry, insert, column, index)
+	hasStoredValue = mayBeGenerated && IsUpsert(insert) && !entry.Upsert.hasOnlyInserts() && findConflictAssignment(insert, column) == nil
 	for rowIndex, row := range entry.Result.Rows {
-		if row[index] == nil {
+		if row[index] == nil || g.stableValues[columnValue{g.schema.getOrigin(column), *row[index]}] {
 			continue
 		}
-		// A trigger can have replaced a pinned time. Before the last write, the assertion tells.
-		mayBeReplaced := insert == nil && !precedesWrite && g.storedTimes.landingColumns[column]
-		if g.stableValues[columnValue{g.schema.getOrigin(column), *row[index]}] && !mayBeReplaced {
-			continue
-		}
+		text := *row[index]
 		isVolatile := mayBeGenerated && g.schema.classifyExpression(g.schema.findSource(insert, column, rowIndex)) != expressionDeterministic
-		if isVolatile && entry.Number == g.unpinnedTimeNumber {
-			g.times[*row[index]] = true
-		}
-		if text := *row[index]; isVolatile || g.times[text] || g.isUnstableKey(text, column) {
-			return text
+		if isVolatile || g.times[text] || g.isUnstableKey(text, column) {
+			unstable = cmp.Or(unstable, text)
+		} else {
+			hasStoredValue = true
 		}
 	}
-	return ""
+	return unstable, hasStoredValue
 }
 
 // checkKeyUses rejects the ways in which a statement can refer to the wrong row at landing.

@@ -1,46 +1,55 @@
 package record
 
-// A pinned key was taken from the primary while the client worked, so each key that the
-// landing draws is above it. An earlier insert therefore gets spare keys, which were reserved below it.
+// A pinned key was taken from the primary while the client worked, so each key that
+// the landing draws is above it. No earlier statement may therefore leave its key to the landing.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-// maxAssignedKeyCount is above the number of keys that fit into a file.
-const maxAssignedKeyCount = 1 << 21
+// locatePins finds the last statement among writes that pins a value of each column.
+func (g *generatedValues) locatePins(writes []*Entry) {
+	for _, entry := range writes {
+		for _, pinned := range g.listPins(entry, parseEntry(entry).GetInsertStmt()) {
+			g.lastPinNumbers[pinned.column.Column] = entry.Number
+			if pinned.isOrderedIdentifier && !slices.Contains(g.orderedColumns, pinned.column) {
+				g.orderedColumns = append(g.orderedColumns, pinned.column)
+			}
+		}
+	}
+}
 
-// assignKeys gives root the keys that it drew from each sequence whose keys a later statement pins.
-// pinnedCounts has the number of root's own pinned values for each column.
-func (g *generatedValues) assignKeys(entry *Entry, root *pg.Node, pinnedCounts map[*columnDefinition]int) (isChanged bool, err error) {
-	checked := map[uint32]bool{}
+// checkKeyOrder rejects the keys that the write entry generates at landing, if they would lose their order. pins are entry's own.
+func (g *generatedValues) checkKeyOrder(entry *Entry, root *pg.Node, pins []pinnedColumn) (err error) {
+	pinnedCounts := map[Column]int64{}
+	for _, pinned := range pins {
+		for _, value := range pinned.values {
+			if value != nil {
+				pinnedCounts[pinned.column.Column]++
+			}
+		}
+	}
+	sequencePinCounts := map[uint32]int64{}
 	for _, draw := range entry.Draws {
-		pinningNumber := g.lastPinNumbers[draw.Column]
-		if pinningNumber <= entry.Number || checked[draw.SequenceOID] {
-			continue
-		}
-		checked[draw.SequenceOID] = true
-		column := g.findDrawingColumn(entry, root, draw.SequenceOID)
-		if column != nil && int64(pinnedCounts[column]) == draw.Count {
-			continue
-		}
-		if column == nil || !g.assignDrawnKeys(entry, root, column, draw, pinnedCounts[column]) {
+		sequencePinCounts[draw.SequenceOID] += pinnedCounts[draw.Column]
+	}
+	// An insert that meets only conflicts discards its keys.
+	insertsNoRow := root.GetInsertStmt() != nil && entry.RowCount == 0 && len(entry.Writes) == 0
+	for _, draw := range entry.Draws {
+		if g.lastPinNumbers[draw.Column] > entry.Number && sequencePinCounts[draw.SequenceOID] < draw.Count && !insertsNoRow {
 			err = g.newOrderError("draws a key", draw.Column)
-			continue
 		}
-		isChanged = true
-		g.hasPinnedKey = true
 	}
-	for _, keys := range entry.ReservedKeys {
-		g.lastKeys[keys.SequenceOID] = keys.Last
+	for _, column := range g.orderedColumns {
+		if g.lastPinNumbers[column.Column] > entry.Number && entry.Writes.CountInserts(column.qualifiedTable) > pinnedCounts[column.Column] {
+			err = g.newOrderError("generates a UUID", column.Column)
+		}
 	}
-	return isChanged, err
+	return cmp.Or(g.checkCachedKeys(entry), err)
 }
 
 func (g *generatedValues) newOrderError(action string, pinned Column) error {
@@ -70,126 +79,4 @@ func (g *generatedValues) checkCachedKeys(entry *Entry) (err error) {
 		g.lastDrawingEntries[draw.SequenceOID] = entry
 	}
 	return err
-}
-
-// findDrawingColumn returns the only column of root's target table whose default is the next value of a sequence, or nil.
-func (g *generatedValues) findDrawingColumn(entry *Entry, root *pg.Node, sequenceOID uint32) (found *columnDefinition) {
-	relation := root.GetInsertStmt().GetRelation()
-	if relation == nil {
-		relation = root.GetCopyStmt().GetRelation()
-	}
-	table := g.schema.findTarget(relation, entry)
-	for _, draw := range entry.Draws {
-		column := g.schema.columns[draw.Column]
-		if draw.SequenceOID != sequenceOID || column == nil || table.findColumn(column.name) != column {
-			continue
-		}
-		_, function := syntax.SplitName(syntax.ParseExpression(column.defaultSQL).GetFuncCall().GetFuncname())
-		if found != nil || !column.isInsertable || !column.isIdentity && function != "nextval" {
-			return nil
-		}
-		found = column
-	}
-	return found
-}
-
-// assignDrawnKeys replaces the defaults of column in root by keys. It returns false
-// unless they and root's pinnedCount keys account for all of draw.
-func (g *generatedValues) assignDrawnKeys(entry *Entry, root *pg.Node, column *columnDefinition, draw Draw, pinnedCount int) bool {
-	if statement := root.GetCopyStmt(); statement != nil {
-		keys := g.takeKeys(entry, draw)
-		return len(keys) == len(entry.CopyRows) && appendToCopy(statement, entry.CopyRows, column, func(rowIndex int) *string { return keys[rowIndex] })
-	}
-	insert := root.GetInsertStmt()
-	if insert.Override == pg.OverridingKind_OVERRIDING_USER_VALUE || !g.schema.nameInsertedColumns(insert) {
-		return false
-	}
-	keys := g.takeKeys(entry, draw)
-	if keys == nil {
-		return false
-	}
-	if insertsQuery(insert) {
-		// A row beyond keys gets NULL, which refuses the landing.
-		if !column.isNotNull || draw.Count < entry.RowCount || draw.Count > entry.RowCount && insert.OnConflictClause == nil || !g.schema.usesDefault(insert, column, 0) {
-			return false
-		}
-		addInsertedColumn(insert, column)
-		allowExplicitValue(insert, column)
-		return g.schema.numberQueryRows(insert, column, keys) == nil
-	}
-	values := make([]*string, max(len(listValuesRows(insert)), 1))
-	keyIndex := 0
-	for rowIndex := range values {
-		if g.schema.usesDefault(insert, column, rowIndex) && keyIndex < len(keys) {
-			values[rowIndex] = keys[keyIndex]
-			keyIndex++
-		} else if text, _ := syntax.GetStringConstant(g.schema.findSource(insert, column, rowIndex)); pinnedCount > 0 && keyIndex < len(keys) && text == *keys[keyIndex] {
-			keyIndex++
-		}
-	}
-	if keyIndex != len(keys) {
-		return false
-	}
-	allowExplicitValue(insert, column)
-	return g.schema.assignColumn(insert, column, values) == nil
-}
-
-// takeKeys returns draw.Count keys above all so far, or nil. They are entry's own if it has reserved enough.
-func (g *generatedValues) takeKeys(entry *Entry, draw Draw) (keys []*string) {
-	if draw.Count > maxAssignedKeyCount {
-		return nil
-	}
-	ranges := g.spareKeys
-	for _, own := range entry.ReservedKeys {
-		if own.SequenceOID == draw.SequenceOID && (own.Last-own.First)/draw.Increment+1 >= draw.Count {
-			ranges = []KeyRange{own}
-		}
-	}
-	last, hasLast := g.lastKeys[draw.SequenceOID]
-	for _, available := range ranges {
-		for key := available.First; available.SequenceOID == draw.SequenceOID && key <= available.Last; key += draw.Increment {
-			if hasLast && key <= last {
-				continue
-			}
-			keys = append(keys, new(strconv.FormatInt(key, 10)))
-			if int64(len(keys)) == draw.Count {
-				g.lastKeys[draw.SequenceOID] = key
-				return keys
-			}
-		}
-	}
-	return nil
-}
-
-// appendToCopy adds column to a COPY and to its rows. It returns false if statement has that column.
-func appendToCopy(statement *pg.CopyStmt, rows [][]*string, column *columnDefinition, getValue func(rowIndex int) *string) bool {
-	if slices.Contains(syntax.GetNames(statement.Attlist), column.name) {
-		return false
-	}
-	statement.Attlist = append(statement.Attlist, pg.MakeStrNode(column.name))
-	for index := range rows {
-		rows[index] = append(rows[index], getValue(index))
-	}
-	return true
-}
-
-// checkOrderedIdentifiers rejects a call of uuidv7 at landing for a column in which a later statement pins one.
-func (g *generatedValues) checkOrderedIdentifiers(entry *Entry, root *pg.Node, reached reachedCode) error {
-	for _, pinned := range g.orderedColumns {
-		if g.lastPinNumbers[pinned.Column] <= entry.Number {
-			continue
-		}
-		isGenerated := reached.has(codeKey{pinned.table, eventDefault})
-		for _, use := range g.schema.listDefaultUses(root, entry) {
-			isGenerated = isGenerated || use.column == pinned
-		}
-		if isGenerated && callsFunction(syntax.ParseExpression(pinned.defaultSQL), "uuidv7") || reached.has(codeKey{pinned.table, eventInsert}) && callsFunction(root, "uuidv7") {
-			return g.newOrderError("generates a UUID", pinned.Column)
-		}
-	}
-	return nil
-}
-
-func callsFunction(root *pg.Node, expectedName string) bool {
-	return syntax.Contains(root, func(node any) bool { return getFunctionName(node) == expectedName })
 }

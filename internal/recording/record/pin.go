@@ -15,9 +15,9 @@ import (
 
 // pinnedColumn holds, for each row of an insert, the value that the file gives to column, or nil.
 type pinnedColumn struct {
-	column                      *columnDefinition
-	values                      []*string
-	isTime, isOrderedIdentifier bool
+	column              *columnDefinition
+	values              []*string
+	isOrderedIdentifier bool
 }
 
 // listPins returns the generated values that insert, which is entry's statement or nil, returned on the branch.
@@ -37,11 +37,10 @@ func (g *generatedValues) listPins(entry *Entry, insert *pg.InsertStmt) (pins []
 			if value != nil {
 				source := g.schema.findSource(insert, column, rowIndex)
 				hasValue = true
-				pinned.isTime = pinned.isTime || readsClock(source)
 				pinned.isOrderedIdentifier = pinned.isOrderedIdentifier || callsFunction(source, "uuidv7")
 			}
 		}
-		if hasValue && (!pinned.isTime || g.unpinnedTimeNumber == 0 || entry.Number != g.unpinnedTimeNumber) {
+		if hasValue {
 			pins = append(pins, pinned)
 		}
 	}

@@ -26,13 +26,22 @@ type Schema struct {
 	skippingRelations []string
 	// ruleRelations names those with a rule on a write, which a WITH clause cannot contain.
 	ruleRelations []string
-	// readingRoutines names the users' functions and operators in SQL or a procedural language, and the types to which they cast.
-	readingRoutines []string
-	// readingRelations names the tables with a BEFORE INSERT trigger that can have a query or call such a function.
-	readingRelations []string
-	// hasForeignTables is true if a statement can read data without a scan that PostgreSQL counts.
-	hasForeignTables bool
-	storedCode       map[codeKey][]*storedCode
+	// columnNames also covers views and partitions.
+	columnNames map[Column]columnName
+}
+
+type columnName struct {
+	schema, table, column string
+	// isRootTable is false for a view and a partition, whose rows a statement can write under another name.
+	isRootTable bool
+}
+
+// String returns TABLE.COLUMN, or "" for the zero value.
+func (n columnName) String() string {
+	if n.table == "" {
+		return ""
+	}
+	return n.table + "." + n.column
 }
 
 type tableDefinition struct {
@@ -44,13 +53,10 @@ type columnDefinition struct {
 	Column
 	table, name, typeName   string
 	isIdentity, hasSequence bool
-	isNotNull               bool
-	// declaredType is typeName with its modifier, such as a precision.
-	declaredType string
-	// isInsertable is true if the branch's role has the privilege, and isUnique if the column alone is a key.
-	isInsertable, isUnique bool
-	// hasDependents is true if the column is part of a constraint, a unique index, a policy, a generated column, a domain or an inheritance tree.
-	hasDependents bool
+	// qualifiedTable is the quoted name of the table with its schema.
+	qualifiedTable string
+	// isInsertable is true if the branch's role has the privilege.
+	isInsertable bool
 	// isNamedByTrigger is true if the code of a BEFORE INSERT trigger contains the column's name.
 	isNamedByTrigger bool
 	// isNamedByUpdateTrigger is the same for BEFORE UPDATE.
@@ -64,22 +70,13 @@ type columnDefinition struct {
 func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Schema, error) {
 	schema := &Schema{columns: map[Column]*columnDefinition{}, tables: map[string][]*tableDefinition{}}
 	rows, _ := database.Query(ctx, `
-		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), format_type(a.atttypid, a.atttypmod), a.attnotnull, a.attidentity <> '',
+		SELECT n.nspname::text, c.relname::text, c.oid, a.attnum, a.attname::text, format_type(a.atttypid, -1), format('%I.%I', n.nspname, c.relname), a.attidentity <> '',
 		       a.attidentity <> '' OR t.typcategory = 'N' AND EXISTS (
 		         SELECT FROM pg_depend JOIN pg_sequence ON seqrelid = refobjid WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid),
 		       named.trigger_types & 4 > 0, named.trigger_types & 16 > 0,
 		       coalesce(CASE WHEN a.attgenerated = '' THEN pg_get_expr(d.adbin, d.adrelid) END, t.typdefault, ''),
 		       coalesce(f.confrelid, 0), coalesce(f.target, 0),
-		       coalesce(has_column_privilege((SELECT oid FROM pg_roles WHERE rolname = $1), c.oid, a.attnum, 'INSERT'), false),
-		       (c.relkind = 'p' OR NOT c.relhassubclass) AND EXISTS (
-		         SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indnkeyatts = 1 AND indkey[0] = a.attnum AND indpred IS NULL),
-		       t.typtype = 'd' OR c.relhassubclass OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid)
-		         OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype <> 'n' AND conkey && ARRAY[a.attnum, 0::smallint])
-		         OR EXISTS (
-		           SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND refobjsubid = a.attnum AND CASE classid
-		             WHEN 'pg_class'::regclass THEN EXISTS (SELECT FROM pg_index WHERE indexrelid = objid AND (indisunique OR indisexclusion))
-		             WHEN 'pg_attrdef'::regclass THEN objid IS DISTINCT FROM d.oid
-		             ELSE classid = 'pg_policy'::regclass END)
+		       coalesce(has_column_privilege((SELECT oid FROM pg_roles WHERE rolname = $1), c.oid, a.attnum, 'INSERT'), false)
 		FROM pg_class c
 		JOIN pg_namespace n ON n.oid = c.relnamespace
 		JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
@@ -97,9 +94,9 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 	var row columnDefinition
 	var table *tableDefinition
 	_, err := pgx.ForEachRow(rows, []any{
-		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.declaredType, &row.isNotNull, &row.isIdentity,
+		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.qualifiedTable, &row.isIdentity,
 		&row.hasSequence, &row.isNamedByTrigger, &row.isNamedByUpdateTrigger, &row.defaultSQL, &row.references.TableOID, &row.references.Number,
-		&row.isInsertable, &row.isUnique, &row.hasDependents,
+		&row.isInsertable,
 	}, func() error {
 		column := row
 		if table == nil || table.columns[0].TableOID != column.TableOID {
@@ -125,11 +122,26 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue, &schema.skippingRelations, &schema.ruleRelations}, func() error { return nil }); err != nil {
 		return nil, fmt.Errorf("read the volatile functions: %w", err)
 	}
-	if err := database.QueryRow(ctx, readingCodeQuery).Scan(&schema.readingRoutines, &schema.readingRelations, &schema.hasForeignTables); err != nil {
-		return nil, fmt.Errorf("read the functions that can read tables: %w", err)
-	}
-	schema.storedCode, err = loadStoredCode(ctx, database)
+	schema.columnNames, err = loadColumnNames(ctx, database)
 	return schema, err
+}
+
+func loadColumnNames(ctx context.Context, database catalog.Querier) (map[Column]columnName, error) {
+	rows, _ := database.Query(ctx, `
+		SELECT c.oid, attnum, nspname::text, relname::text, attname::text, relkind IN ('r', 'p') AND NOT relispartition
+		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+		WHERE relkind IN ('r', 'p', 'v', 'm') AND pgland.is_user_schema(nspname)`)
+	names := map[Column]columnName{}
+	var column Column
+	var name columnName
+	_, err := pgx.ForEachRow(rows, []any{&column.TableOID, &column.Number, &name.schema, &name.table, &name.column, &name.isRootTable}, func() error {
+		names[column] = name
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the names of columns: %w", err)
+	}
+	return names, nil
 }
 
 // insertsEveryRow reports whether no relation with this name can skip a row. That includes every view.

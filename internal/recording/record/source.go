@@ -14,15 +14,35 @@ type expressionKind int
 const (
 	// expressionDeterministic depends only on data and settings, so it can be asserted.
 	expressionDeterministic expressionKind = iota
-	// expressionArbitrary depends only on the clock or on chance, so an earlier value is as good as a new one.
+	// expressionArbitrary depends only on chance, so an earlier value is as good as a new one.
 	expressionArbitrary
-	// expressionVolatile varies and may have side effects, as nextval does.
+	// expressionVolatile varies in another way, as now() and nextval do.
 	expressionVolatile
 )
 
-var arbitraryFunctions = []string{
-	"now", "transaction_timestamp", "statement_timestamp", "clock_timestamp", "random", "random_normal", "gen_random_bytes", "gen_salt",
-	"gen_random_uuid", "uuidv4", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc", "uuid_generate_v4",
+var (
+	arbitraryFunctions = []string{
+		"random", "random_normal", "gen_random_bytes", "gen_salt",
+		"gen_random_uuid", "uuidv4", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc", "uuid_generate_v4",
+	}
+	clockFunctions = []string{"now", "transaction_timestamp", "statement_timestamp", "clock_timestamp", "timeofday"}
+)
+
+// callsFunction reports whether root itself calls a function with one of these unqualified names.
+func callsFunction(root *pg.Node, names ...string) bool {
+	return syntax.Contains(root, func(node any) bool {
+		call, _ := node.(*pg.FuncCall)
+		_, name := syntax.SplitName(call.GetFuncname())
+		return slices.Contains(names, name)
+	})
+}
+
+// readsClock reports whether root itself has a function of the clock, or a keyword such as CURRENT_DATE.
+func readsClock(root *pg.Node) bool {
+	return callsFunction(root, clockFunctions...) || syntax.Contains(root, func(node any) bool {
+		keyword, isKeyword := node.(*pg.SQLValueFunction)
+		return isKeyword && keyword.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+	})
 }
 
 // findSource returns the expression from which insert takes column's value in a
@@ -53,15 +73,13 @@ func (s *Schema) classifyExpression(expression *pg.Node) expressionKind {
 			} else if isVolatile, isListed := s.opaqueFunctions[name]; isListed {
 				isOpaque, readsData = isOpaque || isVolatile, true
 			}
-		case *pg.SQLValueFunction:
-			isArbitrary = isArbitrary || node.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
 		case *pg.SubLink:
 			readsData = true
 		}
 		return true
 	})
 	switch {
-	case isOpaque || isArbitrary && readsData:
+	case isOpaque || readsClock(expression) || isArbitrary && readsData:
 		return expressionVolatile
 	case isArbitrary:
 		return expressionArbitrary

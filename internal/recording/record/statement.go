@@ -43,6 +43,8 @@ type Statement struct {
 	ShownSetting string
 	// DependsOnParseSettings is true if a literal can be a time, an amount of money or an array.
 	DependsOnParseSettings bool
+	// ReadsClock is true if the statement itself calls now() or another function of the clock.
+	ReadsClock bool
 	// LocksRows is true for FOR UPDATE and the like.
 	LocksRows bool
 	// MustRunAlone is true if no other statement may precede it in its transaction.
@@ -143,6 +145,7 @@ func (s *Statement) classify(root *pg.Node) {
 	}
 	if s.Class == ClassRead || s.Class == ClassWrite {
 		syntax.Walk(root, s.inspectNode)
+		s.ReadsClock = readsClock(root)
 	}
 }
 

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,7 +10,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/proposal/syntax"
-	"github.com/pgland/pgland/internal/relational"
 )
 
 // Parameter is the value of a placeholder such as $1.
@@ -157,26 +155,6 @@ func ListSettingNames(body string) (names []string) {
 		}
 	}
 	return names
-}
-
-// RemoveRowLocks returns a query without FOR UPDATE and the like, which a
-// read-only transaction rejects. After any error it returns sql.
-func RemoveRowLocks(sql string) string {
-	if !Analyze(sql).LocksRows {
-		return sql
-	}
-	parsed, err := syntax.Parse(sql)
-	if err != nil {
-		return sql
-	}
-	syntax.Walk(parsed[0].Node, func(node any) bool {
-		if query, ok := node.(*pg.SelectStmt); ok {
-			query.LockingClause = nil
-		}
-		return true
-	})
-	rewritten, _ := relational.DeparseStatement(parsed[0].Node)
-	return cmp.Or(rewritten, sql)
 }
 
 // splitWithClause separates a statement from its WITH clause, which is returned

@@ -27,7 +27,7 @@ func (c *UpsertCounts) hasOnlyInserts() bool { return c != nil && c.Inserted > 0
 
 func (c *UpsertCounts) hasOnlyUpdates() bool { return c != nil && c.Inserted == 0 && c.Updated > 0 }
 
-// canPinProposedValue reports whether insert may propose the random or clock values that it returned in column.
+// canPinProposedValue reports whether insert may propose the random values that it returned in column.
 func (s *Schema) canPinProposedValue(entry *Entry, insert *pg.InsertStmt, column *columnDefinition) bool {
 	switch {
 	case !IsUpsert(insert) || entry.Upsert.hasOnlyInserts():
@@ -107,7 +107,7 @@ func (s *Schema) buildConflictAssertion(entry *Entry, insert *pg.InsertStmt) *pg
 		isNew := false
 		for _, column := range columns {
 			source := s.findSource(insert, column, rowIndex)
-			isNew = isNew || s.usesDefault(insert, column, rowIndex) && (column.hasSequence || s.classifyExpression(source) == expressionArbitrary && !readsClock(source))
+			isNew = isNew || s.usesDefault(insert, column, rowIndex) && (column.hasSequence || s.classifyExpression(source) == expressionArbitrary)
 			row.Args = append(row.Args, source)
 		}
 		if isNew {

@@ -1,0 +1,70 @@
+package recording_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+// omitRolledBackReads requires that the record's problems are expectedCount reads after rolled-back writes, and returns their remedy.
+func (b *testBranch) omitRolledBackReads(expectedCount int) (options model.DraftOptions) {
+	b.t.Helper()
+	for _, problem := range b.getDraft(options).Problems {
+		require.Contains(b.t, problem.Cause, "read after a write that was rolled back")
+		require.Contains(b.t, problem.Cause, fmt.Sprint("--omit ", problem.Statement))
+		options.Omit = append(options.Omit, problem.Statement)
+	}
+	require.Len(b.t, options.Omit, expectedCount)
+	return options
+}
+
+func TestRolledBackWrites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	const insert = `INSERT INTO accounts VALUES (300, 0);`
+	for name, script := range map[string]string{
+		"a query":                     `BEGIN;` + insert + `SELECT id FROM accounts ORDER BY balance, id; ROLLBACK;`,
+		"a query of a random value":   `BEGIN; INSERT INTO orders (account_id) VALUES (1); SELECT token FROM orders; ROLLBACK;`,
+		"a query under a savepoint":   `BEGIN;` + laterWrite + `SAVEPOINT a;` + insert + `SELECT count(*) FROM accounts; ROLLBACK TO a; COMMIT;`,
+		"a query in nested rollbacks": `BEGIN;` + insert + `SAVEPOINT a; SELECT count(*) FROM accounts; ROLLBACK TO a; ROLLBACK;`,
+		"a setting":                   `BEGIN; DO $$ BEGIN PERFORM set_config('app.total', sum(balance)::text, false) FROM accounts; END $$; SHOW app.total; ROLLBACK;`,
+		"a row count":                 `BEGIN;` + insert + `DELETE FROM accounts WHERE balance = 0; ROLLBACK;`,
+		"a failure":                   `BEGIN;` + insert + insert + `ROLLBACK;`,
+		"a failed commit":             `BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO items (order_id, name) VALUES (1, 'x'); COMMIT;`,
+	} {
+		f.run(name+" after one is rejected", func(_ *testing.T, b *testBranch) {
+			b.runPsql(script + laterWrite)
+			b.propose(b.omitRolledBackReads(1))
+		})
+	}
+	for _, write := range []string{`INSERT INTO orders (account_id) VALUES (1) RETURNING id, label`, `UPDATE accounts SET note = 'a'`} {
+		f.run(write, func(_ *testing.T, b *testBranch) {
+			b.runPsql(`BEGIN;` + write + `; ROLLBACK;` + laterWrite)
+			b.requireRemedy(1, "--omit 1")
+		})
+	}
+	f.run("a dry run after the last commit is ignored", func(t *testing.T, b *testBranch) {
+		b.runPsql(laterWrite + `BEGIN; DELETE FROM accounts; TABLE accounts; ROLLBACK;`)
+		assert.NotContains(t, b.land(), "DELETE")
+	})
+	f.run("a failed insert under a savepoint lands", func(t *testing.T, b *testBranch) {
+		b.runPsql(`BEGIN;` + laterWrite + `SAVEPOINT a; INSERT INTO accounts VALUES (5, 0); ROLLBACK TO a;
+			SELECT * FROM accounts WHERE id = 5; UPDATE accounts SET note = 'existed' WHERE id = 5; COMMIT;`)
+		b.land()
+		assert.Equal(t, "existed", f.queryText(t, `SELECT note FROM accounts WHERE id = 5`))
+	})
+	const debit = `BEGIN; UPDATE accounts SET balance = balance - 50 WHERE id = 6 AND balance >= 50; ROLLBACK; UPDATE accounts SET note = 'solvent' WHERE id = 7;`
+	f.run("a repeated write is rolled back", func(t *testing.T, b *testBranch) {
+		b.runPsql(debit)
+		b.land()
+		assert.Equal(t, "100", f.queryText(t, `SELECT balance FROM accounts WHERE id = 6`))
+	})
+	f.run("its row count is asserted", func(_ *testing.T, b *testBranch) {
+		b.runPsql(debit)
+		b.requireStaleRead(`UPDATE accounts SET balance = 0 WHERE id = 6`, "the row count was 1 and is now 0")
+	})
+}
