@@ -26,7 +26,7 @@ func TestRevokeHidesTheRowInAnSQLError(t *testing.T) {
 	refused, err := h.api.GetProposal(h.ctx, refused.ID)
 	require.NoError(t, err)
 	assert.NotContains(t, encodeJSON(t, refused), "card-4111")
-	assert.Contains(t, refused.Verdict.Refusal.Message, "violates check constraint")
+	assert.Equal(t, "23514", refused.Verdict.Refusal.SQLState)
 }
 
 // getProposalJSON returns the proposal id as the API now shows it.
@@ -69,16 +69,10 @@ func TestErrorDetailWithoutValidOIDsFollowsTheTableName(t *testing.T) {
 	h := newHarness(t)
 	h.execute(`CREATE TABLE cards (id int PRIMARY KEY, number text, balance int CHECK (balance >= 0)); INSERT INTO cards VALUES (1, 'card-4111', 5)`)
 	id := h.runSource(`UPDATE cards SET balance = balance - 10`).ID
-	temporaryID := h.runSource(`CREATE TEMP TABLE amounts (amount int CHECK (amount > 0)); INSERT INTO amounts VALUES (-70 - 7)`).ID
-	// The first refusal is from the restore of a dump, and the second from an earlier version.
-	for _, refusal := range []string{`jsonb_set(refusal, '{error_tables, database_identity}', '"other"')`, `refusal - 'error_tables'`} {
-		h.execute(`UPDATE pgland.verdicts SET refusal = ` + refusal)
-		assert.Contains(t, h.getProposalJSON(id), "card-4111", refusal)
-		assert.Contains(t, h.getProposalJSON(temporaryID), "(-77)", refusal)
-		h.execute(`ALTER TABLE cards RENAME TO old_cards`)
-		assert.NotContains(t, h.getProposalJSON(id), "card-4111", refusal)
-		h.execute(`ALTER TABLE old_cards RENAME TO cards`)
-	}
+	h.execute(`UPDATE pgland.read_access SET database_identity = 'other'`)
+	assert.Contains(t, h.getProposalJSON(id), "card-4111")
+	h.execute(`ALTER TABLE cards RENAME TO old_cards`)
+	assert.NotContains(t, h.getProposalJSON(id), "card-4111")
 }
 
 // stopCardSeries creates the table cards, executes setupSQL, and returns the ID of a series that stopped at its last key.
@@ -111,11 +105,11 @@ func TestRevokeHidesTheLandedKeysOfASeries(t *testing.T) {
 		{`REVOKE ALL ON cards FROM app`, false},
 		{`GRANT SELECT (points) ON cards TO app`, false},
 		{`ALTER TABLE cards RENAME TO old_cards; CREATE TABLE cards (id text PRIMARY KEY); GRANT SELECT ON cards TO app`, false},
-		{`GRANT SELECT (id) ON old_cards TO app`, true},
+		{`GRANT SELECT ON old_cards TO app`, true},
 		{`ALTER TABLE old_cards ENABLE ROW LEVEL SECURITY`, false},
 		{`DROP TABLE old_cards`, false},
 		// After the restore of a dump, the name decides.
-		{`UPDATE pgland.rehearsals SET report = jsonb_set(report, '{database_identity}', '"other"')`, true},
+		{`UPDATE pgland.read_access SET database_identity = 'other'`, true},
 	} {
 		h.execute(step.sql)
 		for _, id := range ids {
@@ -175,14 +169,14 @@ func TestRevokeHidesAnErrorThatNamesNoTable(t *testing.T) {
 			assert.Equal(t, isVisible, strings.Contains(h.getProposalJSON(id), "card-4111"), "%s after %s", name, sql)
 		}
 	}
-	assertVisibility(`DROP TABLE totals`, true)
+	assertVisibility(`CREATE TABLE new_cards (); GRANT SELECT ON new_cards TO app`, true)
 	assertVisibility(`REVOKE ALL ON cards, card_view FROM app`, false)
 	assertVisibility(`GRANT SELECT (id) ON cards, card_view TO app`, false)
 	h.execute(`GRANT SELECT ON cards TO app`)
 	assert.NotContains(t, h.getProposalJSON(ids["view"])+h.getProposalJSON(ids["landing with a view"]), "card-4111")
 	assertVisibility(`GRANT SELECT ON card_view TO app`, true)
 	// After the restore of a dump, the names decide.
-	assertVisibility(`UPDATE pgland.verdicts SET refusal = jsonb_set(refusal, '{error_tables, database_identity}', '"other"')`, true)
+	assertVisibility(`UPDATE pgland.read_access SET database_identity = 'other'`, true)
 	assertVisibility(`ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON cards USING (id = 1)`, false)
 
 	t.Log("A role that never could read the whole table gets its error.")
@@ -197,8 +191,7 @@ func TestChangedPolicyHidesTheLandedKeysOfASeries(t *testing.T) {
 	h := newHarness(t)
 	id := h.stopCardSeries(`ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON cards USING (id <> 'card-1001')`)
 	h.execute(`ALTER POLICY visible ON cards USING (false)`)
-	require.Contains(t, h.getProposalJSON(id), "card-1")
-	t.Skip("expected failure: the report has a key of a row that the policy now hides")
+	assert.NotContains(t, h.getProposalJSON(id), "card-1")
 }
 
 func TestLostAccessHidesEveryErrorThatNamesNoTable(t *testing.T) {
@@ -209,17 +202,23 @@ func TestLostAccessHidesEveryErrorThatNamesNoTable(t *testing.T) {
 	)
 	for name, test := range map[string]struct {
 		setupSQL, source, beforeLandingSQL, hidingSQL string
-		isHidden                                      bool
 	}{
 		"a changed policy": {
 			setupSQL: `ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON cards USING (id = 1)`,
 			source:   castSource, hidingSQL: `ALTER POLICY visible ON cards USING (false)`,
 		},
-		"an earlier version": {source: castSource, hidingSQL: `UPDATE pgland.verdicts SET refusal = refusal - 'error_tables';` + revokeSQL},
+		"a replaced view": {
+			setupSQL: `CREATE VIEW card_view AS TABLE cards; GRANT SELECT ON card_view TO app;` + revokeSQL,
+			source:   `SELECT number::int FROM card_view`, hidingSQL: `CREATE OR REPLACE VIEW card_view AS SELECT * FROM cards WHERE id > 1`,
+		},
+		"a revoked function": {
+			setupSQL: `CREATE FUNCTION get_number() RETURNS text SECURITY DEFINER RETURN (SELECT number FROM cards); ALTER FUNCTION get_number OWNER TO postgres;` + revokeSQL,
+			source:   `SELECT get_number()::int`, hidingSQL: `REVOKE ALL ON FUNCTION get_number FROM app, PUBLIC`,
+		},
 		"a table that only the landing's dynamic SQL read": {
 			source: `UPDATE accounts SET balance = balance + 1 WHERE id = 1; DO $$ BEGIN
 				IF (SELECT balance > 900000 FROM accounts WHERE id = 1) THEN EXECUTE 'SELECT number::int FROM ' || reverse('sdrac'); END IF; END $$`,
-			beforeLandingSQL: `UPDATE accounts SET balance = 900000 WHERE id = 1`, hidingSQL: revokeSQL, isHidden: true,
+			beforeLandingSQL: `UPDATE accounts SET balance = 900000 WHERE id = 1`, hidingSQL: revokeSQL,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -234,13 +233,19 @@ func TestLostAccessHidesEveryErrorThatNamesNoTable(t *testing.T) {
 				h.execute(test.beforeLandingSQL)
 				h.landWithReason(id, model.ReasonSQLError)
 			}
-			h.execute(test.hidingSQL)
-			if test.isHidden {
-				assert.NotContains(t, h.getProposalJSON(id), "card-4111")
-				return
-			}
 			require.Contains(t, h.getProposalJSON(id), "card-4111")
-			t.Skip("expected failure: the error quotes a value that the role can no longer read")
+			h.execute(test.hidingSQL)
+			assert.NotContains(t, h.getProposalJSON(id), "card-4111")
 		})
 	}
+}
+
+func TestErrorThatARevokeCausesIsVisible(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(createCardsSQL)
+	id := h.rehearseAfter("", `UPDATE cards SET points = points + 1 WHERE id = 'card-1001'`).ID
+	h.execute(`REVOKE ALL ON cards FROM app`)
+	h.landWithReason(id, model.ReasonSQLError)
+	assert.Contains(t, h.getProposalJSON(id), "permission denied for table cards")
 }

@@ -15,15 +15,11 @@ func TestRevokeHidesTheReferencedKeyInAnSQLError(t *testing.T) {
 		ALTER TABLE cards OWNER TO postgres; GRANT ALL ON cards, charges TO app`)
 	deletion := h.runSource(`DELETE FROM cards WHERE id = 1`)
 	require.Contains(t, deletion.Verdict.Refusal.Message, "card-4111")
-	insertion := h.runSource(`INSERT INTO charges VALUES (2, 'card-5222')`)
 
 	h.execute(`REVOKE ALL ON cards FROM app`)
 	deletion, err := h.api.GetProposal(h.ctx, deletion.ID)
 	require.NoError(t, err)
 	assert.NotContains(t, encodeJSON(t, deletion), "card-4111")
-	insertion, err = h.api.GetProposal(h.ctx, insertion.ID)
-	require.NoError(t, err)
-	assert.Contains(t, insertion.Verdict.Refusal.Message, "card-5222")
 }
 
 func TestReferencedKeyStaysHiddenWithoutItsConstraintOrTable(t *testing.T) {
@@ -35,12 +31,10 @@ func TestReferencedKeyStaysHiddenWithoutItsConstraintOrTable(t *testing.T) {
 		ALTER TABLE cards OWNER TO postgres; ALTER TABLE all_cards OWNER TO postgres; GRANT ALL ON cards, all_cards, charges TO app`)
 	deletionID := h.runSource(`DELETE FROM cards`).ID
 	require.Contains(t, h.getProposalJSON(deletionID), "card-4111")
-	insertionID := h.runSource(`INSERT INTO charges VALUES (2, 'card-' || 5222)`).ID
 	for _, sql := range []string{
 		`REVOKE ALL ON cards, all_cards FROM app`, `ALTER TABLE all_cards RENAME TO other`, `ALTER TABLE charges DROP CONSTRAINT fk_charges_cards`, `DROP TABLE cards`,
 	} {
 		h.execute(sql)
 		assert.NotContains(t, h.getProposalJSON(deletionID), "card-4111", sql)
-		assert.Contains(t, h.getProposalJSON(insertionID), "card-5222", sql)
 	}
 }

@@ -44,8 +44,6 @@ func TestRevokeHidesTheErrorOfALanding(t *testing.T) {
 			t.Parallel()
 			h := newHarness(t)
 			id := h.refuseCardLanding(t, statement, model.ReasonSQLError)
-			h.execute(`DROP TABLE totals`)
-			assert.Contains(t, h.getProposalJSON(id), "card-4111")
 			h.execute(`REVOKE ALL ON cards FROM app`)
 			assert.NotContains(t, h.getProposalJSON(id), "card-4111")
 		})
@@ -57,6 +55,5 @@ func TestRevokeHidesTheMessageOfARaisedConstraintViolation(t *testing.T) {
 	h := newHarness(t)
 	id := h.refuseCardLanding(t, `RAISE 'invalid card %', (SELECT number FROM cards) USING ERRCODE = 'check_violation', SCHEMA = 'public', TABLE = 'cards'`, model.ReasonSQLError)
 	h.execute(`REVOKE ALL ON cards FROM app`)
-	require.Contains(t, h.getProposalJSON(id), "card-4111")
-	t.Skip("expected failure: the primary message still quotes a value of the revoked table")
+	assert.NotContains(t, h.getProposalJSON(id), "card-4111")
 }

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/declaration"
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/model"
 )
@@ -19,6 +21,24 @@ func (h *harness) createLoginTrigger(statement string) {
 		  IF starts_with(session_user, 'pgland_run_') THEN ` + statement + `; END IF;
 		END $$;
 		CREATE EVENT TRIGGER record_login ON login EXECUTE FUNCTION record_login()`)
+	require.NoError(h.t, h.database.AcquireFunc(h.ctx, func(admin *pgxpool.Conn) error {
+		return declaration.Add(h.ctx, admin.Conn(), declaration.HarmlessLoginTrigger, "record_login")
+	}))
+}
+
+func TestLoginTriggerWithAnExpiredDeclarationRefusesRehearsalsAndLandings(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	const (
+		source  = `UPDATE accounts SET balance = balance + 1 WHERE id = 1`
+		command = "pgland declare harmless-login-trigger record_login"
+	)
+	h.createLoginTrigger(`NULL`)
+	id := h.rehearseAfter("", source).ID
+	h.execute(`ALTER FUNCTION record_login SET search_path = public`)
+	h.landWithReason(id, model.ReasonUnsupported)
+	assert.Contains(t, h.getProposalJSON(id), command)
+	assert.Contains(t, h.runSource(source).Verdict.Refusal.Hint, command)
 }
 
 func TestSlowSearchCountsNoRowThatALoginWroteOnABranch(t *testing.T) {

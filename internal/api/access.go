@@ -54,7 +54,7 @@ func (c *call) filterProposal(ctx context.Context, stored model.Proposal, err er
 		return nil, err
 	}
 	filtered := c.principal.FilterProposal(&stored)
-	err = c.removeUnreadableKeyBounds(ctx, filtered)
+	err = auth.RemoveTextsAfterLostAccess(ctx, c.Pool, filtered)
 	if err != nil {
 		return nil, err
 	}

@@ -148,39 +148,6 @@ func TestRefusalRevealsNoValueOfATableThatAnEarlierRehearsalRead(t *testing.T) {
 	assert.NotContains(t, encodeJSON(t, proposal), value)
 }
 
-// The test's PostgreSQL is built without translations, so the test stores the messages.
-func TestRevokeHidesTheDetailOfTranslatedAndStagedErrors(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	f.Exec(t, `CREATE TABLE charges (id int PRIMARY KEY CONSTRAINT fk_accounts REFERENCES accounts); GRANT SELECT ON charges TO app`)
-	const value = "hidden-value"
-	storeError := func(code, table, message string) string {
-		return f.storeVerdict(t, &model.Refusal{Reason: model.ReasonSQLError, SQLState: code, Table: table, Message: "the change failed: " + message + ": " + value})
-	}
-	getMessage := func(id string) string {
-		proposal, err := f.client.GetProposal(t.Context(), id)
-		require.NoError(t, err)
-		return proposal.Verdict.Refusal.Message
-	}
-	ids := []string{
-		storeError("23503", "public.charges", "Aktualisieren in Tabelle \u00bbaccounts\u00ab verletzt Constraint \u00bbfk_accounts\u00ab von Tabelle \u00bbcharges\u00ab"),
-		storeError("23001", "public.charges", "DELETE sur la table \u00ab accounts \u00bb viole la contrainte \u00ab fk_accounts \u00bb de la table \u00ab charges \u00bb"),
-		storeError("23514", "", "a staged row violates a constraint"),
-	}
-	insertionID := storeError("23503", "public.charges", "Aktualisieren in Tabelle \u00bbcharges\u00ab verletzt Constraint \u00bbfk_accounts\u00ab")
-	for _, id := range ids {
-		assert.Contains(t, getMessage(id), value)
-	}
-	f.Exec(t, `ALTER TABLE accounts OWNER TO CURRENT_USER`)
-	assert.Contains(t, getMessage(insertionID), value)
-	for _, sql := range []string{`SELECT`, `ALTER TABLE accounts RENAME TO other`, `ALTER TABLE charges DROP CONSTRAINT fk_accounts`} {
-		f.Exec(t, sql)
-		for _, id := range ids {
-			assert.NotContains(t, getMessage(id), value, sql)
-		}
-	}
-}
-
 func TestRevokeHidesTheErrorThatRuledOutShadow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -46,6 +46,7 @@ func (f *fixture) storeVerdict(t *testing.T, refusal *model.Refusal) (id string)
 		SELECT 'email', $7, $8, $1, 'in_doubt', 1, 1, $7 WHERE $2 = 'landed'`,
 		id, state, model.Rehearsal{Result: result}, attempt, refusal, result, privateText, content)
 	require.NoError(t, err)
+	f.Exec(t, `SELECT pgland.add_read_access('`+id+`', NULL, NULL, false)`)
 	return id
 }
 

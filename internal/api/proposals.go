@@ -77,7 +77,7 @@ func listProposals(ctx context.Context, current *call, input *listProposalsInput
 	}
 	for index := range page.Proposals {
 		page.Proposals[index] = *current.principal.FilterProposal(&page.Proposals[index])
-		err = current.removeUnreadableKeyBounds(ctx, &page.Proposals[index])
+		err = auth.RemoveTextsAfterLostAccess(ctx, current.Pool, &page.Proposals[index])
 		if err != nil {
 			return nil, err
 		}

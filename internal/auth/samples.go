@@ -31,7 +31,7 @@ func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, prop
 			}
 		}
 	}
-	return removeUnreadableErrorDetail(ctx, database, proposal)
+	return nil
 }
 
 func describeHiddenDetails(role, table string) string {
@@ -66,7 +66,6 @@ func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func
 			add(plan.Risk.Table, len(plan.Risk.Keys), func() { plan.Risk.Keys = nil })
 		}
 	}
-	addStagedErrorRemovals(removals, proposal)
 	for _, attempt := range proposal.Attempts {
 		for index, conflict := range attempt.Conflicts {
 			add(conflict.Table, len(conflict.Keys), func() { attempt.Conflicts[index].Keys = nil })

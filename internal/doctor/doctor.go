@@ -89,6 +89,7 @@ func Run(ctx context.Context, url string) ([]Finding, error) {
 		{"service_role", i.checkServiceRole, true},
 		{"proposal_roles", i.checkProposalRoles, true},
 		{"read_only_roles", i.checkReadOnlyRoles, true},
+		{"login_triggers", i.checkLoginTriggers, true},
 		{"prepared_transactions", i.checkPreparedTransactions, true},
 		{"key_share", i.checkKeyShare, true},
 		{"disk_space", i.checkDiskSpace, true},

@@ -99,6 +99,7 @@ func TestDamagedInstallation(t *testing.T) {
 		{"own_triggers", `ALTER TABLE pgland.audit_events DISABLE TRIGGER ALL; ALTER TABLE pgland.audit_events ENABLE TRIGGER ALL`, "append_only on pgland.audit_events", true},
 		{"own_triggers", `ALTER TABLE pgland.proposals DISABLE TRIGGER require_approval`, "require_approval on pgland.proposals", true},
 		{"schema_usage", `REVOKE USAGE ON SCHEMA pgland FROM PUBLIC`, "pgland (app)", true},
+		{"login_triggers", `CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'; CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()`, "greet", false},
 		{"read_only_roles", `DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = yes', current_database()); END $$`, ": app", false},
 		{"read_only_roles", `DO $$ BEGIN EXECUTE format('ALTER ROLE app IN DATABASE %I SET default_transaction_read_only = on', current_database()); END $$`, ": app", false},
 		{"publications", `ALTER PUBLICATION pgland_keyed SET (publish = 'insert')`, "pgland_keyed", false},

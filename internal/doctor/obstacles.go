@@ -17,7 +17,10 @@ const loginTimeout = 2 * time.Second
 // ListObstacles returns the faults of a current installation that keep proposals from landing. pool logs in as the service role.
 func ListObstacles(ctx context.Context, pool *primary.Pool) (obstacles []string, err error) {
 	i := &inspection{pool: pool}
-	for _, check := range []func(context.Context) error{i.checkEventTriggers, i.checkPublications, i.checkProposalRoles, i.checkReadOnlyRoles, i.checkRunnerLogins, i.checkDiskSpace, i.checkPreparedTransactions} {
+	for _, check := range []func(context.Context) error{
+		i.checkEventTriggers, i.checkPublications, i.checkProposalRoles, i.checkReadOnlyRoles, i.checkLoginTriggers,
+		i.checkRunnerLogins, i.checkDiskSpace, i.checkPreparedTransactions,
+	} {
 		if err := check(ctx); err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/declaration"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
@@ -178,6 +179,7 @@ func TestEventTriggerOnLoginWritesAsInACustomersSession(t *testing.T) {
 		  END IF;
 		END $$;
 		CREATE EVENT TRIGGER log_login ON login EXECUTE FUNCTION log_login()`)
+	require.NoError(t, declaration.Add(t.Context(), database.Connect(t), declaration.HarmlessLoginTrigger, "log_login"))
 	writes, err := runJobs(t, database, `INSERT INTO login_log VALUES ('proposal')`)
 	require.NoError(t, err)
 	assert.Equal(t, []string{"login_log  (proposal)"}, writes)
@@ -210,6 +212,7 @@ func TestSessionKeepsTheSettingsOfAnEventTriggerOnLogin(t *testing.T) {
 		CREATE FUNCTION set_region() RETURNS event_trigger LANGUAGE plpgsql AS
 		  $$ BEGIN SET timezone = 'Asia/Tokyo'; SET app.region = 'jp'; SET statement_timeout = '1h'; END $$;
 		CREATE EVENT TRIGGER set_region ON login EXECUTE FUNCTION set_region()`)
+	require.NoError(t, declaration.Add(t.Context(), database.Connect(t), declaration.HarmlessLoginTrigger, "set_region"))
 	session := connectRunner(t, database)
 	assert.Equal(t, []string{"Asia/Tokyo", "jp", "gold", "0"}, pgtest.QueryValue[[]string](t, session.GetConnection(),
 		`SELECT array_agg(current_setting(name)) FROM unnest('{timezone, app.region, app.tier, statement_timeout}'::text[]) name`))
@@ -217,14 +220,14 @@ func TestSessionKeepsTheSettingsOfAnEventTriggerOnLogin(t *testing.T) {
 	assert.ErrorIs(t, session.Reset(t.Context()), execution.ErrSessionNotReusable)
 }
 
-// This is expected to fail: the trigger fires before the runner can change its session authorization.
-func TestEventTriggerOnLoginSeesTheRoleAsSessionUser(t *testing.T) {
+func TestUndeclaredEventTriggerOnLoginRefusesProposals(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, "")
 	database.Exec(t, `CREATE FUNCTION set_user() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.login', session_user, false); END $$;
 		CREATE EVENT TRIGGER set_user ON login EXECUTE FUNCTION set_user()`)
-	require.Equal(t, "pgland_run_app", pgtest.QueryValue[string](t, connectRunner(t, database).GetConnection(), `SHOW app.login`))
-	t.Skip("expected failure: the trigger derives its settings from the runner's name")
+	var refusal *model.Refusal
+	require.ErrorAs(t, tryLogin(t, database), &refusal)
+	assert.Contains(t, refusal.Hint, "pgland declare harmless-login-trigger set_user")
 }
 
 func TestEventTriggerOnLoginThatChangesTheRoleRefusesProposals(t *testing.T) {

@@ -88,6 +88,9 @@ func Connect(ctx context.Context, config *pgx.ConnConfig, role, applicationName 
 			return nil, fmt.Errorf("log in as %s: %w", config.User, err)
 		}
 		currentSettings, err := session.initialize(ctx, settings)
+		if err == nil {
+			err = session.verifyLoginTriggers(ctx)
+		}
 		loginTableOIDs = append(loginTableOIDs, session.loginTableOIDs...)
 		session.loginTableOIDs = loginTableOIDs
 		if err == nil && maps.Equal(currentSettings, settings) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/declaration"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
@@ -98,6 +99,9 @@ func TestSessionAndDependenciesNoticeWhatALoginWould(t *testing.T) {
 		require.NoError(t, session.Reset(t.Context()))
 		require.True(t, session.IsCurrent(t.Context()), test.command)
 		pgtest.Execute(t, admin, test.command)
+		if strings.Contains(test.command, "ON login") {
+			require.NoError(t, declaration.Add(t.Context(), admin, declaration.HarmlessLoginTrigger, "set_region"))
+		}
 		if strings.Contains(test.command, "SYSTEM") {
 			pgtest.Execute(t, admin, `SELECT pg_reload_conf()`)
 			pgtest.WaitUntilTrue(t, session.GetConnection(), `SELECT get_current_ts_config() = 'german'::regconfig`)

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/approval"
 	"github.com/pgland/pgland/internal/cli"
+	"github.com/pgland/pgland/internal/declaration"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/postgres"
@@ -33,6 +35,7 @@ func TestPrivilegedLoginsFireNoEventTriggerOfTheApplication(t *testing.T) {
 		CREATE FUNCTION log_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.login_log VALUES (current_user); END';
 		ALTER FUNCTION log_login OWNER TO app;
 		CREATE EVENT TRIGGER log_login ON login EXECUTE FUNCTION log_login()`)
+	require.NoError(t, declaration.Add(t.Context(), admin, declaration.HarmlessLoginTrigger, "log_login"))
 	for _, url := range []string{database.AdminURL, database.ServiceURL} {
 		t.Setenv("DATABASE_URL", url)
 		for _, command := range []string{"doctor", "token list", "policy show"} {

@@ -170,10 +170,9 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 		},
 		Connect: connectScanSession,
 	})
-	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	_, isRefusal := errors.AsType[*model.Refusal](err)
 	if isRefusal && len(appliedIDs) == 0 { // A table that a predecessor creates has another OID on the primary.
-		privileges := store.FindReadPrivileges(ctx, session.GetConnection(), refusal, job.Role, objectOIDs)
-		return store.Update{ErrorTables: cmp.Or(privileges, store.FindErrorTables(ctx, session.GetConnection(), refusal))}, err
+		return store.Update{ReadAccess: store.LoadReadAccess(ctx, session.GetConnection(), job.Role, objectOIDs)}, err
 	}
 	if err != nil && !isRefusal {
 		err = errors.Join(err, opened.Err(ctx))
@@ -207,6 +206,9 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, app
 	}
 	if predicted != nil {
 		update.Strategy = predicted.Strategy
+	}
+	if len(appliedIDs) == 0 && (update.Refusal != nil || predicted != nil && predicted.Risk != nil) {
+		update.ReadAccess = store.LoadReadAccess(ctx, session.GetConnection(), job.Role, nil)
 	}
 	if len(rehearsed.Effects) > 0 {
 		reuses, err := s.Store.FindEffectReuses(ctx, rehearsed.Effects)

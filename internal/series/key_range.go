@@ -21,8 +21,6 @@ type Key struct {
 	Columns []string `json:"columns"`
 	// Signature identifies the table, and the types and collations that order its keys. Its first number is the table's OID.
 	Signature string `json:"signature"`
-	// HasRowSecurity is true if policies limited the keys that the role saw at the start of the series.
-	HasRowSecurity bool `json:"has_row_security,omitempty"`
 }
 
 // KeyRange holds the keys above Lower, up to and including Upper. A bound has the
@@ -138,9 +136,6 @@ func (d *Division) completeRange(ctx context.Context, connection *pgx.Conn, next
 	}
 	defer func() { _ = transaction.Rollback(ctx) }() // A failure closes the connection.
 	err = next.Key.VerifySignature(ctx, transaction)
-	if err == nil && isFirst {
-		err = transaction.QueryRow(ctx, `SELECT pg_catalog.row_security_active($1::pg_catalog.text)`, next.Key.Table).Scan(&next.Key.HasRowSecurity)
-	}
 	for index := 0; isFirst && err == nil && index < len(settingScripts); index++ {
 		err = runWithSettings(ctx, connection, settingScripts[index], func() error {
 			greater, err := KeyRange{Key: next.Key, Lower: next.End}.findKey(ctx, connection, ">", 0)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/declaration"
 	"github.com/pgland/pgland/internal/pgtest"
 )
 
@@ -112,6 +113,7 @@ func startLeaderWithLoginTrigger(t *testing.T) *fixture {
 	f.Exec(t, `CREATE FUNCTION load_bonus() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
 		$$BEGIN PERFORM set_config('app.bonus', amount::text, false) FROM public.bonuses; END$$;
 		CREATE EVENT TRIGGER load_bonus ON login EXECUTE FUNCTION load_bonus()`)
+	require.NoError(t, declaration.Add(t.Context(), f.Connect(t), declaration.HarmlessLoginTrigger, "load_bonus"))
 	return f
 }
 

@@ -34,25 +34,12 @@ func encryptUpdate(cipher *vault.Cipher, update Update) (encrypted encryptedUpda
 	if update.Refusal != nil {
 		encrypted.refusal = collectError(cipher.EncryptRefusal(*update.Refusal))
 	}
-	if err == nil && update.Refusal != nil && update.ErrorTables != nil {
-		encrypted.refusal = collectError(addPublicField(encrypted.refusal, "error_tables", update.ErrorTables))
-	}
 	if update.Result != nil {
 		result := *update.Result
 		result.HasAllRows = false // They were rolled back.
 		encrypted.result = collectError(cipher.EncryptResult(result))
 	}
 	return encrypted, err
-}
-
-// addPublicField returns the JSON object document with the unencrypted field name.
-func addPublicField(document json.RawMessage, name string, value any) (json.RawMessage, error) {
-	fields := map[string]any{name: value}
-	err := json.Unmarshal(document, &fields)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(fields)
 }
 
 // encryptedDetails holds the stored documents of a proposal. A nil document is absent.

@@ -6,12 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
@@ -209,71 +207,8 @@ type Update struct {
 	// Refusal, with an optional Result, ends the proposal instead.
 	Refusal *model.Refusal
 	Result  *model.Result
-	// ErrorTables has the tables of Refusal on a branch. If it is nil, Update finds them on the primary.
-	ErrorTables *catalog.ErrorTables
-}
-
-// FindErrorTables returns the [Update.ErrorTables] for refusal, or nil if refusal is nil or not an SQL error of a table.
-// A failed query also gives nil, so that it cannot prevent a verdict. Readers then resolve the table's name.
-func FindErrorTables(ctx context.Context, querier catalog.Querier, refusal *model.Refusal) *catalog.ErrorTables {
-	if refusal == nil || refusal.SQLState == "" || refusal.Table == "" {
-		return nil
-	}
-	found, _ := catalog.FindErrorTables(ctx, querier, refusal.Table, refusal.SQLState, refusal.Message)
-	return found
-}
-
-// FindReadPrivileges is [FindErrorTables] for an SQL error that can quote any table. objectOIDs is nil if the proposal can use any relation.
-func FindReadPrivileges(ctx context.Context, querier catalog.Querier, refusal *model.Refusal, role string, objectOIDs []uint32) *catalog.ErrorTables {
-	if !canQuoteAnyTable(refusal) {
-		return nil
-	}
-	found, _ := catalog.FindReadPrivileges(ctx, querier, role, objectOIDs)
-	if found == nil || refusal.Table == "" {
-		return found
-	}
-	named := FindErrorTables(ctx, querier, refusal)
-	if named != nil {
-		named.ReadPrivileges = found.ReadPrivileges
-	}
-	return named
-}
-
-func canQuoteAnyTable(refusal *model.Refusal) bool {
-	return refusal != nil && catalog.CanQuoteAnyTable(refusal.SQLState, refusal.Table)
-}
-
-// findRehearsedPrivileges is [FindReadPrivileges] for the tables and views of the proposal's rehearsals. It adds as
-// assumed relations the other views on those tables, or any relation if a rehearsal has unknown ones.
-func (s *Store) findRehearsedPrivileges(ctx context.Context, proposalID string, refusal *model.Refusal) *catalog.ErrorTables {
-	var role string
-	var usedOIDs, candidateOIDs []uint32
-	err := s.pool.QueryRow(ctx, `
-		WITH RECURSIVE reports AS (SELECT report FROM pgland.rehearsals WHERE proposal_id = $1),
-		relations (oid, is_used) AS (
-		  SELECT value::oid, true FROM reports, jsonb_each_text(nullif(report -> 'table_oids', 'null')) WHERE value IS NOT NULL
-		  UNION
-		  SELECT ev_class, EXISTS (SELECT FROM reports WHERE report -> 'object_oids' @> to_jsonb(ev_class::bigint))
-		  FROM relations JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relations.oid
-		  JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid)
-		SELECT role_name, ARRAY(SELECT oid FROM relations WHERE is_used),
-		  (SELECT array_agg(oid) FROM relations WHERE NOT EXISTS (SELECT FROM reports WHERE report -> 'has_unknown_relations' = 'true'))
-		FROM pgland.proposals WHERE id = $1`, proposalID).Scan(&role, &usedOIDs, &candidateOIDs)
-	if err != nil {
-		return nil
-	}
-	found := FindReadPrivileges(ctx, s.pool, refusal, role, usedOIDs)
-	candidates, _ := catalog.FindReadPrivileges(ctx, s.pool, role, candidateOIDs)
-	if found == nil || candidates == nil {
-		return found
-	}
-	for _, privilege := range candidates.ReadPrivileges {
-		if !slices.Contains(usedOIDs, privilege.OID) {
-			privilege.IsAssumed = true
-			found.ReadPrivileges = append(found.ReadPrivileges, privilege)
-		}
-	}
-	return found
+	// ReadAccess is that of the branch on which Refusal or Rehearsal arose. If it is nil, Update stores the primary's.
+	ReadAccess *ReadAccess
 }
 
 // Update applies update if the lease is still held, and otherwise returns
@@ -282,11 +217,6 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 	cipher, err := s.pool.GetCipher(ctx)
 	if err != nil {
 		return err
-	}
-	if update.ErrorTables == nil && canQuoteAnyTable(update.Refusal) {
-		update.ErrorTables = s.findRehearsedPrivileges(ctx, lease.ProposalID, update.Refusal)
-	} else if update.ErrorTables == nil {
-		update.ErrorTables = FindErrorTables(ctx, s.pool, update.Refusal)
 	}
 	encrypted, err := encryptUpdate(cipher, update)
 	if err != nil {
@@ -313,12 +243,13 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 		  INSERT INTO pgland.row_chunks SELECT id, 'rehearsal', number, chunk FROM updated, unnest($11::bytea[]) WITH ORDINALITY chunks (chunk, number)),
 		new_rehearsal AS (
 		  INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence, evidence_format)
-		  SELECT id, rehearsal_count, $6 || jsonb_build_object('table_oids', $12::jsonb, 'object_oids', $13::jsonb, 'has_unknown_relations', $14::boolean), $7, $10
+		  SELECT id, rehearsal_count, $6 || jsonb_build_object('table_oids', $12::jsonb), $7, $10
 		  FROM updated WHERE $6 IS NOT NULL)
 		SELECT EXISTS (SELECT FROM updated)`,
 		lease.ProposalID, lease.Token, cipher.EncryptText(update.Progress), update.Strategy, encrypted.attempts, encrypted.report, encrypted.evidence,
-		update.State, update.RehearsedTimeout, rehearsal.EvidenceFormat, rehearsal.RowLog, rehearsal.TableOIDs, rehearsal.ObjectOIDs, rehearsal.HasUnknownRelations,
+		update.State, update.RehearsedTimeout, rehearsal.EvidenceFormat, rehearsal.RowLog, rehearsal.TableOIDs,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(&isHeld) })
+	queueReadAccess(batch, lease, update)
 
 	var signals []string
 	switch {

@@ -36,6 +36,7 @@ func (s *Store) ExpireValues(ctx context.Context, retention time.Duration) error
 		  SELECT proposal_id FROM pgland.verdicts WHERE confirmed AND retained_since < now() - $1::interval
 		    AND NOT EXISTS (`+openSeriesQuery+` AND part.id = proposal_id) ORDER BY retained_since LIMIT $2))
 		WHERE ids IS NOT NULL`, retention, removalProposalCount)
+	batch.Queue(`SELECT pgland.delete_read_access()`)
 	queueEffectRemoval(batch, `retained_since < now() - $1::interval ORDER BY retained_since`, retention)
 	return s.sendWrite(ctx, s.pool, batch)
 }

@@ -54,23 +54,6 @@ func (s *Store) ListCurrentParts(ctx context.Context, seriesID string) ([]Part, 
 	})
 }
 
-// GetKeyRange returns the [Part.KeyRange] of the part id, or of the last landed part of the series id, or else "".
-// hasValidOIDs is false if the series was rehearsed in another database, such as the source of a dump.
-func (s *Store) GetKeyRange(ctx context.Context, id string) (keyRange string, hasValidOIDs bool, err error) {
-	cipher, err := s.pool.GetCipher(ctx)
-	if err != nil {
-		return "", false, err
-	}
-	err = s.pool.QueryRow(ctx, `
-		SELECT coalesce(CASE WHEN series_id IS NULL THEN pgland.get_landed_range(id) ELSE encrypted_range END, ''), EXISTS (
-		  SELECT FROM pgland.rehearsals WHERE proposal_id = coalesce(series_id, id) AND report ->> 'database_identity' = pgland.get_database_identity())
-		FROM pgland.proposals WHERE id = $1`, id).Scan(&keyRange, &hasValidOIDs)
-	if err == nil && keyRange != "" {
-		err = cipher.DecryptText(&keyRange)
-	}
-	return keyRange, hasValidOIDs, err
-}
-
 // AddPart stores the part that follows previous, which is the zero Part for the first one, and
 // requests its landing. It does nothing if the lease is lost, or previous has a successor that is not refused.
 func (s *Store) AddPart(ctx context.Context, series Lease, previous Part, source, keyRange string) error {
