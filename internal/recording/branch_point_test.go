@@ -1,6 +1,7 @@
 package recording_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
@@ -9,7 +10,9 @@ import (
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/auth"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/internal/vault"
 	"github.com/pgland/pgland/model"
 )
 
@@ -158,4 +161,36 @@ func TestNoTimeIsPinned(t *testing.T) {
 			b.propose(model.DraftOptions{Unasserted: options.Unasserted, Literal: []int{2}})
 		})
 	}
+}
+
+// removeWrittenRows gives each stored entry the fields of a release that recorded no written rows.
+func (f *fixture) removeWrittenRows(t *testing.T) {
+	service := pgtest.Connect(t, f.ServiceURL)
+	cipher, err := vault.LoadCipher(t.Context(), service)
+	require.NoError(t, err)
+	for _, content := range pgtest.QueryValue[[][]byte](t, service, `SELECT array_agg(content) FROM pgland.recorded_statements`) {
+		entry, err := vault.DecryptDocument[map[string]json.RawMessage](cipher, content)
+		require.NoError(t, err)
+		delete(*entry, "started_at")
+		delete(*entry, "writes")
+		plaintext, err := json.Marshal(entry)
+		require.NoError(t, err)
+		execute(t, service, `UPDATE pgland.recorded_statements SET content = $2 WHERE content = $1`, content, cipher.EncryptJSON(plaintext))
+	}
+	execute(t, service, `UPDATE pgland.recorded_branches SET encrypted_handle = NULL`)
+}
+
+func TestRecordWithoutWrittenRows(t *testing.T) {
+	f := newOrderFixture(t)
+	f.run("a generated value in the last transaction", func(t *testing.T, b *testBranch) {
+		b.runPsql(`TABLE marks;` + laterWrite + `INSERT INTO visits (name) VALUES ('a');`)
+		f.removeWrittenRows(t)
+		b.land()
+		assert.Equal(t, "a", f.queryText(t, `SELECT name FROM visits`))
+	})
+	f.run("a generated value in an earlier transaction", func(t *testing.T, b *testBranch) {
+		b.runPsql(`INSERT INTO visits (name) VALUES ('b'); UPDATE visits SET name = seen_at < now();`)
+		f.removeWrittenRows(t)
+		b.requireRemedy(1, "an earlier release")
+	})
 }

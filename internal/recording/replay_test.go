@@ -2,6 +2,7 @@ package recording_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +111,12 @@ func TestRecordAssertsWhatTheClientSaw(t *testing.T) {
 	f.run("the row count of a COPY that a trigger can skip", func(_ *testing.T, b *testBranch) {
 		b.runPsql("COPY payments (reference) FROM stdin;\n2\n\\.\nSELECT credit(1);")
 		b.requireStaleRead(`INSERT INTO payments VALUES (2)`, "statement 1")
+	})
+	f.run("a larger COPY needs a declaration", func(t *testing.T, b *testBranch) {
+		b.runPsql("COPY payments (reference) FROM stdin;\n" + strings.Repeat("3\n", 1001) + "\\.\n")
+		b.requireRemedy(1, "--unasserted 1")
+		b.land(model.DraftOptions{Unasserted: []string{"1"}})
+		require.Equal(t, "1", f.queryText(t, `SELECT count(*) FROM payments WHERE reference = 3`))
 	})
 	f.run("the order of a subquery", func(_ *testing.T, b *testBranch) {
 		b.runPsql(`WITH ranked AS (SELECT id FROM accounts WHERE id IN (5, 6) ORDER BY balance, id) SELECT * FROM (TABLE ranked) s; SELECT credit(1);`)

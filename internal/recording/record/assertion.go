@@ -21,6 +21,10 @@ var arrayElementEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
 // wrapInAssertion returns sql, which is entry's statement with its values
 // pinned, inside an assertion of the response that the client got.
 func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (string, error) {
+	copyStatement := root.GetCopyStmt()
+	if len(entry.CopyRows) > 0 && !b.generated.schema.insertsEveryRow(copyStatement.Relation) && !b.unasserted.numbers[entry.Number] {
+		return "", fmt.Errorf("a trigger can skip its rows, and the row count of this COPY cannot be asserted; add --unasserted %d if no write depends on that count", entry.Number)
+	}
 	if entry.Result == nil {
 		return b.wrapInCountAssertion(entry, root, sql), nil
 	}

@@ -103,7 +103,9 @@ func (b *builder) locateWrites(entries []*Entry) {
 	for _, entry := range entries {
 		if entry.IsCommittedWrite() && !slices.Contains(b.options.Omit, entry.Number) {
 			b.lastWriteNumber = entry.Number
-			b.generated.schema.convertSkippableCopy(entry)
+			if !b.unasserted.numbers[entry.Number] {
+				b.generated.schema.convertSkippableCopy(entry)
+			}
 			writes = append(writes, entry)
 			isCommitPending = true
 		}

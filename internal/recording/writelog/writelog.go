@@ -73,7 +73,9 @@ func Drain(ctx context.Context, connection *pgx.Conn, startTimes []int64) ([]Sum
 			definition = nil
 		}
 		nextIndex, _ := slices.BinarySearch(startTimes, writtenAt.UnixMicro())
-		summaries[max(nextIndex-1, 0)].addWrite(tables[tableOID], oldRow, newRow)
+		if nextIndex > 0 { // An earlier row is from a login trigger.
+			summaries[nextIndex-1].addWrite(tables[tableOID], oldRow, newRow)
+		}
 		return nil
 	})
 	if err != nil {
