@@ -65,6 +65,10 @@ type Proposal struct {
 	Approval *Approval `json:"approval,omitempty"`
 	// AfterID is the proposal that must land first.
 	AfterID string `json:"after_id,omitempty"`
+	// RevertsID is the landed proposal that this one undoes.
+	RevertsID string `json:"reverts_id,omitempty"`
+	// RevertedByID is the landed proposal that has undone this one. Version does not change with it.
+	RevertedByID string `json:"reverted_by_id,omitempty"`
 	// Series is set if Strategy is StrategySeries, and Part for each of its parts.
 	Series *Series `json:"series,omitempty"`
 	Part   *Part   `json:"part,omitempty"`

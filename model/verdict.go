@@ -23,6 +23,8 @@ const (
 	ReasonExpired        Reason = "expired"
 	// ReasonPredecessorRefused means that the proposal Proposal.AfterID, or the series of a part, was refused.
 	ReasonPredecessorRefused Reason = "predecessor_refused"
+	// ReasonAlreadyReverted means that another proposal has undone the proposal Proposal.RevertsID.
+	ReasonAlreadyReverted Reason = "already_reverted"
 	// ReasonInternalError means that pgland or a branch failed repeatedly. The same file may land later.
 	ReasonInternalError Reason = "internal_error"
 )

@@ -85,10 +85,8 @@ func upgradeRunningRelease(t *testing.T, releaseCommit string) {
 	u.verifyUpgrade(state)
 	if expectedRows != "" {
 		require.Equal(t, expectedRows, u.readStoredRows(state))
-		undo, err := u.api.GetUndo(u.ctx, state.Proposals["delivered"].ID)
-		require.NoError(t, err)
-		require.Equal(t, model.StateLanded, u.runSource(undo.Source).State)
-		require.EqualValues(t, 100, u.queryInteger(`SELECT balance FROM accounts WHERE id = 1`))
+		_, err := u.api.GetUndo(u.ctx, state.Proposals["delivered"].ID)
+		require.ErrorContains(t, err, "an earlier release stored its rows of table public.accounts")
 	}
 }
 

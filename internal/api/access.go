@@ -61,6 +61,7 @@ func (c *call) filterProposal(ctx context.Context, stored model.Proposal, err er
 	if err := auth.RemoveUnreadableSamples(ctx, c.Pool, filtered); err != nil {
 		return nil, err
 	}
+	explainUndoRefusal(filtered)
 	return filtered, nil
 }
 

@@ -84,10 +84,14 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	if err := a.checkDestinations(file); err != nil {
 		return nil, err
 	}
+	if err := current.checkRevertedProposal(ctx, file.RevertsID); err != nil {
+		return nil, err
+	}
 	stored, err := current.Store.Submit(ctx, store.Submission{
 		Submitter: current.principal.Name, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
 		Title: file.Title, Source: script.Text, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
 		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: file.Batch != nil, AfterID: input.AfterID,
+		RevertsID: file.RevertsID,
 	})
 	switch {
 	case errors.Is(err, store.ErrTooManyOpen) && file.Batch != nil:
@@ -96,6 +100,8 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	case errors.Is(err, store.ErrTooManyOpen):
 		return nil, newProblem(model.ErrorLimitExceeded, "%v: max_open_proposals is %d", err, limits.MaxOpenProposals).
 			setHint("Land or cancel some of them (`pgland list --state rehearsed`), or submit again later.")
+	case errors.Is(err, store.ErrAlreadyReverted):
+		return nil, current.describeSecondUndo(ctx, file.RevertsID)
 	case errors.Is(err, store.ErrInvalidPredecessor):
 		return nil, newProblem(model.ErrorInvalidRequest, "%v", err)
 	case errors.Is(err, store.ErrIdempotencyConflict):

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pgland/pgland/internal/declaration"
 	"github.com/pgland/pgland/internal/outbox"
+	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/internal/undo"
 	"github.com/pgland/pgland/model"
 )
@@ -18,15 +20,15 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	if err != nil {
 		return nil, err
 	}
-	if proposal.HasLandedParts() {
-		return nil, newProblem(model.ErrorInvalidState, "proposal %s is a series, which can be undone only part by part", proposal.ID).
-			setHint("`pgland list --series " + proposal.ID + " --state landed` lists the parts.")
-	} else if proposal.State != model.StateLanded {
-		return nil, newProblem(model.ErrorInvalidState, "proposal %s cannot be undone: its state is %s, expected landed", proposal.ID, proposal.State)
+	if err := checkLanded(proposal); err != nil {
+		return nil, err
 	}
 	log, err := current.readRowLog(ctx, proposal)
 	if err != nil {
 		return nil, err
+	}
+	if proposal.RevertedByID != "" {
+		return nil, newRevertedProblem(proposal)
 	}
 	effectNotes, err := current.describeReleasedEffects(ctx, proposal.ID)
 	if err != nil {
@@ -44,19 +46,90 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	if err != nil {
 		return nil, err
 	}
-	confirmationID, err := current.Store.GetConfirmationTransactionID(ctx, proposal.ID)
+	landing, err := current.describeLanding(ctx, proposal)
 	if err != nil {
 		return nil, err
 	}
-	file, err := undo.Build(schema, undo.Landing{
-		ID: proposal.ID, Title: proposal.Title, Writes: log.writes, Notes: notes,
-		TransactionID: proposal.Verdict.TransactionID, LaterTransactionID: confirmationID, IsStaged: proposal.Strategy == model.StrategyShadow,
-	})
+	landing.Writes = log.writes
+	landing.Notes = notes
+	file, err := undo.Build(schema, landing)
 	if undoError, ok := errors.AsType[*undo.Error](err); ok {
 		return nil, newProblem(model.ErrorInvalidState, "proposal %s cannot be undone: %v", proposal.ID, undoError)
 	}
 	file.Notes = append(effectNotes, file.Notes...)
 	return &file, err
+}
+
+// describeLanding returns the landing of proposal, without its writes and notes.
+func (c *call) describeLanding(ctx context.Context, proposal model.Proposal) (undo.Landing, error) {
+	landing := undo.Landing{ID: proposal.ID, Title: proposal.Title, Source: proposal.Source, StartedAt: proposal.Verdict.ExecutedAt, EndedAt: proposal.Verdict.DecidedAt}
+	declarations, err := declaration.Load(ctx, c.Pool)
+	if err != nil {
+		return landing, err
+	}
+	for _, declared := range declarations {
+		if declared.Kind == declaration.AuditTable.Name {
+			landing.AuditTables = append(landing.AuditTables, declared.Table)
+		}
+	}
+	landing.UnlinkedUndoIDs, err = c.Store.ListUnlinkedUndos(ctx, proposal.ID)
+	return landing, err
+}
+
+// checkLanded returns a problem unless proposal has landed in one transaction.
+func checkLanded(proposal model.Proposal) error {
+	if proposal.HasLandedParts() {
+		return newProblem(model.ErrorInvalidState, "proposal %s is a series, which can be undone only part by part", proposal.ID).
+			setHint("`pgland list --series " + proposal.ID + " --state landed` lists the parts.")
+	}
+	if proposal.State != model.StateLanded {
+		return newProblem(model.ErrorInvalidState, "proposal %s cannot be undone: its state is %s, expected landed", proposal.ID, proposal.State)
+	}
+	return nil
+}
+
+func newRevertedProblem(reverted model.Proposal) error {
+	return newProblem(model.ErrorInvalidState, "proposal %s was already undone by proposal %s", reverted.ID, reverted.RevertedByID).
+		setHint("A landing can be undone once. `pgland undo " + reverted.RevertedByID + "` applies its change again.")
+}
+
+// checkRevertedProposal returns a problem unless the principal can undo the proposal with id, or id is empty.
+func (c *call) checkRevertedProposal(ctx context.Context, id string) error {
+	if id == "" {
+		return nil
+	}
+	reverted, err := c.getAccessibleProposal(ctx, id)
+	if errors.Is(err, store.ErrNotFound) {
+		return newProblem(model.ErrorInvalidFile, "pgland:reverts: no proposal has the ID %q", id)
+	}
+	if err != nil {
+		return err
+	}
+	return checkLanded(reverted)
+}
+
+// describeSecondUndo returns the error for store.ErrAlreadyReverted. id is that of the reverted proposal.
+func (c *call) describeSecondUndo(ctx context.Context, id string) error {
+	reverted, err := c.Store.GetProposal(ctx, id)
+	if err != nil {
+		return err
+	}
+	if reverted.RevertedByID == "" {
+		return store.ErrUnconfirmed // A failover can still discard the first undo.
+	}
+	return newRevertedProblem(reverted)
+}
+
+// explainUndoRefusal uses only the failing rows that proposal shows to the principal.
+func explainUndoRefusal(proposal *model.Proposal) {
+	if proposal.Verdict == nil || proposal.Verdict.Refusal == nil || !undo.IsUndoFile(proposal.Source) {
+		return
+	}
+	result := proposal.Verdict.Result
+	if result == nil && proposal.Rehearsal != nil {
+		result = &proposal.Rehearsal.Result
+	}
+	undo.ExplainRefusal(proposal.Verdict.Refusal, result)
 }
 
 func (c *call) describeReleasedEffects(ctx context.Context, proposalID string) ([]string, error) {

@@ -21,7 +21,7 @@ func (p *Principal) FilterProposal(proposal *model.Proposal) *model.Proposal {
 		ID: proposal.ID, Title: proposal.Title, State: proposal.State, Reason: proposal.Reason, Strategy: proposal.Strategy,
 		Version: proposal.Version, Submitter: proposal.Submitter, Role: proposal.Role, LandRequested: proposal.LandRequested,
 		SubmittedAt: proposal.SubmittedAt, Deadline: proposal.Deadline, Approval: proposal.Approval, Redacted: true,
-		AfterID: proposal.AfterID, Part: proposal.Part,
+		AfterID: proposal.AfterID, Part: proposal.Part, RevertsID: proposal.RevertsID, RevertedByID: proposal.RevertedByID,
 	}
 	if proposal.Series != nil {
 		redacted.Series = &model.Series{LandedPartCount: proposal.Series.LandedPartCount, Landed: proposal.Series.Landed}

@@ -68,8 +68,9 @@ const undoDescription = `Print a proposal file that reverts a landing. Submit it
 
   pgland undo ID | pgland submit -
 
-It restores only the columns that the landing changed, and is refused, with the keys, if
-one of those values has changed since. Effects are not reverted.`
+It runs the inverse of the proposal's own writes, and triggers fire. It is refused, with
+the rows, if one of those values has changed since or the triggers' writes do not cancel.
+A landing can be undone once. Effects are not reverted.`
 
 func newUndoCommand() *cobra.Command {
 	command := &cobra.Command{Use: "undo ID", Short: "Print a proposal file that reverts a landing", Long: undoDescription}

@@ -38,6 +38,12 @@ func translateError(err error) error {
 	if ok && databaseError.Code == sqlstate.Unsupported {
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
 	}
+	if ok && databaseError.SchemaName == "pgland" && databaseError.ConstraintName == "proposals_landed_reverts_id" {
+		return &model.Refusal{
+			Reason: model.ReasonAlreadyReverted, Message: "another proposal has already undone the landing that pgland:reverts names",
+			Hint: "A landing can be undone once. `pgland show` of that landing names its undo.",
+		}
+	}
 	return err
 }
 

@@ -21,10 +21,13 @@ const (
 	directiveOverwrite = "overwrite"
 	directiveBatch     = "batch"
 	directiveTarget    = "target"
+	directiveReverts   = "reverts"
+	directiveAccept    = "accept"
 )
 
 var directiveNames = []string{
 	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite, directiveBatch, directiveTarget,
+	directiveReverts, directiveAccept,
 }
 
 // directive is a parsed directive. An ordinary comment has an empty name.

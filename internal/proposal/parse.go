@@ -30,6 +30,7 @@ type fileParser struct {
 	dataSegments []psql.Segment
 	file         File
 	errors       []*Error
+	acceptances  []acceptance
 	hasDrift     bool
 	validator    validator
 	// statefulCommitLine is the line of a COMMIT that would end some state of its transaction, or 0.
@@ -74,6 +75,7 @@ func (p *fileParser) parseScript(script string) error {
 		p.addError(p.parseSection(current))
 	}
 	p.addError(p.checkOpenTransaction())
+	p.addError(p.applyUndoDirectives())
 	return p.validator.checkEndOfFile()
 }
 
@@ -176,6 +178,10 @@ func (p *fileParser) splitSections() ([]section, error) {
 			err = p.setBatch(found)
 		case directiveTarget:
 			err = p.addTarget(found)
+		case directiveReverts:
+			err = p.setReverts(found)
+		case directiveAccept:
+			err = p.addAcceptance(found)
 		}
 		p.addError(err)
 	}

@@ -63,6 +63,8 @@ type File struct {
 	TableLocks []TableLock
 	// SelectsIsolationLevel is true if the file overrides default_transaction_isolation before its first statement.
 	SelectsIsolationLevel bool
+	// RevertsID is the landed proposal that the file undoes, or empty.
+	RevertsID string
 	// Batch is nil unless the file lands as a series.
 	Batch *Batch
 	// Notes says what was ignored or translated, in the order of the file.

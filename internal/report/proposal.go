@@ -72,6 +72,7 @@ func writeHeader(output io.Writer, proposal *model.Proposal) {
 		fields = append(fields, []string{"Strategy", describeStrategy(proposal)})
 	}
 	fields = append(fields, listSeriesFields(proposal)...)
+	fields = append(fields, listUndoFields(proposal)...)
 	fields = append(fields, listApprovalFields(proposal)...)
 	if !proposal.State.IsFinal() && !proposal.Deadline.IsZero() {
 		fields = append(fields, []string{"Expires", FormatTime(proposal.Deadline)})

@@ -67,6 +67,8 @@ func formatListedState(proposal model.Proposal) string {
 		return "refused (series, partly landed)"
 	case proposal.Series != nil:
 		return string(proposal.State) + " (series, not atomic)"
+	case proposal.RevertedByID != "":
+		return "landed (undone)"
 	}
 	return string(proposal.State)
 }

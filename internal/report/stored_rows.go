@@ -17,6 +17,16 @@ var StoredRowsRule = fmt.Sprintf("Rows are stored up to %s writes and %d MiB.",
 
 const wideRowRule = "The old and new version of a written row exceed 4 MiB."
 
+func listUndoFields(proposal *model.Proposal) (fields [][]string) {
+	if proposal.RevertsID != "" {
+		fields = append(fields, []string{"Undoes", proposal.RevertsID})
+	}
+	if proposal.RevertedByID != "" {
+		fields = append(fields, []string{"Undone by", proposal.RevertedByID})
+	}
+	return fields
+}
+
 // writeUndoWarning warns if the proposal cannot be undone after its landing.
 func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 	switch {
@@ -40,14 +50,9 @@ func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 // writeHiddenTableWarnings names the tables whose rows are not stored, and which therefore have no samples.
 func writeHiddenTableWarnings(output io.Writer, tables []model.TableResult) {
 	for _, table := range tables {
-		if len(table.Samples) > 0 {
-			continue
+		if len(table.Samples) == 0 {
+			fmt.Fprintf(output, "\nWARNING: no undo is possible, because the role cannot read every row of %s, unless only triggers write it.\n", Escape(table.Table))
 		}
-		exception := ""
-		if table.Updated+table.Deleted == 0 {
-			exception = ", unless it is a log to which only triggers append"
-		}
-		fmt.Fprintf(output, "\nWARNING: no undo is possible, because the role cannot read every row of %s%s.\n", Escape(table.Table), exception)
 	}
 }
 

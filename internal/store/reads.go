@@ -29,7 +29,8 @@ const (
 		v.confirmed IS FALSE, r.confirmed IS FALSE, coalesce(p.after_id, ''),
 		p.after_id IS NOT NULL AND p.state IN ('queued', 'rehearsed') AND NOT pgland.is_unblocked(p.after_id, NULL),
 		CASE p.strategy WHEN 'series' THEN pgland.describe_series(p.id) END,
-		CASE WHEN p.series_id IS NOT NULL THEN jsonb_build_object('series_id', p.series_id, 'number', p.part_number) END`
+		CASE WHEN p.series_id IS NOT NULL THEN jsonb_build_object('series_id', p.series_id, 'number', p.part_number) END, coalesce(p.reverts_id, ''),
+		coalesce((SELECT id FROM pgland.proposals undo JOIN pgland.verdicts ON proposal_id = id WHERE reverts_id = p.id AND undo.state = 'landed' AND confirmed), '')`
 	summaryJoins = ` LEFT JOIN pgland.verdicts v ON v.proposal_id = p.id
 		LEFT JOIN pgland.rehearsals r ON r.proposal_id = p.id AND r.number = 1 `
 )
@@ -48,7 +49,7 @@ func (p *proposalRow) scanProposal(cipher *vault.Cipher, row pgx.Row, extraColum
 	err := row.Scan(append([]any{
 		&p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
 		&p.Submitter, &p.Role, &p.LandRequested, &p.SubmittedAt, &p.Deadline, &p.Approval, &p.hasUnconfirmedVerdict, &hasUnconfirmedRehearsal,
-		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part,
+		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part, &p.RevertsID, &p.RevertedByID,
 	}, extraColumns...)...)
 	switch {
 	case p.hasUnconfirmedVerdict && p.LandRequested:

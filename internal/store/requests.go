@@ -41,6 +41,8 @@ type Submission struct {
 	IsSeries bool
 	// AfterID, unless it is empty, is the proposal that must land first.
 	AfterID string
+	// RevertsID, unless it is empty, is the landed proposal that the file undoes.
+	RevertsID string
 	// Land requests the landing as soon as the rehearsal passes.
 	Land bool
 	// MaxOpenProposals limits the open proposals of all submitters. 0 is no limit.
@@ -60,28 +62,32 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	}
 	sourceHash := computeSourceHash(submission.Source)
 	var id string
-	var isSame, isLandRequested bool
+	var isSame, isLandRequested, isReverted bool
 	batch := newWrite()
 	batch.Queue(`
 		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline,
-		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values, strategy, after_id)
+		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values, strategy, after_id, reverts_id)
 		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11, $12, $13,
-		  CASE WHEN $14 THEN 'series' ELSE '' END, nullif($15, '')
+		  CASE WHEN $14 THEN 'series' ELSE '' END, nullif($15, ''), nullif($17, '')
 		WHERE ($9 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+`) < $9)
 		  AND (NOT $14 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND strategy = 'series') < $16)
+		  AND NOT EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $17 AND state = 'landed')
 		ON CONFLICT (submitter, idempotency_key) DO NOTHING`,
 		newProposalID(), submission.Submitter, submission.IdempotencyKey, submission.Role,
 		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals,
-		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount)
+		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount,
+		submission.RevertsID)
 	batch.Queue(`
 		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND coalesce(after_id, '') = $5), false),
-		  count(land_requested_by) > 0
+		  count(land_requested_by) > 0, EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $6 AND state = 'landed')
 		FROM pgland.proposals WHERE submitter = $1 AND idempotency_key = $2`,
-		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.AfterID,
-	).QueryRow(func(row pgx.Row) error { return row.Scan(&id, &isSame, &isLandRequested) })
+		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.AfterID, submission.RevertsID,
+	).QueryRow(func(row pgx.Row) error { return row.Scan(&id, &isSame, &isLandRequested, &isReverted) })
 	switch err := s.sendDurableWrite(ctx, batch, SignalRehearsalWork); {
 	case err != nil:
 		return model.Proposal{}, fmt.Errorf("store the proposal: %w", err)
+	case id == "" && isReverted:
+		return model.Proposal{}, ErrAlreadyReverted
 	case id == "":
 		return model.Proposal{}, ErrTooManyOpen
 	case !isSame:

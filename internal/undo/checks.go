@@ -1,77 +1,103 @@
 package undo
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
-	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
+)
+
+// The checks of an undo, besides proposal.TriggerCheckName. formatFailingRow has the columns of all.
+const (
+	columnCheckName     = "columns_unchanged"
+	conversionCheckName = "values_not_converted"
+	valueCheckName      = "unchanged_since_landing"
+	referenceCheckName  = "unreferenced_since_landing"
 )
 
 // ending holds the SQL that follows the steps.
 type ending struct {
 	// corrections are the statements that revert what the undo's own triggers did to restored values.
-	corrections       []string
-	columnQueries     []string
-	conversionQueries []string
-	valueQueries      []string
-	referenceQueries  []string
-	resultQueries     []string
-	outcomeQueries    []string
-	amountQueries     []string
+	corrections []string
+	// queries has the operands of each check's UNION ALL, by the name of the check.
+	queries map[string][]string
 }
 
-func (e ending) String() string {
-	return strings.Join(e.corrections, "") + formatCheck("columns_unchanged", e.columnQueries) +
-		formatCheck("values_not_converted", e.conversionQueries) + formatCheck("unchanged_since_landing", e.valueQueries) +
-		formatCheck("unreferenced_since_landing", e.referenceQueries) + formatCheck("restored_despite_triggers", e.resultQueries) +
-		formatCheck("nothing_else_changed", e.outcomeQueries) + formatCheck("ledger_amounts_cancel", e.amountQueries)
+func (e *ending) addQueries(checkName string, queries ...string) {
+	e.queries[checkName] = append(e.queries[checkName], queries...)
+}
+
+func (e *ending) String() string {
+	parts := slices.Clone(e.corrections)
+	for _, name := range []string{columnCheckName, conversionCheckName, valueCheckName, referenceCheckName, proposal.TriggerCheckName} {
+		parts = append(parts, formatCheck(name, e.queries[name]))
+	}
+	return strings.Join(parts, "")
 }
 
 // buildEnding also writes the data tables that the ending needs. tables has those of all changes.
-func (f *fileWriter) buildEnding(schema *Schema, tables []*table, changes []*change) (e ending) {
+func (f *fileWriter) buildEnding(tables []*table, changes []*change) *ending {
+	e := &ending{queries: map[string][]string{}}
 	changesByTable := map[*table][]*change{}
 	for _, change := range changes {
 		changesByTable[change.table] = append(changesByTable[change.table], change)
 	}
-	// A correction can fire triggers too, so a table comes before those that its triggers write.
-	reachedCounts := map[*table]int{}
-	for _, t := range tables {
-		reachedCounts[t] = len(schema.findReachedTables([]*table{t}, tables))
-		if len(e.corrections) == 0 && slices.ContainsFunc(t.triggers, func(current trigger) bool { return current.IsDeferrable }) {
-			e.corrections = append(e.corrections, "\n-- Deferred triggers run before the corrections.\nSET CONSTRAINTS ALL IMMEDIATE;\n")
-		}
+	isDeferrable := func(current trigger) bool { return current.IsDeferrable }
+	if slices.ContainsFunc(tables, func(t *table) bool { return slices.ContainsFunc(t.triggers, isDeferrable) }) {
+		e.corrections = append(e.corrections, "\n-- Deferred triggers run before the corrections.\nSET CONSTRAINTS ALL IMMEDIATE;\n")
 	}
-	tables = slices.SortedStableFunc(slices.Values(tables), func(a, b *table) int { return reachedCounts[b] - reachedCounts[a] })
-	tablesWithTriggers := listTablesWithTriggers(changes)
-	for _, t := range tables {
-		own := changesByTable[t]
-		e.columnQueries = append(e.columnQueries, t.formatSignatureQuery())
-		e.conversionQueries = append(e.conversionQueries, t.formatConversionQuery(own))
-		landed := f.writeValueSet(t, landedImage, filterChanges(own, func(c *change) bool { return c.landed != nil }))
-		e.valueQueries = append(e.valueQueries, landed.formatQuery(), f.buildAbsenceQuery(t, own), f.buildReinsertionQuery(t, own), f.buildAddedColumnQuery(t, own))
-		if slices.ContainsFunc(own, func(c *change) bool { return c.isExposedToTriggers(tablesWithTriggers) }) {
-			restored := filterChanges(own, func(c *change) bool { return c.original != nil })
-			underived := selectColumns(restored, func(_ *change, _ string, isDerived bool) bool { return !isDerived })
-			if update := f.writeValueSet(t, restoredImage, underived).formatUpdate(); update != "" {
-				e.corrections = append(e.corrections, "\n-- Triggers may have changed restored values.\n"+update+";\n")
-			}
-			e.corrections = append(e.corrections, f.buildDerivedCorrections(t, changesByTable)...)
-			e.resultQueries = append(e.resultQueries, f.writeValueSet(t, restoredImage, restored).formatQuery())
+	for _, t := range orderCorrections(tables) {
+		tableChanges := changesByTable[t]
+		if !t.isReadable() {
+			e.addQueries(proposal.TriggerCheckName, t.formatFailingRow("NULL", "NULL", "'has rows from triggers that the role cannot read'"))
+			continue
+		}
+		e.addQueries(columnCheckName, t.formatSignatureQuery())
+		e.addQueries(conversionCheckName, t.formatConversionQuery(tableChanges))
+		if len(t.Key) == 0 {
+			e.addQueries(valueCheckName, f.buildKeylessValueQuery(t, tableChanges))
+			e.addQueries(proposal.TriggerCheckName, f.buildKeylessCancellationQuery(t, tableChanges))
 		} else {
-			e.resultQueries = append(e.resultQueries, f.writeValueSet(t, restoredImage, filterOperation(own, model.OperationInsert)).formatQuery())
-		}
-		for _, key := range t.referencingKeys {
-			if len(filterOperation(own, model.OperationDelete)) > 0 && key.OnDelete != actionNoAction && key.OnDelete != actionRestrict {
-				e.referenceQueries = append(e.referenceQueries, f.buildReferenceQuery(key, changesByTable[key.child]))
+			rows := f.writeChangeTable(t, tableChanges)
+			e.addQueries(valueCheckName, rows.formatValueQuery(), rows.formatReusedKeyQuery())
+			e.addQueries(proposal.TriggerCheckName, rows.formatCancellationQuery(f.landingClock))
+			if hasTriggers(tables) {
+				e.corrections = append(e.corrections, rows.formatCorrection())
 			}
 		}
-		e.outcomeQueries = append(e.outcomeQueries, f.buildOutcomeQuery(t, own))
+		e.addQueries(valueCheckName, f.buildAddedColumnQuery(t, tableChanges))
+		for _, key := range t.referencingKeys {
+			if key.hasDeleteAction() && len(filterOperation(tableChanges, model.OperationDelete)) > 0 {
+				e.addQueries(referenceCheckName, f.buildReferenceQuery(key, changesByTable[key.child]))
+			}
+		}
 	}
 	return e
+}
+
+// orderCorrections puts a table before those that its triggers probably write, because a correction fires
+// triggers too. Those are the tables that it references, and the tables that the landing's triggers wrote.
+func orderCorrections(tables []*table) []*table {
+	ranks := map[*table]int{}
+	for _, t := range tables {
+		ancestors := []*table{t}
+		for index := 0; index < len(ancestors); index++ {
+			for _, key := range ancestors[index].foreignKeys {
+				if !slices.Contains(ancestors, key.parent) {
+					ancestors = append(ancestors, key.parent)
+				}
+			}
+		}
+		ranks[t] = -2 * len(ancestors)
+		if t.isWrittenByTriggers {
+			ranks[t]++
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(tables), func(a, b *table) int { return cmp.Compare(ranks[a], ranks[b]) })
 }
 
 func formatCheck(name string, queries []string) string {
@@ -79,36 +105,37 @@ func formatCheck(name string, queries []string) string {
 	if query == "" {
 		return ""
 	}
+	if name == proposal.TriggerCheckName {
+		// A report has only the first failing rows, which must show every accept directive that the file needs.
+		query = "SELECT DISTINCT ON (\"table\", \"column\") * FROM (\n" + query + ") problems\nORDER BY \"table\", \"column\" NULLS FIRST, \"key\""
+	}
 	return fmt.Sprintf("\n-- pgland:check %s\n%s;\n", name, query)
 }
 
-func filterChanges(changes []*change, isIncluded func(*change) bool) []*change {
-	return slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return !isIncluded(c) })
+// formatImages returns a FROM item with the undo's old or new rows of t. Those of
+// an inheritance parent include the rows of its children, which are tables of their own here.
+func (t *table) formatImages(schema string) string {
+	images := schema + "." + t.QualifiedName
+	if len(t.writtenChildren) == 0 {
+		return images
+	}
+	columns := t.formatColumns(t.ListColumnNames(), ", ", "t.{column}")
+	var queries []string
+	for _, member := range append([]*table{t}, t.writtenChildren...) {
+		queries = append(queries, fmt.Sprintf("SELECT ROW(%s)::text AS content FROM %s.%s t", columns, schema, member.QualifiedName))
+	}
+	return fmt.Sprintf("(SELECT (content::%s).* FROM (%s) own_rows)", t.QualifiedName, strings.Join(queries, " EXCEPT ALL "))
 }
 
-// formatFailingRow returns the select list of a check. valueFormat is that of a key column for formatColumns.
-func (t *table) formatFailingRow(key []string, valueFormat string) string {
-	return fmt.Sprintf(`SELECT %s AS "table", %s AS "key"`, syntax.QuoteLiteral(t.QualifiedName), t.formatKeyText(key, valueFormat))
+// formatFailingRow returns the select list of a check from three expressions. key and column can be NULL.
+// problem is the predicate of a sentence about that column, row or table.
+func (t *table) formatFailingRow(key, column, problem string) string {
+	return fmt.Sprintf(`SELECT %s AS "table", %s::text COLLATE "C" AS "key", %s::text COLLATE "C" AS "column",`+"\n"+`  %s::text COLLATE "C" AS problem`,
+		syntax.QuoteLiteral(t.QualifiedName), key, column, problem)
 }
 
 func (t *table) formatKeyText(key []string, valueFormat string) string {
 	return "concat(" + t.formatColumns(key, ", ', ', ", "{label}, "+valueFormat) + ")"
-}
-
-// buildAbsenceQuery finds the deleted keys that are in use again, where the insert would not fail on them.
-func (f *fileWriter) buildAbsenceQuery(t *table, changes []*change) string {
-	logged := rowlog.Table{Key: t.Key}
-	// The landing itself can have given a deleted key to another row.
-	isLandedKey := map[string]bool{}
-	for _, c := range changes {
-		isLandedKey[logged.FormatRowKey(c.landed)] = true
-	}
-	inserts := filterChanges(changes, func(c *change) bool { return c.landed == nil && !isLandedKey[logged.FormatRowKey(c.original)] })
-	if len(t.Key) == 0 || len(inserts) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%s FROM %s u JOIN %s t ON %s", t.formatFailingRow(t.Key, "{old}"), f.writeDataTable(t, group{t, model.OperationInsert}.listDataColumns(inserts), inserts),
-		t.formatImages(proposal.OldImageSchema), t.formatColumns(t.Key, " AND ", "t.{column} = {old}"))
 }
 
 // buildReferenceQuery finds the references to a deleted row that the landing did not
@@ -125,5 +152,6 @@ func (f *fileWriter) buildReferenceQuery(key *foreignKey, childChanges []*change
 	if len(ownReferences) > 0 {
 		query += "\n  EXCEPT ALL SELECT * FROM " + f.writeDataTable(child, child.listDataColumns(prefixLanded, key.Columns), ownReferences)
 	}
-	return fmt.Sprintf("%s FROM (\n  %s) t", child.formatFailingRow(key.Columns, "t.{column}"), query)
+	failingRow := child.formatFailingRow(child.formatKeyText(key.Columns, "t.{column}"), "NULL", "'references a row that the landing inserted'")
+	return fmt.Sprintf("%s FROM (\n  %s) t", failingRow, query)
 }

@@ -18,6 +18,7 @@ import (
 const (
 	dataTablePrefix       = "undo_"
 	createDataTablePrefix = "CREATE TEMP TABLE " + dataTablePrefix
+	acceptPrefix          = "-- pgland:accept "
 	maxIdentifierBytes    = 63
 )
 
@@ -35,26 +36,26 @@ const (
 type fileWriter struct {
 	strings.Builder
 	// dataTables has the name of each data table by the hash of its definition and its sorted rows.
-	dataTables map[[sha256.Size]byte]string
+	dataTables   map[[sha256.Size]byte]string
+	landingClock clockRange
 }
 
 func (f *fileWriter) writeHeader(landing Landing, notes []string) {
 	fmt.Fprintf(f, "-- pgland:title %.*s\n", proposal.MaxTitleLength, report.Escape(strings.TrimSuffix("Undo "+landing.ID+": "+landing.Title, ": ")))
+	fmt.Fprintf(f, "-- pgland:reverts %s\n", landing.ID)
 	for _, note := range notes {
 		fmt.Fprintf(f, "-- %s\n", report.Escape(note))
 	}
-	f.WriteString("-- A column old_X has the value before the landing, and new_X the value after it.\n")
+	f.WriteString("-- A column old_X has the value before the landing, and new_X the value after it. changed_X is true if the proposal itself changed it.\n")
 }
 
-// writeTargets lists the only tables that the undo may write.
-func (f *fileWriter) writeTargets(tables, logs []*table) {
+// writeTargets lists the only tables that the undo may write, and accepts the writes of triggers to auditTables.
+func (f *fileWriter) writeTargets(tables, auditTables []*table) {
 	for _, t := range tables {
 		fmt.Fprintf(f, "-- pgland:target %s\n", t.formatDirectiveName())
 	}
-	for _, log := range logs {
-		if !log.receivesNoEntries {
-			fmt.Fprintf(f, "-- pgland:target %s %s\n", log.formatDirectiveName(), proposal.AppendOnlyOption)
-		}
+	for _, t := range auditTables {
+		fmt.Fprintf(f, "%s%s\n", acceptPrefix, t.formatDirectiveName())
 	}
 }
 
@@ -114,17 +115,23 @@ func (t *table) listDataColumns(prefix string, columns []string) (dataColumns []
 }
 
 // formatColumns formats each of columns and joins the results. In format, {column} is
-// its name, and {new}, {old}, {key} and {changed} are its counterparts in the data table u.
+// its name, {name} is that as a literal, and {new}, {old}, {key} and {changed} are its counterparts in the data table u.
 func (t *table) formatColumns(columns []string, separator, format string) string {
 	parts := make([]string, len(columns))
 	for index, column := range columns {
 		parts[index] = strings.NewReplacer(
-			"{column}", quoteName(column), "{label}", syntax.QuoteLiteral(column+"="), "{new}", "u."+t.formatDataName(prefixLanded, column),
+			"{column}", quoteName(column), "{name}", syntax.QuoteLiteral(column), "{label}", syntax.QuoteLiteral(column+"="), "{new}", "u."+t.formatDataName(prefixLanded, column),
 			"{old}", "u."+t.formatDataName(prefixOriginal, column), "{changed}", "u."+t.formatDataName(prefixChanged, column),
 			"{key}", "u."+t.formatDataName(prefixKey, column),
 		).Replace(format)
 	}
 	return strings.Join(parts, separator)
+}
+
+// formatRowText returns the values of columns as one text, because some types have no equality and
+// others equate different values. format is that of a value for formatColumns.
+func (t *table) formatRowText(columns []string, format string) string {
+	return "ROW(" + t.formatColumns(columns, ", ", format) + ")::text"
 }
 
 // listChangedColumns returns the columns that all of changes have, and those that only some have.

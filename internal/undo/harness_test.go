@@ -1,6 +1,8 @@
 package undo_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -17,8 +19,6 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const transactionIDQuery = `SELECT pg_current_xact_id()::text::bigint`
-
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
 // fixture executes proposals in a runner's session, with no concurrent transaction.
@@ -29,8 +29,10 @@ type fixture struct {
 	customer *pgx.Conn
 	session  *execution.Session
 	cipher   *vault.Cipher
-	// landings has the transaction IDs of each commit, by the table of its first write.
+	// landings has the file and the times of each commit, by the table of its first write.
 	landings map[*rowlog.Table]undo.Landing
+	// auditTables are those that an operator has declared.
+	auditTables []string
 }
 
 func newFixture(t *testing.T, schemaSQL string) *fixture {
@@ -64,10 +66,13 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 	}
 	for _, check := range rehearsed.Result.Checks {
 		for _, row := range check.FailingRows {
-			failingKeys = append(failingKeys, *row["table"]+" "+*row["key"])
+			if row["key"] != nil {
+				failingKeys = append(failingKeys, *row["table"]+" "+*row["key"])
+			}
 		}
 	}
 	if rehearsed.FailedCheck != nil {
+		undo.ExplainRefusal(rehearsed.FailedCheck, &rehearsed.Result)
 		return nil, failingKeys, rehearsed.FailedCheck
 	}
 	defer f.session.Rollback(ctx)
@@ -76,8 +81,9 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 	batch := &pgx.Batch{}
 	transaction.QueueSteps(batch, rehearsed.Program.ListSteps())
 	batch.Queue(`SELECT public.allow_commit()`)
-	var landing undo.Landing
-	batch.Queue(transactionIDQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&landing.TransactionID) })
+	landing := undo.Landing{ID: "landed", Title: "A mistake", Source: source}
+	batch.Queue(`RESET DateStyle`)
+	batch.Queue(`SELECT now(), clock_timestamp()`).QueryRow(func(row pgx.Row) error { return row.Scan(&landing.StartedAt, &landing.EndedAt) })
 	batch.Queue(`COMMIT`)
 	batch.Queue(`DISCARD TEMP`)
 	require.NoError(t, transaction.Send(ctx, batch))
@@ -89,7 +95,6 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 		require.NoError(t, err)
 	}
 	if len(writes) > 0 {
-		landing.LaterTransactionID = pgtest.QueryValue[uint64](f.t, f.service, transactionIDQuery)
 		f.landings[writes[0].Table] = landing
 	}
 	return writes, nil, nil
@@ -98,11 +103,12 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 func (f *fixture) buildUndo(t require.TestingT, writes []rowlog.Write) (model.Undo, error) {
 	schema, err := undo.LoadSchema(f.t.Context(), f.service, writes)
 	require.NoError(t, err)
-	landing := undo.Landing{ID: "landed", Title: "A mistake", Writes: writes}
+	var landing undo.Landing
 	if len(writes) > 0 {
-		landing.TransactionID = f.landings[writes[0].Table].TransactionID
-		landing.LaterTransactionID = f.landings[writes[0].Table].LaterTransactionID
+		landing = f.landings[writes[0].Table]
 	}
+	landing.Writes = writes
+	landing.AuditTables = f.auditTables
 	return undo.Build(schema, landing)
 }
 
@@ -113,4 +119,14 @@ func (f *fixture) dumpTables() (rows []string) {
 		rows = append(rows, pgtest.QueryValue[[]string](f.t, f.admin, `SELECT array_agg((r.*)::text ORDER BY (r.*)::text) FROM ONLY `+table+` r`)...)
 	}
 	return rows
+}
+
+// getAcceptLines returns the directives in the hint of refusal, or "".
+func getAcceptLines(refusal error) string {
+	explained, _ := errors.AsType[*model.Refusal](refusal)
+	if explained == nil {
+		return ""
+	}
+	_, lines, _ := strings.Cut(explained.Hint, "\n")
+	return lines
 }

@@ -1,106 +1,108 @@
 package undo
 
-// In a table without a key, the content of a row does not show whether an undo has already landed.
-// Its xmin distinguishes the equal rows from before the landing, those of the landing, and later ones.
+// This file has the checks of a table without a key. They compare multisets of rows.
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
-	"unicode"
-
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/proposal"
-	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/model"
 )
 
-// runningTransactionMargin bounds by how much the IDs of the undo's own transaction exceed the xmax of its snapshot.
-const runningTransactionMargin = 1_000_000
-
-// maxFilterBytes limits the literals that formatValueFilter writes for one column.
-const maxFilterBytes = 32 << 10
-
-// comparableTypeOIDs have an operator = that is true for two values with the same text.
-var comparableTypeOIDs = slices.Concat(integerTypeOIDs, stringTypeOIDs, []uint32{pgtype.UUIDOID, pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID})
-
-func (t *table) setTransactionIDs(landing Landing) {
-	t.laterTransactionID = landing.LaterTransactionID
-	// Rows that were stored without the table's OID do not show whether a dump was restored, which assigns other IDs.
-	if !landing.IsStaged && t.storedLeaves[0].OID != 0 {
-		t.landingTransactionID = landing.TransactionID
-	}
-}
-
-// formatTransactionDistance returns the number of IDs from transactionID to the xmin of the row t, modulo 2^32.
-func formatTransactionDistance(transactionID uint64) string {
-	return fmt.Sprintf("((t.xmin::text::bigint - %d) & %d)", transactionID, uint32(math.MaxUint32))
-}
-
-// formatWrittenSince is true for each row t that transactionID or a later one wrote. After a wraparound, it can be true for older rows too.
-func formatWrittenSince(transactionID uint64) string {
-	return fmt.Sprintf("%s <= (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint - %d + %d)",
-		formatTransactionDistance(transactionID), transactionID, runningTransactionMargin)
-}
-
-// formatUpperBound returns a line that excludes each row t that was written after the landing, or "".
-// The rows that the undo's own cascades and triggers wrote have no positive age.
-func (t *table) formatUpperBound() string {
-	// An undo keeps a later write to an added column, which changes xmin too.
-	hasAddedColumn := len(t.listUngeneratedColumns()) > len(t.storedColumns)
-	if t.isRewritten || hasAddedColumn || t.laterTransactionID <= t.landingTransactionID {
+// buildKeylessValueQuery finds the rows that the proposal wrote and that the undo has not found.
+func (f *fileWriter) buildKeylessValueQuery(t *table, changes []*change) string {
+	written := filterChanges(listOwnChanges(changes), func(c *change) bool { return c.landed != nil })
+	if len(written) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("\n      AND (%s < %d OR age(t.xmin) <= 0) -- To match equal rows that were written after the landing, delete this line.\n    ",
-		formatTransactionDistance(t.landingTransactionID), t.laterTransactionID-t.landingTransactionID)
+	problem := "'was changed or deleted since the landing'"
+	if t.hasAddedColumns() {
+		problem = "'was changed or deleted since the landing, or equals another row in all but the added columns'"
+	}
+	return fmt.Sprintf("%s FROM (\n  SELECT %s AS content FROM %s u\n  EXCEPT ALL SELECT %s FROM %s t) missing", t.formatFailingRow("content", "NULL", problem),
+		t.formatRowText(t.storedColumns, "{new}"), f.writeDataTable(t, t.listDataColumns(prefixLanded, t.storedColumns), written),
+		t.formatRowText(t.storedColumns, "t.{column}"), t.formatImages(proposal.OldImageSchema))
 }
 
-// formatValueFilter returns a line that limits column of the row t to its values in inserts, or "".
-// The literals let a landing ignore concurrent writes of other rows, although a query of xmin has no view.
-func (t *table) formatValueFilter(column string, inserts []*change) string {
-	var literals []string
-	nullTest := ""
-	for _, c := range inserts {
-		if c.original[column] == nil {
-			nullTest = " OR t." + quoteName(column) + " IS NULL"
-		} else {
-			literals = append(literals, syntax.QuoteLiteral(*c.original[column]))
+// rowSet is a FROM item with row versions that the landing or the undo has created or replaced.
+type rowSet struct {
+	source string
+	// valueFormat is that of a column for formatColumns.
+	valueFormat string
+	// weight is 1 for created versions, and -1 for replaced ones.
+	weight int
+}
+
+// buildKeylessCancellationQuery finds the rows that the landing and the undo together have not created as often as they have replaced them.
+// Of the columns that triggers updated, the numbers are summed instead of compared, so that a later write to a counter is no difference.
+func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) string {
+	undoSets := []rowSet{
+		{t.formatImages(proposal.OldImageSchema) + " t", "t.{column}", -1},
+		{t.formatImages(proposal.NewImageSchema) + " t", "t.{column}", 1},
+	}
+	writeRows := func(prefix string, isIncluded func(*change) bool) string {
+		return f.writeDataTable(t, t.listDataColumns(prefix, t.storedColumns), filterChanges(changes, isIncluded)) + " u"
+	}
+	landingSets := []rowSet{
+		{writeRows(prefixOriginal, func(c *change) bool { return c.original != nil }), "{old}", -1},
+		{writeRows(prefixLanded, func(c *change) bool { return c.landed != nil }), "{new}", 1},
+	}
+	updates := filterOperation(changes, model.OperationUpdate)
+	isUpdatedByTriggers := func(column string) bool {
+		return slices.ContainsFunc(updates, func(c *change) bool { return slices.Contains(c.triggerColumns, column) })
+	}
+	summed := filterColumns(t.storedColumns, func(column string) bool { return t.isNumber(column) && isUpdatedByTriggers(column) })
+	// hasClockValue has, for each time column, the condition under which it is not compared.
+	hasClockValue := map[string]string{}
+	for _, column := range filterColumns(t.storedColumns, t.isTime) {
+		formatSearch := func(rows rowSet, clock clockRange) string {
+			return "EXISTS (SELECT FROM " + rows.source + " WHERE " + t.formatColumns([]string{column}, "", t.formatClockTest(column, rows.valueFormat, clock)) + ")"
+		}
+		hasClockValue[column] = formatSearch(undoSets[1], undoClock)
+		if isUpdatedByTriggers(column) {
+			hasClockValue[column] += " OR " + formatSearch(landingSets[1], f.landingClock)
 		}
 	}
-	slices.Sort(literals)
-	list := strings.Join(slices.Compact(literals), ", ")
-	if !slices.Contains(comparableTypeOIDs, t.Columns[t.FindColumn(column)].TypeOID) || list == "" || len(list) > maxFilterBytes ||
-		strings.ContainsFunc(list, func(character rune) bool { return !unicode.IsGraphic(character) }) {
-		return ""
+	query := t.formatMultisetQuery(slices.Concat(undoSets, landingSets), t.storedColumns, summed, hasClockValue)
+	if !t.hasAddedColumns() {
+		return query
 	}
-	return fmt.Sprintf("\n    AND (t.%s IN (%s)%s)", quoteName(column), list, nullTest)
+	// An added column has no stored values, so it is compared only in the rows that the landing did not write.
+	compared := filterColumns(t.storedColumns, func(column string) bool { return !t.isTime(column) && !slices.Contains(summed, column) })
+	var conditions []string
+	for _, rows := range landingSets {
+		conditions = append(conditions, fmt.Sprintf("NOT EXISTS (SELECT FROM %s WHERE %s = %s)", rows.source, t.formatRowText(compared, rows.valueFormat), t.formatRowText(compared, "t.{column}")))
+	}
+	for index := range undoSets {
+		undoSets[index].source += " WHERE " + strings.Join(conditions, " AND ")
+	}
+	return query + "\nUNION ALL\n" + t.formatMultisetQuery(undoSets, t.listUngeneratedColumns(), nil, hasClockValue)
 }
 
-// buildReinsertionQuery finds the deleted rows of a keyless table that another transaction has inserted again.
-func (f *fileWriter) buildReinsertionQuery(t *table, changes []*change) string {
-	inserts := filterOperation(changes, model.OperationInsert)
-	if len(t.Key) > 0 || len(inserts) == 0 || t.laterTransactionID == 0 {
-		return ""
+// formatMultisetQuery groups the rows of sets by those of columns that are not summed. It returns the groups whose weights or weighted sums are not 0.
+func (t *table) formatMultisetQuery(sets []rowSet, columns, summed []string, hasClockValue map[string]string) string {
+	var terms []string
+	for _, rows := range sets {
+		var values []string
+		for _, column := range columns {
+			value := t.formatColumns([]string{column}, "", rows.valueFormat)
+			switch {
+			case slices.Contains(summed, column):
+			case hasClockValue[column] != "":
+				values = append(values, fmt.Sprintf("CASE WHEN NOT (%s) THEN %s END", hasClockValue[column], value))
+			default:
+				values = append(values, value)
+			}
+		}
+		terms = append(terms, fmt.Sprintf("SELECT %s AS whole_row, ROW(%s)::text AS content, %d AS weight, ARRAY[%s]::numeric[] AS numbers FROM %s",
+			t.formatRowText(columns, rows.valueFormat), strings.Join(values, ", "), rows.weight, t.formatColumns(summed, ", ", formatNumber(rows.valueFormat)), rows.source))
 	}
-	columns := t.removeStampedColumns(t.storedColumns)
-	formatContent := func(format string) string { return "ROW(" + t.formatColumns(columns, ", ", format) + ")::text" }
-	// These equalities let the query use an index.
-	equatedColumns := slices.DeleteFunc(slices.Clone(columns), func(column string) bool {
-		return !slices.Contains(comparableTypeOIDs, t.Columns[t.FindColumn(column)].TypeOID) ||
-			slices.ContainsFunc(inserts, func(c *change) bool { return c.original[column] == nil })
-	})
-	content := formatContent("t.{column}")
-	isEqual := joinNonEmpty(" AND ", t.formatColumns(equatedColumns, " AND ", "t.{column} = {old}"), content+" = "+formatContent("{old}"))
-	filters := []string{formatWrittenSince(t.laterTransactionID)}
-	for _, column := range columns {
-		filters = append(filters, t.formatValueFilter(column, inserts))
+	conditions := []string{"sum(weight) <> 0"}
+	for index := range summed {
+		conditions = append(conditions, fmt.Sprintf("sum(weight * numbers[%d]) <> 0", index+1))
 	}
-	return fmt.Sprintf(`SELECT %s AS "table", content || ' was written after the landing; if no undo wrote it, delete this query' AS "key" FROM (
-  SELECT %[2]s AS content FROM %s t WHERE EXISTS (SELECT FROM %s u WHERE %s)
-    AND %s
-  EXCEPT ALL SELECT %[2]s FROM %[7]s t) reinserted`, syntax.QuoteLiteral(t.QualifiedName), content, t.formatTarget(),
-		f.writeDataTable(t, group{t, model.OperationInsert}.listDataColumns(inserts), inserts), isEqual,
-		strings.Join(filters, ""), t.formatImages(proposal.NewImageSchema))
+	return fmt.Sprintf("%s FROM (\n  %s) terms\nGROUP BY content HAVING %s", t.formatFailingRow("min(whole_row)", "NULL", "'has a write in only one of the landing and the undo'"),
+		strings.Join(terms, "\n  UNION ALL "), strings.Join(conditions, " OR "))
 }

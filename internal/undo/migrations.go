@@ -70,18 +70,15 @@ func keepsMembers(stored, current rowlog.Type) bool {
 	return true
 }
 
-// needsColumn reports whether c restores a stored value of column, or finds its row by one.
+// needsColumn reports whether c restores or compares a stored value of column, or finds its row by one.
 func (c *change) needsColumn(column string) bool {
-	return slices.Contains(c.columns, column) || slices.Contains(c.table.getIdentifyingColumns(), column)
+	return c.changesColumn(column) || slices.Contains(c.table.getIdentifyingColumns(), column)
 }
 
 // formatConversionQuery finds the columns of changes that ALTER COLUMN ... USING may have converted since
 // the landing, also to the type that they had. That command both alters the column and rewrites the table.
 func (t *table) formatConversionQuery(changes []*change) string {
 	stored := t.storedLeaves[0]
-	if stored.ColumnVersions == nil {
-		return t.formatUnversionedConversionQuery(changes)
-	}
 	var versions, fileNodes []string
 	for index, version := range stored.ColumnVersions {
 		if slices.ContainsFunc(changes, func(c *change) bool { return c.needsColumn(stored.Columns[index]) }) {
@@ -94,32 +91,11 @@ func (t *table) formatConversionQuery(changes []*change) string {
 	if versions == nil {
 		return ""
 	}
-	return t.formatColumnQuery("was altered and its table rewritten; if no USING converted it", fmt.Sprintf(
-		"CASE attnum %s END <> %s\n  AND (SELECT count(*) FROM pg_catalog.pg_class WHERE nullif(relfilenode, 0) IN (%s)) < %d",
-		strings.Join(versions, " "), catalog.ColumnVersionSQL, strings.Join(fileNodes, ", "), len(fileNodes)))
-}
-
-// formatUnversionedConversionQuery is formatConversionQuery for rows that were stored without ColumnVersions. It compares with the
-// table's creation instead: no command updates the catalog's row for ctid, and a new table's relfilenode is its OID, or 0 if it has partitions.
-func (t *table) formatUnversionedConversionQuery(changes []*change) string {
-	var numbers []string
-	for _, name := range t.storedColumns {
-		if slices.ContainsFunc(changes, func(c *change) bool { return c.needsColumn(name) }) {
-			numbers = append(numbers, fmt.Sprint(t.Columns[t.FindColumn(name)].Number))
-		}
-	}
-	if numbers == nil {
-		return ""
-	}
-	return t.formatColumnQuery("was altered and its table rewritten at an unknown time; if no USING converted it after the landing", fmt.Sprintf(
-		"attnum IN (%s)\n  AND xmin <> (SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = a.attrelid AND attname = 'ctid')\n"+
-			"  AND (SELECT relfilenode <> oid FROM pg_catalog.pg_class WHERE oid = a.attrelid)", strings.Join(numbers, ", ")))
-}
-
-// formatColumnQuery reports problem for each column of t whose row a of pg_attribute satisfies condition.
-func (t *table) formatColumnQuery(problem, condition string) string {
-	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'column ' || attname || ' %[2]s, delete this query' AS \"key\"\n"+
-		"FROM pg_catalog.pg_attribute a WHERE attrelid = %[1]s::regclass AND %[3]s", syntax.QuoteLiteral(t.QualifiedName), problem, condition)
+	const problem = "'was altered and its table rewritten, so its values may have been converted'"
+	return fmt.Sprintf("%s\nFROM pg_catalog.pg_attribute a WHERE attrelid = %s::regclass AND CASE attnum %s END <> %s\n"+
+		"  AND (SELECT count(*) FROM pg_catalog.pg_class WHERE nullif(relfilenode, 0) IN (%s)) < %d",
+		t.formatFailingRow("NULL", "attname", problem), syntax.QuoteLiteral(t.QualifiedName),
+		strings.Join(versions, " "), catalog.ColumnVersionSQL, strings.Join(fileNodes, ", "), len(fileNodes))
 }
 
 // checkConvertedColumns returns an *Error if changes need a stored value of a converted column.
@@ -136,9 +112,8 @@ func checkConvertedColumns(changes []*change) error {
 
 // formatSignatureQuery finds a migration of t after the file was written, which its other checks do not cover.
 func (t *table) formatSignatureQuery() string {
-	return fmt.Sprintf("SELECT %[1]s AS \"table\", 'its columns have changed; run pgland undo again' AS \"key\" FROM pg_catalog.pg_attribute a\n"+
-		"WHERE attrelid = %[1]s::regclass AND attnum > 0 HAVING %[2]s <> '%[3]s'",
-		syntax.QuoteLiteral(t.QualifiedName), signatureSQL, t.columnSignature)
+	return fmt.Sprintf("%s FROM pg_catalog.pg_attribute a\nWHERE attrelid = %s::regclass AND attnum > 0 HAVING %s <> '%s'",
+		t.formatFailingRow("NULL", "NULL", "'has other columns than when the file was generated'"), syntax.QuoteLiteral(t.QualifiedName), signatureSQL, t.columnSignature)
 }
 
 // buildAddedColumnQuery finds the deleted rows that have a later write in a column which the landing's rows lack.
@@ -148,12 +123,13 @@ func (f *fileWriter) buildAddedColumnQuery(t *table, changes []*change) string {
 		initialValue := cmp.Or(t.initialValues[name], "NULL")
 		conditions = append(conditions, fmt.Sprintf("t.%s::text IS DISTINCT FROM (%s)::%s::text", quoteName(name), initialValue, t.Columns[t.FindColumn(name)].TypeName))
 	}
-	deletes := filterOperation(changes, model.OperationDelete)
+	deletes := filterOperation(listOwnChanges(changes), model.OperationDelete)
 	if len(conditions) == 0 || len(deletes) == 0 {
 		return ""
 	}
 	key := t.getIdentifyingColumns()
 	return fmt.Sprintf("%s FROM %s t JOIN %s u ON ROW(%s)::text = ROW(%s)::text\nWHERE %s",
-		t.formatFailingRow(key, "t.{column}"), t.formatImages(proposal.OldImageSchema), f.writeDataTable(t, t.listDataColumns(prefixLanded, key), deletes),
+		t.formatFailingRow(t.formatKeyText(key, "t.{column}"), "NULL", "'has a value in a column that was added after the landing'"),
+		t.formatImages(proposal.OldImageSchema), f.writeDataTable(t, t.listDataColumns(prefixLanded, key), deletes),
 		t.formatColumns(key, ", ", "t.{column}"), t.formatColumns(key, ", ", "{new}"), strings.Join(conditions, " OR "))
 }

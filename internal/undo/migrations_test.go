@@ -50,10 +50,10 @@ func TestUndoNoticesAConversionThatKeepsTheType(t *testing.T) {
 		return undoCase{schema: schema, change: `DELETE FROM t`, later: later, expected: expected}
 	}
 	cases := map[string]undoCase{
-		"a number":                buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER amount TYPE numeric(10, 2) USING amount * 100`, "column amount was altered"),
-		"a column with a default": buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER fee TYPE int USING fee * 100`, "column fee was altered"),
-		"a wider string":          buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER name TYPE text USING upper(name)`, "column name was altered"),
-		"a partitioned table":     buildCase(partitionedSQL, `ALTER TABLE t ALTER fee TYPE int USING fee * 100`, "column fee was altered"),
+		"a number":                buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER amount TYPE numeric(10, 2) USING amount * 100`, `column "amount" of table public.t was altered`),
+		"a column with a default": buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER fee TYPE int USING fee * 100`, `column "fee" of table public.t was altered`),
+		"a wider string":          buildCase(tableSQL+rowsSQL, `ALTER TABLE t ALTER name TYPE text USING upper(name)`, `column "name" of table public.t was altered`),
+		"a partitioned table":     buildCase(partitionedSQL, `ALTER TABLE t ALTER fee TYPE int USING fee * 100`, `column "fee" of table public.t was altered`),
 	}
 	for name, later := range map[string]string{
 		"wider types":    `ALTER TABLE t ALTER amount TYPE numeric(14, 2), ALTER name TYPE text`,
@@ -86,7 +86,7 @@ func TestUndoNoticesAChangeOfANestedType(t *testing.T) {
 			_, err = f.buildUndo(t, writes)
 			require.ErrorContains(t, err, `column "value" of table public.t has another type`)
 			_, _, refusal = f.commit(t, file.Source)
-			require.ErrorContains(t, refusal, "columns_unchanged")
+			require.ErrorContains(t, refusal, "has other columns than when the file was generated")
 		})
 	}
 }
@@ -110,8 +110,8 @@ func TestUndoComparesEveryDigitOfAFloat(t *testing.T) {
 	file, err := f.buildUndo(t, writes)
 	require.NoError(t, err)
 	_, failingKeys, refusal := f.commit(t, "SET LOCAL extra_float_digits = 0;\n"+file.Source) // The fixture's session is older than the setting.
-	require.Error(t, refusal)
-	require.Equal(t, []string{"public.t id=1"}, failingKeys)
+	require.ErrorContains(t, refusal, "but the landing left")
+	require.Contains(t, failingKeys, "public.t id=1")
 }
 
 func TestUndoRestoresANullElementUnderAnySetting(t *testing.T) {
@@ -153,7 +153,7 @@ func TestUndoIsRefusedAfterAMigrationThatFollowsItsFile(t *testing.T) {
 			require.NoError(t, err)
 			pgtest.Execute(t, f.customer, migration)
 			_, _, refusal = f.commit(t, file.Source)
-			require.ErrorContains(t, refusal, "columns_unchanged")
+			require.ErrorContains(t, refusal, "has other columns than when the file was generated")
 		})
 	}
 }
@@ -166,7 +166,7 @@ func TestUndoLandsAfterAnAddedColumnWasRewritten(t *testing.T) {
 	file, err := f.buildUndo(t, writes)
 	require.NoError(t, err)
 	_, _, refusal = f.commit(t, file.Source)
-	require.ErrorContains(t, refusal, "unchanged_since_landing")
+	require.ErrorContains(t, refusal, "a column that was added after the landing")
 	t.Skip("expected failure: after a rewrite, the catalog no longer has the value that the row got from ADD COLUMN")
 }
 
@@ -178,14 +178,14 @@ func TestUndoNoticesAConversionOfAWidenedKey(t *testing.T) {
 	file, err := f.buildUndo(t, writes)
 	require.NoError(t, err)
 	_, _, refusal = f.commit(t, file.Source)
-	require.ErrorContains(t, refusal, "values_not_converted")
+	require.ErrorContains(t, refusal, "was altered and its table rewritten")
 	require.Equal(t, []string{"public.t", "(200)"}, f.dumpTables())
 }
 
 // removeConversionCheck returns source without values_not_converted, after it has verified that only the column id of t fails a check.
 func (f *fixture) removeConversionCheck(source string) string {
-	_, failingKeys, _ := f.commit(f.t, source)
-	require.Equal(f.t, []string{"public.t column id was altered and its table rewritten; if no USING converted it, delete this query"}, failingKeys)
+	_, _, refusal := f.commit(f.t, source)
+	require.EqualError(f.t, refusal, `check_failed: column "id" of table public.t was altered and its table rewritten, so its values may have been converted`)
 	before, check, _ := strings.Cut(source, "-- pgland:check values_not_converted")
 	_, after, _ := strings.Cut(check, ";\n")
 	return before + after
@@ -204,75 +204,24 @@ func TestUndoLandsAfterAKeyWasOnlyWidened(t *testing.T) {
 	t.Skip("expected failure: the undo needs an edit, because the catalog has changed as after ALTER COLUMN ... USING")
 }
 
-const feeTableSQL = `CREATE TABLE t (id int PRIMARY KEY, fee int DEFAULT 0, note text)`
-
-// undoFeeChange lands an update of a fee from 1 to 0, runs laterSQL, and returns the result of the undo.
-// With isVersion28, the rows have only the fields that schema version 28 stored.
-func undoFeeChange(t *testing.T, schemaSQL, laterSQL string, isVersion28 bool) (fee int, failingKeys []string, refusal error) {
-	f := newFixture(t, schemaSQL)
-	pgtest.Execute(t, f.customer, `INSERT INTO t VALUES (1, 1)`)
-	writes, _, refusal := f.commit(t, `UPDATE t SET fee = 0`)
+func TestUndoRefusesRowsWithoutColumnVersions(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY)`)
+	writes, _, refusal := f.commit(t, `INSERT INTO t VALUES (1)`)
 	require.NoError(t, refusal)
-	if stored := writes[0].Table; isVersion28 {
-		*stored = rowlog.Table{Name: stored.Name, Columns: stored.Columns, Key: stored.Key, IsReadable: stored.IsReadable}
-	}
-	pgtest.Execute(t, f.customer, laterSQL)
-	file, err := f.buildUndo(t, writes)
-	require.NoError(t, err)
-	_, failingKeys, refusal = f.commit(t, file.Source)
-	return pgtest.QueryValue[int](t, f.customer, `SELECT fee::int FROM t`), failingKeys, refusal
-}
-
-func TestUndoNoticesAConversionOfRowsOfSchemaVersion28(t *testing.T) {
-	t.Parallel()
-	const conversionSQL = `ALTER TABLE t ALTER fee TYPE int USING fee * 100`
-	const partitionedSQL = feeTableSQL + ` PARTITION BY RANGE (id); CREATE TABLE t1 PARTITION OF t DEFAULT`
-	for name, test := range map[string]struct{ schemaSQL, laterSQL, convertedColumn string }{
-		"the same type":               {feeTableSQL, conversionSQL, "fee"},
-		"another type":                {feeTableSQL, `ALTER TABLE t ALTER fee TYPE bigint USING fee * 100`, "fee"},
-		"a key":                       {feeTableSQL, `ALTER TABLE t ALTER id TYPE int USING 2 - id`, "id"},
-		"partitions":                  {partitionedSQL, conversionSQL, "fee"},
-		"no migration":                {feeTableSQL, `SELECT`, ""},
-		"partitions and no migration": {partitionedSQL, `SELECT`, ""},
-		"a rewrite":                   {feeTableSQL, `VACUUM FULL t`, ""},
-		"a constraint":                {feeTableSQL, `ALTER TABLE t ALTER fee SET NOT NULL`, ""},
-		"an added column":             {feeTableSQL, `ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()`, ""},
-		"another column's conversion": {feeTableSQL, `ALTER TABLE t ALTER note TYPE int USING length(note)`, ""},
-		"an index and privileges":     {feeTableSQL, `CREATE INDEX ON t (fee); GRANT SELECT ON t TO PUBLIC; CLUSTER t USING t_pkey`, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			fee, failingKeys, refusal := undoFeeChange(t, test.schemaSQL, test.laterSQL, true)
-			if test.convertedColumn == "" {
-				require.NoError(t, refusal, failingKeys)
-				require.Equal(t, 1, fee)
-				return
-			}
-			require.ErrorContains(t, refusal, "values_not_converted")
-			require.Contains(t, failingKeys[0], "column "+test.convertedColumn+" was altered")
-		})
-	}
-}
-
-// The table is created again, as by the restore of a dump.
-func TestUndoNoticesAConversionOfRowsOfSchemaVersion28BeforeARestore(t *testing.T) {
-	fee, _, refusal := undoFeeChange(t, feeTableSQL, `ALTER TABLE t ALTER fee TYPE int USING fee * 100; CREATE TEMPORARY TABLE dumped AS TABLE t;
-		DROP TABLE t;`+feeTableSQL+`; INSERT INTO t TABLE dumped`, true)
-	require.NoError(t, refusal)
-	require.Equal(t, 1, fee)
-	t.Skip("expected failure: the undo restored 1 for 100, because the new table has no trace of the conversion")
+	stored := writes[0].Table
+	*stored = rowlog.Table{Name: stored.Name, Columns: stored.Columns, Key: stored.Key, IsReadable: true} // Schema version 28 stored only these.
+	_, err := f.buildUndo(t, writes)
+	require.ErrorContains(t, err, "an earlier release stored its rows of table public.t")
 }
 
 func TestUndoLandsAfterAnUnrelatedAlterationAndRewrite(t *testing.T) {
-	t.Parallel()
-	const migrationSQL = `ALTER TABLE t ALTER id SET STATISTICS 5; CLUSTER t USING t_pkey`
-	t.Run("after the landing", func(t *testing.T) {
-		_, _, refusal := undoFeeChange(t, feeTableSQL, migrationSQL, false)
-		require.ErrorContains(t, refusal, "values_not_converted")
-		t.Skip("expected failure: the catalog has changed as after ALTER COLUMN ... USING")
-	})
-	t.Run("before a landing of schema version 28", func(t *testing.T) {
-		_, _, refusal := undoFeeChange(t, `BEGIN;`+feeTableSQL+`; COMMIT;`+migrationSQL, `SELECT`, true)
-		require.ErrorContains(t, refusal, "values_not_converted")
-		t.Skip("expected failure: the stored rows do not show that the migration preceded them")
-	})
+	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY)`)
+	writes, _, refusal := f.commit(t, `INSERT INTO t VALUES (1)`)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.customer, `ALTER TABLE t ALTER id SET STATISTICS 5; CLUSTER t USING t_pkey`)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	_, _, refusal = f.commit(t, f.removeConversionCheck(file.Source))
+	require.NoError(t, refusal)
+	t.Skip("expected failure: the undo needs an edit, because the catalog has changed as after ALTER COLUMN ... USING")
 }

@@ -127,7 +127,6 @@ func buildGraph(changes []*change) []*node {
 // between. If that is impossible, hasCycle is true, and constraints must be deferred.
 func orderSteps(changes []*change) (steps []step, hasCycle bool) {
 	nodes := buildGraph(changes)
-	compareGroups := newGroupComparison(nodes)
 	ready := map[group][]*node{}
 	schedule := func(n *node) {
 		if !n.isScheduled {
@@ -183,30 +182,22 @@ func (n *node) releaseSuccessors(stepIndex int, schedule func(*node)) {
 	}
 }
 
-// newGroupComparison starts with the tables that have triggers, and ends with those
-// that triggers wrote, so that a later statement corrects what a trigger has done. A
-// keyless row is deleted first and inserted last, because a trigger's write would hide it.
-func newGroupComparison(nodes []*node) func(a, b group) int {
-	isWrittenByTriggers := map[*table]bool{}
-	for _, n := range nodes {
-		isWrittenByTriggers[n.table] = isWrittenByTriggers[n.table] || n.isFromTrigger
-	}
-	getRank := func(g group) (rank int) {
-		isKeyless := len(g.table.Key) == 0
-		for _, isLater := range []bool{
-			!isKeyless || g.operation != model.OperationDelete, isKeyless, isWrittenByTriggers[g.table], len(g.table.triggers) == 0,
-		} {
-			rank *= 2
-			if isLater {
-				rank++
-			}
+// getRank starts with the tables that have triggers, and ends with those that triggers wrote, so that a later statement
+// corrects what a trigger has done. A keyless row is deleted first and inserted last, because a trigger's write would hide it.
+func (g group) getRank() (rank int) {
+	isKeyless := len(g.table.Key) == 0
+	for _, isLater := range []bool{!isKeyless || g.operation != model.OperationDelete, isKeyless, g.table.isWrittenByTriggers, len(g.table.triggers) == 0} {
+		rank *= 2
+		if isLater {
+			rank++
 		}
-		return rank
 	}
-	return func(a, b group) int {
-		return cmp.Or(
-			getRank(a)-getRank(b),
-			slices.Index(operationOrder, a.operation)-slices.Index(operationOrder, b.operation),
-			cmp.Compare(a.table.QualifiedName, b.table.QualifiedName))
-	}
+	return rank
+}
+
+func compareGroups(a, b group) int {
+	return cmp.Or(
+		a.getRank()-b.getRank(),
+		slices.Index(operationOrder, a.operation)-slices.Index(operationOrder, b.operation),
+		cmp.Compare(a.table.QualifiedName, b.table.QualifiedName))
 }

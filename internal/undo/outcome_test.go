@@ -2,15 +2,12 @@ package undo_test
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/rowlog"
 )
 
 const (
@@ -25,7 +22,8 @@ const (
 		CREATE FUNCTION write_account() RETURNS trigger LANGUAGE plpgsql AS
 		  'BEGIN INSERT INTO accounts VALUES (NEW.id, NEW.balance) ON CONFLICT (id) DO UPDATE SET balance = NEW.balance; RETURN NEW; END';
 		CREATE TRIGGER write_account INSTEAD OF INSERT OR UPDATE ON account_view FOR EACH ROW EXECUTE FUNCTION write_account();`
-	ledgerQuery = `SELECT string_agg(balance::text, ' ') || ' ' || (SELECT sum(amount) || ' ' || count(*) FROM ledger) FROM accounts`
+	acceptLedgerLine = "-- pgland:accept public.ledger"
+	ledgerQuery      = `SELECT string_agg(balance::text, ' ') || ' ' || (SELECT sum(amount) || ' ' || count(*) FROM ledger) FROM accounts`
 )
 
 // undoCase is a landing, what follows it, and the outcome of its undo.
@@ -33,6 +31,8 @@ type undoCase struct {
 	schema, change, later string
 	// query returns expected after an undo that lands. Without query, the undo is refused, and its message or its keys contain expected.
 	query, expected string
+	// acceptLines, unless it is empty, are the directives that a first refusal must print. The undo then runs with them.
+	acceptLines string
 }
 
 func runUndoCases(t *testing.T, cases map[string]undoCase) {
@@ -46,6 +46,10 @@ func runUndoCases(t *testing.T, cases map[string]undoCase) {
 			file, err := f.buildUndo(t, writes)
 			require.NoError(t, err)
 			_, failingKeys, refusal := f.commit(t, file.Source)
+			if test.acceptLines != "" {
+				require.Equal(t, test.acceptLines, getAcceptLines(refusal), "%v", refusal)
+				_, failingKeys, refusal = f.commit(t, file.Source+test.acceptLines)
+			}
 			if test.query == "" {
 				require.Error(t, refusal, "%.6000s", file.Source)
 				assert.Contains(t, fmt.Sprint(refusal, failingKeys), test.expected)
@@ -68,25 +72,25 @@ func TestUndoIsRefusedIfItWritesMoreThanTheInverse(t *testing.T) {
 		},
 		"the same in a table that the landing wrote": {
 			schema: productsSQL, change: `DELETE FROM products; INSERT INTO products (sku) VALUES ('a'); INSERT INTO orders VALUES (1)`,
-			later: `INSERT INTO orders VALUES (7, 'a')`, expected: "nothing_else_changed returned 1 row [public.orders id=7]",
+			later: `INSERT INTO orders VALUES (7, 'a')`, expected: "row id=7 of table public.orders is deleted by a trigger or a cascade of the undo",
 		},
 		"a key change that clears a later reference": {
 			schema: productsSQL, change: `UPDATE products SET sku = 'b'`, later: `INSERT INTO orders VALUES (7, 'b')`, expected: "public.orders, which no pgland:target names (id=7)",
 		},
 		"the same in another column of a restored row": {
 			schema: productsSQL + `ALTER TABLE orders ADD amount int; INSERT INTO orders VALUES (7)`,
-			change: `UPDATE products SET sku = 'b'; UPDATE orders SET amount = 1`, later: `UPDATE orders SET sku = 'b'`, expected: "[public.orders id=7]",
+			change: `UPDATE products SET sku = 'b'; UPDATE orders SET amount = 1`, later: `UPDATE orders SET sku = 'b'`, expected: `column "sku" of row id=7 of table public.orders changes from 'b' to NULL in the undo only`,
 		},
 		"the same in an added column of a keyless table": {
 			schema: productsSQL + `CREATE TABLE tags (label text)`, change: `UPDATE products SET sku = 'b'; INSERT INTO tags VALUES ('x')`,
-			later: `ALTER TABLE tags ADD sku text REFERENCES products (sku) ON UPDATE SET NULL; INSERT INTO tags VALUES ('y', 'b')`, expected: "public.tags (y,b)",
+			later: `ALTER TABLE tags ADD sku text REFERENCES products (sku) ON UPDATE SET NULL; INSERT INTO tags VALUES ('y', 'b')`, expected: "public.tags (y,",
 		},
 		"rows that a trigger rebuilds with new keys": {
 			schema: `CREATE TABLE invoices (id int PRIMARY KEY, amount int); CREATE TABLE instalments (id serial PRIMARY KEY, amount int);
 				CREATE FUNCTION rebuild() RETURNS trigger LANGUAGE plpgsql AS
 				  'BEGIN DELETE FROM instalments; INSERT INTO instalments (amount) VALUES (NEW.amount); RETURN NULL; END';
 				CREATE TRIGGER rebuild AFTER INSERT OR UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION rebuild(); INSERT INTO invoices VALUES (1, 100)`,
-			change: `UPDATE invoices SET amount = 80`, expected: "nothing_else_changed returned 1 row [public.instalments id=",
+			change: `UPDATE invoices SET amount = 80`, acceptLines: "-- pgland:accept public.instalments", query: `SELECT sum(amount)::text FROM instalments`, expected: "100",
 		},
 		"a BEFORE trigger that replaces a restored value": {
 			schema: `CREATE TABLE t (id int PRIMARY KEY, amount int); INSERT INTO t VALUES (1, -5);
@@ -94,19 +98,7 @@ func TestUndoIsRefusedIfItWritesMoreThanTheInverse(t *testing.T) {
 				CREATE TRIGGER limit_amount BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION limit_amount()`,
 			change: `UPDATE t SET amount = 1`, expected: "[public.t id=1]",
 		},
-		"a ledger with a direct entry": {schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO ledger VALUES (1, 0)`, expected: "public.ledger (1,-10)"},
-		"a ledger that gets no reversal": {
-			schema: strings.Replace(ledgerSQL, "FOR EACH ROW", "FOR EACH ROW WHEN (current_setting('app.audit', true) = 'on')", 1),
-			change: `SET LOCAL app.audit = 'on'; UPDATE accounts SET balance = 10`, expected: "public.ledger account_id=1, sum of amount=10",
-		},
-		"a history that gets no new version": {
-			schema: strings.NewReplacer("FOR EACH ROW", "FOR EACH ROW WHEN (current_setting('app.audit', true) = 'on')", " - OLD.balance", "").Replace(ledgerSQL),
-			change: `SET LOCAL app.audit = 'on'; UPDATE accounts SET balance = 10`, expected: "appends no row to table public.ledger",
-		},
-		"a ledger whose trigger fires in one direction": {
-			schema: strings.Replace(ledgerSQL, "FOR EACH ROW", "FOR EACH ROW WHEN (NEW.balance > OLD.balance)", 1) + `INSERT INTO accounts VALUES (2, 20)`,
-			change: `UPDATE accounts SET balance = 10`, expected: "public.ledger (2,10)",
-		},
+		"a ledger that is not declared": {schema: ledgerSQL, change: `UPDATE accounts SET balance = 10`, expected: "public.ledger (1,-10)"},
 	})
 }
 
@@ -128,16 +120,14 @@ func TestUndoRestoresValuesBesideTriggers(t *testing.T) {
 		"totals of two levels": {schema: fmt.Sprintf(totalsSQL, ""), change: `DELETE FROM orders WHERE id = 1`, query: totalsQuery, expected: "57 57"},
 		"a deferred trigger":   {schema: fmt.Sprintf(totalsSQL, "INITIALLY DEFERRED"), change: `INSERT INTO items VALUES (3, 1, 40)`, query: totalsQuery, expected: "57 57"},
 		"a ledger beside an inserted account": {
-			schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO accounts VALUES (2, 0)`, query: ledgerQuery, expected: "0 0 2",
+			schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO accounts VALUES (2, 0)`, query: ledgerQuery, expected: "0 0 2", acceptLines: acceptLedgerLine,
 		},
 		"a ledger of a row without a net change": {
 			schema: ledgerSQL + `CREATE TABLE t (id int)`, change: `UPDATE accounts SET balance = 10; UPDATE accounts SET balance = 0; INSERT INTO t VALUES (1)`,
-			query: ledgerQuery, expected: "0 0 2",
+			query: ledgerQuery, expected: "0 0 2", acceptLines: acceptLedgerLine,
 		},
-		"a ledger with symmetric conditions": {
-			schema: strings.NewReplacer("FOR EACH ROW", "FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*)",
-				"'BEGIN INSERT INTO ledger", "'BEGIN IF TG_NARGS > 0 OR NEW.balance = OLD.balance THEN RETURN NULL; END IF; INSERT INTO ledger").Replace(ledgerSQL),
-			change: `UPDATE accounts SET balance = 10`, query: ledgerQuery, expected: "0 0 2",
+		"a ledger with a direct entry": {
+			schema: ledgerSQL, change: `UPDATE accounts SET balance = 10; INSERT INTO ledger VALUES (1, 7)`, query: ledgerQuery, expected: "0 0 2", acceptLines: acceptLedgerLine,
 		},
 		"other forms of a modification time": {
 			schema: `CREATE TABLE t (id int PRIMARY KEY, a int, copied timestamptz, compared timestamptz, populated timestamptz); INSERT INTO t VALUES (1, 1);
@@ -148,17 +138,12 @@ func TestUndoRestoresValuesBesideTriggers(t *testing.T) {
 				CREATE TRIGGER stamp BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp()`,
 			change: `UPDATE t SET a = 2`, query: `SELECT a::text FROM t`, expected: "1",
 		},
-		"a ledger behind a view": {schema: ledgerSQL + accountViewSQL, change: `UPDATE account_view SET balance = 10`, query: ledgerQuery, expected: "0 0 2"},
-		"an insert through a view beside an unrelated trigger": {
-			schema: stampSQL + `CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE TABLE t (id int PRIMARY KEY, a int, updated_at timestamptz);
-				CREATE TRIGGER stamp BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp(); INSERT INTO t VALUES (1, 1);` + accountViewSQL,
-			change: `INSERT INTO account_view VALUES (1, 5); UPDATE t SET a = 2`, query: `SELECT a || ' ' || (SELECT count(*) FROM accounts) FROM t`, expected: "1 0",
-		},
 		"a version number and a user": {
 			schema: `CREATE TABLE t (id int PRIMARY KEY, a int, version int, editor text); INSERT INTO t VALUES (1, 1, 1, 'x');
 				CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version = OLD.version + 1; NEW.editor := current_user; RETURN NEW; END';
 				CREATE TRIGGER stamp BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp()`,
 			change: `UPDATE t SET a = 2`, query: `SELECT a || ' ' || version FROM t`, expected: "1 3",
+			acceptLines: "-- pgland:accept public.t.\"editor\"\n-- pgland:accept public.t.\"version\"",
 		},
 	})
 }
@@ -176,6 +161,7 @@ func TestUndoUpdatesRowsInPlace(t *testing.T) {
 			change: `WITH deleted AS (DELETE FROM products WHERE id = 3 RETURNING *) INSERT INTO products SELECT id + 10, sku FROM deleted;
 				DELETE FROM lines WHERE id = 4; UPDATE lines SET amount = amount + 6; UPDATE lines SET sku = 3`,
 			query: `SELECT string_agg(p.id::text, '' ORDER BY l.id) FROM lines l JOIN products p USING (sku)`, expected: "1234",
+			acceptLines: "-- pgland:accept public.audit\n" + acceptLedgerLine,
 		},
 		"a later write to a counter without a net change": {
 			schema: propertySchemaSQL + ";" + propertyRowsSQL,
@@ -263,17 +249,9 @@ func TestUndoNoticesThatANameWasReused(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 2)`)
 	writes, _, refusal := f.commit(t, `DELETE FROM t`)
 	require.NoError(t, refusal)
-	releasedWrites := slices.Clone(writes) // Schema version 28 stored only names.
-	stored := writes[0].Table
-	releasedWrites[0].Table = &rowlog.Table{Name: stored.Name, Columns: stored.Columns, Key: stored.Key, IsReadable: true}
-	_, err := f.buildUndo(t, releasedWrites)
-	require.NoError(t, err)
-
 	pgtest.Execute(t, f.customer, `ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD a int`)
-	_, err = f.buildUndo(t, writes)
+	_, err := f.buildUndo(t, writes)
 	assert.ErrorContains(t, err, `column "a" of table public.t was dropped or renamed`)
-	_, err = f.buildUndo(t, releasedWrites)
-	assert.ErrorContains(t, err, "another column has its name")
 	pgtest.Execute(t, f.customer, `ALTER TABLE t RENAME TO u; CREATE TABLE t (id int PRIMARY KEY, a int)`)
 	_, err = f.buildUndo(t, writes)
 	assert.ErrorContains(t, err, "another table has its name")

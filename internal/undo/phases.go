@@ -45,7 +45,7 @@ func orderStepsByPhase(schema *Schema, writes []rowlog.Write, splitsReinserts bo
 		if err != nil {
 			return nil, err
 		}
-		phaseSteps, hasCycle := orderSteps(listStatementChanges(changes))
+		phaseSteps, hasCycle := orderSteps(listOwnChanges(changes))
 		if hasCycle && !splitsReinserts {
 			if phaseSteps, err = orderStepsByPhase(schema, writes[start:], true); err != nil {
 				return nil, err

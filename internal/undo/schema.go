@@ -8,10 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"github.com/pgland/pgland/internal/catalog"
-	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/rowlog"
 )
 
@@ -29,17 +26,11 @@ var detailsQuery string
 type Schema struct {
 	catalog *catalog.Catalog
 	// tables has the root tables, by qualified name.
-	tables       map[string]*table
-	viewTriggers []trigger
-	viewNames    []string
-	// viewQueries has the queries of the views with each name. They are unknown if it has none.
-	viewQueries             map[string][]*pg.Node
-	setFunctionNames        []string
-	bodies                  map[uint32]*syntax.Procedure
-	functions               map[uint32]function
-	functionOIDs            map[string][]uint32
-	writesByFunction        map[uint32]*functionWrites
-	writesByEvent           map[triggerEvent]*functionWrites
+	tables map[string]*table
+	// functionDefinitions has the CREATE FUNCTION statements of the user's functions, by their unqualified name.
+	functionDefinitions map[string][]string
+	// relationsWithRules has the unqualified names of the views, and of the tables that have a rule.
+	relationsWithRules      []string
 	hasDeferrableConstraint bool
 	isUTF8                  bool
 	// exactSettings has "name = value" for each setting with which some role would misread or round a value.
@@ -58,52 +49,34 @@ type table struct {
 	// identityColumns are GENERATED ALWAYS AS IDENTITY, so no update can set them.
 	identityColumns  []string
 	partitionColumns []string
-	numericColumns   []string
-	// checkedColumns are in a CHECK constraint.
-	checkedColumns []string
-	// dependentColumns has, for each column, the generated columns that are computed from it.
-	dependentColumns map[string][]string
+	// outputFunctions has, by column, the name of the output function of its type.
+	outputFunctions map[string]string
 	// initialValues has the SQL of the value that ADD COLUMN gave to the existing rows, until a rewrite removes it from the catalog.
 	initialValues map[string]string
 	// columnSignature is the result of signatureSQL.
 	columnSignature string
-	// hasDocumentColumn is true if a column of json, jsonb or hstore can hold a whole row.
-	hasDocumentColumn bool
-	triggers          []trigger
+	triggers        []trigger
 
 	// Build sets the other fields for the tables that the landing wrote.
 
 	// storedLeaves describe the stored records. A leaf can have several.
 	storedLeaves []*rowlog.Table
-	// The landing's rows have an xmin from landingTransactionID to before laterTransactionID. Either is 0 if it is unknown.
-	landingTransactionID uint64
-	laterTransactionID   uint64
-	// isRewritten is true if a rewrite of the table can have given them a later xmin.
-	isRewritten bool
 	// storedColumns omits generated columns, and those that were added after the landing.
-	storedColumns  []string
-	stampedColumns []string
-	// derivations has the columns that triggers compute from several rows.
-	derivations map[string]derivation
-	// hasSharedRows is true if a trigger inserts a row only if it is absent, so that later writes can depend on it.
-	hasSharedRows bool
+	storedColumns []string
+	// assignableColumns are those that an update of the proposal itself can have changed. A BEFORE trigger has changed any other.
+	assignableColumns   []string
+	isWrittenByTriggers bool
 	// convertedColumns have got another type since the landing.
 	convertedColumns []string
-	// In a log, the sum of each of amountColumns must be restored for each value of accountColumns.
-	amountColumns  []string
-	accountColumns []string
-	// candidateColumns are account columns too if the undo's rows have only values that the landing's rows have.
-	candidateColumns []string
-	// recordedColumns are the numbers of a log that are neither amounts nor in a constraint.
-	recordedColumns []string
-	// hasOnlyDifferences is true if each amount is a difference between the new and the old row.
-	hasOnlyDifferences bool
-	// lacksInverseEntries is true if a log got a row for an insert or a delete, and gets none for its inverse, or the reverse.
-	lacksInverseEntries bool
-	// receivesNoEntries is true for a log that no trigger of the undo writes.
-	receivesNoEntries bool
 	// writtenChildren are the inheritance children in whose trees the landing wrote.
 	writtenChildren []*table
+}
+
+// trigger is one of the user's triggers.
+type trigger struct {
+	TableOID     uint32 `json:"oid"`
+	IsBeforeRow  bool   `json:"is_before_row"`
+	IsDeferrable bool   `json:"is_deferrable"`
 }
 
 type columnList struct {
@@ -116,27 +89,26 @@ type columnList struct {
 type details struct {
 	Indexes                 []columnList                 `json:"indexes"`
 	IdentityColumns         []columnList                 `json:"identity_columns"`
-	NumericColumns          []columnList                 `json:"numeric_columns"`
-	DocumentTableOIDs       []uint32                     `json:"document_table_oids"`
+	OutputFunctions         map[uint32]map[string]string `json:"output_functions"`
 	PartitionColumns        []columnList                 `json:"partition_columns"`
-	ViewNames               []string                     `json:"view_names"`
+	RelationsWithRules      []string                     `json:"relations_with_rules"`
 	Triggers                []trigger                    `json:"triggers"`
-	Functions               []function                   `json:"functions"`
+	FunctionDefinitions     map[string][]string          `json:"function_definitions"`
 	HasDeferrableConstraint bool                         `json:"has_deferrable_constraint"`
 	ExactSettings           []string                     `json:"exact_settings"`
 	ColumnSignatures        map[uint32]string            `json:"column_signatures"`
 	InitialValues           map[uint32]map[string]string `json:"initial_values"`
 	IsUTF8                  bool                         `json:"is_utf8"`
-	SetFunctionNames        []string                     `json:"set_function_names"`
-	CheckedColumns          []columnList                 `json:"checked_columns"`
-	// Each of GenerationInputs has a column, and a generated column that is computed from it.
-	GenerationInputs []columnList `json:"generation_inputs"`
 }
 
 type foreignKey struct {
 	catalog.ForeignKey
 	child  *table
 	parent *table
+}
+
+func (k *foreignKey) hasDeleteAction() bool {
+	return k.OnDelete != actionNoAction && k.OnDelete != actionRestrict
 }
 
 // LoadSchema reads the catalog for the undo of writes.
@@ -151,22 +123,15 @@ func LoadSchema(ctx context.Context, querier catalog.Querier, writes []rowlog.Wr
 		return nil, fmt.Errorf("read the unique indexes and triggers: %w", err)
 	}
 	schema := &Schema{
-		catalog: tables, tables: map[string]*table{}, functions: map[uint32]function{}, functionOIDs: map[string][]uint32{},
-		writesByFunction: map[uint32]*functionWrites{},
-		writesByEvent:    map[triggerEvent]*functionWrites{}, hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8,
-		exactSettings: loaded.ExactSettings, viewNames: loaded.ViewNames, setFunctionNames: loaded.SetFunctionNames,
-		viewQueries: map[string][]*pg.Node{}, bodies: map[uint32]*syntax.Procedure{},
-	}
-	for _, current := range loaded.Functions {
-		schema.functions[current.OID] = current
-		schema.functionOIDs[current.Name] = append(schema.functionOIDs[current.Name], current.OID)
+		catalog: tables, tables: map[string]*table{}, functionDefinitions: loaded.FunctionDefinitions, relationsWithRules: loaded.RelationsWithRules,
+		hasDeferrableConstraint: loaded.HasDeferrableConstraint, isUTF8: loaded.IsUTF8, exactSettings: loaded.ExactSettings,
 	}
 	rootsByOID := map[uint32]*table{}
 	for _, member := range tables.Tables {
 		root := tables.GetRoot(member.OID)
 		if schema.tables[root.QualifiedName] == nil {
 			schema.tables[root.QualifiedName] = &table{
-				Table: root, columnSignature: loaded.ColumnSignatures[root.OID], initialValues: map[string]string{}, dependentColumns: map[string][]string{},
+				Table: root, columnSignature: loaded.ColumnSignatures[root.OID], initialValues: map[string]string{}, outputFunctions: loaded.OutputFunctions[root.OID],
 			}
 		}
 		rootsByOID[member.OID] = schema.tables[root.QualifiedName]
@@ -179,26 +144,10 @@ func LoadSchema(ctx context.Context, querier catalog.Querier, writes []rowlog.Wr
 	for _, current := range loaded.Triggers {
 		if root := rootsByOID[current.TableOID]; root != nil {
 			root.triggers = append(root.triggers, current)
-		} else {
-			schema.viewTriggers = append(schema.viewTriggers, current)
 		}
 	}
 	loaded.addColumnLists(rootsByOID)
-	loaded.addColumnDependencies(rootsByOID)
-	return schema, schema.loadViewQueries(ctx, querier, loaded.Triggers, writtenOIDs)
-}
-
-func (d details) addColumnDependencies(rootsByOID map[uint32]*table) {
-	for _, checked := range d.CheckedColumns {
-		if root := rootsByOID[checked.OID]; root != nil {
-			root.checkedColumns = mergeColumns(root.checkedColumns, checked.Columns)
-		}
-	}
-	for _, pair := range d.GenerationInputs {
-		if root := rootsByOID[pair.OID]; root != nil {
-			root.dependentColumns[pair.Columns[0]] = mergeColumns(root.dependentColumns[pair.Columns[0]], pair.Columns[1:])
-		}
-	}
+	return schema, nil
 }
 
 // listWrittenOIDs returns the OIDs of the tables of writes and of their partitions.
@@ -231,19 +180,9 @@ func (d details) addColumnLists(rootsByOID map[uint32]*table) {
 			root.identityColumns = mergeColumns(root.identityColumns, identity.Columns)
 		}
 	}
-	for _, numeric := range d.NumericColumns {
-		if root := rootsByOID[numeric.OID]; root != nil {
-			root.numericColumns = numeric.Columns
-		}
-	}
 	for oid, values := range d.InitialValues {
 		if root := rootsByOID[oid]; root != nil {
 			maps.Copy(root.initialValues, values)
-		}
-	}
-	for _, oid := range d.DocumentTableOIDs {
-		if root := rootsByOID[oid]; root != nil {
-			root.hasDocumentColumn = true
 		}
 	}
 	for _, partitioning := range d.PartitionColumns {
@@ -270,21 +209,18 @@ func (s *Schema) checkTable(stored *rowlog.Table) error {
 	if target == nil {
 		return newError("table %s was dropped or renamed", stored.Name)
 	}
-	if stored.OID != 0 && stored.OID != target.OID {
+	if len(stored.ColumnVersions) != len(stored.Columns) {
+		return newError("an earlier release stored its rows of table %s without the versions of their columns, so a migration since then "+
+			"cannot be excluded; `pgland rows --csv` prints the old values", stored.Name)
+	}
+	if stored.OID != target.OID {
 		return newError("table %s was dropped or renamed, or restored from a dump, and another table has its name", stored.Name)
 	}
 	for index, column := range stored.Columns {
 		currentIndex := target.FindColumn(column)
-		if currentIndex < 0 || stored.OID != 0 && stored.ColumnNumbers[index] != target.Columns[currentIndex].Number {
+		if currentIndex < 0 || stored.ColumnNumbers[index] != target.Columns[currentIndex].Number {
 			return newError("column %q of table %s was dropped or renamed", column, stored.Name)
 		}
-	}
-	// Without numbers, only the order of the columns shows that a new one has the name of an old one.
-	isPrefixOf := func(leaf *catalog.Table) bool {
-		return len(leaf.Columns) >= len(stored.Columns) && slices.Equal(leaf.ListColumnNames()[:len(stored.Columns)], stored.Columns)
-	}
-	if stored.OID == 0 && !isPrefixOf(target.Table) && !slices.ContainsFunc(s.catalog.ListLeaves(target.OID), isPrefixOf) {
-		return newError("a column of table %s was dropped or renamed, and another column has its name", stored.Name)
 	}
 	if !slices.Equal(target.Key, stored.Key) {
 		return newError("table %s has another primary key", stored.Name)
@@ -335,6 +271,13 @@ func (t *table) formatTarget() string {
 	return t.QualifiedName
 }
 
-func (t *table) referencesItself() bool {
-	return slices.ContainsFunc(t.foreignKeys, func(key *foreignKey) bool { return key.parent == t })
+func (t *table) isReadable() bool {
+	return !slices.ContainsFunc(t.storedLeaves, func(leaf *rowlog.Table) bool { return !leaf.IsReadable })
+}
+
+func (t *table) hasAddedColumns() bool { return len(t.listUngeneratedColumns()) > len(t.storedColumns) }
+
+// hasImmediateKey reports whether t has a key that no two rows can share, even within a statement.
+func (t *table) hasImmediateKey() bool {
+	return slices.ContainsFunc(t.uniqueColumns, func(columns []string) bool { return len(mergeColumns(t.Key, columns)) == len(t.Key) })
 }

@@ -100,19 +100,20 @@ func (s step) formatStatement(source string) string {
 	return fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", t.formatTarget(), source, isMatched)
 }
 
-// formatKeylessSource adds to each row of source the location of one row of t with its content. Of
-// several equal rows, only as many are found as the landing wrote: its own first, and none from before it.
+// formatKeylessSource adds to each row of source the location of one row of t with its content. Equal rows are interchangeable, and
+// only as many are found as source has. Rows that can differ in an added column are not, so then none is found if t has more.
 func (t *table) formatKeylessSource(source string) string {
-	var order, filter string
-	if t.landingTransactionID != 0 {
-		order = " ORDER BY " + formatTransactionDistance(t.landingTransactionID)
-		filter = "\n      AND " + formatWrittenSince(t.landingTransactionID) + t.formatUpperBound()
+	numbers := "row_number() OVER equal_rows AS number"
+	joinColumns := "content, number"
+	if t.hasAddedColumns() {
+		numbers += ", count(*) OVER equal_rows AS row_count"
+		joinColumns += ", row_count"
 	}
 	return fmt.Sprintf(`(
-  SELECT * FROM (SELECT *, %[3]s AS content, row_number() OVER (PARTITION BY %[3]s) AS number FROM %[2]s) u JOIN (
-    SELECT t.tableoid AS table_oid, t.ctid AS tuple_id, %[4]s AS content, row_number() OVER (PARTITION BY %[4]s%[5]s) AS number
-    FROM %[1]s t WHERE %[4]s IN (SELECT %[3]s FROM %[2]s)%[6]s) locations USING (content, number)) u`, t.formatTarget(), source,
-		"ROW("+t.formatColumns(t.storedColumns, ", ", "{key}")+")::text", "ROW("+t.formatColumns(t.storedColumns, ", ", "t.{column}")+")::text", order, filter)
+  SELECT * FROM (SELECT *, %[3]s AS content, %[5]s FROM %[2]s WINDOW equal_rows AS (PARTITION BY %[3]s)) u JOIN (
+    SELECT t.tableoid AS table_oid, t.ctid AS tuple_id, %[4]s AS content, %[5]s
+    FROM %[1]s t WHERE %[4]s IN (SELECT %[3]s FROM %[2]s) WINDOW equal_rows AS (PARTITION BY %[4]s)) locations USING (%[6]s)) u`,
+		t.formatTarget(), source, t.formatRowText(t.storedColumns, "{key}"), t.formatRowText(t.storedColumns, "t.{column}"), numbers, joinColumns)
 }
 
 func (t *table) formatAssignments(common, partial []string) string {
@@ -121,22 +122,24 @@ func (t *table) formatAssignments(common, partial []string) string {
 		t.formatColumns(partial, ", ", "{column} = CASE WHEN {changed} THEN {old} ELSE t.{column} END"))
 }
 
+// formatInsert skips a key that exists. Either a trigger of the undo has inserted that row, and the correction
+// sets its values, or the key is in use again, and a check reports it.
 func (s step) formatInsert(source string, columns []string) string {
 	t := s.table
 	insert := fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE\nSELECT %s FROM %s",
 		t.QualifiedName, t.formatColumns(columns, ", ", "{column}"), t.formatColumns(columns, ", ", "{old}"), source)
-	if !hasRecreatedRows(s.changes) {
+	if !t.hasImmediateKey() {
 		return insert
 	}
 	hasOriginalKey := t.formatColumns(t.Key, " AND ", "t.{column} = {old}")
 	return fmt.Sprintf("%s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s)", insert, t.formatTarget(), hasOriginalKey)
 }
 
-func hasRecreatedRows(changes []*change) bool {
-	return slices.ContainsFunc(changes, func(c *change) bool { return c.mayBeRecreated })
-}
-
 // mergeColumns returns first, followed by the columns that only second has.
 func mergeColumns(first, second []string) []string {
 	return slices.Concat(first, slices.DeleteFunc(slices.Clone(second), func(column string) bool { return slices.Contains(first, column) }))
+}
+
+func filterColumns(columns []string, isIncluded func(string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(columns), func(column string) bool { return !isIncluded(column) })
 }

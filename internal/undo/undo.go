@@ -1,9 +1,13 @@
 // Package undo writes the proposal file that reverts a landing.
 //
-// The file needs no privilege beyond that of any proposal. Its statements set absolute
-// values by key, so they also correct what triggers and cascades do meanwhile. It does
-// not rely on them: its checks compare all rows that it wrote with the inverse of the
-// landing, and its target directives refuse a write to any other table.
+// An undo equals the inverse of the proposal's own writes, run as plain SQL with triggers firing:
+//
+//  1. Its statements revert the writes of the proposal's statements and of their cascades, and assign no value that only a trigger wrote.
+//  2. The check unchanged_since_landing compares each value that they replace with the one that the landing left.
+//  3. The check trigger_writes_cancel compares all other writes of the landing with those of the undo.
+//  4. Its target directives refuse a write to any other table, and its reverts directive refuses a second undo.
+//
+// The checks compare values at run time, and nothing here reads the body of a trigger. The file needs no privilege beyond that of any proposal.
 package undo
 
 import (
@@ -12,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/proposal"
@@ -30,68 +35,46 @@ func newError(format string, arguments ...any) error {
 
 // Landing is what Build reverts.
 type Landing struct {
-	ID     string
-	Title  string
+	ID    string
+	Title string
+	// Source is the landed proposal file.
+	Source string
 	Writes []rowlog.Write
 	// Notes describe the effects that it released, and what else no undo reverts.
 	Notes []string
-	// TransactionID is that of its commit. LaterTransactionID was assigned after that commit and before any undo. Either is 0 if it is unknown.
-	TransactionID      uint64
-	LaterTransactionID uint64
-	// IsStaged is true if earlier transactions than TransactionID wrote its rows.
-	IsStaged bool
+	// StartedAt and EndedAt enclose the landing's readings of the clock.
+	StartedAt time.Time
+	EndedAt   time.Time
+	// AuditTables has the qualified names of the tables in which an operator accepts all writes of triggers.
+	AuditTables []string
+	// UnlinkedUndoIDs has, by a table's qualified name, a later landing that wrote it and can be an undo from before the directive reverts existed.
+	UnlinkedUndoIDs map[string]string
 }
 
 // Build returns the file that reverts landing, or an *Error.
 func Build(schema *Schema, landing Landing) (model.Undo, error) {
-	tables, writesByTable, err := schema.groupWrites(landing.Writes)
+	writes := schema.removeAuditWrites(landing)
+	tables, err := schema.prepareTables(writes)
 	if err != nil {
 		return model.Undo{}, err
 	}
-	logs := slices.DeleteFunc(slices.Clone(tables), func(t *table) bool { return !schema.isLog(t, writesByTable) })
-	tables = slices.DeleteFunc(tables, func(t *table) bool { return slices.Contains(logs, t) })
-	writes := slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return slices.Contains(logs, schema.tables[write.Table.Name]) })
-	for _, t := range tables {
-		t.setTransactionIDs(landing)
-		t.isRewritten = schema.isRewritten(t)
-		schema.setDerivations(t, slices.Concat(tables, logs), writesByTable)
-	}
-	changes, err := listNetChanges(schema, writes)
-	if err = cmp.Or(err, checkConvertedColumns(changes), checkDeferrableKeys(schema, writes)); err != nil {
-		return model.Undo{}, err
-	}
-	if len(changes) == 0 {
-		return model.Undo{}, newError("it changed no value")
-	}
-	steps, hasCycle := orderSteps(listStatementChanges(changes))
-	if hasCycle || countConflictingUpdates(changes) > 1 || movesReferencedValue(changes) {
-		steps, err = orderStepsByPhase(schema, writes, false)
-	}
+	err = checkOwnWrites(landing)
 	if err != nil {
 		return model.Undo{}, err
 	}
-	isReached := schema.findReachedTables(listTablesWithTriggers(slices.Concat(changes, listStepChanges(steps))), slices.Concat(tables, logs))
-	for _, log := range logs {
-		log.receivesNoEntries = !isReached[log]
-		if err := schema.setAmountColumns(log, tables, logs, writesByTable); err != nil {
-			return model.Undo{}, err
-		}
+	schema.setAssignableColumns(tables, landing.Source)
+	changes, steps, err := planSteps(schema, slices.DeleteFunc(writes, func(write rowlog.Write) bool { return !schema.tables[write.Table.Name].isReadable() }))
+	if err != nil {
+		return model.Undo{}, err
 	}
-	notes := slices.Concat(landing.Notes, schema.describeExceptions(tables, logs))
-	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}}
+	notes := slices.Concat(landing.Notes, describeTriggerWrites(tables, changes))
+	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}, landingClock: newLandingClock(landing)}
 	file.writeHeader(landing, notes)
-	file.writeTargets(tables, logs)
+	file.writeTargets(tables, schema.listAuditTables(landing, tables))
 	for _, setting := range schema.exactSettings {
 		fmt.Fprintf(&file, "\n-- The data and the checks need the exact text of each value.\nSET LOCAL %s;\n", setting)
 	}
-	ending := file.buildEnding(schema, tables, changes)
-	for _, log := range logs {
-		query, err := file.buildAmountQuery(log, writesByTable[log])
-		if err != nil {
-			return model.Undo{}, err
-		}
-		ending.amountQueries = append(ending.amountQueries, query)
-	}
+	ending := file.buildEnding(tables, changes)
 	if schema.hasDeferrableConstraint {
 		file.WriteString("\nSET CONSTRAINTS ALL DEFERRED;\n")
 	}
@@ -103,33 +86,98 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	return model.Undo{Source: source, Notes: notes}, nil
 }
 
+// planSteps returns the net changes of writes, and the statements that revert the proposal's own.
+func planSteps(schema *Schema, writes []rowlog.Write) (changes []*change, steps []step, err error) {
+	changes, err = listNetChanges(schema, writes)
+	err = cmp.Or(err, checkConvertedColumns(changes), checkDeferrableKeys(schema, writes))
+	if err != nil {
+		return nil, nil, err
+	}
+	own := listOwnChanges(changes)
+	if len(changes) == 0 {
+		return nil, nil, newError("it changed no value")
+	}
+	if len(own) == 0 {
+		return nil, nil, newError("only triggers changed values, as they do for a view with an INSTEAD OF trigger; " +
+			"write the inverse statements from the old values that `pgland rows` prints")
+	}
+	steps, hasCycle := orderSteps(own)
+	if hasCycle || countConflictingUpdates(own) > 1 || movesReferencedValue(own) {
+		steps, err = orderStepsByPhase(schema, writes, false)
+	}
+	return changes, steps, err
+}
+
+// checkOwnWrites returns an *Error if the proposal itself wrote a table whose rows no undo can compare.
+func checkOwnWrites(landing Landing) error {
+	for _, write := range landing.Writes {
+		name := write.Table.Name
+		switch {
+		case write.IsFromTrigger:
+		case !write.Table.IsReadable:
+			return newError("its role cannot read every row of table %s, which it wrote", name)
+		case len(write.Table.Key) == 0 && landing.UnlinkedUndoIDs[name] != "":
+			return newError("proposal %s, a generated file of an earlier release, may have undone it, and table %s has no key that would show that; "+
+				"`pgland rows` prints the rows of both", landing.UnlinkedUndoIDs[name], name)
+		}
+	}
+	return nil
+}
+
+// removeAuditWrites returns the writes of landing without those to the audit tables that only triggers
+// wrote and that no cascade reaches. A migration of such a table then does not prevent the undo.
+func (s *Schema) removeAuditWrites(landing Landing) []rowlog.Write {
+	isRemoved := map[string]bool{}
+	for _, name := range landing.AuditTables {
+		isRemoved[name] = s.tables[name] != nil && !slices.ContainsFunc(s.tables[name].foreignKeys, (*foreignKey).hasDeleteAction)
+	}
+	for _, write := range landing.Writes {
+		if !write.IsFromTrigger {
+			delete(isRemoved, write.Table.Name)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return isRemoved[write.Table.Name] })
+}
+
+// listAuditTables returns the audit tables of landing, or nil if no write to writtenTables fires a trigger.
+func (s *Schema) listAuditTables(landing Landing, writtenTables []*table) (auditTables []*table) {
+	for _, name := range landing.AuditTables {
+		if s.tables[name] != nil && hasTriggers(writtenTables) {
+			auditTables = append(auditTables, s.tables[name])
+		}
+	}
+	return auditTables
+}
+
+func hasTriggers(tables []*table) bool {
+	return slices.ContainsFunc(tables, func(t *table) bool { return len(t.triggers) > 0 })
+}
+
 // IsUndoFile reports whether source has the data of a file from Build.
 func IsUndoFile(source string) bool { return strings.Contains(source, createDataTablePrefix) }
 
-// groupWrites returns the written tables in the order of their first writes, and sets their remaining fields.
-func (s *Schema) groupWrites(writes []rowlog.Write) (tables []*table, writesByTable map[*table][]rowlog.Write, err error) {
-	writesByTable = map[*table][]rowlog.Write{}
+// prepareTables returns the written tables in the order of their first writes, and sets their remaining fields.
+func (s *Schema) prepareTables(writes []rowlog.Write) (tables []*table, err error) {
 	isChecked := map[*rowlog.Table]bool{}
 	for _, write := range writes {
 		target := s.tables[write.Table.Name]
 		if !isChecked[write.Table] {
 			isChecked[write.Table] = true
 			if err = s.checkTable(write.Table); err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			target.storedLeaves = append(target.storedLeaves, write.Table)
 		}
 		if err = s.checkRecords(write); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if writesByTable[target] == nil {
+		if !slices.Contains(tables, target) {
 			tables = append(tables, target)
-			target.storedColumns = slices.DeleteFunc(target.listUngeneratedColumns(), func(column string) bool { return !slices.Contains(write.Table.Columns, column) })
-			target.stampedColumns = s.listStampedColumns(target)
+			target.storedColumns = filterColumns(target.listUngeneratedColumns(), func(column string) bool { return slices.Contains(write.Table.Columns, column) })
 		}
-		writesByTable[target] = append(writesByTable[target], write)
+		target.isWrittenByTriggers = target.isWrittenByTriggers || write.IsFromTrigger
 	}
-	isWritten := func(leaf *catalog.Table) bool { return writesByTable[s.tables[leaf.QualifiedName]] != nil }
+	isWritten := func(leaf *catalog.Table) bool { return slices.Contains(tables, s.tables[leaf.QualifiedName]) }
 	for _, parent := range tables {
 		parent.convertedColumns = s.listConvertedColumns(parent)
 		for _, oid := range parent.ChildOIDs {
@@ -138,33 +186,24 @@ func (s *Schema) groupWrites(writes []rowlog.Write) (tables []*table, writesByTa
 			}
 		}
 	}
-	return tables, writesByTable, nil
+	return tables, nil
 }
 
-// describeExceptions declares everything in which the undo may differ from the inverse of the landing.
-func (s *Schema) describeExceptions(tables, logs []*table) (notes []string) {
-	for _, log := range logs {
-		reason := "the undo's triggers must append to it too"
-		if log.receivesNoEntries {
-			reason = "the rows that fired those triggers have no net change"
-		}
-		notes = append(notes, fmt.Sprintf("The writes to %s are not reverted. Triggers appended them, and %s.", log.QualifiedName, reason))
-		for _, column := range log.amountColumns {
-			notes = append(notes, fmt.Sprintf("Triggers compute column %s of %s, so its sum must be restored. "+
-				"If it is no amount, remove it from the check ledger_amounts_cancel.", quoteName(column), log.QualifiedName))
-		}
-		if log.recordedColumns != nil {
-			notes = append(notes, fmt.Sprintf("These numbers in %s are taken as no amounts, so their sums are not restored: %s.",
-				log.QualifiedName, log.formatColumns(log.recordedColumns, ", ", "{column}")))
-		}
+// describeTriggerWrites names what the undo leaves to the triggers.
+func describeTriggerWrites(tables []*table, changes []*change) (notes []string) {
+	hasTriggerRows := map[*table]bool{}
+	triggerColumns := map[*table][]string{}
+	for _, c := range changes {
+		hasTriggerRows[c.table] = hasTriggerRows[c.table] || c.isFromTrigger
+		triggerColumns[c.table] = mergeColumns(triggerColumns[c.table], c.triggerColumns)
 	}
 	for _, t := range tables {
-		if s.receivesAppends(t, tables) {
-			notes = append(notes, fmt.Sprintf("Triggers append to %s, but not certainly for each write and its inverse. "+
-				"The undo deletes the landing's rows in it, and is refused if its own triggers append others.", t.QualifiedName))
+		subject := t.formatColumns(triggerColumns[t], ", ", "{column}")
+		if hasTriggerRows[t] || !t.isReadable() {
+			subject = "rows"
 		}
-		for _, column := range t.stampedColumns {
-			notes = append(notes, fmt.Sprintf("Column %s of %s gets the value that a BEFORE trigger sets, which can differ from the original one.", quoteName(column), t.QualifiedName))
+		if subject != "" {
+			notes = append(notes, fmt.Sprintf("Triggers wrote %s of %s. The undo leaves that to its own triggers.", subject, t.QualifiedName))
 		}
 	}
 	return notes

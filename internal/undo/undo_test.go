@@ -26,6 +26,13 @@ func TestUndoAndItsUndoRestoreEachState(t *testing.T) {
 			 INSERT INTO "a b"."x"";--" VALUES (E'\r\n-- pgland:check x\n', E'\\.\n''; \u202e\\N\t:x', 1, 1), ('', '', 2, 2)`,
 			`UPDATE "a b"."x"";--" SET "{old}%s'" = NULL, step = 0, a_name_of_sixty_three_bytes_that_has_no_room_for_a_prefix_at_all = 2`,
 		},
+		"the names of generated SQL, collations and extreme numbers, beside a trigger": {
+			`CREATE TABLE t (name text COLLATE "POSIX" PRIMARY KEY, operation text COLLATE "C", before money, after float, problem numeric, content date);
+			 CREATE TABLE u (LIKE t); INSERT INTO t SELECT id, 'a', 1, 'NaN', 'Infinity', 'infinity' FROM generate_series(1, 2) id; INSERT INTO u TABLE t;
+			 CREATE TRIGGER skip BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`,
+			`DELETE FROM t WHERE name = '1'; UPDATE t SET operation = 'b', before = 2, after = 1e300, problem = '-Infinity', content = current_date;
+			 INSERT INTO t VALUES ('3'); UPDATE u SET content = current_date`,
+		},
 		"identity and generated columns": {
 			`CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, a int, b int GENERATED ALWAYS AS (a * 2) STORED); INSERT INTO t (a) VALUES (1), (2)`,
 			`DELETE FROM t WHERE a = 1; UPDATE t SET a = 5; INSERT INTO t (a) VALUES (9)`,
@@ -60,20 +67,6 @@ func TestUndoAndItsUndoRestoreEachState(t *testing.T) {
 		"inheritance with equal keys": {
 			`CREATE TABLE p (id int PRIMARY KEY, a int); CREATE TABLE c (b int, PRIMARY KEY (id)) INHERITS (p); INSERT INTO p VALUES (1, 1); INSERT INTO c VALUES (1, 2, 3)`,
 			`UPDATE p SET a = 9`,
-		},
-		"a table that a trigger keeps in sync": {
-			`CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE search (id int PRIMARY KEY, hits int DEFAULT 0);
-			 CREATE FUNCTION sync() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-			   DELETE FROM search WHERE id = OLD.id; INSERT INTO search SELECT NEW.id WHERE TG_OP = 'INSERT'; RETURN NULL; END $$;
-			 CREATE TRIGGER sync AFTER INSERT OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION sync(); INSERT INTO t VALUES (1); UPDATE search SET hits = 7`,
-			`DELETE FROM t; INSERT INTO t VALUES (2)`,
-		},
-		"a trigger without an inverse": {
-			`CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE profiles (id int PRIMARY KEY); CREATE TABLE totals (n int); INSERT INTO totals VALUES (0);
-			 CREATE FUNCTION add() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-			   INSERT INTO profiles VALUES (NEW.id); UPDATE totals SET n = n + 1; RETURN NULL; END $$;
-			 CREATE TRIGGER add AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION add()`,
-			`INSERT INTO t VALUES (1), (2)`,
 		},
 		"a keyless total that a trigger maintains": {
 			`CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE totals (n int); INSERT INTO totals VALUES (0);
@@ -112,7 +105,7 @@ func TestUndoAndItsUndoRestoreEachState(t *testing.T) {
 	}
 }
 
-func TestUndoLeavesALogToItsTrigger(t *testing.T) {
+func TestUndoLeavesADeclaredAuditTableToItsTrigger(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100)`)
 	pgtest.Execute(t, f.admin, `
 		CREATE TABLE ledger (amount int, secret text);
@@ -123,8 +116,13 @@ func TestUndoLeavesALogToItsTrigger(t *testing.T) {
 	require.NoError(t, refusal)
 	file, err := f.buildUndo(t, writes)
 	require.NoError(t, err)
-	assert.Contains(t, file.Source, "-- The writes to public.ledger are not reverted")
+	assert.Contains(t, file.Source, "-- Triggers wrote rows of public.ledger.")
 	assert.NotContains(t, file.Source, "confidential")
+	_, _, refusal = f.commit(t, file.Source)
+	require.ErrorContains(t, refusal, "table public.ledger has rows from triggers that the role cannot read")
+	f.auditTables = []string{"public.ledger"}
+	file, err = f.buildUndo(t, writes)
+	require.NoError(t, err)
 	_, _, refusal = f.commit(t, file.Source)
 	require.NoError(t, refusal)
 	assert.Equal(t, []string{"public.accounts", "(1,100)", "public.ledger", "(-5,confidential)", "(5,confidential)"}, f.dumpTables())

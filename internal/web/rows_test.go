@@ -137,10 +137,13 @@ func (f *reviewFixture) undoAndForget(id string) {
 
 	file, err := f.agent.GetUndo(f.ctx, id)
 	require.NoError(f.t, err)
-	f.land(f.rehearse(f.agent, client.Submission{Source: file.Source}).ID)
+	undoID := f.rehearse(f.agent, client.Submission{Source: file.Source}).ID
+	f.land(undoID)
 	require.Zero(f.t, f.getBalance(130))
 
 	f.openPage("/proposals/" + id)
+	f.waitForText("Undone by", undoID)
+	assert.Equal(f.t, "false", f.evaluate(`Boolean(document.querySelector("#undo"))`))
 	f.clickElement("#forget")
 	f.clickElement("#confirm")
 	f.waitForText("The rows have expired or were forgotten.", "The file was removed", "Forgotten")

@@ -48,9 +48,6 @@ func (h ErrorHandling) CanSwallow(inner ErrorHandling) bool {
 	return h.swallowsDefaultCode && inner.raisesDefaultCode || h.swallowsAnyCode && inner.raisesOwnCode
 }
 
-// CanContinue reports whether some handler can end without raising an error.
-func (h ErrorHandling) CanContinue() bool { return h.swallowsAnyCode }
-
 // addBlock returns h with the handlers of one block, which can enclose any other block of the body or be inside it.
 func (h ErrorHandling) addBlock(handlers []any) ErrorHandling {
 	var block ErrorHandling

@@ -58,7 +58,7 @@ export function createActions(proposal, identity) {
       Boolean(proposal.source) && createButton("forget", "Forget", "danger", {
         title: "Remove this proposal's row values and file?", text: "This is permanent, and the proposal can no longer be undone. Its counts, verdict and audit trail stay.",
       }),
-      proposal.state === "landed" && hasStoredRows(proposal) && createButton("undo", "Propose an undo", "plain", {
+      proposal.state === "landed" && !proposal.reverted_by_id && hasStoredRows(proposal) && createButton("undo", "Propose an undo", "plain", {
         title: "Submit a proposal that reverts this one?", text: "It is rehearsed and reviewed like any other. Effects are not reverted.",
       }),
     ];

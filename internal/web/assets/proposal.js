@@ -56,6 +56,8 @@ function createFactsCard(proposal) {
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
     ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series ? "" : " (predicted)"}`],
     ["After", proposal.after_id && [createProposalLink(proposal.after_id), rehearsal?.applied_proposal_ids && ", executed on the branch first"]],
+    ["Undoes", proposal.reverts_id && createProposalLink(proposal.reverts_id)],
+    ["Undone by", proposal.reverted_by_id && createProposalLink(proposal.reverted_by_id)],
     ["Drift limit", !proposal.redacted && (proposal.drift_max_count ? `each count up to ${proposal.drift_max_count}` : proposal.drift_percent ? `${proposal.drift_percent}% of each count` : "no count may differ")],
     ["Data as of", rehearsal && [createTime(rehearsal.branch_point.time), ` on ${rehearsal.branch_host}`]],
     ["Reads", rehearsal?.read_tables?.map((table) => element("div", table))],

@@ -31,8 +31,8 @@ export function summarizeResult(proposal) {
   const objectWarning = objects ? ` It also changes ${formatQuantity(objects.length, "other object")}, which no undo reverts.` : "";
   const undoWarning = proposal.series ? " It is a series, which is not atomic, and can be undone only part by part."
     : !proposal.rehearsal.result.has_all_rows || proposal.rehearsal.result.has_wide_row || proposal.strategy === "shadow" ? " No undo will be possible, because its rows will not be stored."
-    : (tables ?? []).filter(({ samples }) => !samples).map(({ table, updated, deleted }) =>
-      ` No undo will be possible, because the role cannot read every row of ${table}${updated + deleted ? "" : ", unless it is a log to which only triggers append"}.`).join("");
+    : (tables ?? []).filter(({ samples }) => !samples).map(({ table }) =>
+      ` No undo will be possible, because the role cannot read every row of ${table}, unless only triggers write it.`).join("");
   return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${objectWarning}${undoWarning}`;
 }
 
