@@ -11,6 +11,7 @@ package footprint
 //  2. Every other access that could see one of those updates, or locks rows, runs on the copy too.
 //  3. The triggers and constraints of the updates do the same at the end of the range.
 //  4. A rewritten function does the same when it runs as the proposal's role.
+//  5. No code advances a sequence or reads the clock after a lock that the queue delays.
 
 import (
 	"context"
@@ -82,12 +83,13 @@ func (e *QueueError) Error() string {
 // QueueAnalysis finds the [QueueRange] for a set of tables.
 type QueueAnalysis struct {
 	analyzer *analyzer
+	file     *proposal.File
 }
 
 // AnalyzeQueue takes the arguments of [Analyze].
 func AnalyzeQueue(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog) (*QueueAnalysis, error) {
 	a, err := analyzeFile(ctx, querier, file, tables)
-	return &QueueAnalysis{a}, err
+	return &QueueAnalysis{a, file}, err
 }
 
 // queuePlanner has the accesses and the writes of one range.
@@ -96,6 +98,10 @@ type queuePlanner struct {
 	QueueRange
 	rangeAccesses []*access
 	rangeWrites   []*write
+	queuedOIDs    []uint32
+	// startsWithDoBlock is true if the statement at FirstIndex is a DO.
+	startsWithDoBlock bool
+	timings           map[*site]Timing
 }
 
 // FindRange omits those of rootOIDs that no procedural code updates. It returns a
@@ -116,6 +122,9 @@ func (q *QueueAnalysis) FindRange(rootOIDs []uint32) (*QueueRange, error) {
 	}
 	p.FirstIndex = slices.Min(indexes)
 	p.LastIndex = slices.Max(indexes)
+	p.queuedOIDs = updatedOIDs
+	p.startsWithDoBlock = parseStatement(q.file.Statements[p.FirstIndex].SQL).GetDoStmt() != nil
+	p.timings = p.assignTimings()
 	p.rangeAccesses = slices.DeleteFunc(slices.Clone(p.accesses), func(current *access) bool { return !p.isInRange(current.site) })
 	p.rangeWrites = slices.DeleteFunc(slices.Clone(p.writes), func(current *write) bool { return !p.isInRange(current.target.site) })
 	p.CatchesErrors = p.hasSite(func(current *site) bool { return current.catchesErrors })
@@ -189,6 +198,9 @@ func (p *queuePlanner) collectStatements(table *QueuedTable) string {
 			continue
 		}
 		reason := p.findStatementObstacle(current)
+		if reason == "" && (index >= 0 || current.hasLockingClause) {
+			reason = p.findGenerationObstacle(current)
+		}
 		if reason != "" {
 			return reason
 		}

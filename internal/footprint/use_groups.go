@@ -39,6 +39,7 @@ func (a *analyzer) listUseGroups() []UseGroup {
 		}
 		result.indexes[current] = index
 		current.sessionUse.HasOpaqueCode = current.opaqueReason != ""
+		current.sessionUse.TakesOwnLock = current.sessionUse.TakesExplicitLock && !current.isShared
 		result.groups[index].Add(current.sessionUse)
 	}
 	for _, current := range a.accesses {

@@ -54,7 +54,9 @@ type SessionUse struct {
 	// ReadsTransactionID is true for a use of the system column xmin or xmax.
 	ReadsTransactionID bool `json:"reads_transaction_id,omitempty"`
 	// TakesExplicitLock is true for a locking clause such as FOR UPDATE, an advisory lock, or LOCK in stored code.
+	// TakesOwnLock omits the functions and triggers that the file invokes.
 	TakesExplicitLock bool `json:"takes_explicit_lock,omitempty"`
+	TakesOwnLock      bool `json:"takes_own_lock,omitempty"`
 }
 
 // TableUse is a read or a write of the partition tree RootOID.
@@ -175,6 +177,7 @@ func (u *SessionUse) Add(other SessionUse) {
 	u.ReadsClock = u.ReadsClock || other.ReadsClock
 	u.ReadsTransactionID = u.ReadsTransactionID || other.ReadsTransactionID
 	u.TakesExplicitLock = u.TakesExplicitLock || other.TakesExplicitLock
+	u.TakesOwnLock = u.TakesOwnLock || other.TakesOwnLock
 }
 
 // GeneratesOrderedValues reports whether u advances a sequence, or reads a clock that advances within a transaction.

@@ -27,7 +27,7 @@
 //     point. For a fenced step this holds because the gate is closed, or because the step
 //     provably reads only rows that are locked. For an early part, the change feed proves
 //     that its reads are unchanged, or its view proves that its result is.
-//  2. No part depends on a part that runs later but precedes it in the file. See steps.go.
+//  2. No part depends on a part that runs later but precedes it in the file. See steps.go and lock_order.go.
 //  3. A transaction commits only a sequence of steps and forms that gave the file's result
 //     on a branch, or the file's own. See verification.go.
 //  4. Every lock on a customer's row is taken under a [fence.Guard].

@@ -143,6 +143,7 @@ func (p *planner) DescribeRisk() *model.Refusal {
 			window, p.load.TransactionTimeout, description)
 		refusal.Hint = "Add an index for it, or split the change into several proposals."
 	}
+	refusal.Hint += p.adviseOnLockOrder(risk)
 	if current.rewrite.Obstacle != "" && !current.CanRepair {
 		refusal.Message += ". It cannot run key by key: " + current.rewrite.Obstacle
 	}

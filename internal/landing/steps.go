@@ -33,6 +33,8 @@ type step struct {
 	alignedSuccessors []int
 	// addedInputs lists the tables of tree into which earlier steps insert, if CanRestrictEarly is true.
 	addedInputs []*relational.Input
+	// references delay each key of the view until the rows that it references are locked.
+	references []lockedReference
 	// isReplay is true if the step replays the update queue of anchor.
 	isReplay bool
 }
@@ -54,6 +56,7 @@ func listPlainSteps(program *execution.Program, evidence *rehearsal.Evidence) []
 	for index, id := range program.ListSteps() {
 		current := &step{id: id, origin: origins[index]}
 		current.Step = plan.Step{IsQuery: id.Kind != execution.StepStatement, Duration: evidence.Durations[index], LocksRows: true}
+		current.NeedsFence = !current.IsQuery && program.File.IsAfterTableLock(index)
 		if index > 0 {
 			current.Predecessors = []int{index - 1}
 		}
@@ -72,11 +75,11 @@ func listSteps(program *execution.Program, evidence *rehearsal.Evidence) []*step
 	uses := evidence.Footprint.IndexUses()
 	for index, current := range steps {
 		current.LocksRows = current.uses.IsOpaque || slices.ContainsFunc(current.uses.Tables, isLockingUse)
-		if index < len(evidence.Rewrites) {
+		if index < len(evidence.Rewrites) && (current.IsQuery || !uses.GeneratesValuesUnderOwnLock(index)) {
 			current.setRewrite(evidence.Rewrites[index], program.Catalog, uses, temporaryFills{program: program, steps: steps[:index]})
 		}
 		current.setReplay(program)
-		addDependencies(steps, index, uses)
+		addDependencies(steps, index, program.Catalog, uses)
 		if current.CanRestrictEarly {
 			requirePreparedInputs(steps, index, program.Catalog, uses)
 		}
@@ -231,7 +234,7 @@ func (s *step) findImageAnchor(tables *catalog.Catalog) *catalog.Table {
 }
 
 // addDependencies compares steps[index] with each earlier step.
-func addDependencies(steps []*step, index int, uses *footprint.UseIndex) {
+func addDependencies(steps []*step, index int, tables *catalog.Catalog, uses *footprint.UseIndex) {
 	current := steps[index]
 	current.Predecessors = nil
 	for earlierIndex, earlier := range steps[:index] {
@@ -241,10 +244,16 @@ func addDependencies(steps []*step, index int, uses *footprint.UseIndex) {
 		dependency := uses.GetDependency(earlier.origin, current.origin)
 		sharesState := dependency.SharesSequence || dependency.SharesSessionState ||
 			(!current.IsQuery && (earlier.usesNoTable() || current.usesNoTable()))
-		if !sharesState && len(dependency.OwnTables)+len(dependency.NestedTables) == 0 {
+		sharesTable := len(dependency.OwnTables)+len(dependency.NestedTables) > 0
+		followsLocks := current.mustFollowLocksOf(earlier)
+		if !sharesState && !sharesTable && !followsLocks {
 			continue
 		}
-		if !sharesState && current.isAlignedWith(earlier, dependency) {
+		canAlign := !sharesState && (current.IsQuery || len(earlier.references) == 0) && (!sharesTable || current.isAlignedWith(earlier, dependency))
+		if canAlign && followsLocks {
+			canAlign = current.alignWithLocksOf(earlier, tables)
+		}
+		if canAlign {
 			current.AlignedPredecessors = append(current.AlignedPredecessors, earlierIndex)
 			earlier.alignedSuccessors = append(earlier.alignedSuccessors, index)
 		} else {

@@ -18,7 +18,8 @@
 //     divided query needs only the latter.
 //  3. A step is divided only if it has CanDivide, and uses a view only if it has
 //     CanRepair. A view serves a phase before the fence only with CanRestrictEarly.
-//  4. A query that depends on any step starts no earlier than PhaseWarm.
+//  4. A query that depends on any step starts no earlier than PhaseWarm, and a step with
+//     NeedsFence no earlier than PhaseFence.
 //  5. Plan.IsVerified is true unless Load.CanVerify is. The caller verifies any other
 //     schedule, adds it to Evidence.Verified, and calls Choose again.
 package plan

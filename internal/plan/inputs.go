@@ -42,6 +42,8 @@ type Step struct {
 	LocksAnchor bool
 	// LocksRows means that the step may update or delete rows of any permanent table.
 	LocksRows bool
+	// NeedsFence means that the step, and each that depends on it, runs whole in the fence.
+	NeedsFence bool
 	// Predecessors has the indexes of the earlier steps that must have finished first.
 	Predecessors []int
 	// AlignedPredecessors has those that must only have finished for the same key.

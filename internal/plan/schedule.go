@@ -40,7 +40,7 @@ type scheduler struct {
 }
 
 func newScheduler(steps []Step, load *Load) *scheduler {
-	s := &scheduler{steps: slices.Clone(steps), load: load}
+	s := &scheduler{steps: propagateNeedsFence(steps), load: load}
 	for index, step := range steps {
 		// Like a lock, a stale key needs a rollback to the try's savepoint.
 		s.steps[index].LocksRows = step.LocksRows || (step.CanDivide && load.Steps[index].Changes.getRateFrom(0) > 0)
@@ -52,7 +52,17 @@ func newScheduler(steps []Step, load *Load) *scheduler {
 	return s
 }
 
-// prefersView reports whether the view of the step at index saves time, and has
+// propagateNeedsFence returns a copy of steps in which each step has the NeedsFence of its predecessors.
+func propagateNeedsFence(steps []Step) []Step {
+	steps = slices.Clone(steps)
+	needsFence := func(index int) bool { return steps[index].NeedsFence }
+	for index, step := range steps {
+		steps[index].NeedsFence = step.NeedsFence || slices.ContainsFunc(step.Predecessors, needsFence) || slices.ContainsFunc(step.AlignedPredecessors, needsFence)
+	}
+	return steps
+}
+
+// prefersView reports whether the view of the step at index saves time or lets it follow busy keys, and has
 // failed no more than the step would as written.
 func (s *scheduler) prefersView(index int) bool {
 	step := s.steps[index]
@@ -63,6 +73,9 @@ func (s *scheduler) prefersView(index int) bool {
 	conflictHazard := load.ConflictRate * (step.Duration + validationOverhead).Seconds()
 	if load.RepairFailureCount > 0 {
 		return getFailureHazard(load.RepairFailureCount) <= conflictHazard
+	}
+	if !step.IsQuery && !step.HasAnchor && len(step.AlignedPredecessors) > 0 && load.Anchor.countRows(0, LevelCold-1) > 0 {
+		return true
 	}
 	// A slow step need not fail once to show a conflict that its rehearsal suggests.
 	return conflictHazard > maxToleratedHazard || (conflictHazard > 0 && step.Duration > s.load.getStepBudget()) ||
@@ -159,10 +172,11 @@ func NewSamplePlan(schedule Schedule) Plan {
 // divides every early step that it can.
 func Build(evidence Evidence, choices []Choice) Plan {
 	result := NewSamplePlan(Schedule{})
+	evidence.Steps = propagateNeedsFence(evidence.Steps)
 	result.Steps = placeSteps(evidence.Steps, func(index int, limit Placement) Placement {
 		step := &evidence.Steps[index]
 		usesView := choices[index].UsesView && step.CanRepair
-		if limit.First == PhaseFence && !choices[index].IsEarly {
+		if step.NeedsFence || limit.First == PhaseFence && !choices[index].IsEarly {
 			return Placement{First: PhaseFence, Last: PhaseFence, UsesView: usesView}
 		}
 		return step.placeEarly(limit, usesView, true)
@@ -221,7 +235,7 @@ func (s *scheduler) placeStep(index int, limit Placement, chosen variant, isBusy
 	needsFence := fenced.UsesView && !step.CanRestrictEarly
 	fencedDuration := s.getFencedDuration(index, fenced, chosen.fenceLevel)
 	fits := fencedDuration <= chosen.budget || (needsFence && chosen.keepsViews)
-	if limit.First == PhaseFence && (chosen.fillsFence || isBusy || needsFence) && fits {
+	if step.NeedsFence || limit.First == PhaseFence && (chosen.fillsFence || isBusy || needsFence) && fits {
 		return fenced
 	}
 	return step.placeEarly(limit, s.usesView[index], s.isLive[index])

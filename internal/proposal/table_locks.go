@@ -8,7 +8,7 @@ import (
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
 
-const lockNote = "LOCK is taken just before the commit. It waits for the open transactions that hold a conflicting lock."
+const lockNote = "LOCK is taken just before the commit, and the statements after it must fit in that fence. It waits for the open transactions that hold a conflicting lock."
 
 // The two strongest values of [TableLock.Mode].
 const (
@@ -27,8 +27,10 @@ type TableLock struct {
 	// Mode is the text between IN and MODE.
 	Mode string
 	// StatementCount is the number of [File.Statements] that start before the LOCK, and so
-	// can change its search path. It is 0 if Schema is set.
+	// can change its search path.
 	StatementCount int
+	// IsInBlock is true if the last of those statements contains the LOCK.
+	IsInBlock bool
 }
 
 // FormatStatement returns a LOCK statement for l.
@@ -43,15 +45,26 @@ func (l TableLock) FormatStatement() string {
 	return "LOCK TABLE " + name + " IN " + l.Mode + " MODE"
 }
 
+// IsAfterTableLock reports whether the statement at index follows or contains a LOCK.
+func (f *File) IsAfterTableLock(index int) bool {
+	if len(f.TableLocks) == 0 {
+		return false
+	}
+	first := f.TableLocks[0]
+	return index >= first.StatementCount || first.IsInBlock && index == first.StatementCount-1
+}
+
 // addTableLocks records the tables of statement if that is a LOCK. statementCount is [TableLock.StatementCount].
 func (p *fileParser) addTableLocks(statement *pg.Node, statementCount int) {
 	for _, node := range statement.GetLockStmt().GetRelations() {
 		table := node.GetRangeVar()
 		lock := TableLock{Schema: table.Schemaname, Table: table.Relname, IncludesChildren: table.Inh, Mode: lockModes[statement.GetLockStmt().Mode-1]}
-		if lock.Schema == "" {
-			lock.StatementCount = statementCount
+		lock.StatementCount = statementCount
+		lock.IsInBlock = statementCount > len(p.file.Statements)
+		isSameLock := func(earlier TableLock) bool {
+			return earlier == lock || lock.Schema != "" && earlier.Table == lock.Table && earlier.FormatStatement() == lock.FormatStatement()
 		}
-		if !slices.Contains(p.file.TableLocks, lock) {
+		if !slices.ContainsFunc(p.file.TableLocks, isSameLock) {
 			p.file.TableLocks = append(p.file.TableLocks, lock)
 		}
 	}

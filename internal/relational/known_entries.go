@@ -27,16 +27,19 @@ func (t *Tree) formatEntries(entries []Row) selection {
 	columns := slices.Concat(t.key, t.plan.inputs)
 	known := unite(columns)
 	indexes := mapSlice(known, func(column *column) int { return slices.Index(columns, column) })
-	return formatRows(known, mapSlice(entries, func(entry Row) Row {
-		values := slices.Clone(entry[:len(t.key)])
-		fields := pgtype.NewCompositeTextScanner(nil, []byte(*entry[len(t.key)]))
-		for fields.Next() {
-			var value *string
-			if fields.Bytes() != nil {
-				value = new(string(fields.Bytes()))
-			}
-			values = append(values, value)
+	return formatRows(known, mapSlice(entries, func(entry Row) Row { return t.parseEntry(entry).selectValues(indexes) }))
+}
+
+// parseEntry returns the values of t.key and then of t.plan.inputs in entry.
+func (t *Tree) parseEntry(entry Row) Row {
+	values := slices.Clone(entry[:len(t.key)])
+	fields := pgtype.NewCompositeTextScanner(nil, []byte(*entry[len(t.key)]))
+	for fields.Next() {
+		var value *string
+		if fields.Bytes() != nil {
+			value = new(string(fields.Bytes()))
 		}
-		return values.selectValues(indexes)
-	}))
+		values = append(values, value)
+	}
+	return values
 }

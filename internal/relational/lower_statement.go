@@ -32,6 +32,9 @@ type statementPlan struct {
 	subqueries layer
 	// inputs lists the columns whose values decide what the statement does with a row of source.
 	inputs []*column
+	// outputs has the select list of a SELECT or an INSERT over inputs, and insertedNames the columns that an INSERT assigns those to.
+	outputs       []expression
+	insertedNames []string
 	// sql is the statement over sourceName. returningSQL is the same with a RETURNING clause.
 	sql          expression
 	returningSQL expression
@@ -113,7 +116,8 @@ func (s *scope) lowerSelectStatement(statement *pg.SelectStmt) *statementPlan {
 		if index > 0 {
 			parts = append(parts, ", ")
 		}
-		parts = append(parts, plan.addOutput(value), " AS "+syntax.QuoteIdentifier(query.names[index]))
+		plan.outputs = append(plan.outputs, plan.addOutput(value))
+		parts = append(parts, plan.outputs[index], " AS "+syntax.QuoteIdentifier(query.names[index]))
 	}
 	plan.keySource = plan.source
 	plan.sql = slices.Concat(concatenate(parts...), expression{" FROM " + sourceName}, plan.addOutput(query.order), query.limit)
@@ -173,6 +177,7 @@ func (s *scope) lowerInsert(node *pg.Node) *statementPlan {
 		query.ValuesLists = nil
 	}
 	plan := s.lowerSelectStatement(query)
+	plan.insertedNames = mapSlice(statement.Cols, func(target *pg.Node) string { return target.GetResTarget().Name })
 	converter := &template{scope: s}
 	statement.SelectStmt = wrapSelect(&pg.SelectStmt{WhereClause: converter.newParameter(plan.sql)})
 	if hasNode[*pg.SubLink](statement) {

@@ -48,14 +48,19 @@ func (r *Result) applyUpdate(update relational.Update, isFromCommits bool) {
 // selectKeys adds the entries of keys, if the statement can use them.
 func (v *View) selectKeys(keys []relational.Row) relational.Keys {
 	selected := relational.Keys{Rows: keys}
-	if !v.tree.CanUseEntries() {
-		return selected
-	}
-	for _, key := range keys {
-		for _, encoded := range v.result.groups[key.Encode()].digests {
-			digest := strings.TrimSuffix(strings.TrimPrefix(encoded, "="), "\x00")
-			selected.Entries = append(selected.Entries, append(slices.Clip(key), &digest))
+	if v.tree.CanUseEntries() {
+		for _, key := range keys {
+			selected.Entries = append(selected.Entries, v.ListEntries(key)...)
 		}
 	}
 	return selected
+}
+
+// ListEntries returns one entry for each row of the statement's source that has key.
+func (v *View) ListEntries(key relational.Row) (entries []relational.Row) {
+	for _, encoded := range v.result.groups[key.Encode()].digests {
+		digest := strings.TrimSuffix(strings.TrimPrefix(encoded, "="), "\x00")
+		entries = append(entries, append(slices.Clip(key), &digest))
+	}
+	return entries
 }
