@@ -9,14 +9,17 @@ import (
 	"github.com/pgland/pgland/internal/workload"
 )
 
-// saturationFactor times the scorecard's rate is offered to measure the highest throughput.
-const saturationFactor = 3
+const (
+	// saturationFactor times Scorecard.Rate is offered to measure the highest throughput.
+	saturationFactor = 2
+	maxRateStepCount = 3
+)
 
 // Capacity is what customers achieve while no pgland process runs.
 type Capacity struct {
-	// Plain is the load at Scorecard.Rate, with pgland not installed.
-	Plain workload.LoadResult `json:"not_installed"`
-	// PlainSaturated and InstalledSaturated have saturationFactor times that rate.
+	// Steps has the load at each rate that was tried, with pgland not installed.
+	Steps []workload.LoadResult `json:"not_installed"`
+	// PlainSaturated and InstalledSaturated have saturationFactor times Scorecard.Rate.
 	// The second includes pgland's triggers.
 	PlainSaturated     workload.LoadResult `json:"not_installed_saturated"`
 	InstalledSaturated workload.LoadResult `json:"installed_saturated"`
@@ -30,25 +33,29 @@ func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
 		return err
 	}
 	var capacity Capacity
-	capacity.Plain, err = r.measureRate(ctx, r.report.Rate)
-	if err != nil {
-		return err
+	for range maxRateStepCount {
+		step, err := r.measureRate(ctx, r.report.Rate)
+		if err != nil {
+			return err
+		}
+		capacity.Steps = append(capacity.Steps, step)
+		if step.IsSustained() || !r.report.Scorecard.LowersRate {
+			break
+		}
+		r.report.Rate = step.GetFallbackRate()
 	}
-	capacity.PlainSaturated, err = r.measureRate(ctx, saturationFactor*r.report.Rate)
+	capacity.PlainSaturated, err = r.measureRate(ctx, saturationFactor*r.report.Scorecard.Rate)
 	if err != nil {
 		return err
 	}
 	if err := r.target.enrolTables(ctx); err != nil {
 		return fmt.Errorf("install pgland: %w", err)
 	}
-	capacity.InstalledSaturated, err = r.measureRate(ctx, saturationFactor*r.report.Rate)
+	capacity.InstalledSaturated, err = r.measureRate(ctx, saturationFactor*r.report.Scorecard.Rate)
 	if err != nil {
 		return err
 	}
 	r.report.Capacity = &capacity
-	if r.report.Scorecard.LowersRate {
-		r.report.Rate = capacity.Plain.RecommendRate()
-	}
 	return nil
 }
 

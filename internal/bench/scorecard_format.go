@@ -28,7 +28,7 @@ func (r *ScorecardReport) FormatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Scorecard: seed %d, %.0f writes/s, %d CPUs, PostgreSQL %.8s, %.0f s\n", r.Scorecard.Seed, r.Rate, r.CPUCount, r.PostgresVersion, r.Seconds)
 	if r.Rate != r.Scorecard.Rate {
-		fmt.Fprintf(&text, "PostgreSQL alone did not sustain %.0f writes/s, so this is 70%% of what it did.\n", r.Scorecard.Rate)
+		fmt.Fprintf(&text, "PostgreSQL alone did not sustain %.0f writes/s, so the rate was lowered.\n", r.Scorecard.Rate)
 	}
 	out := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprint(out, "part\tlanded\tfigure\ttarget\twrites/s (hot)\tp99.9 ms (hot)\twait\tP5\n")
@@ -70,13 +70,11 @@ func (r *ScorecardReport) writeSummary(out io.Writer) {
 }
 
 func (c *Capacity) writeRows(out io.Writer) {
-	verdict := "not sustained"
-	if c.Plain.IsSustained() {
-		verdict = "sustained"
+	for _, step := range c.Steps {
+		fmt.Fprintf(out, "no pgland\t\tat %.0f/s\t%s\t%s\t-\t-\n", step.TargetRate, formatVerdict(step.IsSustained()), formatCustomers(step))
 	}
 	percent := 100 * c.InstalledSaturated.GetRate() / max(c.PlainSaturated.GetRate(), 1)
 	hotRowPercent := 100 * c.InstalledSaturated.GetHotRowRate() / max(c.PlainSaturated.GetHotRowRate(), 1)
-	fmt.Fprintf(out, "no pgland\t\t%s\t\t%s\t-\t-\n", verdict, formatCustomers(c.Plain))
 	fmt.Fprintf(out, "capacity\t\tno pgland\t\t%s\t-\t-\t-\n", formatRates(c.PlainSaturated))
 	fmt.Fprintf(out, "capacity\t\ttriggers %.0f%% (%.0f%%)\t%d%% %s\t%s\t-\t-\t-\n", percent, hotRowPercent,
 		targetCapacityPercent, formatVerdict(min(percent, hotRowPercent) >= targetCapacityPercent), formatRates(c.InstalledSaturated))

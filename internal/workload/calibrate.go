@@ -35,12 +35,9 @@ func (r *LoadResult) IsSustained() bool {
 		max(r.Latency.GetMilliseconds(99), r.HotRowLatency.GetMilliseconds(99)) <= maxSustainedMilliseconds
 }
 
-// RecommendRate returns TargetRate if that was sustained. Otherwise it returns 70% of the
-// achieved rate, or of the rate at which the hot row would have kept up if that is lower.
-func (r *LoadResult) RecommendRate() float64 {
-	if r.IsSustained() {
-		return r.TargetRate
-	}
+// GetFallbackRate returns the rate at which to measure if TargetRate was not sustained: 70% of
+// the achieved rate, or of the rate at which the hot row would have kept up if that is lower.
+func (r *LoadResult) GetFallbackRate() float64 {
 	return max(math.Round(fallbackShare*min(r.TargetRate, r.GetRate(), r.GetHotRowRate()*ReferenceRate/ReferenceHotRowRate)), 1)
 }
 
