@@ -28,6 +28,7 @@ func newCorpusCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Float64Var(&options.Rate, "rate", 1000, "customers' transactions per second")
 	flags.DurationVar(&options.ProposalTimeout, "timeout", 3*time.Minute, "cancel a proposal after this time")
+	flags.DurationVar(&options.QuietDuration, "quiet", 15*time.Second, "length of the periods without proposals, before and after them")
 	flags.TextVar(namePattern, "run", namePattern, "run only the proposals whose name matches this regular expression")
 	flags.BoolVar(&run.options.SkipsChecker, "no-checker", false, "do not check the promises")
 	flags.StringVar(&run.options.WorkDirectory, "work-dir", os.TempDir(), "parent of the cluster's and the checker's files")

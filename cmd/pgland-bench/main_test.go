@@ -80,6 +80,8 @@ func TestBadArgumentsNameTheirCause(t *testing.T) {
 		"--duration 0s must be":     {"load", "--duration=0"},
 		`unknown scenario "smoek"`:  {"run", "smoek"},
 		"submitter count 0 must be": {"run", "mixed", "--submitters=0"},
+		`unknown part "brust"`:      {"scorecard", "--parts=single,brust"},
+		"the rate -1 must be":       {"scorecard", "--small", "--rate=-1"},
 		"parse main.go":             {"merge", "main.go"},
 	} {
 		_, err := runCommand(t, arguments...)

@@ -20,7 +20,7 @@ It fails on a wrong result, and when proposals delay customers by 50 ms. A part 
 passes its deadline is cancelled, and reported as a missed target.
 
 Parts:
-  capacity  customers' throughput with pgland not installed, and with only its triggers
+  capacity  customers' throughput with pgland not installed
   single    30 small proposals from one submitter
   hot-row   120 proposals that read or write the hot row, from 8 submitters
   burst     50 overlapping proposals at once

@@ -27,6 +27,9 @@ type CorpusOptions struct {
 	Rate float64
 	// ProposalTimeout is the longest wait from a submission to its verdict.
 	ProposalTimeout time.Duration
+	// QuietDuration is the length of the periods without proposals, before and after them.
+	// With 0, P5 is not checked at the client.
+	QuietDuration time.Duration
 }
 
 type corpusRunner struct {
@@ -53,11 +56,50 @@ func RunApplication(ctx context.Context, target Target, application *Application
 		defer r.checker.Close()
 	}
 
+	if err := r.measureQuietPeriod(ctx, target, application, &report); err != nil {
+		return report, err
+	}
+	if err := r.runProposals(ctx, target, application, &report); err != nil {
+		return report, err
+	}
+	if err := r.measureQuietPeriod(ctx, target, application, &report); err != nil {
+		return report, err
+	}
+	report.LatencyRises = r.compareCustomerLatencies(report.Quiet, report.Customers)
+	if r.checker == nil {
+		return report, nil
+	}
+	for code := range report.Customers.ErrorCounts {
+		r.checker.RecordCustomerError(code)
+	}
+	r.Logger.InfoContext(ctx, "checking the promises")
+	report.Checker, err = r.checker.Finish(ctx)
+	return report, err
+}
+
+// measureQuietPeriod adds QuietDuration of traffic to report.Quiet.
+func (r *corpusRunner) measureQuietPeriod(ctx context.Context, target Target, application *Application, report *ApplicationReport) error {
+	if r.QuietDuration <= 0 {
+		return nil
+	}
+	if r.checker != nil {
+		resumeProbes := r.checker.PauseProbes()
+		defer resumeProbes()
+	}
+	r.Logger.InfoContext(ctx, "measuring customers without proposals")
+	trafficContext, cancel := context.WithTimeout(ctx, r.QuietDuration)
+	defer cancel()
+	result, err := application.runTraffic(trafficContext, target, r.Rate)
+	report.Quiet.Append(result)
+	return cmp.Or(err, ctx.Err())
+}
+
+func (r *corpusRunner) runProposals(ctx context.Context, target Target, application *Application, report *ApplicationReport) error {
 	trafficContext, stopTraffic := context.WithCancel(ctx)
 	defer stopTraffic()
 	group, trafficContext := errgroup.WithContext(trafficContext)
 	group.Go(func() (err error) {
-		report.Customers, err = application.runTraffic(trafficContext, target, options.Rate)
+		report.Customers, err = application.runTraffic(trafficContext, target, r.Rate)
 		return err
 	})
 	_ = clock.Sleep(trafficContext, reportOffset)
@@ -72,15 +114,7 @@ func RunApplication(ctx context.Context, target Target, application *Application
 			"row_count", outcome.RowCount, "rehearsal_ms", outcome.RehearsalMilliseconds, "land_ms", outcome.LandMilliseconds, "message", outcome.Message)
 	}
 	stopTraffic()
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil || r.checker == nil {
-		return report, err
-	}
-	for code := range report.Customers.ErrorCounts {
-		r.checker.RecordCustomerError(code)
-	}
-	r.Logger.InfoContext(ctx, "checking the promises")
-	report.Checker, err = r.checker.Finish(ctx)
-	return report, err
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 func (r *corpusRunner) prepareCluster(ctx context.Context, target Target, application *Application) (err error) {

@@ -82,6 +82,9 @@ type ApplicationReport struct {
 	Outcomes []CorpusOutcome `json:"outcomes"`
 	// Customers counts each transaction as one row write.
 	Customers workload.LoadResult `json:"customers"`
+	Quiet     workload.LoadResult `json:"customers_without_proposals"`
+	// LatencyRises compares Quiet with Customers for P5.
+	LatencyRises []verify.LatencyRise `json:"latency_rises,omitempty"`
 	// Checker is nil if the promises were not checked.
 	Checker *verify.Report `json:"checker"`
 }
@@ -89,9 +92,10 @@ type ApplicationReport struct {
 // CorpusReport has one element for each application.
 type CorpusReport []ApplicationReport
 
-// Err returns the checker's violations. A proposal that does not land is no error.
+// Err returns the checker's violations, and those of P5 at the client. A proposal that does not land is no error.
 func (r CorpusReport) Err() (err error) {
 	for _, application := range r {
+		err = errors.Join(err, joinViolations(application.LatencyRises))
 		if application.Checker != nil {
 			err = errors.Join(err, application.Checker.Err())
 		}
@@ -179,6 +183,9 @@ func (r ApplicationReport) writeText(out io.Writer) {
 		if outcome.Cause != "" {
 			fmt.Fprintf(out, "miss\t%s\t%s\t%.300q\n", outcome.Name, outcome.Cause, outcome.Message)
 		}
+	}
+	for _, rise := range r.LatencyRises {
+		fmt.Fprintf(out, "P5 at the client: %s\n", rise)
 	}
 	if r.Checker == nil {
 		fmt.Fprint(out, "The promises were not checked.\n\n")

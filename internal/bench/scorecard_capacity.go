@@ -15,14 +15,12 @@ const (
 	maxRateStepCount = 3
 )
 
-// Capacity is what customers achieve while no pgland process runs.
+// Capacity is what customers achieve with pgland not installed.
 type Capacity struct {
-	// Steps has the load at each rate that was tried, with pgland not installed.
-	Steps []workload.LoadResult `json:"not_installed"`
-	// PlainSaturated and InstalledSaturated have saturationFactor times Scorecard.Rate.
-	// The second includes pgland's triggers.
-	PlainSaturated     workload.LoadResult `json:"not_installed_saturated"`
-	InstalledSaturated workload.LoadResult `json:"installed_saturated"`
+	// Steps has the load at each rate that was tried.
+	Steps []workload.LoadResult `json:"steps"`
+	// Saturated is the load at saturationFactor times Scorecard.Rate.
+	Saturated workload.LoadResult `json:"saturated"`
 }
 
 func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
@@ -44,14 +42,7 @@ func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
 		}
 		r.report.Rate = step.GetFallbackRate()
 	}
-	capacity.PlainSaturated, err = r.measureRate(ctx, saturationFactor*r.report.Scorecard.Rate)
-	if err != nil {
-		return err
-	}
-	if err := r.target.enrolTables(ctx); err != nil {
-		return fmt.Errorf("install pgland: %w", err)
-	}
-	capacity.InstalledSaturated, err = r.measureRate(ctx, saturationFactor*r.report.Scorecard.Rate)
+	capacity.Saturated, err = r.measureRate(ctx, saturationFactor*r.report.Scorecard.Rate)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 
 // The scorecard's targets.
 const (
-	targetCapacityPercent     = 90
 	targetLandP50Milliseconds = 12
 	targetLandP99Milliseconds = 50
 	// targetBackfillShare is the part "large", from the landing request to the verdict, divided by the backfill.
@@ -26,7 +25,8 @@ var targetSeconds = map[string]float64{partBurst: 2, partCredit: 6, partFailover
 // FormatText returns one table of figures, targets and what customers paid. It has fewer than 2,000 characters.
 func (r *ScorecardReport) FormatText() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "Scorecard: seed %d, %.0f writes/s, %d CPUs, PostgreSQL %.8s, %.0f s\n", r.Scorecard.Seed, r.Rate, r.CPUCount, r.PostgresVersion, r.Seconds)
+	version, _, _ := strings.Cut(r.PostgresVersion, " ")
+	fmt.Fprintf(&text, "Scorecard: seed %d, %.0f writes/s, %d CPUs, PostgreSQL %s, %.0f s\n", r.Scorecard.Seed, r.Rate, r.CPUCount, version, r.Seconds)
 	if r.Rate != r.Scorecard.Rate {
 		fmt.Fprintf(&text, "PostgreSQL alone did not sustain %.0f writes/s, so the rate was lowered.\n", r.Scorecard.Rate)
 	}
@@ -63,7 +63,7 @@ func (r *ScorecardReport) writeSummary(out io.Writer) {
 		fmt.Fprintf(out, "FAILED: P5 in %s.\n", strings.Join(violatingNames, ", "))
 	}
 	if err := r.getResultError(); err != nil {
-		fmt.Fprintf(out, "FAILED: %.160q\n", err.Error())
+		fmt.Fprintf(out, "FAILED: %.120q\n", err.Error())
 	} else if len(r.Groups) > 0 {
 		fmt.Fprintf(out, "Verified: verdicts, rows, effects and %d commits of customers.\n", r.VerifiedCommitCount)
 	}
@@ -73,11 +73,7 @@ func (c *Capacity) writeRows(out io.Writer) {
 	for _, step := range c.Steps {
 		fmt.Fprintf(out, "no pgland\t\tat %.0f/s\t%s\t%s\t-\t-\n", step.TargetRate, formatVerdict(step.IsSustained()), formatCustomers(step))
 	}
-	percent := 100 * c.InstalledSaturated.GetRate() / max(c.PlainSaturated.GetRate(), 1)
-	hotRowPercent := 100 * c.InstalledSaturated.GetHotRowRate() / max(c.PlainSaturated.GetHotRowRate(), 1)
-	fmt.Fprintf(out, "capacity\t\tno pgland\t\t%s\t-\t-\t-\n", formatRates(c.PlainSaturated))
-	fmt.Fprintf(out, "capacity\t\ttriggers %.0f%% (%.0f%%)\t%d%% %s\t%s\t-\t-\t-\n", percent, hotRowPercent,
-		targetCapacityPercent, formatVerdict(min(percent, hotRowPercent) >= targetCapacityPercent), formatRates(c.InstalledSaturated))
+	fmt.Fprintf(out, "no pgland\t\tat %.0f/s\t\t%s\t-\t-\t-\n", c.Saturated.TargetRate, formatRates(c.Saturated))
 }
 
 func formatRates(result workload.LoadResult) string {

@@ -92,7 +92,8 @@ func (r *scorecardRunner) startTraffic(ctx context.Context, onTransaction func(w
 		return nil, err
 	}
 	r.meter = customerMeter{load: load, logger: r.Logger}
-	_ = clock.Sleep(ctx, r.report.Scorecard.QuietDuration/2)
+	// The hot row is slowest once the first report's snapshot has reached its full age.
+	_ = clock.Sleep(ctx, r.report.Scorecard.QuietDuration)
 	return func() error {
 		load.Stop()
 		return r.stopBackground()
