@@ -163,3 +163,30 @@ func TestLogicalReplicationWaitsAtTheClosedGate(t *testing.T) {
 	pgtest.Execute(t, landing, `COMMIT`)
 	waitUntil(`SELECT count(*) = 2 FROM notes`)
 }
+
+func TestUpdateTakesItsTicketBeforeItWaitsForARow(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, gateSchemaSQL+`; SELECT add_note()`)
+	holder := database.Connect(t)
+	pgtest.Execute(t, holder, `BEGIN; SELECT FROM notes FOR UPDATE`)
+	customer := pgtest.Connect(t, database.AppURL)
+	pid := customer.PgConn().PID()
+	updated := make(chan error, 1)
+	go func() {
+		_, err := customer.Exec(t.Context(), `UPDATE notes SET id = 1`)
+		updated <- err
+	}()
+	require.Eventually(t, func() bool {
+		return pgtest.QueryValue[bool](t, holder, fmt.Sprintf(`SELECT pg_blocking_pids(%d) <> '{}'`, pid))
+	}, time.Minute, time.Millisecond)
+	assert.True(t, pgtest.QueryValue[bool](t, holder,
+		fmt.Sprintf(`SELECT EXISTS (SELECT FROM pg_locks WHERE pid = %d AND relation = 'pgland.commit_tickets'::regclass)`, pid)))
+	pgtest.Execute(t, holder, `ROLLBACK`)
+	require.NoError(t, <-updated)
+
+	requireGateOnlyAtCommit(t, customer, holder, `UPDATE notes SET id = 2`)
+	requireGateOnlyAtCommit(t, customer, holder, `SAVEPOINT s; UPDATE notes SET id = 2 WHERE false; ROLLBACK TO s; SELECT add_note()`)
+	requireGateOnlyAtCommit(t, customer, holder, `SET CONSTRAINTS ALL IMMEDIATE; UPDATE notes SET id = 2`)
+	database.Exec(t, `ALTER TABLE notes DISABLE TRIGGER pgland_update`)
+	requireGateOnlyAtCommit(t, customer, holder, `UPDATE notes SET id = 2`)
+}

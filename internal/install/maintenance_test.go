@@ -78,7 +78,7 @@ func TestDropTableTakesNoLockForEnrolment(t *testing.T) {
 	database := installtest.NewDatabase(t, `CREATE TABLE events (day int)`)
 	customer := pgtest.Connect(t, database.AppURL)
 	pgtest.Execute(t, customer, `BEGIN; DROP TABLE events`)
-	require.Equal(t, 5, pgtest.QueryValue[int](t, customer, `SELECT count(*) FROM pg_locks
+	require.Equal(t, 6, pgtest.QueryValue[int](t, customer, `SELECT count(*) FROM pg_locks
 		WHERE pid = pg_backend_pid() AND classid IN ('pg_trigger'::regclass, 'pg_publication_rel'::regclass)`))
 	t.Skip("expected failure: dropping a keyless table takes 5 more entries of the lock table")
 }

@@ -83,7 +83,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	_, err = alterTables(ctx, connection, listEnrolledTablesSQL, func(table string) string {
 		return fmt.Sprintf(`LOCK TABLE ONLY %[1]s; DROP TRIGGER IF EXISTS pgland_write ON %[1]s;
 			DROP TRIGGER IF EXISTS pgland_truncate ON %[1]s; DROP TRIGGER IF EXISTS pgland_keyless ON %[1]s;
-			DROP TRIGGER IF EXISTS pgland_keyless_delete ON %[1]s`, table)
+			DROP TRIGGER IF EXISTS pgland_keyless_delete ON %[1]s; DROP TRIGGER IF EXISTS pgland_update ON %[1]s`, table)
 	})
 	if err != nil {
 		return err

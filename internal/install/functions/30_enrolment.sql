@@ -44,7 +44,7 @@ FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
 CROSS JOIN LATERAL (
   SELECT count(*) AS total_count,
-         count(*) FILTER (WHERE tgenabled = 'A' AND NOT starts_with(tgname, 'pgland_keyless')) AS enabled_count,
+         count(*) FILTER (WHERE tgenabled = 'A' AND tgname IN ('pgland_write', 'pgland_truncate')) AS enabled_count,
          count(*) FILTER (WHERE tgenabled = 'D') > 0 AS has_disabled_trigger,
          count(*) FILTER (WHERE tgenabled = 'A' AND starts_with(tgname, 'pgland_keyless')) = 2 AS reports_keyless
   FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = 'pgland.capture_row'::regproc) triggers
@@ -70,6 +70,9 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('CREATE OR REPLACE TRIGGER %1$I ' || CASE trigger_name
     WHEN 'pgland_write' THEN 'AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW WHEN (pgland.register_write())'
+    -- It never fires. Its condition takes the ticket before the statement locks a row, which raises a hot row's
+    -- throughput (journal/hot-row-capacity.md). The gate does not depend on it.
+    WHEN 'pgland_update' THEN 'BEFORE UPDATE ON %2$s WHEN (pgland.register_write() IS NULL)'
     WHEN 'pgland_truncate' THEN 'BEFORE TRUNCATE ON %2$s WHEN (pgland.register_write())'
     WHEN 'pgland_keyless' THEN 'AFTER UPDATE ON %2$s FOR EACH ROW WHEN (pgland.report_keyless_write(OLD.tableoid, false))'
     WHEN 'pgland_keyless_delete' THEN 'AFTER DELETE ON %2$s FOR EACH ROW WHEN (pgland.report_keyless_write(OLD.tableoid, true))'
@@ -96,7 +99,7 @@ RETURN ARRAY(
       AND ARRAY[refobjid] <@ ARRAY[to_regproc('pgland.register_write'), to_regproc('pgland.report_keyless_write')]::oid[] OFFSET 0));
 
 CREATE OR REPLACE FUNCTION pgland.list_expected_triggers(coverage text) RETURNS name[] LANGUAGE sql IMMUTABLE
-RETURN '{pgland_write, pgland_truncate}'::name[] || CASE WHEN coverage = 'keyless' THEN '{pgland_keyless, pgland_keyless_delete}'::name[] END;
+RETURN '{pgland_write, pgland_update, pgland_truncate}'::name[] || CASE WHEN coverage = 'keyless' THEN '{pgland_keyless, pgland_keyless_delete}'::name[] END;
 
 -- True if target is in pgland_keyed, and ALTER TABLE rejects it because a customer's transaction has
 -- a pending trigger event or an open cursor on it. DROP INDEX removes the replica identity of such a table too.
