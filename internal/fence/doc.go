@@ -24,7 +24,7 @@
 //  3. The commit does not wait for standbys. The caller confirms it with no lock held.
 //  4. A row of [Guard.QueueLocks] or [Guard.QueueEarlyLocks] is updated under another transaction ID than its lock has, so a
 //     rollback cannot fail a customer's UPDATE (journal/customer-errors.md). No subtransaction cache overflows for that.
-//  5. No savepoint that contains a write is released. A customer would then wait for the
+//  5. In a try, no savepoint that contains a lock or a write is released. A customer would then wait for the
 //     top-level transaction ID, which a rollback to a savepoint does not release.
 //  6. While a Runner exists, the session watchdog terminates any other session of a runner for
 //     which a customer waits. That includes a transaction whose own watchdog has died.

@@ -33,7 +33,8 @@ type Guard struct {
 	// fence is nil outside a fence.
 	fence           *openFence
 	hasStartedFence bool
-	hasFailedTry    bool
+	// hasTries is true from the first call of Try on.
+	hasTries bool
 	// needsBudget is true if the last try or fence was charged.
 	needsBudget bool
 }

@@ -26,8 +26,11 @@ const (
 	minAwaitedRate     = 1
 )
 
-// savepointSQL follows row locks: see invariant 4.
-const savepointSQL = `SAVEPOINT pgland_locked`
+// A savepoint gives a row's lock and its update different transaction IDs: see invariant 4.
+const (
+	savepointSQL = `SAVEPOINT pgland_locked`
+	releaseSQL   = `RELEASE SAVEPOINT pgland_locked`
+)
 
 // maxEarlyLockCount limits the keys of one query, because the watchdog cannot interrupt their parsing.
 const maxEarlyLockCount = 2000
@@ -141,6 +144,10 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 	// A real wait must follow the polling before the timeout.
 	spinTime := min(timeout*3/4, g.runner.Limits.FenceTimeout*2/3)
 	g.QueueActivity(batch, "locking "+strings.Join(slices.Compact(subjects), " and "))
+	if len(groups) > 0 {
+		g.queueRowLockStart(batch)
+		defer g.queueRowLockEnd(batch)
+	}
 	batch.Queue(fmt.Sprintf("SET LOCAL statement_timeout = %d", timeout.Milliseconds()))
 	batch.Queue(sql, locks.Secret, formatRowGroups(groups), spinTime).QueryRow(func(row pgx.Row) error {
 		var lockedCounts []int
@@ -157,20 +164,35 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 		return nil
 	})
 	batch.Queue(`SET LOCAL statement_timeout = 0`)
-	if len(groups) > 0 {
+}
+
+// queueRowLockStart precedes row locks. Outside a try, a subtransaction takes them and the work runs at the top
+// level. Its rows then have the transaction's own ID, and its error releases the locks without a round trip.
+func (g *Guard) queueRowLockStart(batch *pgx.Batch) {
+	if !g.hasTries {
 		batch.Queue(savepointSQL)
+	}
+}
+
+// queueRowLockEnd follows row locks. In a try, the work gets the subtransaction instead: see invariant 5.
+func (g *Guard) queueRowLockEnd(batch *pgx.Batch) {
+	if g.hasTries {
+		batch.Queue(savepointSQL)
+	} else {
+		batch.Queue(releaseSQL)
 	}
 }
 
 // QueueEarlyLocks locks rows before a statement outside a fence updates them. It waits for their
 // holders as that statement would, so only the watchdog limits the wait.
 func (g *Guard) QueueEarlyLocks(batch *pgx.Batch, secret string, rows []RowLock) {
+	g.queueRowLockStart(batch)
 	for _, group := range lockOrder(g.runner.lockOrder.Load()).groupLocks(rows) {
 		for chunk := range slices.Chunk(group, maxEarlyLockCount) {
 			batch.Queue(`SELECT pgland.lock_rows($1, $2, NULL)`, secret, formatRowGroups([][]RowLock{chunk}))
 		}
 	}
-	batch.Queue(savepointSQL)
+	g.queueRowLockEnd(batch)
 }
 
 // insertHolderWait makes batch wait, before its first lock and its deadline, for a moment

@@ -49,10 +49,6 @@ type Load interface {
 	// WaitForDrain returns when customers have processed the backlog of the last fence.
 	// failureCount is the number of recent transactions that were ended to protect customers.
 	WaitForDrain(ctx context.Context, failureCount int) error
-	// WaitForRowQueues returns when no hot row has a backlog.
-	WaitForRowQueues(ctx context.Context) error
-	// WaitForOldWriters returns when a long transaction would not extend a customer's.
-	WaitForOldWriters(ctx context.Context) error
 	// HasHotRow reports whether an open transaction would slow a row for which customers queue.
 	HasHotRow() bool
 }
@@ -130,14 +126,6 @@ func (r *Runner) WaitForBudget(ctx context.Context) (finish func(), err error) {
 // HasHotRow is that of [Load].
 func (r *Runner) HasHotRow() bool { return r.Load != nil && r.Load.HasHotRow() }
 
-// waitForRowQueues precedes each transaction, and each try that follows a failed one.
-func (r *Runner) waitForRowQueues(ctx context.Context) error {
-	if r.Load == nil {
-		return nil
-	}
-	return r.Load.WaitForRowQueues(ctx)
-}
-
 // waitBeforeLocking precedes the first lock of a transaction or a try.
 func (r *Runner) waitBeforeLocking(ctx context.Context) error {
 	err := r.limiter.waitBeforeLocking(ctx)
@@ -160,8 +148,6 @@ type Transaction struct {
 	// LockWait is added to the time that the transaction may wait for one lock while
 	// no customer waits for it.
 	LockWait time.Duration
-	// IsLong is true if the transaction has other work than a fence.
-	IsLong bool
 }
 
 // Run calls body inside a guarded transaction, and rolls back unless body has
@@ -176,15 +162,6 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 		return err
 	}
 	defer r.watchdogs.release(watchdog)
-	if transaction.IsLong && r.Load != nil {
-		err = r.Load.WaitForOldWriters(ctx)
-	}
-	if err == nil {
-		err = r.waitForRowQueues(ctx)
-	}
-	if err != nil {
-		return err
-	}
 	guard := &Guard{
 		runner: r, connection: transaction.Connection, watchdog: watchdog,
 		watchKey: 1 + rand.Int64N(math.MaxInt64), timeout: r.GetTimeout(), activity: "beginning the transaction",

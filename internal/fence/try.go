@@ -27,36 +27,28 @@ func (g *Guard) Try(ctx context.Context, body func(context.Context) error) error
 	if err != nil {
 		return err
 	}
+	g.hasTries = true
 	firstLocking := g.firstLocking
 	err = body(ctx)
 	if err == nil || !g.isInTransaction() {
 		return err
 	}
 	g.firstLocking = firstLocking
-	g.hasFailedTry = true
 	return g.restoreSavepoint(ctx, err)
 }
 
 func (g *Guard) waitBeforeTry(ctx context.Context) (finish func(), err error) {
-	finish = func() {}
-	if !g.hasFailedTry && !g.needsBudget {
-		return finish, nil
+	if !g.needsBudget {
+		return func() {}, nil
 	}
+	g.needsBudget = false
 	ctx, cancel := g.WithInterrupt(ctx)
 	defer cancel()
 	// An open transaction slows frequently written rows, so it would keep their backlog from draining.
 	timeout := drainTimeoutFactor * g.timeout
 	ctx, cancelTimeout := context.WithTimeout(ctx, timeout)
 	defer cancelTimeout()
-	if g.needsBudget {
-		g.needsBudget = false
-		finish, err = g.runner.WaitForBudget(ctx)
-	}
-	if err == nil {
-		if err = g.runner.waitForRowQueues(ctx); err != nil {
-			finish()
-		}
-	}
+	finish, err = g.runner.WaitForBudget(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, &Error{Kind: KindDeferred, Detail: fmt.Sprintf("customers needed more than %s to catch up after a try", timeout)}
 	}

@@ -132,10 +132,6 @@ func (*drainCounter) ShortenTimeout(timeout time.Duration) time.Duration { retur
 
 func (*drainCounter) FindLockingObstacle() string { return "" }
 
-func (*drainCounter) WaitForRowQueues(context.Context) error { return nil }
-
-func (*drainCounter) WaitForOldWriters(context.Context) error { return nil }
-
 func (*drainCounter) HasHotRow() bool { return false }
 
 func (c *drainCounter) WaitForDrain(context.Context, int) error {

@@ -80,7 +80,7 @@ func TestDropTableTakesNoLockForEnrolment(t *testing.T) {
 	pgtest.Execute(t, customer, `BEGIN; DROP TABLE events`)
 	require.Equal(t, 6, pgtest.QueryValue[int](t, customer, `SELECT count(*) FROM pg_locks
 		WHERE pid = pg_backend_pid() AND classid IN ('pg_trigger'::regclass, 'pg_publication_rel'::regclass)`))
-	t.Skip("expected failure: dropping a keyless table takes 5 more entries of the lock table")
+	t.Skip("expected failure: dropping a keyless table takes 6 more entries of the lock table")
 }
 
 func TestSchemaChangesFollowAnIndexDropWithPendingTriggerEvents(t *testing.T) {

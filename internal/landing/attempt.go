@@ -131,7 +131,6 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 	}
 	if a.getStrategy() != model.StrategyDirect {
 		transaction.LockWait = earlyLockWait
-		transaction.IsLong = true
 	}
 	err := a.lander.Fences.Run(ctx, transaction, func(ctx context.Context, guard *fence.Guard) error {
 		a.guard = guard

@@ -32,9 +32,7 @@ func (a *attempt) addEarlyLocks(parts []execution.Part, phase plan.Phase) {
 			*lastGroup = append(*lastGroup, locks...)
 		default:
 			groups = append(groups, &locks)
-			parts[partIndex].QueueLocks = func(batch *pgx.Batch) {
-				a.queueRowLocks(batch, func() { a.guard.QueueEarlyLocks(batch, a.transaction.Secret, locks) })
-			}
+			parts[partIndex].QueueLocks = func(batch *pgx.Batch) { a.guard.QueueEarlyLocks(batch, a.transaction.Secret, locks) }
 		}
 	}
 }

@@ -83,9 +83,7 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []fence.RowLock, closesGate
 	for index, lock := range locks {
 		locks[index].TableName = a.program.Catalog.GetTable(lock.TableOID).QualifiedName
 	}
-	a.queueRowLocks(batch, func() {
-		a.guard.QueueLocks(batch, fence.Locks{
-			Secret: a.transaction.Secret, Rows: locks, ClosesGate: closesGate, WorkDuration: execution.SumDurations(a.request.Evidence.Durations), IsRelaxed: a.hasRelaxedLocks(),
-		})
+	a.guard.QueueLocks(batch, fence.Locks{
+		Secret: a.transaction.Secret, Rows: locks, ClosesGate: closesGate, WorkDuration: execution.SumDurations(a.request.Evidence.Durations), IsRelaxed: a.hasRelaxedLocks(),
 	})
 }

@@ -123,7 +123,11 @@ func (h *History) getOverloadPause(failureCount int) time.Duration {
 // IsDrained reports whether customers have no backlog in sample. Every waiter for a row
 // wakes up at each of its updates, so long queues lower the throughput, and near its
 // limit they never drain.
-func (h *History) IsDrained(sample Sample) bool {
-	usual := h.getBaseline()
-	return !usual.isQueueing(sample) && float64(sample.ActiveSessionCount) <= drainedFactor*float64(usual.activeSessionCount)+drainedMargin
+func (h *History) IsDrained(sample Sample) bool { return h.getBaseline().isDrained(sample) }
+
+// The backlog of a hot row is in its clients, which have few sessions, so no count of sessions shows
+// its size. Its queue stays above the usual length while there is a backlog, however.
+func (b baseline) isDrained(sample Sample) bool {
+	return sample.QueueLength <= b.queueLength && !b.isQueueing(sample) &&
+		float64(sample.ActiveSessionCount) <= drainedFactor*float64(b.activeSessionCount)+drainedMargin
 }

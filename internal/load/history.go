@@ -18,6 +18,10 @@ const (
 	// Customers are queueing if a count of their sessions exceeds queueFactor times the usual one plus queueMargin.
 	queueFactor = 2
 	queueMargin = 8
+	// A row is hot if Sample.QueueLength at hotRowQuantile is not 0.
+	hotRowQuantile = 0.85
+	// Customers' usual counts are at usualQuantile, which keeps the queues that fences cause from becoming usual.
+	usualQuantile = 0.25
 
 	// After a failover, customers have recovered when they are not queueing, and have had
 	// recoveredShare of their earlier rate for recoveryWindow.
@@ -52,6 +56,7 @@ type baseline struct {
 	rate               float64
 	activeSessionCount int
 	rowWaiterCount     int
+	queueLength        int
 }
 
 type recovery struct {
@@ -140,8 +145,7 @@ func (h *History) getBaseline() baseline {
 	if h.recovery != nil {
 		return h.recovery.before
 	}
-	// A low quantile keeps the queues that fences cause from becoming usual.
-	usual := summarizeSamples(h.samples, 0.25)
+	usual := summarizeSamples(h.samples, usualQuantile)
 	usual.rate = getRate(h.listRecentSamples(rateWindow), -1)
 	return usual
 }
@@ -150,11 +154,21 @@ func (h *History) getBaseline() baseline {
 func summarizeSamples(samples []Sample, quantile float64) baseline {
 	var activeCounts []int
 	var waiterCounts []int
+	var queueLengths []int
 	for _, sample := range samples {
 		activeCounts = append(activeCounts, sample.ActiveSessionCount)
 		waiterCounts = append(waiterCounts, sample.RowWaiterCount)
+		queueLengths = append(queueLengths, sample.QueueLength)
 	}
-	return baseline{activeSessionCount: getQuantile(activeCounts, quantile), rowWaiterCount: getQuantile(waiterCounts, quantile)}
+	return baseline{
+		activeSessionCount: getQuantile(activeCounts, quantile),
+		rowWaiterCount:     getQuantile(waiterCounts, quantile),
+		queueLength:        getQuantile(queueLengths, quantile),
+	}
+}
+
+func (h *History) hasHotRow() bool {
+	return summarizeSamples(h.listRecentSamples(rateWindow), hotRowQuantile).queueLength > 0
 }
 
 // getQuantile returns the zero value if values is empty.

@@ -18,6 +18,8 @@ const (
 	// maxDrainWait keeps a lasting queue from starving landings.
 	maxDrainWait      = time.Second
 	drainPollInterval = 10 * time.Millisecond
+	// firstDrainPollInterval is shorter than most idle periods of a hot row.
+	firstDrainPollInterval = 2 * time.Millisecond
 )
 
 // Monitor samples the primary, across failovers. It is safe for concurrent use.
@@ -105,6 +107,9 @@ func (m *Monitor) ShortenTimeout(timeout time.Duration) time.Duration {
 	return m.getHistory().GetFenceTimeout(timeout)
 }
 
+// HasHotRow reports whether customers often queue for a row. An open transaction then lowers that row's throughput.
+func (m *Monitor) HasHotRow() bool { return m.getHistory().hasHotRow() }
+
 // WaitForRecovery returns when customers are not recovering from a failover. It first
 // passes the cause of a wait to report.
 func (m *Monitor) WaitForRecovery(ctx context.Context, report func(string)) (err error) {
@@ -135,7 +140,7 @@ func (m *Monitor) WaitForDrain(ctx context.Context, failureCount int) error {
 		if err != nil || m.getHistory().IsDrained(sample) {
 			return err
 		}
-		err = clock.Sleep(ctx, drainPollInterval)
+		err = clock.Sleep(ctx, min(firstDrainPollInterval+time.Since(startedAt)/10, drainPollInterval))
 		if err != nil {
 			return err
 		}

@@ -58,15 +58,12 @@ func TestFenceWaitsForAnUnusualQueueButNotForever(t *testing.T) {
 }
 
 // Three sessions in a closed loop are the clients of a hot row with a backlog. Their count is not unusual.
-func TestTransactionWaitsUntilAHotRowHasCaughtUp(t *testing.T) {
+func TestFenceWaitsUntilAHotRowHasCaughtUp(t *testing.T) {
 	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 0)`)
 	pool, err := primary.Connect(t.Context(), database.ServiceURL, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer pool.Close()
 	monitor := NewMonitor(pool, testLimits)
-	runner := fence.NewRunner(fence.Options{Limits: fence.Limits{FenceTimeout: time.Minute, FenceShare: 1, TransactionTimeout: time.Minute}, Database: pool, Load: monitor})
-	defer runner.Close()
-	connection := pgtest.Connect(t, database.ServiceURL)
 
 	var isStopped atomic.Bool
 	var customers sync.WaitGroup
@@ -88,29 +85,16 @@ func TestTransactionWaitsUntilAHotRowHasCaughtUp(t *testing.T) {
 	monitor.history.samples = []Sample{{}, {}, {}, {QueueLength: 2}, {QueueLength: 2}}
 	assert.True(t, monitor.HasHotRow())
 
-	// On a busy machine, the sessions can all be idle for two polls.
+	// On a busy machine, the sessions can all be idle at one poll.
 	require.Eventually(t, func() bool {
 		startedAt := time.Now()
-		var waitDuration time.Duration
-		assert.NoError(t, runner.Run(t.Context(), fence.Transaction{Connection: connection}, func(context.Context, *fence.Guard) error {
-			waitDuration = time.Since(startedAt)
-			return nil
-		}))
-		return waitDuration >= maxDrainWait/2
+		return monitor.WaitForDrain(t.Context(), 0) == nil && time.Since(startedAt) >= maxDrainWait/2
 	}, time.Minute, time.Millisecond)
 
 	isStopped.Store(true)
 	customers.Wait()
 	require.Eventually(t, func() bool {
 		startedAt := time.Now()
-		return monitor.WaitForRowQueues(t.Context()) == nil && time.Since(startedAt) < maxDrainWait/2
-	}, time.Minute, time.Millisecond)
-
-	writer := pgtest.Connect(t, database.AppURL)
-	require.Eventually(t, func() bool {
-		pgtest.Execute(t, writer, `ROLLBACK`)
-		pgtest.Execute(t, writer, `BEGIN; UPDATE accounts SET balance = 0; SELECT pg_sleep(0.2)`)
-		startedAt := time.Now()
-		return monitor.WaitForOldWriters(t.Context()) == nil && time.Since(startedAt) >= maxDrainWait
+		return monitor.WaitForDrain(t.Context(), 0) == nil && time.Since(startedAt) < maxDrainWait/2
 	}, time.Minute, time.Millisecond)
 }

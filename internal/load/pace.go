@@ -146,6 +146,8 @@ func (c *paceControl) findSlowCause(current probe) string {
 		return "commit latency"
 	case c.usual.isQueueing(Sample{ActiveSessionCount: level.activeSessionCount, RowWaiterCount: level.rowWaiterCount}):
 		return "customers' latency"
+	case len(c.samples) == probeWindow && summarizeSamples(c.samples, 0).queueLength > c.usual.queueLength:
+		return "a hot row's backlog"
 	case isBehind:
 		return "customers' throughput"
 	case walMegabytes > c.limits.MaxWALMegabytesPerSecond*current.TakenAt.Sub(first.TakenAt).Seconds():

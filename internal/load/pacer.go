@@ -73,9 +73,6 @@ func (p *Pacer) Wait(ctx context.Context, elapsed time.Duration) error {
 	for err == nil && p.isStopped() {
 		err = clock.Sleep(ctx, stopPollInterval)
 	}
-	if err == nil {
-		err = p.monitor.waitForShortQueues(ctx, 1)
-	}
 	if elapsed == 0 {
 		elapsed = firstBatchCharge
 	}

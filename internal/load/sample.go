@@ -16,10 +16,9 @@ const sampleQuery = `
 	  count(*), count(*) FILTER (WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple')),
 	  array_agg(concat(pid, ' ', query_start)) FILTER (WHERE wait_event IN ('DataFileWrite', 'DataFileExtend')),
 	  array_agg(concat(pid, ' ', query_start)) FILTER (WHERE wait_event IN ('ProcArray', 'ProcarrayGroupUpdate')),
-	  pgland.get_agent_report(), ` + queueLengthSQL + `, ` + hasOldWriterSQL + `
-	FROM ` + customerStatementsSQL
-
-const customerStatementsSQL = `pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
+	  pgland.get_agent_report(),
+	  count(*) FILTER (WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple') AND query_start > now() - interval '100ms')
+	FROM pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
 
 // Sample is the state of the primary at one time.
 type Sample struct {
@@ -35,8 +34,6 @@ type Sample struct {
 	RowWaiterCount int
 	// QueueLength omits from those the waits for a long transaction.
 	QueueLength int
-	// HasOldWriter is true if a customer's write transaction has kept row versions from being pruned for a while.
-	HasOldWriter bool
 	// WritingStatements identifies the running statements that are writing a page.
 	WritingStatements []string
 	// CommittingStatements identifies those that wait for ProcArrayLock.
@@ -56,7 +53,7 @@ func readSample(ctx context.Context, pool *primary.Pool, measuresDelay bool) (Sa
 	batch := &pgx.Batch{}
 	batch.Queue(sampleQuery).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&sample.Timeline, &sample.TransactionCount, &sample.ActiveSessionCount, &sample.RowWaiterCount, &sample.WritingStatements,
-			&sample.CommittingStatements, &sample.Agent, &sample.QueueLength, &sample.HasOldWriter)
+			&sample.CommittingStatements, &sample.Agent, &sample.QueueLength)
 	})
 	primary.QueueQuorum(batch, &sample.Quorum)
 	if measuresDelay {

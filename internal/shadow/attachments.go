@@ -10,11 +10,7 @@ import (
 	"github.com/pgland/pgland/internal/panics"
 )
 
-const (
-	minHotRowInterval = 15 * time.Millisecond
-	// maxExemptionDelay is short, because a hot row may not catch up while its updates are logged.
-	maxExemptionDelay = 200 * time.Millisecond
-)
+const minHotRowInterval = 15 * time.Millisecond
 
 // earlierWriters are the transactions that can still use the triggers which tableOIDs had before
 // a commit. A transaction reloads a table's triggers when it first locks it for writing, so
@@ -85,10 +81,6 @@ func (j *job) addHotRows(ctx context.Context, rootOID uint32, log *changeLog) er
 	if err != nil || !hasAdded {
 		return err
 	}
-	// Customers' sessions compile the function again, and have just done so for the new trigger.
-	waitContext, cancel := context.WithTimeout(ctx, maxExemptionDelay)
-	defer cancel()
-	_ = j.stager.Load.WaitForRowQueues(waitContext) // The exemption follows the timeout too.
 	batch := &pgx.Batch{}
 	j.queueLogFunctions(batch, rootOID, log)
 	return j.stager.Pool.SendBatch(ctx, batch).Close()

@@ -50,8 +50,7 @@ func (s *Stager) cleanUp(ctx context.Context, isAttached bool, step cleanupStep)
 	}
 	defer func() { _ = control.Close(ctx) }() // The socket is closed even if this fails.
 	for _, jobID := range jobIDs {
-		// Each step's DDL makes customers' sessions plan again, as the swap has just done.
-		err = errors.Join(err, s.Load.WaitForRowQueues(ctx), step(ctx, control, jobID))
+		err = errors.Join(err, step(ctx, control, jobID))
 	}
 	return err
 }

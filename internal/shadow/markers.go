@@ -36,7 +36,7 @@ type markerState struct {
 func (b *stagingBatch) queueUnmarkedLeaves(report func(leafOIDs []uint32) error) {
 	for _, t := range b.job.listSwappedTables() {
 		sql := fmt.Sprintf(`SELECT leaf, pg_relation_size(leaf) + pg_relation_size(copy) = 0 FROM unnest($1::oid[]) leaf, to_regclass('pgland_shadow.copy_%d_' || leaf) copy
-			WHERE copy NOT IN (SELECT tableoid FROM %s WHERE pgland_marker IS NOT NULL)`, b.job.id, getObjectName("copy", b.job.id, t.OID))
+			WHERE copy <> ALL (ARRAY(SELECT tableoid FROM %s WHERE pgland_marker IS NOT NULL))`, b.job.id, getObjectName("copy", b.job.id, t.OID))
 		b.Queue(sql, t.listLeafOIDs()).Query(func(rows pgx.Rows) error {
 			var unmarkedOIDs []uint32
 			var leafOID uint32

@@ -1,7 +1,6 @@
 package shadow
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,16 +14,14 @@ const loosenDependenciesSQL = `SELECT pgland_shadow.loosen_job_dependencies($1)`
 
 // createObjects creates the job's tables and functions, and starts its logs.
 func (j *job) createObjects(ctx context.Context) error {
-	err := j.runWithoutBacklog(ctx, func(ctx context.Context) error {
-		return j.control.QueryRow(ctx, `SELECT * FROM pgland_shadow.create_job($1, $2, $3, $4)`,
-			j.request.Lease.ProposalID, j.request.Lease.Token, j.dependencies.ObjectVersion, j.dependencies.ObjectOIDs).Scan(&j.id, &j.secret)
-	})
+	err := j.control.QueryRow(ctx, `SELECT * FROM pgland_shadow.create_job($1, $2, $3, $4)`,
+		j.request.Lease.ProposalID, j.request.Lease.Token, j.dependencies.ObjectVersion, j.dependencies.ObjectOIDs).Scan(&j.id, &j.secret)
 	if err != nil {
 		return err
 	}
 	j.progress.hasHotRow = j.stager.Load.HasHotRow()
 	j.bindScripts()
-	err = j.runWithoutBacklog(ctx, j.createJobTables)
+	err = j.createJobTables(ctx)
 	if err != nil {
 		return err
 	}
@@ -43,24 +40,15 @@ func (j *job) createObjects(ctx context.Context) error {
 		}
 	}
 	batch.Queue(loosenDependenciesSQL, j.id)
-	err = j.runWithoutBacklog(ctx, func(ctx context.Context) error { return j.control.SendBatch(ctx, batch).Close() })
+	err = j.control.SendBatch(ctx, batch).Close()
 	if err != nil {
 		return fmt.Errorf("create the shadow tables: %w", err)
 	}
-	err = j.runWithoutBacklog(ctx, func(ctx context.Context) error { return j.startLogs(ctx, loggedOIDs) })
+	err = j.startLogs(ctx, loggedOIDs)
 	if err != nil {
 		return err
 	}
-	return j.runWithoutBacklog(ctx, j.recordStart)
-}
-
-// runWithoutBacklog calls run, whose DDL can make customers' sessions plan again, once their hot rows have caught up.
-func (j *job) runWithoutBacklog(ctx context.Context, run func(context.Context) error) error {
-	err := cmp.Or(j.stager.Load.WaitForOldWriters(ctx), j.stager.Load.WaitForRowQueues(ctx))
-	if err != nil {
-		return err
-	}
-	return run(ctx)
+	return j.recordStart(ctx)
 }
 
 func (j *job) queueCopy(batch *pgx.Batch, t *table) {
