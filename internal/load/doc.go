@@ -7,4 +7,5 @@
 //	History.GetFenceTimeout  the deadline of a fence
 //	History.IsDrained        whether customers have caught up after a fence
 //	paceControl.addProbe     how many sessions may do bulk work, for a [Pacer]
+//	OverloadDetector        whether a landing must remove its triggers
 package load

@@ -68,6 +68,10 @@ func (b baseline) isQueueing(sample Sample) bool {
 	return sample.RowWaiterCount > queueFactor*b.rowWaiterCount+queueMargin || sample.ActiveSessionCount > queueFactor*b.activeSessionCount+queueMargin
 }
 
+func (b baseline) toSample() Sample {
+	return Sample{ActiveSessionCount: b.activeSessionCount, RowWaiterCount: b.rowWaiterCount, QueueLength: b.queueLength}
+}
+
 // AddSample takes the next sample.
 func (h *History) AddSample(sample Sample) {
 	previous := h.getLastSample()
@@ -118,7 +122,7 @@ func (h *History) hasRecovered() bool {
 	elapsed := h.getLastSample().TakenAt.Sub(h.recovery.startedAt)
 	recent := h.listRecentSamples(recoveryWindow)
 	current := summarizeSamples(recent, 0.5)
-	if elapsed < recoveryWindow || before.isQueueing(Sample{ActiveSessionCount: current.activeSessionCount, RowWaiterCount: current.rowWaiterCount}) {
+	if elapsed < recoveryWindow || before.isQueueing(current.toSample()) {
 		return elapsed >= recoveryTimeout
 	}
 	return getRate(recent, 1) >= recoveredShare*before.rate || elapsed >= reconnectTimeout

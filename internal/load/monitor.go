@@ -56,11 +56,11 @@ func (m *Monitor) Observe(ctx context.Context, isLeader bool) error {
 		m.delayMeasuredAt = time.Now()
 	}
 	sample, err := readSample(ctx, m.pool, measuresDelay)
+	if err == nil {
+		m.AddSample(sample)
+	}
 	m.mutex.Lock()
 	m.lastError = err
-	if err == nil {
-		m.history.AddSample(sample)
-	}
 	m.mutex.Unlock()
 	if err != nil || !isLeader || sample.hasPriority() {
 		m.arePrioritiesReset = false
@@ -71,6 +71,13 @@ func (m *Monitor) Observe(ctx context.Context, isLeader bool) error {
 		m.arePrioritiesReset = err == nil
 	}
 	return err
+}
+
+// AddSample is that of [History].
+func (m *Monitor) AddSample(sample Sample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.history.AddSample(sample)
 }
 
 // getHistory returns a copy that later samples do not change.

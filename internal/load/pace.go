@@ -60,6 +60,8 @@ type Pace struct {
 	StopCause string
 	// SlowCause is empty unless the concurrency is falling.
 	SlowCause string
+	// isHeld is true if no batch starts before the next probe.
+	isHeld bool
 }
 
 // paceControl is a congestion controller whose signal is what customers experience.
@@ -116,6 +118,8 @@ func (c *paceControl) addProbe(current probe) Pace {
 	}
 	c.concurrency = min(max(c.concurrency, minConcurrency), float64(c.limits.MaxConcurrency))
 	pace.Concurrency = c.concurrency
+	// The concurrency falls too slowly to keep a pool of connections from being exhausted.
+	pace.isHeld = c.concurrency > slowConcurrency && c.usual.isQueueing(current.Sample)
 	return pace
 }
 
@@ -138,16 +142,15 @@ func (c *paceControl) updateBaseline(now time.Time) {
 
 func (c *paceControl) findSlowCause(current probe) string {
 	level := summarizeSamples(c.samples, 0.5)
+	hasLastingBacklog := len(c.samples) == probeWindow && !c.usual.isDrained(summarizeSamples(c.samples, 0).toSample())
 	first := c.samples[0]
 	walMegabytes := (float64(current.Quorum.FlushLSN) - float64(first.Quorum.FlushLSN)) / 1e6
 	isBehind := c.backlog.isBehind(current.Sample, c.concurrency <= slowConcurrency)
 	switch {
 	case current.commitLatency > c.getLatencyLimit(), getQuantile(c.latencies[len(c.latencies)-len(c.samples):], 0.5) > c.usualLatency+c.limits.MaxCommitDelay/lastingDelayDivisor:
 		return "commit latency"
-	case c.usual.isQueueing(Sample{ActiveSessionCount: level.activeSessionCount, RowWaiterCount: level.rowWaiterCount}):
+	case c.usual.isQueueing(level.toSample()), hasLastingBacklog:
 		return "customers' latency"
-	case len(c.samples) == probeWindow && summarizeSamples(c.samples, 0).queueLength > c.usual.queueLength:
-		return "a hot row's backlog"
 	case isBehind:
 		return "customers' throughput"
 	case walMegabytes > c.limits.MaxWALMegabytesPerSecond*current.TakenAt.Sub(first.TakenAt).Seconds():

@@ -60,6 +60,26 @@ func TestBulkWorkYieldsOnlyToALossThatItCauses(t *testing.T) {
 	assert.Greater(t, share, 0.85, "commits that are slow for another reason")
 }
 
+func TestBulkWorkYieldsToCustomersQueues(t *testing.T) {
+	limits := PaceLimits{MaxConcurrency: simulatedWorkerCount, MaxCommitDelay: time.Second, MaxWALMegabytesPerSecond: 400}
+	now := time.Now()
+	control := newPaceControl(limits, baseline{activeSessionCount: 20, queueLength: 1}, 0, now)
+	addProbes := func(sample Sample, count int) (pace Pace) {
+		for range count {
+			now = now.Add(probeInterval)
+			sample.TakenAt = now
+			pace = control.addProbe(probe{Sample: sample})
+		}
+		return pace
+	}
+	usual := Sample{ActiveSessionCount: 20, QueueLength: 1}
+	assert.Equal(t, Pace{Concurrency: simulatedWorkerCount}, addProbes(usual, 100))
+	assert.Equal(t, Pace{Concurrency: simulatedWorkerCount, isHeld: true}, addProbes(Sample{ActiveSessionCount: 60}, 1))
+	assert.Equal(t, Pace{Concurrency: simulatedWorkerCount}, addProbes(usual, 1))
+	assert.Equal(t, "customers' latency", addProbes(Sample{ActiveSessionCount: 22, QueueLength: 3}, probeWindow).SlowCause)
+	assert.Equal(t, Pace{Concurrency: simulatedWorkerCount}, addProbes(Sample{ActiveSessionCount: 60, QueueLength: 5}, 1000), "a queue with another cause")
+}
+
 func TestWALDoesNotQueueOnASlowLink(t *testing.T) {
 	for _, linkShare := range []float64{0.05, 0.2, 0.6} {
 		var delay time.Duration

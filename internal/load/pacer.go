@@ -84,7 +84,8 @@ func (p *Pacer) Wait(ctx context.Context, elapsed time.Duration) error {
 
 func (p *Pacer) isStopped() bool {
 	deadline := p.commitDeadline.Load()
-	return p.GetPace().StopCause != "" || (deadline != nil && time.Now().After(*deadline))
+	pace := p.GetPace()
+	return pace.StopCause != "" || pace.isHeld || (deadline != nil && time.Now().After(*deadline))
 }
 
 func (p *Pacer) run(ctx context.Context, limits PaceLimits) {

@@ -89,6 +89,11 @@ type job struct {
 	space            *load.SpaceWatcher
 	nodes            nodeList
 	yields           yieldCounts
+	// overload is nil until the job has an id.
+	overload          *load.OverloadDetector
+	hasOverloaded     atomic.Bool
+	stopOverloadWatch func()
+	stopStaging       context.CancelCauseFunc
 	// limiter paces large repairs.
 	limiter pacer
 	// hasPassedBarrier is true if every snapshot sees the barrier's last row.
@@ -125,6 +130,7 @@ func (j *job) stage(ctx context.Context) error {
 	}
 	setUp := j.createObjects
 	if j.progress.isAdopted() {
+		j.startOverloadWatch()
 		setUp = j.restoreTally
 	}
 	if err := setUp(ctx); err != nil {
@@ -330,17 +336,25 @@ func (j *job) close(ctx context.Context, isInterrupted bool) {
 	if j.stopSampling != nil {
 		j.stopSampling()
 	}
+	if j.overload != nil {
+		j.stopOverloadWatch()
+	}
 	j.nodes.close()
 	j.lockQueue.Close()
 	if j.control != nil {
 		_ = j.control.Close(ctx) // The socket is closed even if this fails.
 	}
 	if j.id != 0 && !canResume {
-		// If this fails, the end of the lease has the same effect.
-		_, _ = j.stager.Pool.Exec(ctx, `SELECT pgland_shadow.abandon_job($1), set_config('synchronous_commit', 'off', true)
-			FROM pgland.proposals WHERE id = $2 AND lease_token = $3`, j.id, j.request.Lease.ProposalID, j.request.Lease.Token)
-		j.stager.wakeCleanup()
+		j.abandon(ctx)
 	}
+}
+
+// abandon keeps the job from swapping, and has the cleanup remove it. It does nothing after a swap.
+func (j *job) abandon(ctx context.Context) {
+	// If this fails, the end of the lease has the same effect.
+	_, _ = j.stager.Pool.Exec(ctx, `SELECT pgland_shadow.abandon_job($1), set_config('synchronous_commit', 'off', true)
+			FROM pgland.proposals WHERE id = $2 AND lease_token = $3`, j.id, j.request.Lease.ProposalID, j.request.Lease.Token)
+	j.stager.wakeCleanup()
 }
 
 func (j *job) closeWorkers() {

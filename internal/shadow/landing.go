@@ -13,6 +13,7 @@ import (
 	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/load"
 	"github.com/pgland/pgland/internal/panics"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/model"
@@ -36,6 +37,8 @@ type Landing struct {
 
 	hasClaim bool
 	restarts restartHistory
+	// lastOverload is nil unless the last job ended with errOverload.
+	lastOverload *load.OverloadDetector
 	// needsAllLeaves is true once a job has ended with errMissingLeaf.
 	needsAllLeaves bool
 	// comparison is nil unless the rehearsal left that to the landing.
@@ -161,12 +164,16 @@ func (l *Landing) reportJobProgress(progress string) {
 func (l *Landing) prepareJob(ctx context.Context) error {
 	if l.job == nil {
 		err := l.restarts.checkLimits()
+		if err == nil {
+			err = l.waitAfterOverload(ctx)
+		}
 		if err != nil {
 			return err
 		}
 		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportJobProgress, needsAllLeaves: l.needsAllLeaves}
 		l.job.hasAlternative = l.HasAlternative
 		stagingContext, stopStaging := context.WithCancelCause(ctx)
+		l.job.stopStaging = stopStaging
 		l.job.startComparison = func() { l.startComparison(ctx, stopStaging) }
 		err = l.job.stage(stagingContext)
 		if err != nil {
@@ -211,6 +218,11 @@ func (l *Landing) handleError(ctx context.Context, err error) error {
 	}
 	err = l.job.classifyError(ctx, err)
 	if restart, isRestart := errors.AsType[*restartError](err); isRestart {
+		if l.job.hasOverloaded.Load() {
+			restart = errOverload
+			err = restart
+			l.lastOverload = l.job.overload
+		}
 		l.stager.Logger.Warn("a shadow landing starts again", "proposal", l.request.Lease.ProposalID, "cause", err)
 		l.restarts.recordRestart(restart, l.job.isResumable() && l.job.hasStagedRange.Load())
 		l.job.close(ctx, restart.isInterruption && l.restarts.checkLimits() == nil)

@@ -19,6 +19,7 @@ func (j *job) createObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	j.startOverloadWatch()
 	j.progress.hasHotRow = j.stager.Load.HasHotRow()
 	j.bindScripts()
 	err = j.createJobTables(ctx)
