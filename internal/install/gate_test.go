@@ -173,7 +173,7 @@ func TestUpdateTakesItsTicketBeforeItWaitsForARow(t *testing.T) {
 	pid := customer.PgConn().PID()
 	updated := make(chan error, 1)
 	go func() {
-		_, err := customer.Exec(t.Context(), `UPDATE notes SET id = 1`)
+		_, err := customer.Exec(t.Context(), `UPDATE notes SET id = 10`)
 		updated <- err
 	}()
 	require.Eventually(t, func() bool {
