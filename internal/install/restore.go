@@ -20,6 +20,9 @@ var ErrRestored = errors.New("this database was restored, upgraded or copied, or
 const listJobGrantsSQL = `SELECT format('GRANT MAINTAIN ON %s TO pgland', oid::regclass) FROM pg_class
 	WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind = 'r' AND NOT pgland.is_installed_object(relnamespace, relname)`
 
+// restorePublicationSQL reverts pgland.handle_unsupported_event.
+const restorePublicationSQL = `ALTER PUBLICATION pgland_keyed SET (publish = 'insert, update, delete, truncate')`
+
 // Adoption counts what Install changed in a restored database.
 type Adoption struct {
 	// Cause is the evidence of the restore.
@@ -87,6 +90,9 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared b
 	}
 	if _, err := transaction.Exec(ctx, `SELECT pgland.rebind_declarations()`); err != nil {
 		return nil, fmt.Errorf("bind the declarations to the restored objects: %w", err)
+	}
+	if _, err := transaction.Exec(ctx, restoreUpgradedMarkersSQL+`; `+restorePublicationSQL); err != nil {
+		return nil, fmt.Errorf("repair the markers and the publication after a major upgrade: %w", err)
 	}
 	return &adoption, nil
 }

@@ -23,6 +23,10 @@ const (
 		JOIN pg_depend ON refclassid = p.tableoid AND refobjid = p.oid AND classid = 'pg_class'::regclass
 		JOIN pg_index ON indexrelid = objid JOIN pg_class c ON c.oid = indrelid
 		WHERE proname = 'reject_old_snapshot' AND pronamespace = to_regnamespace('pgland_shadow') AND relnamespace <> pronamespace`
+	// restoreUpgradedMarkersSQL restores the length of the markers whose attbyval pg_upgrade has cleared. No older snapshot survives an upgrade.
+	// It changes nothing if a type has their length and alignment, because a dropped column of that type would equal a marker.
+	restoreUpgradedMarkersSQL = `UPDATE pg_catalog.pg_attribute SET attlen = 4 WHERE attisdropped AND NOT attbyval AND attlen = 3 AND attalign = 'i'
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_type WHERE typlen = 3 AND typalign = 'i')`
 	// restoreToastNamesSQL does what pgland_shadow.drop_job has not done. pg_upgrade needs these names.
 	restoreToastNamesSQL = `UPDATE pg_catalog.pg_class c SET relname = expected.name
 		FROM pg_catalog.pg_class live JOIN pg_catalog.pg_index ON indrelid = live.reltoastrelid AND indisvalid,

@@ -6,6 +6,7 @@ import (
 )
 
 // pgland writes PostgreSQL's catalogs and reads its WAL, so it accepts only the tested major versions.
+// The SQL function pgland.is_supported_version has the same range.
 const (
 	minMajorVersion = 17
 	maxMajorVersion = 18

@@ -171,6 +171,9 @@ DECLARE
 BEGIN
   IF session_user = 'pgland' THEN
     RETURN; -- The service role's only DDL is for shadow tables, which affect no proposal.
+  ELSIF NOT pgland.is_supported_version() THEN
+    PERFORM pgland.handle_unsupported_event(TG_EVENT, TG_TAG);
+    RETURN;
   ELSIF TG_TAG = 'REINDEX' AND current_setting('transaction_read_only')::boolean AND NOT pgland.is_runner() THEN
     RETURN; -- Nothing can be recorded. It changes no result, and a swap verifies its indexes itself.
   ELSIF TG_TAG IN ('ALTER TABLE', 'ALTER PUBLICATION', 'DROP INDEX') AND NOT is_enrolling AND NOT pgland.is_runner() THEN

@@ -100,6 +100,9 @@ END $$;
 -- The part of a swap that makes the marked versions unreadable. detach_guard restores the length.
 CREATE OR REPLACE FUNCTION pgland_shadow.activate_markers(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  IF NOT pgland.is_supported_version() THEN
+    RAISE 'pgland cannot swap tables on PostgreSQL %', current_setting('server_version') USING ERRCODE = 'feature_not_supported';
+  END IF;
   UPDATE pg_attribute SET attlen = 3 FROM pgland_shadow.relations, pg_class copy
     WHERE job_id = job AND kind = 'table' AND copy.oid = own_oid AND attrelid = live_oid AND attnum = copy.relnatts;
   INSERT INTO pg_attribute
