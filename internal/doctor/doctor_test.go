@@ -95,7 +95,7 @@ func TestDamagedInstallation(t *testing.T) {
 		{"table_keys", `CREATE TABLE history (note text)`, "public.history", false},
 		{"schema_triggers", `ALTER EVENT TRIGGER pgland_drop DISABLE`, "pgland_drop", true},
 		{"owner", `CREATE ROLE former_superuser SUPERUSER; ALTER EVENT TRIGGER pgland_ddl_end OWNER TO former_superuser; ALTER ROLE former_superuser NOSUPERUSER`, "former_superuser", true},
-		{"commit_gate", `ALTER TABLE pgland.commit_tickets DISABLE TRIGGER ALL`, "pgland_pass_gate", true},
+		{"commit_gate", `ALTER TABLE pgland.gate_tickets DISABLE TRIGGER ALL`, "pgland_pass_gate", true},
 		{"own_triggers", `ALTER TABLE pgland.audit_events DISABLE TRIGGER ALL; ALTER TABLE pgland.audit_events ENABLE TRIGGER ALL`, "append_only on pgland.audit_events", true},
 		{"own_triggers", `ALTER TABLE pgland.proposals DISABLE TRIGGER require_approval`, "require_approval on pgland.proposals", true},
 		{"schema_usage", `REVOKE USAGE ON SCHEMA pgland FROM PUBLIC`, "pgland (app)", true},

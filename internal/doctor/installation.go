@@ -85,7 +85,7 @@ func (i *inspection) checkEventTriggers(ctx context.Context) error {
 	}, objectRule{
 		check: "commit_gate", level: LevelError,
 		query: `SELECT 'pgland_pass_gate' WHERE 2 > (
-		          SELECT count(*) FROM pg_trigger WHERE tgrelid IN (to_regclass('pgland.commit_tickets'), to_regclass('pgland.deferred_tickets'))
+		          SELECT count(*) FROM pg_trigger WHERE tgrelid IN (to_regclass('pgland.gate_tickets'), to_regclass('pgland.deferred_tickets'))
 		            AND tgenabled = 'A' AND tginitdeferred)`,
 		problem: "landings cannot fence customers' commits, because a trigger is missing, not enabled always or not deferred",
 		success: "the commit gate is enabled",

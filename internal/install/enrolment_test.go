@@ -69,8 +69,8 @@ func TestNoCatalogLoadsWhileOwnTriggersAreOff(t *testing.T) {
 	for _, script := range []string{
 		`ALTER EVENT TRIGGER pgland_ddl_end DISABLE; ALTER TABLE notes DISABLE TRIGGER ALL`,
 		`ALTER EVENT TRIGGER pgland_drop ENABLE`,
-		`ALTER TABLE pgland.commit_tickets DISABLE TRIGGER ALL`,
-		`ALTER TABLE pgland.commit_tickets ENABLE TRIGGER ALL`,
+		`ALTER TABLE pgland.gate_tickets DISABLE TRIGGER ALL`,
+		`ALTER TABLE pgland.gate_tickets ENABLE TRIGGER ALL`,
 	} {
 		version := loadCatalog(t, database.RunnerURL).SchemaVersion
 		database.Exec(t, script)

@@ -66,7 +66,7 @@ func getObjectName(statement *pgquery.Node) string {
 
 // dropOwnTriggers drops the event triggers and the triggers on pgland's tables, which
 // the function files create again in the same transaction. Customers' writes lock
-// commit_tickets and deferred_tickets, so their triggers stay.
+// the tables of tickets, so their triggers stay.
 func dropOwnTriggers(ctx context.Context, transaction pgx.Tx) error {
 	return executeGenerated(ctx, transaction, `
 		SELECT format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
@@ -74,7 +74,7 @@ func dropOwnTriggers(ctx context.Context, transaction pgx.Tx) error {
 		UNION ALL
 		SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass)
 		FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
-		WHERE relnamespace = 'pgland'::regnamespace AND pronamespace = relnamespace AND relname NOT IN ('commit_tickets', 'deferred_tickets')`)
+		WHERE relnamespace = 'pgland'::regnamespace AND pronamespace = relnamespace AND relname NOT IN ('gate_tickets', 'commit_tickets', 'deferred_tickets')`)
 }
 
 func installFunctions(ctx context.Context, transaction pgx.Tx) error {

@@ -48,7 +48,7 @@ func TestUnusualWritersPassTheGateOnlyAtCommit(t *testing.T) {
 		requireGateOnlyAtCommit(t, customer, landing, script)
 		requireGateOnlyAtCommit(t, customer, landing, script)
 	}
-	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), `SELECT pg_relation_size('pgland.commit_tickets')`))
+	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), `SELECT pg_relation_size('pgland.gate_tickets')`))
 }
 
 func TestImmediateConstraintsDoNotPassTheGateBeforeCommit(t *testing.T) {
@@ -128,7 +128,7 @@ func TestInstallDefersTheGateTriggerInOpenSessions(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, gateSchemaSQL)
 	// This is the trigger as a dump restores it.
-	database.Exec(t, `CREATE OR REPLACE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.commit_tickets EXECUTE FUNCTION pgland.pass_gate()`)
+	database.Exec(t, `CREATE OR REPLACE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.gate_tickets EXECUTE FUNCTION pgland.pass_gate()`)
 	customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
 	pgtest.Execute(t, customer, `BEGIN; SELECT add_note()`)
 	const hasDeferredSQL = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.deferred_tickets'::regclass AND pid = pg_backend_pid())`

@@ -89,7 +89,7 @@ func TestCustomersStatementsKeepWorking(t *testing.T) {
 	}
 	admin := database.Connect(t)
 	assert.Zero(t, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM pgland.enrolment WHERE NOT is_enrolled OR coverage <> expected_coverage`))
-	assert.Zero(t, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM pgland.commit_tickets`))
+	assert.Zero(t, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM pgland.gate_tickets`))
 	assert.Zero(t, pgtest.QueryValue[int](t, admin, `SELECT count(*) FROM pgland.captured_rows`))
 }
 

@@ -107,7 +107,7 @@ func TestOwnerChangeWaitsForNoCustomer(t *testing.T) {
 	database := newOwnCluster(t)
 	admin := database.Connect(t)
 	pgtest.Execute(t, admin, `CREATE ROLE dba SUPERUSER; SET event_triggers = off;
-		ALTER TABLE pgland.gate OWNER TO dba; ALTER TABLE pgland.commit_tickets OWNER TO dba; RESET event_triggers`)
+		ALTER TABLE pgland.gate OWNER TO dba; ALTER TABLE pgland.gate_tickets OWNER TO dba; RESET event_triggers`)
 	customer := database.Connect(t)
 	pgtest.Execute(t, customer, `BEGIN; INSERT INTO accounts VALUES (1); SET CONSTRAINTS ALL IMMEDIATE`)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -118,7 +118,7 @@ func TestOwnerChangeWaitsForNoCustomer(t *testing.T) {
 	pgtest.Execute(t, customer, `INSERT INTO accounts VALUES (2); COMMIT`)
 	assert.Equal(t, []string{"10"}, pgtest.QueryValue[[]string](t, admin, `SELECT array_agg(DISTINCT role::text)
 		FROM pg_class c JOIN pg_type t ON c.reltype IN (t.oid, t.typelem), aclexplode(relacl), unnest(ARRAY[relowner, typowner, grantor]) role
-		WHERE c.oid IN ('pgland.gate'::regclass, 'pgland.commit_tickets'::regclass)`))
+		WHERE c.oid IN ('pgland.gate'::regclass, 'pgland.gate_tickets'::regclass)`))
 }
 
 func TestInstallRecreatesEventTriggersAndPublications(t *testing.T) {

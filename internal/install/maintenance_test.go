@@ -3,14 +3,12 @@ package install_test
 import (
 	"testing"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/install"
 	"github.com/pgland/pgland/internal/install/installtest"
 	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/sqlstate"
 )
 
 func TestIdentityIndexCanBeDroppedWithPendingTriggerEvents(t *testing.T) {
@@ -50,26 +48,15 @@ func TestUninstallLimitsItsLocksOnPublishedTables(t *testing.T) {
 	require.NoError(t, pgtest.ReceiveValue(t, result))
 }
 
-// This is expected to fail: each writing transaction locks pgland.commit_tickets, and so do REINDEX DATABASE and VACUUM FULL.
-func TestReindexDatabaseBlocksNoWriteToAnotherTable(t *testing.T) {
+func TestReindexDatabaseWaitsForNoWriterOnATableOfPgland(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, `CREATE TABLE items (id int PRIMARY KEY)`)
-	writer := pgtest.Connect(t, database.AppURL)
-	pgtest.Execute(t, writer, `CREATE TABLE jobs (id int PRIMARY KEY)`)
-	pgtest.Execute(t, writer, `BEGIN; INSERT INTO jobs VALUES (1)`)
+	// The transaction holds the locks that every write takes on pgland's tables, and none on a user's table.
+	pgtest.Execute(t, pgtest.Connect(t, database.AppURL), `BEGIN; SELECT pgland.register_write()`)
 	admin := database.Connect(t)
-	result := startCall(func() error {
-		// This is one step of REINDEX DATABASE, whose order of tables depends on the physical order of pg_class.
-		_, err := admin.Exec(t.Context(), `REINDEX TABLE pgland.commit_tickets`)
-		return err
-	})
-	pgtest.WaitUntilTrue(t, database.Connect(t), `SELECT EXISTS (SELECT FROM pg_stat_activity
-		WHERE datname = current_database() AND wait_event = 'relation' AND starts_with(query, 'REINDEX'))`)
-	_, err := pgtest.Connect(t, database.AppURL).Exec(t.Context(), `SET lock_timeout = '100ms'; INSERT INTO items VALUES (1)`)
-	pgtest.Execute(t, writer, `COMMIT`)
-	require.NoError(t, pgtest.ReceiveValue(t, result))
-	require.Equal(t, pgerrcode.LockNotAvailable, sqlstate.GetCode(err), err)
-	t.Skip("expected failure: the write waits behind REINDEX for pgland.commit_tickets")
+	pgtest.Execute(t, admin, `SET lock_timeout = '5s'`)
+	_, err := admin.Exec(t.Context(), `REINDEX DATABASE`)
+	require.NoError(t, err)
 }
 
 // This is expected to fail: PostgreSQL locks each trigger and publication membership that it drops.

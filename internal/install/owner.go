@@ -23,15 +23,15 @@ const (
 		  AND EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pgland.handle_ddl_event'))
 		ORDER BY type = 'sequence'`
 
-	// reassignGateSQL does what ALTER TABLE ... OWNER TO does for the two tables that every writing transaction locks. Under traffic
-	// that command never gets its lock. The tables have no column, index or sequence.
+	// reassignGateSQL does what ALTER TABLE ... OWNER TO does for the tables that every writing transaction locks. Under traffic
+	// that command never gets its lock. The tables have no index or sequence.
 	reassignGateSQL = `
 		WITH tables AS (
 			UPDATE pg_class SET relowner = 10, relacl = (
 				SELECT array_agg(makeaclitem(grantee, 10, privileges, false))
 				FROM (SELECT CASE grantee WHEN relowner THEN 10 ELSE grantee END AS grantee, string_agg(privilege_type, ',') AS privileges
 				      FROM aclexplode(relacl) GROUP BY 1) grants)
-			WHERE oid IN (to_regclass('pgland.gate'), to_regclass('pgland.commit_tickets')) AND relowner <> 10
+			WHERE oid IN (to_regclass('pgland.gate'), to_regclass('pgland.gate_tickets'), to_regclass('pgland.commit_tickets')) AND relowner <> 10
 			  AND EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pgland.handle_ddl_event'))
 			RETURNING oid, reltype
 		), types AS (

@@ -97,7 +97,8 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 		return err
 	}
 	defer stop()
-	if err := executeWithLockRetry(ctx, connection, ownTables, dropSchemasSQL+`; `+restoreMarkersSQL+`; `+restoreCatalogSQL+`; `+restoreToastNamesSQL); err != nil {
+	statements := []string{dropSchemasSQL, restoreMarkersSQL, restoreUpgradedMarkersSQL, restoreCatalogSQL, restoreToastNamesSQL}
+	if err := executeWithLockRetry(ctx, connection, ownTables, strings.Join(statements, "; ")); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
 	return dropLogins(ctx, connection)

@@ -6,7 +6,7 @@
 -- change, and it never waits for a transaction that is merely open.
 --
 -- The lock is taken by a deferred trigger. Its event is queued on
--- pgland.commit_tickets, not on the customer's table, because a pending event
+-- pgland.gate_tickets, not on the customer's table, because a pending event
 -- makes ALTER TABLE and TRUNCATE of its table fail in the same transaction.
 --
 -- The functions that run in customers' transactions have no SET clause, which
@@ -97,6 +97,10 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.defer_gate_trigger() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   -- CREATE TRIGGER would block customers' writes, so an upgrade keeps this trigger.
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pgland.gate_tickets'::regclass AND tgname = 'pgland_pass_gate') THEN
+    CREATE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.gate_tickets EXECUTE FUNCTION pgland.pass_gate();
+  END IF;
+  -- A transaction that is open during an upgrade can still call the previous register_write, which uses this table.
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pgland.commit_tickets'::regclass AND tgname = 'pgland_pass_gate') THEN
     CREATE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.commit_tickets EXECUTE FUNCTION pgland.pass_gate();
   END IF;
@@ -105,12 +109,12 @@ BEGIN
     CREATE CONSTRAINT TRIGGER pgland_pass_gate AFTER INSERT ON pgland.deferred_tickets INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pgland.pass_gate();
   END IF;
   UPDATE pg_trigger SET tgdeferrable = true, tginitdeferred = true, tgenabled = 'A'
-    WHERE tgrelid = ANY ('{pgland.commit_tickets, pgland.deferred_tickets, pgland.index_drop_tickets}'::regclass[])
+    WHERE tgrelid = ANY ('{pgland.gate_tickets, pgland.commit_tickets, pgland.deferred_tickets, pgland.index_drop_tickets}'::regclass[])
       AND tgname IN ('pgland_pass_gate', 'pgland_unpublish')
       AND NOT (tginitdeferred AND tgenabled = 'A');
   IF FOUND THEN
     -- Makes every session reload the trigger, and takes no lock that blocks one.
-    REVOKE ALL ON pgland.commit_tickets, pgland.deferred_tickets, pgland.index_drop_tickets FROM PUBLIC;
+    REVOKE ALL ON pgland.gate_tickets, pgland.deferred_tickets, pgland.index_drop_tickets FROM PUBLIC;
   END IF;
 END $$;
 
@@ -133,10 +137,10 @@ BEGIN
       IF pgland.is_apply_worker_when_planned() OR pgland.is_security_restricted() THEN
         LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
       ELSE
-        DELETE FROM ONLY pgland.commit_tickets WHERE false;
+        DELETE FROM ONLY pgland.gate_tickets WHERE false;
       END IF;
     ELSE
-      DELETE FROM ONLY pgland.commit_tickets WHERE false;
+      DELETE FROM ONLY pgland.gate_tickets WHERE false;
     END IF;
   END IF;
   RETURN FOUND; -- Always false.

@@ -59,8 +59,8 @@ BEGIN
   END IF;
   FOR target, privilege IN
     SELECT c.oid, CASE WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'check_writer') OR relname = 'logins' THEN 'INSERT'
-                       WHEN relname IN ('gate', 'commit_tickets', 'deferred_tickets') THEN 'SELECT' END
-    FROM pg_class c WHERE relkind = 'r' AND pgland.is_installed_object(relnamespace, relname)
+                       WHEN relname IN ('gate', 'gate_tickets', 'commit_tickets', 'deferred_tickets') THEN 'SELECT' END
+    FROM pg_class c WHERE relkind IN ('r', 'p') AND pgland.is_installed_object(relnamespace, relname)
   LOOP
     CONTINUE WHEN has_table_privilege(role_name, target, privilege) IS NOT FALSE;
     EXECUTE format('GRANT %s ON %s TO %I', privilege, target, role_name);

@@ -48,7 +48,7 @@ BEGIN
     -- The application's event trigger on login runs before any query. Its writes pass the gate, as a customer's do.
     -- An implicit commit has no query either, but the session's first query defines this setting, and nothing makes it NULL again.
     IF pg_catalog.current_query() IS NULL AND pg_catalog.current_setting('pgland.settings_digest', true) IS NULL THEN
-      DELETE FROM ONLY pgland.commit_tickets WHERE false;
+      DELETE FROM ONLY pgland.gate_tickets WHERE false;
       PERFORM pg_catalog.set_config('pgland.login_tables', pg_catalog.array_append(pg_catalog.array_remove(
         pg_catalog.current_setting('pgland.login_tables', true)::pg_catalog.oid[], TG_RELID), TG_RELID)::pg_catalog.text, false);
       RETURN NULL;

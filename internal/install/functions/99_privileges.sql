@@ -35,7 +35,7 @@ BEGIN
   END LOOP;
   FOR statement IN
     SELECT format('GRANT SELECT ON %s TO %I', oid::regclass, pgland.get_dump_role()) FROM pg_class
-    WHERE relnamespace IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace) AND relkind IN ('r', 'S')
+    WHERE relnamespace IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace) AND relkind IN ('r', 'p', 'S')
     UNION
     SELECT format('GRANT SELECT ON %s TO pgland', oid::regclass) FROM pg_class
     WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind IN ('r', 'v') AND pgland.is_installed_object(relnamespace, relname)
